@@ -1,0 +1,75 @@
+// Command cairn runs a device, talks to one, and hosts the lab.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes, which scripts rely on.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitUnreachable = 3
+	exitUnconfirmed = 4
+	exitDeleted     = 5
+)
+
+// exitError gives an error an exit code other than exitFailed.
+type exitError struct {
+	code int
+	error
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// badInput marks err as the fault of the command line or of a file named on it.
+func badInput(err error) error { return exitError{exitUsage, err} }
+
+// Each command's file adds it to one of these.
+var (
+	rootCommand = &cobra.Command{
+		Use:           "cairn",
+		Short:         "Shared maps and notes for crews whose radios form their own network",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	labCommand = &cobra.Command{
+		Use:   "lab",
+		Short: "Play, check and compare whole districts of devices",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+)
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	accepted := false
+	rootCommand.AddCommand(labCommand)
+	rootCommand.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		accepted = err == nil
+		return err
+	}
+	err := rootCommand.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(os.Stderr, "cairn:", err)
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.code
+	}
+	if !accepted {
+		return exitUsage
+	}
+	return exitFailed
+}

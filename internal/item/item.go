@@ -1,0 +1,45 @@
+// Package item defines what every other package talks about: items, their
+// names, their versions and the signed commits that make a version.
+package item
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Limits on what a client may write.
+const (
+	MaxBodyBytes  = 262_144
+	MaxNameBytes  = 255
+	MaxTypeBytes  = 127
+	MaxOwnerBytes = 63
+)
+
+// Key stands for an owner and a name together.
+type Key uint64
+
+// KeyOf returns the key of owner/name.
+func KeyOf(owner, name string) Key {
+	sum := sha256.Sum256([]byte(owner + "/" + name))
+	return Key(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Version orders the versions of one item. It is positive; 0 means none.
+type Version uint64
+
+// MaxVersion keeps versions exact in JSON.
+const MaxVersion Version = 1<<53 - 1
+
+// VersionRandomBits is how many low bits of a version are random. Above them
+// stands the owner's clock in seconds, or a higher count.
+const VersionRandomBits = 20
+
+// DeviceID stands for a device's name on the air. It is never 0, and enrolment
+// refuses a name whose ID is taken.
+type DeviceID uint32
+
+// IDOf returns the ID of the named device.
+func IDOf(device string) DeviceID {
+	sum := sha256.Sum256([]byte(device))
+	return DeviceID(max(binary.BigEndian.Uint32(sum[:]), 1))
+}

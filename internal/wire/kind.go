@@ -1,0 +1,49 @@
+package wire
+
+// MaxFrameBytes is the most that the radio carries at once.
+const MaxFrameBytes = 1400
+
+// MaxMessageBytes is the largest message that fits a frame by itself.
+const MaxMessageBytes = MaxFrameBytes - frameOverhead - messageOverhead
+
+const (
+	frameOverhead   = 1 + 4 + 8 + 12 // format, sender, counter, tag
+	messageOverhead = 1 + 2          // kind, length
+)
+
+// Kind says which mechanism a message belongs to. Numbers are only appended,
+// and a device skips a kind that it does not know.
+type Kind byte
+
+// The kinds of message.
+const (
+	Beacon Kind = iota + 1
+	Reads
+	Presence
+	Hello
+	Level
+	Notices
+	Summary
+	Describe
+	Seek
+	Have
+	Pull
+	Piece
+	Custody
+)
+
+// Purpose is what a frame's airtime is booked to.
+func (k Kind) Purpose() string {
+	switch k {
+	case Beacon, Reads, Presence, Hello, Level:
+		return "beacon"
+	case Notices, Summary, Describe:
+		return "news"
+	case Seek, Have, Pull:
+		return "request"
+	case Custody:
+		return "custody"
+	default:
+		return "data"
+	}
+}
