@@ -1,0 +1,207 @@
+package item
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Limits on a commit.
+const (
+	MaxAncestors = 8
+	MaxWrites    = 4
+
+	// SignatureBytes is the size of the signature that ends an encoded commit.
+	SignatureBytes = 64
+	// MinHeadBytes and MaxHeadBytes bound the size of an encoded commit.
+	MinHeadBytes = fixedHeadBytes + 2
+	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + 8 + MaxAncestors*12 + MaxWrites*4
+	// MaxSealedBytes bounds a commit and its body together.
+	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes
+
+	fixedHeadBytes = 2 + 8 + 4 + 4 + 3 + 1 + 32 + 32 + 64 + SignatureBytes
+	commitFormat   = 1
+)
+
+const (
+	flagDeleted = 1 << iota
+	flagPlace
+)
+
+// ErrMalformed means that bytes are not a commit, or not one with its whole body.
+var ErrMalformed = errors.New("malformed commit")
+
+// Ancestor is the last version from one earlier run of the owner that a commit descends from.
+type Ancestor struct {
+	Boot uint32
+	Last Version
+}
+
+// Commit is an owner's signed statement of one version. Any device of the
+// incident can check it with nothing else at hand.
+type Commit struct {
+	Owner, Name, Type string
+	Place             Place
+	Version           Version
+	Deleted           bool
+	Size              int      // of the body
+	Digest            [32]byte // SHA-256 of the body
+
+	Boot     uint32     // names the run of the owner that signed
+	Ancestry []Ancestor // newest first, at most MaxAncestors
+	Writes   []uint32   // hashes of this write's idempotency key and earlier ones', at most MaxWrites
+
+	PublicKey   [32]byte // the owner's
+	Certificate [64]byte // the incident's signature on Owner and PublicKey
+	Signature   [64]byte // the owner's signature on all the rest
+}
+
+// Key returns the key of the commit's item.
+func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
+
+// Follows reports whether the owner had seen old when it signed c.
+func (c *Commit) Follows(old *Commit) bool {
+	if c.Boot == old.Boot && c.Version > old.Version {
+		return true
+	}
+	return slices.ContainsFunc(c.Ancestry, func(a Ancestor) bool {
+		return a.Boot == old.Boot && a.Last >= old.Version
+	})
+}
+
+// Check says which of the commit's fields is out of bounds, if any is.
+func (c *Commit) Check() error {
+	switch {
+	case c.Version == 0 || c.Version > MaxVersion:
+		return fmt.Errorf("version %d is out of range", c.Version)
+	case c.Size < 0 || c.Size > MaxBodyBytes:
+		return fmt.Errorf("the body has %d bytes, and the limit is %d", c.Size, MaxBodyBytes)
+	case c.Deleted && c.Size > 0:
+		return errors.New("a deletion has a body")
+	case len(c.Ancestry) > MaxAncestors || len(c.Writes) > MaxWrites:
+		return errors.New("the commit's history is too long")
+	}
+	return errors.Join(CheckOwner(c.Owner), CheckName(c.Name), CheckType(c.Type))
+}
+
+// Append appends the commit's one and only encoding, which ends with the signature.
+func (c *Commit) Append(b []byte) []byte {
+	var flags byte
+	if c.Deleted {
+		flags |= flagDeleted
+	}
+	if c.Place.Known {
+		flags |= flagPlace
+	}
+	b = append(b, commitFormat, flags)
+	b = binary.BigEndian.AppendUint64(b, uint64(c.Version))
+	b = binary.BigEndian.AppendUint32(b, uint32(c.Size))
+	b = binary.BigEndian.AppendUint32(b, c.Boot)
+	for _, text := range [...]string{c.Owner, c.Name, c.Type} {
+		b = append(append(b, byte(len(text))), text...)
+	}
+	if c.Place.Known {
+		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lat))
+		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lon))
+	}
+	b = append(b, byte(len(c.Ancestry)<<4|len(c.Writes)))
+	for _, a := range c.Ancestry {
+		b = binary.BigEndian.AppendUint32(b, a.Boot)
+		b = binary.BigEndian.AppendUint64(b, uint64(a.Last))
+	}
+	for _, w := range c.Writes {
+		b = binary.BigEndian.AppendUint32(b, w)
+	}
+	b = append(b, c.Digest[:]...)
+	b = append(b, c.PublicKey[:]...)
+	b = append(b, c.Certificate[:]...)
+	return append(b, c.Signature[:]...)
+}
+
+// ParseHead decodes the commit that b starts with. It checks no signature.
+func ParseHead(b []byte) (c *Commit, rest []byte, err error) {
+	c = new(Commit)
+	if rest, err = c.parse(b); err != nil {
+		return nil, nil, err
+	}
+	return c, rest, nil
+}
+
+func (c *Commit) parse(b []byte) (rest []byte, err error) {
+	f := fields{rest: b}
+	format, flags := f.number(1), f.number(1)
+	c.Deleted = flags&flagDeleted != 0
+	c.Version, c.Size, c.Boot = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
+	c.Owner, c.Name, c.Type = f.text(), f.text(), f.text()
+	if flags&flagPlace != 0 {
+		c.Place = Place{int32(f.number(4)), int32(f.number(4)), true}
+	}
+	counts := f.number(1)
+	for range counts >> 4 {
+		c.Ancestry = append(c.Ancestry, Ancestor{uint32(f.number(4)), Version(f.number(8))})
+	}
+	for range counts & 15 {
+		c.Writes = append(c.Writes, uint32(f.number(4)))
+	}
+	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
+		copy(field, f.take(len(field)))
+	}
+	if f.short || format != commitFormat || flags&^(flagDeleted|flagPlace) != 0 {
+		return nil, ErrMalformed
+	}
+	if err := c.Check(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	return f.rest, nil
+}
+
+// fields takes a commit's fixed-width fields one after another.
+type fields struct {
+	rest  []byte
+	short bool
+}
+
+func (f *fields) take(n int) (b []byte) {
+	if n > len(f.rest) {
+		f.rest, f.short = nil, true
+		return nil
+	}
+	b, f.rest = f.rest[:n], f.rest[n:]
+	return b
+}
+
+func (f *fields) number(width int) (v uint64) {
+	for _, b := range f.take(width) {
+		v = v<<8 | uint64(b)
+	}
+	return v
+}
+
+func (f *fields) text() string { return string(f.take(int(f.number(1)))) }
+
+// Sealed is one whole version. Nobody changes it, or its bytes, once it is made.
+type Sealed struct {
+	Commit
+	Body  []byte // points into Bytes
+	Bytes []byte // the encoded commit, then the body: the form on disk, on the air and in exports
+}
+
+// Parse decodes a whole version without copying it. It checks no signature or digest.
+func Parse(b []byte) (*Sealed, error) {
+	s := &Sealed{Bytes: b}
+	var err error
+	if s.Body, err = s.parse(b); err != nil {
+		return nil, err
+	}
+	if len(s.Body) != s.Size {
+		return nil, fmt.Errorf("%w: %d bytes of a body of %d", ErrMalformed, len(s.Body), s.Size)
+	}
+	return s, nil
+}
+
+// Head returns the encoded commit alone.
+func (s *Sealed) Head() []byte {
+	n := len(s.Bytes) - len(s.Body)
+	return s.Bytes[:n:n]
+}
