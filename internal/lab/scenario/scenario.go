@@ -1,0 +1,99 @@
+// Package scenario says what a run plays: the radio's settings, the devices'
+// movement, the items, the operations and the faults. A scenario comes from a
+// folder, from a built-in generator or from a Go literal.
+package scenario
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/mobility"
+)
+
+// Scenario is everything that a run plays. Devices and items are numbered from
+// 0 by their place in Movement and Items. Once built it may be shared by goroutines.
+type Scenario struct {
+	Settings
+	Movement mobility.Movement
+	Items    []Item
+	Faults   []Fault  // in time order
+	Source   OpSource // nil for none; read it through Ops
+}
+
+// Settings is the content of scenario.json.
+type Settings struct {
+	// The fields are in the file's order.
+	CopyBudgetBytes int64  `json:"copy_budget_bytes"`
+	MeasureFromS    int    `json:"measure_from_s"`
+	Mobility        string `json:"mobility"` // the movement's file in the folder
+	Name            string `json:"name"`
+	Radio           Radio  `json:"radio"`
+	ReadDeadlineMs  int    `json:"read_deadline_ms"`
+	Seconds         int    `json:"seconds"`
+	Seed            uint64 `json:"seed"`
+}
+
+// Radio holds the parameters of the radio model.
+type Radio struct {
+	BitsPerS       int     `json:"bits_per_s"`
+	Fade           float64 `json:"fade"`
+	Loss           float64 `json:"loss"`
+	PositionErrorM float64 `json:"position_error_m"` // negative: no fix
+	RangeM         float64 `json:"range_m"`
+	SenseRangeM    float64 `json:"sense_range_m"`
+}
+
+// DefaultRadio returns the radio of the reference scenarios.
+func DefaultRadio() Radio {
+	return Radio{BitsPerS: 2_000_000, Fade: 0.1, Loss: 0.02, PositionErrorM: 5, RangeM: 150, SenseRangeM: 250}
+}
+
+// DefaultSettings returns the reference settings, with seed 1 and the whole run scored.
+func DefaultSettings(name string, seconds int) Settings {
+	return Settings{
+		CopyBudgetBytes: 50_000_000, Mobility: movementFile, Name: name,
+		Radio: DefaultRadio(), ReadDeadlineMs: 5000, Seconds: seconds, Seed: 1,
+	}
+}
+
+// Duration returns the length of the run.
+func (s Settings) Duration() time.Duration { return time.Duration(s.Seconds) * time.Second }
+
+// MeasureFrom returns the time from which operations are scored.
+func (s Settings) MeasureFrom() time.Duration { return time.Duration(s.MeasureFromS) * time.Second }
+
+// ReadDeadline returns how long a read may take before it is a miss.
+func (s Settings) ReadDeadline() time.Duration {
+	return time.Duration(s.ReadDeadlineMs) * time.Millisecond
+}
+
+// Devices returns how many devices there are.
+func (s *Scenario) Devices() int { return len(s.Movement) }
+
+// Item is one row of items.csv.
+type Item struct {
+	Owner  int
+	Name   string
+	Bytes  int
+	At     mobility.Point // what the item is about, if Placed
+	Placed bool
+	Exists bool // saved before the run
+}
+
+// Place returns the place that the item is about, which may be unknown.
+func (it Item) Place() item.Place {
+	if !it.Placed {
+		return item.Place{}
+	}
+	return Place(it.At.X, it.At.Y)
+}
+
+// DeviceName returns the name under which device i is enrolled.
+func DeviceName(i int) string { return fmt.Sprintf("d%03d", i) }
+
+// origin is where on Earth a scenario's (0, 0) lies. Any place would do.
+var origin = item.PlaceAt(53.5, 9.9)
+
+// Place maps a scenario's metres to latitude and longitude.
+func Place(x, y float64) item.Place { return origin.Moved(x, y) }
