@@ -136,7 +136,7 @@ func (m *Medium) transmit(device int, now time.Duration) *transmission {
 	frame := s.waiting[0]
 	s.waiting = slices.Delete(s.waiting, 0, 1)
 	s.onAir = 1
-	duration := m.radio.Duration(len(frame.bytes))
+	duration := FrameTime(m.radio, len(frame.bytes))
 	m.airtime[frame.purpose] += duration
 	m.sent++
 
@@ -148,7 +148,7 @@ func (m *Medium) transmit(device int, now time.Duration) *transmission {
 	t.at, t.sender, t.serial, t.bytes = s.at, device, m.sent, frame.bytes
 	t.end, t.clearAt = now+duration, firstSlotAfter(now+duration)
 
-	near := 2 * m.radio.longestLink()
+	near := 2 * m.longestLink()
 	for _, other := range m.onAir {
 		if t.at.squaredDistance(other.at) <= near*near {
 			t.overlaps = append(t.overlaps, overlap{other.at, other.sender})

@@ -11,6 +11,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/scenario"
 )
 
 // The limits of the radio.
@@ -25,19 +29,9 @@ const (
 	headerBytes = 64
 )
 
-// Radio holds the settings that all devices share.
-type Radio struct {
-	BitsPerSecond  int     `json:"bits_per_s"`
-	RangeM         float64 `json:"range_m"`
-	SenseRangeM    float64 `json:"sense_range_m"`
-	Loss           float64 `json:"loss"`
-	Fade           float64 `json:"fade"`
-	PositionErrorM float64 `json:"position_error_m"` // negative: no fix
-}
-
-// Duration is how long a frame of this size holds the air.
-func (r Radio) Duration(frameBytes int) time.Duration {
-	return preamble + time.Duration(frameBytes+headerBytes)*8*time.Second/time.Duration(r.BitsPerSecond)
+// FrameTime is how long a frame of this size holds the air.
+func FrameTime(r scenario.Radio, frameBytes int) time.Duration {
+	return preamble + time.Duration(frameBytes+headerBytes)*8*time.Second/time.Duration(r.BitsPerS)
 }
 
 type point struct{ x, y float64 }
@@ -65,7 +59,7 @@ type station struct {
 // Medium is the air of one district. Heard, Left and Fix only read, so many
 // goroutines may call them at once between the other calls.
 type Medium struct {
-	radio      Radio
+	radio      scenario.Radio
 	seed       uint64
 	random     *rand.Rand
 	now        time.Duration
@@ -79,7 +73,7 @@ type Medium struct {
 }
 
 // New returns silent air at time 0, with every device unmuted and at the origin.
-func New(radio Radio, devices int, seed uint64) *Medium {
+func New(radio scenario.Radio, devices int, seed uint64) *Medium {
 	return &Medium{
 		radio:    radio,
 		seed:     mix(seed, 0),
@@ -92,8 +86,12 @@ func New(radio Radio, devices int, seed uint64) *Medium {
 // Now is the time up to which the air has been played.
 func (m *Medium) Now() time.Duration { return m.now }
 
-// Move puts a device at a position in metres.
-func (m *Medium) Move(device int, x, y float64) { m.stations[device].at = point{x, y} }
+// Move puts every device at its position.
+func (m *Medium) Move(positions []mobility.Point) {
+	for i, at := range positions {
+		m.stations[i].at = point{at.X, at.Y}
+	}
+}
 
 // Send queues a frame at Now, and keeps it: the caller must not change its
 // bytes. A frame that is too long, or finds the queue full or the radio muted,
@@ -148,11 +146,12 @@ func (m *Medium) Left(device int) int { return m.stations[device].left }
 func (m *Medium) Airtime() map[string]time.Duration { return maps.Clone(m.airtime) }
 
 // Fix is the position that a device's receiver reports at Now, with its error.
-func (m *Medium) Fix(device int) (x, y float64, ok bool) {
+// It is unknown if the scenario has no fix.
+func (m *Medium) Fix(device int) item.Place {
 	if m.radio.PositionErrorM < 0 {
-		return 0, 0, false
+		return item.Place{}
 	}
 	draw := mix(mix(m.seed^fixDraws, uint64(device)), uint64(m.now))
 	at := m.stations[device].at
-	return at.x + m.radio.PositionErrorM*normal(draw), at.y + m.radio.PositionErrorM*normal(mix(draw, 0)), true
+	return scenario.Place(at.x+m.radio.PositionErrorM*normal(draw), at.y+m.radio.PositionErrorM*normal(mix(draw, 0)))
 }

@@ -27,7 +27,7 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 	if s.muted {
 		return frames
 	}
-	at, reach := s.at, m.radio.longestLink()
+	at, reach := s.at, m.longestLink()
 	for _, t := range m.ended {
 		squared := at.squaredDistance(t.at)
 		if squared >= reach*reach || t.sender == device || m.collided(device, t, squared) {
@@ -40,7 +40,7 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 	return frames
 }
 
-func (r Radio) longestLink() float64 { return r.RangeM * (1 + fadeClip*r.Fade) }
+func (m *Medium) longestLink() float64 { return m.radio.RangeM * (1 + fadeClip*m.radio.Fade) }
 
 func (m *Medium) collided(device int, t *transmission, squaredToSender float64) bool {
 	at := m.stations[device].at
