@@ -1,0 +1,57 @@
+package district
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+)
+
+// ContentType is the type of every body that the lab writes.
+const ContentType = "application/octet-stream"
+
+// FirstBody returns an item's body before any write of the run.
+func (d *District) FirstBody(item int) []byte {
+	body := make([]byte, d.Items[item].Bytes)
+	fill(body, d.Draw("body", item, 0))
+	return body
+}
+
+// fill writes bytes that do not compress.
+func fill(b []byte, seed uint64) {
+	random := rand.NewPCG(seed, seed)
+	for ; len(b) >= 8; b = b[8:] {
+		binary.LittleEndian.PutUint64(b, random.Uint64())
+	}
+	copy(b, binary.LittleEndian.AppendUint64(nil, random.Uint64()))
+}
+
+type edit struct {
+	from, to int
+	seed     uint64
+}
+
+// Editor makes the bodies of the run's writes. Each changes the item's last
+// written body, whatever became of that write. It is for one goroutine.
+type Editor struct {
+	district *District
+	writes   map[int]int
+	edits    map[int][]edit // since the last whole rewrite: far smaller than the bodies
+}
+
+// NewEditor returns an editor that starts from the first bodies.
+func (d *District) NewEditor() *Editor { return &Editor{d, map[int]int{}, map[int][]edit{}} }
+
+// Edit replaces that many bytes of an item in one place, and returns a new copy of the whole body.
+func (e *Editor) Edit(item, changed int) []byte {
+	e.writes[item]++
+	size, seed := e.district.Items[item].Bytes, e.district.Draw("body", item, e.writes[item])
+	if changed >= size {
+		e.edits[item], changed = nil, size
+	}
+	from := int(seed % uint64(size-changed+1))
+	e.edits[item] = append(e.edits[item], edit{from, from + changed, seed})
+	body := e.district.FirstBody(item)
+	for _, edit := range e.edits[item] {
+		fill(body[edit.from:edit.to], edit.seed)
+	}
+	return body
+}

@@ -1,0 +1,64 @@
+// Package district holds what the simulator and the emulator must do alike:
+// the devices' identities, the items' bodies, the data folders at time 0, the
+// clients' floors and the rows that a node's reports become.
+package district
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// District is a scenario with its devices enrolled. It never changes, so goroutines may share it.
+type District struct {
+	*scenario.Scenario
+	Identities []*identity.Identity // by device
+
+	items map[item.Key]int
+}
+
+// New enrols the scenario's devices, with keys drawn from its seed.
+func New(s *scenario.Scenario) (*District, error) {
+	d := &District{Scenario: s, items: make(map[item.Key]int, len(s.Items))}
+	random := rand.NewChaCha8(d.Secret("keys", 0, 0))
+	incident, err := identity.NewIncident("lab", random)
+	if err != nil {
+		return nil, err
+	}
+	for device := range s.Devices() {
+		id, err := incident.Enroll(scenario.DeviceName(device), random)
+		if err != nil {
+			return nil, err
+		}
+		d.Identities = append(d.Identities, id)
+	}
+	for i, it := range s.Items {
+		d.items[item.KeyOf(d.Owner(i), it.Name)] = i
+	}
+	return d, nil
+}
+
+// Secret returns random bytes that depend only on the scenario's seed and the arguments.
+func (d *District) Secret(use string, a, b int) [32]byte {
+	return sha256.Sum256(fmt.Appendf(nil, "%d %s %d %d", d.Seed, use, a, b))
+}
+
+// Draw is Secret as a number.
+func (d *District) Draw(use string, a, b int) uint64 {
+	secret := d.Secret(use, a, b)
+	return binary.BigEndian.Uint64(secret[:])
+}
+
+// Owner returns the name of the device that owns an item.
+func (d *District) Owner(item int) string { return d.Identities[d.Items[item].Owner].Device }
+
+// ItemOf returns the number of the item with this key, if it is one of the scenario's.
+func (d *District) ItemOf(key item.Key) (int, bool) {
+	i, ok := d.items[key]
+	return i, ok
+}
