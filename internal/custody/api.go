@@ -1,0 +1,66 @@
+// Package custody keeps every saved version on two devices. It carries out
+// writes, places and audits backups, and gives an owner its items back after
+// the loss of its disk.
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+// Request asks for a new version of one of this device's items.
+type Request struct {
+	Name           string
+	Body           []byte // never changed afterwards
+	Type           string
+	Place          item.Place
+	Delete         bool
+	IdempotencyKey string
+	IfMatch        item.Version
+	IfAbsent       bool
+	Wait           time.Duration
+}
+
+// Outcome is how a write ended.
+type Outcome byte
+
+// The outcomes of a write. After any but Saved and Unconfirmed, nothing has changed.
+const (
+	Saved Outcome = iota + 1
+	NotSaved
+	Unconfirmed
+	NotFound
+	ConditionFailed
+	KeyReused
+	DiskFull
+	Busy
+)
+
+// Why a write was not saved.
+const (
+	Alone      = "alone"
+	NoRoom     = "no-room"
+	CatchingUp = "catching-up"
+	Twin       = "twin"
+)
+
+// Superseded is why a repeated write stays unconfirmed for good: a newer version
+// exists, and the repeat must not overwrite it.
+const Superseded = "superseded"
+
+// Result answers the write with the same ID.
+type Result struct {
+	ID      uint64
+	Outcome Outcome
+	Reason  string
+	Version item.Version
+	Created bool
+}
+
+// Progress says how much that only this device's group holds is still to be copied out.
+type Progress struct {
+	Items, Left int
+	BytesLeft   int64
+	Outsiders   int // devices of other groups in reach
+}
