@@ -1,0 +1,172 @@
+// Package record defines what a lab run leaves behind, and writes and reads
+// those files. The checker and the report work from these records alone.
+package record
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+)
+
+// Ms is milliseconds: since the scenario's time 0, or of a duration.
+type Ms int32
+
+// MsOf converts a duration, saturating at about 24 days.
+func MsOf(d time.Duration) Ms {
+	return Ms(min(max(d.Milliseconds(), math.MinInt32), math.MaxInt32))
+}
+
+// Seconds returns m in seconds.
+func (m Ms) Seconds() float64 { return float64(m) / 1000 }
+
+// Digest is the first 8 bytes of a body's SHA-256. A deletion's is 0.
+type Digest uint64
+
+// DigestOf hashes a body.
+func DigestOf(body []byte) Digest { return Shorten(sha256.Sum256(body)) }
+
+// Shorten turns a whole SHA-256 into a Digest.
+func Shorten(sum [32]byte) Digest { return Digest(binary.BigEndian.Uint64(sum[:])) }
+
+// Kind is what an operation asks for.
+type Kind uint8
+
+// The kinds of operation. Probes and audits are the lab's own reads: they are
+// checked but not scored, and are kept out of the history file.
+const (
+	Read Kind = iota
+	Write
+	Delete
+	Probe // a wait=0 read, held against the device's reported holdings
+	Audit // a read after a calm ending, which must get the newest version
+)
+
+var kindNames = []string{"read", "write", "delete", "probe", "audit"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Writes reports whether the operation tries to make a version.
+func (k Kind) Writes() bool { return k == Write || k == Delete }
+
+// Outcome is how an operation ended.
+type Outcome uint8
+
+// The outcomes. Any refusal of a write is NotSaved. An answer that the client
+// discards, because its floor rose while it waited, is OnlyOlder.
+const (
+	Down Outcome = iota // the device did not answer
+	OK
+	Deleted
+	NoHolder
+	ChannelBusy
+	OnlyOlder
+	UnknownItem
+	CatchingUp
+	Saved
+	NotSaved
+	Unconfirmed
+)
+
+var outcomeNames = []string{"down", "ok", "deleted", "no-holder", "channel-busy", "only-older",
+	"unknown-item", "catching-up", "saved", "not-saved", "unconfirmed"}
+
+func (o Outcome) String() string { return outcomeNames[o] }
+
+// OutcomeOf returns the outcome with this name, such as a read's reason.
+func OutcomeOf(name string) (Outcome, bool) {
+	i := slices.Index(outcomeNames, name)
+	return Outcome(max(i, 0)), i >= 0
+}
+
+// Op is one operation as its client saw it. Each item that exists at time 0
+// starts with a Saved Write whose times are all 0. A repeat of a write is a
+// row of its own.
+type Op struct {
+	Version              uint64 // 0 unless OK, Deleted or Saved
+	Min                  uint64 // the floor that a read carried
+	Digest               Digest // of the body received, or sent whatever the outcome
+	Start, Sent, End     Ms     // scheduled, really sent, answered
+	Age                  Ms     // as answered; for a write at time 0, how old it is by then
+	Client, Device, Item int32
+	Kind                 Kind
+	Outcome              Outcome
+}
+
+// Served reports whether a read got a version, which may be a deletion.
+func (op *Op) Served() bool { return op.Outcome == OK || op.Outcome == Deleted }
+
+// State is what a device would do with its bytes of an item.
+type State uint8
+
+// The states of a holding, numbered as the node numbers them.
+const (
+	Serving State = iota + 1 // also of a deletion
+	Retired                  // it has the bytes and knows of a newer version
+	Evicted                  // the bytes made room for others
+	Dropped                  // the bytes were deleted, displaced or damaged
+)
+
+var stateNames = []string{"", "serving", "retired", "evicted", "dropped"}
+
+// Holding is a device's report of a change in what it holds. A device's reports
+// must be recorded in order. After a start it reports every body again.
+type Holding struct {
+	Version      uint64
+	At           Ms
+	Device, Item int32
+	State        State
+	Pinned       bool // its own item or a backup
+	Fetched      bool // it has just come over the air
+}
+
+// Body is a version that the lab found on a device's disk when the run ended.
+type Body struct {
+	Version      uint64
+	Digest       Digest
+	Device, Item int32
+}
+
+// The faults that the checker understands. It ignores any other kind.
+const (
+	Kill     = "kill" // any end of the process, a power loss included
+	Start    = "start"
+	Pause    = "pause"
+	Resume   = "resume"
+	Mute     = "mute"
+	Unmute   = "unmute"
+	Wipe     = "wipe"
+	Snapshot = "snapshot"
+	Rollback = "rollback"
+	Skew     = "skew"     // the wall clock is Arg seconds from true
+	DiskBad  = "disk-bad" // the disk is full or fails its syncs, until DiskOK
+	DiskOK   = "disk-ok"
+	Damage   = "damage" // the body of item Arg was damaged or lost; any file, if Arg is -1
+	Block    = "block"  // frames do not pass one way or both between Device and device Arg, until Unblock
+	Unblock  = "unblock"
+)
+
+// Fault is a fault as it was really played. Every device runs at time 0.
+type Fault struct {
+	At     Ms
+	Kind   string
+	Device int32
+	Arg    float64
+}
+
+// Regroup is one change of a device's group.
+type Regroup struct {
+	At     Ms
+	Device int32
+}
+
+// Air is the airtime of one purpose in one second, summed over all senders.
+type Air struct {
+	Second  int32
+	Purpose string
+	Time    time.Duration
+}
+
+// Point is a position in metres.
+type Point struct{ X, Y float32 }

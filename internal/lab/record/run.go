@@ -1,0 +1,102 @@
+package record
+
+import "iter"
+
+// Item is what the checker needs to know of an item. Its index is its number.
+type Item struct {
+	Owner int32
+	Bytes int32
+}
+
+// Setup is what is known before a run.
+type Setup struct {
+	Scenario     string  `json:"scenario"`
+	ScenarioHash string  `json:"scenario_hash"`
+	Seed         int64   `json:"seed"`
+	Policy       string  `json:"policy"`
+	Plain        bool    `json:"plain"`
+	Build        string  `json:"build"` // NewWriter fills it in if empty
+	Live         bool    `json:"live"`  // real processes, whose reports reach the lab a little late
+	Devices      int     `json:"devices"`
+	MeasureFrom  Ms      `json:"measure_from_ms"`
+	ReadDeadline Ms      `json:"read_deadline_ms"`
+	RangeM       float64 `json:"range_m"`
+	BudgetBytes  int64   `json:"copy_budget_bytes"`
+	// Budgets overrides BudgetBytes for some devices.
+	Budgets map[int32]int64 `json:"device_budget_bytes,omitempty"`
+	Items   []Item          `json:"-"`
+}
+
+// Budget returns a device's copy budget.
+func (s *Setup) Budget(device int32) int64 {
+	if budget, ok := s.Budgets[device]; ok {
+		return budget
+	}
+	return s.BudgetBytes
+}
+
+// Ending is what is known only after a run.
+type Ending struct {
+	End       Ms      `json:"end_ms"` // when the lab stopped listening to the devices
+	LateP99Ms float64 `json:"late_p99_ms"`
+	Inspected bool    `json:"inspected"` // the bodies on every disk were recorded
+	// Calm says that the run ended with all devices together and free of faults
+	// for long enough that everything must have converged and be on two devices.
+	Calm bool `json:"calm"`
+}
+
+// Run is everything that a run recorded.
+type Run struct {
+	Setup
+	Ending
+	Ops       Table[Op]      `json:"-"` // in any order
+	Probes    Table[Op]      `json:"-"` // probes and audits
+	Holdings  Table[Holding] `json:"-"`
+	Bodies    Table[Body]    `json:"-"`
+	Faults    Table[Fault]   `json:"-"`
+	Regroups  Table[Regroup] `json:"-"`
+	Air       Table[Air]     `json:"-"`
+	Positions [][]Point      `json:"-"` // by second and device; after the last, nobody moves
+}
+
+const (
+	chunkBits = 15
+	chunkRows = 1 << chunkBits
+)
+
+// Table is a list of rows that grows without copying: a long run has tens of millions.
+type Table[Row any] struct {
+	chunks [][]Row
+	rows   int
+}
+
+// Add appends a row.
+func (t *Table[Row]) Add(row Row) {
+	if t.rows == 0 {
+		t.chunks = append(t.chunks, nil) // grows by doubling, which keeps tiny runs cheap
+	} else if t.rows%chunkRows == 0 {
+		t.chunks = append(t.chunks, make([]Row, 0, chunkRows))
+	}
+	last := &t.chunks[len(t.chunks)-1]
+	*last = append(*last, row)
+	t.rows++
+}
+
+// Len returns the number of rows.
+func (t *Table[Row]) Len() int { return t.rows }
+
+// At returns row i.
+func (t *Table[Row]) At(i int) *Row { return &t.chunks[i>>chunkBits][i%chunkRows] }
+
+// All yields the rows in order.
+func (t *Table[Row]) All() iter.Seq[*Row] {
+	return func(yield func(*Row) bool) {
+		for _, chunk := range t.chunks {
+			for i := range chunk {
+				if !yield(&chunk[i]) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,43 @@
+// Package report turns a run's records into its figures: report.json, a text
+// summary and a self-contained HTML page, for one run or for a comparison.
+package report
+
+import "example.com/cairn/internal/lab/check"
+
+// voidAboveMs is how late the lab may be, at the 99th percentile, in a run that counts.
+const voidAboveMs = 100
+
+// Report is the content of report.json. Figures cover the operations scheduled
+// from the scenario's measure_from_s on, and shares run from 0 to 1.
+type Report struct {
+	Reads          int                `json:"reads"`
+	Writes         int                `json:"writes"`
+	Miss           float64            `json:"miss"`
+	MissLarge      float64            `json:"miss_large"`
+	MissHot        float64            `json:"miss_hot"`
+	MissWorstTenth float64            `json:"miss_worst_tenth"`
+	MissFirstRead  float64            `json:"miss_first_read"`
+	MissByReason   map[string]float64 `json:"miss_by_reason"`
+	Within100Ms    float64            `json:"within_100ms"`
+	Within1S       float64            `json:"within_1s"`
+	Fresh          float64            `json:"fresh"`
+	Accessible     float64            `json:"accessible"`
+	SavedWithin5S  float64            `json:"saved_within_5s"`
+	ConvergeS      float64            `json:"converge_s"`
+	Refreshed      float64            `json:"refreshed"`
+	Regroups       float64            `json:"regroups_per_10min"`
+	Refetched      float64            `json:"refetched"`
+	Airtime        map[string]float64 `json:"airtime"`
+	check.Result
+	LateP99Ms    float64 `json:"late_p99_ms"`
+	Void         bool    `json:"void"`
+	Build        string  `json:"build"`
+	Policy       string  `json:"policy"`
+	Plain        bool    `json:"plain"`
+	Seed         int64   `json:"seed"`
+	Scenario     string  `json:"scenario"`
+	ScenarioHash string  `json:"scenario_hash"`
+}
+
+// Failed reports whether a promise was broken or the run is void.
+func (r *Report) Failed() bool { return r.Violations > 0 || r.Void }
