@@ -1,0 +1,168 @@
+package link
+
+import (
+	"math/bits"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+const (
+	// A link becomes good at the first share of the best link's quality, and stops being so below the second.
+	goodQuality, poorQuality = 0.72, 0.55
+	// maxGood is the size of a Mask. Further good links get no slot until one is free.
+	maxGood = 128
+
+	// A filter has a byte for each neighbour that it lists, for about 3% false positives, up to this size.
+	maxFilterBytes = 48
+	// Neighbours beyond this many are left out, which only makes floods more cautious.
+	maxListed    = 72
+	filterHashes = 3
+	// A filter that has not been renewed for this many beacon intervals is not believed.
+	filterIntervals = 10
+)
+
+// Mask is a set of this device's good neighbours. A neighbour keeps its bit for
+// as long as its link stays good; after that the bit may pass to another.
+type Mask [2]uint64
+
+// Without returns the neighbours in m that are not in other.
+func (m Mask) Without(other Mask) Mask { return Mask{m[0] &^ other[0], m[1] &^ other[1]} }
+
+// And returns the neighbours in both.
+func (m Mask) And(other Mask) Mask { return Mask{m[0] & other[0], m[1] & other[1]} }
+
+// Or returns the neighbours in either.
+func (m Mask) Or(other Mask) Mask { return Mask{m[0] | other[0], m[1] | other[1]} }
+
+// Count returns how many neighbours m holds.
+func (m Mask) Count() int { return bits.OnesCount64(m[0]) + bits.OnesCount64(m[1]) }
+
+// Empty reports whether m holds nobody.
+func (m Mask) Empty() bool { return m == Mask{} }
+
+func (m Mask) has(bit int) bool { return m[bit/64]>>(bit%64)&1 != 0 }
+func (m *Mask) flip(bit int)    { m[bit/64] ^= 1 << (bit % 64) }
+
+// goodSet is this device's good links.
+type goodSet struct {
+	mask     Mask
+	ids      [maxGood]item.DeviceID
+	next     int    // bits are given out in turn, so that one is reused as late as possible
+	changes  uint32 // counts arrivals and departures
+	arrivals uint32
+}
+
+// cover is a link's place in the good set, and what the neighbour says of its own good links.
+type cover struct {
+	good bool
+	bit  uint8
+
+	filter   filter
+	filterAt time.Duration
+
+	mask       Mask
+	cached     bool
+	ofArrivals uint32 // goodSet.arrivals when mask was worked out
+}
+
+func (g *goodSet) update(l *Link, best float64) {
+	c := &l.cover
+	switch quality := l.Quality() / best; {
+	case c.good && quality < poorQuality:
+		c.good = false
+	case !c.good && quality >= goodQuality && g.mask.Count() < maxGood:
+		for g.mask.has(g.next) {
+			g.next = (g.next + 1) % maxGood
+		}
+		c.good, c.bit, g.ids[g.next] = true, uint8(g.next), l.ID
+		g.next = (g.next + 1) % maxGood
+		g.arrivals++
+	default:
+		return
+	}
+	g.mask.flip(int(c.bit))
+	g.changes++
+}
+
+// each yields the bit and device of every good link.
+func (g *goodSet) each(yield func(int, item.DeviceID) bool) {
+	for word, rest := range g.mask {
+		for ; rest != 0; rest &= rest - 1 {
+			if bit := 64*word + bits.TrailingZeros64(rest); !yield(bit, g.ids[bit]) {
+				return
+			}
+		}
+	}
+}
+
+// Good returns the neighbours whose links are good.
+func (t *Table) Good() Mask { return t.good.mask }
+
+// Good reports whether the link is among the table's good ones.
+func (l *Link) Good() bool { return l.cover.good }
+
+// Arrivals counts the times that a link has become good.
+func (t *Table) Arrivals() uint32 { return t.good.arrivals }
+
+// Covered returns the good neighbours that a frame from by should have reached:
+// by itself, and those that its beacons list. A few percent are listed by chance.
+func (t *Table) Covered(by item.DeviceID) Mask {
+	l := t.Link(by)
+	if l == nil {
+		return Mask{}
+	}
+	c := &l.cover
+	if !c.cached || c.ofArrivals != t.good.arrivals {
+		c.mask, c.cached, c.ofArrivals = Mask{}, true, t.good.arrivals
+		for bit, id := range t.good.each {
+			if id == by || c.filter.has(id) {
+				c.mask.flip(bit)
+			}
+		}
+	}
+	return c.mask.And(t.good.mask)
+}
+
+// Linked reports whether a, which is this device or a neighbour, counts its link to b as good.
+func (t *Table) Linked(a, b item.DeviceID) bool {
+	if a == t.self {
+		l := t.Link(b)
+		return l != nil && l.Good()
+	}
+	l := t.Link(a)
+	return l != nil && l.cover.filter.has(b)
+}
+
+// filter is a Bloom filter of devices. Each has a new salt, so that no false positive lasts.
+type filter struct {
+	salt, size uint8
+	bits       [maxFilterBytes]byte
+}
+
+func (f *filter) hash(id item.DeviceID) uint64 {
+	h := (uint64(id)<<8 | uint64(f.salt)) * 0x9e3779b97f4a7c15
+	return (h ^ h>>32) * 0xd6e8feb86659fd93
+}
+
+// bit returns the nth position that a hash stands for.
+func (f *filter) bit(hash uint64, n int) uint32 {
+	return uint32(uint16(hash>>(48-16*n))) * uint32(f.size) * 8 >> 16
+}
+
+func (f *filter) add(id item.DeviceID) {
+	hash := f.hash(id)
+	for n := range filterHashes {
+		bit := f.bit(hash, n)
+		f.bits[bit/8] |= 1 << (bit % 8)
+	}
+}
+
+func (f *filter) has(id item.DeviceID) bool {
+	hash, all := f.hash(id), min(f.size, 1)
+	for n := range filterHashes {
+		bit := f.bit(hash, n)
+		all &= f.bits[bit/8] >> (bit % 8)
+	}
+	return all != 0
+}
