@@ -7,7 +7,7 @@ const MaxFrameBytes = 1400
 const MaxMessageBytes = MaxFrameBytes - frameOverhead - messageOverhead
 
 const (
-	frameOverhead   = 1 + 4 + 8 + 12 // format, sender, counter, tag
+	frameOverhead   = headerBytes + stampBytes + tagBytes
 	messageOverhead = 1 + 2          // kind, length
 )
 
@@ -30,6 +30,7 @@ const (
 	Pull
 	Piece
 	Custody
+	Zoom
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -37,7 +38,7 @@ func (k Kind) Purpose() string {
 	switch k {
 	case Beacon, Reads, Presence, Hello, Level:
 		return "beacon"
-	case Notices, Summary, Describe:
+	case Notices, Summary, Zoom, Describe:
 		return "news"
 	case Seek, Have, Pull:
 		return "request"

@@ -1,0 +1,158 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
+)
+
+// Clock is the time as the driver sees it.
+type Clock struct {
+	Running time.Duration // never jumps, and counts pauses; its zero is the driver's choice
+	Wall    time.Time     // may be wrong, and may jump
+}
+
+// Frame is one broadcast.
+type Frame struct {
+	Bytes   []byte // never changed afterwards
+	Purpose string // what its airtime is booked to
+}
+
+// Output is what a step asks of the driver. Its slices are reused by the next step.
+type Output struct {
+	Frames   []Frame
+	Reads    []ReadResult
+	Writes   []WriteResult
+	Holdings []Holding
+	Regroups int           // changes of this device's group
+	News     bool          // Changes has more
+	Wake     time.Duration // step again at this Clock.Running, if nothing comes sooner
+}
+
+// ReadRequest asks for one whole version of an item.
+type ReadRequest struct {
+	Owner, Name string
+	Min         item.Version
+	HasFloor    bool // Min was sent, even as 0
+	OlderOK     bool
+	Wait        time.Duration
+}
+
+// Why a read got no version.
+const (
+	NoHolder    = "no-holder"
+	ChannelBusy = "channel-busy"
+	OnlyOlder   = "only-older"
+	UnknownItem = "unknown-item"
+	CatchingUp  = "catching-up"
+)
+
+// ReadResult answers the read with the same ID.
+type ReadResult struct {
+	ID           uint64
+	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
+	Age, Checked time.Duration
+	SupersededBy item.Version
+	Reason       string
+	RetryAfter   time.Duration
+}
+
+// HoldingState is what a device would do with its bytes of an item.
+type HoldingState byte
+
+// The states of a holding.
+const (
+	Serving HoldingState = iota + 1 // it would serve and send this version
+	Retired                         // it knows of a newer one
+	Evicted                         // the bytes made room for others
+	Dropped                         // the bytes were deleted, displaced or damaged
+)
+
+// Holding reports a change in what the device holds. After a start, every body is reported once.
+type Holding struct {
+	Key     item.Key
+	Version item.Version
+	State   HoldingState
+	Pinned  bool // its own item or a backup
+	Fetched bool // it has just come over the air
+}
+
+// Listed is one item of the catalog.
+type Listed struct {
+	Owner, Name, Type string
+	Place             item.Place
+	Version           item.Version
+	Held              item.Version // the version whose bytes are here, or 0
+	Bytes             int
+	Deleted, Backup   bool
+	Age, Checked      time.Duration
+}
+
+// Query selects a page of the catalog, in order of name and then owner.
+type Query struct {
+	Prefix, Owner         string
+	Contains              string // part of the name, in any case
+	HeldOnly              bool
+	Near                  item.Place // with WithinM, only items about places this close
+	WithinM               float64
+	AfterName, AfterOwner string
+	Limit                 int
+}
+
+// Cursor marks a point in the changes that this device has learned since it started.
+type Cursor struct {
+	Session uint32
+	Count   uint64
+}
+
+// Page is a part of the catalog, without deleted items.
+type Page struct {
+	Items  []Listed
+	More   bool
+	Behind bool // the catalog is known to lack news, or has not been compared with any other
+	Cursor Cursor
+}
+
+// Kept is the progress of one kept prefix.
+type Kept struct {
+	Prefix           string
+	Items, HeldItems int
+	Bytes, HeldBytes int64
+}
+
+// Neighbour is what the device has measured of one link.
+type Neighbour struct {
+	Name                    string
+	Member                  bool
+	Age                     time.Duration
+	Quality, UpShare, Lasts float64 // Lasts is the chance that the link holds for five more minutes
+	HasFix                  bool    // the rest needs a fix at both ends
+	DistanceM               float64
+	RelativeSpeed           float64
+	SpatialDependence       float64
+}
+
+// Status describes the device.
+type Status struct {
+	Device, Incident, Policy string
+	Place                    item.Place
+	Group                    []string
+	Neighbours               []Neighbour
+	Level, Behind            bool
+	Items, Copies, Backups   int
+	UsedBytes, BudgetBytes   int64
+	Airtime                  map[string]time.Duration // sent, by purpose
+	Counters                 map[string]uint64        // "frames_foreign" counts frames that the incident's key did not open
+	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
+	Displaced                []Listed                 // saved bodies that their owner wrote over without having seen them
+}
+
+// HandoverProgress says how much that only this device's group holds is still to be copied out.
+type HandoverProgress = custody.Progress
+
+// WriteRequest asks for a new version of one of this device's items.
+type WriteRequest = custody.Request
+
+// WriteResult answers the write with the same ID.
+type WriteResult = custody.Result

@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"iter"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+const (
+	frameFormat = 1
+	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
+	stampBytes  = 3
+	tagBytes    = 12
+
+	// StampUnit is the resolution of the sender's clock in a frame.
+	StampUnit = 100 * time.Millisecond
+	// StampPeriod is when that clock wraps around.
+	StampPeriod = StampUnit << (8 * stampBytes)
+)
+
+// Header is what a frame says about itself.
+type Header struct {
+	From    item.DeviceID
+	Counter uint64        // rises by one a frame
+	Stamp   time.Duration // the sender's running time, modulo StampPeriod
+}
+
+// Session is the part of the counter that changes at each start of the sender.
+func (h Header) Session() uint32 { return uint32(h.Counter >> 32) }
+
+// Cipher encrypts one device's frames and opens everyone's.
+type Cipher struct {
+	aead    cipher.AEAD
+	self    item.DeviceID
+	counter uint64
+}
+
+// NewCipher starts the counter at random, so that no old disk can repeat a nonce.
+func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
+	block, _ := aes.NewCipher(key[:])                    // the key has a valid length
+	aead, _ := cipher.NewGCMWithTagSize(block, tagBytes) // and so has the tag
+	return &Cipher{aead, self, random &^ (1 << 31)}
+}
+
+// Session is the session of the frames that c seals.
+func (c *Cipher) Session() uint32 { return Header{Counter: c.counter}.Session() }
+
+// Seal makes a frame of messages that an Outbox packed.
+func (c *Cipher) Seal(now time.Duration, messages []byte) []byte {
+	c.counter++
+	w := make(Writer, 0, frameOverhead+len(messages))
+	w.Byte(frameFormat)
+	w.Fixed(uint64(c.self), 4)
+	w.Fixed(c.counter, 8)
+	w.Fixed(uint64(now/StampUnit), stampBytes)
+	w.Raw(messages)
+	return c.aead.Seal(w[:headerBytes], w[1:headerBytes], w[headerBytes:], nil)
+}
+
+// Open decrypts frame into buf. It fails for any frame that the key did not seal.
+func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, messages []byte, ok bool) {
+	if len(frame) < frameOverhead || len(frame) > MaxFrameBytes || frame[0] != frameFormat {
+		return h, nil, false
+	}
+	plain, err := c.aead.Open(buf[:0], frame[1:headerBytes], frame[headerBytes:], nil)
+	if err != nil {
+		return h, nil, false
+	}
+	r := NewReader(plain)
+	h = Header{
+		From:    item.DeviceID(binary.BigEndian.Uint32(frame[1:])),
+		Counter: binary.BigEndian.Uint64(frame[5:]),
+		Stamp:   time.Duration(r.Fixed(stampBytes)) * StampUnit,
+	}
+	return h, r.Rest(), true
+}
+
+// Messages yields the messages of an opened frame, up to the first that is cut short.
+func Messages(packed []byte) iter.Seq2[Kind, []byte] {
+	return func(yield func(Kind, []byte) bool) {
+		for r := NewReader(packed); r.More(); {
+			kind, payload := Kind(r.Byte()), r.Bytes(MaxMessageBytes)
+			if !r.OK() || !yield(kind, payload) {
+				return
+			}
+		}
+	}
+}

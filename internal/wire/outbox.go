@@ -1,0 +1,63 @@
+package wire
+
+// Outbox packs messages into as few frames as their order allows, because every
+// frame costs about as much air as 250 bytes.
+type Outbox struct {
+	// Emit takes each frame's packed messages, which it must not keep, and the
+	// kind of the largest.
+	Emit func(messages []byte, main Kind)
+
+	packed    Writer
+	main      Kind
+	mainBytes int
+}
+
+// Add appends a message of at most MaxMessageBytes.
+func (o *Outbox) Add(kind Kind, payload []byte) {
+	if len(o.packed)+len(payload) > MaxMessageBytes {
+		o.Flush()
+	}
+	o.packed.Byte(byte(kind))
+	o.packed.Bytes(payload)
+	if len(payload) >= o.mainBytes {
+		o.main, o.mainBytes = kind, len(payload)
+	}
+}
+
+// Open reports whether a frame has been begun, so that more can ride along cheaply.
+func (o *Outbox) Open() bool { return len(o.packed) > 0 }
+
+// Flush ends the frame that has been begun, if any.
+func (o *Outbox) Flush() {
+	if o.Open() {
+		o.Emit(o.packed, o.main)
+		o.packed, o.mainBytes = o.packed[:0], 0
+	}
+}
+
+// Batch gathers entries of one kind into messages.
+type Batch struct {
+	Writer
+	kind  Kind
+	whole int // bytes that end on an entry
+}
+
+// NewBatch returns an empty batch.
+func NewBatch(kind Kind) Batch { return Batch{kind: kind} }
+
+// End closes the entry just written, and sends the earlier ones if it no longer fits with them.
+func (b *Batch) End(out *Outbox) {
+	if len(b.Writer) > MaxMessageBytes {
+		out.Add(b.kind, b.Writer[:b.whole])
+		b.Writer = append(b.Writer[:0], b.Writer[b.whole:]...)
+	}
+	b.whole = len(b.Writer)
+}
+
+// Flush sends what is left.
+func (b *Batch) Flush(out *Outbox) {
+	if len(b.Writer) > 0 {
+		out.Add(b.kind, b.Writer)
+		b.Writer, b.whole = b.Writer[:0], 0
+	}
+}
