@@ -1,0 +1,159 @@
+// Package disk is the small file interface that the store is written over,
+// and its real implementation: one private, locked folder.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// FS is one flat folder. After a power loss a file's content is certain only
+// as far as Sync covered it, and its name only as far as SyncDir did.
+// A missing file gives an error that wraps fs.ErrNotExist.
+type FS interface {
+	// List returns the files, sorted by name.
+	List() ([]File, error)
+	// ReadFile returns a file's content, which the caller must not change.
+	ReadFile(name string) ([]byte, error)
+	// WriteFile creates or overwrites a file. The caller must not change data afterwards.
+	WriteFile(name string, data []byte) error
+	// Append adds to a file that exists. If it fails, it may have added a part.
+	Append(name string, data []byte) error
+	// Truncate shortens a file.
+	Truncate(name string, size int) error
+	// Sync makes a file's content durable. After a failure, what was pending
+	// must be written again: a second Sync may succeed without saving it.
+	Sync(name string) error
+	// Rename atomically replaces the file called to, if there is one.
+	Rename(from, to string) error
+	Remove(name string) error
+	// SyncDir makes every creation, renaming and removal so far durable.
+	SyncDir() error
+}
+
+// File is one entry of a folder.
+type File struct {
+	Name string
+	Size int
+}
+
+// ErrLocked means that another process has the folder open.
+var ErrLocked = errors.New("another node is using this data folder")
+
+// IsFull reports whether err says that the disk, or the user's share of it, is full.
+func IsFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsGone reports whether err says that a file is missing or that the medium
+// cannot read it, as opposed to a shortage that may pass.
+func IsGone(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// Dir is a real folder.
+type Dir struct {
+	path   string
+	handle *os.File // holds the lock
+}
+
+// Open makes the folder if need be, and locks it until Close or the end of the process.
+func Open(dir string) (*Dir, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	handle, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	d := &Dir{path: dir, handle: handle}
+	if err := d.claim(); err != nil {
+		handle.Close()
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return d, nil
+}
+
+func (d *Dir) claim() error {
+	if err := syscall.Flock(int(d.handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return ErrLocked
+	} else if err != nil {
+		return err
+	}
+	// A folder with files in it may have other uses, so it keeps its mode.
+	if _, err := d.handle.Readdirnames(1); err != io.EOF {
+		return err
+	}
+	if err := d.handle.Chmod(0o700); err != nil {
+		return err
+	}
+	return d.Sync("..") // or a power loss could take the whole new folder
+}
+
+// Close releases the folder.
+func (d *Dir) Close() error { return d.handle.Close() }
+
+// List implements FS.
+func (d *Dir) List() ([]File, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil {
+		return nil, err
+	}
+	files := make([]File, 0, len(entries))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		if info.Mode().IsRegular() {
+			files = append(files, File{entry.Name(), int(info.Size())})
+		}
+	}
+	return files, nil
+}
+
+// ReadFile implements FS.
+func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(name)) }
+
+// WriteFile implements FS.
+func (d *Dir) WriteFile(name string, data []byte) error {
+	return os.WriteFile(d.join(name), data, 0o600)
+}
+
+// Append implements FS.
+func (d *Dir) Append(name string, data []byte) error {
+	f, err := os.OpenFile(d.join(name), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Close())
+}
+
+// Truncate implements FS.
+func (d *Dir) Truncate(name string, size int) error { return os.Truncate(d.join(name), int64(size)) }
+
+// Sync implements FS.
+func (d *Dir) Sync(name string) error {
+	f, err := os.Open(d.join(name))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Rename implements FS.
+func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+
+// Remove implements FS.
+func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
+
+// SyncDir implements FS.
+func (d *Dir) SyncDir() error { return d.handle.Sync() }
+
+func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }

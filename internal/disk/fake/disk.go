@@ -1,0 +1,218 @@
+// Package fake is a disk.FS in memory that fails as real disks may: it loses
+// power between any two operations, fills up, fails syncs and damages files.
+package fake
+
+import (
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+
+	"example.com/cairn/internal/disk"
+)
+
+// Disk is one device's folder. It is not safe for concurrent use.
+type Disk struct {
+	pool *Pool
+	rand *rand.Rand
+
+	files    map[string]*file
+	durable  map[string]*file // the names as of the last SyncDir
+	unsynced []nameChange     // what happened to names since
+	snapshot map[string]*file
+
+	opsLeft      int // until power is lost; negative means never
+	full         bool
+	failSyncs    bool
+	bytesWritten int64
+}
+
+// file is a file's content as a program sees it, and as it is on the medium.
+type file struct {
+	now, synced content
+	dirty       bool
+	// lostFrom and lostTo span bytes that a failed sync gave up on. They still
+	// read back until the power goes, and no later sync saves them.
+	lostFrom, lostTo int
+	spoilt           bool
+}
+
+// content is never changed in place, except that tail grows.
+type content struct {
+	head *blob
+	tail []byte
+}
+
+// nameChange is a creation (no from), a removal (no to) or a renaming.
+type nameChange struct {
+	from, to string
+	file     *file
+}
+
+func contentOf(data []byte) content { return content{head: &blob{data}} }
+
+func (c content) size() int { return len(c.head.data) + len(c.tail) }
+
+func (c content) bytes() []byte {
+	if len(c.tail) == 0 {
+		return slices.Clip(c.head.data)
+	}
+	return slices.Concat(c.head.data, c.tail)
+}
+
+var empty = contentOf(nil)
+
+// List implements disk.FS.
+func (d *Disk) List() ([]disk.File, error) {
+	files := make([]disk.File, 0, len(d.files))
+	for _, name := range d.names() {
+		files = append(files, disk.File{Name: name, Size: d.files[name].now.size()})
+	}
+	return files, nil
+}
+
+// ReadFile implements disk.FS. Unless the file was appended to, nothing is copied.
+func (d *Disk) ReadFile(name string) ([]byte, error) {
+	f, err := d.find(name)
+	if err != nil {
+		return nil, err
+	}
+	return f.now.bytes(), nil
+}
+
+// WriteFile implements disk.FS.
+func (d *Disk) WriteFile(name string, data []byte) error {
+	d.spendOp()
+	f := d.files[name]
+	if f == nil {
+		f = &file{synced: empty}
+		d.files[name] = f
+		d.unsynced = append(d.unsynced, nameChange{to: name, file: f})
+	}
+	data, err := d.fit(name, data)
+	*f = file{now: content{head: d.pool.share(data)}, synced: f.synced, dirty: true}
+	return err
+}
+
+// Append implements disk.FS.
+func (d *Disk) Append(name string, data []byte) error {
+	d.spendOp()
+	f, err := d.find(name)
+	if err != nil {
+		return err
+	}
+	data, err = d.fit(name, data)
+	f.now.tail, f.dirty = append(f.now.tail, data...), true
+	return err
+}
+
+// Truncate implements disk.FS.
+func (d *Disk) Truncate(name string, size int) error {
+	d.spendOp()
+	f, err := d.find(name)
+	if err != nil || size >= f.now.size() {
+		return err
+	}
+	if head := f.now.head.data; size < len(head) {
+		f.now = contentOf(head[:size])
+	} else {
+		f.now.tail = slices.Clip(f.now.tail[:size-len(head)])
+	}
+	f.lostFrom, f.lostTo, f.dirty = min(f.lostFrom, size), min(f.lostTo, size), true
+	return nil
+}
+
+// Sync implements disk.FS.
+func (d *Disk) Sync(name string) error {
+	d.spendOp()
+	f, err := d.find(name)
+	if err != nil {
+		return err
+	}
+	if d.failSyncs {
+		if f.dirty {
+			if f.lostFrom == f.lostTo {
+				f.lostFrom = commonPrefix(f.synced.bytes(), f.now.bytes())
+			}
+			f.lostTo = f.now.size()
+		}
+		return &fs.PathError{Op: "sync", Path: name, Err: syscall.EIO}
+	}
+	f.synced, f.dirty = f.onMedium(), false
+	return nil
+}
+
+// onMedium returns what writing the file back would leave on the medium.
+func (f *file) onMedium() content {
+	if f.lostFrom == f.lostTo {
+		return f.now
+	}
+	data := slices.Clone(f.now.bytes())
+	clear(data[f.lostFrom:f.lostTo])
+	return contentOf(data)
+}
+
+// Rename implements disk.FS.
+func (d *Disk) Rename(from, to string) error { return d.changeName(from, to) }
+
+// Remove implements disk.FS.
+func (d *Disk) Remove(name string) error { return d.changeName(name, "") }
+
+func (d *Disk) changeName(from, to string) error {
+	d.spendOp()
+	f, err := d.find(from)
+	if err != nil {
+		return err
+	}
+	change := nameChange{from, to, f}
+	change.apply(d.files)
+	d.unsynced = append(d.unsynced, change)
+	return nil
+}
+
+func (c nameChange) apply(names map[string]*file) {
+	if c.from != "" {
+		if names[c.from] != c.file {
+			return // it depends on a change that was lost
+		}
+		delete(names, c.from)
+	}
+	if c.to != "" {
+		names[c.to] = c.file
+	}
+}
+
+// SyncDir implements disk.FS.
+func (d *Disk) SyncDir() error {
+	d.spendOp()
+	if d.failSyncs {
+		return &fs.PathError{Op: "sync", Path: ".", Err: syscall.EIO}
+	}
+	for _, change := range d.unsynced {
+		change.apply(d.durable)
+	}
+	d.unsynced = slices.Delete(d.unsynced, 0, len(d.unsynced))
+	return nil
+}
+
+// BytesWritten counts the content written since the disk was made.
+func (d *Disk) BytesWritten() int64 { return d.bytesWritten }
+
+// fit returns the part of data that the disk has room for.
+func (d *Disk) fit(name string, data []byte) (written []byte, err error) {
+	if d.full && len(data) > 0 {
+		data, err = data[:d.rand.IntN(len(data))], &fs.PathError{Op: "write", Path: name, Err: syscall.ENOSPC}
+	}
+	d.bytesWritten += int64(len(data))
+	return data, err
+}
+
+func (d *Disk) find(name string) (*file, error) {
+	if f := d.files[name]; f != nil {
+		return f, nil
+	}
+	return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
+}
+
+func (d *Disk) names() []string { return slices.Sorted(maps.Keys(d.files)) }

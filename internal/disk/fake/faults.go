@@ -1,0 +1,131 @@
+package fake
+
+import (
+	"maps"
+	"slices"
+)
+
+// PowerLoss is the value that a disk panics with once CrashAfter's count is
+// spent. Whoever recovers it drops the store and calls Crash.
+type PowerLoss struct{}
+
+// CrashAfter lets ops more operations that write or sync succeed. The one after
+// panics with PowerLoss instead. A negative count, or Crash, calls that off.
+func (d *Disk) CrashAfter(ops int) { d.opsLeft = ops }
+
+func (d *Disk) spendOp() {
+	if d.opsLeft == 0 {
+		panic(PowerLoss{})
+	}
+	if d.opsLeft > 0 {
+		d.opsLeft--
+	}
+}
+
+// Crash cuts the power. Each unsynced change of name is kept or lost on its
+// own, and each file's unsynced content is kept, lost, cut short or zeroed in part.
+func (d *Disk) Crash() {
+	for _, change := range d.unsynced {
+		if d.rand.IntN(2) == 0 {
+			change.apply(d.durable)
+		}
+	}
+	d.files = d.durable
+	for _, name := range d.names() {
+		f := d.files[name]
+		if f.dirty {
+			f.synced = d.tear(f)
+		}
+		*f = file{now: f.synced, synced: f.synced, spoilt: f.spoilt || f.synced.head != f.now.head}
+		f.now.tail = slices.Clip(f.now.tail)
+	}
+	d.durable, d.unsynced, d.opsLeft = maps.Clone(d.files), nil, -1
+}
+
+func (d *Disk) tear(f *file) content {
+	written := f.onMedium()
+	fate := d.rand.IntN(4)
+	if fate == 0 {
+		return written
+	}
+	if fate == 1 {
+		return f.synced
+	}
+	data := written.bytes()
+	safe := commonPrefix(f.synced.bytes(), data)
+	if safe == len(data) {
+		return written
+	}
+	cut := safe + d.rand.IntN(len(data)-safe)
+	if fate == 2 {
+		return contentOf(data[:cut])
+	}
+	data = slices.Clone(data)
+	clear(data[cut:]) // the new length reached the medium, but not all the bytes
+	return contentOf(data)
+}
+
+func commonPrefix(a, b []byte) (n int) {
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// Wipe empties the disk. A snapshot stays.
+func (d *Disk) Wipe() { d.replace(nil) }
+
+// Snapshot copies the files aside.
+func (d *Disk) Snapshot() { d.snapshot = durableCopy(d.files) }
+
+// Rollback puts the last snapshot back, or an empty folder if there is none.
+func (d *Disk) Rollback() { d.replace(d.snapshot) }
+
+func (d *Disk) replace(files map[string]*file) {
+	d.files = durableCopy(files)
+	d.durable, d.unsynced = maps.Clone(d.files), nil
+}
+
+func durableCopy(files map[string]*file) map[string]*file {
+	copied := make(map[string]*file, len(files))
+	for name, f := range files {
+		c := content{f.now.head, slices.Clip(f.now.tail)}
+		copied[name] = &file{now: c, synced: c, spoilt: f.spoilt}
+	}
+	return copied
+}
+
+// SetFull makes writes fail part of the way with ENOSPC, or succeed again.
+func (d *Disk) SetFull(full bool) { d.full = full }
+
+// FailSyncs makes syncs fail with EIO, or succeed again.
+func (d *Disk) FailSyncs(fail bool) { d.failSyncs = fail }
+
+// Damage inverts one byte of a file, and reports whether there was one.
+func (d *Disk) Damage(name string) bool {
+	f := d.files[name]
+	if f == nil || f.now.size() == 0 {
+		return false
+	}
+	data := slices.Clone(f.now.bytes())
+	data[d.rand.IntN(len(data))] ^= 0xff
+	c := contentOf(data)
+	*f = file{now: c, synced: c, spoilt: true}
+	return true
+}
+
+// Lose makes a file vanish for good, and reports whether there was one.
+func (d *Disk) Lose(name string) bool {
+	lost := d.files[name]
+	delete(d.files, name)
+	maps.DeleteFunc(d.durable, func(_ string, f *file) bool { return f == lost })
+	d.unsynced = slices.DeleteFunc(d.unsynced, func(c nameChange) bool { return c.file == lost })
+	return lost != nil
+}
+
+// Intact reports whether a file exists and holds what WriteFile last put in it,
+// unharmed by Damage or Crash.
+func (d *Disk) Intact(name string) bool {
+	f := d.files[name]
+	return f != nil && !f.spoilt
+}

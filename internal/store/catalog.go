@@ -1,0 +1,303 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+// Limits of the catalog.
+const (
+	MaxItems = 500_000
+	// MaxOwners also bounds the distinct content types. An item with one more
+	// is listed without its type, which its commit still has.
+	MaxOwners = 1<<16 - 1
+
+	pageEntries = 256
+)
+
+// ErrCatalogFull means that MaxItems or MaxOwners is reached.
+var ErrCatalogFull = errors.New("the catalog is full")
+
+// Index numbers items from 0, in the order in which this device learned of them.
+// It holds until the store is closed.
+type Index int32
+
+// Entry is what the catalog knows of an item.
+type Entry struct {
+	Key     item.Key
+	Version item.Version  // the highest known; 0 while only the name is
+	SavedAt time.Duration // device time at which Version was saved
+	Size    int32
+	OwnerID item.DeviceID
+	Place   item.Place
+	Deleted bool
+
+	unlogged  bool // changed since the log was last written
+	unlinked  bool // lost a file since the folder was last synced
+	nameBytes uint8
+	nameAt    uint32
+	owner     uint16
+	kind      uint16
+	held      slotNumber // of the Copy or Pinned body
+}
+
+// Listing is news of an item.
+type Listing struct {
+	Owner, Name, Type string
+	Place             item.Place
+	Version           item.Version
+	Size              int
+	SavedAt           time.Duration
+	Tombstone         *item.Sealed // the verified deletion, if Version is one
+}
+
+// ListingOf returns the news that a verified version amounts to.
+func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
+	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
+	if s.Deleted {
+		l.Tombstone = s
+	}
+	return l
+}
+
+// catalog has no pointer for each item, so the garbage collector passes it by.
+type catalog struct {
+	pages      []*[pageEntries]Entry // so that an entry never moves
+	count      int
+	table      []Index // open addressing on the key's top bits; holds Index+1, at most half full
+	names      []byte
+	owners     stringTable
+	ownerIDs   []item.DeviceID
+	types      stringTable
+	tombstones map[Index][]byte
+	unlogged   []Index
+}
+
+func newCatalog() catalog {
+	c := catalog{table: make([]Index, 64), tombstones: map[Index][]byte{}}
+	c.types.intern(nil)
+	return c
+}
+
+// Len returns how many items are known.
+func (c *catalog) Len() int { return c.count }
+
+// Entry returns the live entry, which the caller must not change.
+func (c *catalog) Entry(i Index) *Entry {
+	return &c.pages[uint32(i)/pageEntries][uint32(i)%pageEntries]
+}
+
+// Name returns the item's name.
+func (c *catalog) Name(i Index) string { return string(c.nameOf(c.Entry(i))) }
+
+// Owner returns the name of the item's owner.
+func (c *catalog) Owner(i Index) string { return c.owners.strings[c.Entry(i).owner] }
+
+// Type returns the item's content type.
+func (c *catalog) Type(i Index) string { return c.types.strings[c.Entry(i).kind] }
+
+// Tombstone returns the signed deletion if the item's version is one, else nil.
+func (c *catalog) Tombstone(i Index) *item.Sealed {
+	if !c.Entry(i).Deleted {
+		return nil
+	}
+	s, _ := item.Parse(c.tombstones[i]) // it parsed when it was learned
+	return s
+}
+
+func (c *catalog) nameOf(e *Entry) []byte { return c.names[e.nameAt:][:e.nameBytes] }
+
+func (c *catalog) isNamed(i Index, owner, name string) bool {
+	return c.Owner(i) == owner && string(c.nameOf(c.Entry(i))) == name
+}
+
+// Find returns the item with this key.
+func (c *catalog) Find(key item.Key) (Index, bool) {
+	for at := c.home(key); c.table[at] != 0; at = c.next(at) {
+		if i := c.table[at] - 1; c.Entry(i).Key == key {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// FindPrefix returns the item for which key>>(64-bits) is top, where bits is 24
+// to 32. It reports false if there is none, or more than one.
+func (c *catalog) FindPrefix(top uint32, bits int) (found Index, ok bool) {
+	shift := 64 - bits
+	for at := c.home(item.Key(top) << shift); c.table[at] != 0; at = c.next(at) {
+		if i := c.table[at] - 1; uint32(c.Entry(i).Key>>shift) == top {
+			if ok {
+				return 0, false
+			}
+			found, ok = i, true
+		}
+	}
+	return found, ok
+}
+
+func (c *catalog) home(key item.Key) int {
+	return int(key >> bits.LeadingZeros64(uint64(len(c.table)-1)))
+}
+
+func (c *catalog) next(at int) int { return (at + 1) & (len(c.table) - 1) }
+
+// Learn adds an item or raises it to a higher version. At the same version it
+// takes only the type, the place and a tombstone; older news changes nothing.
+// It touches no disk.
+func (c *catalog) Learn(l Listing) (Index, error) {
+	if err := l.check(); err != nil {
+		return 0, err
+	}
+	row := l.row()
+	if i, ok := c.Find(row.key); ok && !c.isNamed(i, l.Owner, l.Name) {
+		return 0, fmt.Errorf("%s/%s has the same key as %s", l.Owner, l.Name, c.describe(i))
+	}
+	i, changed, err := c.merge(&row)
+	if changed {
+		c.markUnlogged(i)
+	}
+	return i, err
+}
+
+func (l *Listing) check() error {
+	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxBodyBytes {
+		return errors.New("the version or the size is out of range")
+	}
+	if t := l.Tombstone; t != nil && (!t.Deleted || t.Version != l.Version || t.Owner != l.Owner || t.Name != l.Name) {
+		return errors.New("the tombstone is not a deletion of this item at this version")
+	}
+	return errors.Join(item.CheckOwner(l.Owner), item.CheckName(l.Name), item.CheckType(l.Type))
+}
+
+// row is a listing whose text may still lie in the log's bytes.
+type row struct {
+	key               item.Key
+	owner, name, kind []byte
+	place             item.Place
+	version           item.Version
+	size              int
+	savedAt           time.Duration
+	tombstone         []byte
+}
+
+func (l *Listing) row() row {
+	r := row{key: item.KeyOf(l.Owner, l.Name), owner: []byte(l.Owner), name: []byte(l.Name), kind: []byte(l.Type),
+		place: l.Place, version: l.Version, size: l.Size, savedAt: l.SavedAt}
+	if l.Tombstone != nil {
+		r.tombstone = l.Tombstone.Bytes
+	}
+	return r
+}
+
+func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
+	i, known := c.Find(r.key)
+	if !known {
+		if i, err = c.add(r); err != nil {
+			return 0, false, err
+		}
+	}
+	e := c.Entry(i)
+	if r.version < e.Version {
+		return i, false, nil
+	}
+	before := *e
+	c.raise(i, r.version, r.size, r.savedAt)
+	e.Place = r.place
+	e.kind, _ = c.types.intern(r.kind)
+	if len(r.tombstone) > 0 && !e.Deleted {
+		e.Deleted, e.Size = true, 0
+		c.tombstones[i] = append([]byte(nil), r.tombstone...)
+	}
+	return i, !known || *e != before, nil
+}
+
+// Raise is Learn for a known item, without its text. It reports whether the
+// version was higher, and if so the item no longer counts as deleted.
+func (c *catalog) Raise(i Index, version item.Version, size int, savedAt time.Duration) bool {
+	if version > item.MaxVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, size, savedAt) {
+		return false
+	}
+	c.markUnlogged(i)
+	return true
+}
+
+func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Duration) bool {
+	e := c.Entry(i)
+	if version <= e.Version {
+		return false
+	}
+	if e.Deleted {
+		delete(c.tombstones, i)
+	}
+	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
+	return true
+}
+
+func (c *catalog) add(r *row) (Index, error) {
+	if c.count == MaxItems {
+		return 0, ErrCatalogFull
+	}
+	owner, ok := c.owners.intern(r.owner)
+	if !ok {
+		return 0, ErrCatalogFull
+	}
+	if int(owner) == len(c.ownerIDs) {
+		c.ownerIDs = append(c.ownerIDs, item.IDOf(c.owners.strings[owner]))
+	}
+	if c.count%pageEntries == 0 {
+		c.pages = append(c.pages, new([pageEntries]Entry))
+	}
+	i := Index(c.count)
+	c.count++
+	*c.Entry(i) = Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: uint32(len(c.names)), nameBytes: uint8(len(r.name))}
+	c.names = append(c.names, r.name...)
+	if 2*c.count > len(c.table) {
+		c.table = make([]Index, 2*len(c.table))
+		for earlier := range i {
+			c.insert(earlier)
+		}
+	}
+	c.insert(i)
+	return i, nil
+}
+
+func (c *catalog) insert(i Index) {
+	at := c.home(c.Entry(i).Key)
+	for c.table[at] != 0 {
+		at = c.next(at)
+	}
+	c.table[at] = i + 1
+}
+
+func (c *catalog) markUnlogged(i Index) {
+	if e := c.Entry(i); !e.unlogged {
+		e.unlogged = true
+		c.unlogged = append(c.unlogged, i)
+	}
+}
+
+func (c *catalog) describe(i Index) string { return c.Owner(i) + "/" + c.Name(i) }
+
+// stringTable numbers the few strings that many items share.
+type stringTable struct {
+	strings []string
+	numbers map[string]uint16
+}
+
+func (t *stringTable) intern(text []byte) (number uint16, ok bool) {
+	if number, ok = t.numbers[string(text)]; ok || len(t.strings) == MaxOwners {
+		return number, ok
+	}
+	if t.numbers == nil {
+		t.numbers = map[string]uint16{}
+	}
+	number = uint16(len(t.strings))
+	t.strings = append(t.strings, string(text))
+	t.numbers[t.strings[number]] = number
+	return number, true
+}

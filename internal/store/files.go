@@ -1,0 +1,114 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+)
+
+// damagedSuffix ends the name of a bad file that is kept for a person to look at.
+const damagedSuffix = ".damaged"
+
+// BodyFile is what a body's file name says: KEY_VERSION_BYTES_SAVEDMS.ROLE.
+// No user's text is part of it.
+type BodyFile struct {
+	Name    string
+	Key     item.Key
+	Version item.Version
+	Bytes   int
+	SavedAt time.Duration
+	Role    Role
+}
+
+// BodyFiles lists the bodies of full length in a folder, without opening its store.
+func BodyFiles(folder disk.FS) ([]BodyFile, error) {
+	files, err := folder.List()
+	var bodies []BodyFile
+	for _, file := range files {
+		if body, ok := parseBodyName(file.Name); ok && body.Bytes == file.Size {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies, err
+}
+
+func bodyName(key item.Key, b *Body) string {
+	name := strconv.AppendUint(make([]byte, 0, 80), uint64(key), 16)
+	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), b.SavedAt.Milliseconds()} {
+		name = strconv.AppendInt(append(name, '_'), number, 10)
+	}
+	return string(append(append(name, '.'), b.Role.String()...))
+}
+
+func parseBodyName(name string) (BodyFile, bool) {
+	stem, suffix, _ := strings.Cut(name, ".")
+	role, fields := slices.Index(roleNames[:], suffix), strings.Split(stem, "_")
+	if role < 0 || len(fields) != 4 {
+		return BodyFile{}, false
+	}
+	key, badKey := strconv.ParseUint(fields[0], 16, 64)
+	version, badVersion := strconv.ParseUint(fields[1], 10, 53)
+	size, badSize := strconv.ParseUint(fields[2], 10, 31)
+	ms, badTime := strconv.ParseInt(fields[3], 10, 64)
+	body := BodyFile{name, item.Key(key), item.Version(version), int(size), time.Duration(ms) * time.Millisecond, Role(role)}
+	return body, errors.Join(badKey, badVersion, badSize, badTime) == nil && version > 0
+}
+
+func remove(folder disk.FS, name string) error {
+	if err := folder.Remove(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// unlink removes one of an item's files. It is gone for good after syncDir.
+func (s *Store) unlink(i Index, name string) {
+	if remove(s.fs, name) != nil && !slices.Contains(s.litter, name) {
+		s.litter = append(s.litter, name)
+	}
+	s.markUnlinked(i)
+}
+
+func (s *Store) markUnlinked(i Index) {
+	if e := s.Entry(i); !e.unlinked {
+		e.unlinked = true
+		s.unlinked = append(s.unlinked, i)
+	}
+}
+
+// reuse takes a name off the list of files to remove, as it is about to be written.
+func (s *Store) reuse(name string) {
+	s.litter = slices.DeleteFunc(s.litter, func(litter string) bool { return litter == name })
+}
+
+func (s *Store) syncDir() error {
+	for ; len(s.litter) > 0; s.litter = s.litter[1:] {
+		if err := remove(s.fs, s.litter[0]); err != nil {
+			return s.noteWrite(err)
+		}
+	}
+	if err := s.fs.SyncDir(); err != nil {
+		return s.noteWrite(err)
+	}
+	for _, i := range s.unlinked {
+		s.Entry(i).unlinked = false
+	}
+	s.unlinked = s.unlinked[:0]
+	return nil
+}
+
+// setAside takes a bad file out of use. One that may be the last of its kind is
+// kept. If this fails, the file is found to be bad again after the next Open.
+func (s *Store) setAside(name string, role Role) {
+	if role == Copy {
+		_ = s.fs.Remove(name)
+	} else if s.fs.Rename(name, name+damagedSuffix) == nil {
+		s.report("a %s body was damaged, and is kept as %s", role, name+damagedSuffix)
+	}
+}

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"time"
+
+	"example.com/cairn/internal/identity"
+)
+
+const (
+	formatName    = "format"
+	formatVersion = 1
+	formatLine    = "cairn data format %d\n"
+	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
+)
+
+// Reasons why Open refuses a folder, which it then leaves untouched.
+var (
+	ErrForeign     = errors.New("the data folder is not this device's")
+	ErrNewerFormat = errors.New("the data folder was written by a newer version of cairn")
+)
+
+// header says whose folder this is. It is the text of the format file.
+type header struct {
+	incidentID, device string
+	diskID             uint32
+	created            time.Time // the wall clock at device time 0
+}
+
+func newHeader(id *identity.Identity, wall time.Time, random uint64) header {
+	return header{id.IncidentID, id.Device, max(uint32(random>>32)^uint32(random), 1), wall}
+}
+
+func (h header) encode() []byte {
+	text := fmt.Appendf(nil, headerLines, formatVersion, h.incidentID, h.device, h.diskID, h.created.UnixMicro())
+	return fmt.Appendf(text, "check %08x\n", crc32.Checksum(text, castagnoli))
+}
+
+func parseHeader(text []byte) (h header, ok bool) {
+	var version int
+	var created int64
+	_, err := fmt.Sscanf(string(text), headerLines, &version, &h.incidentID, &h.device, &h.diskID, &created)
+	h.created = time.UnixMicro(created)
+	return h, err == nil && bytes.Equal(h.encode(), text)
+}
+
+// checkFormat reads the first line alone, which is all that later formats keep.
+func checkFormat(text []byte) error {
+	var version int
+	if _, err := fmt.Sscanf(string(text), formatLine, &version); err == nil && version > formatVersion {
+		return fmt.Errorf("%w: it has format %d, and this one reads %d", ErrNewerFormat, version, formatVersion)
+	}
+	return nil
+}
+
+func (h header) checkOwner(id *identity.Identity) error {
+	if h.incidentID != id.IncidentID {
+		return fmt.Errorf("%w: it belongs to another incident (%s, not %s)", ErrForeign, h.incidentID, id.IncidentID)
+	}
+	if h.device != id.Device {
+		return fmt.Errorf("%w: it belongs to %q, not %q", ErrForeign, h.device, id.Device)
+	}
+	return nil
+}

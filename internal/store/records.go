@@ -1,0 +1,157 @@
+package store
+
+import (
+	"math"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// Each record stands alone, so that losing one spoils no other.
+const (
+	recordHeader     = iota + 1 // the format file's text, as a spare
+	recordCheckpoint            // device time and the wall clock
+	recordEntry                 // all that the catalog knows of an item
+	recordBody                  // a body that must be on the disk, and its partner; as a Copy, it need not be
+	recordNote
+	recordNoteDeleted
+)
+
+func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
+
+func (f *frameWriter) checkpoint(c checkpoint) {
+	w := f.record(recordCheckpoint)
+	w.Int(int64(c.now))
+	w.Int(c.wall.UnixMicro())
+}
+
+func (f *frameWriter) entry(c *catalog, i Index) {
+	e, w := c.Entry(i), f.record(recordEntry)
+	w.Fixed(uint64(e.Key), 8)
+	w.String(c.Owner(i))
+	w.Bytes(c.nameOf(e))
+	w.String(c.Type(i))
+	w.Uint(uint64(e.Version))
+	w.Uint(uint64(e.Size))
+	w.Int(int64(e.SavedAt))
+	w.Bytes(c.tombstones[i])
+	if !e.Place.Known {
+		w.Byte(0)
+		return
+	}
+	w.Byte(1)
+	w.Fixed(uint64(e.Place.Lat), 4)
+	w.Fixed(uint64(e.Place.Lon), 4)
+}
+
+func readRow(r *wire.Reader) row {
+	e := row{
+		key:   item.Key(r.Fixed(8)),
+		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
+		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
+		savedAt: time.Duration(r.Int()), tombstone: r.Bytes(item.MaxHeadBytes),
+	}
+	if r.Byte() != 0 {
+		e.place = item.Place{Lat: int32(r.Fixed(4)), Lon: int32(r.Fixed(4)), Known: true}
+	}
+	if len(e.tombstone) > 0 {
+		if _, err := item.Parse(e.tombstone); err != nil {
+			r.Fail()
+		}
+	}
+	return e
+}
+
+func (f *frameWriter) body(key item.Key, b Body) {
+	w := f.record(recordBody)
+	w.Fixed(uint64(key), 8)
+	w.Uint(uint64(b.Version))
+	w.Uint(uint64(b.Bytes))
+	w.Uint(uint64(b.Role))
+	w.Uint(uint64(b.Partner))
+	w.Uint(uint64(b.PartnerDisk))
+	w.Int(int64(b.Since))
+}
+
+// readBody leaves Index unset: the item may not be known yet.
+func readBody(r *wire.Reader) (item.Key, Body) {
+	return item.Key(r.Fixed(8)), Body{
+		Version: item.Version(r.Uint(uint64(item.MaxVersion))), Bytes: int(r.Uint(item.MaxSealedBytes)),
+		Role: Role(r.Uint(uint64(Displaced))), Partner: item.DeviceID(r.Uint(math.MaxUint32)),
+		PartnerDisk: uint32(r.Uint(math.MaxUint32)), Since: time.Duration(r.Int()),
+	}
+}
+
+func (f *frameWriter) note(key string, value []byte) {
+	if value == nil {
+		f.record(recordNoteDeleted).String(key)
+		return
+	}
+	w := f.record(recordNote)
+	w.String(key)
+	w.Bytes(value)
+}
+
+// versionID names a version before its item has an Index.
+type versionID struct {
+	key     item.Key
+	version item.Version
+}
+
+// replay is what reading the log found, besides the catalog and the notes.
+type replay struct {
+	header       []byte
+	checkpoint   *checkpoint
+	bodies       map[versionID]Body
+	end          int // of the last sound frame
+	damagedBytes int // before end
+}
+
+func (s *Store) replay(log []byte) replay {
+	found := replay{bodies: map[versionID]Body{}}
+	for at, records := range frames(log) {
+		r := wire.NewReader(records)
+		for r.More() {
+			s.replayRecord(&r, &found)
+		}
+		if r.OK() {
+			found.damagedBytes += at - found.end
+			found.end = at + frameHeaderBytes + len(records)
+		}
+	}
+	return found
+}
+
+func (s *Store) replayRecord(r *wire.Reader, found *replay) {
+	switch r.Byte() {
+	case recordHeader:
+		found.header = r.Bytes(maxFrameBytes)
+	case recordCheckpoint:
+		if c := (checkpoint{time.Duration(r.Int()), time.UnixMicro(r.Int())}); r.OK() {
+			found.checkpoint = &c
+		}
+	case recordEntry:
+		if e := readRow(r); r.OK() {
+			if _, _, err := s.merge(&e); err != nil {
+				r.Fail()
+			}
+		}
+	case recordBody:
+		if key, b := readBody(r); r.OK() && b.Role == Copy {
+			delete(found.bodies, versionID{key, b.Version})
+		} else if r.OK() {
+			found.bodies[versionID{key, b.Version}] = b
+		}
+	case recordNote:
+		if key, value := r.String(MaxNoteKeyBytes), r.Bytes(MaxNoteValueBytes); r.OK() {
+			s.setNote(key, value)
+		}
+	case recordNoteDeleted:
+		if key := r.String(MaxNoteKeyBytes); r.OK() {
+			s.setNote(key, nil)
+		}
+	default:
+		r.Fail()
+	}
+}
