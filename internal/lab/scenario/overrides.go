@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"math"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +28,8 @@ type Overrides struct {
 	PositionErrorM  *float64
 	CopyBudgetBytes *int64
 	FaultsEvery     *time.Duration
+
+	Progress io.Writer // for warnings and the progress of a slow Load; nil for none
 }
 
 type override struct {
@@ -49,8 +53,9 @@ func (o *Overrides) all() []override {
 	}
 }
 
-// AddFlags adds one flag for each override.
+// AddFlags adds one flag for each override, and sends progress to stderr as a command should.
 func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
+	o.Progress = os.Stderr
 	for _, each := range o.all() {
 		flags.Func(each.name, each.usage, each.set)
 	}
@@ -71,7 +76,7 @@ func (o *Overrides) Set(name, value string) error {
 	return fmt.Errorf("no setting is called %q; there are %s", name, strings.Join(names, ", "))
 }
 
-// apply changes the settings. The seconds must be applied before a built-in scenario is drawn.
+// apply changes the settings.
 func (o Overrides) apply(s *Settings) {
 	if o.Seconds != nil {
 		s.MeasureFromS = s.MeasureFromS * *o.Seconds / s.Seconds
