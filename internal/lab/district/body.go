@@ -29,19 +29,16 @@ type edit struct {
 	seed     uint64
 }
 
-// Editor makes the bodies of the run's writes. Each changes the item's last
-// written body, whatever became of that write. It is for one goroutine.
-type Editor struct {
+// editor makes the bodies of the run's writes. Each changes the item's last
+// written body, whatever became of that write.
+type editor struct {
 	district *District
 	writes   map[int]int
 	edits    map[int][]edit // since the last whole rewrite: far smaller than the bodies
 }
 
-// NewEditor returns an editor that starts from the first bodies.
-func (d *District) NewEditor() *Editor { return &Editor{d, map[int]int{}, map[int][]edit{}} }
-
-// Edit replaces that many bytes of an item in one place, and returns a new copy of the whole body.
-func (e *Editor) Edit(item, changed int) []byte {
+// edit replaces that many bytes of an item in one place, and returns a new copy of the whole body.
+func (e *editor) edit(item, changed int) []byte {
 	e.writes[item]++
 	size, seed := e.district.Items[item].Bytes, e.district.Draw("body", item, e.writes[item])
 	if changed >= size {

@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
 )
 
 // District is a scenario with its devices enrolled. It never changes, so goroutines may share it.
@@ -19,7 +20,12 @@ type District struct {
 	*scenario.Scenario
 	Identities []*identity.Identity // by device
 
-	items map[item.Key]int
+	items    map[item.Key]int
+	existing []int // items, in the catalog's order
+	listings []store.Listing
+	catalog  *store.Template
+	nearest  []int    // by device
+	diskIDs  []uint32 // by device
 }
 
 // New enrols the scenario's devices, with keys drawn from its seed.
@@ -40,7 +46,12 @@ func New(s *scenario.Scenario) (*District, error) {
 	for i, it := range s.Items {
 		d.items[item.KeyOf(d.Owner(i), it.Name)] = i
 	}
-	return d, nil
+	if err := d.listExisting(); err != nil {
+		return nil, err
+	}
+	d.nearest = d.listNearest()
+	d.diskIDs, err = d.listDiskIDs()
+	return d, err
 }
 
 // Secret returns random bytes that depend only on the scenario's seed and the arguments.

@@ -32,12 +32,12 @@ func (c *contender) yield(now time.Duration, t *transmission) {
 
 // transmission is a frame on the air.
 type transmission struct {
-	at       point
-	sender   int
-	end      time.Duration
-	clearAt  time.Duration // when the senders that sensed it may count again
-	serial   uint64
-	bytes    []byte
+	at      point
+	sender  int
+	end     time.Duration
+	clearAt time.Duration // when the senders that sensed it may count again
+	serial  uint64
+	queued
 	overlaps []overlap
 	orphan   bool // its node has stopped
 }
@@ -145,7 +145,7 @@ func (m *Medium) transmit(device int, now time.Duration) *transmission {
 	}
 	t := m.spare[len(m.spare)-1]
 	m.spare = m.spare[:len(m.spare)-1]
-	t.at, t.sender, t.serial, t.bytes = s.at, device, m.sent, frame.bytes
+	t.at, t.sender, t.serial, t.queued = s.at, device, m.sent, frame
 	t.end, t.clearAt = now+duration, firstSlotAfter(now+duration)
 
 	near := 2 * m.longestLink()

@@ -17,8 +17,9 @@ const (
 
 // Delivery is a frame that reached a device.
 type Delivery struct {
-	From  int    // for the lab alone: a node never learns it
-	Bytes []byte // shared by all receivers
+	From    int // for the lab alone, like Purpose: a node never learns it
+	Purpose string
+	Bytes   []byte // shared by all receivers
 }
 
 // Heard appends the frames that a device received during the last step, in order.
@@ -34,7 +35,7 @@ func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 			continue
 		}
 		if uniform(mix(m.seed^lossDraws+t.serial, uint64(device))) >= m.lossChance(device, t, math.Sqrt(squared)) {
-			frames = append(frames, Delivery{t.sender, t.bytes})
+			frames = append(frames, Delivery{t.sender, t.purpose, t.bytes})
 		}
 	}
 	return frames

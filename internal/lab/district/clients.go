@@ -1,0 +1,62 @@
+package district
+
+import (
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// Patience is how long after its wait has run out a client gives a device up as down.
+const Patience = 3 * time.Second
+
+// WriteWait is the wait that the lab's writes ask for. Reads ask for the scenario's deadline.
+const WriteWait = 5 * time.Second
+
+// Clients plays the part of the scenario's clients that is the same over HTTP
+// and in the simulator: they carry floors and edit bodies. It is for one goroutine at a time.
+type Clients struct {
+	editor *editor
+	floors []map[int32]uint64 // by item, then client: the highest version seen
+}
+
+// NewClients returns clients that have seen nothing.
+func (d *District) NewClients() *Clients {
+	return &Clients{&editor{d, map[int]int{}, map[int][]edit{}}, make([]map[int32]uint64, len(d.Items))}
+}
+
+// Begin returns the row of an operation that leaves on time, with a read's floor
+// in Min, and the body of a write. Its outcome is Down until the driver sets another.
+func (c *Clients) Begin(op scenario.Op) (row record.Op, body []byte) {
+	at := record.MsOf(op.At)
+	row = record.Op{Start: at, Sent: at, Client: int32(op.Client), Device: int32(op.Device), Item: int32(op.Item)}
+	switch op.Kind {
+	case scenario.Read:
+		row.Kind, row.Min = record.Read, c.floors[op.Item][row.Client]
+	case scenario.Write:
+		body = c.editor.edit(op.Item, op.Changed)
+		row.Kind, row.Digest = record.Write, record.DigestOf(body)
+	case scenario.Delete:
+		row.Kind = record.Delete
+	}
+	return row, body
+}
+
+// End returns an answered row as the history must have it. A version raises the
+// client's floor. A late answer, below a floor that rose while the read waited,
+// is discarded; one below the floor that the read carried is left for the checker.
+func (c *Clients) End(row record.Op) record.Op {
+	if row.Version == 0 || row.Kind == record.Probe {
+		return row
+	}
+	switch floor := c.floors[row.Item][row.Client]; {
+	case row.Version > floor:
+		if c.floors[row.Item] == nil {
+			c.floors[row.Item] = map[int32]uint64{}
+		}
+		c.floors[row.Item][row.Client] = row.Version
+	case row.Served() && row.Version < floor && row.Version >= row.Min:
+		row.Outcome, row.Version, row.Digest, row.Age = record.OnlyOlder, 0, 0, 0
+	}
+	return row
+}

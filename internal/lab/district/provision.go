@@ -1,0 +1,136 @@
+package district
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/store"
+)
+
+// HeadStart is how long before time 0 the data folders are dated, so that nodes can start before it.
+const HeadStart = 10 * time.Minute
+
+// firstBoot names the owners' run in which the existing items were saved.
+const firstBoot = 1
+
+// Wall returns the true wall clock at a time of the scenario. It is the same in every run.
+func Wall(t time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(t) }
+
+// listExisting makes the catalog of the items that were saved before the run.
+func (d *District) listExisting() (err error) {
+	for i, it := range d.Items {
+		if it.Exists {
+			version := uint64(Wall(-HeadStart).Unix())<<item.VersionRandomBits | d.Draw("version", i, 0)%(1<<item.VersionRandomBits)
+			d.existing = append(d.existing, i)
+			d.listings = append(d.listings, store.Listing{
+				Owner: d.Owner(i), Name: it.Name, Type: ContentType, Place: it.Place(),
+				Version: item.Version(version), Size: it.Bytes, SavedAt: HeadStart,
+			})
+		}
+	}
+	d.catalog, err = store.NewTemplate(d.listings)
+	return err
+}
+
+// listNearest returns each device's nearest other at time 0, or -1.
+func (d *District) listNearest() []int {
+	at := d.Movement.Cursor().Positions(0)
+	nearest := make([]int, len(at))
+	for a := range at {
+		nearest[a] = -1
+		least := math.Inf(1)
+		for b := range at {
+			if step := at[a].Sub(at[b]); a != b && step.X*step.X+step.Y*step.Y < least {
+				nearest[a], least = b, step.X*step.X+step.Y*step.Y
+			}
+		}
+	}
+	return nearest
+}
+
+// recordFirstWrites starts the history with a saved write of each existing item.
+func (r *Recorder) recordFirstWrites() {
+	d := r.district
+	for index, i := range d.existing {
+		owner := int32(d.Items[i].Owner)
+		r.Op(record.Op{
+			Kind: record.Write, Outcome: record.Saved, Client: owner, Device: owner, Item: int32(i),
+			Version: uint64(d.listings[index].Version), Digest: record.DigestOf(d.FirstBody(i)),
+		})
+	}
+}
+
+// Provision fills a device's empty data folder as it is at time 0: the whole
+// catalog, its own items, and backups for the devices to which it is nearest.
+func (d *District) Provision(device int, folder disk.FS) (err error) {
+	s, err := d.catalog.Open(folder, d.Identities[device], Wall(-HeadStart), d.Draw("disk", device, 0))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	for index, i := range d.existing {
+		listing, owner := &d.listings[index], d.Items[i].Owner
+		partner := owner
+		if device == owner {
+			partner = d.nearest[owner]
+		} else if device != d.nearest[owner] {
+			continue
+		}
+		body := store.Body{Index: store.Index(index), Version: listing.Version, Role: store.Pinned, Since: listing.SavedAt}
+		if partner >= 0 {
+			body.Partner, body.PartnerDisk = d.Identities[partner].DeviceID, d.diskIDs[partner]
+		}
+		commit := item.Commit{Name: listing.Name, Type: listing.Type, Place: listing.Place, Version: listing.Version, Boot: firstBoot}
+		if err := s.Put(body, d.Identities[owner].Seal(commit, d.FirstBody(i))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listDiskIDs finds out on scratch disks what Provision will call each disk:
+// a backup names its partner's, which may be on another machine.
+func (d *District) listDiskIDs() (ids []uint32, err error) {
+	pool := fake.NewPool()
+	for device := range d.Identities {
+		s, err := store.Open(pool.NewDisk(0), d.Identities[device], Wall(-HeadStart), d.Draw("disk", device, 0))
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, s.DiskID())
+	}
+	return ids, nil
+}
+
+// Bodies lists the whole versions that really lie in a device's folder. It skips
+// files that are torn or damaged. The digest function may stand in for hashing a body.
+func (d *District) Bodies(device int, folder disk.FS, digest func(item int, body []byte) record.Digest) (rows []record.Body, err error) {
+	files, err := store.BodyFiles(folder)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		content, err := folder.ReadFile(file.Name)
+		if err != nil {
+			return nil, err
+		}
+		i, known := d.ItemOf(file.Key)
+		sealed, err := item.Parse(content)
+		if !known || err != nil || sealed.Version != file.Version || d.Identities[device].VerifyCommit(&sealed.Commit) != nil {
+			continue
+		}
+		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version)}
+		if !sealed.Deleted {
+			if row.Digest = digest(i, sealed.Body); row.Digest != record.Shorten(sealed.Digest) {
+				continue
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}

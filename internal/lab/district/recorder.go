@@ -1,0 +1,98 @@
+package district
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+)
+
+// keptClaims is how many of the recent holdings are kept to draw spot checks from.
+const keptClaims = 4096
+
+// Recorder turns what nodes and the air report into a run's rows. Its own
+// methods are for one goroutine at a time.
+type Recorder struct {
+	*record.Writer
+	district *District
+	random   *rand.Rand
+	claims   []record.Holding
+	airtime  map[string]time.Duration // booked so far
+}
+
+// NewRecorder starts the records of a run in dir, or in memory alone if dir is
+// empty, with the writes of time 0. For a folder it hashes the scenario. Both take seconds on a large one.
+func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder, error) {
+	setup := record.Setup{
+		Scenario: d.Name, Seed: int64(d.Seed), Policy: policy, Plain: plain, Live: live, Devices: d.Devices(),
+		MeasureFrom: record.MsOf(d.MeasureFrom()), ReadDeadline: record.MsOf(d.ReadDeadline()),
+		RangeM: d.Radio.RangeM, BudgetBytes: d.CopyBudgetBytes,
+	}
+	for _, it := range d.Items {
+		setup.Items = append(setup.Items, record.Item{Owner: int32(it.Owner), Bytes: int32(it.Bytes)})
+	}
+	var err error
+	if dir != "" {
+		if setup.ScenarioHash, err = d.Hash(); err != nil {
+			return nil, err
+		}
+	}
+	writer, err := record.NewWriter(dir, setup)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recorder{Writer: writer, district: d, random: rand.New(rand.NewPCG(d.Draw("probes", 0, 0), 0))}
+	r.recordFirstWrites()
+	return r, nil
+}
+
+// Reported records what a node said of its holdings and its group. Items that are not the scenario's are left out.
+func (r *Recorder) Reported(at time.Duration, device int, holdings []core.Holding, regroups int) {
+	for _, h := range holdings {
+		i, ok := r.district.ItemOf(h.Key)
+		if !ok {
+			continue
+		}
+		row := record.Holding{
+			At: record.MsOf(at), Device: int32(device), Item: int32(i), Version: uint64(h.Version),
+			State: record.State(h.State), Pinned: h.Pinned, Fetched: h.Fetched,
+		}
+		r.Holding(row)
+		if len(r.claims) < keptClaims {
+			r.claims = append(r.claims, row)
+		} else {
+			r.claims[r.random.IntN(keptClaims)] = row
+		}
+	}
+	for range regroups {
+		r.Regroup(record.Regroup{At: record.MsOf(at), Device: int32(device)})
+	}
+}
+
+// Probe draws a spot check of a holding that was reported lately: the row of a
+// read to send with wait=0 and min=0. Nodes count it as demand, so send one a second.
+func (r *Recorder) Probe(at time.Duration) (row record.Op, ok bool) {
+	if len(r.claims) == 0 {
+		return row, false
+	}
+	claim, now := r.claims[r.random.IntN(len(r.claims))], record.MsOf(at)
+	return record.Op{Kind: record.Probe, Client: -1, Device: claim.Device, Item: claim.Item, Start: now, Sent: now}, true
+}
+
+// Second records the positions, and the airtime of the second that has just
+// ended. Call it at every whole second of the air, from 0.
+func (r *Recorder) Second(air *medium.Medium, positions []mobility.Point) {
+	r.Positions(func(device int) (x, y float64) { return positions[device].X, positions[device].Y })
+	total := air.Airtime()
+	for _, purpose := range slices.Sorted(maps.Keys(total)) {
+		if used := total[purpose] - r.airtime[purpose]; used > 0 {
+			r.Airtime(record.MsOf(air.Now()-time.Second), purpose, used)
+		}
+	}
+	r.airtime = total
+}
