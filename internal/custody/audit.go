@@ -1,0 +1,228 @@
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// auditEvery is how often partners in reach compare and re-read what they share.
+	auditEvery = 5 * time.Minute
+	// auditDelay lets an exchange end, and others join it, before an audit that it calls for.
+	auditDelay = 3 * time.Second
+	// An audit that gets no answer rests, so that a one-way link costs little.
+	auditRetries = 6
+	auditRest    = 5 * time.Second
+	// confirmedFor is how recent the word of a partner must be for a surplus backup to go.
+	confirmedFor = 2 * time.Minute
+
+	claimsPerMessage = 32
+)
+
+type verdict byte
+
+const (
+	holding   verdict = iota + 1
+	lacking           // the claimant has no second holder here
+	released          // the owner's word: a later version follows it, or another device has it
+	displaced         // the owner's word: a higher version was signed without knowledge of it
+)
+
+// audit tells one device, a message at a time, what this one holds with it or for it.
+type audit struct {
+	left, sent []store.Body
+	token      uint64
+	message    []byte // nil between messages
+	sendAt     time.Duration
+	retries    int
+	answerer   incarnation
+}
+
+func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
+	p := k.partner(now, id)
+	p.auditAt = min(p.auditAt, now+auditDelay)
+}
+
+func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
+	peer, inReach := findPeer(peers, p.id)
+	if !inReach || p.audit != nil {
+		return
+	}
+	if p.audited && peer.Session != p.known.session {
+		p.audited, p.auditAt = false, now
+	}
+	if !p.audited {
+		p.auditAt = min(p.auditAt, now+auditRest)
+	}
+	if now < p.auditAt || peer.Quality < usableLink {
+		return
+	}
+	p.audit, p.auditAt = &audit{sendAt: now}, now+k.jittered(auditEvery)
+	for _, b := range k.bodies() {
+		if b.Role == store.Pinned && b.Partner == p.id || k.store.Entry(b.Index).OwnerID == p.id {
+			p.audit.left = append(p.audit.left, b)
+		}
+	}
+}
+
+func (k *Keeper) stepAudits(now time.Duration) {
+	for _, p := range k.partners {
+		a := p.audit
+		if a == nil {
+			continue
+		}
+		if a.message == nil {
+			k.composeClaim(now, p)
+		}
+		if now >= a.sendAt {
+			if a.retries == 0 {
+				p.audit, p.auditAt = nil, now+auditRest
+				continue
+			}
+			k.host.Send(a.message)
+			a.retries--
+			a.sendAt = now + k.jittered(calmRetry)
+		}
+		k.wakeBy(a.sendAt)
+	}
+}
+
+// composeClaim reads each body that it names, and so finds damage too.
+func (k *Keeper) composeClaim(now time.Duration, p *partner) {
+	a := p.audit
+	a.token, a.sent, a.sendAt, a.retries = k.newToken(), nil, now, auditRetries
+	w := message(opClaim, p.id, a.token)
+	writeFlag(&w, now < p.prodUntil)
+	for len(a.left) > 0 && len(a.sent) < claimsPerMessage {
+		b := a.left[0]
+		a.left = a.left[1:]
+		if s, err := k.store.Get(b.Index, b.Version); err == nil {
+			w.Fixed(uint64(k.store.Entry(b.Index).Key), 8)
+			writeVersion(&w, b.Version)
+			w.Fixed(uint64(s.Boot), 4)
+			a.sent = append(a.sent, b)
+		}
+	}
+	a.message = w
+}
+
+func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
+	if readFlag(r) {
+		k.auditSoon(now, from)
+	}
+	w := message(opVerdict, from, token)
+	k.incarnation().write(&w)
+	for n := 0; r.More() && n < claimsPerMessage; n++ {
+		key, claimed := item.Key(r.Fixed(8)), item.Commit{Version: readVersion(r), Boot: uint32(r.Fixed(4))}
+		if r.OK() {
+			w.Byte(byte(k.judge(now, from, key, &claimed)))
+		}
+	}
+	if r.OK() {
+		k.host.Send(w)
+	}
+}
+
+// judge answers one claim. A claim may be a replay, so all that it leaves behind
+// is a hint of whom to try first.
+func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, claimed *item.Commit) verdict {
+	if w := k.writing(key); w != nil && w.sealed != nil && w.sealed.Version == claimed.Version {
+		return holding
+	}
+	i, known := k.store.Find(key)
+	var mine *item.Sealed
+	var held store.Body
+	if known {
+		if held, _ = k.store.Held(i); held.Role == store.Pinned {
+			mine = k.head(i)
+		}
+	}
+	if mine == nil || mine.Version < claimed.Version || held.Partner == 0 {
+		k.hint(key, from)
+	}
+	switch owner := known && k.owns(i) && !k.host.Twin(); {
+	case mine == nil || mine.Version < claimed.Version:
+		return lacking
+	case mine.Version == claimed.Version:
+		if owner && k.surplus(now, held, from) {
+			return released
+		}
+		return holding
+	case !owner:
+		return lacking
+	case mine.Follows(claimed):
+		return released
+	}
+	return displaced
+}
+
+// surplus reports whether the owner can do without a claimant's backup of its held body.
+func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.DeviceID) bool {
+	key := k.store.Entry(held.Index).Key
+	if held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
+		return false
+	}
+	p := k.partner(now, held.Partner)
+	last, disk, session, ok := k.host.Word(p.id)
+	if !ok || !p.audited || p.known != (incarnation{session, disk}) || now-last > confirmedFor {
+		return false
+	}
+	// A backup outside the group is worth more than one within, so the member's goes instead.
+	peers := k.host.Peers()
+	partner, _ := findPeer(peers, held.Partner)
+	if outsider, inReach := findPeer(peers, claimant); inReach && partner.Member && !outsider.Member {
+		k.swap(now, held, claimant)
+		return false
+	}
+	return true
+}
+
+func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
+	for _, p := range k.partners {
+		a := p.audit
+		if p.id != from || a == nil || a.token != token || a.message == nil {
+			continue
+		}
+		answerer, verdicts := readIncarnation(r), r.Raw(len(a.sent))
+		if !r.OK() {
+			return
+		}
+		for n, b := range a.sent {
+			k.obey(from, b, verdict(verdicts[n]))
+		}
+		restarted := a.answerer != incarnation{} && a.answerer != answerer
+		a.message, a.answerer, p.prodUntil = nil, answerer, 0
+		switch {
+		case restarted:
+			p.audit, p.audited, p.auditAt = nil, false, now
+		case len(a.left) == 0:
+			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
+			k.notePartner(p)
+			k.counters["audits"]++
+		}
+	}
+}
+
+// obey acts on a verdict, unless the body has been placed anew since the claim.
+func (k *Keeper) obey(from item.DeviceID, b store.Body, v verdict) {
+	e := *k.store.Entry(b.Index)
+	if held, _ := k.store.Held(b.Index); held != b && (b.Role != store.Displaced || held.Version == b.Version) {
+		return
+	}
+	switch {
+	case v == lacking && b.Role == store.Pinned && b.Partner == from:
+		k.orphan(b)
+	case from != e.OwnerID:
+	case v == displaced && b.Role == store.Pinned && b.Version < e.Version:
+		b.Role = store.Displaced
+		k.update(b)
+	case v == released && (b.Role == store.Displaced || e.Deleted):
+		k.remove(b)
+	case v == released:
+		k.update(store.Body{Index: b.Index, Version: b.Version, Role: store.Copy})
+		k.counters["backups_released"]++
+	}
+}

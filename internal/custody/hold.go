@@ -1,0 +1,233 @@
+package custody
+
+import (
+	"errors"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// recheckEvery is how often an owner tries again to get level with its own items.
+const recheckEvery = 10 * time.Second
+
+// ErrNoRoom means that a version cannot be kept beside the saved body that it displaces.
+var ErrNoRoom = errors.New("no room beside a displaced body")
+
+// Learned takes the news that an item has a higher version, or was deleted.
+// News is unsigned, so by itself it never releases a pinned body.
+func (k *Keeper) Learned(now time.Duration, i store.Index) {
+	held, _ := k.store.Held(i)
+	if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self || held.Version != 0 && held.Role == store.Pinned {
+		k.learned = append(k.learned, i)
+		k.wakeBy(now)
+	}
+}
+
+// Admit stores a verified body of the catalog's version in the role that it
+// deserves. If this device owns the item and saved its lower version later,
+// that one stays held until it has been reissued.
+func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
+	e := *k.store.Entry(i)
+	if v := k.collecting(e.Key); v != nil && v.version == s.Version {
+		k.host.Abandon(e.Key)
+		k.Collected(now, s)
+	}
+	held, _ := k.store.Held(i)
+	if held.Version >= s.Version {
+		return nil
+	}
+	b := store.Body{Index: i, Version: s.Version, Role: store.Copy, Since: now}
+	switch {
+	case e.OwnerID != k.self:
+		if k.displace(i, s) && !k.host.MakeRoom(len(s.Bytes)) {
+			return ErrNoRoom
+		}
+	case k.outranks(i, s, e.SavedAt):
+		b.Role = store.Displaced
+		defer k.reissue(now, i)
+		return k.put(b, s)
+	default:
+		b.Role = store.Pinned
+		k.counters["items_recovered"]++
+	}
+	return k.install(b, s)
+}
+
+// reconcile acts on an item whose catalog entry may be ahead of its body.
+func (k *Keeper) reconcile(now time.Duration, i store.Index) {
+	e := *k.store.Entry(i)
+	held, _ := k.store.Held(i)
+	if held.Version >= e.Version {
+		return
+	}
+	switch {
+	case e.OwnerID == k.self:
+		k.regain(now, i)
+	case e.Deleted:
+		tombstone := k.store.Tombstone(i)
+		if held.Version != 0 && !k.displace(i, tombstone) {
+			k.remove(held)
+		}
+		k.dropFollowed(i, tombstone)
+	case held.Version != 0 && held.Role == store.Pinned:
+		k.auditSoon(now, e.OwnerID)
+	}
+}
+
+// install makes s the held body of its item.
+func (k *Keeper) install(b store.Body, s *item.Sealed) error {
+	b.Version = s.Version
+	k.displace(b.Index, s)
+	if err := k.put(b, s); err != nil {
+		return err
+	}
+	k.dropFollowed(b.Index, s)
+	return nil
+}
+
+// displace sets the item's pinned body aside if s was signed without knowledge
+// of it, and reports whether it had to.
+func (k *Keeper) displace(i store.Index, s *item.Sealed) bool {
+	held, ok := k.store.Held(i)
+	if !ok || held.Role != store.Pinned || held.Version >= s.Version {
+		return false
+	}
+	old := k.head(i)
+	if old == nil || s.Follows(&old.Commit) {
+		return false
+	}
+	held.Role = store.Displaced
+	k.update(held)
+	return true
+}
+
+// dropFollowed removes the displaced bodies that the owner had seen when it signed s.
+func (k *Keeper) dropFollowed(i store.Index, s *item.Sealed) {
+	for _, b := range k.bodies() {
+		if b.Index != i || b.Role != store.Displaced {
+			continue
+		}
+		if old, err := k.store.Get(i, b.Version); err == nil && s.Follows(&old.Commit) {
+			k.remove(b)
+		}
+	}
+}
+
+// noticeDamage starts to mend the pinned bodies that the store has found missing or damaged.
+func (k *Keeper) noticeDamage(now time.Duration) {
+	for _, b := range k.store.Lost() {
+		k.keptValid = false
+		k.counters["bodies_lost"]++
+		if b.Partner != 0 {
+			k.prod(now, b.Partner)
+		}
+		k.Learned(now, b.Index)
+	}
+}
+
+// noticeStrandedBodies finishes the steps that a crash or a disk error cut short.
+func (k *Keeper) noticeStrandedBodies(now time.Duration) {
+	if now < k.recheckAt {
+		return
+	}
+	k.recheckAt = now + recheckEvery
+	for _, b := range k.bodies() {
+		e := *k.store.Entry(b.Index)
+		held, _ := k.store.Held(b.Index)
+		switch {
+		case b.Role == store.Pinned && b.Version > e.Version:
+			if s := k.head(b.Index); s != nil {
+				k.announce(s, b.Since)
+			}
+		case b.Role == store.Displaced && b.Version == e.Version && held.Version == 0:
+			b.Role = store.Pinned
+			k.update(b)
+		case b.Role == store.Pending && b.Version < e.Version && k.writing(e.Key) == nil:
+			k.remove(b)
+		case e.OwnerID == k.self || e.Deleted:
+			k.reconcile(now, b.Index)
+		}
+	}
+}
+
+// index returns an item's place in the catalog, and enters its name if that is new.
+func (k *Keeper) index(c *item.Commit) (store.Index, error) {
+	if i, ok := k.store.Find(c.Key()); ok {
+		return i, nil
+	}
+	return k.store.Learn(store.Listing{Owner: c.Owner, Name: c.Name, Type: c.Type, Place: c.Place})
+}
+
+// announce makes a saved version known, unless it already is.
+func (k *Keeper) announce(s *item.Sealed, savedAt time.Duration) {
+	if i, ok := k.store.Find(s.Key()); ok {
+		if e := k.store.Entry(i); e.Version > s.Version || e.Version == s.Version && e.Deleted == s.Deleted {
+			return
+		}
+	}
+	l := store.Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
+	if s.Deleted {
+		l.Tombstone = s
+	}
+	k.host.Announce(l)
+}
+
+// head returns the held body of an item, or nil.
+func (k *Keeper) head(i store.Index) *item.Sealed {
+	held, ok := k.store.Held(i)
+	if !ok {
+		return nil
+	}
+	s, _ := k.store.Get(i, held.Version) // noticeDamage hears of a failure
+	return s
+}
+
+func (k *Keeper) headOf(key item.Key) *item.Sealed {
+	if i, ok := k.store.Find(key); ok {
+		return k.head(i)
+	}
+	return nil
+}
+
+// bodyOf returns a version if this device has it in any role, or nil.
+func (k *Keeper) bodyOf(key item.Key, version item.Version) *item.Sealed {
+	i, ok := k.store.Find(key)
+	if !ok {
+		return nil
+	}
+	if s := k.store.Tombstone(i); s != nil && s.Version == version {
+		return s
+	}
+	s, _ := k.store.Get(i, version)
+	return s
+}
+
+// put stores s as b, writing its bytes only if they are not here already.
+func (k *Keeper) put(b store.Body, s *item.Sealed) error {
+	if held, _ := k.store.Held(b.Index); b.Role != store.Copy || held.Version != 0 && held.Role != store.Copy {
+		k.keptValid = false
+	}
+	if _, err := k.store.Get(b.Index, b.Version); err == nil {
+		return k.counted(k.store.Update(b))
+	}
+	return k.counted(k.store.Put(b, s))
+}
+
+// update and remove leave a disk error to the next audit or review, which finds the same work again.
+func (k *Keeper) update(b store.Body) {
+	k.keptValid = false
+	_ = k.counted(k.store.Update(b))
+}
+
+func (k *Keeper) remove(b store.Body) {
+	k.keptValid = false
+	_ = k.counted(k.store.Remove(b.Index, b.Version))
+}
+
+func (k *Keeper) counted(err error) error {
+	if err != nil {
+		k.counters["disk_errors"]++
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package custody
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// Host is what custody needs from the rest of the node. Its methods may call
+// back into the Keeper.
+type Host interface {
+	// Send broadcasts one wire.Custody message at once. It may be lost. The
+	// payload is never changed afterwards.
+	Send(payload []byte)
+	// Peers lists the neighbours, best first.
+	Peers() []Peer
+	// Word gives the latest news of any device, direct or passed on.
+	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
+	// Level reports whether the catalog has been levelled since the start.
+	Level() bool
+	// Alone reports whether nobody was heard soon after the start, or lately.
+	Alone() bool
+	// Twin reports whether another live device has this one's name.
+	Twin() bool
+	// Stage lets a device that names this exact version pull it, as a delta
+	// from previous if it can. Previous may be nil.
+	Stage(s, previous *item.Sealed)
+	Unstage(key item.Key)
+	// Collect pulls a staged version, whose sealed form has size bytes, until it
+	// ends in Keeper.Collected or is abandoned.
+	Collect(key item.Key, version item.Version, size int, from item.DeviceID, urgent bool)
+	Abandon(key item.Key)
+	// Recover fetches the catalog's version from anywhere, and ends in Keeper.Admit.
+	Recover(i store.Index)
+	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
+	Announce(store.Listing)
+	// MakeRoom evicts copies so that a backup of this size fits the budget.
+	MakeRoom(bytes int) bool
+}
+
+// Peer is a device in direct reach.
+type Peer struct {
+	ID      item.DeviceID
+	Session uint32 // changes at each of its starts
+	Disk    uint32
+	Quality float64 // the chance that a frame gets across
+	Member  bool    // of this device's group
+}
+
+// Config is what a Keeper works with.
+type Config struct {
+	Store         *store.Store
+	Identity      *identity.Identity
+	Host          Host
+	Rand          *rand.Rand // seeded afresh at every start
+	Budget        int64      // bytes for copies and backups together
+	Session       uint32     // this device's, as its peers see it
+	BitsPerSecond int        // the radio's
+}
+
+// Status describes what is in this device's custody.
+type Status struct {
+	Backups   int          // of other owners' items
+	Displaced []store.Body // saved bodies that their owner wrote over without having seen them
+	Risks     []string     // sentences, one for each thing that puts a promise at risk
+	Counters  map[string]uint64
+}

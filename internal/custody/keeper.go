@@ -1,0 +1,161 @@
+package custody
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// reviewEvery is how often the keeper looks over its partners and backups.
+const reviewEvery = time.Second
+
+// Keeper is one device's custody. Every body that is not a mere copy enters
+// and leaves the store through it.
+type Keeper struct {
+	store         *store.Store
+	identity      *identity.Identity
+	host          Host
+	rand          *rand.Rand
+	budget        int64
+	bitsPerSecond int
+	self          item.DeviceID
+	session       uint32
+	boot          uint32 // marks the commits of this run
+
+	writes  []*write // in order of arrival
+	results []Result
+	keys    []string // idempotency notes, oldest first
+
+	backups  []*placement
+	hints    map[item.Key]item.DeviceID // who may already hold an item that needs a backup
+	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
+	shunned  map[item.DeviceID]shun
+	airFree  time.Duration // when backups will have used no more than their share of the air
+	handover handover
+
+	reservations []*reservation
+	diskFailed   time.Duration // until when this device takes no backups
+	partners     []*partner
+
+	kept      []store.Body // see bodies
+	keptValid bool
+	learned   []store.Index // items whose news awaits the next step
+
+	wake, reviewAt, recheckAt time.Duration
+	counters                  map[string]uint64
+}
+
+// New takes over what the store holds, and resumes unconfirmed writes.
+func New(c Config, now time.Duration) *Keeper {
+	k := &Keeper{
+		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
+		budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
+		self:     item.IDOf(c.Identity.Device),
+		boot:     c.Rand.Uint32(),
+		hints:    map[item.Key]item.DeviceID{},
+		resting:  map[item.Key]time.Duration{},
+		shunned:  map[item.DeviceID]shun{},
+		counters: map[string]uint64{},
+		wake:     now, reviewAt: now, diskFailed: now,
+	}
+	k.resumeWrites()
+	k.loadKeys()
+	k.loadPartners()
+	for i := range store.Index(k.store.Len()) {
+		if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self {
+			k.learned = append(k.learned, i)
+		}
+	}
+	return k
+}
+
+// Step does what is due, and returns when to step again.
+func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
+	if now < k.wake {
+		return k.wake
+	}
+	k.wake = now + reviewEvery
+	for len(k.learned) > 0 {
+		learned := k.learned
+		k.learned = nil
+		for _, i := range learned {
+			k.reconcile(now, i)
+		}
+	}
+	if now >= k.reviewAt {
+		k.reviewAt = now + reviewEvery
+		k.review(now)
+	}
+	k.wakeBy(k.reviewAt)
+	k.stepWrites(now, wall)
+	k.stepBackups(now)
+	k.stepAudits(now)
+	k.expireReservations(now)
+	return k.wake
+}
+
+func (k *Keeper) wakeBy(t time.Duration) { k.wake = min(k.wake, t) }
+
+func (k *Keeper) review(now time.Duration) {
+	k.noticeDamage(now)
+	k.noticeStrandedBodies(now)
+	k.watchPartners(now)
+	k.startBackups(now)
+}
+
+// bodies lists every body that is not a mere copy. The slice is never changed,
+// so a caller may alter the store while it ranges over it.
+func (k *Keeper) bodies() []store.Body {
+	if !k.keptValid {
+		k.kept, k.keptValid = nil, true
+		for b := range k.store.Bodies() {
+			if b.Role != store.Copy {
+				k.kept = append(k.kept, b)
+			}
+		}
+	}
+	return k.kept
+}
+
+func (k *Keeper) owns(i store.Index) bool { return k.store.Entry(i).OwnerID == k.self }
+
+// current reports whether b is pinned and the highest version known.
+func (k *Keeper) current(b store.Body) bool {
+	return b.Role == store.Pinned && b.Version == k.store.Entry(b.Index).Version
+}
+
+// highest returns the highest version known of an item, or 0.
+func (k *Keeper) highest(key item.Key) item.Version {
+	if i, ok := k.store.Find(key); ok {
+		return k.store.Entry(i).Version
+	}
+	return 0
+}
+
+// airtime is how long the radio needs for this many bytes, with the air to itself.
+func (k *Keeper) airtime(bytes int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(k.bitsPerSecond)
+}
+
+// jittered spreads retries, so that devices that collided once do not again.
+func (k *Keeper) jittered(d time.Duration) time.Duration {
+	return d*3/4 + time.Duration(k.rand.Int64N(int64(d/2)))
+}
+
+func (k *Keeper) newToken() uint64 { return max(k.rand.Uint64(), 1) }
+
+func findPeer(peers []Peer, id item.DeviceID) (Peer, bool) {
+	if n := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id }); n >= 0 {
+		return peers[n], true
+	}
+	return Peer{}, false
+}
+
+// without returns a new slice, so that a loop over the old one can go on.
+func without[T comparable](list []T, gone T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return v == gone })
+}

@@ -1,0 +1,106 @@
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// op says what a message is. Every message starts with its op, its addressee
+// and the random token of the exchange. Whatever changes a device's mind echoes
+// a token or ticket that it drew itself, so duplicates and replays do no harm.
+type op byte
+
+const (
+	opAsk     op = iota + 1 // key, version (0 if not yet signed), size: is there room?
+	opAccept                // ticket, highest version known: room is reserved
+	opRefuse                // refusal
+	opOffer                 // ticket, version, whether it is saved, age: come and get it
+	opWorking               // the body is being collected
+	opStored                // version, age, session, disk: it is synced here
+	opClaim                 // whether to claim back, then key, version and boot of each body held
+	opVerdict               // session, disk, then a verdict for each
+)
+
+// anyone addresses a message to all who hear it.
+const anyone item.DeviceID = 0
+
+type refusal byte
+
+const (
+	refuseNoRoom refusal = iota + 1
+	refuseSuperseded
+	refuseUnknownTicket
+)
+
+// maxAge keeps a received age from overflowing device time.
+const maxAge = 50 * 365 * 24 * time.Hour
+
+// Hear takes one wire.Custody message. It does not keep the payload.
+func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
+	r := wire.NewReader(payload)
+	kind, to, token := op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
+	if !r.OK() || from == k.self || to != k.self && (to != anyone || kind != opAsk) {
+		return
+	}
+	switch kind {
+	case opAsk:
+		k.hearAsk(now, from, token, to == anyone, &r)
+	case opOffer:
+		k.hearOffer(now, from, token, &r)
+	case opAccept, opRefuse, opWorking, opStored:
+		k.hearReply(now, from, token, kind, &r)
+	case opClaim:
+		k.hearClaim(now, from, token, &r)
+	case opVerdict:
+		k.hearVerdict(now, from, token, &r)
+	}
+	k.wakeBy(now)
+}
+
+func message(kind op, to item.DeviceID, token uint64) wire.Writer {
+	w := make(wire.Writer, 0, 48)
+	w.Byte(byte(kind))
+	w.Fixed(uint64(to), 4)
+	w.Fixed(token, 8)
+	return w
+}
+
+func writeVersion(w *wire.Writer, v item.Version) { w.Uint(uint64(v)) }
+
+func readVersion(r *wire.Reader) item.Version {
+	return item.Version(r.Uint(uint64(item.MaxVersion)))
+}
+
+func writeAge(w *wire.Writer, age time.Duration) {
+	w.Uint(uint64(min(max(age, 0), maxAge) / time.Millisecond))
+}
+
+func readAge(r *wire.Reader) time.Duration {
+	return time.Duration(r.Uint(uint64(maxAge/time.Millisecond))) * time.Millisecond
+}
+
+func writeFlag(w *wire.Writer, set bool) {
+	if set {
+		w.Byte(1)
+	} else {
+		w.Byte(0)
+	}
+}
+
+func readFlag(r *wire.Reader) bool { return r.Byte() != 0 }
+
+// incarnation tells one run of a device, and the disk that it ran on, from any other.
+type incarnation struct{ session, disk uint32 }
+
+func (k *Keeper) incarnation() incarnation { return incarnation{k.session, k.store.DiskID()} }
+
+func (in incarnation) write(w *wire.Writer) {
+	w.Fixed(uint64(in.session), 4)
+	w.Fixed(uint64(in.disk), 4)
+}
+
+func readIncarnation(r *wire.Reader) incarnation {
+	return incarnation{uint32(r.Fixed(4)), uint32(r.Fixed(4))}
+}

@@ -1,0 +1,272 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// Messages are repeated about this often, since a busy channel loses many.
+	urgentRetry = 160 * time.Millisecond
+	calmRetry   = 500 * time.Millisecond
+	// A peer is given up after this many repeats without a reply.
+	askRetries   = 3
+	offerRetries = 8
+	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
+	callOutAfter = 2
+
+	goodLink   = 0.7
+	usableLink = 0.3
+
+	// Placements that nobody waits for leave a peer in peace for a while.
+	shunFull   = 30 * time.Second
+	shunSilent = 5 * time.Second
+	maxShunned = 1024
+)
+
+// placement gets one version onto one other device. It asks a peer for room,
+// offers the version once the peer accepts, and ends when any peer has stored it.
+type placement struct {
+	token     uint64
+	key       item.Key
+	size      int
+	sealed    *item.Sealed // nil while a write is unsigned
+	index     store.Index  // set with sealed
+	write     *write       // nil for a backup
+	preferred []item.DeviceID
+	outside   bool // only devices of other groups will do
+
+	// The peer of the moment.
+	peer      item.DeviceID
+	engaged   bool
+	ticket    uint64       // 0 until it accepts
+	highest   item.Version // that it knows of
+	sendAt    time.Duration
+	retries   int           // left before it counts as silent
+	collectBy time.Duration // when it counts as too slow
+
+	// A round asks each peer once.
+	tried              []item.DeviceID
+	refusals, silences int
+
+	refused bool            // for lack of room, in any round
+	offered []item.DeviceID // peers that may have stored it
+	charged bool            // to the backups' share of the air
+}
+
+// shun is a peer that is not to be asked for this many bytes or more until a time.
+type shun struct {
+	bytes int
+	until time.Duration
+}
+
+func (k *Keeper) newPlacement(now time.Duration, key item.Key, size int) *placement {
+	return &placement{token: k.newToken(), key: key, size: size, sendAt: now}
+}
+
+func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
+
+func (k *Keeper) stage(p *placement, i store.Index, s *item.Sealed) {
+	p.sealed, p.index, p.size = s, i, len(s.Bytes)
+	var previous *item.Sealed
+	if p.write != nil {
+		previous = k.head(i)
+	}
+	k.host.Stage(s, previous)
+}
+
+// endPlacement also invites the peers that lost the race to claim, so that they can be released.
+func (k *Keeper) endPlacement(now time.Duration, p *placement) {
+	if p.sealed == nil {
+		return
+	}
+	k.host.Unstage(p.key)
+	held, _ := k.store.Held(p.index)
+	for _, id := range p.offered {
+		if id != held.Partner {
+			k.prod(now, id)
+		}
+	}
+}
+
+// advance sends what is due. It reports false when a round has ended without success.
+func (k *Keeper) advance(now time.Duration, p *placement) bool {
+	if now < p.sendAt {
+		k.wakeBy(p.sendAt)
+		return true
+	}
+	if p.engaged && (p.retries == 0 || p.ticket != 0 && now >= p.collectBy) {
+		if p.peer != anyone {
+			p.silences++
+			k.shun(now, p.peer, 0, shunSilent)
+		}
+		p.engaged = false
+	}
+	if !p.engaged && !k.engageNext(now, p) {
+		return false
+	}
+	k.host.Send(k.request(now, p))
+	retry := calmRetry
+	if p.write != nil {
+		retry = urgentRetry
+	}
+	p.retries--
+	p.sendAt = now + k.jittered(retry)
+	k.wakeBy(p.sendAt)
+	return true
+}
+
+func (k *Keeper) request(now time.Duration, p *placement) []byte {
+	var version item.Version
+	if p.sealed != nil {
+		version = p.sealed.Version
+	}
+	if p.ticket == 0 {
+		w := message(opAsk, p.peer, p.token)
+		w.Fixed(uint64(p.key), 8)
+		writeVersion(&w, version)
+		w.Uint(uint64(p.size))
+		return w
+	}
+	if !slices.Contains(p.offered, p.peer) {
+		p.offered = append(p.offered, p.peer)
+	}
+	w := message(opOffer, p.peer, p.token)
+	w.Fixed(p.ticket, 8)
+	writeVersion(&w, version)
+	w.Uint(uint64(p.size))
+	writeFlag(&w, p.write == nil)
+	writeAge(&w, now-k.store.Entry(p.index).SavedAt)
+	return w
+}
+
+func (k *Keeper) engageNext(now time.Duration, p *placement) bool {
+	p.ticket = 0
+	id, found := k.choosePeer(now, p, k.host.Peers())
+	if p.awaited() && !slices.Contains(p.tried, anyone) && (!found || p.silences >= callOutAfter) {
+		id, found = anyone, true
+	}
+	if found {
+		p.peer, p.engaged, p.retries = id, true, askRetries
+		p.tried = append(p.tried, id)
+	}
+	return found
+}
+
+func (k *Keeper) nextRound(now time.Duration, p *placement) {
+	p.tried, p.refusals, p.silences = nil, 0, 0
+	p.sendAt = now + k.jittered(calmRetry)
+	k.wakeBy(p.sendAt)
+}
+
+// choosePeer prefers a device that is likely to hold the item, then a member,
+// who will stay in reach for audits and later edits.
+func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id item.DeviceID, found bool) {
+	best := 0
+	for _, peer := range peers {
+		s := k.shunned[peer.ID]
+		unwilling := peer.Quality < usableLink || s.until > now && p.size >= s.bytes
+		if slices.Contains(p.tried, peer.ID) || p.outside && peer.Member || unwilling && !p.awaited() {
+			continue
+		}
+		rank := 1
+		switch place := slices.Index(p.preferred, peer.ID); {
+		case unwilling:
+		case place >= 0 && (peer.Quality >= goodLink || p.write == nil):
+			rank = 4 + len(p.preferred) - place
+		case peer.Quality < goodLink:
+			rank = 2
+		case peer.Member:
+			rank = 4
+		default:
+			rank = 3
+		}
+		if rank > best {
+			id, best = peer.ID, rank
+		}
+	}
+	return id, best > 0
+}
+
+func (k *Keeper) shun(now time.Duration, id item.DeviceID, bytes int, d time.Duration) {
+	if len(k.shunned) >= maxShunned {
+		clear(k.shunned)
+	}
+	k.shunned[id] = shun{bytes, now + d}
+}
+
+func (k *Keeper) placementOf(token uint64) *placement {
+	for _, w := range k.writes {
+		if p := w.placement; p != nil && p.token == token {
+			return p
+		}
+	}
+	for _, p := range k.backups {
+		if p.token == token {
+			return p
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, kind op, r *wire.Reader) {
+	p := k.placementOf(token)
+	if p == nil {
+		return
+	}
+	switch fromPeer := p.engaged && from == p.peer; {
+	case kind == opAccept && p.ticket == 0:
+		if ticket, highest := r.Fixed(8), readVersion(r); r.OK() {
+			k.accepted(now, p, from, ticket, highest)
+		}
+	case kind == opRefuse && fromPeer:
+		k.refused(now, p, refusal(r.Byte()))
+	case kind == opWorking && fromPeer:
+		p.retries = offerRetries
+		k.charge(now, p)
+	case kind == opStored && p.sealed != nil:
+		if version, age, in := readVersion(r), readAge(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
+			k.stored(now, p, from, now-age, in)
+		}
+	}
+}
+
+func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, ticket uint64, highest item.Version) {
+	p.peer, p.engaged, p.ticket, p.highest = from, true, ticket, highest
+	p.sendAt, p.retries = now, offerRetries
+	if p.write != nil {
+		p.collectBy = now + 3*time.Second + 4*k.airtime(p.size)
+	} else {
+		p.collectBy = now + 10*time.Second + 20*k.airtime(p.size)
+	}
+}
+
+func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
+	switch why {
+	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
+		p.ticket = 0
+		return
+	case refuseNoRoom:
+		p.refusals++
+		p.refused = true
+		k.shun(now, p.peer, p.size, shunFull)
+		p.sendAt = now
+	default:
+		// The news of the newer version is on its way, and will end this placement.
+		p.sendAt = now + calmRetry
+	}
+	p.engaged, p.ticket = false, 0
+}
+
+func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, savedAt time.Duration, in incarnation) {
+	k.met(now, by, in)
+	if p.write != nil {
+		k.settle(now, p.write, savedAt, by, in.disk)
+	} else {
+		k.backedUp(now, p, by, in.disk)
+	}
+}

@@ -1,0 +1,244 @@
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	maxReservations = 128
+	// A reservation lapses when its placement has been silent this long.
+	askLapse   = 2 * time.Second
+	offerLapse = 5 * time.Second
+	// backupShare of the copy budget may go to backups. The rest keeps reads working.
+	backupShare = 0.75
+	// diskRest is how long a device takes no backups after its disk refused one.
+	diskRest = 10 * time.Second
+)
+
+// reservation is the receiving end of a placement.
+type reservation struct {
+	from          item.DeviceID
+	token, ticket uint64
+	key           item.Key
+	size          int
+	lapses        time.Duration
+
+	version item.Version // set while it is being collected
+	saved   bool         // elsewhere already: this is a backup, not a write
+	savedAt time.Duration
+}
+
+func (k *Keeper) reservationOf(from item.DeviceID, token uint64) *reservation {
+	for _, v := range k.reservations {
+		if v.from == from && v.token == token {
+			return v
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, ofAnyone bool, r *wire.Reader) {
+	key, version, size := item.Key(r.Fixed(8)), readVersion(r), int(r.Uint(item.MaxSealedBytes))
+	if !r.OK() {
+		return
+	}
+	v := k.reservationOf(from, token)
+	if v == nil {
+		if why := k.refusalOf(now, key, version, size); why != 0 {
+			if !ofAnyone {
+				k.refuse(from, token, why)
+			}
+			return
+		}
+		v = &reservation{from: from, token: token, ticket: k.newToken(), key: key, size: size}
+		k.reservations = append(k.reservations, v)
+	}
+	v.lapses = max(v.lapses, now+askLapse)
+	w := message(opAccept, from, token)
+	w.Fixed(v.ticket, 8)
+	writeVersion(&w, k.highest(key))
+	k.host.Send(w)
+}
+
+// refusalOf says why a version cannot be taken, or makes room for it and returns 0.
+func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int) refusal {
+	switch {
+	case version != 0 && version < k.highest(key):
+		return refuseSuperseded
+	case len(k.reservations) >= maxReservations || now < k.diskFailed || k.host.Twin():
+		return refuseNoRoom
+	}
+	var held store.Body
+	if i, ok := k.store.Find(key); ok {
+		held, _ = k.store.Held(i)
+		if k.owns(i) || held.Role == store.Pinned && held.Version != 0 && held.Version == version {
+			return 0
+		}
+	}
+	total := k.backupBytes() + int64(size)
+	if held.Role == store.Pinned {
+		total -= int64(held.Bytes) // which the new version replaces
+	}
+	for _, v := range k.reservations {
+		if v.key != key {
+			total += int64(v.size)
+		}
+	}
+	if total > int64(backupShare*float64(k.budget)) || !k.host.MakeRoom(size) {
+		return refuseNoRoom
+	}
+	return 0
+}
+
+func (k *Keeper) backupBytes() (bytes int64) {
+	for _, b := range k.bodies() {
+		if !k.owns(b.Index) {
+			bytes += int64(b.Bytes)
+		}
+	}
+	return bytes
+}
+
+func (k *Keeper) refuse(to item.DeviceID, token uint64, why refusal) {
+	if why == refuseNoRoom {
+		k.counters["backups_refused"]++
+	}
+	w := message(opRefuse, to, token)
+	w.Byte(byte(why))
+	k.host.Send(w)
+}
+
+func (k *Keeper) hearOffer(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
+	ticket, version, size := r.Fixed(8), readVersion(r), int(r.Uint(item.MaxSealedBytes))
+	saved, savedAt := readFlag(r), now-readAge(r)
+	if !r.OK() || version == 0 {
+		return
+	}
+	v := k.reservationOf(from, token)
+	if v == nil || v.ticket != ticket {
+		k.refuse(from, token, refuseUnknownTicket)
+		return
+	}
+	v.lapses = now + offerLapse
+	if v.version == 0 {
+		if version < k.highest(v.key) {
+			k.release(v)
+			k.refuse(from, token, refuseSuperseded)
+			return
+		}
+		v.saved, v.savedAt = saved, savedAt
+		if s := k.bodyOf(v.key, version); s != nil {
+			k.take(now, v, s)
+			return
+		}
+		k.collect(v, version, size)
+	}
+	k.host.Send(message(opWorking, from, token))
+}
+
+// collecting returns the reservation for which an item is being pulled, if any.
+func (k *Keeper) collecting(key item.Key) *reservation {
+	for _, v := range k.reservations {
+		if v.key == key && v.version != 0 {
+			return v
+		}
+	}
+	return nil
+}
+
+// collect pulls a version. An item has one transfer at a time: a higher version
+// takes it over, and any other offer is repeated until it has ended.
+func (k *Keeper) collect(v *reservation, version item.Version, size int) {
+	if other := k.collecting(v.key); other != nil {
+		if other.version >= version {
+			return
+		}
+		k.release(other)
+	}
+	v.version = version
+	k.host.Collect(v.key, version, size, v.from, !v.saved)
+}
+
+// Collected takes a verified version that Host.Collect has pulled.
+func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
+	if v := k.collecting(s.Key()); v != nil && v.version == s.Version {
+		v.version = 0
+		k.take(now, v, s)
+	}
+}
+
+// take pins an offered version and says so. The reservation lingers, empty, to
+// answer repeats of the offer.
+func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
+	i, why := k.pin(now, v, s)
+	if why != 0 {
+		k.release(v)
+		k.refuse(v.from, v.token, why)
+		return
+	}
+	v.size = 0
+	w := message(opStored, v.from, v.token)
+	writeVersion(&w, s.Version)
+	writeAge(&w, now-k.store.Entry(i).SavedAt)
+	k.incarnation().write(&w)
+	k.host.Send(w)
+}
+
+func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) (store.Index, refusal) {
+	if s.Version < k.highest(v.key) || !v.saved && item.IDOf(s.Owner) != v.from {
+		return 0, refuseSuperseded
+	}
+	i, err := k.index(&s.Commit)
+	if err != nil {
+		return 0, refuseNoRoom
+	}
+	held, _ := k.store.Held(i)
+	here := held.Version == s.Version
+	switch {
+	case here && held.Role == store.Pinned && v.size == 0: // a repeat
+		return i, 0
+	case k.owns(i) && k.outranks(i, s, v.savedAt):
+		k.announce(s, v.savedAt)
+		return 0, refuseSuperseded
+	case !k.owns(i) && !here && !k.host.MakeRoom(len(s.Bytes)):
+		return 0, refuseNoRoom
+	}
+	b := store.Body{Index: i, Role: store.Pinned, Partner: v.from, Since: now}
+	if _, disk, _, ok := k.host.Word(v.from); ok {
+		b.PartnerDisk = disk
+	}
+	if err := k.install(b, s); err != nil {
+		k.diskFailed = now + diskRest
+		return 0, refuseNoRoom
+	}
+	if p := k.backingUp(v.key); p != nil && !p.outside {
+		k.endBackup(now, p)
+	}
+	k.counters["backups_taken"]++
+	if v.saved {
+		k.announce(s, v.savedAt)
+	} else {
+		k.announce(s, now)
+	}
+	return i, 0
+}
+
+func (k *Keeper) release(v *reservation) {
+	k.reservations = without(k.reservations, v)
+	if v.version != 0 {
+		k.host.Abandon(v.key)
+	}
+	v.version = 0
+}
+
+func (k *Keeper) expireReservations(now time.Duration) {
+	for _, v := range k.reservations {
+		if now >= v.lapses {
+			k.release(v)
+		}
+	}
+}

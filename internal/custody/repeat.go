@@ -1,0 +1,163 @@
+package custody
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// maxKeys is how many idempotency keys a device remembers. The oldest goes first.
+const maxKeys = 16_384
+
+const keyNotes = "write/"
+
+// attempt is the durable note of the commit that an idempotency key led to.
+type attempt struct {
+	at             time.Duration
+	fingerprint    uint64
+	version, over  item.Version // the one signed, and the highest known at the time
+	created, saved bool
+}
+
+func (k *Keeper) setAttempt(note string, a attempt) {
+	var w wire.Writer
+	w.Int(int64(a.at))
+	w.Fixed(a.fingerprint, 8)
+	writeVersion(&w, a.version)
+	writeVersion(&w, a.over)
+	writeFlag(&w, a.created)
+	writeFlag(&w, a.saved)
+	k.store.SetNote(note, w)
+}
+
+func parseAttempt(note []byte) (attempt, bool) {
+	r := wire.NewReader(note)
+	a := attempt{time.Duration(r.Int()), r.Fixed(8), readVersion(&r), readVersion(&r), readFlag(&r), readFlag(&r)}
+	return a, r.OK()
+}
+
+// loadKeys orders the notes, and gives resumed writes their keys back.
+func (k *Keeper) loadKeys() {
+	at := map[string]time.Duration{}
+	for note, value := range k.store.Notes(keyNotes) {
+		a, _ := parseAttempt(value)
+		k.keys, at[note] = append(k.keys, note), a.at
+		for _, w := range k.writes {
+			if w.sealed.Version == a.version && slices.Contains(w.sealed.Writes, shortHash(note)) {
+				w.note, w.fingerprint, w.created = note, a.fingerprint, a.created
+			}
+		}
+	}
+	slices.SortFunc(k.keys, func(a, b string) int { return cmp.Or(cmp.Compare(at[a], at[b]), cmp.Compare(a, b)) })
+}
+
+// repeats deals with a write whose key has been used before, and reports
+// whether nothing is left to do for it.
+func (k *Keeper) repeats(w *write) bool {
+	sum := sha256.Sum256([]byte(w.IdempotencyKey))
+	w.note, w.fingerprint = keyNotes+hex.EncodeToString(sum[:8]), fingerprint(w)
+	if n := slices.IndexFunc(k.writes, func(other *write) bool { return other.note == w.note }); n >= 0 {
+		k.join(k.writes[n], w)
+		return true
+	}
+	a, known := parseAttempt(k.store.Note(w.note))
+	switch {
+	case !known:
+		return false
+	case a.fingerprint != w.fingerprint:
+		k.answer(w, Result{Outcome: KeyReused})
+	case a.saved || k.highest(w.key) == a.version || k.headRecalls(w):
+		k.answer(w, Result{Outcome: Saved, Version: a.version, Created: a.created})
+	case k.highest(w.key) > a.over || k.writing(w.key) != nil:
+		k.answer(w, Result{Outcome: Unconfirmed, Reason: Superseded})
+	default: // its pending body is gone, and nothing has been written since
+		w.escaped, w.created, w.over = true, a.created, &a.over
+		return false
+	}
+	return true
+}
+
+func (k *Keeper) join(first, repeat *write) {
+	switch {
+	case first.fingerprint != repeat.fingerprint:
+		k.answer(repeat, Result{Outcome: KeyReused})
+	case len(first.waiters) >= maxWaiters:
+		k.answer(repeat, Result{Outcome: Busy})
+	default:
+		first.waiters = append(first.waiters, repeat.waiters...)
+	}
+}
+
+// headRecalls reports whether the item's own commit names w among the writes that led to it.
+func (k *Keeper) headRecalls(w *write) bool {
+	head := k.headOf(w.key)
+	return head != nil && slices.Contains(head.Writes, shortHash(w.note))
+}
+
+// repeatInCommit recognises a repeated key whose note was lost with the disk.
+func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
+	if w.note == "" || !k.headRecalls(w) {
+		return Result{}, false
+	}
+	switch head := k.headOf(w.key); {
+	case head.Writes[0] != shortHash(w.note):
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
+	case head.Deleted != w.Delete || !bytes.Equal(head.Body, w.Body):
+		return Result{Outcome: KeyReused}, true
+	default:
+		return Result{Outcome: Saved, Version: head.Version}, true
+	}
+}
+
+func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Version) {
+	if w.note == "" {
+		return
+	}
+	if k.store.Note(w.note) == nil {
+		if len(k.keys) >= maxKeys {
+			k.store.SetNote(k.keys[0], nil)
+			k.keys = k.keys[1:]
+		}
+		k.keys = append(k.keys, w.note)
+	}
+	k.setAttempt(w.note, attempt{at: now, fingerprint: w.fingerprint, version: version, over: over, created: w.created})
+}
+
+func (k *Keeper) noteSaved(w *write, savedAt time.Duration) {
+	if a, ok := parseAttempt(k.store.Note(w.note)); ok {
+		a.saved = true
+		k.setAttempt(w.note, a)
+	}
+	k.noteAuthorship(w, savedAt)
+}
+
+func (k *Keeper) forgetKey(note string) {
+	if note != "" {
+		k.store.SetNote(note, nil)
+		k.keys = without(k.keys, note)
+	}
+}
+
+// fingerprint tells one request from another under the same key.
+func fingerprint(w *write) uint64 {
+	var head wire.Writer
+	head.Fixed(uint64(w.key), 8)
+	writeFlag(&head, w.Delete)
+	h := sha256.New()
+	h.Write(head)
+	h.Write(w.Body)
+	return binary.BigEndian.Uint64(h.Sum(nil))
+}
+
+// shortHash is how a commit names an idempotency key.
+func shortHash(note string) uint32 {
+	sum := sha256.Sum256([]byte(note))
+	return binary.BigEndian.Uint32(sum[:])
+}

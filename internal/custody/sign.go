@@ -1,0 +1,78 @@
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// latestClockSecond, in the year 2174, is as far as a clock is believed. It
+// leaves two thousand million versions above any that a wrong clock makes.
+const latestClockSecond = 3 << 31
+
+// nextVersion returns a version above highest, or 0 if there is none. Its
+// random bits keep an owner that has forgotten a version from using it again.
+func nextVersion(highest item.Version, wall time.Time, random uint64) item.Version {
+	clock := item.Version(min(max(wall.Unix(), 0), latestClockSecond))
+	count := max(highest>>item.VersionRandomBits+1, clock)
+	version := count<<item.VersionRandomBits | item.Version(random&(1<<item.VersionRandomBits-1))
+	if version > item.MaxVersion {
+		return 0
+	}
+	return version
+}
+
+// sign makes a write's commit and syncs it as pending. If it cannot, it ends the write.
+func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
+	i, err := k.index(&item.Commit{Owner: k.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
+	if err != nil {
+		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
+		return false
+	}
+	e := *k.store.Entry(i)
+	c := item.Commit{
+		Name: w.Name, Type: w.Type, Place: w.Place, Deleted: w.Delete, Boot: k.boot,
+		Version: nextVersion(max(e.Version, w.placement.highest), wall, k.rand.Uint64()),
+	}
+	if c.Version == 0 {
+		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
+		return false
+	}
+	if w.note != "" {
+		c.Writes = []uint32{shortHash(w.note)}
+	}
+	if parent := k.head(i); parent != nil {
+		descend(&c, &parent.Commit)
+	}
+	s := k.identity.Seal(c, w.Body)
+	if !w.escaped {
+		w.created = e.Version == 0 || e.Deleted
+	}
+	k.noteSigned(now, w, s.Version, e.Version)
+	k.keptValid = false
+	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Since: now}, s); err != nil {
+		k.counters["disk_errors"]++
+		if disk.IsFull(err) && !w.escaped {
+			k.forgetKey(w.note)
+		} else {
+			w.escaped = true // after a failed sync, a restart may find the commit on disk
+		}
+		k.finish(now, w, Result{Outcome: DiskFull})
+		return false
+	}
+	w.sealed, w.index, w.escaped = s, i, true
+	return true
+}
+
+// descend records in c that it replaces parent, and all that parent replaced.
+func descend(c, parent *item.Commit) {
+	if parent.Boot != c.Boot {
+		c.Ancestry = []item.Ancestor{{Boot: parent.Boot, Last: parent.Version}}
+	}
+	c.Ancestry = append(c.Ancestry, parent.Ancestry...)
+	c.Ancestry = c.Ancestry[:min(len(c.Ancestry), item.MaxAncestors)]
+	c.Writes = append(c.Writes, parent.Writes...)
+	c.Writes = c.Writes[:min(len(c.Writes), item.MaxWrites)]
+}
