@@ -1,0 +1,142 @@
+// Package erasure cuts a blob into numbered pieces, so that any Count of them
+// give it back. The first Count are the blob's own slices and the rest are
+// Cauchy Reed-Solomon parity, which every holder computes alike and on demand.
+package erasure
+
+import "github.com/klauspost/reedsolomon"
+
+// MaxPieces bounds a blob's own pieces and its parity together.
+const MaxPieces = 256
+
+var field reedsolomon.LowLevel
+
+// Count returns how many pieces it takes to rebuild a blob.
+func Count(blobBytes, pieceBytes int) int { return (blobBytes + pieceBytes - 1) / pieceBytes }
+
+// Size returns the length of a piece. Only the last of the blob's own is short,
+// unless it is the only one.
+func Size(blobBytes, pieceBytes, index int) int {
+	if index < Count(blobBytes, pieceBytes) {
+		return min(pieceBytes, blobBytes-index*pieceBytes)
+	}
+	return min(pieceBytes, blobBytes)
+}
+
+// Piece appends the piece with this index, which is below MaxPieces, to dst.
+func Piece(dst, blob []byte, pieceBytes, index int) []byte {
+	count := Count(len(blob), pieceBytes)
+	if index < count {
+		return append(dst, slice(blob, pieceBytes, index)...)
+	}
+	start := len(dst)
+	dst = append(dst, make([]byte, Size(len(blob), pieceBytes, index))...)
+	for own := range count {
+		field.GalMulSliceXor(weight(index, own), slice(blob, pieceBytes, own), dst[start:])
+	}
+	return dst
+}
+
+func slice(blob []byte, pieceBytes, index int) []byte {
+	return blob[index*pieceBytes : min(len(blob), (index+1)*pieceBytes)]
+}
+
+// weight is the share of one of the blob's own pieces in a parity piece.
+func weight(parity, own int) byte { return reedsolomon.Inv(byte(parity ^ own)) }
+
+// Decoder collects the pieces of one blob. Its memory grows with what it has
+// been given, since most overheard transfers are never finished.
+type Decoder struct {
+	blobBytes, pieceBytes int
+	pieces                []piece
+	have                  [MaxPieces / 8]byte
+}
+
+type piece struct {
+	index int
+	data  []byte
+}
+
+// NewDecoder starts on a blob. pieceBytes must be positive.
+func NewDecoder(blobBytes, pieceBytes int) *Decoder {
+	return &Decoder{blobBytes: blobBytes, pieceBytes: pieceBytes}
+}
+
+// Add copies a piece. It reports false, and does nothing, if the piece is a
+// repeat, has an impossible index or length, or is no longer needed.
+func (d *Decoder) Add(index int, data []byte) (fresh bool) {
+	if index < 0 || index >= MaxPieces || d.Has(index) || d.Missing() == 0 || len(data) != Size(d.blobBytes, d.pieceBytes, index) {
+		return false
+	}
+	d.have[index/8] |= 1 << (index % 8)
+	d.pieces = append(d.pieces, piece{index, append([]byte(nil), data...)})
+	return true
+}
+
+// Missing returns how many more pieces are needed.
+func (d *Decoder) Missing() int { return Count(d.blobBytes, d.pieceBytes) - len(d.pieces) }
+
+// Has reports whether the piece with this index was added.
+func (d *Decoder) Has(index int) bool { return d.have[index/8]&(1<<(index%8)) != 0 }
+
+// Have returns the added pieces as a bitmap: piece i is bit i%8 of byte i/8.
+func (d *Decoder) Have() [MaxPieces / 8]byte { return d.have }
+
+// Blob returns the blob in a new slice, or nil while pieces are missing. Wrong
+// pieces give a wrong blob, so the caller must check it.
+func (d *Decoder) Blob() []byte {
+	if d.Missing() > 0 {
+		return nil
+	}
+	blob := make([]byte, d.blobBytes)
+	var erased []int
+	for own := range len(d.pieces) {
+		if !d.Has(own) {
+			erased = append(erased, own)
+		}
+	}
+	equations := make([][]byte, 0, len(erased))
+	for _, p := range d.pieces {
+		if p.index < len(d.pieces) {
+			copy(slice(blob, d.pieceBytes, p.index), p.data)
+		} else {
+			equations = append(equations, d.equation(p, erased))
+		}
+	}
+	solve(equations)
+	for n, own := range erased {
+		copy(slice(blob, d.pieceBytes, own), equations[n][len(erased):])
+	}
+	return blob
+}
+
+// equation returns the weights of the erased pieces in a parity piece, followed
+// by what is left of it once the pieces at hand are taken out.
+func (d *Decoder) equation(parity piece, erased []int) []byte {
+	// Padding to a whole number of vectors keeps the arithmetic off the slow path.
+	const vectorBytes = 32
+	row := make([]byte, Count(len(erased)+len(parity.data), vectorBytes)*vectorBytes)
+	for n, own := range erased {
+		row[n] = weight(parity.index, own)
+	}
+	rest := row[len(erased):]
+	copy(rest, parity.data)
+	for _, p := range d.pieces {
+		if p.index < len(d.pieces) {
+			field.GalMulSliceXor(weight(parity.index, p.index), p.data, rest)
+		}
+	}
+	return row
+}
+
+// solve is Gauss-Jordan elimination. Every square part of a Cauchy matrix is
+// invertible, so no pivot is ever zero.
+func solve(equations [][]byte) {
+	for n, pivot := range equations {
+		field.GalMulSlice(reedsolomon.Inv(pivot[n]), pivot, pivot)
+		for m, other := range equations {
+			if m != n {
+				field.GalMulSliceXor(other[n], pivot, other)
+			}
+		}
+	}
+}
