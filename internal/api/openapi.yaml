@@ -1,0 +1,403 @@
+openapi: 3.0.3
+info:
+  title: Cairn device API
+  version: "1"
+  description: >-
+    One device's view of the incident's items. Every answer has Cairn-Incident, the incident's ID.
+    Every answer from 400 up has an Error body. Any request may get 400, 401, 403 or 429.
+servers:
+  - url: http://127.0.0.1:7440
+security: [{}, {bearer: []}, {basic: []}]
+paths:
+  /v1/items/{owner}/{name}:
+    parameters:
+      - $ref: "#/components/parameters/ItemOwner"
+      - $ref: "#/components/parameters/ItemName"
+      - name: wait
+        in: query
+        description: The longest wait, up to 5m. With 0 the device answers alone.
+        schema: {type: string, default: 5s}
+    get: &read
+      summary: Read one whole version
+      parameters:
+        - name: min
+          in: query
+          description: The client's floor, which is the highest version of the item that it has seen, or 0.
+          schema: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+        - name: older
+          in: query
+          description: Accept this device's last version although a newer one is known. Never below the floor.
+          schema: {type: string, enum: [ok]}
+        - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
+      responses:
+        "200":
+          description: The version's body, with the type that it was saved with.
+          headers: &version
+            Cairn-Owner: {required: true, schema: {type: string}}
+            Cairn-Version: {required: true, schema: {$ref: "#/components/schemas/Version"}}
+            Cairn-Age-Ms: {required: true, description: Since it was saved., schema: {type: integer, format: int64}}
+            Cairn-Checked-Ms:
+              {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
+            ETag: {required: true, schema: {type: string}}
+            Cairn-Place: {schema: {type: string}}
+            Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
+          content: &bytes
+            "*/*": {}
+        "304": {description: The version matches If-None-Match., headers: *version}
+        "410":
+          description: The version is a deletion.
+          headers: *version
+          content: &error
+            application/json: {schema: {$ref: "#/components/schemas/Error"}}
+        "503":
+          description: >-
+            Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item or catching-up.
+          headers:
+            Retry-After: {required: true, schema: {type: integer}}
+          content: *error
+        4XX: &refused {$ref: "#/components/responses/Refused"}
+    head: *read
+    put:
+      summary: Save a version on this device and another
+      parameters:
+        - &queue
+          name: queue
+          in: query
+          description: If it cannot be saved now, keep it in the outbox and answer 202.
+          schema: {type: string, enum: [ok]}
+        - &key {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 255}}
+        - &match {name: If-Match, in: header, description: The version that must be current., schema: {type: string}}
+        - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
+        - {name: Cairn-Place, in: header, description: "LAT,LON in degrees.", schema: {type: string}}
+      requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}
+      responses: &written
+        "200": &saved
+          description: Saved on two devices. 201 if the item is new.
+          headers:
+            Cairn-Version: {required: true, schema: {$ref: "#/components/schemas/Version"}}
+            Idempotency-Key: {required: true, schema: {type: string}}
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Saved"}}
+        "201": *saved
+        "202":
+          description: On this device only, in the outbox.
+          headers:
+            Location: {required: true, schema: {type: string}}
+          content: &queued
+            application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
+        "404": {description: "A deletion of a name that the owner does not know.", content: *error}
+        "409": {description: "An earlier write of this item waits in the outbox. Send queue=ok to follow it.", content: *error}
+        "412": {description: The condition failed., content: *error}
+        "413": {description: The body is too large., content: *error}
+        "422": {description: The key was used for another body., content: *error}
+        "503": {description: "Not saved, and never visible. The reason is alone, no-room, catching-up or twin.", content: *error}
+        "504":
+          description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it.
+          headers:
+            Idempotency-Key: {required: true, schema: {type: string}}
+          content: *error
+        "507": {description: The disk or the outbox is full., content: *error}
+        4XX: *refused
+    delete:
+      summary: Save a deletion, which is a version
+      parameters: [*queue, *key, *match]
+      responses: *written
+  /v1/items:
+    get:
+      summary: List the catalog by name and then owner, without deleted items
+      parameters:
+        - &prefix {name: prefix, in: query, description: The start of the name., schema: {type: string}}
+        - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
+        - {name: search, in: query, description: "Part of the name, in any case.", schema: {type: string}}
+        - {name: held, in: query, description: Only items whose bytes are here., schema: {type: boolean}}
+        - {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
+        - {name: within, in: query, description: Metres from near., schema: {type: number, default: 250}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
+        - {name: page, in: query, description: The next of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        4XX: *refused
+  /v1/watch:
+    get:
+      summary: Follow versions and deletions as they become known
+      parameters:
+        - *prefix
+        - *owner
+        - {name: since, in: query, description: A listing's cursor or an event's id. The default is now., schema: {type: string}}
+        - {name: Last-Event-ID, in: header, description: Overrides since., schema: {type: string}}
+      responses:
+        "200":
+          description: >-
+            Server-sent events. The data of version and deleted is an Item. After reset, list again:
+            the cursor was not this device's, and the stream goes on from now.
+          content:
+            text/event-stream: {}
+        4XX: *refused
+  /v1/keep:
+    get:
+      summary: Show the progress of every kept prefix, or of one
+      parameters: [*prefix]
+      responses:
+        "200":
+          description: The kept prefixes.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Keeps"}}
+        4XX: *refused
+    put:
+      summary: Fetch and hold these items ahead of need, across restarts
+      parameters:
+        - &kept {name: prefix, in: query, required: true, allowEmptyValue: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The progress so far.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Kept"}}
+        "507": {description: They cannot fit., content: *error}
+        4XX: *refused
+    delete:
+      summary: Stop keeping a prefix
+      parameters: [*kept]
+      responses:
+        "204": {description: It is no longer kept.}
+        "404": {description: It was not kept., content: *error}
+        "507": {description: The disk failed., content: *error}
+        4XX: *refused
+  /v1/copies:
+    get:
+      summary: List every copy that the device would serve or send
+      responses:
+        "200":
+          description: The copies.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Copies"}}
+        4XX: *refused
+  /v1/outbox:
+    get:
+      summary: List the writes that are on this device only, oldest first
+      responses:
+        "200":
+          description: The queued writes.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Outbox"}}
+        4XX: *refused
+  /v1/outbox/{id}:
+    parameters:
+      - {name: id, in: path, required: true, schema: {type: integer, format: int64}}
+    get:
+      summary: Read a queued write's body
+      responses:
+        "200": {description: The body., content: *bytes}
+        "404": &gone {description: It was saved or removed., content: *error}
+        "500": {description: Its file is damaged., content: *error}
+        4XX: *refused
+    delete:
+      summary: Remove a queued write
+      responses:
+        "204": {description: "It will not be tried again. A try that ended unconfirmed may still be saved."}
+        "404": *gone
+        "507": {description: The disk failed., content: *error}
+        4XX: *refused
+  /v1/export:
+    get:
+      summary: Download the signed versions and deletions that this device holds
+      parameters: [*prefix, *owner]
+      responses:
+        "200":
+          description: An export file.
+          content: &export
+            application/vnd.cairn.export: {}
+        4XX: *refused
+  /v1/import:
+    post:
+      summary: Check and take in the versions of an export file
+      requestBody: {required: true, content: *export}
+      responses:
+        "200":
+          description: The whole file was read.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Imported"}}
+        "400": {description: "Not this incident's export, or cut short. Versions before the cut stay imported.", content: *error}
+        4XX: *refused
+  /v1/handover:
+    post:
+      summary: Copy what only this group holds to other groups; repeat every second until safe
+      responses:
+        "200":
+          description: The progress.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Handover"}}
+        4XX: *refused
+  /v1/displaced/{owner}/{name}:
+    get:
+      summary: Read a saved body that its owner wrote over without having seen it
+      parameters:
+        - $ref: "#/components/parameters/ItemOwner"
+        - $ref: "#/components/parameters/ItemName"
+        - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Version"}}
+      responses:
+        "200": {description: The body., content: *bytes}
+        "404": {description: This device has no such body., content: *error}
+        4XX: *refused
+  /v1/status:
+    get:
+      summary: Describe the device, its links and its risks
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Status"}}
+        4XX: *refused
+  /v1/openapi.yaml:
+    get:
+      summary: Download this file
+      responses:
+        "200": {description: This file., content: {application/yaml: {}}}
+        4XX: *refused
+  /metrics:
+    get:
+      summary: Scrape the device
+      responses:
+        "200": {description: Prometheus metrics., content: {text/plain: {}}}
+        4XX: *refused
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer, description: Needed if the node was started with --token-file.}
+    basic: {type: http, scheme: basic, description: "For browsers. Any user name, with the token as password."}
+  parameters:
+    ItemOwner: {name: owner, in: path, required: true, description: A device's name or me., schema: {type: string}}
+    ItemName:
+      {name: name, in: path, required: true, description: "UTF-8 of up to 255 bytes. Slashes may be escaped or not.", schema: {type: string}}
+  responses:
+    Refused: {description: "Bad request, no token, not the owner, another site's page, or busy. Nothing changed.", content: *error}
+  schemas:
+    Version: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991}
+    Error:
+      type: object
+      required: [error, reason, detail]
+      properties:
+        error: &text {type: string}
+        reason: *text
+        detail: {type: string, description: A sentence for a person.}
+        idempotency_key: *text
+    Place:
+      type: object
+      nullable: true
+      required: [lat, lon]
+      properties: {lat: &number {type: number}, lon: *number}
+    Saved:
+      type: object
+      required: [owner, name, version]
+      properties: {owner: *text, name: *text, version: &v {$ref: "#/components/schemas/Version"}}
+    Item:
+      type: object
+      required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held]
+      properties:
+        owner: *text
+        name: *text
+        version: *v
+        bytes: &count {type: integer, format: int64, minimum: 0}
+        type: *text
+        place: &place {$ref: "#/components/schemas/Place"}
+        age_ms: *count
+        checked_ms: *count
+        held: {type: boolean, description: This version's bytes are here.}
+        held_version: *v
+        deleted: &flag {type: boolean}
+    Listing:
+      type: object
+      required: [items, behind, cursor]
+      properties:
+        items: &items {type: array, items: {$ref: "#/components/schemas/Item"}}
+        next: {type: string, description: Absent on the last page.}
+        behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
+        cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
+    Kept:
+      type: object
+      required: [prefix, items, held_items, bytes, held_bytes]
+      properties: {prefix: *text, items: *count, held_items: *count, bytes: *count, held_bytes: *count}
+    Keeps:
+      type: object
+      required: [keeps]
+      properties:
+        keeps: {type: array, items: {$ref: "#/components/schemas/Kept"}}
+    Copies:
+      type: object
+      required: [used_bytes, copies]
+      properties:
+        used_bytes: *count
+        copies:
+          type: array
+          items:
+            type: object
+            required: [owner, name, version, bytes, backup]
+            properties: {owner: *text, name: *text, version: *v, bytes: *count, backup: *flag}
+    QueuedWrite:
+      type: object
+      required: [id, owner, name, bytes, type, place, delete, idempotency_key, age_ms, state, reason, detail]
+      properties:
+        id: *count
+        owner: *text
+        name: *text
+        bytes: *count
+        type: *text
+        place: *place
+        delete: *flag
+        idempotency_key: *text
+        age_ms: *count
+        state: {type: string, enum: [waiting, refused]}
+        reason: {type: string, description: How its last try ended.}
+        detail: *text
+    Outbox:
+      type: object
+      required: [writes]
+      properties:
+        writes: {type: array, items: {$ref: "#/components/schemas/QueuedWrite"}}
+    Imported:
+      type: object
+      required: [fresh, known, refused, reasons]
+      properties: {fresh: *count, known: *count, refused: *count, reasons: &texts {type: array, items: *text}}
+    Handover:
+      type: object
+      required: [safe, items, left, bytes_left, outsiders]
+      properties: {safe: *flag, items: *count, left: *count, bytes_left: *count, outsiders: *count}
+    Neighbour:
+      type: object
+      required: [name, member, age_ms, quality, up_share, lasts, movement]
+      properties:
+        name: *text
+        member: *flag
+        age_ms: *count
+        quality: {type: number, description: The chance that a frame gets across.}
+        up_share: *number
+        lasts: {type: number, description: The chance that the link holds for five more minutes.}
+        movement:
+          type: object
+          nullable: true
+          required: [distance_m, relative_speed_m_s, spatial_dependence]
+          properties: {distance_m: *number, relative_speed_m_s: *number, spatial_dependence: *number}
+    Status:
+      type: object
+      required:
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, level, behind, storage, airtime, counters, risks, displaced]
+      properties:
+        device: *text
+        incident: *text
+        incident_id: *text
+        policy: *text
+        place: *place
+        hearing: {type: string, enum: [neighbours, wrong-key, nothing]}
+        group: *texts
+        neighbours: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
+        level: {type: boolean, description: The catalog has been levelled with a neighbour's since the start.}
+        behind: *flag
+        storage:
+          type: object
+          required: [items, copies, backups, queued, used_bytes, budget_bytes]
+          properties: {items: *count, copies: *count, backups: *count, queued: *count, used_bytes: *count, budget_bytes: *count}
+        airtime: {type: object, description: "Seconds sent, by purpose.", additionalProperties: *number}
+        counters: {type: object, additionalProperties: *count}
+        risks: *texts
+        displaced: *items
