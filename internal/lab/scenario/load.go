@@ -23,26 +23,28 @@ func (o Overrides) Load(folderOrName string) (*Scenario, error) {
 	}
 	_, err := os.Stat(filepath.Join(dir, settingsFile))
 	switch {
-	case err == nil && o.Crews != nil:
-		return nil, errors.New("--crews sizes a built-in scenario, not a folder")
+	case err == nil && (o.Crews != nil || o.Items != nil || o.ReadsPerS != nil || o.WritesPerS != nil):
+		return nil, errors.New("--crews, --items, --read-rate and --write-rate shape a generated scenario; a folder has its own")
 	case err == nil:
 		s, err := loadFolder(dir, o.progress())
 		if err != nil {
 			return nil, err
 		}
-		o.apply(&s.Settings)
-		return o.finish(s)
-	case isBuiltIn(folderOrName):
-		return o.BuiltIn(folderOrName)
+		if err := o.apply(&s.Settings); err != nil {
+			return nil, err
+		}
+		return o.addFaults(s)
 	}
-	return nil, fmt.Errorf("%q is neither a folder with a %s nor a built-in scenario (%s)", folderOrName, settingsFile, strings.Join(Names(), ", "))
+	var names []string
+	for _, b := range BuiltIns() {
+		if names = append(names, b.Name); b.Name == folderOrName {
+			return b.draw(o)
+		}
+	}
+	return nil, fmt.Errorf("%q is neither a folder with a %s nor a built-in scenario (%s)", folderOrName, settingsFile, strings.Join(names, ", "))
 }
 
-// finish checks the overridden settings and adds the random faults.
-func (o Overrides) finish(s *Scenario) (*Scenario, error) {
-	if err := s.Settings.check(); err != nil {
-		return nil, err
-	}
+func (o Overrides) addFaults(s *Scenario) (*Scenario, error) {
 	if o.FaultsEvery != nil {
 		if err := s.AddRandomFaults(*o.FaultsEvery); err != nil {
 			return nil, err

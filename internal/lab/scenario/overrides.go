@@ -20,7 +20,6 @@ type Overrides struct {
 	Seed            *uint64
 	Seconds         *int
 	MeasureFromS    *int
-	Crews           *int // built-in scenarios only
 	RangeM          *float64
 	BitsPerS        *int
 	Loss            *float64
@@ -28,6 +27,10 @@ type Overrides struct {
 	PositionErrorM  *float64
 	CopyBudgetBytes *int64
 	FaultsEvery     *time.Duration
+
+	// These shape a generated scenario, and are refused for a folder.
+	Crews, Items          *int
+	ReadsPerS, WritesPerS *float64
 
 	Progress io.Writer // for warnings and the progress of a slow Load; nil for none
 }
@@ -43,6 +46,9 @@ func (o *Overrides) all() []override {
 		{"seconds", "length of the run in `SECONDS`; scoring starts at the same share of it", into(&o.Seconds, parseSeconds)},
 		{"measure-from", "score operations from this many `SECONDS` on", into(&o.MeasureFromS, parseSeconds)},
 		{"crews", "size a built-in scenario to `N` crews of 16 devices and 500 items", into(&o.Crews, parseScaled[int](""))},
+		{"items", "give a generated scenario `N` items", into(&o.Items, parseScaled[int](""))},
+		{"read-rate", "give a generated scenario `N` reads a second in all", into(&o.ReadsPerS, parseFinite)},
+		{"write-rate", "give a generated scenario `N` writes a second in all", into(&o.WritesPerS, parseFinite)},
 		{"range", "radio range in `METRES`; the carrier-sense range keeps its ratio", into(&o.RangeM, parseFinite)},
 		{"rate", "channel rate in `BITS` a second, such as 500k or 2M", into(&o.BitsPerS, parseScaled[int]("bps"))},
 		{"loss", "`SHARE` of frames lost on a short link, from 0 to 1", into(&o.Loss, parseFinite)},
@@ -76,8 +82,8 @@ func (o *Overrides) Set(name, value string) error {
 	return fmt.Errorf("no setting is called %q; there are %s", name, strings.Join(names, ", "))
 }
 
-// apply changes the settings.
-func (o Overrides) apply(s *Settings) {
+// apply changes the settings, and checks the result.
+func (o Overrides) apply(s *Settings) error {
 	if o.Seconds != nil {
 		s.MeasureFromS = s.MeasureFromS * *o.Seconds / s.Seconds
 	}
@@ -93,6 +99,7 @@ func (o Overrides) apply(s *Settings) {
 	replace(&s.Radio.Loss, o.Loss)
 	replace(&s.Radio.Fade, o.Fade)
 	replace(&s.Radio.PositionErrorM, o.PositionErrorM)
+	return s.check()
 }
 
 func replace[T any](value, with *T) { *value = *cmp.Or(with, value) }

@@ -11,7 +11,6 @@ import (
 const (
 	shortestFault, longestFault = 5 * time.Second, 60 * time.Second
 	minFaultGap                 = 100 * time.Millisecond
-	faultStream                 = 1 // keeps the faults' random numbers apart from the generator's
 )
 
 // AddRandomFaults adds faults drawn from the seed, one every gap on average,

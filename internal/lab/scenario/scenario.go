@@ -19,6 +19,8 @@ type Scenario struct {
 	Items    []Item
 	Faults   []Fault  // in time order
 	Source   OpSource // nil for none; read it through Ops
+
+	idealMiss func(Settings) float64 // nil unless the true demand is known and steady
 }
 
 // Settings is the content of scenario.json.
