@@ -99,7 +99,7 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 	for len(a.left) > 0 && len(a.sent) < claimsPerMessage {
 		b := a.left[0]
 		a.left = a.left[1:]
-		if s, err := k.store.Get(b.Index, b.Version); err == nil {
+		if s := k.read(b); s != nil {
 			w.Fixed(uint64(k.store.Entry(b.Index).Key), 8)
 			writeVersion(&w, b.Version)
 			w.Fixed(uint64(s.Boot), 4)
@@ -209,7 +209,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 // obey acts on a verdict, unless the body has been placed anew since the claim.
 func (k *Keeper) obey(from item.DeviceID, b store.Body, v verdict) {
 	e := *k.store.Entry(b.Index)
-	if held, _ := k.store.Held(b.Index); held != b && (b.Role != store.Displaced || held.Version == b.Version) {
+	if still, _ := k.store.Body(b.Index, b.Version); still != b {
 		return
 	}
 	switch {

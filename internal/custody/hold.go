@@ -108,7 +108,7 @@ func (k *Keeper) dropFollowed(i store.Index, s *item.Sealed) {
 		if b.Index != i || b.Role != store.Displaced {
 			continue
 		}
-		if old, err := k.store.Get(i, b.Version); err == nil && s.Follows(&old.Commit) {
+		if old := k.read(b); old != nil && s.Follows(&old.Commit) {
 			k.remove(b)
 		}
 	}
@@ -122,7 +122,11 @@ func (k *Keeper) noticeDamage(now time.Duration) {
 		if b.Partner != 0 {
 			k.prod(now, b.Partner)
 		}
-		k.Learned(now, b.Index)
+		if k.owns(b.Index) {
+			k.Learned(now, b.Index)
+		} else {
+			k.remove(b) // the partner makes it good
+		}
 	}
 }
 
@@ -136,10 +140,6 @@ func (k *Keeper) noticeStrandedBodies(now time.Duration) {
 		e := *k.store.Entry(b.Index)
 		held, _ := k.store.Held(b.Index)
 		switch {
-		case b.Role == store.Pinned && b.Version > e.Version:
-			if s := k.head(b.Index); s != nil {
-				k.announce(s, b.Since)
-			}
 		case b.Role == store.Displaced && b.Version == e.Version && held.Version == 0:
 			b.Role = store.Pinned
 			k.update(b)
@@ -166,11 +166,7 @@ func (k *Keeper) announce(s *item.Sealed, savedAt time.Duration) {
 			return
 		}
 	}
-	l := store.Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
-	if s.Deleted {
-		l.Tombstone = s
-	}
-	k.host.Announce(l)
+	k.host.Announce(store.ListingOf(s, savedAt))
 }
 
 // head returns the held body of an item, or nil.
@@ -179,7 +175,15 @@ func (k *Keeper) head(i store.Index) *item.Sealed {
 	if !ok {
 		return nil
 	}
-	s, _ := k.store.Get(i, held.Version) // noticeDamage hears of a failure
+	return k.read(held)
+}
+
+// read returns a body, or nil if it is gone or damaged.
+func (k *Keeper) read(b store.Body) *item.Sealed {
+	s, err := k.store.Get(b.Index, b.Version)
+	if errors.Is(err, store.ErrDamaged) {
+		k.keptValid = false
+	}
 	return s
 }
 
@@ -199,8 +203,7 @@ func (k *Keeper) bodyOf(key item.Key, version item.Version) *item.Sealed {
 	if s := k.store.Tombstone(i); s != nil && s.Version == version {
 		return s
 	}
-	s, _ := k.store.Get(i, version)
-	return s
+	return k.read(store.Body{Index: i, Version: version})
 }
 
 // put stores s as b, writing its bytes only if they are not here already.
@@ -208,7 +211,7 @@ func (k *Keeper) put(b store.Body, s *item.Sealed) error {
 	if held, _ := k.store.Held(b.Index); b.Role != store.Copy || held.Version != 0 && held.Role != store.Copy {
 		k.keptValid = false
 	}
-	if _, err := k.store.Get(b.Index, b.Version); err == nil {
+	if old, ok := k.store.Body(b.Index, b.Version); ok && old.Role != store.Copy {
 		return k.counted(k.store.Update(b))
 	}
 	return k.counted(k.store.Put(b, s))

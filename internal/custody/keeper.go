@@ -26,9 +26,10 @@ type Keeper struct {
 	session       uint32
 	boot          uint32 // marks the commits of this run
 
-	writes  []*write // in order of arrival
-	results []Result
-	keys    []string // idempotency notes, oldest first
+	writes   []*write // in order of arrival
+	results  []Result
+	keys     []string                     // idempotency notes, oldest first
+	reissued map[store.Index]item.Version // the last reissue of an own item in this run
 
 	backups  []*placement
 	hints    map[item.Key]item.DeviceID // who may already hold an item that needs a backup
@@ -56,6 +57,7 @@ func New(c Config, now time.Duration) *Keeper {
 		budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
 		self:     item.IDOf(c.Identity.Device),
 		boot:     c.Rand.Uint32(),
+		reissued: map[store.Index]item.Version{},
 		hints:    map[item.Key]item.DeviceID{},
 		resting:  map[item.Key]time.Duration{},
 		shunned:  map[item.DeviceID]shun{},

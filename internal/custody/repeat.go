@@ -130,12 +130,11 @@ func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Vers
 	k.setAttempt(w.note, attempt{at: now, fingerprint: w.fingerprint, version: version, over: over, created: w.created})
 }
 
-func (k *Keeper) noteSaved(w *write, savedAt time.Duration) {
+func (k *Keeper) noteSaved(w *write) {
 	if a, ok := parseAttempt(k.store.Note(w.note)); ok {
 		a.saved = true
 		k.setAttempt(w.note, a)
 	}
-	k.noteAuthorship(w, savedAt)
 }
 
 func (k *Keeper) forgetKey(note string) {

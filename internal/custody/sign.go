@@ -52,7 +52,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	}
 	k.noteSigned(now, w, s.Version, e.Version)
 	k.keptValid = false
-	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Since: now}, s); err != nil {
+	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self}, s); err != nil {
 		k.counters["disk_errors"]++
 		if disk.IsFull(err) && !w.escaped {
 			k.forgetKey(w.note)

@@ -11,10 +11,10 @@ import (
 
 // Limits on writes in progress. Beyond the first three a write is answered Busy.
 const (
-	maxWrites      = 256
-	maxWriteBytes  = 16 << 20
-	maxWaiters     = 16 // requests that repeat one write
-	maxPlacedAtOne = 16 // more would share the air so thinly that none ends in time
+	maxWrites       = 256
+	maxWriteBytes   = 16 << 20
+	maxWaiters      = 16 // requests that repeat one write
+	maxPlacedAtOnce = 16 // more would share the air so thinly that none ends in time
 
 	// pollEvery is how often a write looks whether what holds it up has passed.
 	pollEvery = 40 * time.Millisecond
@@ -32,7 +32,7 @@ type write struct {
 	waiters     []waiter
 	recoverBy   time.Duration
 	over        *item.Version // for a late repeat, the highest version that it may replace
-	reissue     item.Version  // the saved version whose body this writes again, or 0
+	reissue     bool          // it writes the held body again, above a higher version
 
 	sealed    *item.Sealed // nil until signed
 	index     store.Index  // set with sealed
@@ -85,7 +85,9 @@ func (k *Keeper) resumeWrites() {
 		if b.Role != store.Pending {
 			continue
 		}
-		if s, err := k.store.Get(b.Index, b.Version); err == nil {
+		if b.Partner != k.self { // its Put never returned, or failed: the client may have been told so
+			k.remove(b)
+		} else if s := k.read(b); s != nil {
 			k.writes = append(k.writes, &write{Request: requestFor(s), key: s.Key(), sealed: s, index: b.Index, escaped: true})
 		}
 	}
@@ -116,7 +118,7 @@ func (k *Keeper) stepWrites(now time.Duration, wall time.Time) {
 	}
 	for _, w := range k.writes {
 		if k.writing(w.key) == w && k.prepare(now, w) {
-			if w.placement == nil && placing < maxPlacedAtOne {
+			if w.placement == nil && placing < maxPlacedAtOnce {
 				placing++
 				k.startPlacing(now, w)
 			}
@@ -174,7 +176,7 @@ func (k *Keeper) precondition(w *write) (result Result, decided bool) {
 	}
 	exists := e.Version != 0 && !e.Deleted
 	switch {
-	case w.reissue != 0:
+	case w.reissue:
 		return Result{Outcome: NotSaved}, !k.lacksHighest(w.key)
 	case w.escaped: // its conditions held when it was first signed
 		return Result{Outcome: Unconfirmed, Reason: Superseded}, w.over != nil && e.Version > *w.over
@@ -218,7 +220,7 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 		return
 	}
 	switch refusedByAll := p.refusals > 0 && p.silences == 0; {
-	case w.sealed != nil || w.reissue != 0:
+	case w.sealed != nil || w.reissue:
 	case refusedByAll:
 		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
 		return
@@ -265,7 +267,10 @@ func (k *Keeper) obstacle(w *write) string {
 // settle ends a write that is on two devices. The partner is 0 if only the news
 // told so; the ordinary search for a backup then finds it.
 func (k *Keeper) settle(now time.Duration, w *write, savedAt time.Duration, partner item.DeviceID, disk uint32) {
-	k.noteSaved(w, savedAt)
+	k.noteSaved(w)
+	if w.reissue {
+		k.reissued[w.index] = w.sealed.Version
+	}
 	if previous, ok := k.store.Held(w.index); ok && partner == 0 {
 		k.hint(w.key, previous.Partner)
 	}

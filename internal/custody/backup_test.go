@@ -1,0 +1,171 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+func TestALostBackupIsMadeAgain(t *testing.T) {
+	for name, lose := range map[string]func(*device){
+		"wiped":       (*device).wipe,
+		"rolled back": func(d *device) { d.kill(); d.disk.Rollback(); d.start() },
+		"damaged": func(d *device) {
+			files, err := store.BodyFiles(d.disk)
+			d.crew.must(err)
+			d.disk.Damage(files[0].Name)
+		},
+	} {
+		for victim := range 2 {
+			t.Run(name, func(t *testing.T) {
+				c := newCrew(t, 1, 3)
+				c.devices[victim].disk.Snapshot()
+				c.devices[0].save("note", "one")
+				c.run(10 * time.Second)
+				lose(c.devices[victim])
+				c.run(15 * time.Second)
+				c.expectHolders(store.Pinned, "one", 0, 1)
+			})
+		}
+	}
+}
+
+func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	c.devices[0].save("note", "one")
+	c.run(10 * time.Second)
+	c.devices[1].island = 1
+	c.run(20 * time.Minute)
+	c.devices[0].restart()
+	c.run(9 * time.Minute)
+	c.expectHolders(store.Pinned, "one", 0, 1)
+	c.run(2 * time.Minute)
+	c.expectHolders(store.Pinned, "one", 0, 1, 2)
+
+	c.devices[1].island = 0
+	c.run(7 * time.Minute)
+	if got := c.holders(store.Pinned, "one"); len(got) != 2 {
+		t.Errorf("after the return it is pinned on %v", got)
+	}
+}
+
+func TestNewsAloneReleasesNoBackup(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	owner.save("note", "one")
+	c.devices[1].island = 1
+	owner.save("note", "two")
+	owner.island, c.devices[1].island = 1, 0
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "one", 1)
+	owner.island = 0
+	c.run(10 * time.Second)
+	c.expectHolders(store.Pinned, "one")
+}
+
+func TestTheLatestSaveEndsOnTop(t *testing.T) {
+	for name, story := range map[string]struct {
+		skew    time.Duration
+		restart bool
+	}{
+		"right clock":              {},
+		"slow clock":               {skew: -time.Hour},
+		"slow clock and a restart": {skew: -time.Hour, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 3)
+			owner := c.devices[0]
+			c.devices[2].island = 1
+			earlier := owner.save("note", "earlier")
+			c.run(10 * time.Second)
+			owner.island, owner.skew = 1, story.skew
+			owner.wipe()
+			owner.save("note", "later")
+			if story.restart {
+				owner.restart()
+			}
+			c.devices[1].island = 1
+			c.run(30 * time.Second)
+			if s := owner.head(0); string(s.Body) != "later" || s.Version <= earlier {
+				t.Errorf("the owner holds %q as version %d, after %d", s.Body, s.Version, earlier)
+			}
+			c.expectHolders(store.Pinned, "later", 0, 2)
+			if status := c.devices[1].Status(); len(status.Displaced) != 1 || status.Displaced[0].Version != earlier {
+				t.Errorf("the earlier save's backup reports %+v", status)
+			}
+		})
+	}
+}
+
+func TestAnOldDiskDoesNotBringAnOldBodyBack(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "one")
+	owner.disk.Snapshot()
+	owner.save("note", "two")
+	owner.kill()
+	owner.disk.Rollback()
+	owner.skew = -time.Hour
+	owner.start()
+	c.run(20 * time.Second)
+	c.expectHolders(store.Pinned, "two", 0, 1)
+	c.expectHolders(store.Displaced, "one")
+}
+
+func TestHandoverCopiesOutOfTheGroup(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	c.devices[2].group = 1
+	owner := c.devices[0]
+	owner.save("note", "own")
+	c.devices[1].save("note", "a member's")
+	if p := owner.Handover(owner.clock()); p.Left != 2 || p.Outsiders != 1 {
+		t.Fatalf("at first the progress is %+v", p)
+	}
+	c.run(8 * time.Second)
+	if p := owner.Handover(owner.clock()); p.Items != 2 || p.Left != 0 {
+		t.Fatalf("in the end the progress is %+v", p)
+	}
+	c.run(15 * time.Minute)
+	c.expectHolders(store.Pinned, "own", 0, 2)
+	c.expectHolders(store.Pinned, "a member's", 1, 2)
+}
+
+func TestReplaysChangeNothing(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	owner.save("note", "one")
+	c.devices[1].island = 1
+	owner.save("note", "two")
+	c.devices[1].island = 0
+	c.run(time.Minute)
+	pulled := c.devices[1].pulled + c.devices[2].pulled
+	for _, m := range c.log {
+		c.air = append(c.air, m, m)
+		c.step()
+	}
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "two", 0, 2)
+	c.expectHolders(store.Pinned, "one")
+	if again := c.devices[1].pulled + c.devices[2].pulled; again != pulled {
+		t.Errorf("replays caused %d transfers", again-pulled)
+	}
+}
+
+func FuzzHear(f *testing.F) {
+	prepare := func(t testing.TB) *crew {
+		c := newCrew(t, 1, 2)
+		c.devices[0].save("note", "one")
+		c.run(2 * time.Second)
+		return c
+	}
+	for _, m := range prepare(f).log {
+		f.Add(m.payload)
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		c := prepare(t)
+		c.air = append(c.air, sent{c.devices[0], payload}, sent{c.devices[1], payload})
+		c.run(time.Second)
+		c.expectHolders(store.Pinned, "one", 0, 1)
+	})
+}

@@ -1,0 +1,284 @@
+package custody
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const tick = 20 * time.Millisecond
+
+// crew runs keepers on real stores, with ideal news and transfers around them.
+// Only custody's own messages can be lost.
+type crew struct {
+	t       testing.TB
+	rand    *rand.Rand
+	now     time.Duration
+	devices []*device
+	air     []sent
+	log     []sent
+	lose    func(m sent) bool
+	results map[uint64]Result
+	lastID  uint64
+}
+
+type sent struct {
+	from    *device
+	payload []byte
+}
+
+type pull struct {
+	key     item.Key
+	version item.Version
+	from    item.DeviceID
+}
+
+type word struct {
+	at time.Duration
+	incarnation
+}
+
+type device struct {
+	*Keeper // nil while it is off
+	crew    *crew
+	id      *identity.Identity
+	disk    *fake.Disk
+	island  int
+	group   int
+	skew    time.Duration
+	limit   int64
+	twin    bool
+	offset  time.Duration // device time less the crew's
+	staged  map[item.Key]*item.Sealed
+	pulls   []pull
+	wanted  []store.Index
+	words   map[item.DeviceID]word
+	pulled  int // bodies that came over the air
+}
+
+func newCrew(t testing.TB, seed uint64, size int) *crew {
+	c := &crew{t: t, rand: rand.New(rand.NewPCG(seed, 0)), results: map[uint64]Result{}}
+	keys := rand.NewChaCha8([32]byte{})
+	incident, err := identity.NewIncident("test", keys)
+	c.must(err)
+	pool := fake.NewPool()
+	for n := range size {
+		id, err := incident.Enroll(fmt.Sprint("device", n), keys)
+		c.must(err)
+		d := &device{crew: c, id: id, disk: pool.NewDisk(c.rand.Uint64()), limit: 1 << 20}
+		c.devices = append(c.devices, d)
+		d.start()
+	}
+	return c
+}
+
+func (c *crew) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (d *device) clock() time.Duration { return d.crew.now + d.offset }
+func (d *device) wall() time.Time      { return time.Unix(1_800_000_000, 0).Add(d.crew.now + d.skew) }
+
+func (d *device) start() {
+	c := d.crew
+	s, err := store.Open(d.disk, d.id, d.wall(), c.rand.Uint64())
+	c.must(err)
+	d.offset = s.Epoch() - c.now
+	d.staged, d.words, d.pulls, d.wanted = map[item.Key]*item.Sealed{}, map[item.DeviceID]word{}, nil, nil
+	d.Keeper = New(Config{
+		Store: s, Identity: d.id, Host: d, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)),
+		Budget: d.limit, Session: c.rand.Uint32(), BitsPerSecond: 2_000_000,
+	}, d.clock())
+}
+
+func (d *device) kill() {
+	d.Keeper = nil
+	d.disk.Crash()
+}
+
+func (d *device) restart() {
+	d.kill()
+	d.start()
+}
+
+func (d *device) wipe() {
+	d.kill()
+	d.disk.Wipe()
+	d.start()
+}
+
+func (d *device) neighbours() []*device {
+	return slices.DeleteFunc(slices.Clone(d.crew.devices), func(o *device) bool {
+		return o == d || o.Keeper == nil || o.island != d.island
+	})
+}
+
+func (d *device) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, payload}) }
+
+func (d *device) Peers() (peers []Peer) {
+	for _, o := range d.neighbours() {
+		peers = append(peers, Peer{o.self, o.session, o.store.DiskID(), 1, o.group == d.group})
+	}
+	return peers
+}
+
+func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
+	w, ok := d.words[id]
+	return w.at, w.disk, w.session, ok
+}
+
+func (d *device) Level() bool             { return len(d.words) > 0 }
+func (d *device) Alone() bool             { return len(d.neighbours()) == 0 }
+func (d *device) Twin() bool              { return d.twin }
+func (d *device) Stage(s, _ *item.Sealed) { d.staged[s.Key()] = s }
+func (d *device) Unstage(key item.Key)    { delete(d.staged, key) }
+func (d *device) Recover(i store.Index)   { d.wanted = append(without(d.wanted, i), i) }
+func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(bytes) <= d.limit }
+
+func (d *device) Collect(key item.Key, version item.Version, _ int, from item.DeviceID, _ bool) {
+	d.pulls = append(d.pulls, pull{key, version, from})
+}
+
+func (d *device) Abandon(key item.Key) {
+	d.pulls = slices.DeleteFunc(slices.Clone(d.pulls), func(p pull) bool { return p.key == key })
+}
+
+func (d *device) Announce(l store.Listing) {
+	i, err := d.store.Learn(l)
+	d.crew.must(err)
+	d.Learned(d.clock(), i)
+}
+
+func (d *device) hearNews(from *device) {
+	d.words[from.self] = word{d.clock(), from.incarnation()}
+	for i := range store.Index(from.store.Len()) {
+		if e, s := from.store.Entry(i), from.store; e.Version > d.highest(e.Key) {
+			d.Announce(store.Listing{
+				Owner: s.Owner(i), Name: s.Name(i), Version: e.Version, Size: int(e.Size),
+				SavedAt: e.SavedAt - from.offset + d.offset, Tombstone: s.Tombstone(i),
+			})
+		}
+	}
+}
+
+func (d *device) fetchFrom(from *device) {
+	for _, p := range d.pulls {
+		if s := from.staged[p.key]; from.self == p.from && s != nil && s.Version == p.version {
+			d.Abandon(p.key)
+			d.pulled++
+			d.Collected(d.clock(), s)
+		}
+	}
+	for _, i := range d.wanted {
+		e := d.store.Entry(i)
+		if s := from.headOf(e.Key); s != nil && s.Version == e.Version {
+			d.wanted = without(d.wanted, i)
+			d.crew.must(d.Admit(d.clock(), i, s))
+		}
+	}
+}
+
+func (c *crew) step() {
+	c.now += tick
+	air := c.air
+	c.air, c.log = nil, append(c.log, air...)
+	for _, m := range air {
+		for _, d := range m.from.neighbours() {
+			if c.lose == nil || !c.lose(m) {
+				d.Hear(d.clock(), m.from.id.DeviceID, m.payload)
+			}
+		}
+	}
+	for _, d := range c.devices {
+		if d.Keeper == nil {
+			continue
+		}
+		d.store.Tick(d.clock(), d.wall())
+		if c.now%(5*tick) == 0 {
+			for _, o := range d.neighbours() {
+				if c.now%(25*tick) == 0 {
+					d.hearNews(o)
+				}
+				d.fetchFrom(o)
+			}
+		}
+		d.Step(d.clock(), d.wall())
+		for _, r := range d.Results() {
+			if _, twice := c.results[r.ID]; twice {
+				c.t.Fatalf("write %d was answered twice", r.ID)
+			}
+			c.results[r.ID] = r
+		}
+	}
+}
+
+func (c *crew) run(d time.Duration) {
+	for end := c.now + d; c.now < end; {
+		c.step()
+	}
+}
+
+func (d *device) begin(r Request) uint64 {
+	d.crew.lastID++
+	r.Wait = 5 * time.Second
+	d.Write(d.clock(), d.wall(), d.crew.lastID, r)
+	return d.crew.lastID
+}
+
+func (c *crew) await(id uint64) Result {
+	c.t.Helper()
+	for end := c.now + 5*time.Second + tick; c.now <= end; c.step() {
+		if r, ok := c.results[id]; ok {
+			return r
+		}
+	}
+	c.t.Fatalf("write %d was not answered in time", id)
+	return Result{}
+}
+
+// expect writes, and fails the test on any other outcome.
+func (d *device) expect(outcome Outcome, r Request) Result {
+	d.crew.t.Helper()
+	result := d.crew.await(d.begin(r))
+	if result.Outcome != outcome {
+		d.crew.t.Fatalf("writing %q gave %+v, want outcome %d", r.Body, result, outcome)
+	}
+	return result
+}
+
+func (d *device) save(name, body string) item.Version {
+	d.crew.t.Helper()
+	return d.expect(Saved, Request{Name: name, Body: []byte(body)}).Version
+}
+
+// holders returns the running devices that have a body with this text in a role.
+func (c *crew) holders(role store.Role, text string) (found []int) {
+	for n, d := range c.devices {
+		if d.Keeper == nil {
+			continue
+		}
+		for b := range d.store.Bodies() {
+			if s := d.read(b); b.Role == role && s != nil && string(s.Body) == text {
+				found = append(found, n)
+			}
+		}
+	}
+	return found
+}
+
+func (c *crew) expectHolders(role store.Role, text string, want ...int) {
+	c.t.Helper()
+	if got := c.holders(role, text); !slices.Equal(got, want) {
+		c.t.Fatalf("%q is %s on devices %v, want %v", text, role, got, want)
+	}
+}

@@ -1,0 +1,199 @@
+package custody
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+func losing(kinds ...op) func(sent) bool {
+	return func(m sent) bool {
+		for _, kind := range kinds {
+			if op(m.payload[0]) == kind {
+				return true
+			}
+		}
+		return false
+	}
+}
+
+func keyed(body, key string) Request {
+	return Request{Name: "note", Body: []byte(body), IdempotencyKey: key}
+}
+
+func TestSavedMeansSyncedOnTwoDevices(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	if r := c.devices[0].expect(Saved, keyed("one", "")); !r.Created {
+		t.Error("a first write was not reported as creating the item")
+	}
+	for _, d := range c.devices {
+		d.restart()
+	}
+	c.expectHolders(store.Pinned, "one", 0, 1)
+	if r := c.devices[0].expect(Saved, keyed("two", "")); r.Created {
+		t.Error("an edit was reported as creating the item")
+	}
+	c.expectHolders(store.Pinned, "one")
+	c.expectHolders(store.Displaced, "one")
+}
+
+func TestNotSavedLeavesNoTrace(t *testing.T) {
+	for reason, arrange := range map[string]func(owner, peer *device){
+		Alone:  func(_, peer *device) { peer.island = 1 },
+		Twin:   func(owner, _ *device) { owner.twin = true },
+		NoRoom: func(_, peer *device) { peer.limit = 100; peer.restart() },
+	} {
+		c := newCrew(t, 1, 2)
+		arrange(c.devices[0], c.devices[1])
+		if r := c.devices[0].expect(NotSaved, keyed("one", "a")); r.Reason != reason {
+			t.Errorf("the reason is %q, want %q", r.Reason, reason)
+		}
+		if n := c.devices[0].store.Len(); n != 0 {
+			t.Errorf("%s: the catalog has %d items", reason, n)
+		}
+	}
+}
+
+func TestFullDisks(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	owner.disk.SetFull(true)
+	owner.expect(DiskFull, keyed("one", "a"))
+	owner.disk.SetFull(false)
+	c.devices[1].disk.SetFull(true)
+	owner.expect(Saved, keyed("two", "a"))
+	c.expectHolders(store.Pinned, "two", 0, 2)
+}
+
+func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	first := owner.save("note", "one")
+	c.lose = losing(opOffer)
+	owner.expect(Unconfirmed, keyed("two", "a"))
+	owner.expect(NotSaved, keyed("three", "b"))
+	owner.restart()
+	if got := owner.highest(item.KeyOf(owner.id.Device, "note")); got != first {
+		t.Fatalf("the catalog has version %d before it is saved", got)
+	}
+	c.lose = nil
+	owner.expect(KeyReused, keyed("other", "a"))
+	settled := owner.expect(Saved, keyed("two", "a"))
+	c.expectHolders(store.Pinned, "two", 0, 1)
+
+	owner.save("note", "four")
+	owner.restart()
+	if r := owner.expect(Saved, keyed("two", "a")); r.Version != settled.Version {
+		t.Errorf("a late repeat got version %d, want %d", r.Version, settled.Version)
+	}
+	c.expectHolders(store.Pinned, "four", 0, 1)
+}
+
+func TestNewsSettlesAWriteWhoseAcknowledgementIsLost(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	c.lose = losing(opStored)
+	c.devices[0].save("note", "one")
+	c.lose = nil
+	c.run(10 * time.Second)
+	c.expectHolders(store.Pinned, "one", 0, 1)
+	if risks := c.devices[0].Status().Risks; len(risks) > 0 {
+		t.Errorf("risks remain: %q", risks)
+	}
+}
+
+func TestRepeatAfterTheDiskIsLost(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("one", "a"))
+	second := owner.expect(Saved, keyed("two", "b"))
+	owner.wipe()
+	owner.expect(Unconfirmed, keyed("one", "a"))
+	if r := owner.expect(Saved, keyed("two", "b")); r.Version != second.Version {
+		t.Errorf("the repeat got version %d, want %d", r.Version, second.Version)
+	}
+	c.expectHolders(store.Pinned, "two", 0, 1)
+}
+
+func TestConditions(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(NotFound, Request{Name: "note", Delete: true})
+	version := owner.expect(Saved, Request{Name: "note", IfAbsent: true}).Version
+	owner.expect(ConditionFailed, Request{Name: "note", IfAbsent: true})
+
+	edit := Request{Name: "note", IfMatch: version}
+	first, second := owner.begin(edit), owner.begin(edit)
+	if a, b := c.await(first), c.await(second); a.Outcome != Saved || b.Outcome != ConditionFailed {
+		t.Errorf("two edits of one version gave %+v and %+v", a, b)
+	}
+	owner.expect(Saved, Request{Name: "note", Delete: true})
+	owner.expect(Saved, Request{Name: "note", IfAbsent: true})
+}
+
+func TestDeletionErasesAnAbsentBackup(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	c.devices[0].save("note", "hazard")
+	c.devices[1].island = 1
+	c.devices[0].expect(Saved, Request{Name: "note", Delete: true})
+	c.run(time.Second)
+	c.devices[0].kill()
+	c.devices[1].island = 0
+	c.run(time.Second)
+	for _, role := range []store.Role{store.Pinned, store.Copy, store.Displaced} {
+		c.expectHolders(role, "hazard")
+	}
+}
+
+func TestWritesBeyondTheLimitAreBusy(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	for n := range maxWrites {
+		c.devices[0].begin(Request{Name: fmt.Sprint(n)})
+	}
+	c.devices[0].expect(Busy, Request{Name: "one more"})
+}
+
+func TestBackupsKeepToTheirShareOfTheBudget(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	c.run(time.Second)
+	var ids []uint64
+	for n := range 8 {
+		ids = append(ids, c.devices[0].begin(Request{Name: fmt.Sprint(n), Body: []byte(strings.Repeat("x", 250_000))}))
+	}
+	outcomes := map[Outcome]int{}
+	for _, id := range ids {
+		outcomes[c.await(id).Outcome]++
+	}
+	if outcomes[Saved] != 3 || outcomes[NotSaved] != 5 {
+		t.Errorf("the outcomes are %v, want 3 saved and 5 not", outcomes)
+	}
+}
+
+func TestWritesOnAChannelThatLosesAThird(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	c.lose = func(sent) bool { return c.rand.IntN(3) == 0 }
+	for n := range 200 {
+		c.devices[n%4].save(fmt.Sprint(n%20), fmt.Sprint("body ", n))
+	}
+	c.run(10 * time.Minute)
+	for n := range 200 {
+		if got, latest := c.holders(store.Pinned, fmt.Sprint("body ", n)), n >= 180; latest && len(got) != 2 || !latest && len(got) != 0 {
+			t.Errorf("body %d is pinned on %v", n, got)
+		}
+	}
+}
+
+func TestNextVersion(t *testing.T) {
+	for _, wall := range []time.Time{{}, time.Unix(-5, 0), time.Unix(1_800_000_000, 0), time.Unix(1<<40, 0)} {
+		first := nextVersion(0, wall, 0)
+		if second := nextVersion(first, wall, 0); first == 0 || second <= first {
+			t.Errorf("at %v the versions are %d and %d", wall, first, second)
+		}
+	}
+	if v := nextVersion(item.MaxVersion, time.Time{}, 0); v != 0 {
+		t.Errorf("above the highest version comes %d", v)
+	}
+}
