@@ -16,6 +16,10 @@ const (
 	QueueFrames   = 16
 )
 
+// MaxFrameWait is how long a heard frame may wait for its node. Frames carry
+// ages, and word of who is in reach, which a longer wait would make wrong.
+const MaxFrameWait = time.Second
+
 // Input is what a radio has for its node at one moment.
 type Input struct {
 	Frames [][]byte // heard

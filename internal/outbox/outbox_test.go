@@ -1,0 +1,174 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/disk/fake"
+)
+
+func open(t *testing.T, folder *fake.Disk) *Outbox {
+	t.Helper()
+	o, err := Open(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o
+}
+
+func note(name string) custody.Request {
+	return custody.Request{Name: name, Body: []byte("about\n" + name), IdempotencyKey: "key of " + name}
+}
+
+func queue(t *testing.T, o *Outbox, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, left, err := o.Write(t.Context(), note(name), time.Now()); left || err != nil {
+			t.Fatalf("%s: left %v, %v", name, left, err)
+		}
+	}
+}
+
+func names(o *Outbox) (names []string) {
+	for _, entry := range o.List() {
+		names = append(names, entry.Write.Name)
+	}
+	return names
+}
+
+// drain runs Drain for a minute, and returns the names that it saved.
+func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcome) (saved []string) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o.Drain(ctx, func(_ context.Context, write custody.Request) (custody.Result, error) {
+		if want := note(write.Name); string(write.Body) != string(want.Body) || write.IdempotencyKey != want.IdempotencyKey {
+			t.Errorf("tried %+v", write)
+		}
+		result := custody.Result{Outcome: outcome(write)}
+		if result.Outcome == custody.Saved {
+			saved = append(saved, write.Name)
+		}
+		return result, nil
+	})
+	return saved
+}
+
+func always(outcome custody.Outcome) func(custody.Request) custody.Outcome {
+	return func(custody.Request) custody.Outcome { return outcome }
+}
+
+func TestWritesAreSavedInOrderWhenANeighbourAppears(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := fake.NewPool().NewDisk(1)
+		queue(t, open(t, folder), "c", "a", "b")
+		folder.Crash()
+		o := open(t, folder)
+		tries := []custody.Outcome{custody.NotSaved, custody.Saved, custody.Unconfirmed, custody.Busy, custody.Saved, custody.Saved}
+		saved := drain(t, o, func(custody.Request) (outcome custody.Outcome) {
+			outcome, tries = tries[0], tries[1:]
+			return outcome
+		})
+		folder.Crash()
+		if left := names(open(t, folder)); !slices.Equal(saved, []string{"c", "a", "b"}) || left != nil {
+			t.Errorf("saved %v, left %v", saved, left)
+		}
+	})
+}
+
+func TestRefusedAndDamagedWritesStayButBlockNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := fake.NewPool().NewDisk(1)
+		o := open(t, folder)
+		queue(t, o, "refused", "damaged", "good")
+		folder.Damage(fileName(o.List()[1].ID, waiting))
+		saved := drain(t, o, func(write custody.Request) custody.Outcome {
+			return map[string]custody.Outcome{"refused": custody.ConditionFailed, "good": custody.Saved}[write.Name]
+		})
+		folder.Crash()
+		o = open(t, folder)
+		saved = append(saved, drain(t, o, always(custody.Saved))...)
+		if !slices.Equal(saved, []string{"good"}) || o.Count() != (Count{Refused: 2}) {
+			t.Errorf("saved %v, left %+v", saved, o.List())
+		}
+		if write, err := o.Read(o.List()[0].ID); err != nil || string(write.Body) != "about\nrefused" {
+			t.Errorf("the refused write reads %q, %v", write.Body, err)
+		}
+	})
+}
+
+func TestAWaitingClientHearsTheOutcome(t *testing.T) {
+	for outcome, leaves := range map[custody.Outcome]bool{custody.Saved: true, custody.ConditionFailed: true, custody.NotSaved: false} {
+		synctest.Test(t, func(t *testing.T) {
+			o := open(t, fake.NewPool().NewDisk(1))
+			go drain(t, o, always(outcome))
+			write := note("a")
+			write.Wait = time.Hour
+			entry, left, err := o.Write(t.Context(), write, time.Now())
+			if err != nil || entry.Result.Outcome != outcome || left != leaves || (names(o) == nil) != leaves {
+				t.Errorf("outcome %v: %+v, left %v, %v", outcome, entry, left, err)
+			}
+		})
+	}
+}
+
+func TestARepeatedKeyQueuesOnce(t *testing.T) {
+	o := open(t, fake.NewPool().NewDisk(1))
+	queue(t, o, "a", "a")
+	other := note("a")
+	other.Body = nil
+	if _, _, err := o.Write(t.Context(), other, time.Now()); !errors.Is(err, ErrKeyReused) || len(o.List()) != 1 {
+		t.Errorf("%v, queued %v", err, names(o))
+	}
+}
+
+func TestAFullOutboxOrDiskRefusesAndKeepsTheRest(t *testing.T) {
+	folder := fake.NewPool().NewDisk(1)
+	o := open(t, folder)
+	for _, fault := range []func(bool){folder.SetFull, folder.FailSyncs} {
+		fault(true)
+		if _, _, err := o.Write(t.Context(), note("lost"), time.Now()); err == nil {
+			t.Error("a failing disk queued a write")
+		}
+		fault(false)
+	}
+	for i := range MaxWrites {
+		queue(t, o, fmt.Sprint(i))
+	}
+	if _, _, err := o.Write(t.Context(), note("over"), time.Now()); !errors.Is(err, ErrFull) {
+		t.Errorf("one too many: %v", err)
+	}
+	if left := names(open(t, folder)); len(left) != MaxWrites || left[0] != "0" {
+		t.Errorf("%d writes, from %q", len(left), left[0])
+	}
+}
+
+func TestPowerLossKeepsEveryAcceptedWriteWhole(t *testing.T) {
+	for seed := range 200 {
+		folder := fake.NewPool().NewDisk(uint64(seed))
+		o := open(t, folder)
+		folder.CrashAfter(seed % 13)
+		var accepted []string
+		func() {
+			defer func() {
+				if cause := recover(); cause != nil && cause != (fake.PowerLoss{}) {
+					panic(cause)
+				}
+			}()
+			for _, name := range []string{"a", "b", "c"} {
+				queue(t, o, name)
+				accepted = append(accepted, name)
+			}
+		}()
+		folder.Crash()
+		o = open(t, folder)
+		if left := names(o); len(left) < len(accepted) || !slices.Equal(left[:len(accepted)], accepted) || o.Count().Refused > 0 {
+			t.Fatalf("seed %d: accepted %v, found %+v", seed, accepted, o.List())
+		}
+	}
+}

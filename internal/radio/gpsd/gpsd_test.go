@@ -1,0 +1,43 @@
+package gpsd
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+func TestFixesAreThinnedAndLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, daemon := net.Pipe()
+		reports := make(chan item.Place, 100)
+		go watch(t.Context(), ours, func(place item.Place) { reports <- place })
+		if command, _ := bufio.NewReader(daemon).ReadString('\n'); command != watchCommand {
+			t.Errorf("gpsd was sent %q", command)
+		}
+		for tenth := range 15 {
+			fmt.Fprintf(daemon, `{"class":"TPV","mode":3,"lat":%d,"lon":-70.5}`+"\r\n", tenth)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, useless := range []string{
+			`{"class":"TPV","mode":1,"lat":1,"lon":1}`, `{"class":"TPV","mode":2}`, `{"class":"TPV","mode":3,"lat":91,"lon":1}`,
+			`{"class":"GST","mode":3,"lat":1,"lon":1}`, `$GPGGA`, ``,
+		} {
+			time.Sleep(time.Second)
+			fmt.Fprintln(daemon, useless)
+		}
+		synctest.Wait()
+		var got []item.Place
+		for len(reports) > 0 {
+			got = append(got, <-reports)
+		}
+		if want := []item.Place{item.PlaceAt(0, -70.5), item.PlaceAt(9, -70.5), {}}; !slices.Equal(got, want) {
+			t.Errorf("reported %v", got)
+		}
+	})
+}
