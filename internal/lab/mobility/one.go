@@ -2,7 +2,6 @@ package mobility
 
 import (
 	"bytes"
-	"slices"
 	"strconv"
 
 	"example.com/cairn/internal/lab/textfile"
@@ -90,7 +89,7 @@ func (t *Trace) sortNumericIDs() {
 	paths := map[int]Path{}
 	for device, name := range t.Names {
 		if id, err := strconv.Atoi(name); err == nil {
-			paths[id] = slices.Clip(t.Movement[device])
+			paths[id] = t.Movement[device]
 		}
 	}
 	if len(paths) < len(t.Names) {

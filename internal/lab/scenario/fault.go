@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/lab/mobility"
@@ -25,28 +26,62 @@ const (
 	Skew     FaultKind = "skew"
 )
 
+// The kinds of fault that only the simulator can play.
+const (
+	Crash     FaultKind = "crash"     // the power fails after Arg more disk operations
+	DiskFull  FaultKind = "disk-full" // writes fail
+	FailSync  FaultKind = "fail-sync" // syncs fail
+	DiskOK    FaultKind = "disk-ok"   // ends DiskFull and FailSync
+	Damage    FaultKind = "damage"    // file number Arg, modulo their count, is corrupted
+	Lose      FaultKind = "lose"      // that file vanishes
+	Deaf      FaultKind = "deaf"      // the device stops hearing device Arg
+	Duplicate FaultKind = "duplicate" // Arg percent of frames are heard twice
+	Delay     FaultKind = "delay"     // frames are heard up to Arg ms late
+	Replay    FaultKind = "replay"    // frames are heard again after Arg ms
+	AirOK     FaultKind = "air-ok"    // ends Deaf, Duplicate, Delay and Replay
+	Become    FaultKind = "become"    // a stopped device gets device Arg's identity and an empty disk
+)
+
+var (
+	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Wipe, Snapshot, Rollback, Skew}
+	faultKinds   = append(processKinds, Crash, DiskFull, FailSync, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
+)
+
+// SimOnly reports whether the fault cannot be played on real processes.
+func (k FaultKind) SimOnly() bool { return !slices.Contains(processKinds, k) }
+
+// argLimit returns the number that the kind's Arg stays below, or 0 if it has none.
+func (k FaultKind) argLimit(devices int) int {
+	switch k {
+	case Deaf, Become:
+		return devices
+	case Duplicate:
+		return 101
+	case Crash, Damage, Lose, Delay, Replay:
+		return math.MaxInt32
+	}
+	return 0
+}
+
 // Fault is one row of faults.csv.
 type Fault struct {
 	At     time.Duration
 	Kind   FaultKind
 	Device int
 	Skew   time.Duration // for Skew: how far the wall clock is from true from now on
+	Arg    int64         // for some of the simulator's kinds
 }
-
-var faultNames = []string{"kill", "start", "pause", "resume", "mute", "unmute", "wipe", "snapshot", "rollback", "skew"}
 
 var errNoEffect = errors.New("it would change nothing")
 
 // deviceState is what the faults so far have done to a device.
-type deviceState struct{ stopped, paused, muted, snapshotted bool }
+type deviceState struct{ stopped, crashing, paused, muted, snapshotted bool }
 
 // apply follows one fault, or says why it makes no sense now.
 func (d *deviceState) apply(kind FaultKind) error {
 	before := *d
 	switch kind {
-	case Skew:
-		return nil
-	case Wipe, Snapshot, Rollback:
+	case Wipe, Snapshot, Rollback, Become:
 		if !d.stopped {
 			return errors.New("the device is running; kill it first")
 		}
@@ -56,13 +91,18 @@ func (d *deviceState) apply(kind FaultKind) error {
 		d.snapshotted = d.snapshotted || kind == Snapshot
 		return nil
 	case Kill:
-		d.stopped, d.paused = true, false
+		d.stopped, d.crashing, d.paused = true, false, false
 	case Start:
-		d.stopped = false
+		d.stopped, d.crashing = false, false
+	case Crash: // it may or may not have stopped the device by the next kill or start
+		d.crashing = true
+		return nil
 	case Pause, Resume:
 		d.paused = kind == Pause && !d.stopped
 	case Mute, Unmute:
 		d.muted = kind == Mute
+	default:
+		return nil
 	}
 	if *d == before {
 		return errNoEffect

@@ -142,7 +142,7 @@ func (s *Scenario) readOps(file *textfile.File, yield func(Op) bool) error {
 		if op.At < last {
 			t.Failf("ms goes back from %d to %d; sort the rows by ms", last.Milliseconds(), op.At.Milliseconds())
 		}
-		if last = op.At; op.Kind != Read && t.Check(nil) && op.Device != s.Items[op.Item].Owner {
+		if last = op.At; op.Kind != Read && t.Check(nil) && !s.mayWrite(op) {
 			t.Failf("device %d cannot %s item %d; only its owner, device %d, can", op.Device, op.Kind, op.Item, s.Items[op.Item].Owner)
 		}
 		if !t.Check(nil) || !yield(op) {
@@ -150,6 +150,14 @@ func (s *Scenario) readOps(file *textfile.File, yield func(Op) bool) error {
 		}
 	}
 	return t.Err()
+}
+
+// mayWrite reports whether the op's device owns its item, or has been given the owner's identity.
+func (s *Scenario) mayWrite(op Op) bool {
+	owner := s.Items[op.Item].Owner
+	return op.Device == owner || slices.ContainsFunc(s.Faults, func(f Fault) bool {
+		return f.Kind == Become && f.Device == op.Device && f.Arg == int64(owner)
+	})
 }
 
 // readFaults sorts the rows by time, and leaves out with a warning those that would change nothing.
@@ -163,11 +171,15 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 	for _, f := range s.Faults { // those of the trace
 		rows = append(rows, row{f, 0})
 	}
+	var words []string
+	for _, k := range faultKinds {
+		words = append(words, string(k))
+	}
 	t := textfile.NewTable(file, faultColumns, "arg")
 	for t.Next() {
 		f := Fault{
 			At:   time.Duration(inRange(t, faultColumns, ms, 1000*mobility.MaxSeconds)) * time.Millisecond,
-			Kind: FaultKind(faultNames[t.Word(kind, faultNames)]), Device: inRange(t, faultColumns, device, s.Devices()),
+			Kind: faultKinds[t.Word(kind, words)], Device: inRange(t, faultColumns, device, s.Devices()),
 		}
 		if f.Kind == Skew {
 			seconds := t.Float(arg)
@@ -175,6 +187,8 @@ func (s *Scenario) readFaults(file *textfile.File, warnings io.Writer) error {
 				t.Failf("arg is %g; want a skew in seconds, of up to 100 years", seconds)
 			}
 			f.Skew = time.Duration(math.Round(seconds*1000)) * time.Millisecond
+		} else if limit := f.Kind.argLimit(s.Devices()); limit > 0 {
+			f.Arg = int64(inRange(t, faultColumns, arg, limit))
 		}
 		rows = append(rows, row{f, t.Line()})
 	}

@@ -73,7 +73,7 @@ func (s *Scenario) AddRandomFaults(gap time.Duration) error {
 		case Skew:
 			skews := []time.Duration{30 * time.Second, time.Hour, 24 * time.Hour, 365 * 24 * time.Hour}
 			skew := skews[rng.IntN(len(skews))] * time.Duration(2*rng.IntN(2)-1)
-			s.Faults = append(s.Faults, Fault{at, Skew, device, skew}, Fault{end, Skew, device, 0})
+			s.Faults = append(s.Faults, Fault{At: at, Kind: Skew, Device: device, Skew: skew}, Fault{At: end, Kind: Skew, Device: device})
 		}
 		deck, freeFrom[device] = deck[1:], end
 	}

@@ -46,6 +46,9 @@ type Radio struct {
 	SenseRangeM    float64 `json:"sense_range_m"`
 }
 
+// GoodLinkM returns the length below which a link is good.
+func (r Radio) GoodLinkM() float64 { return 0.7 * r.RangeM }
+
 // DefaultRadio returns the radio of the reference scenarios.
 func DefaultRadio() Radio {
 	return Radio{BitsPerS: 2_000_000, Fade: 0.1, Loss: 0.02, PositionErrorM: 5, RangeM: 150, SenseRangeM: 250}

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -28,6 +29,18 @@ var (
 	opColumns    = []string{"ms", "op", "client", "device", "item", "changed"}
 	faultColumns = []string{"ms", "fault", "device", "arg"}
 )
+
+// CheckVacant returns an error if dir holds any file of a scenario, which may have been edited by hand.
+func CheckVacant(dir string) error {
+	for _, name := range []string{settingsFile, movementFile, itemsFile, opsFile, faultsFile} {
+		for _, path := range []string{filepath.Join(dir, name), filepath.Join(dir, name+".gz")} {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("%s is already there; remove it or choose another folder", path)
+			}
+		}
+	}
+	return nil
+}
 
 // Write saves the scenario as a folder that Load reads back to the same scenario.
 func (s *Scenario) Write(dir string) error {
@@ -98,6 +111,8 @@ func (s *Scenario) writeFaults(w io.Writer) error {
 		var arg string
 		if f.Kind == Skew {
 			arg = formatFloat(f.Skew.Seconds())
+		} else if f.Kind.argLimit(s.Devices()) > 0 {
+			arg = strconv.FormatInt(f.Arg, 10)
 		}
 		rows = append(rows, []string{strconv.FormatInt(f.At.Milliseconds(), 10), string(f.Kind), strconv.Itoa(f.Device), arg})
 	}
