@@ -1,0 +1,62 @@
+package disk_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/fake"
+)
+
+func TestRealAndFakeFoldersAgree(t *testing.T) {
+	dir, err := disk.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	for name, fs := range map[string]disk.FS{"real": dir, "fake": fake.NewPool().NewDisk(1)} {
+		if err := errors.Join(
+			fs.WriteFile("a", []byte("a long first try")), fs.WriteFile("a", []byte("one")), fs.Append("a", []byte(" two")),
+			fs.Truncate("a", 5), fs.Append("a", []byte("en")), fs.Sync("a"), fs.WriteFile("b", []byte("old")), fs.Rename("a", "b"),
+			fs.WriteFile("c", nil), fs.WriteFile("d", nil), fs.Remove("d"), fs.SyncDir(),
+		); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		files, _ := fs.List()
+		if data, _ := fs.ReadFile("b"); string(data) != "one ten" || !slices.Equal(files, []disk.File{{Name: "b", Size: 7}, {Name: "c"}}) {
+			t.Errorf("%s: b is %q among %v", name, data, files)
+		}
+		_, err := fs.ReadFile("a")
+		for n, err := range []error{err, fs.Append("a", nil), fs.Truncate("a", 0), fs.Sync("a"), fs.Rename("a", "e"), fs.Remove("a")} {
+			if !errors.Is(err, os.ErrNotExist) {
+				t.Errorf("%s: operation %d on a missing file: %v", name, n, err)
+			}
+		}
+	}
+}
+
+func TestAFolderIsPrivateAndLocked(t *testing.T) {
+	path := t.TempDir()
+	dir, err := disk.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := disk.Open(path); !errors.Is(err, disk.ErrLocked) {
+		t.Errorf("a second Open: %v", err)
+	}
+	if err := errors.Join(dir.WriteFile("a", nil), dir.Close()); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{path, filepath.Join(path, "a")} {
+		if info, err := os.Stat(name); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s is open to others: %v, %v", name, info, err)
+		}
+	}
+	if dir, err = disk.Open(path); err != nil {
+		t.Fatalf("after Close: %v", err)
+	}
+	dir.Close()
+}

@@ -1,0 +1,69 @@
+package item
+
+import (
+	"bytes"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+func largestCommit() Commit {
+	return Commit{
+		Owner: strings.Repeat("o", MaxOwnerBytes), Name: strings.Repeat("n", MaxNameBytes), Type: strings.Repeat("t", MaxTypeBytes),
+		Place: PlaceAt(-33.9, -70.6), Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Boot: 2,
+		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Writes: []uint32{MaxWrites - 1: 5},
+		PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
+	}
+}
+
+func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
+	for headBytes, c := range map[int]Commit{
+		MaxHeadBytes: largestCommit(),
+		MinHeadBytes: {Owner: "o", Name: "n", Version: 1, Deleted: true},
+	} {
+		b := append(c.Append(nil), "body"[:c.Size]...)
+		s, err := Parse(b)
+		if err != nil || !reflect.DeepEqual(s.Commit, c) || len(s.Head()) != headBytes {
+			t.Fatalf("got %+v, %v", s, err)
+		}
+		for n := range b {
+			if _, err := Parse(b[:n]); err == nil {
+				t.Errorf("the first %d of %d bytes parsed", n, len(b))
+			}
+		}
+		if _, err := Parse(append(b, 0)); err == nil {
+			t.Error("a byte too many parsed")
+		}
+	}
+}
+
+func TestFollows(t *testing.T) {
+	c := Commit{Boot: 3, Version: 30, Ancestry: []Ancestor{{2, 20}}}
+	for old, want := range map[Ancestor]bool{{3, 29}: true, {3, 30}: false, {2, 20}: true, {2, 21}: false, {1, 1}: false} {
+		if c.Follows(&Commit{Boot: old.Boot, Version: old.Last}) != want {
+			t.Errorf("follows %+v: want %v", old, want)
+		}
+	}
+}
+
+func TestNameRules(t *testing.T) {
+	for text, want := range map[string][3]bool{ // as a name, an owner and a type
+		"crew-1 ü": {true, true, true}, "../x": {true, false, true}, "me": {true, false, true}, "": {false, false, true},
+		"a\nb": {}, "a\x7f": {}, "a\u0085": {}, "\xff": {}, strings.Repeat("n", MaxNameBytes+1): {},
+	} {
+		if got := [3]bool{CheckName(text) == nil, CheckOwner(text) == nil, CheckType(text) == nil}; got != want {
+			t.Errorf("%q: got %v, want %v", text, got, want)
+		}
+	}
+}
+
+// FuzzParseHead checks that a commit has one encoding, so a signature covers every byte.
+func FuzzParseHead(f *testing.F) {
+	c := largestCommit()
+	f.Add(c.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if c, rest, err := ParseHead(b); err == nil && !bytes.Equal(append(c.Append(nil), rest...), b) {
+			t.Fatalf("%+v has two encodings", c)
+		}
+	})
+}

@@ -1,0 +1,290 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+)
+
+func TestEverythingOutlivesARestart(t *testing.T) {
+	onBothDisks(t, func(t *testing.T, folder disk.FS) {
+		s := open(t, folder)
+		var want []Body
+		for n, role := range []Role{Copy, Pinned, Pending, Displaced} {
+			want = append(want, put(t, s, version(n, 5), role))
+		}
+		want[0].Partner, want[0].PartnerDisk, want[0].Since = 0, 0, 0
+		gone := must(s.Learn(ListingOf(deletion(4, 6), time.Second)))
+		for key, value := range map[string][]byte{"keep/b": {1}, "keep/a": {}, "keep/c": {2}, "other": {3}} {
+			ok(t, s.SetNote(key, value))
+		}
+		ok(t, s.Sync())
+		ok(t, s.SetNote("keep/c", nil))
+		ok(t, s.Close())
+
+		again := must(Open(folder, self, noon, 99))
+		for n, b := range want {
+			if got := wantRole(t, again, version(n, 5), b.Role); got != b {
+				t.Errorf("got %+v, want %+v", got, b)
+			}
+		}
+		for i := range Index(s.Len()) {
+			was, is := *s.Entry(i), *again.Entry(i)
+			if was.held, is.held = 0, 0; was != is || again.describe(i) != s.describe(i) || again.Type(i) != s.Type(i) {
+				t.Errorf("entry %d is %+v, was %+v", i, is, was)
+			}
+		}
+		if got := again.Tombstone(gone); got == nil || self.Verify(got) != nil {
+			t.Error("the tombstone is lost")
+		}
+		if keys := slices.Sorted(maps.Keys(maps.Collect(again.Notes("keep/")))); !slices.Equal(keys, []string{"keep/a", "keep/b"}) {
+			t.Errorf("the notes are %q", keys)
+		}
+		if again.DiskID() != s.DiskID() || again.UsedBytes() != s.UsedBytes() || len(again.Problems()) > 0 {
+			t.Errorf("disk %d, %d bytes, problems %q", again.DiskID(), again.UsedBytes(), again.Problems())
+		}
+	})
+}
+
+func TestAnItemHasOneServableBody(t *testing.T) {
+	onBothDisks(t, func(t *testing.T, folder disk.FS) {
+		s := open(t, folder)
+		var seen []string
+		s.OnChange = func(i Index) {
+			b, _ := s.Held(i)
+			seen = append(seen, fmt.Sprint(b.Role, b.Version))
+		}
+		first := put(t, s, version(0, 1), Copy)
+		next := put(t, s, version(0, 2), Pending)
+		if s.Entry(next.Index).Version != 1 {
+			t.Error("a pending body raised the catalog")
+		}
+		next.Role = Pinned
+		ok(t, s.Update(next))
+		if err := s.Put(first, version(0, 1)); !errors.Is(err, ErrOlder) {
+			t.Errorf("putting an older version: %v", err)
+		}
+		if s.Put(next, version(1, 2)) == nil {
+			t.Error("another item's body was taken")
+		}
+		next.Role = Copy
+		ok(t, s.Update(next))
+		put(t, s, self.Seal(item.Commit{Name: "own", Version: 3}, []byte("free")), Pinned)
+		if files := must(BodyFiles(folder)); len(files) != 2 || s.UsedBytes() != int64(next.Bytes) {
+			t.Errorf("%d bytes are used by %+v", s.UsedBytes(), files)
+		}
+		ok(t, s.Remove(next.Index, 2))
+		if want := []string{"copy 1", "pinned 2", "copy 2", "pinned 3", "copy 0"}; !slices.Equal(seen, want) {
+			t.Errorf("OnChange saw %q, want %q", seen, want)
+		}
+	})
+}
+
+func TestCatalogMergesByMaximum(t *testing.T) {
+	s := open(t, newDisk(1))
+	i := must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 5, Size: 50, SavedAt: 5}))
+	must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 5, Size: 1, SavedAt: 1, Type: "a/b"}))
+	must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 4, Type: "old"}))
+	if e := s.Entry(i); e.Version != 5 || e.Size != 50 || e.SavedAt != 5 || s.Type(i) != "a/b" || s.Raise(i, 5, 1, 1) {
+		t.Errorf("the entry is %+v of type %q", e, s.Type(i))
+	}
+	s.Raise(i, 6, 0, 6)
+	if must(s.Learn(ListingOf(deletion(0, 6), 0))); !s.Entry(i).Deleted {
+		t.Error("a tombstone that followed its notice was ignored")
+	}
+	if s.Raise(i, 7, 70, 7); s.Entry(i).Deleted || s.Tombstone(i) != nil {
+		t.Error("a higher version left the item deleted")
+	}
+	for _, bad := range []Listing{
+		{Owner: "a/b", Name: "c"}, {Owner: "a", Name: "c\n"}, {Owner: "a", Name: "c", Size: -1},
+		{Owner: "a", Name: "c", Version: 6, Tombstone: deletion(0, 6)},
+	} {
+		if _, err := s.Learn(bad); err == nil {
+			t.Errorf("%+v was learned", bad)
+		}
+	}
+}
+
+func listings(count int) []Listing {
+	all := make([]Listing, count)
+	for n := range all {
+		all[n] = Listing{Owner: fmt.Sprint("device-", n%640), Name: fmt.Sprint("map/tile/", n), Type: "image/png",
+			Version: 1 << 50, Size: 50_000, Place: item.PlaceAt(1, 2)}
+	}
+	return all
+}
+
+func TestFindInALargeCatalog(t *testing.T) {
+	all := listings(200_000)
+	s := must(must(NewTemplate(all)).Open(newDisk(1), self, noon, 1))
+	sharing := map[item.Key]int{}
+	for i := range Index(s.Len()) {
+		sharing[s.Entry(i).Key>>40]++
+	}
+	for n, l := range all {
+		key := item.KeyOf(l.Owner, l.Name)
+		if i, found := s.Find(key); !found || int(i) != n || s.Name(i) != l.Name {
+			t.Fatalf("item %d was found at %d", n, i)
+		}
+		if i, found := s.FindPrefix(uint32(key>>40), 24); found != (sharing[key>>40] == 1) || found && int(i) != n {
+			t.Fatalf("item %d was found by prefix at %d (%v), among %d", n, i, found, sharing[key>>40])
+		}
+	}
+	if _, found := s.Find(1); found || len(s.Problems()) > 0 {
+		t.Errorf("found an unknown key (%v), or problems %q", found, s.Problems())
+	}
+}
+
+func TestLimits(t *testing.T) {
+	s := open(t, newDisk(1))
+	for n := range MaxOwners {
+		must(s.Learn(Listing{Owner: fmt.Sprint(n), Name: "x", Type: fmt.Sprint(n)}))
+	}
+	if _, err := s.Learn(Listing{Owner: "one more", Name: "x"}); !errors.Is(err, ErrCatalogFull) || s.Type(MaxOwners-1) != "" {
+		t.Errorf("one owner too many: %v; one type too many: %q", err, s.Type(MaxOwners-1))
+	}
+	if s.SetNote("big", make([]byte, MaxNoteValueBytes+1)) == nil {
+		t.Error("an oversized note was taken")
+	}
+}
+
+func TestDeviceTimeSurvivesWrongClocks(t *testing.T) {
+	d := newDisk(1)
+	restartAt := func(wall time.Duration) *Store {
+		d.Crash()
+		return must(Open(d, self, noon.Add(wall), 1))
+	}
+	want := func(s *Store, epoch time.Duration) {
+		t.Helper()
+		if s.Epoch() != epoch {
+			t.Errorf("the epoch is %v, want %v", s.Epoch(), epoch)
+		}
+	}
+	want(restartAt(0), 0)
+	s := restartAt(time.Hour)
+	want(s, time.Hour)
+	s.Tick(time.Hour+time.Second, noon.Add(5*time.Hour)) // the clock jumps while the device runs
+	want(restartAt(5*time.Hour+time.Second), time.Hour+2*time.Second)
+	want(restartAt(-time.Hour), time.Hour+time.Second) // and is set back while it is off
+	want(restartAt(0), 2*time.Hour+time.Second)
+}
+
+func TestLogStaysBounded(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	for round := range 400 {
+		for _, l := range listings(50) {
+			l.Version += item.Version(round)
+			must(s.Learn(l))
+		}
+		now := time.Duration(round) * flushEvery
+		s.Tick(now, noon.Add(now))
+	}
+	d.Crash()
+	if size := len(must(d.ReadFile(logName))); size > slackBytes+20_000 || d.BytesWritten() < 4*slackBytes {
+		t.Errorf("the log has %d bytes after %d were written", size, d.BytesWritten())
+	}
+	if got := open(t, d).Entry(49).Version; got != 1<<50+399 {
+		t.Errorf("the last version is %d", got)
+	}
+}
+
+func TestCopiesAndRepeatedReadsNeedNoSync(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	b := put(t, s, version(0, 1), Copy)
+	ok(t, s.BeforeServing(b.Index))
+	s.Raise(b.Index, 2, 0, 0)
+	d.FailSyncs(true)
+	before := d.BytesWritten()
+	other := put(t, s, version(1, 1), Copy)
+	ok(t, s.BeforeServing(b.Index))
+	if written := d.BytesWritten() - before; written != int64(other.Bytes) {
+		t.Errorf("%d bytes were written for a copy of %d", written, other.Bytes)
+	}
+}
+
+func TestAFullDiskStillServes(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	b := put(t, s, version(0, 1), Pinned)
+	d.SetFull(true)
+	s = open(t, d)
+	learnFor(s, version(0, 2), Pinned)
+	if err := s.Put(Body{Index: b.Index, Version: 2, Role: Pinned}, version(0, 2)); !disk.IsFull(err) {
+		t.Errorf("putting on a full disk: %v", err)
+	}
+	wantProblem(t, s, "no space")
+	ok(t, s.BeforeServing(b.Index))
+	wantRole(t, s, version(0, 1), Pinned)
+	d.SetFull(false)
+	if ok(t, s.Sync()); len(s.Problems()) > 0 {
+		t.Errorf("problems remain: %q", s.Problems())
+	}
+}
+
+func TestADeletedCopyDoesNotComeBack(t *testing.T) {
+	for seed := range uint64(20) {
+		d := newDisk(seed)
+		s := open(t, d)
+		b := put(t, s, version(0, 1), Copy)
+		ok(t, errors.Join(d.Sync(fileOf(t, d, version(0, 1))), d.SyncDir()))
+		must(s.Learn(ListingOf(deletion(0, 2), 0)))
+		ok(t, s.BeforeServing(b.Index))
+		d.Crash()
+		if s = open(t, d); !s.Entry(b.Index).Deleted || len(must(BodyFiles(d))) > 0 {
+			t.Fatalf("seed %d: the entry is %+v, the files %+v", seed, s.Entry(b.Index), must(BodyFiles(d)))
+		}
+	}
+}
+
+func TestUsersTextStaysOutOfFileNames(t *testing.T) {
+	d := newDisk(1)
+	put(t, open(t, d), version(0, 1), Pinned)
+	name := fileOf(t, d, version(0, 1))
+	if strings.Trim(strings.TrimSuffix(name, ".pinned"), "0123456789abcdef_-") != "" || !bytes.Equal(must(d.ReadFile(name)), version(0, 1).Bytes) {
+		t.Errorf("the file is %q", name)
+	}
+}
+
+func BenchmarkOpen(b *testing.B) {
+	for _, items := range []int{20_000, 200_000} {
+		b.Run(fmt.Sprint(items), func(b *testing.B) {
+			dir := must(disk.Open(b.TempDir()))
+			defer dir.Close()
+			s := must(must(NewTemplate(listings(items))).Open(dir, self, noon, 1))
+			for n := range 1200 {
+				put(b, s, version(n, 1), Copy)
+			}
+			ok(b, s.Close())
+			b.ReportAllocs()
+			for b.Loop() {
+				open(b, dir)
+			}
+		})
+	}
+}
+
+func BenchmarkPutCopyOnFakeDisk(b *testing.B) {
+	s, sealed := open(b, newDisk(1)), other.Seal(item.Commit{Name: "x", Version: 1}, make([]byte, 50_000))
+	body := put(b, s, sealed, Copy)
+	for b.Loop() {
+		ok(b, errors.Join(s.Remove(body.Index, 1), s.Put(body, sealed), s.BeforeServing(body.Index)))
+	}
+}
+
+func BenchmarkGetFromFakeDisk(b *testing.B) {
+	s := open(b, newDisk(1))
+	body := put(b, s, other.Seal(item.Commit{Name: "x", Version: 1}, make([]byte, 50_000)), Copy)
+	for b.Loop() {
+		must(s.Get(body.Index, 1))
+	}
+}
