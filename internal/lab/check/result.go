@@ -4,6 +4,7 @@ package check
 
 import (
 	"fmt"
+	"strings"
 
 	"example.com/cairn/internal/lab/record"
 )
@@ -50,4 +51,31 @@ type Result struct {
 	Details        []Finding       `json:"violation_details"`
 	Excused        int             `json:"excused"`
 	ExcusedDetails []Finding       `json:"excused_details"`
+}
+
+// Verdict returns the result as text, with up to `limit` violations and as many excuses.
+func (r *Result) Verdict(limit int) string {
+	var b strings.Builder
+	list := func(findings []Finding, total int) {
+		shown := findings[:min(len(findings), limit)]
+		for _, f := range shown {
+			fmt.Fprintf(&b, "  %s\n", f)
+		}
+		if total > len(shown) {
+			fmt.Fprintf(&b, "  and %d more\n", total-len(shown))
+		}
+	}
+	fmt.Fprintf(&b, "violations: %d", r.Violations)
+	for _, p := range Promises {
+		if n := r.ByPromise[p]; n > 0 {
+			fmt.Fprintf(&b, ", %s %d", p, n)
+		}
+	}
+	b.WriteString("\n")
+	list(r.Details, r.Violations)
+	if r.Excused > 0 {
+		fmt.Fprintf(&b, "excused: %d\n", r.Excused)
+		list(r.ExcusedDetails, r.Excused)
+	}
+	return b.String()
 }

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ const (
 )
 
 // Load reads the records of a finished run.
-func Load(dir string) (*Run, error) {
+func Load(ctx context.Context, dir string) (*Run, error) {
 	path := filepath.Join(dir, runFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -39,15 +40,15 @@ func Load(dir string) (*Run, error) {
 	}
 	var positions Table[position]
 	var files errgroup.Group
-	files.Go(func() error { return load(dir, historyFormat, run.Ops.Add) })
-	files.Go(func() error { return load(dir, probeFormat, run.Probes.Add) })
-	files.Go(func() error { return load(dir, holdingFormat, run.Holdings.Add) })
-	files.Go(func() error { return load(dir, bodyFormat, run.Bodies.Add) })
-	files.Go(func() error { return load(dir, faultFormat, run.Faults.Add) })
-	files.Go(func() error { return load(dir, regroupFormat, run.Regroups.Add) })
-	files.Go(func() error { return load(dir, airFormat, run.Air.Add) })
-	files.Go(func() error { return load(dir, positionFormat, positions.Add) })
-	files.Go(func() error { return load(dir, itemFormat, func(it Item) { run.Items = append(run.Items, it) }) })
+	files.Go(func() error { return load(ctx, dir, historyFormat, run.Ops.Add) })
+	files.Go(func() error { return load(ctx, dir, probeFormat, run.Probes.Add) })
+	files.Go(func() error { return load(ctx, dir, holdingFormat, run.Holdings.Add) })
+	files.Go(func() error { return load(ctx, dir, bodyFormat, run.Bodies.Add) })
+	files.Go(func() error { return load(ctx, dir, faultFormat, run.Faults.Add) })
+	files.Go(func() error { return load(ctx, dir, regroupFormat, run.Regroups.Add) })
+	files.Go(func() error { return load(ctx, dir, airFormat, run.Air.Add) })
+	files.Go(func() error { return load(ctx, dir, positionFormat, positions.Add) })
+	files.Go(func() error { return load(ctx, dir, itemFormat, func(it Item) { run.Items = append(run.Items, it) }) })
 	if err := files.Wait(); err != nil {
 		return nil, err
 	}
@@ -57,7 +58,7 @@ func Load(dir string) (*Run, error) {
 	return run, nil
 }
 
-func load[Row any](dir string, f format[Row], add func(Row)) error {
+func load[Row any](ctx context.Context, dir string, f format[Row], add func(Row)) error {
 	path := filepath.Join(dir, f.file)
 	file, err := os.Open(path)
 	if err != nil {
@@ -74,6 +75,9 @@ func load[Row any](dir string, f format[Row], add func(Row)) error {
 	}
 	var row fields
 	for number := 2; lines.Scan() && lines.Err() == nil; number++ {
+		if number%chunkRows == 0 && ctx.Err() != nil {
+			return ctx.Err()
+		}
 		row = fields{rest: lines.Bytes(), more: true}
 		add(f.read(&row))
 		if row.err != nil {

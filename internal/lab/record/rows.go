@@ -145,6 +145,7 @@ const (
 	Damage   = "damage" // the body of item Arg was damaged or lost; any file, if Arg is -1
 	Block    = "block"  // frames do not pass one way or both between Device and device Arg, until Unblock
 	Unblock  = "unblock"
+	Become   = "become" // a stopped device gets an empty disk and the identity of device Arg
 )
 
 // Fault is a fault as it was really played. Every device runs at time 0.

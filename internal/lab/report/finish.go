@@ -2,21 +2,23 @@ package report
 
 import (
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 
+	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
 )
 
 // Finish closes a run's records, checks and measures the run and, if it has a
-// folder, writes the report there.
+// folder, writes report.json there.
 func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 	run, err := w.Close(ending)
 	if err != nil {
 		return nil, err
 	}
-	r := Of(run)
+	t := timeline.New(run)
+	r := measure(t)
 	if w.Dir() == "" {
 		return r, nil
 	}
@@ -27,11 +29,58 @@ func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 	return r, os.WriteFile(filepath.Join(w.Dir(), "report.json"), append(text, '\n'), 0o644)
 }
 
-// Of checks and measures a run.
-func Of(run *record.Run) *Report {
-	return &Report{LateP99Ms: run.LateP99Ms, Void: run.LateP99Ms > voidAboveMs, Build: run.Build, Policy: run.Policy,
-		Plain: run.Plain, Seed: run.Seed, Scenario: run.Scenario, ScenarioHash: run.ScenarioHash}
+// measure checks and measures a run in one pass over its items.
+func measure(t *timeline.Timeline) *Report {
+	checker, perItem := check.New(t), make([]ratio, len(t.Items))
+	var reads []*readTally
+	var copies []*copyTally
+	t.EachItem(func() func(*timeline.Item) {
+		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t}
+		reads, copies = append(reads, readsSeen), append(copies, copiesSeen)
+		return func(it *timeline.Item) {
+			judge(it)
+			readsSeen.visit(it)
+			copiesSeen.visit(it)
+		}
+	})
+	for i := 1; i < len(reads); i++ {
+		reads[0].merge(reads[i])
+		copies[0].merge(copies[i])
+	}
+	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, Void: t.LateP99Ms > voidAboveMs,
+		Build: t.Build, Policy: t.Policy, Plain: t.Plain, Seed: t.Seed, Scenario: t.Scenario, ScenarioHash: t.ScenarioHash,
+		Devices: t.Devices, Seconds: int(t.End / 1000), MeasureFromS: t.MeasureFrom.Seconds()}
+	reads[0].fill(r)
+	copies[0].fill(r)
+	r.fillNetwork(t)
+	return r
 }
 
-// Summary returns the report as a screenful of text.
-func (r *Report) Summary() string { return fmt.Sprintln(r.Scenario, "is recorded but not yet checked") }
+// ratio counts how many of some things have a property.
+type ratio struct{ part, whole int }
+
+func (r *ratio) count(has bool) { r.weigh(has, 1) }
+
+func (r *ratio) weigh(has bool, weight int) {
+	if r.whole += weight; has {
+		r.part += weight
+	}
+}
+
+func (r *ratio) add(other ratio) { r.part, r.whole = r.part+other.part, r.whole+other.whole }
+
+func (r ratio) share() float64 { return r.shareOr(0) }
+
+func (r ratio) shareOr(ifNone float64) float64 {
+	if r.whole == 0 {
+		return ifNone
+	}
+	return float64(r.part) / float64(r.whole)
+}
+
+func sum(ratios []ratio) (total ratio) {
+	for _, r := range ratios {
+		total.add(r)
+	}
+	return total
+}

@@ -37,6 +37,35 @@ type Report struct {
 	Seed         int64   `json:"seed"`
 	Scenario     string  `json:"scenario"`
 	ScenarioHash string  `json:"scenario_hash"`
+
+	Devices      int     `json:"devices"`
+	Seconds      int     `json:"seconds"`
+	MeasureFromS float64 `json:"measure_from_s"`
+	// LinkedWrites and OutdatedCopies are what SavedWithin5S and Refreshed are shares of. With none, the share is 1.
+	LinkedWrites   int `json:"linked_writes"`
+	OutdatedCopies int `json:"outdated_copies"`
+	// AirSeconds is the time on the air by kind of frame, summed over all senders.
+	AirSeconds   map[string]float64 `json:"air_seconds"`
+	MissByMinute []float64          `json:"miss_by_minute"` // from time 0
+	MissByCause  []Cause            `json:"miss_by_cause"`  // largest first
+
+	Series Series `json:"-"`
+}
+
+// Cause is the misses that have the same reason, nearest copy and size.
+type Cause struct {
+	Reason string  `json:"reason"`
+	Copy   string  `json:"copy"`
+	Size   string  `json:"size"`
+	Reads  int     `json:"reads"`
+	Share  float64 `json:"share"` // of all reads
+}
+
+// Series is the whole run second by second. Reads count at their scheduled time.
+type Series struct {
+	Reads   []int `json:"reads"`
+	Misses  []int `json:"misses"`
+	Islands []int `json:"islands"`
 }
 
 // Failed reports whether a promise was broken or the run is void.

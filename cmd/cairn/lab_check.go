@@ -1,0 +1,46 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/internal/lab/check"
+	"example.com/cairn/internal/lab/record"
+)
+
+func init() {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "check DIR",
+		Short: "Check a finished run's records against the promises",
+		Long:  "Check the records that `lab run` or `lab sim` left in DIR. Exits 1 if a promise was broken.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			slow := time.AfterFunc(time.Second, func() { fmt.Fprintln(cmd.ErrOrStderr(), "reading and checking the records...") })
+			defer slow.Stop()
+			run, err := record.Load(cmd.Context(), args[0])
+			if cmd.Context().Err() != nil {
+				return errors.New("interrupted")
+			} else if err != nil {
+				return badInput(err)
+			}
+			result := check.Run(run)
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+			} else {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "checked %d operations, %d spot checks and %d changes of holdings on %d devices\n%s",
+					run.Ops.Len(), run.Probes.Len(), run.Holdings.Len(), run.Devices, result.Verdict(len(result.Details)+len(result.ExcusedDetails)))
+			}
+			if err == nil && result.Violations > 0 {
+				return errors.New("a promise was broken")
+			}
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the verdict as JSON")
+	labCommand.AddCommand(cmd)
+}

@@ -1,0 +1,203 @@
+package check
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/lab/record"
+)
+
+func TestConverged(t *testing.T) {
+	// The reader has version 10 when version 11 is saved, at 10.1 s.
+	staleUntil := func(s *script, at record.Ms) {
+		s.hold(500, reader, 10)
+		s.save(10_000, 11)
+		s.hold(at, reader, 11)
+	}
+	interrupted := func(device int32, begin, end string) func(*script) {
+		return func(s *script) {
+			staleUntil(s, 100_000)
+			s.fault(45_000, device, begin)
+			s.fault(45_300, device, end)
+		}
+	}
+	tell(t, []story{
+		{name: "just in time", play: func(s *script) { staleUntil(s, 70_000) }},
+		{name: "just too late", broken: breaks(stillServing), play: func(s *script) { staleUntil(s, 71_100) }},
+		{name: "apart for most of it", play: func(s *script) {
+			s.away[reader] = [2]record.Ms{5000, 150_000}
+			staleUntil(s, 205_000)
+		}},
+		{name: "too late after a merge", broken: breaks(stillServing), play: func(s *script) {
+			s.away[reader] = [2]record.Ms{5000, 150_000}
+			staleUntil(s, 215_000)
+		}},
+		{name: "a pause is a break", play: interrupted(reader, record.Pause, record.Resume)},
+		{name: "a mute is a break", play: interrupted(reader, record.Mute, record.Unmute)},
+		{name: "one holder is enough", broken: breaks(stillServing), play: interrupted(backup, record.Pause, record.Resume)},
+		{name: "links that do not pass frames are not good", play: func(s *script) {
+			staleUntil(s, 200_000)
+			for _, other := range []int32{owner, backup, spare} {
+				s.faultWith(0, other, record.Block, float64(reader))
+			}
+		}},
+		{name: "retiring is enough", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.report(20_000, reader, 10, record.Retired)
+		}},
+		{name: "an old version is taken in long after", broken: breaks(stillServing), play: func(s *script) {
+			s.save(10_000, 11)
+			s.hold(100_500, reader, 10)
+			s.hold(103_000, reader, 11)
+		}},
+		{name: "an old version is passed through", broken: breaks(stillServing), play: func(s *script) {
+			s.save(10_000, 11)
+			s.read(100_000, reader, 10, 0)
+		}},
+		{name: "a deletion leaves bytes behind", broken: breaks(notErased), play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.delete(10_000, 11)
+			s.report(20_000, reader, 10, record.Retired)
+		}},
+		{name: "a deletion erases", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.delete(10_000, 11)
+			s.report(20_000, reader, 10, record.Dropped)
+		}},
+	})
+}
+
+func TestSurvives(t *testing.T) {
+	tell(t, []story{
+		{name: "a backup is evicted", broken: breaks(letGoEarly), play: func(s *script) { s.report(1000, backup, 10, record.Evicted) }},
+		{name: "a backup is unpinned", broken: breaks(letGoEarly), play: func(s *script) { s.hold(1000, backup, 10) }},
+		{name: "a mere copy cannot take over", broken: breaks(letGoEarly), play: func(s *script) {
+			s.hold(500, spare, 10)
+			s.report(1000, backup, 10, record.Evicted)
+		}},
+		{name: "another device takes over", play: func(s *script) {
+			s.pin(500, spare, 10)
+			s.report(1000, backup, 10, record.Evicted)
+		}},
+		{name: "two backups let go at once", broken: breaks(letGoEarly), play: func(s *script) {
+			s.pin(500, spare, 10)
+			s.hold(1000, backup, 10)
+			s.hold(1000, spare, 10)
+		}},
+		{name: "a backup was never synced", broken: breaks(letGoEarly), play: func(s *script) { s.restart(1000, backup) }},
+		{name: "the owner comes back with the version before", broken: breaks(letGoEarly), play: func(s *script) {
+			s.save(1000, 11)
+			s.restart(2000, owner)
+			s.pin(3000, owner, 10)
+			s.pin(5000, owner, 11)
+		}},
+		{name: "restarts too quick to report", play: func(s *script) {
+			s.restart(1000, backup)
+			s.restart(2010, backup)
+			s.pin(3030, backup, 10)
+		}},
+		{name: "stopped for good", play: func(s *script) { s.fault(1000, backup, record.Kill) }},
+		{name: "one disk is lost", play: func(s *script) { s.wipe(1000, owner) }},
+		{name: "a damaged backup is dropped", play: func(s *script) {
+			s.faultWith(1000, backup, record.Damage, 0)
+			s.report(9000, backup, 10, record.Dropped)
+		}},
+		{name: "two disks in quick succession", excused: breaks(versionLost), play: func(s *script) {
+			s.wipe(10_000, backup)
+			s.wipe(65_000, owner)
+		}},
+		{name: "two disks with time between", broken: breaks(versionLost), play: func(s *script) {
+			s.wipe(10_000, backup)
+			s.wipe(75_000, owner)
+		}},
+		{name: "the survivor could not know", excused: breaks(versionLost), play: func(s *script) {
+			s.away[backup] = [2]record.Ms{5000, 300_000}
+			s.wipe(10_000, backup)
+			s.wipe(200_000, owner)
+		}},
+		{name: "the survivor knew, and had another device in reach", broken: breaks(versionLost), play: func(s *script) {
+			s.away[backup] = [2]record.Ms{30_000, 300_000}
+			s.wipe(10_000, backup)
+			s.wipe(200_000, owner)
+		}},
+		{name: "half an hour of silence is knowledge", broken: breaks(versionLost), play: func(s *script) {
+			s.run.End = 2_000_000
+			s.fault(10_000, backup, record.Kill, record.Wipe)
+			s.wipe(1_900_000, owner)
+		}},
+		{name: "repaired between two losses", play: func(s *script) {
+			s.wipe(10_000, backup)
+			s.pin(20_000, spare, 10)
+			s.wipe(200_000, owner)
+		}},
+		{name: "a rollback brings it back", play: func(s *script) {
+			s.wipe(10_000, backup)
+			s.fault(200_000, owner, record.Kill, record.Snapshot, record.Rollback, record.Start)
+			s.pin(200_000, owner, 10)
+		}},
+		{name: "claimed by real processes but on no disk", broken: breaks(versionLost), play: func(s *script) {
+			s.run.Live, s.run.Inspected = true, true
+		}},
+	})
+}
+
+func TestCalmEnding(t *testing.T) {
+	// A wiped owner, with a clock that is behind, saves version 5 on the spare.
+	misordered := func(s *script) {
+		s.run.Calm = true
+		s.wipe(1000, owner)
+		s.pin(5060, spare, 5)
+		s.pin(5100, owner, 5)
+		s.write(5000, 5, record.Saved)
+	}
+	tell(t, []story{
+		{name: "all is well", play: func(s *script) {
+			s.run.Calm = true
+			s.onDisks(10, 10, owner, backup)
+			s.read(299_000, reader, 10, 0).Kind = record.Audit
+		}},
+		{name: "no new backup", broken: breaks(aloneAtEnd), play: func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, backup)
+			s.onDisks(10, 10, owner)
+		}},
+		{name: "unreadable", broken: breaks(unreadableAtEnd), play: func(s *script) {
+			s.run.Calm = true
+			s.op(record.Op{Kind: record.Audit, Sent: 299_000, End: 299_500, Device: reader, Outcome: record.NoHolder})
+		}},
+		{name: "outdated", broken: breaks(outdatedAtEnd), play: func(s *script) {
+			s.run.Calm = true
+			s.hold(500, reader, 10)
+			s.save(290_000, 11)
+		}},
+		{name: "deleted bytes on a disk", broken: breaks(notErased), play: func(s *script) {
+			s.run.Calm = true
+			s.delete(1000, 11)
+			s.onDisks(11, emptyBody, owner, backup)
+			s.onDisks(10, 10, reader)
+		}},
+		{name: "the earlier save wins", broken: breaks(latestNotOnTop), play: func(s *script) {
+			misordered(s)
+			s.pin(9000, owner, 10)
+			s.pin(9000, spare, 10)
+			s.onDisks(10, 10, owner, backup, spare)
+		}},
+		{name: "the later save is reissued", play: func(s *script) {
+			misordered(s)
+			s.pin(9000, spare, 11)
+			s.pin(9040, owner, 11)
+			s.pin(9500, backup, 11)
+			s.read(20_000, backup, 11, 5100).Digest = 5
+			s.onDisks(11, 5, owner, backup, spare)
+		}},
+		{name: "a spare with the owner's identity is the owner", broken: breaks(shownEarly), play: func(s *script) {
+			s.fault(1000, owner, record.Kill)
+			s.fault(1000, spare, record.Kill)
+			s.faultWith(1000, spare, record.Become, float64(owner))
+			s.fault(2000, spare, record.Start)
+			s.write(5000, 11, record.Unconfirmed).Device = spare
+			s.pin(5020, spare, 11)
+			s.pin(5060, backup, 11)
+		}},
+	})
+}

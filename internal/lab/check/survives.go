@@ -1,0 +1,152 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
+)
+
+var (
+	letGoEarly  = rule{Survives, "let-go-early"}
+	versionLost = rule{Survives, "version-lost"}
+)
+
+const (
+	// repairSeconds is how long a survivor has, with a device in reach, to make a new backup.
+	repairSeconds = 60
+	// meetingSeconds is how long a good link must last for its ends to have exchanged beacons.
+	meetingSeconds = 10
+	// silenceSeconds without word of a holder count as knowing that it is lost.
+	silenceSeconds = 30 * 60
+)
+
+// checkBackups finds an owner or a backup that let go of a version that still depended on it.
+func (j *judge) checkBackups() {
+	for i := range j.it.Spans {
+		s := &j.it.Spans[i]
+		if !s.Pinned || s.End == timeline.Open || s.End == timeline.Lost || s.End == timeline.Changed && j.it.Spans[i+1].Pinned {
+			continue
+		}
+		if j.it.Superseded(s.Version) <= s.To+j.t.Lag {
+			continue
+		}
+		if j.it.Owns(s.Device, s.From) {
+			j.flag(letGoEarly, s.To, s.Device, "the owner's body of version %d was %s, with no newer version saved", s.Version, s.End)
+		} else if !j.takenOver(s) {
+			j.flag(letGoEarly, s.To, s.Device, "the backup of version %d was %s, with no newer version saved and nobody to take it over", s.Version, s.End)
+		}
+	}
+}
+
+// takenOver reports whether two other devices were bound to keep a backup's
+// version when it ended. One that has lost its disk counts: nobody may know yet.
+func (j *judge) takenOver(backup *timeline.Span) bool {
+	keepers := 0
+	for _, device := range j.it.Holders {
+		keeps := func(s timeline.Span) bool {
+			return s.Pinned && s.Version == backup.Version && s.From <= j.t.ReportedBy(device, backup.To) &&
+				(s.To > backup.To || s.End == timeline.Lost)
+		}
+		if device != backup.Device && slices.ContainsFunc(j.it.SpansOf(device), keeps) {
+			keepers++
+		}
+	}
+	// An owner reports nothing until it hears that its backup is made.
+	ownerReported := slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		return s.Version == backup.Version && s.From <= backup.To && j.it.Owns(s.Device, s.From)
+	})
+	return keepers >= 2 || keepers == 1 && !ownerReported
+}
+
+// checkSurvival finds versions that were on no disk before a higher one came.
+// It reports whether the highest one survived.
+func (j *judge) checkSurvival() (survived bool) {
+	for _, v := range j.it.Versions {
+		if survived = j.survived(v.Number); !survived {
+			j.judgeLoss(v.Number)
+		}
+	}
+	return survived
+}
+
+func (j *judge) survived(version uint64) bool {
+	if slices.ContainsFunc(j.it.Bodies, func(b record.Body) bool { return b.Version == version }) {
+		return true
+	}
+	needed := j.it.Superseded(version)
+	if needed == timeline.Never && j.t.Inspected && !j.mayBeDeletion(version) {
+		// A real process may have saved one more version as it was stopped.
+		return slices.ContainsFunc(j.it.Bodies, func(b record.Body) bool { return j.t.Live && b.Version > version })
+	}
+	for i := range j.it.Spans {
+		if s := &j.it.Spans[i]; s.Version == version && s.To >= needed-j.t.Lag {
+			return true
+		}
+	}
+	return false
+}
+
+// loss is the end of a span that was bound to keep a version.
+type loss struct {
+	timeline.Span
+	at record.Ms // when the bytes went; damage is found only later, at To
+}
+
+func (j *judge) judgeLoss(version uint64) {
+	var losses []loss
+	keepers := map[int32]bool{}
+	for _, s := range j.it.Spans {
+		if s.Version != version || !s.Pinned {
+			continue
+		}
+		keepers[s.Device] = true
+		damaged := j.t.Device[s.Device].DamagedAt(j.it.Number, s.Since, s.To)
+		if s.End == timeline.Lost || s.End == timeline.Open && damaged != timeline.Never {
+			losses = append(losses, loss{s, min(s.To, damaged)})
+		}
+	}
+	if len(keepers) < 2 {
+		return // never saved, or checkSaved has found it
+	}
+	slices.SortStableFunc(losses, func(a, b loss) int { return int(b.at) - int(a.at) })
+	other := slices.IndexFunc(losses, func(l loss) bool { return l.Device != losses[0].Device })
+	if other < 0 {
+		j.flag(versionLost, min(j.it.Superseded(version), j.t.End), j.it.Owner,
+			"version %d is on no disk, though at most one of its holders lost a disk", version)
+		return
+	}
+	const detail = "lost the last body of version %d, after device %d lost the other at %.3f s"
+	second, first := losses[0], losses[other]
+	if j.hadTime(second.Device, first.Device, max(first.To, second.Since), second.at) {
+		j.flag(versionLost, second.at, second.Device, detail+", and had had 60 s to make a new backup", version, first.Device, first.at.Seconds())
+	} else {
+		j.excuse(versionLost, second.at, second.Device, detail+", without 60 s to make a new backup", version, first.Device, first.at.Seconds())
+	}
+}
+
+// hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
+func (j *judge) hadTime(survivor, loser int32, from, to record.Ms) bool {
+	var together, linked, silent, repairing int // unbroken seconds of each
+	knows := false
+	for second := j.t.SecondOf(from+j.t.Lag) + 1; second < j.t.SecondOf(to); second++ {
+		links, islands, at := j.t.Links(second), j.t.Islands(second), record.Ms(second*1000)
+		able := !j.t.Device[survivor].BadDisk.Touch(at, at+999) && !j.t.Device[loser].BadDisk.Touch(at, at+999)
+		oneIsland := islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
+		count(&together, able && oneIsland)
+		count(&linked, links.Good(survivor, loser))
+		count(&silent, j.t.Device[loser].Halted.Touch(at, at))
+		count(&repairing, able && knows && links.Any(survivor))
+		knows = knows || linked >= meetingSeconds || silent >= silenceSeconds
+		if together >= repairSeconds || repairing >= repairSeconds {
+			return true
+		}
+	}
+	return false
+}
+
+func count(run *int, goesOn bool) {
+	if *run++; !goesOn {
+		*run = 0
+	}
+}

@@ -1,0 +1,101 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const (
+	minutesPerLine = 15
+	causeLines     = 10
+	findingLines   = 10
+)
+
+// Label names the run's policy.
+func (r *Report) Label() string {
+	if r.Plain {
+		return r.Policy + " (plain)"
+	}
+	return r.Policy
+}
+
+func percent(share float64) string { return strconv.FormatFloat(100*share, 'f', 1, 64) + "%" }
+
+// Summary returns the report as a screenful of text.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("run", "%q, seed %d, policy %s, %d devices; %d reads and %d writes scored from %g s",
+		r.Scenario, r.Seed, r.Label(), r.Devices, r.Reads, r.Writes, r.MeasureFromS)
+	line("miss", "%.2f%%   hot %s, large %s, first read %s, worst tenth %s",
+		100*r.Miss, percent(r.MissHot), percent(r.MissLarge), percent(r.MissFirstRead), percent(r.MissWorstTenth))
+	line("reads", "within 100 ms %s, within 1 s %s, fresh %s, accessible %s",
+		percent(r.Within100Ms), percent(r.Within1S), percent(r.Fresh), percent(r.Accessible))
+	line("writes", "saved within 5 s %s, converged in %g s, refreshed %s of %d copies",
+		percent(r.SavedWithin5S), r.ConvergeS, percent(r.Refreshed), r.OutdatedCopies)
+	line("churn", "%.2f group changes a device in 10 minutes, refetched %s", r.Regroups, percent(r.Refetched))
+	air, total := []string{}, 0.0
+	for _, purpose := range largestFirst(r.Airtime) {
+		air, total = append(air, purpose+" "+percent(r.Airtime[purpose])), total+r.AirSeconds[purpose]
+	}
+	line("airtime", "%s", strings.Join(append([]string{fmt.Sprintf("%.0f s in all", total)}, air...), ", "))
+	if r.Void {
+		line("VOID", "the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", r.LateP99Ms, voidAboveMs)
+	} else if r.LateP99Ms > 0 {
+		line("lab", "%.0f ms late at the 99th percentile", r.LateP99Ms)
+	}
+	r.writeMinutes(&b)
+	r.writeCauses(&b)
+	b.WriteString("\n" + r.Verdict(findingLines))
+	return b.String()
+}
+
+func largestFirst(shares map[string]float64) []string {
+	return slices.SortedFunc(maps.Keys(shares), func(a, b string) int {
+		return cmp.Or(cmp.Compare(shares[b], shares[a]), cmp.Compare(a, b))
+	})
+}
+
+func (r *Report) writeMinutes(b *strings.Builder) {
+	for i, miss := range r.MissByMinute {
+		if i == 0 {
+			b.WriteString("\nmiss by minute, %")
+		}
+		if i%minutesPerLine == 0 {
+			fmt.Fprintf(b, "\n%4d:", i)
+		}
+		fmt.Fprintf(b, " %4.1f", 100*miss)
+		if i == len(r.MissByMinute)-1 {
+			b.WriteString("\n")
+		}
+	}
+}
+
+func (r *Report) writeCauses(b *strings.Builder) {
+	if len(r.MissByCause) == 0 {
+		return
+	}
+	const layout = "  %-13s %-13s %7s %7s %9s %7s\n"
+	b.WriteString("\nmisses by cause, as a share of all reads\n")
+	fmt.Fprintf(b, layout, "reason", "current copy", "all", sizeClasses[0], sizeClasses[1], sizeClasses[2])
+	rows, bySize := map[string]float64{}, map[[2]string]float64{}
+	for _, c := range r.MissByCause {
+		row := c.Reason + " " + c.Copy
+		rows[row] += c.Share
+		bySize[[2]string{row, c.Size}] = c.Share
+	}
+	for _, row := range largestFirst(rows)[:min(len(rows), causeLines)] {
+		reason, place, _ := strings.Cut(row, " ")
+		cells := []any{reason, place, fmt.Sprintf("%.2f%%", 100*rows[row])}
+		for _, size := range sizeClasses {
+			cells = append(cells, fmt.Sprintf("%.2f%%", 100*bySize[[2]string{row, size}]))
+		}
+		fmt.Fprintf(b, layout, cells...)
+	}
+}

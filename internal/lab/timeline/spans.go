@@ -1,0 +1,151 @@
+package timeline
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+)
+
+// Cause is why a span ended.
+type Cause uint8
+
+// The ends of a span.
+const (
+	Open     Cause = iota // it lasts to the end of the run
+	Changed               // the next span has the same bytes in another state
+	Replaced              // the next span has another version
+	Evicted
+	Dropped
+	Lost     // the disk was wiped, rolled back or damaged
+	Vanished // it was not reported after a restart, though the disk was intact
+)
+
+var causeNames = []string{"kept", "released", "replaced", "evicted", "dropped", "lost with its disk", "missing after a restart"}
+
+func (c Cause) String() string { return causeNames[c] }
+
+// Span is a period in which one device had one version in one state. It goes on
+// while the device is stopped, because the bytes stay on its disk.
+type Span struct {
+	Version uint64
+	Period
+	Since                    record.Ms // when the device got these bytes
+	Device                   int32
+	Retired, Pinned, Fetched bool
+	End                      Cause
+}
+
+func (it *Item) findSpans() {
+	for _, device := range it.Holders {
+		it.spansOf[device] = nil
+	}
+	it.Holders = it.Holders[:0]
+	// A row opens at most one span, so the slices handed out below never move.
+	it.Spans = slices.Grow(it.Spans[:0], len(it.rows))
+	it.sortRows()
+	for rows := it.rows; len(rows) > 0; {
+		device, first := rows[0].Device, len(it.Spans)
+		f := follower{it: it, device: &it.t.Device[device], latest: Always}
+		for ; len(rows) > 0 && rows[0].Device == device; rows = rows[1:] {
+			f.read(rows[0])
+		}
+		f.outlive(len(f.device.Sessions), nil)
+		if len(it.Spans) > first {
+			it.Holders, it.spansOf[device] = append(it.Holders, device), it.Spans[first:]
+		}
+	}
+}
+
+// sortRows orders the rows by device and keeps each device's order. It sorts
+// packed keys, which is several times as fast as a stable sort of the rows.
+func (it *Item) sortRows() {
+	if slices.IsSortedFunc(it.rows, func(a, b record.Holding) int { return cmp.Compare(a.Device, b.Device) }) {
+		return
+	}
+	keys := it.sortKeys[:0]
+	for i, h := range it.rows {
+		keys = append(keys, uint64(h.Device)<<32|uint64(i))
+	}
+	slices.Sort(keys)
+	sorted := it.spareRows[:0]
+	for _, key := range keys {
+		sorted = append(sorted, it.rows[uint32(key)])
+	}
+	it.sortKeys, it.rows, it.spareRows = keys, sorted, it.rows
+}
+
+// follower turns one device's reports about one item into spans.
+type follower struct {
+	it      *Item
+	device  *Device
+	open    *Span
+	session int // of the latest report
+	latest  record.Ms
+}
+
+func (f *follower) read(h record.Holding) {
+	h.At = max(h.At, f.latest)
+	session := f.device.SessionAt(h.At)
+	h.At = min(h.At, f.device.Sessions[session].To) // a last report may arrive after the kill
+	f.outlive(session, &h)
+	f.session, f.latest = session, h.At
+	if h.State == record.Evicted || h.State == record.Dropped {
+		f.remove(h)
+		return
+	}
+	span := Span{Version: h.Version, Period: Period{h.At, Never}, Since: h.At, Device: h.Device,
+		Retired: h.State == record.Retired, Pinned: h.Pinned, Fetched: h.Fetched}
+	switch was := f.open; {
+	case was == nil:
+	case was.Version != h.Version:
+		f.close(h.At, Replaced)
+	case was.Retired == span.Retired && was.Pinned == span.Pinned && !h.Fetched:
+		return
+	default:
+		if !h.Fetched {
+			span.Since = was.Since
+		}
+		f.close(h.At, Changed)
+	}
+	f.start(span)
+}
+
+func (f *follower) remove(h record.Holding) {
+	if f.open == nil || h.Version != f.open.Version && h.Version != 0 {
+		return
+	}
+	if h.State == record.Evicted {
+		f.close(h.At, Evicted)
+	} else {
+		f.close(h.At, Dropped)
+	}
+}
+
+// outlive carries the open span through the restarts up to a session, in which h is the first report.
+func (f *follower) outlive(session int, h *record.Holding) {
+	sessions := f.device.Sessions
+	for s := f.session + 1; s <= session && f.open != nil; s++ {
+		if lost := sessions[s-1].DiskLost; lost != Never {
+			f.close(lost, Lost)
+		} else if s < len(sessions) && sessions[s].Reported != Never {
+			again := s == session && !h.Fetched && h.At <= sessions[s].Reported+f.it.t.Lag && h.Version >= f.open.Version
+			if !again {
+				f.close(sessions[s].From, Vanished)
+			}
+		}
+	}
+}
+
+func (f *follower) start(span Span) {
+	f.it.Spans = append(f.it.Spans, span)
+	f.open = &f.it.Spans[len(f.it.Spans)-1]
+}
+
+func (f *follower) close(at record.Ms, cause Cause) {
+	if (cause == Dropped || cause == Vanished) && f.device.DamagedAt(f.it.Number, f.open.Since, at) != Never {
+		cause = Lost
+	}
+	f.open.To, f.open.End = at, cause
+	f.open = nil
+}
