@@ -22,8 +22,13 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "" {
 		seeds = 600
 	}
+	toPlay := []uint64{187, 2266, 3620} // each of these once found a bug
 	for seed := range seeds {
+		toPlay = append(toPlay, seed)
+	}
+	for _, seed := range toPlay {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			for ops, finished := 0, false; !finished; ops++ {
 				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1}
 				p.disk.CrashAfter(ops)

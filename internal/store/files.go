@@ -87,11 +87,29 @@ func (s *Store) reuse(name string) {
 	s.litter = slices.DeleteFunc(s.litter, func(litter string) bool { return litter == name })
 }
 
-func (s *Store) syncDir() error {
+// tidy makes the files' names agree with the shelf again after a failure.
+func (s *Store) tidy() error {
 	for ; len(s.litter) > 0; s.litter = s.litter[1:] {
 		if err := remove(s.fs, s.litter[0]); err != nil {
-			return s.noteWrite(err)
+			return err
 		}
+	}
+	for ; len(s.misnamed) > 0; s.misnamed = s.misnamed[1:] {
+		if n := s.slotOf[s.misnamed[0]]; n != 0 {
+			body := s.slot(n)
+			name := bodyName(s.Entry(body.Index).Key, &body.Body)
+			if err := s.fs.Rename(body.file, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			body.file = name
+		}
+	}
+	return nil
+}
+
+func (s *Store) syncDir() error {
+	if err := s.tidy(); err != nil {
+		return s.noteWrite(err)
 	}
 	if err := s.fs.SyncDir(); err != nil {
 		return s.noteWrite(err)

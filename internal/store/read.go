@@ -91,7 +91,8 @@ func (s *Store) scrub(now time.Duration) {
 
 // BeforeServing makes sure that no crash can bring back a body or a catalog
 // version lower than Held(i), or than the item's deletion. It touches the disk
-// only if the item changed since the last sync.
+// only if the item changed since the last sync. The catalog must have been told
+// of the version first.
 func (s *Store) BeforeServing(i Index) error {
 	if err := s.settle(); err != nil {
 		return err

@@ -77,6 +77,7 @@ type shelf struct {
 	unloggedBodies []bodyID
 	unlinked       []Index
 	litter         []string // files that could not be removed
+	misnamed       []bodyID // still named for a role that they failed to take
 	scrubbedAt     time.Duration
 	scrubbed       int
 }

@@ -246,6 +246,21 @@ func TestADeletedCopyDoesNotComeBack(t *testing.T) {
 	}
 }
 
+func TestAFailedPromotionCannotBeServedLater(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	b := put(t, s, version(0, 4), Pending)
+	d.FailSyncs(true)
+	if b.Role = Pinned; s.Update(b) == nil {
+		t.Fatal("the update outlived a failed sync")
+	}
+	d.FailSyncs(false)
+	put(t, s, version(0, 5), Copy)
+	ok(t, errors.Join(s.BeforeServing(b.Index), s.Remove(b.Index, 5), s.Sync()))
+	d.Crash()
+	wantRole(t, open(t, d), version(0, 4), Pending)
+}
+
 func TestUsersTextStaysOutOfFileNames(t *testing.T) {
 	d := newDisk(1)
 	put(t, open(t, d), version(0, 1), Pinned)

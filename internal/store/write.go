@@ -78,6 +78,13 @@ func (s *Store) Update(b Body) error {
 
 // rename gives the body in slot n the role and partner of b.
 func (s *Store) rename(n slotNumber, b Body) error {
+	// Else a crash could bring back a higher version that was removed, and Open
+	// would drop this one in its favour.
+	if s.Entry(b.Index).unlinked && s.slot(n).Role != b.Role {
+		if err := s.syncDir(); err != nil {
+			return err
+		}
+	}
 	old := s.slot(n)
 	next := *old
 	next.Body = b
@@ -89,7 +96,15 @@ func (s *Store) rename(n slotNumber, b Body) error {
 		}
 		old.file = next.file
 	}
-	return s.install(next)
+	err := s.install(next)
+	if err != nil {
+		// Under its new name the body could be served after a restart, even if
+		// a higher version had been served and evicted in between.
+		s.misnamed = append(s.misnamed, b.id())
+		s.markUnlinked(b.Index)
+		_ = s.tidy()
+	}
+	return err
 }
 
 func (s *Store) checkOrder(b *Body) error {
