@@ -71,7 +71,7 @@ func (o *labTraceOptions) printPositions(out io.Writer, m mobility.Movement) err
 		Y      float64 `json:"y"`
 	}
 	var rows []position
-	millimetres := func(v float64) float64 { return math.Round(v*1000)/1000 + 0 } // adding 0 turns -0 into 0
+	millimetres := func(v float64) float64 { return float64(int64(math.Round(v*1000))) / 1000 }
 	for device, path := range m {
 		p := path.At(o.at)
 		rows = append(rows, position{device, millimetres(p.X), millimetres(p.Y)})

@@ -56,7 +56,7 @@ func (t *Trace) Describe(ctx context.Context, linkM float64, progress io.Writer)
 	n := len(t.Movement)
 	low, high := t.Movement.Bounds()
 	d := &Description{
-		Format: t.Format, Devices: n, Seconds: t.Seconds, WidthM: high.X - low.X, HeightM: high.Y - low.Y,
+		Format: t.Format, Devices: n, Seconds: t.Seconds, WidthM: roundTo(high.X-low.X, 10), HeightM: roundTo(high.Y-low.Y, 10),
 		Names: t.Names, Notes: append([]string{}, t.Notes...), LinkM: linkM, StepS: 1 + int(t.Seconds*float64(max(n, 100))/maxSamples),
 	}
 	var speed, neighbours, relative, dependence mean

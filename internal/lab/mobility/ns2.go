@@ -51,7 +51,7 @@ func readNS2(file *textfile.File) (*Trace, error) {
 	if arrivals {
 		t.notef("DisasterArea export: times are arrivals, start positions get the 10 m that destinations have, and status 2 mutes a radio until status 1")
 	}
-	paths := map[int]Path{}
+	paths, lastOrder := map[int]Path{}, 0.0
 	for device, id := range slices.Sorted(maps.Keys(orders)) {
 		slices.SortStableFunc(orders[id], func(a, b order) int { return cmp.Compare(a.t, b.t) })
 		var node ns2Node
@@ -66,9 +66,10 @@ func readNS2(file *textfile.File) (*Trace, error) {
 		if len(node.path) == 0 {
 			return nil, textfile.ErrorAt(file.Path, orders[id][0].line, fmt.Errorf("node %d: %w", id, errNoStart))
 		}
-		paths[id] = node.path
+		paths[id], lastOrder = node.path, max(lastOrder, orders[id][len(orders[id])-1].t)
 	}
 	t.numberByID(paths)
+	t.notef("a script states no duration, so the trace ends with the last arrival; the last order is at %.1f s", lastOrder)
 	return t, nil
 }
 

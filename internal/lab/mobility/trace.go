@@ -68,7 +68,7 @@ func Read(progress io.Writer, paths ...string) (*Trace, error) {
 	if all.geographic {
 		all.project()
 	}
-	if all.Seconds = max(all.Seconds, all.Movement.Seconds()); all.Seconds > MaxSeconds {
+	if all.Seconds = roundTo(max(all.Seconds, all.Movement.Seconds()), 1000); all.Seconds > MaxSeconds {
 		return nil, fmt.Errorf("%s: the trace spans %.0f days, which is over a year; check its times", strings.Join(paths, ", "), all.Seconds/86400)
 	}
 	slices.SortStableFunc(all.Switches, func(a, b Switch) int { return cmp.Compare(a.T, b.T) })
@@ -113,6 +113,9 @@ func readFile(path string, progress io.Writer) (*Trace, error) {
 	head, err := file.Peek(file.Size())
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if len(head) == 0 {
+		return nil, fmt.Errorf("%s: the file is empty", path)
 	}
 	if bytes.IndexByte(head, 0) >= 0 {
 		return nil, fmt.Errorf("%s: not a text file; a trace is plain text, or gzip with a name that ends in .gz", path)

@@ -26,7 +26,7 @@ const (
 )
 
 func loadFolder(dir string, progress io.Writer) (*Scenario, error) {
-	settings, err := readSettings(filepath.Join(dir, settingsFile))
+	settings, err := readSettings(filepath.Join(dir, settingsFile), progress)
 	if err != nil {
 		return nil, err
 	}
@@ -79,11 +79,15 @@ func readTable(dir, name string, progress io.Writer, read func(*textfile.File) e
 // inRange reads a column that numbers one of count things.
 func inRange(t *textfile.Table, names []string, column, count int) int {
 	n := t.Int(column)
-	if n < 0 || n >= count {
+	switch {
+	case n >= 0 && n < count:
+		return n
+	case count == 0:
+		t.Failf("%s is %d, but there are none", names[column], n)
+	default:
 		t.Failf("%s is %d; want 0 to %d", names[column], n, count-1)
-		return 0
 	}
-	return n
+	return 0
 }
 
 func (s *Scenario) readItems(file *textfile.File) error {

@@ -13,7 +13,7 @@ const (
 	leavingMapBytes = 200_000
 	leavingMapShare = 0.1 // of the others' reads
 	noticeS         = 60
-	leavingSpeed    = 10 // m/s
+	leavingSpeed    = 8  // m/s to the south and to the west, away from every other crew
 	leavingS        = 15 // from the first move until the last link is gone
 )
 
@@ -24,7 +24,7 @@ func withLeavers(rng *rand.Rand, d district, seconds int) roaming {
 		if crew > 0 {
 			return standAt(rally)
 		}
-		return path{waypoint(leave, rally), waypoint(leave+100, rally.Add(xy(-100*leavingSpeed, 0)))}
+		return path{waypoint(leave, rally), waypoint(leave+100, rally.Add(xy(-100, -100).Scale(leavingSpeed)))}
 	}, d.homeBlock)
 }
 

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path/filepath"
+	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -53,9 +56,8 @@ func (s Settings) check() error {
 
 // Strings are matched first, so that what they hold is left alone.
 var (
-	comments     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|//[^\r\n]*|#[^\r\n]*|/\*(?s:.*?)\*/`)
-	looseJSON    = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|,\s*[}\]]|-?\d+\.0+\b(?:[eE])?`)
-	unknownField = regexp.MustCompile(`unknown field (".*")`)
+	comments  = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|//[^\r\n]*|#[^\r\n]*|/\*(?s:.*?)\*/`)
+	looseJSON = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|,\s*[}\]]|-?\d+\.0+\b(?:[eE])?`)
 )
 
 // strictJSON takes out comments, trailing commas and the ".0" of whole numbers,
@@ -78,9 +80,8 @@ func strictJSON(text []byte) []byte {
 	})
 }
 
-// readSettings reads scenario.json. Only seconds has no default. A key that it
-// does not know is refused, since a misspelt one would silently change the run.
-func readSettings(path string) (Settings, error) {
+// readSettings reads scenario.json. Only seconds has no default.
+func readSettings(path string, warnings io.Writer) (Settings, error) {
 	file, err := textfile.Open(path, io.Discard)
 	if err != nil {
 		return Settings{}, err
@@ -100,11 +101,20 @@ func readSettings(path string) (Settings, error) {
 
 	s := DefaultSettings(filepath.Base(filepath.Dir(path)), 0)
 	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(&s); err == nil {
 		if end := int(decoder.InputOffset()); len(bytes.TrimSpace(text[end:])) > 0 {
 			return s, at(end, errors.New("there is more after the closing brace"))
 		}
+		// An unknown key may be a misspelling of a setting that would silently take its default.
+		unknown, unset := compareKeys(text, reflect.TypeOf(s))
+		for _, key := range unknown {
+			offset := bytes.Index(text, []byte(`"`+key+`"`))
+			if len(unset) > 0 {
+				return s, at(offset, fmt.Errorf("there is no setting %q here; remove it, or also set %s", key, strings.Join(unset, ", ")))
+			}
+			fmt.Fprintln(warnings, at(offset, fmt.Errorf("%q is not a setting and is left out", key)))
+		}
+		s.Name = strings.TrimSpace(s.Name)
 		err = s.check()
 	}
 	switch err := err.(type) {
@@ -117,10 +127,28 @@ func readSettings(path string) (Settings, error) {
 	case *json.UnmarshalTypeError:
 		return s, at(int(err.Offset), fmt.Errorf("%s is a JSON %s; want %s", err.Field, err.Value, kindOf(err)))
 	}
-	if key := unknownField.FindStringSubmatch(err.Error()); key != nil {
-		return s, at(bytes.Index(text, []byte(key[1])), fmt.Errorf("there is no setting %s here", key[1]))
-	}
 	return s, at(len(text), errors.New("the file ends before its closing brace"))
+}
+
+// compareKeys lists the keys of a JSON object that a struct lacks, and the reverse.
+func compareKeys(object []byte, of reflect.Type) (unknown, unset []string) {
+	var values map[string]json.RawMessage
+	_ = json.Unmarshal(object, &values) // it has been decoded into the struct already
+	keys := slices.Sorted(maps.Keys(values))
+	for field := range of.Fields() {
+		name := field.Tag.Get("json")
+		i := slices.IndexFunc(keys, func(key string) bool { return strings.EqualFold(key, name) })
+		if i < 0 {
+			unset = append(unset, name)
+			continue
+		}
+		if field.Type.Kind() == reflect.Struct {
+			innerUnknown, innerUnset := compareKeys(values[keys[i]], field.Type)
+			unknown, unset = append(unknown, innerUnknown...), append(unset, innerUnset...)
+		}
+		keys = slices.Delete(keys, i, i+1)
+	}
+	return append(unknown, keys...), unset
 }
 
 func kindOf(err *json.UnmarshalTypeError) string {

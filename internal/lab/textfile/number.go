@@ -76,7 +76,7 @@ func (t *Table) number(column int, whole bool) float64 {
 		}
 	}
 	text = strings.Replace(text, ",", ".", 1)
-	if whole && strings.Contains(text, ".") && strings.Contains(text, "E") {
+	if whole && dropsDigits(text) {
 		return fail("a spreadsheet's scientific format drops digits; format the column as plain numbers")
 	}
 	v, err := strconv.ParseFloat(text, 64)
@@ -84,4 +84,12 @@ func (t *Table) number(column int, whole bool) float64 {
 		return fail("want a number")
 	}
 	return v
+}
+
+// dropsDigits reports whether a number such as 1.23E+05 shows fewer digits than it has.
+func dropsDigits(text string) bool {
+	mantissa, exponent, _ := strings.Cut(text, "E")
+	_, decimals, _ := strings.Cut(mantissa, ".")
+	power, _ := strconv.Atoi(exponent)
+	return len(decimals) > 0 && len(decimals) < power
 }

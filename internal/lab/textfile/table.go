@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/csv"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -78,7 +79,7 @@ func (t *Table) Next() bool {
 	filled := func(cell []byte) bool { return len(bytes.TrimSpace(cell)) > 0 }
 	for t.err == nil && t.file.Scan() {
 		line := t.file.Bytes()
-		if bytes.HasPrefix(bytes.TrimLeft(line, " \t\""), []byte("#")) && t.places[0] == 0 {
+		if t.isComment(line) {
 			continue
 		}
 		if err := t.split(line); err != nil {
@@ -92,6 +93,17 @@ func (t *Table) Next() bool {
 		}
 	}
 	return false
+}
+
+// failedCell matches what a spreadsheet shows instead of a number, such as #DIV/0!, #N/A or ####.
+var failedCell = regexp.MustCompile(`^(#[\p{Lu}/0¡¿]+[!?]?|##+)"?\s*[` + separators + `]`)
+
+// isComment is false if the first column is not the usual one, since that may hold text.
+func (t *Table) isComment(line []byte) bool {
+	for len(line) > 0 && (line[0] == ' ' || line[0] == '"') {
+		line = line[1:]
+	}
+	return len(line) > 0 && line[0] == '#' && t.places[0] == 0 && !failedCell.Match(line)
 }
 
 // split cuts a row into cells. Rows without quotes, of which a file may have
