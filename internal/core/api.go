@@ -93,7 +93,7 @@ type Listed struct {
 type Query struct {
 	Prefix, Owner         string
 	Contains              string // part of the name, in any case
-	HeldOnly              bool
+	HeldOnly, WithDeleted bool
 	Near                  item.Place // with WithinM, only items about places this close
 	WithinM               float64
 	AfterName, AfterOwner string
@@ -106,7 +106,7 @@ type Cursor struct {
 	Count   uint64
 }
 
-// Page is a part of the catalog, without deleted items.
+// Page is a part of the catalog.
 type Page struct {
 	Items  []Listed
 	More   bool

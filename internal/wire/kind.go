@@ -8,7 +8,7 @@ const MaxMessageBytes = MaxFrameBytes - frameOverhead - messageOverhead
 
 const (
 	frameOverhead   = headerBytes + stampBytes + tagBytes
-	messageOverhead = 1 + 2          // kind, length
+	messageOverhead = 1 + 2 // kind, length
 )
 
 // Kind says which mechanism a message belongs to. Numbers are only appended,
@@ -31,12 +31,13 @@ const (
 	Piece
 	Custody
 	Zoom
+	Twin
 )
 
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Hello, Level:
+	case Beacon, Reads, Presence, Hello, Level, Twin:
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"

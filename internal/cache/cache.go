@@ -1,0 +1,236 @@
+// Package cache keeps a device's copies within its budget, in the order that
+// its policy gives, and lists what is most worth fetching next.
+package cache
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+var (
+	// clearGain is how much higher a copy must rank than those that it replaces.
+	clearGain = tune.S("clearGain", 1.3)
+	rankEvery = tune.Ms("rankEvery", 6000)
+	maxWishes = tune.I("maxWishes", 300)
+	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
+	refreshReads = tune.S("refreshReads", 8)
+	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
+	passingShare = tune.S("passingShare", 0.3)
+)
+
+const (
+	// keptReads and ownReads are the claims on the air of what the user asked to keep, and of the device's own items.
+	keptReads = 100
+	ownReads  = 400
+	// rankedPerSecond stretches the time between rankings for a very large catalog.
+	rankedPerSecond = 8000
+)
+
+type ranked struct {
+	index store.Index
+	rank  float32
+}
+
+// Cache is one device's choice of copies.
+type Cache struct {
+	view   *policy.View
+	store  *store.Store
+	policy policy.Policy
+	// Evicting is called before a copy is removed to make room.
+	Evicting func(store.Body)
+
+	kept     []bool   // by index
+	victims  []ranked // copies, the lowest rank last
+	wishes   []store.Index
+	wished   []bool
+	scratch  []ranked
+	rankedAt time.Duration
+	cutoff   float32 // gain per byte below which an item was no wish at the last ranking
+}
+
+// New returns a cache for the store and budget in view.
+func New(view *policy.View, p policy.Policy) *Cache {
+	return &Cache{view: view, store: view.Catalog, policy: p, rankedAt: wire.LongAgo}
+}
+
+func flag(flags []bool, i store.Index) bool { return int(i) < len(flags) && flags[i] }
+
+func setFlag(flags *[]bool, i store.Index, on bool) {
+	if missing := int(i) + 1 - len(*flags); missing > 0 {
+		*flags = append(*flags, make([]bool, missing)...)
+	}
+	(*flags)[i] = on
+}
+
+// SetKept says whether the user has asked for an item to be held.
+func (c *Cache) SetKept(i store.Index, kept bool) {
+	setFlag(&c.kept, i, kept)
+	c.rankedAt = wire.LongAgo
+}
+
+// Kept reports whether the user has asked for an item to be held.
+func (c *Cache) Kept(i store.Index) bool { return flag(c.kept, i) }
+
+func (c *Cache) own(i store.Index) bool { return c.store.Entry(i).OwnerID == c.view.Self }
+
+func (c *Cache) free() int64 { return c.view.BudgetBytes - c.store.UsedBytes() }
+
+// need returns by how many bytes the store would grow with an item's current version.
+func (c *Cache) need(i store.Index) int64 {
+	held, _ := c.store.Held(i)
+	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
+}
+
+// Welcomes reports whether an item's current version would be stored if it came by.
+func (c *Cache) Welcomes(i store.Index) bool {
+	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) {
+		return true
+	}
+	rank := c.policy.Hold(i)
+	return rank > 0 && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
+}
+
+// lowest returns the rank of the copy that would be evicted next.
+func (c *Cache) lowest() float32 {
+	for ; len(c.victims) > 0; c.victims = c.victims[:len(c.victims)-1] {
+		if v := c.victims[len(c.victims)-1]; c.evictable(v.index) {
+			return v.rank
+		}
+	}
+	return 0
+}
+
+func (c *Cache) evictable(i store.Index) bool {
+	held, ok := c.store.Held(i)
+	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i)
+}
+
+// MakeRoom evicts the lowest copies until so many more bytes fit, sparing one item. It reports whether they do.
+func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
+	for reranked := false; bytes > c.free(); {
+		if c.lowest(); len(c.victims) == 0 {
+			if reranked {
+				return false
+			}
+			c.rankCopies()
+			reranked = true
+			continue
+		}
+		i := c.victims[len(c.victims)-1].index
+		if c.victims = c.victims[:len(c.victims)-1]; i != spare {
+			held, _ := c.store.Held(i)
+			c.Evicting(held)
+			_ = c.store.Remove(i, held.Version) // it is gone even so, and the store reports a failing disk
+		}
+	}
+	return true
+}
+
+// Stored puts a new copy in its place among the candidates for eviction.
+func (c *Cache) Stored(i store.Index) {
+	r := ranked{i, c.policy.Hold(i)}
+	at, _ := slices.BinarySearchFunc(c.victims, r, byFallingRank)
+	c.victims = slices.Insert(c.victims, at, r)
+}
+
+func byFallingRank(a, b ranked) int {
+	if a.rank == b.rank {
+		return cmp.Compare(a.index, b.index)
+	}
+	if a.rank > b.rank {
+		return -1
+	}
+	return 1
+}
+
+// Gain returns the future reads that fetching an item's current version would save.
+func (c *Cache) Gain(i store.Index, near bool) float32 {
+	gain := c.policy.Gain(i, near)
+	_, held := c.store.Held(i)
+	switch {
+	case c.own(i):
+		return gain + ownReads
+	case c.Kept(i):
+		return gain + keptReads
+	case held:
+		return gain + refreshReads
+	case gain > 0 && !c.Welcomes(i):
+		if near {
+			return 0
+		}
+		return gain * passingShare
+	}
+	return gain
+}
+
+// Wishes lists the items that are most worth fetching, best first.
+func (c *Cache) Wishes() []store.Index { return c.wishes }
+
+// Wished reports whether an item is among the Wishes.
+func (c *Cache) Wished(i store.Index) bool { return flag(c.wished, i) }
+
+// Tick ranks the catalog again, if that is due. It is called about once a second.
+func (c *Cache) Tick(now time.Duration) {
+	if now < c.rankedAt+max(rankEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second) {
+		return
+	}
+	c.rankedAt = now
+	if planner, ok := c.policy.(policy.Planner); ok {
+		planner.Plan()
+	}
+	if c.free() < c.view.BudgetBytes/8 {
+		c.rankCopies()
+	}
+	if len(c.view.Links.Neighbours()) > 0 {
+		c.rankWishes()
+	}
+}
+
+func (c *Cache) rankCopies() {
+	c.victims = c.victims[:0]
+	for b := range c.store.Bodies() {
+		if b.Role == store.Copy {
+			c.victims = append(c.victims, ranked{b.Index, c.policy.Hold(b.Index)})
+		}
+	}
+	slices.SortFunc(c.victims, byFallingRank)
+}
+
+func (c *Cache) rankWishes() {
+	best := c.scratch[:0]
+	for i := range store.Index(c.store.Len()) {
+		e := c.store.Entry(i)
+		bytes := float32(transfer.WholeBytes(e.Size))
+		if c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && e.OwnerID != c.view.Self || e.Deleted {
+			continue
+		}
+		if held, _ := c.store.Held(i); held.Version >= e.Version {
+			continue
+		}
+		if rank := c.Gain(i, false) / bytes; rank > 0 {
+			best = append(best, ranked{i, rank})
+		}
+	}
+	slices.SortFunc(best, byFallingRank)
+	if c.scratch, c.cutoff = best, c.cutoff/2; len(best) > maxWishes {
+		best, c.cutoff = best[:maxWishes], best[maxWishes].rank*0.7
+	}
+	if cap(c.scratch) > 8*maxWishes {
+		c.scratch = nil
+	}
+	for _, i := range c.wishes {
+		c.wished[i] = false
+	}
+	c.wishes = c.wishes[:0]
+	for _, r := range best {
+		c.wishes = append(c.wishes, r.index)
+		setFlag(&c.wished, r.index, true)
+	}
+}

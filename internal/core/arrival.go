@@ -1,0 +1,103 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+)
+
+// transferHost decides what becomes of the versions on the air.
+type transferHost struct{ *Node }
+
+func (n transferHost) Wants(_ time.Duration, ref transfer.Ref, to item.DeviceID) bool {
+	if n.fetcher.Collecting(ref) {
+		return true
+	}
+	i, known := n.store.Find(ref.Key)
+	if !known || int(i) >= n.items {
+		return false
+	}
+	if held, _ := n.store.Held(i); held.Version >= ref.Version {
+		return false
+	}
+	if n.config.Plain {
+		return to == n.self
+	}
+	return to == n.self || n.fetcher.Wanted(i) || n.cache.Welcomes(i)
+}
+
+func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.DeviceID) bool {
+	key := s.Key()
+	if n.fetcher.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
+		n.fetcher.Abandon(key)
+		n.keeper.Collected(now, s)
+	}
+	i, known := n.store.Find(key)
+	if !known || n.store.Entry(i).Version < s.Version {
+		return false
+	}
+	if n.store.Entry(i).Version == s.Version && !s.Deleted {
+		n.noteNewItems()
+		n.holdings.fetched = append(n.holdings.fetched, i)
+		n.admit(i, s, len(n.reads.waiting[key]) > 0)
+		n.fetcher.Arrived(now, i, from)
+	}
+	return true
+}
+
+func (n transferHost) DeltaArrived(now time.Duration, ref transfer.Ref) {
+	if i, known := n.store.Find(ref.Key); known && n.store.Entry(i).Version == ref.Version {
+		n.fetcher.Arrived(now, i, 0)
+	}
+}
+
+func (n transferHost) Stalled(now time.Duration, ref transfer.Ref, from item.DeviceID) {
+	n.fetcher.Stalled(now, ref, from)
+}
+
+// admit stores a verified body of the catalog's version, if it is needed or the cache welcomes it.
+func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
+	if n.holdsCurrent(i) {
+		return true
+	}
+	e := n.store.Entry(i)
+	if e.Place != s.Place || n.store.Type(i) != s.Type {
+		_, _ = n.store.Learn(store.ListingOf(s, e.SavedAt)) // the item is known, so the catalog cannot be too full
+	}
+	old, _ := n.store.Held(i)
+	grows := int64(len(s.Bytes))
+	if old.Role == store.Copy {
+		grows -= int64(old.Bytes)
+	}
+	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.cache.MakeRoom(grows, i)) {
+		if n.keeper.Admit(n.now, i, s) == nil && n.holdsCurrent(i) {
+			n.cache.Stored(i)
+			return true
+		}
+	}
+	// Older bytes must not be served after these have been.
+	if old, ok := n.store.Held(i); ok && old.Role == store.Copy {
+		_ = n.store.Remove(i, old.Version) // it is gone even so, and servePassing syncs
+	}
+	if _, stillHeld := n.store.Held(i); !stillHeld {
+		n.servePassing(s)
+	}
+	return false
+}
+
+// learned follows up a rise in the catalog.
+func (n *Node) learned(now time.Duration, i store.Index) {
+	e := n.store.Entry(i)
+	n.noteNewItems()
+	n.output.News = true
+	n.keeper.Learned(now, i)
+	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
+	held, holds := n.store.Held(i)
+	if !e.Deleted && held.Version < e.Version && (holds || n.cache.Kept(i)) {
+		n.fetcher.Pursue(now, i)
+	}
+	n.holdings.touch(i)
+	n.stir(e.Key)
+}

@@ -1,0 +1,64 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// custodyHost lends the rest of the node to the keeper of writes and backups.
+type custodyHost struct{ *Node }
+
+func (n custodyHost) Send(payload []byte) { n.radio.out.Add(wire.Custody, payload) }
+
+func (n custodyHost) Peers() []custody.Peer {
+	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
+	for _, l := range n.links.Neighbours() {
+		if _, disk, session, ok := n.presence.Word(l.ID); ok && disk != 0 {
+			peers = append(peers, custody.Peer{ID: l.ID, Session: session, Disk: disk, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })
+	return peers
+}
+
+func (n custodyHost) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
+	last, disk, session, ok := n.presence.Word(id)
+	return last, disk, session, ok && disk != 0
+}
+
+func (n custodyHost) Level() bool { return n.news.Level() }
+
+func (n custodyHost) Alone() bool {
+	return n.now > n.startedAt+news.ListenFor && (n.news.Unvouched(n.now) || n.now > n.radio.heardAt+aloneAfter)
+}
+
+func (n custodyHost) Twin() bool { return n.presence.HasTwin(n.now) }
+
+func (n custodyHost) Stage(s, previous *item.Sealed) { n.transfers.Stage(s, previous) }
+
+func (n custodyHost) Unstage(key item.Key) { n.transfers.Unstage(key) }
+
+func (n custodyHost) Collect(key item.Key, version item.Version, _ int, from item.DeviceID, urgent bool) {
+	n.fetcher.Collect(n.now, transfer.Ref{Key: key, Version: version}, from, urgent)
+}
+
+func (n custodyHost) Abandon(key item.Key) { n.fetcher.Abandon(key) }
+
+func (n custodyHost) Recover(i store.Index) { n.fetcher.Pursue(n.now, i) }
+
+func (n custodyHost) Announce(l store.Listing) {
+	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
+}
+
+func (n custodyHost) MakeRoom(bytes int) bool { return n.cache.MakeRoom(int64(bytes), -1) }
+
+// Handover copies what only this device's group holds to other groups. It is called repeatedly, until nothing is left.
+func (n *Node) Handover(clock Clock) HandoverProgress { return n.keeper.Handover(n.at(clock)) }

@@ -1,0 +1,61 @@
+package core
+
+import (
+	"errors"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// Export returns an item's current version or deletion and its age, if it is on this device.
+func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
+	now := n.at(clock)
+	i, known := n.store.Find(item.KeyOf(owner, name))
+	if !known {
+		return nil, 0, false
+	}
+	e := n.store.Entry(i)
+	if s = n.store.Tombstone(i); s == nil && n.holdsCurrent(i) {
+		s, _ = n.store.Get(i, e.Version) // the store drops and reports a damaged body
+	}
+	return s, max(now-e.SavedAt, 0), s != nil
+}
+
+// Import takes a version that Export gave, here or on another device. It
+// reports whether the device lacked it; a superseded version changes nothing.
+func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool, err error) {
+	now := n.at(clock)
+	s, err := item.Parse(sealed)
+	if err != nil {
+		return false, err
+	}
+	if err := n.config.Identity.Verify(s); err != nil {
+		return false, err
+	}
+	before := n.news.Count()
+	if err := n.news.Announce(now, store.ListingOf(s, now-max(age, 0))); err != nil {
+		return false, err
+	}
+	i, _ := n.store.Find(s.Key())
+	if s.Deleted || n.store.Entry(i).Version > s.Version || n.holdsCurrent(i) {
+		return n.news.Count() > before, nil
+	}
+	if !n.admit(i, s, true) {
+		return false, errors.Join(ErrNoRoom, n.store.Sync())
+	}
+	return true, nil
+}
+
+// Displaced returns a saved body that its owner wrote over without having seen it.
+func (n *Node) Displaced(owner, name string, version item.Version) (*item.Sealed, bool) {
+	i, known := n.store.Find(item.KeyOf(owner, name))
+	if !known {
+		return nil, false
+	}
+	if b, ok := n.store.Body(i, version); !ok || b.Role != store.Displaced {
+		return nil, false
+	}
+	s, err := n.store.Get(i, version)
+	return s, err == nil
+}

@@ -1,0 +1,73 @@
+package core
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/store"
+)
+
+// holdings turns changes of the store and the catalog into one report for each item and step.
+type holdings struct {
+	reported map[store.Index]Holding
+	touched  []store.Index
+	fetched  []store.Index
+	evicted  []store.Index
+}
+
+func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }
+
+func (n *Node) watchHoldings() {
+	h := &n.holdings
+	h.reported = map[store.Index]Holding{}
+	n.cache.Evicting = func(b store.Body) { h.evicted = append(h.evicted, b.Index) }
+	n.store.OnChange = func(i store.Index) {
+		h.touch(i)
+		n.stir(n.store.Entry(i).Key)
+	}
+	for i := range store.Index(n.store.Len()) {
+		e := n.store.Entry(i)
+		held, holds := n.store.Held(i)
+		if holds || e.Deleted {
+			h.touch(i)
+		}
+		if holds && held.Version < e.Version && !e.Deleted {
+			n.fetcher.Pursue(n.now, i)
+		}
+	}
+}
+
+func (n *Node) holding(i store.Index) Holding {
+	e := n.store.Entry(i)
+	held, holds := n.store.Held(i)
+	h := Holding{Key: e.Key, Version: held.Version, State: Serving, Pinned: holds && held.Role == store.Pinned}
+	switch {
+	case e.Deleted:
+		h.Version, h.Pinned = e.Version, h.Pinned && held.Version == e.Version
+	case !holds:
+		return Holding{}
+	case held.Version < e.Version:
+		h.State = Retired
+	}
+	return h
+}
+
+func (n *Node) reportHoldings() {
+	h := &n.holdings
+	for _, i := range h.touched {
+		was, is := h.reported[i], n.holding(i)
+		switch {
+		case is == was:
+			continue
+		case is.State == 0:
+			delete(h.reported, i)
+			if is = (Holding{Key: was.Key, Version: was.Version, State: Dropped}); slices.Contains(h.evicted, i) {
+				is.State = Evicted
+			}
+		default:
+			h.reported[i] = is
+			is.Fetched = is.Version != was.Version && slices.Contains(h.fetched, i)
+		}
+		n.output.Holdings = append(n.output.Holdings, is)
+	}
+	h.touched, h.fetched, h.evicted = h.touched[:0], h.fetched[:0], h.evicted[:0]
+}

@@ -1,0 +1,243 @@
+// Package core is a device's logic: a state machine with no sockets, files,
+// clock or goroutines of its own. A driver feeds it frames, requests and the
+// time, and carries out what each Step returns. A Node is not safe for concurrent use.
+package core
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/demand"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/fetch"
+	"example.com/cairn/internal/group"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/presence"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// The settings of a device that is given none.
+const (
+	DefaultBudgetBytes   = 50_000_000
+	DefaultBitsPerSecond = 2_000_000
+)
+
+const (
+	tickEvery = time.Second
+	// Partial transfers and deltas get about 4% of the budget, within these limits.
+	spareShare    = 28
+	minSpareBytes = 400_000
+	maxSpareBytes = 4_000_000
+)
+
+// Config is what a device starts with.
+type Config struct {
+	Identity      *identity.Identity
+	Disk          disk.FS
+	Seed          [32]byte // fresh at every start
+	BudgetBytes   int64
+	BitsPerSecond int
+	Policy        string
+	Plain         bool // only the asker keeps a transfer, and nobody yields
+}
+
+// Node is one device.
+type Node struct {
+	config Config
+	self   item.DeviceID
+	rand   *rand.Rand
+	offset time.Duration // device time less Clock.Running
+	now    time.Duration // device time, which goes on across restarts
+	wall   time.Time
+
+	store     *store.Store
+	links     *link.Table
+	group     *group.Group
+	presence  *presence.Table
+	demand    *demand.Model
+	news      *news.News
+	keeper    *custody.Keeper
+	transfers *transfer.Transfers
+	fetcher   *fetch.Fetcher
+	cache     *cache.Cache
+	view      *policy.View
+	observer  policy.Observer // nil for most policies
+	ungrouped bool
+
+	radio    radio
+	beacons  beacons
+	reads    reads
+	holdings holdings
+	index    nameIndex
+	keeps    []string
+
+	startedAt, tickDue time.Duration
+	items              int // that demand and keeps have been told of
+	regroups           int
+	counters           map[string]uint64
+	output, delivered  Output
+}
+
+// Start opens the device's disk and begins to look for neighbours.
+func Start(c Config, clock Clock) (*Node, error) {
+	c.BudgetBytes, c.Policy = cmp.Or(c.BudgetBytes, DefaultBudgetBytes), cmp.Or(c.Policy, policy.Default)
+	c.BitsPerSecond = cmp.Or(c.BitsPerSecond, DefaultBitsPerSecond)
+	n := &Node{config: c, self: c.Identity.DeviceID, rand: rand.New(rand.NewChaCha8(c.Seed)), counters: map[string]uint64{}}
+	var err error
+	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
+		return nil, err
+	}
+	n.offset = n.store.Epoch() - clock.Running
+	n.now, n.wall = n.store.Epoch(), clock.Wall
+	n.startedAt, n.tickDue = n.now, n.now+n.within(tickEvery)
+	if err := n.assemble(); err != nil {
+		return nil, err
+	}
+	n.loadKeeps()
+	n.noteNewItems()
+	n.watchHoldings()
+	return n, nil
+}
+
+// assemble joins the mechanisms to one another.
+func (n *Node) assemble() error {
+	c := n.config
+	spare := min(max(c.BudgetBytes/spareShare, minSpareBytes), maxSpareBytes, c.BudgetBytes/2)
+	n.startRadio()
+	n.links = link.New(n.self, n.rand)
+	n.group = group.New(n.self, n.links)
+	n.presence = presence.New(c.Identity.Device, n.store.DiskID(), n.rand)
+	n.demand = demand.New()
+	n.view = &policy.View{
+		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare,
+		Catalog: n.store, Demand: n.demand, Links: n.links, Members: []item.DeviceID{n.self},
+	}
+	chosen, err := policy.New(c.Policy, n.view)
+	if err != nil {
+		return err
+	}
+	n.observer, _ = chosen.(policy.Observer)
+	_, n.ungrouped = chosen.(policy.Loner)
+	n.cache = cache.New(n.view, chosen)
+	n.news = news.New(news.Config{
+		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
+	}, n.now)
+	n.transfers = transfer.New(transfer.Config{
+		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n},
+		SpareBytes: int(spare), PieceTime: n.airtime(wire.MaxFrameBytes), Plain: c.Plain, Count: n.count,
+	})
+	n.fetcher = fetch.New(fetch.Config{
+		Self: n.self, Store: n.store, Links: n.links, Group: n.group, Transfers: n.transfers,
+		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
+	})
+	n.keeper = custody.New(custody.Config{
+		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
+		Budget: n.view.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
+	}, n.now)
+	n.beacons.due = n.now + n.within(firstBeaconInterval)
+	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}
+	return nil
+}
+
+// at moves the node to the driver's time.
+func (n *Node) at(clock Clock) time.Duration {
+	n.now, n.wall = max(n.now, clock.Running+n.offset), clock.Wall
+	n.view.Now = n.now
+	return n.now
+}
+
+func (n *Node) within(limit time.Duration) time.Duration {
+	return time.Duration(n.rand.Int64N(int64(limit)))
+}
+
+func (n *Node) count(name string, by int) { n.counters[name] += uint64(by) }
+
+// Fix gives the device's position, about once a second. An unknown place means that there is no fix.
+func (n *Node) Fix(clock Clock, place item.Place) {
+	n.beacons.place = place
+	n.links.Fix(n.at(clock), place)
+}
+
+// Write starts a write. Its result comes from a later Step.
+func (n *Node) Write(clock Clock, id uint64, r WriteRequest) {
+	n.store.Tick(n.at(clock), n.wall)
+	n.keeper.Write(n.now, n.wall, id, r)
+}
+
+// Step does what the calls since the last one, and the time, have made due.
+func (n *Node) Step(clock Clock) *Output {
+	now := n.at(clock)
+	n.store.Tick(now, n.wall)
+	if now >= n.tickDue {
+		n.tick()
+	}
+	wake := n.keeper.Step(now, n.wall)
+	n.noteNewItems()
+	n.stepBeacon()
+	wake = min(wake, n.fetcher.Step(now), n.news.Step(now, newsFrames-n.radio.queued))
+	if n.radio.out.Open() {
+		n.rideAlong()
+	}
+	wake = min(wake, n.transfers.Step(now, n.radio.queued, n.radio.left), n.stepReads(), n.tickDue, n.beacons.due)
+	n.radio.out.Flush()
+	n.radio.left = 0
+	n.reportHoldings()
+
+	n.output.Writes = append(n.output.Writes, n.keeper.Results()...)
+	n.output.Wake = max(wake, now+time.Millisecond) - n.offset
+	last := n.delivered
+	clear(last.Frames)
+	clear(last.Reads)
+	n.delivered, n.output = n.output, Output{Frames: last.Frames[:0], Reads: last.Reads[:0], Writes: last.Writes[:0], Holdings: last.Holdings[:0]}
+	return &n.delivered
+}
+
+// tick brings the slow measures up to date.
+func (n *Node) tick() {
+	now := n.now
+	if n.tickDue += tickEvery; n.tickDue <= now {
+		n.tickDue = now + tickEvery
+	}
+	n.links.Tick(now)
+	if n.group.Tick(now); !n.ungrouped {
+		n.view.Members = n.group.Members()
+		n.output.Regroups += n.group.Changes() - n.regroups
+		n.regroups = n.group.Changes()
+	}
+	n.noteNewItems()
+	n.demand.SetCrowd(len(n.view.Members), max(len(n.links.Neighbours())+1-len(n.view.Members), 0))
+	n.demand.Tick(now)
+	n.news.Tick(now)
+	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
+	if n.news.Level() {
+		n.cache.Tick(now)
+		n.fetcher.Tick(now)
+	}
+}
+
+// noteNewItems tells the tables that run parallel to the catalog of its new names.
+func (n *Node) noteNewItems() {
+	for ; n.items < n.store.Len(); n.items++ {
+		i := store.Index(n.items)
+		name := n.store.Name(i)
+		n.demand.Add(n.items, name, n.store.Entry(i).Place)
+		if n.isKept(name) {
+			n.cache.SetKept(i, true)
+		}
+	}
+}
+
+// Close makes what the device has learned durable. It leaves the disk open.
+func (n *Node) Close(clock Clock) error {
+	n.store.Tick(n.at(clock), n.wall)
+	return n.store.Close()
+}

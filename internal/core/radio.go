@@ -1,0 +1,119 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/presence"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// radioQueue is how many frames the radio takes. More are dropped here, and every mechanism retries.
+	radioQueue = 16
+	// newsFrames is how much of the radio's queue a backlog of news may fill.
+	newsFrames = 5
+	// stuckAfter is when frames that the radio never reported are taken to have gone.
+	stuckAfter = 5 * time.Second
+
+	preamble        = 192 * time.Microsecond
+	linkHeaderBytes = 64
+)
+
+// radio is the node's side of the channel.
+type radio struct {
+	cipher  *wire.Cipher
+	out     wire.Outbox
+	plain   [wire.MaxFrameBytes]byte
+	reader  wire.Reader
+	queued  int // frames in the radio
+	left    int // since the last step
+	movedAt time.Duration
+	heardAt time.Duration
+	airtime map[string]time.Duration
+}
+
+func (n *Node) startRadio() {
+	n.radio.cipher = wire.NewCipher(n.config.Identity.RadioKey, n.self, n.rand.Uint64())
+	n.radio.out.Emit, n.radio.heardAt = n.emit, wire.LongAgo
+	n.radio.airtime = map[string]time.Duration{}
+}
+
+func (n *Node) airtime(frameBytes int) time.Duration {
+	return preamble + time.Duration(frameBytes+linkHeaderBytes)*8*time.Second/time.Duration(n.config.BitsPerSecond)
+}
+
+func (n *Node) emit(messages []byte, main wire.Kind) {
+	r := &n.radio
+	if r.queued == 0 || n.now > r.movedAt+stuckAfter {
+		r.queued, r.movedAt = 0, n.now
+	}
+	if r.queued >= radioQueue {
+		n.count("frames_dropped", 1)
+		return
+	}
+	r.queued++
+	frame := Frame{r.cipher.Seal(n.now, messages), main.Purpose()}
+	r.airtime[frame.Purpose] += n.airtime(len(frame.Bytes))
+	n.count("frames_sent", 1)
+	n.output.Frames = append(n.output.Frames, frame)
+}
+
+// Left says that so many frames have left the radio's queue, or were refused by it.
+func (n *Node) Left(frames int) {
+	if r := &n.radio; frames > 0 {
+		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
+	}
+}
+
+// Hear takes a frame from the air. It neither keeps nor changes it.
+func (n *Node) Hear(clock Clock, frame []byte) {
+	now := n.at(clock)
+	h, messages, ok := n.radio.cipher.Open(&n.radio.plain, frame)
+	switch {
+	case !ok:
+		n.count("frames_foreign", 1)
+		return
+	case h.From == n.self:
+		if h.Session() != n.radio.cipher.Session() {
+			n.presence.HearOwnName(now, messages, &n.radio.out)
+		}
+		return
+	}
+	verdict := n.presence.Judge(now, h)
+	if verdict == presence.Stale {
+		n.count("frames_stale", 1)
+		return
+	}
+	n.radio.heardAt = now
+	n.links.Heard(now, h.From, h.Counter)
+	live, level, r := verdict == presence.Live, false, &n.radio.reader
+	for kind, payload := range wire.Messages(messages) {
+		*r = wire.NewReader(payload)
+		switch kind {
+		case wire.Piece:
+			n.transfers.Hear(now, h.From, r)
+		case wire.Seek, wire.Have, wire.Pull:
+			n.fetcher.Hear(now, h.From, kind, r)
+		case wire.Beacon:
+			n.links.ReadBeacon(now, h.From, r)
+			n.group.ReadBeacon(now, h.From, r)
+		case wire.Reads:
+			n.hearReads(h.From, r)
+		case wire.Level:
+			level = n.news.HearLevel(now, h.From, r)
+		case wire.Hello, wire.Summary, wire.Zoom, wire.Describe:
+			n.news.Hear(now, h.From, kind, r)
+		}
+		if !live {
+			continue // the rest carry ages
+		}
+		switch kind {
+		case wire.Notices:
+			n.news.Hear(now, h.From, kind, r)
+		case wire.Presence:
+			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())
+		case wire.Custody:
+			n.keeper.Hear(now, h.From, payload)
+		}
+	}
+}

@@ -1,0 +1,232 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// MaxWaitingReads bounds the reads that wait for the radio. Any more are told at once that the channel is busy.
+	MaxWaitingReads = 1024
+	// newsWait is how long a read of an unknown name waits for news of it.
+	newsWait = 3 * time.Second
+	// aloneAfter is the silence after which a read does not wait for the radio.
+	aloneAfter = 10 * time.Second
+	// levelPoll is how often reads that wait for the catalog are looked at.
+	levelPoll = 100 * time.Millisecond
+)
+
+type waiter struct {
+	ReadRequest
+	id       uint64
+	key      item.Key
+	deadline time.Duration
+	due      time.Duration
+	counted  bool         // as demand
+	awaited  item.Version // that the fetcher has been asked for
+	done     bool
+}
+
+// reads are those that could not be answered at once.
+type reads struct {
+	waiting map[item.Key][]*waiter
+	list    []*waiter
+	due     time.Duration
+}
+
+// Read starts a read. Its result comes from the next Step, or a later one.
+func (n *Node) Read(clock Clock, id uint64, r ReadRequest) {
+	now := n.at(clock)
+	w := waiter{ReadRequest: r, id: id, key: item.KeyOf(r.Owner, r.Name), deadline: now + r.Wait}
+	if len(n.reads.list) >= MaxWaitingReads {
+		w.deadline = now
+	}
+	if n.try(&w, nil); !w.done {
+		kept := w
+		n.reads.waiting[w.key], n.reads.list = append(n.reads.waiting[w.key], &kept), append(n.reads.list, &kept)
+		n.reads.due = min(n.reads.due, w.due)
+	}
+}
+
+// CancelRead drops a read whose client has gone.
+func (n *Node) CancelRead(id uint64) {
+	for _, w := range n.reads.list {
+		if w.id == id {
+			w.done, n.reads.due = true, n.now
+		}
+	}
+}
+
+func (n *Node) stepReads() time.Duration {
+	rs := &n.reads
+	if n.now < rs.due {
+		return rs.due
+	}
+	rs.due = wire.Never
+	rs.list = slices.DeleteFunc(rs.list, func(w *waiter) bool {
+		if !w.done && n.now >= w.due {
+			n.try(w, nil)
+		}
+		if !w.done {
+			rs.due = min(rs.due, w.due)
+			return false
+		}
+		if rs.waiting[w.key] = slices.DeleteFunc(rs.waiting[w.key], func(other *waiter) bool { return other == w }); len(rs.waiting[w.key]) == 0 {
+			delete(rs.waiting, w.key)
+		}
+		return true
+	})
+	return rs.due
+}
+
+// stir has the reads of an item looked at in the next step.
+func (n *Node) stir(key item.Key) {
+	for _, w := range n.reads.waiting[key] {
+		w.due, n.reads.due = n.now, n.now
+	}
+}
+
+// servePassing answers the reads of a current version that was not stored.
+func (n *Node) servePassing(s *item.Sealed) {
+	if waiting := n.reads.waiting[s.Key()]; len(waiting) > 0 && n.store.Sync() == nil {
+		for _, w := range waiting {
+			if n.reads.due = n.now; !w.done {
+				n.try(w, s)
+			}
+		}
+	}
+}
+
+// mayAnswer reports whether the catalog can be trusted for this read.
+func (n *Node) mayAnswer(w *waiter) bool {
+	if !n.news.Level() {
+		return w.HasFloor && n.news.Unvouched(n.now)
+	}
+	return !n.news.InDoubt(n.now)
+}
+
+// try answers a read, refuses it, or sets when to try again.
+func (n *Node) try(w *waiter, passing *item.Sealed) {
+	now := n.now
+	i, known := n.store.Find(w.key)
+	known = known && n.store.Entry(i).Version > 0
+	if known && !w.counted {
+		w.counted = true
+		n.noteRead(i)
+	}
+	if !n.mayAnswer(w) {
+		if w.due = min(now+levelPoll, w.deadline); now >= w.deadline || n.news.Unvouched(now) {
+			n.refuse(w, CatchingUp)
+		}
+		return
+	}
+	if known && n.serve(w, i, passing, false) {
+		return
+	}
+	if w.due = n.hopeUntil(w, i, known); now < w.due && now < n.radio.heardAt+aloneAfter {
+		if !known {
+			return
+		}
+		if e := n.store.Entry(i); w.awaited != e.Version && e.Version >= w.Min && !e.Deleted {
+			w.awaited = e.Version
+			n.fetcher.Await(now, i, w.deadline)
+		}
+		if !w.OlderOK {
+			return
+		}
+	}
+	if known && w.OlderOK && n.serve(w, i, nil, true) || now < w.due && now < n.radio.heardAt+aloneAfter {
+		return
+	}
+	n.refuse(w, n.reason(w, i, known))
+}
+
+// hopeUntil returns the last moment at which a read could still be on course for its deadline.
+func (n *Node) hopeUntil(w *waiter, i store.Index, known bool) time.Duration {
+	if !known && w.Min == 0 {
+		return min(w.deadline, w.deadline-w.Wait+newsWait)
+	}
+	if !known || n.store.Entry(i).Version < w.Min {
+		return w.deadline
+	}
+	e := n.store.Entry(i)
+	bytes := transfer.WholeBytes(e.Size)
+	if progress, ok := n.transfers.Progress(transfer.Ref{Key: e.Key, Version: e.Version}); ok {
+		bytes = progress.MissingBytes
+	} else if _, hasBase := n.store.Held(i); hasBase || w.awaited == 0 {
+		bytes = 0
+	}
+	until := w.deadline - time.Duration(bytes/transfer.PieceBytes)*n.transfers.PieceTime*3/4
+	if w.awaited == 0 {
+		until = min(until, n.now+w.Wait/2)
+	}
+	return until
+}
+
+func (n *Node) reason(w *waiter, i store.Index, known bool) string {
+	if !known {
+		return UnknownItem
+	}
+	_, held := n.store.Held(i)
+	switch {
+	case n.store.Entry(i).Version < w.Min:
+		return OnlyOlder
+	case n.fetcher.Sourced(n.now, i):
+		return ChannelBusy
+	case held:
+		return OnlyOlder
+	case n.transfers.Price(n.now) > 0 && !n.fetcher.Sought(n.now, i) || len(n.reads.list) >= MaxWaitingReads:
+		return ChannelBusy
+	}
+	return NoHolder
+}
+
+// serve answers with the current version, or with an older one if that is allowed, and reports whether it could.
+func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool {
+	e := n.store.Entry(i)
+	version, savedAt := e.Version, e.SavedAt
+	held, holds := n.store.Held(i)
+	switch {
+	case e.Deleted:
+		s = n.store.Tombstone(i)
+	case s != nil && s.Version == version:
+	case holds && (held.Version == version || older && held.Version < version):
+		if held.Version < version {
+			version, savedAt = held.Version, held.SavedAt
+		}
+		s, _ = n.store.Get(i, version) // the store drops and reports a damaged body
+	default:
+		return false
+	}
+	if s == nil || version < w.Min || n.store.BeforeServing(i) != nil {
+		return false
+	}
+	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i)}
+	if version < e.Version {
+		result.SupersededBy = e.Version
+	}
+	w.done, n.output.Reads = true, append(n.output.Reads, result)
+	return true
+}
+
+// checked returns how long ago this device was last known to have the owner's latest version.
+func (n *Node) checked(i store.Index) time.Duration {
+	e := n.store.Entry(i)
+	if e.OwnerID == n.self && n.news.Level() {
+		return 0
+	}
+	return max(n.now-max(e.SavedAt, n.presence.CheckedAt(e.OwnerID)), 0)
+}
+
+func (n *Node) refuse(w *waiter, reason string) {
+	retry := 10 * time.Second
+	if reason == CatchingUp || reason == ChannelBusy {
+		retry = 2 * time.Second
+	}
+	w.done, n.output.Reads = true, append(n.output.Reads, ReadResult{ID: w.id, Reason: reason, RetryAfter: retry})
+}

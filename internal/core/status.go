@@ -1,0 +1,60 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// lastsHorizon is the time over which Status gives the chance that a link holds.
+const lastsHorizon = 5 * time.Minute
+
+func (n *Node) nameOf(id item.DeviceID) string {
+	if id == n.self {
+		return n.config.Identity.Device
+	}
+	return cmp.Or(n.presence.Name(id), fmt.Sprintf("#%08x", uint32(id)))
+}
+
+// Status describes the device.
+func (n *Node) Status(clock Clock) Status {
+	now, custody := n.at(clock), n.keeper.Status()
+	s := Status{
+		Device: n.config.Identity.Device, Incident: n.config.Identity.Incident, Policy: n.config.Policy, Place: n.beacons.place,
+		Level: n.news.Level(), Behind: n.behind(), Backups: custody.Backups, UsedBytes: n.usedBytes(), BudgetBytes: n.config.BudgetBytes,
+		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems()),
+	}
+	maps.Copy(s.Counters, custody.Counters)
+	if n.news.InDoubt(now) {
+		s.Risks = append(s.Risks, "The catalog has been behind a neighbour's for too long, so no copy is served until it has caught up.")
+	}
+	for _, id := range n.view.Members {
+		s.Group = append(s.Group, n.nameOf(id))
+	}
+	slices.Sort(s.Group)
+	for _, l := range n.links.Neighbours() {
+		s.Neighbours = append(s.Neighbours, Neighbour{
+			Name: n.nameOf(l.ID), Member: slices.Contains(n.view.Members, l.ID), Age: l.Age,
+			Quality: l.Quality(), UpShare: l.UpShare, Lasts: n.links.Lasts(l.ID, lastsHorizon),
+			HasFix: l.Located, DistanceM: l.Distance, RelativeSpeed: l.RelativeSpeed, SpatialDependence: l.SpatialDependence,
+		})
+	}
+	for i := range store.Index(n.store.Len()) {
+		if e := n.store.Entry(i); e.Version > 0 && !e.Deleted {
+			if s.Items++; n.holdsCurrent(i) {
+				s.Copies++
+			}
+		}
+	}
+	for _, b := range custody.Displaced {
+		l := n.listed(b.Index)
+		l.Version, l.Held, l.Bytes, l.Deleted, l.Age = b.Version, b.Version, b.Bytes, false, max(now-b.SavedAt, 0)
+		s.Displaced = append(s.Displaced, l)
+	}
+	return s
+}

@@ -1,0 +1,125 @@
+// Package fetch finds holders and brings versions from them, hop by hop.
+//
+// A seek spreads as far as the item's worth pays for, and stops at whoever
+// knows a holder. Their answers leave a trail back to the seeker. A pull then
+// runs up that trail, and each device on it receives the version and passes it on.
+package fetch
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/group"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// Valuer says what is worth fetching.
+type Valuer interface {
+	// Gain returns the future reads that fetching an item's current version
+	// would save. near says that a member of the group holds it already.
+	Gain(i store.Index, near bool) float32
+	// Wishes lists items worth fetching ahead of any read, best first.
+	Wishes() []store.Index
+}
+
+// Config joins fetching to the rest of a device.
+type Config struct {
+	Self      item.DeviceID
+	Store     *store.Store
+	Links     *link.Table
+	Group     *group.Group
+	Transfers *transfer.Transfers
+	Valuer    Valuer
+	Rand      *rand.Rand
+	Out       *wire.Outbox
+	Count     func(name string, n int)
+}
+
+// Fetcher is one device's part in finding and pulling versions.
+type Fetcher struct {
+	Config
+	trails      map[target]*trail
+	speaking    []*trail // those with a seek or an answer to send
+	speakDue    time.Duration
+	wants       map[wantKey]*want
+	wantList    []*want
+	wantDue     time.Duration
+	collections []*collection
+	forwarded   float32 // seeks passed on lately, decaying
+	arrivals    uint32
+	arrivedAt   time.Duration // when a link last became good
+	sweptAt     time.Duration
+
+	seeks, haves, pulls wire.Batch
+}
+
+// New returns a Fetcher that wants nothing yet.
+func New(c Config) *Fetcher {
+	return &Fetcher{
+		Config: c, trails: map[target]*trail{}, wants: map[wantKey]*want{},
+		speakDue: wire.Never, wantDue: wire.Never, sweptAt: wire.LongAgo,
+		seeks: wire.NewBatch(wire.Seek), haves: wire.NewBatch(wire.Have), pulls: wire.NewBatch(wire.Pull),
+	}
+}
+
+// Hear takes one of the messages that this package sends.
+func (f *Fetcher) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
+	for r.More() {
+		switch kind {
+		case wire.Seek:
+			f.hearSeek(now, from, r)
+		case wire.Have:
+			f.hearHave(now, from, r)
+		default:
+			f.hearPull(now, from, r)
+		}
+	}
+}
+
+// Tick forgets old trails and chooses what to fetch ahead. It is called about once a second.
+func (f *Fetcher) Tick(now time.Duration) {
+	f.forwarded *= forwardedDecay
+	if arrivals := f.Links.Arrivals(); arrivals != f.arrivals {
+		f.arrivals, f.arrivedAt = arrivals, now
+	}
+	f.sweep(now)
+	f.fetchAhead(now)
+}
+
+// Step sends what is due, and returns when more will be.
+func (f *Fetcher) Step(now time.Duration) time.Duration {
+	due := f.stepCollections(now)
+	if now >= f.wantDue {
+		f.stepWants(now)
+	}
+	f.pulls.Flush(f.Out)
+	if now >= f.speakDue || len(f.speaking) > 0 && f.Out.Open() {
+		f.speak(now)
+	}
+	return min(due, f.wantDue, f.speakDue)
+}
+
+func (f *Fetcher) within(low, high time.Duration) time.Duration {
+	return low + time.Duration(f.Rand.Int64N(int64(high-low)+1))
+}
+
+func (f *Fetcher) ref(i store.Index) transfer.Ref {
+	e := f.Store.Entry(i)
+	return transfer.Ref{Key: e.Key, Version: e.Version}
+}
+
+// current reports whether nothing is left to fetch of an item.
+func (f *Fetcher) current(i store.Index) bool {
+	held, _ := f.Store.Held(i)
+	e := f.Store.Entry(i)
+	return held.Version >= e.Version || e.Deleted
+}
+
+// affordable reports whether a transfer of this grade stands a chance of getting the air.
+func (f *Fetcher) affordable(now time.Duration, grade transfer.Grade, margin int) bool {
+	return grade > 0 && (f.Transfers.Plain || int(grade)+margin >= int(f.Transfers.Price(now)))
+}

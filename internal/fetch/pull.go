@@ -1,0 +1,147 @@
+package fetch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	deadlineUnit = 100 * time.Millisecond
+	// collectRetry is how long a write's second device waits for pieces before it asks again.
+	collectRetry = 250 * time.Millisecond
+	// backupReads is the worth of a new backup: above nearly all fetching, below writes.
+	backupReads    = 500
+	maxCollections = 64
+)
+
+// pull asks one neighbour to send a version. One that is worth nothing withdraws the request.
+type pull struct {
+	transfer.Request
+	to   item.DeviceID
+	hops int // that the version has still to go after this one
+}
+
+func (f *Fetcher) sendPull(now time.Duration, p pull) {
+	w, flags := &f.pulls.Writer, byte(p.hops)
+	if p.Base != 0 {
+		flags |= hasBase
+	}
+	if p.Urgent {
+		flags |= hurry
+	}
+	w.Byte(flags)
+	w.Fixed(uint64(p.to), 4)
+	w.Fixed(uint64(p.Key), 8)
+	w.Version(uint64(p.Version))
+	if p.Base != 0 {
+		w.Fixed(uint64(p.Base), 4)
+	}
+	wait := min(max(p.Deadline-now, 0)/deadlineUnit, math.MaxUint8)
+	quality := f.Links.Quality(now, p.to) * math.MaxUint8
+	w.Raw([]byte{byte(transfer.Scale(p.Reads)), byte(transfer.Scale(p.Waiting)), byte(wait), byte(quality)})
+	progress, _ := f.Transfers.Progress(p.Ref)
+	progress.Pieces.Write(w)
+	f.pulls.End(f.Out)
+}
+
+func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
+	flags := r.Byte()
+	p.From, p.hops, p.Urgent = from, int(flags&lowBits), flags&hurry != 0
+	p.to, p.Key, p.Version = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version())
+	if flags&hasBase != 0 {
+		p.Base = transfer.Base(r.Fixed(4))
+	}
+	p.Reads, p.Waiting = transfer.Grade(r.Byte()).Amount(), transfer.Grade(r.Byte()).Amount()
+	p.Deadline = now + time.Duration(r.Byte())*deadlineUnit
+	p.Quality = float64(r.Byte()) / math.MaxUint8
+	p.Pieces = transfer.ReadPieces(r)
+	return p
+}
+
+func (p pull) withdraws() bool { return p.Reads == 0 && p.Waiting == 0 && !p.Urgent }
+
+func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	p := readPull(now, from, r)
+	if !r.OK() {
+		return
+	}
+	i, known := f.Store.Find(p.Key)
+	known = known && p.Version > 0 && f.Store.Entry(i).Version == p.Version
+	t := target{i, p.Base}
+	switch {
+	case p.to != f.Self:
+		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && f.linkCost(now, p.to) < hopCost*3/2 {
+			tr := f.trail(now, t)
+			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
+		}
+	case p.withdraws():
+		if !f.Transfers.Cancel(p.Key, from) && known {
+			f.stopRelaying(now, t)
+		}
+	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
+		if !f.Transfers.Ask(now, p.Request) && known {
+			f.relay(now, t, p)
+		}
+	}
+}
+
+// collection is the pull of a version that is on its way to this device as its backup.
+type collection struct {
+	transfer.Ref
+	from   item.DeviceID
+	urgent bool
+	due    time.Duration
+}
+
+// Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
+func (f *Fetcher) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, urgent bool) {
+	if c := f.collection(ref); c != nil {
+		c.from, c.urgent = from, urgent
+	} else if f.Abandon(ref.Key); len(f.collections) < maxCollections {
+		f.collections = append(f.collections, &collection{ref, from, urgent, now})
+	}
+}
+
+// Abandon ends Collect.
+func (f *Fetcher) Abandon(key item.Key) {
+	f.collections = slices.DeleteFunc(f.collections, func(c *collection) bool { return c.Key == key })
+}
+
+// Collecting reports whether Collect is pulling this version.
+func (f *Fetcher) Collecting(ref transfer.Ref) bool { return f.collection(ref) != nil }
+
+func (f *Fetcher) collection(ref transfer.Ref) *collection {
+	for _, c := range f.collections {
+		if c.Ref == ref {
+			return c
+		}
+	}
+	return nil
+}
+
+func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
+	due := wire.Never
+	for _, c := range f.collections {
+		retry := collectRetry
+		if !c.urgent {
+			retry *= 4
+		}
+		if progress, ok := f.Transfers.Progress(c.Ref); now >= c.due && ok && now < progress.At+collectRetry {
+			c.due = progress.At + collectRetry
+		} else if now >= c.due {
+			p := pull{Request: transfer.Request{Ref: c.Ref, Reads: backupReads, Urgent: c.urgent}, to: c.from}
+			if i, ok := f.Store.Find(c.Key); ok {
+				p.Base = f.base(i, c.Version)
+			}
+			f.sendPull(now, p)
+			c.due = now + retry
+		}
+		due = min(due, c.due)
+	}
+	return due
+}

@@ -1,0 +1,241 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+var (
+	// passMargin is how far under the price of the air a seek may be and still be passed on.
+	passMargin = tune.I("passMargin", 0)
+	// A device that has passed on this many seeks lately takes only the very worthiest.
+	forwardedCap = tune.S("forwardedCap", 120)
+	// hearsayLife is how long a device answers seeks from what it has only heard.
+	hearsayLife = tune.Ms("hearsayLife", 8000)
+	// Seeks and answers that no read waits for are gathered for about this long.
+	gatherFor    = tune.Ms("gatherFor", 700)
+	passAgain    = tune.Ms("passAgain", 4000)
+	minUncovered = tune.I("minUncovered", 1)
+)
+
+const (
+	forwardedDecay = 0.7 // a second
+	maxHops        = lowBits
+	// answerFor is how long after a seek its answer is still wanted.
+	answerFor = 5 * time.Second
+	tick      = 20 * time.Millisecond
+)
+
+// seek asks who can supply a target.
+type seek struct {
+	hops  int            // that it has come
+	reads transfer.Grade // that the target would save
+}
+
+// seek asks the neighbours on this device's own behalf.
+func (f *Fetcher) seek(now time.Duration, tr *trail, reads float32, hurried bool) {
+	tr.seek, tr.hurried, tr.seekDue = seek{reads: transfer.Scale(reads)}, hurried, now
+	if !hurried {
+		tr.seekDue += f.within(gatherFor, 3*gatherFor)
+	}
+	tr.soughtAt, tr.passedAt = now, now
+	tr.fruitless++
+	f.schedule(tr)
+}
+
+func (f *Fetcher) schedule(tr *trail) {
+	if !tr.listed {
+		tr.listed, f.speaking = true, append(f.speaking, tr)
+	}
+	f.speakDue = min(f.speakDue, tr.seekDue, tr.haveDue)
+}
+
+func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	t, flags, known := f.readTarget(r)
+	s, hurried := seek{int(flags & lowBits), transfer.Grade(r.Byte())}, flags&hurry != 0
+	if !r.OK() || !known || f.Store.Entry(t.index).Deleted {
+		return
+	}
+	tr := f.trail(now, t)
+	if s.hops == 0 && (f.Group.Contains(from) || f.linkCost(now, from) < 2*hopCost) {
+		if now > tr.soughtAt+3*gatherFor {
+			tr.fruitless++
+		}
+		if tr.soughtAt = now; tr.seek.hops == 0 && (hurried || !tr.hurried) {
+			tr.seekDue = wire.Never
+		}
+	}
+	tr.uncovered = tr.uncovered.Without(f.Links.Covered(from))
+	if tr.via == from {
+		tr.via = 0
+	}
+	if f.linkCost(now, from) >= noRoute {
+		return
+	}
+	again := passAgain
+	if hurried {
+		again = 500 * time.Millisecond
+	}
+	fresh := now > tr.passedAt+again
+	if fresh || f.Transfers.Offer(f.ref(t.index), t.base) > 0 {
+		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
+	}
+	if f.answer(now, tr) || !fresh {
+		return
+	}
+	tr.passedAt = now
+	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(f.Links.Covered(from))
+	if !f.worthPassing(now, tr) {
+		tr.seekDue = wire.Never
+		return
+	}
+	// Holders answer first, and then whoever would reach the most passes it on.
+	spread := time.Duration(max(12-tr.uncovered.Count(), 2))
+	if hurried {
+		tr.seekDue = now + f.patience()*(2+spread/2)/3 + f.within(0, f.patience())
+	} else {
+		tr.seekDue = now + gatherFor + f.within(0, spread*gatherFor/8)
+	}
+	f.schedule(tr)
+}
+
+// patience is the time in which a hurried answer may come: the more neighbours, the more they must spread out.
+func (f *Fetcher) patience() time.Duration {
+	return tick * time.Duration(min(len(f.Links.Neighbours())/3, 4))
+}
+
+func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
+	if tr.seek.hops > maxHops || tr.uncovered.Empty() || tr.uncovered.Count() < minUncovered && len(f.Links.Neighbours()) > 12 {
+		return false
+	}
+	grade := transfer.GradeOf(tr.seek.reads.Amount()/float32(tr.seek.hops+1), tr.bytes)
+	const lowest, span = 60, 45 // a far map for one read; the item that a crew reads most
+	busy := f.forwarded / forwardedCap
+	return f.affordable(now, grade, passMargin) && (busy < 0.1 || float32(grade) >= lowest+span*busy)
+}
+
+// answer schedules an answer to the trail's asker, if this device knows of a holder.
+func (f *Fetcher) answer(now time.Duration, tr *trail) bool {
+	holds := f.Transfers.Offer(f.ref(tr.index), tr.base) > 0
+	if !holds && (f.cost(now, tr) >= noRoute || now > tr.viaAt+hearsayLife) {
+		return false
+	}
+	if now > tr.askedAt+answerFor || !holds && tr.via == tr.asker {
+		return true
+	}
+	wait := gatherFor
+	if tr.hurried {
+		wait = f.patience()
+	}
+	// The best link answers first, and holders before those who only know of one.
+	delay := f.within(0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
+	if !holds {
+		if tr.viaAt >= tr.askedAt && f.Links.Linked(tr.via, tr.asker) {
+			return true // the asker has heard the same
+		} else if tr.viaAt < tr.askedAt {
+			delay += wait
+		}
+	}
+	tr.haveDue = min(tr.haveDue, now+delay)
+	f.schedule(tr)
+	return true
+}
+
+func (f *Fetcher) hearHave(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	t, _, known := f.readTarget(r)
+	beyond, bytes := int(r.Byte()), 0
+	if t.base != 0 {
+		bytes = int(r.Uint(item.MaxBodyBytes))
+	}
+	if !r.OK() || !known {
+		return
+	}
+	holds := f.Transfers.Offer(f.ref(t.index), t.base) > 0
+	tr := f.find(t)
+	if tr == nil && (holds || beyond >= noRoute) {
+		return
+	}
+	tr = f.trail(now, t)
+	mine := 0
+	if !holds {
+		if f.learn(now, tr, from, beyond) {
+			if bytes > 0 {
+				tr.bytes = bytes
+			}
+			f.answer(now, tr)
+		}
+		mine = f.cost(now, tr)
+	}
+	if beyond <= mine+hopCost/2 && (from == tr.asker || f.Links.Linked(from, tr.asker)) {
+		tr.haveDue, tr.askedAt = wire.Never, wire.LongAgo
+	}
+}
+
+// speak sends the seeks and answers that are due, and those that can ride along.
+func (f *Fetcher) speak(now time.Duration) {
+	riding := f.Out.Open() || slices.ContainsFunc(f.speaking, func(tr *trail) bool {
+		return now >= tr.haveDue || now >= tr.seekDue && f.mayPass(now, tr)
+	})
+	f.speakDue = wire.Never
+	f.speaking = slices.DeleteFunc(f.speaking, func(tr *trail) bool {
+		if tr.version != f.Store.Entry(tr.index).Version {
+			tr.seekDue, tr.haveDue = wire.Never, wire.Never
+		}
+		if now >= tr.haveDue || riding && now+gatherFor >= tr.haveDue {
+			f.sendHave(now, tr)
+		}
+		if now >= tr.seekDue || riding && tr.seekDue != wire.Never && (tr.seek.hops == 0 || !tr.hurried && now > tr.passedAt+gatherFor*3/4) {
+			f.sendSeek(now, tr)
+		}
+		due := min(tr.seekDue, tr.haveDue)
+		f.speakDue, tr.listed = min(f.speakDue, due), due != wire.Never
+		return !tr.listed
+	})
+	f.haves.Flush(f.Out)
+	f.seeks.Flush(f.Out)
+}
+
+func (f *Fetcher) mayPass(now time.Duration, tr *trail) bool {
+	return (tr.seek.hops == 0 || f.worthPassing(now, tr)) && f.Transfers.Offer(f.ref(tr.index), tr.base) == 0
+}
+
+func (f *Fetcher) sendSeek(now time.Duration, tr *trail) {
+	if tr.seekDue = wire.Never; !f.mayPass(now, tr) {
+		return
+	}
+	flags := byte(tr.seek.hops)
+	if tr.hurried {
+		flags |= hurry
+	}
+	f.writeTarget(&f.seeks.Writer, tr.target, flags)
+	f.seeks.Byte(byte(tr.seek.reads))
+	f.seeks.End(f.Out)
+	if tr.seek.hops > 0 {
+		f.forwarded++
+		f.Count("seeks_passed", 1)
+	} else if tr.hurried {
+		f.Count("seeks_hurried", 1)
+	} else {
+		f.Count("seeks_ahead", 1)
+	}
+}
+
+func (f *Fetcher) sendHave(now time.Duration, tr *trail) {
+	tr.haveDue, tr.askedAt = wire.Never, wire.LongAgo
+	cost, bytes := 0, f.Transfers.Offer(f.ref(tr.index), tr.base)
+	if bytes == 0 {
+		cost, bytes = min(f.cost(now, tr), noRoute), tr.bytes
+	}
+	f.writeTarget(&f.haves.Writer, tr.target, 0)
+	f.haves.Byte(byte(cost))
+	if tr.base != 0 {
+		f.haves.Uint(uint64(min(bytes, item.MaxBodyBytes)))
+	}
+	f.haves.End(f.Out)
+	f.Count("haves", 1)
+}

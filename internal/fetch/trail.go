@@ -1,0 +1,204 @@
+package fetch
+
+import (
+	"maps"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+var (
+	sourceLife = tune.Ms("sourceLife", 20000)
+	// worstLink is the poorest link that a version is pulled over.
+	worstLink = tune.F("worstLink", 0.5)
+	linkPower = tune.I("linkPower", 2)
+)
+
+const (
+	maxTrails = 4096
+	trailLife = 45 * time.Second
+
+	// hopCost is the cost of one perfect link. A lossy one costs more.
+	hopCost = 8
+	noRoute = 255
+	// usualDeltaBytes stands in until an answer gives the size.
+	usualDeltaBytes = 1200
+)
+
+// target is an item's current version: whole, or as deltas from a base.
+type target struct {
+	index store.Index
+	base  transfer.Base
+}
+
+// trail is what a device knows about where a target can be had, and who is looking for it.
+type trail struct {
+	target
+	version item.Version
+	usedAt  time.Duration
+
+	via      item.DeviceID // the next hop towards a holder, or 0
+	beyond   int           // the cost from there on
+	bytes    int
+	viaAt    time.Duration
+	memberAt time.Duration // when a member was last known to hold it
+
+	soughtAt  time.Duration // by this device or a neighbour, for themselves
+	fruitless int           // such seeks since a holder was last known
+	passedAt  time.Duration // when a seek was last taken up for passing on
+	asker     item.DeviceID // who last sought it and may not have had an answer
+	askedAt   time.Duration
+	hurried   bool // a read is waiting behind the seek
+
+	seekDue, haveDue time.Duration
+	seek             seek
+	uncovered        link.Mask
+	listed           bool // in Fetcher.speaking
+
+	pulledAt    time.Duration // by a neighbour, from a holder that this device hears too
+	pulledGrade transfer.Grade
+}
+
+// find returns the trail to the current version of a target, or nil.
+func (f *Fetcher) find(t target) *trail {
+	if tr := f.trails[t]; tr != nil && tr.version == f.Store.Entry(t.index).Version {
+		return tr
+	}
+	return nil
+}
+
+// trail is find, but starts a new trail if there is none.
+func (f *Fetcher) trail(now time.Duration, t target) *trail {
+	tr := f.find(t)
+	if tr == nil {
+		const ago = wire.LongAgo
+		e := f.Store.Entry(t.index)
+		tr = &trail{
+			target: t, version: e.Version, bytes: transfer.WholeBytes(e.Size), seekDue: wire.Never, haveDue: wire.Never,
+			viaAt: ago, memberAt: ago, soughtAt: ago, passedAt: ago, askedAt: ago, pulledAt: ago,
+		}
+		if t.base != 0 {
+			tr.bytes = usualDeltaBytes
+		}
+		if len(f.trails) >= maxTrails {
+			f.Count("trails_cleared", 1)
+			f.forget(now - 2*time.Second)
+		}
+		if len(f.trails) < maxTrails {
+			f.trails[t] = tr
+		}
+	}
+	tr.usedAt = now
+	return tr
+}
+
+func (f *Fetcher) sweep(now time.Duration) {
+	if now > f.sweptAt+trailLife/4 {
+		f.sweptAt = now
+		f.forget(now - trailLife)
+	}
+}
+
+func (f *Fetcher) forget(before time.Duration) {
+	maps.DeleteFunc(f.trails, func(_ target, tr *trail) bool { return tr.usedAt < before })
+}
+
+func (f *Fetcher) linkCost(now time.Duration, to item.DeviceID) int {
+	quality := f.Links.Quality(now, to)
+	if quality < worstLink && (quality < worstLink/2 || len(f.Links.Neighbours()) > 8) {
+		return noRoute
+	}
+	cost := float64(hopCost)
+	for range linkPower {
+		cost /= quality
+	}
+	return int(cost)
+}
+
+// cost is what it takes to bring a byte along the trail, or at least noRoute.
+func (f *Fetcher) cost(now time.Duration, tr *trail) int {
+	if tr == nil || tr.via == 0 || now > tr.viaAt+sourceLife {
+		return noRoute
+	}
+	return tr.beyond + f.linkCost(now, tr.via)
+}
+
+// learn notes that a neighbour can supply a target, and reports whether that is now the best way.
+func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond int) bool {
+	if beyond == 0 && f.Group.Contains(via) {
+		tr.memberAt = now
+	}
+	cost, old := beyond+f.linkCost(now, via), f.cost(now, tr)
+	if via != tr.via && (cost >= noRoute || cost > old || cost == old && now < tr.viaAt+time.Second) {
+		return false
+	}
+	tr.via, tr.beyond, tr.viaAt = via, beyond, now
+	if cost < noRoute {
+		tr.fruitless, tr.seekDue = 0, wire.Never
+	}
+	if old >= noRoute || cost >= noRoute {
+		f.wake(now, tr.target)
+	}
+	return cost < noRoute
+}
+
+// Holds notes that a neighbour has shown that it holds an item's current version.
+func (f *Fetcher) Holds(now time.Duration, i store.Index, who item.DeviceID) {
+	f.learn(now, f.trail(now, target{index: i}), who, 0)
+}
+
+// Sourced reports whether a holder of an item's current version is known.
+func (f *Fetcher) Sourced(now time.Duration, i store.Index) bool {
+	_, arriving := f.Transfers.Progress(f.ref(i))
+	return arriving || f.cost(now, f.find(target{index: i})) < noRoute
+}
+
+func (tr *trail) near(now time.Duration) bool { return tr != nil && now < tr.memberAt+sourceLife }
+
+// An entry starts with these flags, and five bits that depend on its kind.
+const (
+	longKey = 1 << (5 + iota)
+	hasBase
+	hurry
+	lowBits = 1<<5 - 1
+)
+
+// writeTarget names an item by the top of its key, unless that is ambiguous.
+func (f *Fetcher) writeTarget(w *wire.Writer, t target, flags byte) {
+	key := uint64(f.Store.Entry(t.index).Key)
+	width := 4
+	if _, ok := f.Store.FindPrefix(uint32(key>>32), 32); !ok {
+		width, flags = 8, flags|longKey
+	}
+	if t.base != 0 {
+		flags |= hasBase
+	}
+	w.Byte(flags)
+	w.Fixed(key>>(64-8*width), width)
+	if t.base != 0 {
+		w.Fixed(uint64(t.base), 4)
+	}
+}
+
+func (f *Fetcher) readTarget(r *wire.Reader) (t target, flags byte, known bool) {
+	if flags = r.Byte(); flags&longKey != 0 {
+		t.index, known = f.Store.Find(item.Key(r.Fixed(8)))
+	} else {
+		t.index, known = f.Store.FindPrefix(uint32(r.Fixed(4)), 32)
+	}
+	if flags&hasBase != 0 {
+		t.base = transfer.Base(r.Fixed(4))
+	}
+	return t, flags, known && f.Store.Entry(t.index).Version > 0
+}
+
+// Sought reports whether the neighbours have lately been asked for an item.
+func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {
+	tr := f.find(target{index: i})
+	return tr != nil && now < tr.soughtAt+trailLife
+}

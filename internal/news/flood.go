@@ -1,0 +1,114 @@
+package news
+
+import (
+	"maps"
+	"time"
+
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// A notice waits so that neighbours can repeat it instead, and others can share its frame.
+	minFloodDelay = 60 * time.Millisecond
+	maxFloodDelay = 1500 * time.Millisecond
+	// unfamiliarFor is how long after learning a name a device assumes that others may not know it.
+	unfamiliarFor = 15 * time.Minute
+
+	// Notices beyond these limits are left to the comparison of catalogs.
+	maxQueuedNotices = 16384
+	maxUnfamiliar    = 4096
+)
+
+// queued is a notice that waits to be sent.
+type queued struct {
+	uncovered link.Mask // good neighbours that no sender of it has reached
+	asked     bool      // send it whoever is covered, unless somebody else does
+	describe  bool
+}
+
+// flood queues notices. A device repeats one only for a good neighbour that no earlier sender reached.
+type flood struct {
+	queue      []store.Index
+	waiting    map[store.Index]*queued
+	due        time.Duration
+	unfamiliar map[store.Index]time.Duration // until when
+	batch      wire.Batch
+}
+
+func newFlood() flood {
+	return flood{
+		waiting: map[store.Index]*queued{}, unfamiliar: map[store.Index]time.Duration{},
+		due: wire.Never, batch: wire.NewBatch(wire.Notices),
+	}
+}
+
+func (f *flood) add(i store.Index, due time.Duration, uncovered link.Mask, asked bool) *queued {
+	q := f.waiting[i]
+	if q == nil {
+		if q = new(queued); len(f.queue) >= maxQueuedNotices {
+			return q
+		}
+		f.waiting[i], f.queue = q, append(f.queue, i)
+	}
+	q.uncovered[0] |= uncovered[0]
+	q.uncovered[1] |= uncovered[1]
+	q.asked = q.asked || asked
+	f.due = min(f.due, due)
+	return q
+}
+
+// heard notes that another device has sent the same notice.
+func (f *flood) heard(i store.Index, covered link.Mask) {
+	if q := f.waiting[i]; q != nil {
+		q.uncovered = q.uncovered.Without(covered)
+		q.asked = q.asked && q.describe
+	}
+}
+
+func (f *flood) markUnfamiliar(i store.Index, now time.Duration) {
+	if len(f.unfamiliar) < maxUnfamiliar {
+		f.unfamiliar[i] = now + unfamiliarFor
+	}
+}
+
+// Tick forgets what is no longer needed. It is called now and then.
+func (n *News) Tick(now time.Duration) {
+	maps.DeleteFunc(n.flood.unfamiliar, func(_ store.Index, until time.Duration) bool { return until < now })
+}
+
+// floodDelay lets the device that would reach the most go first.
+func (n *News) floodDelay(uncovered link.Mask) time.Duration {
+	longest := maxFloodDelay / time.Duration(1+min(uncovered.Count(), 16)/4)
+	if len(n.Links.Neighbours()) < 8 {
+		longest /= 4 // there is hardly anybody to wait for
+	}
+	return n.within(minFloodDelay, longest)
+}
+
+// sendNotices sends the queue when it is due, or when a frame is leaving anyway.
+func (n *News) sendNotices(now time.Duration, frames int) {
+	f := &n.flood
+	if len(f.queue) == 0 || frames <= 0 || now < f.due && !n.Out.Open() {
+		return
+	}
+	good := n.Links.Good()
+	for room := frames*wire.MaxMessageBytes - 64; len(f.queue) > 0 && room > 0; f.queue = f.queue[1:] {
+		i := f.queue[0]
+		q := f.waiting[i]
+		delete(f.waiting, i)
+		if !q.asked && q.uncovered.And(good).Empty() {
+			continue
+		}
+		_, unfamiliar := f.unfamiliar[i]
+		before := len(f.batch.Writer)
+		n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
+		room -= len(f.batch.Writer) - before
+		f.batch.End(n.Out)
+	}
+	f.batch.Flush(n.Out)
+	if len(f.queue) == 0 {
+		f.due = wire.Never
+	}
+}

@@ -1,0 +1,178 @@
+package news
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// The forms of a notice. Only a deletion is signed: the others can retire a
+// copy, but never put bytes before a reader or erase a backup.
+const (
+	bare      = iota // key, version, size and age
+	described        // owner, name, type and place for the key
+	deletion         // the signed commit and its age
+	formBits  = 2
+
+	ageUnit = 50 * time.Millisecond
+	// transit is how long a frame usually takes from one device's step to the next's.
+	transit = 30 * time.Millisecond
+
+	maxDescribeKeys = 160
+)
+
+func (n *News) writeNotice(w *wire.Writer, now time.Duration, i store.Index, describe bool) {
+	e := n.Store.Entry(i)
+	switch {
+	case e.Deleted:
+		w.Uint(deletion)
+		w.Bytes(n.Store.Tombstone(i).Bytes)
+	case describe:
+		w.Uint(uint64(e.Size)<<formBits | described)
+		w.String(n.Store.Owner(i))
+		w.String(n.Store.Name(i))
+		w.String(n.Store.Type(i))
+		writePlace(w, e.Place)
+		w.Version(uint64(e.Version))
+	default:
+		w.Uint(uint64(e.Size)<<formBits | bare)
+		w.Fixed(uint64(e.Key), 8)
+		w.Version(uint64(e.Version))
+	}
+	w.Age(now-e.SavedAt, ageUnit)
+}
+
+func writePlace(w *wire.Writer, p item.Place) {
+	if !p.Known {
+		w.Bytes(nil)
+		return
+	}
+	w.Uint(8)
+	w.Fixed(uint64(uint32(p.Lat)), 4)
+	w.Fixed(uint64(uint32(p.Lon)), 4)
+}
+
+func readPlace(r *wire.Reader) item.Place {
+	field := wire.NewReader(r.Bytes(8))
+	if p := (item.Place{Lat: int32(field.Fixed(4)), Lon: int32(field.Fixed(4)), Known: true}); field.OK() {
+		return p
+	}
+	return item.Place{}
+}
+
+// notice is one entry as heard. Its slices point into the frame.
+type notice struct {
+	form              int
+	key               item.Key
+	version           item.Version
+	size              int
+	savedAt           time.Duration
+	owner, name, kind []byte
+	place             item.Place
+	tombstone         []byte
+}
+
+func readNotice(r *wire.Reader, now time.Duration) (v notice) {
+	head := r.Uint(item.MaxBodyBytes<<formBits | described)
+	v.form, v.size = int(head&(1<<formBits-1)), int(head>>formBits)
+	switch v.form {
+	case bare:
+		v.key, v.version = item.Key(r.Fixed(8)), item.Version(r.Version())
+	case described:
+		v.owner, v.name, v.kind = r.Bytes(item.MaxOwnerBytes), r.Bytes(item.MaxNameBytes), r.Bytes(item.MaxTypeBytes)
+		v.place, v.version = readPlace(r), item.Version(r.Version())
+		v.key = item.KeyOf(string(v.owner), string(v.name))
+	case deletion:
+		v.tombstone = r.Bytes(wire.MaxMessageBytes)
+		if s, err := item.Parse(v.tombstone); err == nil && s.Deleted {
+			v.key, v.version = s.Key(), s.Version
+		}
+	}
+	if v.savedAt = now - transit - r.Age(ageUnit); v.version == 0 {
+		r.Fail()
+	}
+	return v
+}
+
+func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	covered := n.Links.Covered(from)
+	uncovered := n.Links.Good().Without(covered)
+	due := now + n.floodDelay(uncovered)
+	var unknown []item.Key
+	for r.More() {
+		v := readNotice(r, now)
+		if !r.OK() {
+			break
+		}
+		i, known := n.Store.Find(v.key)
+		mine := item.Version(0)
+		if known {
+			mine = n.order.version(i)
+		}
+		switch {
+		case v.version == mine:
+			n.flood.heard(i, covered)
+		case v.version < mine:
+			n.flood.add(i, due, link.Mask{}, true)
+		case mine == 0 && v.form == bare:
+			unknown = append(unknown, v.key)
+		default:
+			if i, ok := n.merge(now, i, v); ok && !uncovered.Empty() && n.start.level {
+				n.flood.add(i, due, uncovered, false)
+			}
+		}
+	}
+	n.askToDescribe(from, unknown)
+}
+
+// merge takes a notice of a version above the catalog's.
+func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, bool) {
+	l := store.Listing{Version: v.version, Size: v.size, SavedAt: v.savedAt}
+	switch v.form {
+	case bare:
+		n.Store.Raise(i, v.version, v.size, v.savedAt)
+		n.rose(now, i)
+		return i, true
+	case described:
+		l.Owner, l.Name, l.Type, l.Place = string(v.owner), string(v.name), string(v.kind), v.place
+		if item.CheckOwner(l.Owner) != nil || item.CheckName(l.Name) != nil || item.CheckType(l.Type) != nil {
+			return i, false
+		}
+	case deletion:
+		s, err := item.Parse(append([]byte(nil), v.tombstone...))
+		if err != nil || n.Identity.Verify(s) != nil {
+			return i, false
+		}
+		l = store.ListingOf(s, v.savedAt)
+	}
+	i, fresh, _ := n.learn(now, l) // a full catalog is reported by the store
+	return i, fresh
+}
+
+// askToDescribe asks for the names behind keys. Few of those who heard the same
+// notices ask: a device that stays without them gets them in its next comparison.
+func (n *News) askToDescribe(from item.DeviceID, keys []item.Key) {
+	if len(keys) == 0 || from != n.compare.peer {
+		return
+	}
+	w := n.writer()
+	w.Fixed(uint64(from), 4)
+	for _, key := range keys[:min(len(keys), maxDescribeKeys)] {
+		w.Fixed(uint64(key), 8)
+	}
+	n.Out.Add(wire.Describe, *w)
+}
+
+func (n *News) hearDescribe(now time.Duration, r *wire.Reader) {
+	if item.DeviceID(r.Fixed(4)) != n.self {
+		return
+	}
+	for r.More() {
+		if i, ok := n.Store.Find(item.Key(r.Fixed(8))); ok && n.order.version(i) > 0 {
+			n.flood.add(i, now, link.Mask{}, true).describe = true
+		}
+	}
+}

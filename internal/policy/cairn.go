@@ -1,0 +1,64 @@
+package policy
+
+import (
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
+)
+
+var (
+	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
+	farHorizon = tune.S("farHorizon", 300)
+	// nearHorizon is the same from a member, who will still be there when the air is quieter.
+	nearHorizon = tune.S("nearHorizon", 100)
+	// stewardShare is how much of a local hit it is worth that a member can supply an item.
+	stewardShare = tune.S("stewardShare", 0.5)
+	longShare    = tune.S("longShare", 0.5)
+	// crowdShare counts the neighbours outside the group who overhear a fetch.
+	crowdShare = tune.S("crowdShare", 0)
+)
+
+// cairn values a copy by the reads that it saves per byte. What every member
+// reads often ranks high on all of them. Beyond that each item has one steward
+// in the group, who holds it for everyone.
+type cairn struct{ *View }
+
+func newCairn(v *View) Policy { return cairn{v} }
+
+func (c cairn) Hold(i store.Index) float32 {
+	rate := (1-longShare)*c.Demand.Rate(int(i)) + longShare*c.Demand.LongRate(int(i))
+	if c.steward(c.Catalog.Entry(i).Key) {
+		rate *= 1 + stewardShare*float32(len(c.Members)-1)
+	}
+	return rate / c.Bytes(i)
+}
+
+func (c cairn) Gain(i store.Index, near bool) float32 {
+	rate := c.Demand.Rate(int(i)) * (float32(len(c.Members)) + crowdShare)
+	if near {
+		return rate * nearHorizon
+	}
+	return rate * farHorizon
+}
+
+// steward reports whether this device wins the item by rendezvous hashing, under
+// which a change of members moves only the items of those who came or went.
+func (c cairn) steward(key item.Key) bool {
+	mine := rendezvous(key, c.Self)
+	for _, member := range c.Members {
+		if rendezvous(key, member) > mine {
+			return false
+		}
+	}
+	return true
+}
+
+func rendezvous(key item.Key, device item.DeviceID) uint64 {
+	h := (uint64(key) ^ uint64(device)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	return (h ^ h>>31) * 0x94d049bb133111eb
+}
+
+// ungrouped is cairn without its groups, to show what they are worth.
+type ungrouped struct{ Policy }
+
+func (ungrouped) Ungrouped() {}

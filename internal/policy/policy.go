@@ -1,0 +1,73 @@
+// Package policy decides what a device holds and fetches. Everything else,
+// the promises included, is the same under every policy.
+package policy
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/demand"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/store"
+)
+
+// Policy ranks items. Its methods are called for every item of the catalog
+// every few seconds, so they must be quick, and give the same answers in the same run.
+type Policy interface {
+	// Hold ranks an item's copy: when the budget is full, lower ranks make room
+	// for higher ones. An item ranked 0 is kept only for a read that waits for it.
+	Hold(i store.Index) float32
+	// Gain returns the future reads that fetching the item now would save, which
+	// is its claim on the air. At 0 it is fetched only for a waiting read.
+	// near says that a member of the group holds it, so that it will stay in reach.
+	Gain(i store.Index, near bool) float32
+}
+
+// Planner is a Policy that wants to know of each round of ranking before it begins.
+type Planner interface{ Plan() }
+
+// Observer is a Policy that wants to see each read that the device makes or overhears.
+type Observer interface {
+	Observe(i store.Index, reader item.DeviceID)
+}
+
+// Loner is a Policy under which every device is a group of its own.
+type Loner interface{ Ungrouped() }
+
+// View is what a device knows. The device keeps it current; a policy only reads it.
+type View struct {
+	Now         time.Duration
+	Self        item.DeviceID
+	BudgetBytes int64
+	Catalog     *store.Store
+	Demand      *demand.Model
+	Links       *link.Table
+	Members     []item.DeviceID // of the group, in order, this device included
+}
+
+// Bytes returns the size of an item's body, and never 0.
+func (v *View) Bytes(i store.Index) float32 { return float32(v.Catalog.Entry(i).Size + 1) }
+
+// Default is the policy that devices use unless the lab says otherwise.
+const Default = "cairn"
+
+var policies = map[string]func(*View) Policy{
+	Default:     newCairn,
+	"ungrouped": func(v *View) Policy { return ungrouped{newCairn(v)} },
+}
+
+// Names lists the policies.
+func Names() []string { return slices.Sorted(maps.Keys(policies)) }
+
+// New returns the named policy for one device.
+func New(name string, v *View) (Policy, error) {
+	build, ok := policies[name]
+	if !ok {
+		return nil, fmt.Errorf("unknown policy %q: choose one of %s", name, strings.Join(Names(), ", "))
+	}
+	return build(v), nil
+}

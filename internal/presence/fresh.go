@@ -1,0 +1,83 @@
+package presence
+
+import (
+	"time"
+
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// maxLag is how late a frame may be before the ages in it would be wrong.
+	maxLag = time.Second
+	// quietFor is how long a device must have been silent before a single frame can open a new session.
+	quietFor = 20 * time.Second
+	// driftShare is the most that two running clocks drift apart, as 1 in so many.
+	driftShare = 2000
+)
+
+// stream is a run of frames from one start of one device.
+type stream struct {
+	counter uint64
+	offset  time.Duration // our clock less the sender's, for its quickest frame
+	at      time.Duration
+}
+
+// lag returns how much later than usual a frame has come.
+func (s *stream) lag(now time.Duration, h wire.Header) time.Duration {
+	lag := (now - h.Stamp - s.offset) % wire.StampPeriod
+	if lag > wire.StampPeriod/2 {
+		lag -= wire.StampPeriod
+	} else if lag < -wire.StampPeriod/2 {
+		lag += wire.StampPeriod
+	}
+	return lag
+}
+
+// continues takes a frame if it is a later one of the stream, and on time.
+func (s *stream) continues(now time.Duration, h wire.Header) bool {
+	if s.at == wire.LongAgo || h.Counter <= s.counter || h.Counter>>32 != s.counter>>32 {
+		return false
+	}
+	lag, drift := s.lag(now, h), (now-s.at)/driftShare
+	if lag > maxLag+drift || lag < -maxLag-drift {
+		return false
+	}
+	s.counter, s.at = h.Counter, now
+	s.offset += min(lag, drift)
+	return true
+}
+
+// Verdict says how far a frame can be believed.
+type Verdict int
+
+// The verdicts on a frame.
+const (
+	// Stale is a duplicate, a replay or a frame that came too late.
+	Stale Verdict = iota
+	// Unproven is the first frame of a session. Nothing says when it was sent, so no age in it may be used.
+	Unproven
+	// Live is a frame whose sender's clock keeps step with an earlier one.
+	Live
+)
+
+// Judge places a frame from another device among those heard from it before.
+func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
+	d := t.device(h.From)
+	if !d.live.continues(now, h) {
+		if h.Counter>>32 == d.live.counter>>32 && h.Counter <= d.live.counter && d.live.at > wire.LongAgo {
+			return Stale
+		}
+		if !d.proposed.continues(now, h) {
+			repeated := h.Counter == d.proposed.counter
+			if d.proposed = (stream{h.Counter, now - h.Stamp, now}); repeated || now < d.live.at+quietFor {
+				return Stale
+			}
+			return Unproven
+		}
+		d.live, d.proposed = d.proposed, stream{at: wire.LongAgo}
+	}
+	if d.heardAt = now; d.session != h.Session() {
+		d.session, d.disk = h.Session(), 0
+	}
+	return Live
+}

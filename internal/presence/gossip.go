@@ -1,0 +1,87 @@
+package presence
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	wordsPerBeacon = 2
+	// worthAiring is how much fresher word of a device must be than what the neighbours have heard.
+	worthAiring = 45 * time.Second
+	nameEvery   = 8 // beacons
+	wordUnit    = 2 * time.Second
+)
+
+// AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
+func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
+	w.Fixed(uint64(t.disk), 4)
+	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
+		w.String(t.name)
+	} else {
+		w.String("")
+	}
+	words := wordsPerBeacon
+	if crowded {
+		words /= 2
+	}
+	for range words {
+		var best *device
+		most := worthAiring
+		for _, d := range t.list {
+			if gain := d.heardAt - d.airedAt; gain > most && d.disk != 0 {
+				best, most = d, gain
+			}
+		}
+		if best == nil {
+			return
+		}
+		best.airedAt = best.heardAt
+		w.Fixed(uint64(best.id), 4)
+		w.Fixed(uint64(best.session), 4)
+		w.Fixed(uint64(best.disk), 4)
+		// Rounding up keeps word from growing younger as it goes round.
+		w.Age(now-best.heardAt+wordUnit, wordUnit)
+		if best.checkedAt == wire.LongAgo {
+			w.Uint(0)
+		} else {
+			w.Age(best.heardAt-best.checkedAt+2*wordUnit, wordUnit)
+		}
+	}
+}
+
+// ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
+// neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
+func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
+	disk, name := uint32(r.Fixed(4)), r.Bytes(item.MaxOwnerBytes)
+	if !r.OK() {
+		return
+	}
+	sender := t.device(from)
+	if sender.disk = disk; level {
+		sender.checkedAt = now
+	}
+	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
+		sender.name = string(name)
+	}
+	for r.More() {
+		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), uint32(r.Fixed(4))
+		heardAt := now - r.Age(wordUnit)
+		unchecked := r.Age(wordUnit)
+		if !r.OK() || id == t.self {
+			continue
+		}
+		d := t.device(id)
+		if told || heardAt < d.heardAt+worthAiring {
+			d.airedAt = max(d.airedAt, heardAt)
+		}
+		if heardAt > d.heardAt {
+			d.heardAt, d.session, d.disk = heardAt, session, disk
+		}
+		if level && unchecked > 0 {
+			d.checkedAt = max(d.checkedAt, heardAt-unchecked+wordUnit)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+// Package presence knows which devices are about: whether a frame is live or a
+// replay, when each device was last heard of, and whether this one has a twin.
+package presence
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// MaxDevices bounds the table. Beyond it, the device unheard of for longest is forgotten.
+const MaxDevices = 8192
+
+// device is what is known of one other device.
+type device struct {
+	id       item.DeviceID
+	live     stream
+	proposed stream // frames that disagree with live, and may replace it
+
+	name          string
+	session, disk uint32
+	heardAt       time.Duration // by anybody
+	checkedAt     time.Duration // when this device last had all of its news
+	airedAt       time.Duration // the heardAt that the neighbours have been told
+}
+
+// Table is one device's knowledge of the others.
+type Table struct {
+	self    item.DeviceID
+	name    string
+	disk    uint32
+	rand    *rand.Rand
+	byID    map[item.DeviceID]*device
+	list    []*device
+	beacons int
+	twin    twin
+}
+
+// New returns an empty table for the named device and its disk.
+func New(name string, disk uint32, random *rand.Rand) *Table {
+	return &Table{
+		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{},
+		twin: twin{challengedAt: wire.LongAgo, answeredAt: wire.LongAgo, provedAt: wire.LongAgo},
+	}
+}
+
+func (t *Table) device(id item.DeviceID) *device {
+	d := t.byID[id]
+	if d != nil {
+		return d
+	}
+	if len(t.list) < MaxDevices {
+		d = new(device)
+		t.list = append(t.list, d)
+	} else {
+		d = t.list[0]
+		for _, other := range t.list {
+			if other.heardAt < d.heardAt {
+				d = other
+			}
+		}
+		delete(t.byID, d.id)
+	}
+	const ago = wire.LongAgo
+	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, heardAt: ago, checkedAt: ago, airedAt: ago}
+	t.byID[id] = d
+	return d
+}
+
+// Word returns the latest news of a device, direct or passed on. disk is 0 until its beacon has been heard.
+func (t *Table) Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool) {
+	if d := t.byID[id]; d != nil && d.heardAt > wire.LongAgo {
+		return d.heardAt, d.disk, d.session, true
+	}
+	return 0, 0, 0, false
+}
+
+// CheckedAt returns when this device last had all the news of another, or wire.LongAgo.
+func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
+	if d := t.byID[id]; d != nil {
+		return d.checkedAt
+	}
+	return wire.LongAgo
+}
+
+// Name returns a device's name, or "" if it has not been heard yet.
+func (t *Table) Name(id item.DeviceID) string {
+	if d := t.byID[id]; d != nil {
+		return d.name
+	}
+	return ""
+}

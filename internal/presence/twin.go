@@ -1,0 +1,54 @@
+package presence
+
+import (
+	"time"
+
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	challengeEvery = time.Second
+	// twinFor outlasts several lost beacons.
+	twinFor = 30 * time.Second
+)
+
+// The two messages between devices of one name.
+const (
+	challenge = iota
+	response
+)
+
+// twin tells another live device with this one's name from a replay of its own earlier frames.
+type twin struct {
+	token                              uint64
+	challengedAt, answeredAt, provedAt time.Duration
+}
+
+// HasTwin reports whether another live device with this one's name has been heard lately.
+func (t *Table) HasTwin(now time.Duration) bool { return now < t.twin.provedAt+twinFor }
+
+// HearOwnName takes the messages of a frame that has this device's name and another session.
+func (t *Table) HearOwnName(now time.Duration, messages []byte, out *wire.Outbox) {
+	tw := &t.twin
+	send := func(kind byte, token uint64) {
+		w := wire.Writer{kind}
+		w.Fixed(token, 8)
+		out.Add(wire.Twin, w)
+	}
+	for kind, payload := range wire.Messages(messages) {
+		r := wire.NewReader(payload)
+		step, token := r.Byte(), r.Fixed(8)
+		switch {
+		case kind != wire.Twin || !r.OK():
+		case step == challenge && now > tw.answeredAt+challengeEvery/2:
+			tw.answeredAt = now
+			send(response, token)
+		case step == response && token == tw.token && now < tw.challengedAt+challengeEvery:
+			tw.provedAt = now
+		}
+	}
+	if now > tw.challengedAt+challengeEvery && now > tw.provedAt+twinFor/3 {
+		tw.token, tw.challengedAt = t.rand.Uint64(), now
+		send(challenge, tw.token)
+	}
+}

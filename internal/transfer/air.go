@@ -1,0 +1,102 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+var (
+	// A sender heard this lately is taken to be still sending.
+	silenceMin = tune.Ms("silenceMin", 120)
+	// silencePerOctave lengthens the wait for each halving of a device's own grade, so the worthiest resumes first.
+	silencePerOctave = tune.Ms("silencePerOctave", 30)
+	silenceJitter    = tune.Ms("silenceJitter", 60)
+	// handoverPerOctave does the same after a sender has said that it is done.
+	handoverPerOctave = tune.Ms("handoverPerOctave", 20)
+	handoverJitter    = tune.Ms("handoverJitter", 40)
+	priceRank         = tune.I("priceRank", 1)
+	// bargeMargin is how much worthier a transfer must be to interrupt another.
+	bargeMargin = tune.I("barge", 2)
+)
+
+const (
+	maxSenders  = 16
+	priceSlot   = 250 * time.Millisecond
+	priceSlots  = 8
+	maxOctaves  = 8
+	forgetAfter = time.Second
+)
+
+// sender is another device that was heard sending pieces.
+type sender struct {
+	id      item.DeviceID
+	at      time.Duration
+	grade   Grade // of its latest piece
+	carries Grade // of what it will send next
+}
+
+// air orders the transfers of devices that hear one another: the worthiest sends, and the others keep silent.
+type air struct {
+	senders []sender
+	slots   [priceSlots]Grade // the highest grade heard or sent in each
+	slot    int64
+}
+
+func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
+	a.note(now, grade)
+	s := sender{from, now, grade, carries}
+	for i := range a.senders {
+		if a.senders[i].id == from {
+			a.senders[i] = s
+			return
+		}
+	}
+	a.senders = slices.DeleteFunc(a.senders, func(s sender) bool { return now > s.at+forgetAfter })
+	if len(a.senders) < maxSenders {
+		a.senders = append(a.senders, s)
+	}
+}
+
+func (a *air) note(now time.Duration, grade Grade) {
+	slot := int64(now / priceSlot)
+	for a.slot = max(a.slot, slot-priceSlots); a.slot < slot; {
+		a.slot++
+		a.slots[uint64(a.slot)%priceSlots] = 0
+	}
+	a.slots[uint64(slot)%priceSlots] = max(a.slots[uint64(slot)%priceSlots], grade)
+}
+
+// price is about the lowest grade that has had the air lately, or 0 if it has been idle.
+func (a *air) price(now time.Duration) Grade {
+	a.note(now, 0)
+	slots := a.slots
+	slots[uint64(a.slot)%priceSlots] = Urgent // it has only begun
+	slices.Sort(slots[:])
+	return slots[priceRank]
+}
+
+// freeAt returns when a device may send at this grade. luck, from 0 to 1, parts equals.
+func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
+	free := wire.LongAgo
+	if grade == Urgent {
+		return free
+	}
+	for _, s := range a.senders {
+		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
+		outranks := s.carries > grade || s.carries == grade && s.id < self
+		if !sending {
+			outranks = int(s.carries)+bargeMargin >= int(grade)
+		}
+		switch {
+		case outranks:
+			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+time.Duration(luck*float64(silenceJitter)))
+		case !sending && int(s.grade)+bargeMargin >= int(grade):
+			free = max(free, s.at+below*handoverPerOctave/Octave+time.Duration(luck*float64(handoverJitter)))
+		}
+	}
+	return free
+}

@@ -1,0 +1,153 @@
+package transfer
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/delta"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const maxChainSteps = 12
+
+type step struct {
+	base  Base
+	patch []byte
+}
+
+// chain is the run of small edits that ends in one version. A device passes
+// chains on whether or not it holds the item.
+type chain struct {
+	version item.Version
+	head    []byte // the version's commit
+	steps   []step // oldest first
+}
+
+func (c *chain) from(base Base) []step {
+	at := slices.IndexFunc(c.steps, func(s step) bool { return s.base == base })
+	if at < 0 {
+		return nil
+	}
+	return c.steps[at:]
+}
+
+func (c *chain) size(steps []step) int {
+	bytes := len(c.head)
+	for _, s := range steps {
+		bytes += len(s.patch) + 7
+	}
+	return bytes
+}
+
+func (c *chain) encode(steps []step) []byte {
+	w := make(wire.Writer, 0, c.size(steps))
+	w.Raw(c.head)
+	for _, s := range steps {
+		w.Fixed(uint64(s.base), 4)
+		w.Bytes(s.patch)
+	}
+	return w
+}
+
+func parseChain(ref Ref, data []byte) *chain {
+	commit, rest, err := item.ParseHead(data)
+	if err != nil || commit.Key() != ref.Key || commit.Version != ref.Version {
+		return nil
+	}
+	c := &chain{version: ref.Version, head: data[:len(data)-len(rest)]}
+	r := wire.NewReader(rest)
+	for r.More() && len(c.steps) < maxChainSteps {
+		c.steps = append(c.steps, step{Base(r.Fixed(4)), r.Bytes(maxBlobBytes)})
+	}
+	if !r.OK() || r.More() || len(c.steps) == 0 {
+		return nil
+	}
+	return c
+}
+
+// apply returns the unverified version that the chain makes of old, or nil.
+func (c *chain) apply(old *item.Sealed) *item.Sealed {
+	body := old.Body
+	for _, s := range c.from(BaseOf(old.Version)) {
+		var err error
+		if body, err = delta.Apply(body, s.patch); err != nil {
+			return nil
+		}
+	}
+	s, _ := item.Parse(slices.Concat(c.head, body))
+	return s
+}
+
+// deltas keeps the latest chains, within a limit of bytes.
+type deltas struct {
+	chains       map[item.Key]*chain
+	order        []Ref // oldest first
+	bytes, limit int
+}
+
+func (d *deltas) find(ref Ref) *chain {
+	if c := d.chains[ref.Key]; c != nil && c.version == ref.Version {
+		return c
+	}
+	return nil
+}
+
+// size returns the bytes that take base to ref, or 0 if no chain does.
+func (d *deltas) size(ref Ref, base Base) int {
+	if base == 0 {
+		return 0
+	}
+	c := d.find(ref)
+	if c == nil {
+		return 0
+	}
+	if steps := c.from(base); steps != nil {
+		return c.size(steps)
+	}
+	return 0
+}
+
+// extend records the edit from previous to next, if it is small.
+func (d *deltas) extend(previous, next *item.Sealed) {
+	if patch := delta.Make(previous.Body, next.Body); patch != nil && len(patch) < len(next.Body)/2 {
+		d.add(next.Key(), &chain{next.Version, slices.Clone(next.Head()), []step{{BaseOf(previous.Version), patch}}})
+	}
+}
+
+func (d *deltas) add(key item.Key, c *chain) {
+	if old := d.chains[key]; old != nil {
+		if old.version > c.version || old.version == c.version && len(old.steps) >= len(c.steps) {
+			return
+		}
+		if at := slices.IndexFunc(old.steps, func(s step) bool { return s.base == c.steps[0].base }); at >= 0 {
+			c.steps = slices.Concat(old.steps[:at], c.steps)
+		} else if BaseOf(old.version) == c.steps[0].base {
+			c.steps = slices.Concat(old.steps, c.steps)
+		}
+		c.steps = c.steps[max(len(c.steps)-maxChainSteps, 0):]
+		d.drop(key)
+	}
+	d.chains[key], d.order = c, append(d.order, Ref{key, c.version})
+	d.bytes += c.size(c.steps)
+	for d.bytes > d.limit || len(d.order) > d.limit/commitBytes {
+		if d.find(d.order[0]) != nil {
+			d.drop(d.order[0].Key)
+		}
+		d.order = d.order[1:]
+	}
+}
+
+func (d *deltas) drop(key item.Key) {
+	if c := d.chains[key]; c != nil {
+		d.bytes -= c.size(c.steps)
+		delete(d.chains, key)
+	}
+}
+
+// LatestBase returns the version before ref, if this device has the delta between them.
+func (t *Transfers) LatestBase(ref Ref) Base {
+	if c := t.deltas.find(ref); c != nil {
+		return c.steps[len(c.steps)-1].base
+	}
+	return 0
+}

@@ -1,0 +1,44 @@
+package transfer
+
+import "math"
+
+// Grade ranks claims on the air: the reads that a transfer is expected to save
+// per kilobyte, on a logarithmic scale. 0 claims nothing.
+type Grade uint8
+
+const (
+	// Octave is the difference in grade between a transfer and one worth twice as much.
+	Octave = 4
+	// Urgent is the grade of a write on its way to a second device.
+	Urgent Grade = math.MaxUint8
+
+	gradeOfOne = 100
+	// requestBytes is about what asking for a transfer costs.
+	requestBytes = 700
+
+	// A float32's bits are nearly its logarithm, which is cheap enough for every request heard.
+	quarterShift = 23 - 2
+	exponentBias = 127 * Octave
+)
+
+// GradeOf grades a transfer that saves so many reads for so many bytes on the air.
+func GradeOf(reads float32, bytes int) Grade {
+	return Scale(reads * 1000 / float32(bytes+requestBytes))
+}
+
+// Scale puts any positive amount on the scale of grades.
+func Scale(amount float32) Grade {
+	if amount <= 0 {
+		return 0
+	}
+	log := int(math.Float32bits(amount)>>quarterShift) - exponentBias
+	return Grade(min(max(gradeOfOne+log, 1), int(Urgent)-1))
+}
+
+// Amount undoes Scale.
+func (g Grade) Amount() float32 {
+	if g == 0 {
+		return 0
+	}
+	return math.Float32frombits(uint32(int(g)-gradeOfOne+exponentBias) << quarterShift)
+}

@@ -1,0 +1,175 @@
+package transfer
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
+)
+
+var (
+	// spareDeviations adds pieces beyond the expected loss, so that most who overhear finish too.
+	spareDeviations = tune.F("spare", 1.5)
+	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
+	finishBoost = tune.I("finishBoost", 3)
+)
+
+const (
+	// RequestLife is how long a request stands unless it is repeated.
+	RequestLife = 8 * time.Second
+
+	maxJobs   = 48
+	maxAskers = 8
+	// deferFor leaves a version to another holder who is heard sending it.
+	deferFor = 600 * time.Millisecond
+)
+
+// Request is one neighbour's wish for a version.
+type Request struct {
+	Ref
+	From     item.DeviceID
+	Base     Base
+	Pieces   Pieces
+	Quality  float64       // of the link, as the asker has measured it
+	Reads    float32       // future reads that it would save, per hop still to go
+	Waiting  float32       // the same for reads that are waiting now,
+	Deadline time.Duration // until then
+	Urgent   bool
+}
+
+type asker struct {
+	Request
+	expires time.Duration
+	has     int // pieces, when it asked
+	left    int // pieces to send, once the job has its blob
+}
+
+// job is the sending of one encoding of one version.
+type job struct {
+	Ref
+	base     Base // what the asker holds; 0 if the version goes whole
+	askers   []asker
+	bytes    int          // 0 while this device has nothing to send yet
+	supplied bool         // something has arrived that may change that
+	sealed   *item.Sealed // kept in case it has only passed through
+	blob     blob
+	next     int
+	waits    time.Duration // until then another holder is sending it
+	expires  time.Duration
+}
+
+// Ask queues a request. If this device cannot send the version yet, the request waits for it, and Ask returns false.
+func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
+	s := &t.sending
+	bytes, base := t.Offer(r.Ref, r.Base), r.Base
+	if bytes > 0 && t.deltas.size(r.Ref, base) == 0 {
+		base = 0
+	}
+	at := slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == base })
+	if at < 0 {
+		if s.prune(now); len(s.jobs) >= maxJobs && !r.Urgent {
+			t.Count("requests_refused", 1)
+			return true
+		}
+		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base})
+	}
+	j := s.jobs[at]
+	if j.bytes == 0 {
+		j.bytes = bytes
+	}
+	a := asker{Request: r, expires: now + RequestLife}
+	if r.Reads == 0 && !r.Urgent {
+		a.expires = r.Deadline
+	}
+	for _, b := range r.Pieces.have {
+		a.has += bits.OnesCount8(b)
+	}
+	if j.blob.data != nil {
+		j.plan(&a)
+	}
+	j.askers = slices.DeleteFunc(j.askers, func(old asker) bool { return old.From == r.From })
+	j.askers = append(j.askers[max(len(j.askers)+1-maxAskers, 0):], a)
+	j.expires, s.due = max(j.expires, a.expires), now
+	return j.bytes > 0
+}
+
+// Cancel withdraws a neighbour's request, and reports whether others still wait for the item here.
+func (t *Transfers) Cancel(key item.Key, from item.DeviceID) (others bool) {
+	for _, j := range t.sending.jobs {
+		if j.Key == key {
+			j.askers = slices.DeleteFunc(j.askers, func(a asker) bool { return a.From == from })
+			others = others || len(j.askers) > 0
+		}
+	}
+	return others
+}
+
+// supply readies the jobs that waited for a version: s, or deltas if s is nil.
+func (s *sending) supply(now time.Duration, ref Ref, sealed *item.Sealed) {
+	for _, j := range s.jobs {
+		if j.Ref == ref && j.bytes == 0 {
+			j.supplied, s.due = true, now
+			if j.waits = now; sealed != nil {
+				j.sealed = sealed
+			}
+		}
+	}
+}
+
+func (s *sending) overheard(now time.Duration, h pieceHeader) {
+	for _, j := range s.jobs {
+		if j.Ref == h.Ref && j.bytes > 0 && (h.encoding != deltaChain || j.base != 0) {
+			j.waits, j.next = now+deferFor, max(j.next, (h.index+1)%maxPieces)
+		}
+	}
+}
+
+func (s *sending) prune(now time.Duration) {
+	s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return now > j.expires })
+}
+
+// plan works out how many pieces an asker needs.
+func (j *job) plan(a *asker) {
+	if a.Pieces.tag != j.blob.tag {
+		a.Pieces, a.has = Pieces{tag: j.blob.tag}, 0
+	}
+	for at, b := range a.Pieces.have {
+		if b != 0 {
+			j.next = max(j.next, (8*at+bits.Len8(b))%maxPieces)
+		}
+	}
+	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.4), 0.98)
+	a.left = int(need/quality + spareDeviations*math.Sqrt(need*(1-quality)) + 0.3)
+}
+
+// grade returns the job's claim on the air, how many pieces remain, and for whom.
+func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to item.DeviceID) {
+	for i := range j.askers {
+		a := &j.askers[i]
+		left := a.left
+		if j.blob.data == nil {
+			left = max(j.bytes/PieceBytes+1-a.has, 1)
+		}
+		if now > a.expires {
+			continue
+		}
+		reads := a.Reads
+		if now+time.Duration(left)*pieceTime < a.Deadline {
+			reads += a.Waiting
+		}
+		grade := GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes))
+		if a.Urgent {
+			grade = Urgent
+		}
+		if grade > 0 {
+			pieces = max(pieces, left)
+		}
+		if grade > best {
+			best, to = grade, a.From
+		}
+	}
+	return best, pieces, to
+}

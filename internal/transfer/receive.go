@@ -1,0 +1,232 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/delta"
+	"example.com/cairn/internal/erasure"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	keepPartialFor = time.Minute
+	maxPartials    = 64
+	// A version that is heard on its way to its backup waits this long for the news that it is saved.
+	keepEarlyFor = 10 * time.Second
+	maxEarly     = 4
+	// refusalLife spares the further pieces of an unwanted version a second look.
+	refusalLife = 200 * time.Millisecond
+)
+
+// partial is a version of which some pieces have been heard.
+type partial struct {
+	shape
+	decoder *erasure.Decoder
+	pieces  Pieces
+	from    item.DeviceID
+	at      time.Duration
+}
+
+type partials struct {
+	list         []*partial
+	bytes, limit int
+	refused      shape
+	refusedAt    time.Duration
+}
+
+type early struct {
+	sealed *item.Sealed
+	from   item.DeviceID
+	at     time.Duration
+}
+
+// Progress is how far a version has arrived.
+type Progress struct {
+	Pieces       Pieces
+	MissingBytes int
+	TotalBytes   int
+	Delta        bool
+	From         item.DeviceID
+	At           time.Duration // of the latest piece
+}
+
+// Progress returns the state of the partial transfer of a version that lacks least, if there is one.
+func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
+	for _, p := range t.partials.list {
+		if p.Ref != ref {
+			continue
+		}
+		if missing := min(p.decoder.Missing()*PieceBytes, p.bytes); !ok || missing < best.MissingBytes {
+			best, ok = Progress{p.pieces, missing, p.bytes, p.encoding == deltaChain, p.from, p.at}, true
+		}
+	}
+	return best, ok
+}
+
+// Hear takes one piece.
+func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	h := readPieceHeader(r)
+	piece := r.Rest()
+	if !r.OK() {
+		return
+	}
+	t.air.heard(now, from, h.grade, h.carries)
+	t.sending.overheard(now, h)
+	p := t.partialFor(now, h)
+	if p == nil {
+		return
+	}
+	if p.from, p.at = from, now; p.decoder.Add(h.index, piece) {
+		p.pieces.add(h.index)
+	}
+	if p.decoder.Missing() > 0 {
+		if h.last {
+			t.Host.Stalled(now, h.Ref, from)
+		}
+		return
+	}
+	t.partials.remove(func(other *partial) bool { return other == p })
+	t.partials.refused, t.partials.refusedAt = h.shape, now
+	t.complete(now, p)
+}
+
+func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
+	ps := &t.partials
+	if h.shape == ps.refused && now < ps.refusedAt+refusalLife && h.to != t.self {
+		return nil
+	}
+	for _, p := range slices.Backward(ps.list) {
+		if p.shape == h.shape {
+			return p
+		}
+	}
+	if !t.wants(now, h) {
+		ps.refused, ps.refusedAt = h.shape, now
+		return nil
+	}
+	ps.makeRoom(now, h.bytes)
+	p := &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}}
+	ps.list, ps.bytes = append(ps.list, p), ps.bytes+h.bytes
+	return p
+}
+
+func (t *Transfers) wants(now time.Duration, h pieceHeader) bool {
+	if _, version := t.known(h.Key); h.Version < version {
+		return false
+	}
+	if h.encoding == deltaChain && (!t.Plain || h.to == t.self) {
+		c := t.deltas.find(h.Ref)
+		return c == nil || c.size(c.steps) < h.bytes || h.to == t.self
+	}
+	return t.Host.Wants(now, h.Ref, h.to)
+}
+
+// makeRoom drops the partial transfers that are least likely to be finished.
+func (ps *partials) makeRoom(now time.Duration, bytes int) {
+	ps.remove(func(p *partial) bool { return now > p.at+keepPartialFor })
+	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > ps.limit) {
+		var worst *partial
+		least := 0.0
+		for _, p := range ps.list {
+			share := 1 - float64(p.decoder.Missing())/float64(p.count())
+			if promise := (share + 0.1) / float64(now-p.at+time.Second/4); worst == nil || promise < least {
+				worst, least = p, promise
+			}
+		}
+		ps.remove(func(p *partial) bool { return p == worst })
+	}
+}
+
+func (ps *partials) remove(gone func(*partial) bool) {
+	ps.list = slices.DeleteFunc(ps.list, func(p *partial) bool {
+		if !gone(p) {
+			return false
+		}
+		ps.bytes -= p.bytes
+		return true
+	})
+}
+
+func (t *Transfers) complete(now time.Duration, p *partial) {
+	data := p.decoder.Blob()
+	if p.encoding == deltaChain {
+		if c := parseChain(p.Ref, data); c != nil {
+			t.deltas.add(p.Key, c)
+			t.applyDeltas(now, p.Ref, c, p.from)
+			t.sending.supply(now, p.Ref, nil)
+			t.Host.DeltaArrived(now, p.Ref)
+		}
+		return
+	}
+	if p.encoding == compressed {
+		data, _ = delta.Expand(data, maxBlobBytes)
+	}
+	if s, _ := item.Parse(data); t.verify(p.Ref, s) {
+		t.deliver(now, s, p.from)
+	}
+}
+
+// applyDeltas brings this device's older body up to date, if the chain starts at or before it.
+func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain, from item.DeviceID) {
+	i, version := t.known(ref.Key)
+	if version == 0 {
+		return
+	}
+	held, ok := t.Store.Held(i)
+	if !ok || c.from(BaseOf(held.Version)) == nil {
+		return
+	}
+	old, err := t.Store.Get(i, held.Version)
+	if err != nil {
+		return
+	}
+	if s := c.apply(old); t.verify(ref, s) {
+		t.deliver(now, s, from)
+	} else {
+		t.deltas.drop(ref.Key)
+	}
+}
+
+func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
+	if s == nil || s.Version != ref.Version || s.Key() != ref.Key || t.Identity.Verify(s) != nil {
+		t.Count("versions_refused", 1)
+		return false
+	}
+	return true
+}
+
+func (t *Transfers) deliver(now time.Duration, s *item.Sealed, from item.DeviceID) {
+	ref := Ref{s.Key(), s.Version}
+	t.partials.remove(func(p *partial) bool { return p.Key == ref.Key && p.Version <= ref.Version })
+	if t.Host.Arrived(now, s, from) {
+		t.sending.supply(now, ref, s)
+		return
+	}
+	t.early = slices.DeleteFunc(t.early, func(e early) bool { return now > e.at+keepEarlyFor })
+	t.early = append(t.early[max(len(t.early)+1-maxEarly, 0):], early{s, from, now})
+}
+
+// Learned takes the news that a version is saved: older ones are no longer sent, and it may be here already.
+func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
+	t.sending.jobs = slices.DeleteFunc(t.sending.jobs, func(j *job) bool { return j.Key == ref.Key && j.Version < ref.Version })
+	t.partials.remove(func(p *partial) bool { return p.Key == ref.Key && p.Version < ref.Version })
+	if deleted {
+		t.deltas.drop(ref.Key)
+		return
+	}
+	t.Retry(now, ref)
+}
+
+// Retry hands over a version that was heard before it was wanted, if it is still here.
+func (t *Transfers) Retry(now time.Duration, ref Ref) {
+	at := slices.IndexFunc(t.early, func(e early) bool { return e.sealed.Version == ref.Version && e.sealed.Key() == ref.Key })
+	if at >= 0 {
+		e := t.early[at]
+		t.early = slices.Delete(t.early, at, at+1)
+		t.deliver(now, e.sealed, e.from)
+	} else if c := t.deltas.find(ref); c != nil {
+		t.applyDeltas(now, ref, c, 0)
+	}
+}
