@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -30,7 +29,7 @@ func init() {
 			}
 			result := check.Run(run)
 			if asJSON {
-				err = json.NewEncoder(cmd.OutOrStdout()).Encode(result)
+				err = printJSON(cmd.OutOrStdout(), result)
 			} else {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "checked %d operations, %d spot checks and %d changes of holdings on %d devices\n%s",
 					run.Ops.Len(), run.Probes.Len(), run.Holdings.Len(), run.Devices, result.Verdict(len(result.Details)+len(result.ExcusedDetails)))

@@ -50,7 +50,7 @@ func (c *copyTally) countRefresh(it *timeline.Item, spans []timeline.Span, first
 	var newer uint64
 	if first != nil {
 		met, newer = record.Ms(first.From*1000), first.Newer
-	} else if last.End != timeline.Open && it.Superseded(last.Version) <= last.To {
+	} else if last.End != timeline.Open && it.Superseded(last.Version) < last.To {
 		// It may all have happened between two whole seconds.
 		for s := range it.InIsland(last.Device, last.To) {
 			if s.Version > last.Version {

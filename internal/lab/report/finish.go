@@ -11,7 +11,7 @@ import (
 )
 
 // Finish closes a run's records, checks and measures the run and, if it has a
-// folder, writes report.json there.
+// folder, writes report.json and report.html there.
 func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 	run, err := w.Close(ending)
 	if err != nil {
@@ -26,7 +26,13 @@ func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r, os.WriteFile(filepath.Join(w.Dir(), "report.json"), append(text, '\n'), 0o644)
+	if err := os.WriteFile(filepath.Join(w.Dir(), "report.json"), append(text, '\n'), 0o644); err != nil {
+		return nil, err
+	}
+	if r.scene, err = newScene(t); err != nil {
+		return nil, err
+	}
+	return r, WriteComparison(filepath.Join(w.Dir(), "report.html"), []*Report{r})
 }
 
 // measure checks and measures a run in one pass over its items.

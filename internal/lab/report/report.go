@@ -50,6 +50,7 @@ type Report struct {
 	MissByCause  []Cause            `json:"miss_by_cause"`  // largest first
 
 	Series Series `json:"-"`
+	scene  *scene // only of a run with a folder
 }
 
 // Cause is the misses that have the same reason, nearest copy and size.

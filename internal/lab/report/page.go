@@ -1,0 +1,206 @@
+package report
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"os"
+	"slices"
+
+	"example.com/cairn/internal/lab/check"
+)
+
+// maxReplays bounds the size of a page that compares many settings and seeds.
+const maxReplays = 12
+
+var (
+	//go:embed assets/page.html
+	pageHTML string
+	//go:embed assets/page.css
+	pageCSS string
+	//go:embed assets/chart.js
+	chartJS string
+	//go:embed assets/replay.js
+	replayJS string
+)
+
+// WriteComparison writes one self-contained page about the runs. It has a
+// section for each scenario name, in which policies stand side by side as means over their seeds.
+func WriteComparison(path string, reports []*Report) error {
+	page, err := template.New("page").Funcs(template.FuncMap{"percent": percent}).Parse(pageHTML)
+	if err != nil {
+		return err
+	}
+	var sections []*section
+	replays := 0
+	for _, runs := range groupBy(reports, func(r *Report) string { return r.Scenario }) {
+		sections = append(sections, newSection(runs, &replays))
+	}
+	var text bytes.Buffer
+	err = page.Execute(&text, map[string]any{"Sections": sections, "Style": template.CSS(pageCSS), "Script": template.JS(replayJS + chartJS)})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
+}
+
+// groupBy keeps the order in which the keys first appear.
+func groupBy[Key comparable](reports []*Report, key func(*Report) Key) (groups [][]*Report) {
+	for _, r := range reports {
+		if i := slices.IndexFunc(groups, func(g []*Report) bool { return key(g[0]) == key(r) }); i >= 0 {
+			groups[i] = append(groups[i], r)
+		} else {
+			groups = append(groups, []*Report{r})
+		}
+	}
+	return groups
+}
+
+// section is the runs of one scenario.
+type section struct {
+	First    *Report
+	Runs     []*Report
+	Policies []policy
+	Figures  []row
+	Promises []row
+	Stacks   []stack
+	Links    []segment
+	Seeds    []seed
+}
+
+// policy is one policy's runs, one for each seed.
+type policy []*Report
+
+func (p policy) Label() string { return p[0].Label() }
+
+func (p policy) Miss() float64 { return p.mean(func(r *Report) float64 { return r.Miss }) }
+
+func (p policy) Failed() bool { return slices.ContainsFunc(p, (*Report).Failed) }
+
+func (p policy) Violations() (total int) {
+	for _, r := range p {
+		total += r.Violations
+	}
+	return total
+}
+
+func (p policy) Void() bool { return slices.ContainsFunc(p, func(r *Report) bool { return r.Void }) }
+
+func (p policy) mean(of func(*Report) float64) (mean float64) {
+	for _, r := range p {
+		mean += of(r) / float64(len(p))
+	}
+	return mean
+}
+
+// row is a line of a table that has a column for each policy.
+type row struct {
+	Name  string
+	Cells []cell
+}
+
+type cell struct {
+	Text string
+	Bad  bool
+}
+
+// seed is what the chart and the map draw. Movement differs from seed to seed.
+type seed struct {
+	Seed        int64   `json:"seed"`
+	MeasureFrom float64 `json:"measureFrom"`
+	Islands     []int   `json:"islands"`
+	Lines       []line  `json:"lines"`
+	Scene       *scene  `json:"scene"`
+}
+
+type line struct {
+	Label  string `json:"label"`
+	Colour int    `json:"colour"`
+	Reads  []int  `json:"reads"`
+	Misses []int  `json:"misses"`
+}
+
+var figureRows = []struct {
+	name, format string
+	scale        float64
+	of           func(*Report) float64
+}{
+	{"Miss", "%.2f%%", 100, func(r *Report) float64 { return r.Miss }},
+	{"Miss, most-read 5% of items", "%.1f%%", 100, func(r *Report) float64 { return r.MissHot }},
+	{"Miss, items of 100 KB or more", "%.1f%%", 100, func(r *Report) float64 { return r.MissLarge }},
+	{"Miss, a device's first read", "%.1f%%", 100, func(r *Report) float64 { return r.MissFirstRead }},
+	{"Miss, worst tenth of devices", "%.1f%%", 100, func(r *Report) float64 { return r.MissWorstTenth }},
+	{"Reads answered in 100 ms", "%.1f%%", 100, func(r *Report) float64 { return r.Within100Ms }},
+	{"Reads answered in 1 s", "%.1f%%", 100, func(r *Report) float64 { return r.Within1S }},
+	{"Reads that got the newest version", "%.1f%%", 100, func(r *Report) float64 { return r.Fresh }},
+	{"Reads with a copy in the island", "%.1f%%", 100, func(r *Report) float64 { return r.Accessible }},
+	{"Writes saved in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.SavedWithin5S }},
+	{"Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }},
+	{"Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }},
+	{"Group changes a device in 10 min", "%.2f", 1, func(r *Report) float64 { return r.Regroups }},
+	{"Bytes fetched again after eviction", "%.1f%%", 100, func(r *Report) float64 { return r.Refetched }},
+}
+
+var promiseNames = map[check.Promise]string{
+	check.Saved:     "Saved means on two devices",
+	check.Whole:     "Reads are whole, with the right age",
+	check.Backwards: "Versions never go backwards",
+	check.Converged: "An island converges in 60 s",
+	check.Survives:  "A version survives a lost disk",
+	check.Budget:    "Copies stay within the budget",
+	check.Holdings:  "Devices hold what they report",
+}
+
+func newSection(runs []*Report, replays *int) *section {
+	s := &section{First: runs[0], Runs: runs}
+	for _, group := range groupBy(runs, (*Report).Label) {
+		s.Policies = append(s.Policies, group)
+	}
+	for _, f := range figureRows {
+		s.Figures = append(s.Figures, s.row(f.name, func(p policy) cell {
+			return cell{Text: fmt.Sprintf(f.format, f.scale*p.mean(f.of))}
+		}))
+	}
+	for _, promise := range check.Promises {
+		s.Promises = append(s.Promises, s.row(promiseNames[promise], func(p policy) cell {
+			broken := 0
+			for _, r := range p {
+				broken += r.ByPromise[promise]
+			}
+			if broken > 0 {
+				return cell{fmt.Sprintf("%d broken", broken), true}
+			}
+			return cell{Text: "kept"}
+		}))
+	}
+	s.Stacks = stacksOf(s.Policies)
+	if scene := s.First.scene; scene != nil {
+		s.Links = linkBars(scene.links)
+	}
+	for _, group := range groupBy(runs, func(r *Report) int64 { return r.Seed }) {
+		s.addSeed(group, replays)
+	}
+	return s
+}
+
+func (s *section) row(name string, of func(policy) cell) row {
+	r := row{Name: name}
+	for _, p := range s.Policies {
+		r.Cells = append(r.Cells, of(p))
+	}
+	return r
+}
+
+func (s *section) addSeed(runs []*Report, replays *int) {
+	first := runs[0]
+	drawn := seed{Seed: first.Seed, MeasureFrom: first.MeasureFromS, Islands: first.Series.Islands}
+	if *replays++; *replays <= maxReplays {
+		drawn.Scene = first.scene
+	}
+	for _, r := range runs {
+		colour := slices.IndexFunc(s.Policies, func(p policy) bool { return p.Label() == r.Label() })
+		drawn.Lines = append(drawn.Lines, line{r.Label(), colour, r.Series.Reads, r.Series.Misses})
+	}
+	s.Seeds = append(s.Seeds, drawn)
+}
