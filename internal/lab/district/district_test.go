@@ -39,7 +39,7 @@ func provisioned(t *testing.T, d *District, device int) *fake.Disk {
 }
 
 func itemsOn(t *testing.T, d *District, device int, folder *fake.Disk) (items []int32) {
-	bodies, err := d.Bodies(device, folder, func(_ int, body []byte) record.Digest { return record.DigestOf(body) })
+	bodies, err := d.Inspect(device, folder)
 	if err != nil {
 		t.Fatal(err)
 	}

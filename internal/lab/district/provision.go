@@ -53,16 +53,16 @@ func (d *District) listNearest() []int {
 	return nearest
 }
 
-// recordFirstWrites starts the history with a saved write of each existing item.
-func (r *Recorder) recordFirstWrites() {
-	d := r.district
+// listFirstWrites returns a saved write of each existing item.
+func (d *District) listFirstWrites() (rows []record.Op) {
 	for index, i := range d.existing {
 		owner := int32(d.Items[i].Owner)
-		r.Op(record.Op{
+		rows = append(rows, record.Op{
 			Kind: record.Write, Outcome: record.Saved, Client: owner, Device: owner, Item: int32(i),
 			Version: uint64(d.listings[index].Version), Digest: record.DigestOf(d.FirstBody(i)),
 		})
 	}
+	return rows
 }
 
 // Provision fills a device's empty data folder as it is at time 0: the whole
@@ -107,9 +107,13 @@ func (d *District) listDiskIDs() (ids []uint32, err error) {
 	return ids, nil
 }
 
-// Bodies lists the whole versions that really lie in a device's folder. It skips
-// files that are torn or damaged. The digest function may stand in for hashing a body.
-func (d *District) Bodies(device int, folder disk.FS, digest func(item int, body []byte) record.Digest) (rows []record.Body, err error) {
+// Inspect lists the whole versions that really lie in a device's folder. It skips files that are torn or damaged.
+func (d *District) Inspect(device int, folder disk.FS) ([]record.Body, error) {
+	return d.InspectWith(device, folder, func(_ int, body []byte) record.Digest { return record.DigestOf(body) })
+}
+
+// InspectWith is Inspect for a caller that has a quicker way to a body's digest.
+func (d *District) InspectWith(device int, folder disk.FS, digest func(item int, body []byte) record.Digest) (rows []record.Body, err error) {
 	files, err := store.BodyFiles(folder)
 	if err != nil {
 		return nil, err

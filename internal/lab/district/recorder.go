@@ -21,12 +21,13 @@ type Recorder struct {
 	*record.Writer
 	district *District
 	random   *rand.Rand
+	first    []record.Op
 	claims   []record.Holding
 	airtime  map[string]time.Duration // booked so far
 }
 
 // NewRecorder starts the records of a run in dir, or in memory alone if dir is
-// empty, with the writes of time 0. For a folder it hashes the scenario. Both take seconds on a large one.
+// empty. It hashes the first bodies and, for a folder, the scenario, which takes seconds on a large one.
 func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder, error) {
 	setup := record.Setup{
 		Scenario: d.Name, Seed: int64(d.Seed), Policy: policy, Plain: plain, Live: live, Devices: d.Devices(),
@@ -47,8 +48,16 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 		return nil, err
 	}
 	r := &Recorder{Writer: writer, district: d, random: rand.New(rand.NewPCG(d.Draw("probes", 0, 0), 0))}
-	r.recordFirstWrites()
+	r.first = d.listFirstWrites()
 	return r, nil
+}
+
+// FirstWrites starts the history with a saved write of each existing item, which has this age at time 0.
+func (r *Recorder) FirstWrites(age time.Duration) {
+	for _, row := range r.first {
+		row.Age = record.MsOf(age)
+		r.Op(row)
+	}
 }
 
 // Reported records what a node said of its holdings and its group. Items that are not the scenario's are left out.

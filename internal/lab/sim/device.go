@@ -1,0 +1,142 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/medium"
+)
+
+const ticksPerSecond = int(time.Second / medium.Tick)
+
+// device is one node with its driver. During a tick's parallel part it reads
+// the air and touches nothing but its own fields.
+type device struct {
+	sim      *Sim
+	index    int
+	node     *core.Node // nil while stopped
+	paused   bool
+	wake     time.Duration
+	skew     time.Duration
+	left     int // frames that the node has not been told of
+	heard    []medium.Delivery
+	ears     ears
+	unsent   []*Call
+	waiting  []*Call
+	ended    []*Call      // for collect
+	output   *core.Output // for collect
+	failure  error        // for collect: errPowerLoss, or a panic
+	identity *identity.Identity
+	disk     *fake.Disk
+	starts   int
+	doomed   bool  // its power is set to fail
+	refusal  error // of its last start
+}
+
+func newDevice(s *Sim, index int, disk *fake.Disk) *device {
+	random := rand.New(rand.NewPCG(s.Draw("ears", index, 0), 0))
+	return &device{sim: s, index: index, identity: s.Identities[index], disk: disk, ears: ears{random: random}}
+}
+
+func (d *device) clock(now time.Duration) core.Clock {
+	return core.Clock{Running: now, Wall: district.Wall(now + d.skew)}
+}
+
+// start returns the node's reason for not starting. A power loss or a panic ends up in failure.
+func (d *device) start() error {
+	defer d.catch()
+	s := d.sim
+	d.starts++
+	clock := d.clock(s.Now())
+	node, err := core.Start(core.Config{
+		Identity: d.identity, Disk: d.disk, Seed: s.Secret("node", d.index, d.starts),
+		BudgetBytes: s.CopyBudgetBytes, BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
+	}, clock)
+	if err != nil {
+		return err
+	}
+	node.Fix(clock, s.air.Fix(d.index))
+	d.node, d.wake = node, 0
+	return nil
+}
+
+// catch is deferred around every call into a node.
+func (d *device) catch() {
+	switch cause := recover().(type) {
+	case nil:
+		return
+	case fake.PowerLoss:
+		d.failure = errPowerLoss
+	default:
+		d.failure = fmt.Errorf("%s panicked at %v: %v\n%s", d.identity.Device, d.sim.Now(), cause, debug.Stack())
+	}
+	d.sim.reported[d.index] = true
+}
+
+// tick gives the node what has come since the last tick, and steps it if there was anything or it asked to be woken.
+func (d *device) tick() {
+	if d.node == nil {
+		return
+	}
+	defer d.catch()
+	air := d.sim.air
+	now := air.Now()
+	d.listen(now)
+	d.left += air.Left(d.index)
+	// Devices take their turn at different ticks of the second, as real ones would.
+	turn := (int(now/medium.Tick)+d.index)%ticksPerSecond == 0
+	if turn {
+		d.giveUpCalls(now)
+	}
+	if d.paused {
+		return
+	}
+	due := len(d.unsent) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
+	if !due && !turn {
+		return
+	}
+	d.sendCalls(now)
+	clock := d.clock(now)
+	if turn {
+		d.node.Fix(clock, air.Fix(d.index))
+	}
+	if due {
+		d.step(clock)
+	}
+}
+
+func (d *device) step(clock core.Clock) {
+	for _, frame := range d.heard {
+		d.node.Hear(clock, frame.Bytes)
+	}
+	if d.left > 0 {
+		d.node.Left(d.left)
+		d.left = 0
+	}
+	out := d.node.Step(clock)
+	d.wake = out.Wake
+	for i := range out.Reads {
+		d.readAnswered(&out.Reads[i])
+	}
+	for i := range out.Writes {
+		d.writeAnswered(&out.Writes[i])
+	}
+	if len(out.Frames)+len(out.Holdings)+out.Regroups > 0 {
+		d.output = out
+		d.sim.reported[d.index] = true
+	}
+}
+
+func (d *device) addCounters(sum map[string]uint64) {
+	if d.node != nil && d.failure == nil {
+		for name, n := range d.node.Status(d.clock(d.sim.Now())).Counters {
+			sum[name] += n
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
+)
+
+var errPowerLoss = errors.New("the power failed")
+
+// Inject plays a fault now, whatever its At. One that would change nothing is
+// ignored. One that makes no sense, such as wiping a running device, ruins the run: see Err.
+func (s *Sim) Inject(f scenario.Fault) {
+	d := s.devices[f.Device]
+	switch f.Kind {
+	case scenario.Kill:
+		s.kill(d)
+	case scenario.Start:
+		s.restart(d)
+	case scenario.Pause, scenario.Resume:
+		if pause := f.Kind == scenario.Pause; d.node != nil && d.paused != pause {
+			d.paused = pause
+			s.played(d, string(f.Kind), 0)
+		}
+	case scenario.Mute, scenario.Unmute:
+		s.air.Mute(d.index, f.Kind == scenario.Mute)
+		s.played(d, string(f.Kind), 0)
+	case scenario.Skew:
+		d.skew = f.Skew
+		s.played(d, record.Skew, f.Skew.Seconds())
+	case scenario.Wipe, scenario.Snapshot, scenario.Rollback, scenario.Become:
+		s.swapDisk(d, f)
+	case scenario.Crash, scenario.DiskFull, scenario.FailSync, scenario.DiskOK, scenario.Damage, scenario.Lose:
+		s.harmDisk(d, f)
+	case scenario.Deaf, scenario.Duplicate, scenario.Delay, scenario.Replay, scenario.AirOK:
+		s.harmEars(d, f)
+	default:
+		s.ruin(fmt.Errorf("no fault is called %q", f.Kind))
+	}
+}
+
+// Play injects faults that take no argument, one after another, on one device.
+func (s *Sim) Play(device int, kinds ...scenario.FaultKind) {
+	for _, kind := range kinds {
+		s.Inject(scenario.Fault{Kind: kind, Device: device})
+	}
+}
+
+func (s *Sim) ruin(err error) { s.err = cmp.Or(s.err, err) }
+
+func (s *Sim) played(d *device, kind string, arg float64) {
+	s.recorder.Fault(record.Fault{At: record.MsOf(s.Now()), Kind: kind, Device: int32(d.index), Arg: arg})
+}
+
+// handleFailure acts on a power loss or a panic in a node.
+func (s *Sim) handleFailure(d *device) {
+	if d.failure == nil {
+		return
+	}
+	if d.failure != errPowerLoss {
+		s.ruin(d.failure)
+	}
+	s.kill(d)
+	d.failure = nil
+}
+
+// kill cuts a device's power. Its clients see their connections break.
+func (s *Sim) kill(d *device) {
+	d.disk.Crash()
+	d.doomed = false
+	if d.node == nil {
+		return
+	}
+	d.addCounters(s.counters)
+	d.node, d.paused, d.left = nil, false, 0
+	s.air.Reset(d.index)
+	d.ended, d.waiting, d.unsent = slices.Concat(d.ended, d.waiting, d.unsent), nil, nil
+	s.endCalls(d)
+	s.played(d, record.Kill, 0)
+}
+
+func (s *Sim) restart(d *device) {
+	if d.node != nil && d.doomed {
+		s.kill(d) // it made fewer disk operations than its crash was waiting for
+	}
+	if d.node != nil {
+		return
+	}
+	d.refusal = d.start()
+	s.handleFailure(d)
+	if d.refusal != nil {
+		s.counters["starts_refused"]++
+	} else if d.node != nil {
+		s.played(d, record.Start, 0)
+	}
+}
+
+// Refusal returns the reason that a device's node gave for not starting, when it was last asked to.
+func (s *Sim) Refusal(device int) error { return s.devices[device].refusal }
+
+func (s *Sim) swapDisk(d *device, f scenario.Fault) {
+	if d.node != nil {
+		s.ruin(fmt.Errorf("%s at %v: device %d is running", f.Kind, s.Now(), d.index))
+		return
+	}
+	switch f.Kind {
+	case scenario.Wipe:
+		d.disk.Wipe()
+	case scenario.Snapshot:
+		d.disk.Snapshot()
+	case scenario.Rollback:
+		d.disk.Rollback()
+	case scenario.Become:
+		d.disk.Wipe()
+		d.identity = s.Identities[f.Arg]
+	}
+	s.played(d, string(f.Kind), float64(f.Arg))
+}
+
+func (s *Sim) harmDisk(d *device, f scenario.Fault) {
+	switch f.Kind {
+	case scenario.Crash:
+		d.disk.CrashAfter(int(f.Arg))
+		d.doomed = true
+	case scenario.DiskFull:
+		d.disk.SetFull(true)
+		s.played(d, record.DiskBad, 0)
+	case scenario.FailSync:
+		d.disk.FailSyncs(true)
+		s.played(d, record.DiskBad, 0)
+	case scenario.DiskOK:
+		d.disk.SetFull(false)
+		d.disk.FailSyncs(false)
+		s.played(d, record.DiskOK, 0)
+	case scenario.Damage, scenario.Lose:
+		if files, _ := d.disk.List(); len(files) > 0 { // a fake disk always lists
+			s.Spoil(d.index, files[uint64(f.Arg)%uint64(len(files))].Name, f.Kind == scenario.Lose)
+		}
+	}
+}
+
+// Spoil inverts a byte of the named file on a device's disk, or loses the file.
+func (s *Sim) Spoil(device int, name string, lose bool) {
+	d, item := s.devices[device], -1
+	bodies, _ := store.BodyFiles(d.disk) // a fake disk always lists
+	for _, body := range bodies {
+		if i, ok := s.ItemOf(body.Key); ok && body.Name == name {
+			item = i
+		}
+	}
+	if lose && d.disk.Lose(name) || !lose && d.disk.Damage(name) {
+		s.played(d, record.Damage, float64(item))
+	}
+}
+
+func (s *Sim) harmEars(d *device, f scenario.Fault) {
+	e := &d.ears
+	switch f.Kind {
+	case scenario.Deaf:
+		if !slices.Contains(e.deafTo, int(f.Arg)) {
+			e.deafTo = append(e.deafTo, int(f.Arg))
+			s.played(d, record.Block, float64(f.Arg))
+		}
+		return
+	case scenario.Duplicate:
+		e.duplicatePercent = int(f.Arg)
+	case scenario.Delay:
+		e.delayUpTo = time.Duration(f.Arg) * time.Millisecond
+	case scenario.Replay:
+		e.replayAfter = time.Duration(f.Arg) * time.Millisecond
+	case scenario.AirOK:
+		for _, sender := range e.deafTo {
+			s.played(d, record.Unblock, float64(sender))
+		}
+		*e = ears{held: e.held, random: e.random}
+	}
+	s.played(d, string(f.Kind), float64(f.Arg))
+}

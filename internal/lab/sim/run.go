@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/cairn/internal/lab/report"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// countersFile holds Result.Counters in a run's folder.
+const countersFile = "counters.json"
+
+// Result is what a whole run comes to.
+type Result struct {
+	*report.Report
+	Counters map[string]uint64 `json:"counters"` // the nodes' own, summed, over the whole run
+}
+
+// Run plays a scenario to its end, and checks it. It calls progress after each virtual second.
+func Run(ctx context.Context, sc *scenario.Scenario, options Options, progress func(now time.Duration, t Tally)) (*Result, error) {
+	s, err := New(sc, options)
+	if err != nil {
+		return nil, err
+	}
+	defer s.Close()
+	for s.Now() < sc.Duration() && s.Err() == nil {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		s.RunFor(time.Second)
+		progress(s.Now(), s.tally)
+	}
+	result := &Result{Counters: s.Counters()}
+	if result.Report, err = s.Finish(false); err != nil || options.Dir == "" {
+		return result, err
+	}
+	text, err := json.MarshalIndent(result.Counters, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return result, os.WriteFile(filepath.Join(options.Dir, countersFile), append(text, '\n'), 0o644)
+}
+
+// GCPercent suits a process that does nothing but simulate. Its heap is large
+// and mostly free of pointers, so frequent collections are cheap.
+const GCPercent = 40
+
+// MemoryNeeded estimates a run's peak memory in bytes, at GCPercent.
+func MemoryNeeded(sc *scenario.Scenario) int64 {
+	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 300, 500
+	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
+	for _, it := range sc.Items {
+		live += int64(it.Bytes) * 5 / 4
+	}
+	return live * (100 + GCPercent) / 100
+}
