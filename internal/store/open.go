@@ -166,6 +166,9 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 	if errors.Is(err, ErrDamaged) {
 		s.setAside(file.Name, file.Role)
 		return nil
+	} else if errors.Is(err, ErrCatalogFull) {
+		s.report("%s is left unused: %v", file.Name, err)
+		return nil
 	} else if err != nil {
 		return err
 	}

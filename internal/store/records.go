@@ -28,7 +28,6 @@ func (f *frameWriter) checkpoint(c checkpoint) {
 
 func (f *frameWriter) entry(c *catalog, i Index) {
 	e, w := c.Entry(i), f.record(recordEntry)
-	w.Fixed(uint64(e.Key), 8)
 	w.String(c.Owner(i))
 	w.Bytes(c.nameOf(e))
 	w.String(c.Type(i))
@@ -47,11 +46,11 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 
 func readRow(r *wire.Reader) row {
 	e := row{
-		key:   item.Key(r.Fixed(8)),
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
 		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
 		savedAt: time.Duration(r.Int()), tombstone: r.Bytes(item.MaxHeadBytes),
 	}
+	e.key = item.KeyOf(string(e.owner), string(e.name))
 	if r.Byte() != 0 {
 		e.place = item.Place{Lat: int32(r.Fixed(4)), Lon: int32(r.Fixed(4)), Known: true}
 	}

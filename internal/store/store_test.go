@@ -246,6 +246,22 @@ func TestADeletedCopyDoesNotComeBack(t *testing.T) {
 	}
 }
 
+func TestOpenSyncsWhatAKilledProcessLeft(t *testing.T) {
+	for seed := range uint64(40) {
+		d := newDisk(seed)
+		s := open(t, d)
+		put(t, s, version(0, 1), Copy)
+		learnFor(s, version(0, 2), Copy)
+		ok(t, errors.Join(s.Sync(), d.SyncDir()))
+		b := put(t, s, version(0, 2), Copy)
+		ok(t, open(t, d).BeforeServing(b.Index))
+		d.Crash()
+		if got, _ := open(t, d).Held(b.Index); got.Version == 1 {
+			t.Fatalf("seed %d: version 1 is back after version 2 was served", seed)
+		}
+	}
+}
+
 func TestAFailedPromotionCannotBeServedLater(t *testing.T) {
 	d := newDisk(1)
 	s := open(t, d)
