@@ -3,6 +3,7 @@ package radio
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -23,6 +24,7 @@ const MaxFrameWait = time.Second
 // Input is what a radio has for its node at one moment.
 type Input struct {
 	Frames [][]byte // heard
+	Late   int      // frames that the radio itself dropped, as they had waited too long
 	Left   int      // frames that left the queue, sent or not
 	HasFix bool     // Fix is a fresh reading, which may be the unknown place
 	Fix    item.Place
@@ -57,7 +59,7 @@ type Radio interface {
 // counts suspend, and every process on the machine agrees on it.
 func Uptime() time.Duration {
 	var now unix.Timespec
-	// The call fails only for an unknown clock or a bad pointer.
-	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	// The call cannot block or fail, and made raw it does not wake the runtime's monitor thread.
+	unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }

@@ -12,6 +12,7 @@ import (
 // Radio is the node's end of a stream.
 type Radio struct {
 	conn    net.Conn
+	socket  quietSocket
 	batches batchReader
 	in      radio.Input
 	sending []byte
@@ -20,16 +21,24 @@ type Radio struct {
 // Dial connects the named device to the lab, and waits for the skew of its clock.
 // The rest of the lab's first batch is dropped, as the device was not yet listening.
 func Dial(socket, device string) (_ *Radio, skew time.Duration, err error) {
-	conn, err := net.Dial("unix", socket)
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socket})
 	if err != nil {
 		return nil, 0, fmt.Errorf("reach the lab: %w", err)
 	}
-	r := &Radio{conn: conn, batches: newBatchReader(conn)}
-	if _, err = conn.Write(appendBatch(nil, func(w *wire.Writer) { w.String(device) })); err == nil {
-		_, err = r.Receive()
-	}
+	defer func() {
+		if err != nil {
+			conn.Close()
+		}
+	}()
+	raw, err := conn.SyscallConn()
 	if err != nil {
-		conn.Close()
+		return nil, 0, err
+	}
+	r := &Radio{conn: conn, socket: quietSocket{raw}, batches: newBatchReader(quietSocket{raw})}
+	if err := r.socket.writeAll(appendBatch(nil, func(w *wire.Writer) { w.String(device) })); err != nil {
+		return nil, 0, err
+	}
+	if _, err := r.Receive(); err != nil {
 		return nil, 0, err
 	}
 	return r, r.in.Skew, nil
@@ -47,8 +56,7 @@ func (r *Radio) Receive() (*radio.Input, error) {
 // Send writes one batch. Once it returns, the lab gets the batch even if the process is killed.
 func (r *Radio) Send(out *radio.Output) error {
 	r.sending = appendBatch(r.sending[:0], func(w *wire.Writer) { writeOutput(w, out) })
-	_, err := r.conn.Write(r.sending)
-	return err
+	return r.socket.writeAll(r.sending)
 }
 
 // Problems is always empty: the lab tells a node nothing about its faults.

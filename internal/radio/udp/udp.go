@@ -137,6 +137,7 @@ func (r *Radio) update(change func()) {
 
 func (r *Radio) heard(frame []byte, waited time.Duration) {
 	if waited > radio.MaxFrameWait {
+		r.update(func() { r.pending.Late++ })
 		return
 	}
 	r.update(func() {

@@ -1,0 +1,162 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cairn/internal/api"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/radio"
+	"example.com/cairn/internal/radio/gpsd"
+	"example.com/cairn/internal/radio/stream"
+	"example.com/cairn/internal/radio/udp"
+	"example.com/cairn/internal/store"
+)
+
+// nodeGCPercent trades a little CPU for a heap close to what is live.
+const nodeGCPercent = 40
+
+type nodeOptions struct {
+	config                     node.Config
+	identityFile, listen       string
+	iface, gpsd, labRadio      string
+	tokenFile, tlsCert, tlsKey string
+	origins                    []string
+}
+
+func init() {
+	o := nodeOptions{config: node.Config{BudgetBytes: core.DefaultBudgetBytes}}
+	command := &cobra.Command{
+		Use:   "node --identity FILE --data DIR --interface IF",
+		Short: "Run a device on a network interface",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.ErrOrStderr()) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
+	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
+	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
+	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second")
+	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
+	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
+	flags.StringVar(&o.listen, "listen", schema.DefaultAddress, "the API's `address`; beyond loopback it needs a token and TLS")
+	flags.StringSliceVar(&o.origins, "allow-origin", nil, "let this `site`'s pages use the API; may be repeated")
+	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with a token that every request must carry")
+	flags.StringVar(&o.tlsCert, "tls-cert", "", "PEM `file` with the API's certificate")
+	flags.StringVar(&o.tlsKey, "tls-key", "", "PEM `file` with that certificate's key")
+	flags.StringVar(&o.labRadio, "lab-radio", "", "the lab's socket, in place of an interface")
+	flags.StringVar(&o.config.Policy, "policy", "", "what to hold and fetch")
+	flags.BoolVar(&o.config.Plain, "plain", false, "keep only what was asked for, and never yield")
+	cobra.CheckErr(errors.Join(
+		command.MarkFlagRequired("identity"), command.MarkFlagRequired("data"),
+		flags.MarkHidden("lab-radio"), flags.MarkHidden("policy"), flags.MarkHidden("plain"),
+	))
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	rootCommand.AddCommand(command)
+}
+
+func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
+	// One lock serialises the core, so more threads would only cost memory and wake-ups.
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(nodeGCPercent)
+	if err := o.check(); err != nil {
+		return badInput(err)
+	}
+	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
+		return badInput(err)
+	}
+	access, certificate, err := o.loadAccess()
+	if err != nil {
+		return badInput(err)
+	}
+	listener, err := api.Listen(o.listen, access, certificate)
+	if _, refusedByMachine := errors.AsType[*os.SyscallError](err); err != nil && !refusedByMachine {
+		return badInput(err)
+	} else if err != nil {
+		return err
+	}
+	defer listener.Close()
+
+	workers, ctx := errgroup.WithContext(ctx)
+	air, err := o.openRadio(ctx)
+	if err != nil {
+		return err
+	}
+	device, err := node.Open(o.config)
+	if errors.Is(err, store.ErrForeign) {
+		return badInput(err)
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, device.Close()) }()
+	folder, err := disk.Open(filepath.Join(o.config.DataDir, "outbox"))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	queued, err := outbox.Open(folder)
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // what reading the store's log took
+
+	scheme := map[bool]string{false: "http", true: "https"}[certificate != nil]
+	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())
+	workers.Go(func() error { return device.Run(ctx, air) })
+	workers.Go(func() error { return api.New(device, queued, access).Serve(ctx, listener) })
+	workers.Go(func() error { queued.Drain(ctx, device.Write); return nil })
+	return workers.Wait()
+}
+
+// Bit rates outside these are surely a slip, such as megabits given as bits.
+const (
+	minBitRate = 50_000
+	maxBitRate = 1_000_000_000
+)
+
+func (o *nodeOptions) check() error {
+	switch {
+	case (o.iface == "") == (o.labRadio == ""):
+		return errors.New("give the radio's network interface with --interface")
+	case o.config.DataDir == "":
+		return errors.New("--data must name a folder")
+	case o.iface != "" && (o.config.BitsPerSecond < minBitRate || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
+		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d", minBitRate, maxBitRate)
+	}
+	if _, _, err := net.SplitHostPort(o.gpsd); o.gpsd != "" && err != nil {
+		return fmt.Errorf("--gpsd must be HOST:PORT: %w", err)
+	}
+	return nil
+}
+
+func (o *nodeOptions) openRadio(ctx context.Context) (radio.Radio, error) {
+	if o.labRadio != "" {
+		lab, skew, err := stream.Dial(o.labRadio, o.config.Identity.Device)
+		o.config.Skew = skew
+		return lab, err
+	}
+	air, err := udp.Open(o.iface, o.config.BitsPerSecond)
+	if errors.Is(err, udp.ErrUnfit) {
+		return nil, badInput(err)
+	}
+	if err == nil && o.gpsd != "" {
+		go gpsd.Follow(ctx, o.gpsd, air.Fix)
+	}
+	return air, err
+}

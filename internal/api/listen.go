@@ -1,0 +1,92 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+const (
+	maxConnections = 2048 // above the sum of the request limits, so that those refuse first
+	maxHeaderBytes = 16 << 10
+	// stallTimeout bounds how long a client may take over a request, an answer or one part of a stream.
+	stallTimeout = 30 * time.Second
+	idleTimeout  = 5 * time.Minute
+	stopTimeout  = time.Second
+)
+
+// Listen opens the API's address. Any but a loopback one needs a token and a certificate.
+func Listen(address string, access Access, certificate *tls.Certificate) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("the address to listen on must be HOST:PORT: %w", err)
+	}
+	if !resolved.IP.IsLoopback() && (access.Token == "" || certificate == nil) {
+		return nil, fmt.Errorf("other machines could reach %s, so it needs --token-file, --tls-cert and --tls-key", address)
+	}
+	tcp, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, err
+	}
+	listener := netutil.LimitListener(tcp, maxConnections)
+	if certificate != nil {
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*certificate}})
+	}
+	return listener, nil
+}
+
+// Serve answers requests until ctx ends, and then tells those that still wait.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler:                      s,
+		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		MaxHeaderBytes:               maxHeaderBytes,
+		ReadTimeout:                  stallTimeout,
+		WriteTimeout:                 schema.MaxWait + stallTimeout,
+		IdleTimeout:                  idleTimeout,
+		DisableGeneralOptionsHandler: true,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	patience, cancel := context.WithTimeout(context.Background(), stopTimeout)
+	defer cancel()
+	if server.Shutdown(patience) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// stream is a long answer or request, which may go on while it makes progress.
+type stream struct {
+	w http.ResponseWriter
+	r *http.Request
+}
+
+// extend fails only for a connection that has closed, which the next read or write finds.
+func (s stream) extend() {
+	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(stallTimeout))
+}
+
+func (s stream) Write(b []byte) (int, error) {
+	s.extend()
+	return s.w.Write(b)
+}
+
+func (s stream) Read(b []byte) (int, error) {
+	s.extend()
+	_ = http.NewResponseController(s.w).SetReadDeadline(time.Now().Add(stallTimeout))
+	return s.r.Body.Read(b)
+}

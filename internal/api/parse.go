@@ -1,0 +1,88 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+const me = "me"
+
+// itemOf returns the owner and name in a request's path.
+func (s *Server) itemOf(r request) (owner, name string, err error) {
+	owner, name, _ = strings.Cut(r.rest, "/")
+	owner = s.resolve(owner)
+	if err = item.CheckOwner(owner); err == nil {
+		err = item.CheckName(name)
+	}
+	if err != nil {
+		return "", "", badRequest("An item is OWNER/NAME, but %v.", err)
+	}
+	return owner, name, nil
+}
+
+func (s *Server) resolve(owner string) string {
+	if owner == me {
+		return s.device.Identity().Device
+	}
+	return owner
+}
+
+// filter returns the prefix and owner that a request narrows itself to.
+func (s *Server) filter(r request) (prefix, owner string) {
+	return r.query.Get("prefix"), s.resolve(r.query.Get("owner"))
+}
+
+func (r request) wait() (time.Duration, error) {
+	if !r.query.Has("wait") {
+		return schema.DefaultWait, nil
+	}
+	wait, err := time.ParseDuration(r.query.Get("wait"))
+	if err != nil || wait < 0 || wait > schema.MaxWait {
+		return 0, badRequest("wait must be a time from 0 to %v, such as 500ms or 2s.", schema.MaxWait)
+	}
+	return wait, nil
+}
+
+// option reports whether the query has name=value, the only value that it takes.
+func (r request) option(name, value string) (bool, error) {
+	if r.query.Has(name) && r.query.Get(name) != value {
+		return false, badRequest("%s can only be %s=%s.", name, name, value)
+	}
+	return r.query.Has(name), nil
+}
+
+func parseVersion(what, text string) (item.Version, error) {
+	version, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || item.Version(version) > item.MaxVersion {
+		return 0, badRequest("%s must be a version, which is a whole number below 2^53.", what)
+	}
+	return item.Version(version), nil
+}
+
+// parseTag returns the version in an entity tag, with or without its quotes.
+func parseTag(header, tag string) (item.Version, error) {
+	return parseVersion(header, strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`))
+}
+
+func parsePlace(what, text string) (item.Place, error) {
+	latText, lonText, _ := strings.Cut(text, ",")
+	lat, latErr := strconv.ParseFloat(strings.TrimSpace(latText), 64)
+	lon, lonErr := strconv.ParseFloat(strings.TrimSpace(lonText), 64)
+	if errors.Join(latErr, lonErr) == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 {
+		return item.PlaceAt(lat, lon), nil
+	}
+	return item.Place{}, badRequest("%s must be LAT,LON in degrees, such as 53.54,9.98.", what)
+}
+
+func formatPlace(place item.Place) string {
+	lat, lon := place.Degrees()
+	return strconv.FormatFloat(lat, 'f', -1, 64) + "," + strconv.FormatFloat(lon, 'f', -1, 64)
+}
+
+func formatVersion(version item.Version) string { return strconv.FormatUint(uint64(version), 10) }

@@ -1,0 +1,90 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/outbox"
+)
+
+// queue answers a write that may wait in the outbox.
+func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
+	entry, left, err := s.outbox.Write(r.Context(), write, s.device.Wall())
+	switch {
+	case errors.Is(err, outbox.ErrKeyReused):
+		return writeFailure(core.WriteResult{Outcome: custody.KeyReused})
+	case err != nil:
+		return diskFull(err)
+	case left:
+		return s.answerWrite(w, write, entry.Result)
+	}
+	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
+	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry, s.device.Wall()))
+}
+
+func (s *Server) queuedJSON(entry outbox.Entry, wall time.Time) schema.QueuedWrite {
+	write := entry.Write
+	queued := schema.QueuedWrite{
+		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: write.Type,
+		Place: placeJSON(write.Place), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
+		AgeMs: max(0, wall.Sub(entry.QueuedAt).Milliseconds()), State: schema.StateWaiting,
+		Detail: "On this device only, until a neighbour takes the second copy.",
+	}
+	if outcome := entry.Result.Outcome; outcome != 0 && outcome != custody.Saved {
+		last := writeFailure(entry.Result).body
+		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
+		if entry.Refused() {
+			queued.State, queued.Detail = schema.StateRefused, "On this device only, and no longer tried. "+last.Detail
+		}
+	}
+	if entry.Damaged {
+		queued.State, queued.Reason, queued.Detail = schema.StateRefused, "damaged", "Its file on this device is damaged."
+	}
+	return queued
+}
+
+func (s *Server) listQueued(w http.ResponseWriter, _ request) error {
+	wall := s.device.Wall()
+	writes := each(s.outbox.List(), func(entry outbox.Entry) schema.QueuedWrite { return s.queuedJSON(entry, wall) })
+	return writeJSON(w, http.StatusOK, schema.Outbox{Writes: writes})
+}
+
+// queuedID returns 0, which no write has, for anything but a number.
+func (r request) queuedID() uint64 {
+	id, _ := strconv.ParseUint(r.rest, 10, 64)
+	return id
+}
+
+func notQueued() error {
+	return notFound("The outbox has no such write; it may have been saved by now.")
+}
+
+func (s *Server) readQueued(w http.ResponseWriter, r request) error {
+	write, err := s.outbox.Read(r.queuedID())
+	if errors.Is(err, outbox.ErrNotQueued) {
+		return notQueued()
+	}
+	if err == nil {
+		writeBody(w, write.Type, write.Body)
+	}
+	return err
+}
+
+func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
+	switch err := s.outbox.Remove(r.queuedID()); {
+	case errors.Is(err, outbox.ErrNotQueued):
+		return notQueued()
+	case err != nil:
+		return diskFull(err)
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

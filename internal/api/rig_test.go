@@ -1,0 +1,199 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
+)
+
+// scripted is a device that answers as a test tells it to, and notes what it was asked.
+type scripted struct {
+	Device // nil: a test that reaches an unscripted method fails
+	id     *identity.Identity
+
+	read    core.ReadResult
+	write   core.WriteResult
+	page    core.Page
+	status  node.Status
+	keepErr error
+
+	reads   []core.ReadRequest
+	writes  []core.WriteRequest
+	queries []core.Query
+}
+
+func (d *scripted) Identity() *identity.Identity { return d.id }
+func (d *scripted) Wall() time.Time              { return time.Now() }
+func (d *scripted) Status() node.Status          { return d.status }
+
+func (d *scripted) Read(_ context.Context, request core.ReadRequest) (core.ReadResult, error) {
+	d.reads = append(d.reads, request)
+	return d.read, nil
+}
+
+func (d *scripted) Write(_ context.Context, request core.WriteRequest) (core.WriteResult, error) {
+	d.writes = append(d.writes, request)
+	return d.write, nil
+}
+
+func (d *scripted) List(query core.Query) core.Page {
+	d.queries = append(d.queries, query)
+	return d.page
+}
+
+func (d *scripted) Keep(prefix string) (core.Kept, error) {
+	return core.Kept{Prefix: prefix}, d.keepErr
+}
+
+func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {
+	return d.read.Sealed, d.read.Sealed.Version == version
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var incident = must(identity.NewIncident("flood", rand.Reader))
+
+// rig sends requests to a server, and holds every answer against openapi.yaml.
+type rig struct {
+	*testing.T
+	server *Server
+}
+
+func newScripted(t *testing.T, access Access) (rig, *scripted) {
+	d := &scripted{id: must(incident.Enroll("ada", rand.Reader))}
+	d.read.Sealed = d.id.Seal(item.Commit{Name: "map", Type: "text/html", Version: 7}, []byte("<script>"))
+	d.status.Counters = map[string]uint64{}
+	return rig{t, New(d, must(outbox.Open(fake.NewPool().NewDisk(1))), access)}, d
+}
+
+type answer struct {
+	*httptest.ResponseRecorder
+	t *testing.T
+}
+
+// call sends "METHOD /path", with headers as "Name: value".
+func (r rig) call(line, body string, headers ...string) answer {
+	r.Helper()
+	method, target, _ := strings.Cut(line, " ")
+	request := httptest.NewRequestWithContext(r.Context(), method, "http://"+schema.DefaultAddress+target, strings.NewReader(body))
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		if request.Header.Add(name, value); name == "Host" {
+			request.Host = value
+		}
+	}
+	recorder := httptest.NewRecorder()
+	r.server.ServeHTTP(recorder, request)
+	if recorder.Header().Get(schema.HeaderIncident) != incident.ID || recorder.Header().Get("Cache-Control") != "no-store" {
+		r.Errorf("%s: headers %v", line, recorder.Header())
+	}
+	if err := checkAgainstSpec(request, recorder); err != nil {
+		r.Errorf("%s does not match openapi.yaml: %v", line, err)
+	}
+	return answer{recorder, r.T}
+}
+
+// want is call, and fails the test unless the answer has this status.
+func (r rig) want(status int, line, body string, headers ...string) answer {
+	r.Helper()
+	got := r.call(line, body, headers...)
+	if got.Code != status {
+		r.Fatalf("%s %q: status %d, want %d: %s", line, headers, got.Code, status, got.Body)
+	}
+	return got
+}
+
+func decode[T any](a answer) (value T) {
+	a.t.Helper()
+	if err := json.Unmarshal(a.Body.Bytes(), &value); err != nil {
+		a.t.Fatalf("%v in %s", err, a.Body)
+	}
+	return value
+}
+
+// spec is openapi.yaml made strict, so that a field that it lacks fails a test.
+var spec = sync.OnceValue(func() *openapi3.T {
+	doc := must(openapi3.NewLoader().LoadFromData(openAPI))
+	for _, ref := range doc.Components.Schemas {
+		forbidExtras(ref.Value)
+	}
+	return doc
+})
+
+func forbidExtras(s *openapi3.Schema) {
+	if s.Items != nil {
+		forbidExtras(s.Items.Value)
+	}
+	for _, property := range s.Properties {
+		s.AdditionalProperties.Has = new(false)
+		forbidExtras(property.Value)
+	}
+}
+
+func routeOf(template string) string {
+	route, _, _ := strings.Cut(template, "{")
+	return route
+}
+
+func checkAgainstSpec(request *http.Request, got *httptest.ResponseRecorder) error {
+	route, _ := splitRoute(request.URL.Path)
+	for template, path := range spec().Paths.Map() {
+		operation := path.GetOperation(request.Method)
+		if routeOf(template) != route || operation == nil {
+			continue
+		}
+		return openapi3filter.ValidateResponse(request.Context(), &openapi3filter.ResponseValidationInput{
+			RequestValidationInput: &openapi3filter.RequestValidationInput{
+				Request: request, Route: &routers.Route{Spec: spec(), PathItem: path, Operation: operation},
+			},
+			Status: got.Code, Header: got.Header(), Body: io.NopCloser(strings.NewReader(got.Body.String())),
+			Options: &openapi3filter.Options{IncludeResponseStatus: true},
+		})
+	}
+	return nil
+}
+
+func TestOpenAPIIsValidAndListsExactlyTheServersRoutes(t *testing.T) {
+	r, _ := newScripted(t, Access{})
+	if err := spec().Validate(t.Context()); err != nil {
+		t.Error(err)
+	}
+	for template, path := range spec().Paths.Map() {
+		served := r.server.routes[routeOf(template)]
+		for method := range path.Operations() {
+			if served[method] == nil {
+				t.Errorf("%s %s is not served", method, template)
+			}
+			delete(served, method)
+		}
+	}
+	for route, methods := range r.server.routes {
+		for method := range methods {
+			t.Errorf("%s %s is not described", method, route)
+		}
+	}
+}

@@ -1,0 +1,174 @@
+// Package api serves a device over HTTP. openapi.yaml describes every request.
+package api
+
+import (
+	"context"
+	_ "embed"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
+)
+
+// How many requests of each kind may be open at once. More are refused.
+const (
+	maxReads   = 1024
+	maxWrites  = 64 // each holds a body
+	maxWatches = 64
+	maxOthers  = 64
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Device is what the API asks of a node.Device.
+type Device interface {
+	archive.Device
+	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
+	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
+	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
+	Copies() (usedBytes int64, copies []core.Listed)
+	Displaced(owner, name string, version item.Version) (*item.Sealed, bool)
+	Keep(prefix string) (core.Kept, error)
+	Unkeep(prefix string) error
+	Keeps() []core.Kept
+	Handover() core.HandoverProgress
+	Status() node.Status
+}
+
+// Server answers the API's requests.
+type Server struct {
+	device Device
+	outbox *outbox.Outbox
+	access Access
+	routes map[string]methods // a path that ends in a slash takes everything below it
+	page   http.Handler       // answers every other path
+	reads  slots
+}
+
+// request is an HTTP request with its parsed query and the path below its route.
+type request struct {
+	*http.Request
+	query url.Values
+	rest  string
+}
+
+// handler writes an answer, or returns the error to answer with.
+type handler func(http.ResponseWriter, request) error
+
+type methods map[string]handler
+
+// New returns the API of a device.
+func New(device Device, queued *outbox.Outbox, access Access) *Server {
+	s := &Server{device: device, outbox: queued, access: access, reads: make(slots, maxReads)}
+	s.page = http.HandlerFunc(noSuchPath)
+	write := make(slots, maxWrites).limit(s.write)
+	other := make(slots, maxOthers).limit
+	s.routes = map[string]methods{
+		"/v1/items/":       {"GET": s.read, "HEAD": s.read, "PUT": write, "DELETE": write},
+		"/v1/items":        {"GET": other(s.list)},
+		"/v1/watch":        {"GET": make(slots, maxWatches).limit(s.watch)},
+		"/v1/keep":         {"GET": other(s.keeps), "PUT": other(s.keep), "DELETE": other(s.unkeep)},
+		"/v1/copies":       {"GET": other(s.copies)},
+		"/v1/outbox":       {"GET": other(s.listQueued)},
+		"/v1/outbox/":      {"GET": other(s.readQueued), "DELETE": other(s.removeQueued)},
+		"/v1/export":       {"GET": other(s.export)},
+		"/v1/import":       {"POST": other(s.importFile)},
+		"/v1/handover":     {"POST": other(s.handover)},
+		"/v1/displaced/":   {"GET": other(s.displaced)},
+		"/v1/status":       {"GET": other(s.status)},
+		"/v1/openapi.yaml": {"GET": other(describe)},
+		"/metrics":         {"GET": other(s.metrics())},
+	}
+	return s
+}
+
+// ServeHTTP routes by hand because http.ServeMux would clean paths, and an
+// item's name may hold ".." or "//".
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	header := w.Header()
+	header.Set(schema.HeaderIncident, s.device.Identity().IncidentID)
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("X-Frame-Options", "DENY")
+	if err := s.serve(w, r); err != nil {
+		writeError(w, err)
+	}
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
+	inAPI := strings.HasPrefix(r.URL.Path, "/v1/") || r.URL.Path == "/metrics"
+	if answered, err := s.access.check(w, r, inAPI); answered || err != nil {
+		return err
+	}
+	if !inAPI {
+		s.page.ServeHTTP(w, r)
+		return nil
+	}
+	// A body opened in a browser gets no scripts, no network and an origin of its own.
+	w.Header().Set("Content-Security-Policy", "sandbox; default-src 'none'; img-src data:; style-src 'unsafe-inline'")
+	route, rest := splitRoute(r.URL.Path)
+	allowed, ok := s.routes[route]
+	if !ok {
+		noSuchPath(w, r)
+		return nil
+	}
+	handle, ok := allowed[r.Method]
+	if !ok {
+		names := strings.Join(slices.Sorted(maps.Keys(allowed)), ", ")
+		w.Header().Set("Allow", names)
+		return refuse(http.StatusMethodNotAllowed, schema.MethodNotAllowed, "This path takes %s.", names)
+	}
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return badRequest("The query is malformed: %v.", err)
+	}
+	return handle(w, request{r, query, rest})
+}
+
+// splitRoute cuts a path after its third slash, if it has one.
+func splitRoute(path string) (route, rest string) {
+	_, rest, _ = strings.Cut(strings.TrimPrefix(path, "/v1")[1:], "/")
+	return path[:len(path)-len(rest)], rest
+}
+
+func noSuchPath(w http.ResponseWriter, _ *http.Request) {
+	writeError(w, notFound("There is no such path; /v1/openapi.yaml lists them."))
+}
+
+func describe(w http.ResponseWriter, _ request) error {
+	writeBody(w, "application/yaml", openAPI)
+	return nil
+}
+
+// slots bounds how many requests are open at once.
+type slots chan struct{}
+
+func (s slots) take() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s slots) free() { <-s }
+
+func (s slots) limit(handle handler) handler {
+	return func(w http.ResponseWriter, r request) error {
+		if !s.take() {
+			return busy(w, "The device already has %d such requests open; try again shortly.", cap(s))
+		}
+		defer s.free()
+		return handle(w, r)
+	}
+}

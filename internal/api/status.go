@@ -1,0 +1,53 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+)
+
+func (s *Server) status(w http.ResponseWriter, _ request) error {
+	return writeJSON(w, http.StatusOK, s.describeDevice())
+}
+
+func (s *Server) describeDevice() schema.Status {
+	device, queued := s.device.Status(), s.outbox.Count()
+	status := schema.Status{
+		Device: device.Device, Incident: device.Incident, IncidentID: s.device.Identity().IncidentID, Policy: device.Policy,
+		Place: placeJSON(device.Place), Hearing: schema.HearingNothing, Level: device.Level, Behind: device.Behind,
+		Group: append([]string{}, device.Group...), Neighbours: each(device.Neighbours, neighbourJSON),
+		Storage: schema.Storage{
+			Items: device.Items, Copies: device.Copies, Backups: device.Backups, Queued: queued.Waiting + queued.Refused,
+			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,
+		},
+		Airtime: map[string]float64{}, Counters: device.Counters,
+		Risks: append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON),
+	}
+	for purpose, airtime := range device.Airtime {
+		status.Airtime[purpose] = airtime.Seconds()
+	}
+	if len(device.Neighbours) > 0 {
+		status.Hearing = schema.HearingNeighbours
+	} else if device.WrongKey {
+		status.Hearing = schema.HearingWrongKey
+	}
+	if queued.Waiting > 0 {
+		status.Risks = append(status.Risks, fmt.Sprintf("Writes that wait in the outbox, on this device only: %d.", queued.Waiting))
+	}
+	if queued.Refused > 0 {
+		status.Risks = append(status.Risks, fmt.Sprintf("Writes in the outbox that cannot be saved and need a person's look: %d.", queued.Refused))
+	}
+	return status
+}
+
+func neighbourJSON(n core.Neighbour) schema.Neighbour {
+	neighbour := schema.Neighbour{
+		Name: n.Name, Member: n.Member, AgeMs: n.Age.Milliseconds(), Quality: n.Quality, UpShare: n.UpShare, Lasts: n.Lasts,
+	}
+	if n.HasFix {
+		neighbour.Movement = &schema.Movement{DistanceM: n.DistanceM, RelativeSpeed: n.RelativeSpeed, SpatialDependence: n.SpatialDependence}
+	}
+	return neighbour
+}

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/node"
+)
+
+const (
+	watchBatch = 256
+	// watchHeartbeat finds clients that have gone without closing.
+	watchHeartbeat = 20 * time.Second
+)
+
+func (s *Server) watch(w http.ResponseWriter, r request) error {
+	prefix, owner := s.filter(r)
+	since := cmp.Or(r.Header.Get("Last-Event-ID"), r.query.Get("since"))
+	cursor := parseCursor(since)
+	if since == "" {
+		cursor = s.device.Changes(core.Cursor{}, prefix, owner, 1).Next
+	}
+	w.Header().Set("Content-Type", "text/event-stream")
+	events := stream{w, r.Request}
+	heartbeat := time.NewTicker(watchHeartbeat)
+	defer heartbeat.Stop()
+	for {
+		changes := s.device.Changes(cursor, prefix, owner, watchBatch)
+		if writeEvents(events, changes) != nil || http.NewResponseController(w).Flush() != nil {
+			return nil
+		}
+		if changes.Next != cursor {
+			cursor = changes.Next
+			continue
+		}
+		select {
+		case <-r.Context().Done():
+			return nil
+		case <-changes.More:
+		case <-heartbeat.C:
+			fmt.Fprintf(events, ": waiting\n\n")
+		}
+	}
+}
+
+func writeEvents(w io.Writer, changes node.Changes) error {
+	if changes.Reset {
+		return writeEvent(w, schema.EventReset, changes.Next, struct{}{})
+	}
+	for i, listed := range changes.Items {
+		name := schema.EventVersion
+		if listed.Deleted {
+			name = schema.EventDeleted
+		}
+		if err := writeEvent(w, name, changes.Cursors[i], itemJSON(listed)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeEvent(w io.Writer, name string, id core.Cursor, data any) error {
+	text, err := json.Marshal(data)
+	if err == nil {
+		_, err = fmt.Fprintf(w, "event: %s\nid: %s\ndata: %s\n\n", name, formatCursor(id), text)
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
+)
+
+var notSavedDetails = map[string]string{
+	custody.Alone:      "No other device is in reach to hold the second copy.",
+	custody.NoRoom:     "No device in reach has room for the second copy.",
+	custody.CatchingUp: "This device has not yet compared its catalog with its neighbours'.",
+	custody.Twin:       "Another running device has this one's name; switch one of them off.",
+}
+
+func (s *Server) write(w http.ResponseWriter, r request) error {
+	write, err := s.parseWrite(w, r)
+	if err != nil {
+		return err
+	}
+	mayQueue, err := r.option("queue", "ok")
+	if err != nil {
+		return err
+	}
+	w.Header().Set(schema.HeaderIdempotency, write.IdempotencyKey)
+	if mayQueue {
+		return s.queue(w, r, write)
+	}
+	if s.outbox.Waiting(write.Name) {
+		return refuse(http.StatusConflict, schema.Queued,
+			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
+	}
+	result, err := s.device.Write(r.Context(), write)
+	if err != nil {
+		result.Outcome = custody.Unconfirmed
+	}
+	return s.answerWrite(w, write, result)
+}
+
+func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
+	owner, name, err := s.itemOf(r)
+	if err != nil {
+		return write, err
+	}
+	if self := s.device.Identity().Device; owner != self {
+		return write, refuse(http.StatusForbidden, schema.NotTheOwner, "Only %s can change its items, and this device is %s.", owner, self)
+	}
+	if name == "." || name == ".." {
+		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
+	}
+	write = core.WriteRequest{
+		Name: name, Delete: r.Method == http.MethodDelete,
+		IdempotencyKey: cmp.Or(r.Header.Get(schema.HeaderIdempotency), rand.Text()),
+	}
+	if len(write.IdempotencyKey) > schema.MaxKeyBytes || !utf8.ValidString(write.IdempotencyKey) {
+		return write, badRequest("An Idempotency-Key must be UTF-8 of up to %d bytes.", schema.MaxKeyBytes)
+	}
+	if write.Wait, err = r.wait(); err != nil {
+		return write, err
+	}
+	if err := parseConditions(r.Header, &write); err != nil || write.Delete {
+		return write, err
+	}
+	return write, parseContent(w, r, &write)
+}
+
+func parseConditions(header http.Header, write *core.WriteRequest) (err error) {
+	if tags := header.Values("If-Match"); tags != nil {
+		if write.IfMatch, err = parseTag("If-Match", strings.Join(tags, ",")); err != nil {
+			return err
+		}
+		if write.IfMatch == 0 {
+			return refuse(http.StatusPreconditionFailed, schema.ConditionFailed, "No version is 0; If-None-Match: * asks for a new item.")
+		}
+	}
+	if tags := header.Values("If-None-Match"); tags != nil {
+		if strings.Join(tags, ",") != "*" || write.IfMatch != 0 {
+			return badRequest("A write takes If-None-Match only as *, and not together with If-Match.")
+		}
+		write.IfAbsent = true
+	}
+	return nil
+}
+
+func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
+	write.Type = r.Header.Get("Content-Type")
+	if err := item.CheckType(write.Type); err != nil {
+		return badRequest("Nothing changed: %v.", err)
+	}
+	if r.Header.Get("Content-Range") != "" || r.Header.Get("Content-Encoding") != "" {
+		return badRequest("A write is a whole body, without Content-Range or Content-Encoding.")
+	}
+	if text := r.Header.Get(schema.HeaderPlace); text != "" {
+		if write.Place, err = parsePlace(schema.HeaderPlace, text); err != nil {
+			return err
+		}
+	}
+	if r.ContentLength <= item.MaxBodyBytes {
+		write.Body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, item.MaxBodyBytes))
+	}
+	if _, over := errors.AsType[*http.MaxBytesError](err); over || r.ContentLength > item.MaxBodyBytes {
+		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge, "A body may have up to %d bytes.", item.MaxBodyBytes)
+	}
+	if err != nil {
+		return badRequest("The body did not arrive whole: %v.", err)
+	}
+	return nil
+}
+
+func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, result core.WriteResult) error {
+	if result.Outcome != custody.Saved {
+		failure := writeFailure(result)
+		switch result.Outcome {
+		case custody.Unconfirmed:
+			failure.body.IdempotencyKey = write.IdempotencyKey
+		case custody.Busy:
+			w.Header().Set("Retry-After", "1")
+		}
+		return failure
+	}
+	owner, status := s.device.Identity().Device, http.StatusOK
+	if result.Created {
+		status = http.StatusCreated
+	}
+	describeVersion(w.Header(), owner, result.Version)
+	return writeJSON(w, status, schema.Saved{Owner: owner, Name: write.Name, Version: uint64(result.Version)})
+}
+
+// writeFailure explains any outcome but Saved.
+func writeFailure(result core.WriteResult) *refusal {
+	failure := func(status int, kind, detail string) *refusal {
+		return refuse(status, kind, "%s", detail).because(result.Reason)
+	}
+	switch result.Outcome {
+	case custody.NotSaved:
+		return failure(http.StatusServiceUnavailable, schema.NotSaved, notSavedDetails[result.Reason])
+	case custody.NotFound:
+		return failure(http.StatusNotFound, schema.NotFound, "This device has no item of that name to delete.")
+	case custody.ConditionFailed:
+		return failure(http.StatusPreconditionFailed, schema.ConditionFailed, "The item's version is not the one that the write expects; read it again.")
+	case custody.KeyReused:
+		return failure(http.StatusUnprocessableEntity, schema.KeyReused, "This Idempotency-Key was already used for another write.")
+	case custody.DiskFull:
+		return failure(http.StatusInsufficientStorage, schema.DiskFull, "This device's disk is full or failing.")
+	case custody.Busy:
+		return failure(http.StatusTooManyRequests, schema.Busy, "Too many writes are already under way; try again shortly.")
+	}
+	if result.Reason == custody.Superseded {
+		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, "This write may have been saved, but the item has changed since, so a repeat does nothing; read it again.")
+	}
+	return failure(http.StatusGatewayTimeout, schema.Unconfirmed, "This write may or may not be saved; repeat it with the same Idempotency-Key to settle it.")
+}

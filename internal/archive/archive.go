@@ -1,0 +1,89 @@
+package archive
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+)
+
+const (
+	pageItems  = 2000
+	maxReasons = 10
+)
+
+// Device is a running device, or a stopped one's folder.
+type Device interface {
+	Identity() *identity.Identity
+	Wall() time.Time
+	List(core.Query) core.Page
+	Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool)
+	Import(sealed []byte, age time.Duration) (fresh bool, err error)
+}
+
+// Export writes the current versions and deletions that d holds, of the items
+// with this prefix and owner, and counts them. Either filter may be empty.
+func Export(w io.Writer, d Device, prefix, owner string) (versions int, err error) {
+	if _, err := io.WriteString(w, magic+d.Identity().IncidentID+"\n"); err != nil {
+		return 0, err
+	}
+	query := core.Query{Prefix: prefix, Owner: owner, WithDeleted: true, Limit: pageItems}
+	for more := true; more; {
+		page := d.List(query)
+		for _, listed := range page.Items {
+			query.AfterName, query.AfterOwner = listed.Name, listed.Owner
+			sealed, age, ok := d.Export(listed.Owner, listed.Name)
+			if !ok {
+				continue
+			}
+			if err := writeRecord(w, sealed.Bytes, age, d.Wall()); err != nil {
+				return versions, err
+			}
+			versions++
+		}
+		more = page.More
+	}
+	return versions, writeRecord(w, nil, 0, d.Wall())
+}
+
+// Import gives d each version in an export file. A version that d refuses is
+// counted and skipped. If the file turns out bad, the versions before the fault stay.
+func Import(r io.Reader, d Device) (schema.Imported, error) {
+	result := schema.Imported{Reasons: []string{}}
+	file := bufio.NewReader(r)
+	if err := readFirstLine(file, d.Identity().IncidentID); err != nil {
+		return result, err
+	}
+	for record := 1; ; record++ {
+		head, sealed, err := readRecord(file)
+		if err != nil {
+			return result, fmt.Errorf("%w; the %d versions before that were read", err, record-1)
+		}
+		if len(sealed) == 0 {
+			return result, nil
+		}
+		switch fresh, err := d.Import(sealed, head.ageAt(d.Wall())); {
+		case err != nil:
+			result.Refused++
+			if len(result.Reasons) < maxReasons {
+				result.Reasons = append(result.Reasons, fmt.Sprintf("%s: %v", describe(record, sealed), err))
+			}
+		case fresh:
+			result.Fresh++
+		default:
+			result.Known++
+		}
+	}
+}
+
+func describe(record int, sealed []byte) string {
+	if commit, _, err := item.ParseHead(sealed); err == nil {
+		return commit.Owner + "/" + commit.Name
+	}
+	return fmt.Sprintf("record %d", record)
+}

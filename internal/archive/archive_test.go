@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/node"
+)
+
+func enroll(t testing.TB, devices ...string) (ids []*identity.Identity) {
+	incident, err := identity.NewIncident("flood", rand.Reader)
+	for _, device := range devices {
+		id, enrollErr := incident.Enroll(device, rand.Reader)
+		ids, err = append(ids, id), errors.Join(err, enrollErr)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return ids
+}
+
+// stopped runs use on a device's folder, and closes it again.
+func stopped(t testing.TB, id *identity.Identity, dir string, use func(*node.Device)) {
+	t.Helper()
+	device, err := node.OpenStopped(id, dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	use(device)
+	if err := device.Close(); err != nil {
+		t.Error(err)
+	}
+}
+
+// exportOf returns a file with a map and a deletion, each an hour old, that was exported at the given time.
+func exportOf(owner *identity.Identity, at time.Time) []byte {
+	file := bytes.NewBufferString(magic + owner.IncidentID + "\n")
+	for _, sealed := range [][]byte{
+		owner.Seal(item.Commit{Name: "map", Version: 5}, []byte("streets")).Bytes,
+		owner.Seal(item.Commit{Name: "hazard", Version: 6, Deleted: true}, nil).Bytes,
+		nil,
+	} {
+		_ = writeRecord(file, sealed, time.Hour, at) // a buffer takes everything
+	}
+	return file.Bytes()
+}
+
+func TestVersionsAndDeletionsMoveBetweenStoppedDevices(t *testing.T) {
+	ids, dir := enroll(t, "ada", "bo", "cy"), t.TempDir()
+	stopped(t, ids[1], dir, func(bo *node.Device) {
+		if got, err := Import(bytes.NewReader(exportOf(ids[0], time.Now().Add(-time.Hour))), bo); got.Fresh != 2 || err != nil {
+			t.Errorf("bo imported %+v, %v", got, err)
+		}
+	})
+	var file bytes.Buffer
+	stopped(t, ids[1], dir, func(bo *node.Device) {
+		if versions, err := Export(&file, bo, "", ""); versions != 2 || err != nil {
+			t.Errorf("bo exported %d, %v", versions, err)
+		}
+	})
+	stopped(t, ids[2], t.TempDir(), func(cy *node.Device) {
+		first, _ := Import(bytes.NewReader(file.Bytes()), cy)
+		again, _ := Import(&file, cy)
+		listed := cy.List(core.Query{Limit: 10}).Items
+		if first.Fresh != 2 || again.Known != 2 || len(listed) != 1 || listed[0].Age.Round(time.Hour) != 2*time.Hour {
+			t.Errorf("cy imported %+v, then %+v, and lists %+v", first, again, listed)
+		}
+	})
+}
+
+func TestAClockThatIsBehindNeverLowersAnAge(t *testing.T) {
+	now := time.Now()
+	if age := (recordHead{AgeMs: 1000, WallMs: now.Add(time.Hour).UnixMilli()}).ageAt(now); age != time.Second {
+		t.Error(age)
+	}
+}
+
+func TestEveryCutOrChangedByteIsNoticed(t *testing.T) {
+	ids := enroll(t, "ada", "bo")
+	file := exportOf(ids[0], time.Now())
+	stopped(t, ids[1], t.TempDir(), func(bo *node.Device) {
+		for i := range file {
+			changed := bytes.Clone(file)
+			changed[i] ^= 1
+			if got, err := Import(bytes.NewReader(changed), bo); err == nil && got.Refused == 0 {
+				t.Errorf("a change of byte %d gave %+v", i, got)
+			}
+		}
+		for i := range file {
+			if _, err := Import(bytes.NewReader(file[:i]), bo); !errors.Is(err, ErrBadFile) {
+				t.Errorf("a cut at byte %d gave %v", i, err)
+			}
+		}
+		if _, err := Import(bytes.NewReader(exportOf(enroll(t, "ada")[0], time.Now())), bo); !errors.Is(err, ErrBadFile) {
+			t.Errorf("another incident's file gave %v", err)
+		}
+	})
+}
+
+func FuzzRecords(f *testing.F) {
+	var record bytes.Buffer
+	_ = writeRecord(&record, []byte("version"), time.Hour, time.Unix(0, 0))
+	f.Add(record.Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if head, sealed, err := readRecord(bytes.NewReader(b)); err == nil && (len(sealed) > len(b) || head.ageAt(time.Now()) < 0) {
+			t.Errorf("%+v with %d bytes", head, len(sealed))
+		}
+	})
+}

@@ -1,0 +1,211 @@
+package fieldtest
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// patience is how long anything may take. It guards against hangs, and is no measure of speed.
+const patience = 90 * time.Second
+
+var namespaces atomic.Int32
+
+// field is a bridge that plays the air, in a namespace of its own.
+type field struct {
+	*testing.T
+	dir string
+	air string
+}
+
+func newField(t *testing.T, programs ...string) *field {
+	if os.Getenv("CAIRN_LONG") == "" || os.Geteuid() != 0 {
+		t.Skip("needs root and CAIRN_LONG=1")
+	}
+	for _, program := range append(programs, "ip", "nft") {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	t.Parallel()
+	f := &field{T: t, dir: t.TempDir()}
+	f.run("go", "build", "-o", f.path("cairn"), "example.com/cairn/cmd/cairn")
+	f.air = f.namespace()
+	f.run("ip", "-n", f.air, "link", "add", "name", "air", "up", "type", "bridge")
+	return f
+}
+
+func (f *field) path(name string) string { return filepath.Join(f.dir, name) }
+
+func (f *field) check(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func (f *field) feed(input string, command ...string) {
+	f.Helper()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.Stdin = strings.NewReader(input)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		f.Fatalf("%q: %v\n%s", command, err, output)
+	}
+}
+
+func (f *field) run(command ...string) { f.Helper(); f.feed("", command...) }
+
+func (f *field) namespace() string {
+	name := fmt.Sprintf("cairn-test-%d-%d", os.Getpid(), namespaces.Add(1))
+	f.run("ip", "netns", "add", name)
+	f.Cleanup(func() { f.run("ip", "netns", "delete", name) })
+	f.run("ip", "-n", name, "link", "set", "dev", "lo", "up")
+	return name
+}
+
+// connect lets each pair of devices hear one another, and nobody else.
+func (f *field) connect(lossPercent int, pairs ...[2]string) {
+	rules := "flush ruleset\ntable bridge air {\nchain carry {\ntype filter hook forward priority 0; policy drop;\n"
+	rules += fmt.Sprintf("udp dport 7440 numgen random mod 100 < %d drop\n", lossPercent)
+	for _, pair := range pairs {
+		rules += fmt.Sprintf("iifname %[1]q oifname %[2]q accept\niifname %[2]q oifname %[1]q accept\n", pair[0], pair[1])
+	}
+	f.feed(rules+"}\n}\n", "ip", "netns", "exec", f.air, "nft", "-f", "-")
+}
+
+func (f *field) eventually(what string, holds func() bool) {
+	f.Helper()
+	began := time.Now()
+	for !holds() {
+		if time.Since(began) > patience {
+			f.Fatalf("never: %s", what)
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	f.Logf("after %.1f s: %s", time.Since(began).Seconds(), what)
+}
+
+// device is a namespace with one interface on the air, and a node.
+type device struct {
+	*field
+	name, namespace string
+	node            *exec.Cmd
+	client          http.Client
+}
+
+// addDevice enrols a device and starts it with every default.
+func (f *field) addDevice(name, incident string) *device {
+	if _, err := os.Stat(f.path(incident)); err != nil {
+		f.run(f.path("cairn"), "incident", "new", incident, "--out", f.path(incident))
+	}
+	f.run(f.path("cairn"), "enroll", name, "--incident", f.path(incident), "--out", f.path(name+".id"))
+	d := &device{field: f, name: name, namespace: f.namespace()}
+	d.client = http.Client{Timeout: patience, Transport: &http.Transport{DialContext: d.dial, DisableKeepAlives: true}}
+	d.plugIn()
+	d.node = d.start(f.path("cairn"), "node", "--identity", f.path(name+".id"), "--data", f.path(name+".data"), "--interface", "radio0")
+	f.eventually(name+" answers", func() bool { return d.status().Device == name })
+	return d
+}
+
+func (d *device) plugIn() {
+	d.run("ip", "-n", d.air, "link", "add", "name", d.name, "up", "master", "air", "type", "veth", "peer", "name", "radio0", "netns", d.namespace)
+	d.link("set", "dev", "radio0", "up")
+}
+
+func (d *device) link(args ...string) {
+	d.run(append([]string{"ip", "-n", d.namespace, "link"}, args...)...)
+}
+
+// start runs a program in the device's namespace until the test ends.
+func (d *device) start(command ...string) *exec.Cmd {
+	cmd := exec.CommandContext(d.Context(), "ip", append([]string{"netns", "exec", d.namespace}, command...)...)
+	var output bytes.Buffer
+	cmd.Stdout, cmd.Stderr = &output, &output
+	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
+	cmd.WaitDelay = 10 * time.Second
+	d.check(cmd.Start())
+	d.Cleanup(func() {
+		if err := cmd.Wait(); d.Failed() || cmd == d.node && !cmd.ProcessState.Success() {
+			d.Errorf("%q: %v\n%s", command, err, &output)
+		}
+	})
+	return cmd
+}
+
+// dial connects from inside the device's namespace.
+func (d *device) dial(_ context.Context, network, address string) (conn net.Conn, err error) {
+	namespace, err := os.Open("/run/netns/" + d.namespace)
+	if err != nil {
+		return nil, err
+	}
+	defer namespace.Close()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread() // and never unlocked, so that the thread ends with the goroutine
+		if err = unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err == nil {
+			conn, err = net.Dial(network, address)
+		}
+	}()
+	<-done
+	return conn, err
+}
+
+// fetch returns status 0 if nobody answers.
+func (d *device) fetch(method, url, body string) (status int, answer string) {
+	request, err := http.NewRequest(method, url, strings.NewReader(body))
+	d.check(err)
+	response, err := d.client.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	d.check(err)
+	return response.StatusCode, string(text)
+}
+
+func (d *device) call(method, path, body string) (status int, answer string) {
+	return d.fetch(method, "http://"+schema.DefaultAddress+path, body)
+}
+
+// status is zero if the node does not answer.
+func (d *device) status() (status schema.Status) {
+	if code, answer := d.call("GET", "/v1/status", ""); code == http.StatusOK {
+		d.check(json.Unmarshal([]byte(answer), &status))
+	}
+	return status
+}
+
+func (d *device) saves(name, body string) {
+	d.Helper()
+	d.eventually(d.name+" saves "+name, func() bool {
+		status, _ := d.call("PUT", "/v1/items/me/"+name, body)
+		return status == http.StatusOK || status == http.StatusCreated
+	})
+}
+
+func (d *device) reads(item, body string) {
+	d.Helper()
+	d.eventually(d.name+" reads "+item, func() bool {
+		status, answer := d.call("GET", "/v1/items/"+item+"?min=0", "")
+		return status == http.StatusOK && answer == body
+	})
+}

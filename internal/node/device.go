@@ -1,0 +1,189 @@
+// Package node runs the core as a real device, with a disk, a radio and clocks.
+//
+// There is no loop and no ticker. Whoever has something for the core (the
+// radio, a request, or the timer that the core asked for) takes the lock, hands
+// it over and runs one step.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/radio"
+)
+
+// The core is built for a radio that ticks. Its timer fires a little after a
+// tick, so that a batch usually comes first and one wake-up serves both.
+const (
+	tick      = 20 * time.Millisecond
+	tickGrace = 6 * time.Millisecond
+)
+
+// longestSleep bounds how late the core notices a suspend, which Go's timers do not count.
+const longestSleep = 10 * time.Second
+
+// Config describes a device.
+type Config struct {
+	Identity      *identity.Identity
+	DataDir       string
+	BudgetBytes   int64
+	BitsPerSecond int
+	Policy        string
+	Plain         bool
+	Skew          time.Duration // of the wall clock, until the radio says otherwise
+}
+
+// Device is a core with its disk. It is safe for concurrent use.
+type Device struct {
+	identity *identity.Identity
+	dir      *disk.Dir
+
+	mu        sync.Mutex
+	core      *core.Node
+	radio     radio.Radio // nil unless Run is running; without it the core never steps
+	skew      time.Duration
+	timer     *time.Timer
+	lastInput time.Duration
+	lastHeard time.Duration
+	lateDrops uint64
+	output    radio.Output
+	lastID    uint64
+	reads     map[uint64]chan core.ReadResult
+	writes    map[uint64]chan core.WriteResult
+	news      chan struct{} // closed when there is news; nil if nobody waits for it
+}
+
+// Open locks a data folder and starts the core on it.
+func Open(config Config) (*Device, error) {
+	dir, err := disk.Open(config.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	d := &Device{
+		identity: config.Identity, dir: dir, skew: config.Skew,
+		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{},
+	}
+	start := core.Config{
+		Identity: config.Identity, Disk: dir, BudgetBytes: config.BudgetBytes,
+		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain,
+	}
+	rand.Read(start.Seed[:])
+	if d.core, err = core.Start(start, d.clock()); err != nil {
+		return nil, errors.Join(err, dir.Close())
+	}
+	return d, nil
+}
+
+// OpenStopped opens the folder of a device that is not running, for export and
+// import. It has no copy budget, so it evicts nothing.
+func OpenStopped(id *identity.Identity, dataDir string) (*Device, error) {
+	return Open(Config{Identity: id, DataDir: dataDir, BudgetBytes: math.MaxInt64 / 4, BitsPerSecond: core.DefaultBitsPerSecond})
+}
+
+// Close makes everything durable and unlocks the folder. Run must have returned.
+func (d *Device) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return errors.Join(d.core.Close(d.clock()), d.dir.Close())
+}
+
+// Run keeps the device on the air until ctx ends or the radio fails, and closes the radio.
+func (d *Device) Run(ctx context.Context, r radio.Radio) error {
+	closeRadio := sync.OnceFunc(func() { r.Close() })
+	defer closeRadio()
+	defer context.AfterFunc(ctx, closeRadio)()
+	d.do(func(core.Clock) { d.radio, d.timer = r, time.AfterFunc(longestSleep, d.wake) })
+	defer d.do(func(core.Clock) { d.radio = nil; d.timer.Stop() })
+	for {
+		in, err := r.Receive()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		d.take(in)
+	}
+}
+
+func (d *Device) clock() core.Clock {
+	// Round(0) drops the monotonic reading, which would hide jumps of the wall clock.
+	return core.Clock{Running: radio.Uptime(), Wall: time.Now().Round(0).Add(d.skew)}
+}
+
+// do gives the core something, and steps it.
+func (d *Device) do(give func(core.Clock)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clock := d.clock()
+	give(clock)
+	d.step(clock)
+}
+
+// look asks the core something that needs no step.
+func look[T any](d *Device, ask func(core.Clock) T) T {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return ask(d.clock())
+}
+
+func (d *Device) wake() { d.do(func(core.Clock) {}) }
+
+func (d *Device) take(in *radio.Input) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.skew, d.lastInput = in.Skew, in.At
+	clock := d.clock()
+	d.lateDrops += uint64(in.Late)
+	if in.Left > 0 {
+		d.core.Left(in.Left)
+	}
+	if clock.Running-in.At > radio.MaxFrameWait {
+		d.lateDrops += uint64(len(in.Frames))
+	} else {
+		if in.HasFix {
+			d.core.Fix(clock, in.Fix)
+		}
+		for _, frame := range in.Frames {
+			d.core.Hear(clock, frame)
+			d.lastHeard = clock.Running
+		}
+	}
+	d.step(clock)
+}
+
+func (d *Device) step(clock core.Clock) {
+	if d.radio == nil {
+		return
+	}
+	out := d.core.Step(clock)
+	// The radio comes first, so that the lab has heard of a holding before any client has.
+	d.output = radio.Output{Frames: out.Frames, Holdings: out.Holdings, Regroups: out.Regroups, At: clock.Running}
+	if !d.output.Empty() {
+		_ = d.radio.Send(&d.output) // a broken radio also fails Receive, which ends Run
+	}
+	for _, result := range out.Reads {
+		answer(d.reads, result.ID, result)
+	}
+	for _, result := range out.Writes {
+		answer(d.writes, result.ID, result)
+	}
+	if out.News && d.news != nil {
+		close(d.news)
+		d.news = nil
+	}
+	d.setTimer(clock.Running, out.Wake)
+}
+
+func (d *Device) setTimer(now, wake time.Duration) {
+	wake = min(max(wake, now), now+longestSleep)
+	ticks := (wake - d.lastInput + tick - 1) / tick
+	d.timer.Reset(d.lastInput + ticks*tick + tickGrace - now)
+}

@@ -1,0 +1,128 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+)
+
+// Read waits for the core's answer. It fails only if ctx ends first.
+func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadResult, error) {
+	return await(ctx, d, d.reads, func(clock core.Clock, id uint64) { d.core.Read(clock, id, request) }, d.core.CancelRead)
+}
+
+// Write waits for the core's answer. It fails only if ctx ends first, and the write then goes on unwatched.
+func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
+	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(uint64) {})
+}
+
+func await[R any](ctx context.Context, d *Device, waiting map[uint64]chan R, start func(core.Clock, uint64), cancel func(uint64)) (none R, _ error) {
+	var id uint64
+	done := make(chan R, 1)
+	d.do(func(clock core.Clock) {
+		d.lastID++
+		id = d.lastID
+		waiting[id] = done
+		start(clock, id)
+	})
+	select {
+	case result := <-done:
+		return result, nil
+	case <-ctx.Done():
+		d.do(func(core.Clock) {
+			delete(waiting, id)
+			cancel(id)
+		})
+		return none, ctx.Err()
+	}
+}
+
+func answer[R any](waiting map[uint64]chan R, id uint64, result R) {
+	if done, ok := waiting[id]; ok {
+		delete(waiting, id)
+		done <- result
+	}
+}
+
+// Identity says who the device is.
+func (d *Device) Identity() *identity.Identity { return d.identity }
+
+// Wall is the time on the device's wall clock.
+func (d *Device) Wall() time.Time {
+	return look(d, func(clock core.Clock) time.Time { return clock.Wall })
+}
+
+// List returns a page of the catalog.
+func (d *Device) List(query core.Query) core.Page {
+	return look(d, func(clock core.Clock) core.Page { return d.core.List(clock, query) })
+}
+
+// Changes is a run of versions and deletions, in the order that the device learned of them.
+type Changes struct {
+	Items   []core.Listed
+	Cursors []core.Cursor // after each item
+	Next    core.Cursor
+	Reset   bool            // the cursor was not this device's; Next is now
+	More    <-chan struct{} // closed when the device learns something else
+}
+
+// Changes returns up to limit changes after since.
+func (d *Device) Changes(since core.Cursor, prefix, owner string, limit int) Changes {
+	return look(d, func(clock core.Clock) Changes {
+		if d.news == nil {
+			d.news = make(chan struct{})
+		}
+		items, cursors, next, ok := d.core.Changes(clock, since, prefix, owner, limit)
+		return Changes{Items: items, Cursors: cursors, Next: next, Reset: !ok, More: d.news}
+	})
+}
+
+// Copies lists what the device would serve or send.
+func (d *Device) Copies() (usedBytes int64, copies []core.Listed) {
+	d.do(func(clock core.Clock) { usedBytes, copies = d.core.Copies(clock) })
+	return usedBytes, copies
+}
+
+// Displaced returns a saved body that its owner wrote over without having seen it.
+func (d *Device) Displaced(owner, name string, version item.Version) (s *item.Sealed, ok bool) {
+	d.do(func(core.Clock) { s, ok = d.core.Displaced(owner, name, version) })
+	return s, ok
+}
+
+// Keep makes the device fetch and hold the items with this prefix.
+func (d *Device) Keep(prefix string) (kept core.Kept, err error) {
+	d.do(func(clock core.Clock) { kept, err = d.core.Keep(clock, prefix) })
+	return kept, err
+}
+
+// Unkeep undoes Keep.
+func (d *Device) Unkeep(prefix string) (err error) {
+	d.do(func(core.Clock) { err = d.core.Unkeep(prefix) })
+	return err
+}
+
+// Keeps returns the progress of every kept prefix.
+func (d *Device) Keeps() []core.Kept {
+	return look(d, func(core.Clock) []core.Kept { return d.core.Keeps() })
+}
+
+// Export returns an item's current version or deletion, if it is here.
+func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
+	d.do(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })
+	return s, age, ok
+}
+
+// Import checks a signed version and takes it in.
+func (d *Device) Import(sealed []byte, age time.Duration) (fresh bool, err error) {
+	d.do(func(clock core.Clock) { fresh, err = d.core.Import(clock, sealed, age) })
+	return fresh, err
+}
+
+// Handover starts or continues copying what only this group holds to other groups.
+func (d *Device) Handover() (progress core.HandoverProgress) {
+	d.do(func(clock core.Clock) { progress = d.core.Handover(clock) })
+	return progress
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core"
+)
+
+// heardLately is longer than the gap between a device's beacons, and shorter
+// than the time for which a silent device still counts as a neighbour.
+const heardLately = 12 * time.Second
+
+// Status is the core's status, with what only the driver knows.
+type Status struct {
+	core.Status
+	WrongKey bool // frames arrive, but none is from this incident
+}
+
+// Status describes the device.
+func (d *Device) Status() Status {
+	return look(d, func(clock core.Clock) Status {
+		status := Status{Status: d.core.Status(clock)}
+		counters := map[string]uint64{"frames_late": d.lateDrops}
+		maps.Copy(counters, status.Counters)
+		status.Counters = counters
+		status.WrongKey = len(status.Neighbours) == 0 && counters["frames_foreign"] > 0 && clock.Running-d.lastHeard < heardLately
+		if d.radio != nil {
+			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
+		}
+		if status.WrongKey {
+			status.Risks = append(status.Risks, "Other radios are in range, but this incident's key opens none of their frames: check that every device was enrolled from the same incident folder.")
+		}
+		return status
+	})
+}
