@@ -1,0 +1,175 @@
+// Package search looks for broken promises in small random districts. A seed
+// decides the movement, the load, the budgets and the faults. Every run ends
+// calmly, and then each saved version must be readable and on two devices.
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/policy"
+)
+
+const (
+	// calm is a minute to converge and make new backups, and time to meet first.
+	calm = 90 * time.Second
+	// mourning is a calm long enough for a device that never returns to be given up.
+	mourning = 32 * time.Minute
+)
+
+// Plan is everything that one seed plays.
+type Plan struct {
+	*scenario.Scenario // has the reads and the faults
+	Policy             string
+	Plain              bool
+	Writes             []Write       // in time order
+	Storm              time.Duration // when the faults and the load end
+}
+
+// Write is a write or a deletion, which its client may send again with the same key.
+type Write struct {
+	scenario.Op
+	RepeatAfter time.Duration // 0 for never
+}
+
+// planner draws a Plan.
+type planner struct {
+	Plan
+	*rand.Rand
+	devices int
+	spare   int // the device that takes on another's name, or -1
+}
+
+// NewPlan returns the plan of a seed.
+func NewPlan(seed uint64) *Plan {
+	p := &planner{Rand: rand.New(rand.NewPCG(seed, 0)), spare: -1}
+	p.Scenario = &scenario.Scenario{Settings: scenario.DefaultSettings(fmt.Sprint("seed-", seed), 0)}
+	p.Seed, p.devices = seed, 3+p.IntN(5)
+	p.Storm = p.between(40*time.Second, 180*time.Second).Truncate(time.Second)
+	p.Seconds = int((p.Storm + calm) / time.Second)
+	p.Policy = "cairn"
+	if p.oneIn(8) {
+		p.Policy, p.Plain = pick(p, policy.Names()...), p.oneIn(3)
+	}
+	p.drawRadio()
+	p.drawMovement()
+	p.drawItems()
+	p.drawLoad()
+	p.drawFaults()
+	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
+	return &p.Plan
+}
+
+func pick[T any](p *planner, choices ...T) T { return choices[p.IntN(len(choices))] }
+
+func (p *planner) oneIn(n int) bool { return p.IntN(n) == 0 }
+
+// logUniform makes every order of magnitude between low and high as likely.
+func (p *planner) logUniform(low, high float64) float64 {
+	return low * math.Pow(high/low, p.Float64())
+}
+
+func (p *planner) between(low, high time.Duration) time.Duration {
+	return time.Duration(p.logUniform(float64(low), float64(high))).Truncate(time.Millisecond)
+}
+
+func (p *planner) moment() time.Duration {
+	return time.Duration(p.Int64N(int64(p.Storm))).Truncate(time.Millisecond)
+}
+
+func (p *planner) drawRadio() {
+	p.Radio.Loss = pick(p, 0, 0.02, 0.02, 0.1, 0.2)
+	p.Radio.Fade = pick(p, 0, 0.1, 0.1, 0.2)
+	p.Radio.PositionErrorM = pick(p, 5.0, 5, 30, -1)
+}
+
+// drawMovement has devices walk or jump between a few sites, which may be in
+// reach of each other, at the edge of it or far apart. For the calm they gather,
+// or form a chain.
+func (p *planner) drawMovement() {
+	sites := []mobility.Point{{}}
+	for range p.IntN(4) {
+		sites = append(sites, sites[len(sites)-1].Add(mobility.Point{X: pick(p, 90.0, 135, 400, 400)}))
+	}
+	near := func(site mobility.Point) mobility.Point {
+		return site.Add(mobility.Point{X: 30 * p.Float64(), Y: 30 * p.Float64()})
+	}
+	stay, spacing := p.logUniform(10, 120), pick(p, 5.0, 5, 45)
+	end := p.Storm.Seconds()
+	for device := range p.devices {
+		at := near(pick(p, sites...))
+		path := mobility.Path{{Point: at}}
+		for t := stay * p.ExpFloat64(); t < end; t += stay * p.ExpFloat64() {
+			path = append(path, mobility.Waypoint{T: t, Point: at})
+			t, at = min(t+pick(p, 0.0, 2, 20), end), near(pick(p, sites...))
+			path = append(path, mobility.Waypoint{T: t, Point: at})
+		}
+		gathered := mobility.Point{X: spacing * float64(device)}
+		p.Movement = append(p.Movement, append(path, mobility.Waypoint{T: end, Point: at}, mobility.Waypoint{T: end, Point: gathered}))
+	}
+}
+
+// drawItems also sets a budget that may be tight, but has room for every backup.
+func (p *planner) drawItems() {
+	biggest := pick(p, 2_000.0, 2_000, 20_000, 20_000, 60_000, item.MaxBodyBytes)
+	total, largest := 0, 0
+	for n := range 1 + p.IntN(10) {
+		it := scenario.Item{
+			Owner: p.IntN(p.devices), Name: fmt.Sprint("item/", n),
+			Bytes: int(p.logUniform(32, biggest)), Exists: !p.oneIn(4),
+		}
+		p.Items = append(p.Items, it)
+		total, largest = total+it.Bytes+item.MaxHeadBytes, max(largest, it.Bytes+item.MaxHeadBytes)
+	}
+	if p.oneIn(2) {
+		p.CopyBudgetBytes = int64(max(4*largest, 3*total/2))
+	}
+}
+
+func (p *planner) drawLoad() {
+	var reads []scenario.Op
+	for range int(p.logUniform(0.05, 3) * p.Storm.Seconds()) {
+		reads = append(reads, scenario.Op{At: p.moment(), Client: p.IntN(4), Device: p.IntN(p.devices), Item: p.IntN(len(p.Items))})
+	}
+	slices.SortStableFunc(reads, func(a, b scenario.Op) int { return cmp.Compare(a.At, b.At) })
+	p.Source = scenario.OpList(reads...)
+	for range int(p.logUniform(0.02, 0.6) * p.Storm.Seconds()) {
+		at, n := p.moment(), p.IntN(len(p.Items))
+		p.write(at, p.Items[n].Owner, n)
+		if p.oneIn(8) { // a second client edits at the same time
+			p.write(at+p.between(time.Millisecond, 300*time.Millisecond), p.Items[n].Owner, n)
+		}
+	}
+}
+
+func (p *planner) write(at time.Duration, device, n int) {
+	w := Write{Op: scenario.Op{At: at, Kind: scenario.Write, Client: p.IntN(4), Device: device, Item: n}}
+	w.Changed = pick(p, 16, 200, item.MaxBodyBytes)
+	if p.oneIn(12) {
+		w.Kind = scenario.Delete
+	}
+	if p.oneIn(5) {
+		w.RepeatAfter = p.between(100*time.Millisecond, time.Minute)
+	}
+	if at+w.RepeatAfter < p.Storm {
+		p.Writes = append(p.Writes, w)
+	}
+}
+
+// writeOwn has a device write one of an owner's items, if it has any.
+func (p *planner) writeOwn(at time.Duration, device, owner int) {
+	for _, n := range p.Perm(len(p.Items)) {
+		if p.Items[n].Owner == owner {
+			p.write(at, device, n)
+			return
+		}
+	}
+}

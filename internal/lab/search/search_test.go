@@ -1,0 +1,35 @@
+package search
+
+import (
+	"os"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestSeedsBreakNoPromise(t *testing.T) {
+	seeds := 20
+	if os.Getenv("CAIRN_LONG") != "" {
+		seeds = 2000
+	}
+	totals := Search{First: 1, Seeds: seeds, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())
+	for _, f := range totals.Failures {
+		t.Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, strings.Join(f.Findings, "\n"))
+	}
+	if totals.Seeds != seeds || totals.Reads == 0 || totals.Writes == 0 {
+		t.Errorf("too little was played: %+v", totals)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(3) {
+		first, err := NewPlan(seed).Play("")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if again, err := NewPlan(seed).Play(""); err != nil || !reflect.DeepEqual(first, again) {
+			t.Errorf("seed %d gave\n%+v\nand then\n%+v (%v)", seed, first, again, err)
+		}
+	}
+}
