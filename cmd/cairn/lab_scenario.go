@@ -23,7 +23,9 @@ type labScenarioOptions struct {
 	asJSON bool
 }
 
-func init() {
+func init() { labCommand.AddCommand(labScenarioCommand()) }
+
+func labScenarioCommand() *cobra.Command {
 	var o labScenarioOptions
 	command := &cobra.Command{
 		Use:   "scenario [NAME | FOLDER | --trace FILE...] [--out DIR]",
@@ -41,7 +43,7 @@ every assumption.`,
 	command.Flags().StringArrayVar(&o.traces, "trace", nil, "take the movement from `FILE` and the files after it (BonnMotion, ns-2, the ONE, GPX or EMANE)")
 	command.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	o.AddFlags(command.Flags())
-	labCommand.AddCommand(command)
+	return command
 }
 
 func (o *labScenarioOptions) run(cmd *cobra.Command, args []string) error {

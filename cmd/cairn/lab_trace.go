@@ -24,7 +24,9 @@ type labTraceOptions struct {
 	asJSON     bool
 }
 
-func init() {
+func init() { labCommand.AddCommand(labTraceCommand()) }
+
+func labTraceCommand() *cobra.Command {
 	var o labTraceOptions
 	command := &cobra.Command{
 		Use:   "trace FILE...",
@@ -39,7 +41,7 @@ spatial dependence and islands over time. The format is told from the content.`,
 	command.Flags().Float64Var(&o.at, "at", 0, "print device,x,y rows for this many `SECONDS` into the trace instead")
 	command.Flags().Float64Var(&o.rangeM, "range", scenario.DefaultRadio().RangeM, "radio range in `METRES`; a good link is shorter than 70% of it")
 	command.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
-	labCommand.AddCommand(command)
+	return command
 }
 
 func (o *labTraceOptions) run(cmd *cobra.Command, files []string) error {

@@ -66,7 +66,7 @@ func overlap(tracks []Path) bool {
 	return false
 }
 
-// readTracks walks the tokens itself, which is twice as fast as decoding into structs.
+// readTracks walks the tokens itself, so that an error has its line and a large file is never held whole.
 func readTracks(decoder *xml.Decoder) (tracks []Path, untimed int, err error) {
 	var (
 		open  []string // the elements round the current token

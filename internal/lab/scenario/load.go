@@ -30,6 +30,9 @@ func (o Overrides) Load(folderOrName string) (*Scenario, error) {
 		if err != nil {
 			return nil, err
 		}
+		if o.Seconds != nil && *o.Seconds > s.Seconds {
+			fmt.Fprintf(o.progress(), "%s was written for %d s; --seconds adds no movement or operations after that\n", dir, s.Seconds)
+		}
 		if err := o.apply(&s.Settings); err != nil {
 			return nil, err
 		}

@@ -1,0 +1,54 @@
+# Scenarios: streamed, checked first, hashed by content
+
+Times are single runs on a shared 32-core machine.
+
+## Operations are a stream
+
+harbor has 5.4 million operations and shift 22 million. At 48 bytes each they would take 260 MB and
+1 GB, for every one of several runs side by side. So a scenario holds a function that yields them: a
+folder's file is parsed again on each pass, and a built-in scenario replays its generator from a saved
+random state. A built-in harbor loads in 0.17 s, and a pass that also hashes takes 1.1 s.
+
+The price of a stream is that a bad row could stop a run in its 29th minute. Loading a folder therefore
+makes one extra pass, which brings harbor's load to 1.1 s. Rows without quotes are cut in place, and only
+quoted rows go through `encoding/csv`. Using it for all rows was not measured.
+
+## One hash for one content
+
+The hash is taken over the files as the lab would write them, not over the bytes on disk. That makes
+"the same run" testable: a folder saved by a German spreadsheet must have the clean folder's hash.
+It also required built-in scenarios to round positions exactly as printing does. The six reference
+scenarios matched the original generator's files byte for byte on seed 1, and a test pins their hashes.
+
+## Ambiguous input is refused
+
+The readers were tried on 285 mechanically altered copies of nine files: other separators, encodings,
+number formats and damaged cells. That found one silent misread. `#DIV/0!` in the first column was
+skipped as a comment, which dropped an operation. It also showed two needless refusals: `5.3E+01`, which
+has lost no digits, and a `remarks` key in a complete `scenario.json`.
+
+`12.000` in a file with semicolons is 12 or 12,000 depending on the country. Guessing from other cells
+was not tried: a wrong guess would change a run without a sign.
+
+## Traces
+
+- The format is told from the content, because ns-2 scripts and the ONE's files have no fixed suffix.
+- Two traces that exist both as BonnMotion and as its ns-2 export give the same positions to the printed
+  millimetre, once the export's 10 m border is taken off. The border is left in, since nothing in an
+  ns-2 file says who wrote it.
+- An ns-2 script states no duration. Ending at the last order cuts those exports short (900 s for a trace of
+  901.8 s). Ending at the last arrival stretches a `setdest` file whose last order is at 840 s to 1,569 s.
+  The last arrival loses no movement, so it was chosen, and the other figure is printed.
+- No real DisasterArea or 3D file, and no path file of the ONE, was at hand. Those readers follow the
+  formats' descriptions and are tested on small written examples only.
+- Describing a 100 MB trace takes 1.0 to 1.2 s in four formats and 2.9 s in GPX.
+
+## The three failures
+
+- **storms.** With crews of 15 m radius 145 m apart, no good link joins two crews (40 islands), while
+  links at full range join them all. Caches are cut to 20 MB so that evictions happen in the scored half.
+- **leavers.** The crew first drove west. A test of the geometry showed it still within a fade's reach of
+  the next row of crews 5 s after scoring began, which made the scenario easier than intended. It now
+  drives diagonally away.
+- **forks.** harbor's three divisions hold 240, 160 and 240 devices, and their nearest devices can be just a
+  fade's reach apart. forks has its own layout, with even islands that no frame can cross for at least 300 s.
