@@ -6,12 +6,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/pbnjay/memory"
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/internal/lab/compare"
@@ -60,9 +58,9 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	atOnce := min(int(c.atOnce), len(trials))
 	if atOnce <= 0 {
-		atOnce = compare.SideBySide(trials, int64(memory.TotalMemory())/10*6)
+		atOnce = compare.SideBySide(trials, sim.MemoryAllowed())
 	}
-	debug.SetGCPercent(sim.GCPercent)
+	sim.PrepareHeap(int64(atOnce) * sim.MemoryNeeded(trials[0].Scenario))
 	fmt.Fprintf(cmd.ErrOrStderr(), "%d runs, %d at a time\n", len(trials), atOnce)
 	reports, err := compare.Play(cmd.Context(), trials, atOnce, compareProgress(cmd.ErrOrStderr(), trials))
 	if err != nil {

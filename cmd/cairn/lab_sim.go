@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"text/tabwriter"
@@ -71,7 +70,7 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	debug.SetGCPercent(sim.GCPercent)
+	sim.PrepareHeap(sim.MemoryNeeded(sc))
 	fmt.Fprintf(cmd.ErrOrStderr(), "preparing %d devices and %d items\n", sc.Devices(), len(sc.Items))
 	began := time.Now()
 	result, err := sim.Run(cmd.Context(), sc, c.options, c.progress(cmd.ErrOrStderr(), sc, began))

@@ -44,17 +44,3 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options, progress f
 	}
 	return result, os.WriteFile(filepath.Join(options.Dir, countersFile), append(text, '\n'), 0o644)
 }
-
-// GCPercent suits a process that does nothing but simulate. Its heap is large
-// and mostly free of pointers, so frequent collections are cheap.
-const GCPercent = 40
-
-// MemoryNeeded estimates a run's peak memory in bytes, at GCPercent.
-func MemoryNeeded(sc *scenario.Scenario) int64 {
-	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 300, 500
-	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
-	for _, it := range sc.Items {
-		live += int64(it.Bytes) * 5 / 4
-	}
-	return live * (100 + GCPercent) / 100
-}

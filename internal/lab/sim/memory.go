@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/pbnjay/memory"
+
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// gcPercent suits a heap that is large and mostly free of pointers, where frequent collections are cheap.
+const gcPercent = 40
+
+// MemoryNeeded estimates a run's peak memory in bytes, after PrepareHeap.
+func MemoryNeeded(sc *scenario.Scenario) int64 {
+	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 300, 500
+	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
+	for _, it := range sc.Items {
+		live += int64(it.Bytes) * 5 / 4
+	}
+	return live * (100 + gcPercent) / 100
+}
+
+// MemoryAllowed is how many bytes of this machine's memory runs may plan to use.
+func MemoryAllowed() int64 { return int64(memory.TotalMemory()) / 10 * 6 }
+
+// PrepareHeap tunes a process that will do nothing but simulate, in about that
+// many bytes. Hundreds of nodes look things up all over gigabytes, so address
+// translation is a large cost. The heap is grown by a block that is never
+// touched, marked for huge pages and freed; what is allocated later lands there.
+func PrepareHeap(bytes int64) {
+	debug.SetGCPercent(gcPercent)
+	preferHugePages(make([]byte, min(bytes, MemoryAllowed())))
+	runtime.GC()
+}
