@@ -39,6 +39,7 @@ type write struct {
 	created   bool
 	escaped   bool // a commit was signed for it, so it can never be called not saved
 	placement *placement
+	notBefore time.Duration // after a disk error
 }
 
 type waiter struct {
@@ -134,6 +135,8 @@ func (k *Keeper) stepWrites(now time.Duration, wall time.Time) {
 func (k *Keeper) prepare(now time.Duration, w *write) bool {
 	if w.sealed != nil {
 		switch highest := k.highest(w.key); {
+		case now < w.notBefore:
+			return false
 		case highest == w.sealed.Version: // only a device that stored it can have told
 			k.settle(now, w, k.store.Entry(w.index).SavedAt, 0, 0)
 			return false
@@ -267,7 +270,6 @@ func (k *Keeper) obstacle(w *write) string {
 // settle ends a write that is on two devices. The partner is 0 if only the news
 // told so; the ordinary search for a backup then finds it.
 func (k *Keeper) settle(now time.Duration, w *write, savedAt time.Duration, partner item.DeviceID, disk uint32) {
-	k.noteSaved(w)
 	if w.reissue {
 		k.reissued[w.index] = w.sealed.Version
 	}
@@ -277,10 +279,14 @@ func (k *Keeper) settle(now time.Duration, w *write, savedAt time.Duration, part
 	if p := w.placement; p != nil && partner == 0 && len(p.offered) > 0 {
 		k.hint(w.key, p.offered[len(p.offered)-1])
 	}
-	// If the disk refuses the new role, the version is saved all the same, since
-	// its pending body is synced. noticeStrandedBodies tries again.
-	_ = k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now}, w.sealed)
+	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now}, w.sealed)
 	k.announce(w.sealed, savedAt)
+	if err != nil { // it stays pending, and unconfirmed, until the disk takes the new role
+		k.stopPlacing(now, w)
+		w.notBefore = now + reviewEvery
+		return
+	}
+	k.noteSaved(w)
 	k.counters["writes_saved"]++
 	k.finish(now, w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
 }
