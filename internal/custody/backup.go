@@ -82,7 +82,7 @@ func (k *Keeper) startBackup(now time.Duration, b store.Body, p *placement) {
 	}
 	if s := k.head(b.Index); s != nil {
 		p.token, p.sendAt = k.newToken(), now
-		k.stage(p, b.Index, s)
+		k.stage(p, b.Index, s, k.store.Entry(b.Index).SavedAt)
 		k.backups = append(k.backups, p)
 	}
 }

@@ -211,7 +211,7 @@ func (k *Keeper) put(b store.Body, s *item.Sealed) error {
 	if held, _ := k.store.Held(b.Index); b.Role != store.Copy || held.Version != 0 && held.Role != store.Copy {
 		k.keptValid = false
 	}
-	if old, ok := k.store.Body(b.Index, b.Version); ok && old.Role != store.Copy {
+	if old, ok := k.store.Body(b.Index, b.Version); ok && old.Role != store.Copy && k.read(old) != nil {
 		return k.counted(k.store.Update(b))
 	}
 	return k.counted(k.store.Put(b, s))

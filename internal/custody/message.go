@@ -18,7 +18,7 @@ const (
 	opRefuse                // refusal
 	opOffer                 // ticket, version, whether it is saved, age: come and get it
 	opWorking               // the body is being collected
-	opStored                // version, age, session, disk: it is synced here
+	opStored                // version, session, disk: it is synced here
 	opClaim                 // whether to claim back, then key, version and boot of each body held
 	opVerdict               // session, disk, then a verdict for each
 )

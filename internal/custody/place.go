@@ -34,9 +34,10 @@ type placement struct {
 	token     uint64
 	key       item.Key
 	size      int
-	sealed    *item.Sealed // nil while a write is unsigned
-	index     store.Index  // set with sealed
-	write     *write       // nil for a backup
+	sealed    *item.Sealed  // nil while a write is unsigned
+	index     store.Index   // set with sealed
+	savedAt   time.Duration // likewise
+	write     *write        // nil for a backup
 	preferred []item.DeviceID
 	outside   bool // only devices of other groups will do
 
@@ -70,8 +71,8 @@ func (k *Keeper) newPlacement(now time.Duration, key item.Key, size int) *placem
 
 func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
 
-func (k *Keeper) stage(p *placement, i store.Index, s *item.Sealed) {
-	p.sealed, p.index, p.size = s, i, len(s.Bytes)
+func (k *Keeper) stage(p *placement, i store.Index, s *item.Sealed, savedAt time.Duration) {
+	p.sealed, p.index, p.savedAt, p.size = s, i, savedAt, len(s.Bytes)
 	var previous *item.Sealed
 	if p.write != nil {
 		previous = k.head(i)
@@ -140,7 +141,7 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 	writeVersion(&w, version)
 	w.Uint(uint64(p.size))
 	writeFlag(&w, p.write == nil)
-	writeAge(&w, now-k.store.Entry(p.index).SavedAt)
+	writeAge(&w, now-p.savedAt)
 	return w
 }
 
@@ -229,8 +230,8 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 		p.retries = offerRetries
 		k.charge(now, p)
 	case kind == opStored && p.sealed != nil:
-		if version, age, in := readVersion(r), readAge(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
-			k.stored(now, p, from, now-age, in)
+		if version, in := readVersion(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
+			k.stored(now, p, from, in)
 		}
 	}
 }
@@ -262,10 +263,10 @@ func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
 	p.engaged, p.ticket = false, 0
 }
 
-func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, savedAt time.Duration, in incarnation) {
+func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, in incarnation) {
 	k.met(now, by, in)
 	if p.write != nil {
-		k.settle(now, p.write, savedAt, by, in.disk)
+		k.settle(now, p.write, by, in.disk)
 	} else {
 		k.backedUp(now, p, by, in.disk)
 	}

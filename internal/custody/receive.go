@@ -174,8 +174,7 @@ func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
 // take pins an offered version and says so. The reservation lingers, empty, to
 // answer repeats of the offer.
 func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
-	i, why := k.pin(now, v, s)
-	if why != 0 {
+	if why := k.pin(now, v, s); why != 0 {
 		k.release(v)
 		k.refuse(v.from, v.token, why)
 		return
@@ -183,48 +182,43 @@ func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
 	v.size = 0
 	w := message(opStored, v.from, v.token)
 	writeVersion(&w, s.Version)
-	writeAge(&w, now-k.store.Entry(i).SavedAt)
 	k.incarnation().write(&w)
 	k.host.Send(w)
 }
 
-func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) (store.Index, refusal) {
+func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) refusal {
 	if s.Version < k.highest(v.key) || !v.saved && item.IDOf(s.Owner) != v.from {
-		return 0, refuseSuperseded
+		return refuseSuperseded
 	}
 	i, err := k.index(&s.Commit)
 	if err != nil {
-		return 0, refuseNoRoom
+		return refuseNoRoom
 	}
 	held, _ := k.store.Held(i)
 	here := held.Version == s.Version
 	switch {
 	case here && held.Role == store.Pinned && v.size == 0: // a repeat
-		return i, 0
+		return 0
 	case k.owns(i) && k.outranks(i, s, v.savedAt):
 		k.announce(s, v.savedAt)
-		return 0, refuseSuperseded
+		return refuseSuperseded
 	case !k.owns(i) && !here && !k.host.MakeRoom(len(s.Bytes)):
-		return 0, refuseNoRoom
+		return refuseNoRoom
 	}
-	b := store.Body{Index: i, Role: store.Pinned, Partner: v.from, Since: now}
+	b := store.Body{Index: i, Role: store.Pinned, Partner: v.from, Since: now, SavedAt: v.savedAt}
 	if _, disk, _, ok := k.host.Word(v.from); ok {
 		b.PartnerDisk = disk
 	}
 	if err := k.install(b, s); err != nil {
 		k.diskFailed = now + diskRest
-		return 0, refuseNoRoom
+		return refuseNoRoom
 	}
 	if p := k.backingUp(v.key); p != nil && !p.outside {
 		k.endBackup(now, p)
 	}
 	k.counters["backups_taken"]++
-	if v.saved {
-		k.announce(s, v.savedAt)
-	} else {
-		k.announce(s, now)
-	}
-	return i, 0
+	k.announce(s, v.savedAt)
+	return 0
 }
 
 func (k *Keeper) release(v *reservation) {

@@ -25,6 +25,8 @@ func nextVersion(highest item.Version, wall time.Time, random uint64) item.Versi
 }
 
 // sign makes a write's commit and syncs it as pending. If it cannot, it ends the write.
+// The version's age counts from here: it may be stored more than once, by devices
+// that do not know of each other, and all must agree.
 func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	i, err := k.index(&item.Commit{Owner: k.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
 	if err != nil {
@@ -52,7 +54,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	}
 	k.noteSigned(now, w, s.Version, e.Version)
 	k.keptValid = false
-	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self}, s); err != nil {
+	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self, SavedAt: now}, s); err != nil {
 		k.counters["disk_errors"]++
 		if disk.IsFull(err) && !w.escaped {
 			k.forgetKey(w.note)
@@ -62,7 +64,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 		k.finish(now, w, Result{Outcome: DiskFull})
 		return false
 	}
-	w.sealed, w.index, w.escaped = s, i, true
+	w.sealed, w.index, w.signedAt, w.escaped = s, i, now, true
 	return true
 }
 

@@ -34,8 +34,9 @@ type write struct {
 	over        *item.Version // for a late repeat, the highest version that it may replace
 	reissue     bool          // it writes the held body again, above a higher version
 
-	sealed    *item.Sealed // nil until signed
-	index     store.Index  // set with sealed
+	sealed    *item.Sealed  // nil until signed
+	index     store.Index   // set with sealed
+	signedAt  time.Duration // likewise
 	created   bool
 	escaped   bool // a commit was signed for it, so it can never be called not saved
 	placement *placement
@@ -89,7 +90,7 @@ func (k *Keeper) resumeWrites() {
 		if b.Partner != k.self { // its Put never returned, or failed: the client may have been told so
 			k.remove(b)
 		} else if s := k.read(b); s != nil {
-			k.writes = append(k.writes, &write{Request: requestFor(s), key: s.Key(), sealed: s, index: b.Index, escaped: true})
+			k.writes = append(k.writes, &write{Request: requestFor(s), key: s.Key(), sealed: s, index: b.Index, signedAt: b.SavedAt, escaped: true})
 		}
 	}
 	slices.SortStableFunc(k.writes, func(a, b *write) int { return cmp.Compare(a.sealed.Version, b.sealed.Version) })
@@ -138,7 +139,7 @@ func (k *Keeper) prepare(now time.Duration, w *write) bool {
 		case now < w.notBefore:
 			return false
 		case highest == w.sealed.Version: // only a device that stored it can have told
-			k.settle(now, w, k.store.Entry(w.index).SavedAt, 0, 0)
+			k.settle(now, w, 0, 0)
 			return false
 		case highest > w.sealed.Version:
 			k.supersede(now, w)
@@ -207,7 +208,7 @@ func (k *Keeper) startPlacing(now time.Duration, w *write) {
 		w.placement.preferred = []item.DeviceID{held.Partner}
 	}
 	if w.sealed != nil {
-		k.stage(w.placement, w.index, w.sealed)
+		k.stage(w.placement, w.index, w.sealed, w.signedAt)
 	}
 }
 
@@ -217,7 +218,7 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 		if !k.host.Level() || !k.sign(now, wall, w) {
 			return
 		}
-		k.stage(p, w.index, w.sealed)
+		k.stage(p, w.index, w.sealed, w.signedAt)
 	}
 	if k.advance(now, p) {
 		return
@@ -269,7 +270,7 @@ func (k *Keeper) obstacle(w *write) string {
 
 // settle ends a write that is on two devices. The partner is 0 if only the news
 // told so; the ordinary search for a backup then finds it.
-func (k *Keeper) settle(now time.Duration, w *write, savedAt time.Duration, partner item.DeviceID, disk uint32) {
+func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk uint32) {
 	if w.reissue {
 		k.reissued[w.index] = w.sealed.Version
 	}
@@ -279,8 +280,8 @@ func (k *Keeper) settle(now time.Duration, w *write, savedAt time.Duration, part
 	if p := w.placement; p != nil && partner == 0 && len(p.offered) > 0 {
 		k.hint(w.key, p.offered[len(p.offered)-1])
 	}
-	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now}, w.sealed)
-	k.announce(w.sealed, savedAt)
+	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now, SavedAt: w.signedAt}, w.sealed)
+	k.announce(w.sealed, w.signedAt)
 	if err != nil { // it stays pending, and unconfirmed, until the disk takes the new role
 		k.stopPlacing(now, w)
 		w.notBefore = now + reviewEvery

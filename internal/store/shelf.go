@@ -40,7 +40,8 @@ type Body struct {
 	Since       time.Duration
 
 	// SavedAt gives the age of this body once the catalog has moved on. The
-	// store sets it: from the catalog, or else to the time of the last Tick.
+	// store takes it from the catalog, and from the caller only for a version
+	// that is new to both.
 	SavedAt time.Duration
 }
 

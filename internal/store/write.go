@@ -115,10 +115,10 @@ func (s *Store) checkOrder(b *Body) error {
 }
 
 func (s *Store) savedAt(b *Body) time.Duration {
-	at := s.clock.now
+	at := b.SavedAt
 	if e := s.Entry(b.Index); e.Version == b.Version {
 		at = e.SavedAt
-	} else if old, ok := s.Body(b.Index, b.Version); ok && old.Role != Pending {
+	} else if old, ok := s.Body(b.Index, b.Version); ok {
 		at = old.SavedAt
 	}
 	return at.Truncate(time.Millisecond)
