@@ -22,8 +22,9 @@ type answer struct {
 }
 
 // climb adds a read, in the order of their ends, and returns the higher answers
-// that had ended before it was sent. Reads that overlap may come in any order.
-func climb(answers map[int32][]answer, who int32, op *record.Op) (higher []answer) {
+// that had ended more than `lag` before it was sent.
+// Reads that overlap may come in any order.
+func climb(answers map[int32][]answer, who int32, op *record.Op, lag record.Ms) (higher []answer) {
 	list := answers[who]
 	if len(list) == 0 || op.Version > list[len(list)-1].version {
 		answers[who] = append(list, answer{op.Version, op.Sent, op.End})
@@ -33,7 +34,7 @@ func climb(answers map[int32][]answer, who int32, op *record.Op) (higher []answe
 		if a.version <= op.Version {
 			break
 		}
-		if a.end < op.Sent {
+		if a.end+lag < op.Sent {
 			higher = append(higher, a)
 		}
 	}
@@ -56,7 +57,7 @@ func (j *judge) checkBackwards() {
 		if op.Version < op.Min {
 			j.flag(belowFloor, op.End, op.Device, "served version %d to a client whose floor was %d", op.Version, op.Min)
 		} else if several && op.Kind == record.Read {
-			if higher := climb(j.byClient, op.Client, op); higher != nil {
+			if higher := climb(j.byClient, op.Client, op, j.t.Lag); higher != nil {
 				j.flag(clientWentBack, op.End, op.Device, "client %d got version %d after version %d", op.Client, op.Version, higher[0].version)
 			}
 		}
@@ -75,7 +76,7 @@ func (j *judge) checkDeviceOrder(op *record.Op) {
 			j.byDevice[op.Device] = nil
 		}
 	}
-	if higher := climb(j.byDevice, op.Device, op); higher != nil {
+	if higher := climb(j.byDevice, op.Device, op, 0); higher != nil {
 		j.flag(deviceWentBack, op.End, op.Device, "served version %d, having served version %d at %.3f s",
 			op.Version, higher[0].version, higher[0].end.Seconds())
 	}

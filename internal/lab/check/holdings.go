@@ -59,8 +59,7 @@ func (j *judge) checkServed(op *record.Op) {
 
 func (j *judge) checkRefused(op *record.Op) {
 	s, d := j.steady(op), &j.t.Device[op.Device]
-	if s != nil && !s.Retired && s.Version >= op.Min &&
-		d.DamagedAt(j.it.Number, s.Since, op.End) == timeline.Never && !d.BadDisk.Touch(timeline.Always, op.End) {
+	if s != nil && !s.Retired && s.Version >= op.Min && !j.mayBeSpoilt(s, op.End) && !d.BadDisk.Touch(timeline.Always, op.End) {
 		j.flag(falseCopy, op.End, op.Device, "reported version %d, but answered a spot check with %s", s.Version, op.Outcome)
 	}
 }
@@ -75,10 +74,18 @@ func (j *judge) checkDisks() {
 		s, d := j.it.Held(device, j.t.End), &j.t.Device[device]
 		last := d.Sessions[len(d.Sessions)-1]
 		if s != nil && last.To == timeline.Never && last.Reported != timeline.Never && !j.mayBeDeletion(s.Version) &&
-			!j.onDisk(device, s.Version) && d.DamagedAt(j.it.Number, s.Since, j.t.End) == timeline.Never {
+			!j.onDisk(device, s.Version) && !j.mayBeSpoilt(s, j.t.End) {
 			j.flag(notOnDisk, j.t.End, device, "reported version %d, which is not on its disk", s.Version)
 		}
 	}
+}
+
+// mayBeSpoilt reports whether a device may not know yet that its bytes are bad.
+// It finds out when it uses them, and a power loss may tear any copy that is not pinned.
+func (j *judge) mayBeSpoilt(s *timeline.Span, at record.Ms) bool {
+	d := &j.t.Device[s.Device]
+	session := d.SessionAt(at)
+	return s.Damaged <= at || !s.Pinned && session > 0 && s.Since <= d.Sessions[session].Reported+j.t.Lag
 }
 
 func (j *judge) onDisk(device int32, version uint64) bool {

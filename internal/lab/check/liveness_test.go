@@ -88,13 +88,33 @@ func TestSurvives(t *testing.T) {
 		{name: "the owner comes back with the version before", broken: breaks(letGoEarly), play: func(s *script) {
 			s.save(1000, 11)
 			s.restart(2000, owner)
-			s.pin(3000, owner, 10)
+			s.pin(3020, owner, 10)
 			s.pin(5000, owner, 11)
 		}},
 		{name: "restarts too quick to report", play: func(s *script) {
 			s.restart(1000, backup)
 			s.restart(2010, backup)
 			s.pin(3030, backup, 10)
+		}},
+		{name: "a restart in the millisecond of a report", play: func(s *script) {
+			s.restart(1000, backup)
+			s.pin(2020, backup, 10)
+			s.fault(2020, backup, record.Kill, record.Start)
+			s.pin(2040, backup, 10)
+		}},
+		{name: "a crash brings damaged bytes back", play: func(s *script) {
+			s.faultWith(1000, backup, record.Damage, 0)
+			s.report(2000, backup, 10, record.Dropped)
+			s.restart(3000, backup)
+			s.pin(4020, backup, 10)
+			s.report(5000, backup, 10, record.Dropped)
+		}},
+		{name: "repaired damage excuses nothing", broken: breaks(letGoEarly), play: func(s *script) {
+			s.faultWith(1000, backup, record.Damage, 0)
+			s.report(2000, backup, 10, record.Dropped)
+			again := s.hold(3000, backup, 10)
+			again.Pinned, again.Fetched = true, true
+			s.report(5000, backup, 10, record.Dropped)
 		}},
 		{name: "stopped for good", play: func(s *script) { s.fault(1000, backup, record.Kill) }},
 		{name: "one disk is lost", play: func(s *script) { s.wipe(1000, owner) }},
@@ -133,7 +153,7 @@ func TestSurvives(t *testing.T) {
 		{name: "a rollback brings it back", play: func(s *script) {
 			s.wipe(10_000, backup)
 			s.fault(200_000, owner, record.Kill, record.Snapshot, record.Rollback, record.Start)
-			s.pin(200_000, owner, 10)
+			s.pin(200_020, owner, 10)
 		}},
 		{name: "claimed by real processes but on no disk", broken: breaks(versionLost), play: func(s *script) {
 			s.run.Live, s.run.Inspected = true, true

@@ -30,6 +30,17 @@ func TestSaved(t *testing.T) {
 			s.restart(1105, owner)
 			s.pin(2300, owner, 11)
 		}},
+		{name: "the owner does not hold it", broken: breaks(ackedEarly), play: func(s *script) {
+			s.pin(1060, backup, 11)
+			s.write(1000, 11, record.Saved)
+			s.report(1100, owner, 10, record.Retired)
+		}},
+		{name: "the owner's disk fails after it has synced", play: func(s *script) {
+			s.fault(1040, owner, record.DiskBad)
+			s.pin(1060, backup, 11)
+			s.write(1000, 11, record.Saved)
+			s.report(1100, owner, 10, record.Retired)
+		}},
 		{name: "the backup is an evictable copy", broken: breaks(ackedEarly), play: func(s *script) {
 			s.write(1000, 11, record.Saved)
 			s.hold(1060, backup, 11)
@@ -79,7 +90,7 @@ func TestWhole(t *testing.T) {
 		s.fault(10_000, backup, record.Kill)
 		s.faultWith(11_000, backup, record.Skew, 3600)
 		s.fault(12_000, backup, record.Start)
-		s.pin(12_000, backup, 10)
+		s.pin(12_020, backup, 10)
 	}
 	tell(t, []story{
 		{name: "mixed pieces", broken: breaks(neverWritten), play: func(s *script) { s.read(1000, owner, 10, 0).Digest = 99 }},
@@ -125,7 +136,7 @@ func TestWhole(t *testing.T) {
 		{name: "a clock that is steadily wrong", broken: breaks(wrongAge), play: func(s *script) {
 			s.faultWith(1000, backup, record.Skew, 3600)
 			s.restart(10_000, backup)
-			s.pin(11_000, backup, 10)
+			s.pin(11_020, backup, 10)
 			s.read(20_000, backup, 10, -3_600_000)
 		}},
 	})
@@ -164,7 +175,7 @@ func TestNeverBackwards(t *testing.T) {
 			s.save(1000, 11)
 			s.hold(2000, reader, 11)
 			s.restart(3000, reader)
-			s.hold(4000, reader, 10)
+			s.hold(4020, reader, 10)
 			s.hold(6000, reader, 11)
 		}},
 		{name: "a retired copy is served", broken: breaks(servedSuperseded), play: func(s *script) {
@@ -208,6 +219,17 @@ func TestBudgetAndHoldings(t *testing.T) {
 		{name: "a spot check finds damage", play: func(s *script) {
 			s.faultWith(1000, backup, record.Damage, 0)
 			s.op(refusal)
+		}},
+		{name: "a power loss tears a copy unnoticed", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.restart(1000, reader)
+			s.hold(2020, reader, 10)
+			s.onDisks(10, 10, owner, backup)
+		}},
+		{name: "a power loss tears a backup unnoticed", broken: breaks(notOnDisk), play: func(s *script) {
+			s.restart(1000, backup)
+			s.pin(2020, backup, 10)
+			s.onDisks(10, 10, owner)
 		}},
 		{name: "a spot check finds a secret copy", broken: breaks(unreportedCopy), play: func(s *script) {
 			s.read(1000, reader, 10, 0).Kind = record.Probe

@@ -19,7 +19,7 @@ func (j *judge) checkSaved() {
 		switch op := &j.it.Ops[i]; {
 		case initial(op):
 			preloaded = op.Version
-		case op.Outcome == record.Saved:
+		case op.Outcome == record.Saved && op.End == j.it.Version(op.Version).Acked:
 			j.checkAck(op)
 		}
 	}
@@ -50,7 +50,10 @@ func (j *judge) checkAck(op *record.Op) {
 	}
 	d := &j.t.Device[op.Device]
 	reportLost := j.t.Live && d.Sessions[d.SessionAt(op.Sent)].To <= j.t.ReportedBy(op.Device, op.End)
-	if !reportLost && !j.hadBy(op.Version, op.End, func(s *timeline.Span) bool { return s.Pinned && s.Device == op.Device }) {
+	// The owner syncs a version before it looks for a backup. If its disk then
+	// fails, the version stays pending, which is not reported.
+	stuckPending := d.BadDisk.Touch(j.attempts[bodyOf(op)].firstSent, op.End)
+	if !reportLost && !stuckPending && !j.hadBy(op.Version, op.End, func(s *timeline.Span) bool { return s.Pinned && s.Device == op.Device }) {
 		j.flag(ackedEarly, op.End, op.Device, "answered \"saved\" for version %d without holding it", op.Version)
 	}
 }

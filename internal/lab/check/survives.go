@@ -101,9 +101,8 @@ func (j *judge) judgeLoss(version uint64) {
 			continue
 		}
 		keepers[s.Device] = true
-		damaged := j.t.Device[s.Device].DamagedAt(j.it.Number, s.Since, s.To)
-		if s.End == timeline.Lost || s.End == timeline.Open && damaged != timeline.Never {
-			losses = append(losses, loss{s, min(s.To, damaged)})
+		if s.End == timeline.Lost || s.End == timeline.Open && s.Damaged != timeline.Never {
+			losses = append(losses, loss{s, min(s.To, max(s.Damaged, s.Since))})
 		}
 	}
 	if len(keepers) < 2 {

@@ -42,7 +42,20 @@ type Ending struct {
 	Inspected bool    `json:"inspected"` // the bodies on every disk were recorded
 	// Calm says that the run ended with all devices together and free of faults
 	// for long enough that everything must have converged and be on two devices.
-	Calm bool `json:"calm"`
+	Calm  bool   `json:"calm"`
+	Void  string `json:"void_reason,omitempty"` // why the figures do not count, apart from lateness
+	Usage *Usage `json:"usage,omitempty"`
+}
+
+// Usage is what real processes took of the machine. Means and maxima are over devices.
+type Usage struct {
+	CPUMean          float64 `json:"cpu_mean"` // share of one core
+	CPUMax           float64 `json:"cpu_max"`
+	PrivateMeanBytes int64   `json:"private_mean_bytes"` // a device's peak memory
+	PrivateMaxBytes  int64   `json:"private_max_bytes"`
+	WrittenMeanBytes int64   `json:"written_mean_bytes"` // to its disk
+	StoredMeanBytes  int64   `json:"stored_mean_bytes"`  // of bodies that it took in
+	LabCores         float64 `json:"lab_cores"`          // used by the lab itself
 }
 
 // Run is everything that a run recorded.

@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -53,9 +54,13 @@ func measure(t *timeline.Timeline) *Report {
 		reads[0].merge(reads[i])
 		copies[0].merge(copies[i])
 	}
-	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, Void: t.LateP99Ms > voidAboveMs,
+	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, VoidReason: t.Void, Usage: t.Usage,
 		Build: t.Build, Policy: t.Policy, Plain: t.Plain, Seed: t.Seed, Scenario: t.Scenario, ScenarioHash: t.ScenarioHash,
 		Devices: t.Devices, Seconds: int(t.End / 1000), MeasureFromS: t.MeasureFrom.Seconds()}
+	if t.Void == "" && t.LateP99Ms > voidAboveMs {
+		r.VoidReason = fmt.Sprintf("the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", t.LateP99Ms, voidAboveMs)
+	}
+	r.Void = r.VoidReason != ""
 	reads[0].fill(r)
 	copies[0].fill(r)
 	r.fillNetwork(t)

@@ -85,8 +85,6 @@ func (p policy) Violations() (total int) {
 	return total
 }
 
-func (p policy) Void() bool { return slices.ContainsFunc(p, func(r *Report) bool { return r.Void }) }
-
 func (p policy) mean(of func(*Report) float64) (mean float64) {
 	for _, r := range p {
 		mean += of(r) / float64(len(p))

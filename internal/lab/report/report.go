@@ -2,7 +2,10 @@
 // summary and a self-contained HTML page, for one run or for a comparison.
 package report
 
-import "example.com/cairn/internal/lab/check"
+import (
+	"example.com/cairn/internal/lab/check"
+	"example.com/cairn/internal/lab/record"
+)
 
 // voidAboveMs is how late the lab may be, at the 99th percentile, in a run that counts.
 const voidAboveMs = 100
@@ -37,6 +40,9 @@ type Report struct {
 	Seed         int64   `json:"seed"`
 	Scenario     string  `json:"scenario"`
 	ScenarioHash string  `json:"scenario_hash"`
+
+	VoidReason string        `json:"void_reason,omitempty"`
+	Usage      *record.Usage `json:"usage,omitempty"`
 
 	Devices      int     `json:"devices"`
 	Seconds      int     `json:"seconds"`

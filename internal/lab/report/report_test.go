@@ -96,7 +96,7 @@ func TestFigures(t *testing.T) {
 		},
 	}
 	got := smallRun(t, "", "row")
-	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Report{}, "Result", "Build", "Series", "scene"), cmpopts.EquateApprox(0, 1e-9)); diff != "" {
+	if diff := cmp.Diff(want, got, cmpopts.IgnoreFields(Report{}, "Result", "Build", "VoidReason", "Series", "scene"), cmpopts.EquateApprox(0, 1e-9)); diff != "" {
 		t.Error(diff)
 	}
 	if got.Violations != 0 || got.Series.Islands[0] != 2 || got.Series.Misses[13] != 1 {

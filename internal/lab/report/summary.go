@@ -45,15 +45,24 @@ func (r *Report) Summary() string {
 		air, total = append(air, purpose+" "+percent(r.Airtime[purpose])), total+r.AirSeconds[purpose]
 	}
 	line("airtime", "%s", strings.Join(append([]string{fmt.Sprintf("%.0f s in all", total)}, air...), ", "))
+	if r.Usage != nil {
+		line("devices", "%s", r.Resources())
+		line("lab", "%.1f cores, %.0f ms late at the 99th percentile", r.Usage.LabCores, r.LateP99Ms)
+	}
 	if r.Void {
-		line("VOID", "the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", r.LateP99Ms, voidAboveMs)
-	} else if r.LateP99Ms > 0 {
-		line("lab", "%.0f ms late at the 99th percentile", r.LateP99Ms)
+		line("VOID", "%s", r.VoidReason)
 	}
 	r.writeMinutes(&b)
 	r.writeCauses(&b)
 	b.WriteString("\n" + r.Verdict(findingLines))
 	return b.String()
+}
+
+// Resources describes the Usage of a run on real processes.
+func (r *Report) Resources() string {
+	u, mb := r.Usage, func(bytes int64) float64 { return float64(bytes) / 1e6 }
+	return fmt.Sprintf("%.2f%% of a core (most %.2f%%), %.1f MB of memory (most %.1f), %.1f MB written for %.1f MB stored",
+		100*u.CPUMean, 100*u.CPUMax, mb(u.PrivateMeanBytes), mb(u.PrivateMaxBytes), mb(u.WrittenMeanBytes), mb(u.StoredMeanBytes))
 }
 
 func largestFirst(shares map[string]float64) []string {

@@ -127,24 +127,25 @@ func (d *Device) identity() int32 {
 	return d.Sessions[0].Identity
 }
 
-// SessionAt returns the number of the last session that had started by then.
+// SessionAt returns the number of the last session that had started before a
+// time. What happens in the millisecond of a fault comes before it, except at time 0.
 func (d *Device) SessionAt(at record.Ms) int {
 	if len(d.Sessions) == 1 {
 		return 0
 	}
-	i, _ := slices.BinarySearchFunc(d.Sessions, at+1, func(s Session, t record.Ms) int { return cmp.Compare(s.From, t) })
+	i, _ := slices.BinarySearchFunc(d.Sessions, max(at, 1), func(s Session, t record.Ms) int { return cmp.Compare(s.From, t) })
 	return max(i-1, 0)
 }
 
-// DamagedAt returns when damage first may have hit an item held from `from` to `to`, or Never.
+// damagedAt returns when damage first may have hit an item held from `from` to `to`, or Never.
 // Damage to a log also takes what is appended behind it before the next start.
-func (d *Device) DamagedAt(item int32, from, to record.Ms) record.Ms {
+func (d *Device) damagedAt(item int32, from, to record.Ms) record.Ms {
 	for _, f := range d.Faults {
 		if f.Kind != record.Damage || f.At > to {
 			continue
 		}
 		if int32(f.Arg) == item && f.At >= from || f.Arg < 0 && f.At >= d.Sessions[d.SessionAt(from)].From {
-			return max(f.At, from)
+			return f.At
 		}
 	}
 	return Never
@@ -154,5 +155,5 @@ func (d *Device) DamagedAt(item int32, from, to record.Ms) record.Ms {
 func (d *Device) Intact(item int32, from, to record.Ms) bool {
 	lost := func(s Session) bool { return s.DiskLost != Never && s.DiskLost >= from && s.DiskLost <= to }
 	// Damage may lie unnoticed for any time, so it counts from the beginning.
-	return !slices.ContainsFunc(d.Sessions, lost) && d.DamagedAt(item, Always, to) == Never
+	return !slices.ContainsFunc(d.Sessions, lost) && d.damagedAt(item, Always, to) == Never
 }

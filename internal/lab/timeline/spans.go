@@ -31,6 +31,7 @@ type Span struct {
 	Version uint64
 	Period
 	Since                    record.Ms // when the device got these bytes
+	Damaged                  record.Ms // when damage first may have hit them, or Never
 	Device                   int32
 	Retired, Pinned, Fetched bool
 	End                      Cause
@@ -50,7 +51,9 @@ func (it *Item) findSpans() {
 		for ; len(rows) > 0 && rows[0].Device == device; rows = rows[1:] {
 			f.read(rows[0])
 		}
-		f.outlive(len(f.device.Sessions), nil)
+		if f.outlive(len(f.device.Sessions), nil); f.open != nil {
+			f.close(Never, Open)
+		}
 		if len(it.Spans) > first {
 			it.Holders, it.spansOf[device] = append(it.Holders, device), it.Spans[first:]
 		}
@@ -82,6 +85,7 @@ type follower struct {
 	open    *Span
 	session int // of the latest report
 	latest  record.Ms
+	fetched record.Holding // the latest report of bytes that came over the air
 }
 
 func (f *follower) read(h record.Holding) {
@@ -108,7 +112,11 @@ func (f *follower) read(h record.Holding) {
 		}
 		f.close(h.At, Changed)
 	}
-	f.start(span)
+	if h.Fetched {
+		f.fetched = h
+	}
+	f.it.Spans = append(f.it.Spans, span)
+	f.open = &f.it.Spans[len(f.it.Spans)-1]
 }
 
 func (f *follower) remove(h record.Holding) {
@@ -137,13 +145,14 @@ func (f *follower) outlive(session int, h *record.Holding) {
 	}
 }
 
-func (f *follower) start(span Span) {
-	f.it.Spans = append(f.it.Spans, span)
-	f.open = &f.it.Spans[len(f.it.Spans)-1]
-}
-
 func (f *follower) close(at record.Ms, cause Cause) {
-	if (cause == Dropped || cause == Vanished) && f.device.DamagedAt(f.it.Number, f.open.Since, at) != Never {
+	// Bytes that were not fetched may have lain on the disk unreported, pending or set aside.
+	written := Always
+	if f.fetched.Version == f.open.Version {
+		written = f.fetched.At
+	}
+	f.open.Damaged = f.device.damagedAt(f.it.Number, written, at)
+	if (cause == Dropped || cause == Vanished) && f.open.Damaged != Never {
 		cause = Lost
 	}
 	f.open.To, f.open.End = at, cause
