@@ -32,6 +32,13 @@ func TestConverged(t *testing.T) {
 			staleUntil(s, 215_000)
 		}},
 		{name: "a pause is a break", play: interrupted(reader, record.Pause, record.Resume)},
+		{name: "an instant restart is a break", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.save(10_000, 11)
+			s.fault(45_000, reader, record.Kill, record.Start)
+			s.hold(45_020, reader, 10)
+			s.hold(100_000, reader, 11)
+		}},
 		{name: "a mute is a break", play: interrupted(reader, record.Mute, record.Unmute)},
 		{name: "one holder is enough", broken: breaks(stillServing), play: interrupted(backup, record.Pause, record.Resume)},
 		{name: "links that do not pass frames are not good", play: func(s *script) {
@@ -99,7 +106,7 @@ func TestSurvives(t *testing.T) {
 		{name: "a restart in the millisecond of a report", play: func(s *script) {
 			s.restart(1000, backup)
 			s.pin(2020, backup, 10)
-			s.fault(2020, backup, record.Kill, record.Start)
+			s.fault(2020, backup, record.Kill, record.Start, record.Kill, record.Start)
 			s.pin(2040, backup, 10)
 		}},
 		{name: "a crash brings damaged bytes back", play: func(s *script) {
@@ -108,6 +115,11 @@ func TestSurvives(t *testing.T) {
 			s.restart(3000, backup)
 			s.pin(4020, backup, 10)
 			s.report(5000, backup, 10, record.Dropped)
+		}},
+		{name: "a damaged deletion stays in the catalog", play: func(s *script) {
+			s.delete(1000, 11)
+			s.faultWith(2000, backup, record.Damage, 0)
+			s.hold(3000, backup, 11)
 		}},
 		{name: "repaired damage excuses nothing", broken: breaks(letGoEarly), play: func(s *script) {
 			s.faultWith(1000, backup, record.Damage, 0)

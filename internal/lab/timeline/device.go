@@ -29,14 +29,17 @@ func (p Periods) Touch(from, to record.Ms) bool {
 }
 
 func (p *Periods) open(at record.Ms) {
-	if n := len(*p); n == 0 || (*p)[n-1].To != Never {
+	if n := len(*p); n > 0 && (*p)[n-1].To > at {
+		(*p)[n-1].To = Never
+	} else {
 		*p = append(*p, Period{at, Never})
 	}
 }
 
+// close leaves at least a millisecond, so that an instant restart is still a break.
 func (p Periods) close(at record.Ms) {
 	if n := len(p); n > 0 && p[n-1].To == Never {
-		p[n-1].To = at
+		p[n-1].To = max(at, p[n-1].From+1)
 	}
 }
 

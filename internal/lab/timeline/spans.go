@@ -110,7 +110,10 @@ func (f *follower) read(h record.Holding) {
 		if !h.Fetched {
 			span.Since = was.Since
 		}
-		f.close(h.At, Changed)
+		// A catalog still holds a deletion whose file is damaged, so that shows only as the loss of its pin.
+		if f.close(h.At, Changed); was.Pinned && !span.Pinned && was.Damaged != Never {
+			was.End = Lost
+		}
 	}
 	if h.Fetched {
 		f.fetched = h

@@ -75,7 +75,7 @@ func (t *Timeline) findReports() {
 	for _, d := range t.Device {
 		for i := 1; i < len(d.Sessions); i++ {
 			s := &d.Sessions[i]
-			if due := s.From + silentStart; s.Reported == Never && due < t.End && !d.Halted.Touch(s.From, due) {
+			if due := s.From + silentStart; s.Reported == Never && due < min(t.End, s.To) && !d.Paused.Touch(s.From, due) {
 				s.Reported = due
 			}
 		}
