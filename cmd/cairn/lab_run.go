@@ -1,0 +1,178 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.com/cairn/internal/lab/emu"
+	"example.com/cairn/internal/lab/livemap"
+	"example.com/cairn/internal/lab/report"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/policy"
+)
+
+// liveRun is what run, up and demo share: a scenario played by real processes.
+type liveRun struct {
+	emu.Config
+	overrides      scenario.Overrides
+	force, showMap bool
+	mapPort        int
+	secretFile     string
+	asJSON         bool
+}
+
+func init() {
+	var r liveRun
+	command := &cobra.Command{
+		Use:   "run SCENARIO --out DIR",
+		Short: "Play a scenario in real time with one process a device, check the promises and report",
+		Long: `Starts one node process for each device, sends the scenario's operations through
+their HTTP APIs and plays its faults. SCENARIO is a folder or a built-in name.
+The exit code is 1 if a promise was broken or the run is void.
+
+To spread the devices over N machines, give each the same command with its own
+--part. Part 0 is the hub: it plays the air and writes the report.`,
+		Example: `  cairn lab run small --seconds 300 --out runs/small
+  cairn lab run large --out runs/large --part 3/8 --hub first-host:7441 --secret-file secret`,
+		Args: cobra.ExactArgs(1),
+		RunE: r.run,
+	}
+	r.addFlags(command)
+	flags := command.Flags()
+	flags.BoolVar(&r.KeepData, "keep-data", false, "keep the devices' data folders after the run")
+	flags.Func("part", "run only part `I/N` of the devices on this machine, counting from 0", r.setPart)
+	flags.StringVar(&r.Hub, "hub", "", "the `HOST:PORT` at which part 0 listens for the others")
+	flags.StringVar(&r.secretFile, "secret-file", "", "`FILE` with a secret that all parts share; needed beyond loopback")
+	flags.BoolVar(&r.asJSON, "json", false, "print the report as JSON")
+	labCommand.AddCommand(command)
+}
+
+// addFlags adds the flags of run and up.
+func (r *liveRun) addFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&r.Out, "out", "", "write cluster.json, the records and the report to the folder `DIR`")
+	flags.StringVar(&r.Data, "data", "", "keep the devices' data folders in `DIR` (default: data, inside --out)")
+	flags.BoolVar(&r.showMap, "map", false, "serve the live map, and print its URL")
+	r.addDistrictFlags(flags)
+	cobra.CheckErr(command.MarkFlagRequired("out"))
+}
+
+func (r *liveRun) addDistrictFlags(flags *pflag.FlagSet) {
+	r.Parts = 1
+	flags.StringVar(&r.Policy, "policy", "cairn", fmt.Sprint("what devices hold and fetch: one of ", policy.Names()))
+	flags.BoolVar(&r.Plain, "plain", false, "only the asker keeps a transfer, and nobody yields")
+	flags.BoolVar(&r.force, "force", false, "start even if this machine seems too small")
+	flags.IntVar(&r.mapPort, "map-port", 0, "the live map's `PORT` on loopback (default: a free one)")
+	r.overrides.AddFlags(flags)
+}
+
+func (r *liveRun) setPart(text string) error {
+	part, parts, _ := strings.Cut(text, "/")
+	var partErr, partsErr error
+	r.Part, partErr = strconv.Atoi(part)
+	if r.Parts, partsErr = strconv.Atoi(parts); partErr != nil || partsErr != nil {
+		return errors.New("want two whole numbers, such as 0/8")
+	}
+	return nil
+}
+
+func (r *liveRun) run(cmd *cobra.Command, args []string) error {
+	if r.secretFile != "" {
+		secret, err := os.ReadFile(r.secretFile)
+		if err != nil {
+			return badInput(err)
+		}
+		r.Secret = strings.TrimSpace(string(secret))
+	}
+	if err := r.load(args[0]); err != nil {
+		return err
+	}
+	result, err := r.play(cmd)
+	if result != nil && result.Failed() {
+		err = errors.Join(err, failureOf(result))
+	}
+	return err
+}
+
+func failureOf(result *report.Report) error {
+	if result.Violations > 0 {
+		return fmt.Errorf("promises were broken %d times", result.Violations)
+	}
+	return errors.New("the run is void")
+}
+
+func (r *liveRun) load(name string) (err error) {
+	if r.Scenario, err = r.overrides.Load(name); err == nil {
+		err = cmp.Or(checkPolicy(r.Policy), r.Check())
+	}
+	if err != nil {
+		return badInput(err)
+	}
+	return nil
+}
+
+func (r *liveRun) preflight() error {
+	if r.force {
+		return nil
+	}
+	machine, err := emu.ThisMachine(&r.Config)
+	if err != nil {
+		return badInput(err)
+	}
+	return machine.Preflight(&r.Config)
+}
+
+// play plays the loaded scenario, and prints the report if there is one.
+func (r *liveRun) play(cmd *cobra.Command) (result *report.Report, err error) {
+	if err := r.preflight(); err != nil {
+		return nil, err
+	}
+	if r.Program, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	r.Progress = cmd.ErrOrStderr()
+	page := filepath.Join(r.Out, "report.html")
+	var live *livemap.Server
+	if (r.showMap || r.mapPort != 0) && r.Part == 0 {
+		if live, err = livemap.Listen(r.mapPort, page); err != nil {
+			return nil, err
+		}
+		defer live.Close()
+		r.Watcher = live
+		r.announce(cmd, "Live map: "+live.URL)
+	}
+	if result, err = emu.Play(cmd.Context(), r.Config); result == nil {
+		if err != nil && context.Cause(cmd.Context()) != nil {
+			err = emu.ErrInterrupted
+		}
+		return nil, err
+	}
+	if r.asJSON {
+		err = errors.Join(err, printJSON(cmd.OutOrStdout(), result))
+	} else {
+		fmt.Fprintln(cmd.OutOrStdout(), result.Summary())
+	}
+	r.announce(cmd, "Report: "+page)
+	if live != nil {
+		live.Finish()
+	}
+	return result, err
+}
+
+// announce prints a result that must not get into JSON.
+func (r *liveRun) announce(cmd *cobra.Command, line string) {
+	out := cmd.OutOrStdout()
+	if r.asJSON {
+		out = cmd.ErrOrStderr()
+	}
+	fmt.Fprintln(out, line)
+}

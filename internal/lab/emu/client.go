@@ -1,0 +1,197 @@
+package emu
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/record"
+)
+
+const (
+	idleConnsPerDevice = 16
+	idleConnTimeout    = 20 * time.Second
+	maxErrorBytes      = 4 << 10
+	copyBufferBytes    = 64 << 10
+	startLimit         = 2 * time.Minute
+	startPoll          = 20 * time.Millisecond
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
+
+// client sends the lab's requests to a part's devices, within the limit on open files.
+type client struct {
+	part      *part
+	transport *http.Transport
+	open      chan struct{} // a token for each request in flight
+	surprised sync.Once
+}
+
+func newClient(p *part) *client {
+	spare := max(openFileLimit()-filesOfLab-filesPerDevice*len(p.devices), 4)
+	return &client{
+		part: p,
+		open: make(chan struct{}, spare-spare/4),
+		transport: &http.Transport{
+			DialContext:         (&net.Dialer{KeepAlive: -1}).DialContext,
+			DisableCompression:  true,
+			MaxIdleConns:        spare / 4,
+			MaxIdleConnsPerHost: idleConnsPerDevice,
+			IdleConnTimeout:     idleConnTimeout,
+		},
+	}
+}
+
+func (c *client) admit() { c.open <- struct{}{} }
+func (c *client) leave() { <-c.open }
+
+// send returns row with the device's answer. It stays Down if there was no whole answer.
+func (c *client) send(ctx context.Context, d *device, number int, row record.Op, body []byte) record.Op {
+	wait := district.WriteWait
+	switch row.Kind {
+	case record.Read:
+		wait = c.part.district.ReadDeadline()
+	case record.Probe:
+		wait = 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait+district.Patience)
+	defer cancel()
+	request, err := c.request(ctx, d, number, row, body, wait)
+	if err != nil {
+		c.part.stop(err)
+		return row
+	}
+	response, err := c.transport.RoundTrip(request)
+	if err != nil {
+		return row
+	}
+	defer response.Body.Close()
+	answered := row
+	err = readAnswer(&answered, response)
+	if odd, ok := errors.AsType[oddAnswer](err); ok {
+		c.surprised.Do(func() {
+			c.part.outbox.note("%s answered a %s with %v; such answers count as down", d.name, row.Kind, odd)
+		})
+	}
+	if err != nil {
+		return row
+	}
+	return answered
+}
+
+func (c *client) request(ctx context.Context, d *device, number int, row record.Op, body []byte, wait time.Duration) (*http.Request, error) {
+	it := c.part.district.Items[row.Item]
+	address := fmt.Sprintf("%s/v1/items/%s/%s?wait=%dms", d.url(), c.part.district.Owner(int(row.Item)), url.PathEscape(it.Name), wait.Milliseconds())
+	if !row.Kind.Writes() {
+		return http.NewRequestWithContext(ctx, http.MethodGet, address+"&min="+strconv.FormatUint(row.Min, 10), nil)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodDelete, address, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Idempotency-Key", fmt.Sprint("lab-", number))
+	if row.Kind == record.Write {
+		request.Method = http.MethodPut
+		request.Header.Set("Content-Type", district.ContentType)
+		if it.Placed {
+			lat, lon := it.Place().Degrees()
+			request.Header.Set("Cairn-Place", fmt.Sprintf("%.7f,%.7f", lat, lon))
+		}
+	}
+	return request, nil
+}
+
+// oddAnswer is a whole answer that fits no outcome.
+type oddAnswer string
+
+func (a oddAnswer) Error() string { return string(a) }
+
+func readAnswer(row *record.Op, response *http.Response) (err error) {
+	switch status := response.StatusCode; {
+	case row.Kind.Writes() && (status == http.StatusOK || status == http.StatusCreated):
+		row.Outcome = record.Saved
+		if row.Version, err = numberHeader(response, "Cairn-Version"); err == nil {
+			_, err = io.Copy(io.Discard, response.Body)
+		}
+		return err
+	case !row.Kind.Writes() && (status == http.StatusOK || status == http.StatusGone):
+		return readVersion(row, response)
+	}
+	return readRefusal(row, response)
+}
+
+func readVersion(row *record.Op, response *http.Response) error {
+	version, versionErr := numberHeader(response, "Cairn-Version")
+	age, ageErr := numberHeader(response, "Cairn-Age-Ms")
+	buffer := copyBuffers.Get().(*[copyBufferBytes]byte)
+	defer copyBuffers.Put(buffer)
+	hash := sha256.New()
+	_, err := io.CopyBuffer(hash, response.Body, buffer[:])
+	row.Outcome, row.Version, row.Age = record.Deleted, version, record.MsOf(time.Duration(age)*time.Millisecond)
+	if response.StatusCode == http.StatusOK {
+		row.Outcome, row.Digest = record.OK, record.Shorten([sha256.Size]byte(hash.Sum(nil)))
+	}
+	return errors.Join(versionErr, ageErr, err)
+}
+
+func readRefusal(row *record.Op, response *http.Response) error {
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	if err != nil {
+		return err
+	}
+	var refusal struct{ Reason string }
+	status, explained := response.StatusCode, json.Unmarshal(text, &refusal) == nil
+	reason, known := record.OutcomeOf(refusal.Reason)
+	switch {
+	case row.Kind.Writes() && status == http.StatusGatewayTimeout:
+		row.Outcome = record.Unconfirmed
+	case row.Kind.Writes() && explained && status >= http.StatusBadRequest && status != http.StatusInternalServerError:
+		row.Outcome = record.NotSaved
+	case !row.Kind.Writes() && known && status == http.StatusServiceUnavailable:
+		row.Outcome = reason
+	default:
+		return oddAnswer(fmt.Sprintf("%s %.200q", response.Status, text))
+	}
+	return nil
+}
+
+func numberHeader(response *http.Response, name string) (uint64, error) {
+	n, err := strconv.ParseUint(response.Header.Get(name), 10, 53)
+	if err != nil {
+		return 0, oddAnswer(fmt.Sprintf("%s: %q", name, response.Header.Get(name)))
+	}
+	return n, nil
+}
+
+// awaitAnswer returns once a device that has been started answers over HTTP.
+func (d *device) awaitAnswer(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, startLimit, fmt.Errorf("%s did not answer within %v of its start", d.name, startLimit))
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, d.url()+"/v1/status", nil)
+	if err != nil {
+		return err
+	}
+	for d.current() != nil {
+		if response, err := d.part.client.transport.RoundTrip(request); err == nil {
+			_, err = io.Copy(io.Discard, response.Body)
+			if errors.Join(err, response.Body.Close()) == nil && response.StatusCode == http.StatusOK {
+				return nil
+			}
+		}
+		if !sleep(ctx, startPoll) {
+			return context.Cause(ctx)
+		}
+	}
+	return fmt.Errorf("%s ended as it started; see %s", d.name, d.part.launcher.log.Name())
+}

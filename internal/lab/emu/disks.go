@@ -1,0 +1,90 @@
+package emu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/lab/record"
+)
+
+// prepareDisks gives each device its port and its folder: as at time 0, or as
+// the part left it if it is rejoining. The caller must call release, even on failure.
+func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err error) {
+	kept := w.Rejoin && p.folder.earlier.Run == w.Run && len(p.folder.earlier.Ports) == len(p.devices)
+	m := marker{Run: w.Run, Ports: make([]int, len(p.devices))}
+	if kept {
+		m = p.folder.earlier
+	}
+	reserved := 0
+	release = func() {
+		for _, d := range p.devices[:reserved] {
+			d.port.release()
+		}
+	}
+	for i, d := range p.devices {
+		if d.port, err = reservePort(m.Ports[i]); err != nil {
+			return release, err
+		}
+		m.Ports[i], reserved = d.port.number, i+1
+	}
+	if kept {
+		return release, nil
+	}
+	if w.Rejoin {
+		p.outbox.note("part %d has lost its data folders, so its devices come back wiped", p.Part)
+	}
+	p.say("filling %d data folders in %s", len(p.devices), p.folder.path)
+	if err := p.folder.clear(); err != nil {
+		return release, err
+	}
+	err = p.eachDevice(ctx, "filling data folders", max(diskWorkers, runtime.GOMAXPROCS(0)), func(d *device) error {
+		if err := d.provision(w.Rejoin); err != nil {
+			return fmt.Errorf("fill %s: %w", d.home(), err)
+		}
+		return nil
+	})
+	if err != nil {
+		return release, err
+	}
+	return release, p.folder.mark(m)
+}
+
+func (d *device) provision(wiped bool) error {
+	if err := os.Mkdir(d.home(), 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(d.part.district.Identities[d.number].Save(d.identityFile()), emptyTree(d.data())); err != nil {
+		return err
+	}
+	if wiped {
+		d.record(record.Wipe, 0, 0)
+		return nil
+	}
+	folder, err := disk.Open(d.data())
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.part.district.Provision(d.number, folder), folder.Close())
+}
+
+// inspectDisks tells the hub which bodies really lie on the stopped devices' disks.
+func (p *part) inspectDisks(ctx context.Context) error {
+	p.say("reading what is on the disks")
+	return p.eachDevice(ctx, "reading disks", runtime.GOMAXPROCS(0), func(d *device) error {
+		folder, err := disk.Open(d.data())
+		if err != nil {
+			return err
+		}
+		defer folder.Close()
+		bodies, err := p.district.Inspect(d.number, folder)
+		if err != nil {
+			p.outbox.fail(fmt.Errorf("read %s: %w", d.data(), err))
+		}
+		p.outbox.add(func(n *news) { n.Bodies = append(n.Bodies, bodies...) })
+		return nil
+	})
+}

@@ -1,0 +1,319 @@
+package emu
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/radio"
+)
+
+const (
+	// notice is how far ahead the hub fixes a time, so that every part hears of it first.
+	notice = 200 * time.Millisecond
+	// floorsPerTick lets a part that rejoins catch up at a million floors a second.
+	floorsPerTick = 20_000
+	inboxLength   = 256
+	forever       = time.Duration(math.MaxInt64 / 2)
+)
+
+// hub is the one goroutine that plays the air and takes in the parts' news.
+type hub struct {
+	*Config
+	district *district.District
+	terms    terms
+	run      string
+	born     time.Duration // uptime
+	flip     Switch
+
+	calls chan call
+	inbox chan message
+	seats []*seat
+
+	schedule schedule
+	over     bool
+	air      *air
+	played   []int   // by device
+	floors   []floor // all that have been raised, if there are other parts to tell
+
+	cluster     Cluster
+	clusterFile *clusterWriter
+	records     *records // nil in an idle run
+	progress    progress
+	failures    []error
+}
+
+func newHub(c *Config, d *district.District, t terms, flip Switch) (h *hub, err error) {
+	h = &hub{
+		Config: c, district: d, terms: t, run: rand.Text(), born: radio.Uptime(), flip: flip,
+		calls: make(chan call), inbox: make(chan message, inboxLength),
+		schedule: schedule{End: forever}, air: newAir(d.Scenario), played: make([]int, d.Devices()),
+		cluster: Cluster{Devices: make([]Device, d.Devices())},
+	}
+	for number := range c.Parts {
+		first, end := c.share(number)
+		h.seats = append(h.seats, &seat{number: number, first: first, end: end})
+	}
+	// Clients wait for this file, and must not find an earlier run's.
+	if err := os.Remove(filepath.Join(c.Out, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if !c.Idle {
+		h.schedule.End = d.Duration()
+		if h.records, err = newRecords(c, d); err != nil {
+			return nil, err
+		}
+	}
+	h.clusterFile = newClusterWriter(c.Out)
+	return h, nil
+}
+
+func (h *hub) clock() time.Duration { return radio.Uptime() - h.born }
+
+// now returns the scenario's time, once Zero is fixed.
+func (h *hub) now() time.Duration { return h.clock() - h.schedule.Zero }
+
+func (h *hub) begun() bool { return h.schedule.Zero != 0 }
+
+// play returns when every part that is present has sent its last records.
+func (h *hub) play(ctx context.Context, interrupt <-chan struct{}) error {
+	defer func() {
+		for _, s := range h.seats {
+			if s.link != nil {
+				close(s.ticks)
+			}
+		}
+	}()
+	timer := time.NewTimer(0)
+	for !h.over || !h.allSeats(func(s *seat) bool { return s.link == nil }) {
+		select {
+		case <-timer.C:
+			// Frames that have arrived belong to this tick.
+			for range len(h.inbox) {
+				h.take(<-h.inbox)
+			}
+			timer.Reset(h.tick())
+		case m := <-h.inbox:
+			h.take(m)
+		case c := <-h.calls:
+			h.admit(ctx, c)
+		case <-interrupt:
+			if interrupt = nil; !h.begun() {
+				return ErrInterrupted
+			}
+			h.say("stopping")
+			h.schedule.End = min(h.schedule.End, max(h.now(), 0)+notice)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+// tick does what is due, sends every part a tick, and returns the wait for the next.
+func (h *hub) tick() time.Duration {
+	if !h.begun() {
+		h.prepare()
+	}
+	due := h.schedule.Zero + h.air.Now() + medium.Tick
+	stepped := h.begun() && !h.over && h.clock() >= due
+	var probes []record.Op
+	if stepped {
+		probes = h.step()
+	}
+	for _, s := range h.seats {
+		if s.link == nil {
+			continue
+		}
+		t := &tick{Schedule: h.schedule, Over: h.over, Released: s.done}
+		if stepped {
+			t.Due, t.Probes = due, probes
+			h.air.fill(t, s.first, s.end)
+		}
+		t.Floors = h.floors[s.floorsSent:min(s.floorsSent+floorsPerTick, len(h.floors))]
+		s.floorsSent += len(t.Floors)
+		t.Level, t.Sent = s.floorsSent == len(h.floors), h.clock()
+		select {
+		case s.ticks <- t:
+		default:
+			h.vacate(s, errors.New("it has stopped reading"))
+		}
+	}
+	h.showProgress()
+	if !h.begun() || h.over {
+		return medium.Tick
+	}
+	return min(h.air.Now()+medium.Tick-h.now(), medium.Tick)
+}
+
+// prepare fixes the schedule as the parts get ready. The seeded items must be of
+// age 0 at time 0, so that time is planned before the devices' clocks start.
+func (h *hub) prepare() {
+	if h.schedule.Planned == 0 && h.allSeats(func(s *seat) bool { return s.startsIn > 0 }) {
+		for _, s := range h.seats {
+			h.schedule.Planned = max(h.schedule.Planned, h.clock()+s.startsIn)
+		}
+	}
+	if !h.allSeats(func(s *seat) bool { return s.ready }) || h.clock()+notice+medium.Tick < h.schedule.Planned {
+		return
+	}
+	h.schedule.Zero = max(h.schedule.Planned, h.clock()+notice)
+	h.cluster.StartedUnixMs = time.Now().Add(-h.now()).UnixMilli()
+	h.clusterFile.write(h.cluster)
+	h.say("all %d devices answer; they are listed in %s", h.district.Devices(), filepath.Join(h.Out, clusterFile))
+	if h.records != nil {
+		h.records.begin(h.schedule.Zero-h.schedule.Planned, h.air)
+	}
+	if h.Watcher != nil {
+		h.Watcher.Started(h.district, h.cluster, h.flip)
+	}
+}
+
+// step plays one tick of the air and of the ledger, and returns any spot checks that are due.
+func (h *hub) step() (probes []record.Op) {
+	h.air.step()
+	now := h.air.Now()
+	h.over = now >= h.schedule.End
+	if h.records == nil {
+		return nil
+	}
+	h.records.ledger.advance(min(now, h.schedule.End-1))
+	h.records.ledger.settle(h.givesUp, h.op)
+	h.records.end, h.records.cpuAtEnd = now, ownCPU()
+	if now%time.Second == 0 {
+		h.records.Second(h.air.Medium, h.air.movement.Positions(now))
+		if probe, ok := h.records.Probe(now); ok && !h.over {
+			probes = append(probes, probe)
+		}
+	}
+	h.over = h.over && len(h.records.ledger.open) == 0
+	return probes
+}
+
+// givesUp reports whether no answer to an operation can come, and if so ends its row.
+func (h *hub) givesUp(op *record.Op) bool {
+	s := h.seatOf(int(op.Device))
+	// A part that rejoins names a time ahead, but its message may be a moment on the way.
+	absent := (!s.ready || op.Start < s.from) && h.air.Now().Seconds() > op.Start.Seconds()+silenceLimit.Seconds()
+	overdue := h.air.Now().Seconds() > op.Start.Seconds()+(h.district.ReadDeadline()+time.Minute).Seconds()
+	op.End = max(op.Start, s.lostAt)
+	return absent || overdue
+}
+
+func (h *hub) op(op record.Op) {
+	h.records.Op(op)
+	h.progress.count(op, h.district.ReadDeadline())
+	if h.Watcher != nil {
+		h.Watcher.Op(op)
+	}
+}
+
+func (h *hub) fault(f record.Fault, pid int) {
+	h.air.apply(f, pid)
+	if !h.begun() {
+		return
+	}
+	if f.Kind == record.Start {
+		h.cluster.Devices[f.Device].Pid = pid
+		h.clusterFile.write(h.cluster)
+	}
+	if h.records != nil {
+		h.records.Fault(f)
+	}
+	if h.Watcher != nil {
+		h.Watcher.Fault(f)
+	}
+}
+
+// take enters one message from a part.
+func (h *hub) take(m message) {
+	s, n := m.seat, m.news
+	if s.link != m.link {
+		return
+	}
+	if m.err == nil && !n.within(s.first, s.end, len(h.district.Items)) {
+		m.err = errors.New("it speaks of devices or items that are not its own")
+	}
+	if m.err != nil {
+		h.vacate(s, m.err)
+		return
+	}
+	s.heardAt = n.Sent
+	for _, e := range n.Events {
+		if len(e.Frame) == 0 {
+			h.fault(e.Fault, e.Pid)
+		} else if h.air.Send(e.Device, e.Frame, e.Purpose) && h.Watcher != nil {
+			h.Watcher.Sent(e.Device, len(e.Frame))
+		}
+	}
+	for _, device := range n.Played {
+		h.played[device]++
+	}
+	for _, note := range n.Notes {
+		h.say("%s", note)
+	}
+	for _, failure := range n.Failures {
+		h.say("%s", failure)
+		h.failures = append(h.failures, errors.New(failure))
+	}
+	h.takeRecords(n)
+	s.startsIn, s.done = max(s.startsIn, n.StartsIn), s.done || n.Done
+	if n.Ready != nil {
+		s.ready, s.from = true, record.MsOf(n.Ready.From)
+		copy(h.cluster.Devices[s.first:s.end], n.Ready.Devices)
+		if h.begun() {
+			h.clusterFile.write(h.cluster)
+		}
+	}
+}
+
+func (h *hub) takeRecords(n *news) {
+	if h.Watcher != nil {
+		for _, c := range n.Claims {
+			for _, holding := range c.Holdings {
+				if i, ok := h.district.ItemOf(holding.Key); ok {
+					h.Watcher.Holds(c.Device, i, holding)
+				}
+			}
+		}
+	}
+	if h.records == nil {
+		return
+	}
+	if len(n.Answers) > 0 {
+		// An answer can be quicker than the tick that would have opened its operation.
+		h.records.ledger.advance(min(h.now()+notice, h.schedule.End-1))
+	}
+	h.records.take(n, h.clock()-n.Sent)
+	for _, a := range n.Answers {
+		if h.Parts > 1 && a.Op.Version > a.Op.Min {
+			h.floors = append(h.floors, floor{a.Op.Client, a.Op.Item, a.Op.Version})
+		}
+	}
+}
+
+// abandon closes the files of a run that failed with err.
+func (h *hub) abandon(err error) error {
+	err = errors.Join(err, h.clusterFile.close())
+	if h.records != nil {
+		err = errors.Join(err, h.records.ledger.ops.Close(), h.records.Abandon())
+	}
+	return err
+}
+
+// failure sums up what failed besides the promises.
+func (h *hub) failure() error {
+	if len(h.failures) < 2 {
+		return errors.Join(h.failures...)
+	}
+	return fmt.Errorf("%w (and %d more failures)", h.failures[0], len(h.failures)-1)
+}

@@ -1,0 +1,65 @@
+package emu
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+)
+
+const progressEvery = 10 * time.Second
+
+// progress counts what has happened since the last line.
+type progress struct {
+	shownAt        time.Duration // on the hub's clock
+	reads, missed  int
+	writes, stored int
+}
+
+func (p *progress) count(op record.Op, deadline time.Duration) {
+	if op.Kind.Writes() {
+		p.writes++
+		if op.Outcome == record.Saved {
+			p.stored++
+		}
+		return
+	}
+	p.reads++
+	if Missed(op, deadline) {
+		p.missed++
+	}
+}
+
+// Missed reports whether a read got no whole version in time.
+func Missed(read record.Op, deadline time.Duration) bool {
+	return !read.Served() || read.End-read.Start > record.MsOf(deadline)
+}
+
+func (h *hub) showProgress() {
+	if h.clock() < max(h.progress.shownAt, h.schedule.Zero)+progressEvery {
+		return
+	}
+	if !h.begun() {
+		for _, s := range h.seats {
+			if s.link == nil {
+				h.say("waiting for part %d to join %s", s.number, h.Hub)
+			}
+		}
+	} else if h.records != nil && !h.over {
+		h.say("%s", h.progressLine())
+	}
+	h.progress = progress{shownAt: h.clock()}
+}
+
+func (h *hub) progressLine() string {
+	running := 0
+	for _, pid := range h.air.pids {
+		if pid != 0 {
+			running++
+		}
+	}
+	p := h.progress
+	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %.1f%%, %d of %d writes saved, lab late by %v (p99)",
+		h.now()/time.Second, h.district.Seconds, running, p.reads, 100*float64(p.missed)/float64(max(p.reads, 1)),
+		p.stored, p.writes, h.records.late())
+}

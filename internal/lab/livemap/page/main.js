@@ -1,0 +1,114 @@
+// @ts-check
+/** @import {Device, Layout, Second, State} from "./types.js" */
+import { drawChart, total } from "./chart.js";
+import { byId, fetchJSON, minutes, percent } from "./dom.js";
+import { Items } from "./items.js";
+import { DistrictMap } from "./map.js";
+
+const pollMs = 1000;
+/** A read may end this long after its second, so the last seconds are fetched again. */
+const unsettledSeconds = 90;
+const legends = {
+  groups: "Patches are islands, colours are groups, and halos are traffic. × is stopped; ○ is paused or muted. Scroll to zoom.",
+  holders: "Green devices hold the newest version and orange ones an older one. Rings mark owner and backup; the red × is the item's place.",
+};
+
+/** @param {string} id @param {string | number} text */
+const write = (id, text) => (byId(id).textContent = `${text}`);
+const pause = () => new Promise((resume) => setTimeout(resume, pollMs));
+
+class Page {
+  /** @type {Second[]} */ seconds = [];
+  choice = /** @type {HTMLSelectElement} */ (byId("device-choice"));
+
+  /** @param {Layout} layout */
+  constructor(layout) {
+    this.layout = layout;
+    this.map = new DistrictMap(byId("map"), byId("fit"), layout, (device) => this.choose(device));
+    this.items = new Items(layout, (holdings) => {
+      this.map.holdings = holdings;
+      write("legend", holdings ? legends.holders : legends.groups);
+      this.map.draw();
+    });
+    this.choice.append(...layout.devices.map((d) => new Option(d.name)));
+    this.choice.onchange = () => this.choose(this.choice.selectedIndex - 1);
+    byId("device-switch").onclick = () => this.switchDevice();
+    addEventListener("resize", () => this.draw());
+    const { name, radio } = layout.settings;
+    write("status", `${name}: one process a device, ${radio.bits_per_s / 1e6} Mbit/s radios that reach ${radio.range_m} m`);
+  }
+
+  /** @param {State} state @param {Device[]} devices */
+  async update(state, devices) {
+    this.seconds = this.seconds.slice(0, state.from).concat(state.seconds ?? []);
+    this.map.devices = devices;
+    const running = devices.filter((d) => d.state === "running");
+    // The newest second with reads is still filling.
+    const settled = this.seconds.filter((s) => s.reads).slice(-11, -1);
+    const { reads, missed } = total(settled);
+    write("time", `${minutes(state.second)} of ${minutes(this.layout.settings.seconds)}`);
+    write("up", `${running.length} of ${devices.length}`);
+    write("islands", state.islands);
+    write("groups", new Set(running.filter((d) => d.members > 1).map((d) => d.group)).size);
+    write("air", `${Math.round(devices.reduce((sum, d) => sum + d.sent, 0) / 1000).toLocaleString()} KB/s`);
+    write("reads", `${Math.round(reads / (settled.length || 1)).toLocaleString()}/s`);
+    write("miss", percent(missed, reads));
+    this.draw();
+    await this.items.refresh();
+  }
+
+  draw() {
+    this.map.draw();
+    drawChart(byId("chart"), this.seconds, this.layout.settings.seconds);
+    this.describeDevice();
+  }
+
+  /** @param {number} device or -1 for none */
+  choose(device) {
+    this.map.chosen = device;
+    this.choice.selectedIndex = device + 1;
+    write("device-error", "");
+    this.draw();
+  }
+
+  describeDevice() {
+    const d = this.map.devices[this.map.chosen];
+    byId("device").hidden = !d;
+    if (!d) return;
+    const { url, part } = this.layout.devices[this.map.chosen];
+    const facts = [d.state[0].toUpperCase() + d.state.slice(1)];
+    if (d.members) facts.push(`group of ${d.members}`);
+    if (d.island >= 0) facts.push(`island of ${this.map.devices.filter((other) => other.island === d.island).length}`);
+    facts.push(`sending ${(d.sent / 1000).toFixed(1)} KB/s`);
+    if (part) facts.push(`on the machine of part ${part}`);
+    write("device-facts", facts.join(", "));
+    write("device-switch", d.state === "stopped" ? "Start it" : "Kill it");
+    byId("device-page").setAttribute("href", url);
+    byId("device-page").hidden = part > 0 || d.state === "stopped";
+    byId("device-switch").hidden = part > 0;
+  }
+
+  async switchDevice() {
+    const action = this.map.devices[this.map.chosen].state === "stopped" ? "start" : "kill";
+    const response = await fetch(`devices/${this.map.chosen}/${action}`, { method: "POST" });
+    write("device-error", await response.text());
+  }
+}
+
+async function follow() {
+  /** @type {Page | undefined} */
+  let page;
+  for (; ; await pause()) {
+    /** @type {State} */
+    const state = await fetchJSON(`state?from=${(page?.seconds.length ?? 0) - unsettledSeconds}`);
+    if (state.finished) return location.assign("report");
+    if (!state.devices) continue;
+    page ??= new Page(await fetchJSON("layout"));
+    await page.update(state, state.devices);
+  }
+}
+
+follow().catch((error) => {
+  console.warn(error);
+  write("status", "The lab has stopped. The terminal says where its report is.");
+});
