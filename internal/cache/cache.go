@@ -135,6 +135,9 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 
 // Stored puts a new copy in its place among the candidates for eviction.
 func (c *Cache) Stored(i store.Index) {
+	if stocker, ok := c.policy.(policy.Stocker); ok {
+		stocker.Stored(i)
+	}
 	r := ranked{i, c.policy.Hold(i)}
 	at, _ := slices.BinarySearchFunc(c.victims, r, byFallingRank)
 	c.victims = slices.Insert(c.victims, at, r)

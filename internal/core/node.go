@@ -118,7 +118,7 @@ func (n *Node) assemble() error {
 	n.presence = presence.New(c.Identity.Device, n.store.DiskID(), n.rand)
 	n.demand = demand.New()
 	n.view = &policy.View{
-		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare,
+		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare, Plain: c.Plain,
 		Catalog: n.store, Demand: n.demand, Links: n.links, Members: []item.DeviceID{n.self},
 	}
 	chosen, err := policy.New(c.Policy, n.view)

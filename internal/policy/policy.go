@@ -35,6 +35,9 @@ type Observer interface {
 	Observe(i store.Index, reader item.DeviceID)
 }
 
+// Stocker is a Policy that wants to know when a copy has been stored.
+type Stocker interface{ Stored(i store.Index) }
+
 // Loner is a Policy under which every device is a group of its own.
 type Loner interface{ Ungrouped() }
 
@@ -43,6 +46,7 @@ type View struct {
 	Now         time.Duration
 	Self        item.DeviceID
 	BudgetBytes int64
+	Plain       bool // only the asker keeps a transfer, and nobody yields
 	Catalog     *store.Store
 	Demand      *demand.Model
 	Links       *link.Table
@@ -56,8 +60,15 @@ func (v *View) Bytes(i store.Index) float32 { return float32(v.Catalog.Entry(i).
 const Default = "cairn"
 
 var policies = map[string]func(*View) Policy{
-	Default:     newCairn,
-	"ungrouped": func(v *View) Policy { return ungrouped{newCairn(v)} },
+	Default:      newCairn,
+	"saf":        newSAF,
+	"dafn":       newDAFN,
+	"dcg":        newDCG,
+	"dcg-stable": newStableDCG,
+	"lru":        newLRU,
+	"lfu":        newLFU,
+	"epidemic":   newEpidemic,
+	"ungrouped":  func(v *View) Policy { return ungrouped{newCairn(v)} },
 }
 
 // Names lists the policies.
