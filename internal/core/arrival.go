@@ -41,7 +41,9 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.Devic
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
 		n.holdings.fetched = append(n.holdings.fetched, i)
-		n.admit(i, s, len(n.reads.waiting[key]) > 0)
+		if !n.config.Plain || !n.fetcher.OnlyRelays(i) {
+			n.admit(i, s, len(n.reads.waiting[key]) > 0)
+		}
 		n.fetcher.Arrived(now, i, from)
 	}
 	return true

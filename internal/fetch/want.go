@@ -103,6 +103,9 @@ func (f *Fetcher) Wanted(i store.Index) bool {
 	return f.wants[own(i)] != nil || f.wants[wantKey{target{index: i}, true}] != nil
 }
 
+// OnlyRelays reports whether this device has asked for an item just to pass it on.
+func (f *Fetcher) OnlyRelays(i store.Index) bool { return f.wants[own(i)] == nil && f.Wanted(i) }
+
 // relay takes on a neighbour's pull of something that is not here.
 func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	tr := f.trail(now, t)
