@@ -91,7 +91,7 @@ func (n *News) stepStart(now time.Duration) {
 	if now < s.helloDue {
 		return
 	}
-	if s.helloDue = now + helloInterval; s.matched > s.target {
+	if s.helloDue = now + helloInterval; s.matched > s.target && s.firstEcho != wire.Never {
 		return
 	}
 	if n.Unvouched(now) {
@@ -156,7 +156,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (includes bool) {
 	if s := &n.start; !s.level {
 		if now > s.echoAt+deafAfter/2 && s.firstEcho != wire.Never {
-			s.target, s.firstEcho = 0, wire.Never // whoever set the target has gone
+			s.target, s.matched, s.firstEcho = 0, 0, wire.Never // whoever set the target has gone
 		}
 		if now-gatherFor < s.firstEcho {
 			s.target = max(s.target, theirs.mass)
