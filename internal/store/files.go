@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
@@ -22,7 +21,7 @@ type BodyFile struct {
 	Key     item.Key
 	Version item.Version
 	Bytes   int
-	SavedAt time.Duration
+	SavedMs int64
 	Role    Role
 }
 
@@ -38,9 +37,11 @@ func BodyFiles(folder disk.FS) ([]BodyFile, error) {
 	return bodies, err
 }
 
-func bodyName(key item.Key, b *Body) string {
+// bodyName counts the time of saving from 1970, not in device time, so that an
+// age survives even the loss of both the log and the format file.
+func (s *Store) bodyName(key item.Key, b *Body) string {
 	name := strconv.AppendUint(make([]byte, 0, 80), uint64(key), 16)
-	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), b.SavedAt.Milliseconds()} {
+	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), s.header.created.UnixMilli() + b.SavedAt.Milliseconds()} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}
 	return string(append(append(name, '.'), b.Role.String()...))
@@ -56,7 +57,7 @@ func parseBodyName(name string) (BodyFile, bool) {
 	version, badVersion := strconv.ParseUint(fields[1], 10, 53)
 	size, badSize := strconv.ParseUint(fields[2], 10, 31)
 	ms, badTime := strconv.ParseInt(fields[3], 10, 64)
-	body := BodyFile{name, item.Key(key), item.Version(version), int(size), time.Duration(ms) * time.Millisecond, Role(role)}
+	body := BodyFile{name, item.Key(key), item.Version(version), int(size), ms, Role(role)}
 	return body, errors.Join(badKey, badVersion, badSize, badTime) == nil && version > 0
 }
 
@@ -97,7 +98,7 @@ func (s *Store) tidy() error {
 	for ; len(s.misnamed) > 0; s.misnamed = s.misnamed[1:] {
 		if n := s.slotOf[s.misnamed[0]]; n != 0 {
 			body := s.slot(n)
-			name := bodyName(s.Entry(body.Index).Key, &body.Body)
+			name := s.bodyName(s.Entry(body.Index).Key, &body.Body)
 			if err := s.fs.Rename(body.file, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}

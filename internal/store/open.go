@@ -161,7 +161,8 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 }
 
 func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
-	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: file.SavedAt}, file: file.Name}
+	savedAt := time.Duration(file.SavedMs-s.header.created.UnixMilli()) * time.Millisecond
+	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: savedAt}, file: file.Name}
 	i, err := s.listBody(&body, file.Key)
 	if errors.Is(err, ErrDamaged) {
 		s.setAside(file.Name, file.Role)

@@ -38,7 +38,7 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 		return s.rename(n, b)
 	}
 
-	next.file = bodyName(s.Entry(b.Index).Key, &next.Body)
+	next.file = s.bodyName(s.Entry(b.Index).Key, &next.Body)
 	s.reuse(next.file)
 	var err error
 	if b.Role == Copy {
@@ -89,7 +89,7 @@ func (s *Store) rename(n slotNumber, b Body) error {
 	next := *old
 	next.Body = b
 	next.Bytes, next.SavedAt = old.Bytes, s.savedAt(&b)
-	if next.file = bodyName(s.Entry(b.Index).Key, &next.Body); next.file != old.file {
+	if next.file = s.bodyName(s.Entry(b.Index).Key, &next.Body); next.file != old.file {
 		s.reuse(next.file)
 		if err := s.fs.Rename(old.file, next.file); err != nil {
 			return s.noteWrite(err)
