@@ -222,7 +222,6 @@ func (k *Keeper) obey(from item.DeviceID, b store.Body, v verdict) {
 	case v == released && (b.Role == store.Displaced || e.Deleted):
 		k.remove(b)
 	case v == released:
-		k.update(store.Body{Index: b.Index, Version: b.Version, Role: store.Copy})
-		k.counters["backups_released"]++
+		k.demote(b)
 	}
 }

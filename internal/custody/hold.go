@@ -11,9 +11,6 @@ import (
 // recheckEvery is how often an owner tries again to get level with its own items.
 const recheckEvery = 10 * time.Second
 
-// ErrNoRoom means that a version cannot be kept beside the saved body that it displaces.
-var ErrNoRoom = errors.New("no room beside a displaced body")
-
 // Learned takes the news that an item has a higher version, or was deleted.
 // News is unsigned, so by itself it never releases a pinned body.
 func (k *Keeper) Learned(now time.Duration, i store.Index) {
@@ -24,8 +21,21 @@ func (k *Keeper) Learned(now time.Duration, i store.Index) {
 	}
 }
 
+// Release frees an older backup from its duty, given a verified body of the
+// catalog's version, whether or not there is room for that one.
+func (k *Keeper) Release(i store.Index, s *item.Sealed) {
+	if held, _ := k.store.Held(i); held.Role == store.Pinned && held.Version < s.Version && !k.owns(i) && !k.displace(i, s) {
+		k.demote(held)
+	}
+}
+
+func (k *Keeper) demote(b store.Body) {
+	k.update(store.Body{Index: b.Index, Version: b.Version, Role: store.Copy})
+	k.counters["backups_released"]++
+}
+
 // Admit stores a verified body of the catalog's version in the role that it
-// deserves. If this device owns the item and saved its lower version later,
+// deserves. The caller has called Release and made room. If this device owns the item and saved its lower version later,
 // that one stays held until it has been reissued.
 func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	e := *k.store.Entry(i)
@@ -40,9 +50,6 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	b := store.Body{Index: i, Version: s.Version, Role: store.Copy, Since: now}
 	switch {
 	case e.OwnerID != k.self:
-		if k.displace(i, s) && !k.host.MakeRoom(len(s.Bytes)) {
-			return ErrNoRoom
-		}
 	case k.outranks(i, s, e.SavedAt):
 		b.Role = store.Displaced
 		defer k.reissue(now, i)
