@@ -30,12 +30,12 @@ var namespaces atomic.Int32
 
 // field is a bridge that plays the air, in a namespace of its own.
 type field struct {
-	*testing.T
+	testing.TB
 	dir string
 	air string
 }
 
-func newField(t *testing.T, programs ...string) *field {
+func newField(t testing.TB, programs ...string) *field {
 	if os.Getenv("CAIRN_LONG") == "" || os.Geteuid() != 0 {
 		t.Skip("needs root and CAIRN_LONG=1")
 	}
@@ -44,8 +44,7 @@ func newField(t *testing.T, programs ...string) *field {
 			t.Skip(err)
 		}
 	}
-	t.Parallel()
-	f := &field{T: t, dir: t.TempDir()}
+	f := &field{TB: t, dir: t.TempDir()}
 	f.run("go", "build", "-o", f.path("cairn"), "example.com/cairn/cmd/cairn")
 	f.air = f.namespace()
 	f.run("ip", "-n", f.air, "link", "add", "name", "air", "up", "type", "bridge")
@@ -97,9 +96,8 @@ func (f *field) eventually(what string, holds func() bool) {
 		if time.Since(began) > patience {
 			f.Fatalf("never: %s", what)
 		}
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(50 * time.Millisecond)
 	}
-	f.Logf("after %.1f s: %s", time.Since(began).Seconds(), what)
 }
 
 // device is a namespace with one interface on the air, and a node.
@@ -110,8 +108,13 @@ type device struct {
 	client          http.Client
 }
 
-// addDevice enrols a device and starts it with every default.
 func (f *field) addDevice(name, incident string) *device {
+	d := f.enroll(name, incident)
+	d.startNode()
+	return d
+}
+
+func (f *field) enroll(name, incident string) *device {
 	if _, err := os.Stat(f.path(incident)); err != nil {
 		f.run(f.path("cairn"), "incident", "new", incident, "--out", f.path(incident))
 	}
@@ -119,9 +122,13 @@ func (f *field) addDevice(name, incident string) *device {
 	d := &device{field: f, name: name, namespace: f.namespace()}
 	d.client = http.Client{Timeout: patience, Transport: &http.Transport{DialContext: d.dial, DisableKeepAlives: true}}
 	d.plugIn()
-	d.node = d.start(f.path("cairn"), "node", "--identity", f.path(name+".id"), "--data", f.path(name+".data"), "--interface", "radio0")
-	f.eventually(name+" answers", func() bool { return d.status().Device == name })
 	return d
+}
+
+// startNode starts it with every default.
+func (d *device) startNode() {
+	d.node = d.start(d.path("cairn"), "node", "--identity", d.path(d.name+".id"), "--data", d.path(d.name+".data"), "--interface", "radio0")
+	d.eventually(d.name+" answers", func() bool { return d.status().Device == d.name })
 }
 
 func (d *device) plugIn() {

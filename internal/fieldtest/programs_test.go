@@ -18,6 +18,7 @@ func nmea(sentence string) string {
 }
 
 func TestThePositionComesFromGpsd(t *testing.T) {
+	t.Parallel()
 	const receiverAddress = "127.0.0.1:5000"
 	f := newField(t, "gpsd", "unshare")
 	ada := f.addDevice("ada", "flood")
@@ -37,6 +38,7 @@ func TestThePositionComesFromGpsd(t *testing.T) {
 }
 
 func TestPrometheusScrapesANode(t *testing.T) {
+	t.Parallel()
 	f := newField(t, "prometheus", "promtool")
 	f.connect(0, [2]string{"ada", "bob"})
 	ada, _ := f.addDevice("ada", "flood"), f.addDevice("bob", "flood")

@@ -18,6 +18,7 @@ func randomBody(bytes int) string {
 }
 
 func TestThreeHopsWithLossAndASplit(t *testing.T) {
+	t.Parallel()
 	const lossPercent = 10
 	f := newField(t)
 	west, middle, east := [2]string{"ada", "bob"}, [2]string{"bob", "cyd"}, [2]string{"cyd", "dee"}
@@ -44,6 +45,7 @@ func TestThreeHopsWithLossAndASplit(t *testing.T) {
 }
 
 func TestTheInterfaceGoesAwayAndComesBack(t *testing.T) {
+	t.Parallel()
 	f := newField(t)
 	f.connect(0, [2]string{"ada", "bob"})
 	ada, bob := f.addDevice("ada", "flood"), f.addDevice("bob", "flood")
@@ -67,6 +69,7 @@ func TestTheInterfaceGoesAwayAndComesBack(t *testing.T) {
 }
 
 func TestFramesThatWaitThroughAPauseAreDropped(t *testing.T) {
+	t.Parallel()
 	f := newField(t)
 	f.connect(0, [2]string{"ada", "bob"})
 	ada, bob := f.addDevice("ada", "flood"), f.addDevice("bob", "flood")
@@ -83,6 +86,7 @@ func TestFramesThatWaitThroughAPauseAreDropped(t *testing.T) {
 }
 
 func TestAWrongKeyIsToldFromSilence(t *testing.T) {
+	t.Parallel()
 	f := newField(t)
 	f.connect(0)
 	ada, eve := f.addDevice("ada", "flood"), f.addDevice("eve", "drill")
