@@ -8,8 +8,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -27,9 +25,6 @@ import (
 	"example.com/cairn/internal/radio/udp"
 	"example.com/cairn/internal/store"
 )
-
-// nodeGCPercent trades a little CPU for a heap close to what is live.
-const nodeGCPercent = 40
 
 type nodeOptions struct {
 	config                     node.Config
@@ -72,9 +67,7 @@ func init() {
 }
 
 func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
-	// One lock serialises the core, so more threads would only cost memory and wake-ups.
-	runtime.GOMAXPROCS(1)
-	debug.SetGCPercent(nodeGCPercent)
+	node.TuneProcess()
 	if err := o.check(); err != nil {
 		return badInput(err)
 	}
@@ -114,7 +107,6 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // what reading the store's log took
 
 	scheme := map[bool]string{false: "http", true: "https"}[certificate != nil]
 	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())

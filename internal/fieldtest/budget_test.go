@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -49,6 +50,7 @@ func BenchmarkHandheld(b *testing.B) {
 	metrics["read-p99-ms"] = latencies[len(latencies)*99/100].Seconds() * 1000
 
 	const busyFor, clients = 5 * time.Second, 8
+	used = ada.cpu()
 	var readers sync.WaitGroup
 	var counts [clients]int
 	for i := range clients {
@@ -58,6 +60,7 @@ func BenchmarkHandheld(b *testing.B) {
 	for _, count := range counts {
 		metrics["reads/s"] += float64(count) / busyFor.Seconds()
 	}
+	metrics["cpu-µs/read"] = (ada.cpu() - used).Seconds() * 1e6 / (metrics["reads/s"] * busyFor.Seconds())
 	metrics["busy-MB"] = ada.privateMB()
 
 	began = time.Now()
@@ -83,7 +86,8 @@ func (d *device) fill() (held []string, items int) {
 	s, err := store.Open(folder, self, time.Now(), 1)
 	d.check(err)
 	for _, it := range harbor.Items {
-		listing := store.Listing{Owner: scenario.DeviceName(it.Owner), Name: it.Name, Place: it.Place(), Version: 1 << 50, Size: it.Bytes}
+		version := item.Version(time.Now().Unix()<<item.VersionRandomBits | rand.Int64N(1<<item.VersionRandomBits))
+		listing := store.Listing{Owner: scenario.DeviceName(it.Owner), Name: it.Name, Place: it.Place(), Version: version, Size: it.Bytes}
 		i, err := s.Learn(listing)
 		d.check(err)
 		if int(i)%20 != 0 || s.UsedBytes()+int64(it.Bytes) > core.DefaultBudgetBytes*95/100 {
