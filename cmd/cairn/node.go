@@ -26,6 +26,9 @@ import (
 	"example.com/cairn/internal/store"
 )
 
+// outboxFolder lies within the data folder.
+const outboxFolder = "outbox"
+
 type nodeOptions struct {
 	config                     node.Config
 	identityFile, listen       string
@@ -98,7 +101,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, device.Close()) }()
-	folder, err := disk.Open(filepath.Join(o.config.DataDir, "outbox"))
+	folder, err := disk.Open(filepath.Join(o.config.DataDir, outboxFolder))
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,6 @@
 package api
 
 import (
-	"errors"
-	"math"
 	"strconv"
 	"strings"
 	"time"
@@ -71,18 +69,11 @@ func parseTag(header, tag string) (item.Version, error) {
 }
 
 func parsePlace(what, text string) (item.Place, error) {
-	latText, lonText, _ := strings.Cut(text, ",")
-	lat, latErr := strconv.ParseFloat(strings.TrimSpace(latText), 64)
-	lon, lonErr := strconv.ParseFloat(strings.TrimSpace(lonText), 64)
-	if errors.Join(latErr, lonErr) == nil && math.Abs(lat) <= 90 && math.Abs(lon) <= 180 {
-		return item.PlaceAt(lat, lon), nil
+	place, err := schema.ParsePlace(text)
+	if err != nil {
+		return item.Place{}, badRequest("%s %v.", what, err)
 	}
-	return item.Place{}, badRequest("%s must be LAT,LON in degrees, such as 53.54,9.98.", what)
-}
-
-func formatPlace(place item.Place) string {
-	lat, lon := place.Degrees()
-	return strconv.FormatFloat(lat, 'f', -1, 64) + "," + strconv.FormatFloat(lon, 'f', -1, 64)
+	return item.PlaceAt(place.Lat, place.Lon), nil
 }
 
 func formatVersion(version item.Version) string { return strconv.FormatUint(uint64(version), 10) }

@@ -101,7 +101,7 @@ func describeVersion(header http.Header, owner string, version item.Version) {
 func describeCommit(header http.Header, commit *item.Commit) {
 	describeVersion(header, commit.Owner, commit.Version)
 	if commit.Place.Known {
-		header.Set(schema.HeaderPlace, formatPlace(commit.Place))
+		header.Set(schema.HeaderPlace, placeJSON(commit.Place).String())
 	}
 }
 

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// maxReadTries bounds how often a read is sent again because its floor rose while it was under way.
+const maxReadTries = 3
+
+// ReadOptions adjust Get.
+type ReadOptions struct {
+	Wait    time.Duration // for the radio; 5 s if 0
+	OlderOK bool          // accepts the device's last version although it knows of a newer one
+	Min     uint64        // a floor for this read, beside the client's own
+	Have    uint64        // a version whose body the caller has: if it is still the one, the answer is Unchanged
+}
+
+// Version is one whole version of an item.
+type Version struct {
+	Owner, Name  string
+	Version      uint64
+	Body         []byte
+	Type         string
+	Place        *Place
+	Age          time.Duration // since it was saved
+	Checked      time.Duration // since the device was known to be level with the owner
+	SupersededBy uint64        // the newer version, after OlderOK
+	Unchanged    bool          // it is ReadOptions.Have, and comes without Body and Type
+}
+
+// Get reads an item. It never returns a version below one that the client's Floors have seen.
+// For a deletion it returns that version together with ErrDeleted.
+func (c *Client) Get(ctx context.Context, owner, name string, options ReadOptions) (Version, error) {
+	device, err := c.device(ctx)
+	if err != nil {
+		return Version{}, err
+	}
+	id := ItemID{device.incident, owner, name}
+	if owner == Me {
+		id.Owner = device.name
+	}
+	deadline := time.Now().Add(effectiveWait(options.Wait))
+	for range maxReadTries {
+		floor, err := c.raiseFloor(id, 0)
+		if err != nil {
+			return Version{}, err
+		}
+		wait := max(time.Until(deadline).Round(time.Millisecond), 0)
+		a, err := c.exchange(ctx, options.request(owner, name, floor, wait), wait)
+		if err != nil {
+			return Version{}, err
+		}
+		// Another device may have taken over the URL, so the answer says whose floor counts.
+		incident := a.header.Get(schema.HeaderIncident)
+		if incident != id.Incident {
+			id.Incident = incident
+			c.known.Store(nil)
+			continue
+		}
+		failure := a.failure()
+		if failure != nil && !errors.Is(failure, ErrDeleted) {
+			return Version{}, failure
+		}
+		got, err := a.version(name)
+		if err != nil {
+			return Version{}, err
+		}
+		id.Owner = got.Owner
+		if floor, err = c.raiseFloor(id, got.Version); err != nil {
+			return Version{}, err
+		}
+		if got.Version >= max(floor, options.Min, options.Have) {
+			return got, failure
+		}
+	}
+	return Version{}, &Error{Kind: ErrUnreachable, Reason: "only-older", Detail: "Every answer was older than a version already seen."}
+}
+
+func (c *Client) raiseFloor(id ItemID, version uint64) (uint64, error) {
+	floor, err := c.config.Floors.Raise(id, version)
+	if err != nil {
+		return 0, fmt.Errorf("keeping the floor of %s/%s: %w", id.Owner, id.Name, err)
+	}
+	return floor, nil
+}
+
+func (o ReadOptions) request(owner, name string, floor uint64, wait time.Duration) request {
+	r := request{method: http.MethodGet, path: itemPath(owner, name), header: http.Header{}}
+	r.query = url.Values{"min": {strconv.FormatUint(max(floor, o.Min), 10)}, "wait": {wait.String()}}
+	if o.OlderOK {
+		r.query.Set("older", "ok")
+	}
+	if o.Have != 0 {
+		r.header.Set("If-None-Match", entityTag(o.Have))
+	}
+	return r
+}
+
+func entityTag(version uint64) string { return fmt.Sprintf(`"%d"`, version) }
+
+func (a answer) version(name string) (v Version, err error) {
+	number := func(header string) uint64 {
+		n, bad := strconv.ParseUint(a.header.Get(header), 10, 64)
+		if bad != nil {
+			err = fmt.Errorf("the device's answer has no valid %s", header)
+		}
+		return n
+	}
+	v = Version{
+		Owner: a.header.Get(schema.HeaderOwner), Name: name, Version: number(schema.HeaderVersion),
+		Age:       time.Duration(number(schema.HeaderAge)) * time.Millisecond,
+		Checked:   time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
+		Unchanged: a.status == http.StatusNotModified,
+	}
+	if a.status == http.StatusOK {
+		v.Body, v.Type = a.body, a.header.Get("Content-Type")
+	}
+	if a.header.Get(schema.HeaderSupersededBy) != "" {
+		v.SupersededBy = number(schema.HeaderSupersededBy)
+	}
+	if place, bad := schema.ParsePlace(a.header.Get(schema.HeaderPlace)); bad == nil {
+		v.Place = &place
+	}
+	return v, err
+}

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// Kinds of Event.
+const (
+	EventVersion = schema.EventVersion
+	EventDeleted = schema.EventDeleted
+	EventReset   = schema.EventReset // changes were missed, as when the device restarts: list again
+	EventLost    = "lost"            // the device has stopped answering; Watch keeps trying
+)
+
+// Event is news from Watch.
+type Event struct {
+	Kind   string `json:"event"`
+	Cursor string `json:"cursor"` // a later Watch can go on from here
+	*Item         // of a version or deletion
+}
+
+// Watch gives versions and deletions as the device learns of them, until ctx ends or it gives an error.
+// With a Listing's Cursor nothing falls between the two; with none it starts now.
+// It reconnects by itself, unless the device did not answer in the first place.
+func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		w := watcher{cursor, yield}
+		if cursor == "" {
+			for page, err := range c.List(ctx, Query{Limit: 1}) {
+				if w.cursor = page.Cursor; err != nil {
+					yield(Event{}, err)
+					return
+				}
+			}
+		}
+		for first := true; first || pause(ctx); first = false {
+			query := filter.query()
+			query.Set("since", w.cursor)
+			stream, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
+			if err == nil && (!w.relay(stream) || ctx.Err() != nil || !yield(Event{Kind: EventLost, Cursor: w.cursor}, nil)) {
+				return
+			}
+			if err != nil && ctx.Err() == nil && (first || !errors.Is(err, ErrNoAnswer)) {
+				yield(Event{}, err)
+				return
+			}
+		}
+	}
+}
+
+type watcher struct {
+	cursor string
+	yield  func(Event, error) bool
+}
+
+// relay passes on server-sent events until the stream ends, and reports whether more are wanted.
+func (w *watcher) relay(stream io.ReadCloser) bool {
+	defer stream.Close()
+	fields := map[string]string{}
+	for lines := bufio.NewScanner(stream); lines.Scan(); {
+		if name, value, ok := strings.Cut(lines.Text(), ": "); ok {
+			fields[name] = value
+		}
+		if lines.Text() != "" || fields["event"] == "" {
+			continue
+		}
+		event := Event{Kind: fields["event"], Cursor: fields["id"]}
+		if event.Kind != EventReset {
+			if err := json.Unmarshal([]byte(fields["data"]), &event.Item); err != nil {
+				w.yield(Event{}, err)
+				return false
+			}
+		}
+		clear(fields)
+		if w.cursor = event.Cursor; !w.yield(event, nil) {
+			return false
+		}
+	}
+	return true
+}

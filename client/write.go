@@ -1,0 +1,155 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync/atomic"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+// DefaultSettle is how long an unconfirmed write is repeated unless WriteOptions say otherwise.
+const DefaultSettle = 20 * time.Second
+
+// WriteOptions adjust Put and Delete.
+type WriteOptions struct {
+	Type           string        // the body's content type
+	Place          *Place        // that the item is about
+	IfVersion      uint64        // writes only over this version
+	IfAbsent       bool          // writes only if the item does not exist
+	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
+	Wait           time.Duration // for a second device, on each try; 5 s if 0
+	Settle         time.Duration // how long an unconfirmed write is repeated; DefaultSettle if 0, not at all if NoWait
+	IdempotencyKey string        // of an unconfirmed write, to go on settling it; a new one if empty
+}
+
+// Written is the outcome of a write that did not fail.
+type Written struct {
+	Owner   string       `json:"owner"`
+	Name    string       `json:"name"`
+	Version uint64       `json:"version,omitempty"` // set if it is saved on two devices
+	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it is on this device only
+}
+
+// Put saves a version of one of the device's own items.
+//
+// ErrUnconfirmed means that the write may or may not be saved, and that repeating
+// it did not tell; the Error has the key to go on with. If Written has a Version,
+// the write is saved and only its floor was not kept. After any other error it will never appear.
+func (c *Client) Put(ctx context.Context, name string, body []byte, options WriteOptions) (Written, error) {
+	return c.write(ctx, http.MethodPut, name, body, options)
+}
+
+// Delete saves a deletion, as Put saves a body.
+func (c *Client) Delete(ctx context.Context, name string, options WriteOptions) (Written, error) {
+	return c.write(ctx, http.MethodDelete, name, nil, options)
+}
+
+func (c *Client) write(ctx context.Context, method, name string, body []byte, options WriteOptions) (Written, error) {
+	device, err := c.device(ctx)
+	if err != nil {
+		return Written{}, err
+	}
+	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, rand.Text())
+	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
+	written := Written{Owner: device.name, Name: name}
+	a, err := c.settle(ctx, options.request(method, itemPath(device.name, name)), body, options)
+	switch {
+	case err != nil:
+		c.known.Store(nil)
+		return written, err
+	case a.status == http.StatusAccepted:
+		return written, a.decode(&written.Queued)
+	}
+	if err := a.decode(&written); err != nil {
+		return written, err
+	}
+	_, err = c.raiseFloor(ItemID{a.header.Get(schema.HeaderIncident), written.Owner, name}, written.Version)
+	return written, err
+}
+
+func (o WriteOptions) request(method, path string) request {
+	r := request{method: method, path: path, header: http.Header{}, query: url.Values{"wait": {effectiveWait(o.Wait).String()}}}
+	r.header.Set(schema.HeaderIdempotency, o.IdempotencyKey)
+	if o.Type != "" {
+		r.header.Set("Content-Type", o.Type)
+	}
+	if o.Place != nil {
+		r.header.Set(schema.HeaderPlace, o.Place.String())
+	}
+	if o.IfVersion != 0 {
+		r.header.Set("If-Match", entityTag(o.IfVersion))
+	}
+	if o.IfAbsent {
+		r.header.Set("If-None-Match", "*")
+	}
+	if o.Queue {
+		r.query.Set("queue", "ok")
+	}
+	return r
+}
+
+// settle sends a write until its outcome is known. Once a try has left it in doubt, only
+// success ends the doubt: a device that has lost its disk cannot vouch for "not saved".
+func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions) (answer, error) {
+	giveUp := time.Now().Add(cmp.Or(options.Settle, DefaultSettle))
+	var connected atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	for inDoubt := false; ; inDoubt = true {
+		r.body = bytes.NewReader(body)
+		a, err := c.exchange(ctx, r, effectiveWait(options.Wait))
+		if err == nil {
+			if err = a.failure(); err == nil {
+				return a, nil
+			}
+		}
+		refusal, answered := errors.AsType[*Error](err)
+		unknown := errors.Is(err, ErrUnconfirmed) || a.status == http.StatusInternalServerError || !answered && connected.Load()
+		if !inDoubt && !unknown {
+			return a, err
+		}
+		doubt := &Error{Kind: ErrUnconfirmed, IdempotencyKey: options.IdempotencyKey, Status: a.status, Detail: "This write may or may not be saved."}
+		if errors.Is(err, ErrUnconfirmed) && refusal.Reason == "superseded" {
+			doubt.Reason, doubt.Detail = refusal.Reason, refusal.Detail
+			return a, doubt
+		}
+		if !errors.Is(err, ErrUnconfirmed) {
+			doubt.Detail += fmt.Sprintf(" Its last try ended in: %v", err)
+		}
+		hopeless := answered && a.status < http.StatusInternalServerError && refusal.Kind != schema.Busy
+		if hopeless || time.Now().After(giveUp) || !pause(ctx) {
+			return a, doubt
+		}
+	}
+}
+
+// Outbox lists the writes that are on this device only, oldest first.
+func (c *Client) Outbox(ctx context.Context) ([]QueuedWrite, error) {
+	var outbox schema.Outbox
+	err := c.call(ctx, http.MethodGet, "/v1/outbox", nil, &outbox)
+	return outbox.Writes, err
+}
+
+// QueuedBody returns the body of a write in the outbox.
+func (c *Client) QueuedBody(ctx context.Context, id uint64) ([]byte, error) {
+	a, err := c.exchange(ctx, request{method: http.MethodGet, path: queuedPath(id)}, 0)
+	if err = cmp.Or(err, a.failure()); err != nil {
+		return nil, err
+	}
+	return a.body, nil
+}
+
+// Discard removes a write from the outbox. A try that is under way may still be saved.
+func (c *Client) Discard(ctx context.Context, id uint64) error {
+	return c.call(ctx, http.MethodDelete, queuedPath(id), nil, nil)
+}
+
+func queuedPath(id uint64) string { return fmt.Sprintf("/v1/outbox/%d", id) }

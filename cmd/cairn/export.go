@@ -1,0 +1,130 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/node"
+)
+
+type exportOptions struct {
+	stoppedDevice
+	filter client.Filter
+}
+
+func init() {
+	var o exportOptions
+	command := addClientCommand(&cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write the device's signed versions to a file",
+		Long: `Writes the current versions and deletions that the device holds to FILE, which
+must be new, or to standard output. The file is signed but not encrypted.`,
+		Example: "  cairn export shift1.cairn\n  cairn export shift1.cairn --identity ada.id --data cairn-data",
+		Args:    cobra.MaximumNArgs(1),
+	}, o.run)
+	command.Flags().StringVar(&o.filter.Prefix, "prefix", "", "only items whose names start so")
+	command.Flags().StringVar(&o.filter.Owner, "owner", "", "only this `device`'s items")
+	o.addFlags(command)
+}
+
+func (o *exportOptions) run(s *session, args []string) (err error) {
+	if _, err := os.Stat(o.dataDir); o.dataDir != "" && err != nil {
+		return badInput(fmt.Errorf("--data: %w", err))
+	}
+	var versions int
+	path := cmp.Or(strings.Join(args, ""), "-")
+	if path != "-" {
+		versions, err = o.exportToFile(s, path)
+	} else if isTerminal(s.rawOut) {
+		return badInput(errors.New("name a FILE, or send the output to a pipe"))
+	} else {
+		s.out = s.log // the file has the output to itself
+		versions, err = o.export(s, s.rawOut)
+	}
+	if err != nil {
+		return err
+	}
+	return s.report(map[string]any{"file": path, "versions": versions}, "Exported %s to %s", formatCount(versions, "version"), path)
+}
+
+// exportToFile leaves no file unless it is whole and on the disk, which may be a stick about to be pulled.
+func (o *exportOptions) exportToFile(s *session, path string) (versions int, err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return 0, badInput(err)
+	}
+	versions, err = o.export(s, file)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, errors.Join(err, os.Remove(path))
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return 0, err
+	}
+	return versions, errors.Join(folder.Sync(), folder.Close())
+}
+
+// export reads the file as it goes by, since only its last record shows that it is whole.
+func (o *exportOptions) export(s *session, out io.Writer) (versions int, err error) {
+	source, sink := io.Pipe()
+	produced := make(chan error)
+	var left []string
+	go func() {
+		var err error
+		left, err = o.produce(s, sink)
+		sink.CloseWithError(err)
+		produced <- err
+	}()
+	metered, stop := s.meter(source, "Exported")
+	buffered := bufio.NewWriter(out)
+	versions, err = archive.Count(io.TeeReader(metered, buffered))
+	source.CloseWithError(err)
+	err = cmp.Or(<-produced, err, buffered.Flush())
+	stop()
+	for _, sentence := range left {
+		fmt.Fprintln(s.log, sentence)
+	}
+	return versions, err
+}
+
+// produce writes the file, and returns a sentence for each thing that it lacks.
+func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err error) {
+	var items, held, queued int
+	if o.dataDir != "" {
+		err = o.open(func(device *node.Device) error {
+			if o.filter.Owner == client.Me {
+				o.filter.Owner = device.Identity().Device
+			}
+			status := device.Status()
+			items, held = status.Items, status.Copies
+			_, err := archive.Export(file, device, o.filter.Prefix, o.filter.Owner)
+			return err
+		})
+		if err == nil {
+			queued, err = o.countQueued()
+		}
+	} else {
+		var status client.Status
+		if status, err = s.Status(s.ctx); err == nil {
+			items, held, queued = status.Storage.Items, status.Storage.Copies, status.Storage.Queued
+			err = s.Export(s.ctx, file, o.filter)
+		}
+	}
+	if err == nil && held < items {
+		left = append(left, fmt.Sprintf("The device holds %d of the %d items in its catalog, and exports only those; \"cairn keep\" fetches more.", held, items))
+	}
+	if err == nil && queued > 0 {
+		left = append(left, fmt.Sprintf("NOT in the file: %s in the outbox, still unsaved.", formatCount(queued, "write")))
+	}
+	return left, err
+}

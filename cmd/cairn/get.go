@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+)
+
+type getOptions struct {
+	client.ReadOptions
+	wait waitFlag
+	file string
+}
+
+func init() {
+	o := getOptions{wait: waitFlag(schema.DefaultWait)}
+	command := addClientCommand(&cobra.Command{
+		Use:   "get OWNER/NAME",
+		Short: "Print an item's body",
+		Long: `Prints an item's body, and its owner, version and age on stderr. It never gives
+a version below one that you have seen before, on this device or another.`,
+		Example: "  cairn get ada/block7/victims\n  cairn get base/maps/block7.png --older --out block7.png",
+		Args:    cobra.ExactArgs(1),
+	}, o.run)
+	flags := command.Flags()
+	flags.Var(&o.wait, "wait", "how long to wait for the radio; 0 asks this device alone")
+	flags.BoolVar(&o.OlderOK, "older", false, "accept this device's last version if the newer one is out of reach")
+	flags.Uint64Var(&o.Min, "min", 0, "accept nothing below this `version`")
+	flags.Uint64Var(&o.Have, "have", 0, "print no body if the item is still at this `version`")
+	flags.StringVarP(&o.file, "out", "o", "", "write the body to this `file`, which a failed read leaves alone")
+}
+
+func (o *getOptions) run(s *session, args []string) error {
+	owner, name, _ := strings.Cut(args[0], "/")
+	if owner == "" || name == "" {
+		return badInput(fmt.Errorf("an item is OWNER/NAME, such as me/%s; \"cairn ls\" lists them", cmp.Or(owner, name, "note")))
+	}
+	o.Wait = o.wait.option()
+	stop := s.waiting("Waiting for " + args[0])
+	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
+	stop()
+	if err != nil && !errors.Is(err, client.ErrDeleted) {
+		return o.advise(s, args[0], s.failedOn(owner, name, err))
+	}
+	if s.asJSON {
+		if err := printJSON(s.out, versionJSON(got, err != nil)); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%s/%s was %w by its owner: %s", got.Owner, name, client.ErrDeleted, describeVersion(got))
+	}
+	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
+	switch {
+	case got.Unchanged:
+		return nil
+	case o.file != "":
+		return os.WriteFile(o.file, got.Body, 0o666)
+	case s.asJSON:
+		return nil
+	}
+	return printBody(s.rawOut, got.Body)
+}
+
+// advise adds what to try next to a failed read.
+func (o *getOptions) advise(s *session, asked string, err error) error {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if ok && refusal.Reason == "only-older" && !o.OlderOK {
+		return fmt.Errorf("%w\n--older accepts it", err)
+	}
+	if ok && refusal.Reason == "unknown-item" {
+		for page := range s.List(s.ctx, client.Query{Filter: client.Filter{Prefix: asked}, Limit: 1}) {
+			if len(page.Items) > 0 && page.Items[0].Name == asked {
+				return fmt.Errorf("%w\nThe owner comes first: did you mean %s/%s?", err, page.Items[0].Owner, asked)
+			}
+		}
+	}
+	return err
+}
+
+func describeVersion(v client.Version) string {
+	text := fmt.Sprintf("version %d, age %s, checked %s ago", v.Version, formatAge(v.Age.Milliseconds()), formatAge(v.Checked.Milliseconds()))
+	if v.SupersededBy != 0 {
+		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
+	}
+	if v.Unchanged {
+		text += "; unchanged"
+	}
+	return text
+}
+
+func versionJSON(v client.Version, deleted bool) map[string]any {
+	fields := map[string]any{
+		"owner": v.Owner, "name": v.Name, "version": v.Version, "age_ms": v.Age.Milliseconds(), "checked_ms": v.Checked.Milliseconds(),
+		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy,
+	}
+	if !deleted && !v.Unchanged {
+		fields["type"], fields["bytes"], fields["base64"] = v.Type, len(v.Body), v.Body
+		if utf8.Valid(v.Body) {
+			fields["text"] = string(v.Body)
+		}
+	}
+	return fields
+}

@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/node"
+)
+
+func init() {
+	var stopped stoppedDevice
+	command := addClientCommand(&cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Give the device the versions in an exported file",
+		Long: `Checks the signature of each version in FILE, or standard input, and gives the
+device those that it lacks. Importing twice is harmless. It exits 1 if any is refused.`,
+		Example: "  cairn import maps.cairn\n  cairn import maps.cairn --identity ada.id --data cairn-data",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(s *session, args []string) error {
+		imported, err := s.importFile(stopped, cmp.Or(strings.Join(args, ""), "-"))
+		if errors.Is(err, archive.ErrBadFile) {
+			return badInput(err)
+		} else if err != nil {
+			return err
+		}
+		err = s.report(imported, "Imported %s; %d already known, %d refused", formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
+		if imported.Refused > 0 {
+			return fmt.Errorf("refused %s, such as:\n%s", formatCount(imported.Refused, "version"), strings.Join(imported.Reasons, "\n"))
+		}
+		return err
+	})
+	stopped.addFlags(command)
+}
+
+func (s *session) importFile(stopped stoppedDevice, path string) (imported client.Imported, err error) {
+	var source io.Reader
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return imported, badInput(err)
+		}
+		defer file.Close()
+		if info, err := file.Stat(); err == nil && info.IsDir() {
+			return imported, badInput(fmt.Errorf("%s is a folder: \"cairn put NAME %[1]s\" saves its files", path))
+		}
+		source = file
+	} else if isTerminal(s.in) {
+		return imported, badInput(errors.New("name a FILE that \"cairn export\" wrote"))
+	} else {
+		source = s.input()
+	}
+	metered, stop := s.meter(source, "Read")
+	defer stop()
+	if stopped.dataDir == "" {
+		return s.Import(s.ctx, metered)
+	}
+	err = stopped.open(func(device *node.Device) (err error) {
+		imported, err = archive.Import(metered, device)
+		return err
+	})
+	return imported, err
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+)
+
+const behindWarning = "This device's catalog is behind, so there may be items and versions that it has not heard of."
+
+// The name goes last, so that rows line up without waiting for the last page.
+const listRow = "%16v  %6v  %8s  %8s  %-5s  %s\n"
+
+func init() {
+	var query client.Query
+	command := addClientCommand(&cobra.Command{
+		Use:   "ls [PREFIX]",
+		Short: "List the catalog",
+		Long: `Lists the items whose names start with PREFIX, whoever owns them. CHECKED is how
+long ago this device was known to be level with the owner.`,
+		Example: "  cairn ls block7/\n  cairn ls --near me --search hazard\n  cairn ls --owner me",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(s *session, args []string) error {
+		if query.Prefix = strings.Join(args, ""); query.Limit < 0 {
+			return badInput(errors.New("--limit cannot be negative"))
+		}
+		return s.list(query)
+	})
+	flags := command.Flags()
+	flags.StringVar(&query.Owner, "owner", "", "only this `device`'s items; \"me\" is the one asked")
+	flags.StringVar(&query.Search, "search", "", "only names that contain this `text`, in any case")
+	flags.BoolVar(&query.HeldOnly, "held", false, "only items whose bytes are on this device")
+	flags.StringVar(&query.Near, "near", "", "only items about places near `LAT,LON`, or \"me\"")
+	flags.Float64Var(&query.WithinM, "within", 0, "how near, in `metres` (default 250)")
+	flags.IntVar(&query.Limit, "limit", 0, "list at most this many")
+}
+
+func (s *session) list(query client.Query) error {
+	var count atomic.Int64
+	stop := func() {}
+	if s.asJSON || !isTerminal(s.rawOut) {
+		stop = showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d items", count.Load()) })
+	}
+	defer stop()
+	all := client.Listing{Items: []client.Item{}}
+	rows := bufio.NewWriter(s.rawOut)
+	for page, err := range s.List(s.ctx, query) {
+		if err != nil {
+			return err
+		}
+		if s.asJSON {
+			all.Items = append(all.Items, page.Items...)
+		} else if err := printRows(rows, page.Items, count.Load() == 0); err != nil {
+			return err
+		}
+		count.Add(int64(len(page.Items)))
+		all.Behind, all.Cursor, all.Next = all.Behind || page.Behind, page.Cursor, page.Next
+	}
+	if stop(); all.Behind {
+		fmt.Fprintln(s.log, behindWarning)
+	}
+	if s.asJSON {
+		return printJSON(s.out, all)
+	}
+	if count.Load() == 0 {
+		s.explainEmptyList(query)
+	}
+	return nil
+}
+
+func printRows(out *bufio.Writer, items []client.Item, withHeading bool) error {
+	if withHeading && len(items) > 0 {
+		fmt.Fprintf(out, listRow, "VERSION", "BYTES", "AGE", "CHECKED", "HERE", "ITEM")
+	}
+	for _, it := range items {
+		here := "no"
+		if it.Held {
+			here = "yes"
+		} else if it.HeldVersion != 0 {
+			here = "older"
+		}
+		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatAge(it.AgeMs), formatAge(it.CheckedMs), here, asText(it.Owner+"/"+it.Name))
+	}
+	return out.Flush()
+}
+
+// explainEmptyList catches a prefix that starts with an owner, as get's argument does.
+func (s *session) explainEmptyList(query client.Query) {
+	io.WriteString(s.log, "This device knows of no such item.\n")
+	if query.Owner != "" {
+		return
+	}
+	query.Owner, query.Prefix, _ = strings.Cut(query.Prefix, "/")
+	query.Limit = 1
+	for page := range s.List(s.ctx, query) {
+		if len(page.Items) > 0 && query.Owner != "" {
+			fmt.Fprintf(s.log, "PREFIX is the start of a name, without the owner: try cairn ls --owner %s %s\n", query.Owner, query.Prefix)
+		}
+	}
+}

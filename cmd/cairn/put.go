@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+type putOptions struct {
+	writeFlags
+	place string
+}
+
+func init() {
+	var o putOptions
+	command := addClientCommand(&cobra.Command{
+		Use:   "put NAME [FILE | FOLDER]",
+		Short: "Save an item of this device, or a folder of them",
+		Long: `Saves FILE, or standard input, as this device's item NAME. It is saved once two
+devices have it. A FOLDER's files become NAME/PATH; unchanged ones are skipped.`,
+		Example: `  echo 'two people, cellar' | cairn put block7/victims --place here --queue
+  cairn put maps ./maps`,
+		Args: cobra.RangeArgs(1, 2),
+	}, o.run)
+	flags := command.Flags()
+	o.add(flags)
+	flags.StringVar(&o.Type, "type", "", "the content `type` (default: by the file's extension or first bytes)")
+	flags.StringVar(&o.place, "place", "", "the place that it is about: `LAT,LON`, or \"here\"")
+	flags.BoolVar(&o.IfAbsent, "if-absent", false, "write only if there is no such item")
+	command.MarkFlagsMutuallyExclusive("if-absent", "if-version")
+}
+
+func (o *putOptions) run(s *session, args []string) error {
+	name, err := s.ownName(args[0])
+	if err != nil {
+		return err
+	}
+	if err := o.settleContent(s); err != nil {
+		return err
+	}
+	file := "-"
+	if len(args) == 2 {
+		file = args[1]
+	}
+	if info, err := os.Stat(file); err == nil && info.IsDir() {
+		return o.putFolder(s, name, file)
+	}
+	if err := item.CheckName(name); err != nil {
+		return badInput(err)
+	}
+	body, err := readBodyArgument(s, args[0], file)
+	if err != nil {
+		return badInput(err)
+	}
+	stop := s.waiting("Saving " + name)
+	written, err := s.Put(s.ctx, name, body, o.optionsFor(name, file, body))
+	stop()
+	return s.reportWrite("Saved", written, err)
+}
+
+// settleContent checks --type and turns --place into degrees.
+func (o *putOptions) settleContent(s *session) error {
+	if err := item.CheckType(o.Type); err != nil {
+		return badInput(err)
+	}
+	switch o.place {
+	case "":
+		return nil
+	case "here":
+		status, err := s.Status(s.ctx)
+		if o.Place = status.Place; err == nil && o.Place == nil {
+			return fmt.Errorf("%s has no position; give --place LAT,LON", status.Device)
+		}
+		return err
+	}
+	place, err := schema.ParsePlace(o.place)
+	if err != nil {
+		return badInput(fmt.Errorf("--place %w", err))
+	}
+	o.Place = &place
+	return nil
+}
+
+func (o *putOptions) optionsFor(name, file string, body []byte) client.WriteOptions {
+	options := o.options()
+	options.Type = cmp.Or(o.Type, mime.TypeByExtension(filepath.Ext(file)), mime.TypeByExtension(filepath.Ext(name)), http.DetectContentType(body))
+	return options
+}
+
+func readBodyArgument(s *session, name, file string) ([]byte, error) {
+	if file != "-" {
+		return readBodyFile(file)
+	}
+	// "cairn put map.png" is an easy slip, and must not blank the item.
+	_, missing := os.Stat(name)
+	slip := fmt.Errorf("the item's name comes first, then the file: cairn put %s %[1]s", name)
+	if isTerminal(s.in) {
+		if missing == nil {
+			return nil, slip
+		}
+		fmt.Fprintln(s.log, "Type the body, and end it with Ctrl-D.")
+	}
+	body, err := readBody(s.input(), "the input")
+	if err == nil && len(body) == 0 && missing == nil {
+		return nil, slip
+	}
+	return body, err
+}
+
+func readBodyFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readBody(file, path)
+}
+
+func readBody(r io.Reader, what string) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(r, item.MaxBodyBytes+1))
+	if len(body) > item.MaxBodyBytes {
+		return nil, fmt.Errorf("%s is too large: an item holds up to %d bytes, so shrink it or cut it into tiles", what, item.MaxBodyBytes)
+	}
+	return body, err
+}

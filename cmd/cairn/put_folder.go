@@ -1,0 +1,160 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/item"
+)
+
+// folderWrites is how many small files are saved at once, which hides the radio's round trips.
+// Large ones go in fewer, so that each is across the air within its wait.
+const (
+	folderWrites    = 8
+	folderBodyBytes = 2 * item.MaxBodyBytes
+)
+
+// folderFile is one file of a folder, and what became of it.
+type folderFile struct {
+	client.Written
+	File    string `json:"file"`
+	Outcome string `json:"outcome"` // saved, unchanged, queued, failed or not-tried
+	Error   string `json:"error,omitempty"`
+	bytes   int
+}
+
+func (o *putOptions) putFolder(s *session, prefix, folder string) error {
+	if o.IfVersion != 0 || o.IdempotencyKey != "" {
+		return badInput(errors.New("--if-version and --key are for one item, not a folder"))
+	}
+	if prefix != "" && !strings.HasSuffix(prefix, "/") {
+		prefix += "/"
+	}
+	files, err := listFolder(s, prefix, folder)
+	if err != nil {
+		return badInput(fmt.Errorf("nothing was saved:\n%w", err))
+	}
+	failure := o.saveFiles(s, files)
+	counts := map[string]int{}
+	for _, f := range files {
+		counts[f.Outcome]++
+		if !s.asJSON && (f.Outcome == "saved" || f.Outcome == "queued") {
+			fmt.Fprintln(s.out, describeWrite("Saved", f.Written))
+		}
+	}
+	if s.asJSON {
+		failure = errors.Join(failure, printJSON(s.out, map[string]any{"files": files}))
+	}
+	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d queued, %d left.\n",
+		formatCount(len(files), "file"), counts["saved"], counts["unchanged"], counts["queued"], counts["failed"]+counts["not-tried"])
+	if failure != nil {
+		return fmt.Errorf("%w\nRepeat the command to go on from there", failure)
+	}
+	return nil
+}
+
+// listFolder checks every file before any is saved.
+func listFolder(s *session, prefix, folder string) (files []*folderFile, _ error) {
+	var problems []error
+	err := fs.WalkDir(os.DirFS(folder), ".", func(path string, entry fs.DirEntry, err error) error {
+		file := filepath.Join(folder, path)
+		if err != nil || path == "." {
+			return err
+		}
+		if strings.HasPrefix(entry.Name(), ".") {
+			if fmt.Fprintf(s.log, "Skipped %s, which is hidden.\n", file); entry.IsDir() {
+				return fs.SkipDir
+			}
+			return nil
+		}
+		if entry.IsDir() {
+			return nil
+		}
+		if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {
+			fmt.Fprintf(s.log, "Skipped %s, which is neither a file nor a link to one.\n", file)
+			return nil
+		}
+		body, err := readBodyFile(file)
+		if bad := item.CheckName(prefix + path); bad != nil {
+			err = fmt.Errorf("%q: %w", file, bad)
+		}
+		problems = append(problems, err)
+		files = append(files, &folderFile{Written: client.Written{Name: prefix + path}, File: file, Outcome: "not-tried", bytes: len(body)})
+		return s.ctx.Err()
+	})
+	if err == nil && len(files) == 0 {
+		err = fmt.Errorf("%s has no files", folder)
+	}
+	return files, errors.Join(append(problems, err)...)
+}
+
+// saveFiles starts no further file after a failure, and lets those under way finish.
+func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
+	var done atomic.Int64
+	defer showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d of %d files", done.Load(), len(files)) })()
+	queued, err := s.Outbox(s.ctx)
+	if err != nil {
+		return err
+	}
+	writes, failed := errgroup.WithContext(s.ctx)
+	room := semaphore.NewWeighted(folderBodyBytes)
+	for _, f := range files {
+		share := int64(max(f.bytes, folderBodyBytes/folderWrites))
+		if room.Acquire(failed, share) != nil {
+			break
+		}
+		writes.Go(func() error {
+			if err := o.saveFile(s, f, queued); err != nil {
+				f.Outcome, f.Error = "failed", err.Error()
+				return fmt.Errorf("%s: %w", f.File, err)
+			}
+			done.Add(1)
+			room.Release(share)
+			return nil
+		})
+	}
+	return cmp.Or(writes.Wait(), s.ctx.Err())
+}
+
+func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedWrite) error {
+	body, err := readBodyFile(f.File)
+	if err != nil {
+		return err
+	}
+	options := o.optionsFor(f.Name, f.File, body)
+	// A write in the outbox would replace the saved version, however equal that is.
+	if !slices.ContainsFunc(queued, func(q client.QueuedWrite) bool { return q.Name == f.Name }) {
+		old, err := s.Get(s.ctx, client.Me, f.Name, client.ReadOptions{Wait: client.NoWait})
+		if err == nil && bytes.Equal(old.Body, body) && old.Type == options.Type && samePlace(old.Place, options.Place) {
+			f.Owner, f.Version, f.Outcome = old.Owner, old.Version, "unchanged"
+			return nil
+		}
+	}
+	written, err := s.Put(s.ctx, f.Name, body, options)
+	if err != nil {
+		return err
+	}
+	if f.Written, f.Outcome = written, "saved"; written.Queued != nil {
+		f.Outcome = "queued"
+	}
+	return nil
+}
+
+func samePlace(a, b *client.Place) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return item.PlaceAt(a.Lat, a.Lon) == item.PlaceAt(b.Lat, b.Lon)
+}

@@ -1,0 +1,30 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/internal/item"
+)
+
+func init() {
+	var flags writeFlags
+	command := addClientCommand(&cobra.Command{
+		Use:   "rm NAME",
+		Short: "Delete one of this device's items",
+		Long:  "Saves a deletion on two devices. Every device that learns of it erases the item's bytes.",
+		Args:  cobra.ExactArgs(1),
+	}, func(s *session, args []string) error {
+		name, err := s.ownName(args[0])
+		if err != nil {
+			return err
+		}
+		if err := item.CheckName(name); err != nil {
+			return badInput(err)
+		}
+		stop := s.waiting("Saving the deletion of " + name)
+		written, err := s.Delete(s.ctx, name, flags.options())
+		stop()
+		return s.reportWrite("Deleted", written, err)
+	})
+	flags.add(command.Flags())
+}

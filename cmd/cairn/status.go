@@ -1,0 +1,81 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+)
+
+func init() {
+	addClientCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the device's group, neighbours, storage and risks",
+		Args:  cobra.NoArgs,
+	}, func(s *session, _ []string) error {
+		status, err := s.Status(s.ctx)
+		if err != nil {
+			return err
+		}
+		if s.asJSON {
+			return printJSON(s.out, status)
+		}
+		table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
+		printDevice(table, status)
+		printNeighbours(table, status.Neighbours)
+		return table.Flush()
+	})
+}
+
+func printDevice(out io.Writer, status client.Status) {
+	row := func(label, format string, args ...any) { fmt.Fprintf(out, label+"\t"+format+"\n", args...) }
+	storage, catalog, position := status.Storage, "level with its neighbours'", "none"
+	if status.Behind {
+		catalog = "BEHIND: it may lack news"
+	}
+	if status.Place != nil {
+		position = status.Place.String()
+	}
+	var airtime []string
+	for _, purpose := range slices.Sorted(maps.Keys(status.Airtime)) {
+		airtime = append(airtime, fmt.Sprintf("%s %.2f s", purpose, status.Airtime[purpose]))
+	}
+	row("device", "%s, of incident %s", status.Device, status.Incident)
+	row("hearing", "%s", status.Hearing)
+	row("group", "%s", strings.Join(status.Group, ", "))
+	row("position", "%s", position)
+	row("catalog", "%s, %s", formatCount(storage.Items, "item"), catalog)
+	row("holding", "%s, %s for others, %s of %s", formatCount(storage.Copies, "item"), formatCount(storage.Backups, "backup"),
+		formatBytes(storage.UsedBytes), formatBytes(storage.BudgetBytes))
+	row("outbox", "%s", formatCount(storage.Queued, "write"))
+	row("airtime", "%s", strings.Join(airtime, ", "))
+	for _, risk := range status.Risks {
+		row("RISK", "%s", risk)
+	}
+	for _, it := range status.Displaced {
+		row("displaced", "%s/%s, version %d", it.Owner, it.Name, it.Version)
+	}
+}
+
+func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
+	if len(neighbours) > 0 {
+		fmt.Fprintln(out, "\nNEIGHBOUR\tGROUP\tLINKED FOR\tQUALITY\tUP\tLASTS 5 MIN\tDISTANCE\tRELATIVE SPEED")
+	}
+	slices.SortFunc(neighbours, func(a, b client.Neighbour) int { return strings.Compare(a.Name, b.Name) })
+	for _, n := range neighbours {
+		group, movement := "other", "-\t-"
+		if n.Member {
+			group = "ours"
+		}
+		if n.Movement != nil {
+			movement = fmt.Sprintf("%.0f m\t%.1f m/s", n.Movement.DistanceM, n.Movement.RelativeSpeed)
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement)
+	}
+}

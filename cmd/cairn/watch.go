@@ -1,0 +1,52 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+)
+
+func init() {
+	var filter client.Filter
+	var since string
+	command := addClientCommand(&cobra.Command{
+		Use:   "watch [PREFIX]",
+		Short: "Print versions and deletions as the device learns of them",
+		Long:  "Prints a line for each version and deletion, until interrupted. It outlasts a restart of the device.",
+		Args:  cobra.MaximumNArgs(1),
+	}, func(s *session, args []string) error {
+		filter.Prefix = strings.Join(args, "")
+		if isTerminal(s.rawLog) {
+			fmt.Fprintln(s.log, "Watching; Ctrl-C ends it.")
+		}
+		for event, err := range s.Watch(s.ctx, filter, since) {
+			if err == nil {
+				err = s.printEvent(event)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	command.Flags().StringVar(&filter.Owner, "owner", "", "only this `device`'s items")
+	command.Flags().StringVar(&since, "since", "", "go on from the `cursor` of a listing or event, as --json gives it")
+}
+
+func (s *session) printEvent(event client.Event) (err error) {
+	switch {
+	case event.Kind == client.EventLost:
+		fmt.Fprintln(s.log, "The device has stopped answering; still trying.")
+	case s.asJSON:
+		err = json.NewEncoder(s.out).Encode(event)
+	case event.Item == nil:
+		_, err = fmt.Fprintln(s.out, "reset    changes may have been missed: list again")
+	default:
+		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s/%s\n", event.Kind, event.Version, event.Owner, event.Name)
+	}
+	return err
+}
