@@ -98,6 +98,9 @@ func readNotice(r *wire.Reader, now time.Duration) (v notice) {
 }
 
 func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	if !n.believes(from) {
+		return
+	}
 	covered := n.Links.Covered(from)
 	uncovered := n.Links.Good().Without(covered)
 	due := now + n.floodDelay(uncovered)
