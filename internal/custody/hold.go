@@ -131,7 +131,7 @@ func (k *Keeper) noticeDamage(now time.Duration) {
 		}
 		if k.owns(b.Index) {
 			k.Learned(now, b.Index)
-		} else {
+		} else if _, back := k.store.Body(b.Index, b.Version); !back {
 			k.remove(b) // the partner makes it good
 		}
 	}

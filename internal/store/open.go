@@ -40,7 +40,11 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 		return nil, err
 	}
 	found := s.replay(log)
-	if err := s.identify(format, found.header, files, newHeader(id, wall, random)); err != nil {
+	created := wall
+	if c := found.checkpoint; c != nil {
+		created = c.wall.Add(-c.now) // in case the header is lost: the bodies' names count from it
+	}
+	if err := s.identify(format, found.header, files, newHeader(id, created, random)); err != nil {
 		return nil, err
 	}
 

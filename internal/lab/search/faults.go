@@ -49,7 +49,7 @@ func (p *planner) drawFaults() {
 		p.play(p.Storm, device, scenario.DiskOK, scenario.AirOK, scenario.Unmute, scenario.Resume, scenario.Start)
 	}
 	if p.oneIn(50) {
-		p.play(p.Storm, pick(p, 0, p.devices-1), scenario.Kill) // an end of the chain
+		p.play(p.Storm, pick(p, 0, p.devices-1), scenario.Kill, scenario.Wipe) // an end of the chain is lost for good
 		p.Seconds = int((p.Storm + mourning) / time.Second)
 	}
 }
