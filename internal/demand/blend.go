@@ -9,13 +9,11 @@ const (
 	predictors = tallies + views*2*perSet
 )
 
-var (
+const (
 	// Weights follow the last so many of this device's reads.
-	blendMemory float32 = 200
+	blendMemory float32 = 100
 	// Every predictor keeps this much weight, so that it can come back when demand changes.
 	minWeight float32 = 0.001
-	// LongRate gives this share to what is read now, and the rest to the longest memories.
-	presentShare float32 = 0.5
 )
 
 // blend is the weight of each predictor, learned by online expectation-maximisation.
@@ -38,8 +36,9 @@ func setOf(view, level int) int { return tallies + (2*view+level)*perSet }
 // learn credits each predictor with its part in foretelling a read of this device.
 func (m *Model) learn(e *entry) {
 	b := &m.blend
+	m.course.read(&m.views[byPlace].clusters[e.cluster[byPlace]])
 	var part [predictors]float32
-	popularity := e.count[everyone]/m.unit[everyone] + priorReads
+	popularity := m.popularity(e)
 	part[everyone] = popularity
 	for k := own; k < tallies; k++ {
 		part[k] = e.count[k] / m.unit[k]
@@ -65,17 +64,9 @@ func (m *Model) learn(e *entry) {
 	}
 }
 
-func (m *Model) refresh(seconds float64) {
+// reweigh takes in the credit earned since the last refresh.
+func (m *Model) reweigh() {
 	b := &m.blend
-	var keep decay
-	keep.all = float32(math.Exp(-seconds / tallyMemory[everyone]))
-	for k := range keep.reads {
-		keep.reads[k] = float32(math.Exp(-seconds / spanMemory[k%spans]))
-	}
-	b.whole.items = float32(len(m.items))
-	b.whole.add(widen([circles]float32{float32(m.unfolded[Own]), float32(m.unfolded[Member]), float32(m.unfolded[Stranger])}))
-	b.whole.decay(&keep)
-
 	var sum float32
 	for k := range b.weight {
 		b.weight[k] = max(b.weight[k]+b.credit[k]/blendMemory, minWeight)
@@ -93,46 +84,49 @@ func (m *Model) refresh(seconds float64) {
 			b.scale[k] = 1 / (b.whole.reads[(k-tallies)%perSet] + 1)
 		}
 	}
+}
 
-	// A device that has read little is taken to read as its members do.
+// readRate returns this device's reads a second. One that has only just started is taken to read as its members do.
+func (m *Model) readRate() float32 {
 	const assumedSeconds = 10
-	readRate := float32((m.total[own] + assumedSeconds*m.total[pooled]/m.span[pooled]/float64(m.members)) / (m.span[own] + assumedSeconds))
-	var gain [2][predictors]float32
-	for k, w := range b.weight {
-		gain[0][k] = readRate * w * b.scale[k]
-		gain[1][k] += presentShare * gain[0][k]
-		longest := k
-		if k == burst {
-			longest = everyone
-		} else if k >= tallies {
-			longest = k - (k-tallies)%spans + spans - 1
-		}
-		gain[1][longest] += (1 - presentShare) * readRate * w * b.scale[longest]
+	perMember := m.total[pooled] / max(m.span[pooled], 1) / float64(m.members)
+	return float32((m.total[own] + assumedSeconds*perMember) / (m.span[own] + assumedSeconds))
+}
+
+// refresh folds the latest reads into the clusters, and works out what Rate multiplies by.
+func (m *Model) refresh(seconds float64) {
+	b := &m.blend
+	keep := decay{all: float32(math.Exp(-seconds / m.memory(everyone)))}
+	for k := range keep.reads {
+		keep.reads[k] = float32(math.Exp(-seconds / spanMemory[k%spans]))
 	}
-	for horizon, f := range [2]*forecast{&m.soon, &m.far} {
-		f.popularity = 1 / m.unit[everyone]
-		f.perCount[everyone] = gain[horizon][everyone]
-		for k := own; k < tallies; k++ {
-			f.perCount[k] = gain[horizon][k] / m.unit[k]
-		}
+	b.whole.items = float32(len(m.items))
+	b.whole.add(widen([circles]float32{float32(m.unfolded[Own]), float32(m.unfolded[Member]), float32(m.unfolded[Stranger])}))
+	b.whole.decay(&keep)
+	m.reweigh()
+
+	rate, ahead := m.readRate(), m.course.share()
+	var gain [predictors]float32
+	for k := range gain {
+		gain[k] = rate * (1 - ahead) * b.weight[k] * b.scale[k]
+	}
+	m.perRead, m.perBurst = 1/m.unit[everyone], 1/m.unit[burst]
+	m.perPopular, m.perCount[everyone] = rate*b.scale[everyone], gain[everyone]
+	for k := own; k < tallies; k++ {
+		m.perCount[k] = gain[k] / m.unit[k]
 	}
 	for v := range m.views {
 		view := &m.views[v]
 		view.fold(&keep)
-		for c := range view.clusters {
-			cluster := &view.clusters[c]
-			var lift [2]float32
-			for level, t := range [2]*traffic{&cluster.traffic, &view.zones[cluster.home]} {
-				var soon, far float32
-				for k, reads := range t.reads {
-					soon += reads * gain[0][setOf(v, level)+k]
-					far += reads * gain[1][setOf(v, level)+k]
-				}
-				mass := max(t.mass(), priorReads)
-				lift[0] += soon / mass
-				lift[1] += far / mass
+		for i := range view.clusters {
+			c := &view.clusters[i]
+			view.factors[i] = factors{
+				lift:     c.rate(gain[setOf(v, 0):]) + view.zones[c.home].rate(gain[setOf(v, 1):]),
+				perBurst: c.mass() / (jumpMargin * (c.reads[int(Stranger)*spans+burstSpan] + jumpReads)),
 			}
-			view.lift[c] = lift
 		}
+	}
+	if ahead > 0 {
+		m.course.spread(&m.views[byPlace], rate*ahead)
 	}
 }

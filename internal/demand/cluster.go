@@ -19,12 +19,12 @@ const (
 const maxClusters = 4096
 
 // cellMetres is the side of a patch of ground: about one building.
-var cellMetres = 64.0
+const cellMetres = 64.0
 
 // A cluster's reads are counted over each of these spans, in seconds.
-var spanMemory = [spans]float64{20, 120, 1200}
+var spanMemory = [spans]float64{20, burstSpan: burstMemory, 1200}
 
-const spans = 3
+const spans, burstSpan = 3, 1
 
 // traffic is the decayed reads of a set of items.
 type traffic struct {
@@ -47,12 +47,20 @@ type view struct {
 
 	// These are apart from clusters so that reads and estimates touch little memory.
 	unfolded [][circles]float32
-	lift     [][2]float32 // rate for each read of an item's popularity, soon and in the long run
+	factors  []factors
+}
+
+// factors are what a cluster contributes to its items' rates.
+type factors struct {
+	lift     float32 // the rate that each read of an item's popularity stands for
+	perBurst float32 // the popularity that each of its latest reads would stand for
 }
 
 type cluster struct {
 	traffic
 	home   uint16
+	centre point // of a patch of ground
+	placed bool
 	within []uint16 // the zones that its reads count towards, home first
 }
 
@@ -65,7 +73,7 @@ func newView() view {
 func (v *view) open(within []uint16) uint16 {
 	v.clusters = append(v.clusters, cluster{home: within[0], within: within})
 	v.unfolded = append(v.unfolded, [circles]float32{})
-	v.lift = append(v.lift, [2]float32{})
+	v.factors = append(v.factors, factors{})
 	return uint16(len(v.clusters) - 1)
 }
 
@@ -120,7 +128,20 @@ func (v *view) addByPlace(place item.Place) uint16 {
 	east, north := place.From(v.origin)
 	const row = 1 << 32
 	key := uint64(int64(math.Floor(north/cellMetres))*row + int64(math.Floor(east/cellMetres)))
-	return v.add(key, key, key-1, key+1, key-row-1, key-row, key-row+1, key+row-1, key+row, key+row+1)
+	c := v.add(key, key, key-1, key+1, key-row-1, key-row, key-row+1, key+row-1, key+row, key+row+1)
+	if c != 0 {
+		centre := func(metres float64) float32 { return float32((math.Floor(metres/cellMetres) + 0.5) * cellMetres) }
+		v.clusters[c].centre, v.clusters[c].placed = point{centre(east), centre(north)}, true
+	}
+	return c
+}
+
+// rate returns the rate that each read of an item's popularity stands for, given what each read of the set does.
+func (t *traffic) rate(gains []float32) (sum float32) {
+	for k, reads := range t.reads {
+		sum += reads * gains[k]
+	}
+	return sum / max(t.mass(), priorReads)
 }
 
 // decay is what is kept of each count at a refresh.
@@ -145,6 +166,7 @@ func (t *traffic) decay(keep *decay) {
 	t.all = flush(t.all * keep.all)
 }
 
+// widen turns reads by each Who into reads by each circle.
 func widen(byWho [circles]float32) [circles]float32 {
 	return [circles]float32{byWho[Own], byWho[Own] + byWho[Member], byWho[Own] + byWho[Member] + byWho[Stranger]}
 }

@@ -36,11 +36,23 @@ const (
 )
 
 // tallyMemory is the time constant of each kind of count, in seconds.
-var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 400, burst: 60}
+var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory}
 
-var (
+const (
 	// priorReads is how many reads every item is credited with before any is seen.
 	priorReads float32 = 0.3
+	// When the latest reads predict better than popularity does, demand is moving,
+	// and popularity is forgotten faster: by this much a second for each unit of
+	// their weight above calmUnrest, averaged over unrestMemory seconds.
+	unrestDecay, calmUnrest, unrestMemory = 0.04, 0.05, 200.0
+	// LongRate gives this share to popularity, since interest moves on.
+	popularShare = 0.15
+	// A longer pause counts as this long: nothing was heard in it that is newer than what is known.
+	maxPause = time.Minute
+	// burstMemory is the time constant, in seconds, of an item's latest reads. They show
+	// a jump only beyond jumpReads, and beyond jumpMargin times what popularity explains.
+	burstMemory           = 80
+	jumpReads, jumpMargin = 3, 1.3
 	// refreshEvery is how often clusters and weights catch up with the counts.
 	refreshEvery = 4 * time.Second
 )
@@ -53,29 +65,29 @@ type entry struct {
 
 // Model holds the estimates of one device. It is not safe for concurrent use.
 type Model struct {
-	items []entry
-	unit  [tallies]float32 // what one read adds to a count now
-	total [tallies]float64 // decayed sums over all items, in reads
-	span  [tallies]float64 // decayed seconds that they cover
-	views [views]view
-	blend blend
+	items  []entry
+	unit   [tallies]float32 // what one read adds to a count now
+	total  [tallies]float64 // decayed sums over all items, in reads
+	span   [tallies]float64 // decayed seconds that they cover
+	views  [views]view
+	blend  blend
+	course course
 
-	members   int
-	started   bool
-	last      time.Duration // of the latest refresh
-	unfolded  [circles]int  // reads since then, by Who
-	soon, far forecast
-}
+	members  int
+	unrest   float64
+	started  bool
+	last     time.Duration // of the latest refresh
+	unfolded [circles]int  // reads since then, by Who
 
-// forecast turns an item's counts into a rate.
-type forecast struct {
-	perCount   [tallies]float32
-	popularity float32 // turns the count of everyone's reads into reads
+	// These turn an item's counts into a rate.
+	perRead, perBurst float32 // reads for each unit of the long and the brief count of everyone's
+	perCount          [tallies]float32
+	perPopular        float32
 }
 
 // New returns a model that knows no items.
 func New() *Model {
-	m := &Model{blend: newBlend(), members: 1}
+	m := &Model{blend: newBlend(), members: 1, perRead: 1}
 	for k := range m.unit {
 		m.unit[k] = 1
 	}
@@ -120,14 +132,24 @@ func (m *Model) Tick(now time.Duration) {
 	if !m.started {
 		m.started, m.last = true, now
 	}
-	if now-m.last < refreshEvery {
+	// At first each second's reads add much to what is known.
+	if now-m.last < refreshEvery && m.span[everyone] > 5*refreshEvery.Seconds() || now <= m.last {
 		return
 	}
-	seconds := (now - m.last).Seconds()
+	seconds := min(now-m.last, maxPause).Seconds()
 	m.last = now
+	m.unrest += (float64(m.blend.weight[burst]) - m.unrest) * min(seconds/unrestMemory, 1)
 	m.decay(seconds)
 	m.refresh(seconds)
 	m.unfolded = [circles]int{}
+}
+
+// memory returns the present time constant of a kind of count.
+func (m *Model) memory(tally int) float64 {
+	if tally != everyone {
+		return tallyMemory[tally]
+	}
+	return 1 / (1/tallyMemory[everyone] + unrestDecay*max(m.unrest-calmUnrest, 0))
 }
 
 func (m *Model) decay(seconds float64) {
@@ -136,7 +158,7 @@ func (m *Model) decay(seconds float64) {
 	pooledReads := ownReads + float64(m.unfolded[Member])
 	all := pooledReads + float64(m.unfolded[Stranger])
 	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all} {
-		keep := math.Exp(-seconds / tallyMemory[k])
+		keep := math.Exp(-seconds / m.memory(k))
 		m.total[k] = (m.total[k] + reads) * keep
 		m.span[k] = (m.span[k] + seconds) * keep
 		unit := float64(m.unit[k]) / keep
@@ -159,15 +181,26 @@ func flush(count float32) float32 {
 }
 
 // Rate returns the reads a second that this device should expect of item i over the next few minutes.
-func (m *Model) Rate(i int) float32 { return m.rate(&m.items[i], &m.soon, 0) }
+func (m *Model) Rate(i int) float32 {
+	e := &m.items[i]
+	lift := m.perCount[everyone] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
+	return m.popularity(e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+}
 
 // LongRate is Rate for the next half hour or more.
-func (m *Model) LongRate(i int) float32 { return m.rate(&m.items[i], &m.far, 1) }
+func (m *Model) LongRate(i int) float32 {
+	return (1-popularShare)*m.Rate(i) + popularShare*m.popularity(&m.items[i])*m.perPopular
+}
 
-func (m *Model) rate(e *entry, f *forecast, horizon int) float32 {
-	lift := f.perCount[everyone] + m.views[byName].lift[e.cluster[byName]][horizon] + m.views[byPlace].lift[e.cluster[byPlace]][horizon]
-	return (e.count[everyone]*f.popularity+priorReads)*lift +
-		e.count[own]*f.perCount[own] + e.count[pooled]*f.perCount[pooled] + e.count[burst]*f.perCount[burst]
+// popularity is an item's long-run count of reads, unless its latest share of its
+// clusters' reads is higher than chance can explain: then that share counts at once.
+func (m *Model) popularity(e *entry) float32 {
+	usual := e.count[everyone]*m.perRead + priorReads
+	excess := e.count[burst]*m.perBurst - jumpReads
+	if excess <= 0 {
+		return usual
+	}
+	return max(usual, excess*min(m.views[byName].factors[e.cluster[byName]].perBurst, m.views[byPlace].factors[e.cluster[byPlace]].perBurst))
 }
 
 // OwnRate returns the reads a second of item i on this device lately.

@@ -17,7 +17,7 @@ import (
 // MaxMembers bounds a group, and so the work of everything that is shared within one.
 const MaxMembers = 64
 
-var (
+const (
 	// A neighbour with the same label becomes a member when it is this near, and
 	// stops being one when it has been further than the second for a while.
 	admitNear, dropNear = 0.35, 0.12

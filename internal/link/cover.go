@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A link becomes good at the first share of the best link's quality, and stops being so below the second.
+	// A link becomes good at the first share of par, and stops being so below the second.
 	goodQuality, poorQuality = 0.72, 0.55
 	// maxGood is the size of a Mask. Further good links get no slot until one is free.
 	maxGood = 128
@@ -66,9 +66,9 @@ type cover struct {
 	ofArrivals uint32 // goodSet.arrivals when mask was worked out
 }
 
-func (g *goodSet) update(l *Link, best float64) {
+func (g *goodSet) update(l *Link, par float64) {
 	c := &l.cover
-	switch quality := l.Quality() / best; {
+	switch quality := l.Quality() / par; {
 	case c.good && quality < poorQuality:
 		c.good = false
 	case !c.good && quality >= goodQuality && g.mask.Count() < maxGood:

@@ -51,11 +51,11 @@ func (c *curve) at(metres float64) float64 {
 
 func (c *curve) learn(metres, heard, trials float64) {
 	i, onward := pointAt(metres)
-	if onward > 0.5 {
-		i++
+	for j, share := range [2]float32{1 - onward, onward} {
+		point := min(i+j, curvePoints-1)
+		c.heard[point] += share * float32(heard)
+		c.trials[point] += share * float32(trials)
 	}
-	c.heard[i] += float32(heard)
-	c.trials[i] += float32(trials)
 }
 
 func (c *curve) tick(seconds float64) {

@@ -2,78 +2,100 @@ package link
 
 import (
 	"math"
-	"math/bits"
 	"time"
 
 	"example.com/cairn/internal/item"
 )
 
 const (
-	// Ages are banded by doubling: under 8 s, under 16 s, and so on.
-	firstBandSeconds = 8
-	ageBands         = 10
-	// Links are told apart by how close their ends have kept.
-	bondClasses = 4
+	// Every link's condition is noted this often, and its fate is then followed for this many steps.
+	stepSeconds = 15.0
+	followSteps = 20
+
+	// A condition is a class of each: the link's age, its bond, and how close its ends are about to be.
+	ageClasses, bondClasses, outlookClasses = 3, 3, 4
+	conditions                              = ageClasses * bondClasses * outlookClasses
 
 	lifetimeMemory = 3600.0 // seconds
-	// The assumed rate of breaking weighs as much as this many breaks.
-	assumedBreaks = 1.0
+	// People turn, so a course is followed for no more seconds than this.
+	courseSeconds = 30.0
+	// What is assumed of a condition weighs as much as this many links.
+	assumedLinks = 10.0
 )
 
-// lifetimes is a life table, the banded form of the Kaplan-Meier estimate: for
-// each age, the breaks seen and the seconds that links spent at risk. Links that
-// are still up count too, or those within a crew, which never end, would be missing.
+// lifetimes holds a Kaplan-Meier life table for each condition: of the links that
+// were in it, how many were still up each step later, and how many broke then.
+// Links that never end, as within a crew, count as fully as those that do.
+//
+// A link's fate is booked to the conditions that it was in earlier, and not to its
+// last. Links grow distant before they break, so close ones would seem immortal.
 type lifetimes struct {
-	cells      [bondClasses][ageBands]struct{ breaks, atRisk float64 }
-	sinceDecay float64
+	table     [conditions][followSteps]struct{ atRisk, breaks float32 }
+	sinceStep float64
 }
 
-func ageBand(age time.Duration) int {
-	return min(bits.Len64(uint64(age/(firstBandSeconds*time.Second))), ageBands-1)
+// history is a link's conditions at the latest steps, newest first.
+type history struct {
+	conditions [followSteps]uint8
+	steps      uint8
 }
 
-func bondClass(l *Link) int { return min(int(l.Bond*bondClasses), bondClasses-1) }
-
-func (s *lifetimes) observe(l *Link, seconds float64) {
-	cell := &s.cells[bondClass(l)][ageBand(l.Age)]
-	cell.atRisk += seconds
-	if !l.up {
-		cell.breaks++
+func (t *Table) condition(l *Link) (age, bond, outlook int) {
+	switch {
+	case l.Age >= 3*time.Minute:
+		age = 2
+	case l.Age >= 30*time.Second:
+		age = 1
 	}
+	soon := l.Quality() / t.par
+	soon *= soon
+	if l.Located {
+		metres := max(l.Distance, l.motion.offset.plus(l.motion.trusted(), courseSeconds).length())
+		soon = clamp(1.25-metres/t.curve.reach, 0, 1)
+	}
+	return age, min(int(l.Bond*bondClasses), bondClasses-1), min(int(soon*outlookClasses), outlookClasses-1)
 }
 
-func (s *lifetimes) tick(seconds float64) {
-	if s.sinceDecay += seconds; s.sinceDecay < lifetimeMemory/60 {
+func conditionNumber(age, bond, outlook int) uint8 {
+	return uint8((age*bondClasses+bond)*outlookClasses + outlook)
+}
+
+// followUp books another step survived by every link that is up.
+func (t *Table) followUp(seconds float64) {
+	s := &t.lifetimes
+	if s.sinceStep += seconds; s.sinceStep < stepSeconds {
 		return
 	}
-	keep := math.Exp(-s.sinceDecay / lifetimeMemory)
-	s.sinceDecay = 0
-	for class := range s.cells {
-		for band := range s.cells[class] {
-			s.cells[class][band].breaks *= keep
-			s.cells[class][band].atRisk *= keep
+	s.sinceStep = 0
+	const keep = 1 - stepSeconds/lifetimeMemory
+	for c := range s.table {
+		for step := range s.table[c] {
+			if cell := &s.table[c][step]; cell.atRisk > 1 {
+				cell.atRisk, cell.breaks = cell.atRisk*keep, cell.breaks*keep
+			}
 		}
+	}
+	for _, l := range t.neighbours {
+		h := &l.history
+		for step, c := range h.conditions[:h.steps] {
+			s.table[c][step].atRisk++
+		}
+		copy(h.conditions[1:], h.conditions[:])
+		h.conditions[0], h.steps = conditionNumber(t.condition(l)), min(h.steps+1, followSteps)
 	}
 }
 
-// survival returns the chance that a link of this class and age lasts for horizon seconds more.
-func (s *lifetimes) survival(class int, age time.Duration, horizon float64) float64 {
-	var hazard float64
-	from := age.Seconds()
-	until := from + horizon
-	for band := ageBand(age); from < until; band++ {
-		bandEnd := float64(int(firstBandSeconds) << band)
-		to := min(bandEnd, until)
-		if band == ageBands-1 {
-			to = until
+// broke books the end of a link. That shows only after a step of silence, so it
+// falls in the step before, which the link was already counted as at risk for.
+func (s *lifetimes) broke(l *Link) {
+	h := &l.history
+	for step, c := range h.conditions[:h.steps] {
+		if step == 0 {
+			s.table[c][0].atRisk++
 		}
-		// With nothing seen yet, a link is expected to last a few times its age, and longer the closer it is.
-		assumedLife := (60 + bandEnd) * float64(int(1)<<class)
-		cell := s.cells[class][band]
-		hazard += (to - from) * (cell.breaks + assumedBreaks) / (cell.atRisk + assumedBreaks*assumedLife)
-		from = to
+		s.table[c][max(step-1, 0)].breaks++
 	}
-	return math.Exp(-hazard)
+	*h = history{}
 }
 
 // Lasts returns the chance that the link to a device stays up for horizon more, or 0 if it is not up.
@@ -82,16 +104,18 @@ func (t *Table) Lasts(id item.DeviceID, horizon time.Duration) float64 {
 	if l == nil {
 		return 0
 	}
-	chance := t.lifetimes.survival(bondClass(l), l.Age, horizon.Seconds())
-	if l.Located {
-		chance *= t.staysInReach(l, horizon.Seconds())
+	age, bond, outlook := t.condition(l)
+	// Until links have been seen to break, the closest are assumed to last half an hour, and the furthest a minute.
+	assumedRisk := 0.25 / float64(int(1)<<(outlook+min(bond, outlook)))
+	table := &t.lifetimes.table[conditionNumber(age, bond, outlook)]
+	chance := 1.0
+	for step, left := 0, horizon.Seconds()/stepSeconds; left > 0; step, left = step+1, left-1 {
+		cell := table[step]
+		risk := min((float64(cell.breaks)+assumedRisk*assumedLinks)/(float64(cell.atRisk)+assumedLinks), 1)
+		if step == followSteps-1 {
+			return chance * math.Pow(1-risk, left)
+		}
+		chance *= 1 - risk*min(left, 1)
 	}
 	return chance
-}
-
-// staysInReach discounts a link whose ends are on course to part.
-func (t *Table) staysInReach(l *Link, horizon float64) float64 {
-	const courseSeconds = 15 // people turn, so a course is followed no further than this
-	ahead := l.motion.offset.plus(l.motion.trusted(), min(horizon, courseSeconds)).length()
-	return clamp(1-(ahead-max(l.Distance, t.curve.reach))/(t.curve.reach/2), 0.05, 1)
 }

@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-var (
+const (
 	// Gains of the alpha-beta filter that smooths fixes which come once a second.
 	positionGain, velocityGain = 0.4, 0.08
 	// Without a fix for this long, the device's position is unknown.
@@ -21,8 +21,12 @@ var (
 	nearMemory, bondMemory = 20.0, 400.0
 	// Two devices are fully close within the first share of the radio's reach, and not at all beyond the second.
 	closeReach, farReach = 0.5, 0.95
-	// Without a fix the same is told by quality, as a share of the best link's.
-	closeQuality, farQuality = 0.95, 0.6
+	// Without a fix the same is told by quality, as a share of par.
+	closeQuality, farQuality = 0.98, 0.75
+	// The more that even close links lose, the noisier that is, so this share of their loss is forgiven.
+	forgivenLoss = 0.7
+	// The first seconds after a start pass before every neighbour has been heard, and count for less.
+	settleSeconds = 10.0
 )
 
 // vector is metres, or metres a second, to the east and north.
@@ -124,16 +128,15 @@ func (t *Table) remember(l *Link, seconds float64) {
 	}
 	l.known += seconds
 	approach(&l.UpShare, up, seconds, min(l.known, bondMemory))
-	// Soon after a start the means cover the time so far, and lean on its later
-	// part, since the first seconds pass before every neighbour has been heard.
+	// Soon after a start the means cover the time so far.
 	approach(&l.Near, closeness, seconds, min(t.watched/3, nearMemory))
-	approach(&l.Bond, closeness, seconds, min(t.watched/2, bondMemory))
+	approach(&l.Bond, closeness, seconds, min(max(t.watched/2, t.watched-settleSeconds), bondMemory))
 }
 
 func (t *Table) closeness(l *Link) float64 {
-	quality := l.Quality() / t.bestLately
+	quality := l.Quality() / t.par
 	if !l.Located {
-		return clamp((quality-farQuality)/(closeQuality-farQuality), 0, 1)
+		return clamp((quality+forgivenLoss*(1-t.par)-farQuality)/(closeQuality-farQuality), 0, 1)
 	}
 	// A wall can part two devices that stand close.
 	return min(clamp((farReach-l.Distance/t.curve.reach)/(farReach-closeReach), 0, 1), 2*quality)

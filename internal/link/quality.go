@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-var (
+const (
 	// A larger step in a sender's counter is a restart, not loss.
 	maxCounterGap uint64 = 1 << 14
 	// firstQuality is assumed of a link from its first frame until more is known.
@@ -16,13 +16,14 @@ var (
 	maxTrialsPerTick = 4.0
 	// Recent delivery is remembered for this many seconds, and what was expected
 	// of the link counts for this many trials against it.
-	recentMemory, expectedTrials = 6.0, 5.0
-	// Without a fix, a link is expected to deliver as it has over this many seconds.
-	usualMemory, usualTrials = 25.0, 1.0
+	recentMemory, expectedTrials = 6.0, 10.0
+	// Without a fix, a link is expected to deliver as it has over this many seconds,
+	// against which firstQuality counts for this many trials.
+	usualMemory, usualTrials = 20.0, 0.3
 	// vanishChance is the chance, in one beacon interval, that a neighbour stops or leaves unforeseen.
 	vanishChance = 0.01
-	// minBestQuality bounds how far contention may lower the bar for a good or close link.
-	minBestQuality = 0.6
+	// minPar bounds how far interference may lower the bar for a good or close link, and parMemory how quickly.
+	minPar, parMemory = 0.5, 30.0
 )
 
 // delivery counts the frames that a neighbour sent and those that got across.
@@ -83,4 +84,18 @@ func (t *Table) rate(now time.Duration, l *Link, seconds float64) {
 		quality *= unlucky / (unlucky + vanishChance*float64(d.overdue))
 	}
 	d.quality = float32(quality)
+}
+
+// updatePar follows the quality of the closest links. They are picked by their
+// past, since the best of many noisy estimates is near 1 however much is lost.
+func (t *Table) updatePar(seconds float64) {
+	var sum, weights float64
+	for _, l := range t.neighbours {
+		near := min(l.Bond, l.Near)
+		weight := near * near * near * near
+		sum, weights = sum+weight*l.Quality(), weights+weight
+	}
+	if weights > 0 {
+		approach(&t.par, max(sum/weights, minPar), seconds, parMemory)
+	}
 }

@@ -57,6 +57,7 @@ type Link struct {
 	interval time.Duration
 	motion   relativeMotion
 	cover    cover
+	history  history
 }
 
 // Table holds one device's links. It is not safe for concurrent use.
@@ -69,7 +70,7 @@ type Table struct {
 	lastTick   time.Duration
 	ticking    bool
 	watched    float64 // seconds of Tick so far
-	bestLately float64 // the best link's quality, which shows what contention leaves of a perfect link
+	par        float64 // the usual quality of the closest links: what interference leaves of a perfect one
 
 	track     track
 	curve     curve
@@ -80,7 +81,7 @@ type Table struct {
 
 // New returns an empty table for the device self.
 func New(self item.DeviceID, rng *rand.Rand) *Table {
-	return &Table{self: self, rng: rng, byID: map[item.DeviceID]*Link{}, curve: newCurve(), bestLately: 1}
+	return &Table{self: self, rng: rng, byID: map[item.DeviceID]*Link{}, curve: newCurve(), par: 1}
 }
 
 // Heard notes a frame. A sender's counter rises by one a frame and jumps when it restarts.
@@ -95,7 +96,7 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) {
 	switch {
 	case !l.up:
 		l.up, l.upSince, l.Age = true, now, 0
-		l.delivery = delivery{quality: firstQuality}
+		l.delivery = delivery{quality: firstQuality, usualHeard: float64(firstQuality), usualTrials: 1}
 		t.neighbours = append(t.neighbours, l)
 	case gap == 0 || -gap <= maxCounterGap: // a repeat says nothing about the link
 		return
@@ -139,23 +140,21 @@ func (t *Table) Tick(now time.Duration) {
 	t.lastTick, t.ticking = now, true
 	t.watched += seconds
 
-	best := 0.0
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(l *Link) bool {
 		l.Age = now - l.upSince
 		t.locate(now, l)
 		t.rate(now, l, seconds)
-		best = max(best, float64(l.delivery.quality))
 		l.up = now-l.lastHeard <= max(downAfter, 3*l.interval)
-		t.lifetimes.observe(l, seconds)
 		if !l.up {
+			t.lifetimes.broke(l)
 			l.Age, l.delivery.quality = 0, 0
 		}
-		t.good.update(l, t.bestLately)
+		t.good.update(l, t.par)
 		return !l.up
 	})
-	t.bestLately = max(best, minBestQuality)
+	t.updatePar(seconds)
 	t.curve.tick(seconds)
-	t.lifetimes.tick(seconds)
+	t.followUp(seconds)
 
 	for slot, l := range t.slots {
 		if l == nil {
