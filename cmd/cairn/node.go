@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -34,6 +33,7 @@ type nodeOptions struct {
 	identityFile, listen       string
 	iface, gpsd, labRadio      string
 	tokenFile, tlsCert, tlsKey string
+	access                     api.Access
 	origins                    []string
 }
 
@@ -71,36 +71,30 @@ func init() {
 
 func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	node.TuneProcess()
-	if err := o.check(); err != nil {
+	if err := errors.Join(o.check(), o.loadAccess()); err != nil {
 		return badInput(err)
 	}
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
 		return badInput(err)
 	}
-	access, certificate, err := o.loadAccess()
-	if err != nil {
-		return badInput(err)
+	var air radio.Radio
+	if o.labRadio != "" {
+		// The lab sets the clock that the store opens with.
+		if air, o.config.Skew, err = stream.Dial(o.labRadio, o.config.Identity.Device); err != nil {
+			return err
+		}
 	}
-	listener, err := api.Listen(o.listen, access, certificate)
-	if _, refusedByMachine := errors.AsType[*os.SyscallError](err); err != nil && !refusedByMachine {
-		return badInput(err)
-	} else if err != nil {
-		return err
-	}
-	defer listener.Close()
-
-	workers, ctx := errgroup.WithContext(ctx)
-	air, err := o.openRadio(ctx)
-	if err != nil {
-		return err
-	}
+	// The folder comes before any port, so that a second node is told the real reason.
 	device, err := node.Open(o.config)
-	if errors.Is(err, store.ErrForeign) {
-		return badInput(err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return blameInput(err, store.ErrForeign)
 	}
 	defer func() { err = errors.Join(err, device.Close()) }()
+	return o.serve(ctx, device, air, log)
+}
+
+// serve runs an open device until ctx ends. Without the lab's air it uses the interface.
+func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
 	folder, err := disk.Open(filepath.Join(o.config.DataDir, outboxFolder))
 	if err != nil {
 		return err
@@ -110,13 +104,38 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-
-	scheme := map[bool]string{false: "http", true: "https"}[certificate != nil]
+	listener, err := api.Listen(o.listen, o.access)
+	if err != nil {
+		return blameInput(err, api.ErrBadAddress)
+	}
+	defer listener.Close()
+	workers, ctx := errgroup.WithContext(ctx)
+	if air == nil {
+		link, err := udp.Open(o.iface, o.config.BitsPerSecond)
+		if err != nil {
+			return blameInput(err, udp.ErrUnfit)
+		}
+		if air = link; o.gpsd != "" {
+			workers.Go(func() error { gpsd.Follow(ctx, o.gpsd, link.Fix); return nil })
+		}
+	}
+	scheme := "http"
+	if o.access.Certificate != nil {
+		scheme = "https"
+	}
 	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())
 	workers.Go(func() error { return device.Run(ctx, air) })
-	workers.Go(func() error { return api.New(device, queued, access).Serve(ctx, listener) })
+	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { queued.Drain(ctx, device.Write); return nil })
 	return workers.Wait()
+}
+
+// blameInput marks err as bad input if it is of that kind.
+func blameInput(err, kind error) error {
+	if errors.Is(err, kind) {
+		return badInput(err)
+	}
+	return err
 }
 
 // Bit rates outside these are surely a slip, such as megabits given as bits.
@@ -138,20 +157,4 @@ func (o *nodeOptions) check() error {
 		return fmt.Errorf("--gpsd must be HOST:PORT: %w", err)
 	}
 	return nil
-}
-
-func (o *nodeOptions) openRadio(ctx context.Context) (radio.Radio, error) {
-	if o.labRadio != "" {
-		lab, skew, err := stream.Dial(o.labRadio, o.config.Identity.Device)
-		o.config.Skew = skew
-		return lab, err
-	}
-	air, err := udp.Open(o.iface, o.config.BitsPerSecond)
-	if errors.Is(err, udp.ErrUnfit) {
-		return nil, badInput(err)
-	}
-	if err == nil && o.gpsd != "" {
-		go gpsd.Follow(ctx, o.gpsd, air.Fix)
-	}
-	return air, err
 }

@@ -13,27 +13,28 @@ import (
 )
 
 // loadAccess reads who may use the API, and its certificate if it has one.
-func (o *nodeOptions) loadAccess() (access api.Access, _ *tls.Certificate, err error) {
+func (o *nodeOptions) loadAccess() (err error) {
 	for _, text := range o.origins {
 		origin, err := api.ParseOrigin(text)
 		if err != nil {
-			return access, nil, fmt.Errorf("--allow-origin: %w", err)
+			return fmt.Errorf("--allow-origin: %w", err)
 		}
-		access.Origins = append(access.Origins, origin)
+		o.access.Origins = append(o.access.Origins, origin)
 	}
 	if o.tokenFile != "" {
-		if access.Token, err = readToken(o.tokenFile); err != nil {
-			return access, nil, err
+		if o.access.Token, err = readToken(o.tokenFile); err != nil {
+			return err
 		}
 	}
 	if o.tlsCert == "" {
-		return access, nil, nil
+		return nil
 	}
 	certificate, err := tls.LoadX509KeyPair(o.tlsCert, o.tlsKey)
 	if err != nil {
-		return access, nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
-	return access, &certificate, nil
+	o.access.Certificate = &certificate
+	return nil
 }
 
 func readToken(path string) (string, error) {

@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -15,8 +16,9 @@ import (
 
 // Access says who may use the API.
 type Access struct {
-	Token   string   // if set, every request must carry it
-	Origins []string // other sites whose pages are let in, from ParseOrigin
+	Token       string           // if set, every request must carry it
+	Origins     []string         // other sites whose pages are let in, from ParseOrigin
+	Certificate *tls.Certificate // if set, the API speaks TLS
 }
 
 var exposedHeaders = strings.Join([]string{

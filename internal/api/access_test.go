@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/tls"
 	"encoding/base64"
+	"errors"
 	"testing"
 )
 
@@ -59,9 +60,9 @@ func TestParseOrigin(t *testing.T) {
 
 func TestAnOpenAddressNeedsATokenAndTLS(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		_, withoutTLS := Listen(address, Access{Token: "secret"}, nil)
-		_, withoutToken := Listen(address, Access{}, &tls.Certificate{})
-		if withoutTLS == nil || withoutToken == nil {
+		_, withoutTLS := Listen(address, Access{Token: "secret"})
+		_, withoutToken := Listen(address, Access{Certificate: &tls.Certificate{}})
+		if !errors.Is(withoutTLS, ErrBadAddress) || !errors.Is(withoutToken, ErrBadAddress) {
 			t.Errorf("%s: %v, %v", address, withoutTLS, withoutToken)
 		}
 	}

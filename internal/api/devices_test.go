@@ -67,7 +67,7 @@ func runDevice(t *testing.T, name string, link *cable) (rig, string) {
 		BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond,
 	}))
 	queued := must(outbox.Open(fake.NewPool().NewDisk(1)))
-	server, listener := New(device, queued, Access{}), must(Listen("127.0.0.1:0", Access{}, nil))
+	server, listener := New(device, queued, Access{}), must(Listen("127.0.0.1:0", Access{}))
 	check := func(err error) {
 		if err != nil {
 			t.Error(err)

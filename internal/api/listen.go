@@ -23,22 +23,25 @@ const (
 	stopTimeout  = time.Second
 )
 
+// ErrBadAddress means that an address is malformed, or too open for its Access.
+var ErrBadAddress = errors.New("the API cannot listen there")
+
 // Listen opens the API's address. Any but a loopback one needs a token and a certificate.
-func Listen(address string, access Access, certificate *tls.Certificate) (net.Listener, error) {
+func Listen(address string, access Access) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil, fmt.Errorf("the address to listen on must be HOST:PORT: %w", err)
+		return nil, fmt.Errorf("%w: it must be HOST:PORT: %w", ErrBadAddress, err)
 	}
-	if !resolved.IP.IsLoopback() && (access.Token == "" || certificate == nil) {
-		return nil, fmt.Errorf("other machines could reach %s, so it needs --token-file, --tls-cert and --tls-key", address)
+	if !resolved.IP.IsLoopback() && (access.Token == "" || access.Certificate == nil) {
+		return nil, fmt.Errorf("%w: other machines could reach %s, so it needs --token-file, --tls-cert and --tls-key", ErrBadAddress, address)
 	}
 	tcp, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, err
 	}
 	listener := netutil.LimitListener(tcp, maxConnections)
-	if certificate != nil {
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*certificate}})
+	if access.Certificate != nil {
+		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}})
 	}
 	return listener, nil
 }

@@ -46,7 +46,7 @@ type Radio struct {
 func Open(name string, bitsPerSecond int) (*Radio, error) {
 	iface, err := net.InterfaceByName(name)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrUnfit, name, err)
+		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", ErrUnfit, name, err)
 	}
 	s, err := openSocket(iface)
 	if err != nil {
