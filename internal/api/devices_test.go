@@ -166,14 +166,18 @@ func TestTwoDevicesFromTheCellarToTheHandover(t *testing.T) {
 	cy.want(410, "GET /v1/items/ada/note/2?wait=1m&min=0", "")
 }
 
-func TestAChunkedBodyIsHeldToTheLimit(t *testing.T) {
+func TestABodyOfUnstatedLengthIsHeldToTheLimit(t *testing.T) {
 	t.Parallel()
 	unplugged, _ := newCable()
 	_, url := runDevice(t, "ada", unplugged)
-	body := io.MultiReader(strings.NewReader(fmt.Sprintf("%262145s", "")))
-	response := must(http.DefaultClient.Do(must(http.NewRequest("PUT", url+"/v1/items/me/big", body))))
-	defer response.Body.Close()
-	if response.StatusCode != 413 {
-		t.Error(response.Status)
+	for major := 1; major <= 2; major++ {
+		transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}
+		transport.Protocols.SetHTTP1(major == 1)
+		transport.Protocols.SetUnencryptedHTTP2(major == 2)
+		body := io.MultiReader(strings.NewReader(fmt.Sprintf("%262145s", "")))
+		response := must(transport.RoundTrip(must(http.NewRequest("PUT", url+"/v1/items/me/big", body))))
+		if response.Body.Close(); response.StatusCode != 413 || response.ProtoMajor != major {
+			t.Error(response.Proto, response.Status)
+		}
 	}
 }
