@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -20,41 +19,28 @@ import (
 )
 
 const (
-	idleConnsPerDevice = 16
-	idleConnTimeout    = 20 * time.Second
-	maxErrorBytes      = 4 << 10
-	copyBufferBytes    = 64 << 10
-	startLimit         = 2 * time.Minute
-	startPoll          = 20 * time.Millisecond
+	maxErrorBytes   = 4 << 10
+	copyBufferBytes = 64 << 10
+	startLimit      = 2 * time.Minute
+	startPoll       = 20 * time.Millisecond
 )
 
 var copyBuffers = sync.Pool{New: func() any { return new([copyBufferBytes]byte) }}
 
-// client sends the lab's requests to a part's devices, within the limit on open files.
+// client sends the lab's requests to a part's devices.
 type client struct {
 	part      *part
 	transport *http.Transport
-	open      chan struct{} // a token for each request in flight
 	surprised sync.Once
 }
 
+// newClient speaks HTTP/2, which takes one connection for each device. With
+// empty caches more reads wait at once than a process may have open files.
 func newClient(p *part) *client {
-	spare := max(openFileLimit()-filesOfLab-filesPerDevice*len(p.devices), 4)
-	return &client{
-		part: p,
-		open: make(chan struct{}, spare-spare/4),
-		transport: &http.Transport{
-			DialContext:         (&net.Dialer{KeepAlive: -1}).DialContext,
-			DisableCompression:  true,
-			MaxIdleConns:        spare / 4,
-			MaxIdleConnsPerHost: idleConnsPerDevice,
-			IdleConnTimeout:     idleConnTimeout,
-		},
-	}
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return &client{part: p, transport: &http.Transport{Protocols: protocols, DisableCompression: true}}
 }
-
-func (c *client) admit() { c.open <- struct{}{} }
-func (c *client) leave() { <-c.open }
 
 // send returns row with the device's answer. It stays Down if there was no whole answer.
 func (c *client) send(ctx context.Context, d *device, number int, row record.Op, body []byte) record.Op {

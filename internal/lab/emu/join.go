@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"example.com/cairn/internal/radio"
@@ -15,8 +13,6 @@ const (
 	// joinLimit lets the machines of a run be started in any order.
 	joinLimit = 5 * time.Minute
 	joinRetry = 250 * time.Millisecond
-	// deliveriesPerWorker spreads a tick over cores: each write also wakes a process.
-	deliveriesPerWorker = 128
 )
 
 func (p *part) hello(l *link) (w welcome, err error) {
@@ -70,16 +66,21 @@ func (p *part) playRemote(ctx context.Context) error {
 
 // listen takes in the hub's ticks until the link fails.
 func (p *part) listen(ctx context.Context, l *link) error {
+	couriers := p.newCouriers()
+	for _, c := range couriers {
+		go c.run()
+		defer close(c.ticks)
+	}
 	for {
 		var t tick
 		if err := l.receive(&t); err != nil {
 			return err
 		}
 		p.clock.follow(&t, radio.Uptime())
-		p.deliver(&t)
 		if t.Due != 0 {
-			late := p.clock.hub() - t.Due
-			p.outbox.add(func(n *news) { n.Late = append(n.Late, late) })
+			for _, c := range couriers {
+				c.ticks <- &t
+			}
 		}
 		p.load.raise(t.Floors)
 		for _, probe := range t.Probes {
@@ -92,26 +93,4 @@ func (p *part) listen(ctx context.Context, l *link) error {
 		p.over.reach(t.Over)
 		p.released.reach(t.Released)
 	}
-}
-
-func (p *part) deliver(t *tick) {
-	skew := p.clock.skew()
-	var workers sync.WaitGroup
-	for deliveries := range slices.Chunk(t.Deliveries, deliveriesPerWorker) {
-		workers.Go(func() {
-			var frames [][]byte
-			for _, next := range deliveries {
-				frames = frames[:0]
-				for _, n := range next.Frames {
-					if uint(n) < uint(len(t.Frames)) {
-						frames = append(frames, t.Frames[n])
-					}
-				}
-				if d := p.device(next.Device); d != nil {
-					d.deliver(next.Pid, radio.Input{Frames: frames, Left: next.Left, HasFix: next.HasFix, Fix: next.Fix, Skew: skew})
-				}
-			}
-		})
-	}
-	workers.Wait()
 }

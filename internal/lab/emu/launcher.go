@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/cairn/internal/radio/stream"
 )
 
@@ -76,6 +78,15 @@ func (l *launcher) start(command *exec.Cmd) error {
 // Pdeathsig fires when the starting thread ends.
 func (l *launcher) parent() {
 	runtime.LockOSThread()
+	// The processes inherit this. It gives them no less of the processor, but one
+	// that is woken does not preempt the courier with the others' frames.
+	scheduling, err := unix.SchedGetAttr(0, 0)
+	if err == nil {
+		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: scheduling.Nice}, 0)
+	}
+	if err != nil {
+		l.part.outbox.note("ticks may be late on a busy machine: %v", err)
+	}
 	for next := range l.launches {
 		next.started <- next.command.Start()
 	}

@@ -42,14 +42,11 @@ func (l *load) play(ctx context.Context) {
 		if !l.part.clock.sleepUntil(ctx, op.At) || op.At >= l.part.clock.end() {
 			return
 		}
-		// Out of files, the load falls behind, which shows as lateness and not as a device that is down.
-		l.part.client.admit()
 		l.mu.Lock()
 		row, body := l.clients.Begin(op)
 		row.Sent = max(l.part.clock.stamp(), row.Start)
 		l.mu.Unlock()
 		l.requests.Go(func() {
-			defer l.part.client.leave()
 			row := l.end(l.part.client.send(ctx, d, number, row, body))
 			l.part.outbox.add(func(n *news) { n.Answers = append(n.Answers, answer{number, row}) })
 		})

@@ -40,7 +40,7 @@ type welcome struct {
 // tick is what the hub sends each part every 20 ms.
 type tick struct {
 	Sent       time.Duration // on the hub's clock, as are all times of the schedule
-	Due        time.Duration // when the frames should have arrived; 0 if lateness does not count
+	Due        time.Duration // when the frames should have arrived; 0 if the air stood still
 	Schedule   schedule
 	Frames     [][]byte // each once, however many of the part's devices hear it
 	Deliveries []delivery

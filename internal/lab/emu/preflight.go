@@ -22,8 +22,7 @@ const (
 	memoryPerItem       = 600  // on each device
 	diskPerItem         = 200  // of catalog, on each device
 	filesOfLab          = 128
-	filesPerDevice      = 4 // port, stream, stderr and process handle
-	connectionsAtLeast  = 6 // for each device: idle ones, and reads that wait
+	filesPerDevice      = 6 // port, stream, stderr, process handle, connection and one to spare
 	maxOpenFiles        = 1 << 20
 	airShareOfOneDevice = 0.5 // of the channel's bytes, at most, end up on one disk
 )
@@ -92,7 +91,7 @@ func (m Machine) resources(s *scenario.Scenario) []resource {
 		{"cores", float64(m.Cores), 1.0 / devicesPerCore},
 		{"GB of memory", float64(m.MemoryBytes) / 1e9, (memoryPerDevice + items*memoryPerItem) / 1e9},
 		{"GB of disk", float64(m.DiskBytes) / 1e9, disk / 1e9},
-		{"open files", float64(m.OpenFiles - filesOfLab), filesPerDevice + connectionsAtLeast},
+		{"open files", float64(m.OpenFiles - filesOfLab), filesPerDevice},
 	}
 }
 
