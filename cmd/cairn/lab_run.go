@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"strconv"
 	"strings"
 
@@ -19,6 +20,9 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/policy"
 )
+
+// liveGCPercent makes collections rare, since each holds up a tick on a busy machine.
+const liveGCPercent = 300
 
 // liveRun is what run, up and demo share: a scenario played by real processes.
 type liveRun struct {
@@ -139,6 +143,7 @@ func (r *liveRun) play(cmd *cobra.Command) (result *report.Report, err error) {
 	if r.Program, err = os.Executable(); err != nil {
 		return nil, err
 	}
+	debug.SetGCPercent(liveGCPercent)
 	r.Progress = cmd.ErrOrStderr()
 	page := filepath.Join(r.Out, "report.html")
 	var live *livemap.Server
