@@ -33,10 +33,6 @@ func (j *judge) checkCalm() {
 	for _, b := range j.it.Bodies {
 		if b.Version == top.Number {
 			holders[b.Device] = true
-		} else if top.Deletion && b.Version < top.Number && !j.mayBeDeletion(b.Version) && !j.mayReissue(j.t.End) &&
-			!j.t.Device[b.Device].Halted.Touch(j.t.End, j.t.End) {
-			// An owner that has lost track may displace a body, which is then kept.
-			j.flag(notErased, j.t.End, b.Device, "has version %d of a deleted item on its disk", b.Version)
 		}
 	}
 	if len(holders) < 2 {

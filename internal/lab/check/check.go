@@ -46,6 +46,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkBackwards()
 		j.checkAnswers()
 		j.checkConverged()
+		j.checkErased()
 		j.checkBackups()
 		j.checkDisks()
 		if survived := j.checkSurvival(); survived && c.t.Calm {

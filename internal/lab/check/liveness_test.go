@@ -66,6 +66,12 @@ func TestConverged(t *testing.T) {
 			s.delete(10_000, 11)
 			s.report(20_000, reader, 10, record.Retired)
 		}},
+		{name: "deleted bytes on a disk", broken: breaks(notErased), play: func(s *script) {
+			s.hold(2000, reader, 11)
+			s.delete(1000, 11)
+			s.onDisks(11, emptyBody, owner, backup)
+			s.onDisks(10, 10, reader)
+		}},
 		{name: "a deletion erases", play: func(s *script) {
 			s.hold(500, reader, 10)
 			s.delete(10_000, 11)
@@ -201,12 +207,6 @@ func TestCalmEnding(t *testing.T) {
 			s.run.Calm = true
 			s.hold(500, reader, 10)
 			s.save(290_000, 11)
-		}},
-		{name: "deleted bytes on a disk", broken: breaks(notErased), play: func(s *script) {
-			s.run.Calm = true
-			s.delete(1000, 11)
-			s.onDisks(11, emptyBody, owner, backup)
-			s.onDisks(10, 10, reader)
 		}},
 		{name: "the earlier save wins", broken: breaks(latestNotOnTop), play: func(s *script) {
 			misordered(s)

@@ -51,20 +51,23 @@ function drawMap(canvas, scene, values, second) {
   const range = scene.rangeM / scene.unitM;
   const scale = Math.min((width - 2 * margin) / Math.max(scene.width, range), (height - ruler - 2 * margin) / Math.max(scene.height, range));
   const between = (/** @type {number} */ i) => values[before + i] * (1 - part) + values[after + i] * part;
-  const radius = n > 200 ? 2.5 : 4;
+  const stopped = [], radius = n > 200 ? 2.5 : 4;
   for (let device = 0; device < n; device++) {
     const x = width / 2 + (between(device) - scene.width / 2) * scale;
     const y = (height - ruler) / 2 - (between(n + device) - scene.height / 2) * scale;
     const island = values[(part < 0.5 ? before : after) + 2 * n + device];
     if (island < 0) {
-      stroke(pen, "#000", [[x - 4, y - 4], [x + 4, y + 4]]);
-      stroke(pen, "#000", [[x - 4, y + 4], [x + 4, y - 4]]);
+      stopped.push([x, y]);
       continue;
     }
     pen.fillStyle = colour(island);
     pen.beginPath();
     pen.arc(x, y, radius, 0, 2 * Math.PI);
     pen.fill();
+  }
+  for (const [x, y] of stopped) {
+    stroke(pen, "#000", [[x - 4, y - 4], [x + 4, y + 4]]);
+    stroke(pen, "#000", [[x - 4, y + 4], [x + 4, y - 4]]);
   }
   const end = margin + range * scale;
   stroke(pen, INK, [[margin, height - 6], [margin, height - 2], [end, height - 2], [end, height - 6]]);

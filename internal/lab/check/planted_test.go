@@ -1,0 +1,116 @@
+package check
+
+import (
+	"encoding/json"
+	"go/ast"
+	"go/build"
+	"go/parser"
+	"go/token"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	search      = "lab search --seeds 200 --jobs 2"
+	tightBudget = "lab sim small --crews 2 --seconds 90 --measure-from 0 --budget 8000000 --out run" // the search's budgets hold every item
+)
+
+// plantedBugs are built into the real node, one at a time. Each is a statement
+// that goes at the top of a function.
+var plantedBugs = []struct {
+	name                string
+	pkg, function, code string
+	want                rule
+	run                 string
+}{
+	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { k.settle(now, w, 0, 0); return }`, ackedEarly, search},
+	{"skip an fsync", "store", "syncNamesThenLog", `return nil`, letGoEarly, search},
+	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
+	{"mix two versions' pieces", "transfer", "deliver", `
+		if i, ok := t.Store.Find(s.Key()); ok {
+			held, _ := t.Store.Held(i)
+			if old, err := t.Store.Get(i, held.Version); err == nil {
+				s, _ = item.Parse(append([]byte{}, s.Bytes...))
+				copy(s.Body[:len(s.Body)/2], old.Body)
+			}
+		}`, neverWritten, search},
+	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
+	{"stop the news", "news", "hearNotices", `return`, stillServing, search},
+	{"ignore the budget", "cache", "MakeRoom", `return true`, overBudget, tightBudget},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if os.Getenv("CAIRN_LONG") != "1" {
+		t.Skip("builds the node once for each bug; set CAIRN_LONG=1")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			overlay, binary := plant(t, dir, bug.pkg, bug.function, bug.code), filepath.Join(dir, "cairn")
+			if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "example.com/cairn/cmd/cairn").CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			run := exec.Command(binary, strings.Fields(bug.run)...)
+			run.Dir = dir
+			out, err := run.CombinedOutput()
+			if want := string(bug.want.promise) + "/" + bug.want.name; err == nil || !strings.Contains(string(out), want) {
+				t.Errorf("no %s (%v) in: %.3000s", want, err, out)
+			}
+		})
+	}
+}
+
+// plant writes a go build overlay in which a function of a package starts with the code.
+func plant(t *testing.T, dir, pkg, function, code string) (overlay string) {
+	t.Helper()
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	folder, err := filepath.Abs(filepath.Join("..", "..", pkg))
+	must(err)
+	sources, err := build.ImportDir(folder, 0)
+	must(err)
+	for _, name := range sources.GoFiles {
+		path := filepath.Join(folder, name)
+		text, err := os.ReadFile(path)
+		must(err)
+		file, err := parser.ParseFile(token.NewFileSet(), path, text, 0)
+		must(err)
+		for _, declaration := range file.Decls {
+			if f, ok := declaration.(*ast.FuncDecl); ok && f.Name.Name == function {
+				changed, overlay := filepath.Join(dir, name), filepath.Join(dir, "overlay.json")
+				must(os.WriteFile(changed, slices.Insert(text, int(f.Body.Lbrace-file.FileStart)+1, []byte("{"+code+"};")...), 0o600))
+				mapping, err := json.Marshal(map[string]any{"Replace": map[string]string{path: changed}})
+				must(err)
+				must(os.WriteFile(overlay, mapping, 0o600))
+				return overlay
+			}
+		}
+	}
+	t.Fatalf("package %s no longer has a function %s: move the bug to where that logic went", pkg, function)
+	return ""
+}
+
+// A checker that shared code with the node would share its mistakes.
+func TestTheCheckerImportsNothingOfTheNode(t *testing.T) {
+	own := []string{"check", "record", "timeline"}
+	for _, name := range own {
+		pkg, err := build.ImportDir(filepath.Join("..", name), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, path := range pkg.Imports {
+			if strings.HasPrefix(path, "example.com/cairn/") && !slices.Contains(own, strings.TrimPrefix(path, "example.com/cairn/internal/lab/")) {
+				t.Errorf("%s imports %s", name, path)
+			}
+		}
+	}
+}

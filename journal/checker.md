@@ -1,0 +1,78 @@
+# The checker
+
+## Problem
+
+The promises speak of what a device *would* serve, and of bytes on disks. A history of reads shows neither: most of
+a district's copies are not read in any given minute. A checker that reuses the node's code would share its mistakes.
+And a harbor run has 5.4 million operations, so the check has to be cheap enough to follow every experiment.
+
+## Design
+
+Devices report each change in what they hold. The checker turns those reports into spans (one device, one version,
+one state, from when to when) and judges the spans. Because a node could report what it does not hold, two more
+sources test the reports: a `wait=0` read every second, and the bodies really on the disks at the end.
+
+Every promise is about one item, so the rows are grouped by item and the items are checked in parallel. The report's
+figures share that pass. Rows stay in memory in fixed-size chunks. Each full chunk is compressed in the background
+as a gzip member of its own.
+
+Islands are computed once a second, from links that are good at both ends of the second. Two devices that move in
+straight lines are then close throughout it. A checker that sampled single instants could miss a short break, and
+demand convergence that the promise does not.
+
+A linearizability checker was not tried: the promises allow stale reads, so it would test the wrong thing.
+
+## Speed
+
+On a shared 32-core EPYC, with `GOMAXPROCS=4` and made-up records of harbor's size (5.4 million operations, 1.7
+million holdings):
+
+| Step | Time |
+| --- | --- |
+| generate, write, check and report (`BenchmarkDistrict`) | 3.9 s |
+| `lab check` from the files, in 600 MB | 5.2 s |
+| 12 devices for 300 s, in memory (`BenchmarkTinyRun`) | 2.3 ms |
+
+The first design in mind kept a bit set of members for every island and second. It was never needed: the sweep for
+outdated copies visits only the seconds at which an island or a holding changes.
+
+## What was wrong at first
+
+All hand-written cases passed at once. The real node then failed 16 of the search's first 200 seeds, and a run with
+faults showed 1,712 violations. Most were the checker's own mistakes:
+
+| False alarm | Wrong assumption |
+| --- | --- |
+| bodies "missing after a restart" | that a report in the millisecond of a restart came from the new process, and that a restart takes time |
+| a damaged body "dropped early" | that damaged bytes are reported only once. A crash can undo their removal |
+| a deletion "released early" | that losing its file loses it. The catalog still has it, so only its pin goes |
+| "saved without holding it" | that the owner reports every synced version. If its disk fails just then, the version stays pending |
+| 1,712 copies "not on the disk" | that a device knows which copies a power loss tore. It finds out when it uses them |
+
+With those fixed, 16 of 4,000 seeds failed, in four ways that the records showed to be the node's: a repaired backup
+dropped a second time, ages that restarted after damage to the log, a pending write that stayed pending after a
+rollback, and final reads refused on an idle channel.
+
+## Planted bugs
+
+Seeds, out of 200, in which the expected rule caught each bug:
+
+| Bug | Seeds |
+| --- | --- |
+| acknowledge before the backup | 186 |
+| stop the news | 163 |
+| mix two versions' pieces | 160 |
+| ignore the floor | 49 |
+| skip an fsync | 41 |
+| evict a backup | 9 |
+| ignore the budget | 0 |
+
+The last one showed a gap in the search: its smallest budget is 1.5 times the size of all items, so no device can
+exceed it. That bug is now planted in a short simulation with a small budget.
+
+## A reading of the promise
+
+A second disk loss is excused unless the survivor had 60 s "since it could know of the first". Sharing an island for
+one second cannot carry that knowledge. The checker counts 60 s in one island with the other device, or 60 s with any
+neighbour after 10 s on a good link with it or after it has been off for 30 minutes. Knowledge that travelled by
+another route is not held against the survivor.
