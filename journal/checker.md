@@ -33,6 +33,8 @@ million holdings):
 | `lab check` from the files, in 600 MB | 5.2 s |
 | 12 devices for 300 s, in memory (`BenchmarkTinyRun`) | 2.3 ms |
 
+The records of a real harbor simulation (5.4 million operations, 1.5 million holdings) took `lab check` 4.4 s.
+
 The first design in mind kept a bit set of members for every island and second. It was never needed: the sweep for
 outdated copies visits only the seconds at which an island or a holding changes.
 
