@@ -97,6 +97,11 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Beacon:
 			n.links.ReadBeacon(now, h.From, r)
 			n.group.ReadBeacon(now, h.From, r)
+		case wire.Proof:
+			for _, held := range n.presence.HearProof(now, h.From, live, r, &n.radio.out) {
+				*r = wire.NewReader(held.Payload)
+				n.news.Hear(held.At, h.From, wire.Notices, r)
+			}
 		case wire.Reads:
 			n.hearReads(h.From, r)
 		case wire.Level:
@@ -109,7 +114,11 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		}
 		switch kind {
 		case wire.Notices:
-			n.news.Hear(now, h.From, kind, r)
+			if n.presence.Proven(h.From) || !n.news.Brings(payload) {
+				n.news.Hear(now, h.From, kind, r)
+			} else {
+				n.presence.Hold(now, h.From, payload, &n.radio.out)
+			}
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())
 		case wire.Custody:

@@ -56,12 +56,6 @@ func newStart(now time.Duration, random *rand.Rand) start {
 // Level reports whether the catalog has been brought level with the neighbours' since the start.
 func (n *News) Level() bool { return n.start.level }
 
-// believes reports whether a neighbour's news, and the ages in it, may be taken. A device that
-// has just started remembers no frame, so only an echo tells a neighbour from a recording.
-func (n *News) believes(from item.DeviceID) bool {
-	return n.start.level || slices.Contains(n.start.echoers, from)
-}
-
 // Unvouched reports that the device has found nobody to get level with.
 func (n *News) Unvouched(now time.Duration) bool {
 	s := &n.start
@@ -177,7 +171,7 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (
 	}
 	if includes {
 		n.repeatSince(now, from, theirs)
-	} else if n.order.lacks(theirs) && n.believes(from) {
+	} else if n.order.lacks(theirs) {
 		n.pursue(now, from, theirs)
 	}
 	return includes

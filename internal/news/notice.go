@@ -97,10 +97,18 @@ func readNotice(r *wire.Reader, now time.Duration) (v notice) {
 	return v
 }
 
-func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	if !n.believes(from) {
-		return
+// Brings reports whether a message of notices has any that this catalog lacks.
+func (n *News) Brings(notices []byte) bool {
+	for r := wire.NewReader(notices); r.More(); {
+		v := readNotice(&r, 0)
+		if i, known := n.Store.Find(v.key); r.OK() && (!known || v.version > n.order.version(i)) {
+			return true
+		}
 	}
+	return false
+}
+
+func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	covered := n.Links.Covered(from)
 	uncovered := n.Links.Good().Without(covered)
 	due := now + n.floodDelay(uncovered)

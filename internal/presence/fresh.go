@@ -74,7 +74,7 @@ func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 			}
 			return Unproven
 		}
-		d.live, d.proposed = d.proposed, stream{at: wire.LongAgo}
+		d.live, d.proposed, d.proof = d.proposed, stream{at: wire.LongAgo}, proof{}
 	}
 	if d.heardAt = now; d.session != h.Session() {
 		d.session, d.disk = h.Session(), 0

@@ -18,6 +18,7 @@ type device struct {
 	id       item.DeviceID
 	live     stream
 	proposed stream // frames that disagree with live, and may replace it
+	proof    proof  // of live
 
 	name          string
 	session, disk uint32
@@ -36,6 +37,7 @@ type Table struct {
 	list    []*device
 	beacons int
 	twin    twin
+	held    []Held
 }
 
 // New returns an empty table for the named device and its disk.

@@ -12,7 +12,7 @@ const (
 	twinFor = 30 * time.Second
 )
 
-// The two messages between devices of one name.
+// The two messages that show a device to be live.
 const (
 	challenge = iota
 	response

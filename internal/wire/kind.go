@@ -20,6 +20,7 @@ const (
 	Beacon Kind = iota + 1
 	Reads
 	Presence
+	Proof
 	Hello
 	Level
 	Notices
@@ -37,7 +38,7 @@ const (
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Hello, Level, Twin:
+	case Beacon, Reads, Presence, Proof, Hello, Level, Twin:
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"
