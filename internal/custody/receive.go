@@ -13,8 +13,10 @@ const (
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 5 * time.Second
-	// backupShare of the copy budget may go to backups. The rest keeps reads working.
+	// backupShare of the copy budget may go to backups. The rest keeps reads working,
+	// but a version that is already signed may have half of that too.
 	backupShare = 0.75
+	rescueShare = (1 + backupShare) / 2
 	// diskRest is how long a device takes no backups after its disk refused one.
 	diskRest = 10 * time.Second
 )
@@ -88,7 +90,11 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 			total += int64(v.size)
 		}
 	}
-	if total > int64(backupShare*float64(k.budget)) || !k.host.MakeRoom(size) {
+	share := backupShare
+	if version != 0 {
+		share = rescueShare
+	}
+	if total > int64(share*float64(k.budget)) || !k.host.MakeRoom(size) {
 		return refuseNoRoom
 	}
 	return 0
