@@ -68,7 +68,7 @@ func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
 type catalog struct {
 	pages      []*[pageEntries]Entry // so that an entry never moves
 	count      int
-	table      []Index // open addressing on the key's top bits; holds Index+1, at most half full
+	table      []cell // open addressing on the key's top bits, at most half full
 	names      []byte
 	owners     stringTable
 	ownerIDs   []item.DeviceID
@@ -77,8 +77,25 @@ type catalog struct {
 	unlogged   []Index
 }
 
+// cell is 0, or an Index+1 under a few bits of its key. They spare a lookup
+// the cache misses of visiting other items' entries.
+type cell uint32
+
+const (
+	indexBits = 19
+	indexMask = 1<<indexBits - 1
+	_         = uint(indexMask - MaxItems) // fails to compile if an index does not fit
+)
+
+// tagOf takes bits from the end of the key's top 24, which even the shortest prefix has.
+func tagOf(key item.Key) cell { return cell(key>>(64-24)) << indexBits }
+
+func (c cell) index() Index { return Index(c&indexMask) - 1 }
+
+func (c cell) mayBe(key item.Key) bool { return c&^indexMask == tagOf(key) }
+
 func newCatalog() catalog {
-	c := catalog{table: make([]Index, 64), tombstones: map[Index][]byte{}}
+	c := catalog{table: make([]cell, 64), tombstones: map[Index][]byte{}}
 	c.types.intern(nil)
 	return c
 }
@@ -118,7 +135,7 @@ func (c *catalog) isNamed(i Index, owner, name string) bool {
 // Find returns the item with this key.
 func (c *catalog) Find(key item.Key) (Index, bool) {
 	for at := c.home(key); c.table[at] != 0; at = c.next(at) {
-		if i := c.table[at] - 1; c.Entry(i).Key == key {
+		if i := c.table[at].index(); c.table[at].mayBe(key) && c.Entry(i).Key == key {
 			return i, true
 		}
 	}
@@ -129,8 +146,9 @@ func (c *catalog) Find(key item.Key) (Index, bool) {
 // to 32. It reports false if there is none, or more than one.
 func (c *catalog) FindPrefix(top uint32, bits int) (found Index, ok bool) {
 	shift := 64 - bits
-	for at := c.home(item.Key(top) << shift); c.table[at] != 0; at = c.next(at) {
-		if i := c.table[at] - 1; uint32(c.Entry(i).Key>>shift) == top {
+	key := item.Key(top) << shift
+	for at := c.home(key); c.table[at] != 0; at = c.next(at) {
+		if i := c.table[at].index(); c.table[at].mayBe(key) && uint32(c.Entry(i).Key>>shift) == top {
 			if ok {
 				return 0, false
 			}
@@ -257,7 +275,7 @@ func (c *catalog) add(r *row) (Index, error) {
 	*c.Entry(i) = Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: uint32(len(c.names)), nameBytes: uint8(len(r.name))}
 	c.names = append(c.names, r.name...)
 	if 2*c.count > len(c.table) {
-		c.table = make([]Index, 2*len(c.table))
+		c.table = make([]cell, 2*len(c.table))
 		for earlier := range i {
 			c.insert(earlier)
 		}
@@ -267,11 +285,12 @@ func (c *catalog) add(r *row) (Index, error) {
 }
 
 func (c *catalog) insert(i Index) {
-	at := c.home(c.Entry(i).Key)
+	key := c.Entry(i).Key
+	at := c.home(key)
 	for c.table[at] != 0 {
 		at = c.next(at)
 	}
-	c.table[at] = i + 1
+	c.table[at] = tagOf(key) | cell(i+1)
 }
 
 func (c *catalog) markUnlogged(i Index) {

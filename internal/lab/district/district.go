@@ -20,6 +20,7 @@ type District struct {
 	*scenario.Scenario
 	Identities []*identity.Identity // by device
 
+	names    []string // by device
 	items    map[item.Key]int
 	existing []int // items, in the catalog's order
 	listings []store.Listing
@@ -41,7 +42,7 @@ func New(s *scenario.Scenario) (*District, error) {
 		if err != nil {
 			return nil, err
 		}
-		d.Identities = append(d.Identities, id)
+		d.Identities, d.names = append(d.Identities, id), append(d.names, id.Device)
 	}
 	for i, it := range s.Items {
 		d.items[item.KeyOf(d.Owner(i), it.Name)] = i
@@ -66,7 +67,7 @@ func (d *District) Draw(use string, a, b int) uint64 {
 }
 
 // Owner returns the name of the device that owns an item.
-func (d *District) Owner(item int) string { return d.Identities[d.Items[item].Owner].Device }
+func (d *District) Owner(item int) string { return d.names[d.Items[item].Owner] }
 
 // ItemOf returns the number of the item with this key, if it is one of the scenario's.
 func (d *District) ItemOf(key item.Key) (int, bool) {

@@ -10,11 +10,11 @@ import (
 )
 
 // gcPercent suits a heap that is large and mostly free of pointers, where frequent collections are cheap.
-const gcPercent = 40
+const gcPercent = 60
 
 // MemoryNeeded estimates a run's peak memory in bytes, after PrepareHeap.
 func MemoryNeeded(sc *scenario.Scenario) int64 {
-	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 300, 500
+	const perDevice, perCatalogEntry, perDeviceSecond = 2_000_000, 200, 500
 	live := int64(sc.Devices()) * int64(perDevice+perCatalogEntry*len(sc.Items)+perDeviceSecond*sc.Seconds)
 	for _, it := range sc.Items {
 		live += int64(it.Bytes) * 5 / 4
