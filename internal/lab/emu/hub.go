@@ -142,10 +142,11 @@ func (h *hub) tick() time.Duration {
 		t.Floors = h.floors[s.floorsSent:min(s.floorsSent+floorsPerTick, len(h.floors))]
 		s.floorsSent += len(t.Floors)
 		t.Level, t.Sent = s.floorsSent == len(h.floors), h.clock()
-		select {
-		case s.ticks <- t:
-		default:
+		// The hub's own part is waited for: it falls this far behind only when the whole machine has slept.
+		if s.link.remote && len(s.ticks) == cap(s.ticks) {
 			h.vacate(s, errors.New("it has stopped reading"))
+		} else {
+			s.ticks <- t
 		}
 	}
 	h.showProgress()
