@@ -41,6 +41,7 @@ type start struct {
 	heardAt, echoAt time.Duration
 	firstEcho       time.Duration
 	target          uint64          // the most mass heard while gathering
+	targetAt        time.Duration   // when a neighbour last had that much
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
 	echoers         []item.DeviceID // neighbours known to be live
 	echoes          []uint32        // tokens to echo
@@ -155,7 +156,10 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 
 func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (includes bool) {
 	if s := &n.start; !s.level {
-		if now > s.echoAt+deafAfter/2 && s.firstEcho != wire.Never {
+		if theirs.mass >= s.target {
+			s.targetAt = now
+		}
+		if now > min(s.echoAt, s.targetAt)+deafAfter/2 && s.firstEcho != wire.Never {
 			s.target, s.matched, s.firstEcho = 0, 0, wire.Never // whoever set the target has gone
 		}
 		if now-gatherFor < s.firstEcho {
