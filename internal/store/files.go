@@ -129,5 +129,6 @@ func (s *Store) setAside(name string, role Role) {
 		_ = s.fs.Remove(name)
 	} else if s.fs.Rename(name, name+damagedSuffix) == nil {
 		s.report("a %s body was damaged, and is kept as %s", role, name+damagedSuffix)
+		_ = s.fs.SyncDir() // or a crash could bring it back, in place of a good copy
 	}
 }
