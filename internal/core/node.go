@@ -33,6 +33,8 @@ const (
 
 const (
 	tickEvery = time.Second
+	// pausedAfter is a gap between calls that only a pause of the process explains.
+	pausedAfter = 3 * tickEvery
 	// Partial transfers and deltas get about 4% of the budget, within these limits.
 	spareShare    = 28
 	minSpareBytes = 400_000
@@ -150,7 +152,11 @@ func (n *Node) assemble() error {
 
 // at moves the node to the driver's time.
 func (n *Node) at(clock Clock) time.Duration {
-	n.now, n.wall = max(n.now, clock.Running+n.offset), clock.Wall
+	now := max(n.now, clock.Running+n.offset)
+	if now > n.now+pausedAfter {
+		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
+	}
+	n.now, n.wall = now, clock.Wall
 	n.view.Now = n.now
 	return n.now
 }
@@ -220,7 +226,10 @@ func (n *Node) tick() {
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
 		n.cache.Tick(now)
-		n.fetcher.Tick(now)
+		// A device that keeps restarting would fetch ahead only to lose it again.
+		if now > n.startedAt+settledAfter || len(n.keeps) > 0 {
+			n.fetcher.Tick(now)
+		}
 	}
 }
 

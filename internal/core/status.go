@@ -30,6 +30,9 @@ func (n *Node) Status(clock Clock) Status {
 		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems()),
 	}
 	maps.Copy(s.Counters, custody.Counters)
+	if n.presence.HasTwin(now) {
+		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
+	}
 	if n.news.InDoubt(now) {
 		s.Risks = append(s.Risks, "The catalog has been behind a neighbour's for too long, so no copy is served until it has caught up.")
 	}
