@@ -47,12 +47,13 @@ func keep(v *View, p Policy, i store.Index) {
 	p.(Stocker).Stored(i)
 }
 
-// meet has the view's device exchange beacons with device 2 for so long.
-func meet(v *View, d time.Duration) {
+// meet has the view's device exchange beacons with device 2 for so long. They start 40 m apart, and part at the given speed.
+func meet(v *View, d time.Duration, metresASecond float64) {
 	ids, tables := []item.DeviceID{v.Self, 2}, []*link.Table{v.Links, link.New(2, rand.New(rand.NewPCG(2, 2)))}
 	for counter, end := uint64(1), v.Now+d; v.Now < end; counter++ {
 		v.Now += time.Second
 		for from, table := range tables {
+			table.Fix(v.Now, item.PlaceAt(50, 0).Moved(float64(from)*(40+metresASecond*float64(counter)), 0))
 			var w wire.Writer
 			table.AppendBeacon(v.Now, &w, time.Second)
 			r := wire.NewReader(w)

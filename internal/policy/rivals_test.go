@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -158,14 +159,14 @@ func TestAGroupSurvivesTheLossOfAnyOneDevice(t *testing.T) {
 // Two devices with room for one item each read item 0 most. It is left to the neighbour only if the two are a group.
 func TestPlansFollowWhatIsHeardOverLinksThatCount(t *testing.T) {
 	for _, c := range []struct {
-		policy   string
-		together time.Duration
-		first    store.Index
-	}{{"dafn", 10 * time.Second, 1}, {"dcg", 10 * time.Second, 1}, {"dcg-stable", 10 * time.Second, 0}, {"dcg-stable", 20 * time.Minute, 1}} {
-		t.Run(c.policy+" after "+c.together.String(), func(t *testing.T) {
+		policy  string
+		parting float64
+		first   store.Index
+	}{{"dafn", 5, 1}, {"dcg", 5, 1}, {"dcg-stable", 5, 0}, {"dcg-stable", 0, 1}} {
+		t.Run(fmt.Sprintf("%s, parting at %v m/s", c.policy, c.parting), func(t *testing.T) {
 			v := viewOf(1000, 1000, 1000)
 			p := must(New(c.policy, v))
-			meet(v, c.together)
+			meet(v, 20*time.Second, c.parting)
 			read(p, 1, 0, 60)
 			read(p, 1, 1, 50)
 			read(p, 2, 0, 90)
