@@ -1,0 +1,121 @@
+package stories
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		disk  scenario.FaultKind
+		clock time.Duration
+	}{
+		{"wiped", scenario.Wipe, 0},
+		{"rolled back", scenario.Rollback, 0},
+		{"wiped, with its clock hours behind", scenario.Wipe, -5 * time.Hour},
+		{"rolled back, with its clock hours behind", scenario.Rollback, -5 * time.Hour},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s := begin(t, crew(4, 5000))
+			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+			s.walk(harbour, colleague, newcomer)
+			s.save(owner, note)
+			forgotten := s.save(owner, note)
+
+			// The harbour has seen neither write, and now the owner has not either.
+			s.Play(owner, scenario.Kill, c.disk)
+			s.setClock(owner, c.clock)
+			s.walk(harbour, owner)
+			s.Play(owner, scenario.Start)
+			s.RunFor(10 * time.Second)
+			latest := s.save(owner, note)
+
+			// After the merge the latest save is on top, whatever number it first had.
+			s.walk(camp, owner, colleague, newcomer)
+			s.RunFor(45 * time.Second)
+			s.expectToRead(latest, owner, backup, colleague, newcomer)
+
+			// What the owner wrote over unseen is kept and reported.
+			s.within(time.Minute, "the backup reports the displaced version", func() bool {
+				return slices.ContainsFunc(s.status(backup).Displaced, func(l core.Listed) bool { return l.Version == item.Version(forgotten.Version) })
+			})
+			s.endTogether()
+		})
+	}
+}
+
+func TestTheOwnerNeverReturnsAndASpareTakesOver(t *testing.T) {
+	const spare = newcomer
+	s := begin(t, crew(4, 5000, 60_000))
+	s.Play(spare, scenario.Kill)
+	last := s.save(owner, note)
+	s.walk(hill, owner)
+
+	// Its items stay readable, and after half an hour without word they get a second holder.
+	s.expectToRead(last, backup, colleague)
+	s.RunFor(29 * time.Minute)
+	backups := func() int { return s.status(backup).Backups + s.status(colleague).Backups }
+	if backups() != 2 {
+		t.Fatalf("%d backups of two items, before the owner is presumed lost", backups())
+	}
+	s.within(2*time.Minute, "both items have two backups", func() bool { return backups() == 4 })
+
+	// A spare, started with the owner's identity file, gets them back and writes on.
+	s.become(spare, owner)
+	s.within(time.Minute, "the spare holds both items", func() bool { return s.status(spare).Copies == 2 })
+	last = s.save(spare, note)
+
+	// The original turns up alive. Both report it, and neither saves.
+	s.walk(camp, owner)
+	for _, twin := range []int{owner, spare} {
+		if risks := s.status(twin).Risks; !slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "name") }) {
+			t.Errorf("device %d does not report its twin: %q", twin, risks)
+		}
+		s.expect(s.edit(twin, note), record.NotSaved)
+	}
+	s.expectToRead(last, owner, backup, colleague, spare)
+
+	// Once one of them is switched off, the other is the owner again.
+	s.Play(spare, scenario.Kill)
+	s.RunFor(time.Minute)
+	s.save(owner, note)
+	s.endTogether()
+}
+
+func TestABackupsDiskIsWiped(t *testing.T) {
+	s := begin(t, crew(2, 5000, 60_000, 200_000))
+	s.walk(harbour, backup)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(5 * time.Minute)
+
+	s.Place(backup, beside(camp, backup))
+	s.within(time.Minute, "every item has a backup again", func() bool { return s.status(backup).Backups == 3 })
+	for n := range s.Items {
+		if holders := s.holders(n, s.Holds(owner, n)[0]); len(holders) != 2 {
+			t.Errorf("item %d lies on devices %v", n, holders)
+		}
+	}
+	s.endTogether()
+}
+
+func TestABackupIsMerelyOutOfReach(t *testing.T) {
+	// Under lru nothing is fetched ahead of a read, so any copy would be a needless backup.
+	s := beginUnder(t, "lru", crew(4, 5000, 60_000, 200_000))
+	s.walk(harbour, backup, newcomer)
+	s.RunFor(10 * time.Minute)
+	for _, device := range []int{colleague, newcomer} {
+		if status := s.status(device); status.Backups+status.Copies > 0 {
+			t.Errorf("device %d was given %d backups and %d copies", device, status.Backups, status.Copies)
+		}
+	}
+	s.walk(camp, backup, newcomer)
+	s.endTogether()
+}

@@ -1,0 +1,170 @@
+package stories
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/wire"
+)
+
+// A device that has the radio key can lie about anything but a version's bytes.
+// These targets feed well encrypted nonsense to whole nodes, which may then fail
+// reads, but must never panic, hang, or serve what no owner wrote. For example:
+//
+//	go test ./internal/lab/stories -run - -fuzz FuzzMutatedFrames
+
+// busyCrew returns a story in which the last device is two hops from the owner.
+func busyCrew(t *testing.T) story {
+	sc := crew(3, 300, 5000, 20_000, 300)
+	sc.Items[3].Exists = false
+	sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: 95}, mobility.Point{X: 190})...)
+	return begin(t, sc)
+}
+
+// sendEveryKind has the crew do all that makes devices talk, and checks the bytes that reads get.
+func (s story) sendEveryKind() {
+	s.t.Helper()
+	const far = 4
+	written := map[record.Digest]bool{}
+	for n := range s.Items {
+		written[record.DigestOf(s.FirstBody(n))] = true
+	}
+	var reads []*sim.Call
+	for round := range 4 {
+		for n := range s.Items {
+			reads = append(reads, s.Read(far, far, n), s.Read(colleague, colleague, n))
+		}
+		written[s.edit(owner, round).Digest] = true
+		s.RunFor(2 * time.Second)
+		switch round {
+		case 0:
+			s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+		case 1:
+			s.Delete(owner, owner, 0)
+		case 3:
+			s.become(backup, owner)
+		}
+	}
+	s.RunFor(5 * time.Second)
+	for device := range s.Devices() {
+		s.status(device)
+	}
+	if s.Err() != nil {
+		s.t.Fatal(s.Err())
+	}
+	for _, read := range reads {
+		if !read.Done || read.Outcome == record.Down || read.Outcome == record.OK && !written[read.Digest] {
+			s.t.Errorf("a read ended as %+v", read.Op)
+		}
+	}
+}
+
+// open decrypts a frame that a device of the story has sent.
+func (s story) open(frame []byte) (wire.Header, []byte) {
+	h, messages, ok := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0).Open(new([wire.MaxFrameBytes]byte), frame)
+	if !ok {
+		s.t.Fatal("a frame does not open")
+	}
+	return h, messages
+}
+
+// FuzzMessages has a stranger repeat one message of any kind and content.
+func FuzzMessages(f *testing.F) {
+	random := rand.NewChaCha8([32]byte{})
+	for kind := range byte(wire.Twin + 2) {
+		for _, size := range []int{0, 12, 60, wire.MaxMessageBytes} {
+			payload := make([]byte, size)
+			_, _ = random.Read(payload) // it never fails
+			f.Add(kind, payload)
+		}
+	}
+	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
+		s := busyCrew(t)
+		v := s.newSpeaker()
+		out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { v.say(messages) }}
+		for range 3 {
+			out.Add(wire.Kind(kind), payload[:min(len(payload), wire.MaxMessageBytes)])
+			out.Flush()
+		}
+		s.sendEveryKind()
+	})
+}
+
+// FuzzMutatedFrames changes one in so many of the crew's own frames on its way, and encrypts it again as from its sender.
+func FuzzMutatedFrames(f *testing.F) {
+	for seed := range uint64(60) {
+		f.Add(seed, byte(seed%6))
+	}
+	f.Fuzz(func(t *testing.T, seed uint64, spared byte) {
+		s, random := busyCrew(t), rand.New(rand.NewPCG(seed, 0))
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			if random.IntN(int(spared%16)+1) > 0 {
+				return false
+			}
+			h, messages := s.open(frame.Bytes)
+			forger := wire.NewCipher(s.Identities[owner].RadioKey, h.From, h.Counter-1)
+			out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { s.Overhear(to, forger.Seal(h.Stamp, messages)) }}
+			for kind, payload := range wire.Messages(messages) {
+				if random.IntN(2) == 0 {
+					payload = mutate(random, payload)
+				}
+				out.Add(kind, payload)
+			}
+			out.Flush()
+			return true
+		}
+		s.sendEveryKind()
+	})
+}
+
+// mutate returns a payload with one small change, more often than not in its first fields.
+func mutate(random *rand.Rand, payload []byte) []byte {
+	if len(payload) == 0 {
+		return payload
+	}
+	payload = slices.Clone(payload)
+	at := random.IntN(len(payload))
+	if random.IntN(2) == 0 {
+		at %= 40
+	}
+	switch random.IntN(5) {
+	case 0:
+		payload[at] ^= 1 << random.IntN(8)
+	case 1:
+		payload[at] = byte(random.Uint32())
+	case 2:
+		extreme := []byte{0, 0x7f, 0xff}[random.IntN(3)]
+		for n := range payload[at:min(at+1+random.IntN(9), len(payload))] {
+			payload[at+n] = extreme
+		}
+	case 3:
+		payload = payload[:at]
+	default:
+		payload = append(payload, payload[at:]...)
+	}
+	return payload[:min(len(payload), wire.MaxMessageBytes)]
+}
+
+func TestTheFuzzedCrewSendsEveryKindOfMessage(t *testing.T) {
+	s, sent := busyCrew(t), map[wire.Kind]bool{}
+	s.OnSend = func(_ int, frame core.Frame) {
+		_, messages := s.open(frame.Bytes)
+		for kind := range wire.Messages(messages) {
+			sent[kind] = true
+		}
+	}
+	s.sendEveryKind()
+	for kind := wire.Beacon; kind <= wire.Twin; kind++ {
+		if !sent[kind] && kind != wire.Describe { // that needs a name to be missed while its news is not
+			t.Errorf("no message of kind %d was sent", kind)
+		}
+	}
+}

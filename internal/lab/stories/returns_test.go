@@ -1,0 +1,75 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	s := begin(t, crew(4, 5000))
+	s.read(colleague, note)
+	exported, age, ok := s.Node(colleague).Export(s.Clock(colleague), s.Owner(note), s.Items[note].Name)
+	if !ok {
+		t.Fatal("the colleague has kept no copy")
+	}
+	s.Play(colleague, scenario.Kill)
+	deletion := s.expect(s.Delete(owner, owner, note), record.Saved)
+	s.RunFor(10 * time.Second)
+
+	// The week passes with every device switched off. The owner does not come back.
+	for device := range s.Devices() {
+		s.Play(device, scenario.Kill)
+		s.setClock(device, week)
+	}
+	s.Play(backup, scenario.Start)
+	s.Play(newcomer, scenario.Start)
+	s.RunFor(10 * time.Second)
+
+	// From its first moment, no way of asking gets the note from the device that returns.
+	s.Play(colleague, scenario.Start)
+	for stranger := 100; stranger < 200; stranger++ {
+		for _, ask := range []core.ReadRequest{{}, {HasFloor: true}, {OlderOK: true}, {OlderOK: true, HasFloor: true}} {
+			read := s.Read(stranger, colleague, note)
+			ask.Owner, ask.Name = read.ReadRequest.Owner, read.ReadRequest.Name
+			read.ReadRequest, read.Unrecorded = ask, ask.OlderOK
+			s.expect(read, record.CatchingUp, record.Deleted)
+		}
+	}
+
+	// Nor does an export from before the deletion bring it back.
+	if fresh, err := s.Node(colleague).Import(s.Clock(colleague), exported.Bytes, age); fresh || err != nil {
+		t.Errorf("the import was fresh: %v, %v", fresh, err)
+	}
+	for _, device := range []int{backup, colleague, newcomer} {
+		if got := s.expect(s.Read(device, device, note), record.Deleted); got.Version != deletion.Version {
+			t.Errorf("device %d knows of deletion %d, not %d", device, got.Version, deletion.Version)
+		}
+	}
+	if holders := s.holders(note, uint64(exported.Version)); len(holders) > 0 {
+		t.Errorf("the note's bytes still lie on devices %v", holders)
+	}
+	s.endTogether()
+}
+
+func TestANewDeviceJoinsWithNothing(t *testing.T) {
+	const edited, deleted, untouched, its = 0, 1, 2, 3
+	sc := crew(4, 5000, 5000, 200_000, 5000)
+	sc.Items[its].Owner, sc.Items[its].Exists = newcomer, false
+	s := begin(t, sc)
+	s.Play(newcomer, scenario.Kill, scenario.Wipe)
+	write := s.save(owner, edited)
+	s.expect(s.Delete(owner, owner, deleted), record.Saved)
+
+	// Its very first read waits for the catalog, and is answered.
+	s.Play(newcomer, scenario.Start)
+	s.expectToRead(write, newcomer)
+	s.expect(s.Read(newcomer, newcomer, deleted), record.Deleted)
+	s.read(newcomer, untouched)
+	s.expectToRead(s.save(newcomer, its), owner, backup, colleague)
+	s.endTogether()
+}

@@ -1,0 +1,34 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
+)
+
+func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
+	const size = 200_000
+	s := begin(t, crew(3, size))
+	var sent [3]int
+	s.OnSend = func(from int, frame core.Frame) {
+		if frame.Purpose == "data" {
+			sent[from] += len(frame.Bytes)
+		}
+	}
+	read := s.Read(colleague, colleague, theMap)
+	s.RunUntil(5*time.Second, func() bool { return sent[owner]+sent[backup] >= size/2 })
+	leaver, stayer := owner, backup
+	if sent[backup] > sent[owner] {
+		leaver, stayer = backup, owner
+	}
+	s.Place(leaver, hill)
+
+	// The read is still in time, and the first half is not sent again.
+	s.expect(read, record.OK)
+	if sent[stayer] == 0 || sent[stayer] > size*3/4 {
+		t.Errorf("the first holder sent %d bytes, and the second %d", sent[leaver], sent[stayer])
+	}
+	s.end()
+}
