@@ -16,6 +16,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/page"
 )
 
 // How many requests of each kind may be open at once. More are refused.
@@ -69,7 +70,7 @@ type methods map[string]handler
 // New returns the API of a device.
 func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s := &Server{device: device, outbox: queued, access: access, reads: make(slots, maxReads)}
-	s.page = http.HandlerFunc(noSuchPath)
+	s.page = page.Handler(noSuchPath)
 	write := make(slots, maxWrites).limit(s.write)
 	other := make(slots, maxOthers).limit
 	s.routes = map[string]methods{

@@ -1,0 +1,67 @@
+// @ts-check
+// The frame of the page: which view is shown, and the device's state above it.
+
+import { expected, getStatus } from "./api.js";
+import { catalogView } from "./catalog.js";
+import { deviceView } from "./device.js";
+import { byId, el, notice, show } from "./dom.js";
+import { editView, followUpView, writeView } from "./editor.js";
+import { ago, count, nameText } from "./format.js";
+import { itemView } from "./item.js";
+import { keepFresh } from "./live.js";
+import { outboxView } from "./outbox.js";
+
+/** @import { Status } from "./api.js" */
+/** @import { View } from "./live.js" */
+
+/** @type {Map<string, (view: View) => unknown>} */
+const views = new Map(Object.entries({
+  "#/items": catalogView, "#/item": itemView, "#/write": writeView, "#/edit": editView,
+  "#/follow-up": followUpView, "#/outbox": outboxView, "#/device": deviceView,
+}));
+
+/** @type {Status} */
+let status;
+let answeredAt = 0;
+let leaving = new AbortController();
+
+function openView() {
+  leaving.abort();
+  leaving = new AbortController();
+  const [asked, query] = location.hash.split("?");
+  const route = views.has(asked) ? asked : "#/items";
+  for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.getAttribute("href") === route ? "page" : null;
+  const root = el("div");
+  byId("view").replaceChildren(root);
+  scrollTo(0, 0);
+  views.get(route)?.({ root, parameters: new URLSearchParams(query), status: () => status, signal: leaving.signal });
+}
+
+function showStatus() {
+  const { device, neighbours, behind, storage, risks } = status;
+  const alone = neighbours.length === 0;
+  document.title = `${device} · Cairn`;
+  show(byId("device"), el("strong", {}, nameText(device)), el("span", {}, alone ? "Alone" : `${count(neighbours.length, "device")} in reach`));
+  show(byId("queued"), storage.queued > 0 && String(storage.queued));
+  show(byId("alerts"),
+    (behind || alone) && notice("warning", behind ? "This device's catalog is behind" : "No other device is in reach",
+      "There may be items and changes that it has not heard of."),
+    risks.length > 0 && location.hash !== "#/device" && el("p", {}, el("a", { href: "#/device" }, `${count(risks.length, "warning")} about this device`)));
+}
+
+const refreshStatus = keepFresh(new AbortController().signal, async () => {
+  const answer = await getStatus().catch(expected);
+  if (answer instanceof Error) {
+    show(byId("alerts"), notice("warning", answer.message, answeredAt > 0 && `What you see is from ${ago(Date.now() - answeredAt)}.`));
+    return;
+  }
+  const isNew = answer.incident_id !== status?.incident_id || answer.device !== status.device;
+  [status, answeredAt] = [answer, Date.now()];
+  showStatus();
+  if (isNew) openView();
+});
+
+addEventListener("hashchange", () => {
+  if (status) openView();
+  refreshStatus();
+});

@@ -1,0 +1,50 @@
+// @ts-check
+// Shows a body as a picture, as text or as a download, and never as markup.
+
+import { el } from "./dom.js";
+import { size } from "./format.js";
+
+/** @import { Body } from "./reader.js" */
+
+const pictureType = /^image\/(png|jpeg|gif|webp|avif|bmp|svg\+xml)\b/i;
+
+/** Returns undefined unless the body is text. @param {Body} body */
+export function textOf({ bytes, type }) {
+  if (pictureType.test(type)) return undefined;
+  try {
+    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: true }).decode(bytes);
+    return text.includes("\0") ? undefined : text;
+  } catch {
+    return undefined;
+  }
+}
+
+/** @type {WeakMap<Body, string>} */
+const encoded = new WeakMap();
+
+/** Unlike a blob's, a data URL's content never has this page's origin. @param {Body} body @param {string} type */
+function dataURL(body, type) {
+  if (!encoded.has(body)) encoded.set(body, btoa(Array.from(body.bytes, (byte) => String.fromCharCode(byte)).join("")));
+  return `data:${type};base64,${encoded.get(body)}`;
+}
+
+/** @type {WeakSet<Body>} */
+const zoomed = new WeakSet();
+
+/** @param {Body} body @param {string} name */
+export function bodyElement(body, name) {
+  const text = textOf(body);
+  if (text !== undefined) return text !== "" && el("pre", { className: "text" }, text);
+  const picture = pictureType.exec(body.type)?.[0];
+  if (!picture) {
+    const href = dataURL(body, "application/octet-stream");
+    return el("p", {}, el("a", { className: "button", href, download: name.split("/").at(-1) }, `Download (${size(body.bytes.length)})`));
+  }
+  return el("div", { className: "picture" }, el("img", {
+    src: dataURL(body, picture), alt: name, title: "Tap to zoom", className: zoomed.has(body) ? "zoomed" : "",
+    onclick({ target }) {
+      if (/** @type {HTMLElement} */ (target).classList.toggle("zoomed")) zoomed.add(body);
+      else zoomed.delete(body);
+    },
+  }));
+}

@@ -1,0 +1,44 @@
+// @ts-check
+// Keeps what is on the screen up to date. Ages and holdings change without any
+// event, so the page asks again every few seconds, and only while it is visible.
+
+import { expected } from "./api.js";
+
+/** @import { Status } from "./api.js" */
+
+/**
+ * What a view is given. status is always the latest, and signal fires when the person leaves the view.
+ * @typedef {{root: HTMLElement, parameters: URLSearchParams, status: () => Status, signal: AbortSignal}} View
+ */
+
+export const refreshMs = 2000;
+
+/** @param {number} ms */
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/**
+ * Calls refresh now and every few seconds until signal fires, never twice at once.
+ * It outlasts a silent device, which the top of the page reports.
+ * @param {AbortSignal} signal
+ * @param {() => Promise<void>} refresh
+ * @returns {() => void} asks for a refresh at once
+ */
+export function keepFresh(signal, refresh) {
+  let running = false;
+  let again = false;
+  async function now() {
+    again = true;
+    if (running) return;
+    for (running = true; again && !signal.aborted; ) {
+      again = false;
+      await refresh().catch(expected).catch(reportError);
+    }
+    running = false;
+  }
+  const ifVisible = () => void (document.hidden || running || now());
+  const timer = setInterval(ifVisible, refreshMs);
+  document.addEventListener("visibilitychange", ifVisible, { signal });
+  signal.addEventListener("abort", () => clearInterval(timer));
+  queueMicrotask(now);
+  return now;
+}

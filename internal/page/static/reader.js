@@ -1,0 +1,90 @@
+// @ts-check
+
+import { Refusal, expected, fromHeader, itemPath, send, waitSeconds } from "./api.js";
+import { raiseFloor } from "./floors.js";
+import { refreshMs } from "./live.js";
+
+/** @import { Item, Silence } from "./api.js" */
+/** @import { View } from "./live.js" */
+
+/** @typedef {{bytes: Uint8Array<ArrayBuffer>, type: string}} Body */
+/** @typedef {Body & {version: number, deleted: boolean, savedAt: number, checkedAt: number}} Version */
+
+/** Reader gets an item's body, and goes on trying until it has the version that the catalog lists. */
+export class Reader {
+  /** @type {Version | undefined} */
+  got;
+  /** Why the last try failed. @type {Refusal | Silence | undefined} */
+  failure;
+  busy = false;
+  #retryAt = 0;
+
+  /** @param {View} view @param {string} owner @param {string} name */
+  constructor(view, owner, name) {
+    this.view = view;
+    this.owner = owner;
+    this.name = name;
+  }
+
+  floor(version = 0) {
+    return raiseFloor(this.view.status().incident_id, this.owner, this.name, version);
+  }
+
+  /** @param {Item | undefined} listed */
+  isCurrent(listed) {
+    return this.got !== undefined && (listed ? this.got.version >= listed.version : this.got.deleted);
+  }
+
+  /** Reports whether it is time to read. Other devices may bring the body before a retry is due. @param {Item | undefined} listed */
+  isDue(listed) {
+    const arrived = listed?.held && Date.now() >= this.#retryAt - this.#pauseMs() + refreshMs;
+    return !this.busy && !this.isCurrent(listed) && (Date.now() >= this.#retryAt || Boolean(arrived));
+  }
+
+  #pauseMs() {
+    return this.failure instanceof Refusal ? Math.max(this.failure.retryMs, refreshMs) : 0;
+  }
+
+  async read() {
+    this.busy = true;
+    this.failure = await this.#get({ wait: `${waitSeconds}s` });
+    this.#retryAt = Date.now() + this.#pauseMs();
+    this.busy = false;
+  }
+
+  /** Takes the version that this device has, although a newer one is known. */
+  readOlder() {
+    return this.#get({ wait: "0", older: "ok" });
+  }
+
+  /** @param {Record<string, string>} query */
+  async #get(query) {
+    try {
+      const path = itemPath(this.owner, this.name);
+      const { status, headers, bytes } = await send(path, { ...query, min: String(this.floor()) }, { signal: this.view.signal });
+      const version = Number(headers.get("Cairn-Version"));
+      // Another read may have raised the floor while this one was under way.
+      if (headers.get("Cairn-Incident") === this.view.status().incident_id && version >= this.floor(version)) {
+        this.got = {
+          version, bytes, type: fromHeader(headers.get("Content-Type")), deleted: status === 410,
+          savedAt: Date.now() - Number(headers.get("Cairn-Age-Ms")), checkedAt: Date.now() - Number(headers.get("Cairn-Checked-Ms")),
+        };
+      }
+      return undefined;
+    } catch (error) {
+      return expected(error);
+    }
+  }
+}
+
+/** @type {Record<string, string>} */
+const reasons = {
+  "no-holder": "No device in reach has it.",
+  "channel-busy": "The radio is too busy to bring it just now.",
+  "only-older": "Only an older version is in reach.",
+  "unknown-item": "This device has not heard of it. It may exist beyond the devices in reach.",
+  "catching-up": "This device is still comparing its catalog with the others'.",
+};
+
+/** @param {Refusal | Silence} failure */
+export const whyUnreachable = (failure) => (failure instanceof Refusal && reasons[failure.reason]) || failure.message;

@@ -1,0 +1,76 @@
+// @ts-check
+// Saving and deleting, and the words for how that can end.
+
+import { Refusal, expected, itemPath, send, toHeader } from "./api.js";
+import { notice } from "./dom.js";
+import { raiseFloor } from "./floors.js";
+import { refreshMs, sleep } from "./live.js";
+
+/** @import { Place, Status } from "./api.js" */
+
+/**
+ * A write without a body is a deletion. over is the version that it replaces, 0 for none, or undefined for any.
+ * @typedef {{name: string, body?: Blob, type?: string, place?: Place | null, over?: number}} Write
+ */
+
+/** The outbox goes on after this, and the item's view follows it. */
+const writeWait = "2s";
+
+let unsettled = 0;
+addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefault());
+
+/**
+ * Saves a write or leaves it in the device's outbox, so that it is never lost for want of a neighbour.
+ * While the outcome is unknown it repeats the write with the same key.
+ * @param {Status} status
+ * @param {Write} write
+ * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
+ * @returns {Promise<boolean>} whether it is saved or queued
+ */
+export async function save(status, write, tell) {
+  const init = { method: write.body ? "PUT" : "DELETE", body: write.body, headers: headersOf(write) };
+  tell(notice("plain", "Saving…"));
+  unsettled++;
+  try {
+    for (let inDoubt = false; ; inDoubt = true) {
+      const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
+      if (!(answer instanceof Error)) {
+        raiseFloor(answer.headers.get("Cairn-Incident") ?? "", status.device, write.name, Number(answer.headers.get("Cairn-Version")));
+        return true;
+      }
+      if (answer instanceof Refusal && answer.status !== 500) {
+        const unknown = inDoubt || answer.status === 504;
+        tell(unknown ? unconfirmed(answer.message, "Open the item to see which version it has.") : notSaved(whyRefused(answer, write)));
+        return false;
+      }
+      tell(unconfirmed(answer.message, "Keep this page open: it asks again until it knows."));
+      await sleep(refreshMs);
+    }
+  } finally {
+    unsettled--;
+  }
+}
+
+/** @param {Write} write */
+function headersOf({ type, place, over }) {
+  const headers = new Headers({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  if (type) headers.set("Content-Type", toHeader(type));
+  if (place) headers.set("Cairn-Place", `${place.lat},${place.lon}`);
+  if (over === 0) headers.set("If-None-Match", "*");
+  if (over) headers.set("If-Match", `"${over}"`);
+  return headers;
+}
+
+export const nameTaken = "You already have an item of this name. Choose another name, or open that item and edit it.";
+
+/** @param {Refusal} refusal @param {Write} write */
+function whyRefused(refusal, write) {
+  if (refusal.status !== 412) return refusal.message;
+  return write.over === 0 ? nameTaken : "The item has changed since you opened it. Open it again.";
+}
+
+/** @param {string} why */
+export const notSaved = (why) => notice("not-saved", "Not saved", why, "Nobody else will see this.");
+
+/** @param {string[]} more */
+const unconfirmed = (...more) => notice("unconfirmed", "Unconfirmed", "This may or may not be saved.", ...more);
