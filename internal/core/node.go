@@ -141,6 +141,7 @@ func (n *Node) assemble() error {
 		Self: n.self, Store: n.store, Links: n.links, Group: n.group, Transfers: n.transfers,
 		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
 	})
+	n.cache.Hopeless = func(i store.Index) bool { return n.fetcher.Hopeless(n.now, i) }
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: n.view.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
@@ -189,9 +190,10 @@ func (n *Node) Step(clock Clock) *Output {
 	wake := n.keeper.Step(now, n.wall)
 	n.noteNewItems()
 	n.stepBeacon()
-	wake = min(wake, n.fetcher.Step(now), n.news.Step(now, newsFrames-n.radio.queued))
+	wake = min(wake, n.fetcher.Step(now), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))
 	if n.radio.out.Open() {
 		n.rideAlong()
+		n.transfers.ReportRival(now)
 	}
 	wake = min(wake, n.transfers.Step(now, n.radio.queued, n.radio.left), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()

@@ -7,7 +7,13 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
+)
+
+var (
+	speakUp      = tune.I("speakUp", 1)
+	lastHopShare = tune.S("lastHopShare", 0.33)
 )
 
 const (
@@ -23,7 +29,8 @@ const (
 type pull struct {
 	transfer.Request
 	to   item.DeviceID
-	hops int // that the version has still to go after this one
+	near bool // the asker knows that a member holds it
+	hops int  // that the version has still to go after this one
 }
 
 func (f *Fetcher) sendPull(now time.Duration, p pull) {
@@ -33,6 +40,9 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 	}
 	if p.Urgent {
 		flags |= hurry
+	}
+	if p.near {
+		flags |= longKey
 	}
 	w.Byte(flags)
 	w.Fixed(uint64(p.to), 4)
@@ -52,6 +62,7 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
 	flags := r.Byte()
 	p.From, p.hops, p.Urgent = from, int(flags&lowBits), flags&hurry != 0
+	p.near = flags&longKey != 0
 	p.to, p.Key, p.Version = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version())
 	if flags&hasBase != 0 {
 		p.Base = transfer.Base(r.Fixed(4))
@@ -78,13 +89,21 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && f.linkCost(now, p.to) < hopCost*3/2 {
 			tr := f.trail(now, t)
 			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
+		} else if known && speakUp > 0 && !p.withdraws() && p.hops == 0 && f.Group.Contains(from) && !f.Group.Contains(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
+			tr := f.trail(now, t)
+			tr.asker, tr.askedAt, tr.hurried = from, now, true
+			f.answer(now, tr)
 		}
 	case p.withdraws():
 		if !f.Transfers.Cancel(p.Key, from) && known {
 			f.stopRelaying(now, t)
 		}
 	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
-		if !f.Transfers.Ask(now, p.Request) && known {
+		request := p.Request
+		if f.Group.Contains(from) && p.hops == 0 && !p.near {
+			request.Reads *= lastHopShare
+		}
+		if !f.Transfers.Ask(now, request) && known {
 			f.relay(now, t, p)
 		}
 	}

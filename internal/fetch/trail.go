@@ -131,6 +131,9 @@ func (f *Fetcher) cost(now time.Duration, tr *trail) int {
 // learn notes that a neighbour can supply a target, and reports whether that is now the best way.
 func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond int) bool {
 	if beyond == 0 && f.Group.Contains(via) {
+		if !tr.near(now) {
+			f.wake(now, tr.target)
+		}
 		tr.memberAt = now
 	}
 	cost, old := beyond+f.linkCost(now, via), f.cost(now, tr)
@@ -201,4 +204,10 @@ func (f *Fetcher) readTarget(r *wire.Reader) (t target, flags byte, known bool) 
 func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {
 	tr := f.find(target{index: i})
 	return tr != nil && now < tr.soughtAt+trailLife
+}
+
+// Hopeless reports whether an item has been sought in vain too lately to seek it again soon.
+func (f *Fetcher) Hopeless(now time.Duration, i store.Index) bool {
+	tr := f.find(target{index: i})
+	return tr != nil && tr.fruitless > 0 && now > tr.soughtAt+4*gatherFor && now+seekAgain/2 < tr.soughtAt+f.seekPause(tr) && f.cost(now, tr) >= noRoute
 }

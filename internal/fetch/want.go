@@ -13,8 +13,9 @@ import (
 
 var (
 	// How far under the price of the air a transfer may be and still be asked for.
-	pullMargin = tune.I("pullMargin", 4)
-	seekMargin = tune.I("seekMargin", 2)
+	pullMargin  = tune.I("pullMargin", 4)
+	hurryMargin = tune.I("hurryMargin", 2)
+	seekMargin  = tune.I("seekMargin", 2)
 	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
 	seekAgain = tune.Ms("seekAgain", 8000)
 	pullAgain = tune.Ms("pullAgain", 4000)
@@ -316,9 +317,11 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 		} else if tr.base != 0 && tr.fruitless < 2 {
 			again = deltaFirst / 2
 		}
-		if now >= tr.soughtAt+again && f.affordable(now, transfer.GradeOf(reads+w.waiting, tr.bytes), seekMargin) {
-			f.seek(now, tr, reads+w.waiting, w.waiting > 0)
-		} else if w.waiting > 0 && tr.seek.hops == 0 && tr.seekDue != wire.Never {
+		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
+		hurried := w.waiting > 0 && f.affordable(now, grade, hurryMargin)
+		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
+			f.seek(now, tr, reads+w.waiting, hurried)
+		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {
 			tr.seekDue, tr.hurried = now, true
 			f.schedule(tr)
 		}
@@ -375,7 +378,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		base = tr.base // relays know only this trail
 	}
 	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
-	f.sendPull(now, pull{request, tr.via, w.hops})
+	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now), w.hops})
 	f.Count("pulls", 1)
 	w.pulled, w.pulledAt = tr.via, now
 	return now + again

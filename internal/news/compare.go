@@ -21,6 +21,7 @@ const (
 	bulkNoticesPerRound = 2000
 
 	answerTimeout = 1200 * time.Millisecond
+	maxRest       = 10 * time.Second
 	aboveAll      = item.MaxVersion + 1
 )
 
@@ -29,10 +30,15 @@ const (
 type comparison struct {
 	peer      item.DeviceID
 	theirs    state
-	heardAt   time.Duration
 	due       time.Duration
 	high, low item.Version // where to look next; high 0 is from the top
 	tries     int
+
+	began           uint64 // this device's count of changes when the pass began
+	rest, restUntil time.Duration
+
+	suspects   []suspect
+	suspectDue time.Duration
 
 	zoom     *zoom // to be sent after the notices that answer a summary
 	levelDue time.Duration
@@ -55,21 +61,6 @@ func writeState(w *wire.Writer, s state) {
 
 func readState(r *wire.Reader) state { return state{uint32(r.Fixed(4)), r.Fixed(7)} }
 
-// pursue schedules a comparison with a neighbour that has more.
-func (n *News) pursue(now time.Duration, from item.DeviceID, theirs state) {
-	c := &n.compare
-	if c.due == wire.Never {
-		// News that is being flooded arrives by itself within this time.
-		delay := n.within(maxFloodDelay*2/3, maxFloodDelay*2)
-		if !n.start.level {
-			delay = n.within(0, 100*time.Millisecond)
-		}
-		c.peer, c.theirs, c.heardAt, c.due, c.high, c.tries = from, theirs, now, now+delay, 0, 0
-	} else if c.high == 0 && theirs.mass >= c.theirs.mass && n.Links.Quality(now, from) > n.Links.Quality(now, c.peer) {
-		c.peer = from
-	}
-}
-
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
 	if z := c.zoom; z != nil && len(n.flood.queue) == 0 {
@@ -81,8 +72,9 @@ func (n *News) stepComparison(now time.Duration) {
 		n.Out.Add(wire.Zoom, *w)
 		c.zoom = nil
 	}
+	n.stepSuspects(now)
 	if now >= c.due {
-		if c.tries++; c.tries > 3 || !n.order.lacks(c.theirs) || n.wasOnce(c.theirs) {
+		if c.tries++; c.tries > 3 || c.theirs == n.order.state || n.wasOnce(c.theirs) {
 			c.due = wire.Never
 		} else {
 			n.sendSummary()
@@ -131,9 +123,9 @@ func (n *News) hearSummary(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() {
 		return
 	}
-	if c := &n.compare; to != n.self {
-		if c.due != wire.Never && theirs == n.order.state && n.start.level {
-			c.due = max(c.due, now+n.within(answerTimeout, 2*answerTimeout)) // the answer will do for both
+	if to != n.self {
+		if n.start.level && (theirs == n.order.state || n.wasOnce(theirs)) {
+			n.postponeSuspects(now) // the answer will do for both
 		}
 		return
 	}
@@ -197,11 +189,16 @@ func (n *News) hearZoom(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	c.theirs, c.high, c.low, c.tries = theirs, high, low, 0
 	switch {
 	case !n.order.lacks(theirs):
-		c.due = wire.Never
+		c.due, c.rest = wire.Never, 0
 		if theirs != n.order.state {
 			c.levelDue = now // now it is their turn to ask
 		}
+	case high == 0 && n.count == c.began:
+		// A whole pass has brought nothing, as when the catalog is full.
+		c.rest = min(2*c.rest+answerTimeout, maxRest)
+		c.due, c.restUntil = wire.Never, now+c.rest
 	case high == 0:
+		c.began, c.rest = n.count, 0
 		c.due = now + n.within(answerTimeout/6, answerTimeout/2) // some of the answer was lost
 	default:
 		c.due = now

@@ -52,7 +52,7 @@ type News struct {
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
 	n.flood = newFlood()
-	n.compare = comparison{due: wire.Never, levelDue: wire.Never, behindSince: wire.Never}
+	n.compare = comparison{due: wire.Never, suspectDue: wire.Never, levelDue: wire.Never, behindSince: wire.Never}
 	n.start = newStart(now, c.Rand)
 	return n
 }
@@ -127,7 +127,7 @@ func (n *News) Step(now time.Duration, frames int) time.Duration {
 	n.stepStart(now)
 	n.sendNotices(now, frames)
 	n.stepComparison(now)
-	return min(n.start.helloDue, n.flood.due, n.compare.due, n.compare.levelDue)
+	return min(n.start.helloDue, n.flood.due, n.compare.due, n.compare.suspectDue, n.compare.levelDue)
 }
 
 func (n *News) within(low, high time.Duration) time.Duration {

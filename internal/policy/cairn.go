@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"slices"
+	"time"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/tune"
@@ -21,11 +24,47 @@ var (
 // cairn values a copy by the reads that it saves per byte. What every member
 // reads often ranks high on all of them. Beyond that each item has one steward
 // in the group, who holds it for everyone.
-type cairn struct{ *View }
+type cairn struct {
+	*View
+	outside      []float32 // reads of each item by devices of other groups, in units of weight
+	outsideTotal float32
+	ownTotal     float32
+	weight       float32
+	commonScale  float32
+	plannedAt    time.Duration
+}
 
-func newCairn(v *View) Policy { return cairn{v} }
+var (
+	commonHorizon  = tune.S("commonHorizon", 0)
+	gainLong       = tune.S("gainLong", 0)
+	outsideHorizon = tune.S("outsideHorizon", 0)
+)
 
-func (c cairn) Hold(i store.Index) float32 {
+func (c *cairn) Observe(i store.Index, reader item.DeviceID) {
+	if reader == c.Self {
+		c.ownTotal++
+		return
+	}
+	if _, member := slices.BinarySearch(c.Members, reader); member {
+		return
+	}
+	for int(i) >= len(c.outside) {
+		c.outside = append(c.outside, 0)
+	}
+	c.outside[i]++
+	c.outsideTotal++
+}
+
+func (c *cairn) Plan() {
+	if c.plannedAt == 0 {
+		c.plannedAt = c.Now - time.Second
+	}
+	c.commonScale = c.ownTotal / float32((c.Now - c.plannedAt).Seconds()) / (c.outsideTotal + 1000)
+}
+
+func newCairn(v *View) Policy { return &cairn{View: v} }
+
+func (c *cairn) Hold(i store.Index) float32 {
 	rate := (1-longShare)*c.Demand.Rate(int(i)) + longShare*c.Demand.LongRate(int(i))
 	if c.steward(c.Catalog.Entry(i).Key) {
 		rate *= 1 + stewardShare*float32(len(c.Members)-1)
@@ -33,17 +72,24 @@ func (c cairn) Hold(i store.Index) float32 {
 	return rate / c.Bytes(i)
 }
 
-func (c cairn) Gain(i store.Index, near bool) float32 {
-	rate := c.Demand.Rate(int(i)) * (float32(len(c.Members)) + crowdShare)
+func (c *cairn) Gain(i store.Index, near bool) float32 {
+	rate, members := c.Demand.Rate(int(i)), float32(len(c.Members))+crowdShare
 	if near {
-		return rate * nearHorizon
+		return rate * members * nearHorizon
 	}
-	return rate * farHorizon
+	if gainLong > 0 {
+		rate += gainLong * (c.Demand.LongRate(int(i)) - rate)
+	}
+	var outside float32
+	if int(i) < len(c.outside) {
+		outside = c.outside[i] * c.commonScale
+	}
+	return members * (rate*farHorizon + min(rate, outside)*commonHorizon + outside*outsideHorizon)
 }
 
 // steward reports whether this device wins the item by rendezvous hashing, under
 // which a change of members moves only the items of those who came or went.
-func (c cairn) steward(key item.Key) bool {
+func (c *cairn) steward(key item.Key) bool {
 	mine := rendezvous(key, c.Self)
 	for _, member := range c.Members {
 		if rendezvous(key, member) > mine {
@@ -59,6 +105,6 @@ func rendezvous(key item.Key, device item.DeviceID) uint64 {
 }
 
 // ungrouped is cairn without its groups, to show what they are worth.
-type ungrouped struct{ Policy }
+type ungrouped struct{ *cairn }
 
 func (ungrouped) Ungrouped() {}

@@ -20,7 +20,12 @@ var (
 	handoverJitter    = tune.Ms("handoverJitter", 40)
 	priceRank         = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
-	bargeMargin = tune.I("barge", 2)
+	distantMargin    = tune.I("distantMargin", 10)
+	distantSilence   = tune.Ms("distantSilence", 200)
+	distantPrice     = tune.I("distantPrice", 1)
+	reportFor        = tune.Ms("reportFor", 100)
+	distantContended = tune.I("contended", 0)
+	bargeMargin      = tune.I("barge", 2)
 )
 
 const (
@@ -41,23 +46,56 @@ type sender struct {
 
 // air orders the transfers of devices that hear one another: the worthiest sends, and the others keep silent.
 type air struct {
-	senders []sender
-	slots   [priceSlots]Grade // the highest grade heard or sent in each
-	slot    int64
+	senders   []sender
+	distant   []sender          // heard only by neighbours, who report them
+	slots     [priceSlots]Grade // the highest grade heard or sent in each
+	slot      int64
+	contended bool
 }
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
 	a.note(now, grade)
-	s := sender{from, now, grade, carries}
-	for i := range a.senders {
-		if a.senders[i].id == from {
-			a.senders[i] = s
-			return
+	a.senders = update(a.senders, sender{from, now, grade, carries})
+}
+
+func update(senders []sender, s sender) []sender {
+	for i := range senders {
+		if senders[i].id == s.id {
+			senders[i] = s
+			return senders
 		}
 	}
-	a.senders = slices.DeleteFunc(a.senders, func(s sender) bool { return now > s.at+forgetAfter })
-	if len(a.senders) < maxSenders {
-		a.senders = append(a.senders, s)
+	senders = slices.DeleteFunc(senders, func(old sender) bool { return s.at > old.at+forgetAfter })
+	if len(senders) < maxSenders {
+		senders = append(senders, s)
+	}
+	return senders
+}
+
+// ReportRival names the worthiest sender that this device hears now. Senders
+// share the air over a wider range than they can hear each other, and this is
+// how they learn whom they are slowing down.
+func (t *Transfers) ReportRival(now time.Duration) {
+	var best sender
+	for _, s := range t.air.senders {
+		if now <= s.at+reportFor && s.carries > best.carries {
+			best = s
+		}
+	}
+	if best.carries > 0 && !t.Plain {
+		t.Out.Add(wire.Rival, []byte{byte(best.id >> 8), byte(best.id), byte(best.carries)})
+	}
+}
+
+// HearRival takes a neighbour's ReportRival.
+func (t *Transfers) HearRival(now time.Duration, r *wire.Reader) {
+	short, grade := uint16(r.Fixed(2)), Grade(r.Byte())
+	heard := func(s sender) bool { return uint16(s.id) == short && now < s.at+silenceMin }
+	if r.OK() && short != uint16(t.self) && !slices.ContainsFunc(t.air.senders, heard) {
+		t.air.distant = update(t.air.distant, sender{item.DeviceID(short), now, grade, grade})
+		if distantPrice > 0 {
+			t.air.note(now, grade-Grade(min(distantMargin, int(grade))))
+		}
 	}
 }
 
@@ -84,6 +122,11 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 	free := wire.LongAgo
 	if grade == Urgent {
 		return free
+	}
+	for _, s := range a.distant {
+		if int(s.grade) > int(grade)+distantMargin && (distantContended == 0 || !sending || a.contended) {
+			free = max(free, s.at+distantSilence+time.Duration(luck*float64(silenceJitter)))
+		}
 	}
 	for _, s := range a.senders {
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))

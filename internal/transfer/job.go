@@ -12,7 +12,8 @@ import (
 
 var (
 	// spareDeviations adds pieces beyond the expected loss, so that most who overhear finish too.
-	spareDeviations = tune.F("spare", 1.5)
+	spareDeviations = tune.F("spare", 0.5)
+	spareRound      = tune.F("spareRound", 0.3)
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
 	finishBoost = tune.I("finishBoost", 3)
 )
@@ -57,6 +58,7 @@ type job struct {
 	sealed   *item.Sealed // kept in case it has only passed through
 	blob     blob
 	next     int
+	sent     int
 	waits    time.Duration // until then another holder is sending it
 	expires  time.Duration
 }
@@ -142,7 +144,7 @@ func (j *job) plan(a *asker) {
 		}
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.4), 0.98)
-	a.left = int(need/quality + spareDeviations*math.Sqrt(need*(1-quality)) + 0.3)
+	a.left = int(need/quality + spareDeviations*math.Sqrt(need*(1-quality)) + spareRound)
 }
 
 // grade returns the job's claim on the air, how many pieces remain, and for whom.

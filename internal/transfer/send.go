@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	maxWindow = tune.I("window", 5)
+	maxWindow = tune.I("window", 4)
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
 	lastPieces = tune.I("lastPieces", 3)
 )
@@ -98,6 +98,7 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 	if !sending {
 		s.window = 0
 	} else if left > 0 {
+		t.air.contended = left < 2 && queued > 0
 		s.window = min(3*left, maxWindow)
 	}
 	for {
@@ -147,6 +148,11 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 	} else {
 		t.Count("sent_whole_bytes", len(s.scratch))
 	}
+	if tune.Tracing && h.last && c.pieces == 1 {
+		tune.Trace("%d %d %d %d %d %d %d %d\n", now.Milliseconds(), t.self, c.to, j.Key, c.grade, j.blob.bytes, j.sent+1, j.blob.encoding)
+		j.sent = -1
+	}
+	j.sent++
 	s.sentAt, j.next = now, (j.next+1)%maxPieces
 	for i := range j.askers {
 		j.askers[i].left--

@@ -2,6 +2,7 @@
 package tune
 
 import (
+	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -28,3 +29,9 @@ func I(name string, value float64) int { return int(F(name, value)) }
 func Ms(name string, value float64) time.Duration {
 	return time.Duration(F(name, value) * float64(time.Millisecond))
 }
+
+// Tracing says whether Trace prints.
+var Tracing = I("trace", 0) > 0
+
+// Trace prints a line.
+func Trace(format string, args ...any) { fmt.Printf(format, args...) }

@@ -33,6 +33,7 @@ const (
 	Custody
 	Zoom
 	Twin
+	Rival
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -42,7 +43,7 @@ func (k Kind) Purpose() string {
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"
-	case Seek, Have, Pull:
+	case Seek, Have, Pull, Rival:
 		return "request"
 	case Custody:
 		return "custody"
