@@ -67,15 +67,6 @@ func (s story) sendEveryKind() {
 	}
 }
 
-// open decrypts a frame that a device of the story has sent.
-func (s story) open(frame []byte) (wire.Header, []byte) {
-	h, messages, ok := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0).Open(new([wire.MaxFrameBytes]byte), frame)
-	if !ok {
-		s.t.Fatal("a frame does not open")
-	}
-	return h, messages
-}
-
 // FuzzMessages has a stranger repeat one message of any kind and content.
 func FuzzMessages(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
@@ -89,10 +80,9 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		s := busyCrew(t)
 		v := s.newSpeaker()
-		out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { v.say(messages) }}
 		for range 3 {
-			out.Add(wire.Kind(kind), payload[:min(len(payload), wire.MaxMessageBytes)])
-			out.Flush()
+			v.say(wire.Kind(kind), payload[:min(len(payload), wire.MaxMessageBytes)])
+			s.Step()
 		}
 		s.sendEveryKind()
 	})

@@ -61,8 +61,9 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 	write := s.Write(owner, owner, note, 5000)
 	copy(write.WriteRequest.Body, secret)
 	write.Digest = record.DigestOf(write.WriteRequest.Body)
-	s.expectToRead(s.expect(write, record.Saved), colleague)
+	s.expect(write, record.Saved)
 	s.RunFor(time.Minute)
+	s.expectToRead(write, colleague)
 	for _, text := range []string{secret, s.Items[note].Name, s.Owner(note)} {
 		if bytes.Contains(slices.Concat(recorded...), []byte(text)) {
 			t.Errorf("%q went over the air in the clear", text)
@@ -125,27 +126,6 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 	}
 }
 
-// speaker sends messages of its own making under the incident's radio key.
-type speaker struct {
-	story
-	cipher *wire.Cipher
-}
-
-func (s story) newSpeaker() speaker {
-	v := speaker{s, wire.NewCipher(s.Identities[owner].RadioKey, item.IDOf("speaker"), 1)}
-	v.say(nil) // a device's first frame proves nothing
-	return v
-}
-
-// say gives one frame of packed messages to every device.
-func (v speaker) say(messages []byte) {
-	frame := v.cipher.Seal(v.Now(), messages)
-	for device := range v.Devices() {
-		v.Overhear(device, frame)
-	}
-	v.Step()
-}
-
 // A deletion has no body to fetch, so its commit travels in the news.
 func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	s := begin(t, crew(4, 5000))
@@ -157,9 +137,7 @@ func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 		notice.Uint(deletionForm)
 		notice.Bytes(signer.Seal(item.Commit{Name: s.Items[note].Name, Version: item.Version(write.Version + 1), Type: district.ContentType, Deleted: true}, nil).Bytes)
 		notice.Age(0, time.Second)
-		out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { v.say(messages) }}
-		out.Add(wire.Notices, notice)
-		out.Flush()
+		v.say(wire.Notices, notice)
 		s.RunFor(5 * time.Second)
 	}
 	announceDeletion(impersonate(s.Identities[newcomer], s.Identities[owner]))
