@@ -70,8 +70,9 @@ func (j *judge) overdue(device int32, version uint64, at record.Ms, onlyDeletion
 	if j.it.Superseded(version) > from {
 		return 0, false
 	}
+	// A deletion that a later write has superseded is sent to nobody, so it erases nothing more.
 	newer := func(s timeline.Span) bool {
-		return s.Version > version && (!onlyDeletions || j.it.Version(s.Version).Deletion)
+		return s.Version > version && (!onlyDeletions || j.it.Version(s.Version).Deletion && !s.Retired)
 	}
 	for s := range j.it.InIsland(device, from) {
 		if heldThroughout(j.it.SpansAfter(s.Device, from), from, at, newer) && j.t.Together(device, s.Device, from, at) {

@@ -136,6 +136,7 @@ func (f *follower) remove(h record.Holding) {
 // outlive carries the open span through the restarts up to a session, in which h is the first report.
 func (f *follower) outlive(session int, h *record.Holding) {
 	sessions := f.device.Sessions
+	defer f.forgetFetch(sessions[f.session:min(session, len(sessions))])
 	for s := f.session + 1; s <= session && f.open != nil; s++ {
 		if lost := sessions[s-1].DiskLost; lost != Never {
 			f.close(lost, Lost)
@@ -145,6 +146,13 @@ func (f *follower) outlive(session int, h *record.Holding) {
 				f.close(sessions[s].From, Vanished)
 			}
 		}
+	}
+}
+
+// forgetFetch allows for a rollback, which may bring back bytes that were damaged before the last fetch.
+func (f *follower) forgetFetch(ended []Session) {
+	if slices.ContainsFunc(ended, func(s Session) bool { return s.DiskLost != Never }) {
+		f.fetched = record.Holding{}
 	}
 }
 
