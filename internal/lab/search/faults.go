@@ -50,7 +50,6 @@ func (p *planner) drawFaults() {
 	}
 	if p.oneIn(50) {
 		p.play(p.Storm, pick(p, 0, p.devices-1), scenario.Kill, scenario.Wipe) // an end of the chain is lost for good
-		p.CopyBudgetBytes *= 2                                                 // as few as two devices may be left to hold everything
 		p.Seconds = int((p.Storm + mourning) / time.Second)
 	}
 }

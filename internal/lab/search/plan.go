@@ -22,6 +22,8 @@ const (
 	calm = 90 * time.Second
 	// mourning is a calm long enough for a device that never returns to be given up.
 	mourning = 32 * time.Minute
+	// roomyBudget holds all the items of any plan many times over.
+	roomyBudget = 50_000_000
 )
 
 // Plan is everything that one seed plays.
@@ -117,7 +119,7 @@ func (p *planner) drawMovement() {
 	}
 }
 
-// drawItems also sets a budget that may be tight, but has room for every backup.
+// drawItems also sets a budget that may be tight, or too small for every backup.
 func (p *planner) drawItems() {
 	biggest := pick(p, 2_000.0, 2_000, 20_000, 20_000, 60_000, item.MaxBodyBytes)
 	total, largest := 0, 0
@@ -129,8 +131,8 @@ func (p *planner) drawItems() {
 		p.Items = append(p.Items, it)
 		total, largest = total+it.Bytes+item.MaxHeadBytes, max(largest, it.Bytes+item.MaxHeadBytes)
 	}
-	if p.oneIn(2) {
-		p.CopyBudgetBytes = int64(max(4*largest, 3*total/2))
+	if p.CopyBudgetBytes = roomyBudget; p.oneIn(2) {
+		p.CopyBudgetBytes = int64(p.logUniform(float64(3*largest), float64(4*largest+2*total)))
 	}
 }
 
