@@ -78,12 +78,20 @@ func (n *News) stepComparison(now time.Duration) {
 			c.due = wire.Never
 		} else {
 			n.sendSummary()
-			c.due = now + answerTimeout
+			c.due = now + n.patience()
 		}
 	}
 	if now >= c.levelDue {
 		n.SendLevel()
 	}
+}
+
+// patience is how long an answer may pause before it counts as lost. Reads wait for the first levelling, so that is hurried.
+func (n *News) patience() time.Duration {
+	if n.start.level {
+		return answerTimeout
+	}
+	return answerTimeout / 4
 }
 
 // sendSummary hashes the catalog in ranges: ever larger ones from the top, or even ones below a zoom.

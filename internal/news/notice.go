@@ -109,6 +109,9 @@ func (n *News) Brings(notices []byte) bool {
 }
 
 func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	if c := &n.compare; from == c.peer && c.tries > 0 && !n.start.level {
+		c.due = max(c.due, now+n.patience()) // the answer is still coming
+	}
 	covered := n.Links.Covered(from)
 	uncovered := n.Links.Good().Without(covered)
 	due := now + n.floodDelay(uncovered)

@@ -65,7 +65,7 @@ func TestTimeForAnEmptyDeviceToGetHarborsCatalog(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	measure(t, 15*time.Second, 3, func(seed uint64) time.Duration {
+	measure(t, 15*time.Second, 5, func(seed uint64) time.Duration {
 		sc := crew(2)
 		sc.Seed, sc.Movement = seed, mobility.Still(camp, mobility.Point{X: 80})
 		s := begin(t, sc)
