@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -28,7 +30,10 @@ var (
 	buildFolder string
 	program     = sync.OnceValues(func() (string, error) {
 		path := filepath.Join(buildFolder, "cairn")
-		if out, err := exec.Command("go", "build", "-ldflags=-s -w", "-o", path, "example.com/cairn/cmd/cairn").CombinedOutput(); err != nil {
+		// The code under test runs in that program, so that is where races must be looked for.
+		info, _ := debug.ReadBuildInfo()
+		race := fmt.Sprint("-race=", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
+		if out, err := exec.Command("go", "build", race, "-ldflags=-s -w", "-o", path, "example.com/cairn/cmd/cairn").CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%w: %s", err, out)
 		}
 		return path, nil
@@ -52,6 +57,13 @@ func must[T any](value T, err error) func(*testing.T) T {
 		}
 		return value
 	}
+}
+
+func long(t *testing.T) {
+	if os.Getenv("CAIRN_LONG") == "" {
+		t.Skip("set CAIRN_LONG=1")
+	}
+	t.Parallel()
 }
 
 func eventually(t *testing.T, what string, holds func() bool) {
@@ -85,6 +97,9 @@ func startLab(t *testing.T, args ...string) *lab {
 	}()
 	t.Cleanup(func() {
 		l.stop(t, syscall.SIGKILL)
+		if strings.Contains(l.output(), "DATA RACE") {
+			t.Error("the lab has a data race")
+		}
 		if t.Failed() {
 			t.Logf("cairn lab %s:\n%s", strings.Join(args, " "), l.output())
 		}

@@ -63,9 +63,15 @@ func newHub(c *Config, d *district.District, t terms, flip Switch) (h *hub, err 
 		first, end := c.share(number)
 		h.seats = append(h.seats, &seat{number: number, first: first, end: end})
 	}
-	// Clients wait for this file, and must not find an earlier run's.
-	if err := os.Remove(filepath.Join(c.Out, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	// Scripts wait for these files, and must not find an earlier run's.
+	stale := []string{clusterFile}
+	if !c.Idle {
+		stale = append(stale, "report.json", "report.html")
+	}
+	for _, name := range stale {
+		if err := os.Remove(filepath.Join(c.Out, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	if !c.Idle {
 		h.schedule.End = d.Duration()
@@ -163,6 +169,7 @@ func (h *hub) prepare() {
 		for _, s := range h.seats {
 			h.schedule.Planned = max(h.schedule.Planned, h.clock()+s.startsIn)
 		}
+		h.say("the run begins in about %.0f s", (h.schedule.Planned - h.clock()).Seconds())
 	}
 	if !h.allSeats(func(s *seat) bool { return s.ready }) || h.clock()+notice+medium.Tick < h.schedule.Planned {
 		return

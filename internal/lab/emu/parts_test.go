@@ -91,7 +91,7 @@ func checkFloorsCross(t *testing.T, run *record.Run) {
 }
 
 func TestSilentPartCountsAsCrashedAndMayComeBackWiped(t *testing.T) {
-	t.Parallel()
+	long(t)
 	s := inLine(15, 0, 30, 10)
 	busy(s)
 	m := newMachines(t, s, 3)

@@ -3,6 +3,7 @@ package emu
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,15 +102,30 @@ func TestRunSparesAFolderThatIsNotItsOwn(t *testing.T) {
 }
 
 func TestSmallDistrictKeepsItsPromisesUnderRandomFaults(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("128 processes for 90 s; set CAIRN_LONG=1")
-	}
-	t.Parallel()
+	long(t)
 	out := t.TempDir()
 	l := startLab(t, "run", "small", "--seconds", "90", "--faults-every", "3s", "--out", out)
 	l.cluster(t, out).sleepUntil(90 * time.Second)
 	run, r := l.finished(t, out)
 	if run.Faults.Len() == 0 || r.Reads == 0 || r.Miss == 1 {
 		t.Errorf("%d faults, %d reads, miss %v", run.Faults.Len(), r.Reads, r.Miss)
+	}
+}
+
+func TestDemoServesItsMapAndReportsWhenStopped(t *testing.T) {
+	long(t)
+	out := t.TempDir()
+	l := startLab(t, "demo", "--crews", "2", "--items", "100", "--out", out)
+	l.cluster(t, out).sleepUntil(time.Second)
+	_, rest, _ := strings.Cut(l.output(), "Live map: ")
+	url, _, _ := strings.Cut(rest, "/\n")
+	if response, body := (Device{URL: url}).call(t, http.MethodPost, "/devices/3/kill", ""); response.StatusCode != http.StatusNoContent {
+		t.Errorf("the map answers %s %s", response.Status, body)
+	}
+	if code := l.stop(t, syscall.SIGINT); code != 0 || !strings.Contains(l.output(), "report.html") {
+		t.Fatalf("exit code %d, or no report", code)
+	}
+	if got := faultsOf(must(record.Load(t.Context(), out))(t), 3); got != "kill" {
+		t.Errorf("the device suffered %q", got)
 	}
 }
