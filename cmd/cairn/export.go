@@ -87,7 +87,9 @@ func (o *exportOptions) export(s *session, out io.Writer) (versions int, err err
 	}()
 	metered, stop := s.meter(source, "Exported")
 	buffered := bufio.NewWriter(out)
-	versions, err = archive.Count(io.TeeReader(metered, buffered))
+	if versions, err = archive.Count(io.TeeReader(metered, buffered)); err == nil {
+		_, err = io.Copy(io.Discard, source) // until the producer has finished
+	}
 	source.CloseWithError(err)
 	err = cmp.Or(<-produced, err, buffered.Flush())
 	stop()

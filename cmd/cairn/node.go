@@ -25,9 +25,6 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// outboxFolder lies within the data folder.
-const outboxFolder = "outbox"
-
 type nodeOptions struct {
 	config                     node.Config
 	identityFile, listen       string
@@ -95,7 +92,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 
 // serve runs an open device until ctx ends. Without the lab's air it uses the interface.
 func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
-	folder, err := disk.Open(filepath.Join(o.config.DataDir, outboxFolder))
+	folder, err := disk.Open(filepath.Join(o.config.DataDir, outbox.Folder))
 	if err != nil {
 		return err
 	}

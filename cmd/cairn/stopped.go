@@ -42,7 +42,7 @@ func (d *stoppedDevice) open(use func(*node.Device) error) error {
 }
 
 func (d *stoppedDevice) countQueued() (int, error) {
-	folder, err := disk.Open(filepath.Join(d.dataDir, outboxFolder))
+	folder, err := disk.Open(filepath.Join(d.dataDir, outbox.Folder))
 	if err != nil {
 		return 0, err
 	}

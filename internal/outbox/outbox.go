@@ -61,6 +61,9 @@ func (q *queued) describe(write custody.Request, queuedAt time.Time) {
 	q.Write.Body = nil
 }
 
+// Folder is where the outbox lies within a data folder.
+const Folder = "outbox"
+
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	folder disk.FS

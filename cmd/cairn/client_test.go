@@ -1,0 +1,108 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"example.com/cairn/internal/crewtest"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"cairn": main}) }
+
+// TestClientCommands plays each script against devices of its own.
+func TestClientCommands(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata/client",
+		Setup: func(env *testscript.Env) error {
+			crew := &scriptCrew{crewtest.New(), map[string]*crewtest.Device{}}
+			env.Defer(crew.Close)
+			env.Values["crew"] = crew
+			env.Setenv("XDG_STATE_HOME", env.WorkDir+"/state")
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"device": scriptDevice, "exits": scriptExits, "fill": scriptFill, "capture": scriptCapture},
+	})
+}
+
+type scriptCrew struct {
+	*crewtest.Crew
+	devices map[string]*crewtest.Device
+}
+
+// scriptDevice is "device NAME add|move ISLAND", "device NAME token TOKEN" and "device NAME meets|stop|start".
+// Adding sets $NAME to its URL, and $NAME_id and $NAME_data to its files.
+func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
+	crew, name := ts.Value("crew").(*scriptCrew), args[0]
+	d := crew.devices[name]
+	switch args[1] {
+	case "add":
+		d = crew.Add(name, scriptNumber(ts, args[2]))
+		crew.devices[name] = d
+		ts.Setenv(name, d.URL)
+		ts.Setenv(name+"_id", d.IdentityFile)
+		ts.Setenv(name+"_data", d.DataDir)
+	case "move":
+		d.MoveTo(scriptNumber(ts, args[2]))
+	case "token":
+		d.Access.Token = args[2]
+	case "meets":
+		crewtest.AwaitNeighbour(d)
+	case "stop":
+		d.Stop()
+	case "start":
+		d.Start()
+	default:
+		ts.Fatalf("no such verb: %s", args[1])
+	}
+}
+
+// scriptExits is "exits CODE COMMAND...".
+func scriptExits(ts *testscript.TestScript, _ bool, args []string) {
+	err := ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != scriptNumber(ts, args[0]) {
+		ts.Fatalf("ended in %v, not exit code %s", err, args[0])
+	}
+}
+
+// scriptFill is "fill FILE BYTES", with every byte value in turn.
+func scriptFill(ts *testscript.TestScript, _ bool, args []string) {
+	content := make([]byte, scriptNumber(ts, args[1]))
+	for i := range content {
+		content[i] = byte(i)
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
+}
+
+// scriptCapture is "capture VARIABLE stdout|stderr", which takes the last word printed.
+func scriptCapture(ts *testscript.TestScript, _ bool, args []string) {
+	words := strings.Fields(ts.ReadFile(args[1]))
+	ts.Setenv(args[0], words[len(words)-1])
+}
+
+func scriptNumber(ts *testscript.TestScript, text string) int {
+	n, err := strconv.Atoi(text)
+	ts.Check(err)
+	return n
+}
+
+func TestTextCannotSteerATerminal(t *testing.T) {
+	for given, want := range map[string]string{
+		"Straße\t7\nمی\u200cرود":    "Straße\t7\nمی\u200cرود",
+		"\x1b]0;title\a\rover":      `\u001b]0;title\u0007\u000dover`,
+		"\u009b2J\x7f":              `\u009b2J\u007f`,
+		"safe\u202etxt.exe\u2028":   `safe\u202etxt.exe\u2028`,
+		"not UTF-8, \x9b2J in 8bit": "not UTF-8, \ufffd2J in 8bit",
+	} {
+		var got strings.Builder
+		if fmt.Fprint(textWriter{&got}, given); got.String() != want {
+			t.Errorf("%q came out as %q", given, &got)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+// Package crewtest runs whole devices in one process, for the tests and examples of their clients.
+// They have real disks, clocks and HTTP servers, and a perfect radio.
+package crewtest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cairn/internal/api"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/store"
+)
+
+// Crew is the devices of one incident. Its methods panic if the machine fails them.
+type Crew struct {
+	incident *identity.Incident
+	folder   string
+
+	mu      sync.Mutex
+	devices []*Device
+}
+
+// Device is one of them.
+type Device struct {
+	URL, IdentityFile, DataDir string
+	Access                     api.Access // for its next start
+
+	crew     *Crew
+	identity *identity.Identity
+	address  string
+	stop     func() error
+
+	radio  *perfectRadio // guarded by crew.mu, as is island
+	island int
+}
+
+// New makes an incident.
+func New() *Crew {
+	return &Crew{incident: must(identity.NewIncident("flood", rand.Reader)), folder: must(os.MkdirTemp("", "cairn-crew-"))}
+}
+
+// Close stops the devices and removes their files.
+func (c *Crew) Close() {
+	for _, d := range c.devices {
+		d.Stop()
+	}
+	check(os.RemoveAll(c.folder))
+}
+
+// Add enrols and starts a device. It hears the others of its island.
+func (c *Crew) Add(name string, island int) *Device {
+	d := &Device{
+		IdentityFile: filepath.Join(c.folder, name+".id"), DataDir: filepath.Join(c.folder, name),
+		crew: c, identity: must(c.incident.Enroll(name, rand.Reader)), address: "127.0.0.1:0", island: island,
+	}
+	check(d.identity.Save(d.IdentityFile))
+	c.mu.Lock()
+	c.devices = append(c.devices, d)
+	c.mu.Unlock()
+	d.Start()
+	return d
+}
+
+// MoveTo takes the device to another island.
+func (d *Device) MoveTo(island int) {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	d.island = island
+}
+
+// Start runs a stopped device again, at the same URL.
+func (d *Device) Start() {
+	device := must(node.Open(node.Config{
+		Identity: d.identity, DataDir: d.DataDir, BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond,
+	}))
+	folder := must(disk.Open(filepath.Join(d.DataDir, outbox.Folder)))
+	queued, listener := must(outbox.Open(folder)), must(net.Listen("tcp", d.address))
+	d.address = listener.Addr().String()
+	d.URL = "http://" + d.address
+	air, server := d.newRadio(), api.New(device, queued, d.Access)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers errgroup.Group
+	workers.Go(func() error { return device.Run(ctx, air) })
+	workers.Go(func() error { return server.Serve(ctx, listener) })
+	workers.Go(func() error { queued.Drain(ctx, device.Write); return nil })
+	d.stop = sync.OnceValue(func() error {
+		cancel()
+		return errors.Join(workers.Wait(), folder.Close(), device.Close())
+	})
+}
+
+// Stop switches the device off.
+func (d *Device) Stop() { check(d.stop()) }
+
+// Learn gives a stopped device the news of a version without its bytes, as a passer-by might.
+func (d *Device) Learn(owner, name string, version uint64, bytes int) {
+	folder := must(disk.Open(d.DataDir))
+	catalog := must(store.Open(folder, d.identity, time.Now(), 0))
+	must(catalog.Learn(store.Listing{Owner: owner, Name: name, Version: item.Version(version), Size: bytes, SavedAt: catalog.Epoch()}))
+	check(errors.Join(catalog.Close(), folder.Close()))
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

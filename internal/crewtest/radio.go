@@ -1,0 +1,75 @@
+package crewtest
+
+import (
+	"bytes"
+	"net"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/radio"
+)
+
+// Every device stands here.
+const lat, lon = 53.54, 9.98
+
+// inputQueue is far more than a running device lets pile up; a frame beyond it is lost.
+const inputQueue = 1 << 14
+
+type perfectRadio struct {
+	device *Device
+	inputs chan radio.Input
+	fixes  *time.Ticker
+	closed chan struct{}
+}
+
+func (d *Device) newRadio() *perfectRadio {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	d.radio = &perfectRadio{d, make(chan radio.Input, inputQueue), time.NewTicker(time.Second), make(chan struct{})}
+	return d.radio
+}
+
+func (r *perfectRadio) Receive() (*radio.Input, error) {
+	select {
+	case in := <-r.inputs:
+		return &in, nil
+	case <-r.fixes.C:
+		return &radio.Input{HasFix: true, Fix: item.PlaceAt(lat, lon), At: radio.Uptime()}, nil
+	case <-r.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (r *perfectRadio) Send(out *radio.Output) error {
+	if len(out.Frames) == 0 {
+		return nil
+	}
+	heard := radio.Input{At: radio.Uptime()}
+	for _, frame := range out.Frames {
+		heard.Frames = append(heard.Frames, bytes.Clone(frame.Bytes))
+	}
+	r.give(radio.Input{Left: len(out.Frames), At: heard.At})
+	crew := r.device.crew
+	crew.mu.Lock()
+	defer crew.mu.Unlock()
+	for _, other := range crew.devices {
+		if other != r.device && other.island == r.device.island && other.radio != nil {
+			other.radio.give(heard)
+		}
+	}
+	return nil
+}
+
+func (r *perfectRadio) give(in radio.Input) {
+	select {
+	case r.inputs <- in:
+	default:
+	}
+}
+
+func (r *perfectRadio) Problems() []string { return nil }
+
+func (r *perfectRadio) Close() error {
+	close(r.closed)
+	return nil
+}

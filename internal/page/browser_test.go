@@ -1,0 +1,135 @@
+package page_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+)
+
+// patience only keeps a broken test from hanging.
+const patience = 40 * time.Second
+
+const phoneWidth, phoneHeight = 360, 740
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// browser is a phone's, in a person's hands: it finds things by the words on the screen.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func needLong(t *testing.T) {
+	if os.Getenv("CAIRN_LONG") == "" {
+		t.Skip("needs CAIRN_LONG=1 and Chromium")
+	}
+	t.Parallel()
+}
+
+func openBrowser(t *testing.T, url string) browser {
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true))
+	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(func() { closeTab(); stopBrowser() })
+	if err := chromedp.Do(ctx, chromedp.EmulateViewport(phoneWidth, phoneHeight)); err != nil {
+		t.Fatal(err)
+	}
+	dialogs, exceptions := chromedp.Events(ctx, page.JavascriptDialogOpening), chromedp.Events(ctx, runtime.ExceptionThrown)
+	go func() {
+		for _, err := range dialogs {
+			if err == nil {
+				_, _ = chromedp.Call(ctx, page.HandleJavaScriptDialog, page.HandleJavaScriptDialogParams{Accept: true}) // a dialog that stays fails the next step
+			}
+		}
+	}()
+	go func() {
+		for thrown, err := range exceptions {
+			if err == nil {
+				t.Errorf("the page threw %v", thrown.ExceptionDetails)
+			}
+		}
+	}()
+	b := browser{t, ctx}
+	b.do("open "+url, chromedp.Navigate(url))
+	return b
+}
+
+func (b browser) do(what string, steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	if err := chromedp.Do(ctx, steps...); err != nil {
+		screen, _ := chromedp.Run(b.ctx, chromedp.Evaluate[string]("document.body.innerText"))
+		b.t.Fatalf("%s: %v; the screen has:\n%s", what, err, screen)
+	}
+}
+
+func (b browser) holds(condition string) bool {
+	return must(chromedp.Run(b.ctx, chromedp.Evaluate[bool]("Boolean("+condition+")")))
+}
+
+func (b browser) await(condition string) {
+	b.t.Helper()
+	b.do("await "+condition, chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+		for ctx.Err() == nil && !b.holds(condition) {
+			time.Sleep(50 * time.Millisecond)
+		}
+		return ctx.Err()
+	}))
+}
+
+func showing(text string) string { return fmt.Sprintf("document.body.innerText.includes(%q)", text) }
+
+func (b browser) see(texts ...string) {
+	b.t.Helper()
+	for _, text := range texts {
+		b.await(showing(text))
+	}
+}
+
+func (b browser) seeNo(text string) {
+	b.t.Helper()
+	if b.holds(showing(text)) {
+		b.t.Errorf("the screen has %q", text)
+	}
+}
+
+// tap clicks the first link or button that starts with label.
+func (b browser) tap(label string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`((target) => (target?.click(), target))(
+		[...document.querySelectorAll("a, button")].find((e) => e.innerText.startsWith(%q) && !e.matches(":disabled")))`, label))
+}
+
+func (b browser) fill(field, text string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`((field) => (field?.focus(), field?.select(), field))(document.querySelector(%q))`, field))
+	b.do("type in "+field, chromedp.KeyEvent(text))
+}
+
+// look checks that the view fits a phone. With go test -artifacts it keeps screenshots.
+func (b browser) look(name string) {
+	b.t.Helper()
+	if b.holds("document.documentElement.scrollWidth > innerWidth") {
+		b.t.Errorf("%s is wider than a phone", name)
+	}
+	for _, screen := range [][2]int64{{1280, 800}, {phoneWidth, phoneHeight}} {
+		b.do("resize", chromedp.EmulateViewport(screen[0], screen[1]))
+		file := filepath.Join(b.t.ArtifactDir(), fmt.Sprintf("%s-%d.png", name, screen[0]))
+		if err := os.WriteFile(file, must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o600); err != nil {
+			b.t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,229 @@
+package page_test
+
+import (
+	"bytes"
+	"image"
+	"image/png"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/crewtest"
+)
+
+type member struct {
+	*crewtest.Device
+	*client.Client
+	t *testing.T
+}
+
+func newCrew(t *testing.T) func(name string, island int) member {
+	needLong(t)
+	crew := crewtest.New()
+	t.Cleanup(crew.Close)
+	return func(name string, island int) member {
+		device := crew.Add(name, island)
+		return member{device, must(client.New(client.Config{URL: device.URL})), t}
+	}
+}
+
+func (m member) put(name, body string, options client.WriteOptions) {
+	crewtest.AwaitNeighbour(m.Device)
+	must(m.Put(m.t.Context(), name, []byte(body), options))
+}
+
+func (m member) get(name string) client.Version {
+	return must(m.Get(m.t.Context(), client.Me, name, client.ReadOptions{}))
+}
+
+func (b browser) write(name, text string) {
+	b.tap("Write")
+	b.fill("#name", name)
+	b.fill("#text", text)
+	b.tap("Save")
+}
+
+func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {
+	add := newCrew(t)
+	ada := add("ada", 0)
+	b := openBrowser(t, ada.URL)
+	b.see("catalog is behind", "does not mean there is nothing")
+	b.look("behind")
+
+	b.write("block7/victims", "two people")
+	b.see("On this device only", "two people")
+	b.seeNo("Saved on two devices")
+	b.look("queued")
+	b.tap("Edit")
+	b.fill("#text", "three people")
+	b.tap("Save")
+	b.see("three people")
+
+	b.write("block7/victims", "would overwrite it")
+	b.see("Not saved", "already have an item")
+	b.look("not-saved")
+	b.do("reload", chromedp.Reload())
+	b.await(`document.querySelector("#text")?.value === "would overwrite it"`)
+	b.fill("#name", "mistake")
+	b.tap("Save")
+	b.tap("Discard")
+	b.await("!" + showing("On this device only"))
+
+	b.tap("Outbox")
+	b.see("block7/victims")
+	b.seeNo("mistake")
+	b.look("outbox")
+	b.tap("block7/victims")
+	add("bo", 0)
+	b.see("Saved on two devices", "three people")
+	b.seeNo("On this device only")
+	b.look("saved")
+	if got := ada.get("block7/victims"); string(got.Body) != "three people" {
+		t.Errorf("saved %q", got.Body)
+	}
+	b.tap("Delete")
+	b.see("Deletion saved on two devices")
+	b.seeNo("three people")
+}
+
+func TestSearchingFollowingUpAndKeeping(t *testing.T) {
+	add := newCrew(t)
+	ada, bo := add("ada", 0), add("bo", 0)
+	const markup = `<img src=x onerror="throw 1"><b>`
+	bo.put("block7/victims", "two people, cellar", client.WriteOptions{Place: &client.Place{Lat: 53.541, Lon: 9.98}})
+	bo.put("block7/plan", `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 9 5"><script>throw 2</script><path d="M1 1h7v3h-7z" fill="tan"/></svg>`,
+		client.WriteOptions{Type: "image/svg+xml", Place: &client.Place{Lat: 53.54, Lon: 9.9805}})
+	bo.put("far/"+markup+strings.Repeat("w", 150)+"\u202e", markup, client.WriteOptions{Type: "text/html", Place: &client.Place{Lat: 54, Lon: 10}})
+
+	b := openBrowser(t, ada.URL)
+	b.tap("far/" + markup)
+	b.await(`document.querySelector(".text")?.textContent.startsWith("<img")`)
+	b.see(`w\u202e`)
+	b.look("markup")
+
+	b.tap("Items")
+	b.tap("Near me")
+	b.await("/plan[^]*33.m.E[^]*victims[^]*111.m.N/.test(document.body.innerText) && !" + showing("far/"))
+	b.look("near")
+	b.tap("block7/plan")
+	b.await(`document.querySelector(".picture img")?.naturalWidth`)
+	b.look("picture")
+	b.tap("Keep this block")
+	b.see("2 of 2 items here")
+
+	b.tap("Items")
+	b.fill("#search", "VICT")
+	b.await(`document.querySelectorAll("li").length === 1`)
+	b.tap("block7/victims")
+	b.see("two people, cellar", "Owner", "Version", "Checked")
+	b.seeNo("Delete")
+	b.tap("Add a follow-up")
+	b.tap("evacuated")
+	b.fill("#text", "to the school")
+	b.look("form")
+	b.tap("Save")
+	b.see("Saved on two devices")
+	if got := ada.get("block7/victims/@bo/evacuated"); got.Place == nil || got.Place.Lat != 53.541 {
+		t.Errorf("the follow-up is about %v", got.Place)
+	}
+	b.tap("Device")
+	b.see("1 device in reach", "3 of 3 items here")
+	b.look("device")
+
+	b = openBrowser(t, bo.URL)
+	b.await(`document.querySelector("li.follow-up")?.previousSibling.innerText.startsWith("block7/victims")`)
+	b.look("list")
+	b.tap("block7/victims")
+	b.see("Latest follow-up: evacuated, by ada", "to the school")
+	b.look("follow-ups")
+}
+
+func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) {
+	add := newCrew(t)
+	ada, bo, cy := add("ada", 0), add("bo", 0), add("cy", 1)
+	ada.put("map", "first draft", client.WriteOptions{})
+	var file bytes.Buffer
+	if err := ada.Export(t.Context(), &file, client.Filter{}); err != nil {
+		t.Fatal(err)
+	}
+	must(cy.Import(t.Context(), &file))
+	ada.put("map", "second draft", client.WriteOptions{})
+
+	// A visitor brings the news of the second draft, but not its bytes.
+	cy.Stop()
+	cy.Learn("ada", "map", ada.get("map").Version, len("second draft"))
+	cy.Start()
+
+	b := openBrowser(t, cy.URL)
+	b.see("Older version here")
+	b.tap("map")
+	b.see("Unreachable in this island", "Only an older version")
+	b.seeNo("first draft")
+	b.look("unreachable")
+	b.tap("Show the older version")
+	b.see("Outdated", "first draft")
+	b.look("older")
+	bo.MoveTo(1)
+	b.see("second draft")
+	b.seeNo("Outdated")
+}
+
+func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
+	add := newCrew(t)
+	ada := add("ada", 0)
+	crewtest.AwaitNeighbour(ada.Device, add("bo", 0).Device)
+	var losing atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(ada.URL)))
+	lossy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && losing.Load() {
+			proxy.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(lossy.Close)
+
+	b := openBrowser(t, lossy.URL)
+	losing.Store(true)
+	b.write("hazard", "gas")
+	b.see("Unconfirmed")
+	b.look("unconfirmed")
+	first := ada.get("hazard").Version
+	losing.Store(false)
+	b.see("Saved on two devices")
+	if again := ada.get("hazard").Version; again != first {
+		t.Errorf("saved as %d, and again as %d", first, again)
+	}
+	ada.Stop()
+	b.see("not answering", "What you see is from")
+}
+
+func TestAPhotoIsShrunkToFit(t *testing.T) {
+	add := newCrew(t)
+	ada := add("ada", 0)
+	crewtest.AwaitNeighbour(ada.Device, add("bo", 0).Device)
+	noise, photo := image.NewGray(image.Rect(0, 0, 1600, 1200)), filepath.Join(t.TempDir(), "photo.png")
+	must(rand.NewChaCha8([32]byte{}).Read(noise.Pix))
+	file := must(os.Create(photo))
+	defer file.Close()
+	if err := png.Encode(file, noise); err != nil {
+		t.Fatal(err)
+	}
+
+	b := openBrowser(t, ada.URL+"/#/write")
+	b.fill("#name", "photo")
+	b.do("choose the photo", chromedp.SetUploadFiles("#file", []string{photo}))
+	b.tap("Save")
+	b.see("Saved on two devices")
+	b.await(`document.querySelector(".picture img")?.naturalWidth > 500`)
+}

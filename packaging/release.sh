@@ -1,0 +1,70 @@
+#!/bin/sh
+# Builds a release archive and a .deb for each platform, into dist or the folder given.
+# The same commit and Go version give the same bytes. Needs Go, git, GNU tar and dpkg-deb.
+set -eu
+umask 022
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+out=$(realpath -m "${1:-$root/dist}")
+mkdir -p "$out"
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$root"
+SOURCE_DATE_EPOCH=$(git log -1 --format=%ct)
+export SOURCE_DATE_EPOCH CGO_ENABLED=0 GOOS=linux
+
+# The licences of the code that is linked in ask to be passed on with it.
+licences() {
+	{
+		echo "go $(go env GOROOT)"
+		go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/cairn | LC_ALL=C sort -u
+	} | while read -r module folder; do
+		for file in "$folder"/LICENSE* "$folder"/COPYING* "$folder"/NOTICE*; do
+			if [ -f "$file" ]; then
+				printf '\n===== %s =====\n\n' "$module"
+				cat "$file"
+			fi
+		done
+	done
+}
+
+manual() {
+	mkdir -p "$1"
+	git ls-files -z README.md docs | xargs -0 cp --parents --no-preserve=mode -t "$1"
+	GOARCH=$arch licences >"$1/third-party-licences.txt"
+}
+
+archive() {
+	name=cairn_${version}_linux_$arch
+	install -D "$program" "$work/$name/cairn"
+	install -D -m 644 packaging/cairn@.service "$work/$name/packaging/cairn@.service"
+	manual "$work/$name"
+	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
+}
+
+deb() {
+	tree=$work/deb-$arch
+	install -D "$program" "$tree/usr/bin/cairn"
+	install -D -m 644 packaging/cairn@.service "$tree/usr/lib/systemd/system/cairn@.service"
+	manual "$tree/usr/share/doc/cairn"
+	install -D -t "$tree/DEBIAN" packaging/deb/postinst packaging/deb/prerm
+	{
+		cat packaging/deb/control
+		# With a tilde, a build between two tags sorts before the later one.
+		echo "Version: $(echo "$version" | tr - '~')"
+		echo "Architecture: $arch"
+		echo "Installed-Size: $(du -sk --apparent-size "$tree/usr" | cut -f 1)"
+	} >"$tree/DEBIAN/control"
+	dpkg-deb --root-owner-group -Zxz -z1 --build "$tree" "$out/cairn_${version}_$arch.deb" >/dev/null
+}
+
+for arch in amd64 arm64; do
+	echo "Building linux/$arch" >&2
+	program=$work/cairn-$arch
+	GOARCH=$arch go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$program" ./cmd/cairn
+	version=$(go version -m "$program" | awk '$1 == "mod" { print substr($3, 2) }')
+	archive
+	deb
+done
+cd "$out"
+sha256sum cairn_"$version"_* | tee SHA256SUMS
