@@ -14,7 +14,7 @@ import (
 )
 
 // patience only keeps a broken test from hanging.
-const patience = 40 * time.Second
+const patience = 2 * time.Minute
 
 const phoneWidth, phoneHeight = 360, 740
 

@@ -57,7 +57,7 @@ func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {
 	add := newCrew(t)
 	ada := add("ada", 0)
 	b := openBrowser(t, ada.URL)
-	b.see("catalog is behind", "does not mean there is nothing")
+	b.see("Catalog is behind", "does not mean there is nothing")
 	b.look("behind")
 
 	b.write("block7/victims", "two people")
@@ -165,7 +165,7 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 	cy.Start()
 
 	b := openBrowser(t, cy.URL)
-	b.see("Older version here")
+	b.see("Older copy here")
 	b.tap("map")
 	b.see("Unreachable in this island", "Only an older version")
 	b.seeNo("first draft")

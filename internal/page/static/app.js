@@ -44,8 +44,8 @@ function showStatus() {
   show(byId("device"), el("strong", {}, nameText(device)), el("span", {}, alone ? "Alone" : `${count(neighbours.length, "device")} in reach`));
   show(byId("queued"), storage.queued > 0 && String(storage.queued));
   show(byId("alerts"),
-    (behind || alone) && notice("warning", behind ? "This device's catalog is behind" : "No other device is in reach",
-      "There may be items and changes that it has not heard of."),
+    (behind || alone) && notice("warning", behind ? "Catalog is behind" : "No other device is in reach",
+      "Items and changes may be missing."),
     risks.length > 0 && location.hash !== "#/device" && el("p", {}, el("a", { href: "#/device" }, `${count(risks.length, "warning")} about this device`)));
 }
 

@@ -75,14 +75,17 @@ function form(view, start) {
   const text = el("textarea", { id: "text", rows: 6, dir: "auto", value: draft.text ?? oldText ?? "" });
   const file = el("input", { id: "file", type: "file" });
   const here = el("input", { id: "here", type: "checkbox", checked: !start.body && !start.place });
-  const outcome = el("div", { role: "status" });
-  const keepDraft = () => sessionStorage.setItem(draftKey, JSON.stringify({ name: name.value, text: text.value }));
+  const outcome = el("div", { id: "outcome", role: "status" });
+  function keepDraft() {
+    show(outcome); // it was about the text as it stood
+    sessionStorage.setItem(draftKey, JSON.stringify({ name: name.value, text: text.value }));
+  }
   const fields = el("fieldset", { oninput: keepDraft },
     el("label", {}, original ? "In a few words, which everyone sees in the list" : "Name", name),
     original && actions(...commonFollowUps.map((words) => button(words, () => ((name.value = words), keepDraft())))),
     (!start.body || oldText !== undefined) && el("label", {}, original ? "Details, if any" : "Text", text),
     el("label", {}, start.body ? "Replace it with a photo or file" : "Or a photo or file", file),
-    view.status().place && el("label", { className: "choice" }, here, "It is about where I am now"),
+    el("label", { className: "choice" }, here, "It is about where I am now", !view.status().place && " (no position yet)"),
     actions(el("button", { className: "primary" }, "Save")));
   view.root.append(el("h1", {}, start.title), original ? el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)) : "",
     el("form", { onsubmit: (event) => (event.preventDefault(), submit()) }, fields), outcome);
@@ -105,18 +108,12 @@ function form(view, start) {
     return { ...common, body: new Blob([text.value]), type: start.body?.type.replace(/charset=[^;]*/i, "charset=utf-8") ?? plainText };
   }
 
-  /** @param {HTMLElement} state */
-  function tell(state) {
-    show(outcome, state);
-    outcome.scrollIntoView({ block: "center" });
-  }
-
   async function submit() {
     fields.disabled = true;
     const write = await compose().catch((error) => expected(error).message);
     if (typeof write === "string") {
-      tell(notSaved(write));
-    } else if (await save(view.status(), write, tell)) {
+      show(outcome, notSaved(write));
+    } else if (await save(view.status(), write, (state) => show(outcome, state))) {
       sessionStorage.removeItem(draftKey);
       if (!view.signal.aborted) location.replace(link("item", { owner: view.status().device, name: write.name }));
     } else if (view.signal.aborted) {

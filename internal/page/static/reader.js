@@ -17,7 +17,7 @@ export class Reader {
   /** Why the last try failed. @type {Refusal | Silence | undefined} */
   failure;
   busy = false;
-  #retryAt = 0;
+  #triedAt = 0;
 
   /** @param {View} view @param {string} owner @param {string} name */
   constructor(view, owner, name) {
@@ -35,20 +35,16 @@ export class Reader {
     return this.got !== undefined && (listed ? this.got.version >= listed.version : this.got.deleted);
   }
 
-  /** Reports whether it is time to read. Other devices may bring the body before a retry is due. @param {Item | undefined} listed */
+  /** Reports whether it is time to read. The body may be overheard before a retry is due. @param {Item | undefined} listed */
   isDue(listed) {
-    const arrived = listed?.held && Date.now() >= this.#retryAt - this.#pauseMs() + refreshMs;
-    return !this.busy && !this.isCurrent(listed) && (Date.now() >= this.#retryAt || Boolean(arrived));
-  }
-
-  #pauseMs() {
-    return this.failure instanceof Refusal ? Math.max(this.failure.retryMs, refreshMs) : 0;
+    const pauseMs = this.failure instanceof Refusal ? Math.max(listed?.held ? 0 : this.failure.retryMs, refreshMs) : 0;
+    return !this.busy && !this.isCurrent(listed) && performance.now() >= this.#triedAt + pauseMs;
   }
 
   async read() {
     this.busy = true;
     this.failure = await this.#get({ wait: `${waitSeconds}s` });
-    this.#retryAt = Date.now() + this.#pauseMs();
+    this.#triedAt = performance.now();
     this.busy = false;
   }
 

@@ -17,7 +17,7 @@ export function parseFollowUp(name) {
 
 /** @param {Item} item */
 function holding(item) {
-  const [kind, text] = item.held ? ["here", "On this device"] : item.held_version ? ["older", "Older version here"] : ["away", "Not on this device"];
+  const [kind, text] = item.held ? ["here", "Copy here"] : item.held_version ? ["older", "Older copy here"] : ["away", "No copy here"];
   return el("span", { className: `tag ${kind}` }, text);
 }
 
