@@ -66,7 +66,7 @@ func TestEveryWayOfInstallingRunsTheDemo(t *testing.T) {
 			Build string
 			Reads int
 		}
-		for into, args := range map[any]string{&build: "version --json", &report: "lab demo --crews 1 --seconds 5 --out run --json"} {
+		for into, args := range map[any]string{&build: "version --json", &report: "lab demo --crews 2 --seconds 5 --out run --json"} {
 			if err := json.Unmarshal([]byte(output(t, elsewhere, program, strings.Fields(args)...)), into); err != nil {
 				t.Fatal(err)
 			}
