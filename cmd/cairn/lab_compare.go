@@ -60,8 +60,10 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	if atOnce <= 0 {
 		atOnce = compare.SideBySide(trials, sim.MemoryAllowed())
 	}
-	sim.PrepareHeap(int64(atOnce) * sim.MemoryNeeded(trials[0].Scenario))
-	fmt.Fprintf(cmd.ErrOrStderr(), "%d runs, %d at a time\n", len(trials), atOnce)
+	if err := sim.PrepareHeap(int64(atOnce) * compare.MemoryPerRun(trials)); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "runs: %d, of which %d at a time\n", len(trials), atOnce)
 	reports, err := compare.Play(cmd.Context(), trials, atOnce, compareProgress(cmd.ErrOrStderr(), trials))
 	if err != nil {
 		return err

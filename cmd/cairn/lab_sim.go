@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -52,6 +53,9 @@ func init() {
 }
 
 func (c *simCommand) run(cmd *cobra.Command, args []string) error {
+	if c.options.Dir == "" {
+		return badInput(errors.New("--out needs a folder"))
+	}
 	if err := checkPolicy(c.options.Policy); err != nil {
 		return badInput(err)
 	}
@@ -70,7 +74,9 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	sim.PrepareHeap(sim.MemoryNeeded(sc))
+	if err := sim.PrepareHeap(sim.MemoryNeeded(sc)); err != nil {
+		return err
+	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "preparing %d devices and %d items\n", sc.Devices(), len(sc.Items))
 	began := time.Now()
 	result, err := sim.Run(cmd.Context(), sc, c.options, c.progress(cmd.ErrOrStderr(), sc, began))

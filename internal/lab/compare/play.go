@@ -12,13 +12,17 @@ import (
 	"example.com/cairn/internal/lab/sim"
 )
 
-// SideBySide returns how many of the trials fit in memory at once, and on the cores.
-func SideBySide(trials []Trial, memoryBytes int64) int {
-	var largest int64
+// MemoryPerRun estimates the bytes that the largest of the trials needs.
+func MemoryPerRun(trials []Trial) (largest int64) {
 	for _, t := range trials {
 		largest = max(largest, sim.MemoryNeeded(t.Scenario))
 	}
-	return max(1, min(len(trials), runtime.GOMAXPROCS(0), int(memoryBytes/largest)))
+	return largest
+}
+
+// SideBySide returns how many of the trials fit in memory at once, and on the cores.
+func SideBySide(trials []Trial, memoryBytes int64) int {
+	return max(1, min(len(trials), runtime.GOMAXPROCS(0), int(memoryBytes/MemoryPerRun(trials))))
 }
 
 // Play runs the trials, that many at once, and returns their reports in the

@@ -20,9 +20,13 @@ type Clients struct {
 	floors []map[int32]uint64 // by item, then client: the highest version seen
 }
 
-// NewClients returns clients that have seen nothing.
+// NewClients returns clients that have seen only their own writes of time 0.
 func (d *District) NewClients() *Clients {
-	return &Clients{&editor{d, map[int]int{}, map[int][]edit{}}, make([]map[int32]uint64, len(d.Items))}
+	c := &Clients{&editor{d, map[int]int{}, map[int][]edit{}}, make([]map[int32]uint64, len(d.Items))}
+	for index, i := range d.existing {
+		c.floors[i] = map[int32]uint64{int32(d.Items[i].Owner): uint64(d.listings[index].Version)}
+	}
+	return c
 }
 
 // Begin returns the row of an operation that leaves on time, with a read's floor

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
@@ -29,8 +30,14 @@ func MemoryAllowed() int64 { return int64(memory.TotalMemory()) / 10 * 6 }
 // many bytes. Hundreds of nodes look things up all over gigabytes, so address
 // translation is a large cost. The heap is grown by a block that is never
 // touched, marked for huge pages and freed; what is allocated later lands there.
-func PrepareHeap(bytes int64) {
+// It refuses if the machine has less memory than that.
+func PrepareHeap(bytes int64) error {
+	if total := int64(memory.TotalMemory()); bytes > total {
+		return fmt.Errorf("this needs about %.1f GB of memory, and the machine has %.1f GB; try fewer devices, items or runs at once",
+			float64(bytes)/1e9, float64(total)/1e9)
+	}
 	debug.SetGCPercent(gcPercent)
 	preferHugePages(make([]byte, min(bytes, MemoryAllowed())))
 	runtime.GC()
+	return nil
 }

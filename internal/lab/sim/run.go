@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,8 +29,8 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options, progress f
 	}
 	defer s.Close()
 	for s.Now() < sc.Duration() && s.Err() == nil {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("stopped after %d of %d s: %w", s.Now()/time.Second, sc.Seconds, context.Cause(ctx))
 		}
 		s.RunFor(time.Second)
 		progress(s.Now(), s.tally)

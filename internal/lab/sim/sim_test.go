@@ -163,3 +163,9 @@ func BenchmarkTinyDistrict(b *testing.B) {
 		}
 	}
 }
+
+func TestARunThatCannotFitIsRefused(t *testing.T) {
+	if err := PrepareHeap(1 << 60); err == nil {
+		t.Error("an exabyte was accepted")
+	}
+}

@@ -1,0 +1,69 @@
+# The simulator
+
+## Problem
+
+Tuning needs dozens of runs of harbor: 640 devices, 90,000 ticks and 5.4 million reads. The target was 6 minutes and
+12 GB on 8 cores, with the same history on any number of cores. The seeded search needs the opposite: tiny districts
+that cost almost nothing to set up.
+
+All figures are from a 32-core AMD EPYC virtual machine with `GOMAXPROCS=8`, shared with other work. They were taken
+on the first complete node, and are single runs.
+
+## Design
+
+**A tick has a serial and a parallel part.** The air's contention is played serially. Then every device, in parallel,
+works out what it heard and steps its node if there is input or a timer. Outputs are taken in device order, which is
+all that determinism needs.
+
+**Reception has no state.** Loss and fade are hashes of the seed, the link and the time, so each receiver can be
+judged on its node's core. On harbor that moved 28 CPU-seconds out of the serial part, and left the air 3.8 s of it.
+
+**No spatial index.** A transmission is compared with the devices that are counting down, and a receiver with the
+frames that ended in the tick. That is quadratic, with a small constant. One tick with reception, on one core:
+
+| Devices | Senders | Square | Time |
+| --- | --- | --- | --- |
+| 640 | 40 | 1,000 m | 0.16 ms |
+| 640 | 640 | 1,000 m | 0.33 ms |
+| 640 | 640 | 70 m | 0.39 ms |
+| 4,000 | 250 | 2,500 m | 1.7 ms |
+
+In a whole run of 4,000 devices, reception was 7% of the CPU time, so neighbour lists were not built.
+
+**Fixed workers that poll.** Each starts on the same share of the devices at every tick, then takes from the others.
+A worker polls for 150 µs before it sleeps, which cost 6% of harbor's CPU time. Channels and a goroutine for each tick
+were not measured.
+
+**Answers are dated at the tick.** Dating a local hit at its own millisecond would need a step of the node for each
+read, and would let a client's second read leave with a floor that lacks an answer from the same tick. The price is up
+to 20 ms on every read's latency, against a deadline of 5 s.
+
+**Bodies are hashed once.** The fake disks share equal files, and the lab keeps the digests of each item's last two
+bodies. It compares bytes, so it never trusts the digest that a node's commit states.
+
+## What was measured
+
+With a stand-in node that only sent frames, the lab took about 0.14 ms a tick: 13 s for a harbor.
+
+With the real node, harbor took 268 s and 7.6 GB at a load average of 37, and 1,465 CPU-seconds:
+
+| Part | CPU-seconds |
+| --- | --- |
+| Nodes, with reception | 1,174 |
+| Polling at the barrier | 95 |
+| Garbage collection | 79 |
+| Preparing and inspecting disks | 38 |
+| Serial part | 27 |
+
+## Wrong guesses
+
+The estimate beforehand was 400 CPU-seconds, with decryption, checksums and erasure coding as the largest parts.
+Decryption was 4%. The largest costs were cache misses: reading a catalog entry was 11% of the run and probing maps 6%,
+because each node's tables have left the cache by its next tick. Asking the kernel for huge pages cut 200 s of harbor
+from 230 to 196 CPU-seconds.
+
+## What limits it
+
+A worker that loses its core while it holds a device stalls the whole tick. With the machine three times overloaded,
+small took 55 s on 8 cores and 65 s on 3. Several runs with few cores each make better use of a machine than one run
+with many, so `lab compare` divides the cores among as many runs as fit in memory.
