@@ -31,6 +31,19 @@ func TestALostBackupIsMadeAgain(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	c.devices[0].save("note", "one")
+	d := c.devices[1]
+	b, s := d.bodies()[0], d.head(0)
+	files, err := store.BodyFiles(d.disk)
+	c.must(err)
+	d.disk.Damage(files[0].Name)
+	c.must(d.install(b, s))
+	d.noticeDamage(d.clock())
+	c.expectHolders(store.Pinned, "one", 0, 1)
+}
+
 func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	c.devices[0].save("note", "one")

@@ -1,0 +1,124 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// The seeded search found each of these. A seed's history changes with every
+// change to the node, so they are kept as scripts.
+
+func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
+	for name, silence := range map[string]time.Duration{"another stays": 0, "all fall silent for a while": 8 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(4, 3000))
+			s.walk(hill, colleague, newcomer)
+			s.read(owner, note)
+			s.Play(newcomer, scenario.Kill)
+			s.save(owner, note)
+
+			// The newcomer hears that the owner has more, but never what.
+			s.Drop = func(frame medium.Delivery, to int) bool {
+				return frame.From == owner && (to == colleague || frame.Purpose == "news")
+			}
+			s.walk(hill, owner)
+			s.Play(newcomer, scenario.Start)
+			s.RunFor(2 * time.Second)
+			s.Place(owner, camp)
+			if s.status(newcomer).Level {
+				t.Fatal("the newcomer became level without the owner's news")
+			}
+			s.Play(newcomer, scenario.Mute)
+			s.RunFor(silence)
+			s.Play(newcomer, scenario.Unmute)
+			s.within(15*time.Second, "the newcomer is level", func() bool { return s.status(newcomer).Level })
+			s.end()
+		})
+	}
+}
+
+func TestARecordingIsPlayedToADeviceThatNeverHeardIt(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	s.walk(hill, colleague, newcomer)
+	s.Play(newcomer, scenario.Kill, scenario.Start)
+	s.RunFor(5 * time.Second)
+
+	began, recording := s.Now(), map[time.Duration][][]byte{}
+	s.OnSend = func(from int, frame core.Frame) {
+		if from == owner || from == backup {
+			recording[s.Now()-began] = append(recording[s.Now()-began], frame.Bytes)
+		}
+	}
+	s.RunFor(10 * time.Second)
+	write := s.save(owner, note)
+	s.RunFor(time.Minute)
+	s.OnSend = nil
+
+	for replayed := s.Now(); s.Now() < replayed+20*time.Second; s.Step() {
+		for _, frame := range recording[s.Now()-replayed] {
+			s.Overhear(newcomer, frame)
+		}
+	}
+	s.walk(camp, newcomer)
+	s.expectToRead(write, newcomer)
+	s.end() // the checker judges the age
+}
+
+func TestARollbackMakesASavedWritePendingAgain(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, colleague)
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
+	write := s.expect(s.Write(owner, owner, note, 3000), record.Unconfirmed)
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.Drop = nil
+	s.expect(s.Repeat(write), record.Saved)
+	s.RunFor(time.Minute)
+
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(15 * time.Second)
+	s.expectToRead(write, owner, colleague)
+	s.end() // it has been stored twice, and has one age
+}
+
+func TestTheOwnersDiskFailsJustAsItsWriteIsAcknowledged(t *testing.T) {
+	s := begin(t, crew(2, 3000))
+	write := s.edit(owner, note)
+	s.RunUntil(time.Second, func() bool { return len(s.Holds(owner, note)) == 2 })
+	s.Play(owner, scenario.FailSync)
+	s.expect(write, record.Unconfirmed)
+	s.Play(owner, scenario.DiskOK)
+	s.expect(s.Repeat(write), record.Saved)
+	s.expectToRead(write, owner, backup)
+	s.endTogether()
+}
+
+func TestAnOutdatedBackupLeavesNoRoomForItsSuccessor(t *testing.T) {
+	sc := crew(3, 100_000)
+	sc.CopyBudgetBytes = 300_000
+	s := begin(t, sc)
+	s.walk(hill, owner, colleague)
+	write := s.expect(s.Write(owner, owner, note, 100_000), record.Saved)
+	s.Play(owner, scenario.Kill) // or its word would release the old backup
+	s.walk(camp, colleague)
+	s.expectToRead(write, backup)
+	s.end()
+}
+
+func TestBothTheLogAndTheFormatFileAreLost(t *testing.T) {
+	s := begin(t, crew(2, 3000))
+	write := s.save(owner, note)
+	s.RunFor(time.Minute)
+	s.Play(backup, scenario.Kill)
+	s.Spoil(backup, "format", true)
+	s.Spoil(backup, "log", true)
+	s.Play(backup, scenario.Start)
+	s.expectToRead(write, backup)
+	s.endTogether() // the checker judges the age
+}
