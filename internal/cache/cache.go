@@ -50,13 +50,14 @@ type Cache struct {
 	// Hopeless reports that an item has been sought in vain, so that it should not crowd the wishes.
 	Hopeless func(store.Index) bool
 
-	kept     []bool   // by index
-	victims  []ranked // copies, the lowest rank last
-	wishes   []store.Index
-	wished   []bool
-	scratch  []ranked
-	rankedAt time.Duration
-	cutoff   float32 // gain per byte below which an item was no wish at the last ranking
+	kept        []bool   // by index
+	victims     []ranked // copies, the lowest rank last
+	wishes      []store.Index
+	wished      []bool
+	scratch     []ranked
+	rankedAt    time.Duration
+	backupBytes int64   // at the last ranking
+	cutoff      float32 // gain per byte below which an item was no wish at the last ranking
 }
 
 // New returns a cache for the store and budget in view.
@@ -92,13 +93,16 @@ func (c *Cache) need(i store.Index) int64 {
 	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
 }
 
+// fits reports whether the backups leave room for an item. One that does not would be fetched and dropped for ever.
+func (c *Cache) fits(i store.Index) bool { return c.need(i) <= c.view.BudgetBytes-c.backupBytes }
+
 // Welcomes reports whether an item's current version would be stored if it came by.
 func (c *Cache) Welcomes(i store.Index) bool {
 	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) {
 		return true
 	}
 	rank := c.policy.Hold(i)
-	return rank > 0 && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
+	return rank > 0 && c.fits(i) && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
 }
 
 // lowest returns the rank of the copy that would be evicted next.
@@ -164,6 +168,8 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 	switch {
 	case c.own(i):
 		return gain + ownReads
+	case !c.fits(i):
+		return 0
 	case c.Kept(i):
 		return gain + keptReads
 	case held:
@@ -188,7 +194,12 @@ func (c *Cache) Tick(now time.Duration) {
 	if now < c.rankedAt+max(rankEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second) {
 		return
 	}
-	c.rankedAt = now
+	c.rankedAt, c.backupBytes = now, 0
+	for b := range c.store.Bodies() {
+		if b.Role != store.Copy && !c.own(b.Index) {
+			c.backupBytes += int64(b.Bytes)
+		}
+	}
 	if planner, ok := c.policy.(policy.Planner); ok {
 		planner.Plan()
 	}
