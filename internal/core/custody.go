@@ -16,7 +16,10 @@ import (
 // custodyHost lends the rest of the node to the keeper of writes and backups.
 type custodyHost struct{ *Node }
 
-func (n custodyHost) Send(payload []byte) { n.radio.out.Add(wire.Custody, payload) }
+func (n custodyHost) Send(payload []byte) {
+	n.radio.pace.exemptUntil = n.now + custodyFor
+	n.radio.out.Add(wire.Custody, payload)
+}
 
 func (n custodyHost) Peers() []custody.Peer {
 	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))

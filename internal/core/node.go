@@ -190,12 +190,12 @@ func (n *Node) Step(clock Clock) *Output {
 	wake := n.keeper.Step(now, n.wall)
 	n.noteNewItems()
 	n.stepBeacon()
-	wake = min(wake, n.fetcher.Step(now), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))
+	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))
 	if n.radio.out.Open() {
 		n.rideAlong()
 		n.transfers.ReportRival(now)
 	}
-	wake = min(wake, n.transfers.Step(now, n.radio.queued, n.radio.left), n.stepReads(), n.tickDue, n.beacons.due)
+	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()
 	n.radio.left = 0
 	n.reportHoldings()

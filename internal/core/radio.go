@@ -29,6 +29,7 @@ type radio struct {
 	left    int // since the last step
 	movedAt time.Duration
 	heardAt time.Duration
+	pace    pace
 	airtime map[string]time.Duration
 }
 
@@ -61,6 +62,7 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 // Left says that so many frames have left the radio's queue, or were refused by it.
 func (n *Node) Left(frames int) {
 	if r := &n.radio; frames > 0 {
+		r.pace.left(n.now, n.now-r.movedAt)
 		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
 	}
 }

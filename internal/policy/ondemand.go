@@ -9,6 +9,7 @@ import (
 )
 
 // demandLasts is how long after a read its fetch may go on. An item that comes too late for one read serves the next.
+// A plain device does better to give up with the read.
 var demandLasts = tune.Ms("r.demandLasts", 15e3)
 
 // onDemand fetches only what this device has just been asked for.
@@ -24,7 +25,7 @@ func (d *onDemand) Observe(i store.Index, reader item.DeviceID) {
 }
 
 func (d *onDemand) Gain(i store.Index, _ bool) float32 {
-	if d.Now >= d.readAt.get(i)+demandLasts {
+	if d.Plain || d.Now >= d.readAt.get(i)+demandLasts {
 		return 0
 	}
 	return d.worth(d.counts.get(i))

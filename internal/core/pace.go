@@ -1,0 +1,50 @@
+package core
+
+import "time"
+
+const (
+	// A frame that waits longer than calmWait at the head of the radio's queue has met contention.
+	calmWait = 20 * time.Millisecond
+	// A device then rests for restFactor times the excess, up to maxRest.
+	restFactor = 20
+	maxRest    = 1500 * time.Millisecond
+	// It does not rest within custodyFor of its part in a write or a backup.
+	custodyFor = 500 * time.Millisecond
+	// requestFrames is the longest queue that requests join. They are gathered until it is shorter.
+	requestFrames = 2
+)
+
+// pace is the congestion control of a plain device, which yields to nobody and
+// backs off only from its own delay, as TCP would. Without it every device
+// contends at once, and the news that the promises need is lost with all else.
+type pace struct{ restUntil, exemptUntil time.Duration }
+
+// left takes how long the radio needed for its latest frames.
+func (p *pace) left(now, waited time.Duration) {
+	if waited > calmWait {
+		p.restUntil = min(max(p.restUntil, now)+restFactor*(waited-calmWait), now+maxRest)
+	}
+}
+
+// resting reports whether this device holds back its requests and pieces.
+func (n *Node) resting() bool {
+	p := &n.radio.pace
+	return n.config.Plain && n.now < p.restUntil && n.now >= p.exemptUntil
+}
+
+func (n *Node) stepFetcher() time.Duration {
+	switch {
+	case n.resting():
+		return n.radio.pace.restUntil
+	case n.config.Plain && n.radio.queued > requestFrames:
+		return n.tickDue // the radio brings the next step sooner
+	}
+	return n.fetcher.Step(n.now)
+}
+
+func (n *Node) stepTransfers() time.Duration {
+	if n.resting() {
+		return n.radio.pace.restUntil
+	}
+	return n.transfers.Step(n.now, n.radio.queued, n.radio.left)
+}
