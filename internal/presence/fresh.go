@@ -20,6 +20,7 @@ type stream struct {
 	counter uint64
 	offset  time.Duration // our clock less the sender's, for its quickest frame
 	at      time.Duration
+	proof
 }
 
 // lag returns how much later than usual a frame has come.
@@ -31,6 +32,11 @@ func (s *stream) lag(now time.Duration, h wire.Header) time.Duration {
 		lag += wire.StampPeriod
 	}
 	return lag
+}
+
+// hasPassed reports whether a frame is of this stream's session, and no later than its last.
+func (s *stream) hasPassed(h wire.Header) bool {
+	return s.at > wire.LongAgo && h.Counter>>32 == s.counter>>32 && h.Counter <= s.counter
 }
 
 // continues takes a frame if it is a later one of the stream, and on time.
@@ -64,17 +70,23 @@ const (
 func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 	d := t.device(h.From)
 	if !d.live.continues(now, h) {
-		if h.Counter>>32 == d.live.counter>>32 && h.Counter <= d.live.counter && d.live.at > wire.LongAgo {
+		if d.live.hasPassed(h) || d.proposed.proven && d.proposed.hasPassed(h) || now < d.contestedAt+quietFor {
 			return Stale
 		}
 		if !d.proposed.continues(now, h) {
 			repeated := h.Counter == d.proposed.counter
-			if d.proposed = (stream{h.Counter, now - h.Stamp, now}); repeated || now < d.live.at+quietFor {
+			if d.proposed = (stream{counter: h.Counter, offset: now - h.Stamp, at: now}); repeated || now < d.live.at+quietFor {
 				return Stale
 			}
 			return Unproven
 		}
-		d.live, d.proposed, d.proof = d.proposed, stream{at: wire.LongAgo}, proof{}
+		// If a proven stream goes on after it was replaced, what replaced it was a recording.
+		if d.proposed.proven && !d.live.proven {
+			d.contestedAt = now
+		}
+		if d.live, d.proposed = d.proposed, d.live; !d.proposed.proven {
+			d.proposed = stream{at: wire.LongAgo}
+		}
 	}
 	if d.heardAt = now; d.session != h.Session() {
 		d.session, d.disk = h.Session(), 0

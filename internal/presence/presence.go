@@ -15,10 +15,10 @@ const MaxDevices = 8192
 
 // device is what is known of one other device.
 type device struct {
-	id       item.DeviceID
-	live     stream
-	proposed stream // frames that disagree with live, and may replace it
-	proof    proof  // of live
+	id          item.DeviceID
+	live        stream
+	proposed    stream        // frames that disagree with live, and may replace it
+	contestedAt time.Duration // when live last took its place back from a recording
 
 	name          string
 	session, disk uint32
@@ -66,7 +66,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		delete(t.byID, d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, heardAt: ago, checkedAt: ago, airedAt: ago}
+	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago}
 	t.byID[id] = d
 	return d
 }

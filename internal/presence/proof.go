@@ -31,11 +31,11 @@ type Held struct {
 }
 
 // Proven reports whether a device's live frames are known not to be a recording.
-func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).proof.proven }
+func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven }
 
 // Hold keeps a copy of a message whose ages would be wrong if it were a recording, and challenges its sender.
 func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte, out *wire.Outbox) {
-	p := &t.device(from).proof
+	p := &t.device(from).live.proof
 	if p.token == 0 || now > p.challengedAt+maxLag {
 		p.token, p.challengedAt = max(t.rand.Uint64(), 1), now
 		sendProof(out, challenge, from, p.token)
@@ -67,7 +67,7 @@ func (t *Table) HearProof(now time.Duration, from item.DeviceID, live bool, r *w
 		sendProof(out, response, from, token)
 		return nil
 	}
-	p := &t.device(from).proof
+	p := &t.device(from).live.proof
 	if !live || token != p.token || now > p.challengedAt+maxLag {
 		return nil
 	}
