@@ -40,7 +40,7 @@ func TestEveryWayOfInstallingRunsTheDemo(t *testing.T) {
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")
 	t.Setenv("GOBIN", installed)
-	output(t, "..", "go", "install", "./cmd/cairn")
+	output(t, "..", "go", "install", "-buildvcs=true", "./cmd/cairn")
 	native := []string{filepath.Join(installed, "cairn")}
 
 	for arch, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {

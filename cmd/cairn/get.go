@@ -48,7 +48,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
 	stop()
 	if err != nil && !errors.Is(err, client.ErrDeleted) {
-		return o.advise(s, args[0], s.failedOn(owner, name, err))
+		return s.advise(args[0], s.failedOn(owner, name, err))
 	}
 	if s.asJSON {
 		if err := printJSON(s.out, versionJSON(got, err != nil)); err != nil {
@@ -71,10 +71,10 @@ func (o *getOptions) run(s *session, args []string) error {
 }
 
 // advise adds what to try next to a failed read.
-func (o *getOptions) advise(s *session, asked string, err error) error {
+func (s *session) advise(asked string, err error) error {
 	refusal, ok := errors.AsType[*client.Error](err)
-	if ok && refusal.Reason == "only-older" && !o.OlderOK {
-		return fmt.Errorf("%w\n--older accepts it", err)
+	if ok && refusal.Reason == "only-older" {
+		return fmt.Errorf("%w\nThe flag for that is --older, and the floor is the highest version that you have seen on any device", err)
 	}
 	if ok && refusal.Reason == "unknown-item" {
 		for page := range s.List(s.ctx, client.Query{Filter: client.Filter{Prefix: asked}, Limit: 1}) {

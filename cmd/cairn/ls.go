@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -45,29 +46,32 @@ long ago this device was known to be level with the owner.`,
 func (s *session) list(query client.Query) error {
 	var count atomic.Int64
 	stop := func() {}
-	if s.asJSON || !isTerminal(s.rawOut) {
+	if !isTerminal(s.rawOut) { // on a terminal the rows are the progress
 		stop = showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d items", count.Load()) })
 	}
 	defer stop()
-	all := client.Listing{Items: []client.Item{}}
-	rows := bufio.NewWriter(s.rawOut)
+	out, printItems := bufio.NewWriter(s.rawOut), printRows
+	if s.asJSON {
+		printItems = printJSONRows
+	}
+	var last client.Listing
 	for page, err := range s.List(s.ctx, query) {
+		if err == nil {
+			err = printItems(out, page.Items, count.Load() == 0)
+		}
 		if err != nil {
 			return err
 		}
-		if s.asJSON {
-			all.Items = append(all.Items, page.Items...)
-		} else if err := printRows(rows, page.Items, count.Load() == 0); err != nil {
-			return err
-		}
 		count.Add(int64(len(page.Items)))
-		all.Behind, all.Cursor, all.Next = all.Behind || page.Behind, page.Cursor, page.Next
+		page.Behind = page.Behind || last.Behind
+		last = page
 	}
-	if stop(); all.Behind {
+	if stop(); last.Behind {
 		fmt.Fprintln(s.log, behindWarning)
 	}
 	if s.asJSON {
-		return printJSON(s.out, all)
+		_, err := fmt.Fprintf(s.out, "\n], \"behind\": %t, \"more\": %t, \"cursor\": %q}\n", last.Behind, last.Next != "", last.Cursor)
+		return err
 	}
 	if count.Load() == 0 {
 		s.explainEmptyList(query)
@@ -75,8 +79,26 @@ func (s *session) list(query client.Query) error {
 	return nil
 }
 
-func printRows(out *bufio.Writer, items []client.Item, withHeading bool) error {
-	if withHeading && len(items) > 0 {
+// printJSONRows prints an item a line, so that a large catalog is never all in memory.
+func printJSONRows(out *bufio.Writer, items []client.Item, first bool) error {
+	separator := ",\n"
+	if first {
+		out.WriteString(`{"items": [`)
+		separator = "\n"
+	}
+	for _, it := range items {
+		line, err := json.Marshal(it)
+		if err != nil {
+			return err
+		}
+		out.WriteString(separator + asText(string(line)))
+		separator = ",\n"
+	}
+	return out.Flush()
+}
+
+func printRows(out *bufio.Writer, items []client.Item, first bool) error {
+	if first && len(items) > 0 {
 		fmt.Fprintf(out, listRow, "VERSION", "BYTES", "AGE", "CHECKED", "HERE", "ITEM")
 	}
 	for _, it := range items {

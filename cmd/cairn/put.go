@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -93,7 +94,11 @@ func (o *putOptions) settleContent(s *session) error {
 
 func (o *putOptions) optionsFor(name, file string, body []byte) client.WriteOptions {
 	options := o.options()
-	options.Type = cmp.Or(o.Type, mime.TypeByExtension(filepath.Ext(file)), mime.TypeByExtension(filepath.Ext(name)), http.DetectContentType(body))
+	byContent, byName := http.DetectContentType(body), cmp.Or(mime.TypeByExtension(filepath.Ext(file)), mime.TypeByExtension(filepath.Ext(name)))
+	if strings.Contains(byContent, "utf-16") {
+		byName = "" // which would claim UTF-8
+	}
+	options.Type = cmp.Or(o.Type, byName, byContent)
 	return options
 }
 

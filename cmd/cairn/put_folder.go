@@ -22,9 +22,12 @@ import (
 // folderWrites is how many small files are saved at once, which hides the radio's round trips.
 // Large ones go in fewer, so that each is across the air within its wait.
 const (
-	folderWrites    = 8
+	folderWrites    = 16
 	folderBodyBytes = 2 * item.MaxBodyBytes
 )
+
+// hiddenElsewhere are what Windows and macOS leave in a folder, unseen by whoever made it.
+var hiddenElsewhere = []string{"Thumbs.db", "desktop.ini", "__MACOSX"}
 
 // folderFile is one file of a folder, and what became of it.
 type folderFile struct {
@@ -73,7 +76,7 @@ func listFolder(s *session, prefix, folder string) (files []*folderFile, _ error
 		if err != nil || path == "." {
 			return err
 		}
-		if strings.HasPrefix(entry.Name(), ".") {
+		if strings.HasPrefix(entry.Name(), ".") || slices.Contains(hiddenElsewhere, entry.Name()) {
 			if fmt.Fprintf(s.log, "Skipped %s, which is hidden.\n", file); entry.IsDir() {
 				return fs.SkipDir
 			}

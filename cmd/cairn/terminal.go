@@ -54,7 +54,7 @@ func printBody(out io.Writer, body []byte) (err error) {
 	switch {
 	case !isTerminal(out):
 		_, err = out.Write(body)
-	case bytes.IndexByte(body, 0) >= 0 || !utf8.Valid(body):
+	case bytes.IndexByte(body, 0) >= 0:
 		_, err = fmt.Fprintf(out, "(%s that are not text: send them to a file or a pipe)\n", formatBytes(int64(len(body))))
 	default:
 		lines := strings.ReplaceAll(string(body), "\r\n", "\n")

@@ -12,7 +12,7 @@ const pictureType = /^image\/(png|jpeg|gif|webp|avif|bmp|svg\+xml)\b/i;
 export function textOf({ bytes, type }) {
   if (pictureType.test(type)) return undefined;
   try {
-    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: true }).decode(bytes);
+    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: !type.startsWith("text/") }).decode(bytes);
     return text.includes("\0") ? undefined : text;
   } catch {
     return undefined;

@@ -1,20 +1,19 @@
 // @ts-check
 // The list of items, with search.
 
-import { Refusal, expected, list } from "./api.js";
+import { expected, list } from "./api.js";
 import { actions, button, el, notice, show } from "./dom.js";
-import { count, link, metres } from "./format.js";
+import { count, link } from "./format.js";
 import { keepFresh } from "./live.js";
+import { Nearby } from "./nearby.js";
 import { rows } from "./rows.js";
 
-/** @import { Item, Listing, Status } from "./api.js" */
+/** @import { Listing, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 const rowsAtOnce = 50;
 /** More than this needs a narrower search. */
 const mostRows = 1000;
-/** The device lists by name, so the nearest can only be found among all that are near. */
-const mostNear = 5000;
 const radiiM = [100, 250, 1000, 5000];
 const scopes = { all: "All", near: "Near me", held: "On device", mine: "Mine" };
 
@@ -24,6 +23,7 @@ const scopes = { all: "All", near: "Near me", held: "On device", mine: "Mine" };
 export function catalogView({ root, parameters, status, signal }) {
   /** @type {Choice} */
   let choice = { search: "", scope: "all", within: "250", rows: String(rowsAtOnce), ...Object.fromEntries(parameters) };
+  const nearby = new Nearby();
   const controls = el("div");
   const results = el("div", {}, el("p", {}, "Loading…"));
   const search = el("input", {
@@ -47,18 +47,18 @@ export function catalogView({ root, parameters, status, signal }) {
     const asked = choice;
     show(controls, toggles("scope", Object.entries(scopes)),
       asked.scope === "near" && toggles("within", radiiM.map((m) => [String(m), m < 1000 ? `${m} m` : `${m / 1000} km`])));
-    const listing = await list(queryOf(asked)).catch(expected);
+    const listing = await (asked.scope === "near" ? nearby.list(asked, status().place) : list(queryOf(asked))).catch(expected);
     if (asked !== choice) return;
-    if (listing instanceof Error) {
-      const noFix = listing instanceof Refusal && listing.reason === "no-fix";
-      show(results, notice("warning", "No list", noFix ? "This device has no position, so it cannot tell what is near." : listing.message));
+    if (listing instanceof Error || !listing) {
+      show(results, notice("warning", "No list", listing?.message ?? "This device has no position, so it cannot tell what is near."));
       return;
     }
-    const items = asked.scope === "near" ? nearestFirst(listing.items, status()) : listing.items;
+    const { items } = listing;
     const shown = Math.min(items.length, Number(asked.rows));
     const more = listing.next !== undefined || items.length > shown;
     show(results,
       ...caveats(listing, asked, status()),
+      asked.scope === "near" && nearby.explain(listing),
       el("ul", {}, ...rows(items.slice(0, shown), status().place)),
       more && (shown < mostRows
         ? actions(button("Show more", () => choose({ rows: String(Math.min(2 * shown, mostRows)) })))
@@ -67,21 +67,13 @@ export function catalogView({ root, parameters, status, signal }) {
 }
 
 /** @param {Choice} choice @returns {Record<string, string>} */
-function queryOf({ search, scope, within, rows }) {
+function queryOf({ search, scope, rows }) {
   const query = { search, limit: rows };
   switch (scope) {
-    case "near": return { ...query, near: "me", within, limit: String(mostNear) };
     case "held": return { ...query, held: "true" };
     case "mine": return { ...query, owner: "me" };
     default: return query;
   }
-}
-
-/** @param {Item[]} items @param {Status} status */
-function nearestFirst(items, { place }) {
-  /** @param {Item} item */
-  const far = (item) => (place && item.place ? metres(place, item.place) : 0);
-  return items.sort((a, b) => far(a) - far(b));
 }
 
 /** Says what the list may lack. @param {Listing} listing @param {Choice} choice @param {Status} status */
@@ -91,10 +83,8 @@ function caveats(listing, choice, status) {
   const queued = status.storage.queued;
   return [
     queued > 0 && choice.scope === "mine" && notice("queued", "On this device only", el("a", { href: "#/outbox" }, `${count(queued, "write")} in the outbox`)),
-    choice.scope === "near" && listing.next !== undefined && notice("warning", "Too many to sort", "Some of the nearest may be missing. Choose a smaller distance."),
     empty && (doubtful
       ? notice("warning", "Nothing listed, but that does not mean there is nothing", "This device may not have heard the latest news.")
       : notice("plain", "This device knows of no such item", "Crews out of reach may have written one.")),
-    choice.scope === "near" && el("p", { className: "facts" }, "Nearest first. Items without a place are not listed here."),
   ];
 }
