@@ -91,7 +91,7 @@ func (o *exportOptions) export(s *session, out io.Writer) (versions int, err err
 		_, err = io.Copy(io.Discard, source) // until the producer has finished
 	}
 	source.CloseWithError(err)
-	err = cmp.Or(<-produced, err, buffered.Flush())
+	err = cmp.Or(buffered.Flush(), <-produced, err) // the cause before its effects
 	stop()
 	for _, sentence := range left {
 		fmt.Fprintln(s.log, sentence)

@@ -56,6 +56,9 @@ func (o *putOptions) run(s *session, args []string) error {
 	if info, err := os.Stat(file); err == nil && info.IsDir() {
 		return o.putFolder(s, name, file)
 	}
+	if strings.HasSuffix(name, "/") && file != "-" {
+		name += filepath.Base(file) // as cp would
+	}
 	if err := item.CheckName(name); err != nil {
 		return badInput(err)
 	}

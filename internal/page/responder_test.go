@@ -165,7 +165,7 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 	cy.Start()
 
 	b := openBrowser(t, cy.URL)
-	b.see("Older copy here")
+	b.see("Older one held")
 	b.tap("map")
 	b.see("Unreachable in this island", "Only an older version")
 	b.seeNo("first draft")

@@ -17,7 +17,7 @@ export function parseFollowUp(name) {
 
 /** @param {Item} item */
 function holding(item) {
-  const [kind, text] = item.held ? ["here", "Copy here"] : item.held_version ? ["older", "Older copy here"] : ["away", "No copy here"];
+  const [kind, text] = item.held ? ["here", "Held here"] : item.held_version ? ["older", "Older one held"] : ["away", "Not held here"];
   return el("span", { className: `tag ${kind}` }, text);
 }
 
