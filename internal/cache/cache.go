@@ -32,6 +32,7 @@ const (
 	ownReads  = 400
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
+	declinedFor     = 2 * time.Minute
 )
 
 type ranked struct {
@@ -50,14 +51,16 @@ type Cache struct {
 	// Hopeless reports that an item has been sought in vain, so that it should not crowd the wishes.
 	Hopeless func(store.Index) bool
 
-	kept        []bool   // by index
-	victims     []ranked // copies, the lowest rank last
-	wishes      []store.Index
-	wished      []bool
-	scratch     []ranked
-	rankedAt    time.Duration
-	backupBytes int64   // at the last ranking
-	cutoff      float32 // gain per byte below which an item was no wish at the last ranking
+	kept          []bool   // by index
+	victims       []ranked // copies, the lowest rank last
+	wishes        []store.Index
+	wished        []bool
+	declined      []bool
+	declinedSince time.Duration
+	scratch       []ranked
+	rankedAt      time.Duration
+	backupBytes   int64   // at the last ranking
+	cutoff        float32 // gain per byte below which an item was no wish at the last ranking
 }
 
 // New returns a cache for the store and budget in view.
@@ -151,6 +154,10 @@ func (c *Cache) Stored(i store.Index) {
 	c.victims = slices.Insert(c.victims, at, r)
 }
 
+// Declined notes that an item came by and was not stored. Any member that wanted
+// it has heard it too, so it is not fetched for their sake again for a while.
+func (c *Cache) Declined(i store.Index) { setFlag(&c.declined, i, true) }
+
 func byFallingRank(a, b ranked) int {
 	if a.rank == b.rank {
 		return cmp.Compare(a.index, b.index)
@@ -168,7 +175,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 	switch {
 	case c.own(i):
 		return gain + ownReads
-	case !c.fits(i):
+	case !c.fits(i), !held && flag(c.declined, i) && !c.Welcomes(i):
 		return 0
 	case c.Kept(i):
 		return gain + keptReads
@@ -193,6 +200,9 @@ func (c *Cache) Wished(i store.Index) bool { return flag(c.wished, i) }
 func (c *Cache) Tick(now time.Duration) {
 	if now < c.rankedAt+max(rankEvery, time.Duration(c.store.Len()/rankedPerSecond)*time.Second) {
 		return
+	}
+	if now > c.declinedSince+declinedFor {
+		c.declined, c.declinedSince = nil, now
 	}
 	c.rankedAt, c.backupBytes = now, 0
 	for b := range c.store.Bodies() {

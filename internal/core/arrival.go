@@ -80,6 +80,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 			return true
 		}
 	}
+	n.cache.Declined(i)
 	// Older bytes must not be served after these have been.
 	if old, ok := n.store.Held(i); ok && old.Role == store.Copy {
 		_ = n.store.Remove(i, old.Version) // it is gone even so, and servePassing syncs

@@ -122,3 +122,29 @@ func TestBothTheLogAndTheFormatFileAreLost(t *testing.T) {
 	s.expectToRead(write, backup)
 	s.endTogether() // the checker judges the age
 }
+
+func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
+	for name, sizes := range map[string][]int{"too large": {100_000}, "not worth another's place": {50_000, 50_000}} {
+		t.Run(name, func(t *testing.T) {
+			sc := crew(3, sizes...)
+			sc.CopyBudgetBytes = 150_000
+			s := begin(t, sc)
+			for range 3 {
+				for n := range sizes {
+					s.read(colleague, n)
+				}
+			}
+			s.RunFor(20 * time.Second)
+			sent := 0
+			s.OnSend = func(_ int, frame core.Frame) {
+				if frame.Purpose == "data" {
+					sent += len(frame.Bytes)
+				}
+			}
+			if s.RunFor(time.Minute); sent > 3*sizes[0] {
+				t.Errorf("%d bytes of data were sent in a minute without reads", sent)
+			}
+			s.end()
+		})
+	}
+}
