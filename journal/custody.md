@@ -1,0 +1,71 @@
+# Writes and backups
+
+## Problem
+
+"Not saved" must mean that a write never appears, on a channel where any message may be lost or played back. Backups
+must be repaired after a lost disk but not after a split. And an owner may come back with an old disk and a wrong clock.
+
+## Design
+
+**Ask before signing.** If the owner signed first, every write into silence would be "unconfirmed". So a neighbour
+reserves room first, which costs one round trip. Each side echoes a random number that the other drew, so no message
+needs a sequence number on disk. Repairs and handovers use the same exchange at a lower priority.
+
+**One durable fact drives repair:** a pinned body whose partner is nobody. A verdict of "lacking", a new disk and 30
+minutes of silence all only set that. A claim from another device may be a replay, so it is never believed: it makes
+that device the first to be asked, and the exchange then ends without a transfer.
+
+**Descent, not order, releases a backup.** A higher version may have been written by an owner that never saw the lower
+one. Commits therefore name the last version of each earlier run that they descend from. A reissue was first meant to
+descend from both bodies. It now descends only from its own, so that the other is kept and reported whichever way the
+clock was wrong.
+
+A durable note of when each own item was saved was written and then dropped: the store's age of the body says the same.
+
+## What the seeded search found
+
+The scripted tests of this package, with ideal news and transfers, all passed at once. The whole node then failed 48 of
+the first 500 seeds, mostly through false alarms of the checker (see [checker.md](checker.md)). These were real:
+
+| Failure | Cause | Change |
+| --- | --- | --- |
+| "saved", but the owner could not serve it | its disk failed as the body changed from pending to pinned | the write stays unconfirmed until that succeeds |
+| ages up to 40 s short | a write stored twice counted from each storing | ages count from the signing |
+| a read refused for good | an outdated backup left no room for its successor, and was released only by storing it | it is released on sight of the commit |
+| a repaired backup dropped again | the report of its damage was acted on after the repair | it is checked first |
+| never level after a start, in two ways | the neighbour with the most news left | the target lapses after 5 s |
+| an age reset to zero | the log and the format file were both damaged | file names count from 1970 |
+| a damaged backup came back after a crash | setting it aside was not synced | it is |
+| ages short by the delay of a replay | frames played back at their own pace look live to a device that has not heard them | a sender's first fresh news waits for a challenge |
+| news kept out for over a minute | a replay of an earlier session kept cancelling that proof | a proven stream takes its place back |
+| reads starved on a quiet district | devices fetched, every second, items that they could not or would not store | they no longer wish for them |
+
+Each is now a story or a unit test. All but the sync were seen to fail with the change taken out.
+
+The first cure for replays refused news from unproven neighbours only until a device was level. One seed in 20,000
+got a replay past it, and another through a paused device. The challenge replaced it. On `small` it took beacons and
+news together from 1.78% to 1.92% of the airtime used, and miss went from 10.6% to 10.5%.
+
+## A change to the search itself
+
+The search's budgets were meant always to leave room for every backup, and did not: partial transfers take up to half
+of a small budget, and displaced bodies stay for good. Five of 20,000 seeds ended with one holder, the two that were
+looked into because the only other device was full. The promise assumes room, so such seeds are now counted and spared
+the calm's demands (2 of 6,000), and the smallest budgets were made smaller. Signed versions also got a larger share of
+the budget than new writes.
+
+## Repair under load
+
+On `small`, under its full load, eight devices were wiped one after another. The time runs until the device had its
+items back and no device knew of a version with one holder.
+
+| Own items and backups on the device | 16 | 35 | 36 | 41 | 45 | 49 | 97 | 214 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Seconds | 10 | 30 | 24 | 31 | 47 | 42 | 58 | 83 |
+
+The last is about 11 MB, or 45 s of the whole channel, and backups may use half of it.
+
+## Left open
+
+- Nothing clears a displaced body. An owner that often writes without its earlier versions fills its neighbours' budgets.
+- A backup whose partner was a surplus one that the owner has released makes another, until it meets the owner itself.
