@@ -2,7 +2,7 @@ package emu
 
 import (
 	"context"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/lab/district"
@@ -17,26 +17,28 @@ const driftPerTick = 10 * time.Microsecond
 // soonest, so it is behind by the network's least delay and never ahead: an
 // effect is not stamped before its cause, whatever the machines' own clocks say.
 type clock struct {
-	mu       sync.RWMutex
-	set      bool
+	latest atomic.Pointer[reading]
+}
+
+type reading struct {
 	offset   time.Duration // the hub's time less this machine's uptime
 	schedule schedule
 }
 
+// follow is for one goroutine.
 func (c *clock) follow(t *tick, arrived time.Duration) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	offset := t.Sent - arrived
-	if c.set {
-		offset = max(offset, c.offset-driftPerTick)
+	if last := c.latest.Load(); last != nil {
+		offset = max(offset, last.offset-driftPerTick)
 	}
-	c.set, c.offset, c.schedule = true, offset, t.Schedule
+	c.latest.Store(&reading{offset, t.Schedule})
 }
 
 func (c *clock) read() (offset time.Duration, s schedule) {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.offset, c.schedule
+	if r := c.latest.Load(); r != nil {
+		return r.offset, r.schedule
+	}
+	return 0, s
 }
 
 // hub returns the time on the hub's clock.

@@ -64,13 +64,17 @@ func (p *part) playRemote(ctx context.Context) error {
 	}
 }
 
-// listen takes in the hub's ticks until the link fails.
+// listen takes in the hub's ticks until the link fails. It takes no lock: on a
+// busy machine each wait for one can last longer than a tick, and they add up.
 func (p *part) listen(ctx context.Context, l *link) error {
 	couriers := p.newCouriers()
 	for _, c := range couriers {
 		go c.run()
 		defer close(c.ticks)
 	}
+	forLoad := make(chan *tick, tickBacklog)
+	go p.load.follow(ctx, forLoad)
+	defer close(forLoad)
 	for {
 		var t tick
 		if err := l.receive(&t); err != nil {
@@ -82,12 +86,8 @@ func (p *part) listen(ctx context.Context, l *link) error {
 				c.ticks <- &t
 			}
 		}
-		p.load.raise(t.Floors)
-		for _, probe := range t.Probes {
-			go p.load.probe(ctx, probe)
-		}
+		forLoad <- &t
 		p.timed.reach(true)
-		p.level.reach(t.Level)
 		p.planned.reach(t.Schedule.Planned != 0)
 		p.begun.reach(t.Schedule.Zero != 0)
 		p.over.reach(t.Over)

@@ -60,14 +60,27 @@ func (l *load) end(row record.Op) record.Op {
 	return l.clients.End(row)
 }
 
-// raise takes in the versions that clients have seen on other machines.
-func (l *load) raise(floors []floor) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, f := range floors {
+// follow takes in the ticks' floors and spot checks, all that are waiting under one lock.
+func (l *load) follow(ctx context.Context, ticks <-chan *tick) {
+	for first := range ticks {
+		l.mu.Lock()
+		l.take(ctx, first)
+		for range len(ticks) {
+			l.take(ctx, <-ticks)
+		}
+		l.mu.Unlock()
+	}
+}
+
+func (l *load) take(ctx context.Context, t *tick) {
+	for _, f := range t.Floors {
 		if f.Item >= 0 && int(f.Item) < len(l.part.district.Items) {
 			l.clients.End(record.Op{Client: f.Client, Item: f.Item, Version: f.Version})
 		}
+	}
+	l.part.level.reach(t.Level)
+	for _, probe := range t.Probes {
+		go l.probe(ctx, probe)
 	}
 }
 
