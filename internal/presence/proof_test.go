@@ -1,7 +1,6 @@
 package presence
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,67 +9,91 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// speaker makes the headers of one session of the device "far".
-type speaker struct{ counter uint64 }
-
-var far = item.IDOf("far")
-
-func (s *speaker) frame(now time.Duration) wire.Header {
-	s.counter++
-	return wire.Header{From: far, Counter: s.counter, Stamp: now % wire.StampPeriod}
+// sent returns the packed messages that send puts in an outbox.
+func sent(send func(*wire.Outbox)) (packed []byte) {
+	out := wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { packed = append(packed, messages...) }}
+	send(&out)
+	out.Flush()
+	return packed
 }
 
-// relay gives one table the proof messages that another has sent, and returns what they free.
-func relay(now time.Duration, from, to *Table, sent, replies *wire.Outbox) (freed []Held) {
-	sent.Emit = func(messages []byte, _ wire.Kind) {
-		for _, payload := range wire.Messages(messages) {
+func hold(t *Table, now time.Duration, payload string) (challenge []byte) {
+	return sent(func(out *wire.Outbox) { t.Hold(now, ben, []byte(payload), out) })
+}
+
+func hearProofs(t *Table, now time.Duration, from item.DeviceID, packed []byte) (answer []byte, freed []Held) {
+	answer = sent(func(out *wire.Outbox) {
+		for _, payload := range wire.Messages(packed) {
 			r := wire.NewReader(payload)
-			freed = append(freed, to.HearProof(now, from.self, true, &r, replies)...)
+			freed = append(freed, t.HearProof(now, from, true, &r, out)...)
 		}
+	})
+	return answer, freed
+}
+
+func TestHeldMessagesAreFreedByTheirSendersAnswer(t *testing.T) {
+	a, b := newTable("ada", 1), newTable("ben", 1)
+	challenge := hold(a, time.Second, "news")
+	if answer, _ := hearProofs(newTable("cleo", 1), time.Second, ada, challenge); len(answer) > 0 {
+		t.Error("a bystander answered")
 	}
-	sent.Flush()
-	return freed
-}
-
-// prove has near hear a session of far and challenge it, with an answer after a delay.
-func prove(near *Table, s *speaker, delay time.Duration) []Held {
-	var challenges, responses wire.Outbox
-	other := New("far", 1, rand.New(rand.NewPCG(2, 2)))
-	near.Judge(0, s.frame(0))
-	near.Judge(0, s.frame(0))
-	near.Hold(0, far, []byte("news"), &challenges)
-	relay(0, near, other, &challenges, &responses)
-	return relay(delay, other, near, &responses, &challenges)
-}
-
-func TestOnlyAPromptAnswerFreesHeldNews(t *testing.T) {
-	for delay, want := range map[time.Duration]bool{40 * time.Millisecond: true, 2 * maxLag: false} {
-		near := New("near", 1, rand.New(rand.NewPCG(1, 1)))
-		freed := prove(near, &speaker{1 << 32}, delay)
-		got := slices.ContainsFunc(freed, func(h Held) bool { return string(h.Payload) == "news" })
-		if got != want || near.Proven(far) != want {
-			t.Errorf("after %v: freed %v, proven %v", delay, got, near.Proven(far))
-		}
+	response, _ := hearProofs(b, time.Second, ada, challenge)
+	if _, freed := hearProofs(a, time.Second, cleo, response); len(freed) > 0 || a.Proven(ben) || a.Proven(cleo) {
+		t.Error("another device's answer counted")
+	}
+	_, freed := hearProofs(a, 1100*time.Millisecond, ben, response)
+	if !a.Proven(ben) || len(freed) != 1 || string(freed[0].Payload) != "news" || freed[0].At != time.Second {
+		t.Errorf("proven is %v, and %+v was freed", a.Proven(ben), freed)
+	}
+	if meet(a, time.Minute, start(ben, 2)); a.Proven(ben) {
+		t.Error("the proof outlasted its session")
 	}
 }
 
-// The seeded search found a recording that took the live stream's place, and its proof, again and again.
-func TestARecordingOfAnEarlierSessionDoesNotDrownAProvenOne(t *testing.T) {
-	near := New("near", 1, rand.New(rand.NewPCG(1, 1)))
-	live, recording := &speaker{2 << 32}, &speaker{1 << 32}
-	prove(near, live, 0)
-	believed := 0
-	for now := time.Second; now < quietFor; now += time.Second {
-		for range 3 {
-			if near.Judge(now, recording.frame(now)) == Live {
-				believed++
-			}
-		}
-		if near.Judge(now, live.frame(now)) != Live || !near.Proven(far) {
-			t.Fatalf("at %v the live stream has lost its place or its proof", now)
-		}
+func TestARecordingCannotProveItself(t *testing.T) {
+	a := newTable("ada", 1)
+	recorded, _ := hearProofs(newTable("ben", 1), 0, ada, hold(a, 0, "news"))
+	if _, freed := hearProofs(a, time.Minute, ben, recorded); len(freed) > 0 || a.Proven(ben) {
+		t.Error("a late answer counted")
 	}
-	if believed > 2 {
-		t.Errorf("%d frames of the recording passed for live", believed)
+	hold(a, time.Hour, "old news")
+	if _, freed := hearProofs(a, time.Hour, ben, recorded); len(freed) > 0 || a.Proven(ben) {
+		t.Error("the answer to an earlier challenge counted")
+	}
+}
+
+func TestHeldMessagesAreBounded(t *testing.T) {
+	a := newTable("ada", 1)
+	challenge := hold(a, 0, "news")
+	for range 10 * maxHeld {
+		hold(a, 0, "more")
+	}
+	response, _ := hearProofs(newTable("ben", 1), 0, ada, challenge)
+	if _, freed := hearProofs(a, 0, ben, response); len(freed) != maxHeld {
+		t.Errorf("%d messages were held", len(freed))
+	}
+}
+
+func TestATwinIsToldFromARecordingOfIt(t *testing.T) {
+	hear := func(table *Table, now time.Duration, packed []byte) []byte {
+		return sent(func(out *wire.Outbox) { table.HearOwnName(now, packed, out) })
+	}
+	original, twin := newTable("ada", 1), newTable("ada", 2)
+	var recording [][]byte
+	var reply []byte
+	for range 2 {
+		said := hear(twin, 0, reply)
+		recording, reply = append(recording, slices.Clone(said)), hear(original, 0, said)
+	}
+	if !original.HasTwin(0) || !twin.HasTwin(0) {
+		t.Fatal("two live devices with one name did not both notice")
+	}
+	if original.HasTwin(time.Minute) {
+		t.Error("a twin that has gone is still reported")
+	}
+	for _, said := range recording {
+		if hear(original, time.Minute, said); original.HasTwin(time.Minute) {
+			t.Error("a recording passed for a twin")
+		}
 	}
 }

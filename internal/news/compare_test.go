@@ -1,0 +1,122 @@
+package news
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// forks returns catalogs that share a past, and have each since seen their own edits, deletions and new items.
+func forks(random *rand.Rand, devices int) (catalogs [][]store.Listing) {
+	items, wrongClocks := 1<<random.IntN(12), random.IntN(3) == 0
+	for device := range devices {
+		var listings []store.Listing
+		if random.IntN(6) > 0 {
+			listings = catalogOf(items)
+		}
+		for range random.IntN(1 << random.IntN(10)) {
+			n := random.IntN(items + items/4 + 1)
+			second := 2*items + random.IntN(600)
+			if wrongClocks {
+				second = n + 1 + random.IntN(items)
+			}
+			l := listing(n, second)
+			if l.Version += item.Version(1000 * (device + 1)); (n+second)%40 == 0 {
+				l = deletionOf(l)
+			}
+			listings = append(listings, l)
+		}
+		catalogs = append(catalogs, listings)
+	}
+	return catalogs
+}
+
+func TestForkedCatalogsConvergeUnderLoss(t *testing.T) {
+	seeds := uint64(60)
+	if os.Getenv("CAIRN_LONG") != "" {
+		seeds = 3000
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			catalogs := forks(random, 2+random.IntN(3))
+			a := newAir(t, seed, catalogs...)
+			if a.loss = 0.1 * float64(random.IntN(3)); random.IntN(2) == 0 {
+				a.blocked = inChain
+			}
+			a.converge(time.Minute, slices.Concat(catalogs...))
+		})
+	}
+}
+
+func TestAnEmptyDeviceGetsEveryDetail(t *testing.T) {
+	catalog := catalogOf(3000)
+	for n := range catalog {
+		catalog[n].SavedAt = -time.Duration(n) * time.Minute
+	}
+	a := newAir(t, 1, catalog, nil)
+	a.converge(10*time.Second, catalog)
+	for _, got := range a.devices[1].listings() {
+		want := catalog[(got.Version-thisMorning)>>item.VersionRandomBits]
+		if (got.SavedAt - want.SavedAt).Abs() < 100*time.Millisecond {
+			got.SavedAt = want.SavedAt
+		}
+		if got != want {
+			t.Fatalf("%+v arrived as %+v", want, got)
+		}
+	}
+	if learned := a.devices[1].learned; learned != len(catalog) {
+		t.Errorf("%d changes were reported for %d items", learned, len(catalog))
+	}
+}
+
+func TestItemsThatShareOneVersionNumberAllArrive(t *testing.T) {
+	catalog := catalogOf(2 * bulkNoticesPerRound)
+	for n := range catalog {
+		catalog[n].Version = thisMorning
+	}
+	newAir(t, 1, catalog, nil).converge(time.Minute, catalog)
+}
+
+func TestAFewDifferencesCostLittleInALargeCatalog(t *testing.T) {
+	const items = 20_000
+	ours := append(catalogOf(items), listing(5, items), listing(items, items))
+	theirs := append(catalogOf(items), listing(7000, 7001)) // from an owner whose clock is hours slow
+	a := newAir(t, 1, ours, theirs)
+	a.converge(15*time.Second, slices.Concat(ours, theirs))
+	if spent := a.bytes[wire.Notices] + a.bytes[wire.Summary] + a.bytes[wire.Zoom]; spent > items/2 {
+		t.Errorf("three differences cost %d bytes", spent)
+	}
+	clear(a.bytes)
+	if a.runFor(time.Minute); a.bytes[wire.Notices]+a.bytes[wire.Summary] > 0 {
+		t.Errorf("level catalogs still talk: %v", a.bytes)
+	}
+}
+
+func TestTheOrderDependsOnlyOnTheCatalog(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		a := newAir(t, 1, nil)
+		d := a.devices[0]
+		for _, draw := range rapid.SliceOfN(rapid.IntRange(0, 20*30), 1, 200).Draw(rt, "changes") {
+			before := d.order.state
+			if a.announce(0, listing(draw%20, draw/20)); d.order.state != before && !before.lacks(d.order.state) {
+				rt.Fatal("a catalog does not lack its own later state")
+			}
+		}
+		fresh := newOrder(d.Store)
+		low := thisMorning + item.Version(rapid.IntRange(0, 30<<item.VersionRandomBits).Draw(rt, "low"))
+		hash, count := sum(d.order.between(low, aboveAll))
+		if wantHash, wantCount := sum(fresh.between(low, aboveAll)); d.order.state != fresh.state || hash != wantHash || count != wantCount {
+			rt.Fatalf("kept up: %+v with %d on top; made afresh: %+v with %d", d.order.state, count, fresh.state, wantCount)
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package news
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// settled returns devices with the same catalog that have known each other for a while.
+func settled(t *testing.T, devices int, catalog []store.Listing, blocked func(int, int, wire.Kind) bool) *air {
+	a := newAir(t, 1, slices.Repeat([][]store.Listing{catalog}, devices)...)
+	if blocked != nil {
+		a.blocked = blocked
+	}
+	a.runFor(30 * time.Second)
+	clear(a.bytes)
+	return a
+}
+
+func TestANoticeRunsDownAChainAndKeepsItsAge(t *testing.T) {
+	catalog := catalogOf(10)
+	a, edit := settled(t, 12, catalog, inChain), listing(3, 100)
+	edit.SavedAt = a.now
+	a.announce(0, edit)
+	a.converge(6*time.Second, append(catalog, edit))
+	if off := a.devices[11].listings()[3].SavedAt - edit.SavedAt; off.Abs() > 500*time.Millisecond {
+		t.Errorf("after 11 hops the age is off by %v", off)
+	}
+}
+
+func TestNobodyRepeatsANoticeThatAllHaveHeard(t *testing.T) {
+	catalog := catalogOf(10)
+	a, edit := settled(t, 16, catalog, nil), listing(3, 100)
+	a.announce(0, edit)
+	a.runFor(10 * time.Second)
+	a.converge(0, append(catalog, edit))
+	if spent := a.bytes[wire.Notices]; spent > 24 {
+		t.Errorf("one edit took %d bytes of notices", spent)
+	}
+}
+
+func TestALostNoticeIsMadeUpFor(t *testing.T) {
+	catalog := catalogOf(10)
+	a, missed := settled(t, 2, catalog, inChain), []store.Listing{listing(3, 100), listing(10, 101), deletionOf(listing(4, 102))}
+	a.loss = 1
+	for _, l := range missed {
+		a.announce(0, l)
+	}
+	a.runFor(time.Second)
+	a.loss = 0
+	a.converge(10*time.Second, append(catalog, missed...))
+}
+
+func TestAStartingDeviceIsLevelOnlyWithItsNeighboursNews(t *testing.T) {
+	for seed := range uint64(20) {
+		catalog := append(catalogOf(200), listing(3, 300), deletionOf(listing(4, 301)))
+		a := newAir(t, seed, catalog, catalog)
+		a.runFor(10 * time.Second)
+		a.loss = 0.1
+		a.within(10*time.Second, "the old disk is level", a.start(catalog[:150]).Level)
+		a.converge(0, catalog)
+	}
+}
+
+func TestARecordingOfNeighboursDoesNotMakeADeviceLevel(t *testing.T) {
+	a := settled(t, 2, catalogOf(10), nil)
+	d := a.start(catalogOf(10))
+	a.blocked = func(from, _ int, _ wire.Kind) bool { return from == 2 } // a recording hears nothing
+	if a.runFor(ListenFor / 2); d.Unvouched(a.now) {
+		t.Error("it did not wait for an answer")
+	}
+	if a.runFor(20 * time.Second); d.Level() || !d.Unvouched(a.now) {
+		t.Errorf("level is %v, unvouched %v", d.Level(), d.Unvouched(a.now))
+	}
+	a.blocked = inChain
+	a.within(10*time.Second, "it is level with a live neighbour", d.Level)
+}
+
+func TestADeviceThatCannotCatchUpIsInDoubtWithinThePromise(t *testing.T) {
+	a := settled(t, 2, catalogOf(10), nil)
+	d := a.devices[1]
+	a.blocked = func(_, _ int, kind wire.Kind) bool { return kind == wire.Notices }
+	a.announce(0, listing(3, 100))
+	a.within(15*time.Second, "it knows that it is behind", func() bool { return d.Behind(a.now) })
+	a.within(40*time.Second, "it is in doubt", func() bool { return d.InDoubt(a.now) })
+	if spent := a.bytes[wire.Summary]; spent > 5000 {
+		t.Errorf("fruitless comparisons took %d bytes", spent)
+	}
+	a.blocked = apart
+	a.within(20*time.Second, "the doubt has left with the neighbour", func() bool { return !d.InDoubt(a.now) })
+}
+
+func TestChangesAreRememberedInOrderUpToALimit(t *testing.T) {
+	a := newAir(t, 1, nil)
+	d := a.devices[0]
+	for _, l := range catalogOf(rememberedChanges + 5) {
+		a.announce(0, l)
+		a.announce(0, l)
+	}
+	for number, want := range map[uint64]bool{4: false, 5: true, d.Count() - 1: true, d.Count(): false} {
+		if i, ok := d.Change(number); ok != want || ok && uint64(i) != number {
+			t.Errorf("change %d of %d: item %d, remembered %v", number, d.Count(), i, ok)
+		}
+	}
+}
+
+// noticesOf returns the message in which a device would describe the listings.
+func noticesOf(t testing.TB, listings ...store.Listing) wire.Writer {
+	var w wire.Writer
+	d := newAir(t, 1, listings).devices[0]
+	for i := range store.Index(len(listings)) {
+		d.writeNotice(&w, 0, i, true)
+	}
+	return w
+}
+
+func TestNoticesThatBreakTheRulesChangeNothing(t *testing.T) {
+	stranger := must(must(identity.NewIncident("flood", rand.NewChaCha8([32]byte{9}))).Enroll(owner.Device, rand.NewChaCha8([32]byte{9})))
+	forged := store.ListingOf(stranger.Seal(item.Commit{Name: "notes/0", Version: 2 * thisMorning, Deleted: true}, nil), 0)
+	badName := noticesOf(t, listing(5, 5))
+	badName[slices.Index(badName, '/')] = '\x1b'
+	for name, payload := range map[string][]byte{
+		"a forged deletion":   noticesOf(t, forged),
+		"a control character": badName,
+		"an older version":    noticesOf(t, listing(1, 0)),
+		"a notice cut short":  noticesOf(t, listing(5, 5))[:30],
+	} {
+		d := newAir(t, 1, catalogOf(2)).devices[0]
+		if d.hear(0, 7, wire.Notices, payload); d.learned > 0 || !maps.Equal(newest(d.listings()), newest(catalogOf(2))) {
+			t.Errorf("%s changed the catalog", name)
+		}
+	}
+}
+
+func FuzzHear(f *testing.F) {
+	catalog := append(catalogOf(60), deletionOf(listing(4, 100)))
+	a := newAir(f, 1, catalog, append(catalogOf(50), listing(3, 200), listing(70, 201)))
+	for range 100 {
+		a.step()
+		for _, packed := range slices.Concat(a.devices[0].queue, a.devices[1].queue) {
+			for kind, payload := range wire.Messages(packed) {
+				f.Add(byte(kind), payload)
+			}
+		}
+	}
+	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
+		a := newAir(t, 1, catalog, catalog)
+		d, payload := a.devices[0], payload[:min(len(payload), wire.MaxMessageBytes)]
+		brings := d.Brings(payload)
+		d.hear(0, a.devices[1].self, wire.Kind(kind), payload)
+		if d.learned > 0 && !brings {
+			t.Error("Brings overlooked a notice")
+		}
+		a.converge(time.Minute, append(d.listings(), catalog...))
+		if fresh := newOrder(d.Store); d.order.state != fresh.state {
+			t.Errorf("the digest is %+v, but the catalog's is %+v", d.order.state, fresh.state)
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package presence
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+func beacon(from *Table, now time.Duration) wire.Writer {
+	var w wire.Writer
+	from.AppendBeacon(now, &w, false)
+	return w
+}
+
+// tell has one table hear another's beacon.
+func tell(from, to *Table, now time.Duration, level bool) {
+	meet(to, now, &sender{from.self, 1<<32 + 2*uint64(now/time.Second)})
+	r := wire.NewReader(beacon(from, now))
+	to.ReadBeacon(now, from.self, &r, level, false)
+}
+
+func TestWordOfADeviceIsPassedOn(t *testing.T) {
+	for _, level := range []bool{true, false} {
+		a, b, c := newTable("ada", 1), newTable("ben", 1), newTable("cleo", 1)
+		tell(a, b, time.Minute, true)
+		tell(b, c, 5*time.Minute, level)
+		last, disk, session, ok := c.Word(ada)
+		if !ok || last > time.Minute || last < time.Minute-5*time.Second || disk != a.disk || session != 1 {
+			t.Errorf("word of ada: %v at %v, disk %x, session %d", ok, last, disk, session)
+		}
+		if checked := c.CheckedAt(ada); checked > time.Minute || (checked > 50*time.Second) != level {
+			t.Errorf("with level %v, ada's news was last whole at %v", level, checked)
+		}
+		if b.Name(ada) != "ada" {
+			t.Errorf("ada is called %q", b.Name(ada))
+		}
+	}
+}
+
+// If it did, a device that is gone would seem present for ever, and its backups never be replaced.
+func TestWordNeverGrowsYoungerAsItGoesRound(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var tables []*Table
+		for i := range 5 {
+			tables = append(tables, newTable(fmt.Sprint("device-", i), 1))
+		}
+		tell(newTable("ada", 1), tables[0], time.Minute, true)
+		now := time.Minute
+		for _, gapMs := range rapid.SliceOfN(rapid.IntRange(1000, 90_000), 20, 60).Draw(t, "gaps") {
+			now += time.Duration(gapMs) * time.Millisecond
+			from := rapid.IntRange(0, 4).Draw(t, "from")
+			to := tables[(from+rapid.IntRange(1, 4).Draw(t, "to"))%5]
+			tell(tables[from], to, now, true)
+			if last, _, _, _ := to.Word(ada); last > time.Minute || to.CheckedAt(ada) > time.Minute {
+				t.Fatalf("ada was last heard at 1m, but word says %v, checked at %v", last, to.CheckedAt(ada))
+			}
+		}
+	})
+}
+
+func FuzzHear(f *testing.F) {
+	b := newTable("ben", 1)
+	tell(newTable("cleo", 1), b, time.Minute, true)
+	f.Add([]byte(beacon(b, 2*time.Minute)))
+	f.Add([]byte(beacon(newTable("cleo", 1), 0))) // a name that is not the sender's
+	f.Add(hold(b, 0, "news"))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		const now = time.Hour
+		a := newTable("ada", 1)
+		r := wire.NewReader(payload)
+		a.ReadBeacon(now, ben, &r, true, true)
+		hearProofs(a, now, ben, payload)
+		sent(func(out *wire.Outbox) { a.HearOwnName(now, payload, out) })
+		if name := a.Name(ben); name != "" && item.IDOf(name) != ben || a.Proven(ben) || a.HasTwin(now) {
+			t.Errorf("ben is called %q, proven %v; twin %v", name, a.Proven(ben), a.HasTwin(now))
+		}
+		for _, d := range a.list {
+			if last, _, _, _ := a.Word(d.id); last > now || a.CheckedAt(d.id) > now {
+				t.Errorf("word of %x comes from the future", d.id)
+			}
+		}
+	})
+}
