@@ -60,9 +60,14 @@ func (n *Node) Unkeep(prefix string) error {
 	return n.setKeeps(prefix, nil, slices.DeleteFunc(slices.Clone(n.keeps), func(kept string) bool { return kept == prefix }))
 }
 
+// setKeeps changes nothing unless the disk has taken it.
 func (n *Node) setKeeps(prefix string, note []byte, keeps []string) error {
+	before := n.store.Note(keepNote + prefix)
 	if err := n.store.SetNote(keepNote+prefix, note); err != nil {
 		return err
+	}
+	if err := n.store.Sync(); err != nil {
+		return errors.Join(err, n.store.SetNote(keepNote+prefix, before))
 	}
 	slices.Sort(keeps)
 	n.keeps = keeps
@@ -71,7 +76,7 @@ func (n *Node) setKeeps(prefix string, note []byte, keeps []string) error {
 			n.cache.SetKept(i, n.isKept(name))
 		}
 	}
-	return n.store.Sync()
+	return nil
 }
 
 // Keeps returns the progress of every kept prefix.

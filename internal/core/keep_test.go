@@ -1,0 +1,74 @@
+package core_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/simtest"
+)
+
+func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
+	sc := simtest.Row(4, simtest.Hop, 30_000, 30_000, 30_000, 30_000)
+	sc.Items[2].Exists, sc.Items[3].Name = false, "maps/quay"
+	s := simtest.Begin(t, sc)
+	keeps := func(items int) func() bool {
+		bytes := int64(items) * 30_000
+		want := []core.Kept{{Prefix: "hazards/", Items: items, HeldItems: items, Bytes: bytes, HeldBytes: bytes}}
+		return func() bool { return slices.Equal(s.Node(other).Keeps(), want) }
+	}
+	if k, err := s.Node(other).Keep(s.Clock(other), "hazards/"); err != nil || k.Items != 2 || k.HeldItems != 0 {
+		t.Fatalf("%+v, %v", k, err)
+	}
+	s.Within(time.Minute, "both items are held", keeps(2))
+
+	restart(s, other)
+	created, edited := s.Save(owner, 2), s.Save(owner, 1)
+	s.Within(time.Minute, "the new item and the edit are held too", func() bool {
+		return keeps(3)() && slices.Contains(s.Holders(1, edited.Version), other) && slices.Contains(s.Holders(2, created.Version), other)
+	})
+
+	if err := s.Node(other).Unkeep("hazards/"); err != nil {
+		t.Fatal(err)
+	}
+	if restart(s, other); len(s.Node(other).Keeps()) > 0 {
+		t.Error("the prefix came back")
+	}
+	s.End()
+}
+
+func TestAKeepThatCannotHoldIsRefusedAndChangesNothing(t *testing.T) {
+	sc := simtest.Row(3, simtest.Together, slices.Repeat([]int{200_000}, 6)...)
+	sc.CopyBudgetBytes = 1_000_000
+	for n := range sc.Items {
+		sc.Items[n].Owner = n % 2
+	}
+	s := simtest.Begin(t, sc)
+	node := s.Node(reader)
+	if _, err := node.Keep(s.Clock(reader), "hazards/"); !errors.Is(err, core.ErrNoRoom) || len(node.Keeps()) > 0 {
+		t.Errorf("more than the budget: %v, keeping %+v", err, node.Keeps())
+	}
+	for n := range core.MaxKeeps + 1 {
+		if _, err := node.Keep(s.Clock(reader), fmt.Sprint("empty/", n)); errors.Is(err, core.ErrNoRoom) != (n == core.MaxKeeps) {
+			t.Errorf("prefix %d: %v", n, err)
+		}
+	}
+}
+
+func TestAKeepThatTheDiskRefusesIsNotInForce(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(3, simtest.Together, 100))
+	s.Play(reader, scenario.DiskFull)
+	if _, err := s.Node(reader).Keep(s.Clock(reader), "hazards/"); err == nil || len(s.Node(reader).Keeps()) > 0 {
+		t.Fatalf("error %v, keeping %+v", err, s.Node(reader).Keeps())
+	}
+	s.Play(reader, scenario.DiskOK)
+	s.RunFor(time.Minute)
+	s.Get(reader, 0)
+	if restart(s, reader); len(s.Node(reader).Keeps()) > 0 {
+		t.Error("the refused prefix appeared after a restart")
+	}
+}

@@ -1,0 +1,109 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
+)
+
+const owner, backup = 0, 1
+
+// onDemand starts devices that fetch nothing ahead, so that all the traffic is the test's.
+func onDemand(t *testing.T, sc *scenario.Scenario) simtest.Script {
+	s := simtest.Start(t, sc, sim.Options{Policy: "lru"})
+	s.RunFor(20 * time.Second)
+	return s
+}
+
+// patiently reads with so long a wait that lost frames do not decide the outcome.
+func patiently(s simtest.Script, device, item int) *sim.Call {
+	read := s.Read(device, device, item)
+	read.ReadRequest.Wait = 30 * time.Second
+	return read
+}
+
+func TestAHolderIsFoundSeveralHopsAway(t *testing.T) {
+	for hops := 1; hops <= 6; hops++ {
+		s, reader := onDemand(t, simtest.Row(2+hops, simtest.Hop, 10_000)), backup+hops
+		s.Expect(patiently(s, reader, 0), record.OK)
+		s.End()
+	}
+}
+
+func TestTheNearestHolderSends(t *testing.T) {
+	s := onDemand(t, simtest.Row(6, simtest.Hop, 50_000))
+	s.Expect(patiently(s, 4, 0), record.OK)
+	s.RunFor(10 * time.Second)
+	s.OnSend = func(from int, frame core.Frame) {
+		if frame.Purpose == "data" && from < 3 {
+			t.Errorf("device %d sends what the reader's neighbour holds", from)
+		}
+	}
+	s.Get(5, 0)
+	s.End()
+}
+
+func TestAnotherWayIsFoundWhenARelayLeaves(t *testing.T) {
+	const relay, reader, spare = 2, 3, 4
+	sc := simtest.Row(4, simtest.Hop, 200_000)
+	sc.Movement = append(sc.Movement, mobility.Still(simtest.Away)...)
+	s := onDemand(t, sc)
+	read, pieces := patiently(s, reader, 0), 0
+	s.OnSend = func(from int, frame core.Frame) {
+		if from == relay && frame.Purpose == "data" {
+			pieces++
+		}
+	}
+	s.Within(15*time.Second, "the relay has begun to send", func() bool { return pieces > 0 })
+	s.Place(relay, simtest.Away)
+	s.Place(spare, mobility.Point{X: relay * simtest.Hop})
+	s.Expect(read, record.OK)
+	s.End()
+}
+
+func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
+	sc := simtest.Row(20, simtest.Hop/3, 10_000)
+	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
+	s, requests := onDemand(t, sc), 0
+	s.OnSend = func(_ int, frame core.Frame) {
+		if frame.Purpose == "request" {
+			requests++
+		}
+	}
+	s.Expect(s.Read(10, 10, 0), record.NoHolder)
+	if s.RunFor(30 * time.Second); requests == 0 || requests > 5*s.Devices() {
+		t.Errorf("one hopeless read took %d frames among %d devices", requests, s.Devices())
+	}
+	requests = 0
+	if s.RunFor(time.Minute); requests > 0 {
+		t.Errorf("%d more frames followed, long after the read had ended", requests)
+	}
+	s.End()
+}
+
+func TestWhatAMemberReadsIsOnTheOthersBeforeTheyPart(t *testing.T) {
+	const keen, quiet = 2, 3
+	sc := simtest.Row(4, simtest.Together, slices.Repeat([]int{20_000}, 5)...)
+	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: quiet}} // so that it overhears none of them
+	s := simtest.Begin(t, sc)
+	for round := range 30 {
+		for n := range s.Items {
+			s.Get(keen, n)
+		}
+		if s.RunFor(3 * time.Second); round == 0 {
+			s.Play(quiet, scenario.Unmute)
+		}
+	}
+	s.Place(quiet, simtest.Away)
+	for n := range s.Items {
+		s.Get(quiet, n)
+	}
+	s.End()
+}
