@@ -1,0 +1,43 @@
+# The responder's page and the clients
+
+Timings are medians of three runs for commands and single runs for the page. They were taken against `lab up` with 32 devices, on a 32-core machine under heavy other load, so they are rough.
+
+## Four outcomes that must not be mistaken
+
+A responder alone in a cellar must be able to record a victim, and must not believe that anyone else knows. Offering "queue it?" after "not saved" would cost a second tap at the worst moment, so every write from the page goes through the outbox.
+
+The item's view shows state, not the result of a request: a write in the outbox is yellow, and a version that can be read is by definition on two devices. The banner is thus right after a reload, and turns green by itself.
+
+Screenshots at 360 px showed two faults that the tests had passed. The list's green "On this device" read like a write's "On this device only"; it is now a blue "Held here". And the warning about the catalog pushed "Not saved" under the navigation bar; the outcome now sticks to the bottom of the screen.
+
+## Follow-ups: `NAME/@OWNER/LABEL`
+
+| Option, judged on paper | Against |
+| --- | --- |
+| A field in the body that names the original | Finding follow-ups needs every body, and the air carries only a few percent of reads. |
+| `re/OWNER/NAME/ID` | Keeping a block would not keep its follow-ups, and they would list far from the original. |
+| `NAME/@OWNER/RANDOM-ID` | The news would still need the body. |
+| `NAME/@OWNER/LABEL` (chosen) | An original whose name is near 255 bytes can have none. |
+
+Owners and labels have no slash, so the name parses from its end in one way. The label travels with the catalog, which converges where bodies may not.
+
+## Polling, not the event stream
+
+Ages, checked times, holdings, the outbox and kept blocks all change without a watch event, so the page would have to poll anyway. It asks every 2 s while it is visible, and patches the elements in place. With 200,000 items it loaded in 249 ms, searched in 41 to 75 ms and listed what is near in 186 ms; with 1,000 items, 182 ms, 38 to 93 ms and 126 ms.
+
+The device lists by name. "Near me" at first sorted one page of 5,000, and in the large catalog more than that were within 250 m, so the nearest could be missing. It now halves the circle until one page holds all of it, and says where the list ends.
+
+## Floors on disk
+
+Commands run side by side, and the Go package should not need `flock`. A floor is the name of an empty file, and the higher name is made before the lower goes. A whole `get` of a local item, with that floor, takes 12 ms.
+
+Floors are kept by incident ID. Two lab districts of one seed had the same ID, and a floor from the first made an item unreachable in the second.
+
+## What was slow
+
+| Case | Before | After | Change |
+| --- | --- | --- | --- |
+| `ls --json`, 200,000 items | 2.4 s, 364 MB | 1.5 s, 29 MB | print page by page |
+| `put` of 200 files of 2 KB | 7.1 s | 5.3 s | 16 writes at once, not 8 |
+
+The machine's load differed between those runs; the memory is the firm figure. A plain `ls` of 200,000 takes 1.1 s, nearly all of it the command's own CPU, and prints from the first page on. Twelve files of 200 KB took 14 s, where the bare channel needs 10 s.
