@@ -1,0 +1,93 @@
+package blackbox
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+)
+
+const (
+	minChangedBytes = 16 // enough that no two writes have the same body
+	maxRepeats      = 3
+)
+
+// author makes the bodies of writes, and repeats writes as a careful and sometimes slow client would.
+type author struct {
+	*client
+	stop Millis // no write is sent from here on
+
+	drafts   sync.Mutex
+	bodies   map[int][]byte // the last body sent of each item that the plan writes
+	savedKey map[int]string // the key of each item's last saved write
+}
+
+func (a *author) play(s step) {
+	random := rand.New(rand.NewPCG(s.seed, 0))
+	body := a.draft(&s, random)
+	try := func() *Exchange {
+		x := s.request
+		a.write(&x, body)
+		s.request.Wait = defaultWait
+		if x.saved() {
+			a.drafts.Lock()
+			a.savedKey[x.Item] = x.Key
+			a.drafts.Unlock()
+		}
+		return &x
+	}
+	pause := func(low, high Millis) bool {
+		at := a.now() + low + random.Int64N(high-low)
+		if at < a.stop {
+			a.sleepUntil(at)
+		}
+		return at < a.stop
+	}
+	x := try()
+	if s.request.WantRefusal != 0 || s.request.Queue {
+		return
+	}
+	for range maxRepeats {
+		if open := x.unconfirmed() || x.Status == noAnswer; !open || random.IntN(4) == 0 || !pause(0, 4*second) {
+			break
+		}
+		x = try()
+	}
+	if random.IntN(4) == 0 && pause(second, 40*second) {
+		try()
+	}
+}
+
+// draft completes a step's request and returns its body.
+func (a *author) draft(s *step, random *rand.Rand) []byte {
+	a.drafts.Lock()
+	defer a.drafts.Unlock()
+	x := &s.request
+	x.Key = fmt.Sprintf("w%d", x.Write)
+	if s.guarded {
+		x.IfMatch = a.floor(x.Client, x.Item)
+	}
+	size := a.record.Items[x.Item].Bytes
+	switch {
+	case x.Method == http.MethodDelete:
+		return nil
+	case x.WantRefusal == http.StatusUnprocessableEntity && a.savedKey[x.Item] != "":
+		x.Key = a.savedKey[x.Item]
+	case x.WantRefusal == http.StatusUnprocessableEntity, x.WantRefusal == http.StatusRequestEntityTooLarge:
+		x.WantRefusal, size = http.StatusRequestEntityTooLarge, maxBodyBytes+1
+	}
+	body, changed := slices.Clone(a.bodies[x.Item]), min(max(s.changed, minChangedBytes), size)
+	if len(body) != size {
+		body, changed = make([]byte, size), size
+	}
+	from := random.IntN(size - changed + 1)
+	for i := range changed {
+		body[from+i] = byte(random.Uint32())
+	}
+	if x.WantRefusal == 0 {
+		a.bodies[x.Item] = body
+	}
+	x.Content = contentOf(body, pick(random, "text/plain", "image/jpeg", "application/geo+json"), pick(random, "53.5,9.9", "-33.25,151.125"))
+	return body
+}

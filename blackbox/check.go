@@ -1,0 +1,119 @@
+package blackbox
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Verdict is the outcome of every rule, by name. README.md says what each rule holds.
+type Verdict map[string]*Outcome
+
+// Outcome tells how often a rule applied, and the evidence of each breach.
+type Outcome struct {
+	Cases           int
+	Broken, Excused []string
+}
+
+type checker struct {
+	*Record
+	*world
+	stories []*story
+	polls   [][]*Exchange // by device
+	verdict Verdict
+}
+
+// Check holds a record, with its exchanges in order of sending, against every promise.
+func Check(r *Record) Verdict {
+	c := &checker{Record: r, world: newWorld(r), verdict: Verdict{}}
+	c.gatherStories()
+	for _, x := range r.Exchanges {
+		c.checkForm(x)
+		c.checkPresence(x)
+	}
+	for _, s := range c.stories {
+		for _, check := range []func(*story){
+			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkOrder, c.checkConditions,
+			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkEnding,
+		} {
+			check(s)
+		}
+	}
+	c.checkDeviceMemory()
+	c.checkAnnouncements()
+	c.checkWatches()
+	c.checkCatalogs()
+	c.checkForks()
+	c.checkFiles()
+	return c.verdict
+}
+
+// hold counts one case of a rule, and keeps the evidence if it is broken.
+func (c *checker) hold(rule string, kept bool, evidence ...any) {
+	c.holdUnless(rule, kept, false, evidence...)
+}
+
+// holdUnless is hold for a rule with a documented excuse.
+func (c *checker) holdUnless(rule string, kept, excused bool, evidence ...any) {
+	if c.verdict[rule] == nil {
+		c.verdict[rule] = new(Outcome)
+	}
+	o := c.verdict[rule]
+	o.Cases++
+	switch {
+	case kept:
+	case excused:
+		o.Excused = append(o.Excused, strings.TrimSpace(fmt.Sprintln(evidence...)))
+	default:
+		o.Broken = append(o.Broken, strings.TrimSpace(fmt.Sprintln(evidence...)))
+	}
+}
+
+// Broken names the rules that were broken.
+func (v Verdict) Broken() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(rule string) bool { return len(v[rule].Broken) == 0 })
+}
+
+// String is a table of the rules, with the first few breaches and excuses of each.
+func (v Verdict) String() string {
+	const shown = 5
+	var text strings.Builder
+	for _, rule := range slices.Sorted(maps.Keys(v)) {
+		o := v[rule]
+		fmt.Fprintf(&text, "%-22s %8d cases %5d broken %4d excused\n", rule, o.Cases, len(o.Broken), len(o.Excused))
+		for _, evidence := range o.Broken[:min(shown, len(o.Broken))] {
+			fmt.Fprintf(&text, "    broken: %s\n", evidence)
+		}
+		for _, evidence := range o.Excused[:min(shown, len(o.Excused))] {
+			fmt.Fprintf(&text, "    excused: %s\n", evidence)
+		}
+	}
+	return text.String()
+}
+
+// Summary counts the reads' and writes' answers, and the faults.
+func (r *Record) Summary() string {
+	counts := map[string]int{}
+	for _, x := range r.Exchanges {
+		if x.Kind == kindRead || x.Kind == kindWrite {
+			counts[strings.TrimSpace(fmt.Sprintln(x.Kind, x.Status, x.Reason))]++
+		}
+	}
+	for _, f := range r.Faults {
+		counts["fault "+f.Kind]++
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%s: %d", name, counts[name]))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (v *version) String() string { return v.first.String() }
+
+func (w *write) String() string { return fmt.Sprint(w.tries) }
+
+func (h *holding) String() string {
+	return fmt.Sprintf("device %d listed item %d v%d from %d to %d ms", h.device, h.Item, h.Version, h.from, h.to)
+}

@@ -1,0 +1,209 @@
+package blackbox
+
+import (
+	"cmp"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The sample's devices and items.
+const (
+	ada, bob, cy, dee             = 0, 1, 2, 3
+	hazard, closed, forked, later = 0, 1, 2, 3
+
+	sampleAudit = 300 * second
+)
+
+// sample is a made-up record that keeps every promise, with names for the exchanges that get doctored.
+type sample struct {
+	Record
+	named map[string]*Exchange
+}
+
+func (s *sample) add(name string, at Millis, x Exchange) {
+	x.Sent, x.End = at*second, at*second+100
+	x.Status, x.Method = cmp.Or(x.Status, http.StatusOK), cmp.Or(x.Method, http.MethodGet)
+	s.Exchanges, s.named[name] = append(s.Exchanges, &x), &x
+}
+
+func (s *sample) put(name string, at Millis, item, number int, x Exchange) {
+	x.Kind, x.Device, x.Item, x.Write = kindWrite, s.Items[item].Owner, item, number
+	if x.Method == "" {
+		x.Method, x.Content = http.MethodPut, sampleBody(number)
+	}
+	s.add(name, at, x)
+}
+
+func (s *sample) get(name string, at Millis, device, item int, x Exchange) {
+	x.Kind, x.Device, x.Item = cmp.Or(x.Kind, kindRead), device, item
+	s.add(name, at, x)
+}
+
+func (s *sample) poll(name string, at Millis, device int, gone []int, entries ...Entry) {
+	s.add(name, at, Exchange{Kind: kindCopies, Device: device, Item: noItem, Gone: gone, Entries: entries})
+}
+
+func sampleBody(write int) Content { return contentOf([]byte{byte(write)}, "text/plain", "1,2") }
+
+func newSample() *sample {
+	s := &sample{named: map[string]*Exchange{}, Record: Record{
+		Devices: []string{"ada", "bob", "cy", "dee"},
+		Items:   []Item{{ada, "hazard", 1, true}, {ada, "closed", 1, false}, {dee, "forked", 1, false}, {cy, "later", 1, false}},
+		Tracks:  [][]Waypoint{{{0, 0, 0}}, {{0, 10, 0}}, {{0, 20, 0}}, {{0, 30, 0}}},
+		RangeM:  150, BudgetBytes: 100, CalmAt: 200 * second, AuditAt: sampleAudit,
+		Faults: []Fault{
+			{50 * second, "kill", dee, 0}, {50 * second, "wipe", dee, 0}, {55 * second, "start", dee, 0},
+			{100 * second, "kill", cy, 0}, {100 * second, "mute", cy, 0}, {105 * second, "start", cy, 0}, {130 * second, "unmute", cy, 0},
+		},
+		Forks: []Fork{{Item: forked, CutAt: 35 * second, WipeAt: 50 * second, BackAt: 70 * second}},
+		Watches: []Watch{{Device: bob, From: 5 * second, To: 25 * second,
+			Before: []Entry{{Item: hazard, Version: 10}}, After: []Entry{{Item: hazard, Version: 20}},
+			Events: []Entry{{Item: hazard, Version: 20, At: 11 * second}}}},
+		Files: []File{{bob, closed, 60, 1, "pinned"}},
+	}}
+	const unavailable, unreachable = http.StatusServiceUnavailable, "unreachable in this island"
+	s.get("survey", 1, ada, hazard, Exchange{Kind: kindSurvey, Version: 10, Age: second, Content: sampleBody(0)})
+	s.poll("", 2, cy, nil, Entry{Item: hazard, Version: 10})
+	s.put("edit", 10, hazard, 1, Exchange{Version: 20, IfMatch: 10})
+	s.put("repeat", 12, hazard, 1, Exchange{Version: 20, IfMatch: 10})
+	s.poll("", 12, ada, nil, Entry{Item: hazard, Version: 20})
+	s.poll("backup", 12, bob, nil, Entry{Item: hazard, Version: 20})
+	s.poll("", 12, dee, nil)
+	s.get("stale", 15, cy, hazard, Exchange{Version: 10, Age: 15 * second, Checked: 15 * second, Content: sampleBody(0)})
+	s.get("older", 16, cy, hazard, Exchange{Version: 10, Age: 16 * second, OlderOK: true, SupersededBy: 20, Content: sampleBody(0)})
+	s.poll("retired", 17, cy, []int{hazard})
+	s.get("fresh", 20, bob, hazard, Exchange{Version: 20, Floor: 20, Age: 10 * second, Content: sampleBody(1)})
+	s.get("unchanged", 21, bob, hazard, Exchange{Status: http.StatusNotModified, Version: 20, Floor: 20, FloorAsETag: true, Age: 11 * second})
+	s.put("bad", 22, hazard, 2, Exchange{Status: http.StatusPreconditionFailed, WantRefusal: http.StatusPreconditionFailed})
+	s.put("create", 30, closed, 3, Exchange{Version: 50})
+	s.put("delete", 31, closed, 4, Exchange{Method: http.MethodDelete, Version: 60})
+	s.put("", 40, forked, 5, Exchange{Version: 70})
+	s.poll("", 42, bob, nil, Entry{Item: forked, Version: 70})
+	s.put("overwrite", 60, forked, 6, Exchange{Version: 80})
+	s.poll("", 62, bob, nil, Entry{Item: forked, Version: 80})
+	s.get("floorless", 106, cy, hazard, Exchange{NoFloor: true, Status: unavailable, Error: unreachable, Reason: "catching-up"})
+	s.get("floored", 115, cy, hazard, Exchange{Status: unavailable, Error: unreachable, Reason: "no-holder"})
+	s.put("lone", 116, later, 7, Exchange{Status: unavailable, Error: "not saved", Reason: "alone"})
+	s.put("queued", 117, later, 8, Exchange{Status: http.StatusAccepted, Queue: true})
+
+	end := sampleAudit / second
+	s.poll("ada's last", end, ada, nil)
+	s.poll("bob's last", end, bob, nil, Entry{Item: later, Version: 90})
+	s.poll("cy's last", end, cy, nil, Entry{Item: later, Version: 90})
+	s.poll("dee's last", end, dee, nil, Entry{Item: forked, Version: 80})
+	s.get("final", end, ada, hazard, Exchange{Client: auditor, Version: 20, Age: 290 * second, Content: sampleBody(1)})
+	s.get("delivered", end, cy, later, Exchange{Client: auditor, Version: 90, Age: 169 * second, Content: sampleBody(8)})
+	s.get("displaced", end, bob, forked, Exchange{Kind: kindDisplaced, Version: 70, Content: sampleBody(5)})
+	s.get("catalog", end, bob, noItem, Exchange{Kind: kindCatalog,
+		Entries: []Entry{{Item: hazard, Version: 20}, {Item: forked, Version: 80}, {Item: later, Version: 90}}})
+	s.get("reset", end, bob, noItem, Exchange{Kind: kindReset, Reason: "reset"})
+	s.get("keep", end, bob, noItem, Exchange{Kind: kindKeep})
+	return s
+}
+
+func (s *sample) check() Verdict {
+	slices.SortStableFunc(s.Exchanges, func(a, b *Exchange) int { return cmp.Compare(a.Sent, b.Sent) })
+	return Check(&s.Record)
+}
+
+func (s *sample) serveFirst(at Millis, device int) {
+	s.get("", at, device, hazard, Exchange{Version: 10, Age: at * second, Checked: at * second, Content: sampleBody(0)})
+}
+
+// doctorings has, for each rule, a change to the sample that breaks it.
+var doctorings = map[string]func(s *sample){
+	"refused-appeared":  func(s *sample) { s.named["delivered"].Content = sampleBody(7) },
+	"bad-write-taken":   func(s *sample) { s.named["bad"].Status = http.StatusGatewayTimeout },
+	"lone-write":        func(s *sample) { s.named["lone"].Status = http.StatusGatewayTimeout },
+	"no-second-holder":  func(s *sample) { s.named["backup"].Entries = nil },
+	"saved-twice":       func(s *sample) { s.named["repeat"].Version = 21 },
+	"repeat-disowned":   func(s *sample) { s.named["repeat"].Status = http.StatusPreconditionFailed },
+	"order":             func(s *sample) { s.named["delete"].Version = 49 },
+	"condition-ignored": func(s *sample) { s.named["edit"].IfMatch = 9 },
+	"phantom-version":   func(s *sample) { s.named["ada's last"].Entries = []Entry{{Item: hazard, Version: 30}} },
+	"queued-lost":       func(s *sample) { s.named["delivered"].Status = http.StatusServiceUnavailable },
+
+	"never-written":      func(s *sample) { s.named["fresh"].Content.Type = "image/jpeg" },
+	"two-bodies":         func(s *sample) { s.named["fresh"].Content = sampleBody(0) },
+	"wrong-age":          func(s *sample) { s.named["fresh"].Age += 2500 },
+	"checked-too-lately": func(s *sample) { s.named["stale"].Checked = second },
+
+	"below-floor":       func(s *sample) { s.named["older"].Floor = 20 },
+	"older-unasked":     func(s *sample) { s.named["older"].OlderOK = false },
+	"wrong-304":         func(s *sample) { s.named["unchanged"].Floor = 10 },
+	"device-went-back":  func(s *sample) { s.serveFirst(25, bob) },
+	"served-superseded": func(s *sample) { s.serveFirst(18, cy) },
+	"unlevelled-answer": func(s *sample) { x := s.named["floorless"]; x.Status, x.Version = http.StatusOK, 20 },
+	"floor-refused":     func(s *sample) { s.named["floored"].Reason = "catching-up" },
+
+	"still-serving":  func(s *sample) { s.serveFirst(74, cy) },
+	"not-erased":     func(s *sample) { s.Files = append(s.Files, File{cy, closed, 50, 1, "copy"}) },
+	"catalog-behind": func(s *sample) { x := s.named["catalog"]; x.Entries = x.Entries[1:] },
+
+	"unreadable-at-end": func(s *sample) { x := s.named["final"]; x.Status, x.Version = http.StatusServiceUnavailable, 0 },
+	"one-holder-at-end": func(s *sample) { s.named["bob's last"].Gone = []int{hazard} },
+	"owner-lacks-item":  func(s *sample) { s.named["dee's last"].Entries = nil },
+	"latest-not-on-top": func(s *sample) { s.named["overwrite"].Version = 65 },
+	"displaced-lost":    func(s *sample) { s.named["displaced"].Status = http.StatusNotFound },
+	"over-budget":       func(s *sample) { s.named["backup"].UsedBytes = 101 },
+
+	"malformed": func(s *sample) { s.named["floored"].Reason = "tired" },
+	"no-answer": func(s *sample) { s.named["fresh"].Status = noAnswer },
+	"overdue":   func(s *sample) { s.named["fresh"].End += answerLag },
+	"watch-gap": func(s *sample) { s.Watches[0].Events = nil },
+	"no-reset":  func(s *sample) { s.named["reset"].Reason = "version" },
+	"not-kept":  func(s *sample) { s.named["keep"].Unheld = 1 },
+}
+
+func TestSampleKeepsEveryRule(t *testing.T) {
+	verdict := newSample().check()
+	for rule, outcome := range verdict {
+		if len(outcome.Broken)+len(outcome.Excused) > 0 || doctorings[rule] == nil {
+			t.Errorf("%s is not kept, or has no doctoring: %v", rule, outcome)
+		}
+	}
+}
+
+func TestEachRuleCanFail(t *testing.T) {
+	promises, err := os.ReadFile("README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for rule, doctor := range doctorings {
+		s := newSample()
+		doctor(s)
+		if broken := s.check().Broken(); !slices.Contains(broken, rule) {
+			t.Errorf("the record doctored against %s breaks only %v", rule, broken)
+		}
+		if !strings.Contains(string(promises), "`"+rule+"`") {
+			t.Errorf("README.md does not list %s", rule)
+		}
+	}
+}
+
+func TestConvergenceNeedsSixtyUnbrokenSeconds(t *testing.T) {
+	early, parted := newSample(), newSample()
+	early.serveFirst(70, cy)
+	parted.serveFirst(74, cy)
+	parted.Tracks[cy] = []Waypoint{{39, 20, 0}, {40, 500, 0}, {41, 20, 0}}
+	for _, s := range []*sample{early, parted} {
+		if broken := s.check()["still-serving"].Broken; len(broken) > 0 {
+			t.Error(broken)
+		}
+	}
+}
+
+func TestSavedRecordLoadsUnchanged(t *testing.T) {
+	saved, path := &newSample().Record, filepath.Join(t.TempDir(), "record")
+	if err := saved.Save(path); err != nil {
+		t.Fatal(err)
+	}
+	if loaded, err := Load(path); err != nil || !reflect.DeepEqual(loaded, saved) {
+		t.Errorf("loaded %v, %v", loaded, err)
+	}
+}

@@ -1,0 +1,228 @@
+package blackbox
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// A request outlasts the longest pause, so that none takes effect after its recorded end.
+const requestTimeout = 75 * time.Second
+
+// client sends requests to the lab's devices, and records each with its answer.
+type client struct {
+	http    *http.Client
+	urls    []string
+	zero    time.Time
+	numbers map[[2]string]int // of items, by owner and name
+
+	mu       sync.Mutex
+	record   *Record
+	incident string
+	floors   map[[2]int]int64 // by client and item
+}
+
+func newClient(r *Record, urls []string, zeroUnixMs int64) *client {
+	// Thousands of reads wait at once, too many for a connection each.
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	now := time.Now()
+	c := &client{
+		http:    &http.Client{Transport: &http.Transport{Protocols: protocols}, Timeout: requestTimeout},
+		urls:    urls,
+		zero:    now.Add(time.UnixMilli(zeroUnixMs).Sub(now)), // on the monotonic clock
+		numbers: map[[2]string]int{},
+		record:  r,
+		floors:  map[[2]int]int64{},
+	}
+	for number, item := range r.Items {
+		c.numbers[[2]string{r.Devices[item.Owner], item.Name}] = number
+	}
+	return c
+}
+
+func (c *client) now() Millis { return time.Since(c.zero).Milliseconds() }
+
+func (c *client) sleepUntil(at Millis) { time.Sleep(time.Duration(at-c.now()) * time.Millisecond) }
+
+func (c *client) floor(who, item int) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.floors[[2]int{who, item}]
+}
+
+func (c *client) itemPath(item int) string {
+	return c.record.Devices[c.record.Items[item].Owner] + "/" + url.PathEscape(c.record.Items[item].Name)
+}
+
+// read asks for an item with the client's floor, and returns the body if one came.
+func (c *client) read(x *Exchange) []byte {
+	query, header := fmt.Sprintf("?wait=%dms", x.Wait), http.Header{}
+	if !x.NoFloor {
+		x.Floor = c.floor(x.Client, x.Item)
+		if x.FloorAsETag = x.FloorAsETag && x.Floor > 0; x.FloorAsETag {
+			header.Set("If-None-Match", etag(x.Floor))
+		} else {
+			query += fmt.Sprintf("&min=%d", x.Floor)
+		}
+	}
+	if x.OlderOK {
+		query += "&older=ok"
+	}
+	answer, body := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, nil)
+	if x.servedVersion() {
+		x.Version = headerNumber(x, answer, "Cairn-Version")
+		x.Age, x.Checked = headerNumber(x, answer, "Cairn-Age-Ms"), headerNumber(x, answer, "Cairn-Checked-Ms")
+		if answer.Get("Cairn-Superseded-By") != "" {
+			x.SupersededBy = headerNumber(x, answer, "Cairn-Superseded-By")
+		}
+		x.expect(answer.Get("ETag") == etag(x.Version), "ETag is not the version")
+		x.expect(answer.Get("Cairn-Owner") == c.record.Devices[c.record.Items[x.Item].Owner], "wrong Cairn-Owner")
+	}
+	if x.Status == http.StatusOK && x.Method == http.MethodGet {
+		x.Content = contentOf(body, answer.Get("Content-Type"), answer.Get("Cairn-Place"))
+	}
+	x.expect(x.Status != http.StatusServiceUnavailable || answer.Get("Retry-After") != "", "no Retry-After")
+	return body
+}
+
+// write sends one try of a write. x.Content describes body.
+func (c *client) write(x *Exchange, body []byte) {
+	query, header := fmt.Sprintf("?wait=%dms", x.Wait), http.Header{"Idempotency-Key": {x.Key}}
+	if x.Method == http.MethodPut {
+		header.Set("Content-Type", x.Content.Type)
+		header.Set("Cairn-Place", x.Content.Place)
+	}
+	if x.IfMatch != 0 {
+		header.Set("If-Match", etag(x.IfMatch))
+	}
+	if x.IfAbsent {
+		header.Set("If-None-Match", "*")
+	}
+	if x.Queue {
+		query += "&queue=ok"
+	}
+	answer, _ := c.send(x, "/v1/items/"+c.itemPath(x.Item)+query, header, body)
+	if x.saved() {
+		x.Version = headerNumber(x, answer, "Cairn-Version")
+	}
+	x.expect(!x.saved() && !x.unconfirmed() || answer.Get("Idempotency-Key") == x.Key, "Idempotency-Key is not echoed")
+}
+
+// ask sends a request without a body, and reports whether it got a 200 that fits into reply.
+func (c *client) ask(x *Exchange, path string, reply any) bool {
+	_, body := c.send(x, path, http.Header{}, nil)
+	return x.Status == http.StatusOK && x.expect(json.Unmarshal(body, reply) == nil, "not the documented JSON")
+}
+
+// send makes and records one request. The caller may fill in more of x until the run ends.
+func (c *client) send(x *Exchange, path string, header http.Header, body []byte) (http.Header, []byte) {
+	x.Sent = c.now()
+	answer, received, err := c.roundTrip(x.Method, c.urls[x.Device]+path, header, body)
+	x.End = c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.record.Exchanges = append(c.record.Exchanges, x)
+	if err != nil {
+		x.Error = err.Error()
+		return nil, nil
+	}
+	x.Status = answer.StatusCode
+	if c.incident == "" {
+		c.incident = answer.Header.Get("Cairn-Incident")
+	}
+	x.expect(c.incident != "" && answer.Header.Get("Cairn-Incident") == c.incident, "wrong Cairn-Incident")
+	x.expect(answer.Header.Get("Cache-Control") == "no-store", "no Cache-Control: no-store")
+	if x.Status >= http.StatusBadRequest && x.Method != http.MethodHead {
+		var problem struct{ Error, Reason, Detail string }
+		x.expect(json.Unmarshal(received, &problem) == nil && problem.Error != "" && problem.Detail != "", "not a JSON error")
+		x.Error, x.Reason = problem.Error, problem.Reason
+	}
+	if x.servedVersion() || x.saved() {
+		seen := [2]int{x.Client, x.Item}
+		c.floors[seen] = max(c.floors[seen], headerNumber(x, answer.Header, "Cairn-Version"))
+	}
+	return answer.Header, received
+}
+
+func (c *client) roundTrip(method, address string, header http.Header, body []byte) (*http.Response, []byte, error) {
+	request, err := http.NewRequest(method, address, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Header = header
+	answer, err := c.http.Do(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer answer.Body.Close()
+	received, err := io.ReadAll(answer.Body)
+	return answer, received, err
+}
+
+// expect notes the first flaw in an answer's form.
+func (x *Exchange) expect(holds bool, flaw string) bool {
+	if !holds && x.Malformed == "" {
+		x.Malformed = flaw
+	}
+	return holds
+}
+
+func headerNumber(x *Exchange, header http.Header, name string) int64 {
+	n, err := strconv.ParseInt(header.Get(name), 10, 64)
+	x.expect(err == nil && n >= 0 && n < 1<<53, "bad "+name)
+	return n
+}
+
+func etag(version int64) string { return fmt.Sprintf(`"%d"`, version) }
+
+func contentOf(body []byte, contentType, place string) Content {
+	sum := sha256.Sum256(body)
+	return Content{Digest: hex.EncodeToString(sum[:8]), Bytes: len(body), Type: contentType, Place: place}
+}
+
+// line is an item as listings, copies, statuses and events show it.
+type line struct {
+	Owner, Name     string
+	Version         int64
+	Bytes           int
+	Backup, Deleted bool
+}
+
+func (c *client) entries(x *Exchange, lines []line) []Entry {
+	entries := make([]Entry, 0, len(lines))
+	for _, l := range lines {
+		if item, known := c.numbers[[2]string{l.Owner, l.Name}]; x.expect(known, "lists an unknown name") {
+			entries = append(entries, Entry{Item: item, Version: l.Version, Bytes: l.Bytes, Backup: l.Backup, Deleted: l.Deleted})
+		}
+	}
+	return entries
+}
+
+// setDifference records how entries differ from before, since whole lists would swamp the record.
+func (x *Exchange) setDifference(before map[int]Entry, entries []Entry) map[int]Entry {
+	now := make(map[int]Entry, len(entries))
+	for _, e := range entries {
+		_, twice := now[e.Item]
+		x.expect(!twice, "lists an item twice")
+		if now[e.Item] = e; before[e.Item] != e {
+			x.Entries = append(x.Entries, e)
+		}
+	}
+	for item := range before {
+		if _, still := now[item]; !still {
+			x.Gone = append(x.Gone, item)
+		}
+	}
+	slices.Sort(x.Gone)
+	return now
+}

@@ -1,0 +1,190 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+// write is a write with all its tries. An existing item's first version is one too, with the survey as its try.
+type write struct {
+	tries []*Exchange
+	ack   *Exchange // the first "saved"
+	// began is the sending of the first try that was not refused. By placed the write had its number, if it ever got one.
+	began, placed Millis
+	replaced      Millis // placed, if a repeat to an owner that has lost its disk counts as a new write
+	versions      []*version
+}
+
+func (w *write) deletes() bool { return w.tries[0].Method == http.MethodDelete }
+
+// version is a number that some answer gave for an item.
+type version struct {
+	number  int64
+	first   *Exchange // the earliest answer that served or acknowledged it
+	deleted bool
+	write   *write // nil if unknown: a deletion that was never acknowledged, or a body seen only by HEAD
+}
+
+// holding is a time through which a device listed one version among its copies.
+type holding struct {
+	Entry
+	device int
+	span
+	maybeFrom Millis // the poll before from
+	atEnd     bool
+}
+
+// story is all that happened to one item.
+type story struct {
+	Item
+	number   int
+	writes   []*write
+	reads    []*Exchange // those that gave a version
+	audited  []*Exchange // the audit's insistent reads
+	versions map[int64]*version
+	top      *version // the highest
+	holdings []*holding
+}
+
+func (c *checker) gatherStories() {
+	for number, item := range c.Items {
+		c.stories = append(c.stories, &story{Item: item, number: number, versions: map[int64]*version{}})
+	}
+	writes := map[int]*write{}
+	for _, x := range c.Exchanges {
+		if x.Item == noItem {
+			continue
+		}
+		s := c.stories[x.Item]
+		switch {
+		case x.Kind == kindSurvey && x.servedVersion():
+			s.writes = append(s.writes, &write{tries: []*Exchange{x}, ack: x, began: x.Sent - x.Age, placed: x.End, replaced: x.End})
+		case x.Kind == kindWrite && writes[x.Write] == nil:
+			writes[x.Write] = &write{tries: []*Exchange{x}}
+			s.writes = append(s.writes, writes[x.Write])
+		case x.Kind == kindWrite:
+			writes[x.Write].tries = append(writes[x.Write].tries, x)
+		}
+		if x.Kind == kindRead && x.Client == auditor {
+			s.audited = append(s.audited, x)
+		}
+		if x.servedVersion() {
+			s.reads = append(s.reads, x)
+		}
+	}
+	for _, w := range writes {
+		c.place(w)
+	}
+	for _, s := range c.stories {
+		s.gatherVersions()
+	}
+	c.gatherHoldings()
+}
+
+func (c *checker) place(w *write) {
+	w.began, w.placed, w.replaced = never, never, never
+	var signed *Exchange
+	for _, x := range w.tries {
+		if x.refused() {
+			continue
+		}
+		w.began = min(w.began, x.Sent)
+		if x.saved() && w.ack == nil {
+			w.ack = x
+		}
+		switch {
+		case x.Status == http.StatusAccepted:
+		case signed == nil:
+			w.placed, w.replaced = x.End, x.End
+			if x.Status != noAnswer {
+				signed = x
+			}
+		case c.lostDisk(x.Device, signed.Sent, x.End):
+			w.replaced = x.End
+		}
+	}
+}
+
+func (s *story) gatherVersions() {
+	see := func(x *Exchange, deleted bool, w *write) {
+		v := s.versions[x.Version]
+		if v == nil {
+			v = &version{number: x.Version, first: x, deleted: deleted}
+			s.versions[x.Version] = v
+		}
+		if x.End < v.first.End {
+			v.first = x
+		}
+		if v.write == nil && w != nil {
+			v.write, w.versions = w, append(w.versions, v)
+		}
+		if s.top == nil || v.number > s.top.number {
+			s.top = v
+		}
+	}
+	for _, w := range s.writes {
+		for _, x := range w.tries {
+			if x.saved() {
+				see(x, w.deletes(), w)
+			}
+		}
+	}
+	for _, x := range s.reads {
+		see(x, x.Status == http.StatusGone, s.writeOf(x.Content))
+	}
+}
+
+// writeOf finds the write that sent a body. No two send the same one.
+func (s *story) writeOf(content Content) *write {
+	for _, w := range s.writes {
+		if content.Digest != "" && w.tries[0].Content.Digest == content.Digest {
+			return w
+		}
+	}
+	return nil
+}
+
+func (s *story) savedWrites() []*write {
+	return slices.DeleteFunc(slices.Clone(s.writes), func(w *write) bool { return w.ack == nil })
+}
+
+// gatherHoldings replays the polls. A holding does not span a lost disk.
+func (c *checker) gatherHoldings() {
+	held := make([]map[int]*holding, len(c.Devices))
+	c.polls = make([][]*Exchange, len(c.Devices))
+	for device := range held {
+		held[device] = map[int]*holding{}
+	}
+	for _, x := range c.Exchanges {
+		if x.Kind != kindCopies || x.Status != http.StatusOK {
+			continue
+		}
+		previous := Millis(0)
+		if polls := c.polls[x.Device]; len(polls) > 0 {
+			previous = polls[len(polls)-1].Sent
+		}
+		c.polls[x.Device] = append(c.polls[x.Device], x)
+		now := held[x.Device]
+		begin := func(e Entry) {
+			h := &holding{Entry: e, device: x.Device, span: span{from: x.End}, maybeFrom: previous}
+			now[e.Item], c.stories[e.Item].holdings = h, append(c.stories[e.Item].holdings, h)
+		}
+		for _, item := range x.Gone {
+			delete(now, item)
+		}
+		for _, e := range x.Entries {
+			delete(now, e.Item)
+		}
+		if c.lostDisk(x.Device, previous, x.End) {
+			for _, h := range now {
+				begin(h.Entry)
+			}
+		}
+		for _, e := range x.Entries {
+			begin(e)
+		}
+		for _, h := range now {
+			h.to, h.atEnd = x.Sent, x.Sent >= c.AuditAt
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+// checkEnding: after the calm, the latest save is on top, readable, and on its owner and another device.
+func (c *checker) checkEnding(s *story) {
+	last := map[int]*Exchange{} // the audit's last insistent read on each device
+	for _, x := range s.audited {
+		last[x.Device] = x
+	}
+	for _, w := range s.writes {
+		if x := w.tries[0]; x.Status == http.StatusAccepted && !c.lostDisk(s.Owner, x.Sent, never) {
+			c.hold("queued-lost", len(w.versions) > 0, x)
+		}
+	}
+	if s.top == nil {
+		return
+	}
+	gone := c.mayBeLost(s, s.top)
+	for _, x := range last {
+		c.holdUnless("unreadable-at-end", x.Version == s.top.number, gone, x, "though", s.top)
+	}
+	c.checkTop(s)
+	if !s.top.deleted {
+		var holders []int
+		for _, h := range s.holdings {
+			if h.atEnd && h.Version == s.top.number {
+				holders = append(holders, h.device)
+			}
+		}
+		gone = gone && len(holders) == 0
+		c.holdUnless("one-holder-at-end", len(holders) >= 2, gone, s.top, "is on", holders)
+		c.holdUnless("owner-lacks-item", slices.Contains(holders, s.Owner), gone, s.top, "is on", holders)
+	}
+}
+
+// checkTop: the highest version is not from a write that came before a saved one.
+func (c *checker) checkTop(s *story) {
+	candidates := []*write{s.top.write}
+	if s.top.write == nil {
+		candidates = slices.DeleteFunc(slices.Clone(s.writes), func(w *write) bool { return w.deletes() != s.top.deleted || w.began == never })
+	}
+	for _, saved := range s.savedWrites() {
+		kept := slices.ContainsFunc(candidates, func(w *write) bool { return w.placed >= saved.began })
+		// The owner that would have put it back on top has lost its disk again, or took a repeat for a new write.
+		excused := c.lostDisk(s.Owner, 0, saved.began) && c.lostDisk(s.Owner, saved.began, never) ||
+			slices.ContainsFunc(candidates, func(w *write) bool { return w.replaced >= saved.began })
+		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
+	}
+}
+
+// mayBeLost reports whether the owner and a backup both lost their disks, too close together for a repair.
+func (c *checker) mayBeLost(s *story, v *version) bool {
+	since := v.first.Sent
+	if v.write != nil {
+		since = v.write.began
+	}
+	for _, own := range c.lives[s.Owner].losses {
+		for device, l := range c.lives {
+			for _, other := range l.losses {
+				if device == s.Owner || own.to < since || other.to < since {
+					continue
+				}
+				// A backup's disk may have gone before any poll showed the version on it.
+				held := c.nextPoll(device, v.first.End) > other.from && other.from+faultLag > since ||
+					slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.device == device && h.Version == v.number && h.from < other.to })
+				if held && !c.together(s.Owner, device, span{min(own.to, other.to), max(own.from, other.from)}) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// checkCatalogs: after the calm, every device lists the highest version of every item, and no deleted one.
+func (c *checker) checkCatalogs() {
+	for _, x := range c.Exchanges {
+		if x.Kind != kindCatalog {
+			continue
+		}
+		differs := map[int]int64{}
+		for _, item := range x.Gone {
+			differs[item] = 0
+		}
+		for _, e := range x.Entries {
+			differs[e.Item] = e.Version
+		}
+		for _, s := range c.stories {
+			listed, changed := differs[s.number]
+			if !changed && s.Exists && len(s.writes) > 0 {
+				listed = s.writes[0].tries[0].Version
+			}
+			var want int64
+			if s.top != nil && !s.top.deleted {
+				want = s.top.number
+			}
+			if listed == want {
+				c.hold("catalog-behind", true)
+			} else {
+				c.holdUnless("catalog-behind", false, s.top != nil && c.mayBeLost(s, s.top), x, "lists item", s.number, "as", listed, "not", want)
+			}
+		}
+	}
+}
+
+// checkForks: the save that a wiped owner wrote over unseen is reported and readable.
+func (c *checker) checkForks() {
+	for _, f := range c.Forks {
+		s := c.stories[f.Item]
+		var unseen *version
+		overwritten := false
+		for _, v := range s.versions {
+			if w := v.write; w != nil && w.began > f.CutAt+faultLag && v.first.End < f.WipeAt && (unseen == nil || v.number > unseen.number) {
+				unseen = v
+			}
+		}
+		for _, w := range s.savedWrites() {
+			overwritten = overwritten || w.began > f.WipeAt && w.ack.End < f.BackAt
+		}
+		if unseen == nil || !overwritten {
+			continue
+		}
+		// A later write that was cut short by the wipe may be the one that stands.
+		kept := slices.ContainsFunc(c.Exchanges, func(x *Exchange) bool {
+			return x.Kind == kindDisplaced && x.Item == f.Item && x.Status == http.StatusOK && x.Version >= unseen.number && s.writeOf(x.Content) != nil
+		})
+		c.holdUnless("displaced-lost", kept, c.mayBeLost(s, unseen), unseen)
+	}
+}
+
+// checkFiles: the disks bear out the answers about deletions and the budget.
+func (c *checker) checkFiles() {
+	used := make([]int64, len(c.Devices))
+	for _, f := range c.Files {
+		s := c.stories[f.Item]
+		if s.Owner != f.Device && f.Role != "displaced" {
+			used[f.Device] += int64(min(int(f.Bytes), s.Bytes)) // without the commit
+		}
+		if s.top != nil && s.top.deleted && f.Role != "displaced" {
+			c.hold("not-erased", f.Version >= s.top.number, f, "is left after", s.top)
+		}
+	}
+	for device, bytes := range used {
+		c.hold("over-budget", bytes <= c.BudgetBytes, "device", device, "has", bytes, "bytes of others' bodies on its disk")
+	}
+}

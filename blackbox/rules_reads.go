@@ -1,0 +1,189 @@
+package blackbox
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+)
+
+// ageTolerance is the promised 2 s + 1%.
+func ageTolerance(age Millis) Millis { return 2*second + age/100 }
+
+// checkBodies: each answer is exactly what one write had sent by then, and a version is only ever one thing.
+func (c *checker) checkBodies(s *story) {
+	for _, x := range s.reads {
+		v := s.versions[x.Version]
+		switch {
+		case x.Status == http.StatusGone:
+			asked := slices.ContainsFunc(s.writes, func(w *write) bool { return w.deletes() && w.began <= x.End })
+			c.hold("never-written", asked, x)
+			c.hold("two-bodies", v.deleted, x, "and", v)
+		case x.Content.Digest != "":
+			w := s.writeOf(x.Content)
+			c.hold("never-written", w != nil && w.tries[0].Content == x.Content && w.tries[0].Sent <= x.End &&
+				(x.Kind != kindSurvey || x.Content.Bytes == s.Bytes), x, x.Content)
+			c.hold("two-bodies", !v.deleted && (w == nil || v.write == w), x, "and", v)
+		}
+	}
+	for _, w := range s.writes {
+		for _, x := range w.tries {
+			if x.saved() {
+				c.hold("two-bodies", s.versions[x.Version].write == w, x, "and", s.versions[x.Version])
+			}
+		}
+	}
+}
+
+// checkAges allows a version's saving to be anywhere from the write's sending to the first sight of it.
+// No clock changes while a device with a disk is off, so no wrong age is excused.
+func (c *checker) checkAges(s *story) {
+	saved := s.savedWrites()
+	for _, x := range s.reads {
+		if v := s.versions[x.Version]; v.write != nil && v.write.began != never {
+			savedBy := v.first.End
+			if first := v.write.tries[0]; first.Kind == kindSurvey {
+				savedBy = first.End - first.Age
+			}
+			least, most := x.Sent-savedBy, x.End-v.write.began
+			c.hold("wrong-age", least-ageTolerance(least) <= x.Age && x.Age <= most+ageTolerance(most), x, "is", least, "to", most, "ms old")
+		}
+		// A device that was level with the owner knew all that the owner's disk had by then.
+		levelAt, known := x.Sent-x.Checked-ageTolerance(x.Checked), max(x.Version, x.SupersededBy)
+		for _, w := range saved {
+			if w.ack.Version > known && w.ack.End < x.Sent && !c.lostDisk(s.Owner, w.began, x.End) {
+				c.hold("checked-too-lately", w.ack.End >= levelAt, x, "knows nothing of", w.ack)
+				break
+			}
+		}
+	}
+}
+
+func (c *checker) checkFloors(s *story) {
+	for _, x := range s.reads {
+		if x.Floor > 0 {
+			c.hold("below-floor", x.Version >= x.Floor, x)
+		}
+		if x.SupersededBy != 0 {
+			c.hold("older-unasked", x.OlderOK && x.SupersededBy > x.Version, x)
+		}
+		if x.FloorAsETag || x.Status == http.StatusNotModified {
+			matches := x.FloorAsETag && x.Version == x.Floor && x.Status != http.StatusGone
+			c.hold("wrong-304", matches == (x.Status == http.StatusNotModified), x)
+		}
+	}
+}
+
+// showing is a moment by which a device had shown that it knew of a version.
+type showing struct {
+	span
+	Entry
+	device int
+	served bool
+	source any
+}
+
+// showings returns them in order of their ends.
+func (c *checker) showings() []showing {
+	var all []showing
+	for _, x := range c.Exchanges {
+		show := func(e Entry, served bool) { all = append(all, showing{span{x.Sent, x.End}, e, x.Device, served, x}) }
+		if x.servedVersion() || x.saved() {
+			show(Entry{Item: x.Item, Version: x.Version, Deleted: c.stories[x.Item].versions[x.Version].deleted}, true)
+		}
+		if x.SupersededBy != 0 {
+			show(Entry{Item: x.Item, Version: x.SupersededBy}, false)
+		}
+		if x.Kind == kindCopies || x.Kind == kindCatalog {
+			for _, e := range x.Entries {
+				show(e, false)
+			}
+		}
+	}
+	for _, w := range c.Watches {
+		for _, e := range w.Events {
+			all = append(all, showing{span{w.From, e.At}, e, w.Device, false, "a watch"})
+		}
+	}
+	slices.SortStableFunc(all, func(a, b showing) int { return cmp.Compare(a.to, b.to) })
+	return all
+}
+
+// checkDeviceMemory: a disk never serves below what it has served. A process serves below what it knows
+// only for older=ok, with a warning, and never once it knows of a deletion.
+func (c *checker) checkDeviceMemory() {
+	type key struct{ device, item, epoch int }
+	served, known := map[key]*showing{}, map[key]*showing{}
+	raise := func(highest map[key]*showing, k key, s *showing) {
+		if highest[k] == nil || s.Version > highest[k].Version {
+			highest[k] = s
+		}
+	}
+	showings := c.showings()
+	for _, x := range c.Exchanges {
+		for ; len(showings) > 0 && showings[0].to < x.Sent; showings = showings[1:] {
+			s := &showings[0]
+			raise(known, key{s.device, s.Item, c.session(s.device, s.from)}, s)
+			if s.served {
+				raise(served, key{s.device, s.Item, c.disk(s.device, s.from)}, s)
+			}
+		}
+		if !x.servedVersion() {
+			continue
+		}
+		if s := served[key{x.Device, x.Item, c.disk(x.Device, x.End)}]; s != nil {
+			c.hold("device-went-back", x.Version >= s.Version, x, "after", s.source)
+		}
+		if s := known[key{x.Device, x.Item, c.session(x.Device, x.End)}]; s != nil {
+			warned := x.SupersededBy >= s.Version && (!s.Deleted || x.SupersededBy > s.Version)
+			c.hold("served-superseded", x.Version >= s.Version || warned, x, "after", s.Version, "in", s.source)
+		}
+	}
+}
+
+// checkAnnouncements: every version in a listing, a poll or an event can have come from a write that was not refused.
+func (c *checker) checkAnnouncements() {
+	for _, shown := range c.showings() {
+		if shown.served {
+			continue
+		}
+		s := c.stories[shown.Item]
+		v := s.versions[shown.Version]
+		possible := slices.ContainsFunc(s.writes, func(w *write) bool {
+			if v != nil && v.write != nil {
+				return w == v.write && w.began <= shown.to
+			}
+			return w.began <= shown.to && (len(w.versions) == 0 || c.lostDisk(s.Owner, 0, shown.to))
+		})
+		c.hold("phantom-version", possible, "item", shown.Item, "version", shown.Version, "in", shown.source)
+	}
+}
+
+// checkConvergence: after 60 s with a holder of a newer version, a device neither serves nor lists an older one.
+func (c *checker) checkConvergence(s *story) {
+	if len(s.versions) < 2 {
+		return
+	}
+	check := func(device int, version int64, at span, evidence any) {
+		for _, h := range s.holdings {
+			// A device that lost its disk has forgotten what it heard before.
+			met := span{h.from, min(h.to, at.from)}
+			for _, loss := range c.lives[device].losses {
+				if loss.to <= at.to {
+					met.from = max(met.from, loss.to)
+				}
+			}
+			if h.Version >= version && met.to-met.from >= promisedTime && c.together(device, h.device, met) {
+				c.hold("still-serving", h.Version == version, evidence, "though", h)
+				if h.Version != version {
+					return
+				}
+			}
+		}
+	}
+	for _, x := range s.reads {
+		check(x.Device, max(x.Version, x.SupersededBy), span{x.Sent, x.End}, x)
+	}
+	for _, h := range s.holdings {
+		check(h.device, h.Version, span{h.to, h.to}, h)
+	}
+}

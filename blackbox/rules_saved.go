@@ -1,0 +1,123 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+// checkRefusals: what was refused never appears.
+func (c *checker) checkRefusals(s *story) {
+	for _, w := range s.writes {
+		first, last := w.tries[0], w.tries[len(w.tries)-1]
+		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
+		if w.began == never || last.Status == http.StatusServiceUnavailable {
+			forgot := w.began != never && c.lostDisk(s.Owner, w.began, last.End)
+			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
+		}
+		if first.WantRefusal != 0 && first.Status != noAnswer {
+			// A device that is not ready may say so first.
+			kept := slices.Contains([]int{first.WantRefusal, http.StatusServiceUnavailable, http.StatusTooManyRequests}, first.Status)
+			forgot := first.WantRefusal == http.StatusUnprocessableEntity && c.lostDisk(s.Owner, 0, first.End)
+			c.holdUnless("bad-write-taken", kept, forgot, first, "deserves", first.WantRefusal)
+		}
+	}
+}
+
+// checkLoneWrites: an owner that nobody hears says "not saved".
+func (c *checker) checkLoneWrites(s *story) {
+	for _, w := range s.writes {
+		if x := w.tries[0]; x.Kind == kindWrite && x.Status != noAnswer && c.alone(x.Device, span{x.Sent, x.End}) {
+			c.hold("lone-write", x.refused() || x.Queue && x.Status == http.StatusAccepted, x)
+		}
+	}
+}
+
+// checkBackups: after "saved", the next poll of some other device shows the version.
+func (c *checker) checkBackups(s *story) {
+	for _, w := range s.savedWrites() {
+		if w.ack.Kind != kindWrite || w.deletes() {
+			continue
+		}
+		shown := slices.ContainsFunc(s.holdings, func(h *holding) bool {
+			return h.device != s.Owner && h.Version >= w.ack.Version && h.maybeFrom <= w.ack.End
+		})
+		// A later write may release the backup before its holder is polled.
+		unpolledUntil, unpolledLoss := w.ack.End, false
+		for device := range c.Devices {
+			next := c.nextPoll(device, w.ack.End)
+			unpolledUntil = max(unpolledUntil, next)
+			unpolledLoss = unpolledLoss || device != s.Owner && c.lostDisk(device, w.began, next) && c.wasUp(device, w)
+		}
+		overtaken := slices.ContainsFunc(s.writes, func(o *write) bool { return o != w && o.began < unpolledUntil && o.placed > w.began })
+		if shown || !overtaken {
+			c.holdUnless("no-second-holder", shown, unpolledLoss, w.ack)
+		}
+	}
+}
+
+// wasUp reports whether a device may have run at some time during a write.
+func (c *checker) wasUp(device int, w *write) bool {
+	return !slices.ContainsFunc(c.lives[device].losses, func(off span) bool { return off.from+faultLag < w.began && w.placed < off.to })
+}
+
+func (c *checker) nextPoll(device int, after Millis) Millis {
+	for _, x := range c.polls[device] {
+		if x.Sent > after {
+			return x.End
+		}
+	}
+	return never
+}
+
+// checkRepeats: a write becomes one version, however often it is sent. Only an owner that lost its disk reissues.
+func (c *checker) checkRepeats(s *story) {
+	for _, w := range s.writes {
+		if len(w.versions) > 0 {
+			reissued := c.lostDisk(s.Owner, 0, never) && (w.ack == nil || !slices.ContainsFunc(w.versions, func(v *version) bool { return v.number < w.ack.Version }))
+			forgot := w.replaced != w.placed
+			c.holdUnless("saved-twice", len(w.versions) == 1 || reissued, forgot, w, "appeared as", w.versions)
+		}
+		for _, x := range w.tries {
+			if w.ack != nil && x.Sent > w.ack.End && x.Status != noAnswer && !c.lostDisk(s.Owner, w.began, x.End) {
+				c.hold("repeat-disowned", !x.refused() || x.Status == http.StatusTooManyRequests, w)
+			}
+		}
+	}
+}
+
+// checkOrder: on one disk, a later write has a higher version. That covers late repeats.
+func (c *checker) checkOrder(s *story) {
+	for _, later := range s.savedWrites() {
+		for _, earlier := range s.writes {
+			if earlier.placed >= later.began || c.lostDisk(s.Owner, earlier.began, later.ack.End) {
+				continue
+			}
+			for _, v := range earlier.versions {
+				// An owner that has lost its disk since, or before, may have reissued both.
+				above := slices.ContainsFunc(later.versions, func(o *version) bool { return o.number > v.number })
+				reissue := v.first.End > later.ack.End && c.lostDisk(s.Owner, 0, v.first.End) && len(earlier.versions) > 1
+				c.holdUnless("order", above, earlier.replaced > later.began || reissue, earlier, "as", v, "is above the later", later)
+			}
+		}
+	}
+}
+
+// checkConditions: If-Match and If-None-Match fail if the owner's disk has a save that contradicts them.
+func (c *checker) checkConditions(s *story) {
+	for _, w := range s.savedWrites() {
+		x := w.ack
+		if x.IfMatch == 0 && !x.IfAbsent {
+			continue
+		}
+		contradicts := func(o *write) bool {
+			if o.ack.End >= w.began || c.lostDisk(s.Owner, o.began, x.End) {
+				return false
+			}
+			if x.IfAbsent {
+				return !o.deletes() && !slices.ContainsFunc(s.writes, func(d *write) bool { return d.deletes() && d.began < x.End && d.replaced > o.began })
+			}
+			return o.ack.Version > x.IfMatch
+		}
+		c.hold("condition-ignored", !slices.ContainsFunc(s.savedWrites(), contradicts), x)
+	}
+}

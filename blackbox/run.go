@@ -1,0 +1,128 @@
+package blackbox
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const labStartLimit = 10 * time.Minute
+
+// Config sizes a run.
+type Config struct {
+	Binary      string // the built cairn
+	Folder      string // empty; gets the scenario, the lab's output and its log
+	Crews       int    // of 16 devices; harbor has 40
+	Seed        uint64
+	Load        time.Duration // of requests and faults, before the calm
+	BudgetBytes int64
+}
+
+// cluster is the lab's cluster.json.
+type cluster struct {
+	StartedUnixMs int64 `json:"started_unix_ms"`
+	Devices       []struct{ Name, URL, Data string }
+}
+
+// Run plays one run on `cairn lab up` and returns its record.
+func Run(c Config) (*Record, error) {
+	scenario, out := filepath.Join(c.Folder, "scenario"), filepath.Join(c.Folder, "lab")
+	p, err := makePlan(c, scenario)
+	if err != nil {
+		return nil, err
+	}
+	logPath := filepath.Join(c.Folder, "lab.log")
+	log, err := os.Create(logPath)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	lab := exec.Command(c.Binary, "lab", "up", scenario, "--out", out)
+	lab.Stdout, lab.Stderr = log, log
+	lab.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} // a test that times out leaves nothing running
+	if err := lab.Start(); err != nil {
+		return nil, err
+	}
+	var exit error
+	exited := make(chan struct{})
+	go func() { exit = lab.Wait(); close(exited) }()
+
+	devices, err := awaitCluster(filepath.Join(out, "cluster.json"), exited)
+	if err == nil {
+		err = p.play(devices)
+	}
+	_ = lab.Process.Signal(syscall.SIGTERM) // fails only if the lab has ended, which exit tells
+	<-exited
+	if err = errors.Join(err, exit); err != nil {
+		said, _ := os.ReadFile(logPath)
+		return nil, fmt.Errorf("lab up: %w\n%s", err, said)
+	}
+	slices.SortStableFunc(p.Exchanges, func(a, b *Exchange) int { return cmp.Compare(a.Sent, b.Sent) })
+	return p.Record, nil
+}
+
+func awaitCluster(path string, exited <-chan struct{}) (c cluster, err error) {
+	for limit := time.After(labStartLimit); ; {
+		if text, err := os.ReadFile(path); err == nil {
+			return c, json.Unmarshal(text, &c)
+		}
+		select {
+		case <-exited:
+			return c, errors.New("it ended before its devices answered")
+		case <-limit:
+			return c, errors.New("its devices did not answer in time")
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+// play sends every step at its time, without waiting for earlier answers, and then audits.
+func (p *plan) play(lab cluster) error {
+	var urls, folders []string
+	for _, d := range lab.Devices {
+		p.Devices, urls, folders = append(p.Devices, d.Name), append(urls, d.URL), append(folders, d.Data)
+	}
+	c := newClient(p.Record, urls, lab.StartedUnixMs)
+	defer c.http.CloseIdleConnections()
+	a := &author{client: c, stop: p.stop, bodies: map[int][]byte{}, savedKey: map[int]string{}}
+	for _, w := range p.written {
+		a.bodies[w.request.Item] = nil
+	}
+	first := a.survey()
+	if late := c.now() - p.loadAt; late > 0 {
+		return fmt.Errorf("the survey ended %d ms into the load: the machine is too slow or too busy", late)
+	}
+	var open sync.WaitGroup
+	for device := range urls {
+		open.Go(func() { c.pollCopies(device, p.AuditAt) })
+		if device%watchersEvery == 0 {
+			open.Go(func() { c.watchNotes(device, p.AuditAt) })
+		}
+	}
+	for _, device := range p.keepers {
+		c.keep(device, http.MethodPut)
+	}
+	for _, s := range p.steps {
+		c.sleepUntil(s.at)
+		open.Go(func() {
+			if s.request.Kind == kindWrite {
+				a.play(s)
+			} else {
+				c.read(&s.request)
+			}
+		})
+	}
+	open.Wait()
+	err := p.listFiles(folders)
+	c.audit(p, first)
+	return err
+}

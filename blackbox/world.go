@@ -1,0 +1,166 @@
+package blackbox
+
+import (
+	"math"
+	"slices"
+)
+
+const (
+	never = Millis(math.MaxInt64 / 2)
+
+	// The lab plays a fault at its time or later, never earlier. This much later is allowed for.
+	faultLag = 2 * second
+
+	goodLinkShare = 0.7 // of the radio's range
+)
+
+// span is a stretch of time, ends included.
+type span struct{ from, to Millis }
+
+func overlaps(spans []span, s span) bool {
+	return slices.ContainsFunc(spans, func(o span) bool { return o.from <= s.to && s.from <= o.to })
+}
+
+// life is what the faults did to one device.
+type life struct {
+	off    []span // from a kill to the first answer after the start
+	paused []span
+	muted  []span // as scheduled
+	starts []Millis
+	losses []span // from the kill to the start with a wiped or older disk
+}
+
+// world knows who ran and who could reach whom, from the scenario and from the first answers after each start.
+type world struct {
+	lives   []life
+	islands [][]int16 // by second and device; -1 while a device is off, paused or muted
+}
+
+func newWorld(r *Record) *world {
+	w := &world{lives: make([]life, len(r.Devices))}
+	for _, f := range r.Faults {
+		w.lives[f.Device].play(f)
+	}
+	answered := make([][]*Exchange, len(r.Devices))
+	for _, x := range r.Exchanges {
+		if x.Status != noAnswer {
+			answered[x.Device] = append(answered[x.Device], x)
+		}
+	}
+	for device, l := range w.lives {
+		for i, start := range l.starts {
+			if first := slices.IndexFunc(answered[device], func(x *Exchange) bool { return x.Sent >= start }); first >= 0 {
+				l.off[i].to = min(answered[device][first].Sent, start+startLimit)
+			}
+		}
+	}
+	for at := Millis(0); at <= r.AuditAt; at += second {
+		w.islands = append(w.islands, w.findIslands(r, at))
+	}
+	return w
+}
+
+// startLimit is how long a start may take before the device counts as running all the same.
+const startLimit = 15 * second
+
+func (l *life) play(f Fault) {
+	begun := span{f.At, never}
+	switch f.Kind {
+	case "kill":
+		l.off = append(l.off, begun)
+	case "wipe", "rollback":
+		l.losses = append(l.losses, span{l.off[len(l.off)-1].from, never})
+	case "start":
+		l.starts = append(l.starts, f.At)
+		l.off[len(l.off)-1].to = f.At + startLimit
+		if last := len(l.losses) - 1; last >= 0 && l.losses[last].to == never {
+			l.losses[last].to = f.At
+		}
+	case "pause":
+		l.paused = append(l.paused, begun)
+	case "resume":
+		l.paused[len(l.paused)-1].to = f.At + faultLag
+	case "mute":
+		l.muted = append(l.muted, begun)
+	case "unmute":
+		l.muted[len(l.muted)-1].to = f.At
+	}
+}
+
+func (w *world) running(device int, s span) bool {
+	return !overlaps(w.lives[device].off, s) && !overlaps(w.lives[device].paused, s)
+}
+
+// alone reports whether a device was surely muted throughout s.
+func (w *world) alone(device int, s span) bool {
+	return slices.ContainsFunc(w.lives[device].muted, func(m span) bool { return m.from+faultLag <= s.from && s.to < m.to })
+}
+
+// disk numbers the disks that a device has had by a time.
+func (w *world) disk(device int, at Millis) int {
+	n := 0
+	for _, loss := range w.lives[device].losses {
+		if loss.to <= at {
+			n++
+		}
+	}
+	return n
+}
+
+// session numbers the processes that a device has had by a time.
+func (w *world) session(device int, at Millis) int {
+	n, _ := slices.BinarySearch(w.lives[device].starts, at+1)
+	return n
+}
+
+func (w *world) lostDisk(device int, from, to Millis) bool {
+	return w.disk(device, from) != w.disk(device, to)
+}
+
+// findIslands joins devices by the links that are good for the whole second from at.
+func (w *world) findIslands(r *Record, at Millis) []int16 {
+	const unseen = -2
+	island := make([]int16, len(r.Devices))
+	var places [2][]Waypoint
+	for device, track := range r.Tracks {
+		places[0], places[1] = append(places[0], placeAt(track, at)), append(places[1], placeAt(track, at+second))
+		island[device] = -1
+		if w.running(device, span{at, at + second}) && !overlaps(w.lives[device].muted, span{at - faultLag, at + second}) {
+			island[device] = unseen
+		}
+	}
+	near := func(p []Waypoint, a, b int) bool {
+		return math.Hypot(p[a].X-p[b].X, p[a].Y-p[b].Y) < goodLinkShare*r.RangeM
+	}
+	var join func(device int, label int16)
+	join = func(device int, label int16) {
+		island[device] = label
+		for other := range island {
+			if island[other] == unseen && near(places[0], device, other) && near(places[1], device, other) {
+				join(other, label)
+			}
+		}
+	}
+	for device := range island {
+		if island[device] == unseen {
+			join(device, int16(device))
+		}
+	}
+	return island
+}
+
+// together reports whether two devices shared an island for 60 s without a break, within s.
+func (w *world) together(a, b int, s span) bool {
+	unbroken := Millis(0)
+	for at := (s.from + second - 1) / second; at < min(s.to/second, Millis(len(w.islands))); at++ {
+		if island := w.islands[at]; island[a] < 0 || island[a] != island[b] {
+			unbroken = 0
+		} else if unbroken += second; unbroken >= promisedTime {
+			return true
+		}
+	}
+	return false
+}
+
+// promisedTime bounds both convergence and the making of a new backup.
+const promisedTime = 60 * second
