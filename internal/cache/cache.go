@@ -16,10 +16,9 @@ import (
 
 var (
 	// clearGain is how much higher a copy must rank than those that it replaces.
-	clearGain    = tune.S("clearGain", 1.3)
-	skipHopeless = tune.I("skipHopeless", 0)
-	rankEvery    = tune.Ms("rankEvery", 6000)
-	maxWishes    = tune.I("maxWishes", 300)
+	clearGain = tune.S("clearGain", 1.3)
+	rankEvery = tune.Ms("rankEvery", 6000)
+	maxWishes = tune.I("maxWishes", 300)
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
 	refreshReads = tune.S("refreshReads", 8)
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
@@ -48,8 +47,8 @@ type Cache struct {
 	// Evicting is called before a copy is removed to make room.
 	Evicting func(store.Body)
 
-	// Hopeless reports that an item has been sought in vain, so that it should not crowd the wishes.
-	Hopeless func(store.Index) bool
+	// Prospect discounts an item that has been sought in vain, so that it does not crowd the wishes.
+	Prospect func(store.Index) float32
 
 	kept          []bool   // by index
 	victims       []ranked // copies, the lowest rank last
@@ -242,7 +241,7 @@ func (c *Cache) rankWishes() {
 		if held, _ := c.store.Held(i); held.Version >= e.Version {
 			continue
 		}
-		if rank := c.Gain(i, false) / bytes; rank > 0 && (skipHopeless == 0 || !c.Hopeless(i)) {
+		if rank := c.Gain(i, false) / bytes * c.Prospect(i); rank > c.cutoff {
 			best = append(best, ranked{i, rank})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // transferHost decides what becomes of the versions on the air.
 type transferHost struct{ *Node }
 
-func (n transferHost) Wants(_ time.Duration, ref transfer.Ref, to item.DeviceID) bool {
+func (n transferHost) Wants(_ time.Duration, ref transfer.Ref, from, to item.DeviceID) bool {
 	if n.fetcher.Collecting(ref) {
 		return true
 	}
@@ -25,6 +25,7 @@ func (n transferHost) Wants(_ time.Duration, ref transfer.Ref, to item.DeviceID)
 	if n.config.Plain {
 		return to == n.self
 	}
+	n.fetcher.Overheard(i, n.member(from), n.member(to))
 	return to == n.self || n.fetcher.Wanted(i) || n.cache.Welcomes(i)
 }
 
@@ -96,6 +97,7 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
 	n.output.News = true
+	n.fetcher.Changed(i)
 	n.keeper.Learned(now, i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
 	held, holds := n.store.Held(i)

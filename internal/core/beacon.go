@@ -121,13 +121,16 @@ func (n *Node) writeReads(w *wire.Writer) {
 func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 	head := int(r.Byte())
 	width, held, who := 3+head&1, head>>1, demand.Stranger
-	if !n.ungrouped && n.group.Contains(from) {
+	if n.member(from) {
 		who = demand.Member
 	}
 	for at := 0; at < maxSharedReads && r.More(); at++ {
 		i, known := n.store.FindPrefix(uint32(r.Fixed(width)), 8*width)
 		if !known || !r.OK() {
 			continue
+		}
+		if who == demand.Member {
+			n.fetcher.MemberRead(i, at < held)
 		}
 		if n.observe(i, from, who); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {
 			n.fetcher.Holds(n.now, i, from)
@@ -139,3 +142,5 @@ func (n *Node) holdsCurrent(i store.Index) bool {
 	held, ok := n.store.Held(i)
 	return ok && held.Version == n.store.Entry(i).Version
 }
+
+func (n *Node) member(id item.DeviceID) bool { return !n.ungrouped && n.group.Contains(id) }

@@ -131,7 +131,7 @@ func (n *Node) assemble() error {
 	_, n.ungrouped = chosen.(policy.Loner)
 	n.cache = cache.New(n.view, chosen)
 	n.news = news.New(news.Config{
-		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
+		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned, Count2: n.count,
 	}, n.now)
 	n.transfers = transfer.New(transfer.Config{
 		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n},
@@ -141,7 +141,7 @@ func (n *Node) assemble() error {
 		Self: n.self, Store: n.store, Links: n.links, Group: n.group, Transfers: n.transfers,
 		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
 	})
-	n.cache.Hopeless = func(i store.Index) bool { return n.fetcher.Hopeless(n.now, i) }
+	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+5*time.Second, i) }
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: n.view.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
@@ -172,6 +172,7 @@ func (n *Node) count(name string, by int) { n.counters[name] += uint64(by) }
 func (n *Node) Fix(clock Clock, place item.Place) {
 	n.beacons.place = place
 	n.links.Fix(n.at(clock), place)
+	n.demand.Fix(n.now, place)
 }
 
 // Write starts a write. Its result comes from a later Step.

@@ -1,9 +1,9 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
-	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/tune"
 )
@@ -11,51 +11,73 @@ import (
 var (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
 	pullsAhead = tune.I("pullsAhead", 2)
-	// seeksAhead is how many holders it starts looking for in a second, with a group of one. Members share the work.
-	seeksAhead = tune.F("seeksAhead", 16)
+	// seeksAhead is how many holders the devices in one place start looking for in a second.
+	seeksAhead = tune.F("seeksAhead", 48)
 )
 
-// fetchAhead seeks the worthiest wishes, and pulls the best of those that have a holder.
-func (f *Fetcher) fetchAhead(now time.Duration) {
+const maxOffers = 192
+
+// seekAhead looks for the holders of the next few wishes.
+func (f *Fetcher) seekAhead(now time.Duration) {
 	neighbours := len(f.Links.Neighbours())
 	if neighbours == 0 {
 		return
 	}
-	running := 0
-	for _, w := range f.wantList {
-		if !w.relayed && w.pulled != 0 && w.waiting == 0 {
-			running++
-		}
-	}
 	seeks := int(seeksAhead/float64(min(neighbours+1, 16)) + f.Rand.Float64())
-	price := int(f.Transfers.Price(now))
-	var best store.Index
-	var bestGrade transfer.Grade
 	for _, i := range f.Valuer.Wishes() {
-		if f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
+		if seeks == 0 {
+			return
+		}
+		if f.Prospect(now, i) < float32(seekAgain)/float32(regainOver) || f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
 			continue // outdated copies are pursued
 		}
-		bytes := transfer.WholeBytes(f.Store.Entry(i).Size)
-		gain := f.Valuer.Gain(i, false)
-		grade := transfer.GradeOf(gain, bytes)
-		if int(grade)+2*transfer.Octave < max(price, int(bestGrade)) && (seeks == 0 || int(grade)+2*transfer.Octave < price) {
-			break
-		}
 		tr := f.find(target{index: i})
-		if cost := f.cost(now, tr); cost < noRoute {
-			if running >= pullsAhead || now < tr.pulledAt+pullAgain || f.wants[own(i)] != nil {
-				continue
-			}
-			grade = transfer.GradeOf(f.Valuer.Gain(i, tr.near(now)), bytes*cost/hopCost)
-			if grade > bestGrade {
-				best, bestGrade = i, grade
-			}
-		} else if seeks > 0 && (tr == nil || now >= tr.soughtAt+f.seekPause(tr)) && f.affordable(now, grade, seekMargin) {
+		gain := f.gain(now, i, tr)
+		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), seekMargin) {
 			f.seek(now, f.trail(now, target{index: i}), gain, false)
 			seeks--
 		}
 	}
-	if f.affordable(now, bestGrade, pullMargin) {
-		f.at(f.want(now, own(best), now+transfer.RequestLife), now)
+}
+
+// offer notes a trail to something that may be worth fetching.
+func (f *Fetcher) offer(tr *trail) {
+	if !tr.offered && tr.base == 0 && len(f.offers) < 2*maxOffers && !f.current(tr.index) {
+		tr.offered, f.offers = true, append(f.offers, tr)
+	}
+}
+
+// pullAhead starts to fetch the offers that are worth most for the air that they would take.
+func (f *Fetcher) pullAhead(now time.Duration) {
+	f.aheadDue = 0
+	room := pullsAhead
+	for _, w := range f.wantList {
+		if !w.relayed && w.pulled != 0 && w.waiting == 0 {
+			room--
+		}
+	}
+	if room <= 0 && len(f.offers) < maxOffers {
+		return
+	}
+	f.offers = slices.DeleteFunc(f.offers, func(tr *trail) bool {
+		tr.grade = 0
+		if cost := f.cost(now, tr); cost < noRoute && !f.current(tr.index) && tr.version == f.Store.Entry(tr.index).Version {
+			tr.grade = transfer.GradeOf(f.gain(now, tr.index, tr), tr.bytes*cost/hopCost)
+		}
+		tr.offered = f.affordable(now, tr.grade, pullMargin+2*transfer.Octave)
+		return !tr.offered
+	})
+	slices.SortStableFunc(f.offers, func(a, b *trail) int { return int(b.grade) - int(a.grade) })
+	for ; len(f.offers) > maxOffers/2; f.offers = f.offers[:len(f.offers)-1] {
+		f.offers[len(f.offers)-1].offered = false
+	}
+	for _, tr := range f.offers {
+		if room <= 0 || !f.affordable(now, tr.grade, pullMargin) {
+			return
+		}
+		if now >= tr.pulledAt+pullAgain && f.wants[own(tr.index)] == nil {
+			f.at(f.want(now, own(tr.index), now+transfer.RequestLife), now)
+			room--
+		}
 	}
 }

@@ -48,6 +48,10 @@ type Fetcher struct {
 	wants       map[wantKey]*want
 	wantList    []*want
 	wantDue     time.Duration
+	memories    []memory
+	offers      []*trail // to items that this device lacks
+	aheadDue    time.Duration
+	frontier    float64 // the quality of the best link to another group, if none is good
 	collections []*collection
 	forwarded   float32 // seeks passed on lately, decaying
 	arrivals    uint32
@@ -87,12 +91,17 @@ func (f *Fetcher) Tick(now time.Duration) {
 		f.arrivals, f.arrivedAt = arrivals, now
 	}
 	f.sweep(now)
-	f.fetchAhead(now)
+	f.survey()
+	f.seekAhead(now)
+	f.pullAhead(now)
 }
 
 // Step sends what is due, and returns when more will be.
 func (f *Fetcher) Step(now time.Duration) time.Duration {
 	due := f.stepCollections(now)
+	if f.aheadDue != 0 && now >= f.aheadDue {
+		f.pullAhead(now)
+	}
 	if now >= f.wantDue {
 		f.stepWants(now)
 	}

@@ -18,9 +18,9 @@ var (
 	// hearsayLife is how long a device answers seeks from what it has only heard.
 	hearsayLife = tune.Ms("hearsayLife", 8000)
 	// Seeks and answers that no read waits for are gathered for about this long.
-	gatherFor    = tune.Ms("gatherFor", 700)
-	passAgain    = tune.Ms("passAgain", 4000)
-	minUncovered = tune.I("minUncovered", 1)
+	gatherFor   = tune.Ms("gatherFor", 700)
+	passAgain   = tune.Ms("passAgain", 4000)
+	useFrontier = tune.I("useFrontier", 1)
 )
 
 const (
@@ -45,6 +45,7 @@ func (f *Fetcher) seek(now time.Duration, tr *trail, reads float32, hurried bool
 	}
 	tr.soughtAt, tr.passedAt = now, now
 	tr.fruitless++
+	f.memory(tr.index).soughtAt = seconds(now)
 	f.schedule(tr)
 }
 
@@ -66,11 +67,15 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		if now > tr.soughtAt+3*gatherFor {
 			tr.fruitless++
 		}
+		f.memory(t.index).soughtAt = seconds(now)
 		if tr.soughtAt = now; tr.seek.hops == 0 && (hurried || !tr.hurried) {
 			tr.seekDue = wire.Never
 		}
 	}
 	tr.uncovered = tr.uncovered.Without(f.Links.Covered(from))
+	if s.hops >= tr.seek.hops && f.Group.Contains(from) {
+		tr.weak = false
+	}
 	if tr.via == from {
 		tr.via = 0
 	}
@@ -90,13 +95,16 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	}
 	tr.passedAt = now
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(f.Links.Covered(from))
+	tr.weak = f.frontier > 0 && (s.hops == 0 || !f.Group.Contains(from)) && f.linkCost(now, from) < 2*hopCost
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
 		return
 	}
 	// Holders answer first, and then whoever would reach the most passes it on.
 	spread := time.Duration(max(12-tr.uncovered.Count(), 2))
-	if hurried {
+	if tr.uncovered.Empty() {
+		tr.seekDue, tr.hurried = now+gatherFor+time.Duration(float64(4*gatherFor)*(1-f.frontier))+f.within(0, gatherFor/2), false
+	} else if hurried {
 		tr.seekDue = now + f.patience()*(2+spread/2)/3 + f.within(0, f.patience())
 	} else {
 		tr.seekDue = now + gatherFor + f.within(0, spread*gatherFor/8)
@@ -110,10 +118,13 @@ func (f *Fetcher) patience() time.Duration {
 }
 
 func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
-	if tr.seek.hops > maxHops || tr.uncovered.Empty() || tr.uncovered.Count() < minUncovered && len(f.Links.Neighbours()) > 12 {
+	if tr.seek.hops > maxHops || tr.uncovered.Empty() && !tr.weak {
 		return false
 	}
 	grade := transfer.GradeOf(tr.seek.reads.Amount()/float32(tr.seek.hops+1), tr.bytes)
+	if tr.uncovered.Empty() {
+		grade = transfer.GradeOf(tr.seek.reads.Amount()/float32(tr.seek.hops+1)*float32(f.frontier), tr.bytes)
+	}
 	const lowest, span = 60, 45 // a far map for one read; the item that a crew reads most
 	busy := f.forwarded / forwardedCap
 	return f.affordable(now, grade, passMargin) && (busy < 0.1 || float32(grade) >= lowest+span*busy)
@@ -189,7 +200,7 @@ func (f *Fetcher) speak(now time.Duration) {
 		if now >= tr.haveDue || riding && now+gatherFor >= tr.haveDue {
 			f.sendHave(now, tr)
 		}
-		if now >= tr.seekDue || riding && tr.seekDue != wire.Never && (tr.seek.hops == 0 || !tr.hurried && now > tr.passedAt+gatherFor*3/4) {
+		if now >= tr.seekDue || riding && tr.seekDue != wire.Never && (tr.seek.hops == 0 || !tr.hurried && now > tr.passedAt+gatherFor*3/4 && (!tr.uncovered.Empty() || now+gatherFor > tr.seekDue)) {
 			f.sendSeek(now, tr)
 		}
 		due := min(tr.seekDue, tr.haveDue)
@@ -238,4 +249,17 @@ func (f *Fetcher) sendHave(now time.Duration, tr *trail) {
 	}
 	f.haves.End(f.Out)
 	f.Count("haves", 1)
+}
+
+// survey finds whether this device is at the edge of its group, with only poor links to another.
+func (f *Fetcher) survey() {
+	f.frontier = 0
+	for _, l := range f.Links.Neighbours() {
+		if useFrontier > 0 && !l.Good() && l.Quality() >= worstLink && !f.Group.Contains(l.ID) {
+			f.frontier = max(f.frontier, l.Quality())
+		} else if l.Good() && !f.Group.Contains(l.ID) {
+			f.frontier = 0
+			return
+		}
+	}
 }

@@ -15,8 +15,8 @@ import (
 var (
 	sourceLife = tune.Ms("sourceLife", 20000)
 	// worstLink is the poorest link that a version is pulled over.
-	worstLink = tune.F("worstLink", 0.5)
-	linkPower = tune.I("linkPower", 2)
+	worstLink = tune.F("worstLink", 0.25)
+	costKnee  = tune.F("costKnee", 0.6)
 )
 
 const (
@@ -58,7 +58,10 @@ type trail struct {
 	seekDue, haveDue time.Duration
 	seek             seek
 	uncovered        link.Mask
-	listed           bool // in Fetcher.speaking
+	grade            transfer.Grade // as an offer
+	offered          bool           // in Fetcher.offers
+	weak             bool           // the seek has still to be tried over a poor link
+	listed           bool           // in Fetcher.speaking
 
 	pulledAt    time.Duration // by a neighbour, from a holder that this device hears too
 	pulledGrade transfer.Grade
@@ -110,14 +113,10 @@ func (f *Fetcher) forget(before time.Duration) {
 
 func (f *Fetcher) linkCost(now time.Duration, to item.DeviceID) int {
 	quality := f.Links.Quality(now, to)
-	if quality < worstLink && (quality < worstLink/2 || len(f.Links.Neighbours()) > 8) {
+	if quality < worstLink {
 		return noRoute
 	}
-	cost := float64(hopCost)
-	for range linkPower {
-		cost /= quality
-	}
-	return int(cost)
+	return int(hopCost / (quality * max(quality, costKnee)))
 }
 
 // cost is what it takes to bring a byte along the trail, or at least noRoute.
@@ -142,7 +141,8 @@ func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond 
 	}
 	tr.via, tr.beyond, tr.viaAt = via, beyond, now
 	if cost < noRoute {
-		tr.fruitless, tr.seekDue = 0, wire.Never
+		tr.fruitless, tr.seekDue, f.memory(tr.index).soughtAt = 0, wire.Never, 0
+		f.offer(tr)
 	}
 	if old >= noRoute || cost >= noRoute {
 		f.wake(now, tr.target)
@@ -204,10 +204,4 @@ func (f *Fetcher) readTarget(r *wire.Reader) (t target, flags byte, known bool) 
 func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {
 	tr := f.find(target{index: i})
 	return tr != nil && now < tr.soughtAt+trailLife
-}
-
-// Hopeless reports whether an item has been sought in vain too lately to seek it again soon.
-func (f *Fetcher) Hopeless(now time.Duration, i store.Index) bool {
-	tr := f.find(target{index: i})
-	return tr != nil && tr.fruitless > 0 && now > tr.soughtAt+4*gatherFor && now+seekAgain/2 < tr.soughtAt+f.seekPause(tr) && f.cost(now, tr) >= noRoute
 }

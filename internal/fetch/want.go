@@ -14,7 +14,7 @@ import (
 var (
 	// How far under the price of the air a transfer may be and still be asked for.
 	pullMargin  = tune.I("pullMargin", 4)
-	hurryMargin = tune.I("hurryMargin", 2)
+	hurryMargin = tune.I("hurryMargin", -12)
 	seekMargin  = tune.I("seekMargin", 2)
 	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
 	seekAgain = tune.Ms("seekAgain", 8000)
@@ -22,7 +22,7 @@ var (
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
 	deltaFirst = tune.Ms("deltaFirst", 6000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
-	topUpShare = tune.F("topUpShare", 0.5)
+	topUpShare = tune.F("topUpShare", 0.3)
 	relayBoost = tune.S("relayBoost", 1)
 )
 
@@ -163,6 +163,9 @@ func (f *Fetcher) Arrived(now time.Duration, i store.Index, from item.DeviceID) 
 		if from != 0 && (!w.relayed || w.base == 0) {
 			w.until, w.deadline = wire.LongAgo, wire.LongAgo // even if it was not stored
 		}
+		if w.pulled != 0 && !w.relayed {
+			f.aheadDue = now + tick
+		}
 		if w.pulled == from || from == 0 {
 			w.pulled = 0
 		}
@@ -261,7 +264,7 @@ func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
 	ways := f.ways(now, w)
 	reads := w.reads
 	if !w.relayed {
-		reads = f.Valuer.Gain(w.index, f.find(target{index: w.index}).near(now))
+		reads = f.gain(now, w.index, f.find(target{index: w.index}))
 	}
 	if reads+w.waiting == 0 {
 		return wire.Never
@@ -351,6 +354,8 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	} else if w.waiting > 0 || idle {
 		again = pullAgain / 2
 	}
+	quality := f.Links.Quality(now, tr.via)
+	again = time.Duration(float64(again) * quality)
 	again += time.Duration(tr.beyond*tr.bytes/hopCost/transfer.PieceBytes) * f.Transfers.PieceTime
 	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 {
 		return tr.pulledAt + again + f.within(0, gatherFor/2)
@@ -365,7 +370,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		f.withdraw(now, w)
 		w.ignored = 0
 	} else if idle && tr.beyond == 0 {
-		if w.ignored++; w.ignored > maxIgnored {
+		if w.ignored++; float64(w.ignored)*quality > maxIgnored {
 			tr.via, w.pulled = 0, 0
 			return now + tick
 		}
@@ -378,7 +383,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		base = tr.base // relays know only this trail
 	}
 	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
-	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now), w.hops})
+	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now) || useSpread > 0 && f.memory(w.index).spread > 1, w.hops})
 	f.Count("pulls", 1)
 	w.pulled, w.pulledAt = tr.via, now
 	return now + again

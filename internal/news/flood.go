@@ -6,13 +6,15 @@ import (
 
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
+
+var maxFloodDelay = tune.Ms("floodDelay", 1500)
 
 const (
 	// A notice waits so that neighbours can repeat it instead, and others can share its frame.
 	minFloodDelay = 60 * time.Millisecond
-	maxFloodDelay = 1500 * time.Millisecond
 	// unfamiliarFor is how long after learning a name a device assumes that others may not know it.
 	unfamiliarFor = 15 * time.Minute
 
@@ -105,6 +107,11 @@ func (n *News) sendNotices(now time.Duration, frames int) {
 		before := len(f.batch.Writer)
 		n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
 		room -= len(f.batch.Writer) - before
+		if q.asked {
+			n.Count2("news_asked_bytes", len(f.batch.Writer)-before)
+		} else {
+			n.Count2("news_flood_bytes", len(f.batch.Writer)-before)
+		}
 		f.batch.End(n.Out)
 	}
 	f.batch.Flush(n.Out)

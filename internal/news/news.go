@@ -24,6 +24,7 @@ type Config struct {
 	Links    *link.Table
 	Rand     *rand.Rand
 	Out      *wire.Outbox
+	Count2   func(string, int)
 	// Learned is called after the catalog's version of an item has risen.
 	Learned func(now time.Duration, i store.Index)
 }

@@ -11,12 +11,12 @@ import (
 
 var (
 	// A sender heard this lately is taken to be still sending.
-	silenceMin = tune.Ms("silenceMin", 120)
+	silenceMin = tune.Ms("silenceMin", 80)
 	// silencePerOctave lengthens the wait for each halving of a device's own grade, so the worthiest resumes first.
-	silencePerOctave = tune.Ms("silencePerOctave", 30)
+	silencePerOctave = tune.Ms("silencePerOctave", 10)
 	silenceJitter    = tune.Ms("silenceJitter", 60)
 	// handoverPerOctave does the same after a sender has said that it is done.
-	handoverPerOctave = tune.Ms("handoverPerOctave", 20)
+	handoverPerOctave = tune.Ms("handoverPerOctave", 8)
 	handoverJitter    = tune.Ms("handoverJitter", 40)
 	priceRank         = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
@@ -25,7 +25,7 @@ var (
 	distantPrice     = tune.I("distantPrice", 1)
 	reportFor        = tune.Ms("reportFor", 100)
 	distantContended = tune.I("contended", 0)
-	bargeMargin      = tune.I("barge", 2)
+	bargeMargin      = tune.I("barge", 6)
 )
 
 const (
@@ -49,6 +49,8 @@ type air struct {
 	senders   []sender
 	distant   []sender          // heard only by neighbours, who report them
 	slots     [priceSlots]Grade // the highest grade heard or sent in each
+	pricedAt  time.Duration
+	priced    Grade
 	slot      int64
 	contended bool
 }
@@ -110,6 +112,13 @@ func (a *air) note(now time.Duration, grade Grade) {
 
 // price is about the lowest grade that has had the air lately, or 0 if it has been idle.
 func (a *air) price(now time.Duration) Grade {
+	if a.pricedAt != now {
+		a.pricedAt, a.priced = now, a.findPrice(now)
+	}
+	return a.priced
+}
+
+func (a *air) findPrice(now time.Duration) Grade {
 	a.note(now, 0)
 	slots := a.slots
 	slots[uint64(a.slot)%priceSlots] = Urgent // it has only begun

@@ -12,10 +12,10 @@ import (
 
 var (
 	// spareDeviations adds pieces beyond the expected loss, so that most who overhear finish too.
-	spareDeviations = tune.F("spare", 0.5)
+	spareDeviations = tune.F("spare", 0)
 	spareRound      = tune.F("spareRound", 0.3)
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
-	finishBoost = tune.I("finishBoost", 3)
+	finishBoost = tune.I("finishBoost", 2)
 )
 
 const (
@@ -143,7 +143,7 @@ func (j *job) plan(a *asker) {
 			j.next = max(j.next, (8*at+bits.Len8(b))%maxPieces)
 		}
 	}
-	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.4), 0.98)
+	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
 	a.left = int(need/quality + spareDeviations*math.Sqrt(need*(1-quality)) + spareRound)
 }
 

@@ -61,6 +61,7 @@ func wholeBlob(s *item.Sealed) blob {
 // pieceHeader precedes each piece.
 type pieceHeader struct {
 	shape
+	from           item.DeviceID // not sent: the frame says it
 	to             item.DeviceID // one of those who asked
 	index          int
 	last           bool

@@ -68,6 +68,7 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 // Hear takes one piece.
 func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	h := readPieceHeader(r)
+	h.from = from
 	piece := r.Rest()
 	if !r.OK() {
 		return
@@ -120,7 +121,7 @@ func (t *Transfers) wants(now time.Duration, h pieceHeader) bool {
 		c := t.deltas.find(h.Ref)
 		return c == nil || c.size(c.steps) < h.bytes || h.to == t.self
 	}
-	return t.Host.Wants(now, h.Ref, h.to)
+	return t.Host.Wants(now, h.Ref, h.from, h.to)
 }
 
 // makeRoom drops the partial transfers that are least likely to be finished.

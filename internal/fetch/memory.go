@@ -1,0 +1,70 @@
+package fetch
+
+import (
+	"time"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
+)
+
+var (
+	// An item sought in vain regains its full prospect over this time.
+	regainOver = tune.Ms("regainOver", 90000)
+	useSpread  = tune.I("useSpread", 1)
+)
+
+const maxSpread = 15
+
+// memory is the little that a device remembers of every item, after its trail has gone.
+type memory struct {
+	soughtAt uint16 // in seconds, wrapping; 0 if it has not been sought in vain
+	spread   uint8  // roughly how many members hold it
+}
+
+func (f *Fetcher) memory(i store.Index) *memory {
+	if missing := int(i) + 1 - len(f.memories); missing > 0 {
+		f.memories = append(f.memories, make([]memory, max(missing, f.Store.Len()-len(f.memories)))...)
+	}
+	return &f.memories[i]
+}
+
+func seconds(now time.Duration) uint16 { return max(uint16(now/time.Second), 1) }
+
+// Prospect returns the chance, relative to an item never sought, that a seek would find a holder now.
+func (f *Fetcher) Prospect(now time.Duration, i store.Index) float32 {
+	m := f.memory(i)
+	if m.soughtAt == 0 {
+		return 1
+	}
+	return min(float32(time.Duration(seconds(now)-m.soughtAt)*time.Second)/float32(regainOver), 1)
+}
+
+// MemberRead notes that a member has read an item, which it holds or lacks.
+func (f *Fetcher) MemberRead(i store.Index, holds bool) {
+	if m := f.memory(i); holds {
+		m.spread = min(m.spread+2, maxSpread)
+	} else if m.spread > 1 {
+		m.spread = m.spread * 2 / 3
+	}
+}
+
+// Overheard notes that an item is being sent by a member, and so to the whole group, or to a member.
+func (f *Fetcher) Overheard(i store.Index, byMember, toMember bool) {
+	if m := f.memory(i); byMember {
+		m.spread = max(m.spread, 6)
+	} else if toMember {
+		m.spread = max(m.spread, 1)
+	}
+}
+
+// Changed forgets what was known of an item's earlier version.
+func (f *Fetcher) Changed(i store.Index) { *f.memory(i) = memory{} }
+
+// gain returns the future reads that fetching an item would save, given how many members have it already.
+func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
+	spread := f.memory(i).spread
+	if useSpread == 0 {
+		spread = 0
+	}
+	return f.Valuer.Gain(i, tr.near(now) || spread > 1) / float32(min(max(int(spread), 1), len(f.Group.Members())))
+}
