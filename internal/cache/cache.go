@@ -17,6 +17,8 @@ import (
 var (
 	// clearGain is how much higher a copy must rank than those that it replaces.
 	clearGain = tune.S("clearGain", 1.3)
+	// minGain keeps the radio quiet when nothing is likely to be read.
+	minGain   = tune.S("minGain", 0.1)
 	rankEvery = tune.Ms("rankEvery", 6000)
 	maxWishes = tune.I("maxWishes", 300)
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
@@ -180,7 +182,9 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 		return gain + keptReads
 	case held:
 		return gain + refreshReads
-	case gain > 0 && !c.Welcomes(i):
+	case gain < minGain:
+		return 0
+	case !c.Welcomes(i):
 		if near {
 			return 0
 		}

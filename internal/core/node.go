@@ -138,7 +138,7 @@ func (n *Node) assemble() error {
 		SpareBytes: int(spare), PieceTime: n.airtime(wire.MaxFrameBytes), Plain: c.Plain, Count: n.count,
 	})
 	n.fetcher = fetch.New(fetch.Config{
-		Self: n.self, Store: n.store, Links: n.links, Group: n.group, Transfers: n.transfers,
+		Self: n.self, Store: n.store, Links: n.links, Member: n.member, Members: func() int { return len(n.view.Members) }, Transfers: n.transfers,
 		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
 	})
 	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+5*time.Second, i) }

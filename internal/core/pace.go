@@ -12,12 +12,15 @@ const (
 	custodyFor = 500 * time.Millisecond
 	// requestFrames is the longest queue that requests join. They are gathered until it is shorter.
 	requestFrames = 2
+	// In a crowd, each neighbour beyond quietAbove lengthens the pause between a device's requests.
+	quietAbove        = 64
+	quietPerNeighbour = 12 * time.Millisecond
 )
 
 // pace is the congestion control of a plain device, which yields to nobody and
 // backs off only from its own delay, as TCP would. Without it every device
 // contends at once, and the news that the promises need is lost with all else.
-type pace struct{ restUntil, exemptUntil time.Duration }
+type pace struct{ restUntil, quietUntil, exemptUntil time.Duration }
 
 // left takes how long the radio needed for its latest frames.
 func (p *pace) left(now, waited time.Duration) {
@@ -33,13 +36,20 @@ func (n *Node) resting() bool {
 }
 
 func (n *Node) stepFetcher() time.Duration {
+	p := &n.radio.pace
 	switch {
 	case n.resting():
 		return n.radio.pace.restUntil
-	case n.config.Plain && n.radio.queued > requestFrames:
+	case n.radio.queued > newsFrames || n.config.Plain && n.radio.queued > requestFrames:
 		return n.tickDue // the radio brings the next step sooner
+	case n.now < p.quietUntil && n.now >= p.exemptUntil && !n.radio.out.Open():
+		return p.quietUntil
 	}
-	return n.fetcher.Step(n.now)
+	wake := n.fetcher.Step(n.now)
+	if n.radio.out.Open() {
+		p.quietUntil = n.now + time.Duration(max(len(n.links.Neighbours())-quietAbove, 0))*quietPerNeighbour
+	}
+	return wake
 }
 
 func (n *Node) stepTransfers() time.Duration {

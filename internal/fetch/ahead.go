@@ -12,10 +12,14 @@ var (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
 	pullsAhead = tune.I("pullsAhead", 2)
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
-	seeksAhead = tune.F("seeksAhead", 48)
+	seeksAhead = tune.F("seeksAhead", 80)
 )
 
-const maxOffers = 192
+const (
+	maxOffers = 192
+	// What is worth this many reads is sought at once, whatever the pace.
+	insistentReads = 100
+)
 
 // seekAhead looks for the holders of the next few wishes.
 func (f *Fetcher) seekAhead(now time.Duration) {
@@ -23,7 +27,7 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 	if neighbours == 0 {
 		return
 	}
-	seeks := int(seeksAhead/float64(min(neighbours+1, 16)) + f.Rand.Float64())
+	seeks := int(seeksAhead/float64(max(min(neighbours+1, 16), neighbours*16/usualNeighbours)) + f.Rand.Float64())
 	for _, i := range f.Valuer.Wishes() {
 		if seeks == 0 {
 			return
@@ -35,7 +39,9 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 		gain := f.gain(now, i, tr)
 		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), seekMargin) {
 			f.seek(now, f.trail(now, target{index: i}), gain, false)
-			seeks--
+			if gain < insistentReads {
+				seeks--
+			}
 		}
 	}
 }
@@ -62,7 +68,7 @@ func (f *Fetcher) pullAhead(now time.Duration) {
 	f.offers = slices.DeleteFunc(f.offers, func(tr *trail) bool {
 		tr.grade = 0
 		if cost := f.cost(now, tr); cost < noRoute && !f.current(tr.index) && tr.version == f.Store.Entry(tr.index).Version {
-			tr.grade = transfer.GradeOf(f.gain(now, tr.index, tr), tr.bytes*cost/hopCost)
+			tr.grade = transfer.GradeOf(f.gain(now, tr.index, tr), tr.bytes*(cost+int((hopWeight-1)*float32(tr.beyond)))/hopCost)
 		}
 		tr.offered = f.affordable(now, tr.grade, pullMargin+2*transfer.Octave)
 		return !tr.offered

@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"example.com/cairn/internal/group"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
@@ -31,7 +30,8 @@ type Config struct {
 	Self      item.DeviceID
 	Store     *store.Store
 	Links     *link.Table
-	Group     *group.Group
+	Member    func(item.DeviceID) bool
+	Members   func() int
 	Transfers *transfer.Transfers
 	Valuer    Valuer
 	Rand      *rand.Rand
@@ -48,6 +48,7 @@ type Fetcher struct {
 	wants       map[wantKey]*want
 	wantList    []*want
 	wantDue     time.Duration
+	loose       bool
 	memories    []memory
 	offers      []*trail // to items that this device lacks
 	aheadDue    time.Duration

@@ -89,7 +89,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && f.linkCost(now, p.to) < hopCost*3/2 {
 			tr := f.trail(now, t)
 			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
-		} else if known && speakUp > 0 && !p.withdraws() && p.hops == 0 && f.Group.Contains(from) && !f.Group.Contains(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
+		} else if known && speakUp > 0 && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
 			tr := f.trail(now, t)
 			tr.asker, tr.askedAt, tr.hurried = from, now, true
 			f.answer(now, tr)
@@ -100,7 +100,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
 		request := p.Request
-		if f.Group.Contains(from) && p.hops == 0 && !p.near {
+		if f.Member(from) && p.hops == 0 && !p.near {
 			request.Reads *= lastHopShare
 		}
 		if !f.Transfers.Ask(now, request) && known {

@@ -25,7 +25,9 @@ var (
 
 const (
 	forwardedDecay = 0.7 // a second
-	maxHops        = lowBits
+	// Among more neighbours than this, answers are spread further and fewer seeks are started by each.
+	usualNeighbours = 48
+	maxHops         = lowBits
 	// answerFor is how long after a seek its answer is still wanted.
 	answerFor = 5 * time.Second
 	tick      = 20 * time.Millisecond
@@ -63,7 +65,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	tr := f.trail(now, t)
-	if s.hops == 0 && (f.Group.Contains(from) || f.linkCost(now, from) < 2*hopCost) {
+	if s.hops == 0 && (f.Member(from) || f.linkCost(now, from) < 2*hopCost) {
 		if now > tr.soughtAt+3*gatherFor {
 			tr.fruitless++
 		}
@@ -73,7 +75,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 	}
 	tr.uncovered = tr.uncovered.Without(f.Links.Covered(from))
-	if s.hops >= tr.seek.hops && f.Group.Contains(from) {
+	if s.hops >= tr.seek.hops && f.Member(from) {
 		tr.weak = false
 	}
 	if tr.via == from {
@@ -95,7 +97,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	}
 	tr.passedAt = now
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(f.Links.Covered(from))
-	tr.weak = f.frontier > 0 && (s.hops == 0 || !f.Group.Contains(from)) && f.linkCost(now, from) < 2*hopCost
+	tr.weak = f.frontier > 0 && (s.hops == 0 || !f.Member(from)) && f.linkCost(now, from) < 2*hopCost
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
 		return
@@ -121,9 +123,9 @@ func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
 	if tr.seek.hops > maxHops || tr.uncovered.Empty() && !tr.weak {
 		return false
 	}
-	grade := transfer.GradeOf(tr.seek.reads.Amount()/float32(tr.seek.hops+1), tr.bytes)
+	grade := transfer.GradeOf(tr.seek.reads.Amount()/(1+hopWeight*float32(tr.seek.hops)), tr.bytes)
 	if tr.uncovered.Empty() {
-		grade = transfer.GradeOf(tr.seek.reads.Amount()/float32(tr.seek.hops+1)*float32(f.frontier), tr.bytes)
+		grade = transfer.GradeOf(tr.seek.reads.Amount()/(1+hopWeight*float32(tr.seek.hops))*float32(f.frontier), tr.bytes)
 	}
 	const lowest, span = 60, 45 // a far map for one read; the item that a crew reads most
 	busy := f.forwarded / forwardedCap
@@ -143,6 +145,7 @@ func (f *Fetcher) answer(now time.Duration, tr *trail) bool {
 	if tr.hurried {
 		wait = f.patience()
 	}
+	wait = wait * time.Duration(max(len(f.Links.Neighbours()), usualNeighbours)) / usualNeighbours
 	// The best link answers first, and holders before those who only know of one.
 	delay := f.within(0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
 	if !holds {
@@ -254,10 +257,11 @@ func (f *Fetcher) sendHave(now time.Duration, tr *trail) {
 // survey finds whether this device is at the edge of its group, with only poor links to another.
 func (f *Fetcher) survey() {
 	f.frontier = 0
+	f.loose = looseShare > 0 && 2*f.Members() < f.Links.Good().Count() && f.Members() < 8
 	for _, l := range f.Links.Neighbours() {
-		if useFrontier > 0 && !l.Good() && l.Quality() >= worstLink && !f.Group.Contains(l.ID) {
+		if useFrontier > 0 && !l.Good() && l.Quality() >= worstLink && !f.Member(l.ID) {
 			f.frontier = max(f.frontier, l.Quality())
-		} else if l.Good() && !f.Group.Contains(l.ID) {
+		} else if l.Good() && !f.Member(l.ID) {
 			f.frontier = 0
 			return
 		}

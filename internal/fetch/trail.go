@@ -129,7 +129,7 @@ func (f *Fetcher) cost(now time.Duration, tr *trail) int {
 
 // learn notes that a neighbour can supply a target, and reports whether that is now the best way.
 func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond int) bool {
-	if beyond == 0 && f.Group.Contains(via) {
+	if beyond == 0 && f.Member(via) {
 		if !tr.near(now) {
 			f.wake(now, tr.target)
 		}

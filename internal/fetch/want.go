@@ -23,6 +23,7 @@ var (
 	deltaFirst = tune.Ms("deltaFirst", 6000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
 	topUpShare = tune.F("topUpShare", 0.3)
+	commit     = tune.I("commit", 0)
 	relayBoost = tune.S("relayBoost", 1)
 )
 
@@ -118,7 +119,7 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 		return
 	}
 	w := f.want(now, wantKey{t, true}, now+transfer.RequestLife)
-	share := relayBoost * float32(p.hops+1) / float32(p.hops+2)
+	share := relayBoost * (1 + hopWeight*float32(p.hops)) / (1 + hopWeight*float32(p.hops+1))
 	if reads := p.Reads * share; reads >= w.reads || now > w.pulledAt+pullAgain {
 		w.reads, w.hops = reads, p.hops+1
 	}
@@ -363,7 +364,8 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	if w.pulled == tr.via && now < w.pulledAt+again {
 		return w.pulledAt + again
 	}
-	if !f.affordable(now, transfer.GradeOf(worth*float32(w.hops+1), airBytes+w.hops*tr.bytes), pullMargin) {
+	grade := transfer.GradeOf(worth*(1+hopWeight*float32(w.hops)), airBytes+int(hopWeight*float32(w.hops*tr.bytes)+(hopWeight-1)*float32(tr.beyond*tr.bytes/hopCost)))
+	if !f.affordable(now, grade, pullMargin) && !(w.relayed && commit > 0) {
 		return now + time.Second
 	}
 	if w.pulled != tr.via {

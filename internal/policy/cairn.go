@@ -15,7 +15,7 @@ var (
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = tune.S("nearHorizon", 100)
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
-	stewardShare = tune.S("stewardShare", 0.5)
+	stewardShare = tune.S("stewardShare", 0.25)
 	longShare    = tune.S("longShare", 0.5)
 	// crowdShare counts the neighbours outside the group who overhear a fetch.
 	crowdShare = tune.S("crowdShare", 0)

@@ -74,7 +74,9 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		return
 	}
 	t.air.heard(now, from, h.grade, h.carries)
-	t.sending.overheard(now, h)
+	if h.to != t.self {
+		t.sending.overheard(now, h)
+	}
 	p := t.partialFor(now, h)
 	if p == nil {
 		return
