@@ -32,17 +32,12 @@ type District struct {
 // New enrols the scenario's devices, with keys drawn from its seed.
 func New(s *scenario.Scenario) (*District, error) {
 	d := &District{Scenario: s, items: make(map[item.Key]int, len(s.Items))}
-	random := rand.NewChaCha8(d.Secret("keys", 0, 0))
-	incident, err := identity.NewIncident("lab", random)
+	for device := range s.Devices() {
+		d.names = append(d.names, scenario.DeviceName(device))
+	}
+	err := d.Enrol("")
 	if err != nil {
 		return nil, err
-	}
-	for device := range s.Devices() {
-		id, err := incident.Enroll(scenario.DeviceName(device), random)
-		if err != nil {
-			return nil, err
-		}
-		d.Identities, d.names = append(d.Identities, id), append(d.names, id.Device)
 	}
 	for i, it := range s.Items {
 		d.items[item.KeyOf(d.Owner(i), it.Name)] = i
@@ -53,6 +48,23 @@ func New(s *scenario.Scenario) (*District, error) {
 	d.nearest = d.listNearest()
 	d.diskIDs, err = d.listDiskIDs()
 	return d, err
+}
+
+// Enrol gives the devices the keys of the named run's incident. Clients keep floors
+// by incident, so runs that they can reach must not share one. Call it before d is shared.
+func (d *District) Enrol(run string) error {
+	random := rand.NewChaCha8(d.Secret("keys"+run, 0, 0))
+	incident, err := identity.NewIncident("lab", random)
+	if err != nil {
+		return err
+	}
+	d.Identities = make([]*identity.Identity, len(d.names))
+	for device, name := range d.names {
+		if d.Identities[device], err = incident.Enroll(name, random); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Secret returns random bytes that depend only on the scenario's seed and the arguments.

@@ -11,11 +11,18 @@ const (
 type lateness struct {
 	counts [latenessSteps + 1]uint32
 	total  int
+	worst  time.Duration // since takeWorst
 }
 
 func (l *lateness) add(d time.Duration) {
 	l.counts[min(max(d, 0)/latenessStep, latenessSteps)]++
 	l.total++
+	l.worst = max(l.worst, d)
+}
+
+func (l *lateness) takeWorst() (worst time.Duration) {
+	worst, l.worst = l.worst, 0
+	return worst.Round(time.Millisecond)
 }
 
 func (l *lateness) p99() time.Duration {

@@ -32,7 +32,7 @@ type hello struct {
 type welcome struct {
 	Refusal string
 	Taken   bool   // the refusal may pass: the hub has yet to notice that the part died
-	Run     string // tells this run's data folders from an earlier run's
+	Run     string // tells this run's incident and data folders from an earlier run's
 	Rejoin  bool   // the run has begun
 	Played  []int  // by device, how many of the scenario's faults have been played
 }

@@ -100,6 +100,9 @@ func (p *part) eachDevice(ctx context.Context, doing string, workers int, do fun
 
 // play takes the part through a run that it has been welcomed to.
 func (p *part) play(ctx context.Context, l *link, w welcome) error {
+	if err := p.district.Enrol(w.Run); err != nil {
+		return err
+	}
 	ctx, p.stop = context.WithCancelCause(ctx)
 	var talking sync.WaitGroup
 	talking.Go(func() { p.stop(fmt.Errorf("lost the hub: %w", p.listen(ctx, l))) })

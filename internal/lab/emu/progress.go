@@ -59,7 +59,7 @@ func (h *hub) progressLine() string {
 		}
 	}
 	p := h.progress
-	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %.1f%%, %d of %d writes saved, p99 late: ticks %v, load %v",
+	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %.1f%%, %d of %d writes saved, ticks up to %v late; p99 so far: ticks %v, load %v",
 		h.now()/time.Second, h.district.Seconds, running, p.reads, 100*float64(p.missed)/float64(max(p.reads, 1)),
-		p.stored, p.writes, h.records.ticksLate.p99(), h.records.opsLate.p99())
+		p.stored, p.writes, h.records.ticksLate.takeWorst(), h.records.ticksLate.p99(), h.records.opsLate.p99())
 }

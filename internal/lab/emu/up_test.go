@@ -13,8 +13,8 @@ import (
 func TestUpServesThreeHopsAwayAndNotBeyondASplit(t *testing.T) {
 	t.Parallel()
 	// Device 1 is the owner's only neighbour, so the reader is three hops from the backup too.
-	out := t.TempDir()
-	l := startLab(t, "up", written(t, inLine(60, 0, 100, 200, 300, 400, 2000)), "--out", out)
+	folder, out := written(t, inLine(60, 0, 100, 200, 300, 400, 2000)), t.TempDir()
+	l := startLab(t, "up", folder, "--out", out)
 	devices := l.cluster(t, out).Devices
 	owner, reader, stranger := devices[0], devices[4], devices[5]
 	path := "/v1/items/" + owner.Name + "/hazard"
@@ -32,6 +32,11 @@ func TestUpServesThreeHopsAwayAndNotBeyondASplit(t *testing.T) {
 		t.Errorf("beyond the split: %s %s", response.Status, body)
 	}
 
+	elsewhere := t.TempDir()
+	other := startLab(t, "up", folder, "--out", elsewhere).cluster(t, elsewhere).Devices[0]
+	if status, _ := other.call(t, http.MethodGet, "/v1/status", ""); status.Header.Get("Cairn-Incident") == response.Header.Get("Cairn-Incident") {
+		t.Error("two runs share an incident, so a client would carry floors from one to the other")
+	}
 	second := startLab(t, "up", "laptop", "--out", out)
 	if second.exitCode(t) != 1 || !strings.Contains(second.output(), "another run is using") {
 		t.Error("a second lab was let into the same folder")
