@@ -41,6 +41,11 @@ The same 40 s then missed 81.2% and ran 110 ms late. What remains is mostly the 
 about 3.6 MB of fresh memory at once. On that machine a full-size run needed about 130 s before this fell outside the
 99th percentile.
 
+**Locks in the loop that takes in ticks.** With large in 8 parts on one saturated machine, two parts fell 10 s behind and
+were dropped. That loop took two contended locks a tick. Without them no part was dropped at a like load, though the run
+was still void (2.3 s, from its first 10 s). Nodes were also given a niceness of 5, on reasoning alone: one pair of 21 s
+runs showed no gain.
+
 ## Smaller choices
 
 | Need | Choice | Why not the obvious |

@@ -18,6 +18,11 @@ import (
 	"example.com/cairn/internal/radio/stream"
 )
 
+const (
+	nodeNiceness = 5 // a third of the weight of one of the lab's threads
+	maxNiceness  = 19
+)
+
 // launcher starts node processes, and gives each its stream when it connects.
 type launcher struct {
 	part     *part
@@ -78,11 +83,11 @@ func (l *launcher) start(command *exec.Cmd) error {
 // Pdeathsig fires when the starting thread ends.
 func (l *launcher) parent() {
 	runtime.LockOSThread()
-	// The processes inherit this. It gives them no less of the processor, but one
-	// that is woken does not preempt the courier with the others' frames.
+	// The processes inherit this. A node that is woken must not preempt the courier
+	// with the others' frames, nor hundreds of them crowd out the hub.
 	scheduling, err := unix.SchedGetAttr(0, 0)
 	if err == nil {
-		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: scheduling.Nice}, 0)
+		err = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(scheduling.Nice+nodeNiceness, maxNiceness)}, 0)
 	}
 	if err != nil {
 		l.part.outbox.note("ticks may be late on a busy machine: %v", err)
