@@ -188,7 +188,7 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := n.keeper.Step(now, n.wall)
+	wake := min(n.keeper.Step(now, n.wall), n.presence.Rechallenge(now, &n.radio.out))
 	n.noteNewItems()
 	n.stepBeacon()
 	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -31,14 +32,18 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 		var best *device
 		most := worthAiring
 		for _, d := range t.list {
-			if gain := d.heardAt - d.airedAt; gain > most && d.disk != 0 {
+			gain := d.heardAt - d.airedAt
+			if d.airedDisk != 0 && d.airedDisk != d.disk {
+				gain = wire.Never // somebody may have to make new backups
+			}
+			if gain > most && d.disk != 0 {
 				best, most = d, gain
 			}
 		}
 		if best == nil {
 			return
 		}
-		best.airedAt = best.heardAt
+		best.airedAt, best.airedDisk = best.heardAt, best.disk
 		w.Fixed(uint64(best.id), 4)
 		w.Fixed(uint64(best.session), 4)
 		w.Fixed(uint64(best.disk), 4)
@@ -60,6 +65,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	sender := t.device(from)
+	sender.airedDisk = cmp.Or(sender.airedDisk, disk)
 	if sender.disk = disk; level {
 		sender.checkedAt = now
 	}
@@ -76,6 +82,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		d := t.device(id)
 		if told || heardAt < d.heardAt+worthAiring {
 			d.airedAt = max(d.airedAt, heardAt)
+		}
+		if told && heardAt >= d.heardAt-2*wordUnit || d.airedDisk == 0 {
+			d.airedDisk = disk
 		}
 		if heardAt > d.heardAt {
 			d.heardAt, d.session, d.disk = heardAt, session, disk

@@ -22,6 +22,7 @@ type device struct {
 
 	name          string
 	session, disk uint32
+	airedDisk     uint32        // the one that the neighbours have been told, or the first heard of
 	heardAt       time.Duration // by anybody
 	checkedAt     time.Duration // when this device last had all of its news
 	airedAt       time.Duration // the heardAt that the neighbours have been told

@@ -18,15 +18,16 @@ const (
 // proof tells a sender from a recording of it. Frames played back at their
 // own pace keep step with each other, but they cannot answer a challenge.
 type proof struct {
-	proven       bool
-	token        uint64
-	challengedAt time.Duration
+	proven                 bool
+	token                  uint64
+	challengedAt, repeatAt time.Duration
 }
 
 // Held is a message that has waited for its sender's proof.
 type Held struct {
 	At      time.Duration
 	Payload []byte
+	from    item.DeviceID
 	token   uint64
 }
 
@@ -37,24 +38,30 @@ func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven 
 func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte, out *wire.Outbox) {
 	p := &t.device(from).live.proof
 	if p.token == 0 || now > p.challengedAt+maxLag {
-		p.token, p.challengedAt = max(t.rand.Uint64(), 1), now
-		sendProof(out, challenge, from, p.token)
-	} else if last := t.lastHeld(p.token); now > last+rechallengeAfter {
-		sendProof(out, challenge, from, p.token)
+		p.token, p.challengedAt, p.repeatAt = max(t.rand.Uint64(), 1), now, now
 	}
-	t.held = slices.DeleteFunc(t.held, func(h Held) bool { return now > h.At+maxLag })
 	if len(t.held) < maxHeld {
-		t.held = append(t.held, Held{now, slices.Clone(payload), p.token})
+		t.held = append(t.held, Held{now, slices.Clone(payload), from, p.token})
 	}
+	t.Rechallenge(now, out)
 }
 
-func (t *Table) lastHeld(token uint64) time.Duration {
-	for _, h := range slices.Backward(t.held) {
-		if h.token == token {
-			return h.At
+// Rechallenge sends the challenges that are due, and returns when more will be.
+func (t *Table) Rechallenge(now time.Duration, out *wire.Outbox) time.Duration {
+	due := wire.Never
+	t.held = slices.DeleteFunc(t.held, func(h Held) bool {
+		p := &t.device(h.from).live.proof
+		if p.token != h.token || now > p.challengedAt+maxLag {
+			return true
 		}
-	}
-	return wire.LongAgo
+		if now >= p.repeatAt {
+			p.repeatAt = now + rechallengeAfter
+			sendProof(out, challenge, h.from, p.token)
+		}
+		due = min(due, p.repeatAt)
+		return false
+	})
+	return due
 }
 
 // HearProof answers a challenge, or takes a response and returns the messages that waited for it.
