@@ -78,6 +78,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.cache.MakeRoom(grows, i)) {
 		if n.keeper.Admit(n.now, i, s) == nil && n.holdsCurrent(i) {
 			n.cache.Stored(i)
+			n.serveWaiting(s) // now, since the next arrival may evict it
 			return true
 		}
 	}

@@ -93,11 +93,15 @@ func (n *Node) stir(key item.Key) {
 
 // servePassing answers the reads of a current version that was not stored.
 func (n *Node) servePassing(s *item.Sealed) {
-	if waiting := n.reads.waiting[s.Key()]; len(waiting) > 0 && n.store.Sync() == nil {
-		for _, w := range waiting {
-			if n.reads.due = n.now; !w.done {
-				n.try(w, s)
-			}
+	if len(n.reads.waiting[s.Key()]) > 0 && n.store.Sync() == nil {
+		n.serveWaiting(s)
+	}
+}
+
+func (n *Node) serveWaiting(s *item.Sealed) {
+	for _, w := range n.reads.waiting[s.Key()] {
+		if n.reads.due = n.now; !w.done {
+			n.try(w, s)
 		}
 	}
 }
