@@ -131,9 +131,11 @@ func (j *judge) hadTime(survivor, loser int32, from, to record.Ms) bool {
 	for second := j.t.SecondOf(from+j.t.Lag) + 1; second < j.t.SecondOf(to); second++ {
 		links, islands, at := j.t.Links(second), j.t.Islands(second), record.Ms(second*1000)
 		able := !j.t.Device[survivor].BadDisk.Touch(at, at+999) && !j.t.Device[loser].BadDisk.Touch(at, at+999)
-		oneIsland := islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
+		// A device that runs under another's name says nothing of its own disk.
+		named := identityAt(&j.t.Device[loser], at) == identityAt(&j.t.Device[loser], from-1)
+		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
 		count(&together, able && oneIsland)
-		count(&linked, links.Good(survivor, loser))
+		count(&linked, named && links.Good(survivor, loser))
 		count(&silent, j.t.Device[loser].Halted.Touch(at, at))
 		count(&repairing, able && knows && links.Any(survivor))
 		knows = knows || linked >= meetingSeconds || silent >= silenceSeconds
@@ -143,6 +145,8 @@ func (j *judge) hadTime(survivor, loser int32, from, to record.Ms) bool {
 	}
 	return false
 }
+
+func identityAt(d *timeline.Device, at record.Ms) int32 { return d.Sessions[d.SessionAt(at)].Identity }
 
 func count(run *int, goesOn bool) {
 	if *run++; !goesOn {
