@@ -40,7 +40,7 @@ func (k *Keeper) backingUp(key item.Key) *placement {
 // startBackups finds second holders for the bodies that have none, and during a
 // handover for those that only the group holds.
 func (k *Keeper) startBackups(now time.Duration) {
-	if !k.host.Level() || k.host.Twin() {
+	if !k.host.Level() {
 		return
 	}
 	maps.DeleteFunc(k.resting, func(_ item.Key, until time.Duration) bool { return now >= until })
