@@ -45,9 +45,12 @@ const (
 	Twin       = "twin"
 )
 
-// Superseded is why a repeated write stays unconfirmed for good: a newer version
-// exists, and the repeat must not overwrite it.
-const Superseded = "superseded"
+// Why a write is unconfirmed, beside Alone, NoRoom and Twin.
+const (
+	InProgress = "in-progress"
+	// Superseded is for good: a newer version exists, and a repeat must not overwrite it.
+	Superseded = "superseded"
+)
 
 // Result answers the write with the same ID.
 type Result struct {

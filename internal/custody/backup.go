@@ -45,7 +45,7 @@ func (k *Keeper) startBackups(now time.Duration) {
 	}
 	maps.DeleteFunc(k.resting, func(_ item.Key, until time.Duration) bool { return now >= until })
 	var peers []Peer
-	handingOver := now < k.handover.until
+	handingOver := now < k.handover.until && len(k.handover.outsiders) > 0
 	for _, b := range k.bodies() {
 		if len(k.backups) >= maxBackupsAtOnce || k.airFree > now+reviewEvery {
 			return
@@ -64,7 +64,7 @@ func (k *Keeper) startBackups(now time.Duration) {
 			continue
 		}
 		p := &placement{key: e.Key, size: b.Bytes, preferred: []item.DeviceID{e.OwnerID, hint}}
-		p.outside = handingOver && withinGroup(b, peers)
+		p.outside = handingOver && k.handover.needed(b)
 		_, found := k.choosePeer(now, p, peers)
 		if !found && b.Partner == 0 {
 			p.outside = false

@@ -132,6 +132,11 @@ func TestHandoverCopiesOutOfTheGroup(t *testing.T) {
 	owner := c.devices[0]
 	owner.save("note", "own")
 	c.devices[1].save("note", "a member's")
+	if p := owner.Handover(owner.clock()); p.Left != 2 || p.Outsiders != 0 {
+		t.Fatalf("before groups can have formed the progress is %+v", p)
+	}
+	c.run(groupsFormIn)
+	c.devices[1].island = 1 // out of reach is not outside
 	if p := owner.Handover(owner.clock()); p.Left != 2 || p.Outsiders != 1 {
 		t.Fatalf("at first the progress is %+v", p)
 	}
@@ -139,6 +144,7 @@ func TestHandoverCopiesOutOfTheGroup(t *testing.T) {
 	if p := owner.Handover(owner.clock()); p.Items != 2 || p.Left != 0 {
 		t.Fatalf("in the end the progress is %+v", p)
 	}
+	c.devices[1].island = 0
 	c.run(15 * time.Minute)
 	c.expectHolders(store.Pinned, "own", 0, 2)
 	c.expectHolders(store.Pinned, "a member's", 1, 2)

@@ -3,45 +3,53 @@ package custody
 import (
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// handoverLapse is how long a handover goes on after the last call.
-const handoverLapse = 10 * time.Second
+const (
+	// handoverLapse is how long a handover goes on after the last call.
+	handoverLapse = 10 * time.Second
+	// groupsFormIn is how long after a start a member may still pass for an outsider.
+	groupsFormIn = 45 * time.Second
+)
 
 type handover struct {
 	until time.Duration
 	items int
+	// outsiders have been in reach during this handover, and not of the group. A
+	// partner that is not in reach may as well be a member that has switched off.
+	outsiders map[item.DeviceID]bool
 }
+
+// needed reports whether no device outside the group is known to hold a body.
+func (h *handover) needed(b store.Body) bool { return !h.outsiders[b.Partner] }
 
 // Handover copies what only this device's group may hold to devices outside it,
 // for as long as it is called every few seconds.
 func (k *Keeper) Handover(now time.Duration) Progress {
-	if now >= k.handover.until {
-		k.handover.items, k.reviewAt = 0, now
+	h := &k.handover
+	if now >= h.until {
+		*h, k.reviewAt = handover{outsiders: map[item.DeviceID]bool{}}, now
 		k.wakeBy(now)
 	}
-	k.handover.until = now + handoverLapse
+	h.until = now + handoverLapse
 	var progress Progress
-	peers := k.host.Peers()
-	for _, peer := range peers {
-		if !peer.Member && peer.Quality >= usableLink {
+	for _, peer := range k.host.Peers() {
+		if peer.Member {
+			delete(h.outsiders, peer.ID)
+		} else if now >= k.startedAt+groupsFormIn && peer.Quality >= usableLink && (h.outsiders[peer.ID] || len(h.outsiders) < maxPartners) {
+			h.outsiders[peer.ID] = true
 			progress.Outsiders++
 		}
 	}
 	for _, b := range k.bodies() {
-		if b.Role == store.Pending || k.current(b) && withinGroup(b, peers) {
+		if b.Role == store.Pending || k.current(b) && h.needed(b) {
 			progress.Left++
 			progress.BytesLeft += int64(b.Bytes)
 		}
 	}
-	k.handover.items = max(k.handover.items, progress.Left)
-	progress.Items = k.handover.items
+	h.items = max(h.items, progress.Left)
+	progress.Items = h.items
 	return progress
-}
-
-// withinGroup reports whether no device outside the group is known to hold a body.
-func withinGroup(b store.Body, peers []Peer) bool {
-	partner, _ := findPeer(peers, b.Partner)
-	return b.Partner == 0 || partner.Member
 }

@@ -46,8 +46,8 @@ type Keeper struct {
 	keptValid bool
 	learned   []store.Index // items whose news awaits the next step
 
-	wake, reviewAt, recheckAt time.Duration
-	counters                  map[string]uint64
+	startedAt, wake, reviewAt, recheckAt time.Duration
+	counters                             map[string]uint64
 }
 
 // New takes over what the store holds, and resumes unconfirmed writes.
@@ -62,7 +62,7 @@ func New(c Config, now time.Duration) *Keeper {
 		resting:  map[item.Key]time.Duration{},
 		shunned:  map[item.DeviceID]shun{},
 		counters: map[string]uint64{},
-		wake:     now, reviewAt: now, diskFailed: now,
+		wake:     now, startedAt: now, reviewAt: now, diskFailed: now,
 	}
 	k.resumeWrites()
 	k.loadKeys()

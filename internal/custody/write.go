@@ -264,6 +264,8 @@ func (k *Keeper) obstacle(w *write) string {
 		return CatchingUp
 	case p.refused:
 		return NoRoom
+	case p.silences == 0 && p.peer != anyone: // its time ran out before a neighbour's did
+		return CatchingUp
 	}
 	return Alone
 }
@@ -329,7 +331,9 @@ func (k *Keeper) answer(w *write, result Result) {
 // report gives one waiter its answer. It never says that nothing changed once a commit exists.
 func (k *Keeper) report(w *write, id uint64, result Result) {
 	if w.escaped && result.Outcome != Saved {
-		result = Result{Outcome: Unconfirmed, Reason: result.Reason}
+		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp {
+			result.Reason = InProgress
+		}
 	}
 	result.ID = id
 	k.results = append(k.results, result)
