@@ -13,6 +13,8 @@ const (
 	auditEvery = 5 * time.Minute
 	// auditDelay lets an exchange end, and others join it, before an audit that it calls for.
 	auditDelay = 3 * time.Second
+	// auditGap keeps a device that restarts again and again from filling the air with audits.
+	auditGap = 10 * time.Second
 	// An audit that gets no answer rests, so that a one-way link costs little.
 	auditRetries = 6
 	auditRest    = 5 * time.Second
@@ -57,7 +59,7 @@ func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
 	if !p.audited {
 		p.auditAt = min(p.auditAt, now+auditRest)
 	}
-	if now < p.auditAt || peer.Quality < usableLink {
+	if now < max(p.auditAt, p.restUntil, k.startedAt+auditDelay) || peer.Quality < usableLink {
 		return
 	}
 	p.audit, p.auditAt = &audit{sendAt: now}, now+k.jittered(auditEvery)
@@ -200,6 +202,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 			p.audit, p.audited, p.auditAt = nil, false, now
 		case len(a.left) == 0:
 			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
+			p.restUntil = now + auditGap
 			k.notePartner(p)
 			k.counters["audits"]++
 		}

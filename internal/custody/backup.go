@@ -15,7 +15,7 @@ const (
 	// backupRest keeps an item that nobody would take from holding up the others.
 	backupRest = 5 * time.Second
 	// claimGrace gives the holder of a recovered item's backup time to speak up.
-	claimGrace = 3 * time.Second
+	claimGrace = auditDelay
 
 	maxHints = 4096
 )

@@ -30,6 +30,7 @@ type partner struct {
 	known        incarnation   // the one whose holdings are believed
 	heard, noted time.Duration // the last word of that one, and the last on disk
 	audited      bool          // it has answered for all of them since this device started
+	restUntil    time.Duration // after its last audit
 	auditAt      time.Duration
 	prodUntil    time.Duration // it is to be asked for its claims
 	audit        *audit
