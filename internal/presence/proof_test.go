@@ -97,3 +97,36 @@ func TestATwinIsToldFromARecordingOfIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAChallengeIsRepeatedUntilItsNewsIsTooOld(t *testing.T) {
+	a, frames := newTable("ada", 1), 0
+	out := wire.Outbox{Emit: func([]byte, wire.Kind) { frames++ }}
+	a.Hold(0, ben, []byte("news"), &out)
+	for now := time.Duration(0); now != wire.Never; out.Flush() {
+		now = a.Rechallenge(now, &out)
+	}
+	if want := int(maxLag/rechallengeAfter) + 1; frames != want {
+		t.Errorf("%d challenges were sent, want %d", frames, want)
+	}
+}
+
+func TestARecordingOfAnEarlierSessionDoesNotDrownAProvenOne(t *testing.T) {
+	a, live, recording := newTable("ada", 1), start(ben, 2), start(ben, 1)
+	meet(a, time.Second, live)
+	response, _ := hearProofs(newTable("ben", 2), time.Second, ada, hold(a, time.Second, "news"))
+	hearProofs(a, time.Second, ben, response)
+	believed := 0
+	for now := 2 * time.Second; now < quietFor; now += time.Second {
+		for range 3 {
+			if a.Judge(now, recording.frame(now)) == Live {
+				believed++
+			}
+		}
+		if a.Judge(now, live.frame(now)) != Live || !a.Proven(ben) {
+			t.Fatalf("at %v the live stream has lost its place or its proof", now)
+		}
+	}
+	if believed > 2 {
+		t.Errorf("%d frames of the recording passed for live", believed)
+	}
+}

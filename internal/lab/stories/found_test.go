@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -128,7 +129,7 @@ func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			sc := crew(3, sizes...)
 			sc.CopyBudgetBytes = 150_000
-			s := begin(t, sc)
+			s := beginUnder(t, "ungrouped", sc) // or the holders would be members, and so near enough
 			for range 3 {
 				for n := range sizes {
 					s.read(colleague, n)
@@ -147,4 +148,25 @@ func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
 			s.end()
 		})
 	}
+}
+
+func TestWordOfAWipedBackupCrossesSeveralHops(t *testing.T) {
+	s := begin(t, crew(6, 3000))
+	for place, device := range []int{owner, 2, 3, 4, 5, backup} {
+		s.Place(device, mobility.Point{X: 95 * float64(place)})
+	}
+	s.RunFor(2 * time.Minute)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
+	s.endTogether()
+}
+
+func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
+	sc := crew(3, 100, 100)
+	sc.CopyBudgetBytes = 1400
+	s := beginUnder(t, "lru", sc)
+	first, second := s.Read(colleague, colleague, 0), s.Read(colleague, colleague, 1)
+	s.expect(first, record.OK)
+	s.expect(second, record.OK)
+	s.end()
 }
