@@ -1,11 +1,19 @@
 package blackbox
 
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
 const (
 	// For every 64 devices. A lost disk costs about 3 MB of air, so more would outrun the channel.
 	faultEvery    = 4 * second
-	diskLossEvery = 30 * second
+	diskLossEvery = 25 * second
+	blackoutEvery = 90 * second
 
 	episodeTime = 45 * second // the longest episode
+	repairTime  = 85 * second // from a wipe until its device has been back for over 60 s
 	awayM       = 3000
 	day         = 86_400 // seconds
 )
@@ -14,36 +22,51 @@ const (
 type episode func(p *plan, device int, at Millis)
 
 func (p *plan) addEpisodes() {
-	// Disk losses choose first, so that a short run has every kind.
-	booked := make([][]span, len(p.Tracks))
-	book := func(at Millis) (int, bool) {
-		wanted := span{at - 3*second, at + episodeTime + 3*second}
-		for _, device := range p.random.Perm(len(p.Tracks)) {
-			if !overlaps(booked[device], wanted) {
-				booked[device] = append(booked[device], wanted)
-				return device, true
-			}
-		}
-		return 0, false
-	}
-	fork := func(skew int64) episode {
-		return func(p *plan, device int, at Millis) {
-			if mate, ok := book(at); ok {
-				p.fork(device, mate, at, skew)
-			}
-		}
-	}
+	p.booked = make([][]span, len(p.Tracks))
 	play := func(every Millis, episodes ...episode) {
 		every = every * 64 / Millis(len(p.Tracks))
 		for turn, at := 0, p.loadAt+10*second; at+episodeTime < p.stop; turn, at = turn+1, at+every {
 			start := at + p.between(0, second)
-			if device, ok := book(start); ok {
+			if device, ok := p.bookAny(start); ok {
 				episodes[turn%len(episodes)](p, device, start)
 			}
 		}
 	}
-	play(diskLossEvery, fork(-day), (*plan).wipe, fork(0), (*plan).wipe)
+	// The rarer kinds book their devices first, so that a short run has them all.
+	play(diskLossEvery, (*plan).wipeTwo, fork("wipe", -day), fork("rollback", -day), (*plan).wipe, fork("wipe", 0))
+	play(blackoutEvery, (*plan).blackout)
 	play(faultEvery, (*plan).kill, (*plan).rollback, (*plan).mute, (*plan).pause, (*plan).startAlone, (*plan).skew)
+}
+
+// book reserves a device for one episode, if it has no other then.
+func (p *plan) book(device int, at Millis) bool {
+	wanted := span{at - 3*second, at + episodeTime + 3*second}
+	if overlaps(p.booked[device], wanted) {
+		return false
+	}
+	p.booked[device] = append(p.booked[device], wanted)
+	return true
+}
+
+func (p *plan) bookAny(at Millis) (device int, ok bool) {
+	for _, device := range p.random.Perm(len(p.Tracks)) {
+		if p.book(device, at) {
+			return device, true
+		}
+	}
+	return 0, false
+}
+
+// byDistance lists the other devices, nearest first.
+func (p *plan) byDistance(device int, at Millis) []int {
+	here := placeAt(p.Tracks[device], at)
+	distance := func(other int) float64 {
+		there := placeAt(p.Tracks[other], at)
+		return math.Hypot(here.X-there.X, here.Y-there.Y)
+	}
+	others := slices.DeleteFunc(p.random.Perm(len(p.Tracks)), func(other int) bool { return other == device })
+	slices.SortFunc(others, func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
+	return others
 }
 
 func (p *plan) fault(at Millis, device int, kinds ...string) {
@@ -129,6 +152,25 @@ func (p *plan) wipe(device int, at Millis) {
 	p.setClock(back+15*second, device, 0)
 }
 
+// wipeTwo wipes an owner and, once the repair is due, the device that had its first backups.
+func (p *plan) wipeTwo(device int, at Millis) {
+	p.wipe(device, at)
+	p.book(device, at+episodeTime+7*second)
+	if backup := p.byDistance(device, 0)[0]; at+repairTime+episodeTime < p.stop && p.book(backup, at+repairTime) {
+		p.wipe(backup, at+repairTime)
+	}
+}
+
+// blackout kills a writer together with the devices that are likely to have its backups.
+func (p *plan) blackout(device int, at Millis) {
+	p.kill(device, at)
+	for _, other := range p.byDistance(device, at)[:devicesPerCrew/2] {
+		if p.book(other, at) {
+			p.kill(other, at)
+		}
+	}
+}
+
 func (p *plan) rollback(device int, at Millis) {
 	p.writeInto(at, device)
 	p.fault(at, device, "kill", "snapshot")
@@ -140,18 +182,28 @@ func (p *plan) rollback(device int, at Millis) {
 	p.useAfter(at+26*second, device)
 }
 
-// fork has a wiped owner write with only a mate that missed its last save. With a slow clock the new
-// save gets the lower number.
-func (p *plan) fork(owner, mate int, at Millis, skew int64) {
+// fork has an owner lose its last saves, and then write with only a mate that missed them. With a slow
+// clock the new save gets the lower number.
+func fork(loss string, skew int64) episode {
+	return func(p *plan, owner int, at Millis) {
+		if mate, ok := p.bookAny(at); ok {
+			p.fork(owner, mate, at, loss, skew)
+		}
+	}
+}
+
+func (p *plan) fork(owner, mate int, at Millis, loss string, skew int64) {
 	item := p.newItem(owner, "fork/", 600)
 	wipe, back := at+14*second, at+43*second
 	p.Forks = append(p.Forks, Fork{Item: item, CutAt: at, WipeAt: wipe, BackAt: back})
 	p.fault(at, mate, "mute")
 	p.write(at-8*second, item, maxBodyBytes)
-	p.write(at+3*second, item, maxBodyBytes)
-	p.write(at+8*second, item, maxBodyBytes)
-	p.fault(wipe, owner, "kill", "wipe")
-	p.setClock(wipe+second, owner, skew)
+	p.fault(at-2*second, owner, "kill", "snapshot")
+	p.fault(at+second, owner, "start")
+	p.write(at+6*second, item, maxBodyBytes)
+	p.write(at+10*second, item, maxBodyBytes)
+	p.fault(wipe, owner, "kill", loss)
+	p.setClock(wipe+9*second, owner, skew)
 	for side, device := range []int{owner, mate} {
 		for s := wipe/second + 1; s <= back/second; s++ {
 			p.Tracks[device][s].X, p.Tracks[device][s].Y = float64(awayM+side*20), float64(awayM+len(p.Forks)%16*500)

@@ -35,9 +35,10 @@ type plan struct {
 	random       *rand.Rand
 	loadAt, stop Millis
 	steps        []step
-	notes        [][]int // each device's small, often written items
-	written      []step  // the writes
-	keepers      []int
+	notes        [][]int  // each device's small, often written items
+	written      []step   // the writes
+	keepers      []int    // devices that are asked to keep the notes, and later killed
+	booked       [][]span // each device's episodes
 }
 
 // makePlan has the binary write harbor, and adds faults, writes and a calm ending.

@@ -31,7 +31,6 @@ func (c *checker) checkEnding(s *story) {
 				holders = append(holders, h.device)
 			}
 		}
-		gone = gone && len(holders) == 0
 		c.holdUnless("one-holder-at-end", len(holders) >= 2, gone, s.top, "is on", holders)
 		c.holdUnless("owner-lacks-item", slices.Contains(holders, s.Owner), gone, s.top, "is on", holders)
 	}
@@ -54,6 +53,9 @@ func (c *checker) checkTop(s *story) {
 
 // mayBeLost reports whether the owner and a backup both lost their disks, too close together for a repair.
 func (c *checker) mayBeLost(s *story, v *version) bool {
+	if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.atEnd && h.Version == v.number }) {
+		return false
+	}
 	since := v.first.Sent
 	if v.write != nil {
 		since = v.write.began
