@@ -23,7 +23,7 @@ var (
 	deltaFirst = tune.Ms("deltaFirst", 6000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
 	topUpShare = tune.F("topUpShare", 0.3)
-	commit     = tune.I("commit", 0)
+	commit     = tune.I("commit", 1)
 	relayBoost = tune.S("relayBoost", 1)
 )
 

@@ -20,7 +20,7 @@ var (
 	handoverJitter    = tune.Ms("handoverJitter", 40)
 	priceRank         = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
-	distantMargin    = tune.I("distantMargin", 10)
+	distantMargin    = tune.I("distantMargin", 14)
 	distantSilence   = tune.Ms("distantSilence", 200)
 	distantPrice     = tune.I("distantPrice", 1)
 	reportFor        = tune.Ms("reportFor", 100)

@@ -7,12 +7,15 @@ import (
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
+var partialTimes = tune.I("partialTimes", 1)
+var maxPartials = 64 * partialTimes
+
 const (
 	keepPartialFor = time.Minute
-	maxPartials    = 64
 	// A version that is heard on its way to its backup waits this long for the news that it is saved.
 	keepEarlyFor = 10 * time.Second
 	maxEarly     = 4

@@ -72,7 +72,7 @@ func New(c Config) *Transfers {
 	return &Transfers{
 		Config: c, self: item.IDOf(c.Identity.Device), staged: map[item.Key]*item.Sealed{},
 		sending:  sending{due: wire.Never},
-		partials: partials{limit: c.SpareBytes * 2 / 3},
+		partials: partials{limit: c.SpareBytes * 2 / 3 * partialTimes},
 		deltas:   deltas{limit: c.SpareBytes / 3, chains: map[item.Key]*chain{}},
 	}
 }
