@@ -67,6 +67,9 @@ func (f *Fetcher) Changed(i store.Index) { *f.memory(i) = memory{} }
 func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
 	spread := f.memory(i).spread
 	members := f.Members()
+	if f.Store.Entry(i).OwnerID == f.Self {
+		return f.Valuer.Gain(i, false)
+	}
 	if f.loose {
 		crowd := max(looseShare*float32(f.Links.Good().Count()), 1)
 		return f.Valuer.Gain(i, false) / float32(members) * max(crowd/float32(1+looseSpread*float32(spread)), 1)

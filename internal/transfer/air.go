@@ -20,12 +20,11 @@ var (
 	handoverJitter    = tune.Ms("handoverJitter", 40)
 	priceRank         = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
-	distantMargin    = tune.I("distantMargin", 14)
-	distantSilence   = tune.Ms("distantSilence", 200)
-	distantPrice     = tune.I("distantPrice", 1)
-	reportFor        = tune.Ms("reportFor", 100)
-	distantContended = tune.I("contended", 0)
-	bargeMargin      = tune.I("barge", 6)
+	distantMargin  = tune.I("distantMargin", 14)
+	distantSilence = tune.Ms("distantSilence", 200)
+	distantPrice   = tune.I("distantPrice", 1)
+	reportFor      = tune.Ms("reportFor", 100)
+	bargeMargin    = tune.I("barge", 6)
 )
 
 const (
@@ -46,13 +45,12 @@ type sender struct {
 
 // air orders the transfers of devices that hear one another: the worthiest sends, and the others keep silent.
 type air struct {
-	senders   []sender
-	distant   []sender          // heard only by neighbours, who report them
-	slots     [priceSlots]Grade // the highest grade heard or sent in each
-	pricedAt  time.Duration
-	priced    Grade
-	slot      int64
-	contended bool
+	senders  []sender
+	distant  []sender          // heard only by neighbours, who report them
+	slots    [priceSlots]Grade // the highest grade heard or sent in each
+	pricedAt time.Duration
+	priced   Grade
+	slot     int64
 }
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
@@ -129,11 +127,8 @@ func (a *air) findPrice(now time.Duration) Grade {
 // freeAt returns when a device may send at this grade. luck, from 0 to 1, parts equals.
 func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
 	free := wire.LongAgo
-	if grade == Urgent {
-		return free
-	}
 	for _, s := range a.distant {
-		if int(s.grade) > int(grade)+distantMargin && (distantContended == 0 || !sending || a.contended) {
+		if int(s.grade) > int(grade)+distantMargin && grade < Urgent {
 			free = max(free, s.at+distantSilence+time.Duration(luck*float64(silenceJitter)))
 		}
 	}

@@ -9,8 +9,8 @@ type Grade uint8
 const (
 	// Octave is the difference in grade between a transfer and one worth twice as much.
 	Octave = 4
-	// Urgent is the grade of a write on its way to a second device.
-	Urgent Grade = math.MaxUint8
+	// Urgent is the lowest grade of a write on its way to a second device, and above all fetching.
+	Urgent Grade = math.MaxUint8 - 9*Octave
 
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
@@ -24,6 +24,11 @@ const (
 // GradeOf grades a transfer that saves so many reads for so many bytes on the air.
 func GradeOf(reads float32, bytes int) Grade {
 	return Scale(reads * 1000 / float32(bytes+requestBytes))
+}
+
+// urgentGrade lets the write that has least left to send go first.
+func urgentGrade(pieces int) Grade {
+	return max(math.MaxUint8-(Scale(float32(pieces))-gradeOfOne), Urgent)
 }
 
 // Scale puts any positive amount on the scale of grades.

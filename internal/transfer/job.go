@@ -164,7 +164,7 @@ func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to it
 		}
 		grade := GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes))
 		if a.Urgent {
-			grade = Urgent
+			grade = urgentGrade(left)
 		}
 		if grade > 0 {
 			pieces = max(pieces, left)

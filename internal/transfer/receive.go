@@ -30,6 +30,7 @@ type partial struct {
 	pieces  Pieces
 	from    item.DeviceID
 	at      time.Duration
+	askedAt time.Duration // when a piece was last meant for this device
 }
 
 type partials struct {
@@ -84,6 +85,9 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if p == nil {
 		return
 	}
+	if h.to == t.self {
+		p.askedAt = now
+	}
 	if p.from, p.at = from, now; p.decoder.Add(h.index, piece) {
 		p.pieces.add(h.index)
 	}
@@ -108,12 +112,11 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 			return p
 		}
 	}
-	if !t.wants(now, h) {
+	if !t.wants(now, h) || !ps.makeRoom(now, h.bytes, h.to == t.self) {
 		ps.refused, ps.refusedAt = h.shape, now
 		return nil
 	}
-	ps.makeRoom(now, h.bytes)
-	p := &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}}
+	p := &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
 	ps.list, ps.bytes = append(ps.list, p), ps.bytes+h.bytes
 	return p
 }
@@ -129,20 +132,29 @@ func (t *Transfers) wants(now time.Duration, h pieceHeader) bool {
 	return t.Host.Wants(now, h.Ref, h.from, h.to)
 }
 
-// makeRoom drops the partial transfers that are least likely to be finished.
-func (ps *partials) makeRoom(now time.Duration, bytes int) {
+// makeRoom drops the partial transfers that are least likely to be finished. What
+// is only overheard never displaces what this device has asked for, or what is still flowing.
+func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 	ps.remove(func(p *partial) bool { return now > p.at+keepPartialFor })
 	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > ps.limit) {
 		var worst *partial
 		least := 0.0
 		for _, p := range ps.list {
 			share := 1 - float64(p.decoder.Missing())/float64(p.count())
-			if promise := (share + 0.1) / float64(now-p.at+time.Second/4); worst == nil || promise < least {
+			promise := (share + 0.1) / (now - p.at + time.Second/4).Seconds()
+			if now < p.askedAt+RequestLife {
+				promise += 10
+			}
+			if worst == nil || promise < least {
 				worst, least = p, promise
 			}
 		}
+		if !asked && (now < worst.askedAt+RequestLife || now < worst.at+refusalLife) {
+			return false
+		}
 		ps.remove(func(p *partial) bool { return p == worst })
 	}
+	return true
 }
 
 func (ps *partials) remove(gone func(*partial) bool) {

@@ -55,9 +55,9 @@ func (t *Transfers) choose(now time.Duration) (c choice, due time.Duration) {
 		grade, pieces, to := j.grade(now, t.PieceTime)
 		switch {
 		case grade == 0:
-		case now < j.waits && grade != Urgent:
+		case now < j.waits && grade < Urgent:
 			due = min(due, j.waits)
-		case c.job != nil && t.Plain && (grade != Urgent || c.grade == Urgent): // first come, first served
+		case c.job != nil && t.Plain && (grade < Urgent || c.grade >= Urgent): // first come, first served
 		case grade > c.grade:
 			c = choice{j, grade, pieces, to, c.grade}
 		default:
@@ -98,7 +98,6 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 	if !sending {
 		s.window = 0
 	} else if left > 0 {
-		t.air.contended = left < 2 && queued > 0
 		s.window = min(3*left, maxWindow)
 	}
 	for {
@@ -106,7 +105,7 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 		if s.due = due; c.job == nil {
 			return
 		}
-		if free := t.air.freeAt(t.self, c.grade, sending, s.luck); free > now && !t.Plain {
+		if free := t.air.freeAt(t.self, c.grade, sending, s.luck); free > now && (!t.Plain || c.grade >= Urgent) {
 			s.due, s.window = min(due, free), 0
 			return
 		}
