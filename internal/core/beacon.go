@@ -32,6 +32,7 @@ const (
 // beacons tell the neighbours where this device is, what it knows and what it has read.
 type beacons struct {
 	due, early time.Duration // from early on, a beacon rides with any other frame
+	interval   time.Duration
 	place      item.Place
 	reads      []store.Index
 	readCount  int
@@ -60,7 +61,10 @@ func (n *Node) rideAlong() {
 }
 
 func (n *Node) sendBeacon() {
-	b, interval := &n.beacons, n.beaconInterval()
+	b := &n.beacons
+	// A neighbour that misses this beacon expects the next as soon as before, so the pace changes gently.
+	interval := min(n.beaconInterval(), 2*max(b.interval, firstBeaconInterval))
+	b.interval = interval
 	b.early, b.due = n.now+interval*2/3, n.now+interval-n.within(interval/8)
 	add := func(kind wire.Kind, write func(w *wire.Writer)) {
 		b.scratch = b.scratch[:0]

@@ -131,7 +131,7 @@ func (n *Node) assemble() error {
 	_, n.ungrouped = chosen.(policy.Loner)
 	n.cache = cache.New(n.view, chosen)
 	n.news = news.New(news.Config{
-		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned, Count2: n.count,
+		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 	}, n.now)
 	n.transfers = transfer.New(transfer.Config{
 		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n},
@@ -188,12 +188,14 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := min(n.keeper.Step(now, n.wall), n.presence.Rechallenge(now, &n.radio.out))
+	wake := n.keeper.Step(now, n.wall)
 	n.noteNewItems()
 	n.stepBeacon()
 	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))
+	wake = min(wake, n.stepChallenges())
 	if n.radio.out.Open() {
 		n.rideAlong()
+		n.presence.Prove(&n.radio.out)
 		n.transfers.ReportRival(now)
 	}
 	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)

@@ -54,6 +54,7 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 	}
 	r.queued++
 	frame := Frame{r.cipher.Seal(n.now, messages), main.Purpose()}
+	n.presence.Witness(n.now, r.cipher.Sealed())
 	r.airtime[frame.Purpose] += n.airtime(len(frame.Bytes))
 	n.count("frames_sent", 1)
 	n.output.Frames = append(n.output.Frames, frame)
@@ -102,7 +103,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.links.ReadBeacon(now, h.From, r)
 			n.group.ReadBeacon(now, h.From, r)
 		case wire.Proof:
-			for _, held := range n.presence.HearProof(now, h.From, live, r, &n.radio.out) {
+			for _, held := range n.presence.HearProof(now, h, live, r, &n.radio.out) {
 				*r = wire.NewReader(held.Payload)
 				n.news.Hear(held.At, h.From, wire.Notices, r)
 			}
@@ -121,7 +122,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			if n.presence.Proven(h.From) || !n.news.Brings(payload) {
 				n.news.Hear(now, h.From, kind, r)
 			} else {
-				n.presence.Hold(now, h.From, payload, &n.radio.out)
+				n.presence.Hold(now, h.From, payload)
 			}
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())
@@ -129,4 +130,13 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.keeper.Hear(now, h.From, payload)
 		}
 	}
+}
+
+// stepChallenges takes turns with the neighbours, except while reads wait for the first levelling.
+func (n *Node) stepChallenges() time.Duration {
+	rivals := 0
+	if n.news.Level() {
+		rivals = len(n.links.Neighbours())
+	}
+	return n.presence.Challenge(n.now, rivals, &n.radio.out)
 }

@@ -12,6 +12,7 @@ import (
 const (
 	hasPosition = 1 << iota // latitude and longitude in 2 bytes each, velocity east and north in 1 each
 	hasFilter               // salt, size, bits
+	isPartial               // no field: the filter lists only some of the good links
 )
 
 const (
@@ -43,7 +44,9 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, interval time.Du
 	a.beacons++
 	a.debt = max(a.debt-filterBytesPerBeacon, 0)
 	if a.debt < filterBytesPerBeacon && (a.changes != t.good.changes || a.beacons >= repeatFilterEvery) {
-		flags |= hasFilter
+		if flags |= hasFilter; t.good.mask.Count() > maxListed {
+			flags |= isPartial
+		}
 	}
 	w.Byte(flags)
 	w.Byte(byte(min(max((interval+intervalUnit-1)/intervalUnit, 1), math.MaxUint8)))
@@ -63,13 +66,13 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, interval time.Du
 }
 
 func (t *Table) ownFilter() filter {
-	f := filter{salt: uint8(t.rng.Uint32()), size: uint8(min(t.good.mask.Count(), maxFilterBytes))}
+	f := filter{salt: uint8(t.rng.Uint32()), size: uint8(min(max(t.good.mask.Count(), minFilterBytes), maxFilterBytes))}
 	listed := 0
-	for _, id := range t.good.each {
+	for _, l := range t.good.each {
 		if listed++; listed > maxListed {
 			break
 		}
-		f.add(id)
+		f.add(l.ID)
 	}
 	return f
 }
@@ -91,7 +94,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	}
 	var f filter
 	if flags&hasFilter != 0 {
-		f.salt = r.Byte()
+		f.salt, f.partial = r.Byte(), flags&isPartial != 0
 		f.size = uint8(copy(f.bits[:], r.Bytes(maxFilterBytes)))
 	}
 	if interval == 0 {

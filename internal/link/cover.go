@@ -15,9 +15,13 @@ const (
 
 	// A filter has a byte for each neighbour that it lists, for about 3% false positives, up to this size.
 	maxFilterBytes = 48
-	// Neighbours beyond this many are left out, which only makes floods more cautious.
-	maxListed    = 72
-	filterHashes = 3
+	// With few neighbours one false positive stops a flood, and the bytes to make it rare are cheap.
+	minFilterBytes = 8
+	// Neighbours beyond this many are left out, and taken to be covered if they stand near enough:
+	// within this share of the radio's reach, or without a fix, if both are this Near.
+	maxListed                 = 72
+	coveredReach, coveredNear = 0.7, 0.8
+	filterHashes              = 3
 	// A filter that has not been renewed for this many beacon intervals is not believed.
 	filterIntervals = 10
 )
@@ -47,7 +51,7 @@ func (m *Mask) flip(bit int)    { m[bit/64] ^= 1 << (bit % 64) }
 // goodSet is this device's good links.
 type goodSet struct {
 	mask     Mask
-	ids      [maxGood]item.DeviceID
+	links    [maxGood]*Link
 	next     int    // bits are given out in turn, so that one is reused as late as possible
 	changes  uint32 // counts arrivals and departures
 	arrivals uint32
@@ -75,7 +79,7 @@ func (g *goodSet) update(l *Link, par float64) {
 		for g.mask.has(g.next) {
 			g.next = (g.next + 1) % maxGood
 		}
-		c.good, c.bit, g.ids[g.next] = true, uint8(g.next), l.ID
+		c.good, c.bit, g.links[g.next] = true, uint8(g.next), l
 		g.next = (g.next + 1) % maxGood
 		g.arrivals++
 	default:
@@ -85,11 +89,11 @@ func (g *goodSet) update(l *Link, par float64) {
 	g.changes++
 }
 
-// each yields the bit and device of every good link.
-func (g *goodSet) each(yield func(int, item.DeviceID) bool) {
+// each yields every good link and its bit.
+func (g *goodSet) each(yield func(int, *Link) bool) {
 	for word, rest := range g.mask {
 		for ; rest != 0; rest &= rest - 1 {
-			if bit := 64*word + bits.TrailingZeros64(rest); !yield(bit, g.ids[bit]) {
+			if bit := 64*word + bits.TrailingZeros64(rest); !yield(bit, g.links[bit]) {
 				return
 			}
 		}
@@ -115,13 +119,22 @@ func (t *Table) Covered(by item.DeviceID) Mask {
 	c := &l.cover
 	if !c.cached || c.ofArrivals != t.good.arrivals {
 		c.mask, c.cached, c.ofArrivals = Mask{}, true, t.good.arrivals
-		for bit, id := range t.good.each {
-			if id == by || c.filter.has(id) {
+		for bit, other := range t.good.each {
+			if other == l || c.filter.has(other.ID) || c.filter.partial && t.standClose(l, other) {
 				c.mask.flip(bit)
 			}
 		}
 	}
 	return c.mask.And(t.good.mask)
+}
+
+// standClose guesses whether two neighbours have a good link to each other.
+func (t *Table) standClose(a, b *Link) bool {
+	if a.Located && b.Located {
+		apart, limit := a.motion.offset.plus(b.motion.offset, -1), coveredReach*t.curve.reach
+		return apart.dot(apart) < limit*limit
+	}
+	return min(a.Near, b.Near) > coveredNear
 }
 
 // Linked reports whether a, which is this device or a neighbour, counts its link to b as good.
@@ -131,12 +144,17 @@ func (t *Table) Linked(a, b item.DeviceID) bool {
 		return l != nil && l.Good()
 	}
 	l := t.Link(a)
-	return l != nil && l.cover.filter.has(b)
+	if l == nil || !l.cover.filter.partial {
+		return l != nil && l.cover.filter.has(b)
+	}
+	other := t.Link(b)
+	return l.cover.filter.has(b) || other != nil && t.standClose(l, other)
 }
 
 // filter is a Bloom filter of devices. Each has a new salt, so that no false positive lasts.
 type filter struct {
 	salt, size uint8
+	partial    bool // some of its sender's good links are left out
 	bits       [maxFilterBytes]byte
 }
 

@@ -122,8 +122,6 @@ func (n *News) sendSummary() {
 			break
 		}
 	}
-	n.Count2("news_summary_bytes", len(*w))
-	n.Count2("news_summaries", 1)
 	n.Out.Add(wire.Summary, *w)
 }
 

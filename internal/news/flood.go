@@ -2,6 +2,7 @@ package news
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/link"
@@ -18,6 +19,10 @@ const (
 	// unfamiliarFor is how long after learning a name a device assumes that others may not know it.
 	unfamiliarFor = 15 * time.Minute
 
+	// Among more neighbours than crowdSize, beacons are too rare to say who hears whom,
+	// so a notice that has been heard enoughRepeats times counts as spread.
+	crowdSize, enoughRepeats = 64, 3
+
 	// Notices beyond these limits are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
 	maxUnfamiliar    = 4096
@@ -28,6 +33,8 @@ type queued struct {
 	uncovered link.Mask // good neighbours that no sender of it has reached
 	asked     bool      // send it whoever is covered, unless somebody else does
 	describe  bool
+	repeats   uint8 // heard from others
+	due       time.Duration
 }
 
 // flood queues notices. A device repeats one only for a good neighbour that no earlier sender reached.
@@ -49,7 +56,7 @@ func newFlood() flood {
 func (f *flood) add(i store.Index, due time.Duration, uncovered link.Mask, asked bool) *queued {
 	q := f.waiting[i]
 	if q == nil {
-		if q = new(queued); len(f.queue) >= maxQueuedNotices {
+		if q = (&queued{due: due}); len(f.queue) >= maxQueuedNotices {
 			return q
 		}
 		f.waiting[i], f.queue = q, append(f.queue, i)
@@ -57,14 +64,17 @@ func (f *flood) add(i store.Index, due time.Duration, uncovered link.Mask, asked
 	q.uncovered[0] |= uncovered[0]
 	q.uncovered[1] |= uncovered[1]
 	q.asked = q.asked || asked
-	f.due = min(f.due, due)
+	q.due, f.due = min(q.due, due), min(f.due, due)
 	return q
 }
 
 // heard notes that another device has sent the same notice.
-func (f *flood) heard(i store.Index, covered link.Mask) {
+func (f *flood) heard(i store.Index, covered link.Mask, crowded bool) {
 	if q := f.waiting[i]; q != nil {
 		q.uncovered = q.uncovered.Without(covered)
+		if q.repeats++; crowded && q.repeats >= enoughRepeats {
+			q.uncovered = link.Mask{}
+		}
 		q.asked = q.asked && q.describe
 	}
 }
@@ -86,32 +96,51 @@ func (n *News) floodDelay(uncovered link.Mask) time.Duration {
 	if len(n.Links.Neighbours()) < 8 {
 		longest /= 4 // there is hardly anybody to wait for
 	}
-	return n.within(minFloodDelay, longest)
+	return n.turn(minFloodDelay, longest)
+}
+
+func (q *queued) needed(good link.Mask) bool { return q.asked || !q.uncovered.And(good).Empty() }
+
+// nextNeeded returns when the first notice is due that is still needed. Otherwise each
+// would leave with the earliest of all, before any neighbour could make it needless.
+func (f *flood) nextNeeded(now time.Duration, good link.Mask) time.Duration {
+	due := wire.Never
+	f.queue = slices.DeleteFunc(f.queue, func(i store.Index) bool {
+		if due <= now {
+			return false
+		}
+		q := f.waiting[i]
+		if !q.needed(good) {
+			delete(f.waiting, i)
+			return true
+		}
+		due = min(due, q.due)
+		return false
+	})
+	return due
 }
 
 // sendNotices sends the queue when it is due, or when a frame is leaving anyway.
 func (n *News) sendNotices(now time.Duration, frames int) {
 	f := &n.flood
+	good := n.Links.Good()
+	if now >= f.due {
+		f.due = f.nextNeeded(now, good)
+	}
 	if len(f.queue) == 0 || frames <= 0 || now < f.due && !n.Out.Open() {
 		return
 	}
-	good := n.Links.Good()
 	for room := frames*wire.MaxMessageBytes - 64; len(f.queue) > 0 && room > 0; f.queue = f.queue[1:] {
 		i := f.queue[0]
 		q := f.waiting[i]
 		delete(f.waiting, i)
-		if !q.asked && q.uncovered.And(good).Empty() {
+		if !q.needed(good) {
 			continue
 		}
 		_, unfamiliar := f.unfamiliar[i]
 		before := len(f.batch.Writer)
 		n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
 		room -= len(f.batch.Writer) - before
-		if q.asked {
-			n.Count2("news_asked_bytes", len(f.batch.Writer)-before)
-		} else {
-			n.Count2("news_flood_bytes", len(f.batch.Writer)-before)
-		}
 		f.batch.End(n.Out)
 	}
 	f.batch.Flush(n.Out)

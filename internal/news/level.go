@@ -92,7 +92,7 @@ func (n *News) stepStart(now time.Duration) {
 	if now < s.helloDue {
 		return
 	}
-	if s.helloDue = now + helloInterval; s.matched > s.target && s.firstEcho != wire.Never {
+	if s.helloDue = now + n.turn(helloInterval, helloInterval); s.matched > s.target && s.firstEcho != wire.Never {
 		return
 	}
 	if n.Unvouched(now) {
@@ -117,7 +117,7 @@ func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		s.echoes = append(s.echoes, token)
 	}
 	crowd := time.Duration(min(len(n.Links.Neighbours()), 25))
-	n.compare.levelDue = min(n.compare.levelDue, now+n.within(0, (crowd+5)*10*time.Millisecond))
+	n.compare.levelDue = min(n.compare.levelDue, now+n.turn(0, (crowd+5)*10*time.Millisecond))
 }
 
 // SendLevel says what state the catalog is in, and echoes the greetings heard.
@@ -222,7 +222,7 @@ func (n *News) repeatSince(now time.Duration, to item.DeviceID, theirs state) {
 	if now < n.changes[number%rememberedChanges].at+maxFloodDelay || n.Links.Quality(now, to) < solidLink {
 		return
 	}
-	due := now + n.within(minFloodDelay, maxFloodDelay*2/3)
+	due := now + n.turn(minFloodDelay, maxFloodDelay*2/3)
 	for ; number < n.count; number++ {
 		n.flood.add(n.changes[number%rememberedChanges].index, due, link.Mask{}, true)
 	}

@@ -24,7 +24,6 @@ type Config struct {
 	Links    *link.Table
 	Rand     *rand.Rand
 	Out      *wire.Outbox
-	Count2   func(string, int)
 	// Learned is called after the catalog's version of an item has risen.
 	Learned func(now time.Duration, i store.Index)
 }
@@ -133,6 +132,12 @@ func (n *News) Step(now time.Duration, frames int) time.Duration {
 
 func (n *News) within(low, high time.Duration) time.Duration {
 	return low + time.Duration(n.Rand.Int64N(int64(high-low)+1))
+}
+
+// turn draws a delay for what any neighbour could send instead. In a crowd the
+// range stretches, so that the first to send is heard before the next begins.
+func (n *News) turn(low, high time.Duration) time.Duration {
+	return n.within(low, high*time.Duration(max(len(n.Links.Neighbours()), crowdSize))/crowdSize)
 }
 
 func (n *News) writer() *wire.Writer {

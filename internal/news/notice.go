@@ -128,7 +128,7 @@ func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 		switch {
 		case v.version == mine:
-			n.flood.heard(i, covered)
+			n.flood.heard(i, covered, len(n.Links.Neighbours()) > crowdSize)
 		case v.version < mine:
 			n.flood.add(i, due, link.Mask{}, true)
 		case mine == 0 && v.form == bare:

@@ -33,7 +33,7 @@ func (n *News) pursue(now time.Duration, from item.DeviceID, theirs state) {
 		}
 		return
 	}
-	s := suspect{from, theirs, n.count, now + n.within(maxFloodDelay*2/3, maxFloodDelay*2)}
+	s := suspect{from, theirs, n.count, now + n.turn(maxFloodDelay*2/3, maxFloodDelay*2)}
 	if !n.start.level {
 		s.due = now + n.within(0, 100*time.Millisecond)
 	}

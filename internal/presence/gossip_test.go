@@ -68,13 +68,13 @@ func FuzzHear(f *testing.F) {
 	tell(newTable("cleo", 1), b, time.Minute, true)
 	f.Add([]byte(beacon(b, 2*time.Minute)))
 	f.Add([]byte(beacon(newTable("cleo", 1), 0))) // a name that is not the sender's
-	f.Add(hold(b, 0, "news"))
+	f.Add(sent(b.Prove))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		const now = time.Hour
 		a := newTable("ada", 1)
 		r := wire.NewReader(payload)
 		a.ReadBeacon(now, ben, &r, true, true)
-		hearProofs(a, now, ben, payload)
+		peer{Table: a}.hear(now, frame{wire.Header{From: ben}, payload})
 		sent(func(out *wire.Outbox) { a.HearOwnName(now, payload, out) })
 		if name := a.Name(ben); name != "" && item.IDOf(name) != ben || a.Proven(ben) || a.HasTwin(now) {
 			t.Errorf("ben is called %q, proven %v; twin %v", name, a.Proven(ben), a.HasTwin(now))

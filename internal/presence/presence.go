@@ -38,14 +38,15 @@ type Table struct {
 	list    []*device
 	beacons int
 	twin    twin
-	held    []Held
+	proofs  proofs
 }
 
 // New returns an empty table for the named device and its disk.
 func New(name string, disk uint32, random *rand.Rand) *Table {
 	return &Table{
 		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{},
-		twin: twin{challengedAt: wire.LongAgo, answeredAt: wire.LongAgo, provedAt: wire.LongAgo},
+		proofs: proofs{challengeAt: wire.Never},
+		twin:   twin{challengedAt: wire.LongAgo, answeredAt: wire.LongAgo, provedAt: wire.LongAgo},
 	}
 }
 

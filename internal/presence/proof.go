@@ -8,19 +8,38 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// Frames played back at their own pace keep step with each other, but they cannot
+// name a frame that is newer than they are. So devices name the latest frame that
+// they have heard. Naming one that is known to be fresh proves a sender live, and
+// makes its frames such witnesses in turn. One frame thus proves its sender to a
+// whole crowd, where a challenge from each would cost the square of its size.
 const (
-	// rechallengeAfter is how long a proof may take before it is asked for again.
-	rechallengeAfter = 200 * time.Millisecond
+	// holdFor is how long a message waits for its sender's proof.
+	holdFor = 3 * time.Second
+	// Each neighbour spreads the challenges by this much, so that one answer can serve all.
+	spreadPerNeighbour = 25 * time.Millisecond
+	// rechallengeAfter is how long an answer may take before it is asked for again.
+	rechallengeAfter = 250 * time.Millisecond
 	// maxHeld bounds the messages that wait for proofs. The comparison of catalogs makes up for any others.
-	maxHeld = 32
+	maxHeld      = 32
+	maxWitnesses = 128
 )
 
-// proof tells a sender from a recording of it. Frames played back at their
-// own pace keep step with each other, but they cannot answer a challenge.
+// proof is whether a stream is known not to be a recording.
 type proof struct {
-	proven                 bool
-	token                  uint64
-	challengedAt, repeatAt time.Duration
+	proven bool
+	serial uint32 // ties held messages to the stream, or is 0
+}
+
+// proofs is a device's part in proving itself and others.
+type proofs struct {
+	witnesses   [maxWitnesses]uint32 // a ring of the marks of fresh frames
+	heardAt     [maxWitnesses]time.Duration
+	count       uint
+	latest      uint32 // the mark that this device names
+	serials     uint32
+	held        []Held
+	challengeAt time.Duration
 }
 
 // Held is a message that has waited for its sender's proof.
@@ -28,69 +47,90 @@ type Held struct {
 	At      time.Duration
 	Payload []byte
 	from    item.DeviceID
-	token   uint64
+	serial  uint32
+}
+
+// markOf stands for a frame. It is never 0.
+func markOf(h wire.Header) uint32 {
+	return uint32((h.Counter^uint64(h.From)<<32)*0x9e3779b97f4a7c15>>32) | 1
+}
+
+// Witness notes a frame that is known to be fresh, such as one that this device has just sealed.
+func (t *Table) Witness(now time.Duration, h wire.Header) {
+	p := &t.proofs
+	p.witnesses[p.count%maxWitnesses], p.heardAt[p.count%maxWitnesses] = markOf(h), now
+	p.count++
 }
 
 // Proven reports whether a device's live frames are known not to be a recording.
 func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven }
 
-// Hold keeps a copy of a message whose ages would be wrong if it were a recording, and challenges its sender.
-func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte, out *wire.Outbox) {
-	p := &t.device(from).live.proof
-	if p.token == 0 || now > p.challengedAt+maxLag {
-		p.token, p.challengedAt, p.repeatAt = max(t.rand.Uint64(), 1), now, now
+// Prove names the latest frame heard. It rides in a frame that is leaving anyway.
+func (t *Table) Prove(out *wire.Outbox) { sendProof(out, t.proofs.latest, 0) }
+
+// Hold keeps a copy of a message whose ages would be wrong if it were a recording, until its sender is proven.
+func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte) {
+	p, stream := &t.proofs, &t.device(from).live
+	if stream.serial == 0 {
+		p.serials++
+		stream.serial = p.serials
 	}
-	if len(t.held) < maxHeld {
-		t.held = append(t.held, Held{now, slices.Clone(payload), from, p.token})
+	if len(p.held) == maxHeld {
+		p.held = slices.Delete(p.held, 0, 1)
 	}
-	t.Rechallenge(now, out)
+	p.held = append(p.held, Held{now, slices.Clone(payload), from, stream.serial})
 }
 
-// Rechallenge sends the challenges that are due, and returns when more will be.
-func (t *Table) Rechallenge(now time.Duration, out *wire.Outbox) time.Duration {
-	due := wire.Never
-	t.held = slices.DeleteFunc(t.held, func(h Held) bool {
-		p := &t.device(h.from).live.proof
-		if p.token != h.token || now > p.challengedAt+maxLag {
-			return true
-		}
-		if now >= p.repeatAt {
-			p.repeatAt = now + rechallengeAfter
-			sendProof(out, challenge, h.from, p.token)
-		}
-		due = min(due, p.repeatAt)
-		return false
-	})
-	return due
+// Challenge asks the sender of the latest held message for its proof, if that
+// has not come by itself. It returns when to call it again.
+func (t *Table) Challenge(now time.Duration, neighbours int, out *wire.Outbox) time.Duration {
+	p := &t.proofs
+	if p.held = slices.DeleteFunc(p.held, func(h Held) bool { return now > h.At+holdFor }); len(p.held) == 0 {
+		p.challengeAt = wire.Never
+		return wire.Never
+	}
+	turn := func() time.Duration { return now + time.Duration(t.rand.IntN(neighbours+1))*spreadPerNeighbour }
+	if p.challengeAt == wire.Never {
+		p.challengeAt = turn()
+	}
+	if now >= p.challengeAt {
+		sendProof(out, p.latest, p.held[len(p.held)-1].from)
+		p.challengeAt = turn() + rechallengeAfter
+	}
+	return p.challengeAt
 }
 
-// HearProof answers a challenge, or takes a response and returns the messages that waited for it.
-func (t *Table) HearProof(now time.Duration, from item.DeviceID, live bool, r *wire.Reader, out *wire.Outbox) (freed []Held) {
-	step, to, token := r.Byte(), item.DeviceID(r.Fixed(4)), r.Fixed(8)
-	if !r.OK() || to != t.self || token == 0 {
+// HearProof takes a sender's proof and answers its challenge. It returns the messages that waited for that proof.
+func (t *Table) HearProof(now time.Duration, h wire.Header, live bool, r *wire.Reader, out *wire.Outbox) (freed []Held) {
+	p, named := &t.proofs, uint32(r.Fixed(4))
+	if p.latest = markOf(h); r.More() && item.DeviceID(r.Fixed(4)) == t.self {
+		sendProof(out, p.latest, 0)
+	}
+	if !live || !r.OK() {
 		return nil
 	}
-	if step == challenge {
-		sendProof(out, response, from, token)
-		return nil
-	}
-	p := &t.device(from).live.proof
-	if !live || token != p.token || now > p.challengedAt+maxLag {
-		return nil
-	}
-	p.proven = true
-	t.held = slices.DeleteFunc(t.held, func(h Held) bool {
-		if h.token == token {
-			freed = append(freed, h)
+	stream := &t.device(h.From).live
+	if !stream.proven {
+		at := slices.Index(p.witnesses[:], named)
+		if named == 0 || at < 0 || now > p.heardAt[at]+maxLag {
+			return nil
 		}
-		return h.token == token
-	})
+		stream.proven = true
+		p.held = slices.DeleteFunc(p.held, func(held Held) bool {
+			if held.serial == stream.serial {
+				freed = append(freed, held)
+			}
+			return held.serial == stream.serial
+		})
+	}
+	t.Witness(now, h)
 	return freed
 }
 
-func sendProof(out *wire.Outbox, step byte, to item.DeviceID, token uint64) {
-	w := wire.Writer{step}
-	w.Fixed(uint64(to), 4)
-	w.Fixed(token, 8)
+func sendProof(out *wire.Outbox, named uint32, challenged item.DeviceID) {
+	w := make(wire.Writer, 0, 8)
+	if w.Fixed(uint64(named), 4); challenged != 0 {
+		w.Fixed(uint64(challenged), 4)
+	}
 	out.Add(wire.Proof, w)
 }

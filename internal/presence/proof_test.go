@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
@@ -17,59 +16,108 @@ func sent(send func(*wire.Outbox)) (packed []byte) {
 	return packed
 }
 
-func hold(t *Table, now time.Duration, payload string) (challenge []byte) {
-	return sent(func(out *wire.Outbox) { t.Hold(now, ben, []byte(payload), out) })
+// peer is a table with the frames that its device sends.
+type peer struct {
+	*Table
+	*sender
 }
 
-func hearProofs(t *Table, now time.Duration, from item.DeviceID, packed []byte) (answer []byte, freed []Held) {
+type frame struct {
+	wire.Header
+	packed []byte
+}
+
+func newPeer(name string) peer {
+	table := newTable(name, 1)
+	return peer{table, start(table.self, 1)}
+}
+
+func (p peer) send(now time.Duration, packed []byte) frame {
+	f := frame{p.frame(now), packed}
+	p.Witness(now, f.Header)
+	return f
+}
+
+func (p peer) prove(now time.Duration) frame { return p.send(now, sent(p.Prove)) }
+
+func (p peer) challenge(now time.Duration) frame {
+	return p.send(now, sent(func(out *wire.Outbox) { p.Challenge(now, 0, out) }))
+}
+
+func (p peer) hear(now time.Duration, f frame) (answer []byte, freed []Held) {
 	answer = sent(func(out *wire.Outbox) {
-		for _, payload := range wire.Messages(packed) {
+		for _, payload := range wire.Messages(f.packed) {
 			r := wire.NewReader(payload)
-			freed = append(freed, t.HearProof(now, from, true, &r, out)...)
+			freed = append(freed, p.HearProof(now, f.Header, true, &r, out)...)
 		}
 	})
 	return answer, freed
 }
 
 func TestHeldMessagesAreFreedByTheirSendersAnswer(t *testing.T) {
-	a, b := newTable("ada", 1), newTable("ben", 1)
-	challenge := hold(a, time.Second, "news")
-	if answer, _ := hearProofs(newTable("cleo", 1), time.Second, ada, challenge); len(answer) > 0 {
+	a, b, c := newPeer("ada"), newPeer("ben"), newPeer("cleo")
+	a.Hold(time.Second, ben, []byte("news"))
+	a.challenge(time.Second) // is lost
+	const now = 2 * time.Second
+	challenge := a.challenge(now)
+	if answer, _ := c.hear(now, challenge); len(answer) > 0 {
 		t.Error("a bystander answered")
 	}
-	response, _ := hearProofs(b, time.Second, ada, challenge)
-	if _, freed := hearProofs(a, time.Second, cleo, response); len(freed) > 0 || a.Proven(ben) || a.Proven(cleo) {
-		t.Error("another device's answer counted")
+	if _, freed := a.hear(now, c.prove(now)); len(freed) > 0 || a.Proven(ben) {
+		t.Error("another device's proof counted")
 	}
-	_, freed := hearProofs(a, 1100*time.Millisecond, ben, response)
+	answer, _ := b.hear(now, challenge)
+	_, freed := a.hear(now, b.send(now, answer))
 	if !a.Proven(ben) || len(freed) != 1 || string(freed[0].Payload) != "news" || freed[0].At != time.Second {
 		t.Errorf("proven is %v, and %+v was freed", a.Proven(ben), freed)
 	}
-	if meet(a, time.Minute, start(ben, 2)); a.Proven(ben) {
+	if len(a.challenge(now+time.Second).packed) > 0 {
+		t.Error("it goes on challenging")
+	}
+	if meet(a.Table, time.Minute, start(ben, 2)); a.Proven(ben) {
 		t.Error("the proof outlasted its session")
 	}
 }
 
-func TestARecordingCannotProveItself(t *testing.T) {
-	a := newTable("ada", 1)
-	recorded, _ := hearProofs(newTable("ben", 1), 0, ada, hold(a, 0, "news"))
-	if _, freed := hearProofs(a, time.Minute, ben, recorded); len(freed) > 0 || a.Proven(ben) {
-		t.Error("a late answer counted")
+func TestNamingAProvenDevicesFrameIsProofToo(t *testing.T) {
+	for _, cleoIsProven := range []bool{true, false} {
+		a, b, c := newPeer("ada"), newPeer("ben"), newPeer("cleo")
+		if cleoIsProven {
+			c.hear(0, a.prove(0))
+			a.hear(0, c.prove(0))
+		}
+		heardByBoth := c.prove(time.Minute)
+		a.hear(time.Minute, heardByBoth)
+		b.hear(time.Minute, heardByBoth)
+		if a.hear(time.Minute, b.prove(time.Minute)); a.Proven(ben) != cleoIsProven {
+			t.Errorf("cleo proven: %v, but ben proven: %v", cleoIsProven, a.Proven(ben))
+		}
 	}
-	hold(a, time.Hour, "old news")
-	if _, freed := hearProofs(a, time.Hour, ben, recorded); len(freed) > 0 || a.Proven(ben) {
-		t.Error("the answer to an earlier challenge counted")
+}
+
+func TestARecordingCannotProveItself(t *testing.T) {
+	a, b, c := newPeer("ada"), newPeer("ben"), newPeer("cleo")
+	b.hear(0, a.prove(0))
+	first := b.prove(0)
+	c.hear(0, first)
+	recording := []frame{first, c.prove(0), newPeer("ben").prove(0)}
+
+	a.Hold(time.Minute, ben, []byte("old news"))
+	a.challenge(time.Minute)
+	for _, f := range recording {
+		if _, freed := a.hear(time.Minute, f); len(freed) > 0 || a.Proven(f.From) {
+			t.Errorf("the recorded frame %+v counted", f)
+		}
 	}
 }
 
 func TestHeldMessagesAreBounded(t *testing.T) {
-	a := newTable("ada", 1)
-	challenge := hold(a, 0, "news")
+	a, b := newPeer("ada"), newPeer("ben")
 	for range 10 * maxHeld {
-		hold(a, 0, "more")
+		a.Hold(0, ben, []byte("news"))
 	}
-	response, _ := hearProofs(newTable("ben", 1), 0, ada, challenge)
-	if _, freed := hearProofs(a, 0, ben, response); len(freed) != maxHeld {
+	answer, _ := b.hear(0, a.challenge(0))
+	if _, freed := a.hear(0, b.send(0, answer)); len(freed) != maxHeld {
 		t.Errorf("%d messages were held", len(freed))
 	}
 }
@@ -101,20 +149,20 @@ func TestATwinIsToldFromARecordingOfIt(t *testing.T) {
 func TestAChallengeIsRepeatedUntilItsNewsIsTooOld(t *testing.T) {
 	a, frames := newTable("ada", 1), 0
 	out := wire.Outbox{Emit: func([]byte, wire.Kind) { frames++ }}
-	a.Hold(0, ben, []byte("news"), &out)
+	a.Hold(0, ben, []byte("news"))
 	for now := time.Duration(0); now != wire.Never; out.Flush() {
-		now = a.Rechallenge(now, &out)
+		now = a.Challenge(now, 0, &out)
 	}
-	if want := int(maxLag/rechallengeAfter) + 1; frames != want {
+	if want := int(holdFor/rechallengeAfter) + 1; frames != want {
 		t.Errorf("%d challenges were sent, want %d", frames, want)
 	}
 }
 
 func TestARecordingOfAnEarlierSessionDoesNotDrownAProvenOne(t *testing.T) {
-	a, live, recording := newTable("ada", 1), start(ben, 2), start(ben, 1)
-	meet(a, time.Second, live)
-	response, _ := hearProofs(newTable("ben", 2), time.Second, ada, hold(a, time.Second, "news"))
-	hearProofs(a, time.Second, ben, response)
+	a, live, recording := newPeer("ada"), newPeer("ben"), start(ben, 7)
+	meet(a.Table, time.Second, live.sender)
+	live.hear(time.Second, a.prove(time.Second))
+	a.hear(time.Second, live.prove(time.Second))
 	believed := 0
 	for now := 2 * time.Second; now < quietFor; now += time.Second {
 		for range 3 {

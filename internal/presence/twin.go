@@ -12,7 +12,7 @@ const (
 	twinFor = 30 * time.Second
 )
 
-// The two messages that show a device to be live.
+// The two messages that show a twin to be live.
 const (
 	challenge = iota
 	response

@@ -47,7 +47,10 @@ func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
 }
 
 // Session is the session of the frames that c seals.
-func (c *Cipher) Session() uint32 { return Header{Counter: c.counter}.Session() }
+func (c *Cipher) Session() uint32 { return c.Sealed().Session() }
+
+// Sealed returns the sender and counter of the latest frame that c has sealed.
+func (c *Cipher) Sealed() Header { return Header{From: c.self, Counter: c.counter} }
 
 // Seal makes a frame of messages that an Outbox packed.
 func (c *Cipher) Seal(now time.Duration, messages []byte) []byte {

@@ -3,13 +3,17 @@ package stories
 import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/wire"
 )
 
 var speakerID = item.IDOf("speaker")
 
 // speaker has the incident's radio key, and tells every device whatever a story wants.
-type speaker struct{ out wire.Outbox }
+type speaker struct {
+	out      wire.Outbox
+	presence *presence.Table
+}
 
 func (s story) newSpeaker() *speaker {
 	cipher := wire.NewCipher(s.Identities[owner].RadioKey, speakerID, 1)
@@ -18,7 +22,7 @@ func (s story) newSpeaker() *speaker {
 		for device := range s.Devices() {
 			s.Overhear(device, frame)
 		}
-	}}}
+	}}, presence.New("speaker", 1, nil)}
 	s.OnSend = func(_ int, frame core.Frame) { v.answerChallenges(s.open(frame.Bytes)) }
 	v.say(0, nil) // a device's first frame proves nothing
 	s.Step()
@@ -32,13 +36,10 @@ func (v *speaker) say(kind wire.Kind, payload []byte) {
 
 // answerChallenges proves that the speaker is no recording, or its news would be ignored.
 func (v *speaker) answerChallenges(h wire.Header, messages []byte) {
-	const challenge, response = 0, 1
 	for kind, payload := range wire.Messages(messages) {
-		if r := wire.NewReader(payload); kind == wire.Proof && r.Byte() == challenge && item.DeviceID(r.Fixed(4)) == speakerID {
-			w := wire.Writer{response}
-			w.Fixed(uint64(h.From), 4)
-			w.Raw(r.Rest())
-			v.say(wire.Proof, w)
+		if r := wire.NewReader(payload); kind == wire.Proof {
+			v.presence.HearProof(0, h, false, &r, &v.out)
+			v.out.Flush()
 		}
 	}
 }
