@@ -13,6 +13,9 @@ const (
 	// Messages are repeated about this often, since a busy channel loses many.
 	urgentRetry = 160 * time.Millisecond
 	calmRetry   = 500 * time.Millisecond
+	// A placement that drags on repeats itself less often, or the repeats of many would be all that the air carries.
+	retriesPerAge = 4
+	slowestRetry  = 1400 * time.Millisecond // within askLapse
 	// A peer is given up after this many repeats without a reply.
 	askRetries   = 3
 	offerRetries = 8
@@ -34,6 +37,7 @@ type placement struct {
 	token     uint64
 	key       item.Key
 	size      int
+	began     time.Duration
 	sealed    *item.Sealed  // nil while a write is unsigned
 	index     store.Index   // set with sealed
 	savedAt   time.Duration // likewise
@@ -66,7 +70,7 @@ type shun struct {
 }
 
 func (k *Keeper) newPlacement(now time.Duration, key item.Key, size int) *placement {
-	return &placement{token: k.newToken(), key: key, size: size, sendAt: now}
+	return &placement{token: k.newToken(), key: key, size: size, began: now, sendAt: now}
 }
 
 func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
@@ -116,7 +120,7 @@ func (k *Keeper) advance(now time.Duration, p *placement) bool {
 		retry = urgentRetry
 	}
 	p.retries--
-	p.sendAt = now + k.jittered(retry)
+	p.sendAt = now + k.jittered(min(max(retry, (now-p.began)/retriesPerAge), slowestRetry))
 	k.wakeBy(p.sendAt)
 	return true
 }
@@ -244,6 +248,7 @@ func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, t
 	} else {
 		p.collectBy = now + 10*time.Second + 20*k.airtime(p.size)
 	}
+	p.collectBy += min(now-p.began, time.Minute) // another peer would only start again on the same busy air
 }
 
 func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {

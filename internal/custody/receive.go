@@ -10,6 +10,8 @@ import (
 
 const (
 	maxReservations = 128
+	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
+	volunteers = 8
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 5 * time.Second
@@ -50,6 +52,9 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 	}
 	v := k.reservationOf(from, token)
 	if v == nil {
+		if ofAnyone && k.rand.IntN(len(k.host.Peers())+1) >= volunteers {
+			return
+		}
 		if why := k.refusalOf(now, key, version, size); why != 0 {
 			if !ofAnyone {
 				k.refuse(from, token, why)

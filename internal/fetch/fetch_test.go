@@ -22,24 +22,17 @@ func onDemand(t *testing.T, sc *scenario.Scenario) simtest.Script {
 	return s
 }
 
-// patiently reads with so long a wait that lost frames do not decide the outcome.
-func patiently(s simtest.Script, device, item int) *sim.Call {
-	read := s.Read(device, device, item)
-	read.ReadRequest.Wait = 30 * time.Second
-	return read
-}
-
 func TestAHolderIsFoundSeveralHopsAway(t *testing.T) {
 	for hops := 1; hops <= 6; hops++ {
 		s, reader := onDemand(t, simtest.Row(2+hops, simtest.Hop, 10_000)), backup+hops
-		s.Expect(patiently(s, reader, 0), record.OK)
+		s.Expect(s.ReadPatiently(reader, 0), record.OK)
 		s.End()
 	}
 }
 
 func TestTheNearestHolderSends(t *testing.T) {
 	s := onDemand(t, simtest.Row(6, simtest.Hop, 50_000))
-	s.Expect(patiently(s, 4, 0), record.OK)
+	s.Expect(s.ReadPatiently(4, 0), record.OK)
 	s.RunFor(10 * time.Second)
 	s.OnSend = func(from int, frame core.Frame) {
 		if frame.Purpose == "data" && from < 3 {
@@ -55,7 +48,7 @@ func TestAnotherWayIsFoundWhenARelayLeaves(t *testing.T) {
 	sc := simtest.Row(4, simtest.Hop, 200_000)
 	sc.Movement = append(sc.Movement, mobility.Still(simtest.Away)...)
 	s := onDemand(t, sc)
-	read, pieces := patiently(s, reader, 0), 0
+	read, pieces := s.ReadPatiently(reader, 0), 0
 	s.OnSend = func(from int, frame core.Frame) {
 		if from == relay && frame.Purpose == "data" {
 			pieces++

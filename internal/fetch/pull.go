@@ -20,6 +20,8 @@ const (
 	deadlineUnit = 100 * time.Millisecond
 	// collectRetry is how long a write's second device waits for pieces before it asks again.
 	collectRetry = 250 * time.Millisecond
+	// It waits longer each time, up to this.
+	slowestCollectRetry = 3 * time.Second
 	// backupReads is the worth of a new backup: above nearly all fetching, below writes.
 	backupReads    = 500
 	maxCollections = 64
@@ -115,6 +117,7 @@ type collection struct {
 	from   item.DeviceID
 	urgent bool
 	due    time.Duration
+	began  time.Duration
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
@@ -122,7 +125,7 @@ func (f *Fetcher) Collect(now time.Duration, ref transfer.Ref, from item.DeviceI
 	if c := f.collection(ref); c != nil {
 		c.from, c.urgent = from, urgent
 	} else if f.Abandon(ref.Key); len(f.collections) < maxCollections {
-		f.collections = append(f.collections, &collection{ref, from, urgent, now})
+		f.collections = append(f.collections, &collection{ref, from, urgent, now, now})
 	}
 }
 
@@ -158,7 +161,7 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 				p.Base = f.base(i, c.Version)
 			}
 			f.sendPull(now, p)
-			c.due = now + retry
+			c.due = now + min(max(retry, (now-c.began)/2), slowestCollectRetry)
 		}
 		due = min(due, c.due)
 	}

@@ -92,7 +92,7 @@ func TestLostPiecesAreMadeUpForWithoutStartingAgain(t *testing.T) {
 
 func TestSmallEditsTravelAsDeltas(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(4, simtest.Hop, mapBytes))
-	s.Get(3, 0)
+	s.Expect(s.ReadPatiently(3, 0), record.OK)
 	s.RunFor(5 * time.Second)
 	sent := meter(s)
 	s.Save(owner, 0)

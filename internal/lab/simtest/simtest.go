@@ -87,6 +87,13 @@ func (s Script) Get(device, item int) *sim.Call {
 	return s.Expect(s.Read(device, device, item), record.OK)
 }
 
+// ReadPatiently starts a read with so long a wait that a few lost frames do not decide it.
+func (s Script) ReadPatiently(device, item int) *sim.Call {
+	read := s.Read(device, device, item)
+	read.ReadRequest.Wait = 30 * time.Second
+	return read
+}
+
 // Holders returns the devices, running or not, on whose disks a version really lies.
 func (s Script) Holders(item int, version uint64) (devices []int) {
 	for device := range s.Devices() {
