@@ -4,11 +4,10 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 )
 
 // dafnFloor is the count of reads below which an item is taken to be unread.
-var dafnFloor = tune.S("r.dafnFloor", 1.5)
+const dafnFloor = 2
 
 // dafn is Hara's dynamic access frequency and neighbourhood: each device starts
 // from saf's choice, and of two neighbours that chose the same item, one gives it up.

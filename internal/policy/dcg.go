@@ -6,27 +6,39 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
-// dcgFloor is the count of reads per member below which an item is taken to be unread.
-var dcgFloor = tune.S("r.dcgFloor", 0.5)
+const (
+	// dcgFloor is the count of reads per member below which an item is taken to be unread.
+	dcgFloor = 1
+	// ownShare weighs a device's own reads, which are few, beside its group's.
+	ownShare = 0.3
+)
 
 // dcg is Hara's dynamic connectivity-based grouping: devices that no single loss
 // would part form a group, which holds one copy of each item before a second of any.
 type dcg struct {
 	relocation
-	counts func(*link.Link) bool // whether a link may join a group
+	reads column[float32] // per member, at the latest plan
 }
 
 func newDCG(v *View) Policy { return newDCGOver(v, anyLink) }
 
+// newDCGOver forms groups over the links that count.
 func newDCGOver(v *View, counts func(*link.Link) bool) *dcg {
-	d := &dcg{counts: counts}
+	d := &dcg{}
 	d.relocation = newRelocation(v, func() []weighted {
-		return d.place(d.hosts(biconnected(d.neighbours(d.counts), d.linked)))
+		return d.place(d.hosts(biconnected(d.neighbours(counts), d.linked)))
 	})
 	return d
+}
+
+// Gain goes by the group's frequency where the group overhears what is fetched.
+func (d *dcg) Gain(i store.Index, near bool) float32 {
+	if d.Plain {
+		return d.relocation.Gain(i, near)
+	}
+	return d.worth(d.reads.get(i) + max(d.planned.get(i), ownShare*d.counts.get(i)))
 }
 
 // biconnected returns the neighbours in a device's largest biconnected component.
@@ -54,7 +66,8 @@ func biconnected(neighbours []item.DeviceID, linked func(a, b item.DeviceID) boo
 // place goes through the items by falling group frequency, pass after pass, and
 // puts each on the member that reads it most, lacks it and has room.
 func (d *dcg) place(group []host) (mine []weighted) {
-	items, reads := d.byGroupFrequency(group)
+	var items []weighted
+	items, d.reads = d.byGroupFrequency(group)
 	claims := d.claims(group, items)
 	room := slices.Repeat([]float32{float32(d.BudgetBytes)}, len(group))
 	for pass := range group {
@@ -74,7 +87,7 @@ func (d *dcg) place(group []host) (mine []weighted) {
 				continue
 			}
 			if claim[best], room[best] = placed, room[best]-bytes; group[best].id == d.Self {
-				mine = append(mine, weighted{w.index, reads[w.index]})
+				mine = append(mine, weighted{w.index, d.reads[w.index]})
 			}
 		}
 	}

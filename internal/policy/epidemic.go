@@ -2,11 +2,10 @@ package policy
 
 import (
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
 // epidemicReads is the claim on the air of any item that is not here. It is below that of a waiting read.
-var epidemicReads = tune.S("r.epidemicReads", 0.01)
+const epidemicReads = 0.0001
 
 // epidemic copies every item that it can reach, smallest first, and evicts the copy that arrived first.
 type epidemic struct{ arrivals }

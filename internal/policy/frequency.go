@@ -6,17 +6,18 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
-var (
-	// ownMemory is the time over which the weight of a read falls to 1/e.
-	ownMemory = tune.Ms("r.ownMemory", 900e3)
+// The rivals' settings are the best of those in journal/rivals.md.
+const (
+	// readMemory is the time over which the weight of a read falls to 1/e.
+	readMemory = 5 * time.Minute
 	// unreadShare is the part of one read that an unread item counts for, so that overheard copies fill spare room.
-	unreadShare = tune.S("r.unread", 0.05)
-	// A fetch is credited with so many seconds of the reads that it would save.
-	sharedHorizon = tune.S("r.horizon", 1000)
-	plainHorizon  = tune.S("r.horizon", 100)
+	unreadShare = 0.05
+	// A fetch is credited with so many seconds of the device's reads. On a plain
+	// transport nobody else gains by it, and the less is fetched ahead the better.
+	sharedHorizon = 2000
+	plainHorizon  = 3
 )
 
 // column holds a value for each item, which is zero until it is set.
@@ -53,11 +54,11 @@ func (f *frequencies) Observe(i store.Index, reader item.DeviceID) {
 }
 
 func (f *frequencies) Plan() {
-	kept := fade(f.Now-f.fadedAt, ownMemory)
+	kept := fade(f.Now-f.fadedAt, readMemory)
 	for i := range f.counts {
 		f.counts[i] *= kept
 	}
-	f.seconds, f.fadedAt = f.seconds*kept+(1-kept)*float32(ownMemory.Seconds()), f.Now
+	f.seconds, f.fadedAt = f.seconds*kept+(1-kept)*float32(readMemory.Seconds()), f.Now
 }
 
 func fade(age, memory time.Duration) float32 {

@@ -4,11 +4,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
 // overheardAge is how old a copy that nobody here has read counts as when it arrives.
-var overheardAge = tune.Ms("r.overheardAge", 120e3)
+const overheardAge = 200 * time.Second
 
 // lru fetches on demand, and evicts the copy that has gone unread on this device for longest.
 type lru struct {

@@ -5,12 +5,11 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
 // demandLasts is how long after a read its fetch may go on. An item that comes too late for one read serves the next.
 // A plain device does better to give up with the read.
-var demandLasts = tune.Ms("r.demandLasts", 15e3)
+const demandLasts = time.Minute
 
 // onDemand fetches only what this device has just been asked for.
 type onDemand struct {

@@ -9,17 +9,11 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
-)
-
-var (
-	// relocateEvery is Hara's relocation period, T.
-	relocateEvery = tune.Ms("r.period", 60e3)
-	// sharedMemory is ownMemory for the reads that plans are made from.
-	sharedMemory = tune.Ms("r.sharedMemory", 600e3)
 )
 
 const (
+	// relocateEvery is Hara's relocation period, T.
+	relocateEvery = 20 * time.Second
 	// maxHosts bounds the devices in a plan. The oldest links count.
 	maxHosts = 64
 	// maxReaders and maxLoggedReads bound what is remembered of the reads heard.
@@ -90,7 +84,7 @@ func (r *relocation) Plan() {
 	r.due = r.Now + relocateEvery
 	crowded := len(r.logs) >= maxReaders
 	maps.DeleteFunc(r.logs, func(id item.DeviceID, log []loggedRead) bool {
-		return id != r.Self && r.Links.Link(id) == nil && (crowded || r.age(log[len(log)-1]) > sharedMemory)
+		return id != r.Self && r.Links.Link(id) == nil && (crowded || r.age(log[len(log)-1]) > 2*readMemory)
 	})
 	clear(r.planned)
 	for _, w := range r.allocate() {
@@ -110,13 +104,11 @@ func (r *relocation) Hold(i store.Index) float32 {
 }
 
 func (r *relocation) Gain(i store.Index, _ bool) float32 {
-	if reads := r.planned.get(i); reads > 0 {
-		return r.worth(reads)
+	if r.Plain {
+		return r.worth(r.planned.get(i))
 	}
-	return r.worth(r.counts.get(i) * fillShare)
+	return r.worth(r.counts.get(i))
 }
-
-var fillShare = tune.S("r.fillShare", 1)
 
 // neighbours returns the devices at the end of good links that pass a test.
 func (r *relocation) neighbours(counts func(*link.Link) bool) (ids []item.DeviceID) {
@@ -146,7 +138,7 @@ func (r *relocation) hosts(others []item.DeviceID) []host {
 		var weight float32
 		for n, read := range log {
 			if n == 0 || read.second != log[n-1].second {
-				weight = fade(r.age(read), sharedMemory)
+				weight = fade(r.age(read), readMemory)
 			}
 			counts[read.index] += weight
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -40,7 +42,7 @@ func TestOldReadsFade(t *testing.T) {
 	v := viewOf(1e6, 1000, 1000)
 	p := newSAF(v)
 	read(p, 1, 0, 5)
-	v.Now += 3 * ownMemory
+	v.Now += 3 * readMemory
 	p.(Planner).Plan()
 	read(p, 1, 1, 1)
 	expectOrder(t, p, 1, 0)
@@ -185,4 +187,33 @@ func TestLogsOfReadsAreBounded(t *testing.T) {
 	if len(d.logs) > maxReaders || len(d.logs[1]) > maxLoggedReads {
 		t.Errorf("%d readers, and %d reads of one", len(d.logs), len(d.logs[1]))
 	}
+}
+
+// BenchmarkPlan is one relocation at its largest: as many hosts as count, all in reach of each other, with full logs.
+func BenchmarkPlan(b *testing.B) {
+	const items = 20_000
+	random := rand.New(rand.NewPCG(1, 1))
+	sizes := make([]int, items)
+	for i := range sizes {
+		sizes[i] = int(5000 * math.Pow(40, random.Float64()))
+	}
+	v, zipf := viewOf(50_000_000, sizes...), rand.NewZipf(random, 1.1, 20, items-1)
+	grouped, pairwise := newDCGOver(v, anyLink), newDAFN(v).(*dafn)
+	var others []item.DeviceID
+	for id := item.DeviceID(1); id <= maxHosts; id++ {
+		others = append(others, id)
+		for range maxLoggedReads {
+			grouped.Observe(store.Index(zipf.Uint64()), id)
+		}
+	}
+	b.Run("dcg", func(b *testing.B) {
+		for b.Loop() {
+			grouped.place(grouped.hosts(others[1:]))
+		}
+	})
+	b.Run("dafn", func(b *testing.B) {
+		for b.Loop() {
+			pairwise.place(grouped.hosts(others[1:]), func(_, _ item.DeviceID) bool { return true })
+		}
+	})
 }
