@@ -1,0 +1,56 @@
+# Rivals: published rules, at their best
+
+Figures are miss in percent, from single `lab sim small` runs on seed 1, cut to 1,500 s and scored from 900 s unless a
+section says otherwise. Cairn's transport changed between batches, so compare only within a row. Differences under half
+a point may be noise.
+
+## The plain transport collapsed
+
+As first built, `lru --plain` missed 61% (1,200 s, scored from 600 s) and broke the convergence promise 227 times. Every
+device had frames queued, 444,000 frames were heard too late to be believed, and 31% of writes were saved in time.
+Beating that would have shown nothing.
+
+| Tried, on that run | Miss | Violations |
+| --- | --- | --- |
+| two pieces in the radio's queue, and finishing a transfer whose read has given up | 61.1 | 158 |
+| the same, and requests wait for a short queue | 57.8 | 420 |
+| one piece in the queue, otherwise the same | 59.3 | 322 |
+
+Short queues were the wrong guess: the harm came from the number of devices contending. So a plain device now rests
+after a frame that was slow to leave, for a multiple of the delay. On 600 s scored from 300 s, with delays over 40 ms,
+a multiple of 2, 8 and 20 gave 67.3, 65.4 and 62.4. Counting delays over 20 ms, resting at most 1.5 s and giving a
+fetch up with its read gave 56.2, with 96.5% of writes saved in time and no violation. A multiple of 60 was worse.
+
+## Settings
+
+| Setting | Tried | Kept |
+| --- | --- | --- |
+| seconds of reads that a fetch is credited with, `lfu` | none: 16.7; 100: 15.8; 1,000: 14.1 | 2,000 |
+| the same with a longer demand, `lfu` | 4,000 for 15 s: 14.0; 2,000 for 60 s: 13.95 | 60 s |
+| the same, `saf --plain` | 1,000: 52.1; 100: 51.2; in a later batch, 2: 45.1 | 3 |
+| `dcg-stable`'s claim on the air | the plan's frequency alone: 16.3; or the device's own if higher: 14.4; plus the group's, planned every 20 s and not 60: 14.1 | the last |
+| `dcg --plain` | also fetching what fills a slot: 48.0; the plan alone, and less keenly: 43.5 | the plan alone |
+
+small's caches hardly fill in that time: `lru` and `lfu` gave the same figures at 1,200 s. The settings of eviction were
+therefore tried with a budget of 20 MB, where `cairn` missed 17.0.
+
+| Setting | Tried | Kept |
+| --- | --- | --- |
+| what an unread item counts for, `lfu` | 0.05 reads: 21.8; 0.5: 22.4 | 0.05 |
+| memory of reads, `saf` | 300 s: 22.0; 1,800 s: 22.4 | 300 s |
+| age of an overheard copy, `lru` | 30 s: 21.6; 200 s: 21.0 | 200 s |
+| reads per member for a place in the plan, `dcg-stable` | 0.1: 21.3; 0.5: 21.25; 2: 20.9 | 1 |
+| reads for a place in the plan, `dafn` | 0.5: 22.3; 4: 22.0 | 2 |
+| claim of an unasked item, `epidemic` | 0.1 reads: 27.8; 0.01: 26.6; 0.0001: 26.3 | 0.0001 |
+
+The two floors were tried with twice the memory that was kept, so they were halved. `dcg-stable`'s test of a link was not tuned.
+
+Every trend points the same way: the less a method spends on its own plan, the better it does. A plan for one copy per
+group needs more air than there is, so most of a cache stays with what the device has overheard.
+
+## Cost
+
+Flooding frequencies, as published, would take air that the beacons' lists of reads already spend. A device therefore
+plans from those, for its direct neighbours. It is linked to them all, so its biconnected component is simply a part of
+them that stays connected without it. The largest plan, 64 hosts with full logs, takes 12 ms for `dcg` and 21 ms for
+`dafn` (`go test ./internal/policy -bench Plan`).
