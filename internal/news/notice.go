@@ -38,7 +38,7 @@ func (n *News) writeNotice(w *wire.Writer, now time.Duration, i store.Index, des
 		writePlace(w, e.Place)
 		w.Version(uint64(e.Version))
 	default:
-		w.Uint(uint64(e.Size)<<formBits | bare)
+		w.Uint(uint64(e.Size) << formBits) // bare
 		w.Fixed(uint64(e.Key), 8)
 		w.Version(uint64(e.Version))
 	}

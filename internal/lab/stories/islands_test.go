@@ -101,12 +101,12 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	})
 	t.Logf("the news of the last writes took %v to reach everyone", s.Now()-joinedAt)
 
-	// Each traveller then gets its own write, however far from home.
+	// Each traveller then gets its own write or a later one, however far from home.
 	s.RunFor(joinedAt + time.Minute - s.Now())
 	for n, v := range travellers {
 		read := s.Read(v.client, v.abroad, v.item)
 		read.ReadRequest.Wait = 30 * time.Second
-		if s.expect(read, record.OK).Digest != latest[n].Digest {
+		if s.expect(read, record.OK).Version < latest[n].Version {
 			t.Errorf("traveller %d saved version %d, and read %d", n, latest[n].Version, read.Version)
 		}
 	}

@@ -55,7 +55,6 @@ func TestTimeFor200KBFromANeighbour(t *testing.T) {
 }
 
 func TestTimeFor200KBFromThreeHopsAway(t *testing.T) {
-	long(t)
 	measure(t, 3500*time.Millisecond, 21, func(seed uint64) time.Duration { return timeToRead(t, seed, 3) })
 }
 
