@@ -20,7 +20,7 @@ var (
 	// minGain keeps the radio quiet when nothing is likely to be read.
 	minGain   = tune.S("minGain", 0.1)
 	rankEvery = tune.Ms("rankEvery", 6000)
-	maxWishes = tune.I("maxWishes", 300)
+	maxWishes = tune.I("maxWishes", 400)
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
 	refreshReads = tune.S("refreshReads", 8)
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.

@@ -133,7 +133,7 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 		if !known || !r.OK() {
 			continue
 		}
-		if who == demand.Member || n.fetcher.Loose() {
+		if who == demand.Member {
 			n.fetcher.MemberRead(i, at < held)
 		}
 		if n.observe(i, from, who); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {

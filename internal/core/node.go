@@ -156,6 +156,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	now := max(n.now, clock.Running+n.offset)
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
+		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall
 	n.view.Now = n.now

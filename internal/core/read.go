@@ -119,7 +119,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 	now := n.now
 	i, known := n.store.Find(w.key)
 	known = known && n.store.Entry(i).Version > 0
-	if known && !w.counted {
+	if known && !w.counted && w.Wait > 0 { // a look at this device alone is no reason to fetch
 		w.counted = true
 		n.noteRead(i)
 	}

@@ -11,9 +11,8 @@ import (
 var (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
 	pullsAhead = tune.I("pullsAhead", 2)
-	aheadLife  = tune.Ms("aheadLife", 8000)
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
-	seeksAhead = tune.F("seeksAhead", 80)
+	seeksAhead = tune.F("seeksAhead", 120)
 )
 
 const (
@@ -73,7 +72,7 @@ func (f *Fetcher) pullAhead(now time.Duration) {
 			if progress, ok := f.Transfers.Progress(f.ref(tr.index)); ok && tr.beyond == 0 {
 				bytes = max(progress.MissingBytes, bytes/8)
 			}
-			tr.grade = transfer.GradeOf(f.gain(now, tr.index, tr), bytes*(cost+int((hopWeight-1)*float32(tr.beyond)))/hopCost)
+			tr.grade = transfer.GradeOf(f.gain(now, tr.index, tr), bytes*cost/hopCost)
 		}
 		tr.offered = f.affordable(now, tr.grade, pullMargin+2*transfer.Octave)
 		return !tr.offered
@@ -87,7 +86,7 @@ func (f *Fetcher) pullAhead(now time.Duration) {
 			return
 		}
 		if now >= tr.pulledAt+pullAgain && f.wants[own(tr.index)] == nil {
-			f.at(f.want(now, own(tr.index), now+aheadLife), now)
+			f.at(f.want(now, own(tr.index), now+transfer.RequestLife), now)
 			room--
 		}
 	}

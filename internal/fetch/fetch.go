@@ -48,7 +48,6 @@ type Fetcher struct {
 	wants       map[wantKey]*want
 	wantList    []*want
 	wantDue     time.Duration
-	loose       bool
 	memories    []memory
 	offers      []*trail // to items that this device lacks
 	aheadDue    time.Duration

@@ -9,11 +9,7 @@ import (
 
 var (
 	// An item sought in vain regains its full prospect over this time.
-	regainOver  = tune.Ms("regainOver", 90000)
-	looseShare  = tune.S("looseShare", 0)
-	looseSpread = tune.S("looseSpread", 0.5)
-	hopWeight   = tune.S("hopWeight", 1)
-	useSpread   = tune.I("useSpread", 1)
+	regainOver = tune.Ms("regainOver", 150000)
 )
 
 const maxSpread = 15
@@ -70,15 +66,5 @@ func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
 	if f.Store.Entry(i).OwnerID == f.Self {
 		return f.Valuer.Gain(i, false)
 	}
-	if f.loose {
-		crowd := max(looseShare*float32(f.Links.Good().Count()), 1)
-		return f.Valuer.Gain(i, false) / float32(members) * max(crowd/float32(1+looseSpread*float32(spread)), 1)
-	}
-	if useSpread == 0 {
-		spread = 0
-	}
 	return f.Valuer.Gain(i, tr.near(now) || spread > 1) / float32(min(max(int(spread), 1), members))
 }
-
-// Loose reports that the group is too small a part of the neighbours to speak for those who would overhear.
-func (f *Fetcher) Loose() bool { return f.loose }

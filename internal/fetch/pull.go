@@ -12,7 +12,6 @@ import (
 )
 
 var (
-	speakUp      = tune.I("speakUp", 1)
 	lastHopShare = tune.S("lastHopShare", 0.33)
 )
 
@@ -91,7 +90,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && f.linkCost(now, p.to) < hopCost*3/2 {
 			tr := f.trail(now, t)
 			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
-		} else if known && speakUp > 0 && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
+		} else if known && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
 			tr := f.trail(now, t)
 			tr.asker, tr.askedAt, tr.hurried = from, now, true
 			f.answer(now, tr)

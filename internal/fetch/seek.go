@@ -18,15 +18,15 @@ var (
 	// hearsayLife is how long a device answers seeks from what it has only heard.
 	hearsayLife = tune.Ms("hearsayLife", 8000)
 	// Seeks and answers that no read waits for are gathered for about this long.
-	gatherFor   = tune.Ms("gatherFor", 700)
-	passAgain   = tune.Ms("passAgain", 4000)
-	useFrontier = tune.I("useFrontier", 1)
+	gatherFor = tune.Ms("gatherFor", 700)
+	passAgain = tune.Ms("passAgain", 4000)
 )
 
 const (
 	forwardedDecay = 0.7 // a second
 	// Among more neighbours than this, answers are spread further and fewer seeks are started by each.
 	usualNeighbours = 48
+	fewNeighbours   = 4
 	maxHops         = lowBits
 	// answerFor is how long after a seek its answer is still wanted.
 	answerFor = 5 * time.Second
@@ -86,7 +86,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	}
 	again := passAgain
 	if hurried {
-		again = 500 * time.Millisecond
+		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
 	if fresh || f.Transfers.Offer(f.ref(t.index), t.base) > 0 {
@@ -95,8 +95,12 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if f.answer(now, tr) || !fresh {
 		return
 	}
-	tr.passedAt = now
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(f.Links.Covered(from))
+	// Neighbours' lists can be wrong. Where the air is free, a read that has to ask again, or has few to ask, does not rely on them.
+	if f.Transfers.Price(now) == 0 && (hurried && now < tr.passedAt+answerFor || len(f.Links.Neighbours()) <= fewNeighbours) && len(f.Links.Neighbours()) > 1 {
+		tr.uncovered = f.Links.Good()
+	}
+	tr.passedAt = now
 	tr.weak = f.frontier > 0 && (s.hops == 0 || !f.Member(from)) && f.linkCost(now, from) < 2*hopCost
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
@@ -123,9 +127,9 @@ func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
 	if tr.seek.hops > maxHops || tr.uncovered.Empty() && !tr.weak {
 		return false
 	}
-	grade := transfer.GradeOf(tr.seek.reads.Amount()/(1+hopWeight*float32(tr.seek.hops)), tr.bytes)
+	grade := transfer.GradeOf(tr.seek.reads.Amount()/float32(1+tr.seek.hops), tr.bytes)
 	if tr.uncovered.Empty() {
-		grade = transfer.GradeOf(tr.seek.reads.Amount()/(1+hopWeight*float32(tr.seek.hops))*float32(f.frontier), tr.bytes)
+		grade = transfer.GradeOf(tr.seek.reads.Amount()/float32(1+tr.seek.hops)*float32(f.frontier), tr.bytes)
 	}
 	const lowest, span = 60, 45 // a far map for one read; the item that a crew reads most
 	busy := f.forwarded / forwardedCap
@@ -257,9 +261,8 @@ func (f *Fetcher) sendHave(now time.Duration, tr *trail) {
 // survey finds whether this device is at the edge of its group, with only poor links to another.
 func (f *Fetcher) survey() {
 	f.frontier = 0
-	f.loose = looseShare > 0 && 2*f.Members() < f.Links.Good().Count() && f.Members() < 8
 	for _, l := range f.Links.Neighbours() {
-		if useFrontier > 0 && !l.Good() && l.Quality() >= worstLink && !f.Member(l.ID) {
+		if !l.Good() && l.Quality() >= worstLink && !f.Member(l.ID) {
 			f.frontier = max(f.frontier, l.Quality())
 		} else if l.Good() && !f.Member(l.ID) {
 			f.frontier = 0

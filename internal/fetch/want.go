@@ -20,11 +20,10 @@ var (
 	seekAgain = tune.Ms("seekAgain", 8000)
 	pullAgain = tune.Ms("pullAgain", 4000)
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
-	deltaFirst = tune.Ms("deltaFirst", 6000)
+	deltaFirst = tune.Ms("deltaFirst", 15000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
 	topUpShare = tune.F("topUpShare", 0.3)
-	commit     = tune.I("commit", 1)
-	relayBoost = tune.S("relayBoost", 1)
+	relayBoost = tune.S("relayBoost", 1.3)
 )
 
 const (
@@ -32,9 +31,9 @@ const (
 	// flowingFor is how long after a piece a transfer is taken to be still running.
 	flowingFor = 500 * time.Millisecond
 	// hurriedRetry is the first pause before a waiting read asks again.
-	hurriedRetry = 600 * time.Millisecond
+	hurriedRetry = 400 * time.Millisecond
 	// A holder that has ignored this many pulls while the air was idle is given up.
-	maxIgnored = 2
+	maxIgnored = 3
 )
 
 type wantKey struct {
@@ -119,7 +118,7 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 		return
 	}
 	w := f.want(now, wantKey{t, true}, now+transfer.RequestLife)
-	share := relayBoost * (1 + hopWeight*float32(p.hops)) / (1 + hopWeight*float32(p.hops+1))
+	share := min(relayBoost*float32(p.hops+1)/float32(p.hops+2), 1)
 	if reads := p.Reads * share; reads >= w.reads || now > w.pulledAt+pullAgain {
 		w.reads, w.hops = reads, p.hops+1
 	}
@@ -310,16 +309,16 @@ func (f *Fetcher) ways(now time.Duration, w *want) []*trail {
 func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
 	idle, due := f.Transfers.Price(now) == 0, now+seekAgain/2
 	if w.waiting > 0 {
-		due = now + hurriedRetry<<w.seeks
+		due = now + hurriedRetry*time.Duration(1+w.seeks)
 	} else if len(ways) == 1 && ways[0].base != 0 {
-		due = now + deltaFirst/2
+		due = now + deltaFirst/3
 	}
 	for _, tr := range ways {
 		again := f.seekPause(tr)
 		if w.waiting > 0 && idle {
-			again = hurriedRetry * time.Duration(min(tr.fruitless, 6))
+			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
 		} else if tr.base != 0 && tr.fruitless < 2 {
-			again = deltaFirst / 2
+			again = deltaFirst / 3
 		}
 		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
 		hurried := w.waiting > 0 && f.affordable(now, grade, hurryMargin)
@@ -364,8 +363,8 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	if w.pulled == tr.via && now < w.pulledAt+again {
 		return w.pulledAt + again
 	}
-	grade := transfer.GradeOf(worth*(1+hopWeight*float32(w.hops)), airBytes+int(hopWeight*float32(w.hops*tr.bytes)+(hopWeight-1)*float32(tr.beyond*tr.bytes/hopCost)))
-	if !f.affordable(now, grade, pullMargin) && !(w.relayed && commit > 0) {
+	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
+	if !w.relayed && !f.affordable(now, transfer.GradeOf(worth, airBytes), pullMargin) {
 		return now + time.Second
 	}
 	if w.pulled != tr.via {
@@ -385,7 +384,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		base = tr.base // relays know only this trail
 	}
 	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
-	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now) || useSpread > 0 && f.memory(w.index).spread > 1, w.hops})
+	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now) || f.memory(w.index).spread > 1, w.hops})
 	f.Count("pulls", 1)
 	w.pulled, w.pulledAt = tr.via, now
 	return now + again

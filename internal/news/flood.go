@@ -11,7 +11,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-var maxFloodDelay = tune.Ms("floodDelay", 2500)
+var maxFloodDelay = tune.Ms("floodDelay", 1500)
 
 const (
 	// A notice waits so that neighbours can repeat it instead, and others can share its frame.

@@ -54,6 +54,9 @@ func newStart(now time.Duration, random *rand.Rand) start {
 	}
 }
 
+// Resume starts the levelling again, after the device has stood still for a while.
+func (n *News) Resume(now time.Duration) { n.start = newStart(now, n.Rand) }
+
 // Level reports whether the catalog has been brought level with the neighbours' since the start.
 func (n *News) Level() bool { return n.start.level }
 

@@ -1,9 +1,6 @@
 package policy
 
 import (
-	"slices"
-	"time"
-
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/tune"
@@ -17,54 +14,16 @@ var (
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
 	stewardShare = tune.S("stewardShare", 0.25)
 	longShare    = tune.S("longShare", 0.5)
-	// crowdShare counts the neighbours outside the group who overhear a fetch.
-	crowdShare = tune.S("crowdShare", 0)
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
 // reads often ranks high on all of them. Beyond that each item has one steward
 // in the group, who holds it for everyone.
-type cairn struct {
-	*View
-	outside      []float32 // reads of each item by devices of other groups, in units of weight
-	outsideTotal float32
-	ownTotal     float32
-	weight       float32
-	commonScale  float32
-	plannedAt    time.Duration
-}
+type cairn struct{ *View }
 
-var (
-	commonHorizon  = tune.S("commonHorizon", 0)
-	gainLong       = tune.S("gainLong", 0)
-	outsideHorizon = tune.S("outsideHorizon", 0)
-)
+func newCairn(v *View) Policy { return cairn{v} }
 
-func (c *cairn) Observe(i store.Index, reader item.DeviceID) {
-	if reader == c.Self {
-		c.ownTotal++
-		return
-	}
-	if _, member := slices.BinarySearch(c.Members, reader); member {
-		return
-	}
-	for int(i) >= len(c.outside) {
-		c.outside = append(c.outside, 0)
-	}
-	c.outside[i]++
-	c.outsideTotal++
-}
-
-func (c *cairn) Plan() {
-	if c.plannedAt == 0 {
-		c.plannedAt = c.Now - time.Second
-	}
-	c.commonScale = c.ownTotal / float32((c.Now - c.plannedAt).Seconds()) / (c.outsideTotal + 1000)
-}
-
-func newCairn(v *View) Policy { return &cairn{View: v} }
-
-func (c *cairn) Hold(i store.Index) float32 {
+func (c cairn) Hold(i store.Index) float32 {
 	rate := (1-longShare)*c.Demand.Rate(int(i)) + longShare*c.Demand.LongRate(int(i))
 	if c.steward(c.Catalog.Entry(i).Key) {
 		rate *= 1 + stewardShare*float32(len(c.Members)-1)
@@ -72,24 +31,17 @@ func (c *cairn) Hold(i store.Index) float32 {
 	return rate / c.Bytes(i)
 }
 
-func (c *cairn) Gain(i store.Index, near bool) float32 {
-	rate, members := c.Demand.Rate(int(i)), float32(len(c.Members))+crowdShare
+func (c cairn) Gain(i store.Index, near bool) float32 {
+	rate := c.Demand.Rate(int(i)) * float32(len(c.Members))
 	if near {
-		return rate * members * nearHorizon
+		return rate * nearHorizon
 	}
-	if gainLong > 0 {
-		rate += gainLong * (c.Demand.LongRate(int(i)) - rate)
-	}
-	var outside float32
-	if int(i) < len(c.outside) {
-		outside = c.outside[i] * c.commonScale
-	}
-	return members * (rate*farHorizon + min(rate, outside)*commonHorizon + outside*outsideHorizon)
+	return rate * farHorizon
 }
 
 // steward reports whether this device wins the item by rendezvous hashing, under
 // which a change of members moves only the items of those who came or went.
-func (c *cairn) steward(key item.Key) bool {
+func (c cairn) steward(key item.Key) bool {
 	mine := rendezvous(key, c.Self)
 	for _, member := range c.Members {
 		if rendezvous(key, member) > mine {
@@ -105,6 +57,6 @@ func rendezvous(key item.Key, device item.DeviceID) uint64 {
 }
 
 // ungrouped is cairn without its groups, to show what they are worth.
-type ungrouped struct{ *cairn }
+type ungrouped struct{ Policy }
 
 func (ungrouped) Ungrouped() {}

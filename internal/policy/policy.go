@@ -68,7 +68,7 @@ var policies = map[string]func(*View) Policy{
 	"lru":        newLRU,
 	"lfu":        newLFU,
 	"epidemic":   newEpidemic,
-	"ungrouped":  func(v *View) Policy { return ungrouped{&cairn{View: v}} },
+	"ungrouped":  func(v *View) Policy { return ungrouped{newCairn(v)} },
 }
 
 // Names lists the policies.

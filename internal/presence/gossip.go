@@ -12,8 +12,10 @@ const (
 	wordsPerBeacon = 2
 	// worthAiring is how much fresher word of a device must be than what the neighbours have heard.
 	worthAiring = 45 * time.Second
-	nameEvery   = 8 // beacons
-	wordUnit    = 2 * time.Second
+	// newDiskAirings is how many beacons carry word of a lost disk, since one may itself be lost.
+	newDiskAirings = 3
+	nameEvery      = 8 // beacons
+	wordUnit       = 2 * time.Second
 )
 
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
@@ -28,6 +30,7 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 	if crowded {
 		words /= 2
 	}
+	var previous *device
 	for range words {
 		var best *device
 		most := worthAiring
@@ -36,14 +39,17 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 			if d.airedDisk != 0 && d.airedDisk != d.disk {
 				gain = wire.Never // somebody may have to make new backups
 			}
-			if gain > most && d.disk != 0 {
+			if gain > most && d.disk != 0 && d != previous {
 				best, most = d, gain
 			}
 		}
 		if best == nil {
 			return
 		}
-		best.airedAt, best.airedDisk = best.heardAt, best.disk
+		best.airedAt, previous = best.heardAt, best
+		if best.airings++; most != wire.Never || best.airings >= newDiskAirings {
+			best.airedDisk, best.airings = best.disk, 0
+		}
 		w.Fixed(uint64(best.id), 4)
 		w.Fixed(uint64(best.session), 4)
 		w.Fixed(uint64(best.disk), 4)

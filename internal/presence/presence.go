@@ -25,6 +25,7 @@ type device struct {
 	airedDisk     uint32        // the one that the neighbours have been told, or the first heard of
 	heardAt       time.Duration // by anybody
 	checkedAt     time.Duration // when this device last had all of its news
+	airings       int           // of a disk other than airedDisk
 	airedAt       time.Duration // the heardAt that the neighbours have been told
 }
 

@@ -22,7 +22,6 @@ var (
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
 	distantMargin  = tune.I("distantMargin", 14)
 	distantSilence = tune.Ms("distantSilence", 200)
-	distantPrice   = tune.I("distantPrice", 1)
 	reportFor      = tune.Ms("reportFor", 100)
 	bargeMargin    = tune.I("barge", 6)
 )
@@ -93,9 +92,7 @@ func (t *Transfers) HearRival(now time.Duration, r *wire.Reader) {
 	heard := func(s sender) bool { return uint16(s.id) == short && now < s.at+silenceMin }
 	if r.OK() && short != uint16(t.self) && !slices.ContainsFunc(t.air.senders, heard) {
 		t.air.distant = update(t.air.distant, sender{item.DeviceID(short), now, grade, grade})
-		if distantPrice > 0 {
-			t.air.note(now, grade-Grade(min(distantMargin, int(grade))))
-		}
+		t.air.note(now, grade-Grade(min(distantMargin, int(grade))))
 	}
 }
 

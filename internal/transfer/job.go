@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
 )
 
 var (
@@ -25,7 +26,7 @@ const (
 	maxJobs   = 48
 	maxAskers = 8
 	// deferFor leaves a version to another holder who is heard sending it.
-	deferFor = 600 * time.Millisecond
+	deferFor = 300 * time.Millisecond
 )
 
 // Request is one neighbour's wish for a version.
@@ -58,7 +59,7 @@ type job struct {
 	sealed   *item.Sealed // kept in case it has only passed through
 	blob     blob
 	next     int
-	sent     int
+	sentAt   time.Duration
 	waits    time.Duration // until then another holder is sending it
 	expires  time.Duration
 }
@@ -76,7 +77,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 			t.Count("requests_refused", 1)
 			return true
 		}
-		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base})
+		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo})
 	}
 	j := s.jobs[at]
 	if j.bytes == 0 {
@@ -121,10 +122,14 @@ func (s *sending) supply(now time.Duration, ref Ref, sealed *item.Sealed) {
 	}
 }
 
-func (s *sending) overheard(now time.Duration, h pieceHeader) {
+// overheard leaves a version to another holder who is sending it. Of two who have begun together, the lower ID goes on.
+func (s *sending) overheard(now time.Duration, self item.DeviceID, h pieceHeader) {
 	for _, j := range s.jobs {
-		if j.Ref == h.Ref && j.bytes > 0 && (h.encoding != deltaChain || j.base != 0) {
-			j.waits, j.next = now+deferFor, max(j.next, (h.index+1)%maxPieces)
+		if j.Ref != h.Ref || j.bytes == 0 || h.encoding == deltaChain && j.base == 0 {
+			continue
+		}
+		if j.next = max(j.next, (h.index+1)%maxPieces); now > j.sentAt+burstGap || h.from < self {
+			j.waits = now + deferFor + time.Duration(s.luck*float64(deferFor/2))
 		}
 	}
 }

@@ -7,14 +7,11 @@ import (
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var partialTimes = tune.I("partialTimes", 1)
-var maxPartials = 64 * partialTimes
-
 const (
+	maxPartials    = 64
 	keepPartialFor = time.Minute
 	// A version that is heard on its way to its backup waits this long for the news that it is saved.
 	keepEarlyFor = 10 * time.Second
@@ -79,7 +76,7 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	t.air.heard(now, from, h.grade, h.carries)
 	if h.to != t.self {
-		t.sending.overheard(now, h)
+		t.sending.overheard(now, t.self, h)
 	}
 	p := t.partialFor(now, h)
 	if p == nil {

@@ -147,12 +147,7 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 	} else {
 		t.Count("sent_whole_bytes", len(s.scratch))
 	}
-	if tune.Tracing && h.last && c.pieces == 1 {
-		tune.Trace("%d %d %d %d %d %d %d %d\n", now.Milliseconds(), t.self, c.to, j.Key, c.grade, j.blob.bytes, j.sent+1, j.blob.encoding)
-		j.sent = -1
-	}
-	j.sent++
-	s.sentAt, j.next = now, (j.next+1)%maxPieces
+	s.sentAt, j.sentAt, j.next = now, now, (j.next+1)%maxPieces
 	for i := range j.askers {
 		j.askers[i].left--
 	}

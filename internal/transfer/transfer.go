@@ -71,8 +71,8 @@ type Transfers struct {
 func New(c Config) *Transfers {
 	return &Transfers{
 		Config: c, self: item.IDOf(c.Identity.Device), staged: map[item.Key]*item.Sealed{},
-		sending:  sending{due: wire.Never},
-		partials: partials{limit: c.SpareBytes * 2 / 3 * partialTimes},
+		sending:  sending{due: wire.Never, luck: c.Rand.Float64()},
+		partials: partials{limit: c.SpareBytes * 2 / 3},
 		deltas:   deltas{limit: c.SpareBytes / 3, chains: map[item.Key]*chain{}},
 	}
 }
