@@ -19,7 +19,7 @@ var (
 	hearsayLife = tune.Ms("hearsayLife", 8000)
 	// Seeks and answers that no read waits for are gathered for about this long.
 	gatherFor = tune.Ms("gatherFor", 700)
-	passAgain = tune.Ms("passAgain", 4000)
+	passAgain = tune.Ms("passAgain", 2800)
 )
 
 const (
@@ -89,7 +89,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
-	if fresh || f.Transfers.Offer(f.ref(t.index), t.base) > 0 {
+	if fresh || f.cost(now, tr) < noRoute || f.Transfers.Offer(f.ref(t.index), t.base) > 0 {
 		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
 	}
 	if f.answer(now, tr) || !fresh {

@@ -311,14 +311,14 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 	if w.waiting > 0 {
 		due = now + hurriedRetry*time.Duration(1+w.seeks)
 	} else if len(ways) == 1 && ways[0].base != 0 {
-		due = now + deltaFirst/3
+		due = now + deltaFirst/5
 	}
 	for _, tr := range ways {
 		again := f.seekPause(tr)
 		if w.waiting > 0 && idle {
 			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
-		} else if tr.base != 0 && tr.fruitless < 2 {
-			again = deltaFirst / 3
+		} else if tr.base != 0 && now < w.since+deltaFirst {
+			again = deltaFirst / 5
 		}
 		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
 		hurried := w.waiting > 0 && f.affordable(now, grade, hurryMargin)
