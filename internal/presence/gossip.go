@@ -86,8 +86,11 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			continue
 		}
 		d := t.device(id)
-		if told || heardAt < d.heardAt+worthAiring {
+		if told {
 			d.airedAt = max(d.airedAt, heardAt)
+		} else if heardAt < d.heardAt+worthAiring {
+			// Some neighbour has missed it, and always would if this counted as having told them.
+			d.airedAt = max(d.airedAt, heardAt-worthAiring/2)
 		}
 		if told && heardAt >= d.heardAt-2*wordUnit || d.airedDisk == 0 {
 			d.airedDisk = disk

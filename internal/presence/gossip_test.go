@@ -86,3 +86,18 @@ func FuzzHear(f *testing.F) {
 		}
 	})
 }
+
+// The seeded search found an owner at the end of a chain that never had word of its backup.
+func TestWordReachesANeighbourThatAnotherTellerMisses(t *testing.T) {
+	far, teller, between, end := newTable("ada", 1), newTable("ben", 1), newTable("cleo", 1), newTable("dan", 1)
+	now := time.Second
+	for ; now < 5*time.Minute; now += 3 * time.Second {
+		tell(far, teller, now, true)
+		tell(far, between, now, true)
+		tell(teller, between, now, true)
+		tell(between, end, now, true)
+	}
+	if last, _, _, ok := end.Word(ada); !ok || now-last > 2*worthAiring {
+		t.Errorf("at %v the last word is %v (%v)", now, last, ok)
+	}
+}
