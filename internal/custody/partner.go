@@ -117,6 +117,7 @@ func (k *Keeper) watchPartners(now time.Duration) {
 func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	last, disk, session, ok := k.host.Word(p.id)
 	if ok && p.known == (incarnation{}) {
+		k.giveUp(p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last })
 		p.known = incarnation{session, disk}
 		k.notePartner(p)
 	}

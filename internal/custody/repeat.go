@@ -73,8 +73,10 @@ func (k *Keeper) repeats(w *write) bool {
 		return false
 	case a.fingerprint != w.fingerprint:
 		k.answer(w, Result{Outcome: KeyReused})
-	case a.saved || k.highest(w.key) == a.version || k.headRecalls(w):
+	case a.saved || k.headRecalls(w):
 		k.answer(w, Result{Outcome: Saved, Version: a.version, Created: a.created})
+	case k.highest(w.key) == a.version: // another device has it, and this one has yet to get it back
+		k.answer(w, Result{Outcome: Unconfirmed, Reason: InProgress})
 	case k.highest(w.key) > a.over || k.writing(w.key) != nil:
 		k.answer(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 	default: // its pending body is gone, and nothing has been written since

@@ -105,6 +105,25 @@ func TestNewsSettlesAWriteWhoseAcknowledgementIsLost(t *testing.T) {
 	}
 }
 
+func TestARepeatIsNotSavedUntilTheOwnerHasTheBodyBack(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.begin(keyed("one", "a"))
+	for len(c.holders(store.Pinned, "one")) == 0 {
+		c.step()
+	}
+	owner.kill()
+	files, err := store.BodyFiles(owner.disk)
+	c.must(err)
+	owner.disk.Lose(files[0].Name)
+	owner.start()
+	owner.hearNews(c.devices[1])
+	owner.expect(Unconfirmed, keyed("one", "a"))
+	c.run(time.Second)
+	owner.expect(Saved, keyed("one", "a"))
+	c.expectHolders(store.Pinned, "one", 0, 1)
+}
+
 func TestRepeatAfterTheDiskIsLost(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
