@@ -27,8 +27,8 @@ func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
 			s := begin(t, crew(4, 5000))
 			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 			s.walk(harbour, colleague, newcomer)
-			s.save(owner, note)
-			forgotten := s.save(owner, note)
+			s.Save(owner, note)
+			forgotten := s.Save(owner, note)
 
 			// The harbour has seen neither write, and now the owner has not either.
 			s.Play(owner, scenario.Kill, c.disk)
@@ -36,7 +36,7 @@ func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
 			s.walk(harbour, owner)
 			s.Play(owner, scenario.Start)
 			s.RunFor(10 * time.Second)
-			latest := s.save(owner, note)
+			latest := s.Save(owner, note)
 
 			// After the merge the latest save is on top, whatever number it first had.
 			s.walk(camp, owner, colleague, newcomer)
@@ -44,10 +44,10 @@ func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
 			s.expectToRead(latest, owner, backup, colleague, newcomer)
 
 			// What the owner wrote over unseen is kept and reported.
-			s.within(time.Minute, "the backup reports the displaced version", func() bool {
-				return slices.ContainsFunc(s.status(backup).Displaced, func(l core.Listed) bool { return l.Version == item.Version(forgotten.Version) })
+			s.Within(time.Minute, "the backup reports the displaced version", func() bool {
+				return slices.ContainsFunc(s.Status(backup).Displaced, func(l core.Listed) bool { return l.Version == item.Version(forgotten.Version) })
 			})
-			s.endTogether()
+			s.EndTogether()
 		})
 	}
 }
@@ -56,38 +56,38 @@ func TestTheOwnerNeverReturnsAndASpareTakesOver(t *testing.T) {
 	const spare = newcomer
 	s := begin(t, crew(4, 5000, 60_000))
 	s.Play(spare, scenario.Kill)
-	last := s.save(owner, note)
+	last := s.Save(owner, note)
 	s.walk(hill, owner)
 
 	// Its items stay readable, and after half an hour without word they get a second holder.
 	s.expectToRead(last, backup, colleague)
 	s.RunFor(29 * time.Minute)
-	backups := func() int { return s.status(backup).Backups + s.status(colleague).Backups }
+	backups := func() int { return s.Status(backup).Backups + s.Status(colleague).Backups }
 	if backups() != 2 {
 		t.Fatalf("%d backups of two items, before the owner is presumed lost", backups())
 	}
-	s.within(2*time.Minute, "both items have two backups", func() bool { return backups() == 4 })
+	s.Within(2*time.Minute, "both items have two backups", func() bool { return backups() == 4 })
 
 	// A spare, started with the owner's identity file, gets them back and writes on.
 	s.become(spare, owner)
-	s.within(time.Minute, "the spare holds both items", func() bool { return s.status(spare).Copies == 2 })
-	last = s.save(spare, note)
+	s.Within(time.Minute, "the spare holds both items", func() bool { return s.Status(spare).Copies == 2 })
+	last = s.Save(spare, note)
 
 	// The original turns up alive. Both report it, and neither saves.
 	s.walk(camp, owner)
 	for _, twin := range []int{owner, spare} {
-		if risks := s.status(twin).Risks; !slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "name") }) {
+		if risks := s.Status(twin).Risks; !slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "name") }) {
 			t.Errorf("device %d does not report its twin: %q", twin, risks)
 		}
-		s.expect(s.edit(twin, note), record.NotSaved)
+		s.Expect(s.Edit(twin, note), record.NotSaved)
 	}
 	s.expectToRead(last, owner, backup, colleague, spare)
 
 	// Once one of them is switched off, the other is the owner again.
 	s.Play(spare, scenario.Kill)
 	s.RunFor(time.Minute)
-	s.save(owner, note)
-	s.endTogether()
+	s.Save(owner, note)
+	s.EndTogether()
 }
 
 func TestABackupsDiskIsWiped(t *testing.T) {
@@ -97,13 +97,13 @@ func TestABackupsDiskIsWiped(t *testing.T) {
 	s.RunFor(5 * time.Minute)
 
 	s.Place(backup, beside(camp, backup))
-	s.within(time.Minute, "every item has a backup again", func() bool { return s.status(backup).Backups == 3 })
+	s.Within(time.Minute, "every item has a backup again", func() bool { return s.Status(backup).Backups == 3 })
 	for n := range s.Items {
-		if holders := s.holders(n, s.Holds(owner, n)[0]); len(holders) != 2 {
+		if holders := s.Holders(n, s.Holds(owner, n)[0]); len(holders) != 2 {
 			t.Errorf("item %d lies on devices %v", n, holders)
 		}
 	}
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestABackupIsMerelyOutOfReach(t *testing.T) {
@@ -112,10 +112,10 @@ func TestABackupIsMerelyOutOfReach(t *testing.T) {
 	s.walk(harbour, backup, newcomer)
 	s.RunFor(10 * time.Minute)
 	for _, device := range []int{colleague, newcomer} {
-		if status := s.status(device); status.Backups+status.Copies > 0 {
+		if status := s.Status(device); status.Backups+status.Copies > 0 {
 			t.Errorf("device %d was given %d backups and %d copies", device, status.Backups, status.Copies)
 		}
 	}
 	s.walk(camp, backup, newcomer)
-	s.endTogether()
+	s.EndTogether()
 }

@@ -19,9 +19,9 @@ func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 3000))
 			s.walk(hill, colleague, newcomer)
-			s.read(owner, note)
+			s.Get(owner, note)
 			s.Play(newcomer, scenario.Kill)
-			s.save(owner, note)
+			s.Save(owner, note)
 
 			// The newcomer hears that the owner has more, but never what.
 			s.Drop = func(frame medium.Delivery, to int) bool {
@@ -31,14 +31,14 @@ func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
 			s.Play(newcomer, scenario.Start)
 			s.RunFor(2 * time.Second)
 			s.Place(owner, camp)
-			if s.status(newcomer).Level {
+			if s.Status(newcomer).Level {
 				t.Fatal("the newcomer became level without the owner's news")
 			}
 			s.Play(newcomer, scenario.Mute)
 			s.RunFor(silence)
 			s.Play(newcomer, scenario.Unmute)
-			s.within(15*time.Second, "the newcomer is level", func() bool { return s.status(newcomer).Level })
-			s.end()
+			s.Within(15*time.Second, "the newcomer is level", func() bool { return s.Status(newcomer).Level })
+			s.End()
 		})
 	}
 }
@@ -56,7 +56,7 @@ func TestARecordingIsPlayedToADeviceThatNeverHeardIt(t *testing.T) {
 		}
 	}
 	s.RunFor(10 * time.Second)
-	write := s.save(owner, note)
+	write := s.Save(owner, note)
 	s.RunFor(time.Minute)
 	s.OnSend = nil
 
@@ -67,17 +67,17 @@ func TestARecordingIsPlayedToADeviceThatNeverHeardIt(t *testing.T) {
 	}
 	s.walk(camp, newcomer)
 	s.expectToRead(write, newcomer)
-	s.end() // the checker judges the age
+	s.End() // the checker judges the age
 }
 
 func TestARollbackMakesASavedWritePendingAgain(t *testing.T) {
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
-	write := s.expect(s.Write(owner, owner, note, 3000), record.Unconfirmed)
+	write := s.Expect(s.Write(owner, owner, note, 3000), record.Unconfirmed)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.Drop = nil
-	s.expect(s.Repeat(write), record.Saved)
+	s.Expect(s.Repeat(write), record.Saved)
 	s.RunFor(time.Minute)
 
 	s.Play(owner, scenario.Kill, scenario.Rollback)
@@ -85,19 +85,19 @@ func TestARollbackMakesASavedWritePendingAgain(t *testing.T) {
 	s.Play(owner, scenario.Start)
 	s.RunFor(15 * time.Second)
 	s.expectToRead(write, owner, colleague)
-	s.end() // it has been stored twice, and has one age
+	s.End() // it has been stored twice, and has one age
 }
 
 func TestTheOwnersDiskFailsJustAsItsWriteIsAcknowledged(t *testing.T) {
 	s := begin(t, crew(2, 3000))
-	write := s.edit(owner, note)
+	write := s.Edit(owner, note)
 	s.RunUntil(time.Second, func() bool { return len(s.Holds(owner, note)) == 2 })
 	s.Play(owner, scenario.FailSync)
-	s.expect(write, record.Unconfirmed)
+	s.Expect(write, record.Unconfirmed)
 	s.Play(owner, scenario.DiskOK)
-	s.expect(s.Repeat(write), record.Saved)
+	s.Expect(s.Repeat(write), record.Saved)
 	s.expectToRead(write, owner, backup)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestAnOutdatedBackupLeavesNoRoomForItsSuccessor(t *testing.T) {
@@ -105,23 +105,23 @@ func TestAnOutdatedBackupLeavesNoRoomForItsSuccessor(t *testing.T) {
 	sc.CopyBudgetBytes = 300_000
 	s := begin(t, sc)
 	s.walk(hill, owner, colleague)
-	write := s.expect(s.Write(owner, owner, note, 100_000), record.Saved)
+	write := s.Expect(s.Write(owner, owner, note, 100_000), record.Saved)
 	s.Play(owner, scenario.Kill) // or its word would release the old backup
 	s.walk(camp, colleague)
 	s.expectToRead(write, backup)
-	s.end()
+	s.End()
 }
 
 func TestBothTheLogAndTheFormatFileAreLost(t *testing.T) {
 	s := begin(t, crew(2, 3000))
-	write := s.save(owner, note)
+	write := s.Save(owner, note)
 	s.RunFor(time.Minute)
 	s.Play(backup, scenario.Kill)
 	s.Spoil(backup, "format", true)
 	s.Spoil(backup, "log", true)
 	s.Play(backup, scenario.Start)
 	s.expectToRead(write, backup)
-	s.endTogether() // the checker judges the age
+	s.EndTogether() // the checker judges the age
 }
 
 func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
@@ -132,7 +132,7 @@ func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
 			s := beginUnder(t, "ungrouped", sc) // or the holders would be members, and so near enough
 			for range 3 {
 				for n := range sizes {
-					s.read(colleague, n)
+					s.Get(colleague, n)
 				}
 			}
 			s.RunFor(20 * time.Second)
@@ -145,7 +145,7 @@ func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
 			if s.RunFor(time.Minute); sent > 3*sizes[0] {
 				t.Errorf("%d bytes of data were sent in a minute without reads", sent)
 			}
-			s.end()
+			s.End()
 		})
 	}
 }
@@ -157,8 +157,8 @@ func TestWordOfAWipedBackupCrossesSeveralHops(t *testing.T) {
 	}
 	s.RunFor(2 * time.Minute)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
-	s.endTogether()
+	s.Within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
+	s.EndTogether()
 }
 
 func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
@@ -166,7 +166,7 @@ func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
 	sc.CopyBudgetBytes = 1400
 	s := beginUnder(t, "lru", sc)
 	first, second := s.Read(colleague, colleague, 0), s.Read(colleague, colleague, 1)
-	s.expect(first, record.OK)
-	s.expect(second, record.OK)
-	s.end()
+	s.Expect(first, record.OK)
+	s.Expect(second, record.OK)
+	s.End()
 }

@@ -31,7 +31,7 @@ func busyCrew(t *testing.T) story {
 
 // sendEveryKind has the crew do all that makes devices talk, and checks the bytes that reads get.
 func (s story) sendEveryKind() {
-	s.t.Helper()
+	s.T.Helper()
 	const far = 4
 	written := map[record.Digest]bool{}
 	for n := range s.Items {
@@ -42,7 +42,7 @@ func (s story) sendEveryKind() {
 		for n := range s.Items {
 			reads = append(reads, s.Read(far, far, n), s.Read(colleague, colleague, n))
 		}
-		written[s.edit(owner, round).Digest] = true
+		written[s.Edit(owner, round).Digest] = true
 		s.RunFor(2 * time.Second)
 		switch round {
 		case 0:
@@ -55,14 +55,14 @@ func (s story) sendEveryKind() {
 	}
 	s.RunFor(5 * time.Second)
 	for device := range s.Devices() {
-		s.status(device)
+		s.Status(device)
 	}
 	if s.Err() != nil {
-		s.t.Fatal(s.Err())
+		s.T.Fatal(s.Err())
 	}
 	for _, read := range reads {
 		if !read.Done || read.Outcome == record.Down || read.Outcome == record.OK && !written[read.Digest] {
-			s.t.Errorf("a read ended as %+v", read.Op)
+			s.T.Errorf("a read ended as %+v", read.Op)
 		}
 	}
 }

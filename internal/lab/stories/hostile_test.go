@@ -18,7 +18,7 @@ import (
 )
 
 // enrolElsewhere returns an identity of that name in another incident.
-func enrolElsewhere(t *testing.T, name string) *identity.Identity {
+func enrolElsewhere(t testing.TB, name string) *identity.Identity {
 	random := rand.NewChaCha8([32]byte{1})
 	incident, err := identity.NewIncident("another", random)
 	if err != nil {
@@ -40,11 +40,11 @@ func (s story) restartAs(device int, id *identity.Identity) {
 
 // expectUntouched checks that devices know and serve an item just as it was saved.
 func (s story) expectUntouched(write *sim.Call, devices ...int) {
-	s.t.Helper()
+	s.T.Helper()
 	s.expectToRead(write, devices...)
 	for _, device := range devices {
 		if known, held := s.knows(device, int(write.Item)), s.Holds(device, int(write.Item)); known != write.Version || slices.Max(held) != write.Version {
-			s.t.Errorf("device %d knows of version %d and holds %v, where %d was saved", device, known, held, write.Version)
+			s.T.Errorf("device %d knows of version %d and holds %v, where %d was saved", device, known, held, write.Version)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 	write := s.Write(owner, owner, note, 5000)
 	copy(write.WriteRequest.Body, secret)
 	write.Digest = record.DigestOf(write.WriteRequest.Body)
-	s.expect(write, record.Saved)
+	s.Expect(write, record.Saved)
 	s.RunFor(time.Minute)
 	s.expectToRead(write, colleague)
 	for _, text := range []string{secret, s.Items[note].Name, s.Owner(note)} {
@@ -69,15 +69,15 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 			t.Errorf("%q went over the air in the clear", text)
 		}
 	}
-	if status := s.status(outsider); status.Items > 0 || len(status.Neighbours) > 0 || status.Counters["frames_foreign"] == 0 {
+	if status := s.Status(outsider); status.Items > 0 || len(status.Neighbours) > 0 || status.Counters["frames_foreign"] == 0 {
 		t.Errorf("the outsider's status is %+v", status)
 	}
 
 	// It writes under the owner's name, and plays its recording back with a bit changed in each frame.
-	s.expect(s.edit(outsider, note), record.NotSaved)
+	s.Expect(s.Edit(outsider, note), record.NotSaved)
 	s.Play(outsider, scenario.Kill)
 	s.RunFor(time.Second)
-	refused, random := s.status(backup).Counters["frames_foreign"], rand.New(rand.NewPCG(1, 1))
+	refused, random := s.Status(backup).Counters["frames_foreign"], rand.New(rand.NewPCG(1, 1))
 	for _, frame := range recorded {
 		frame = slices.Clone(frame)
 		frame[random.IntN(len(frame))] ^= 1 << random.IntN(8)
@@ -85,7 +85,7 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 		refused++
 	}
 	s.Step()
-	if got := s.status(backup).Counters["frames_foreign"]; got != refused {
+	if got := s.Status(backup).Counters["frames_foreign"]; got != refused {
 		t.Errorf("%d frames were refused, of %d", got, refused)
 	}
 	s.expectUntouched(write, owner, backup, colleague)
@@ -103,19 +103,19 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 	for name, forge := range map[string]func(s story) *identity.Identity{
 		"with its own signing key": func(s story) *identity.Identity { return impersonate(s.Identities[forger], s.Identities[owner]) },
 		"with a key that it certified itself": func(s story) *identity.Identity {
-			id := enrolElsewhere(s.t, s.Owner(note))
+			id := enrolElsewhere(s.T, s.Owner(note))
 			id.RadioKey = s.Identities[forger].RadioKey
 			return id
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 5000))
-			write := s.save(owner, note)
+			write := s.Save(owner, note)
 			s.Play(owner, scenario.Kill)
 			s.RunFor(time.Minute)
 			s.restartAs(forger, forge(s))
 
-			s.expect(s.edit(forger, note), record.Unconfirmed)
+			s.Expect(s.Edit(forger, note), record.Unconfirmed)
 			s.RunFor(time.Minute)
 			if s.Counters()["versions_refused"] == 0 {
 				t.Error("the forgery never reached another device")
@@ -129,7 +129,7 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 // A deletion has no body to fetch, so its commit travels in the news.
 func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 	s := begin(t, crew(4, 5000))
-	write, v := s.save(owner, note), s.newSpeaker()
+	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill)
 	announceDeletion := func(signer *identity.Identity) {
 		const deletionForm = 2
@@ -146,5 +146,5 @@ func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
 
 	// The same notice works with the owner's signature, so nothing else was wrong with it.
 	announceDeletion(s.Identities[owner])
-	s.expect(s.Read(colleague, colleague, note), record.Deleted)
+	s.Expect(s.Read(colleague, colleague, note), record.Deleted)
 }

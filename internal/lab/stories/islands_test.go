@@ -76,7 +76,7 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	s.RunFor(time.Minute + apartFor - s.Now())
 	var latest []*sim.Call
 	for _, v := range travellers {
-		latest = append(latest, s.expect(s.Write(v.client, v.home, v.item, 500), record.Saved))
+		latest = append(latest, s.Expect(s.Write(v.client, v.home, v.item, 500), record.Saved))
 	}
 
 	// They cross over ahead of the news. The old copies there are below their floors.
@@ -85,13 +85,13 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 		reads = append(reads, s.Read(v.client, v.abroad, v.item))
 	}
 	for _, read := range reads {
-		s.expect(read, record.OnlyOlder)
+		s.Expect(read, record.OnlyOlder)
 	}
 
 	// A minute after the bridge has formed, no device takes an old version for the current one.
 	bridge(islandWidth / 2)
 	joinedAt := s.Now()
-	s.within(time.Minute, "every device knows of the travellers' versions", func() bool {
+	s.Within(time.Minute, "every device knows of the travellers' versions", func() bool {
 		for device := range islanders {
 			if slices.ContainsFunc(latest, func(write *sim.Call) bool { return s.knows(device, int(write.Item)) < write.Version }) {
 				return false
@@ -106,11 +106,11 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	for n, v := range travellers {
 		read := s.Read(v.client, v.abroad, v.item)
 		read.ReadRequest.Wait = 30 * time.Second
-		if s.expect(read, record.OK).Version < latest[n].Version {
+		if s.Expect(read, record.OK).Version < latest[n].Version {
 			t.Errorf("traveller %d saved version %d, and read %d", n, latest[n].Version, read.Version)
 		}
 	}
-	s.end()
+	s.End()
 }
 
 // knows returns the highest version of an item that a device has heard of.

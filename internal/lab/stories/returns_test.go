@@ -12,13 +12,13 @@ import (
 func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
 	const week = 7 * 24 * time.Hour
 	s := begin(t, crew(4, 5000))
-	s.read(colleague, note)
+	s.Get(colleague, note)
 	exported, age, ok := s.Node(colleague).Export(s.Clock(colleague), s.Owner(note), s.Items[note].Name)
 	if !ok {
 		t.Fatal("the colleague has kept no copy")
 	}
 	s.Play(colleague, scenario.Kill)
-	deletion := s.expect(s.Delete(owner, owner, note), record.Saved)
+	deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
 	s.RunFor(10 * time.Second)
 
 	// The week passes with every device switched off. The owner does not come back.
@@ -37,7 +37,7 @@ func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
 			read := s.Read(stranger, colleague, note)
 			ask.Owner, ask.Name = read.ReadRequest.Owner, read.ReadRequest.Name
 			read.ReadRequest, read.Unrecorded = ask, ask.OlderOK
-			s.expect(read, record.CatchingUp, record.Deleted)
+			s.Expect(read, record.CatchingUp, record.Deleted)
 		}
 	}
 
@@ -46,14 +46,14 @@ func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
 		t.Errorf("the import was fresh: %v, %v", fresh, err)
 	}
 	for _, device := range []int{backup, colleague, newcomer} {
-		if got := s.expect(s.Read(device, device, note), record.Deleted); got.Version != deletion.Version {
+		if got := s.Expect(s.Read(device, device, note), record.Deleted); got.Version != deletion.Version {
 			t.Errorf("device %d knows of deletion %d, not %d", device, got.Version, deletion.Version)
 		}
 	}
-	if holders := s.holders(note, uint64(exported.Version)); len(holders) > 0 {
+	if holders := s.Holders(note, uint64(exported.Version)); len(holders) > 0 {
 		t.Errorf("the note's bytes still lie on devices %v", holders)
 	}
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestANewDeviceJoinsWithNothing(t *testing.T) {
@@ -62,14 +62,14 @@ func TestANewDeviceJoinsWithNothing(t *testing.T) {
 	sc.Items[its].Owner, sc.Items[its].Exists = newcomer, false
 	s := begin(t, sc)
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
-	write := s.save(owner, edited)
-	s.expect(s.Delete(owner, owner, deleted), record.Saved)
+	write := s.Save(owner, edited)
+	s.Expect(s.Delete(owner, owner, deleted), record.Saved)
 
 	// Its very first read waits for the catalog, and is answered.
 	s.Play(newcomer, scenario.Start)
 	s.expectToRead(write, newcomer)
-	s.expect(s.Read(newcomer, newcomer, deleted), record.Deleted)
-	s.read(newcomer, untouched)
-	s.expectToRead(s.save(newcomer, its), owner, backup, colleague)
-	s.endTogether()
+	s.Expect(s.Read(newcomer, newcomer, deleted), record.Deleted)
+	s.Get(newcomer, untouched)
+	s.expectToRead(s.Save(newcomer, its), owner, backup, colleague)
+	s.EndTogether()
 }

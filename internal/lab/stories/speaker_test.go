@@ -48,7 +48,7 @@ func (v *speaker) answerChallenges(h wire.Header, messages []byte) {
 func (s story) open(frame []byte) (wire.Header, []byte) {
 	h, messages, ok := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0).Open(new([wire.MaxFrameBytes]byte), frame)
 	if !ok {
-		s.t.Fatal("a frame does not open")
+		s.T.Fatal("a frame does not open")
 	}
 	return h, messages
 }

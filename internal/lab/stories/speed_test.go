@@ -38,15 +38,15 @@ func timeToRead(t *testing.T, seed uint64, hops int) time.Duration {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: -80 * float64(hop+1)})...)
 	}
 	s := begin(t, sc)
-	defer s.end()
+	defer s.End()
 	s.Play(backup, scenario.Kill)
 	s.RunFor(time.Minute)
-	if holders := s.holders(theMap, s.Holds(owner, theMap)[0]); len(holders) > 2 {
+	if holders := s.Holders(theMap, s.Holds(owner, theMap)[0]); len(holders) > 2 {
 		t.Fatalf("devices %v have the map before it is read", holders)
 	}
 	read := s.Read(0, s.Devices()-1, theMap)
 	read.ReadRequest.Wait = 30 * time.Second
-	s.expect(read, record.OK)
+	s.Expect(read, record.OK)
 	return time.Duration(read.End-read.Start) * time.Millisecond
 }
 
@@ -72,7 +72,7 @@ func TestTimeForAnEmptyDeviceToGetHarborsCatalog(t *testing.T) {
 		s.enterInCatalog(veteran, harbor.Items)
 		s.Play(empty, scenario.Start)
 		startedAt := s.Now()
-		s.within(time.Minute, "the catalog has arrived", func() bool { return s.status(empty).Items == len(harbor.Items) })
+		s.Within(time.Minute, "the catalog has arrived", func() bool { return s.Status(empty).Items == len(harbor.Items) })
 		return s.Now() - startedAt
 	})
 }
@@ -83,7 +83,7 @@ func (s story) enterInCatalog(device int, items []scenario.Item) {
 	wall := district.Wall(s.Now())
 	catalog, err := store.Open(s.Disk(device), s.Identities[device], wall, 0)
 	if err != nil {
-		s.t.Fatal(err)
+		s.T.Fatal(err)
 	}
 	for n, it := range items {
 		age := time.Duration(s.Draw("age", n, 0)%3600) * time.Second
@@ -93,11 +93,11 @@ func (s story) enterInCatalog(device int, items []scenario.Item) {
 			Version: item.Version(version), Size: it.Bytes, SavedAt: catalog.Epoch() - age,
 		})
 		if err != nil {
-			s.t.Fatal(err)
+			s.T.Fatal(err)
 		}
 	}
 	if err := catalog.Close(); err != nil {
-		s.t.Fatal(err)
+		s.T.Fatal(err)
 	}
 	s.Play(device, scenario.Start)
 	s.RunFor(time.Minute)

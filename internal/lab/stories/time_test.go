@@ -11,11 +11,11 @@ import (
 
 // expectAge checks that each device dates an item's version from the moment of its saving.
 func (s story) expectAge(item int, savedAt time.Duration, devices ...int) {
-	s.t.Helper()
+	s.T.Helper()
 	for _, device := range devices {
-		got, want := s.read(device, item).ReadResult.Age, s.Now()-savedAt
+		got, want := s.Get(device, item).ReadResult.Age, s.Now()-savedAt
 		if (got - want).Abs() > 2*time.Second+want/100 {
-			s.t.Errorf("device %d gives an age of %v, after %v", device, got, want)
+			s.T.Errorf("device %d gives an age of %v, after %v", device, got, want)
 		}
 	}
 }
@@ -25,22 +25,22 @@ func TestClocksAreHoursWrong(t *testing.T) {
 	s.setClock(owner, 9*time.Hour)
 	s.setClock(backup, -6*time.Hour)
 	s.setClock(colleague, 3*time.Hour)
-	write, savedAt := s.save(owner, note), s.Now()
+	write, savedAt := s.Save(owner, note), s.Now()
 	s.RunFor(2 * time.Minute)
 	s.expectToRead(write, owner, backup, colleague)
 	s.expectAge(note, savedAt, owner, backup, colleague)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestTheOwnersClockJumpsBack(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	previous := s.save(owner, note)
+	previous := s.Save(owner, note)
 	for day, restart := range []bool{false, true} {
 		s.setClock(owner, -24*time.Hour*time.Duration(day+1))
 		if restart {
 			s.Play(owner, scenario.Kill, scenario.Start)
 		}
-		write, savedAt := s.save(owner, note), s.Now()
+		write, savedAt := s.Save(owner, note), s.Now()
 		if write.Version <= previous.Version {
 			t.Fatalf("version %d follows %d", write.Version, previous.Version)
 		}
@@ -49,23 +49,23 @@ func TestTheOwnersClockJumpsBack(t *testing.T) {
 		s.expectAge(note, savedAt, owner, backup, colleague)
 		previous = write
 	}
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestADeviceIsPausedForMinutes(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	s.read(backup, note)
+	s.Get(backup, note)
 	s.Play(backup, scenario.Pause)
 
 	// The owner finds another backup. Its client later asks the device that slept through that.
-	write, savedAt := s.save(owner, note), s.Now()
+	write, savedAt := s.Save(owner, note), s.Now()
 	s.RunFor(5 * time.Minute)
 	s.Play(backup, scenario.Resume)
-	if got := s.expect(s.Read(owner, backup, note), record.OK); got.Version != write.Version {
+	if got := s.Expect(s.Read(owner, backup, note), record.OK); got.Version != write.Version {
 		t.Errorf("read version %d after saving %d", got.Version, write.Version)
 	}
 	s.expectAge(note, savedAt, backup)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
@@ -88,7 +88,7 @@ func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
 	backups := s.Counters()["backups_taken"]
 	for range watch / (3 * time.Second) {
 		s.RunFor(3 * time.Second)
-		pulls += s.status(backup).Counters["pulls"]
+		pulls += s.Status(backup).Counters["pulls"]
 		s.Play(backup, scenario.Kill, scenario.Start)
 	}
 
@@ -99,8 +99,8 @@ func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
 		t.Errorf("it pulled %d times and caused %d backups, and talk filled %.2f%% of the channel", pulls, backups, 100*share)
 	}
 	s.RunFor(5 * time.Second)
-	write := s.save(owner, note)
+	write := s.Save(owner, note)
 	s.RunFor(5 * time.Second)
 	s.expectToRead(write, backup)
-	s.endTogether()
+	s.EndTogether()
 }

@@ -26,9 +26,9 @@ func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
 	s.Place(leaver, hill)
 
 	// The read is still in time, and the first half is not sent again.
-	s.expect(read, record.OK)
+	s.Expect(read, record.OK)
 	if sent[stayer] == 0 || sent[stayer] > size*3/4 {
 		t.Errorf("the first holder sent %d bytes, and the second %d", sent[leaver], sent[stayer])
 	}
-	s.end()
+	s.End()
 }

@@ -27,7 +27,7 @@ func TestTheOwnerOrTheBackupDiesAtEachDiskOperationOfAWrite(t *testing.T) {
 			t.Run(fmt.Sprintf("%s after %d", victim.name, ops), func(t *testing.T) {
 				s := begin(t, crew(3, 5000))
 				s.Inject(scenario.Fault{Kind: scenario.Crash, Device: victim.device, Arg: int64(ops)})
-				write := s.Await(s.edit(owner, note))
+				write := s.Await(s.Edit(owner, note))
 				if died = s.Node(victim.device) == nil; ops == 0 && !died {
 					t.Fatal("the write never touched the disk")
 				}
@@ -59,59 +59,59 @@ func TestTheOwnerOrTheBackupDiesAtEachMessageOfAWrite(t *testing.T) {
 
 // repeatAndEnd has a client send its write again. However the first try ended, that makes one version and no more.
 func (s story) repeatAndEnd(write *sim.Call) {
-	s.t.Helper()
+	s.T.Helper()
 	s.RunFor(5 * time.Second)
-	seen := s.read(colleague, note)
-	again := s.expect(s.Repeat(write), record.Saved)
+	seen := s.Get(colleague, note)
+	again := s.Expect(s.Repeat(write), record.Saved)
 	if write.Outcome == record.Saved && again.Version != write.Version || seen.Digest == write.Digest && again.Version != seen.Version {
-		s.t.Fatalf("one write made two versions: answered %d, read %d, repeated as %d", write.Version, seen.Version, again.Version)
+		s.T.Fatalf("one write made two versions: answered %d, read %d, repeated as %d", write.Version, seen.Version, again.Version)
 	}
 	s.RunFor(5 * time.Second)
 	s.expectToRead(again, owner, backup, colleague)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestTheLastAcknowledgementIsLost(t *testing.T) {
 	s := begin(t, crew(2, 5000))
 	first := s.Holds(backup, note)[0]
-	write := s.edit(owner, note)
+	write := s.Edit(owner, note)
 	s.RunUntil(5*time.Second, func() bool { return slices.Max(s.Holds(backup, note)) > first })
 	stored := slices.Max(s.Holds(backup, note))
 	s.Inject(scenario.Fault{Kind: scenario.Deaf, Device: owner, Arg: backup})
 
 	// The owner cannot say "saved", and must not say "not saved": the version is on two devices.
-	s.expect(write, record.Unconfirmed)
+	s.Expect(write, record.Unconfirmed)
 	s.expectToRead(write, backup)
 
 	s.Play(owner, scenario.AirOK)
-	if again := s.expect(s.Repeat(write), record.Saved); again.Version != stored {
+	if again := s.Expect(s.Repeat(write), record.Saved); again.Version != stored {
 		t.Errorf("the backup stored version %d, and the repeat made %d", stored, again.Version)
 	}
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestAClientRepeatsItsKeyAfterARestart(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	first := s.save(owner, note)
-	second := s.save(owner, note)
+	first := s.Save(owner, note)
+	second := s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Start)
 
 	// The late repeat gets its old answer, and does not undo the second write.
-	if again := s.expect(s.Repeat(first), record.Saved); again.Version != first.Version {
+	if again := s.Expect(s.Repeat(first), record.Saved); again.Version != first.Version {
 		t.Errorf("saved as %d, and repeated as %d", first.Version, again.Version)
 	}
 	s.expectToRead(second, owner, backup, colleague)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestALoneOwnersWriteNeverAppears(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	saved := s.save(owner, note)
+	saved := s.Save(owner, note)
 	s.walk(hill, owner)
-	s.expect(s.edit(owner, note), record.NotSaved)
+	s.Expect(s.Edit(owner, note), record.NotSaved)
 	s.walk(camp, owner)
 	s.expectToRead(saved, owner, backup, colleague)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
@@ -120,7 +120,7 @@ func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
 
 	// Without a condition both are saved, one above the other.
 	hers, his := s.Write(anna, owner, note, 100), s.Write(ben, owner, note, 100)
-	if s.expect(hers, record.Saved).Version >= s.expect(his, record.Saved).Version {
+	if s.Expect(hers, record.Saved).Version >= s.Expect(his, record.Saved).Version {
 		t.Fatalf("versions %d and then %d", hers.Version, his.Version)
 	}
 	s.RunFor(5 * time.Second)
@@ -130,13 +130,13 @@ func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
 	edited := item.Version(his.Version)
 	hers, his = s.Write(anna, owner, note, 100), s.Write(ben, owner, note, 100)
 	hers.WriteRequest.IfMatch, his.WriteRequest.IfMatch = edited, edited
-	s.expect(hers, record.Saved)
-	if result := s.expect(his, record.NotSaved).WriteResult; result.Outcome != custody.ConditionFailed {
+	s.Expect(hers, record.Saved)
+	if result := s.Expect(his, record.NotSaved).WriteResult; result.Outcome != custody.ConditionFailed {
 		t.Errorf("the second write got %+v", result)
 	}
 	s.RunFor(5 * time.Second)
 	s.expectToRead(hers, owner, backup, colleague)
-	s.endTogether()
+	s.EndTogether()
 }
 
 func TestBackupsFillANeighboursBudget(t *testing.T) {
@@ -151,23 +151,23 @@ func TestBackupsFillANeighboursBudget(t *testing.T) {
 
 	// The only neighbour takes photos until it is full. It gives up none of them for the next.
 	var saved []*sim.Call
-	refused := s.Await(s.edit(owner, 0))
+	refused := s.Await(s.Edit(owner, 0))
 	for refused.Outcome == record.Saved && len(saved) < photos-1 {
 		saved = append(saved, refused)
-		refused = s.Await(s.edit(owner, len(saved)))
+		refused = s.Await(s.Edit(owner, len(saved)))
 	}
 	if result := refused.WriteResult; len(saved) == 0 || result.Outcome != custody.NotSaved || result.Reason != custody.NoRoom {
 		t.Fatalf("after %d photos, a write got %+v", len(saved), result)
 	}
-	if status := s.status(backup); status.Backups != len(saved) || status.UsedBytes > status.BudgetBytes {
+	if status := s.Status(backup); status.Backups != len(saved) || status.UsedBytes > status.BudgetBytes {
 		t.Errorf("of %d photos the neighbour backs up %d, in %d bytes", len(saved), status.Backups, status.UsedBytes)
 	}
 
 	// A second neighbour has room.
 	s.walk(camp, colleague)
-	s.expect(s.Repeat(refused), record.Saved)
+	s.Expect(s.Repeat(refused), record.Saved)
 	for _, photo := range saved {
 		s.expectToRead(photo, backup)
 	}
-	s.endTogether()
+	s.EndTogether()
 }
