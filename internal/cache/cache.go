@@ -16,21 +16,21 @@ import (
 
 var (
 	// clearGain is how much higher a copy must rank than those that it replaces.
-	clearGain = tune.S("clearGain", 1.3)
+	clearGain = tune.S("clearGain", 1.2)
 	// minGain keeps the radio quiet when nothing is likely to be read.
-	minGain   = tune.S("minGain", 0.1)
+	minGain   = tune.S("minGain", 0.02)
 	rankEvery = tune.Ms("rankEvery", 6000)
 	maxWishes = tune.I("maxWishes", 400)
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
-	refreshReads = tune.S("refreshReads", 8)
+	refreshReads = tune.S("refreshReads", 2)
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
-	passingShare = tune.S("passingShare", 0.3)
+	passingShare = tune.S("passingShare", 0.2)
 )
 
 const (
 	// keptReads and ownReads are the claims on the air of what the user asked to keep, and of the device's own items.
 	keptReads = 100
-	ownReads  = 400
+	ownReads  = 100_000
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
 	declinedFor     = 2 * time.Minute
@@ -55,6 +55,7 @@ type Cache struct {
 	kept          []bool   // by index
 	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
+	round         int
 	wished        []bool
 	declined      []bool
 	declinedSince time.Duration
@@ -194,7 +195,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 }
 
 // Wishes lists the items that are most worth fetching, best first.
-func (c *Cache) Wishes() []store.Index { return c.wishes }
+func (c *Cache) Wishes() (wishes []store.Index, round int) { return c.wishes, c.round }
 
 // Wished reports whether an item is among the Wishes.
 func (c *Cache) Wished(i store.Index) bool { return flag(c.wished, i) }
@@ -259,7 +260,7 @@ func (c *Cache) rankWishes() {
 	for _, i := range c.wishes {
 		c.wished[i] = false
 	}
-	c.wishes = c.wishes[:0]
+	c.wishes, c.round = c.wishes[:0], c.round+1
 	for _, r := range best {
 		c.wishes = append(c.wishes, r.index)
 		setFlag(&c.wished, r.index, true)

@@ -28,19 +28,22 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 		return
 	}
 	seeks := int(seeksAhead/float64(max(min(neighbours+1, 16), neighbours*16/usualNeighbours)) + f.Rand.Float64())
-	for _, i := range f.Valuer.Wishes() {
-		if seeks == 0 {
-			return
-		}
+	wishes, round := f.Valuer.Wishes()
+	if round != f.wishRound {
+		f.wishRound, f.nextWish = round, 0
+	}
+	for looks := 3*seeks + 2; seeks > 0 && looks > 0 && f.nextWish < len(wishes); f.nextWish++ {
+		i := wishes[f.nextWish]
 		if f.Prospect(now, i) < float32(seekAgain)/float32(regainOver) || f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
 			continue // outdated copies are pursued
 		}
+		looks--
 		tr := f.find(target{index: i})
 		gain := f.gain(now, i, tr)
 		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), seekMargin) {
 			f.seek(now, f.trail(now, target{index: i}), gain, false)
-			if gain < insistentReads {
-				seeks--
+			if seeks--; gain >= insistentReads {
+				seeks, looks = seeks+1, looks+1
 			}
 		}
 	}

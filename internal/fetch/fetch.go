@@ -21,8 +21,8 @@ type Valuer interface {
 	// Gain returns the future reads that fetching an item's current version
 	// would save. near says that a member of the group holds it already.
 	Gain(i store.Index, near bool) float32
-	// Wishes lists items worth fetching ahead of any read, best first.
-	Wishes() []store.Index
+	// Wishes lists items worth fetching ahead of any read, best first. round changes with the list.
+	Wishes() (wishes []store.Index, round int)
 }
 
 // Config joins fetching to the rest of a device.
@@ -42,21 +42,22 @@ type Config struct {
 // Fetcher is one device's part in finding and pulling versions.
 type Fetcher struct {
 	Config
-	trails      map[target]*trail
-	speaking    []*trail // those with a seek or an answer to send
-	speakDue    time.Duration
-	wants       map[wantKey]*want
-	wantList    []*want
-	wantDue     time.Duration
-	memories    []memory
-	offers      []*trail // to items that this device lacks
-	aheadDue    time.Duration
-	frontier    float64 // the quality of the best link to another group, if none is good
-	collections []*collection
-	forwarded   float32 // seeks passed on lately, decaying
-	arrivals    uint32
-	arrivedAt   time.Duration // when a link last became good
-	sweptAt     time.Duration
+	trails              map[target]*trail
+	speaking            []*trail // those with a seek or an answer to send
+	speakDue            time.Duration
+	wants               map[wantKey]*want
+	wantList            []*want
+	wantDue             time.Duration
+	wishRound, nextWish int
+	memories            []memory
+	offers              []*trail // to items that this device lacks
+	aheadDue            time.Duration
+	frontier            float64 // the quality of the best link to another group, if none is good
+	collections         []*collection
+	forwarded           float32 // seeks passed on lately, decaying
+	arrivals            uint32
+	arrivedAt           time.Duration // when a link last became good
+	sweptAt             time.Duration
 
 	seeks, haves, pulls wire.Batch
 }

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	lastHopShare = tune.S("lastHopShare", 0.33)
+	lastHopShare = tune.S("lastHopShare", 0.63)
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 	collectRetry = 250 * time.Millisecond
 	// It waits longer each time, up to this.
 	slowestCollectRetry = 3 * time.Second
-	// backupReads is the worth of a new backup: above nearly all fetching, below writes.
-	backupReads    = 500
+	// backupReads is the worth of a new backup: above all fetching, below writes, and the smallest first.
+	backupReads    = 1e6
 	maxCollections = 64
 )
 

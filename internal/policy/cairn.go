@@ -8,12 +8,11 @@ import (
 
 var (
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
-	farHorizon = tune.S("farHorizon", 300)
+	farHorizon = tune.S("farHorizon", 160)
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = tune.S("nearHorizon", 100)
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
-	stewardShare = tune.S("stewardShare", 0.25)
-	longShare    = tune.S("longShare", 0.5)
+	stewardShare = tune.S("stewardShare", 0.2)
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
@@ -24,7 +23,7 @@ type cairn struct{ *View }
 func newCairn(v *View) Policy { return cairn{v} }
 
 func (c cairn) Hold(i store.Index) float32 {
-	rate := (1-longShare)*c.Demand.Rate(int(i)) + longShare*c.Demand.LongRate(int(i))
+	rate := c.Demand.LongRate(int(i))
 	if c.steward(c.Catalog.Entry(i).Key) {
 		rate *= 1 + stewardShare*float32(len(c.Members)-1)
 	}
@@ -32,7 +31,7 @@ func (c cairn) Hold(i store.Index) float32 {
 }
 
 func (c cairn) Gain(i store.Index, near bool) float32 {
-	rate := c.Demand.Rate(int(i)) * float32(len(c.Members))
+	rate := c.Demand.LongRate(int(i)) * float32(len(c.Members))
 	if near {
 		return rate * nearHorizon
 	}
