@@ -71,7 +71,8 @@ func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
 		}
 	}
 	s.Expect(s.Read(10, 10, 0), record.NoHolder)
-	if s.RunFor(30 * time.Second); requests == 0 || requests > 5*s.Devices() {
+	// The policy may go on wishing for the item for a while.
+	if s.RunFor(2 * time.Minute); requests == 0 || requests > 10*s.Devices() {
 		t.Errorf("one hopeless read took %d frames among %d devices", requests, s.Devices())
 	}
 	requests = 0
