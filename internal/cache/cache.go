@@ -18,7 +18,7 @@ var (
 	// clearGain is how much higher a copy must rank than those that it replaces.
 	clearGain = tune.S("clearGain", 1.2)
 	// minGain keeps the radio quiet when nothing is likely to be read.
-	minGain   = tune.S("minGain", 0.02)
+	minGain   = tune.S("minGain", 0.05)
 	rankEvery = tune.Ms("rankEvery", 6000)
 	maxWishes = tune.I("maxWishes", 400)
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.

@@ -42,7 +42,7 @@ type Config struct {
 // Fetcher is one device's part in finding and pulling versions.
 type Fetcher struct {
 	Config
-	trails              map[target]*trail
+	trails              trails
 	speaking            []*trail // those with a seek or an answer to send
 	speakDue            time.Duration
 	wants               map[wantKey]*want
@@ -57,7 +57,6 @@ type Fetcher struct {
 	forwarded           float32 // seeks passed on lately, decaying
 	arrivals            uint32
 	arrivedAt           time.Duration // when a link last became good
-	sweptAt             time.Duration
 
 	seeks, haves, pulls wire.Batch
 }
@@ -65,8 +64,8 @@ type Fetcher struct {
 // New returns a Fetcher that wants nothing yet.
 func New(c Config) *Fetcher {
 	return &Fetcher{
-		Config: c, trails: map[target]*trail{}, wants: map[wantKey]*want{},
-		speakDue: wire.Never, wantDue: wire.Never, sweptAt: wire.LongAgo,
+		Config: c, trails: trails{whole: make([]*trail, 1), deltas: map[target]*trail{}}, wants: map[wantKey]*want{},
+		speakDue: wire.Never, wantDue: wire.Never,
 		seeks: wire.NewBatch(wire.Seek), haves: wire.NewBatch(wire.Have), pulls: wire.NewBatch(wire.Pull),
 	}
 }

@@ -17,6 +17,7 @@ const maxSpread = 15
 // memory is the little that a device remembers of every item, after its trail has gone.
 type memory struct {
 	soughtAt uint16 // in seconds, wrapping; 0 if it has not been sought in vain
+	trail    uint16 // the slot of the trail to its whole version, or 0
 	spread   uint8  // roughly how many members hold it
 }
 
@@ -57,7 +58,10 @@ func (f *Fetcher) Overheard(i store.Index, byMember, toMember bool) {
 }
 
 // Changed forgets what was known of an item's earlier version.
-func (f *Fetcher) Changed(i store.Index) { *f.memory(i) = memory{} }
+func (f *Fetcher) Changed(i store.Index) {
+	f.release(f.memory(i))
+	*f.memory(i) = memory{}
+}
 
 // gain returns the future reads that fetching an item would save, given how many members have it already.
 func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {

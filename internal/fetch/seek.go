@@ -64,8 +64,8 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() || !known || f.Store.Entry(t.index).Deleted {
 		return
 	}
-	tr := f.trail(now, t)
-	if s.hops == 0 && (f.Member(from) || f.linkCost(now, from) < 2*hopCost) {
+	tr, cost, covered, member := f.trail(now, t), f.linkCost(now, from), f.Links.Covered(from), f.Member(from)
+	if s.hops == 0 && (member || cost < 2*hopCost) {
 		if now > tr.soughtAt+3*gatherFor {
 			tr.fruitless++
 		}
@@ -74,14 +74,14 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 			tr.seekDue = wire.Never
 		}
 	}
-	tr.uncovered = tr.uncovered.Without(f.Links.Covered(from))
-	if s.hops >= tr.seek.hops && f.Member(from) {
+	tr.uncovered = tr.uncovered.Without(covered)
+	if s.hops >= tr.seek.hops && member {
 		tr.weak = false
 	}
 	if tr.via == from {
 		tr.via = 0
 	}
-	if f.linkCost(now, from) >= noRoute {
+	if cost >= noRoute {
 		return
 	}
 	again := passAgain
@@ -89,19 +89,19 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
-	if fresh || f.cost(now, tr) < noRoute || f.Transfers.Offer(f.ref(t.index), t.base) > 0 {
+	if fresh || f.cost(now, tr) < noRoute || f.holds(t) {
 		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
 	}
 	if f.answer(now, tr) || !fresh {
 		return
 	}
-	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(f.Links.Covered(from))
+	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(covered)
 	// Neighbours' lists can be wrong. Where the air is free, a read that has to ask again, or has few to ask, does not rely on them.
 	if f.Transfers.Price(now) == 0 && (hurried && now < tr.passedAt+answerFor || len(f.Links.Neighbours()) <= fewNeighbours) && len(f.Links.Neighbours()) > 1 {
 		tr.uncovered = f.Links.Good()
 	}
 	tr.passedAt = now
-	tr.weak = f.frontier > 0 && (s.hops == 0 || !f.Member(from)) && f.linkCost(now, from) < 2*hopCost
+	tr.weak = f.frontier > 0 && (s.hops == 0 || !member) && cost < 2*hopCost
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
 		return
@@ -138,7 +138,7 @@ func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
 
 // answer schedules an answer to the trail's asker, if this device knows of a holder.
 func (f *Fetcher) answer(now time.Duration, tr *trail) bool {
-	holds := f.Transfers.Offer(f.ref(tr.index), tr.base) > 0
+	holds := f.holds(tr.target)
 	if !holds && (f.cost(now, tr) >= noRoute || now > tr.viaAt+hearsayLife) {
 		return false
 	}
@@ -173,7 +173,7 @@ func (f *Fetcher) hearHave(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() || !known {
 		return
 	}
-	holds := f.Transfers.Offer(f.ref(t.index), t.base) > 0
+	holds := f.holds(t)
 	tr := f.find(t)
 	if tr == nil && (holds || beyond >= noRoute) {
 		return
@@ -219,7 +219,7 @@ func (f *Fetcher) speak(now time.Duration) {
 }
 
 func (f *Fetcher) mayPass(now time.Duration, tr *trail) bool {
-	return (tr.seek.hops == 0 || f.worthPassing(now, tr)) && f.Transfers.Offer(f.ref(tr.index), tr.base) == 0
+	return (tr.seek.hops == 0 || f.worthPassing(now, tr)) && !f.holds(tr.target)
 }
 
 func (f *Fetcher) sendSeek(now time.Duration, tr *trail) {

@@ -21,7 +21,7 @@ var (
 
 const (
 	maxTrails = 4096
-	trailLife = 45 * time.Second
+	trailLife = 30 * time.Second
 
 	// hopCost is the cost of one perfect link. A lossy one costs more.
 	hopCost = 8
@@ -67,9 +67,21 @@ type trail struct {
 	pulledGrade transfer.Grade
 }
 
+// trails holds them all. Those to whole versions are found through the items'
+// memories, since a map would cost most of the time that a device spends on a seek.
+type trails struct {
+	whole   []*trail // slot 0 stays empty
+	free    []uint16
+	deltas  map[target]*trail
+	sweptAt time.Duration
+}
+
 // find returns the trail to the current version of a target, or nil.
 func (f *Fetcher) find(t target) *trail {
-	if tr := f.trails[t]; tr != nil && tr.version == f.Store.Entry(t.index).Version {
+	if t.base == 0 {
+		return f.trails.whole[f.memory(t.index).trail]
+	}
+	if tr := f.trails.deltas[t]; tr != nil && tr.version == f.Store.Entry(t.index).Version {
 		return tr
 	}
 	return nil
@@ -88,27 +100,60 @@ func (f *Fetcher) trail(now time.Duration, t target) *trail {
 		if t.base != 0 {
 			tr.bytes = usualDeltaBytes
 		}
-		if len(f.trails) >= maxTrails {
-			f.Count("trails_cleared", 1)
-			f.forget(now - 2*time.Second)
-		}
-		if len(f.trails) < maxTrails {
-			f.trails[t] = tr
-		}
+		f.remember(now, tr)
 	}
 	tr.usedAt = now
 	return tr
 }
 
-func (f *Fetcher) sweep(now time.Duration) {
-	if now > f.sweptAt+trailLife/4 {
-		f.sweptAt = now
-		f.forget(now - trailLife)
+// remember keeps a new trail, if there is room or the older ones make some.
+func (f *Fetcher) remember(now time.Duration, tr *trail) {
+	ts := &f.trails
+	full := func() bool { return len(ts.whole)-len(ts.free)+len(ts.deltas) >= maxTrails }
+	if full() && now > ts.sweptAt {
+		f.forget(now, now-trailLife/4)
+	}
+	switch {
+	case full():
+		f.Count("trails_refused", 1)
+	case tr.base != 0:
+		ts.deltas[tr.target] = tr
+	case len(ts.free) > 0:
+		slot := ts.free[len(ts.free)-1]
+		ts.whole[slot], ts.free, f.memory(tr.index).trail = tr, ts.free[:len(ts.free)-1], slot
+	default:
+		ts.whole, f.memory(tr.index).trail = append(ts.whole, tr), uint16(len(ts.whole))
 	}
 }
 
-func (f *Fetcher) forget(before time.Duration) {
-	maps.DeleteFunc(f.trails, func(_ target, tr *trail) bool { return tr.usedAt < before })
+func (f *Fetcher) sweep(now time.Duration) {
+	if now > f.trails.sweptAt+trailLife/4 {
+		f.forget(now, now-trailLife)
+	}
+}
+
+func (f *Fetcher) forget(now, before time.Duration) {
+	f.trails.sweptAt = now
+	maps.DeleteFunc(f.trails.deltas, func(_ target, tr *trail) bool { return tr.usedAt < before })
+	for _, tr := range f.trails.whole {
+		if tr != nil && tr.usedAt < before {
+			f.release(f.memory(tr.index))
+		}
+	}
+}
+
+func (f *Fetcher) release(m *memory) {
+	if ts := &f.trails; m.trail != 0 {
+		ts.whole[m.trail], ts.free, m.trail = nil, append(ts.free, m.trail), 0
+	}
+}
+
+// holds reports whether this device could send a target.
+func (f *Fetcher) holds(t target) bool {
+	if t.base == 0 {
+		return f.current(t.index) && !f.Store.Entry(t.index).Deleted
+	}
+	return f.Transfers.Offer(f.ref(t.index), t.base) > 0
 }
 
 func (f *Fetcher) linkCost(now time.Duration, to item.DeviceID) int {
