@@ -57,6 +57,10 @@ func (n custodyHost) Abandon(key item.Key) { n.fetcher.Abandon(key) }
 
 func (n custodyHost) Recover(i store.Index) { n.fetcher.Pursue(n.now, i) }
 
+func (n custodyHost) Hurry(i store.Index, deadline time.Duration) {
+	n.fetcher.Await(n.now, i, deadline)
+}
+
 func (n custodyHost) Announce(l store.Listing) {
 	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
 }

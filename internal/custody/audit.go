@@ -105,10 +105,22 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 			w.Fixed(uint64(k.store.Entry(b.Index).Key), 8)
 			writeVersion(&w, b.Version)
 			w.Fixed(uint64(s.Boot), 4)
+			k.writeUnseen(&w, b, s)
 			a.sent = append(a.sent, b)
 		}
 	}
 	a.message = w
+}
+
+// writeUnseen names the writes behind a superseded body, which its owner may have forgotten.
+func (k *Keeper) writeUnseen(w *wire.Writer, b store.Body, s *item.Sealed) {
+	var writes wire.Writer
+	if b.Version < k.store.Entry(b.Index).Version {
+		for _, hash := range s.Writes {
+			writes.Fixed(uint64(hash), 4)
+		}
+	}
+	w.Bytes(writes)
 }
 
 func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
@@ -119,6 +131,9 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 	k.incarnation().write(&w)
 	for n := 0; r.More() && n < claimsPerMessage; n++ {
 		key, claimed := item.Key(r.Fixed(8)), item.Commit{Version: readVersion(r), Boot: uint32(r.Fixed(4))}
+		for writes := wire.NewReader(r.Bytes(4 * item.MaxWrites)); writes.More(); {
+			claimed.Writes = append(claimed.Writes, uint32(writes.Fixed(4)))
+		}
 		if r.OK() {
 			w.Byte(byte(k.judge(now, from, key, &claimed)))
 		}
@@ -129,7 +144,7 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 }
 
 // judge answers one claim. A claim may be a replay, so all that it leaves behind
-// is a hint of whom to try first.
+// is a hint of whom to try first, and notes of writes that are over.
 func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, claimed *item.Commit) verdict {
 	if w := k.writing(key); w != nil && w.sealed != nil && w.sealed.Version == claimed.Version {
 		return holding
@@ -158,6 +173,7 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 	case mine.Follows(claimed):
 		return released
 	}
+	k.noteUnseen(now, key, claimed)
 	return displaced
 }
 

@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	maxBackupsAtOnce = 3
+	maxBackupsAtOnce = 4
 	// backupAirShare of the radio's rate is the most that one device's backups use.
-	backupAirShare = 0.5
+	backupAirShare = 0.75
 	// backupRest keeps an item that nobody would take from holding up the others.
 	backupRest = 5 * time.Second
 	// claimGrace gives the holder of a recovered item's backup time to speak up.

@@ -52,6 +52,7 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	case e.OwnerID != k.self:
 	case k.outranks(i, s, e.SavedAt):
 		b.Role = store.Displaced
+		k.noteUnseen(now, e.Key, &s.Commit)
 		defer k.reissue(now, i)
 		return k.put(b, s)
 	default:

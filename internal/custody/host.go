@@ -35,6 +35,8 @@ type Host interface {
 	Abandon(key item.Key)
 	// Recover fetches the catalog's version from anywhere, and ends in Keeper.Admit.
 	Recover(i store.Index)
+	// Hurry does the same for a write that waits for it until a deadline.
+	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
 	Announce(store.Listing)
 	// MakeRoom evicts copies so that a backup of this size fits the budget.

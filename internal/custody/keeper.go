@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -109,8 +110,9 @@ func (k *Keeper) review(now time.Duration) {
 	k.startBackups(now)
 }
 
-// bodies lists every body that is not a mere copy. The slice is never changed,
-// so a caller may alter the store while it ranges over it.
+// bodies lists every body that is not a mere copy, smallest first, which is the
+// order that makes most of them safe soonest. The slice is never changed, so a
+// caller may alter the store while it ranges over it.
 func (k *Keeper) bodies() []store.Body {
 	if !k.keptValid {
 		k.kept, k.keptValid = nil, true
@@ -119,6 +121,7 @@ func (k *Keeper) bodies() []store.Body {
 				k.kept = append(k.kept, b)
 			}
 		}
+		slices.SortStableFunc(k.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	}
 	return k.kept
 }

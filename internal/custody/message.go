@@ -19,7 +19,7 @@ const (
 	opOffer                 // ticket, version, whether it is saved, age: come and get it
 	opWorking               // the body is being collected
 	opStored                // version, session, disk: it is synced here
-	opClaim                 // whether to claim back, then key, version and boot of each body held
+	opClaim                 // whether to claim back, then key, version, boot and writes of each body held
 	opVerdict               // session, disk, then a verdict for each
 )
 

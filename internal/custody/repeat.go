@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"time"
 
@@ -105,8 +106,11 @@ func (k *Keeper) headRecalls(w *write) bool {
 
 // repeatInCommit recognises a repeated key whose note was lost with the disk.
 func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
-	if w.note == "" || !k.headRecalls(w) {
+	if w.note == "" {
 		return Result{}, false
+	}
+	if !k.headRecalls(w) {
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.store.Note(unseenNote(w.key, shortHash(w.note))) != nil
 	}
 	switch head := k.headOf(w.key); {
 	case head.Writes[0] != shortHash(w.note):
@@ -119,17 +123,32 @@ func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
 }
 
 func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Version) {
-	if w.note == "" {
-		return
+	if w.note != "" {
+		k.remember(w.note, attempt{at: now, fingerprint: w.fingerprint, version: version, over: over, created: w.created})
 	}
-	if k.store.Note(w.note) == nil {
+}
+
+func unseenNote(key item.Key, hash uint32) string { return fmt.Sprintf("%s%x/%x", keyNotes, key, hash) }
+
+// noteUnseen remembers the writes behind a version that this device wrote over
+// without having seen it, so that their repeats do not count as new.
+func (k *Keeper) noteUnseen(now time.Duration, key item.Key, c *item.Commit) {
+	for _, hash := range c.Writes {
+		if note := unseenNote(key, hash); k.store.Note(note) == nil {
+			k.remember(note, attempt{at: now})
+		}
+	}
+}
+
+func (k *Keeper) remember(note string, a attempt) {
+	if k.store.Note(note) == nil {
 		if len(k.keys) >= maxKeys {
 			k.store.SetNote(k.keys[0], nil)
 			k.keys = k.keys[1:]
 		}
-		k.keys = append(k.keys, w.note)
+		k.keys = append(k.keys, note)
 	}
-	k.setAttempt(w.note, attempt{at: now, fingerprint: w.fingerprint, version: version, over: over, created: w.created})
+	k.setAttempt(note, a)
 }
 
 func (k *Keeper) noteSaved(w *write) {

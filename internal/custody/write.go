@@ -19,7 +19,7 @@ const (
 	// pollEvery is how often a write looks whether what holds it up has passed.
 	pollEvery = 40 * time.Millisecond
 	// recoverFirst is how long a write waits for the version that it will replace.
-	recoverFirst = 2 * time.Second
+	recoverFirst = 3 * time.Second
 )
 
 // write is one new version on its way to two devices. Until it is signed it can
@@ -30,6 +30,7 @@ type write struct {
 	note        string // names its idempotency note, or is empty
 	fingerprint uint64
 	waiters     []waiter
+	hurried     bool // it has asked for the version that it will replace
 	recoverBy   time.Duration
 	over        *item.Version // for a late repeat, the highest version that it may replace
 	reissue     bool          // it writes the held body again, above a higher version
@@ -55,7 +56,7 @@ func (k *Keeper) Write(now time.Duration, _ time.Time, id uint64, r Request) {
 		Request:   r,
 		key:       item.KeyOf(k.identity.Device, r.Name),
 		waiters:   []waiter{{id, now + r.Wait}},
-		recoverBy: now + min(recoverFirst, r.Wait/2),
+		recoverBy: now + min(recoverFirst, r.Wait*3/5),
 	}
 	if r.Delete {
 		w.Body = nil
@@ -154,6 +155,10 @@ func (k *Keeper) prepare(now time.Duration, w *write) bool {
 	case !k.host.Level():
 		return k.host.Alone() // then it calls out, in case somebody has just arrived
 	case w.placement == nil && now < w.recoverBy && k.lacksHighest(w.key):
+		if i, _ := k.store.Find(w.key); !w.hurried {
+			w.hurried = true
+			k.host.Hurry(i, w.recoverBy)
+		}
 		return false
 	}
 	if result, decided := k.precondition(w); decided {

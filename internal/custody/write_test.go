@@ -137,6 +137,22 @@ func TestRepeatAfterTheDiskIsLost(t *testing.T) {
 	c.expectHolders(store.Pinned, "two", 0, 1)
 }
 
+func TestRepeatOfAWriteThatTheOwnerWroteOverUnseen(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	c.devices[2].island = 1
+	owner.expect(Saved, keyed("one", "a"))
+	c.run(5 * time.Second)
+	owner.island = 1
+	owner.wipe()
+	owner.expect(Saved, keyed("two", "b"))
+	c.devices[1].island = 1
+	c.run(20 * time.Second)
+	owner.restart()
+	owner.expect(Unconfirmed, keyed("one", "a"))
+	c.expectHolders(store.Pinned, "two", 0, 2)
+}
+
 func TestConditions(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]

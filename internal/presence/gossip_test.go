@@ -95,7 +95,9 @@ func TestWordReachesANeighbourThatAnotherTellerMisses(t *testing.T) {
 		tell(far, teller, now, true)
 		tell(far, between, now, true)
 		tell(teller, between, now, true)
-		tell(between, end, now, true)
+		if now%(12*time.Second) == 4*time.Second { // the teller is always first
+			tell(between, end, now, true)
+		}
 	}
 	if last, _, _, ok := end.Word(ada); !ok || now-last > 2*worthAiring {
 		t.Errorf("at %v the last word is %v (%v)", now, last, ok)
