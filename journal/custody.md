@@ -39,8 +39,14 @@ the first 500 seeds, mostly through false alarms of the checker (see [checker.md
 | ages short by the delay of a replay | frames played back at their own pace look live to a device that has not heard them | a sender's first fresh news waits for a challenge |
 | news kept out for over a minute | a replay of an earlier session kept cancelling that proof | a proven stream takes its place back |
 | reads starved on a quiet district | devices fetched, every second, items that they could not or would not store | they no longer wish for them |
+| a read waited out its deadline | its body was stored, and evicted by the next arrival in the same tick | waiting reads are answered as it is stored |
+| the 60 s bound broken on a link with 20% loss | a lost challenge was not repeated, and the comparison backed off | it is repeated |
+| one holder at the end of a chain | word of the wiped backup waited 45 s a hop, or was never passed on because another neighbour had told part of the crew | a new disk goes first, and such a telling counts for half |
+| a repeat "saved" while the owner lacked the body | its pending file was lost, and the news was taken for proof | it stays unconfirmed until the body is back |
+| reads refused without asking | ten seconds of lost beacons counted as being alone | 18 s |
 
-Each is now a story or a unit test. All but the sync were seen to fail with the change taken out.
+The last five took whole runs of 100,000 seeds to find: the first such run had 9 failing seeds, and the second 3. All
+but the sync have a story or a unit test.
 
 The first cure for replays refused news from unproven neighbours only until a device was level. One seed in 20,000
 got a replay past it, and another through a paused device. The challenge replaced it. On `small` it took beacons and
@@ -56,14 +62,19 @@ the budget than new writes.
 
 ## Repair under load
 
-On `small`, under its full load, eight devices were wiped one after another. The time runs until the device had its
-items back and no device knew of a version with one holder.
+A black-box run on real processes lost data: repairs had the same standing as fetching, and in a busy crowd none was
+made in 68 s. They now outrank fetching. Devices were then wiped under the full load of `small`, and timed until they
+had their items back and no device knew of a version with one holder. With four crews on a square of 105 m:
 
-| Own items and backups on the device | 16 | 35 | 36 | 41 | 45 | 49 | 97 | 214 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Seconds | 10 | 30 | 24 | 31 | 47 | 42 | 58 | 83 |
+| Lost | Half the air, 3 at once | Three quarters, 4 at once, smallest first |
+| --- | --- | --- |
+| 23 items, 1.7 MB | 14 s | 16 s |
+| 65 items, 3.6 MB | 30 s | 24 s |
+| 72 items, 3.7 MB | 26 s | 26 s |
+| three devices, 152 items, 8.6 MB | 60 s | 54 s |
 
-The last is about 11 MB, or 45 s of the whole channel, and backups may use half of it.
+The channel is the limit, so the pacing matters little. The order does: 10 s after the loss of 65 items, 19 had one
+holder, where 45 had before. With the crews moving, a device with 214 items still took 83 s.
 
 ## Left open
 

@@ -16,7 +16,8 @@ const (
 	// newsWait is how long a read of an unknown name waits for news of it.
 	newsWait = 3 * time.Second
 	// aloneAfter is the silence after which a read does not wait for the radio.
-	aloneAfter = 10 * time.Second
+	// It spans six beacons: a lossy link loses three in a row too often.
+	aloneAfter = 18 * time.Second
 	// levelPoll is how often reads that wait for the catalog are looked at.
 	levelPoll = 100 * time.Millisecond
 )

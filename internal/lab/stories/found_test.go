@@ -170,3 +170,13 @@ func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
 	s.Expect(second, record.OK)
 	s.End()
 }
+
+func TestAFewLostBeaconsDoNotMakeADeviceGiveUp(t *testing.T) {
+	s := beginUnder(t, "lru", crew(3, 500))
+	s.RunFor(time.Minute)
+	s.Drop = func(_ medium.Delivery, to int) bool { return to == colleague }
+	s.RunFor(10 * time.Second)
+	s.Drop = nil
+	s.Get(colleague, note)
+	s.End()
+}
