@@ -105,7 +105,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Proof:
 			for _, held := range n.presence.HearProof(now, h, live, r, &n.radio.out) {
 				*r = wire.NewReader(held.Payload)
-				n.news.Hear(held.At, h.From, wire.Notices, r)
+				n.news.HearNotices(now, held.At, h.From, r)
 			}
 		case wire.Reads:
 			n.hearReads(h.From, r)
@@ -119,10 +119,11 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		}
 		switch kind {
 		case wire.Notices:
-			if n.presence.Proven(h.From) || !n.news.Brings(payload) {
-				n.news.Hear(now, h.From, kind, r)
+			// Ages would shrink by the wait in each radio's queue, which adds up over the hops of a busy flood.
+			if heardAt := now - n.presence.Lag(now, h); n.presence.Proven(h.From) || !n.news.Brings(payload) {
+				n.news.HearNotices(now, heardAt, h.From, r)
 			} else {
-				n.presence.Hold(now, h.From, payload)
+				n.presence.Hold(heardAt, h.From, payload)
 			}
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())

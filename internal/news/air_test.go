@@ -156,6 +156,8 @@ func (d *device) hear(now time.Duration, from item.DeviceID, kind wire.Kind, pay
 		d.Links.ReadBeacon(now, from, &r)
 	case wire.Level:
 		d.HearLevel(now, from, &r)
+	case wire.Notices:
+		d.HearNotices(now, now, from, &r)
 	default:
 		d.Hear(now, from, kind, &r)
 	}

@@ -19,9 +19,13 @@ const (
 	// unfamiliarFor is how long after learning a name a device assumes that others may not know it.
 	unfamiliarFor = 15 * time.Minute
 
-	// Among more neighbours than crowdSize, beacons are too rare to say who hears whom,
-	// so a notice that has been heard enoughRepeats times counts as spread.
-	crowdSize, enoughRepeats = 64, 3
+	// Among many neighbours some always seem uncovered, so there a notice that has
+	// been heard enoughRepeats times counts as spread. Comparisons mend the rest.
+	manyNeighbours, enoughRepeats = 12, 3
+	// crowdSize is the number of neighbours beyond which turns stretch.
+	crowdSize = 64
+	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
+	earlyBytes = 300
 
 	// Notices beyond these limits are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
@@ -130,19 +134,26 @@ func (n *News) sendNotices(now time.Duration, frames int) {
 	if len(f.queue) == 0 || frames <= 0 || now < f.due && !n.Out.Open() {
 		return
 	}
-	for room := frames*wire.MaxMessageBytes - 64; len(f.queue) > 0 && room > 0; f.queue = f.queue[1:] {
-		i := f.queue[0]
-		q := f.waiting[i]
-		delete(f.waiting, i)
-		if !q.needed(good) {
-			continue
+	room, spare := frames*wire.MaxMessageBytes-64, earlyBytes
+	f.queue = slices.DeleteFunc(f.queue, func(i store.Index) bool {
+		if room <= 0 {
+			return false
 		}
-		_, unfamiliar := f.unfamiliar[i]
-		before := len(f.batch.Writer)
-		n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
-		room -= len(f.batch.Writer) - before
-		f.batch.End(n.Out)
-	}
+		q := f.waiting[i]
+		if q.needed(good) {
+			if q.due > now && spare <= 0 {
+				return false
+			}
+			_, unfamiliar := f.unfamiliar[i]
+			before := len(f.batch.Writer)
+			n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
+			written := len(f.batch.Writer) - before
+			room, spare = room-written, spare-written
+			f.batch.End(n.Out)
+		}
+		delete(f.waiting, i)
+		return true
+	})
 	f.batch.Flush(n.Out)
 	if len(f.queue) == 0 {
 		f.due = wire.Never

@@ -106,11 +106,9 @@ func (n *News) Change(number uint64) (store.Index, bool) {
 	return n.changes[number%rememberedChanges].index, true
 }
 
-// Hear takes one of the messages that this package sends.
+// Hear takes one of the messages that this package sends, other than notices and levels.
 func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
 	switch kind {
-	case wire.Notices:
-		n.hearNotices(now, from, r)
 	case wire.Describe:
 		n.hearDescribe(now, r)
 	case wire.Summary:

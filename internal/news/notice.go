@@ -108,7 +108,8 @@ func (n *News) Brings(notices []byte) bool {
 	return false
 }
 
-func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader) {
+// HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
+func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
 	if c := &n.compare; from == c.peer && c.tries > 0 && !n.start.level {
 		c.due = max(c.due, now+n.patience()) // the answer is still coming
 	}
@@ -117,7 +118,7 @@ func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader
 	due := now + n.floodDelay(uncovered)
 	var unknown []item.Key
 	for r.More() {
-		v := readNotice(r, now)
+		v := readNotice(r, heardAt)
 		if !r.OK() {
 			break
 		}
@@ -128,7 +129,7 @@ func (n *News) hearNotices(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 		switch {
 		case v.version == mine:
-			n.flood.heard(i, covered, len(n.Links.Neighbours()) > crowdSize)
+			n.flood.heard(i, covered, len(n.Links.Neighbours()) > manyNeighbours)
 		case v.version < mine:
 			n.flood.add(i, due, link.Mask{}, true)
 		case mine == 0 && v.form == bare:

@@ -93,3 +93,11 @@ func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 	}
 	return Live
 }
+
+// Lag returns about how much longer a live frame took than its sender's quickest. Less than a stamp can show counts as none.
+func (t *Table) Lag(now time.Duration, h wire.Header) time.Duration {
+	if lag := t.device(h.From).live.lag(now, h); lag > wire.StampUnit {
+		return lag - wire.StampUnit/2
+	}
+	return 0
+}

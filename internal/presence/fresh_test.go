@@ -94,6 +94,18 @@ func TestARunningSenderStaysLiveAndItsReplaysStale(t *testing.T) {
 	})
 }
 
+func TestAFramesWaitIsMeasured(t *testing.T) {
+	table, s := newTable("ada", 1), start(ben, 1)
+	meet(table, time.Second, s)
+	for i, wait := range []time.Duration{0, 700 * time.Millisecond, 300 * time.Millisecond, 0} {
+		sent := time.Duration(i+2) * 1030 * time.Millisecond
+		h := s.frame(sent)
+		if table.Judge(sent+wait, h); (table.Lag(sent+wait, h) - wait).Abs() > wire.StampUnit/2 {
+			t.Errorf("a wait of %v was measured as %v", wait, table.Lag(sent+wait, h))
+		}
+	}
+}
+
 func TestAFullTableForgetsTheDeviceUnheardOfForLongest(t *testing.T) {
 	table := newTable("ada", 1)
 	for id := range item.DeviceID(MaxDevices + 1) {

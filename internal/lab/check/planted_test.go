@@ -39,7 +39,7 @@ var plantedBugs = []struct {
 			}
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
-	{"stop the news", "news", "hearNotices", `return`, stillServing, search},
+	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
 	{"ignore the budget", "cache", "MakeRoom", `return true`, overBudget, tightBudget},
 }
 
