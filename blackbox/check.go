@@ -35,7 +35,7 @@ func Check(r *Record) Verdict {
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkOrder, c.checkConditions,
-			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkEnding,
+			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkRepairs, c.checkEnding,
 		} {
 			check(s)
 		}

@@ -147,6 +147,11 @@ var doctorings = map[string]func(s *sample){
 
 	"unreadable-at-end": func(s *sample) { x := s.named["final"]; x.Status, x.Version = http.StatusServiceUnavailable, 0 },
 	"one-holder-at-end": func(s *sample) { s.named["bob's last"].Gone = []int{hazard} },
+	"slow-repair": func(s *sample) {
+		s.poll("", 45, dee, nil, Entry{Item: hazard, Version: 20, Backup: true})
+		s.poll("", 56, dee, []int{hazard})
+		s.named["backup"].Entries = nil
+	},
 	"owner-lacks-item":  func(s *sample) { s.named["dee's last"].Entries = nil },
 	"latest-not-on-top": func(s *sample) { s.named["overwrite"].Version = 65 },
 	"displaced-lost":    func(s *sample) { s.named["displaced"].Status = http.StatusNotFound },

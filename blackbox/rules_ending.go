@@ -51,6 +51,28 @@ func (c *checker) checkTop(s *story) {
 	}
 }
 
+// checkRepairs: once a survivor has had 60 s in one island with its partner's new disk, a second device has the version.
+func (c *checker) checkRepairs(s *story) {
+	for _, lost := range s.holdings {
+		if !lost.Backup && lost.device != s.Owner || !c.lostDisk(lost.device, lost.to, c.nextPoll(lost.device, lost.to)) {
+			continue
+		}
+		back := c.lives[lost.device].losses[c.disk(lost.device, lost.to)].to
+		for _, survivor := range s.holdings {
+			if survivor.device == lost.device || survivor.Version != lost.Version || survivor.from > back || survivor.to < back {
+				continue
+			}
+			single := span{back, survivor.to}
+			for _, h := range s.holdings {
+				if h.device != survivor.device && h.Version >= lost.Version && h.to >= back {
+					single.to = min(single.to, h.maybeFrom)
+				}
+			}
+			c.hold("slow-repair", !c.together(lost.device, survivor.device, single), survivor, "alone from", single.from, "to", single.to, "ms, after", lost)
+		}
+	}
+}
+
 // mayBeLost reports whether the owner and a backup both lost their disks, too close together for a repair.
 func (c *checker) mayBeLost(s *story, v *version) bool {
 	if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.atEnd && h.Version == v.number }) {
