@@ -41,9 +41,12 @@ therefore tried with a budget of 20 MB, where `cairn` missed 17.0.
 | age of an overheard copy, `lru` | 30 s: 21.6; 200 s: 21.0 | 200 s |
 | reads per member for a place in the plan, `dcg-stable` | 0.1: 21.3; 0.5: 21.25; 2: 20.9 | 1 |
 | reads for a place in the plan, `dafn` | 0.5: 22.3; 4: 22.0 | 2 |
-| claim of an unasked item, `epidemic` | 0.1 reads: 27.8; 0.01: 26.6; 0.0001: 26.3 | 0.0001 |
+| claim of an unasked item, `epidemic` | 0.1 reads: 27.8; 0.01: 26.6; 0.0001: 26.3 | 0.1 |
 
 The two floors were tried with twice the memory that was kept, so they were halved. `dcg-stable`'s test of a link was not tuned.
+
+`epidemic` first kept 0.0001. Then the cache began to ignore the smallest claims, and `epidemic --plain` gave exactly
+the figures of `lru --plain`: it no longer copied anything. It now claims 0.1 reads, and a story checks that it copies.
 
 Every trend points the same way: the less a method spends on its own plan, the better it does. A plan for one copy per
 group needs more air than there is, so most of a cache stays with what the device has overheard.

@@ -1,11 +1,10 @@
 package policy
 
-import (
-	"example.com/cairn/internal/store"
-)
+import "example.com/cairn/internal/store"
 
-// epidemicReads is the claim on the air of any item that is not here. It is below that of a waiting read.
-const epidemicReads = 0.0001
+// epidemicReads is the claim on the air of any item that is not here. Lower is
+// better, and this is about the least that the cache acts on.
+const epidemicReads = 0.1
 
 // epidemic copies every item that it can reach, smallest first, and evicts the copy that arrived first.
 type epidemic struct{ arrivals }

@@ -32,3 +32,10 @@ func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
 	}
 	s.End()
 }
+
+// The rival claims so little air that a change to the cache could silently make it fetch on demand.
+func TestEpidemicCopiesWhatNobodyThereReads(t *testing.T) {
+	s := beginUnder(t, "epidemic", crew(3, 5000, 60_000, 200_000))
+	s.Within(time.Minute, "the colleague holds everything", func() bool { return s.Status(colleague).Copies == 3 })
+	s.End()
+}
