@@ -11,7 +11,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-var ada, ben, cleo = item.IDOf("ada"), item.IDOf("ben"), item.IDOf("cleo")
+var ada, ben = item.IDOf("ada"), item.IDOf("ben")
 
 // newTable returns a table whose disk has the same number as its device.
 func newTable(name string, seed uint64) *Table {
