@@ -149,9 +149,10 @@ func (f *follower) outlive(session int, h *record.Holding) {
 	}
 }
 
-// forgetFetch allows for a rollback, which may bring back bytes that were damaged before the last fetch.
+// forgetFetch allows for a rollback, or a crash after failed syncs. Either may
+// bring back bytes that were damaged before the last fetch.
 func (f *follower) forgetFetch(ended []Session) {
-	if slices.ContainsFunc(ended, func(s Session) bool { return s.DiskLost != Never }) {
+	if slices.ContainsFunc(ended, func(s Session) bool { return s.DiskLost != Never || f.device.BadDisk.Touch(s.From, s.To) }) {
 		f.fetched = record.Holding{}
 	}
 }
