@@ -179,7 +179,7 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 // Write starts a write. Its result comes from a later Step.
 func (n *Node) Write(clock Clock, id uint64, r WriteRequest) {
 	n.store.Tick(n.at(clock), n.wall)
-	n.keeper.Write(n.now, n.wall, id, r)
+	n.keeper.Write(n.now, id, r)
 }
 
 // Step does what the calls since the last one, and the time, have made due.

@@ -233,7 +233,7 @@ func (c *crew) run(d time.Duration) {
 func (d *device) begin(r Request) uint64 {
 	d.crew.lastID++
 	r.Wait = 5 * time.Second
-	d.Write(d.clock(), d.wall(), d.crew.lastID, r)
+	d.Write(d.clock(), d.crew.lastID, r)
 	return d.crew.lastID
 }
 

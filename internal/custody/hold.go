@@ -35,8 +35,9 @@ func (k *Keeper) demote(b store.Body) {
 }
 
 // Admit stores a verified body of the catalog's version in the role that it
-// deserves. The caller has called Release and made room. If this device owns the item and saved its lower version later,
-// that one stays held until it has been reissued.
+// deserves. The caller has called Release and made room. If this device owns
+// the item and saved its lower version later, that one stays held until it has
+// been reissued.
 func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	e := *k.store.Entry(i)
 	if v := k.collecting(e.Key); v != nil && v.version == s.Version {

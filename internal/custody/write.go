@@ -51,7 +51,7 @@ type waiter struct {
 
 // Write starts a write, which ends in one Result with the same id. The caller
 // has checked the request against the limits of package item.
-func (k *Keeper) Write(now time.Duration, _ time.Time, id uint64, r Request) {
+func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
 	w := &write{
 		Request:   r,
 		key:       item.KeyOf(k.identity.Device, r.Name),
