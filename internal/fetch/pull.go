@@ -12,6 +12,7 @@ import (
 )
 
 var (
+	memberCovers = tune.I("memberCovers", 1)
 	lastHopShare = tune.S("lastHopShare", 0.63)
 )
 
@@ -87,7 +88,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 	t := target{i, p.Base}
 	switch {
 	case p.to != f.Self:
-		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && f.linkCost(now, p.to) < hopCost*3/2 {
+		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && (memberCovers > 0 && f.Member(from) || f.linkCost(now, p.to) < hopCost*3/2) {
 			tr := f.trail(now, t)
 			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
 		} else if known && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {

@@ -357,7 +357,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	quality := f.Links.Quality(now, tr.via)
 	again = time.Duration(float64(again) * quality)
 	again += time.Duration(tr.beyond*tr.bytes/hopCost/transfer.PieceBytes) * f.Transfers.PieceTime
-	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 {
+	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
 		return tr.pulledAt + again + f.within(0, gatherFor/2)
 	}
 	if w.pulled == tr.via && now < w.pulledAt+again {
