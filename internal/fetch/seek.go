@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -49,13 +48,6 @@ func (f *Fetcher) seek(now time.Duration, tr *trail, reads float32, hurried bool
 	tr.fruitless++
 	f.memory(tr.index).soughtAt = seconds(now)
 	f.schedule(tr)
-}
-
-func (f *Fetcher) schedule(tr *trail) {
-	if !tr.listed {
-		tr.listed, f.speaking = true, append(f.speaking, tr)
-	}
-	f.speakDue = min(f.speakDue, tr.seekDue, tr.haveDue)
 }
 
 func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -136,88 +128,6 @@ func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
 	return f.affordable(now, grade, passMargin) && (busy < 0.1 || float32(grade) >= lowest+span*busy)
 }
 
-// answer schedules an answer to the trail's asker, if this device knows of a holder.
-func (f *Fetcher) answer(now time.Duration, tr *trail) bool {
-	holds := f.holds(tr.target)
-	if !holds && (f.cost(now, tr) >= noRoute || now > tr.viaAt+hearsayLife) {
-		return false
-	}
-	if now > tr.askedAt+answerFor || !holds && tr.via == tr.asker {
-		return true
-	}
-	wait := gatherFor
-	if tr.hurried {
-		wait = f.patience()
-	}
-	wait = wait * time.Duration(max(len(f.Links.Neighbours()), usualNeighbours)) / usualNeighbours
-	// The best link answers first, and holders before those who only know of one.
-	delay := f.within(0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
-	if !holds {
-		if tr.viaAt >= tr.askedAt && f.Links.Linked(tr.via, tr.asker) {
-			return true // the asker has heard the same
-		} else if tr.viaAt < tr.askedAt {
-			delay += wait
-		}
-	}
-	tr.haveDue = min(tr.haveDue, now+delay)
-	f.schedule(tr)
-	return true
-}
-
-func (f *Fetcher) hearHave(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	t, _, known := f.readTarget(r)
-	beyond, bytes := int(r.Byte()), 0
-	if t.base != 0 {
-		bytes = int(r.Uint(item.MaxBodyBytes))
-	}
-	if !r.OK() || !known {
-		return
-	}
-	holds := f.holds(t)
-	tr := f.find(t)
-	if tr == nil && (holds || beyond >= noRoute) {
-		return
-	}
-	tr = f.trail(now, t)
-	mine := 0
-	if !holds {
-		if f.learn(now, tr, from, beyond) {
-			if bytes > 0 {
-				tr.bytes = bytes
-			}
-			f.answer(now, tr)
-		}
-		mine = f.cost(now, tr)
-	}
-	if beyond <= mine+hopCost/2 && (from == tr.asker || f.Links.Linked(from, tr.asker)) {
-		tr.haveDue, tr.askedAt = wire.Never, wire.LongAgo
-	}
-}
-
-// speak sends the seeks and answers that are due, and those that can ride along.
-func (f *Fetcher) speak(now time.Duration) {
-	riding := f.Out.Open() || slices.ContainsFunc(f.speaking, func(tr *trail) bool {
-		return now >= tr.haveDue || now >= tr.seekDue && f.mayPass(now, tr)
-	})
-	f.speakDue = wire.Never
-	f.speaking = slices.DeleteFunc(f.speaking, func(tr *trail) bool {
-		if tr.version != f.Store.Entry(tr.index).Version {
-			tr.seekDue, tr.haveDue = wire.Never, wire.Never
-		}
-		if now >= tr.haveDue || riding && now+gatherFor >= tr.haveDue {
-			f.sendHave(now, tr)
-		}
-		if now >= tr.seekDue || riding && tr.seekDue != wire.Never && (tr.seek.hops == 0 || !tr.hurried && now > tr.passedAt+gatherFor*3/4 && (!tr.uncovered.Empty() || now+gatherFor > tr.seekDue)) {
-			f.sendSeek(now, tr)
-		}
-		due := min(tr.seekDue, tr.haveDue)
-		f.speakDue, tr.listed = min(f.speakDue, due), due != wire.Never
-		return !tr.listed
-	})
-	f.haves.Flush(f.Out)
-	f.seeks.Flush(f.Out)
-}
-
 func (f *Fetcher) mayPass(now time.Duration, tr *trail) bool {
 	return (tr.seek.hops == 0 || f.worthPassing(now, tr)) && !f.holds(tr.target)
 }
@@ -241,21 +151,6 @@ func (f *Fetcher) sendSeek(now time.Duration, tr *trail) {
 	} else {
 		f.Count("seeks_ahead", 1)
 	}
-}
-
-func (f *Fetcher) sendHave(now time.Duration, tr *trail) {
-	tr.haveDue, tr.askedAt = wire.Never, wire.LongAgo
-	cost, bytes := 0, f.Transfers.Offer(f.ref(tr.index), tr.base)
-	if bytes == 0 {
-		cost, bytes = min(f.cost(now, tr), noRoute), tr.bytes
-	}
-	f.writeTarget(&f.haves.Writer, tr.target, 0)
-	f.haves.Byte(byte(cost))
-	if tr.base != 0 {
-		f.haves.Uint(uint64(min(bytes, item.MaxBodyBytes)))
-	}
-	f.haves.End(f.Out)
-	f.Count("haves", 1)
 }
 
 // survey finds whether this device is at the edge of its group, with only poor links to another.

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"maps"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -67,87 +66,6 @@ type trail struct {
 	pulledGrade transfer.Grade
 }
 
-// trails holds them all. Those to whole versions are found through the items'
-// memories, since a map would cost most of the time that a device spends on a seek.
-type trails struct {
-	whole   []*trail // slot 0 stays empty
-	free    []uint16
-	deltas  map[target]*trail
-	sweptAt time.Duration
-}
-
-// find returns the trail to the current version of a target, or nil.
-func (f *Fetcher) find(t target) *trail {
-	if t.base == 0 {
-		return f.trails.whole[f.memory(t.index).trail]
-	}
-	if tr := f.trails.deltas[t]; tr != nil && tr.version == f.Store.Entry(t.index).Version {
-		return tr
-	}
-	return nil
-}
-
-// trail is find, but starts a new trail if there is none.
-func (f *Fetcher) trail(now time.Duration, t target) *trail {
-	tr := f.find(t)
-	if tr == nil {
-		const ago = wire.LongAgo
-		e := f.Store.Entry(t.index)
-		tr = &trail{
-			target: t, version: e.Version, bytes: transfer.WholeBytes(e.Size), seekDue: wire.Never, haveDue: wire.Never,
-			viaAt: ago, memberAt: ago, soughtAt: ago, passedAt: ago, askedAt: ago, pulledAt: ago,
-		}
-		if t.base != 0 {
-			tr.bytes = usualDeltaBytes
-		}
-		f.remember(now, tr)
-	}
-	tr.usedAt = now
-	return tr
-}
-
-// remember keeps a new trail, if there is room or the older ones make some.
-func (f *Fetcher) remember(now time.Duration, tr *trail) {
-	ts := &f.trails
-	full := func() bool { return len(ts.whole)-len(ts.free)+len(ts.deltas) >= maxTrails }
-	if full() && now > ts.sweptAt {
-		f.forget(now, now-trailLife/4)
-	}
-	switch {
-	case full():
-		f.Count("trails_refused", 1)
-	case tr.base != 0:
-		ts.deltas[tr.target] = tr
-	case len(ts.free) > 0:
-		slot := ts.free[len(ts.free)-1]
-		ts.whole[slot], ts.free, f.memory(tr.index).trail = tr, ts.free[:len(ts.free)-1], slot
-	default:
-		ts.whole, f.memory(tr.index).trail = append(ts.whole, tr), uint16(len(ts.whole))
-	}
-}
-
-func (f *Fetcher) sweep(now time.Duration) {
-	if now > f.trails.sweptAt+trailLife/4 {
-		f.forget(now, now-trailLife)
-	}
-}
-
-func (f *Fetcher) forget(now, before time.Duration) {
-	f.trails.sweptAt = now
-	maps.DeleteFunc(f.trails.deltas, func(_ target, tr *trail) bool { return tr.usedAt < before })
-	for _, tr := range f.trails.whole {
-		if tr != nil && tr.usedAt < before {
-			f.release(f.memory(tr.index))
-		}
-	}
-}
-
-func (f *Fetcher) release(m *memory) {
-	if ts := &f.trails; m.trail != 0 {
-		ts.whole[m.trail], ts.free, m.trail = nil, append(ts.free, m.trail), 0
-	}
-}
-
 // holds reports whether this device could send a target.
 func (f *Fetcher) holds(t target) bool {
 	if t.base == 0 {
@@ -207,43 +125,6 @@ func (f *Fetcher) Sourced(now time.Duration, i store.Index) bool {
 }
 
 func (tr *trail) near(now time.Duration) bool { return tr != nil && now < tr.memberAt+sourceLife }
-
-// An entry starts with these flags, and five bits that depend on its kind.
-const (
-	longKey = 1 << (5 + iota)
-	hasBase
-	hurry
-	lowBits = 1<<5 - 1
-)
-
-// writeTarget names an item by the top of its key, unless that is ambiguous.
-func (f *Fetcher) writeTarget(w *wire.Writer, t target, flags byte) {
-	key := uint64(f.Store.Entry(t.index).Key)
-	width := 4
-	if _, ok := f.Store.FindPrefix(uint32(key>>32), 32); !ok {
-		width, flags = 8, flags|longKey
-	}
-	if t.base != 0 {
-		flags |= hasBase
-	}
-	w.Byte(flags)
-	w.Fixed(key>>(64-8*width), width)
-	if t.base != 0 {
-		w.Fixed(uint64(t.base), 4)
-	}
-}
-
-func (f *Fetcher) readTarget(r *wire.Reader) (t target, flags byte, known bool) {
-	if flags = r.Byte(); flags&longKey != 0 {
-		t.index, known = f.Store.Find(item.Key(r.Fixed(8)))
-	} else {
-		t.index, known = f.Store.FindPrefix(uint32(r.Fixed(4)), 32)
-	}
-	if flags&hasBase != 0 {
-		t.base = transfer.Base(r.Fixed(4))
-	}
-	return t, flags, known && f.Store.Entry(t.index).Version > 0
-}
 
 // Sought reports whether the neighbours have lately been asked for an item.
 func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {

@@ -1,0 +1,176 @@
+package fetch
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// advance takes a want's next step, and returns when to look at it again, or never if it is over.
+func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
+	ref := f.ref(w.index)
+	if w.version != ref.Version {
+		if w.relayed && w.version != 0 {
+			return wire.Never
+		}
+		w.version, w.since, w.pulled, w.pulledAt, w.seeks = ref.Version, now, 0, wire.LongAgo, 0
+	}
+	if now >= w.deadline {
+		w.waiting = 0
+	}
+	if now >= max(w.until, w.deadline) || f.current(w.index) || w.relayed && f.Transfers.Offer(ref, w.base) > 0 {
+		return wire.Never
+	}
+	progress, partial := f.Transfers.Progress(ref)
+	if partial && now < progress.At+flowingFor && !w.stalled {
+		w.ignored = 0
+		return progress.At + flowingFor
+	}
+	w.stalled = false
+	ways := f.ways(now, w)
+	reads := w.reads
+	if !w.relayed {
+		reads = f.gain(now, w.index, f.find(target{index: w.index}))
+	}
+	if reads+w.waiting == 0 {
+		return wire.Never
+	}
+	var best *trail
+	bestCost := 0
+	for _, tr := range ways {
+		bytes := tr.bytes
+		if partial && progress.Delta == (tr.base != 0) {
+			bytes = max(progress.MissingBytes, bytes/8)
+		}
+		if cost := f.cost(now, tr); cost < noRoute && (best == nil || cost*bytes/hopCost < bestCost) {
+			best, bestCost = tr, cost*bytes/hopCost
+		}
+	}
+	if best != nil {
+		return f.pullAlong(now, w, best, reads, bestCost)
+	}
+	if w.relayed {
+		f.refuse(now, ways[0])
+		return wire.Never
+	}
+	return f.seekAll(now, w, ways, reads)
+}
+
+// ways returns the trails that could meet a want.
+func (f *Fetcher) ways(now time.Duration, w *want) []*trail {
+	if w.relayed {
+		return []*trail{f.trail(now, w.target)}
+	}
+	base := f.base(w.index, w.version)
+	if base == 0 {
+		return []*trail{f.trail(now, w.target)}
+	}
+	deltas := f.trail(now, target{w.index, base})
+	if now < w.since+deltaFirst && (w.waiting == 0 || w.seeks == 0 && deltas.fruitless == 0) {
+		return []*trail{deltas}
+	}
+	return []*trail{deltas, f.trail(now, w.target)}
+}
+
+// base returns the older version that this device could apply deltas to.
+func (f *Fetcher) base(i store.Index, wanted item.Version) transfer.Base {
+	if held, ok := f.Store.Held(i); ok && held.Version < wanted {
+		return transfer.BaseOf(held.Version)
+	}
+	return 0
+}
+
+func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
+	idle, due := f.Transfers.Price(now) == 0, now+seekAgain/2
+	if w.waiting > 0 {
+		due = now + hurriedRetry*time.Duration(1+w.seeks)
+	} else if len(ways) == 1 && ways[0].base != 0 {
+		due = now + deltaFirst/5
+	}
+	for _, tr := range ways {
+		again := f.seekPause(tr)
+		if w.waiting > 0 && idle {
+			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
+		} else if tr.base != 0 && now < w.since+deltaFirst {
+			again = deltaFirst / 5
+		}
+		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
+		hurried := w.waiting > 0 && f.affordable(now, grade, hurryMargin)
+		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
+			f.seek(now, tr, reads+w.waiting, hurried)
+		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {
+			tr.seekDue, tr.hurried = now, true
+			f.schedule(tr)
+		}
+	}
+	w.seeks = min(w.seeks+1, 3)
+	return due
+}
+
+// seekPause is how long after a seek it is worth repeating.
+func (f *Fetcher) seekPause(tr *trail) time.Duration {
+	if tr.fruitless == 0 {
+		return time.Second
+	}
+	if f.arrivedAt > tr.soughtAt {
+		return seekAgain
+	}
+	return seekAgain * time.Duration(min(tr.fruitless, 4))
+}
+
+// pullAlong asks the trail's next hop, unless a neighbour's pull will serve this device too.
+func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32, airBytes int) time.Duration {
+	worth := reads + w.waiting
+	idle := f.Transfers.Price(now) == 0
+	again := pullAgain
+	if w.waiting > 0 && idle {
+		again = hurriedRetry
+	} else if w.waiting > 0 || idle {
+		again = pullAgain / 2
+	}
+	quality := f.Links.Quality(now, tr.via)
+	again = time.Duration(float64(again) * quality)
+	again += time.Duration(tr.beyond*tr.bytes/hopCost/transfer.PieceBytes) * f.Transfers.PieceTime
+	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
+		return tr.pulledAt + again + f.within(0, gatherFor/2)
+	}
+	if w.pulled == tr.via && now < w.pulledAt+again {
+		return w.pulledAt + again
+	}
+	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
+	if !w.relayed && !f.affordable(now, transfer.GradeOf(worth, airBytes), pullMargin) {
+		return now + time.Second
+	}
+	if w.pulled != tr.via {
+		f.withdraw(now, w)
+		w.ignored = 0
+	} else if idle && tr.beyond == 0 {
+		if w.ignored++; float64(w.ignored)*quality > maxIgnored {
+			tr.via, w.pulled = 0, 0
+			return now + tick
+		}
+	}
+	base := tr.base
+	if !w.relayed {
+		base = f.base(w.index, w.version)
+	}
+	if base != tr.base && tr.beyond > 0 {
+		base = tr.base // relays know only this trail
+	}
+	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
+	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now) || f.memory(w.index).spread > 1, w.hops})
+	f.Count("pulls", 1)
+	w.pulled, w.pulledAt = tr.via, now
+	return now + again
+}
+
+func (f *Fetcher) withdraw(now time.Duration, w *want) {
+	if w.pulled != 0 && now < w.pulledAt+transfer.RequestLife && now < max(w.until, w.deadline) || w.pulled != 0 && w.until == wire.LongAgo {
+		f.sendPull(now, pull{Request: transfer.Request{Ref: transfer.Ref{Key: f.Store.Entry(w.index).Key, Version: w.version}}, to: w.pulled})
+		f.Count("pulls_withdrawn", 1)
+	}
+	w.pulled = 0
+}

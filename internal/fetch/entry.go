@@ -1,0 +1,44 @@
+package fetch
+
+import (
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// An entry starts with these flags, and five bits that depend on its kind.
+const (
+	longKey = 1 << (5 + iota)
+	hasBase
+	hurry
+	lowBits = 1<<5 - 1
+)
+
+// writeTarget names an item by the top of its key, unless that is ambiguous.
+func (f *Fetcher) writeTarget(w *wire.Writer, t target, flags byte) {
+	key := uint64(f.Store.Entry(t.index).Key)
+	width := 4
+	if _, ok := f.Store.FindPrefix(uint32(key>>32), 32); !ok {
+		width, flags = 8, flags|longKey
+	}
+	if t.base != 0 {
+		flags |= hasBase
+	}
+	w.Byte(flags)
+	w.Fixed(key>>(64-8*width), width)
+	if t.base != 0 {
+		w.Fixed(uint64(t.base), 4)
+	}
+}
+
+func (f *Fetcher) readTarget(r *wire.Reader) (t target, flags byte, known bool) {
+	if flags = r.Byte(); flags&longKey != 0 {
+		t.index, known = f.Store.Find(item.Key(r.Fixed(8)))
+	} else {
+		t.index, known = f.Store.FindPrefix(uint32(r.Fixed(4)), 32)
+	}
+	if flags&hasBase != 0 {
+		t.base = transfer.Base(r.Fixed(4))
+	}
+	return t, flags, known && f.Store.Entry(t.index).Version > 0
+}
