@@ -22,7 +22,7 @@ var (
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
 	deltaFirst = tune.Ms("deltaFirst", 15000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
-	topUpShare = tune.F("topUpShare", 0.3)
+	topUpShare = tune.F("topUpShare", 0.45)
 	relayBoost = tune.S("relayBoost", 1.3)
 )
 

@@ -11,13 +11,13 @@ import (
 
 var (
 	// A sender heard this lately is taken to be still sending.
-	silenceMin = tune.Ms("silenceMin", 80)
+	silenceMin = tune.Ms("silenceMin", 40)
 	// silencePerOctave lengthens the wait for each halving of a device's own grade, so the worthiest resumes first.
-	silencePerOctave = tune.Ms("silencePerOctave", 10)
-	silenceJitter    = tune.Ms("silenceJitter", 60)
+	silencePerOctave = tune.Ms("silencePerOctave", 4)
+	silenceJitter    = tune.Ms("silenceJitter", 20)
 	// handoverPerOctave does the same after a sender has said that it is done.
-	handoverPerOctave = tune.Ms("handoverPerOctave", 8)
-	handoverJitter    = tune.Ms("handoverJitter", 40)
+	handoverPerOctave = tune.Ms("handoverPerOctave", 3)
+	handoverJitter    = tune.Ms("handoverJitter", 20)
 	priceRank         = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
 	distantMargin  = tune.I("distantMargin", 14)

@@ -26,7 +26,7 @@ func (t *Transfers) ReportRival(now time.Duration) {
 // HearRival takes a neighbour's ReportRival.
 func (t *Transfers) HearRival(now time.Duration, r *wire.Reader) {
 	short, grade := uint16(r.Fixed(2)), Grade(r.Byte())
-	heard := func(s sender) bool { return uint16(s.id) == short && now < s.at+silenceMin }
+	heard := func(s sender) bool { return uint16(s.id) == short && now < s.at+reportFor }
 	if r.OK() && short != uint16(t.self) && !slices.ContainsFunc(t.air.senders, heard) {
 		t.air.distant = update(t.air.distant, sender{item.DeviceID(short), now, grade, grade})
 		t.air.note(now, grade-Grade(min(distantMargin, int(grade))))

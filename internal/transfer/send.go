@@ -13,7 +13,7 @@ import (
 var (
 	maxWindow = tune.I("window", 4)
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
-	lastPieces = tune.I("lastPieces", 3)
+	lastPieces = tune.I("lastPieces", 8)
 )
 
 const (
