@@ -12,7 +12,7 @@ import (
 
 var (
 	// Beacons slow down in a crowd, so that their share of the air stays the same.
-	beaconPerNeighbour = tune.Ms("beaconPerNeighbour", 160)
+	beaconPerNeighbour = tune.Ms("beaconPerNeighbour", 240)
 	minBeaconInterval  = tune.Ms("minBeacon", 3000)
 	maxBeaconInterval  = tune.Ms("maxBeacon", 8000)
 )
@@ -133,9 +133,7 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 		if !known || !r.OK() {
 			continue
 		}
-		if who == demand.Member {
-			n.fetcher.MemberRead(i, at < held)
-		}
+		n.fetcher.Read(i, who == demand.Member, at < held)
 		if n.observe(i, from, who); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {
 			n.fetcher.Holds(n.now, i, from)
 		}

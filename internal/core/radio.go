@@ -119,6 +119,9 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		}
 		switch kind {
 		case wire.Notices:
+			if len(payload) > wire.MaxMessageBytes/2 {
+				n.transfers.YieldToNews(now, h.From)
+			}
 			// Ages would shrink by the wait in each radio's queue, which adds up over the hops of a busy flood.
 			if heardAt := now - n.presence.Lag(now, h); n.presence.Proven(h.From) || !n.news.Brings(payload) {
 				n.news.HearNotices(now, heardAt, h.From, r)

@@ -12,7 +12,7 @@ var (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
 	pullsAhead = tune.I("pullsAhead", 2)
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
-	seeksAhead = tune.F("seeksAhead", 120)
+	seeksAhead = tune.F("seeksAhead", 90)
 )
 
 const (

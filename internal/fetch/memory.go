@@ -8,6 +8,10 @@ import (
 )
 
 var (
+	// An item that other groups have missed this often, and that nobody near holds, is worth more with each
+	// further miss, up to maxRescue times: its first copy here serves them all, and its holders may leave.
+	starvedReads = tune.I("starvedReads", 12)
+	maxRescue    = tune.I("maxRescue", 16)
 	// An item sought in vain regains its full prospect over this time.
 	regainOver = tune.Ms("regainOver", 150000)
 )
@@ -18,6 +22,7 @@ const maxSpread = 15
 type memory struct {
 	soughtAt uint16 // in seconds, wrapping; 0 if it has not been sought in vain
 	trail    uint16 // the slot of the trail to its whole version, or 0
+	starved  uint8  // reads that other groups have missed since any neighbour showed that it holds it
 	spread   uint8  // roughly how many members hold it
 }
 
@@ -39,11 +44,16 @@ func (f *Fetcher) Prospect(now time.Duration, i store.Index) float32 {
 	return min(float32(time.Duration(seconds(now)-m.soughtAt)*time.Second)/float32(regainOver), 1)
 }
 
-// MemberRead notes that a member has read an item, which it holds or lacks.
-func (f *Fetcher) MemberRead(i store.Index, holds bool) {
-	if m := f.memory(i); holds {
-		m.spread = min(m.spread+2, maxSpread)
-	} else if m.spread > 1 {
+// Read notes that a neighbour has read an item, which it holds or lacks.
+func (f *Fetcher) Read(i store.Index, member, holds bool) {
+	switch m := f.memory(i); {
+	case holds:
+		if m.starved = 0; member {
+			m.spread = min(m.spread+2, maxSpread)
+		}
+	case !member:
+		m.starved = uint8(min(int(m.starved)+1, starvedReads*maxRescue))
+	case m.spread > 1:
 		m.spread = m.spread * 2 / 3
 	}
 }
@@ -65,10 +75,10 @@ func (f *Fetcher) Changed(i store.Index) {
 
 // gain returns the future reads that fetching an item would save, given how many members have it already.
 func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
-	spread := f.memory(i).spread
-	members := f.Members()
 	if f.Store.Entry(i).OwnerID == f.Self {
 		return f.Valuer.Gain(i, false)
 	}
-	return f.Valuer.Gain(i, tr.near(now) || spread > 1) / float32(min(max(int(spread), 1), members))
+	m := f.memory(i)
+	gain := f.Valuer.Gain(i, tr.near(now) || m.spread > 1) / float32(min(max(int(m.spread), 1), f.Members()))
+	return gain * max(float32(m.starved)/float32(starvedReads), 1)
 }

@@ -11,13 +11,13 @@ import (
 
 var (
 	// passMargin is how far under the price of the air a seek may be and still be passed on.
-	passMargin = tune.I("passMargin", 4)
+	passMargin = tune.I("passMargin", 3)
 	// A device that has passed on this many seeks lately takes only the very worthiest.
-	forwardedCap = tune.S("forwardedCap", 400)
+	forwardedCap = tune.S("forwardedCap", 300)
 	// hearsayLife is how long a device answers seeks from what it has only heard.
 	hearsayLife = tune.Ms("hearsayLife", 8000)
 	// Seeks and answers that no read waits for are gathered for about this long.
-	gatherFor = tune.Ms("gatherFor", 700)
+	gatherFor = tune.Ms("gatherFor", 1000)
 	passAgain = tune.Ms("passAgain", 2800)
 )
 

@@ -14,7 +14,7 @@ import (
 var (
 	// How far under the price of the air a transfer may be and still be asked for.
 	pullMargin  = tune.I("pullMargin", 4)
-	hurryMargin = tune.I("hurryMargin", -12)
+	hurryMargin = tune.I("hurryMargin", -20)
 	seekMargin  = tune.I("seekMargin", 2)
 	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
 	seekAgain = tune.Ms("seekAgain", 8000)
@@ -22,7 +22,7 @@ var (
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
 	deltaFirst = tune.Ms("deltaFirst", 15000)
 	// An overheard transfer that lacks no more than this share is finished on the spot.
-	topUpShare = tune.F("topUpShare", 0.45)
+	topUpShare = tune.F("topUpShare", 0.3)
 	relayBoost = tune.S("relayBoost", 1.3)
 )
 

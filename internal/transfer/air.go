@@ -18,7 +18,9 @@ var (
 	// handoverPerOctave does the same after a sender has said that it is done.
 	handoverPerOctave = tune.Ms("handoverPerOctave", 3)
 	handoverJitter    = tune.Ms("handoverJitter", 20)
-	priceRank         = tune.I("priceRank", 1)
+	// promisedSilence is the longer wait after a write or a backlog of news, whose frames may be far apart on a shared channel.
+	promisedSilence = tune.Ms("promisedSilence", 200)
+	priceRank       = tune.I("priceRank", 1)
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
 	distantMargin  = tune.I("distantMargin", 14)
 	distantSilence = tune.Ms("distantSilence", 200)
@@ -111,6 +113,8 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 			outranks = int(s.carries)+bargeMargin >= int(grade)
 		}
 		switch {
+		case outranks && s.carries >= newsGrade:
+			free = max(free, s.at+promisedSilence)
 		case outranks:
 			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+time.Duration(luck*float64(silenceJitter)))
 		case !sending && int(s.grade)+bargeMargin >= int(grade):
@@ -118,4 +122,9 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 		}
 	}
 	return free
+}
+
+// YieldToNews has this device's fetching give way to a neighbour who is sending a backlog of news.
+func (t *Transfers) YieldToNews(now time.Duration, from item.DeviceID) {
+	t.air.senders = update(t.air.senders, sender{from, now, newsGrade, newsGrade})
 }

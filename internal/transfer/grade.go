@@ -12,6 +12,9 @@ const (
 	// Urgent is the lowest grade of a write on its way to a second device, and above all fetching.
 	Urgent Grade = math.MaxUint8 - 9*Octave
 
+	// newsGrade is that of a backlog of news: above all fetching and below writes.
+	newsGrade = Urgent - 2*Octave
+
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
 	requestBytes = 700
@@ -37,7 +40,7 @@ func Scale(amount float32) Grade {
 		return 0
 	}
 	log := int(math.Float32bits(amount)>>quarterShift) - exponentBias
-	return Grade(min(max(gradeOfOne+log, 1), int(Urgent)-1))
+	return Grade(min(max(gradeOfOne+log, 1), int(newsGrade)-2*Octave))
 }
 
 // Amount undoes Scale.

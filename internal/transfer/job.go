@@ -16,7 +16,7 @@ var (
 	spareDeviations = tune.F("spare", 0)
 	spareRound      = tune.F("spareRound", 0.3)
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
-	finishBoost = tune.I("finishBoost", 3)
+	finishBoost = tune.I("finishBoost", 2)
 )
 
 const (
