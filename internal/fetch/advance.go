@@ -162,7 +162,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		base = tr.base // relays know only this trail
 	}
 	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
-	f.sendPull(now, pull{request, tr.via, f.find(target{index: w.index}).near(now) || f.memory(w.index).spread > 1, w.hops})
+	f.sendPull(now, pull{request, tr.via, w.hops})
 	f.Count("pulls", 1)
 	w.pulled, w.pulledAt = tr.via, now
 	return now + again

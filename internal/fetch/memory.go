@@ -12,6 +12,7 @@ var (
 	// further miss, up to maxRescue times: its first copy here serves them all, and its holders may leave.
 	starvedReads = tune.I("starvedReads", 12)
 	maxRescue    = tune.I("maxRescue", 16)
+	originBoost  = tune.S("originBoost", 1)
 	// An item sought in vain regains its full prospect over this time.
 	regainOver = tune.Ms("regainOver", 150000)
 )
@@ -80,5 +81,9 @@ func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
 	}
 	m := f.memory(i)
 	gain := f.Valuer.Gain(i, tr.near(now) || m.spread > 1) / float32(min(max(int(m.spread), 1), f.Members()))
-	return gain * max(float32(m.starved)/float32(starvedReads), 1)
+	return gain * f.rescue(i)
+}
+
+func (f *Fetcher) rescue(i store.Index) float32 {
+	return max(float32(f.memory(i).starved)/float32(starvedReads), 1)
 }

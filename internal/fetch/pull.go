@@ -5,14 +5,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
-)
-
-var (
-	memberCovers = tune.I("memberCovers", 1)
-	lastHopShare = tune.S("lastHopShare", 0.63)
 )
 
 const (
@@ -30,8 +25,7 @@ const (
 type pull struct {
 	transfer.Request
 	to   item.DeviceID
-	near bool // the asker knows that a member holds it
-	hops int  // that the version has still to go after this one
+	hops int // that the version has still to go after this one
 }
 
 func (f *Fetcher) sendPull(now time.Duration, p pull) {
@@ -41,9 +35,6 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 	}
 	if p.Urgent {
 		flags |= hurry
-	}
-	if p.near {
-		flags |= longKey
 	}
 	w.Byte(flags)
 	w.Fixed(uint64(p.to), 4)
@@ -63,7 +54,6 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
 	flags := r.Byte()
 	p.From, p.hops, p.Urgent = from, int(flags&lowBits), flags&hurry != 0
-	p.near = flags&longKey != 0
 	p.to, p.Key, p.Version = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version())
 	if flags&hasBase != 0 {
 		p.Base = transfer.Base(r.Fixed(4))
@@ -87,7 +77,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 	t := target{i, p.Base}
 	switch {
 	case p.to != f.Self:
-		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && (memberCovers > 0 && f.Member(from) || f.linkCost(now, p.to) < hopCost*3/2) {
+		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && (f.Member(from) || f.linkCost(now, p.to) < hopCost*3/2) {
 			tr := f.trail(now, t)
 			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
 		} else if known && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
@@ -100,11 +90,10 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 			f.stopRelaying(now, t)
 		}
 	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
-		request := p.Request
-		if f.Member(from) && p.hops == 0 && !p.near {
-			request.Reads *= lastHopShare
+		if held, _ := f.Store.Held(i); known && held.Role == store.Pinned && !f.Member(from) {
+			p.Reads *= originBoost * f.rescue(i) // this may be the first copy to leave the group
 		}
-		if !f.Transfers.Ask(now, request) && known {
+		if !f.Transfers.Ask(now, p.Request) && known {
 			f.relay(now, t, p)
 		}
 	}

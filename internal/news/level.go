@@ -28,7 +28,7 @@ const (
 
 	// recentChanges is how far back a neighbour's digest is looked for among this device's own.
 	recentChanges = 128
-	usableLink    = 0.4
+	usableLink    = 0.2
 	solidLink     = 0.8
 )
 

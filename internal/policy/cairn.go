@@ -10,7 +10,7 @@ var (
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
 	farHorizon = tune.S("farHorizon", 160)
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
-	nearHorizon = tune.S("nearHorizon", 100)
+	nearHorizon = tune.S("nearHorizon", 120)
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
 	stewardShare = tune.S("stewardShare", 0.2)
 )

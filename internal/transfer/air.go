@@ -25,7 +25,7 @@ var (
 	distantMargin  = tune.I("distantMargin", 14)
 	distantSilence = tune.Ms("distantSilence", 200)
 	reportFor      = tune.Ms("reportFor", 100)
-	bargeMargin    = tune.I("barge", 6)
+	bargeMargin    = tune.I("barge", 10)
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	maxWindow = tune.I("window", 4)
+	maxWindow = tune.I("window", 5)
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
 	lastPieces = tune.I("lastPieces", 8)
 )
