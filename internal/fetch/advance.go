@@ -99,7 +99,7 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 		}
 		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
 		// A frame of its own is spent only where the read stands a fair chance.
-		hurried := w.waiting > 0 && (f.affordable(now, grade, hurryMargin) || f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin))
+		hurried := w.waiting > 0 && (idle || tr.fruitless < 2) && (f.affordable(now, grade, hurryMargin) || f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin))
 		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
 			f.seek(now, tr, reads+w.waiting, hurried)
 		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {

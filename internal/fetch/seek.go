@@ -76,8 +76,8 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if cost >= noRoute {
 		return
 	}
-	again := passAgain
-	if hurried {
+	again := passAgain * time.Duration(1+min(tr.fruitless/2, 3))
+	if hurried && (tr.fruitless < 2 || f.Transfers.Price(now) == 0) {
 		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
