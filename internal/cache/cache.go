@@ -10,21 +10,20 @@ import (
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// clearGain is how much higher a copy must rank than those that it replaces.
-	clearGain = tune.S("clearGain", 1.2)
+	clearGain = 1.2
 	// minGain keeps the radio quiet when nothing is likely to be read.
-	minGain   = tune.S("minGain", 0.05)
-	rankEvery = tune.Ms("rankEvery", 6000)
-	maxWishes = tune.I("maxWishes", 400)
+	minGain   = 0.05
+	rankEvery = 6 * time.Second
+	maxWishes = 400
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
-	refreshReads = tune.S("refreshReads", 2)
+	refreshReads = 2
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
-	passingShare = tune.S("passingShare", 0.2)
+	passingShare = 0.2
 )
 
 const (

@@ -6,15 +6,14 @@ import (
 	"example.com/cairn/internal/demand"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// Beacons slow down in a crowd, so that their share of the air stays the same.
-	beaconPerNeighbour = tune.Ms("beaconPerNeighbour", 240)
-	minBeaconInterval  = tune.Ms("minBeacon", 3000)
-	maxBeaconInterval  = tune.Ms("maxBeacon", 8000)
+	beaconPerNeighbour = 240 * time.Millisecond
+	minBeaconInterval  = 3 * time.Second
+	maxBeaconInterval  = 8 * time.Second
 )
 
 const (

@@ -119,7 +119,7 @@ func (f *Fetcher) seekPause(tr *trail) time.Duration {
 	if f.arrivedAt > tr.soughtAt {
 		return seekAgain
 	}
-	return seekAgain * time.Duration(min(tr.fruitless, 4))
+	return seekAgain * time.Duration(min(tr.fruitless, 2))
 }
 
 // pullAlong asks the trail's next hop, unless a neighbour's pull will serve this device too.

@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 )
 
-var (
+const (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
-	pullsAhead = tune.I("pullsAhead", 2)
+	pullsAhead = 2
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
-	seeksAhead = tune.F("seeksAhead", 90)
+	seeksAhead = 90
 )
 
 const (

@@ -4,17 +4,16 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
-var (
+const (
 	// An item that other groups have missed this often, and that nobody near holds, is worth more with each
 	// further miss, up to maxRescue times: its first copy here serves them all, and its holders may leave.
-	starvedReads = tune.I("starvedReads", 12)
-	maxRescue    = tune.I("maxRescue", 16)
-	originBoost  = tune.S("originBoost", 1)
+	starvedReads = 12
+	maxRescue    = 16
+	originBoost  = 3
 	// An item sought in vain regains its full prospect over this time.
-	regainOver = tune.Ms("regainOver", 150000)
+	regainOver = 150 * time.Second
 )
 
 const maxSpread = 15

@@ -5,20 +5,19 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// passMargin is how far under the price of the air a seek may be and still be passed on.
-	passMargin = tune.I("passMargin", 3)
+	passMargin = 3
 	// A device that has passed on this many seeks lately takes only the very worthiest.
-	forwardedCap = tune.S("forwardedCap", 300)
+	forwardedCap = 300
 	// hearsayLife is how long a device answers seeks from what it has only heard.
-	hearsayLife = tune.Ms("hearsayLife", 8000)
+	hearsayLife = 8 * time.Second
 	// Seeks and answers that no read waits for are gathered for about this long.
-	gatherFor = tune.Ms("gatherFor", 1000)
-	passAgain = tune.Ms("passAgain", 2800)
+	gatherFor = time.Second
+	passAgain = 2800 * time.Millisecond
 )
 
 const (

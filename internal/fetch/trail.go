@@ -7,15 +7,14 @@ import (
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
-	sourceLife = tune.Ms("sourceLife", 20000)
+const (
+	sourceLife = 20 * time.Second
 	// worstLink is the poorest link that a version is pulled over.
-	worstLink = tune.F("worstLink", 0.25)
-	costKnee  = tune.F("costKnee", 0.6)
+	worstLink = 0.25
+	costKnee  = 0.6
 )
 
 const (
@@ -76,9 +75,10 @@ func (f *Fetcher) holds(t target) bool {
 
 func (f *Fetcher) linkCost(now time.Duration, to item.DeviceID) int {
 	quality := f.Links.Quality(now, to)
-	if quality < worstLink {
+	if quality == 0 || quality < worstLink && len(f.Links.Neighbours()) > fewNeighbours {
 		return noRoute
 	}
+	quality = max(quality, worstLink)
 	return int(hopCost / (quality * max(quality, costKnee)))
 }
 

@@ -7,23 +7,22 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// How far under the price of the air a transfer may be and still be asked for.
-	pullMargin  = tune.I("pullMargin", 4)
-	hurryMargin = tune.I("hurryMargin", -20)
-	seekMargin  = tune.I("seekMargin", 2)
+	pullMargin  = 4
+	hurryMargin = -20
+	seekMargin  = 2
 	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
-	seekAgain = tune.Ms("seekAgain", 8000)
-	pullAgain = tune.Ms("pullAgain", 4000)
+	seekAgain = 8 * time.Second
+	pullAgain = 4 * time.Second
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
-	deltaFirst = tune.Ms("deltaFirst", 15000)
+	deltaFirst = 15 * time.Second
 	// An overheard transfer that lacks no more than this share is finished on the spot.
-	topUpShare = tune.F("topUpShare", 0.3)
-	relayBoost = tune.S("relayBoost", 1.3)
+	topUpShare = 0.3
+	relayBoost = 1.3
 )
 
 const (

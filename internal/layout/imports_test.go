@@ -12,7 +12,7 @@ var (
 	// logic is the node's state machine. It runs unchanged in a process and in the simulator.
 	logic = slices.Concat(protocol, internal("core custody link group demand policy store wire item erasure delta"))
 	// ports are how the logic reaches keys and files that its driver has opened.
-	ports = internal("identity disk tune")
+	ports = internal("identity disk")
 	judge = internal("lab/check lab/timeline lab/record lab/report")
 	world = internal("lab/scenario lab/mobility lab/medium lab/textfile")
 	lab   = internal("lab/...")

@@ -7,11 +7,10 @@ import (
 
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var maxFloodDelay = tune.Ms("floodDelay", 1500)
+const maxFloodDelay = 1500 * time.Millisecond
 
 const (
 	// A notice waits so that neighbours can repeat it instead, and others can share its frame.

@@ -3,16 +3,15 @@ package policy
 import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
-var (
+const (
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
-	farHorizon = tune.S("farHorizon", 160)
+	farHorizon = 160
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
-	nearHorizon = tune.S("nearHorizon", 120)
+	nearHorizon = 120
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
-	stewardShare = tune.S("stewardShare", 0.2)
+	stewardShare = 0.2
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member

@@ -5,27 +5,26 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// A sender heard this lately is taken to be still sending.
-	silenceMin = tune.Ms("silenceMin", 40)
+	silenceMin = 60 * time.Millisecond
 	// silencePerOctave lengthens the wait for each halving of a device's own grade, so the worthiest resumes first.
-	silencePerOctave = tune.Ms("silencePerOctave", 4)
-	silenceJitter    = tune.Ms("silenceJitter", 20)
+	silencePerOctave = 4 * time.Millisecond
+	silenceJitter    = 20 * time.Millisecond
 	// handoverPerOctave does the same after a sender has said that it is done.
-	handoverPerOctave = tune.Ms("handoverPerOctave", 3)
-	handoverJitter    = tune.Ms("handoverJitter", 20)
+	handoverPerOctave = 3 * time.Millisecond
+	handoverJitter    = 20 * time.Millisecond
 	// promisedSilence is the longer wait after a write or a backlog of news, whose frames may be far apart on a shared channel.
-	promisedSilence = tune.Ms("promisedSilence", 200)
-	priceRank       = tune.I("priceRank", 1)
+	promisedSilence = 200 * time.Millisecond
+	priceRank       = 1
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
-	distantMargin  = tune.I("distantMargin", 14)
-	distantSilence = tune.Ms("distantSilence", 200)
-	reportFor      = tune.Ms("reportFor", 100)
-	bargeMargin    = tune.I("barge", 10)
+	distantMargin  = 14
+	distantSilence = 200 * time.Millisecond
+	reportFor      = 100 * time.Millisecond
+	bargeMargin    = 10
 )
 
 const (

@@ -7,16 +7,15 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
+const (
 	// spareDeviations adds pieces beyond the expected loss, so that most who overhear finish too.
-	spareDeviations = tune.F("spare", 0)
-	spareRound      = tune.F("spareRound", 0.3)
+	spareDeviations = 0
+	spareRound      = 0.3
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
-	finishBoost = tune.I("finishBoost", 2)
+	finishBoost = 2
 )
 
 const (

@@ -6,14 +6,13 @@ import (
 
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-var (
-	maxWindow = tune.I("window", 5)
+const (
+	maxWindow = 5
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
-	lastPieces = tune.I("lastPieces", 8)
+	lastPieces = 8
 )
 
 const (
