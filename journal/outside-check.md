@@ -1,0 +1,66 @@
+# The outside check
+
+## Problem
+
+The lab's checker was built beside the node, and trusts the node's reports of what it holds. A mistake that both share
+would pass. So a model that never saw the code wrote a second client and checker from the documents: [blackbox](../blackbox/README.md).
+
+## Design
+
+It has only HTTP, the scenario that it wrote, and the documented file names. Who holds what comes from polling
+`/v1/copies` every 3 s, and islands come from the movement. Each of its 37 rules has a doctored record that breaks it.
+
+The first run had scattered faults and broke nothing. The findings came once the faults were aimed: a wipe of an owner
+85 s after a wipe of its backup, nine neighbours killed at once, and a calm that gathers everybody in one crowd.
+
+## Runs
+
+All had 160 s of load and a 10 MB budget, on a shared 32-core machine. Its load average was about 190 at the start of the first run,
+and 16 to 63 at the others' starts and ends. No timing rule was ever broken. `slow-repair` came late, and was applied to three earlier
+records by replay.
+
+| Build | Devices | Seed | `slow-repair` | Under two holders at the end | Also |
+| --- | --- | --- | --- | --- | --- |
+| de354a3, scattered faults | 64 | 1 | 0 | 0 | |
+| f6d9305 | 64 | 2 | | 46 | |
+| f6d9305 | 64 | 3 | | | jammed; stopped in the audit, with no record |
+| 7879bfa | 64 | 4 | | | audit unfinished after 2 minutes; stopped, with no record |
+| 64c1c2a | 64 | 3 | 126 | 49 | some of them lost |
+| 65477e4 | 64 | 2 | | 4 | an owner lacked one item |
+| 8714e12 | 64 | 3 | 124 | 0 | |
+| 8714e12 | 64 | 5 | 0 | 0 | |
+| 8714e12 | 128 | 6 | 67 | 14 | 14 unreadable |
+| 5cd8444 | 64 | 1 | 15 | 0 | |
+| 5cd8444 | 64 | 3 | 54 | 0 | |
+| 5b46ab0 | 128 | 6 | 26 | 9 | all 9 lost |
+
+No run broke a rule of *saved*, *whole*, *never backwards*, *converged*, the budget or the API. Harbor's full size has not been run.
+
+## Findings
+
+**A crowd jammed for good.** 64 devices stood together, and nothing had been written for 240 s. In about 5.5 s they sent
+4,011 frames and completed no backup. The median link quality was 0.22. A dozen owners with unconfirmed writes
+never yielded to each other. Fixed: writes yield, and repeat less often as they drag on. The same seed has not jammed since.
+
+**New backups came too slowly, and versions were lost.** Repairs ran at about 60 KB/s on a quiet 250 KB/s channel, and
+hardly at all under reads. A 12 KB item was still on one disk when that disk was wiped, 68 s after its backup's device
+had come back empty in the same island. Repairs now come before all fetching, smallest first, and reach about 150 KB/s. **This was still
+open at 5b46ab0**: nine bodies of 126 to 171 KB were lost in the same way, 66 s after the return. In those runs 10 to 13 MB had one
+holder at the peak, which is 40 to 50 s of a whole channel. The rule has no allowance for that.
+
+**A late repeat overwrote a newer edit.** An owner was rolled back, saved an edit, and 18 s after its start took a repeat
+of a key from before the rollback for a new write. Now a write hurries the fetch of the version that it replaces, and a
+displaced backup tells the owner its keys. Until that happens the owner cannot know, so the check excuses it and the
+promises say so. It is still seen: a second version, an overwritten edit, or "not saved" for a write that had been saved.
+
+**"Unconfirmed" gave the reason `catching-up`** on a level device whose write was merely under way. It is now `in-progress`,
+and the API's page lists the reasons.
+
+**`cairn lab up --help` promised records and a report** that it does not write. Open at 5b46ab0.
+
+## Mistakes of the check
+
+- It excused an unreadable version as a double loss, although a device still listed it. The excuse now needs the version to be gone.
+- It saw a late backup only if a second disk happened to be lost, so seed 3 passed with 124 late backups. That led to `slow-repair`.
+- Its audit retried without limit on a jammed channel. Its reads now stop waiting after 60 s. In a run that has
+  already failed, this can add a false `unreadable-at-end`, as it did once.
