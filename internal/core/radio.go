@@ -122,11 +122,11 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			if len(payload) > wire.MaxMessageBytes/2 {
 				n.transfers.YieldToNews(now, h.From)
 			}
-			// Ages would shrink by the wait in each radio's queue, which adds up over the hops of a busy flood.
-			if heardAt := now - n.presence.Lag(now, h); n.presence.Proven(h.From) || !n.news.Brings(payload) {
-				n.news.HearNotices(now, heardAt, h.From, r)
+			if n.presence.Proven(h.From) || !n.news.Brings(payload) {
+				// Ages would shrink by the wait in each radio's queue, which adds up over the hops of a busy flood.
+				n.news.HearNotices(now, now-n.presence.Lag(now, h), h.From, r)
 			} else {
-				n.presence.Hold(heardAt, h.From, payload)
+				n.presence.Hold(now, h, payload)
 			}
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())

@@ -20,7 +20,7 @@ const (
 
 	// Among many neighbours some always seem uncovered, so there a notice that has
 	// been heard enoughRepeats times counts as spread. Comparisons mend the rest.
-	manyNeighbours, enoughRepeats = 12, 3
+	manyNeighbours, enoughRepeats = 12, 2
 	// crowdSize is the number of neighbours beyond which turns stretch.
 	crowdSize = 64
 	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.

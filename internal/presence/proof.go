@@ -44,9 +44,9 @@ type proofs struct {
 
 // Held is a message that has waited for its sender's proof.
 type Held struct {
-	At      time.Duration
+	At      time.Duration // when it came; once freed, less its Lag
 	Payload []byte
-	from    item.DeviceID
+	frame   wire.Header
 	serial  uint32
 }
 
@@ -69,8 +69,8 @@ func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven 
 func (t *Table) Prove(out *wire.Outbox) { sendProof(out, t.proofs.latest, 0) }
 
 // Hold keeps a copy of a message whose ages would be wrong if it were a recording, until its sender is proven.
-func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte) {
-	p, stream := &t.proofs, &t.device(from).live
+func (t *Table) Hold(now time.Duration, h wire.Header, payload []byte) {
+	p, stream := &t.proofs, &t.device(h.From).live
 	if stream.serial == 0 {
 		p.serials++
 		stream.serial = p.serials
@@ -78,7 +78,7 @@ func (t *Table) Hold(now time.Duration, from item.DeviceID, payload []byte) {
 	if len(p.held) == maxHeld {
 		p.held = slices.Delete(p.held, 0, 1)
 	}
-	p.held = append(p.held, Held{now, slices.Clone(payload), from, stream.serial})
+	p.held = append(p.held, Held{now, slices.Clone(payload), h, stream.serial})
 }
 
 // Challenge asks the sender of the latest held message for its proof, if that
@@ -94,7 +94,7 @@ func (t *Table) Challenge(now time.Duration, neighbours int, out *wire.Outbox) t
 		p.challengeAt = turn()
 	}
 	if now >= p.challengeAt {
-		sendProof(out, p.latest, p.held[len(p.held)-1].from)
+		sendProof(out, p.latest, p.held[len(p.held)-1].frame.From)
 		p.challengeAt = turn() + rechallengeAfter
 	}
 	return p.challengeAt
@@ -118,6 +118,8 @@ func (t *Table) HearProof(now time.Duration, h wire.Header, live bool, r *wire.R
 		stream.proven = true
 		p.held = slices.DeleteFunc(p.held, func(held Held) bool {
 			if held.serial == stream.serial {
+				// Only now is the stream known to be on time. It may have begun in a backlog.
+				held.At -= t.Lag(held.At, held.frame)
 				freed = append(freed, held)
 			}
 			return held.serial == stream.serial

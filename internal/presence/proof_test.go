@@ -56,7 +56,7 @@ func (p peer) hear(now time.Duration, f frame) (answer []byte, freed []Held) {
 
 func TestHeldMessagesAreFreedByTheirSendersAnswer(t *testing.T) {
 	a, b, c := newPeer("ada"), newPeer("ben"), newPeer("cleo")
-	a.Hold(time.Second, ben, []byte("news"))
+	a.Hold(time.Second, start(ben, 1).frame(time.Second), []byte("news"))
 	a.challenge(time.Second) // is lost
 	const now = 2 * time.Second
 	challenge := a.challenge(now)
@@ -76,6 +76,23 @@ func TestHeldMessagesAreFreedByTheirSendersAnswer(t *testing.T) {
 	}
 	if meet(a.Table, time.Minute, start(ben, 2)); a.Proven(ben) {
 		t.Error("the proof outlasted its session")
+	}
+}
+
+func TestAMessageHeldDuringABacklogKeepsItsTrueTime(t *testing.T) {
+	a, b := newPeer("ada"), newPeer("ben")
+	const now = time.Minute
+	a.Judge(now, b.sender.frame(now-3*time.Second))
+	for sent := now - 3*time.Second; sent < now; sent += time.Second / 2 { // the sender's queue drains
+		if h := b.sender.frame(sent); a.Judge(now, h) == Live && sent == now-3*time.Second {
+			a.Hold(now, h, []byte("news"))
+		}
+	}
+	b.hear(now, a.prove(now))
+	proof := b.prove(now)
+	a.Judge(now, proof.Header)
+	if _, freed := a.hear(now, proof); len(freed) != 1 || (now-freed[0].At-3*time.Second).Abs() > wire.StampUnit {
+		t.Errorf("a message sent 3 s before %v was freed as %+v", now, freed)
 	}
 }
 
@@ -102,7 +119,7 @@ func TestARecordingCannotProveItself(t *testing.T) {
 	c.hear(0, first)
 	recording := []frame{first, c.prove(0), newPeer("ben").prove(0)}
 
-	a.Hold(time.Minute, ben, []byte("old news"))
+	a.Hold(time.Minute, start(ben, 1).frame(time.Minute), []byte("old news"))
 	a.challenge(time.Minute)
 	for _, f := range recording {
 		if _, freed := a.hear(time.Minute, f); len(freed) > 0 || a.Proven(f.From) {
@@ -114,7 +131,7 @@ func TestARecordingCannotProveItself(t *testing.T) {
 func TestHeldMessagesAreBounded(t *testing.T) {
 	a, b := newPeer("ada"), newPeer("ben")
 	for range 10 * maxHeld {
-		a.Hold(0, ben, []byte("news"))
+		a.Hold(0, start(ben, 1).frame(0), []byte("news"))
 	}
 	answer, _ := b.hear(0, a.challenge(0))
 	if _, freed := a.hear(0, b.send(0, answer)); len(freed) != maxHeld {
@@ -149,7 +166,7 @@ func TestATwinIsToldFromARecordingOfIt(t *testing.T) {
 func TestAChallengeIsRepeatedUntilItsNewsIsTooOld(t *testing.T) {
 	a, frames := newTable("ada", 1), 0
 	out := wire.Outbox{Emit: func([]byte, wire.Kind) { frames++ }}
-	a.Hold(0, ben, []byte("news"))
+	a.Hold(0, start(ben, 1).frame(0), []byte("news"))
 	for now := time.Duration(0); now != wire.Never; out.Flush() {
 		now = a.Challenge(now, 0, &out)
 	}
