@@ -24,9 +24,7 @@ const (
 	refreshReads = 2
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
-)
 
-const (
 	// keptReads and ownReads are the claims on the air of what the user asked to keep, and of the device's own items.
 	keptReads = 100
 	ownReads  = 100_000

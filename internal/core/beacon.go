@@ -14,9 +14,7 @@ const (
 	beaconPerNeighbour = 240 * time.Millisecond
 	minBeaconInterval  = 3 * time.Second
 	maxBeaconInterval  = 8 * time.Second
-)
 
-const (
 	// Beacons come quickly at first, so that groups form soon.
 	firstBeaconInterval = 2 * time.Second
 	settledAfter        = 16 * time.Second

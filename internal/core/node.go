@@ -29,10 +29,10 @@ import (
 const (
 	DefaultBudgetBytes   = 50_000_000
 	DefaultBitsPerSecond = 2_000_000
-)
 
-const (
 	tickEvery = time.Second
+	// wishesLast is about how long the cache's wishes stand before it ranks them again.
+	wishesLast = 5 * time.Second
 	// pausedAfter is a gap between calls that only a pause of the process explains.
 	pausedAfter = 3 * tickEvery
 	// Partial transfers and deltas get about 4% of the budget, within these limits.
@@ -141,7 +141,7 @@ func (n *Node) assemble() error {
 		Self: n.self, Store: n.store, Links: n.links, Member: n.member, Members: func() int { return len(n.view.Members) }, Transfers: n.transfers,
 		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
 	})
-	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+5*time.Second, i) }
+	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+wishesLast, i) }
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: n.view.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,

@@ -169,7 +169,9 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 }
 
 func (f *Fetcher) withdraw(now time.Duration, w *want) {
-	if w.pulled != 0 && now < w.pulledAt+transfer.RequestLife && now < max(w.until, w.deadline) || w.pulled != 0 && w.until == wire.LongAgo {
+	// A want that has simply run out is left to lapse at the other end too.
+	standing := now < w.pulledAt+transfer.RequestLife && now < max(w.until, w.deadline)
+	if w.pulled != 0 && (standing || w.until == wire.LongAgo) {
 		f.sendPull(now, pull{Request: transfer.Request{Ref: transfer.Ref{Key: f.Store.Entry(w.index).Key, Version: w.version}}, to: w.pulled})
 		f.Count("pulls_withdrawn", 1)
 	}

@@ -12,9 +12,7 @@ const (
 	pullsAhead = 2
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
 	seeksAhead = 90
-)
 
-const (
 	maxOffers = 192
 	// What is worth this many reads is sought at once, whatever the pace.
 	insistentReads = 100

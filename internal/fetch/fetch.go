@@ -27,9 +27,10 @@ type Valuer interface {
 
 // Config joins fetching to the rest of a device.
 type Config struct {
-	Self      item.DeviceID
-	Store     *store.Store
-	Links     *link.Table
+	Self  item.DeviceID
+	Store *store.Store
+	Links *link.Table
+	// Member reports whether a device is in this one's group, and Members how many are.
 	Member    func(item.DeviceID) bool
 	Members   func() int
 	Transfers *transfer.Transfers

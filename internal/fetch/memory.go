@@ -11,12 +11,12 @@ const (
 	// further miss, up to maxRescue times: its first copy here serves them all, and its holders may leave.
 	starvedReads = 12
 	maxRescue    = 16
-	originBoost  = 3
+	// originBoost multiplies the worth of a pull from another group at the item's owner or backup.
+	originBoost = 3
 	// An item sought in vain regains its full prospect over this time.
 	regainOver = 150 * time.Second
+	maxSpread  = 15
 )
-
-const maxSpread = 15
 
 // memory is the little that a device remembers of every item, after its trail has gone.
 type memory struct {

@@ -77,13 +77,8 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 	t := target{i, p.Base}
 	switch {
 	case p.to != f.Self:
-		if known && !p.withdraws() && !f.Transfers.Plain && !f.current(i) && (f.Member(from) || f.linkCost(now, p.to) < hopCost*3/2) {
-			tr := f.trail(now, t)
-			tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
-		} else if known && !p.withdraws() && p.hops == 0 && f.Member(from) && !f.Member(p.to) && f.Transfers.Offer(p.Ref, p.Base) > 0 {
-			tr := f.trail(now, t)
-			tr.asker, tr.askedAt, tr.hurried = from, now, true
-			f.answer(now, tr)
+		if known && !p.withdraws() {
+			f.overhearPull(now, t, p)
 		}
 	case p.withdraws():
 		if !f.Transfers.Cancel(p.Key, from) && known {
@@ -96,5 +91,18 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		if !f.Transfers.Ask(now, p.Request) && known {
 			f.relay(now, t, p)
 		}
+	}
+}
+
+// overhearPull lets another's pull stand for this device's own, or tells a member that it need not go outside the group.
+func (f *Fetcher) overhearPull(now time.Duration, t target, p pull) {
+	member := f.Member(p.From)
+	if !f.Transfers.Plain && !f.current(t.index) && (member || f.linkCost(now, p.to) < hopCost*3/2) {
+		tr := f.trail(now, t)
+		tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
+	} else if p.hops == 0 && member && !f.Member(p.to) && f.holds(t) {
+		tr := f.trail(now, t)
+		tr.asker, tr.askedAt, tr.hurried = p.From, now, true
+		f.answer(now, tr)
 	}
 }

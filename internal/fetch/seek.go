@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
@@ -17,15 +18,15 @@ const (
 	hearsayLife = 8 * time.Second
 	// Seeks and answers that no read waits for are gathered for about this long.
 	gatherFor = time.Second
+	// passAgain is the least time between passing on two seeks for one item.
 	passAgain = 2800 * time.Millisecond
-)
 
-const (
 	forwardedDecay = 0.7 // a second
 	// Among more neighbours than this, answers are spread further and fewer seeks are started by each.
 	usualNeighbours = 48
-	fewNeighbours   = 4
-	maxHops         = lowBits
+	// With so few neighbours, even a poor link or a doubtful one is worth trying.
+	fewNeighbours = 4
+	maxHops       = lowBits
 	// answerFor is how long after a seek its answer is still wanted.
 	answerFor = 5 * time.Second
 	tick      = 20 * time.Millisecond
@@ -83,16 +84,21 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if fresh || f.cost(now, tr) < noRoute || f.holds(t) {
 		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
 	}
-	if f.answer(now, tr) || !fresh {
-		return
+	if !f.answer(now, tr) && fresh {
+		tr.weak = f.frontier > 0 && (s.hops == 0 || !member) && cost < 2*hopCost
+		f.passOn(now, tr, s, covered, hurried)
 	}
+}
+
+// passOn schedules a neighbour's seek to be repeated, if that would reach anybody new and is worth the air.
+func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask, hurried bool) {
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(covered)
 	// Neighbours' lists can be wrong. Where the air is free, a read that has to ask again, or has few to ask, does not rely on them.
-	if f.Transfers.Price(now) == 0 && (hurried && now < tr.passedAt+answerFor || len(f.Links.Neighbours()) <= fewNeighbours) && len(f.Links.Neighbours()) > 1 {
+	neighbours, repeated := len(f.Links.Neighbours()), hurried && now < tr.passedAt+answerFor
+	if f.Transfers.Price(now) == 0 && neighbours > 1 && (repeated || neighbours <= fewNeighbours) {
 		tr.uncovered = f.Links.Good()
 	}
 	tr.passedAt = now
-	tr.weak = f.frontier > 0 && (s.hops == 0 || !member) && cost < 2*hopCost
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
 		return
@@ -118,10 +124,11 @@ func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
 	if tr.seek.hops > maxHops || tr.uncovered.Empty() && !tr.weak {
 		return false
 	}
-	grade := transfer.GradeOf(tr.seek.reads.Amount()/float32(1+tr.seek.hops), tr.bytes)
+	reads := tr.seek.reads.Amount() / float32(1+tr.seek.hops)
 	if tr.uncovered.Empty() {
-		grade = transfer.GradeOf(tr.seek.reads.Amount()/float32(1+tr.seek.hops)*float32(f.frontier), tr.bytes)
+		reads *= float32(f.frontier)
 	}
+	grade := transfer.GradeOf(reads, tr.bytes)
 	const lowest, span = 60, 45 // a far map for one read; the item that a crew reads most
 	busy := f.forwarded / forwardedCap
 	return f.affordable(now, grade, passMargin) && (busy < 0.1 || float32(grade) >= lowest+span*busy)

@@ -11,13 +11,13 @@ import (
 )
 
 const (
+	// sourceLife is how long a trail leads somewhere without being confirmed.
 	sourceLife = 20 * time.Second
 	// worstLink is the poorest link that a version is pulled over.
 	worstLink = 0.25
-	costKnee  = 0.6
-)
+	// A link costs 1 / quality², for its lost pieces and requests, down to costKnee, and rises more slowly below.
+	costKnee = 0.6
 
-const (
 	maxTrails = 4096
 	trailLife = 30 * time.Second
 

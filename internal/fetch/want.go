@@ -12,20 +12,21 @@ import (
 
 const (
 	// How far under the price of the air a transfer may be and still be asked for.
-	pullMargin  = 4
+	pullMargin = 4
+	seekMargin = 2
+	// A seek gets a frame of its own only far above the price, unless a member is known to hold the item.
 	hurryMargin = -20
-	seekMargin  = 2
 	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
 	seekAgain = 8 * time.Second
+	// pullAgain is how often a pull is repeated on a busy channel.
 	pullAgain = 4 * time.Second
 	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
 	deltaFirst = 15 * time.Second
 	// An overheard transfer that lacks no more than this share is finished on the spot.
 	topUpShare = 0.3
+	// relayBoost makes up for what each relay and its neighbours gain from a version that passes by.
 	relayBoost = 1.3
-)
 
-const (
 	maxWants = 1024
 	// flowingFor is how long after a piece a transfer is taken to be still running.
 	flowingFor = 500 * time.Millisecond

@@ -19,15 +19,17 @@ const (
 	handoverJitter    = 20 * time.Millisecond
 	// promisedSilence is the longer wait after a write or a backlog of news, whose frames may be far apart on a shared channel.
 	promisedSilence = 200 * time.Millisecond
-	priceRank       = 1
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
+	bargeMargin = 10
+	// A sender that only neighbours hear must be distantMargin worthier to silence this device, for distantSilence.
+	// Yielding to it more readily leaves air unused.
 	distantMargin  = 14
 	distantSilence = 200 * time.Millisecond
-	reportFor      = 100 * time.Millisecond
-	bargeMargin    = 10
-)
+	// reportFor is how long after hearing a sender a device tells its neighbours of it.
+	reportFor = 100 * time.Millisecond
+	// The price is the grade of the slot with this rank, from the lowest, so one quiet slot does not make the air free.
+	priceRank = 1
 
-const (
 	maxSenders  = 16
 	priceSlot   = 250 * time.Millisecond
 	priceSlots  = 8

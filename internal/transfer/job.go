@@ -16,9 +16,7 @@ const (
 	spareRound      = 0.3
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
 	finishBoost = 2
-)
 
-const (
 	// RequestLife is how long a request stands unless it is repeated.
 	RequestLife = 8 * time.Second
 

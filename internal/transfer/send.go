@@ -13,9 +13,7 @@ const (
 	maxWindow = 5
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
 	lastPieces = 8
-)
 
-const (
 	// keepSentFor keeps a relayed version that was not stored, for those who missed a few pieces.
 	keepSentFor = 2 * time.Second
 	// burstGap is the pause after which a sender starts again with one frame.
