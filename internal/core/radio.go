@@ -114,7 +114,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Hello, wire.Summary, wire.Zoom, wire.Describe:
 			n.news.Hear(now, h.From, kind, r)
 		}
-		if !live {
+		if !live && (verdict != presence.Late || kind != wire.Notices) {
 			continue // the rest carry ages
 		}
 		switch kind {

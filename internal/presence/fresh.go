@@ -9,6 +9,8 @@ import (
 const (
 	// maxLag is how late a frame may be before the ages in it would be wrong.
 	maxLag = time.Second
+	// maxBacklog is how late a proven sender's frame may be, if its Lag is allowed for.
+	maxBacklog = 8 * time.Second
 	// quietFor is how long a device must have been silent before a single frame can open a new session.
 	quietFor = 20 * time.Second
 	// driftShare is the most that two running clocks drift apart, as 1 in so many.
@@ -45,7 +47,8 @@ func (s *stream) continues(now time.Duration, h wire.Header) bool {
 		return false
 	}
 	lag, drift := s.lag(now, h), (now-s.at)/driftShare
-	if lag > maxLag+drift || lag < -maxLag-drift {
+	// Frames from a backlog must stay in a proven stream. As a new one they would set the pace, and their ages would shrink.
+	if lag > maxLag+drift && (!s.proven || lag > maxBacklog) || lag < -maxLag-drift {
 		return false
 	}
 	s.counter, s.at = h.Counter, now
@@ -62,6 +65,8 @@ const (
 	Stale Verdict = iota
 	// Unproven is the first frame of a session. Nothing says when it was sent, so no age in it may be used.
 	Unproven
+	// Late is a frame from a sender's backlog. An age in it is right only once its Lag is added.
+	Late
 	// Live is a frame whose sender's clock keeps step with an earlier one.
 	Live
 )
@@ -90,6 +95,9 @@ func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 	}
 	if d.heardAt = now; d.session != h.Session() {
 		d.session, d.disk = h.Session(), 0
+	}
+	if d.live.lag(now, h) > maxLag {
+		return Late
 	}
 	return Live
 }

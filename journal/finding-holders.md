@@ -1,0 +1,47 @@
+# Finding holders
+
+Figures are as in [air.md](air.md). `waypoint` rows are cut to 24 crews and 900 s.
+
+## The problem
+
+A fifth of 3,000 reads a second miss. A flood for each would take all the air, and the model that set our hopes knew
+holders and routes for free.
+
+## Options
+
+| Design | Cost, on paper | Verdict |
+| --- | --- | --- |
+| Each group floods a filter of what it holds | 6% of the air, and useless where there are no groups | not built |
+| Spread wants, and let any holder answer with the body | holders in several directions all send 50 KB over several hops | not built |
+| Seek, answer, pull; seeks ride in other frames and go as far as their worth pays for | measured at 5 to 8% of the air | chosen |
+
+Beacons already list the items read, so we added one bit: whether the reader holds the item. That names holders for free.
+
+## What we tried
+
+| Change | Result |
+| --- | --- |
+| Skip wishes that were sought in vain, and seek three times as many | full `harbor`, 1,400 s: 23.0 to 22.7. The first list was clogged by items that nobody in the island had |
+| That, with the next two rows and shorter silences, together | 20.6 to 18.8 |
+| Try links down to 25% delivery between groups | 18.9 to 18.8 |
+| Give a waiting read's seek its own frame only when it stands a chance | requests fell from 6.4% to 3.7% of the air; miss 23.0 to 22.9 |
+| A relay pulls whatever the price | `waypoint` 40.0 to 39.3 |
+| Pass on three times as many seeks, and value relayed pulls higher | `waypoint` 38.9 to 37.9; nothing on `harbor`. Four times more again: 38.4 |
+| A member's pull stands for the whole group | full `harbor`: 20.0 without it, 19.6 to 20.0 in eight variants with it |
+| Count each hop three times | `waypoint` 40.0 to 41.4 |
+| Value far items by everyone around, squared | `waypoint` 40.2 to 45.5 |
+| Treat all good neighbours as a group where groups are small | `waypoint` 40.0 to 40.0 |
+| Keep a fetch alive for 25 s instead of 8 | 19.0 to 19.1 |
+| Forget trails after 8 s instead of 20 | `waypoint` 38.1 to 38.9 |
+
+## What failed
+
+On an idle chain, one read in about twenty took 25 s or more. A relay would not pass the seek on, because its neighbour's
+list of links said that everyone was covered. Where the air is free, a repeated seek is now passed on regardless.
+
+## What limits it now
+
+On `waypoint` a device has about 8 good neighbours with different histories. A piece sent there ends up in 3.7 caches, and
+caches fill at 22 KB/s. Items from the lowest third of demand took a quarter of the pieces and saved a tenth as many reads
+each. The sender does not know who around it lacks what; the model did. Pushing by the sum of the listeners' needs, from
+compact inventories, is the next thing to try.
