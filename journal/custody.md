@@ -45,8 +45,10 @@ the first 500 seeds, mostly through false alarms of the checker (see [checker.md
 | a repeat "saved" while the owner lacked the body | its pending file was lost, and the news was taken for proof | it stays unconfirmed until the body is back |
 | reads refused without asking | ten seconds of lost beacons counted as being alone | 18 s |
 
-The last five took whole runs of 100,000 seeds to find: the first such run had 9 failing seeds, and the second 3. All
-but the sync have a story or a unit test.
+The last five took whole runs of 100,000 seeds to find. All but the sync have a story or a unit test. Five such runs
+were completed as the node changed, with 9, 3, 1, 1 and 1 failing seeds. The third's was a false alarm. In the
+fourth, a relay waited for a neighbour's pull that was itself waiting for the relay; relays no longer defer. The
+fifth's is open (see below).
 
 The first cure for replays refused news from unproven neighbours only until a device was level. One seed in 20,000
 got a replay past it, and another through a paused device. The challenge replaced it. On `small` it took beacons and
@@ -80,3 +82,5 @@ holder, where 45 had before. With the crews moving, a device with 214 items stil
 
 - Nothing clears a displaced body. An owner that often writes without its earlier versions fills its neighbours' budgets.
 - A backup whose partner was a surplus one that the owner has released makes another, until it meets the owner itself.
+- In the last run, one seed broke no promise but missed a final read: 114 KB over four hops, under `ungrouped --plain`,
+  with budgets that hold one such partial transfer. Other fetches kept the air busy, and the read ended `channel-busy`.
