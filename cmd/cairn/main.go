@@ -60,7 +60,7 @@ func run() int {
 		accepted = err == nil
 		return err
 	}
-	err := rootCommand.ExecuteContext(ctx)
+	command, err := rootCommand.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
@@ -69,6 +69,7 @@ func run() int {
 		return exit.code
 	}
 	if !accepted {
+		fmt.Fprintf(os.Stderr, "Usage: %s\n\"%s --help\" says more.\n", command.UseLine(), command.CommandPath())
 		return exitUsage
 	}
 	return exitFailed

@@ -18,7 +18,7 @@ import (
 var notSavedDetails = map[string]string{
 	custody.Alone:      "No other device is in reach to hold the second copy.",
 	custody.NoRoom:     "No device in reach has room for the second copy.",
-	custody.CatchingUp: "This device has not yet compared its catalog with its neighbours'.",
+	custody.CatchingUp: "The wait ended before this device was level with its neighbours and one had offered room; try again, or wait longer.",
 	custody.Twin:       "Another running device has this one's name; switch one of them off.",
 }
 
@@ -128,7 +128,7 @@ func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, res
 		return failure
 	}
 	owner, status := s.device.Identity().Device, http.StatusOK
-	if result.Created {
+	if result.Created && !write.Delete {
 		status = http.StatusCreated
 	}
 	describeVersion(w.Header(), owner, result.Version)
