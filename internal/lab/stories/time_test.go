@@ -76,31 +76,28 @@ func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
 		sc.Items[n].Owner, sc.Items[n].Name = n%devices, sc.Items[n].Name+string(rune('a'+n/devices))
 	}
 	s := begin(t, sc)
-	s.RunFor(5 * time.Minute)
-	s.Play(backup, scenario.Kill, scenario.Start)
-	var talk int
-	var pulls uint64
+	s.RunFor(5 * time.Minute) // for the crew to finish fetching ahead
+	var sent, data int
 	s.OnSend = func(_ int, frame core.Frame) {
-		if frame.Purpose != "data" { // the others go on fetching ahead for themselves
-			talk += len(frame.Bytes)
+		if sent += len(frame.Bytes); frame.Purpose == "data" {
+			data += len(frame.Bytes)
 		}
 	}
-	backups := s.Counters()["backups_taken"]
-	for range watch / (3 * time.Second) {
-		s.RunFor(3 * time.Second)
-		pulls += s.Status(backup).Counters["pulls"]
+	before := s.Counters()
+	for end := s.Now() + watch; s.Now() < end; s.RunFor(3 * time.Second) {
 		s.Play(backup, scenario.Kill, scenario.Start)
 	}
 
-	// No body moves because of it, and all that is said takes a small part of the channel.
-	backups = s.Counters()["backups_taken"] - backups
-	share := float64(8*talk) / watch.Seconds() / float64(sc.Radio.BitsPerS)
-	if pulls > 0 || backups > 0 || share > 0.01 {
-		t.Errorf("it pulled %d times and caused %d backups, and talk filled %.2f%% of the channel", pulls, backups, 100*share)
+	// No body moves or is asked for, and all that is said takes a small part of the channel.
+	share := float64(8*sent) / watch.Seconds() / float64(sc.Radio.BitsPerS)
+	if t.Logf("frames filled %.2f%% of the channel", 100*share); data > 0 || share > 0.01 {
+		t.Errorf("%d bytes were sent, %d of them of bodies", sent, data)
 	}
-	s.RunFor(5 * time.Second)
-	write := s.Save(owner, note)
-	s.RunFor(5 * time.Second)
-	s.expectToRead(write, backup)
+	for _, counter := range []string{"pulls", "backups_taken"} {
+		if more := s.Counters()[counter] - before[counter]; more > 0 {
+			t.Errorf("the restarts caused %d %s", more, counter)
+		}
+	}
+	s.expectToRead(s.Save(owner, note), backup)
 	s.EndTogether()
 }
