@@ -62,24 +62,27 @@ func TestAnotherWayIsFoundWhenARelayLeaves(t *testing.T) {
 }
 
 func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
-	sc := simtest.Row(20, simtest.Hop/3, 10_000)
-	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
-	s, requests := onDemand(t, sc), 0
-	s.OnSend = func(_ int, frame core.Frame) {
-		if frame.Purpose == "request" {
-			requests++
+	// A plain device gives up with the read. Otherwise lru wishes for the item for a minute more.
+	for plain, wish := range map[bool]time.Duration{true: 0, false: time.Minute} {
+		sc := simtest.Row(20, simtest.Hop/3, 10_000)
+		sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
+		s, requests := simtest.Start(t, sc, sim.Options{Policy: "lru", Plain: plain}), 0
+		s.RunFor(20 * time.Second)
+		s.OnSend = func(_ int, frame core.Frame) {
+			if frame.Purpose == "request" {
+				requests++
+			}
 		}
+		s.Expect(s.Read(10, 10, 0), record.NoHolder)
+		if s.RunFor(wish + 30*time.Second); requests == 0 || requests > 5*s.Devices() {
+			t.Errorf("with a wish of %v, one hopeless read took %d frames among %d devices", wish, requests, s.Devices())
+		}
+		requests = 0
+		if s.RunFor(2 * time.Minute); requests > 0 {
+			t.Errorf("with a wish of %v, %d more frames followed, long after the read had ended", wish, requests)
+		}
+		s.End()
 	}
-	s.Expect(s.Read(10, 10, 0), record.NoHolder)
-	// The policy may go on wishing for the item for a while.
-	if s.RunFor(2 * time.Minute); requests == 0 || requests > 10*s.Devices() {
-		t.Errorf("one hopeless read took %d frames among %d devices", requests, s.Devices())
-	}
-	requests = 0
-	if s.RunFor(time.Minute); requests > 0 {
-		t.Errorf("%d more frames followed, long after the read had ended", requests)
-	}
-	s.End()
 }
 
 func TestWhatAMemberReadsIsOnTheOthersBeforeTheyPart(t *testing.T) {
