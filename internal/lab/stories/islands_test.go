@@ -101,13 +101,18 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	})
 	t.Logf("the news of the last writes took %v to reach everyone", s.Now()-joinedAt)
 
-	// Each traveller then gets its own write or a later one, however far from home.
+	// Each traveller then gets the last write of its item, however far from home. Two may share an item.
+	last := map[int]*sim.Call{}
+	for n, v := range travellers {
+		last[v.item] = latest[n]
+	}
+	t.Logf("%d travellers wrote %d items", len(travellers), len(last))
 	s.RunFor(joinedAt + time.Minute - s.Now())
 	for n, v := range travellers {
-		read := s.Read(v.client, v.abroad, v.item)
+		read, want := s.Read(v.client, v.abroad, v.item), last[v.item]
 		read.ReadRequest.Wait = 30 * time.Second
-		if s.Expect(read, record.OK).Version < latest[n].Version {
-			t.Errorf("traveller %d saved version %d, and read %d", n, latest[n].Version, read.Version)
+		if s.Expect(read, record.OK); read.Version != want.Version || read.Digest != want.Digest {
+			t.Errorf("traveller %d read version %d, and not the bytes saved as %d", n, read.Version, want.Version)
 		}
 	}
 	s.End()
