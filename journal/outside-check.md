@@ -56,7 +56,7 @@ promises say so. It is still seen: a second version, an overwritten edit, or "no
 **"Unconfirmed" gave the reason `catching-up`** on a level device whose write was merely under way. It is now `in-progress`,
 and the API's page lists the reasons.
 
-**`cairn lab up --help` promised records and a report** that it does not write. Open at 5b46ab0.
+**`cairn lab up --help` promised records and a report** that it does not write. The help now says so.
 
 ## Mistakes of the check
 

@@ -50,7 +50,7 @@ To spread the devices over N machines, give each the same command with its own
 		Args: cobra.ExactArgs(1),
 		RunE: r.run,
 	}
-	r.addFlags(command)
+	r.addFlags(command, "cluster.json, the records and the report")
 	flags := command.Flags()
 	flags.BoolVar(&r.KeepData, "keep-data", false, "keep the devices' data folders after the run")
 	flags.Func("part", "run only part `I/N` of the devices on this machine, counting from 0", r.setPart)
@@ -61,9 +61,9 @@ To spread the devices over N machines, give each the same command with its own
 }
 
 // addFlags adds the flags of run and up.
-func (r *liveRun) addFlags(command *cobra.Command) {
+func (r *liveRun) addFlags(command *cobra.Command, written string) {
 	flags := command.Flags()
-	flags.StringVar(&r.Out, "out", "", "write cluster.json, the records and the report to the folder `DIR`")
+	flags.StringVar(&r.Out, "out", "", "write "+written+" to the folder `DIR`")
 	flags.StringVar(&r.Data, "data", "", "keep the devices' data folders in `DIR` (default: data, inside --out)")
 	flags.BoolVar(&r.showMap, "map", false, "serve the live map, and print its URL")
 	r.addDistrictFlags(flags)

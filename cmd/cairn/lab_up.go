@@ -15,7 +15,8 @@ func init() {
 		Short: "Run a district for your own clients, until interrupted",
 		Long: `Starts one node process for each device and plays the scenario's movement and
 faults, but none of its operations. DIR/cluster.json appears once every device
-answers, with each one's URL. After the scenario's end the devices stand still.`,
+answers, with each one's URL. After the scenario's end the devices stand still.
+Nothing is recorded or checked, so there is no report.`,
 		Example: `  cairn lab up laptop --out district &
   curl "$(jq -r '.devices[0].url' district/cluster.json)/v1/status"`,
 		Args: cobra.ExactArgs(1),
@@ -30,6 +31,6 @@ answers, with each one's URL. After the scenario's end the devices stand still.`
 			return nil
 		},
 	}
-	r.addFlags(command)
+	r.addFlags(command, "cluster.json and the nodes' log")
 	labCommand.AddCommand(command)
 }
