@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/lab/compare"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/policy"
 )
 
 type compareCommand struct {
@@ -39,7 +40,7 @@ func init() {
 	flags := cmd.Flags()
 	flags.StringVar(&c.request.Dir, "out", "", "folder for the runs and the comparison")
 	flags.StringSliceVar(&c.request.Policies, "policies", nil, "the policies to compare; NAME+plain runs one as --plain does")
-	flags.BoolVar(&c.request.Plain, "plain", false, "only the asker keeps a transfer, and nobody yields")
+	addPlainFlag(flags, &c.request.Plain)
 	flags.IntVar(&c.request.Seeds, "seeds", 1, "how many seeds, counted up from --seed or the scenario's own")
 	flags.StringArrayVar(&c.request.Sweeps, "sweep", nil, "`NAME=A,B,...`: try these values of a flag such as range, rate, loss or budget; may be repeated")
 	flags.UintVar(&c.atOnce, "at-once", 0, "how many runs go side by side (default: as many as fit in 60% of memory)")
@@ -52,7 +53,7 @@ func init() {
 
 func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	c.request.Scenario = args[0]
-	trials, err := compare.Plan(c.request, checkPolicy)
+	trials, err := compare.Plan(c.request, policy.Check)
 	if err != nil {
 		return badInput(err)
 	}

@@ -72,8 +72,8 @@ func (r *liveRun) addFlags(command *cobra.Command, written string) {
 
 func (r *liveRun) addDistrictFlags(flags *pflag.FlagSet) {
 	r.Parts = 1
-	flags.StringVar(&r.Policy, "policy", "cairn", fmt.Sprint("what devices hold and fetch: one of ", policy.Names()))
-	flags.BoolVar(&r.Plain, "plain", false, "only the asker keeps a transfer, and nobody yields")
+	addPolicyFlag(flags, &r.Policy)
+	addPlainFlag(flags, &r.Plain)
 	flags.BoolVar(&r.force, "force", false, "start even if this machine seems too small")
 	flags.IntVar(&r.mapPort, "map-port", 0, "the live map's `PORT` on loopback (default: a free one)")
 	r.overrides.AddFlags(flags)
@@ -116,7 +116,7 @@ func failureOf(result *report.Report) error {
 
 func (r *liveRun) load(name string) (err error) {
 	if r.Scenario, err = r.overrides.Load(name); err == nil {
-		err = cmp.Or(checkPolicy(r.Policy), r.Check())
+		err = cmp.Or(policy.Check(r.Policy), r.Check())
 	}
 	if err != nil {
 		return badInput(err)

@@ -42,8 +42,8 @@ func init() {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&c.options.Dir, "out", "", "folder for the run's records and report")
-	flags.StringVar(&c.options.Policy, "policy", "cairn", fmt.Sprint("what devices hold and fetch: one of ", policy.Names()))
-	flags.BoolVar(&c.options.Plain, "plain", false, "only the asker keeps a transfer, and nobody yields")
+	addPolicyFlag(flags, &c.options.Policy)
+	addPlainFlag(flags, &c.options.Plain)
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	flags.StringVar(&c.cpuProfile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	flags.StringVar(&c.heapProfile, "memprofile", "", "write a heap profile of the last virtual second to `FILE`")
@@ -56,7 +56,7 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 	if c.options.Dir == "" {
 		return badInput(errors.New("--out needs a folder"))
 	}
-	if err := checkPolicy(c.options.Policy); err != nil {
+	if err := policy.Check(c.options.Policy); err != nil {
 		return badInput(err)
 	}
 	sc, err := c.overrides.Load(args[0])
@@ -89,13 +89,6 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 	}
 	if result.Failed() {
 		return fmt.Errorf("promises were broken %d times", result.Violations)
-	}
-	return nil
-}
-
-func checkPolicy(name string) error {
-	if !slices.Contains(policy.Names(), name) {
-		return fmt.Errorf("no policy is called %q; there are %v", name, policy.Names())
 	}
 	return nil
 }

@@ -74,11 +74,18 @@ var policies = map[string]func(*View) Policy{
 // Names lists the policies.
 func Names() []string { return slices.Sorted(maps.Keys(policies)) }
 
+// Check returns an error unless there is a policy of this name.
+func Check(name string) error {
+	if policies[name] == nil {
+		return fmt.Errorf("unknown policy %q: choose one of %s", name, strings.Join(Names(), ", "))
+	}
+	return nil
+}
+
 // New returns the named policy for one device.
 func New(name string, v *View) (Policy, error) {
-	build, ok := policies[name]
-	if !ok {
-		return nil, fmt.Errorf("unknown policy %q: choose one of %s", name, strings.Join(Names(), ", "))
+	if err := Check(name); err != nil {
+		return nil, err
 	}
-	return build(v), nil
+	return policies[name](v), nil
 }

@@ -25,6 +25,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/policy"
 )
 
 // devicesPerWorker is the fewest devices that are worth a goroutine of their own.
@@ -74,7 +75,7 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 	if err != nil {
 		return nil, err
 	}
-	options.Policy = cmp.Or(options.Policy, "cairn")
+	options.Policy = cmp.Or(options.Policy, policy.Default)
 	s := &Sim{
 		District: d, options: options, air: medium.New(sc.Radio, sc.Devices(), d.Draw("air", 0, 0)),
 		cursor: sc.Movement.Cursor(), placed: map[int]mobility.Point{}, faults: sc.Faults, clients: d.NewClients(),
