@@ -91,7 +91,7 @@ func (n *Node) noteRead(i store.Index) {
 
 func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who) {
 	n.noteNewItems()
-	if n.demand.Observe(n.now, int(i), who); n.observer != nil {
+	if n.demand.Observe(int(i), who); n.observer != nil {
 		n.observer.Observe(i, reader)
 	}
 }

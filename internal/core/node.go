@@ -226,7 +226,7 @@ func (n *Node) tick() {
 		n.regroups = n.group.Changes()
 	}
 	n.noteNewItems()
-	n.demand.SetCrowd(len(n.view.Members), max(len(n.links.Neighbours())+1-len(n.view.Members), 0))
+	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start

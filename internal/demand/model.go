@@ -108,7 +108,7 @@ func (m *Model) Add(i int, name string, place item.Place) {
 }
 
 // Observe notes one read of item i.
-func (m *Model) Observe(_ time.Duration, i int, who Who) {
+func (m *Model) Observe(i int, who Who) {
 	e := &m.items[i]
 	if who == Own {
 		m.learn(e)
@@ -124,8 +124,8 @@ func (m *Model) Observe(_ time.Duration, i int, who Who) {
 	m.views[byPlace].unfolded[e.cluster[byPlace]][who]++
 }
 
-// SetCrowd says how many members, this device among them, and how many strangers are being heard.
-func (m *Model) SetCrowd(members, _ int) { m.members = max(members, 1) }
+// SetMembers says how many devices the group has, this one included.
+func (m *Model) SetMembers(members int) { m.members = max(members, 1) }
 
 // Tick lets time pass. Call it about once a second.
 func (m *Model) Tick(now time.Duration) {
@@ -201,14 +201,4 @@ func (m *Model) popularity(e *entry) float32 {
 		return usual
 	}
 	return max(usual, excess*min(m.views[byName].factors[e.cluster[byName]].perBurst, m.views[byPlace].factors[e.cluster[byPlace]].perBurst))
-}
-
-// OwnRate returns the reads a second of item i on this device lately.
-func (m *Model) OwnRate(i int) float32 { return m.plainRate(i, own) }
-
-// PooledRate returns the reads a second of item i in the whole group lately.
-func (m *Model) PooledRate(i int) float32 { return m.plainRate(i, pooled) }
-
-func (m *Model) plainRate(i, tally int) float32 {
-	return m.items[i].count[tally] / (m.unit[tally] * float32(max(m.span[tally], 1)))
 }

@@ -7,9 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/scenario"
-	"pgregory.net/rapid"
 )
 
 const sites, itemsPerSite = 20, 100
@@ -41,7 +42,7 @@ func newStreet(named, placed bool) *street {
 // read observes reads of a site's first 50 items, the earlier ones more often.
 func (s *street) read(who Who, site, count int) {
 	for range count {
-		s.Observe(s.now, site*itemsPerSite+s.rng.IntN(1+s.rng.IntN(50)), who)
+		s.Observe(site*itemsPerSite+s.rng.IntN(1+s.rng.IntN(50)), who)
 	}
 }
 
@@ -62,7 +63,7 @@ func (s *street) siteRate(site int) (sum float32) {
 
 func TestRatesAddUpToWhatTheDeviceReads(t *testing.T) {
 	s := newStreet(true, true)
-	s.SetCrowd(11, 50)
+	s.SetMembers(11)
 	s.run(4000, func() { // long enough for every count's unit to be rescaled or large
 		s.read(Own, 3, 2)
 		s.read(Member, 3, 20)
@@ -70,9 +71,9 @@ func TestRatesAddUpToWhatTheDeviceReads(t *testing.T) {
 	})
 	var own, pooled, long float32
 	for i := range sites * itemsPerSite {
-		own, pooled, long = own+s.OwnRate(i), pooled+s.PooledRate(i), long+s.LongRate(i)
+		own, pooled, long = own+s.ownRate(i), pooled+s.pooledRate(i), long+s.LongRate(i)
 	}
-	for name, ratio := range map[string]float32{"Rate": s.siteRate(3) / 2, "LongRate": long / 2, "OwnRate": own / 2, "PooledRate": pooled / 22} {
+	for name, ratio := range map[string]float32{"Rate": s.siteRate(3) / 2, "LongRate": long / 2, "ownRate": own / 2, "pooledRate": pooled / 22} {
 		if math.Abs(float64(ratio)-1) > 0.1 {
 			t.Errorf("%s adds up to %.2f of the truth", name, ratio)
 		}
@@ -114,9 +115,9 @@ func TestSuddenInterestInOneItem(t *testing.T) {
 	s.run(1200, usual)
 	s.run(40, func() {
 		usual()
-		s.Observe(s.now, sudden, Own)
+		s.Observe(sudden, Own)
 		for range 15 {
-			s.Observe(s.now, sudden, Member)
+			s.Observe(sudden, Member)
 		}
 	})
 	if s.Rate(sudden) < s.Rate(3*itemsPerSite) {
@@ -140,7 +141,7 @@ func TestClustersAreBounded(t *testing.T) {
 	m := New()
 	for i := range 3 * maxClusters {
 		m.Add(i, fmt.Sprintf("%d/x", i), origin.Moved(500*float64(i%100), 500*float64(i/100)))
-		m.Observe(0, i, Own)
+		m.Observe(i, Own)
 	}
 	m.Tick(0)
 	m.Tick(time.Minute)
@@ -160,12 +161,12 @@ func TestRatesAreAlwaysFinite(t *testing.T) {
 		var now time.Duration
 		for i := range rapid.IntRange(1, 40).Draw(t, "items") {
 			m.Add(i, rapid.StringOfN(rapid.RuneFrom([]rune("ab/")), 0, 5, -1).Draw(t, "name"), place.Draw(t, "place"))
-			m.Observe(now, rapid.IntRange(0, i).Draw(t, "read"), Who(rapid.IntRange(0, 2).Draw(t, "who")))
+			m.Observe(rapid.IntRange(0, i).Draw(t, "read"), Who(rapid.IntRange(0, 2).Draw(t, "who")))
 			now += rapid.SampledFrom([]time.Duration{0, 1, time.Second, 5 * time.Second, 1000 * time.Hour}).Draw(t, "wait")
 			m.Fix(now, place.Draw(t, "fix"))
 			m.Tick(now)
 			for j := range i + 1 {
-				for _, rate := range []float32{m.Rate(j), m.LongRate(j), m.OwnRate(j), m.PooledRate(j)} {
+				for _, rate := range []float32{m.Rate(j), m.LongRate(j), m.ownRate(j), m.pooledRate(j)} {
 					if !(rate >= 0 && rate < 1e6) {
 						t.Fatalf("item %d has rate %g", j, rate)
 					}
@@ -192,7 +193,7 @@ func BenchmarkSecond(b *testing.B) {
 	m, rng, items := busyModel(b)
 	for now := time.Duration(0); b.Loop(); now += time.Second {
 		for i := range 300 {
-			m.Observe(now, rng.IntN(items), Who(min(i/5, 1+i/75, 2)))
+			m.Observe(rng.IntN(items), Who(min(i/5, 1+i/75, 2)))
 		}
 		m.Tick(now)
 	}

@@ -187,7 +187,7 @@ func (w workload) miss(p policy) float64 {
 			}
 			for ; len(reads) > 0 && reads[0].second == second; reads = reads[1:] {
 				r := reads[0]
-				m.Observe(now, int(r.item), r.who)
+				m.Observe(int(r.item), r.who)
 				if r.who == Own && int(second) >= w.seconds/2 {
 					if tried++; !held[r.item] {
 						missed++
@@ -222,8 +222,8 @@ func BenchmarkMiss(b *testing.B) {
 		b.Run(c.name, func(b *testing.B) {
 			for _, kilobytes := range []int{25, 80} {
 				for name, p := range map[string]policy{
-					"own":    {(*Model).OwnRate, (*Model).OwnRate, 1000 * kilobytes},
-					"pooled": {(*Model).PooledRate, (*Model).PooledRate, 1000 * kilobytes},
+					"own":    {(*Model).ownRate, (*Model).ownRate, 1000 * kilobytes},
+					"pooled": {(*Model).pooledRate, (*Model).pooledRate, 1000 * kilobytes},
 					"blend":  {(*Model).Rate, (*Model).LongRate, 1000 * kilobytes},
 				} {
 					b.ReportMetric(c.miss(p), fmt.Sprintf("%s@%d", name, kilobytes))
@@ -231,4 +231,12 @@ func BenchmarkMiss(b *testing.B) {
 			}
 		})
 	}
+}
+
+// ownRate and pooledRate are the plain decayed counts that the blend has to beat.
+func (m *Model) ownRate(i int) float32    { return m.plainRate(i, own) }
+func (m *Model) pooledRate(i int) float32 { return m.plainRate(i, pooled) }
+
+func (m *Model) plainRate(i, tally int) float32 {
+	return m.items[i].count[tally] / (m.unit[tally] * float32(max(m.span[tally], 1)))
 }
