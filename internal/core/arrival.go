@@ -11,7 +11,7 @@ import (
 // transferHost decides what becomes of the versions on the air.
 type transferHost struct{ *Node }
 
-func (n transferHost) Wants(_ time.Duration, ref transfer.Ref, from, to item.DeviceID) bool {
+func (n transferHost) Wants(ref transfer.Ref, from, to item.DeviceID) bool {
 	if n.fetcher.Collecting(ref) {
 		return true
 	}

@@ -71,7 +71,7 @@ func (n *Node) sendBeacon() {
 	}
 	add(wire.Beacon, func(w *wire.Writer) {
 		n.links.AppendBeacon(n.now, w, interval)
-		n.group.AppendBeacon(n.now, w)
+		n.group.AppendBeacon(w)
 	})
 	n.news.SendLevel()
 	add(wire.Presence, func(w *wire.Writer) { n.presence.AppendBeacon(n.now, w, len(n.links.Neighbours()) > 24) })

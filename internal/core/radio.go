@@ -101,7 +101,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.fetcher.Hear(now, h.From, kind, r)
 		case wire.Beacon:
 			n.links.ReadBeacon(now, h.From, r)
-			n.group.ReadBeacon(now, h.From, r)
+			n.group.ReadBeacon(h.From, r)
 		case wire.Proof:
 			for _, held := range n.presence.HearProof(now, h, live, r, &n.radio.out) {
 				*r = wire.NewReader(held.Payload)

@@ -78,9 +78,6 @@ func (d *Decoder) Missing() int { return Count(d.blobBytes, d.pieceBytes) - len(
 // Has reports whether the piece with this index was added.
 func (d *Decoder) Has(index int) bool { return d.have[index/8]&(1<<(index%8)) != 0 }
 
-// Have returns the added pieces as a bitmap: piece i is bit i%8 of byte i/8.
-func (d *Decoder) Have() [MaxPieces / 8]byte { return d.have }
-
 // Blob returns the blob in a new slice, or nil while pieces are missing. Wrong
 // pieces give a wrong blob, so the caller must check it.
 func (d *Decoder) Blob() []byte {

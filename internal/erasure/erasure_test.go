@@ -25,7 +25,7 @@ func TestAnyCountPiecesGiveTheBlob(t *testing.T) {
 				t.Fatalf("trial %d: a blob with %d pieces missing", trial, d.Missing())
 			}
 			piece := Piece([]byte("xx"), blob, pieceBytes, index)[2:]
-			if !d.Add(index, piece) || d.Add(index, piece) || d.Have()[index/8]>>(index%8)&1 == 0 {
+			if !d.Add(index, piece) || d.Add(index, piece) || !d.Has(index) {
 				t.Fatalf("trial %d: piece %d did not count exactly once", trial, index)
 			}
 			clear(piece)

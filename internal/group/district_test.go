@@ -95,7 +95,7 @@ func (d *district) step() {
 			dev.nextBeacon = now + interval - time.Duration(d.rng.Int64N(int64(interval/5)))
 			var w wire.Writer
 			dev.links.AppendBeacon(now, &w, interval)
-			dev.group.AppendBeacon(now, &w)
+			dev.group.AppendBeacon(&w)
 			d.beacons, d.beaconBytes = d.beacons+1, d.beaconBytes+len(w)
 			d.send(i, w)
 		} else if dev.burst > 0 {
@@ -112,7 +112,7 @@ func (d *district) step() {
 			if len(frame.Bytes) < medium.MaxFrameBytes {
 				r := wire.NewReader(frame.Bytes[counterBytes:])
 				dev.links.ReadBeacon(now, from, &r)
-				dev.group.ReadBeacon(now, from, &r)
+				dev.group.ReadBeacon(from, &r)
 			}
 		}
 	}

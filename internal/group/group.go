@@ -55,9 +55,6 @@ func New(self item.DeviceID, links *link.Table) *Group {
 	return &Group{self: self, links: links, label: uint32(self), wish: uint32(self), members: []item.DeviceID{self}}
 }
 
-// Label names the group. Parts of a group that are out of each other's reach keep it.
-func (g *Group) Label() uint32 { return g.label }
-
 // Members returns the group's devices in order, this one included. A change makes a new slice.
 func (g *Group) Members() []item.DeviceID { return g.members }
 
@@ -72,13 +69,13 @@ func (g *Group) Contains(id item.DeviceID) bool {
 func (g *Group) Changes() int { return g.changes }
 
 // AppendBeacon writes the group part of a beacon.
-func (g *Group) AppendBeacon(_ time.Duration, w *wire.Writer) {
+func (g *Group) AppendBeacon(w *wire.Writer) {
 	w.Fixed(uint64(g.label), 4)
 	w.Byte(byte(len(g.members)))
 }
 
 // ReadBeacon takes the group part of a beacon. A bad one fails r and changes nothing.
-func (g *Group) ReadBeacon(_ time.Duration, from item.DeviceID, r *wire.Reader) {
+func (g *Group) ReadBeacon(from item.DeviceID, r *wire.Reader) {
 	label, size := uint32(r.Fixed(4)), r.Byte()
 	if size == 0 || size > MaxMembers {
 		r.Fail()

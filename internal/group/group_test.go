@@ -160,7 +160,7 @@ func TestBadBeaconIsRefused(t *testing.T) {
 	links.Heard(0, 2, 1)
 	for _, beacon := range [][]byte{{}, {0, 0, 0, 1}, {0, 0, 0, 1, 0}, {0, 0, 0, 1, group.MaxMembers + 1}} {
 		r := wire.NewReader(beacon)
-		if group.New(1, links).ReadBeacon(0, 2, &r); r.OK() {
+		if group.New(1, links).ReadBeacon(2, &r); r.OK() {
 			t.Errorf("%v was accepted", beacon)
 		}
 	}

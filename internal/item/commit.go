@@ -14,8 +14,7 @@ const (
 
 	// SignatureBytes is the size of the signature that ends an encoded commit.
 	SignatureBytes = 64
-	// MinHeadBytes and MaxHeadBytes bound the size of an encoded commit.
-	MinHeadBytes = fixedHeadBytes + 2
+	// MaxHeadBytes bounds the size of an encoded commit.
 	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + 8 + MaxAncestors*12 + MaxWrites*4
 	// MaxSealedBytes bounds a commit and its body together.
 	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes

@@ -18,8 +18,8 @@ func largestCommit() Commit {
 
 func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
 	for headBytes, c := range map[int]Commit{
-		MaxHeadBytes: largestCommit(),
-		MinHeadBytes: {Owner: "o", Name: "n", Version: 1, Deleted: true},
+		MaxHeadBytes:       largestCommit(),
+		fixedHeadBytes + 2: {Owner: "o", Name: "n", Version: 1, Deleted: true},
 	} {
 		b := append(c.Append(nil), "body"[:c.Size]...)
 		s, err := Parse(b)

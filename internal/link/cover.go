@@ -36,9 +36,6 @@ func (m Mask) Without(other Mask) Mask { return Mask{m[0] &^ other[0], m[1] &^ o
 // And returns the neighbours in both.
 func (m Mask) And(other Mask) Mask { return Mask{m[0] & other[0], m[1] & other[1]} }
 
-// Or returns the neighbours in either.
-func (m Mask) Or(other Mask) Mask { return Mask{m[0] | other[0], m[1] | other[1]} }
-
 // Count returns how many neighbours m holds.
 func (m Mask) Count() int { return bits.OnesCount64(m[0]) + bits.OnesCount64(m[1]) }
 

@@ -180,9 +180,6 @@ func (t *Table) Link(id item.DeviceID) *Link {
 	return nil
 }
 
-// LastHeard returns when the latest frame came over the link.
-func (l *Link) LastHeard() time.Duration { return l.lastHeard }
-
 // approach moves a running mean towards value, forgetting with a time constant of memory seconds.
 func approach(mean *float64, value, seconds, memory float64) {
 	*mean += (value - *mean) * min(seconds/memory, 1)

@@ -49,7 +49,6 @@ type Progress struct {
 	MissingBytes int
 	TotalBytes   int
 	Delta        bool
-	From         item.DeviceID
 	At           time.Duration // of the latest piece
 }
 
@@ -60,7 +59,7 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 			continue
 		}
 		if missing := min(p.decoder.Missing()*PieceBytes, p.bytes); !ok || missing < best.MissingBytes {
-			best, ok = Progress{p.pieces, missing, p.bytes, p.encoding == deltaChain, p.from, p.at}, true
+			best, ok = Progress{p.pieces, missing, p.bytes, p.encoding == deltaChain, p.at}, true
 		}
 	}
 	return best, ok
@@ -109,7 +108,7 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 			return p
 		}
 	}
-	if !t.wants(now, h) || !ps.makeRoom(now, h.bytes, h.to == t.self) {
+	if !t.wants(h) || !ps.makeRoom(now, h.bytes, h.to == t.self) {
 		ps.refused, ps.refusedAt = h.shape, now
 		return nil
 	}
@@ -118,7 +117,7 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 	return p
 }
 
-func (t *Transfers) wants(now time.Duration, h pieceHeader) bool {
+func (t *Transfers) wants(h pieceHeader) bool {
 	if _, version := t.known(h.Key); h.Version < version {
 		return false
 	}
@@ -126,7 +125,7 @@ func (t *Transfers) wants(now time.Duration, h pieceHeader) bool {
 		c := t.deltas.find(h.Ref)
 		return c == nil || c.size(c.steps) < h.bytes || h.to == t.self
 	}
-	return t.Host.Wants(now, h.Ref, h.from, h.to)
+	return t.Host.Wants(h.Ref, h.from, h.to)
 }
 
 // makeRoom drops the partial transfers that are least likely to be finished. What

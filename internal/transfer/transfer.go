@@ -29,7 +29,7 @@ func BaseOf(v item.Version) Base { return Base(max(uint32(v), 1)) }
 // Host is what transfers need from the rest of the device.
 type Host interface {
 	// Wants reports whether to gather a version that is on its way to some device.
-	Wants(now time.Duration, ref Ref, from, to item.DeviceID) bool
+	Wants(ref Ref, from, to item.DeviceID) bool
 	// Arrived hands over a verified version. It returns false if the version is
 	// not yet known to be saved; it is then handed over again with the news.
 	Arrived(now time.Duration, s *item.Sealed, from item.DeviceID) bool
