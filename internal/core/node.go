@@ -169,6 +169,13 @@ func (n *Node) within(limit time.Duration) time.Duration {
 
 func (n *Node) count(name string, by int) { n.counters[name] += uint64(by) }
 
+func (n *Node) holdsCurrent(i store.Index) bool {
+	held, ok := n.store.Held(i)
+	return ok && held.Version == n.store.Entry(i).Version
+}
+
+func (n *Node) member(id item.DeviceID) bool { return !n.ungrouped && n.group.Contains(id) }
+
 // Fix gives the device's position, about once a second. An unknown place means that there is no fix.
 func (n *Node) Fix(clock Clock, place item.Place) {
 	n.beacons.place = place

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math/bits"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -77,23 +76,6 @@ type catalog struct {
 	unlogged   []Index
 }
 
-// cell is 0, or an Index+1 under a few bits of its key. They spare a lookup
-// the cache misses of visiting other items' entries.
-type cell uint32
-
-const (
-	indexBits = 19
-	indexMask = 1<<indexBits - 1
-	_         = uint(indexMask - MaxItems) // fails to compile if an index does not fit
-)
-
-// tagOf takes bits from the end of the key's top 24, which even the shortest prefix has.
-func tagOf(key item.Key) cell { return cell(key>>(64-24)) << indexBits }
-
-func (c cell) index() Index { return Index(c&indexMask) - 1 }
-
-func (c cell) mayBe(key item.Key) bool { return c&^indexMask == tagOf(key) }
-
 func newCatalog() catalog {
 	c := catalog{table: make([]cell, 64), tombstones: map[Index][]byte{}}
 	c.types.intern(nil)
@@ -131,38 +113,6 @@ func (c *catalog) nameOf(e *Entry) []byte { return c.names[e.nameAt:][:e.nameByt
 func (c *catalog) isNamed(i Index, owner, name string) bool {
 	return c.Owner(i) == owner && string(c.nameOf(c.Entry(i))) == name
 }
-
-// Find returns the item with this key.
-func (c *catalog) Find(key item.Key) (Index, bool) {
-	for at := c.home(key); c.table[at] != 0; at = c.next(at) {
-		if i := c.table[at].index(); c.table[at].mayBe(key) && c.Entry(i).Key == key {
-			return i, true
-		}
-	}
-	return 0, false
-}
-
-// FindPrefix returns the item for which key>>(64-bits) is top, where bits is 24
-// to 32. It reports false if there is none, or more than one.
-func (c *catalog) FindPrefix(top uint32, bits int) (found Index, ok bool) {
-	shift := 64 - bits
-	key := item.Key(top) << shift
-	for at := c.home(key); c.table[at] != 0; at = c.next(at) {
-		if i := c.table[at].index(); c.table[at].mayBe(key) && uint32(c.Entry(i).Key>>shift) == top {
-			if ok {
-				return 0, false
-			}
-			found, ok = i, true
-		}
-	}
-	return found, ok
-}
-
-func (c *catalog) home(key item.Key) int {
-	return int(key >> bits.LeadingZeros64(uint64(len(c.table)-1)))
-}
-
-func (c *catalog) next(at int) int { return (at + 1) & (len(c.table) - 1) }
 
 // Learn adds an item or raises it to a higher version. At the same version it
 // takes only the type, the place and a tombstone; older news changes nothing.
@@ -284,15 +234,6 @@ func (c *catalog) add(r *row) (Index, error) {
 	return i, nil
 }
 
-func (c *catalog) insert(i Index) {
-	key := c.Entry(i).Key
-	at := c.home(key)
-	for c.table[at] != 0 {
-		at = c.next(at)
-	}
-	c.table[at] = tagOf(key) | cell(i+1)
-}
-
 func (c *catalog) markUnlogged(i Index) {
 	if e := c.Entry(i); !e.unlogged {
 		e.unlogged = true
@@ -301,22 +242,3 @@ func (c *catalog) markUnlogged(i Index) {
 }
 
 func (c *catalog) describe(i Index) string { return c.Owner(i) + "/" + c.Name(i) }
-
-// stringTable numbers the few strings that many items share.
-type stringTable struct {
-	strings []string
-	numbers map[string]uint16
-}
-
-func (t *stringTable) intern(text []byte) (number uint16, ok bool) {
-	if number, ok = t.numbers[string(text)]; ok || len(t.strings) == MaxOwners {
-		return number, ok
-	}
-	if t.numbers == nil {
-		t.numbers = map[string]uint16{}
-	}
-	number = uint16(len(t.strings))
-	t.strings = append(t.strings, string(text))
-	t.numbers[t.strings[number]] = number
-	return number, true
-}
