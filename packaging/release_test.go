@@ -3,12 +3,13 @@ package packaging
 import (
 	"debug/elf"
 	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
+
+	"example.com/cairn/internal/longtest"
 )
 
 func output(t *testing.T, dir, program string, args ...string) string {
@@ -33,9 +34,7 @@ func onlyFile(t *testing.T, dir, pattern string) string {
 }
 
 func TestEveryWayOfInstallingRunsTheDemo(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("needs CAIRN_LONG=1 and dpkg-deb")
-	}
+	longtest.Only(t, "needs dpkg-deb")
 	dist, installed := t.TempDir(), t.TempDir()
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")

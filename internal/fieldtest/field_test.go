@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/longtest"
 )
 
 // patience is how long anything may take. It guards against hangs, and is no measure of speed.
@@ -36,7 +37,7 @@ type field struct {
 }
 
 func newField(t testing.TB, programs ...string) *field {
-	if os.Getenv("CAIRN_LONG") == "" || os.Geteuid() != 0 {
+	if !longtest.Wanted() || os.Geteuid() != 0 {
 		t.Skip("needs root and CAIRN_LONG=1")
 	}
 	for _, program := range append(programs, "ip", "nft") {

@@ -11,6 +11,8 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"example.com/cairn/internal/longtest"
 )
 
 // patience only keeps a broken test from hanging.
@@ -32,9 +34,7 @@ type browser struct {
 }
 
 func needLong(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("needs CAIRN_LONG=1 and Chromium")
-	}
+	longtest.Only(t, "needs Chromium")
 	t.Parallel()
 }
 

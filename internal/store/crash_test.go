@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 )
 
 // TestCrashAtEveryOperation plays each seed's script again and again, and cuts
@@ -19,7 +19,7 @@ import (
 // and failing syncs.
 func TestCrashAtEveryOperation(t *testing.T) {
 	seeds := uint64(30)
-	if os.Getenv("CAIRN_LONG") != "" {
+	if longtest.Wanted() {
 		seeds = 600
 	}
 	toPlay := []uint64{187, 2266, 3620} // each of these once found a bug

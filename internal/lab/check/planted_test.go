@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/cairn/internal/longtest"
 )
 
 const (
@@ -44,9 +46,7 @@ var plantedBugs = []struct {
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") != "1" {
-		t.Skip("builds the node once for each bug; set CAIRN_LONG=1")
-	}
+	longtest.Only(t, "builds the node once for each bug")
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

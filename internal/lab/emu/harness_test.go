@@ -21,6 +21,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 )
 
 // patience only keeps a broken test from hanging.
@@ -60,9 +61,7 @@ func must[T any](value T, err error) func(*testing.T) T {
 }
 
 func long(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("set CAIRN_LONG=1")
-	}
+	longtest.Only(t, "runs in real time")
 	t.Parallel()
 }
 

@@ -2,17 +2,16 @@ package livemap
 
 import (
 	"context"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"example.com/cairn/internal/longtest"
 )
 
 func TestPageShowsHoldersKillsADeviceAndEndsInTheReport(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("needs Chromium; set CAIRN_LONG=1")
-	}
+	longtest.Only(t, "needs Chromium")
 	s := chain(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()

@@ -2,13 +2,13 @@ package scenario
 
 import (
 	"io"
-	"os"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/longtest"
 )
 
 func mustLoad(t testing.TB, name string, settings ...string) *Scenario {
@@ -61,7 +61,7 @@ func TestReferenceScenariosAreFixed(t *testing.T) {
 		"small": "2126c779ac4625c1", "harbor": "d7e2a46ebd04910e", "flat": "edf2db01d010bb15",
 		"waypoint": "09e86bbd0dc61ea1", "large": "3a829bff38d308af", "shift": "594be56fea7b6dd5",
 	} {
-		if name != "small" && os.Getenv("CAIRN_LONG") == "" {
+		if name != "small" && !longtest.Wanted() {
 			continue
 		}
 		if got := mustHash(t, mustLoad(t, name)); got != want {

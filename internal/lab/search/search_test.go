@@ -1,16 +1,17 @@
 package search
 
 import (
-	"os"
 	"reflect"
 	"runtime"
 	"strings"
 	"testing"
+
+	"example.com/cairn/internal/longtest"
 )
 
 func TestSeedsBreakNoPromise(t *testing.T) {
 	seeds := 20
-	if os.Getenv("CAIRN_LONG") != "" {
+	if longtest.Wanted() {
 		seeds = 2000
 	}
 	totals := Search{First: 1, Seeds: seeds, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())

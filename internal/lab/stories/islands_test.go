@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 )
 
 // Three islands lie in a row, each 400 m square and 200 m from the next. Two
@@ -50,7 +51,7 @@ func threeIslands(random *rand.Rand) *scenario.Scenario {
 }
 
 func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
-	long(t)
+	longtest.Only(t, "plays a large district")
 	random := rand.New(rand.NewPCG(1, 1))
 	s := begin(t, threeIslands(random))
 	bridge := func(y float64) {

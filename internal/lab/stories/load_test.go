@@ -6,11 +6,12 @@ import (
 
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 )
 
 // In each of these, retries and repeats once took the air from everything else.
 func TestControlTrafficDoesNotJamTheAir(t *testing.T) {
-	long(t)
+	longtest.Only(t, "plays a large district")
 	for name, changes := range map[string]scenario.Overrides{
 		"edits": {Crews: new(12), WritesPerS: new(15.0), Seconds: new(160)},
 		"crowd": {Crews: new(24), Seconds: new(150)},

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"os"
 	"testing"
 	"time"
 
@@ -59,12 +58,6 @@ func beginUnder(t *testing.T, policy string, sc *scenario.Scenario) story {
 	s := simtest.Start(t, sc, sim.Options{Policy: policy})
 	s.RunFor(10 * time.Second)
 	return story{s}
-}
-
-func long(t *testing.T) {
-	if os.Getenv("CAIRN_LONG") == "" {
-		t.Skip("set CAIRN_LONG=1 to run it")
-	}
 }
 
 // walk moves devices to a place, and gives them time to notice.
