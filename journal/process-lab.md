@@ -18,7 +18,7 @@ no record precedes its cause. The lag is added back into lateness as the round t
 
 ## What failed
 
-**A connection for each waiting read.** The plan assumed hundreds of waiting reads a second. With empty caches nearly
+**A connection for each waiting read.** We had assumed hundreds of waiting reads a second. With empty caches nearly
 all wait: 15,000 at once on harbor and over 20,000 on large, against a limit of 20,000 open files. The first harbor
 run sent 2,700 reads a second instead of 3,000 and was 5.7 s late. Both protocols on small, side by side for 70 s:
 

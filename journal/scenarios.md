@@ -17,8 +17,8 @@ quoted rows go through `encoding/csv`. Using it for all rows was not measured.
 
 The hash is taken over the files as the lab would write them, not over the bytes on disk. That makes
 "the same run" testable: a folder saved by a German spreadsheet must have the clean folder's hash.
-It also required built-in scenarios to round positions exactly as printing does. The six reference
-scenarios matched the original generator's files byte for byte on seed 1, and a test pins their hashes.
+It also required built-in scenarios to round positions exactly as printing does. The first six built-in
+scenarios matched the files of the project's earlier, separate generator byte for byte on seed 1, and a test pins their hashes.
 
 ## Ambiguous input is refused
 
