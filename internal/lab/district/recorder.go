@@ -84,7 +84,7 @@ func (r *Recorder) Reported(at time.Duration, device int, holdings []core.Holdin
 }
 
 // Probe draws a spot check of a holding that was reported lately: the row of a
-// read to send with wait=0 and min=0. Nodes count it as demand, so send one a second.
+// read to send with wait=0 and min=0.
 func (r *Recorder) Probe(at time.Duration) (row record.Op, ok bool) {
 	if len(r.claims) == 0 {
 		return row, false

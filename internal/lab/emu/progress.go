@@ -25,14 +25,9 @@ func (p *progress) count(op record.Op, deadline time.Duration) {
 		return
 	}
 	p.reads++
-	if Missed(op, deadline) {
+	if op.Missed(record.MsOf(deadline)) {
 		p.missed++
 	}
-}
-
-// Missed reports whether a read got no whole version in time.
-func Missed(read record.Op, deadline time.Duration) bool {
-	return !read.Served() || read.End-read.Start > record.MsOf(deadline)
 }
 
 func (h *hub) showProgress() {

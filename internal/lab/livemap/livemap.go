@@ -96,7 +96,7 @@ func (m *Map) Op(op record.Op) {
 	s, it := m.second(time.Duration(op.Start)*time.Millisecond), m.item(int(op.Item))
 	s.Reads++
 	it.reads++
-	if emu.Missed(op, m.district.ReadDeadline()) {
+	if op.Missed(record.MsOf(m.district.ReadDeadline())) {
 		s.Missed++
 		it.missed++
 	}

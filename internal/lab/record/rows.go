@@ -97,6 +97,9 @@ type Op struct {
 // Served reports whether a read got a version, which may be a deletion.
 func (op *Op) Served() bool { return op.Outcome == OK || op.Outcome == Deleted }
 
+// Missed reports whether a read got no whole version in time.
+func (op *Op) Missed(deadline Ms) bool { return !op.Served() || op.End-op.Start > deadline }
+
 // State is what a device would do with its bytes of an item.
 type State uint8
 

@@ -44,9 +44,7 @@ func newReadTally(t *timeline.Timeline, perItem []ratio) *readTally {
 		causes: map[cause]int{}, firstRead: make([]*record.Op, t.Devices)}
 }
 
-func (r *readTally) missed(op *record.Op) bool {
-	return !op.Served() || op.End-op.Start > r.t.ReadDeadline
-}
+func (r *readTally) missed(op *record.Op) bool { return op.Missed(r.t.ReadDeadline) }
 
 func (r *readTally) visit(it *timeline.Item) {
 	for i := range it.Ops {

@@ -133,7 +133,7 @@ func (s *Sim) end(c *Call) {
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {
 		s.tally.Reads++
-		if !c.Served() || c.End-c.Start > record.Ms(s.ReadDeadlineMs) {
+		if c.Missed(record.MsOf(s.ReadDeadline())) {
 			s.tally.Misses++
 		}
 	}
