@@ -23,7 +23,7 @@ func init() {
 			defer slow.Stop()
 			run, err := record.Load(cmd.Context(), args[0])
 			if cmd.Context().Err() != nil {
-				return errors.New("interrupted")
+				return errInterrupted
 			} else if err != nil {
 				return badInput(err)
 			}

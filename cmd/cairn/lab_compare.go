@@ -15,7 +15,6 @@ import (
 	"example.com/cairn/internal/lab/compare"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/policy"
 )
 
 type compareCommand struct {
@@ -53,7 +52,7 @@ func init() {
 
 func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	c.request.Scenario = args[0]
-	trials, err := compare.Plan(c.request, policy.Check)
+	trials, err := compare.Plan(c.request)
 	if err != nil {
 		return badInput(err)
 	}

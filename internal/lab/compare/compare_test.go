@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"errors"
 	"math"
 	"path/filepath"
 	"strings"
@@ -11,13 +10,6 @@ import (
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 )
-
-func knowsAllButNope(name string) error {
-	if name == "nope" {
-		return errors.New("no such policy")
-	}
-	return nil
-}
 
 // request has device 2 read an item whose holders are 60 m and 70 m away.
 func request(t *testing.T) Request {
@@ -36,7 +28,7 @@ func request(t *testing.T) Request {
 
 func TestASweepShowsWhatRangeIsWorth(t *testing.T) {
 	r := request(t)
-	trials, err := Plan(r, knowsAllButNope)
+	trials, err := Plan(r)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -81,14 +73,14 @@ func TestMistakesShowBeforeAnyRun(t *testing.T) {
 	} {
 		r := request(t)
 		spoil(&r)
-		if _, err := Plan(r, knowsAllButNope); err == nil {
+		if _, err := Plan(r); err == nil {
 			t.Errorf("%s was accepted", name)
 		}
 	}
 }
 
 func TestRunsGoSideBySideWithinMemory(t *testing.T) {
-	trials, err := Plan(request(t), knowsAllButNope)
+	trials, err := Plan(request(t))
 	if err != nil {
 		t.Fatal(err)
 	}

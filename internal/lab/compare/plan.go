@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/policy"
 )
 
 // plainSuffix after a policy's name runs it without overhearing or yielding.
@@ -52,8 +53,8 @@ type setting struct {
 }
 
 // Plan loads the scenarios and lists the runs, so that any mistake shows before the first one starts.
-func Plan(r Request, checkPolicy func(string) error) ([]Trial, error) {
-	policies, err := r.policies(checkPolicy)
+func Plan(r Request) ([]Trial, error) {
+	policies, err := r.policies()
 	if err != nil {
 		return nil, err
 	}
@@ -82,10 +83,10 @@ func Plan(r Request, checkPolicy func(string) error) ([]Trial, error) {
 	return trials, nil
 }
 
-func (r Request) policies(check func(string) error) (trials []Trial, err error) {
+func (r Request) policies() (trials []Trial, err error) {
 	for _, label := range r.Policies {
 		name, plain := strings.CutSuffix(label, plainSuffix)
-		if err := check(name); err != nil {
+		if err := policy.Check(name); err != nil {
 			return nil, err
 		}
 		t := Trial{Policy: name, Plain: plain || r.Plain}

@@ -56,7 +56,7 @@ func NewPlan(seed uint64) *Plan {
 	p.Seed, p.devices = seed, 3+p.IntN(5)
 	p.Storm = p.between(40*time.Second, 180*time.Second).Truncate(time.Second)
 	p.Seconds = int((p.Storm + calm) / time.Second)
-	p.Policy = "cairn"
+	p.Policy = policy.Default
 	if p.oneIn(8) {
 		p.Policy, p.Plain = pick(p, policy.Names()...), p.oneIn(3)
 	}
