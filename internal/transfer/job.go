@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -11,9 +10,8 @@ import (
 )
 
 const (
-	// spareDeviations adds pieces beyond the expected loss, so that most who overhear finish too.
-	spareDeviations = 0
-	spareRound      = 0.3
+	// spareRound is added to the pieces that an asker is expected to need, before rounding down.
+	spareRound = 0.3
 	// finishBoost is the most that being nearly done multiplies a transfer's grade by.
 	finishBoost = 2
 
@@ -146,7 +144,7 @@ func (j *job) plan(a *asker) {
 		}
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
-	a.left = int(need/quality + spareDeviations*math.Sqrt(need*(1-quality)) + spareRound)
+	a.left = int(need/quality + spareRound)
 }
 
 // grade returns the job's claim on the air, how many pieces remain, and for whom.

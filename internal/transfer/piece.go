@@ -23,7 +23,7 @@ const (
 	pieceHeaderBytes = 8 + 7 + 3 + 3 + 4 + 4
 	// PieceBytes is how much of a version one frame carries.
 	PieceBytes = wire.MaxMessageBytes - pieceHeaderBytes
-	maxPieces  = 256
+	maxPieces  = erasure.MaxPieces
 	// maxBlobBytes allows for the largest commit.
 	maxBlobBytes = item.MaxBodyBytes + 2048
 )

@@ -1,0 +1,88 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/erasure"
+	"example.com/cairn/internal/item"
+)
+
+const (
+	maxPartials    = 64
+	keepPartialFor = time.Minute
+)
+
+// partial is a version of which some pieces have been heard.
+type partial struct {
+	shape
+	decoder *erasure.Decoder
+	pieces  Pieces
+	from    item.DeviceID
+	at      time.Duration
+	askedAt time.Duration // when a piece was last meant for this device
+}
+
+type partials struct {
+	list         []*partial
+	bytes, limit int
+	refused      shape
+	refusedAt    time.Duration
+}
+
+// Progress is how far a version has arrived.
+type Progress struct {
+	Pieces       Pieces
+	MissingBytes int
+	TotalBytes   int
+	Delta        bool
+	At           time.Duration // of the latest piece
+}
+
+// Progress returns the state of the partial transfer of a version that lacks least, if there is one.
+func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
+	for _, p := range t.partials.list {
+		if p.Ref != ref {
+			continue
+		}
+		if missing := min(p.decoder.Missing()*PieceBytes, p.bytes); !ok || missing < best.MissingBytes {
+			best, ok = Progress{p.pieces, missing, p.bytes, p.encoding == deltaChain, p.at}, true
+		}
+	}
+	return best, ok
+}
+
+// makeRoom drops the partial transfers that are least likely to be finished. What
+// is only overheard never displaces what this device has asked for, or what is still flowing.
+func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
+	ps.remove(func(p *partial) bool { return now > p.at+keepPartialFor })
+	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > ps.limit) {
+		var worst *partial
+		least := 0.0
+		for _, p := range ps.list {
+			share := 1 - float64(p.decoder.Missing())/float64(p.count())
+			promise := (share + 0.1) / (now - p.at + time.Second/4).Seconds()
+			if now < p.askedAt+RequestLife {
+				promise += 10
+			}
+			if worst == nil || promise < least {
+				worst, least = p, promise
+			}
+		}
+		if !asked && (now < worst.askedAt+RequestLife || now < worst.at+refusalLife) {
+			return false
+		}
+		ps.remove(func(p *partial) bool { return p == worst })
+	}
+	return true
+}
+
+func (ps *partials) remove(gone func(*partial) bool) {
+	ps.list = slices.DeleteFunc(ps.list, func(p *partial) bool {
+		if !gone(p) {
+			return false
+		}
+		ps.bytes -= p.bytes
+		return true
+	})
+}
