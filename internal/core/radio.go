@@ -8,15 +8,10 @@ import (
 )
 
 const (
-	// radioQueue is how many frames the radio takes. More are dropped here, and every mechanism retries.
-	radioQueue = 16
 	// newsFrames is how much of the radio's queue a backlog of news may fill.
 	newsFrames = 5
 	// stuckAfter is when frames that the radio never reported are taken to have gone.
 	stuckAfter = 5 * time.Second
-
-	preamble        = 192 * time.Microsecond
-	linkHeaderBytes = 64
 )
 
 // radio is the node's side of the channel.
@@ -40,7 +35,7 @@ func (n *Node) startRadio() {
 }
 
 func (n *Node) airtime(frameBytes int) time.Duration {
-	return preamble + time.Duration(frameBytes+linkHeaderBytes)*8*time.Second/time.Duration(n.config.BitsPerSecond)
+	return wire.Airtime(frameBytes, n.config.BitsPerSecond)
 }
 
 func (n *Node) emit(messages []byte, main wire.Kind) {
@@ -48,7 +43,7 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 	if r.queued == 0 || n.now > r.movedAt+stuckAfter {
 		r.queued, r.movedAt = 0, n.now
 	}
-	if r.queued >= radioQueue {
+	if r.queued >= wire.QueueFrames {
 		n.count("frames_dropped", 1)
 		return
 	}

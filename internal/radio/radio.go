@@ -9,12 +9,13 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 // What every radio can carry.
 const (
-	MaxFrameBytes = 1400
-	QueueFrames   = 16
+	MaxFrameBytes = wire.MaxFrameBytes
+	QueueFrames   = wire.QueueFrames
 )
 
 // MaxFrameWait is how long a heard frame may wait for its node. Frames carry

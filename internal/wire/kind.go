@@ -1,8 +1,5 @@
 package wire
 
-// MaxFrameBytes is the most that the radio carries at once.
-const MaxFrameBytes = 1400
-
 // MaxMessageBytes is the largest message that fits a frame by itself.
 const MaxMessageBytes = MaxFrameBytes - frameOverhead - messageOverhead
 

@@ -13,14 +13,14 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/radio"
+	"example.com/cairn/internal/wire"
 )
 
 const (
 	maxHeardFrames = 1024 // waiting for the node; more are lost
 
-	// What a frame costs beyond its own bits, as in 802.11b: preamble, headers and the mean backoff.
-	frameOverheadBytes = 64
-	frameOverhead      = 192*time.Microsecond + 360*time.Microsecond
+	// meanBackoff is the usual wait for the channel before a frame, as in 802.11b.
+	meanBackoff = 360 * time.Microsecond
 
 	reopenEvery = time.Second
 )
@@ -121,7 +121,7 @@ func (r *Radio) transmit(broadcast func([]byte) error) {
 }
 
 func (r *Radio) airtime(frameBytes int) time.Duration {
-	return frameOverhead + time.Duration(frameBytes+frameOverheadBytes)*8*time.Second/time.Duration(r.bitsPerSecond)
+	return meanBackoff + wire.Airtime(frameBytes, r.bitsPerSecond)
 }
 
 // update changes what waits for Receive, and wakes it.
