@@ -35,7 +35,6 @@ type file struct {
 	// lostFrom and lostTo span bytes that a failed sync gave up on. They still
 	// read back until the power goes, and no later sync saves them.
 	lostFrom, lostTo int
-	spoilt           bool
 }
 
 // content is never changed in place, except that tail grows.

@@ -75,9 +75,6 @@ func TestDisksShareContentButNotDamage(t *testing.T) {
 	if &one[0] != &two[0] || !bytes.Equal(one, make([]byte, size)) || bytes.Equal(damaged, one) || pool.Bytes() != size {
 		t.Errorf("the pool holds %d bytes, or damage spread", pool.Bytes())
 	}
-	if disks[0].Intact("body") || !disks[1].Intact("body") {
-		t.Error("Intact does not tell the damaged file from the sound one")
-	}
 	for _, d := range disks {
 		d.Remove("body")
 		d.SyncDir()

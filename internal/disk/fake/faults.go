@@ -36,7 +36,7 @@ func (d *Disk) Crash() {
 		if f.dirty {
 			f.synced = d.tear(f)
 		}
-		*f = file{now: f.synced, synced: f.synced, spoilt: f.spoilt || f.synced.head != f.now.head}
+		*f = file{now: f.synced, synced: f.synced}
 		f.now.tail = slices.Clip(f.now.tail)
 	}
 	d.durable, d.unsynced, d.opsLeft = maps.Clone(d.files), nil, -1
@@ -90,7 +90,7 @@ func durableCopy(files map[string]*file) map[string]*file {
 	copied := make(map[string]*file, len(files))
 	for name, f := range files {
 		c := content{f.now.head, slices.Clip(f.now.tail)}
-		copied[name] = &file{now: c, synced: c, spoilt: f.spoilt}
+		copied[name] = &file{now: c, synced: c}
 	}
 	return copied
 }
@@ -110,7 +110,7 @@ func (d *Disk) Damage(name string) bool {
 	data := slices.Clone(f.now.bytes())
 	data[d.rand.IntN(len(data))] ^= 0xff
 	c := contentOf(data)
-	*f = file{now: c, synced: c, spoilt: true}
+	*f = file{now: c, synced: c}
 	return true
 }
 
@@ -121,11 +121,4 @@ func (d *Disk) Lose(name string) bool {
 	maps.DeleteFunc(d.durable, func(_ string, f *file) bool { return f == lost })
 	d.unsynced = slices.DeleteFunc(d.unsynced, func(c nameChange) bool { return c.file == lost })
 	return lost != nil
-}
-
-// Intact reports whether a file exists and holds what WriteFile last put in it,
-// unharmed by Damage or Crash.
-func (d *Disk) Intact(name string) bool {
-	f := d.files[name]
-	return f != nil && !f.spoilt
 }

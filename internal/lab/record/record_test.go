@@ -17,7 +17,7 @@ import (
 func write(t *testing.T, ops int) (dir string, run *Run) {
 	t.Helper()
 	dir = t.TempDir()
-	w, err := NewWriter(dir, Setup{Scenario: "pair", Devices: 2, RangeM: 150, Budgets: map[int32]int64{1: 5}, Items: []Item{{1, 1000}}})
+	w, err := NewWriter(dir, Setup{Scenario: "pair", Devices: 2, RangeM: 150, Items: []Item{{1, 1000}}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,24 +15,14 @@ type Setup struct {
 	Seed         int64   `json:"seed"`
 	Policy       string  `json:"policy"`
 	Plain        bool    `json:"plain"`
-	Build        string  `json:"build"` // NewWriter fills it in if empty
+	Build        string  `json:"build"` // NewWriter fills it in
 	Live         bool    `json:"live"`  // real processes, whose reports reach the lab a little late
 	Devices      int     `json:"devices"`
 	MeasureFrom  Ms      `json:"measure_from_ms"`
 	ReadDeadline Ms      `json:"read_deadline_ms"`
 	RangeM       float64 `json:"range_m"`
 	BudgetBytes  int64   `json:"copy_budget_bytes"`
-	// Budgets overrides BudgetBytes for some devices.
-	Budgets map[int32]int64 `json:"device_budget_bytes,omitempty"`
-	Items   []Item          `json:"-"`
-}
-
-// Budget returns a device's copy budget.
-func (s *Setup) Budget(device int32) int64 {
-	if budget, ok := s.Budgets[device]; ok {
-		return budget
-	}
-	return s.BudgetBytes
+	Items        []Item  `json:"-"`
 }
 
 // Ending is what is known only after a run.

@@ -29,9 +29,7 @@ type Writer struct {
 
 // NewWriter starts a run's records in dir, or in memory alone if dir is empty.
 func NewWriter(dir string, setup Setup) (*Writer, error) {
-	if setup.Build == "" {
-		setup.Build = build()
-	}
+	setup.Build = build()
 	w := &Writer{dir: dir, run: Run{Setup: setup}}
 	if err := w.run.validateSize(); err != nil {
 		return nil, err
