@@ -25,7 +25,7 @@ func (n custodyHost) Peers() []custody.Peer {
 	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
 	for _, l := range n.links.Neighbours() {
 		if _, disk, session, ok := n.presence.Word(l.ID); ok && disk != 0 {
-			peers = append(peers, custody.Peer{ID: l.ID, Session: session, Disk: disk, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
+			peers = append(peers, custody.Peer{ID: l.ID, Session: session, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })
@@ -49,7 +49,7 @@ func (n custodyHost) Stage(s, previous *item.Sealed) { n.transfers.Stage(s, prev
 
 func (n custodyHost) Unstage(key item.Key) { n.transfers.Unstage(key) }
 
-func (n custodyHost) Collect(key item.Key, version item.Version, _ int, from item.DeviceID, urgent bool) {
+func (n custodyHost) Collect(key item.Key, version item.Version, from item.DeviceID, urgent bool) {
 	n.fetcher.Collect(n.now, transfer.Ref{Key: key, Version: version}, from, urgent)
 }
 

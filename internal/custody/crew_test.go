@@ -127,7 +127,7 @@ func (d *device) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, 
 
 func (d *device) Peers() (peers []Peer) {
 	for _, o := range d.neighbours() {
-		peers = append(peers, Peer{o.self, o.session, o.store.DiskID(), 1, o.group == d.group})
+		peers = append(peers, Peer{o.self, o.session, 1, o.group == d.group})
 	}
 	return peers
 }
@@ -147,7 +147,7 @@ func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(byt
 
 func (d *device) Hurry(i store.Index, _ time.Duration) { d.Recover(i) }
 
-func (d *device) Collect(key item.Key, version item.Version, _ int, from item.DeviceID, _ bool) {
+func (d *device) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
 	d.pulls = append(d.pulls, pull{key, version, from})
 }
 

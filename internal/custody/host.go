@@ -29,9 +29,8 @@ type Host interface {
 	// from previous if it can. Previous may be nil.
 	Stage(s, previous *item.Sealed)
 	Unstage(key item.Key)
-	// Collect pulls a staged version, whose sealed form has size bytes, until it
-	// ends in Keeper.Collected or is abandoned.
-	Collect(key item.Key, version item.Version, size int, from item.DeviceID, urgent bool)
+	// Collect pulls a staged version, until it ends in Keeper.Collected or is abandoned.
+	Collect(key item.Key, version item.Version, from item.DeviceID, urgent bool)
 	Abandon(key item.Key)
 	// Recover fetches the catalog's version from anywhere, and ends in Keeper.Admit.
 	Recover(i store.Index)
@@ -46,8 +45,7 @@ type Host interface {
 // Peer is a device in direct reach.
 type Peer struct {
 	ID      item.DeviceID
-	Session uint32 // changes at each of its starts
-	Disk    uint32
+	Session uint32  // changes at each of its starts
 	Quality float64 // the chance that a frame gets across
 	Member  bool    // of this device's group
 }

@@ -124,7 +124,8 @@ func (k *Keeper) refuse(to item.DeviceID, token uint64, why refusal) {
 }
 
 func (k *Keeper) hearOffer(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
-	ticket, version, size := r.Fixed(8), readVersion(r), int(r.Uint(item.MaxSealedBytes))
+	ticket, version := r.Fixed(8), readVersion(r)
+	r.Uint(item.MaxSealedBytes) // the size, which the pieces tell too
 	saved, savedAt := readFlag(r), now-readAge(r)
 	if !r.OK() || version == 0 {
 		return
@@ -146,7 +147,7 @@ func (k *Keeper) hearOffer(now time.Duration, from item.DeviceID, token uint64, 
 			k.take(now, v, s)
 			return
 		}
-		k.collect(v, version, size)
+		k.collect(v, version)
 	}
 	k.host.Send(message(opWorking, from, token))
 }
@@ -163,7 +164,7 @@ func (k *Keeper) collecting(key item.Key) *reservation {
 
 // collect pulls a version. An item has one transfer at a time: a higher version
 // takes it over, and any other offer is repeated until it has ended.
-func (k *Keeper) collect(v *reservation, version item.Version, size int) {
+func (k *Keeper) collect(v *reservation, version item.Version) {
 	if other := k.collecting(v.key); other != nil {
 		if other.version >= version {
 			return
@@ -171,7 +172,7 @@ func (k *Keeper) collect(v *reservation, version item.Version, size int) {
 		k.release(other)
 	}
 	v.version = version
-	k.host.Collect(v.key, version, size, v.from, !v.saved)
+	k.host.Collect(v.key, version, v.from, !v.saved)
 }
 
 // Collected takes a verified version that Host.Collect has pulled.

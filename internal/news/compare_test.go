@@ -3,7 +3,6 @@ package news
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -42,7 +42,7 @@ func forks(random *rand.Rand, devices int) (catalogs [][]store.Listing) {
 
 func TestForkedCatalogsConvergeUnderLoss(t *testing.T) {
 	seeds := uint64(60)
-	if os.Getenv("CAIRN_LONG") != "" {
+	if longtest.Wanted() {
 		seeds = 3000
 	}
 	for seed := range seeds {
