@@ -16,9 +16,8 @@ const (
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
 
-	// keptReads and ownReads are the claims on the air of what the user asked to keep, and of the device's own items.
+	// keptReads is the claim on the air of what the user asked to keep.
 	keptReads = 100
-	ownReads  = 100_000
 )
 
 // Gain returns the future reads that fetching an item's current version would save.
@@ -27,7 +26,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 	_, held := c.store.Held(i)
 	switch {
 	case c.own(i):
-		return gain + ownReads
+		return transfer.RepairReads
 	case !c.fits(i), !held && flag(c.declined, i) && !c.Welcomes(i):
 		return 0
 	case c.Kept(i):

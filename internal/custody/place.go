@@ -12,7 +12,7 @@ import (
 const (
 	// Messages are repeated about this often, since a busy channel loses many.
 	urgentRetry = 160 * time.Millisecond
-	calmRetry   = 500 * time.Millisecond
+	calmRetry   = 800 * time.Millisecond
 	// A placement that drags on repeats itself less often, or the repeats of many would be all that the air carries.
 	retriesPerAge = 4
 	slowestRetry  = 1400 * time.Millisecond // within askLapse

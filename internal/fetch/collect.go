@@ -54,7 +54,7 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 		if progress, ok := f.Transfers.Progress(c.Ref); now >= c.due && ok && now < progress.At+collectRetry {
 			c.due = progress.At + collectRetry
 		} else if now >= c.due {
-			p := pull{Request: transfer.Request{Ref: c.Ref, Reads: backupReads, Urgent: c.urgent}, to: c.from}
+			p := pull{Request: transfer.Request{Ref: c.Ref, Reads: transfer.RepairReads, Urgent: c.urgent}, to: c.from}
 			if i, ok := f.Store.Find(c.Key); ok {
 				p.Base = f.base(i, c.Version)
 			}

@@ -16,9 +16,7 @@ const (
 	collectRetry = 250 * time.Millisecond
 	// It waits longer each time, up to this.
 	slowestCollectRetry = 3 * time.Second
-	// backupReads is the worth of a new backup: above all fetching, below writes, and the smallest first.
-	backupReads    = 1e6
-	maxCollections = 64
+	maxCollections      = 64
 )
 
 // pull asks one neighbour to send a version. One that is worth nothing withdraws the request.

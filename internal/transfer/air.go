@@ -17,7 +17,7 @@ const (
 	// handoverPerOctave does the same after a sender has said that it is done.
 	handoverPerOctave = 3 * time.Millisecond
 	handoverJitter    = 20 * time.Millisecond
-	// promisedSilence is the longer wait after a write or a backlog of news, whose frames may be far apart on a shared channel.
+	// promisedSilence is the longer wait after a write, a new backup or a backlog of news, whose frames may be far apart on a shared channel.
 	promisedSilence = 200 * time.Millisecond
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
 	bargeMargin = 10
@@ -114,10 +114,12 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 			outranks = int(s.carries)+bargeMargin >= int(grade)
 		}
 		switch {
-		case outranks && s.carries >= newsGrade:
+		case outranks && s.carries >= repairGrade:
 			free = max(free, s.at+promisedSilence)
 		case outranks:
 			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+time.Duration(luck*float64(silenceJitter)))
+		case s.grade >= repairGrade && grade < repairGrade: // the next of them may need a moment
+			free = max(free, s.at+promisedSilence)
 		case !sending && int(s.grade)+bargeMargin >= int(grade):
 			free = max(free, s.at+below*handoverPerOctave/Octave+time.Duration(luck*float64(handoverJitter)))
 		}

@@ -15,6 +15,11 @@ const (
 	// newsGrade is that of a backlog of news: above all fetching and below writes.
 	newsGrade = Urgent - 2*Octave
 
+	// RepairReads is the worth of a version that has lost its second holder. It puts repairs above all
+	// fetching, the smallest first. repairGrade is just under what that gives the largest.
+	RepairReads = 1e7
+	repairGrade = 158
+
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
 	requestBytes = 700
