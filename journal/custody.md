@@ -58,9 +58,12 @@ news together from 1.78% to 1.92% of the airtime used, and miss went from 10.6% 
 
 The search's budgets were meant always to leave room for every backup, and did not: partial transfers take up to half
 of a small budget, and displaced bodies stay for good. Five of 20,000 seeds ended with one holder, the two that were
-looked into because the only other device was full. The promise assumes room, so such seeds are now counted and spared
+looked into because the only other device was full. The promise assumes room, so such seeds were counted and spared
 the calm's demands (2 of 6,000), and the smallest budgets were made smaller. Signed versions also got a larger share of
 the budget than new writes.
+
+That was too lenient. It took a node's own refusals for proof, and dropped all four demands for every item. The checker
+now works out the room from the records, and excuses only the missing second holder of a version that fits nowhere.
 
 ## Repair under load
 

@@ -68,8 +68,8 @@ func (c *searchCommand) run(cmd *cobra.Command, _ []string) error {
 			return err
 		}
 	} else {
-		fmt.Fprintf(out, "%d seeds (%d without room for every backup), %d reads, %d writes, %d findings excused, %d seeds failed\n",
-			t.Seeds, t.Crowded, t.Reads, t.Writes, t.Excused, len(t.Failures))
+		fmt.Fprintf(out, "%d seeds, %d reads, %d writes, %d findings excused, %d seeds failed\n",
+			t.Seeds, t.Reads, t.Writes, t.Excused, len(t.Failures))
 	}
 	if len(t.Failures) > 0 {
 		return fmt.Errorf("replay the first failure with: cairn lab search --first %d --seeds 1 --out DIR", t.Failures[0].Seed)

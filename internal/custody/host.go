@@ -61,9 +61,6 @@ type Config struct {
 	BitsPerSecond int        // the radio's
 }
 
-// RefusedCounter names the count of backups that this device has had no room for.
-const RefusedCounter = "backups_refused"
-
 // Status describes what is in this device's custody.
 type Status struct {
 	Backups   int          // of other owners' items

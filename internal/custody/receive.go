@@ -116,7 +116,7 @@ func (k *Keeper) backupBytes() (bytes int64) {
 
 func (k *Keeper) refuse(to item.DeviceID, token uint64, why refusal) {
 	if why == refuseNoRoom {
-		k.counters[RefusedCounter]++
+		k.counters["backups_refused"]++
 	}
 	w := message(opRefuse, to, token)
 	w.Byte(byte(why))

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/cairn/internal/lab/record"
@@ -36,7 +37,9 @@ func (j *judge) checkCalm() {
 		}
 	}
 	if len(holders) < 2 {
-		j.flag(aloneAtEnd, j.t.End, j.it.Owner, "version %d is on %d of the two devices that it needs", top.Number, len(holders))
+		detail := fmt.Sprintf("version %d is on %d of the two devices that it needs", top.Number, len(holders))
+		finding := Finding{aloneAtEnd.promise, aloneAtEnd.name, j.t.End, j.it.Owner, j.it.Number, detail}
+		j.lone = append(j.lone, loneVersion{finding, holders, j.sealedBytes(top.Number), j.it.Owner})
 	}
 	for i := range j.it.Ops {
 		if op := &j.it.Ops[i]; op.Kind == record.Audit && op.Version != top.Number {
@@ -44,6 +47,7 @@ func (j *judge) checkCalm() {
 		}
 	}
 	j.checkTop(top)
+	j.countBound(top.Number)
 }
 
 // checkTop looks for a saved write that began after the top version's had ended.

@@ -36,7 +36,7 @@ func New(t *timeline.Timeline) *Checker {
 // Visitor returns a visitor for Timeline.EachItem.
 func (c *Checker) Visitor() func(*timeline.Item) {
 	j := &judge{t: c.t, bends: c.bends, attempts: map[record.Digest]*attempts{}, bodyOf: map[uint64]record.Digest{},
-		byDevice: map[int32][]answer{}, byClient: map[int32][]answer{}}
+		byDevice: map[int32][]answer{}, byClient: map[int32][]answer{}, bound: map[int32]int64{}}
 	c.judges = append(c.judges, j)
 	return func(it *timeline.Item) {
 		j.it = it
@@ -63,6 +63,7 @@ func (c *Checker) Result() Result {
 		broken.merge(j.broken)
 		excused.merge(j.excused)
 	}
+	c.judgeLoneVersions(&broken, &excused)
 	r := Result{ByPromise: map[Promise]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
 	for _, p := range Promises {
 		r.ByPromise[p] = broken.count[p]
@@ -78,6 +79,8 @@ type judge struct {
 	bends           []bend
 	it              *timeline.Item
 	broken, excused findings
+	lone            []loneVersion
+	bound           map[int32]int64 // by device: bytes that it may not give up after a calm
 
 	attempts           map[record.Digest]*attempts
 	bodyOf             map[uint64]record.Digest // by version, where known

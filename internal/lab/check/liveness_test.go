@@ -66,6 +66,19 @@ func TestConverged(t *testing.T) {
 			s.delete(10_000, 11)
 			s.report(20_000, reader, 10, record.Retired)
 		}},
+		{name: "a superseded deletion erases nothing", play: func(s *script) {
+			s.hold(500, reader, 10)
+			s.away[reader] = [2]record.Ms{5000, 50_000}
+			s.delete(10_000, 11)
+			s.hold(11_000, spare, 11)
+			s.save(20_000, 12)
+			s.report(21_000, spare, 11, record.Retired)
+			s.report(55_000, reader, 10, record.Retired)
+		}},
+		{name: "a deletion is retired for no reason", broken: breaks(announcedEarly), play: func(s *script) {
+			s.delete(10_000, 11)
+			s.report(21_000, spare, 11, record.Retired)
+		}},
 		{name: "deleted bytes on a disk", broken: breaks(notErased), play: func(s *script) {
 			s.hold(2000, reader, 11)
 			s.delete(1000, 11)
@@ -176,6 +189,98 @@ func TestSurvives(t *testing.T) {
 		{name: "claimed by real processes but on no disk", broken: breaks(versionLost), play: func(s *script) {
 			s.run.Live, s.run.Inspected = true, true
 		}},
+	})
+}
+
+func TestDamagedBytesReturn(t *testing.T) {
+	// The backup is damaged at 2 s and fetched again at 5 s. The device is back with it at 11 s, and drops it.
+	repaired := func(pinned bool, faults func(*script)) func(*script) {
+		return func(s *script) {
+			s.faultWith(2000, backup, record.Damage, 0)
+			s.report(4000, backup, 10, record.Dropped)
+			again := s.hold(5000, backup, 10)
+			again.Pinned, again.Fetched = pinned, true
+			s.fault(10_000, backup, record.Kill)
+			faults(s)
+			s.fault(11_000, backup, record.Start)
+			s.pin(11_020, backup, 10)
+			s.report(12_000, backup, 10, record.Dropped)
+		}
+	}
+	rollback := func(to record.Ms) func(*script) {
+		return repaired(true, func(s *script) {
+			s.fault(to, backup, record.Snapshot)
+			s.fault(10_000, backup, record.Rollback)
+		})
+	}
+	badDisk := func(from, to record.Ms) func(*script) {
+		return func(s *script) {
+			s.fault(from, backup, record.DiskBad)
+			s.fault(to, backup, record.DiskOK)
+		}
+	}
+	early := breaks(letGoEarly)
+	tell(t, []story{
+		{name: "a snapshot with the damage", play: rollback(3000)},
+		{name: "a snapshot before the damage", broken: early, play: rollback(1000)},
+		{name: "a snapshot after the repair", broken: early, play: rollback(6000)},
+		{name: "a wipe", broken: early, play: repaired(true, func(s *script) { s.fault(10_000, backup, record.Wipe) })},
+		{name: "syncs fail during the repair", play: repaired(false, badDisk(3000, 10_000))},
+		{name: "syncs fail before the repair", broken: early, play: repaired(true, badDisk(500, 1000))},
+		{name: "syncs fail after the repair", broken: early, play: repaired(true, badDisk(6000, 10_000))},
+	})
+}
+
+func TestLoserUnderAnotherName(t *testing.T) {
+	become := func(s *script, at record.Ms, name int32) {
+		s.fault(at, backup, record.Kill)
+		s.faultWith(at, backup, record.Become, float64(name))
+		s.fault(at, backup, record.Start)
+	}
+	tell(t, []story{
+		{name: "gives no word", excused: breaks(versionLost), play: func(s *script) {
+			become(s, 10_000, spare)
+			s.wipe(200_000, owner)
+		}},
+		{name: "for half an hour", broken: breaks(versionLost), play: func(s *script) {
+			s.run.End = 2_000_000
+			become(s, 10_000, spare)
+			s.wipe(1_900_000, owner)
+		}},
+		{name: "has its own name back", broken: breaks(versionLost), play: func(s *script) {
+			become(s, 10_000, spare)
+			again := s.hold(20_000, owner, 10)
+			again.Pinned, again.Fetched = true, true
+			become(s, 30_000, backup)
+			s.wipe(200_000, owner)
+		}},
+	})
+}
+
+func TestRoomAfterACalm(t *testing.T) {
+	// Only the owner and the backup run. The backup comes back empty, and then has the other item.
+	crowded := func(pinned bool, more func(*script)) func(*script) {
+		return func(s *script) {
+			s.run.Calm = true
+			s.fault(500, reader, record.Kill)
+			s.fault(500, spare, record.Kill)
+			s.wipe(1000, backup)
+			s.run.Holdings.Add(record.Holding{At: 5060, Device: backup, Item: 1, Version: 20, State: record.Serving, Pinned: true})
+			s.run.Holdings.Add(record.Holding{At: 5100, Device: owner, Item: 1, Version: 20, State: record.Serving, Pinned: true})
+			s.write(5000, 20, record.Saved).Item = 1
+			s.run.Holdings.Add(record.Holding{At: 6000, Device: backup, Item: 1, Version: 20, State: record.Serving, Pinned: pinned})
+			more(s)
+		}
+	}
+	alone := breaks(aloneAtEnd)
+	tell(t, []story{
+		{name: "no room anywhere", excused: alone, play: crowded(true, func(*script) {})},
+		{name: "room in a larger budget", broken: alone, play: crowded(true, func(s *script) { s.run.BudgetBytes = 2500 })},
+		{name: "room on another device", broken: alone, play: crowded(true, func(s *script) { s.fault(9000, spare, record.Start) })},
+		{name: "a copy can make room", broken: breaks(aloneAtEnd, letGoEarly), play: crowded(false, func(*script) {})},
+		{name: "reads must work even so", broken: breaks(unreadableAtEnd), excused: alone, play: crowded(true, func(s *script) {
+			s.op(record.Op{Kind: record.Audit, Sent: 299_000, End: 299_500, Device: backup, Outcome: record.NoHolder})
+		})},
 	})
 }
 

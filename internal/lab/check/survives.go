@@ -117,7 +117,7 @@ func (j *judge) judgeLoss(version uint64) {
 	}
 	const detail = "lost the last body of version %d, after device %d lost the other at %.3f s"
 	second, first := losses[0], losses[other]
-	if j.hadTime(second.Device, first.Device, max(first.To, second.Since), second.at) {
+	if j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at) {
 		j.flag(versionLost, second.at, second.Device, detail+", and had had 60 s to make a new backup", version, first.Device, first.at.Seconds())
 	} else {
 		j.excuse(versionLost, second.at, second.Device, detail+", without 60 s to make a new backup", version, first.Device, first.at.Seconds())
@@ -125,18 +125,20 @@ func (j *judge) judgeLoss(version uint64) {
 }
 
 // hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
-func (j *judge) hadTime(survivor, loser int32, from, to record.Ms) bool {
+func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) bool {
+	loser := lost.Device
+	name := identityAt(&j.t.Device[loser], lost.From)
 	var together, linked, silent, repairing int // unbroken seconds of each
 	knows := false
 	for second := j.t.SecondOf(from+j.t.Lag) + 1; second < j.t.SecondOf(to); second++ {
 		links, islands, at := j.t.Links(second), j.t.Islands(second), record.Ms(second*1000)
 		able := !j.t.Device[survivor].BadDisk.Touch(at, at+999) && !j.t.Device[loser].BadDisk.Touch(at, at+999)
 		// A device that runs under another's name says nothing of its own disk.
-		named := identityAt(&j.t.Device[loser], at) == identityAt(&j.t.Device[loser], from-1)
+		named := identityAt(&j.t.Device[loser], at) == name
 		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
 		count(&together, able && oneIsland)
 		count(&linked, named && links.Good(survivor, loser))
-		count(&silent, j.t.Device[loser].Halted.Touch(at, at))
+		count(&silent, !named || j.t.Device[loser].Halted.Touch(at, at))
 		count(&repairing, able && knows && links.Any(survivor))
 		knows = knows || linked >= meetingSeconds || silent >= silenceSeconds
 		if together >= repairSeconds || repairing >= repairSeconds {

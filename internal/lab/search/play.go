@@ -9,42 +9,26 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 )
 
-// refusalWindow is longer than a device waits before it asks a full neighbour again.
-const refusalWindow = 40 * time.Second
-
-// Result is what a plan came to.
-type Result struct {
-	*report.Report
-	// Crowded means that the budgets had no room for every backup even in the
-	// calm. The promises are checked all the same, but not the calm's demands.
-	Crowded bool
-}
-
 // Play runs a plan and checks it. Its records go to dir, unless that is empty.
 // A node's panic is an error.
-func (p *Plan) Play(dir string) (Result, error) {
+func (p *Plan) Play(dir string) (*report.Report, error) {
 	s, err := sim.New(p.Scenario, sim.Options{Dir: dir, Policy: p.Policy, Plain: p.Plain, Workers: 1})
 	if err != nil {
-		return Result{}, err
+		return nil, err
 	}
 	defer s.Close()
 	p.playWrites(s)
-	s.RunFor(p.Duration() - refusalWindow - s.Now())
-	refused := s.Counters()[custody.RefusedCounter]
-	s.RunFor(refusalWindow)
-	crowded := s.Counters()[custody.RefusedCounter] > refused && p.CopyBudgetBytes < roomyBudget
+	s.RunFor(p.Duration() - s.Now())
 	for n := range p.Items {
 		p.readEverywhere(s, n)
 	}
-	r, err := s.Finish(!crowded)
-	return Result{r, crowded}, err
+	return s.Finish(true)
 }
 
 func (p *Plan) playWrites(s *sim.Sim) {
@@ -100,20 +84,16 @@ type Totals struct {
 	Reads    int       `json:"reads"`
 	Writes   int       `json:"writes"`
 	Excused  int       `json:"excused"`  // losses and wrong ages that the promises allow
-	Crowded  int       `json:"crowded"`  // seeds whose budgets had no room for every backup
 	Failures []Failure `json:"failures"` // by seed, once the search has ended
 }
 
-func (t *Totals) add(seed uint64, r Result, err error) *Failure {
+func (t *Totals) add(seed uint64, r *report.Report, err error) *Failure {
 	t.Seeds++
 	failure := Failure{Seed: seed}
 	if err != nil {
 		failure.Findings = []string{err.Error()}
 	} else {
 		t.Reads, t.Writes, t.Excused = t.Reads+r.Reads, t.Writes+r.Writes, t.Excused+r.Excused
-		if r.Crowded {
-			t.Crowded++
-		}
 		for _, finding := range r.Details {
 			failure.Findings = append(failure.Findings, finding.String())
 		}

@@ -18,9 +18,6 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 	for _, f := range totals.Failures {
 		t.Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, strings.Join(f.Findings, "\n"))
 	}
-	if totals.Crowded > 1+seeds/100 {
-		t.Errorf("%d seeds ended without room for every backup: are old ones being released?", totals.Crowded)
-	}
 	if totals.Seeds != seeds || totals.Reads == 0 || totals.Writes == 0 {
 		t.Errorf("too little was played: %+v", totals)
 	}

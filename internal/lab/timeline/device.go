@@ -49,6 +49,7 @@ type Session struct {
 	Identity int32     // the device whose name it has
 	Reported record.Ms // when it had reported all its bodies, or Never
 	DiskLost record.Ms // when the disk was wiped or rolled back after it, or Never
+	snapshot record.Ms // when the disk that a rollback then put back was copied, or Never
 }
 
 // Device is what the faults did to one device.
@@ -75,7 +76,7 @@ func (d *Device) play(f record.Fault) {
 	case record.Start:
 		if stopped {
 			d.Halted.close(f.At)
-			d.Sessions = append(d.Sessions, Session{Period{f.At, Never}, d.identity(), Never, Never})
+			d.Sessions = append(d.Sessions, Session{Period{f.At, Never}, d.identity(), Never, Never, Never})
 		}
 	case record.Pause:
 		if !stopped {
@@ -96,10 +97,20 @@ func (d *Device) play(f record.Fault) {
 	case record.DiskOK:
 		d.BadDisk.close(f.At)
 	case record.Wipe, record.Rollback, record.Become:
-		last.DiskLost = min(last.DiskLost, f.At)
+		last.DiskLost, last.snapshot = min(last.DiskLost, f.At), min(last.snapshot, d.restoredBy(f))
 	case record.Block, record.Unblock:
 		d.block(f)
 	}
+}
+
+// restoredBy returns the time of the snapshot that the latest fault put back, or Never.
+func (d *Device) restoredBy(latest record.Fault) record.Ms {
+	for _, f := range slices.Backward(d.Faults) {
+		if latest.Kind == record.Rollback && f.Kind == record.Snapshot {
+			return f.At
+		}
+	}
+	return Never
 }
 
 func (d *Device) block(f record.Fault) {

@@ -86,6 +86,7 @@ type follower struct {
 	session int // of the latest report
 	latest  record.Ms
 	fetched record.Holding // the latest report of bytes that came over the air
+	synced  bool           // they have been pinned on a sound disk
 }
 
 func (f *follower) read(h record.Holding) {
@@ -116,7 +117,10 @@ func (f *follower) read(h record.Holding) {
 		}
 	}
 	if h.Fetched {
-		f.fetched = h
+		f.fetched, f.synced = h, false
+	}
+	if h.Pinned && h.Version == f.fetched.Version && !f.device.BadDisk.Touch(h.At-f.it.t.Lag, h.At) {
+		f.synced = true
 	}
 	f.it.Spans = append(f.it.Spans, span)
 	f.open = &f.it.Spans[len(f.it.Spans)-1]
@@ -149,11 +153,16 @@ func (f *follower) outlive(session int, h *record.Holding) {
 	}
 }
 
-// forgetFetch allows for a rollback, or a crash after failed syncs. Either may
-// bring back bytes that were damaged before the last fetch.
+// forgetFetch allows for two ways in which damaged bytes return after a fetch
+// has replaced them: a rollback to a snapshot that has them, and a crash after
+// failed syncs, before the new bytes were safe.
 func (f *follower) forgetFetch(ended []Session) {
-	if slices.ContainsFunc(ended, func(s Session) bool { return s.DiskLost != Never || f.device.BadDisk.Touch(s.From, s.To) }) {
-		f.fetched = record.Holding{}
+	fetchedAt := f.fetched.At
+	for _, s := range ended {
+		unsynced := !f.synced && s.From <= fetchedAt && f.device.BadDisk.Touch(s.From, s.To)
+		if unsynced || s.snapshot < fetchedAt && f.device.damagedAt(f.it.Number, Always, s.snapshot) != Never {
+			f.fetched = record.Holding{}
+		}
 	}
 }
 

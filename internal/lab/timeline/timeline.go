@@ -57,7 +57,7 @@ func New(run *record.Run) *Timeline {
 func (t *Timeline) playFaults() {
 	t.Device = make([]Device, t.Devices)
 	for i := range t.Device {
-		t.Device[i].Sessions = []Session{{Period{Always, Never}, int32(i), Never, Never}}
+		t.Device[i].Sessions = []Session{{Period{Always, Never}, int32(i), Never, Never, Never}}
 	}
 	inOrder := slices.SortedStableFunc(t.Faults.All(), func(a, b *record.Fault) int { return cmp.Compare(a.At, b.At) })
 	for _, f := range inOrder {
