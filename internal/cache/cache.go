@@ -15,8 +15,10 @@ import (
 
 const (
 	// clearGain is how much higher a copy must rank than those that it replaces.
-	clearGain = 1.2
-	rankEvery = 6 * time.Second
+	clearGain = 1.7
+	// returnGain is the same for a copy that was evicted lately, or ranks that waver would move it back and forth.
+	returnGain = 3
+	rankEvery  = 6 * time.Second
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
 	declinedFor     = 2 * time.Minute
@@ -44,6 +46,7 @@ type Cache struct {
 	round         int
 	wished        []bool
 	declined      []bool
+	evicted       [2][]bool // since declinedSince, and in the period before
 	declinedSince time.Duration
 	scratch       []ranked
 	rankedAt      time.Duration
@@ -93,6 +96,9 @@ func (c *Cache) Welcomes(i store.Index) bool {
 		return true
 	}
 	rank := c.policy.Hold(i)
+	if flag(c.evicted[0], i) || flag(c.evicted[1], i) {
+		return c.fits(i) && rank > returnGain*c.lowest() && rank > 0
+	}
 	return rank > 0 && c.fits(i) && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
 }
 
@@ -126,6 +132,7 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 		if c.victims = c.victims[:len(c.victims)-1]; i != spare {
 			held, _ := c.store.Held(i)
 			c.Evicting(held)
+			setFlag(&c.evicted[0], i, true)
 			_ = c.store.Remove(i, held.Version) // it is gone even so, and the store reports a failing disk
 		}
 	}
@@ -159,6 +166,7 @@ func (c *Cache) Tick(now time.Duration) {
 	}
 	if now > c.declinedSince+declinedFor {
 		c.declined, c.declinedSince = nil, now
+		c.evicted = [2][]bool{nil, c.evicted[0]}
 	}
 	c.rankedAt, c.backupBytes = now, 0
 	for b := range c.store.Bodies() {
