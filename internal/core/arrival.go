@@ -108,3 +108,11 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	n.holdings.touch(i)
 	n.stir(e.Key)
 }
+
+// keepWithinBudget evicts copies for the transfers that were asked for, or drops transfers if backups leave no room.
+func (n *Node) keepWithinBudget() {
+	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
+		n.cache.MakeRoom(int64(n.transfers.SpareUsed())-(budget-n.view.BudgetBytes), -1)
+		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
+	}
+}

@@ -65,7 +65,10 @@ func (n custodyHost) Announce(l store.Listing) {
 	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
 }
 
-func (n custodyHost) MakeRoom(bytes int) bool { return n.cache.MakeRoom(int64(bytes), -1) }
+// MakeRoom lets a backup, unlike a copy, also have the room of partial transfers and deltas.
+func (n custodyHost) MakeRoom(bytes int) bool {
+	return n.cache.MakeRoom(int64(bytes), -1) || n.store.UsedBytes()+int64(bytes) <= n.config.BudgetBytes
+}
 
 // Handover copies what only this device's group holds to other groups. It is called repeatedly, until nothing is left.
 func (n *Node) Handover(clock Clock) HandoverProgress { return n.keeper.Handover(n.at(clock)) }

@@ -144,7 +144,7 @@ func (n *Node) assemble() error {
 	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+wishesLast, i) }
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: n.view.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
+		Budget: c.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
 	}, n.now)
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}
@@ -209,6 +209,7 @@ func (n *Node) Step(clock Clock) *Output {
 	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()
 	n.radio.left = 0
+	n.keepWithinBudget()
 	n.reportHoldings()
 
 	n.output.Writes = append(n.output.Writes, n.keeper.Results()...)

@@ -16,9 +16,8 @@ const (
 	askLapse   = 2 * time.Second
 	offerLapse = 5 * time.Second
 	// backupShare of the copy budget may go to backups. The rest keeps reads working,
-	// but a version that is already signed may have half of that too.
+	// but a version that is already signed may have that too.
 	backupShare = 0.75
-	rescueShare = (1 + backupShare) / 2
 	// diskRest is how long a device takes no backups after its disk refused one.
 	diskRest = 10 * time.Second
 )
@@ -97,7 +96,7 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	}
 	share := backupShare
 	if version != 0 {
-		share = rescueShare
+		share = 1
 	}
 	if total > int64(share*float64(k.budget)) || !k.host.MakeRoom(size) {
 		return refuseNoRoom

@@ -129,7 +129,11 @@ func (d *deltas) add(key item.Key, c *chain) {
 	}
 	d.chains[key], d.order = c, append(d.order, Ref{key, c.version})
 	d.bytes += c.size(c.steps)
-	for d.bytes > d.limit || len(d.order) > d.limit/commitBytes {
+	d.trim(d.limit)
+}
+
+func (d *deltas) trim(limit int) {
+	for d.bytes > limit || len(d.order) > limit/commitBytes {
 		if d.find(d.order[0]) != nil {
 			d.drop(d.order[0].Key)
 		}

@@ -144,6 +144,9 @@ func (j *job) plan(a *asker) {
 		}
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
+	if a.Reads >= RepairReads/4 {
+		quality = 1 // no air is spent on loss that may not happen: the asker will say what it lacks
+	}
 	a.left = int(need/quality + spareRound)
 }
 

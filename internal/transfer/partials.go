@@ -11,6 +11,8 @@ import (
 const (
 	maxPartials    = 64
 	keepPartialFor = time.Minute
+	// askedBytes lets several large versions that were asked for arrive by turns, on a small budget too.
+	askedBytes = 4 * maxBlobBytes
 )
 
 // partial is a version of which some pieces have been heard.
@@ -56,7 +58,11 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 // is only overheard never displaces what this device has asked for, or what is still flowing.
 func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 	ps.remove(func(p *partial) bool { return now > p.at+keepPartialFor })
-	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > ps.limit) {
+	limit := ps.limit
+	if asked {
+		limit = max(limit, askedBytes)
+	}
+	for len(ps.list) > 0 && (len(ps.list) >= maxPartials || ps.bytes+bytes > limit) {
 		var worst *partial
 		least := 0.0
 		for _, p := range ps.list {

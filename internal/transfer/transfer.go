@@ -46,7 +46,7 @@ type Config struct {
 	Rand     *rand.Rand
 	Out      *wire.Outbox
 	Host     Host
-	// SpareBytes bounds partial transfers and deltas together.
+	// SpareBytes bounds deltas and overheard partial transfers together.
 	SpareBytes int
 	// PieceTime is how long a piece takes on an idle channel.
 	PieceTime time.Duration
@@ -86,6 +86,16 @@ func (t *Transfers) Step(now time.Duration, queued, left int) time.Duration {
 
 // Price is about the lowest grade that gets the air here now, or 0 if it is idle.
 func (t *Transfers) Price(now time.Duration) Grade { return t.air.price(now) }
+
+// Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for.
+func (t *Transfers) Confine(bytes int) {
+	if t.SpareUsed() <= bytes {
+		return
+	}
+	t.deltas.trim(max(bytes-t.partials.bytes, 0))
+	t.partials.remove(func(p *partial) bool { return t.partials.bytes > bytes && p.askedAt == wire.LongAgo })
+	t.partials.remove(func(*partial) bool { return t.partials.bytes > bytes })
+}
 
 // SpareUsed returns the bytes in partial transfers and deltas.
 func (t *Transfers) SpareUsed() int { return t.partials.bytes + t.deltas.bytes }
