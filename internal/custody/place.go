@@ -246,7 +246,7 @@ func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, t
 	if p.write != nil {
 		p.collectBy = now + 3*time.Second + 4*k.airtime(p.size)
 	} else {
-		p.collectBy = now + 10*time.Second + 20*k.airtime(p.size)
+		p.collectBy = now + 40*time.Second + 20*k.airtime(p.size) // smaller repairs go first
 	}
 	p.collectBy += min(now-p.began, time.Minute) // another peer would only start again on the same busy air
 }

@@ -114,7 +114,7 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 			outranks = int(s.carries)+bargeMargin >= int(grade)
 		}
 		switch {
-		case outranks && s.carries >= repairGrade:
+		case outranks && (s.carries >= newsGrade || s.carries >= repairGrade && grade < repairGrade):
 			free = max(free, s.at+promisedSilence)
 		case outranks:
 			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+time.Duration(luck*float64(silenceJitter)))

@@ -44,6 +44,9 @@ type asker struct {
 	left    int // pieces to send, once the job has its blob
 }
 
+// repair allows for the rounding of a request's worth, and for a few hops.
+func (a *asker) repair() bool { return a.Reads >= RepairReads/4 }
+
 // job is the sending of one encoding of one version.
 type job struct {
 	Ref
@@ -144,8 +147,8 @@ func (j *job) plan(a *asker) {
 		}
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
-	if a.Reads >= RepairReads/4 {
-		quality = 1 // no air is spent on loss that may not happen: the asker will say what it lacks
+	if a.repair() {
+		quality = max(quality, 0.96) // little air is spent on loss that may not happen: the asker will say what it lacks
 	}
 	a.left = int(need/quality + spareRound)
 }
@@ -166,6 +169,9 @@ func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to it
 			reads += a.Waiting
 		}
 		grade := GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes))
+		if a.repair() {
+			grade = GradeOf(reads, left*PieceBytes) // one that is nearly done must not wait until its pieces are forgotten
+		}
 		if a.Urgent {
 			grade = urgentGrade(left)
 		}
