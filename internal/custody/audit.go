@@ -209,7 +209,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 			return
 		}
 		for n, b := range a.sent {
-			k.obey(from, b, verdict(verdicts[n]))
+			k.obey(now, from, b, verdict(verdicts[n]))
 		}
 		restarted := a.answerer != incarnation{} && a.answerer != answerer
 		a.message, a.answerer, p.prodUntil = nil, answerer, 0
@@ -226,14 +226,14 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 }
 
 // obey acts on a verdict, unless the body has been placed anew since the claim.
-func (k *Keeper) obey(from item.DeviceID, b store.Body, v verdict) {
+func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v verdict) {
 	e := *k.store.Entry(b.Index)
 	if still, _ := k.store.Body(b.Index, b.Version); still != b {
 		return
 	}
 	switch {
 	case v == lacking && b.Role == store.Pinned && b.Partner == from:
-		k.orphan(b)
+		k.orphan(now, b)
 	case from != e.OwnerID:
 	case v == displaced && b.Role == store.Pinned && b.Version < e.Version:
 		b.Role = store.Displaced

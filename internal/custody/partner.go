@@ -117,13 +117,13 @@ func (k *Keeper) watchPartners(now time.Duration) {
 func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	last, disk, session, ok := k.host.Word(p.id)
 	if ok && p.known == (incarnation{}) {
-		k.giveUp(p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last })
+		k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last })
 		p.known = incarnation{session, disk}
 		k.notePartner(p)
 	}
 	switch {
 	case ok && disk != p.known.disk && last >= p.heard:
-		k.giveUp(p, func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last })
+		k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last })
 		p.known, p.audited = incarnation{session, disk}, false
 		k.notePartner(p)
 	case ok && session == p.known.session && last > p.heard:
@@ -132,21 +132,21 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 		}
 	case now-p.heard > presumedLost:
 		// Word of a later session does not count: that may be running on an old disk.
-		k.giveUp(p, func(b store.Body) bool { return now-b.Since > presumedLost })
+		k.giveUp(now, p, func(b store.Body) bool { return now-b.Since > presumedLost })
 	}
 }
 
-func (k *Keeper) giveUp(p *partner, lost func(store.Body) bool) {
+func (k *Keeper) giveUp(now time.Duration, p *partner, lost func(store.Body) bool) {
 	for _, b := range k.bodies() {
 		if b.Role == store.Pinned && b.Partner == p.id && lost(b) {
-			k.orphan(b)
+			k.orphan(now, b)
 		}
 	}
 }
 
 // orphan records that a pinned body has no second holder.
-func (k *Keeper) orphan(b store.Body) {
+func (k *Keeper) orphan(now time.Duration, b store.Body) {
 	k.hint(k.store.Entry(b.Index).Key, b.Partner)
-	b.Partner, b.PartnerDisk = 0, 0
+	b.Partner, b.PartnerDisk, b.Since = 0, 0, now
 	k.update(b)
 }

@@ -110,7 +110,9 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 	for _, s := range a.senders {
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
 		outranks := s.carries > grade || s.carries == grade && s.id < self
-		if !sending {
+		if !sending && grade >= repairGrade && grade < newsGrade {
+			outranks = s.carries+Octave >= grade || s.carries >= newsGrade
+		} else if !sending {
 			outranks = int(s.carries)+bargeMargin >= int(grade)
 		}
 		switch {

@@ -1,6 +1,10 @@
 package transfer
 
-import "math"
+import (
+	"math"
+	"math/bits"
+	"time"
+)
 
 // Grade ranks claims on the air: the reads that a transfer is expected to save
 // per kilobyte, on a logarithmic scale. 0 claims nothing.
@@ -15,8 +19,8 @@ const (
 	// newsGrade is that of a backlog of news: above all fetching and below writes.
 	newsGrade = Urgent - 2*Octave
 
-	// RepairReads is the worth of a version that has lost its second holder. It puts repairs above all
-	// fetching, the smallest first. repairGrade is just under what that gives the largest.
+	// RepairReads is what a request for a version that has lost its second holder claims.
+	// Repairs have the grades from repairGrade up, above all fetching.
 	RepairReads = 1e7
 	repairGrade = 158
 
@@ -32,6 +36,13 @@ const (
 // GradeOf grades a transfer that saves so many reads for so many bytes on the air.
 func GradeOf(reads float32, bytes int) Grade {
 	return Scale(reads * 1000 / float32(bytes+requestBytes))
+}
+
+// repairGradeOf puts the oldest loss first, since each has a minute. Among losses of
+// one age the one with least left goes first, or its pieces would be forgotten while it waits.
+func repairGradeOf(waited time.Duration, pieces int) Grade {
+	const agePerGrade, maxAge, maxOctaves = 1500 * time.Millisecond, 36, 8
+	return repairGrade + Grade(min(max(waited, 0)/agePerGrade, maxAge)) + Grade(maxOctaves-min(bits.Len(uint(pieces)), maxOctaves))
 }
 
 // urgentGrade lets the write that has least left to send go first.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -50,16 +51,17 @@ func (a *asker) repair() bool { return a.Reads >= RepairReads/4 }
 // job is the sending of one encoding of one version.
 type job struct {
 	Ref
-	base     Base // what the asker holds; 0 if the version goes whole
-	askers   []asker
-	bytes    int          // 0 while this device has nothing to send yet
-	supplied bool         // something has arrived that may change that
-	sealed   *item.Sealed // kept in case it has only passed through
-	blob     blob
-	next     int
-	sentAt   time.Duration
-	waits    time.Duration // until then another holder is sending it
-	expires  time.Duration
+	base        Base // what the asker holds; 0 if the version goes whole
+	askers      []asker
+	bytes       int          // 0 while this device has nothing to send yet
+	supplied    bool         // something has arrived that may change that
+	sealed      *item.Sealed // kept in case it has only passed through
+	blob        blob
+	next        int
+	sentAt      time.Duration
+	singleSince time.Duration // since when this device has known that it is the only holder
+	waits       time.Duration // until then another holder is sending it
+	expires     time.Duration
 }
 
 // Ask queues a request. If this device cannot send the version yet, the request waits for it, and Ask returns false.
@@ -75,7 +77,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 			t.Count("requests_refused", 1)
 			return true
 		}
-		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo})
+		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo, singleSince: t.singleSince(now, r.Key)})
 	}
 	j := s.jobs[at]
 	if j.bytes == 0 {
@@ -95,6 +97,15 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	j.askers = append(j.askers[max(len(j.askers)+1-maxAskers, 0):], a)
 	j.expires, s.due = max(j.expires, a.expires), now
 	return j.bytes > 0
+}
+
+func (t *Transfers) singleSince(now time.Duration, key item.Key) time.Duration {
+	if i, version := t.known(key); version > 0 {
+		if held, _ := t.Store.Held(i); held.Role == store.Pinned && held.Partner == 0 {
+			return held.Since
+		}
+	}
+	return now
 }
 
 // Cancel withdraws a neighbour's request, and reports whether others still wait for the item here.
@@ -170,7 +181,7 @@ func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to it
 		}
 		grade := GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes))
 		if a.repair() {
-			grade = GradeOf(reads, left*PieceBytes) // one that is nearly done must not wait until its pieces are forgotten
+			grade = repairGradeOf(now-j.singleSince, left)
 		}
 		if a.Urgent {
 			grade = urgentGrade(left)
