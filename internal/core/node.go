@@ -144,7 +144,7 @@ func (n *Node) assemble() error {
 	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+wishesLast, i) }
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
+		Budget: c.BudgetBytes, Reserve: spare, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
 	}, n.now)
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}

@@ -57,6 +57,7 @@ type Config struct {
 	Host          Host
 	Rand          *rand.Rand // seeded afresh at every start
 	Budget        int64      // bytes for copies and backups together
+	Reserve       int64      // of those, for transfers: backups take it only as a last resort
 	Session       uint32     // this device's, as its peers see it
 	BitsPerSecond int        // the radio's
 }

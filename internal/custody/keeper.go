@@ -21,6 +21,8 @@ type Keeper struct {
 	identity      *identity.Identity
 	host          Host
 	rand          *rand.Rand
+	turnedAway    map[item.Key]time.Duration // backups refused for lack of room, and when first
+	reserve       int64
 	budget        int64
 	bitsPerSecond int
 	self          item.DeviceID
@@ -55,7 +57,7 @@ type Keeper struct {
 func New(c Config, now time.Duration) *Keeper {
 	k := &Keeper{
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
-		budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
+		turnedAway: map[item.Key]time.Duration{}, reserve: c.Reserve, budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
 		self:     item.IDOf(c.Identity.Device),
 		boot:     c.Rand.Uint32(),
 		reissued: map[store.Index]item.Version{},

@@ -16,8 +16,9 @@ const (
 	askLapse   = 2 * time.Second
 	offerLapse = 5 * time.Second
 	// backupShare of the copy budget may go to backups. The rest keeps reads working,
-	// but a version that is already signed may have that too.
-	backupShare = 0.75
+	// but a version that is already signed may have that too, as a last resort.
+	backupShare   = 0.75
+	turnedAwayFor = 5 * time.Minute
 	// diskRest is how long a device takes no backups after its disk refused one.
 	diskRest = 10 * time.Second
 )
@@ -94,14 +95,23 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 			total += int64(v.size)
 		}
 	}
-	share := backupShare
-	if version != 0 {
-		share = 1
-	}
-	if total > int64(share*float64(k.budget)) || !k.host.MakeRoom(size) {
+	roomy := total <= min(int64(backupShare*float64(k.budget)), k.budget-k.reserve)
+	if !roomy && (version == 0 || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
 		return refuseNoRoom
 	}
 	return 0
+}
+
+// lastResort reports whether an item was refused here a while ago, so that the others must have refused it too.
+func (k *Keeper) lastResort(now time.Duration, key item.Key) bool {
+	first, refused := k.turnedAway[key]
+	if !refused || now > first+turnedAwayFor {
+		if len(k.turnedAway) >= maxHints {
+			clear(k.turnedAway)
+		}
+		first, k.turnedAway[key] = now, now
+	}
+	return now >= first+shunFull/2
 }
 
 func (k *Keeper) backupBytes() (bytes int64) {
