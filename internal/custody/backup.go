@@ -11,7 +11,7 @@ import (
 const (
 	maxBackupsAtOnce = 4
 	// backupAirShare of the radio's rate is the most that one device's backups use.
-	backupAirShare = 0.9
+	backupAirShare = 0.95
 	// backupRest keeps an item that nobody would take from holding up the others.
 	backupRest = 5 * time.Second
 	// claimGrace gives the holder of a recovered item's backup time to speak up.

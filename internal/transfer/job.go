@@ -159,7 +159,7 @@ func (j *job) plan(a *asker) {
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
 	if a.repair() {
-		quality = max(quality, 0.96) // little air is spent on loss that may not happen: the asker will say what it lacks
+		quality = 0.98 // little air is spent on loss that may not happen: the asker will say what it lacks
 	}
 	a.left = int(need/quality + spareRound)
 }

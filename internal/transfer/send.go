@@ -11,6 +11,8 @@ import (
 
 const (
 	maxWindow = 5
+	// repairWindow is longer, so that the air never waits for a repair.
+	repairWindow = 8
 	// lastPieces is how early a sender says that it is nearly done, so that the next can start without a gap.
 	lastPieces = 8
 
@@ -24,7 +26,8 @@ type sending struct {
 	jobs    []*job
 	due     time.Duration
 	sentAt  time.Duration
-	window  int // frames to keep in the radio; 0 between bursts
+	grade   Grade // of the latest piece
+	window  int   // frames to keep in the radio; 0 between bursts
 	luck    float64
 	scratch wire.Writer
 }
@@ -96,6 +99,9 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 		s.window = 0
 	} else if left > 0 {
 		s.window = min(3*left, maxWindow)
+		if s.grade >= repairGrade && s.grade < newsGrade {
+			s.window = min(4*left, repairWindow)
+		}
 	}
 	for {
 		c, due := t.choose(now)
@@ -144,6 +150,7 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 	} else {
 		t.Count("sent_whole_bytes", len(s.scratch))
 	}
+	s.grade = c.grade
 	s.sentAt, j.sentAt, j.next = now, now, (j.next+1)%maxPieces
 	for i := range j.askers {
 		j.askers[i].left--
