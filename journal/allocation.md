@@ -48,3 +48,9 @@ of 39 crews is about 100 s of all the air there is, and scoring starts when the 
   crew's own block does not.
 - We expected a better estimate of demand to set Cairn well apart from `lfu`. A miss is itself a sample drawn in proportion
   to demand, so on the same transport fetching on demand is a strong rival.
+
+## Churn in full caches
+
+Once caches were full, 8 to 19% of the bytes fetched had been evicted in the last five minutes, because ranks waver. On
+`small`, seed 2: as it was, 5.0% refetched and miss 8.16; asking three times the rank of a copy evicted lately, 2.6% and 8.00;
+also raising the margin for any newcomer from 1.2 to 1.7, 1.9% and 7.97. The last was kept.

@@ -96,7 +96,10 @@ func (d *Dir) claim() error {
 }
 
 // Close releases the folder.
-func (d *Dir) Close() error { return d.handle.Close() }
+func (d *Dir) Close() error {
+	// Closing alone would leave the lock with any child that has been forked and not yet started its program.
+	return errors.Join(syscall.Flock(int(d.handle.Fd()), syscall.LOCK_UN), d.handle.Close())
+}
 
 // List implements FS.
 func (d *Dir) List() ([]File, error) {

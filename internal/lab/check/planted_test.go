@@ -42,7 +42,7 @@ var plantedBugs = []struct {
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
-	{"ignore the budget", "cache", "MakeRoom", `return true`, overBudget, tightBudget},
+	{"ignore the budget", "core", "assemble", `n.config.BudgetBytes *= 2`, overBudget, tightBudget},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -1,0 +1,30 @@
+# The baseline
+
+Later versions are measured against **4f34930**, the first commit that played `harbor` on 640 processes for 30 minutes.
+Scenario folders came from the reference generator.
+
+| Run of 4f34930, seed 1 | Result |
+| --- | --- |
+| `lab run`, `harbor`, on two machines of 8 cores | miss 22.4%, hot 7.9%, large 37.7%; 0 violations; 10 ms late; 0.75% of a core and 25 MB a device |
+| `lab run`, `waypoint`, the same machines | stopped after 5 minutes: ticks were 600 ms late, so it would have been void. The lab's tick loop was fixed soon after |
+| `lab sim`, `harbor`, a build of the same few minutes, 8 cores | miss 22.5%, 314 s, 8.7 GB |
+
+**003a917** is the first commit on which both runs were seen to hold: `harbor` 20.6% (`lab sim`: 20.4%) and `waypoint` 35.1%
+(35.2%), on seed 101, neither void and with no violations. `lab sim` on `small` took 57 s or more on 8 cores, against a target of 45.
+
+## Old against new
+
+`lab run` on `harbor` cut to 300 s, seed 104, alternately, on one otherwise idle machine of 32 cores. No run was void or had
+a violation. Five minutes from empty caches mostly measures how fast they fill.
+
+| Run | Commit | Miss | CPU a device, % of a core | CPU seconds in all |
+| --- | --- | --- | --- | --- |
+| 1 | 4f34930 | 43.58 | 0.97 | 3,133 |
+| 2 | 003a917 | 42.03 | 1.04 | 3,371 |
+| 3 | 4f34930 | 43.51 | 0.96 | 3,232 |
+| 4 | 003a917 | 41.83 | 1.06 | 3,465 |
+| 5 | 4f34930 | 43.86 | 0.96 | 3,169 |
+| 6 | 003a917 | 41.81 | 1.06 | 3,411 |
+
+The new commit misses 1.75 points less, for a tenth more CPU. Commits after 003a917, which changed eviction and repairs,
+have not been compared in this way.
