@@ -87,3 +87,9 @@ holder, where 45 had before. With the crews moving, a device with 214 items stil
 - A backup whose partner was a surplus one that the owner has released makes another, until it meets the owner itself.
 - In the last run, one seed broke no promise but missed a final read: 114 KB over four hops, under `ungrouped --plain`,
   with budgets that hold one such partial transfer. Other fetches kept the air busy, and the read ended `channel-busy`.
+
+## Room for the last backup
+
+Once the search's excuse for crowded runs was tightened, two of 10,000 seeds left a version on one device while another had room: half of a
+small budget was set aside for partial transfers. A backup may now take that room as a last resort. The price is that a device full of backups
+cannot receive a large item for a read. Three of 100,000 seeds (24698, 29395 and 37616) end with such a read unanswered; that cause was traced only for 37616.

@@ -64,3 +64,22 @@ and the API's page lists the reasons.
 - It saw a late backup only if a second disk happened to be lost, so seed 3 passed with 124 late backups. That led to `slow-repair`.
 - Its audit retried without limit on a jammed channel. Its reads now stop waiting after 60 s. In a run that has
   already failed, this can add a false `unreadable-at-end`, as it did once.
+
+## The slow repairs, continued
+
+Each change was followed by new runs of the unchanged check. The counts are `slow-repair` cases, on 64 devices.
+
+| Change | Seed 1 | Seed 3 | Seed 1's latest repair, s |
+| --- | --- | --- | --- |
+| Fetching stays silent between repairs; a device's repairs may use 90% of the rate | 33 | 57 | 72 |
+| A repair that is nearly done is finished first; more memory for what was asked for | 19 | 68 | 72 |
+| The oldest loss goes first | 14 | 71 | 65 |
+| Eight frames in the radio's queue during a repair (ac6e005, kept) | 15, and failed again in a second run | 87 | 65 |
+| Eight backups at once and quicker retries (dropped) | 14 | | 65 |
+
+**It is still open.** On ac6e005, 128 devices with seed 6 again lost nine versions for good. In a simulated crowd, repairs move about
+140 KB/s beside 40 KB/s of writes, of the 218 that the channel carries. Seed 1 must move about 8 MB for one device, and its rate halves for
+the 10 s in which everybody gathers; that dip was not explained. Seed 3 wipes five disks in 115 s, which is probably more than the channel can carry at all.
+
+Not tried: keeping less on any one device by spreading an owner's backups over many partners, pinning a copy that a neighbour already
+has instead of sending one, and a third holder made while the air is idle.
