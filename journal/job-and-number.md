@@ -11,7 +11,7 @@ fills sixteen.
 
 We chose **miss**: the share of reads that get no whole version within 5 s. The literature uses *accessibility*, whether
 the reader's island holds a copy. That ignores airtime, and it shows: on `waypoint` 98% of reads are accessible while
-about 40% miss. Reports give both.
+35% miss. Reports give both.
 
 ## What models said before any code existed
 
@@ -48,5 +48,5 @@ crew; coded caching (on paper only).
 ## Where the models were wrong for us
 
 They knew who holds what, and who would overhear and lack it. A real device has to ask, and to guess. Cairn came within
-about a point of the model on `harbor` and `small`, and stayed well behind on `waypoint` and `flat`, where that knowledge
+about a point of the model on `harbor`, `small`, `flat` and `shift`, and stayed 4 behind on `waypoint`, where that knowledge
 matters most ([finding-holders.md](finding-holders.md)).
