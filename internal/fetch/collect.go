@@ -9,6 +9,14 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+const (
+	// collectRetry is how long a write's second device waits for pieces before it asks again.
+	collectRetry = 250 * time.Millisecond
+	// It waits longer each time, up to this.
+	slowestCollectRetry = 3 * time.Second
+	maxCollections      = 64
+)
+
 // collection is the pull of a version that is on its way to this device as its backup.
 type collection struct {
 	transfer.Ref

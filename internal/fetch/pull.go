@@ -10,14 +10,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const (
-	deadlineUnit = 100 * time.Millisecond
-	// collectRetry is how long a write's second device waits for pieces before it asks again.
-	collectRetry = 250 * time.Millisecond
-	// It waits longer each time, up to this.
-	slowestCollectRetry = 3 * time.Second
-	maxCollections      = 64
-)
+const deadlineUnit = 100 * time.Millisecond
 
 // pull asks one neighbour to send a version. One that is worth nothing withdraws the request.
 type pull struct {

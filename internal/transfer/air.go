@@ -110,7 +110,7 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 	for _, s := range a.senders {
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
 		outranks := s.carries > grade || s.carries == grade && s.id < self
-		if !sending && grade >= repairGrade && grade < newsGrade {
+		if !sending && grade.ofRepair() {
 			outranks = s.carries+Octave >= grade || s.carries >= newsGrade
 		} else if !sending {
 			outranks = int(s.carries)+bargeMargin >= int(grade)

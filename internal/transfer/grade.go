@@ -45,6 +45,8 @@ func repairGradeOf(waited time.Duration, pieces int) Grade {
 	return repairGrade + Grade(min(max(waited, 0)/agePerGrade, maxAge)) + Grade(maxOctaves-min(bits.Len(uint(pieces)), maxOctaves))
 }
 
+func (g Grade) ofRepair() bool { return g >= repairGrade && g < newsGrade }
+
 // urgentGrade lets the write that has least left to send go first.
 func urgentGrade(pieces int) Grade {
 	return max(math.MaxUint8-(Scale(float32(pieces))-gradeOfOne), Urgent)

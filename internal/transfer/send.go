@@ -99,7 +99,7 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 		s.window = 0
 	} else if left > 0 {
 		s.window = min(3*left, maxWindow)
-		if s.grade >= repairGrade && s.grade < newsGrade {
+		if s.grade.ofRepair() {
 			s.window = min(4*left, repairWindow)
 		}
 	}
