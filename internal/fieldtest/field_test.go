@@ -132,6 +132,12 @@ func (d *device) startNode() {
 	d.eventually(d.name+" answers", func() bool { return d.status().Device == d.name })
 }
 
+// pause returns once every thread of the node has stopped. The signal alone may leave it time to answer a neighbour.
+func (d *device) pause() {
+	d.check(d.node.Process.Signal(syscall.SIGSTOP))
+	d.check(unix.Waitid(unix.P_PID, d.node.Process.Pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+}
+
 func (d *device) plugIn() {
 	d.run("ip", "-n", d.air, "link", "add", "name", d.name, "up", "master", "air", "type", "veth", "peer", "name", "radio0", "netns", d.namespace)
 	d.link("set", "dev", "radio0", "up")

@@ -74,7 +74,7 @@ func TestFramesThatWaitThroughAPauseAreDropped(t *testing.T) {
 	f.connect(0, [2]string{"ada", "bob"})
 	ada, bob := f.addDevice("ada", "flood"), f.addDevice("bob", "flood")
 	ada.saves("before", "x")
-	f.check(bob.node.Process.Signal(syscall.SIGSTOP))
+	bob.pause()
 	status, answer := ada.call("PUT", "/v1/items/me/during?wait=3s", "x")
 	f.eventually("ada misses bob", func() bool { return ada.status().Hearing == schema.HearingNothing })
 	f.check(bob.node.Process.Signal(syscall.SIGCONT))
