@@ -191,7 +191,7 @@ func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.Devic
 	// A backup outside the group is worth more than one within, so the member's goes instead.
 	peers := k.host.Peers()
 	partner, _ := findPeer(peers, held.Partner)
-	if outsider, inReach := findPeer(peers, claimant); inReach && partner.Member && !outsider.Member {
+	if outsider, inReach := findPeer(peers, claimant); inReach && partner.Member && !outsider.Member && now >= k.crowded[claimant] {
 		k.swap(now, held, claimant)
 		return false
 	}

@@ -38,11 +38,13 @@ type Keeper struct {
 	hints    map[item.Key]item.DeviceID // who may already hold an item that needs a backup
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
 	shunned  map[item.DeviceID]shun
-	airFree  time.Duration // when backups will have used no more than their share of the air
+	crowded  map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
+	airFree  time.Duration                   // when backups will have used no more than their share of the air
 	handover handover
 
 	reservations []*reservation
 	diskFailed   time.Duration // until when this device takes no backups
+	pleadAt      time.Duration
 	partners     []*partner
 
 	kept      []store.Body // see bodies
@@ -64,6 +66,7 @@ func New(c Config, now time.Duration) *Keeper {
 		hints:    map[item.Key]item.DeviceID{},
 		resting:  map[item.Key]time.Duration{},
 		shunned:  map[item.DeviceID]shun{},
+		crowded:  map[item.DeviceID]time.Duration{},
 		counters: map[string]uint64{},
 		wake:     now, startedAt: now, reviewAt: now, diskFailed: now,
 	}
@@ -110,6 +113,7 @@ func (k *Keeper) review(now time.Duration) {
 	k.noticeStrandedBodies(now)
 	k.watchPartners(now)
 	k.startBackups(now)
+	k.pleadForRoom(now)
 }
 
 // bodies lists every body that is not a mere copy, smallest first, which is the

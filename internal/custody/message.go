@@ -13,7 +13,7 @@ import (
 type op byte
 
 const (
-	opAsk     op = iota + 1 // key, version (0 if not yet signed), size: is there room?
+	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, whether it only relieves a holder: is there room?
 	opAccept                // ticket, highest version known: room is reserved
 	opRefuse                // refusal
 	opOffer                 // ticket, version, whether it is saved, age: come and get it
@@ -21,6 +21,7 @@ const (
 	opStored                // version, session, disk: it is synced here
 	opClaim                 // whether to claim back, then key, version, boot and writes of each body held
 	opVerdict               // session, disk, then a verdict for each
+	opCrowded               // key: backups leave no room here, so move this one
 )
 
 // anyone addresses a message to all who hear it.
@@ -55,6 +56,8 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 		k.hearClaim(now, from, token, &r)
 	case opVerdict:
 		k.hearVerdict(now, from, token, &r)
+	case opCrowded:
+		k.hearCrowded(now, from, &r)
 	}
 	k.wakeBy(now)
 }

@@ -44,6 +44,7 @@ type placement struct {
 	write     *write        // nil for a backup
 	preferred []item.DeviceID
 	outside   bool // only devices of other groups will do
+	relieves  bool // a crowded holder, so it must not crowd another
 
 	// The peer of the moment.
 	peer      item.DeviceID
@@ -135,6 +136,7 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 		w.Fixed(uint64(p.key), 8)
 		writeVersion(&w, version)
 		w.Uint(uint64(p.size))
+		writeFlag(&w, p.relieves)
 		return w
 	}
 	if !slices.Contains(p.offered, p.peer) {

@@ -47,6 +47,7 @@ func (k *Keeper) reservationOf(from item.DeviceID, token uint64) *reservation {
 
 func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, ofAnyone bool, r *wire.Reader) {
 	key, version, size := item.Key(r.Fixed(8)), readVersion(r), int(r.Uint(item.MaxSealedBytes))
+	relieves := readFlag(r)
 	if !r.OK() {
 		return
 	}
@@ -55,7 +56,7 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 		if ofAnyone && k.rand.IntN(len(k.host.Peers())+1) >= volunteers {
 			return
 		}
-		if why := k.refusalOf(now, key, version, size); why != 0 {
+		if why := k.refusalOf(now, key, version, size, relieves); why != 0 {
 			if !ofAnyone {
 				k.refuse(from, token, why)
 			}
@@ -72,7 +73,7 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 }
 
 // refusalOf says why a version cannot be taken, or makes room for it and returns 0.
-func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int) refusal {
+func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int, relieves bool) refusal {
 	switch {
 	case version != 0 && version < k.highest(key):
 		return refuseSuperseded
@@ -95,8 +96,12 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 			total += int64(v.size)
 		}
 	}
-	roomy := total <= min(int64(backupShare*float64(k.budget)), k.budget-k.reserve)
-	if !roomy && (version == 0 || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
+	limit := k.budget - k.reserve
+	if version != 0 {
+		limit = k.uncrowdedBytes()
+	}
+	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
+	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
 		return refuseNoRoom
 	}
 	return 0

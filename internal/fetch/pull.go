@@ -20,6 +20,9 @@ type pull struct {
 }
 
 func (f *Fetcher) sendPull(now time.Duration, p pull) {
+	if f.Transfers.TooLarge(now, p.Ref) {
+		return
+	}
 	w, flags := &f.pulls.Writer, byte(p.hops)
 	if p.Base != 0 {
 		flags |= hasBase

@@ -67,6 +67,7 @@ func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
 type catalog struct {
 	pages      []*[pageEntries]Entry // so that an entry never moves
 	count      int
+	largest    int
 	table      []cell // open addressing on the key's top bits, at most half full
 	names      []byte
 	owners     stringTable
@@ -84,6 +85,9 @@ func newCatalog() catalog {
 
 // Len returns how many items are known.
 func (c *catalog) Len() int { return c.count }
+
+// LargestSize returns the size of the largest version that the catalog has listed since it was opened.
+func (c *catalog) LargestSize() int { return c.largest }
 
 // Entry returns the live entry, which the caller must not change.
 func (c *catalog) Entry(i Index) *Entry {
@@ -203,6 +207,7 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 		delete(c.tombstones, i)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
+	c.largest = max(c.largest, size)
 	return true
 }
 

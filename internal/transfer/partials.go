@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -30,6 +31,14 @@ type partials struct {
 	bytes, limit int
 	refused      shape
 	refusedAt    time.Duration
+	misfits      []misfit
+}
+
+// misfit is a version that was too large for what the store leaves of the budget.
+type misfit struct {
+	Ref
+	at     time.Duration
+	stored int64 // the store's bytes at the time
 }
 
 // Progress is how far a version has arrived.
@@ -52,6 +61,31 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 		}
 	}
 	return best, ok
+}
+
+// Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for and can fit.
+func (t *Transfers) Confine(bytes int) {
+	if t.SpareUsed() <= bytes {
+		return
+	}
+	ps := &t.partials
+	ps.remove(func(p *partial) bool {
+		if p.bytes > bytes && p.askedAt != wire.LongAgo {
+			ps.misfits = slices.DeleteFunc(ps.misfits, func(m misfit) bool { return m.Ref == p.Ref })
+			ps.misfits = append(ps.misfits[max(len(ps.misfits)+1-maxPartials, 0):], misfit{p.Ref, p.at, t.Store.UsedBytes()})
+		}
+		return p.bytes > bytes
+	})
+	t.deltas.trim(max(bytes-ps.bytes, 0))
+	ps.remove(func(p *partial) bool { return ps.bytes > bytes && p.askedAt == wire.LongAgo })
+	ps.remove(func(*partial) bool { return ps.bytes > bytes })
+}
+
+// TooLarge reports that a version has lately not fitted the budget, and that no room has been made since.
+func (t *Transfers) TooLarge(now time.Duration, ref Ref) bool {
+	return slices.ContainsFunc(t.partials.misfits, func(m misfit) bool {
+		return m.Ref == ref && now < m.at+keepPartialFor && t.Store.UsedBytes() >= m.stored
+	})
 }
 
 // makeRoom drops the partial transfers that are least likely to be finished. What

@@ -87,16 +87,6 @@ func (t *Transfers) Step(now time.Duration, queued, left int) time.Duration {
 // Price is about the lowest grade that gets the air here now, or 0 if it is idle.
 func (t *Transfers) Price(now time.Duration) Grade { return t.air.price(now) }
 
-// Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for.
-func (t *Transfers) Confine(bytes int) {
-	if t.SpareUsed() <= bytes {
-		return
-	}
-	t.deltas.trim(max(bytes-t.partials.bytes, 0))
-	t.partials.remove(func(p *partial) bool { return t.partials.bytes > bytes && p.askedAt == wire.LongAgo })
-	t.partials.remove(func(*partial) bool { return t.partials.bytes > bytes })
-}
-
 // SpareUsed returns the bytes in partial transfers and deltas.
 func (t *Transfers) SpareUsed() int { return t.partials.bytes + t.deltas.bytes }
 
