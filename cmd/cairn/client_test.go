@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
@@ -27,7 +29,9 @@ func TestClientCommands(t *testing.T) {
 			env.Setenv("XDG_STATE_HOME", env.WorkDir+"/state")
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"device": scriptDevice, "exits": scriptExits, "fill": scriptFill, "capture": scriptCapture},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"device": scriptDevice, "exits": scriptExits, "until": scriptUntil, "fill": scriptFill, "capture": scriptCapture,
+		},
 	})
 }
 
@@ -69,6 +73,17 @@ func scriptExits(ts *testscript.TestScript, _ bool, args []string) {
 	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != scriptNumber(ts, args[0]) {
 		ts.Fatalf("ended in %v, not exit code %s", err, args[0])
 	}
+}
+
+// scriptUntil is "until PATTERN COMMAND...", which repeats the command until its output matches.
+func scriptUntil(ts *testscript.TestScript, _ bool, args []string) {
+	const patience = 2 * time.Minute // only keeps a broken test from hanging
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Millisecond) {
+		if ts.Check(ts.Exec(args[1], args[2:]...)); regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stdout")) {
+			return
+		}
+	}
+	ts.Fatalf("never printed %s", args[0])
 }
 
 // scriptFill is "fill FILE BYTES", with every byte value in turn.

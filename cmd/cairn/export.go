@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -57,21 +56,12 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 	return s.report(map[string]any{"file": path, "versions": versions}, "Exported %s to %s", formatCount(versions, "version"), path)
 }
 
-// exportToFile leaves no file unless it is whole and on the disk, which may be a stick about to be pulled.
 func (o *exportOptions) exportToFile(s *session, path string) (versions int, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return 0, badInput(err)
-	}
-	versions, err = o.export(s, file)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return 0, errors.Join(err, os.Remove(path))
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return 0, err
-	}
-	return versions, errors.Join(folder.Sync(), folder.Close())
+	err = createDurably(path, func(file io.Writer) (err error) {
+		versions, err = o.export(s, file)
+		return err
+	})
+	return versions, err
 }
 
 // export reads the file as it goes by, since only its last record shows that it is whole.
@@ -101,14 +91,14 @@ func (o *exportOptions) export(s *session, out io.Writer) (versions int, err err
 
 // produce writes the file, and returns a sentence for each thing that it lacks.
 func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err error) {
-	var items, held, queued int
+	var items, held, queued, displaced int
 	if o.dataDir != "" {
 		err = o.open(func(device *node.Device) error {
 			if o.filter.Owner == client.Me {
 				o.filter.Owner = device.Identity().Device
 			}
 			status := device.Status()
-			items, held = status.Items, status.Copies
+			items, held, displaced = status.Items, status.Copies, len(status.Displaced)
 			_, err := archive.Export(file, device, o.filter.Prefix, o.filter.Owner)
 			return err
 		})
@@ -118,7 +108,7 @@ func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err 
 	} else {
 		var status client.Status
 		if status, err = s.Status(s.ctx); err == nil {
-			items, held, queued = status.Storage.Items, status.Storage.Copies, status.Storage.Queued
+			items, held, queued, displaced = status.Storage.Items, status.Storage.Copies, status.Storage.Queued, len(status.Displaced)
 			err = s.Export(s.ctx, file, o.filter)
 		}
 	}
@@ -127,6 +117,9 @@ func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err 
 	}
 	if err == nil && queued > 0 {
 		left = append(left, fmt.Sprintf("NOT in the file: %s in the outbox, still unsaved.", formatCount(queued, "write")))
+	}
+	if err == nil && displaced > 0 {
+		left = append(left, fmt.Sprintf(`NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(displaced, "displaced version")))
 	}
 	return left, err
 }

@@ -103,10 +103,14 @@ func versionJSON(v client.Version, deleted bool) map[string]any {
 		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy,
 	}
 	if !deleted && !v.Unchanged {
-		fields["type"], fields["bytes"], fields["base64"] = v.Type, len(v.Body), v.Body
-		if utf8.Valid(v.Body) {
-			fields["text"] = string(v.Body)
-		}
+		addBodyJSON(fields, v.Type, v.Body)
 	}
 	return fields
+}
+
+func addBodyJSON(fields map[string]any, contentType string, body []byte) {
+	fields["type"], fields["bytes"], fields["base64"] = contentType, len(body), body
+	if utf8.Valid(body) {
+		fields["text"] = string(body)
+	}
 }

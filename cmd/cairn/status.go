@@ -58,8 +58,8 @@ func printDevice(out io.Writer, status client.Status) {
 	for _, risk := range status.Risks {
 		row("RISK", "%s", risk)
 	}
-	for _, it := range status.Displaced {
-		row("displaced", "%s/%s, version %d", it.Owner, it.Name, it.Version)
+	if len(status.Displaced) > 0 {
+		row("displaced", `%s; see "cairn displaced"`, formatCount(len(status.Displaced), "version"))
 	}
 }
 

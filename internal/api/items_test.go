@@ -34,6 +34,9 @@ func TestAReadCarriesItsVersionAndCannotRunAsAPage(t *testing.T) {
 	}
 	r.want(200, "GET /v1/displaced/ada/map?version=7", "")
 	r.want(404, "GET /v1/displaced/ada/map?version=6", "")
+	r.want(204, "DELETE /v1/displaced/ada/map?version=7", "")
+	r.want(404, "DELETE /v1/displaced/ada/map?version=6", "")
+	r.want(400, "DELETE /v1/displaced/ada/map", "")
 }
 
 func TestFloors(t *testing.T) {

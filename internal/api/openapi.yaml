@@ -231,15 +231,22 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Handover"}}
         4XX: *refused
   /v1/displaced/{owner}/{name}:
+    parameters:
+      - $ref: "#/components/parameters/ItemOwner"
+      - $ref: "#/components/parameters/ItemName"
+      - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Version"}}
     get:
       summary: Read a saved body that its owner wrote over without having seen it
-      parameters:
-        - $ref: "#/components/parameters/ItemOwner"
-        - $ref: "#/components/parameters/ItemName"
-        - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Version"}}
       responses:
         "200": {description: The body., content: *bytes}
         "404": {description: This device has no such body., content: *error}
+        4XX: *refused
+    delete:
+      summary: Discard such a body, which frees its room
+      responses:
+        "204": {description: It is gone from this device.}
+        "404": {description: "This device has no such body, or the version that replaces it is not saved yet.", content: *error}
+        "507": {description: The disk failed., content: *error}
         4XX: *refused
   /v1/status:
     get:

@@ -104,21 +104,3 @@ func describeCommit(header http.Header, commit *item.Commit) {
 		header.Set(schema.HeaderPlace, placeJSON(commit.Place).String())
 	}
 }
-
-func (s *Server) displaced(w http.ResponseWriter, r request) error {
-	owner, name, err := s.itemOf(r)
-	if err != nil {
-		return err
-	}
-	version, err := parseVersion("version", r.query.Get("version"))
-	if err != nil {
-		return err
-	}
-	sealed, ok := s.device.Displaced(owner, name, version)
-	if !ok {
-		return notFound("This device has no such displaced body; /v1/status lists those that it has.")
-	}
-	describeCommit(w.Header(), &sealed.Commit)
-	writeBody(w, sealed.Type, sealed.Body)
-	return nil
-}

@@ -68,6 +68,10 @@ func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, b
 	return d.read.Sealed, d.read.Sealed.Version == version
 }
 
+func (d *scripted) DiscardDisplaced(_, _ string, version item.Version) (bool, error) {
+	return d.read.Sealed.Version == version, nil
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

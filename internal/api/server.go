@@ -38,6 +38,7 @@ type Device interface {
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
 	Copies() (usedBytes int64, copies []core.Listed)
 	Displaced(owner, name string, version item.Version) (*item.Sealed, bool)
+	DiscardDisplaced(owner, name string, version item.Version) (found bool, err error)
 	Keep(prefix string) (core.Kept, error)
 	Unkeep(prefix string) error
 	Keeps() []core.Kept
@@ -84,7 +85,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/export":       {"GET": other(s.export)},
 		"/v1/import":       {"POST": other(s.importFile)},
 		"/v1/handover":     {"POST": other(s.handover)},
-		"/v1/displaced/":   {"GET": other(s.displaced)},
+		"/v1/displaced/":   {"GET": other(s.readDisplaced), "DELETE": other(s.discardDisplaced)},
 		"/v1/status":       {"GET": other(s.status)},
 		"/v1/openapi.yaml": {"GET": other(describe)},
 		"/metrics":         {"GET": other(s.metrics())},

@@ -59,3 +59,11 @@ func (n *Node) Displaced(owner, name string, version item.Version) (*item.Sealed
 	s, err := n.store.Get(i, version)
 	return s, err == nil
 }
+
+// DiscardDisplaced removes such a body, and reports whether there was one that may go.
+func (n *Node) DiscardDisplaced(owner, name string, version item.Version) (found bool, err error) {
+	if i, known := n.store.Find(item.KeyOf(owner, name)); known {
+		return n.keeper.Discard(i, version)
+	}
+	return false, nil
+}

@@ -18,7 +18,11 @@ func (n *Node) nameOf(id item.DeviceID) string {
 	if id == n.self {
 		return n.config.Identity.Device
 	}
-	return cmp.Or(n.presence.Name(id), fmt.Sprintf("#%08x", uint32(id)))
+	if name := n.presence.Name(id); name != "" {
+		return name
+	}
+	// Few beacons carry a name, but the catalog has that of every device that has saved something.
+	return cmp.Or(n.store.OwnerNamed(id), fmt.Sprintf("#%08x", uint32(id)))
 }
 
 // Status describes the device.

@@ -111,6 +111,28 @@ func TestTheLatestSaveEndsOnTop(t *testing.T) {
 	}
 }
 
+func TestDiscardTakesOnlyADisplacedBodyThatHasBeenReplaced(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	version := owner.save("note", "one")
+	discard := func() bool {
+		found, err := owner.Discard(0, version)
+		c.must(err)
+		return found
+	}
+	if discard() {
+		t.Fatal("a pinned body was discarded")
+	}
+	held, _ := owner.store.Held(0)
+	held.Role = store.Displaced
+	if owner.update(held); discard() {
+		t.Fatal("the highest version was discarded")
+	}
+	if owner.store.Raise(0, version+1, 3, 0); !discard() || owner.store.UsedBytes() != 0 {
+		t.Errorf("%d bytes are still in use", owner.store.UsedBytes())
+	}
+}
+
 func TestAnOldDiskDoesNotBringAnOldBodyBack(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]

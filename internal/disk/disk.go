@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -60,6 +61,8 @@ func IsGone(err error) bool {
 type Dir struct {
 	path   string
 	handle *os.File // holds the lock
+	// foreign is set when root works in another user's folder, as in an import for a stopped service.
+	foreign *syscall.Stat_t
 }
 
 // Open makes the folder if need be, and locks it until Close or the end of the process.
@@ -84,6 +87,13 @@ func (d *Dir) claim() error {
 		return ErrLocked
 	} else if err != nil {
 		return err
+	}
+	var folder syscall.Stat_t
+	if err := syscall.Fstat(int(d.handle.Fd()), &folder); err != nil {
+		return err
+	}
+	if os.Geteuid() == 0 && folder.Uid != 0 {
+		d.foreign = &folder
 	}
 	// A folder with files in it may have other uses, so it keeps its mode.
 	if _, err := d.handle.Readdirnames(1); err != io.EOF {
@@ -125,7 +135,12 @@ func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(
 
 // WriteFile implements FS.
 func (d *Dir) WriteFile(name string, data []byte) error {
-	return os.WriteFile(d.join(name), data, 0o600)
+	err := os.WriteFile(d.join(name), data, 0o600)
+	if d.foreign != nil {
+		// The folder's owner must be able to read it, or to replace what a failure left.
+		err = cmp.Or(err, os.Lchown(d.join(name), int(d.foreign.Uid), int(d.foreign.Gid)))
+	}
+	return err
 }
 
 // Append implements FS.

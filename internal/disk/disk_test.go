@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"example.com/cairn/internal/disk"
@@ -59,4 +60,21 @@ func TestAFolderIsPrivateAndLocked(t *testing.T) {
 		t.Fatalf("after Close: %v", err)
 	}
 	dir.Close()
+}
+
+func TestRootLeavesFilesToTheFoldersOwner(t *testing.T) {
+	const service = 61568
+	path := t.TempDir()
+	if err := os.Chown(path, service, service); err != nil {
+		t.Skip("needs root")
+	}
+	dir, err := disk.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	var file syscall.Stat_t
+	if err := errors.Join(dir.WriteFile("a", nil), syscall.Stat(filepath.Join(path, "a"), &file)); err != nil || file.Uid != service {
+		t.Errorf("the file belongs to %d: %v", file.Uid, err)
+	}
 }

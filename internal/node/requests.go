@@ -92,6 +92,12 @@ func (d *Device) Displaced(owner, name string, version item.Version) (s *item.Se
 	return s, ok
 }
 
+// DiscardDisplaced removes such a body.
+func (d *Device) DiscardDisplaced(owner, name string, version item.Version) (found bool, err error) {
+	d.do(func(core.Clock) { found, err = d.core.DiscardDisplaced(owner, name, version) })
+	return found, err
+}
+
 // Keep makes the device fetch and hold the items with this prefix.
 func (d *Device) Keep(prefix string) (kept core.Kept, err error) {
 	d.do(func(clock core.Clock) { kept, err = d.core.Keep(clock, prefix) })

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -99,6 +100,14 @@ func (c *catalog) Name(i Index) string { return string(c.nameOf(c.Entry(i))) }
 
 // Owner returns the name of the item's owner.
 func (c *catalog) Owner(i Index) string { return c.owners.strings[c.Entry(i).owner] }
+
+// OwnerNamed returns the name of the owner with this ID, or "" if it owns nothing.
+func (c *catalog) OwnerNamed(id item.DeviceID) string {
+	if at := slices.Index(c.ownerIDs, id); at >= 0 {
+		return c.owners.strings[at]
+	}
+	return ""
+}
 
 // Type returns the item's content type.
 func (c *catalog) Type(i Index) string { return c.types.strings[c.Entry(i).kind] }

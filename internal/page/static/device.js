@@ -1,7 +1,8 @@
 // @ts-check
 // What the device knows of itself and its neighbours.
 
-import { el, notice, show, table } from "./dom.js";
+import { expected, send } from "./api.js";
+import { actions, button, el, notice, show, table } from "./dom.js";
 import { ago, count, degrees, nameText, size } from "./format.js";
 import { keeps } from "./keep.js";
 import { keepFresh } from "./live.js";
@@ -40,7 +41,11 @@ function neighbourRow({ name, member, quality, movement }) {
 
 /** @param {Item} item */
 function displacedNotice({ owner, name, version, age_ms }) {
-  const href = `/v1/displaced/${encodeURIComponent(owner)}/${encodeURIComponent(name)}?version=${version}`;
+  const path = `/v1/displaced/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
   return notice("warning", "Written over unseen", `Its owner replaced this version, saved ${ago(age_ms)}, without having seen it.`,
-    el("a", { href }, nameText(`${owner}/${name}`)));
+    el("a", { href: `${path}?version=${version}` }, nameText(`${owner}/${name}`)),
+    actions(button("Discard", async () => {
+      if (!confirm(`Discard this version of ${name}? It may be on no other device.`)) return;
+      await send(path, { version: String(version) }, { method: "DELETE" }).catch((error) => alert(expected(error).message));
+    }, "danger")));
 }

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+)
+
+type displacedOptions struct {
+	file    string
+	discard bool
+}
+
+func init() {
+	var o displacedOptions
+	command := addClientCommand(&cobra.Command{
+		Use:   "displaced [OWNER/NAME VERSION]",
+		Short: "List, print, save or clear bodies that their owner wrote over unseen",
+		Long: `An owner that has lost its disk may write an item before it has got the earlier
+version back. That version is then displaced: its holder keeps it, within its
+copy budget, until somebody discards it. With an item this prints the body.`,
+		Example: "  cairn displaced ada/block7/victims 1886402511823451\n  cairn displaced --out displaced.jsonl --discard",
+		Args:    cobra.MaximumNArgs(2),
+	}, o.run)
+	command.Flags().StringVarP(&o.file, "out", "o", "", "save them in this new `file`, as one JSON object a line")
+	command.Flags().BoolVar(&o.discard, "discard", false, "remove them from the device, which may be their last holder")
+}
+
+func (o *displacedOptions) run(s *session, args []string) error {
+	if o.discard && o.file == "" && len(args) == 0 {
+		return badInput(errors.New("name the one to discard, or save them all first with --out FILE"))
+	}
+	chosen, err := s.chooseDisplaced(args)
+	switch {
+	case err != nil:
+		return err
+	case o.file != "" || o.discard:
+		return o.clear(s, chosen)
+	case len(args) == 0:
+		return s.listDisplaced(chosen)
+	case s.asJSON:
+		return s.writeDisplaced(s.out, chosen)
+	}
+	it := chosen[0]
+	body, _, err := s.DisplacedBody(s.ctx, it.Owner, it.Name, it.Version)
+	if err != nil {
+		return err
+	}
+	return printBody(s.rawOut, body)
+}
+
+// chooseDisplaced returns the one that args name, or else all.
+func (s *session) chooseDisplaced(args []string) ([]client.Item, error) {
+	status, err := s.Status(s.ctx)
+	if err != nil || len(args) == 0 {
+		return status.Displaced, err
+	}
+	for _, it := range status.Displaced {
+		if strings.Join(args, " ") == it.Owner+"/"+it.Name+" "+strconv.FormatUint(it.Version, 10) {
+			return []client.Item{it}, nil
+		}
+	}
+	return nil, badInput(errors.New(`give an item and its version, as "cairn displaced" lists them`))
+}
+
+func (s *session) listDisplaced(items []client.Item) error {
+	if s.asJSON || len(items) == 0 {
+		return s.report(map[string]any{"displaced": items}, "Nothing is displaced.")
+	}
+	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "BYTES\tAGE\tITEM\tVERSION")
+	for _, it := range items {
+		fmt.Fprintf(table, "%d\t%s\t%s/%s\t%d\n", it.Bytes, formatAge(it.AgeMs), it.Owner, it.Name, it.Version)
+	}
+	return table.Flush()
+}
+
+func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {
+	for _, it := range items {
+		body, contentType, err := s.DisplacedBody(s.ctx, it.Owner, it.Name, it.Version)
+		if err != nil {
+			return err
+		}
+		fields := map[string]any{"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs}
+		addBodyJSON(fields, contentType, body)
+		if err := json.NewEncoder(out).Encode(fields); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// clear discards nothing until the whole file is on the disk.
+func (o *displacedOptions) clear(s *session, items []client.Item) error {
+	stop := s.waiting("Working on " + formatCount(len(items), "displaced version"))
+	defer stop()
+	var saved, discarded int
+	if o.file != "" {
+		if err := createDurably(o.file, func(out io.Writer) error { return s.writeDisplaced(out, items) }); err != nil {
+			return err
+		}
+		saved = len(items)
+	}
+	for ; o.discard && discarded < len(items); discarded++ {
+		it := items[discarded]
+		if err := s.DiscardDisplaced(s.ctx, it.Owner, it.Name, it.Version); err != nil {
+			return s.failedOn(it.Owner, it.Name, err)
+		}
+	}
+	stop()
+	return s.report(map[string]int{"written": saved, "discarded": discarded}, "%d written to the file, %d discarded.", saved, discarded)
+}
