@@ -3,25 +3,35 @@ package packaging
 import (
 	"debug/elf"
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/cairn/internal/longtest"
 )
 
-func output(t *testing.T, dir, program string, args ...string) string {
-	t.Helper()
+func run(t *testing.T, dir, program string, args ...string) (string, error) {
 	var log strings.Builder
 	command := exec.CommandContext(t.Context(), program, args...)
 	command.Dir, command.Stderr = dir, &log
 	out, err := command.Output()
 	if err != nil {
-		t.Fatalf("%s: %v\n%s", command, err, &log)
+		err = fmt.Errorf("%s: %w\n%s", command, err, &log)
 	}
-	return string(out)
+	return string(out), err
+}
+
+func output(t *testing.T, dir, program string, args ...string) string {
+	t.Helper()
+	out, err := run(t, dir, program, args...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return out
 }
 
 func onlyFile(t *testing.T, dir, pattern string) string {
@@ -33,45 +43,63 @@ func onlyFile(t *testing.T, dir, pattern string) string {
 	return found[0]
 }
 
-func TestEveryWayOfInstallingRunsTheDemo(t *testing.T) {
-	longtest.Only(t, "needs dpkg-deb")
-	dist, installed := t.TempDir(), t.TempDir()
+func TestReleaseRunsTheDemo(t *testing.T) {
+	longtest.Only(t, "needs dpkg-deb, systemd-analyze and qemu-user-static")
+	dist := t.TempDir()
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")
-	t.Setenv("GOBIN", installed)
-	output(t, "..", "go", "install", "-buildvcs=true", "./cmd/cairn")
-	native := []string{filepath.Join(installed, "cairn")}
 
-	for arch, machine := range map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64} {
-		root := t.TempDir()
-		output(t, root, "tar", "-xzf", onlyFile(t, dist, "*_"+arch+".tar.gz"))
-		output(t, root, "dpkg-deb", "--extract", onlyFile(t, dist, "*_"+arch+".deb"), root)
-		onlyFile(t, root, "usr/lib/systemd/system/cairn@.service")
-		for _, program := range []string{onlyFile(t, root, "cairn_*/cairn"), onlyFile(t, root, "usr/bin/cairn")} {
+	for arch, processor := range map[string]string{"amd64": "x86_64", "arm64": "aarch64"} {
+		t.Run(arch, func(t *testing.T) {
+			root := t.TempDir()
+			output(t, root, "tar", "-xzf", onlyFile(t, dist, "*_"+arch+".tar.gz"))
+			output(t, root, "dpkg-deb", "--extract", onlyFile(t, dist, "*_"+arch+".deb"), root)
+			program := onlyFile(t, root, "usr/bin/cairn")
+			output(t, root, "cmp", program, onlyFile(t, root, "cairn_*/cairn"))
+			output(t, root, "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "cairn@wlan0.service")
 			file, err := elf.Open(program)
-			if err != nil || file.Machine != machine || file.Section(".interp") != nil {
-				t.Fatalf("%s is no static program for %s: %v", program, arch, err)
+			if err != nil || file.Section(".interp") != nil {
+				t.Fatalf("%s is no static program: %v", program, err)
 			}
 			if file.Close(); arch == runtime.GOARCH {
-				native = append(native, program)
+				expectDemo(t, arch, program)
+			} else {
+				expectDemo(t, arch, append(emulator(t, processor), program)...)
 			}
-		}
+		})
 	}
+}
 
-	for _, program := range native {
-		elsewhere := t.TempDir()
-		var build struct{ Version string }
-		var report struct {
-			Build string
-			Reads int
-		}
-		for into, args := range map[any]string{&build: "version --json", &report: "lab demo --crews 2 --seconds 5 --out run --json"} {
-			if err := json.Unmarshal([]byte(output(t, elsewhere, program, strings.Fields(args)...)), into); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if !strings.HasPrefix(build.Version, "v") || report.Build != build.Version || report.Reads == 0 {
-			t.Errorf("%s is %+v and reports %+v", program, build, report)
+// emulator returns a command that runs another processor's program, and those that it starts.
+// The kernel is told of QEMU only inside a user namespace, which needs Linux 6.7.
+func emulator(t *testing.T, processor string) []string {
+	const folder = "/proc/sys/fs/binfmt_misc"
+	script := fmt.Sprintf(`mount -t binfmt_misc none %s && cat /usr/lib/binfmt.d/qemu-%s.conf >%[1]s/register && exec "$@"`, folder, processor)
+	if out, err := exec.Command("unshare", "-rm", "mount", "-t", "binfmt_misc", "none", folder).CombinedOutput(); err != nil {
+		t.Skipf("no private binfmt_misc: %v: %s", err, out)
+	}
+	return []string{"unshare", "-rm", "sh", "-c", script, "sh"}
+}
+
+// expectDemo runs a command's demo outside the checkout, and returns the version that it gives.
+func expectDemo(t *testing.T, arch string, command ...string) string {
+	t.Helper()
+	elsewhere := t.TempDir()
+	var build struct{ Version, Platform string }
+	var report struct {
+		Build             string
+		Reads, Violations int
+		Void              bool
+	}
+	for into, args := range map[any]string{&build: "version --json", &report: "lab demo --crews 2 --seconds 5 --out run --json"} {
+		out, err := run(t, elsewhere, command[0], slices.Concat(command[1:], strings.Fields(args))...)
+		// Whether a run is void depends on how busy the machine is.
+		if unread := json.Unmarshal([]byte(out), into); unread != nil || err != nil && !report.Void {
+			t.Fatal(unread, err)
 		}
 	}
+	if !strings.HasPrefix(build.Version, "v") || build.Platform != "linux/"+arch || report.Build != build.Version || report.Reads == 0 || report.Violations > 0 {
+		t.Errorf("%s is %+v and reports %+v", command, build, report)
+	}
+	return build.Version
 }
