@@ -16,10 +16,11 @@ var (
 )
 
 // checkCalm makes sure that after a calm ending the owner's latest save is the
-// one version in use, and is on two devices.
+// one version in use, and is pinned on two devices. Copies do not count: they
+// may be evicted, and the final reads leave one on every device.
 func (j *judge) checkCalm() {
 	top := j.it.Versions[len(j.it.Versions)-1]
-	holders := map[int32]bool{}
+	var holders []int32
 	for _, device := range j.it.Holders {
 		s := j.it.Held(device, j.t.End)
 		if s == nil || j.t.Device[device].Halted.Touch(j.t.End, j.t.End) {
@@ -27,19 +28,12 @@ func (j *judge) checkCalm() {
 		}
 		if s.Version < top.Number && !s.Retired {
 			j.flag(outdatedAtEnd, j.t.End, device, "would serve version %d, not version %d", s.Version, top.Number)
-		} else if s.Version == top.Number && (!j.t.Inspected || j.mayBeDeletion(top.Number)) {
-			holders[device] = true
-		}
-	}
-	for _, b := range j.it.Bodies {
-		if b.Version == top.Number {
-			holders[b.Device] = true
+		} else if s.Version == top.Number && s.Pinned && (!j.t.Inspected || j.mayBeDeletion(top.Number) || j.onDisk(device, top.Number)) {
+			holders = append(holders, device)
 		}
 	}
 	if len(holders) < 2 {
-		detail := fmt.Sprintf("version %d is on %d of the two devices that it needs", top.Number, len(holders))
-		finding := Finding{aloneAtEnd.promise, aloneAtEnd.name, j.t.End, j.it.Owner, j.it.Number, detail}
-		j.lone = append(j.lone, loneVersion{finding, holders, j.sealedBytes(top.Number), j.it.Owner})
+		j.judgeLone(top.Number, holders)
 	}
 	for i := range j.it.Ops {
 		if op := &j.it.Ops[i]; op.Kind == record.Audit && op.Version != top.Number {
@@ -48,6 +42,34 @@ func (j *judge) checkCalm() {
 	}
 	j.checkTop(top)
 	j.countBound(top.Number)
+}
+
+// judgeLone excuses a version that lacks a holder if nobody had the time to make
+// a new backup. Whether anybody had the room is judged once all items are known.
+func (j *judge) judgeLone(version uint64, holders []int32) {
+	const detail = "version %d is pinned on %d of the two devices that it needs"
+	losses, _ := j.losses(version)
+	if len(holders) == 0 {
+		if first, second, twice := lastTwo(losses); twice && !j.hadTimeBetween(first, second) {
+			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and only copies are left", version, 0)
+			return
+		}
+	} else if lost, found := lastBut(losses, holders[0]); found && j.unnoticed(lost, holders[0]) {
+		j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; device %d lost it, and the other has not had 60 s since it could know", version, 1, lost.Device)
+		return
+	}
+	finding := Finding{aloneAtEnd.promise, aloneAtEnd.name, j.t.End, j.it.Owner, j.it.Number, fmt.Sprintf(detail, version, len(holders))}
+	j.lone = append(j.lone, loneVersion{finding, holders, j.sealedBytes(version), j.it.Owner})
+}
+
+// unnoticed reports whether a survivor may still not know of a loss at the end. Word of a
+// new disk is passed on, but an old or damaged one shows only when the two compare.
+func (j *judge) unnoticed(lost loss, survivor int32) bool {
+	newDisk := slices.ContainsFunc(j.t.Device[lost.Device].Faults, func(f record.Fault) bool {
+		return f.At >= lost.at && (f.Kind == record.Wipe || f.Kind == record.Become)
+	})
+	from := min(lost.To, j.t.End)
+	return j.t.End-from < (silenceSeconds+repairSeconds)*1000 && !j.hadTime(survivor, lost.Span, from, j.t.End, newDisk)
 }
 
 // checkTop looks for a saved write that began after the top version's had ended.

@@ -48,6 +48,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkConverged()
 		j.checkErased()
 		j.checkBackups()
+		j.checkDisplaced()
 		j.checkDisks()
 		if survived := j.checkSurvival(); survived && c.t.Calm {
 			j.checkCalm()

@@ -92,6 +92,10 @@ func (j *judge) onDisk(device int32, version uint64) bool {
 	return slices.ContainsFunc(j.it.Bodies, func(b record.Body) bool { return b.Device == device && b.Version == version })
 }
 
+func (j *judge) onAnyDisk(version uint64) bool {
+	return slices.ContainsFunc(j.it.Bodies, func(b record.Body) bool { return b.Version == version })
+}
+
 // mayBeDeletion reports whether a version may have no body to find on a disk.
 func (j *judge) mayBeDeletion(version uint64) bool {
 	if body, known := j.bodyOf[version]; known {

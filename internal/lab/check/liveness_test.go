@@ -293,6 +293,21 @@ func TestCalmEnding(t *testing.T) {
 		s.pin(5100, owner, 5)
 		s.write(5000, 5, record.Saved)
 	}
+	// A device takes the backup of version 11, and loses it.
+	lostBy := func(fault string, device int32) func(*script) {
+		return func(s *script) {
+			s.run.Calm = true
+			s.pin(5060, device, 11)
+			s.pin(5100, owner, 11)
+			s.write(5000, 11, record.Saved)
+			if device != backup {
+				s.report(6000, backup, 10, record.Dropped)
+			}
+			s.fault(9000, device, record.Kill, fault)
+			s.fault(10_000, device, record.Start)
+			s.onDisks(11, 11, owner)
+		}
+	}
 	tell(t, []story{
 		{name: "all is well", play: func(s *script) {
 			s.run.Calm = true
@@ -326,7 +341,35 @@ func TestCalmEnding(t *testing.T) {
 			s.pin(9500, backup, 11)
 			s.read(20_000, backup, 11, 5100).Digest = 5
 			s.onDisks(11, 5, owner, backup, spare)
+			s.onDisks(10, 10, backup)
 		}},
+		{name: "what the owner wrote over unseen is gone", broken: breaks(displacedLost), play: func(s *script) {
+			s.wipe(1000, owner)
+			s.save(5000, 11)
+			s.onDisks(11, 11, owner, backup)
+		}},
+		{name: "the owner had got it back first", play: func(s *script) {
+			s.wipe(1000, owner)
+			s.pin(4000, owner, 10)
+			s.save(5000, 11)
+			s.onDisks(11, 11, owner, backup)
+		}},
+		{name: "a copy is no backup", broken: breaks(aloneAtEnd), play: func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, backup)
+			s.hold(299_000, reader, 10)
+			s.onDisks(10, 10, owner, reader)
+		}},
+		{name: "only copies are left after two losses at once", excused: breaks(aloneAtEnd), play: func(s *script) {
+			s.run.Calm = true
+			s.hold(500, reader, 10)
+			s.wipe(1000, owner)
+			s.wipe(1000, backup)
+			s.onDisks(10, 10, reader)
+		}},
+		{name: "a neighbour's old disk goes unnoticed", broken: breaks(aloneAtEnd), play: lostBy(record.Rollback, backup)},
+		{name: "an old disk two hops away goes unnoticed", excused: breaks(aloneAtEnd), play: lostBy(record.Rollback, spare)},
+		{name: "a new disk two hops away goes unnoticed", broken: breaks(aloneAtEnd), play: lostBy(record.Wipe, spare)},
 		{name: "a spare with the owner's identity is the owner", broken: breaks(shownEarly), play: func(s *script) {
 			s.fault(1000, owner, record.Kill)
 			s.fault(1000, spare, record.Kill)

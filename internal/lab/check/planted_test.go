@@ -31,6 +31,7 @@ var plantedBugs = []struct {
 }{
 	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { k.settle(now, w, 0, 0); return }`, ackedEarly, search},
 	{"skip an fsync", "store", "syncNamesThenLog", `return nil`, letGoEarly, search},
+	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return fs.WriteFile(name, data) }`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
 	{"mix two versions' pieces", "transfer", "deliver", `
 		if i, ok := t.Store.Find(s.Key()); ok {
@@ -41,8 +42,10 @@ var plantedBugs = []struct {
 			}
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
+	{"never replace a lost backup", "custody", "startBackups", `return`, aloneAtEnd, search},
+	{"drop a displaced body", "custody", "displace", `return false`, displacedLost, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
-	{"ignore the budget", "core", "assemble", `n.config.BudgetBytes *= 2`, overBudget, tightBudget},
+	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

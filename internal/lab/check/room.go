@@ -8,7 +8,7 @@ const sealBytes = 32 + 32 + 64 + 64
 // loneVersion is a newest version that ended a calm on fewer than two devices.
 type loneVersion struct {
 	Finding
-	holders map[int32]bool
+	holders []int32
 	bytes   int64
 	owner   int32
 }
@@ -59,7 +59,7 @@ func (c *Checker) judgeLoneVersions(broken, excused *findings) {
 	for _, v := range lone {
 		var free []int64
 		for device := range int32(c.t.Devices) {
-			if !v.holders[device] && !c.t.Device[device].Halted.Touch(c.t.End, c.t.End) {
+			if !slices.Contains(v.holders, device) && !c.t.Device[device].Halted.Touch(c.t.End, c.t.End) {
 				free = append(free, c.t.BudgetBytes-bound[device])
 				if device == v.owner {
 					free = append(free, v.bytes) // its own items are outside its budget

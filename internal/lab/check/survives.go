@@ -71,7 +71,7 @@ func (j *judge) checkSurvival() (survived bool) {
 }
 
 func (j *judge) survived(version uint64) bool {
-	if slices.ContainsFunc(j.it.Bodies, func(b record.Body) bool { return b.Version == version }) {
+	if j.onAnyDisk(version) {
 		return true
 	}
 	needed := j.it.Superseded(version)
@@ -93,39 +93,65 @@ type loss struct {
 	at record.Ms // when the bytes went; damage is found only later, at To
 }
 
-func (j *judge) judgeLoss(version uint64) {
-	var losses []loss
-	keepers := map[int32]bool{}
+// losses lists a version's, the latest first, and counts the devices that were ever bound to keep it.
+func (j *judge) losses(version uint64) (losses []loss, keepers int) {
+	bound := map[int32]bool{}
 	for _, s := range j.it.Spans {
 		if s.Version != version || !s.Pinned {
 			continue
 		}
-		keepers[s.Device] = true
+		bound[s.Device] = true
 		if s.End == timeline.Lost || s.End == timeline.Open && s.Damaged != timeline.Never {
 			losses = append(losses, loss{s, min(s.To, max(s.Damaged, s.Since))})
 		}
 	}
-	if len(keepers) < 2 {
+	slices.SortStableFunc(losses, func(a, b loss) int { return int(b.at) - int(a.at) })
+	return losses, len(bound)
+}
+
+// lastBut returns the latest of the losses that is not a device's own.
+func lastBut(losses []loss, device int32) (loss, bool) {
+	if n := slices.IndexFunc(losses, func(l loss) bool { return l.Device != device }); n >= 0 {
+		return losses[n], true
+	}
+	return loss{}, false
+}
+
+// lastTwo returns the latest losses of the last two devices to have any.
+func lastTwo(losses []loss) (first, second loss, found bool) {
+	if len(losses) > 0 {
+		second = losses[0]
+		first, found = lastBut(losses, second.Device)
+	}
+	return first, second, found
+}
+
+func (j *judge) judgeLoss(version uint64) {
+	losses, keepers := j.losses(version)
+	if keepers < 2 {
 		return // never saved, or checkSaved has found it
 	}
-	slices.SortStableFunc(losses, func(a, b loss) int { return int(b.at) - int(a.at) })
-	other := slices.IndexFunc(losses, func(l loss) bool { return l.Device != losses[0].Device })
-	if other < 0 {
+	first, second, twice := lastTwo(losses)
+	if !twice {
 		j.flag(versionLost, min(j.it.Superseded(version), j.t.End), j.it.Owner,
 			"version %d is on no disk, though at most one of its holders lost a disk", version)
 		return
 	}
 	const detail = "lost the last body of version %d, after device %d lost the other at %.3f s"
-	second, first := losses[0], losses[other]
-	if j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at) {
+	if j.hadTimeBetween(first, second) {
 		j.flag(versionLost, second.at, second.Device, detail+", and had had 60 s to make a new backup", version, first.Device, first.at.Seconds())
 	} else {
 		j.excuse(versionLost, second.at, second.Device, detail+", without 60 s to make a new backup", version, first.Device, first.at.Seconds())
 	}
 }
 
+func (j *judge) hadTimeBetween(first, second loss) bool {
+	return j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at, true)
+}
+
 // hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
-func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) bool {
+// Unless the loss shows from afar, sharing an island with the loser does not tell it.
+func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms, showsFromAfar bool) bool {
 	loser := lost.Device
 	name := identityAt(&j.t.Device[loser], lost.From)
 	var together, linked, silent, repairing int // unbroken seconds of each
@@ -136,7 +162,7 @@ func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) 
 		// A device that runs under another's name says nothing of its own disk.
 		named := identityAt(&j.t.Device[loser], at) == name
 		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
-		count(&together, able && oneIsland)
+		count(&together, able && oneIsland && showsFromAfar)
 		count(&linked, named && links.Good(survivor, loser))
 		count(&silent, !named || j.t.Device[loser].Halted.Touch(at, at))
 		count(&repairing, able && knows && links.Any(survivor))

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
+)
+
+var displacedLost = rule{Survives, "displaced-lost"}
+
+// checkDisplaced looks on the disks for each saved body that its owner wrote over without having seen it.
+func (j *judge) checkDisplaced() {
+	if !j.t.Inspected || len(j.it.Versions) < 2 {
+		return
+	}
+	for _, v := range j.it.Versions[:len(j.it.Versions)-1] {
+		if v.Acked == timeline.Never || j.mayBeDeletion(v.Number) || j.onAnyDisk(v.Number) {
+			continue
+		}
+		if at, forgotten := j.forgottenAt(v.Number); forgotten && j.allWrittenAfter(j.it.Above(v.Number), at) {
+			if device, kept := j.intactBackup(v.Number, at); kept {
+				j.flag(displacedLost, j.it.Superseded(v.Number), device, "gave up version %d, which its owner wrote over without having seen it", v.Number)
+			}
+		}
+	}
+}
+
+// forgottenAt returns when a version last left its owner, if it only ever did so with a whole disk.
+func (j *judge) forgottenAt(version uint64) (at record.Ms, forgotten bool) {
+	at = timeline.Always
+	for _, s := range j.it.Spans {
+		if s.Version != version || !j.it.Owns(s.Device, s.From) || s.End == timeline.Changed {
+			continue
+		}
+		wentWithIt := func(session timeline.Session) bool { return session.DiskLost == s.To }
+		if s.End != timeline.Lost || !slices.ContainsFunc(j.t.Device[s.Device].Sessions, wentWithIt) {
+			return 0, false
+		}
+		at, forgotten = max(at, s.To), true
+	}
+	return at, forgotten
+}
+
+// allWrittenAfter reports whether none of the versions can have been signed by a time.
+func (j *judge) allWrittenAfter(versions []timeline.Version, at record.Ms) bool {
+	return !slices.ContainsFunc(versions, func(v timeline.Version) bool {
+		body, known := j.bodyOf[v.Number]
+		return !known || j.attempts[body].firstSent <= at+j.t.Lag
+	})
+}
+
+// intactBackup returns a device that backed a version up at a time. Any of them
+// may have been the one to keep it, so none must have had harm done to its disk.
+func (j *judge) intactBackup(version uint64, at record.Ms) (device int32, found bool) {
+	for _, s := range j.it.Spans {
+		if s.Version != version || !s.Pinned || s.To < at || j.it.Owns(s.Device, s.From) {
+			continue
+		}
+		if !j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End) {
+			return 0, false
+		}
+		if s.From <= at {
+			device, found = s.Device, true
+		}
+	}
+	return device, found
+}
