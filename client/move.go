@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"net/url"
 )
 
 // Export writes the signed versions and deletions that the device holds, as a file for Import.
@@ -29,9 +30,9 @@ func (c *Client) Import(ctx context.Context, file io.Reader) (imported Imported,
 	return imported, err
 }
 
-// Handover has the device copy what only its group holds to other groups.
+// Handover has the device copy what only its group holds to other groups, or to the devices named.
 // Call it every second until the answer is Safe; the copying stops soon after the last call.
-func (c *Client) Handover(ctx context.Context) (progress Handover, err error) {
-	err = c.call(ctx, http.MethodPost, "/v1/handover", nil, &progress)
+func (c *Client) Handover(ctx context.Context, to ...string) (progress Handover, err error) {
+	err = c.call(ctx, http.MethodPost, "/v1/handover", url.Values{"to": to}, &progress)
 	return progress, err
 }

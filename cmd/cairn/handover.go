@@ -14,18 +14,24 @@ const defaultHandoverWait = 10 * time.Minute
 
 func init() {
 	wait := waitFlag(defaultHandoverWait)
+	var to []string
 	command := addClientCommand(&cobra.Command{
 		Use:   "handover",
 		Short: "Copy what only this group holds to other groups, before switching off",
 		Long: `Copies the items and backups on this device that only its group holds to devices
 of other groups. Run it on each device of a crew that goes off shift, in reach of
-another crew. It exits 0 when it is safe to switch this device off.`,
-		Args: cobra.NoArgs,
+another crew. It exits 0 when it is safe to switch this device off.
+
+Crews that stand together for some minutes become one group. Name the devices
+that stay with --to, and groups do not matter.`,
+		Example: "  cairn handover\n  cairn handover --to crew2-bo,crew2-cy",
+		Args:    cobra.NoArgs,
 	}, func(s *session, _ []string) error {
+		describe := func(progress client.Handover) string { return describeHandover(progress, to) }
 		progress, safe, err := pollUntil(s, time.Duration(wait), func() (client.Handover, bool, error) {
-			progress, err := s.Handover(s.ctx)
+			progress, err := s.Handover(s.ctx, to...)
 			return progress, progress.Safe, err
-		}, describeHandover)
+		}, describe)
 		if err != nil {
 			return fmt.Errorf("NOT safe to switch off: %w", err)
 		}
@@ -35,15 +41,19 @@ another crew. It exits 0 when it is safe to switch this device off.`,
 		if s.asJSON {
 			err = printJSON(s.out, progress)
 		}
-		return exitError{exitUnreachable, errors.Join(fmt.Errorf("NOT safe to switch off: %s", describeHandover(progress)), err)}
+		return exitError{exitUnreachable, errors.Join(fmt.Errorf("NOT safe to switch off: %s", describe(progress)), err)}
 	})
+	command.Flags().StringSliceVar(&to, "to", nil, "copy to these `devices`, which stay, whatever their group")
 	command.Flags().Var(&wait, "wait", "give up after this long, with exit code 3")
 }
 
-func describeHandover(progress client.Handover) string {
+func describeHandover(progress client.Handover, to []string) string {
 	text := fmt.Sprintf("%d of %s left, %s", progress.Left, formatCount(progress.Items, "item"), formatBytes(progress.BytesLeft))
-	if progress.Outsiders == 0 {
-		text += "; no other group is in reach, so move closer to one"
+	switch {
+	case progress.Outsiders > 0:
+		return text
+	case len(to) > 0:
+		return text + `; no device named by --to is in reach; "cairn status" lists those that are`
 	}
-	return text
+	return text + "; no other group is in reach, so find one, or name devices that stay with --to"
 }

@@ -122,6 +122,8 @@ func TestTwoDevicesFromTheCellarToTheHandover(t *testing.T) {
 	if decode[schema.Handover](ada.want(200, "POST /v1/handover", "")).Safe {
 		t.Error("safe to switch off with a full outbox")
 	}
+	ada.want(400, "POST /v1/handover?to=bo&to=ada", "")
+	ada.want(400, "POST /v1/handover?to=", "")
 	adaEnd.plugged.Store(true)
 	ada.want(202, "PUT /v1/items/me/note/2?queue=ok&wait=0", "gone soon")
 	for event := ""; !strings.Contains(event, "note/2"); event = adaEvents() {

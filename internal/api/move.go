@@ -5,7 +5,10 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/item"
 )
+
+const maxHandoverTo = 64
 
 func (s *Server) export(w http.ResponseWriter, r request) error {
 	prefix, owner := s.filter(r)
@@ -24,8 +27,18 @@ func (s *Server) importFile(w http.ResponseWriter, r request) error {
 	return writeJSON(w, http.StatusOK, imported)
 }
 
-func (s *Server) handover(w http.ResponseWriter, _ request) error {
-	progress := s.device.Handover()
+func (s *Server) handover(w http.ResponseWriter, r request) error {
+	if len(r.query["to"]) > maxHandoverTo {
+		return badRequest("A handover goes to at most %d devices.", maxHandoverTo)
+	}
+	var to []item.DeviceID
+	for _, name := range r.query["to"] {
+		if err := item.CheckOwner(name); err != nil || name == s.device.Identity().Device {
+			return badRequest("to must name another device, and %q does not.", name)
+		}
+		to = append(to, item.IDOf(name))
+	}
+	progress := s.device.Handover(to)
 	// A write in the outbox would go off shift with the device.
 	left := progress.Left + s.outbox.Count().Waiting
 	return writeJSON(w, http.StatusOK, schema.Handover{

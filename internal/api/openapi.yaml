@@ -224,6 +224,11 @@ paths:
   /v1/handover:
     post:
       summary: Copy what only this group holds to other groups; repeat every second until safe
+      parameters:
+        - name: to
+          in: query
+          description: The devices that stay. Only they count, whatever their group.
+          schema: {type: array, maxItems: 64, items: {type: string}}
       responses:
         "200":
           description: The progress.

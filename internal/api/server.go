@@ -42,7 +42,7 @@ type Device interface {
 	Keep(prefix string) (core.Kept, error)
 	Unkeep(prefix string) error
 	Keeps() []core.Kept
-	Handover() core.HandoverProgress
+	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
 }
 

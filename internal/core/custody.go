@@ -70,5 +70,8 @@ func (n custodyHost) MakeRoom(bytes int) bool {
 	return n.cache.MakeRoom(int64(bytes), -1) || n.store.UsedBytes()+int64(bytes) <= n.config.BudgetBytes
 }
 
-// Handover copies what only this device's group holds to other groups. It is called repeatedly, until nothing is left.
-func (n *Node) Handover(clock Clock) HandoverProgress { return n.keeper.Handover(n.at(clock)) }
+// Handover copies what only this device's group holds to other groups, or to the given devices.
+// It is called repeatedly, until nothing is left.
+func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
+	return n.keeper.Handover(n.at(clock), to...)
+}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -146,6 +147,27 @@ func TestAnOldDiskDoesNotBringAnOldBodyBack(t *testing.T) {
 	c.run(20 * time.Second)
 	c.expectHolders(store.Pinned, "two", 0, 1)
 	c.expectHolders(store.Displaced, "one")
+}
+
+func TestHandoverToNamedDevicesIgnoresGroups(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	c.devices[3].group = 1
+	owner, stays := c.devices[0], c.devices[2].self
+	owner.save("note", "own")
+	c.expectHolders(store.Pinned, "own", 0, 1)
+	if p := owner.Handover(owner.clock(), stays); p.Left != 1 || p.Outsiders != 1 {
+		t.Fatalf("at first the progress is %+v", p)
+	}
+	c.run(8 * time.Second)
+	if p := owner.Handover(owner.clock(), stays); p.Left != 0 {
+		t.Fatalf("in the end the progress is %+v", p)
+	}
+	if p := owner.Handover(owner.clock(), c.devices[3].self); p.Left != 1 {
+		t.Errorf("a device that is no longer named still counts: %+v", p)
+	}
+	if !slices.Contains(c.holders(store.Pinned, "own"), 2) {
+		t.Error("the named device has no backup")
+	}
 }
 
 func TestHandoverCopiesOutOfTheGroup(t *testing.T) {

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -17,6 +18,8 @@ const (
 type handover struct {
 	until time.Duration
 	items int
+	// to, unless empty, are the devices that stay. Crews that stand together are one group, so only a person can tell.
+	to []item.DeviceID
 	// outsiders have been in reach during this handover, and not of the group. A
 	// partner that is not in reach may as well be a member that has switched off.
 	outsiders map[item.DeviceID]bool
@@ -25,20 +28,29 @@ type handover struct {
 // needed reports whether no device outside the group is known to hold a body.
 func (h *handover) needed(b store.Body) bool { return !h.outsiders[b.Partner] }
 
+// outside reports whether a peer stays when this device's group leaves.
+func (h *handover) outside(now time.Duration, peer Peer) bool {
+	if now < h.until && len(h.to) > 0 {
+		return slices.Contains(h.to, peer.ID)
+	}
+	return !peer.Member
+}
+
 // Handover copies what only this device's group may hold to devices outside it,
-// for as long as it is called every few seconds.
-func (k *Keeper) Handover(now time.Duration) Progress {
+// or to those named, for as long as it is called every few seconds.
+func (k *Keeper) Handover(now time.Duration, to ...item.DeviceID) Progress {
 	h := &k.handover
-	if now >= h.until {
-		*h, k.reviewAt = handover{outsiders: map[item.DeviceID]bool{}}, now
+	if now >= h.until || !slices.Equal(to, h.to) {
+		*h, k.reviewAt = handover{to: to, outsiders: map[item.DeviceID]bool{}}, now
 		k.wakeBy(now)
 	}
 	h.until = now + handoverLapse
 	var progress Progress
+	known := len(to) > 0 || now >= k.startedAt+groupsFormIn
 	for _, peer := range k.host.Peers() {
-		if peer.Member {
+		if !h.outside(now, peer) {
 			delete(h.outsiders, peer.ID)
-		} else if now >= k.startedAt+groupsFormIn && peer.Quality >= usableLink && (h.outsiders[peer.ID] || len(h.outsiders) < maxPartners) {
+		} else if known && peer.Quality >= usableLink && (h.outsiders[peer.ID] || len(h.outsiders) < maxPartners) {
 			h.outsiders[peer.ID] = true
 			progress.Outsiders++
 		}

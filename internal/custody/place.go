@@ -177,7 +177,7 @@ func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id i
 	for _, peer := range peers {
 		s := k.shunned[peer.ID]
 		unwilling := peer.Quality < usableLink || s.until > now && p.size >= s.bytes
-		if slices.Contains(p.tried, peer.ID) || p.outside && peer.Member || unwilling && !p.awaited() {
+		if slices.Contains(p.tried, peer.ID) || p.outside && !k.handover.outside(now, peer) || unwilling && !p.awaited() {
 			continue
 		}
 		rank := 1

@@ -127,8 +127,8 @@ func (d *Device) Import(sealed []byte, age time.Duration) (fresh bool, err error
 	return fresh, err
 }
 
-// Handover starts or continues copying what only this group holds to other groups.
-func (d *Device) Handover() (progress core.HandoverProgress) {
-	d.do(func(clock core.Clock) { progress = d.core.Handover(clock) })
+// Handover starts or continues copying what only this group holds to other groups, or to the given devices.
+func (d *Device) Handover(to []item.DeviceID) (progress core.HandoverProgress) {
+	d.do(func(clock core.Clock) { progress = d.core.Handover(clock, to) })
 	return progress
 }

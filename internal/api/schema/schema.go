@@ -170,7 +170,7 @@ type Handover struct {
 	Items     int   `json:"items"`
 	Left      int   `json:"left"`
 	BytesLeft int64 `json:"bytes_left"`
-	Outsiders int   `json:"outsiders"` // devices of other groups in reach
+	Outsiders int   `json:"outsiders"` // devices in reach that may take it
 }
 
 // Values of Status.Hearing.
