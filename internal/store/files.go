@@ -1,6 +1,8 @@
 package store
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"io/fs"
 	"slices"
@@ -40,7 +42,9 @@ func BodyFiles(folder disk.FS) ([]BodyFile, error) {
 // bodyName counts the time of saving from 1970, not in device time, so that an
 // age survives even the loss of both the log and the format file.
 func (s *Store) bodyName(key item.Key, b *Body) string {
-	name := strconv.AppendUint(make([]byte, 0, 80), uint64(key), 16)
+	var keyBytes [8]byte
+	binary.BigEndian.PutUint64(keyBytes[:], uint64(key))
+	name := hex.AppendEncode(make([]byte, 0, 80), keyBytes[:])
 	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), s.header.created.UnixMilli() + b.SavedAt.Milliseconds()} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}

@@ -319,3 +319,22 @@ func BenchmarkGetFromFakeDisk(b *testing.B) {
 		must(s.Get(body.Index, 1))
 	}
 }
+
+func TestAKeysLeadingZerosAreWrittenButNotNeeded(t *testing.T) {
+	n := 0
+	for version(n, 1).Key()>>60 != 0 {
+		n++
+	}
+	folder, sealed := newDisk(1), version(n, 1)
+	put(t, open(t, folder), sealed, Pinned)
+	name := fileOf(t, folder, sealed)
+	if want := fmt.Sprintf("%016x_", uint64(sealed.Key())); !strings.HasPrefix(name, want) {
+		t.Fatalf("%s does not start with %s", name, want)
+	}
+	ok(t, folder.Rename(name, strings.TrimLeft(name, "0")))
+	s := open(t, folder)
+	b := wantRole(t, s, sealed, Pinned)
+	b.Partner++
+	ok(t, s.Update(b))
+	wantRole(t, open(t, folder), sealed, Pinned)
+}
