@@ -227,3 +227,19 @@ func TestAPhotoIsShrunkToFit(t *testing.T) {
 	b.see("Saved on two devices")
 	b.await(`document.querySelector(".picture img")?.naturalWidth > 500`)
 }
+
+func TestAnEditKeepsTheBytesThatNobodyChanged(t *testing.T) {
+	add := newCrew(t)
+	ada := add("ada", 0)
+	add("bo", 0)
+	for name, body := range map[string]string{"windows": "\ufeffname,floor\r\nEva,2\r\n", "latin1": "Stra\xdfe 7"} {
+		ada.put(name, body, client.WriteOptions{Type: "text/csv"})
+		before := ada.get(name).Version
+		b := openBrowser(t, ada.URL+"/#/edit?name="+name)
+		b.tap("Save")
+		b.see("Saved on two devices")
+		if after := ada.get(name); after.Version == before || string(after.Body) != body {
+			t.Errorf("%q came back as %q, version %d after %d", body, after.Body, after.Version, before)
+		}
+	}
+}

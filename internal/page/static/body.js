@@ -8,11 +8,11 @@ import { size } from "./format.js";
 
 const pictureType = /^image\/(png|jpeg|gif|webp|avif|bmp|svg\+xml)\b/i;
 
-/** Returns undefined unless the body is text. @param {Body} body */
-export function textOf({ bytes, type }) {
+/** Returns undefined unless the body is text. @param {Body} body @param {boolean} exact refuses text with bytes that cannot be shown */
+export function textOf({ bytes, type }, exact = false) {
   if (pictureType.test(type)) return undefined;
   try {
-    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: !type.startsWith("text/") }).decode(bytes);
+    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: exact || !type.startsWith("text/") }).decode(bytes);
     return text.includes("\0") ? undefined : text;
   } catch {
     return undefined;

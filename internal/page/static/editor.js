@@ -64,7 +64,7 @@ async function isTaken(name) {
 /** @param {View} view @param {Start} start */
 function form(view, start) {
   const { original } = start;
-  const oldText = start.body && textOf(start.body);
+  const oldText = start.body && textOf(start.body, true)?.replace(/\r\n?/g, "\n"); // as a text area gives it back
   // A draft outlasts a reload or a look at another item, but not a newer version.
   const draftKey = `draft/${view.status().incident_id}/${location.hash}/${start.over}`;
   const draft = JSON.parse(sessionStorage.getItem(draftKey) ?? "{}");
@@ -104,7 +104,7 @@ function form(view, start) {
       const body = await fitted(chosen);
       return body ? { ...common, body, type: body.type } : `This file has ${size(chosen.size)}, and an item holds up to ${size(maxBodyBytes)}.`;
     }
-    if (start.body && oldText === undefined) return { ...common, body: new Blob([start.body.bytes]), type: start.body.type };
+    if (start.body && (oldText === undefined || text.value === oldText)) return { ...common, body: new Blob([start.body.bytes]), type: start.body.type };
     return { ...common, body: new Blob([text.value]), type: start.body?.type.replace(/charset=[^;]*/i, "charset=utf-8") ?? plainText };
   }
 

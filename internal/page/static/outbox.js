@@ -55,7 +55,8 @@ export class QueuedWrites {
 /** @param {QueuedWrite} write @param {() => void} refresh */
 export function discardButton(write, refresh) {
   return button("Discard", async () => {
-    if (!confirm(`Discard this write of ${write.name}? It is on no other device.`)) return;
+    const fate = ["unconfirmed", "superseded"].includes(write.reason) ? "It may have been saved even so." : "It is on no other device.";
+    if (!confirm(`Discard this write of ${write.name}? ${fate}`)) return;
     await send(`/v1/outbox/${write.id}`, {}, { method: "DELETE" }).catch((error) => alert(expected(error).message));
     refresh();
   }, "danger");
