@@ -18,6 +18,8 @@ const (
 
 	// keptReads is the claim on the air of what the user asked to keep.
 	keptReads = 100
+	// ownReads is that of an item of this device's own. It is less than a repair's, since others see to its safety.
+	ownReads = 3000
 )
 
 // Gain returns the future reads that fetching an item's current version would save.
@@ -26,7 +28,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 	_, held := c.store.Held(i)
 	switch {
 	case c.own(i):
-		return transfer.RepairReads
+		return ownReads
 	case !c.fits(i), !held && flag(c.declined, i) && !c.Welcomes(i):
 		return 0
 	case c.Kept(i):

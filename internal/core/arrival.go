@@ -60,6 +60,8 @@ func (n transferHost) Stalled(now time.Duration, ref transfer.Ref, from item.Dev
 	n.fetcher.Stalled(now, ref, from)
 }
 
+func (n transferHost) RepairSlack() time.Duration { return n.keeper.Slack() }
+
 // admit stores a verified body of the catalog's version, if it is needed or the cache welcomes it.
 func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if n.holdsCurrent(i) {

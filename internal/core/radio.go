@@ -92,6 +92,8 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.transfers.Hear(now, h.From, r)
 		case wire.Rival:
 			n.transfers.HearRival(now, r)
+		case wire.Hush:
+			n.transfers.HearHush(now, r)
 		case wire.Seek, wire.Have, wire.Pull:
 			n.fetcher.Hear(now, h.From, kind, r)
 		case wire.Beacon:

@@ -144,7 +144,7 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 }
 
 // judge answers one claim. A claim may be a replay, so all that it leaves behind
-// is a hint of whom to try first, and notes of writes that are over.
+// is notes of writes that are over.
 func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, claimed *item.Commit) verdict {
 	if w := k.writing(key); w != nil && w.sealed != nil && w.sealed.Version == claimed.Version {
 		return holding
@@ -156,9 +156,6 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 		if held, _ = k.store.Held(i); held.Role == store.Pinned {
 			mine = k.head(i)
 		}
-	}
-	if mine == nil || mine.Version < claimed.Version || held.Partner == 0 {
-		k.hint(key, from)
 	}
 	switch owner := known && k.owns(i) && !k.host.Twin(); {
 	case mine == nil || mine.Version < claimed.Version:
@@ -208,14 +205,17 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 		if !r.OK() {
 			return
 		}
+		recorded := true
 		for n, b := range a.sent {
-			k.obey(now, from, b, verdict(verdicts[n]))
+			recorded = k.obey(now, from, b, verdict(verdicts[n])) && recorded
 		}
 		restarted := a.answerer != incarnation{} && a.answerer != answerer
 		a.message, a.answerer, p.prodUntil = nil, answerer, 0
 		switch {
 		case restarted:
 			p.audit, p.audited, p.auditAt = nil, false, now
+		case !recorded:
+			p.audit, p.audited, p.restUntil = nil, false, now+auditGap
 		case len(a.left) == 0:
 			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
 			p.restUntil = now + auditGap
@@ -226,14 +226,15 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 }
 
 // obey acts on a verdict, unless the body has been placed anew since the claim.
-func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v verdict) {
+// It reports false if the disk would not record that the partner lacks the body.
+func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v verdict) (recorded bool) {
 	e := *k.store.Entry(b.Index)
 	if still, _ := k.store.Body(b.Index, b.Version); still != b {
-		return
+		return true
 	}
 	switch {
 	case v == lacking && b.Role == store.Pinned && b.Partner == from:
-		k.orphan(now, b)
+		return k.orphan(now, b)
 	case from != e.OwnerID:
 	case v == displaced && b.Role == store.Pinned && b.Version < e.Version:
 		b.Role = store.Displaced
@@ -243,4 +244,5 @@ func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v ver
 	case v == released:
 		k.demote(b)
 	}
+	return true
 }

@@ -1,32 +1,31 @@
 package custody
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
-	maxBackupsAtOnce = 4
+	// repairWithin is how soon a version that has lost a holder must have another.
+	repairWithin = time.Minute
+	// Losses this close together count as one.
+	sameLoss = 4 * time.Second
+
+	// Enough backups are under way at once that the air never waits for the next handshake.
+	maxBackupsAtOnce  = 12
+	backupBytesAtOnce = 400_000
+	airAhead          = 3 * time.Second
 	// backupAirShare of the radio's rate is the most that one device's backups use.
 	backupAirShare = 0.95
 	// backupRest keeps an item that nobody would take from holding up the others.
 	backupRest = 5 * time.Second
-	// claimGrace gives the holder of a recovered item's backup time to speak up.
-	claimGrace = auditDelay
-
-	maxHints = 4096
 )
-
-// hint notes a device that may already hold an item, or should.
-func (k *Keeper) hint(key item.Key, id item.DeviceID) {
-	if len(k.hints) >= maxHints {
-		clear(k.hints)
-	}
-	k.hints[key] = id
-}
 
 func (k *Keeper) backingUp(key item.Key) *placement {
 	for _, p := range k.backups {
@@ -37,43 +36,85 @@ func (k *Keeper) backingUp(key item.Key) *placement {
 	return nil
 }
 
-// startBackups finds second holders for the bodies that have none, and during a
-// handover for those that only the group holds.
+// Slack is how much longer this device's repairs could wait, and still end in time with the channel to themselves.
+func (k *Keeper) Slack() time.Duration { return k.slack }
+
+// unsafeBodies lists the bodies that have no second holder, and during a handover those that only the group holds.
+// The oldest loss comes first, and then the smallest body.
+func (k *Keeper) unsafeBodies(handingOver bool) (unsafe []store.Body) {
+	for _, b := range k.bodies() {
+		if (b.Partner == 0 || handingOver && k.handover.needed(b)) && k.current(b) {
+			unsafe = append(unsafe, b)
+		}
+	}
+	lostAt := func(b store.Body) time.Duration {
+		if b.Partner != 0 {
+			return wire.Never
+		}
+		return b.Since / sameLoss
+	}
+	slices.SortStableFunc(unsafe, func(a, b store.Body) int { return cmp.Compare(lostAt(a), lostAt(b)) })
+	return unsafe
+}
+
+func (k *Keeper) measureSlack(now time.Duration, unsafe []store.Body) {
+	k.slack = repairWithin
+	doneAt := now
+	for _, b := range unsafe {
+		key := k.store.Entry(b.Index).Key
+		if p := k.backingUp(key); b.Partner == 0 && (k.findings[key].holder == 0 || p != nil && p.working) {
+			doneAt += k.airtime(b.Bytes)
+			k.slack = min(k.slack, b.Since+repairWithin-doneAt)
+		}
+	}
+}
+
+// startBackups finds second holders for the unsafe bodies. Those that a neighbour has a copy of cost no air, and go first.
 func (k *Keeper) startBackups(now time.Duration) {
-	if !k.host.Level() {
+	handingOver := now < k.handover.until && len(k.handover.outsiders) > 0
+	unsafe := k.unsafeBodies(handingOver)
+	k.measureSlack(now, unsafe)
+	if len(unsafe) == 0 || !k.host.Level() {
+		return
+	}
+	peers := k.host.Peers()
+	if len(peers) == 0 {
 		return
 	}
 	maps.DeleteFunc(k.resting, func(_ item.Key, until time.Duration) bool { return now >= until })
-	var peers []Peer
-	handingOver := now < k.handover.until && len(k.handover.outsiders) > 0
-	for _, b := range k.bodies() {
-		if len(k.backups) >= maxBackupsAtOnce || k.airFree > now+reviewEvery {
-			return
-		}
-		if b.Partner != 0 && !handingOver || !k.current(b) {
-			continue
-		}
-		if peers == nil {
-			if peers = k.host.Peers(); len(peers) == 0 {
-				return
+	k.surveyFor(now, unsafe)
+	for _, copied := range []bool{true, false} {
+		for _, b := range unsafe {
+			if len(k.backups) >= maxBackupsAtOnce || !copied && (k.bytesUnderWay() >= backupBytesAtOnce || k.airFree > now+airAhead) {
+				break
+			}
+			e := *k.store.Entry(b.Index)
+			found, asked := k.findings[e.Key]
+			_, resting := k.resting[e.Key]
+			if copied != (found.holder != 0) || resting || asked && now < found.waitUntil {
+				continue
+			}
+			p := &placement{key: e.Key, size: b.Bytes, preferred: []item.DeviceID{found.holder, e.OwnerID}}
+			p.outside = handingOver && k.handover.needed(b)
+			_, chosen := k.choosePeer(now, p, peers)
+			if !chosen && b.Partner == 0 {
+				p.outside = false
+				_, chosen = k.choosePeer(now, p, peers)
+			}
+			if chosen {
+				k.startBackup(now, b, p)
 			}
 		}
-		e := *k.store.Entry(b.Index)
-		hint, hinted := k.hints[e.Key]
-		if _, resting := k.resting[e.Key]; resting || !hinted && now < b.Since+claimGrace {
-			continue
-		}
-		p := &placement{key: e.Key, size: b.Bytes, preferred: []item.DeviceID{e.OwnerID, hint}}
-		p.outside = handingOver && k.handover.needed(b)
-		_, found := k.choosePeer(now, p, peers)
-		if !found && b.Partner == 0 {
-			p.outside = false
-			_, found = k.choosePeer(now, p, peers)
-		}
-		if found && (p.outside || b.Partner == 0) {
-			k.startBackup(now, b, p)
+	}
+}
+
+func (k *Keeper) bytesUnderWay() (bytes int) {
+	for _, p := range k.backups {
+		if !p.relieves {
+			bytes += p.size
 		}
 	}
+	return bytes
 }
 
 func (k *Keeper) startBackup(now time.Duration, b store.Body, p *placement) {
@@ -129,7 +170,7 @@ func (k *Keeper) backedUp(now time.Duration, p *placement, by item.DeviceID, dis
 		k.update(held)
 		k.counters["backups_made"]++
 	}
-	delete(k.hints, p.key)
+	delete(k.findings, p.key)
 	k.endBackup(now, p)
 	k.reviewAt = now // the next may start
 }

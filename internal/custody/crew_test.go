@@ -50,6 +50,7 @@ type device struct {
 	crew    *crew
 	id      *identity.Identity
 	disk    *fake.Disk
+	hiccups hiccups
 	island  int
 	group   int
 	skew    time.Duration
@@ -91,7 +92,8 @@ func (d *device) wall() time.Time      { return time.Unix(1_800_000_000, 0).Add(
 
 func (d *device) start() {
 	c := d.crew
-	s, err := store.Open(d.disk, d.id, d.wall(), c.rand.Uint64())
+	d.hiccups = hiccups{FS: d.disk}
+	s, err := store.Open(&d.hiccups, d.id, d.wall(), c.rand.Uint64())
 	c.must(err)
 	d.offset = s.Epoch() - c.now
 	d.staged, d.words, d.pulls, d.wanted = map[item.Key]*item.Sealed{}, map[item.DeviceID]word{}, nil, nil

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -8,39 +9,86 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// pleadEvery is how often a device that backups have crowded asks an owner to move one.
-const pleadEvery = 5 * time.Second
+const (
+	// fairSeconds of the channel is as much as a device's own items and backups should take to replace.
+	// Around other crews a repair gets only part of the air, and has a minute.
+	fairSeconds = 24
+	// A device that owns much still takes leastFairSeconds of backups.
+	leastFairSeconds = 10
+
+	// A crowded device asks every pleadEvery for moves that take about pleadFor of air.
+	pleadEvery     = 2 * time.Second
+	pleadFor       = 400 * time.Millisecond
+	maxMovesAtOnce = 2
+	// pleaLasts is about how long a backup that has been moved takes to be released.
+	pleaLasts = 20 * time.Second
+)
+
+// plea is a backup that its owner has been asked to move.
+type plea struct {
+	store.Body
+	at time.Duration
+}
+
+// fairBytes is how much backups may take before the loss of this disk would be more than the air can make good in time.
+func (k *Keeper) fairBytes() int64 {
+	perSecond, own := int64(k.bitsPerSecond/8), int64(0)
+	for _, b := range k.bodies() {
+		if k.owns(b.Index) {
+			own += int64(b.Bytes)
+		}
+	}
+	return max(perSecond*fairSeconds-own, perSecond*leastFairSeconds)
+}
 
 // uncrowdedBytes is how much backups may take and still let the largest item arrive for a read.
 func (k *Keeper) uncrowdedBytes() int64 {
 	return k.budget - min(int64(k.store.LargestSize()+item.MaxHeadBytes), k.reserve)
 }
 
-// pleadForRoom asks the owner of one backup to put it elsewhere, if backups leave no room for a
-// transfer. The backup stays until the owner releases it as surplus, so it is never on one device alone.
+// pleadForRoom asks owners to put backups elsewhere, if those are more than is fair or leave no room for a
+// transfer. A backup stays until its owner releases it as surplus, so it is never on one device alone.
 func (k *Keeper) pleadForRoom(now time.Duration) {
-	if now < k.pleadAt || k.store.UsedBytes() <= k.uncrowdedBytes() || k.backupBytes() <= k.uncrowdedBytes() {
+	if now < k.pleadAt {
 		return
 	}
-	// The draw favours large ones, yet does not stay with one for which nobody has room.
-	var chosen store.Body
+	k.pleadAt = now + k.jittered(pleadEvery)
+	k.pleas = slices.DeleteFunc(k.pleas, func(p plea) bool {
+		still, _ := k.store.Body(p.Index, p.Version)
+		return now > p.at+pleaLasts || still != p.Body
+	})
+	excess := k.backupBytes() - min(k.uncrowdedBytes(), k.fairBytes())
+	for _, p := range k.pleas {
+		excess -= int64(p.Bytes)
+	}
+	for cost := time.Duration(0); excess > 0 && cost < pleadFor; {
+		b, found := k.drawBackup()
+		if !found {
+			return
+		}
+		e := k.store.Entry(b.Index)
+		w := message(opCrowded, e.OwnerID, 0)
+		w.Fixed(uint64(e.Key), 8)
+		k.host.Send(w)
+		k.auditSoon(now, e.OwnerID)
+		k.pleas = append(k.pleas, plea{b, now})
+		excess -= int64(b.Bytes)
+		cost += max(k.airtime(b.Bytes), pleadFor/maxMovesAtOnce)
+	}
+}
+
+// drawBackup draws one whose owner is in reach. It favours large ones, yet does not stay with one for which nobody has room.
+func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
 	peers, bytes := k.host.Peers(), 0
 	for _, b := range k.bodies() {
-		if _, inReach := findPeer(peers, k.store.Entry(b.Index).OwnerID); inReach && b.Role == store.Pinned {
+		_, inReach := findPeer(peers, k.store.Entry(b.Index).OwnerID)
+		if inReach && b.Role == store.Pinned && !slices.ContainsFunc(k.pleas, func(p plea) bool { return p.Index == b.Index }) {
 			if bytes += b.Bytes; k.rand.IntN(bytes) < b.Bytes {
 				chosen = b
 			}
 		}
 	}
-	if bytes == 0 {
-		return
-	}
-	e := k.store.Entry(chosen.Index)
-	w := message(opCrowded, e.OwnerID, 0)
-	w.Fixed(uint64(e.Key), 8)
-	k.host.Send(w)
-	k.auditSoon(now, e.OwnerID)
-	k.pleadAt = now + k.jittered(pleadEvery)
+	return chosen, bytes > 0
 }
 
 // hearCrowded offers an own item to the other neighbours, if the sender has its backup.
@@ -50,11 +98,15 @@ func (k *Keeper) hearCrowded(now time.Duration, from item.DeviceID, r *wire.Read
 	if !r.OK() || !known || !k.owns(i) {
 		return
 	}
+	k.noteCrowded(now, from)
+	if held, _ := k.store.Held(i); held.Partner == from && k.current(held) && len(k.backups) < maxMovesAtOnce {
+		k.startBackup(now, held, &placement{key: key, relieves: true})
+	}
+}
+
+func (k *Keeper) noteCrowded(now time.Duration, id item.DeviceID) {
 	if len(k.crowded) >= maxShunned {
 		clear(k.crowded)
 	}
-	k.crowded[from] = now + shunFull
-	if held, _ := k.store.Held(i); held.Partner == from && k.current(held) && len(k.backups) < maxBackupsAtOnce {
-		k.startBackup(now, held, &placement{key: key, relieves: true, tried: []item.DeviceID{from}})
-	}
+	k.crowded[id] = now + shunFull
 }

@@ -11,6 +11,8 @@ import (
 // recheckEvery is how often an owner tries again to get level with its own items.
 const recheckEvery = 10 * time.Second
 
+var errNotSetAside = errors.New("the disk failed to set a displaced body aside")
+
 // Learned takes the news that an item has a higher version, or was deleted.
 // News is unsigned, so by itself it never releases a pinned body.
 func (k *Keeper) Learned(now time.Duration, i store.Index) {
@@ -87,7 +89,11 @@ func (k *Keeper) reconcile(now time.Duration, i store.Index) {
 // install makes s the held body of its item.
 func (k *Keeper) install(b store.Body, s *item.Sealed) error {
 	b.Version = s.Version
-	k.displace(b.Index, s)
+	if k.displace(b.Index, s) {
+		if held, _ := k.store.Held(b.Index); held.Role == store.Pinned {
+			return errNotSetAside
+		}
+	}
 	if err := k.put(b, s); err != nil {
 		return err
 	}
@@ -96,14 +102,14 @@ func (k *Keeper) install(b store.Body, s *item.Sealed) error {
 }
 
 // displace sets the item's pinned body aside if s was signed without knowledge
-// of it, and reports whether it had to.
+// of it, and reports whether it had to. After a disk error the body is still pinned.
 func (k *Keeper) displace(i store.Index, s *item.Sealed) bool {
 	held, ok := k.store.Held(i)
 	if !ok || held.Role != store.Pinned || held.Version >= s.Version {
 		return false
 	}
-	old := k.head(i)
-	if old == nil || s.Follows(&old.Commit) {
+	old := k.head(i) // one that cannot be read just now is kept too
+	if _, intact := k.store.Held(i); !intact || old != nil && s.Follows(&old.Commit) {
 		return false
 	}
 	held.Role = store.Displaced
@@ -227,9 +233,9 @@ func (k *Keeper) put(b store.Body, s *item.Sealed) error {
 }
 
 // update and remove leave a disk error to the next audit or review, which finds the same work again.
-func (k *Keeper) update(b store.Body) {
+func (k *Keeper) update(b store.Body) (done bool) {
 	k.keptValid = false
-	_ = k.counted(k.store.Update(b))
+	return k.counted(k.store.Update(b)) == nil
 }
 
 func (k *Keeper) remove(b store.Body) {

@@ -35,19 +35,24 @@ type Keeper struct {
 	reissued map[store.Index]item.Version // the last reissue of an own item in this run
 
 	backups  []*placement
-	hints    map[item.Key]item.DeviceID // who may already hold an item that needs a backup
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
 	shunned  map[item.DeviceID]shun
 	crowded  map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
 	airFree  time.Duration                   // when backups will have used no more than their share of the air
 	handover handover
+	beatAt   time.Duration // see repeatAt
+	surveys  []survey      // the latest few
+	findings map[item.Key]finding
+	slack    time.Duration // see Slack
 
 	reservations []*reservation
 	diskFailed   time.Duration // until when this device takes no backups
+	pleas        []plea
 	pleadAt      time.Duration
 	partners     []*partner
 
-	kept      []store.Body // see bodies
+	kept      []store.Body          // see bodies
+	shared    map[item.DeviceID]int // bytes among them, by partner
 	keptValid bool
 	learned   []store.Index // items whose news awaits the next step
 
@@ -63,7 +68,8 @@ func New(c Config, now time.Duration) *Keeper {
 		self:     item.IDOf(c.Identity.Device),
 		boot:     c.Rand.Uint32(),
 		reissued: map[store.Index]item.Version{},
-		hints:    map[item.Key]item.DeviceID{},
+		findings: map[item.Key]finding{},
+		slack:    repairWithin,
 		resting:  map[item.Key]time.Duration{},
 		shunned:  map[item.DeviceID]shun{},
 		crowded:  map[item.DeviceID]time.Duration{},
@@ -121,15 +127,21 @@ func (k *Keeper) review(now time.Duration) {
 // caller may alter the store while it ranges over it.
 func (k *Keeper) bodies() []store.Body {
 	if !k.keptValid {
-		k.kept, k.keptValid = nil, true
+		k.kept, k.shared, k.keptValid = nil, map[item.DeviceID]int{}, true
 		for b := range k.store.Bodies() {
 			if b.Role != store.Copy {
 				k.kept = append(k.kept, b)
+				k.shared[b.Partner] += b.Bytes
 			}
 		}
 		slices.SortStableFunc(k.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
 	}
 	return k.kept
+}
+
+func (k *Keeper) sharedBytes() map[item.DeviceID]int {
+	k.bodies()
+	return k.shared
 }
 
 func (k *Keeper) owns(i store.Index) bool { return k.store.Entry(i).OwnerID == k.self }

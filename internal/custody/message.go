@@ -22,6 +22,8 @@ const (
 	opClaim                 // whether to claim back, then key, version, boot and writes of each body held
 	opVerdict               // session, disk, then a verdict for each
 	opCrowded               // key: backups leave no room here, so move this one
+	opSurvey                // key and version of each body: who has a copy?
+	opCopies                // a bit for each that is here
 )
 
 // anyone addresses a message to all who hear it.
@@ -42,7 +44,7 @@ const maxAge = 50 * 365 * 24 * time.Hour
 func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 	r := wire.NewReader(payload)
 	kind, to, token := op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
-	if !r.OK() || from == k.self || to != k.self && (to != anyone || kind != opAsk) {
+	if !r.OK() || from == k.self || to != k.self && (to != anyone || kind != opAsk && kind != opSurvey) {
 		return
 	}
 	switch kind {
@@ -58,6 +60,10 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 		k.hearVerdict(now, from, token, &r)
 	case opCrowded:
 		k.hearCrowded(now, from, &r)
+	case opSurvey:
+		k.hearSurvey(from, token, &r)
+	case opCopies:
+		k.hearCopies(from, token, &r)
 	}
 	k.wakeBy(now)
 }

@@ -117,15 +117,18 @@ func (k *Keeper) watchPartners(now time.Duration) {
 func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	last, disk, session, ok := k.host.Word(p.id)
 	if ok && p.known == (incarnation{}) {
-		k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last })
+		if !k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last }) {
+			return
+		}
 		p.known = incarnation{session, disk}
 		k.notePartner(p)
 	}
 	switch {
 	case ok && disk != p.known.disk && last >= p.heard:
-		k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last })
-		p.known, p.audited = incarnation{session, disk}, false
-		k.notePartner(p)
+		if p.audited = false; k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last }) {
+			p.known = incarnation{session, disk}
+			k.notePartner(p)
+		}
 	case ok && session == p.known.session && last > p.heard:
 		if p.heard = last; last-p.noted >= wordNotedEvery {
 			k.notePartner(p)
@@ -136,17 +139,18 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	}
 }
 
-func (k *Keeper) giveUp(now time.Duration, p *partner, lost func(store.Body) bool) {
+// giveUp reports false if the disk refused, so that the loss must be noticed again.
+func (k *Keeper) giveUp(now time.Duration, p *partner, lost func(store.Body) bool) (recorded bool) {
 	for _, b := range k.bodies() {
-		if b.Role == store.Pinned && b.Partner == p.id && lost(b) {
-			k.orphan(now, b)
+		if b.Role == store.Pinned && b.Partner == p.id && lost(b) && !k.orphan(now, b) {
+			return false
 		}
 	}
+	return true
 }
 
 // orphan records that a pinned body has no second holder.
-func (k *Keeper) orphan(now time.Duration, b store.Body) {
-	k.hint(k.store.Entry(b.Index).Key, b.Partner)
+func (k *Keeper) orphan(now time.Duration, b store.Body) (recorded bool) {
 	b.Partner, b.PartnerDisk, b.Since = 0, 0, now
-	k.update(b)
+	return k.update(b)
 }

@@ -16,11 +16,16 @@ const (
 	// A placement that drags on repeats itself less often, or the repeats of many would be all that the air carries.
 	retriesPerAge = 4
 	slowestRetry  = 1400 * time.Millisecond // within askLapse
+	// patientRetry is for a peer that only waits for the air.
+	patientRetry = 2500 * time.Millisecond // well within offerLapse
 	// A peer is given up after this many repeats without a reply.
 	askRetries   = 3
 	offerRetries = 8
 	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
 	callOutAfter = 2
+
+	// shareStep keeps placements with one peer for a while, so that their messages share frames.
+	shareStep = 500_000
 
 	goodLink   = 0.7
 	usableLink = 0.3
@@ -50,6 +55,7 @@ type placement struct {
 	peer      item.DeviceID
 	engaged   bool
 	ticket    uint64       // 0 until it accepts
+	working   bool         // it has said that it is collecting
 	highest   item.Version // that it knows of
 	sendAt    time.Duration
 	retries   int           // left before it counts as silent
@@ -116,14 +122,28 @@ func (k *Keeper) advance(now time.Duration, p *placement) bool {
 		return false
 	}
 	k.host.Send(k.request(now, p))
+	p.retries--
+	p.sendAt = k.repeatAt(now, p)
+	k.wakeBy(p.sendAt)
+	return true
+}
+
+// repeatAt puts the slow repeats of all placements at the same moments, so that they share a frame.
+func (k *Keeper) repeatAt(now time.Duration, p *placement) time.Duration {
 	retry := calmRetry
 	if p.write != nil {
 		retry = urgentRetry
 	}
-	p.retries--
-	p.sendAt = now + k.jittered(min(max(retry, (now-p.began)/retriesPerAge), slowestRetry))
-	k.wakeBy(p.sendAt)
-	return true
+	if retry = min(max(retry, (now-p.began)/retriesPerAge), slowestRetry); retry < calmRetry {
+		return now + k.jittered(retry)
+	}
+	if p.working && !p.awaited() {
+		retry = patientRetry
+	}
+	if k.beatAt < now+retry/2 || k.beatAt > now+retry*5/4 {
+		k.beatAt = now + k.jittered(retry)
+	}
+	return k.beatAt
 }
 
 func (k *Keeper) request(now time.Duration, p *placement) []byte {
@@ -145,14 +165,13 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 	w := message(opOffer, p.peer, p.token)
 	w.Fixed(p.ticket, 8)
 	writeVersion(&w, version)
-	w.Uint(uint64(p.size))
 	writeFlag(&w, p.write == nil)
 	writeAge(&w, now-p.savedAt)
 	return w
 }
 
 func (k *Keeper) engageNext(now time.Duration, p *placement) bool {
-	p.ticket = 0
+	p.ticket, p.working = 0, false
 	id, found := k.choosePeer(now, p, k.host.Peers())
 	if p.awaited() && !slices.Contains(p.tried, anyone) && (!found || p.silences >= callOutAfter) {
 		id, found = anyone, true
@@ -170,30 +189,39 @@ func (k *Keeper) nextRound(now time.Duration, p *placement) {
 	k.wakeBy(p.sendAt)
 }
 
-// choosePeer prefers a device that is likely to hold the item, then a member,
-// who will stay in reach for audits and later edits.
+const bestRank = 4
+
+// rank prefers a member, who will stay in reach for audits and later edits.
+func (p Peer) rank() int {
+	switch {
+	case p.Quality < goodLink:
+		return 2
+	case p.Member:
+		return bestRank
+	}
+	return 3
+}
+
+// choosePeer prefers a device that is likely to hold the item. Of the others that rank alike it takes
+// one that shares little with this device, so that no lost disk leaves one survivor with much to send.
 func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id item.DeviceID, found bool) {
-	best := 0
+	best, leastShared := 0, 0
+	shared := k.sharedBytes()
 	for _, peer := range peers {
 		s := k.shunned[peer.ID]
-		unwilling := peer.Quality < usableLink || s.until > now && p.size >= s.bytes
+		unwilling := peer.Quality < usableLink || s.until > now && p.size >= s.bytes || p.relieves && now < k.crowded[peer.ID]
 		if slices.Contains(p.tried, peer.ID) || p.outside && !k.handover.outside(now, peer) || unwilling && !p.awaited() {
 			continue
 		}
-		rank := 1
+		rank := peer.rank()
 		switch place := slices.Index(p.preferred, peer.ID); {
 		case unwilling:
+			rank = 1
 		case place >= 0 && (peer.Quality >= goodLink || p.write == nil):
-			rank = 4 + len(p.preferred) - place
-		case peer.Quality < goodLink:
-			rank = 2
-		case peer.Member:
-			rank = 4
-		default:
-			rank = 3
+			rank = bestRank + len(p.preferred) - place
 		}
-		if rank > best {
-			id, best = peer.ID, rank
+		if share := shared[peer.ID] / shareStep; rank > best || rank == best && share < leastShared {
+			id, best, leastShared = peer.ID, rank, share
 		}
 	}
 	return id, best > 0
@@ -233,7 +261,7 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 	case kind == opRefuse && fromPeer:
 		k.refused(now, p, refusal(r.Byte()))
 	case kind == opWorking && fromPeer:
-		p.retries = offerRetries
+		p.working, p.retries = true, offerRetries
 		k.charge(now, p)
 	case kind == opStored && p.sealed != nil:
 		if version, in := readVersion(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
@@ -244,7 +272,7 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 
 func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, ticket uint64, highest item.Version) {
 	p.peer, p.engaged, p.ticket, p.highest = from, true, ticket, highest
-	p.sendAt, p.retries = now, offerRetries
+	p.sendAt, p.retries, p.working = now, offerRetries, false
 	if p.write != nil {
 		p.collectBy = now + 3*time.Second + 4*k.airtime(p.size)
 	} else {
@@ -256,12 +284,16 @@ func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, t
 func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
 	switch why {
 	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
-		p.ticket = 0
+		p.ticket, p.working = 0, false
 		return
 	case refuseNoRoom:
 		p.refusals++
 		p.refused = true
-		k.shun(now, p.peer, p.size, shunFull)
+		if p.relieves { // it may still have room for what must go somewhere
+			k.noteCrowded(now, p.peer)
+		} else {
+			k.shun(now, p.peer, p.size, shunFull)
+		}
 		p.sendAt = now
 	default:
 		// The news of the newer version is on its way, and will end this placement.

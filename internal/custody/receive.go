@@ -9,12 +9,13 @@ import (
 )
 
 const (
-	maxReservations = 128
+	maxReservations = 64
+	maxTurnedAway   = 4096
 	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
 	volunteers = 8
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
-	offerLapse = 5 * time.Second
+	offerLapse = 10 * time.Second
 	// backupShare of the copy budget may go to backups. The rest keeps reads working,
 	// but a version that is already signed may have that too, as a last resort.
 	backupShare   = 0.75
@@ -100,6 +101,9 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	if version != 0 {
 		limit = k.uncrowdedBytes()
 	}
+	if relieves {
+		limit = min(limit, k.fairBytes())
+	}
 	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
 	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
 		return refuseNoRoom
@@ -111,7 +115,7 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 func (k *Keeper) lastResort(now time.Duration, key item.Key) bool {
 	first, refused := k.turnedAway[key]
 	if !refused || now > first+turnedAwayFor {
-		if len(k.turnedAway) >= maxHints {
+		if len(k.turnedAway) >= maxTurnedAway {
 			clear(k.turnedAway)
 		}
 		first, k.turnedAway[key] = now, now
@@ -139,7 +143,6 @@ func (k *Keeper) refuse(to item.DeviceID, token uint64, why refusal) {
 
 func (k *Keeper) hearOffer(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
 	ticket, version := r.Fixed(8), readVersion(r)
-	r.Uint(item.MaxSealedBytes) // the size, which the pieces tell too
 	saved, savedAt := readFlag(r), now-readAge(r)
 	if !r.OK() || version == 0 {
 		return

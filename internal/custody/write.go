@@ -281,12 +281,6 @@ func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk
 	if w.reissue {
 		k.reissued[w.index] = w.sealed.Version
 	}
-	if previous, ok := k.store.Held(w.index); ok && partner == 0 {
-		k.hint(w.key, previous.Partner)
-	}
-	if p := w.placement; p != nil && partner == 0 && len(p.offered) > 0 {
-		k.hint(w.key, p.offered[len(p.offered)-1])
-	}
 	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now, SavedAt: w.signedAt}, w.sealed)
 	k.announce(w.sealed, w.signedAt)
 	if err != nil { // it stays pending, and unconfirmed, until the disk takes the new role

@@ -67,9 +67,20 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 				p.Base = f.base(i, c.Version)
 			}
 			f.sendPull(now, p)
-			c.due = now + min(max(retry, (now-c.began)/2), slowestCollectRetry)
+			c.due = f.collectAgainAt(now, min(max(retry, (now-c.began)/2), slowestCollectRetry))
 		}
 		due = min(due, c.due)
 	}
 	return due
+}
+
+// collectAgainAt puts the slow repeats of all collections at the same moments, so that they share a frame.
+func (f *Fetcher) collectAgainAt(now, pause time.Duration) time.Duration {
+	if pause < 4*collectRetry {
+		return now + pause
+	}
+	if f.collectAt < now+pause/2 || f.collectAt > now+pause*3/2 {
+		f.collectAt = now + pause
+	}
+	return f.collectAt
 }

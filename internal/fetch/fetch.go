@@ -55,6 +55,7 @@ type Fetcher struct {
 	aheadDue            time.Duration
 	frontier            float64 // the quality of the best link to another group, if none is good
 	collections         []*collection
+	collectAt           time.Duration
 	forwarded           float32 // seeks passed on lately, decaying
 	arrivals            uint32
 	arrivedAt           time.Duration // when a link last became good

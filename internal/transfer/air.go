@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -21,6 +20,8 @@ const (
 	promisedSilence = 200 * time.Millisecond
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
 	bargeMargin = 10
+	// repairMargin is the same between repairs.
+	repairMargin = 1
 	// A sender that only neighbours hear must be distantMargin worthier to silence this device, for distantSilence.
 	// Yielding to it more readily leaves air unused.
 	distantMargin  = 14
@@ -50,6 +51,7 @@ type air struct {
 	senders  []sender
 	distant  []sender          // heard only by neighbours, who report them
 	slots    [priceSlots]Grade // the highest grade heard or sent in each
+	hush     hush
 	pricedAt time.Duration
 	priced   Grade
 	slot     int64
@@ -57,6 +59,9 @@ type air struct {
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
 	a.note(now, grade)
+	if grade.ofRepair() {
+		a.hush.take(now, 0)
+	}
 	a.senders = update(a.senders, sender{from, now, grade, carries})
 }
 
@@ -94,39 +99,47 @@ func (a *air) price(now time.Duration) Grade {
 func (a *air) findPrice(now time.Duration) Grade {
 	a.note(now, 0)
 	slots := a.slots
-	slots[uint64(a.slot)%priceSlots] = Urgent // it has only begun
+	slots[uint64(a.slot)%priceSlots] = smallWriteGrade // it has only begun
 	slices.Sort(slots[:])
 	return slots[priceRank]
 }
 
 // freeAt returns when a device may send at this grade. luck, from 0 to 1, parts equals.
 func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
-	free := wire.LongAgo
+	free := a.hush.until(grade)
+	jitter := func(most time.Duration) time.Duration { return time.Duration(luck * float64(most)) }
 	for _, s := range a.distant {
-		if int(s.grade) > int(grade)+distantMargin && grade < Urgent {
-			free = max(free, s.at+distantSilence+time.Duration(luck*float64(silenceJitter)))
+		if int(s.grade) > int(grade)+distantMargin && grade < repairGrade {
+			free = max(free, s.at+distantSilence+jitter(silenceJitter))
 		}
 	}
 	for _, s := range a.senders {
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
-		outranks := s.carries > grade || s.carries == grade && s.id < self
-		if !sending && grade.ofRepair() {
-			outranks = s.carries+Octave >= grade || s.carries >= newsGrade
-		} else if !sending {
-			outranks = int(s.carries)+bargeMargin >= int(grade)
-		}
-		switch {
-		case outranks && (s.carries >= newsGrade || s.carries >= repairGrade && grade < repairGrade):
+		switch outranked := yields(grade, s.carries, sending, s.id < self); {
+		case outranked && s.carries >= spareGrade && s.carries.class() > grade.class(), outranked && s.carries >= newsGrade:
 			free = max(free, s.at+promisedSilence)
-		case outranks:
-			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+time.Duration(luck*float64(silenceJitter)))
-		case s.grade >= repairGrade && grade < repairGrade: // the next of them may need a moment
+		case outranked:
+			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+jitter(silenceJitter))
+		case s.grade >= spareGrade && grade < spareGrade: // the next of them may need a moment
 			free = max(free, s.at+promisedSilence)
-		case !sending && int(s.grade)+bargeMargin >= int(grade):
-			free = max(free, s.at+below*handoverPerOctave/Octave+time.Duration(luck*float64(handoverJitter)))
+		case !sending && yields(grade, s.grade, false, false):
+			free = max(free, s.at+below*handoverPerOctave/Octave+jitter(handoverJitter))
 		}
 	}
 	return free
+}
+
+// yields reports whether a transfer gives way to another. Within a class, one that has not begun needs a margin to interrupt.
+func yields(own, other Grade, sending, losesTie bool) bool {
+	switch {
+	case own.class() != other.class():
+		return other > own
+	case sending:
+		return other > own || other == own && losesTie
+	case own.ofRepair():
+		return other+repairMargin >= own
+	}
+	return int(other)+bargeMargin >= int(own)
 }
 
 // YieldToNews has this device's fetching give way to a neighbour who is sending a backlog of news.

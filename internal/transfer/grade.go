@@ -13,16 +13,9 @@ type Grade uint8
 const (
 	// Octave is the difference in grade between a transfer and one worth twice as much.
 	Octave = 4
-	// Urgent is the lowest grade of a write on its way to a second device, and above all fetching.
-	Urgent Grade = math.MaxUint8 - 9*Octave
 
-	// newsGrade is that of a backlog of news: above all fetching and below writes.
-	newsGrade = Urgent - 2*Octave
-
-	// RepairReads is what a request for a version that has lost its second holder claims.
-	// Repairs have the grades from repairGrade up, above all fetching.
+	// RepairReads is what a request for a version that has lost a holder claims.
 	RepairReads = 1e7
-	repairGrade = 158
 
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
@@ -33,23 +26,52 @@ const (
 	exponentBias = 127 * Octave
 )
 
+// The classes of claim, by their lowest grades. Each class gives way to all above it.
+const (
+	fetchGrade      Grade = 1
+	spareGrade      Grade = 158 // a version that has two holders goes to its owner, or to a better place
+	repairGrade     Grade = 170 // a version that has lost its second holder
+	newsGrade       Grade = 198 // a backlog of news
+	writeGrade      Grade = 206 // a write on its way to a second device
+	pressedGrade    Grade = 221 // a repair that is running out of time: what is saved comes before what is not yet
+	smallWriteGrade Grade = 250 // a note or an edit, which delays nothing much
+)
+
+var classes = [...]Grade{smallWriteGrade, pressedGrade, writeGrade, newsGrade, repairGrade, spareGrade, fetchGrade}
+
+// class returns the lowest grade of g's class.
+func (g Grade) class() Grade {
+	for _, lowest := range classes {
+		if g >= lowest {
+			return lowest
+		}
+	}
+	return 0
+}
+
+func (g Grade) ofRepair() bool { return g.class() == repairGrade || g.class() == pressedGrade }
+
 // GradeOf grades a transfer that saves so many reads for so many bytes on the air.
 func GradeOf(reads float32, bytes int) Grade {
 	return Scale(reads * 1000 / float32(bytes+requestBytes))
 }
 
-// repairGradeOf puts the oldest loss first, since each has a minute. Among losses of
-// one age the one with least left goes first, or its pieces would be forgotten while it waits.
-func repairGradeOf(waited time.Duration, pieces int) Grade {
-	const agePerGrade, maxAge, maxOctaves = 1500 * time.Millisecond, 36, 8
-	return repairGrade + Grade(min(max(waited, 0)/agePerGrade, maxAge)) + Grade(maxOctaves-min(bits.Len(uint(pieces)), maxOctaves))
+// repairGradeOf puts first the device whose repairs have least time to spare.
+func repairGradeOf(slack time.Duration) Grade {
+	const slackPerGrade, pressedSlack = 3 * time.Second, 38 * time.Second
+	if slack > pressedSlack {
+		return newsGrade - 1 - Grade(min((slack-pressedSlack)/slackPerGrade, time.Duration(newsGrade-1-repairGrade)))
+	}
+	return pressedGrade + Grade(min((pressedSlack-slack)/slackPerGrade, time.Duration(smallWriteGrade-1-pressedGrade)))
 }
 
-func (g Grade) ofRepair() bool { return g >= repairGrade && g < newsGrade }
-
-// urgentGrade lets the write that has least left to send go first.
-func urgentGrade(pieces int) Grade {
-	return max(math.MaxUint8-(Scale(float32(pieces))-gradeOfOne), Urgent)
+// writeGradeOf lets the write that has least left to send go first.
+func writeGradeOf(pieces int) Grade {
+	const smallPieces = 8
+	if pieces <= smallPieces {
+		return math.MaxUint8 - Grade(bits.Len(uint(pieces)))
+	}
+	return pressedGrade - 1 - min((Scale(float32(pieces))-Scale(smallPieces))*3/4, pressedGrade-1-writeGrade)
 }
 
 // Scale puts any positive amount on the scale of grades.
@@ -58,7 +80,7 @@ func Scale(amount float32) Grade {
 		return 0
 	}
 	log := int(math.Float32bits(amount)>>quarterShift) - exponentBias
-	return Grade(min(max(gradeOfOne+log, 1), int(newsGrade)-2*Octave))
+	return Grade(min(max(gradeOfOne+log, 1), int(newsGrade)-Octave))
 }
 
 // Amount undoes Scale.

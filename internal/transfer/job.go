@@ -51,17 +51,17 @@ func (a *asker) repair() bool { return a.Reads >= RepairReads/4 }
 // job is the sending of one encoding of one version.
 type job struct {
 	Ref
-	base        Base // what the asker holds; 0 if the version goes whole
-	askers      []asker
-	bytes       int          // 0 while this device has nothing to send yet
-	supplied    bool         // something has arrived that may change that
-	sealed      *item.Sealed // kept in case it has only passed through
-	blob        blob
-	next        int
-	sentAt      time.Duration
-	singleSince time.Duration // since when this device has known that it is the only holder
-	waits       time.Duration // until then another holder is sending it
-	expires     time.Duration
+	base     Base // what the asker holds; 0 if the version goes whole
+	askers   []asker
+	bytes    int          // 0 while this device has nothing to send yet
+	supplied bool         // something has arrived that may change that
+	sealed   *item.Sealed // kept in case it has only passed through
+	blob     blob
+	next     int
+	sentAt   time.Duration
+	single   bool          // this device is the only holder that it knows of
+	waits    time.Duration // until then another holder is sending it
+	expires  time.Duration
 }
 
 // Ask queues a request. If this device cannot send the version yet, the request waits for it, and Ask returns false.
@@ -77,9 +77,10 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 			t.Count("requests_refused", 1)
 			return true
 		}
-		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo, singleSince: t.singleSince(now, r.Key)})
+		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo})
 	}
 	j := s.jobs[at]
+	j.single = t.single(r.Key)
 	if j.bytes == 0 {
 		j.bytes = bytes
 	}
@@ -99,13 +100,13 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	return j.bytes > 0
 }
 
-func (t *Transfers) singleSince(now time.Duration, key item.Key) time.Duration {
-	if i, version := t.known(key); version > 0 {
-		if held, _ := t.Store.Held(i); held.Role == store.Pinned && held.Partner == 0 {
-			return held.Since
-		}
+func (t *Transfers) single(key item.Key) bool {
+	i, version := t.known(key)
+	if version == 0 {
+		return false
 	}
-	return now
+	held, _ := t.Store.Held(i)
+	return held.Role == store.Pinned && held.Partner == 0
 }
 
 // Cancel withdraws a neighbour's request, and reports whether others still wait for the item here.
@@ -165,7 +166,7 @@ func (j *job) plan(a *asker) {
 }
 
 // grade returns the job's claim on the air, how many pieces remain, and for whom.
-func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to item.DeviceID) {
+func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int, to item.DeviceID) {
 	for i := range j.askers {
 		a := &j.askers[i]
 		left := a.left
@@ -179,12 +180,16 @@ func (j *job) grade(now, pieceTime time.Duration) (best Grade, pieces int, to it
 		if now+time.Duration(left)*pieceTime < a.Deadline {
 			reads += a.Waiting
 		}
-		grade := GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes))
-		if a.repair() {
-			grade = repairGradeOf(now-j.singleSince, left)
-		}
-		if a.Urgent {
-			grade = urgentGrade(left)
+		grade := min(GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes)), spareGrade-1)
+		switch {
+		case a.Urgent && j.single: // the write stands in for the repair of what it replaces
+			grade = max(writeGradeOf(left), repairGradeOf(slack))
+		case a.Urgent:
+			grade = writeGradeOf(left)
+		case a.repair() && j.single:
+			grade = repairGradeOf(slack)
+		case a.repair():
+			grade = spareGrade
 		}
 		if grade > 0 {
 			pieces = max(pieces, left)

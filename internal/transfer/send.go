@@ -52,13 +52,13 @@ func (t *Transfers) choose(now time.Duration) (c choice, due time.Duration) {
 		if j.bytes == 0 || len(j.askers) == 0 {
 			continue
 		}
-		grade, pieces, to := j.grade(now, t.PieceTime)
+		grade, pieces, to := j.grade(now, t.PieceTime, t.Host.RepairSlack())
 		switch {
 		case grade == 0:
-		case now < j.waits && grade < Urgent:
+		case now < j.waits && grade < writeGrade:
 			due = min(due, j.waits)
-		case c.job != nil && t.Plain && (grade < Urgent || c.grade >= Urgent): // first come, first served
-		case grade > c.grade:
+		case c.job != nil && t.Plain && (grade < writeGrade || c.grade >= writeGrade): // first come, first served
+		case grade > c.grade || grade == c.grade && pieces < c.pieces:
 			c = choice{j, grade, pieces, to, c.grade}
 		default:
 			c.following = max(c.following, grade)
@@ -108,7 +108,7 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 		if s.due = due; c.job == nil {
 			return
 		}
-		if free := t.air.freeAt(t.self, c.grade, sending, s.luck); free > now && (!t.Plain || c.grade >= Urgent) {
+		if free := t.air.freeAt(t.self, c.grade, sending, s.luck); free > now && (!t.Plain || c.grade >= writeGrade) {
 			s.due, s.window = min(due, free), 0
 			return
 		}

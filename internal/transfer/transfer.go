@@ -37,6 +37,8 @@ type Host interface {
 	DeltaArrived(now time.Duration, ref Ref)
 	// Stalled says that a sender has stopped before this version was complete.
 	Stalled(now time.Duration, ref Ref, from item.DeviceID)
+	// RepairSlack is how much longer the versions that only this device holds could wait for the air.
+	RepairSlack() time.Duration
 }
 
 // Config joins transfers to the rest of a device.
@@ -80,8 +82,9 @@ func New(c Config) *Transfers {
 // Step queues pieces behind the frames that are still in the radio, of which
 // some have left since the last step. It returns when to step again.
 func (t *Transfers) Step(now time.Duration, queued, left int) time.Duration {
+	due := t.passHush(now)
 	t.send(now, queued, left)
-	return t.sending.due
+	return min(due, t.sending.due)
 }
 
 // Price is about the lowest grade that gets the air here now, or 0 if it is idle.

@@ -137,7 +137,7 @@ func TestGradesKeepTheOrderOfWorth(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		reads, size := rapid.Float32Range(1e-3, 1e6).Draw(t, "reads"), rapid.IntRange(0, item.MaxBodyBytes).Draw(t, "bytes")
 		grade := transfer.GradeOf(reads, size)
-		if grade == 0 || grade == transfer.Urgent || transfer.GradeOf(0, size) != 0 {
+		if grade == 0 || grade > transfer.Scale(transfer.RepairReads) || transfer.GradeOf(0, size) != 0 {
 			t.Fatalf("grade %d claims nothing, or as much as a write", grade)
 		}
 		if transfer.GradeOf(2*reads, size) != grade+transfer.Octave || transfer.GradeOf(reads, 2*size) > grade {

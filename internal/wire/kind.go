@@ -31,6 +31,7 @@ const (
 	Zoom
 	Twin
 	Rival
+	Hush
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -40,7 +41,7 @@ func (k Kind) Purpose() string {
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"
-	case Seek, Have, Pull, Rival:
+	case Seek, Have, Pull, Rival, Hush:
 		return "request"
 	case Custody:
 		return "custody"

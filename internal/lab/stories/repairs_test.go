@@ -1,0 +1,108 @@
+package stories
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+const mapBytes = 200_000
+
+// addMaps gives a device so many more maps, and returns the number of the first.
+func addMaps(sc *scenario.Scenario, device, count int) (first int) {
+	first = len(sc.Items)
+	for n := range count {
+		sc.Items = append(sc.Items, scenario.Item{Owner: device, Name: fmt.Sprint("maps/", first+n), Bytes: mapBytes, Exists: true})
+	}
+	return first
+}
+
+// onTwoDevices reports whether each of the owner's first so many items lies on another device too.
+func (s story) onTwoDevices(items int) bool {
+	for n := range items {
+		if len(s.Holders(n, slices.Max(s.Holds(owner, n)))) < 2 {
+			return false
+		}
+	}
+	return true
+}
+
+func TestACopyBecomesTheBackupWithoutATransfer(t *testing.T) {
+	s := beginUnder(t, "lru", crew(4, mapBytes, mapBytes))
+	s.Get(newcomer, 0)
+	s.Get(newcomer, 1)
+	s.RunFor(5 * time.Second)
+	sent := s.Status(owner).Counters["sent_whole_bytes"]
+
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(20*time.Second, "the copies are backups", func() bool { return s.Status(colleague).Backups+s.Status(newcomer).Backups == 2 })
+	if more := s.Status(owner).Counters["sent_whole_bytes"] - sent; more > 0 {
+		t.Errorf("the owner sent %d bytes that a neighbour had already", more)
+	}
+	s.EndTogether()
+}
+
+// Three pairs share the air with the survivor but cannot hear it. Left alone, they would take three quarters of it.
+func TestCrewsOutOfEarshotGiveWayToARepair(t *testing.T) {
+	const maps, mapsPerPair = 25, 28
+	sc := crew(2)
+	addMaps(sc, owner, maps)
+	var readers, firsts []int
+	for _, side := range []mobility.Point{{X: 1}, {X: -0.5, Y: 0.87}, {X: -0.5, Y: -0.87}} {
+		first := len(sc.Movement)
+		for _, metres := range []float64{100, 190, 195, 205} { // a go-between, a holder, its backup and a reader
+			sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: side.X * metres, Y: side.Y * metres})...)
+		}
+		readers, firsts = append(readers, first+3), append(firsts, addMaps(sc, first+1, mapsPerPair))
+	}
+	s := beginUnder(t, "lru", sc)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	for second := 0; !s.onTwoDevices(maps); second++ {
+		if second == 40 {
+			t.Fatal("after 40 s, a repair that needs 25 s of the channel has not ended")
+		}
+		for n, reader := range readers {
+			s.ReadPatiently(reader, firsts[n]+second%mapsPerPair)
+		}
+		s.RunFor(time.Second)
+	}
+	s.EndTogether()
+}
+
+func TestANoteIsSavedDuringALongRepair(t *testing.T) {
+	sc := crew(4, 2000)
+	sc.Items[note].Owner = newcomer
+	addMaps(sc, owner, 28)
+	s := beginUnder(t, "lru", sc)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	for range 10 {
+		s.RunFor(2 * time.Second)
+		s.Expect(s.Write(newcomer, newcomer, note, 2000), record.Saved)
+	}
+	s.EndTogether()
+}
+
+func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
+	const hub, mapsEach, fairMaps = backup, 20, 30
+	sc := crew(0)
+	for _, x := range []float64{-10, 0, 10, 60, 65} {
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
+	}
+	addMaps(sc, owner, mapsEach)
+	addMaps(sc, colleague, mapsEach)
+	s := beginUnder(t, "lru", sc)
+	if backups := s.Status(hub).Backups; backups <= fairMaps {
+		t.Fatalf("the story needs a crowded device, and this one has %d backups", backups)
+	}
+	s.Within(2*time.Minute, "its disk could be made good in 24 s of the channel", func() bool { return s.Status(hub).Backups <= fairMaps })
+	s.RunFor(2 * time.Minute)
+	if backups := s.Status(hub).Backups; backups < fairMaps-5 {
+		t.Errorf("it went on to %d backups, which wastes air", backups)
+	}
+	s.EndTogether()
+}

@@ -1,0 +1,76 @@
+package transfer
+
+import (
+	"time"
+
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// hushHops reaches the crews that share the air with a repair but cannot hear it.
+	hushHops = 2
+	// A device calls for a hush about every hushEvery, unless it has heard so many like calls since its last turn.
+	hushEvery  = time.Second
+	hushEnough = 5
+	hushLasts  = 1500 * time.Millisecond
+)
+
+// hush keeps fetching off the air around a repair. The radio gives every sender an equal
+// turn, so each crew that fetched unheard would take as much air as the repair gets.
+type hush struct {
+	heard  [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
+	echoes int
+	callAt time.Duration
+}
+
+func (h *hush) take(now time.Duration, hops int) {
+	if nearest, _ := h.nearest(now); hops <= nearest+1 && hops > 0 {
+		h.echoes++
+	}
+	h.heard[hops] = now + hushLasts
+}
+
+func (h *hush) nearest(now time.Duration) (hops int, hushed bool) {
+	for hops, until := range h.heard {
+		if until != 0 && now < until {
+			return hops, true
+		}
+	}
+	return hushHops, false
+}
+
+// until returns when the hush ends for a transfer of this grade.
+func (h *hush) until(grade Grade) time.Duration {
+	until := wire.LongAgo
+	for _, t := range h.heard {
+		if t != 0 && grade < repairGrade {
+			until = max(until, t)
+		}
+	}
+	return until
+}
+
+// passHush calls for a hush if it is this device's turn, and returns when to look again.
+func (t *Transfers) passHush(now time.Duration) time.Duration {
+	h := &t.air.hush
+	hops, hushed := h.nearest(now)
+	if !hushed || hops == hushHops || t.Plain {
+		h.callAt = 0
+		return wire.Never
+	}
+	if h.callAt != 0 && now >= h.callAt && h.echoes < hushEnough {
+		t.Out.Add(wire.Hush, []byte{byte(hops + 1)})
+	}
+	if h.callAt == 0 || now >= h.callAt {
+		h.echoes, h.callAt = 0, now+hushEvery/2+time.Duration(t.Rand.Int64N(int64(hushEvery)))
+	}
+	return h.callAt
+}
+
+// HearHush takes a neighbour's call for a hush.
+func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
+	if hops := int(r.Byte()); r.OK() && hops > 0 && hops <= hushHops {
+		t.air.hush.take(now, hops)
+		t.air.note(now, spareGrade)
+	}
+}
