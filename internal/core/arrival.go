@@ -71,7 +71,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if e.Place != s.Place || n.store.Type(i) != s.Type {
 		_, _ = n.store.Learn(store.ListingOf(s, e.SavedAt)) // the item is known, so the catalog cannot be too full
 	}
-	n.keeper.Release(i, s)
+	n.keeper.Arrived(i, s)
 	old, _ := n.store.Held(i)
 	grows := int64(len(s.Bytes))
 	if old.Role == store.Copy {

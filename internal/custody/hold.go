@@ -23,9 +23,10 @@ func (k *Keeper) Learned(now time.Duration, i store.Index) {
 	}
 }
 
-// Release frees an older backup from its duty, given a verified body of the
-// catalog's version, whether or not there is room for that one.
-func (k *Keeper) Release(i store.Index, s *item.Sealed) {
+// Arrived takes note of a verified body of the catalog's version, whether or not there
+// is room for it. It frees an older backup from its duty, or replaces a damaged one.
+func (k *Keeper) Arrived(i store.Index, s *item.Sealed) {
+	k.keepForMending(i, s)
 	if held, _ := k.store.Held(i); held.Role == store.Pinned && held.Version < s.Version && !k.owns(i) && !k.displace(i, s) {
 		k.demote(held)
 	}
@@ -37,7 +38,7 @@ func (k *Keeper) demote(b store.Body) {
 }
 
 // Admit stores a verified body of the catalog's version in the role that it
-// deserves. The caller has called Release and made room. If this device owns
+// deserves. The caller has called Arrived and made room. If this device owns
 // the item and saved its lower version later, that one stays held until it has
 // been reissued.
 func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
@@ -129,22 +130,6 @@ func (k *Keeper) dropFollowed(i store.Index, s *item.Sealed) {
 	}
 }
 
-// noticeDamage starts to mend the pinned bodies that the store has found missing or damaged.
-func (k *Keeper) noticeDamage(now time.Duration) {
-	for _, b := range k.store.Lost() {
-		k.keptValid = false
-		k.counters["bodies_lost"]++
-		if b.Partner != 0 {
-			k.prod(now, b.Partner)
-		}
-		if k.owns(b.Index) {
-			k.Learned(now, b.Index)
-		} else if _, back := k.store.Body(b.Index, b.Version); !back {
-			k.remove(b) // the partner makes it good
-		}
-	}
-}
-
 // noticeStrandedBodies finishes the steps that a crash or a disk error cut short.
 func (k *Keeper) noticeStrandedBodies(now time.Duration) {
 	if now < k.recheckAt {
@@ -166,14 +151,6 @@ func (k *Keeper) noticeStrandedBodies(now time.Duration) {
 	}
 }
 
-// index returns an item's place in the catalog, and enters its name if that is new.
-func (k *Keeper) index(c *item.Commit) (store.Index, error) {
-	if i, ok := k.store.Find(c.Key()); ok {
-		return i, nil
-	}
-	return k.store.Learn(store.Listing{Owner: c.Owner, Name: c.Name, Type: c.Type, Place: c.Place})
-}
-
 // announce makes a saved version known, unless it already is.
 func (k *Keeper) announce(s *item.Sealed, savedAt time.Duration) {
 	if i, ok := k.store.Find(s.Key()); ok {
@@ -182,70 +159,4 @@ func (k *Keeper) announce(s *item.Sealed, savedAt time.Duration) {
 		}
 	}
 	k.host.Announce(store.ListingOf(s, savedAt))
-}
-
-// head returns the held body of an item, or nil.
-func (k *Keeper) head(i store.Index) *item.Sealed {
-	held, ok := k.store.Held(i)
-	if !ok {
-		return nil
-	}
-	return k.read(held)
-}
-
-// read returns a body, or nil if it is gone or damaged.
-func (k *Keeper) read(b store.Body) *item.Sealed {
-	s, err := k.store.Get(b.Index, b.Version)
-	if errors.Is(err, store.ErrDamaged) {
-		k.keptValid = false
-	}
-	return s
-}
-
-func (k *Keeper) headOf(key item.Key) *item.Sealed {
-	if i, ok := k.store.Find(key); ok {
-		return k.head(i)
-	}
-	return nil
-}
-
-// bodyOf returns a version if this device has it in any role, or nil.
-func (k *Keeper) bodyOf(key item.Key, version item.Version) *item.Sealed {
-	i, ok := k.store.Find(key)
-	if !ok {
-		return nil
-	}
-	if s := k.store.Tombstone(i); s != nil && s.Version == version {
-		return s
-	}
-	return k.read(store.Body{Index: i, Version: version})
-}
-
-// put stores s as b, writing its bytes only if they are not here already.
-func (k *Keeper) put(b store.Body, s *item.Sealed) error {
-	if held, _ := k.store.Held(b.Index); b.Role != store.Copy || held.Version != 0 && held.Role != store.Copy {
-		k.keptValid = false
-	}
-	if old, ok := k.store.Body(b.Index, b.Version); ok && old.Role != store.Copy && k.read(old) != nil {
-		return k.counted(k.store.Update(b))
-	}
-	return k.counted(k.store.Put(b, s))
-}
-
-// update and remove leave a disk error to the next audit or review, which finds the same work again.
-func (k *Keeper) update(b store.Body) (done bool) {
-	k.keptValid = false
-	return k.counted(k.store.Update(b)) == nil
-}
-
-func (k *Keeper) remove(b store.Body) {
-	k.keptValid = false
-	_ = k.counted(k.store.Remove(b.Index, b.Version))
-}
-
-func (k *Keeper) counted(err error) error {
-	if err != nil {
-		k.counters["disk_errors"]++
-	}
-	return err
 }

@@ -49,7 +49,11 @@ type Keeper struct {
 	diskFailed   time.Duration // until when this device takes no backups
 	pleas        []plea
 	pleadAt      time.Duration
+	fullUntil    time.Duration // after it has refused a backup for lack of room; then 0
 	partners     []*partner
+
+	damaged []damaged
+	mendAt  time.Duration
 
 	kept      []store.Body          // see bodies
 	shared    map[item.DeviceID]int // bytes among them, by partner
@@ -107,6 +111,7 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 	k.wakeBy(k.reviewAt)
 	k.stepWrites(now, wall)
 	k.stepBackups(now)
+	k.stepMending(now)
 	k.stepAudits(now)
 	k.expireReservations(now)
 	return k.wake
@@ -115,6 +120,9 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 func (k *Keeper) wakeBy(t time.Duration) { k.wake = min(k.wake, t) }
 
 func (k *Keeper) review(now time.Duration) {
+	if now >= k.fullUntil {
+		k.fullUntil = 0
+	}
 	k.noticeDamage(now)
 	k.noticeStrandedBodies(now)
 	k.watchPartners(now)

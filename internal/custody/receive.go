@@ -106,6 +106,9 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	}
 	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
 	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
+		if !relieves {
+			k.fullUntil = now + turnedAwayFor
+		}
 		return refuseNoRoom
 	}
 	return 0

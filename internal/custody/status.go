@@ -38,8 +38,9 @@ func (k *Keeper) Status() Status {
 	risk(single, "Saved versions with no second holder known")
 	risk(missing, "Items of this device's own whose latest version it has yet to get back")
 	risk(len(status.Displaced), "Saved versions that their owner wrote over without having seen them, and that are kept here")
-	if k.backupBytes() > int64(backupShare*float64(k.budget)) {
-		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device takes no more.")
+	risk(len(k.damaged), "Backups that were damaged here, and that this device has yet to get again")
+	if k.fullUntil != 0 || k.backupBytes() > int64(backupShare*float64(k.budget)) {
+		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}
 	return status
 }

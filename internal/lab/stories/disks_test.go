@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -117,5 +118,16 @@ func TestABackupIsMerelyOutOfReach(t *testing.T) {
 		}
 	}
 	s.walk(camp, backup, newcomer)
+	s.EndTogether()
+}
+
+func TestABackupIsDamagedTwoHopsFromItsOwner(t *testing.T) {
+	s := begin(t, crew(3, 5000))
+	s.Place(colleague, mobility.Point{X: 95})
+	s.Place(backup, mobility.Point{X: 190})
+	s.RunFor(time.Minute)
+	s.Inject(scenario.Fault{Kind: scenario.Damage, Device: backup, Arg: note})
+	s.Within(5*time.Second, "the damage is found", func() bool { return s.Status(backup).Backups == 0 })
+	s.Within(time.Minute, "the backup is whole again", func() bool { return s.Status(backup).Backups == 1 })
 	s.EndTogether()
 }

@@ -3,6 +3,7 @@ package stories
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,6 +162,9 @@ func TestBackupsFillANeighboursBudget(t *testing.T) {
 	}
 	if status := s.Status(backup); status.Backups != len(saved) || status.UsedBytes > status.BudgetBytes {
 		t.Errorf("of %d photos the neighbour backs up %d, in %d bytes", len(saved), status.Backups, status.UsedBytes)
+	}
+	if risks := s.Status(backup).Risks; !slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "turns others away") }) {
+		t.Errorf("the full neighbour lists the risks %q", risks)
 	}
 
 	// A second neighbour has room.
