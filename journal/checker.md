@@ -72,6 +72,24 @@ Seeds, out of 200, in which the expected rule caught each bug:
 The last one showed a gap in the search: its smallest budget is 1.5 times the size of all items, so no device can
 exceed it. That bug is now planted in a short simulation with a small budget.
 
+## Two blind spots
+
+Both showed when more bugs were planted. A node that never replaced a lost backup passed 200 seeds, because any body
+on a disk counted as a holder, and the final reads leave a copy on every device. So did a node that dropped displaced
+bodies, for which there was no rule. Counting only pinned bodies failed 9 of 3,000 seeds:
+
+| Seeds | Cause | Outcome |
+| --- | --- | --- |
+| 3 | a sync failed while the loss of a partner was being recorded, and that was not tried again | fixed in the node |
+| 4 | the partner's disk was rolled back or damaged, and it then stood several hops away | excused for 30 minutes, as the holder cannot know |
+| 2 | both holders lost their disks within a minute, and only copies were left | excused |
+
+The second row led to a worse case. If the partner had not restarted, word of it kept coming, and the version stayed on
+one disk for good. A device now fetches a damaged backup again by itself.
+
+200 seeds still do not notice a node that never judges its own save to be the later one, or that serves before it has synced. The tests of
+`custody` and `store` do.
+
 ## A reading of the promise
 
 A second disk loss is excused unless the survivor had 60 s "since it could know of the first". Sharing an island for

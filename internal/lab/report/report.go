@@ -70,9 +70,7 @@ type Cause struct {
 
 // Series is the whole run second by second. Reads count at their scheduled time.
 type Series struct {
-	Reads   []int `json:"reads"`
-	Misses  []int `json:"misses"`
-	Islands []int `json:"islands"`
+	Reads, Misses, Islands []int
 }
 
 // Failed reports whether a promise was broken or the run is void.
