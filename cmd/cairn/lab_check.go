@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,8 +18,6 @@ func init() {
 		Long:  "Check the records that `lab run` or `lab sim` left in DIR. Exits 1 if a promise was broken.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			slow := time.AfterFunc(time.Second, func() { fmt.Fprintln(cmd.ErrOrStderr(), "reading and checking the records...") })
-			defer slow.Stop()
 			run, err := record.Load(cmd.Context(), args[0])
 			if cmd.Context().Err() != nil {
 				return errInterrupted

@@ -44,7 +44,7 @@ func init() {
 	flags.StringArrayVar(&c.request.Sweeps, "sweep", nil, "`NAME=A,B,...`: try these values of a flag such as range, rate, loss or budget; may be repeated")
 	flags.UintVar(&c.atOnce, "at-once", 0, "how many runs go side by side (default: as many as fit in 60% of memory)")
 	flags.BoolVar(&c.json, "json", false, "print the table as JSON")
-	c.request.Overrides.AddFlags(flags)
+	c.request.Overrides.AddFlags(flags, labLog)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	cobra.CheckErr(cmd.MarkFlagRequired("policies"))
 	labCommand.AddCommand(cmd)

@@ -76,7 +76,7 @@ func (r *liveRun) addDistrictFlags(flags *pflag.FlagSet) {
 	addPlainFlag(flags, &r.Plain)
 	flags.BoolVar(&r.force, "force", false, "start even if this machine seems too small")
 	flags.IntVar(&r.mapPort, "map-port", 0, "the live map's `PORT` on loopback (default: a free one)")
-	r.overrides.AddFlags(flags)
+	r.overrides.AddFlags(flags, labLog)
 }
 
 func (r *liveRun) setPart(text string) error {

@@ -47,7 +47,7 @@ func init() {
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	flags.StringVar(&c.cpuProfile, "cpuprofile", "", "write a CPU profile to `FILE`")
 	flags.StringVar(&c.heapProfile, "memprofile", "", "write a heap profile of the last virtual second to `FILE`")
-	c.overrides.AddFlags(flags)
+	c.overrides.AddFlags(flags, labLog)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	labCommand.AddCommand(cmd)
 }

@@ -57,11 +57,13 @@ func run() int {
 	rootCommand.AddCommand(labCommand)
 	rootCommand.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
-		accepted = err == nil
+		if accepted = err == nil; cmd.Parent() == labCommand {
+			labPulse.start(inForeground(os.Stderr))
+		}
 		return err
 	}
 	command, err := rootCommand.ExecuteContextC(ctx)
-	if err == nil {
+	if labPulse.stop(); err == nil {
 		return 0
 	}
 	fmt.Fprintln(os.Stderr, "cairn:", asText(err.Error()))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -59,9 +58,9 @@ func (o *Overrides) all() []override {
 	}
 }
 
-// AddFlags adds one flag for each override, and sends progress to stderr as a command should.
-func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
-	o.Progress = os.Stderr
+// AddFlags adds one flag for each override, and says where progress goes.
+func (o *Overrides) AddFlags(flags *pflag.FlagSet, progress io.Writer) {
+	o.Progress = progress
 	for _, each := range o.all() {
 		flags.Func(each.name, each.usage, each.set)
 	}
