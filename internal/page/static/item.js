@@ -13,7 +13,7 @@ import { Reader, whyUnreachable } from "./reader.js";
 import { parseFollowUp } from "./rows.js";
 import { save } from "./writer.js";
 
-/** @import { Item, Place } from "./api.js" */
+/** @import { Item, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 /** A body that is on the device comes this soon, and is worth waiting for to spare the eye a flash of "Fetching". */
@@ -59,7 +59,7 @@ export function itemView(view) {
       settled && notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices"),
       ...(neverSaved ? [] : availability(reader, listed, refresh)),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
-      facts(reader, listed, view.status().place),
+      facts(reader, listed, view.status()),
       mine && (waiting ? !waiting.delete : listed) && actions(
         el("a", { className: "button", href: link("edit", { name }) }, "Edit"),
         button("Delete", () => remove(waiting ? undefined : listed?.version), "danger")));
@@ -80,15 +80,15 @@ function availability(reader, listed, refresh) {
   ];
 }
 
-/** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Place | null} here */
-function facts({ owner, got }, listed, here) {
+/** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
+function facts({ owner, got }, listed, { device, place: here }) {
   const version = got?.version ?? listed?.version;
   const ageMs = got && got.version !== listed?.version ? Date.now() - got.savedAt : listed?.age_ms;
   const checkedMs = listed?.checked_ms ?? (got && Date.now() - got.checkedAt);
   return table([
     ["Owner", nameText(owner)],
     ["Saved", ageMs !== undefined && ago(ageMs)],
-    ["Checked", checkedMs !== undefined && `${ago(checkedMs)}. Later changes may not have reached this device.`],
+    ["Checked", checkedMs !== undefined && `${ago(checkedMs)}${owner === device ? "" : ". Later changes may not have reached this device."}`],
     ["Version", version !== undefined && String(version)],
     ["Place", listed?.place && `${way(here, listed.place)} (${degrees(listed.place)})`],
     ["Size", got ? !got.deleted && size(got.bytes.length) : listed && size(listed.bytes)],

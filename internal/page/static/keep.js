@@ -37,7 +37,7 @@ export function keeps(view, name) {
       el("p", {}, "Fetch everything that starts with ", el("b", {}, nameText(block)), " now, and keep it up to date."),
       actions(button("Keep this block on my device", () => change("PUT", block))));
     show(section,
-      el("h2", {}, "Kept on this device"),
+      el("h2", {}, name && kept.length === 0 ? "Keep it for later" : "Kept on this device"),
       failure && notice("warning", "That did not work", failure),
       el("ul", {}, ...kept.map((k) => el("li", {}, ...progress(k), actions(button("Stop keeping", () => change("DELETE", k.prefix)))))),
       kept.length === 0 && (name ? offer(blockOf(name)) : el("p", {}, "No block is kept. Open an item to keep its block.")));

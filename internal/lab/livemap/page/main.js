@@ -19,6 +19,8 @@ const pause = () => new Promise((resume) => setTimeout(resume, pollMs));
 
 class Page {
   /** @type {Second[]} */ seconds = [];
+  /** The device that has been killed or started, until the map shows that. @type {{device: number, wasStopped: boolean} | undefined} */
+  switching;
   choice = /** @type {HTMLSelectElement} */ (byId("device-choice"));
 
   /** @param {Layout} layout */
@@ -82,15 +84,21 @@ class Page {
     facts.push(`sending ${(d.sent / 1000).toFixed(1)} KB/s`);
     if (part) facts.push(`on the machine of part ${part}`);
     write("device-facts", facts.join(", "));
-    write("device-switch", d.state === "stopped" ? "Start it" : "Kill it");
+    const stopped = d.state === "stopped";
+    if (this.switching?.device !== this.map.chosen || this.switching.wasStopped !== stopped) this.switching = undefined;
+    write("device-switch", this.switching ? (stopped ? "Starting…" : "Killing…") : stopped ? "Start it" : "Kill it");
     byId("device-page").setAttribute("href", url);
     byId("device-page").hidden = part > 0 || d.state === "stopped";
     byId("device-switch").hidden = part > 0;
   }
 
   async switchDevice() {
-    const action = this.map.devices[this.map.chosen].state === "stopped" ? "start" : "kill";
-    const response = await fetch(`devices/${this.map.chosen}/${action}`, { method: "POST" });
+    const device = this.map.chosen;
+    const wasStopped = this.map.devices[device].state === "stopped";
+    this.switching = { device, wasStopped };
+    this.describeDevice();
+    const response = await fetch(`devices/${device}/${wasStopped ? "start" : "kill"}`, { method: "POST" });
+    if (!response.ok) this.switching = undefined;
     write("device-error", await response.text());
   }
 }
