@@ -40,7 +40,8 @@ type Cache struct {
 	// Prospect discounts an item that has been sought in vain, so that it does not crowd the wishes.
 	Prospect func(store.Index) float32
 
-	kept          []bool   // by index
+	kept          []bool // by index
+	archived      []bool
 	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
 	round         int
@@ -77,6 +78,11 @@ func (c *Cache) SetKept(i store.Index, kept bool) {
 // Kept reports whether the user has asked for an item to be held.
 func (c *Cache) Kept(i store.Index) bool { return flag(c.kept, i) }
 
+// Archive makes an item worth free room and spare air, even if nobody reads it.
+func (c *Cache) Archive(i store.Index) { setFlag(&c.archived, i, true) }
+
+func (c *Cache) toArchive(i store.Index) bool { return flag(c.archived, i) && c.need(i) <= c.free() }
+
 func (c *Cache) own(i store.Index) bool { return c.store.Entry(i).OwnerID == c.view.Self }
 
 func (c *Cache) free() int64 { return c.view.BudgetBytes - c.store.UsedBytes() }
@@ -92,7 +98,7 @@ func (c *Cache) fits(i store.Index) bool { return c.need(i) <= c.view.BudgetByte
 
 // Welcomes reports whether an item's current version would be stored if it came by.
 func (c *Cache) Welcomes(i store.Index) bool {
-	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) {
+	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) || c.toArchive(i) {
 		return true
 	}
 	rank := c.policy.Hold(i)

@@ -33,7 +33,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 		return 0
 	case c.Kept(i):
 		return gain + keptReads
-	case held:
+	case held, c.toArchive(i):
 		return gain + refreshReads
 	case gain < minGain:
 		return 0

@@ -17,7 +17,7 @@ func (n transferHost) Wants(ref transfer.Ref, from, to item.DeviceID) bool {
 	}
 	i, known := n.store.Find(ref.Key)
 	if !known || int(i) >= n.items {
-		return false
+		return n.archives()
 	}
 	if held, _ := n.store.Held(i); held.Version >= ref.Version {
 		return false
@@ -99,12 +99,13 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 func (n *Node) learned(now time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
+	archived := n.archive(now, i)
 	n.output.News = true
 	n.fetcher.Changed(i)
 	n.keeper.Learned(now, i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
 	held, holds := n.store.Held(i)
-	if !e.Deleted && held.Version < e.Version && (holds || n.cache.Kept(i)) {
+	if !e.Deleted && held.Version < e.Version && (holds || archived || n.cache.Kept(i)) {
 		n.fetcher.Pursue(now, i)
 	}
 	n.holdings.touch(i)

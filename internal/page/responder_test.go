@@ -53,6 +53,27 @@ func (b browser) write(name, text string) {
 	b.tap("Save")
 }
 
+func TestADisplacedVersionCanBeDiscarded(t *testing.T) {
+	add := newCrew(t)
+	ada, bo := add("ada", 0), add("bo", 0)
+	ada.put("victims", "two people", client.WriteOptions{Wait: patience})
+	ada.Stop()
+	if err := os.RemoveAll(ada.DataDir); err != nil {
+		t.Fatal(err)
+	}
+	ada.MoveTo(1)
+	ada.Start()
+	add("cy", 1)
+	ada.put("victims", "one more", client.WriteOptions{Wait: patience})
+	bo.MoveTo(1)
+
+	b := openBrowser(t, bo.URL+"/#/device")
+	b.see("Written over unseen", "ada/victims")
+	b.look("displaced")
+	b.tap("Discard")
+	b.await("!" + showing("Written over unseen"))
+}
+
 func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {
 	add := newCrew(t)
 	ada := add("ada", 0)
