@@ -21,7 +21,9 @@ const (
 	rankEvery  = 6 * time.Second
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
-	declinedFor     = 2 * time.Minute
+	// roomyBytes is the free space in which any item is likely to fit.
+	roomyBytes  = 200_000
+	declinedFor = 2 * time.Minute
 )
 
 type ranked struct {
@@ -34,6 +36,7 @@ type Cache struct {
 	view   *policy.View
 	store  *store.Store
 	policy policy.Policy
+	sharer policy.Sharer // nil for most policies
 	// Evicting is called before a copy is removed to make room.
 	Evicting func(store.Body)
 
@@ -57,7 +60,8 @@ type Cache struct {
 
 // New returns a cache for the store and budget in view.
 func New(view *policy.View, p policy.Policy) *Cache {
-	return &Cache{view: view, store: view.Catalog, policy: p, rankedAt: wire.LongAgo}
+	sharer, _ := p.(policy.Sharer)
+	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo}
 }
 
 func flag(flags []bool, i store.Index) bool { return int(i) < len(flags) && flags[i] }
@@ -106,6 +110,22 @@ func (c *Cache) Welcomes(i store.Index) bool {
 		return c.fits(i) && rank > returnGain*c.lowest() && rank > 0
 	}
 	return rank > 0 && c.fits(i) && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
+}
+
+// Floor returns the rank that a new copy of the usual size must exceed.
+func (c *Cache) Floor() float32 {
+	if c.free() > roomyBytes {
+		return 0
+	}
+	return clearGain * c.lowest()
+}
+
+// RankElsewhere estimates how a member's cache, or another neighbour's, would rank an item.
+func (c *Cache) RankElsewhere(i store.Index, member bool) float32 {
+	if c.sharer != nil {
+		return c.sharer.HoldElsewhere(i, member)
+	}
+	return c.policy.Hold(i)
 }
 
 // lowest returns the rank of the copy that would be evicted next.

@@ -102,6 +102,7 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	archived := n.archive(now, i)
 	n.output.News = true
 	n.fetcher.Changed(i)
+	n.inventory.Superseded(i)
 	n.keeper.Learned(now, i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
 	held, holds := n.store.Held(i)

@@ -19,6 +19,8 @@ const (
 	settledAfter        = 16 * time.Second
 	// denseNeighbours is where the interval goes on growing beyond its usual maximum.
 	denseNeighbours = 128
+	// inventoryFor is how long after a transfer nearby a device goes on telling what it holds.
+	inventoryFor = time.Minute
 )
 
 // beacons tell the neighbours where this device is, what it knows and what it has read.
@@ -71,4 +73,12 @@ func (n *Node) sendBeacon() {
 	n.news.SendLevel()
 	add(wire.Presence, func(w *wire.Writer) { n.presence.AppendBeacon(n.now, w, len(n.links.Neighbours()) > 24) })
 	add(wire.Reads, n.writeReads)
+	if n.sharesInventory() {
+		n.inventory.SendPages(n.cache.Floor())
+	}
+}
+
+// sharesInventory reports whether there are transfers about, on which this device's inventory could bring it riders.
+func (n *Node) sharesInventory() bool {
+	return !n.config.Plain && n.now < n.transfers.AiredAt()+inventoryFor
 }

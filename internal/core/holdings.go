@@ -54,6 +54,7 @@ func (n *Node) holding(i store.Index) Holding {
 func (n *Node) reportHoldings() {
 	h := &n.holdings
 	for _, i := range h.touched {
+		n.inventory.Update(i)
 		was, is := h.reported[i], n.holding(i)
 		switch {
 		case is == was:

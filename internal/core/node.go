@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/fetch"
 	"example.com/cairn/internal/group"
 	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/inventory"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/news"
@@ -71,6 +72,7 @@ type Node struct {
 	transfers *transfer.Transfers
 	fetcher   *fetch.Fetcher
 	cache     *cache.Cache
+	inventory *inventory.Table
 	view      *policy.View
 	observer  policy.Observer // nil for most policies
 	ungrouped bool
@@ -133,13 +135,14 @@ func (n *Node) assemble() error {
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 	}, n.now)
+	n.inventory = inventory.New(inventory.Config{Store: n.store, Links: n.links, Out: &n.radio.out, Member: n.member, Rank: n.cache.RankElsewhere})
 	n.transfers = transfer.New(transfer.Config{
-		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n},
+		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n}, Inventory: n.inventory,
 		SpareBytes: int(spare), PieceTime: n.airtime(wire.MaxFrameBytes), Plain: c.Plain, Count: n.count,
 	})
 	n.fetcher = fetch.New(fetch.Config{
 		Self: n.self, Store: n.store, Links: n.links, Member: n.member, Members: func() int { return len(n.view.Members) }, Transfers: n.transfers,
-		Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
+		Inventory: n.inventory, Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
 	})
 	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+wishesLast, i) }
 	n.keeper = custody.New(custody.Config{
@@ -205,6 +208,9 @@ func (n *Node) Step(clock Clock) *Output {
 		n.rideAlong()
 		n.presence.Prove(&n.radio.out)
 		n.transfers.ReportRival(now)
+		if n.sharesInventory() {
+			n.inventory.SendChanges()
+		}
 	}
 	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()
@@ -228,6 +234,7 @@ func (n *Node) tick() {
 		n.tickDue = now + tickEvery
 	}
 	n.links.Tick(now)
+	n.inventory.Tick()
 	if n.group.Tick(now); !n.ungrouped {
 		n.view.Members = n.group.Members()
 		n.output.Regroups += n.group.Changes() - n.regroups

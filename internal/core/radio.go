@@ -90,6 +90,12 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		switch kind {
 		case wire.Piece:
 			n.transfers.Hear(now, h.From, r)
+		case wire.Sum:
+			n.transfers.HearSum(now, h.From, r)
+		case wire.Inventory:
+			n.inventory.HearPages(h.From, r)
+		case wire.Holds:
+			n.inventory.HearChanges(h.From, r)
 		case wire.Rival:
 			n.transfers.HearRival(now, r)
 		case wire.Hush:

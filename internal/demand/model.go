@@ -192,6 +192,9 @@ func (m *Model) LongRate(i int) float32 {
 	return (1-popularShare)*m.Rate(i) + popularShare*m.popularity(&m.items[i])*m.perPopular
 }
 
+// CommonRate is the rate to expect of a device of which nothing is known.
+func (m *Model) CommonRate(i int) float32 { return m.popularity(&m.items[i]) * m.perPopular }
+
 // popularity is an item's long-run count of reads, unless its latest share of its
 // clusters' reads is higher than chance can explain: then that share counts at once.
 func (m *Model) popularity(e *entry) float32 {

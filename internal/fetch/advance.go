@@ -30,6 +30,9 @@ func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
 		return progress.At + flowingFor
 	}
 	w.stalled = false
+	if !w.relayed && w.pulled == 0 {
+		f.lookUp(now, w.index, 0)
+	}
 	ways := f.ways(now, w)
 	reads := w.reads
 	if !w.relayed {
@@ -150,6 +153,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		w.ignored = 0
 	} else if idle && tr.beyond == 0 {
 		if w.ignored++; float64(w.ignored)*quality > maxIgnored {
+			f.Inventory.Lacks(tr.via, w.index)
 			tr.via, w.pulled = 0, 0
 			return now + tick
 		}

@@ -13,6 +13,9 @@ const (
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
 	seeksAhead = 90
 
+	// A seek ahead must be this far under the price at most, which is to say worth passing on: inventories cover the first hop.
+	aheadMargin = passMargin - transfer.Octave
+
 	maxOffers = 192
 	// What is worth this many reads is sought at once, whatever the pace.
 	insistentReads = 100
@@ -37,11 +40,24 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 		looks--
 		tr := f.find(target{index: i})
 		gain := f.gain(now, i, tr)
-		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), seekMargin) {
+		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), aheadMargin) {
 			f.seek(now, f.trail(now, target{index: i}), gain, false)
 			if seeks--; gain >= insistentReads {
 				seeks, looks = seeks+1, looks+1
 			}
+		}
+	}
+}
+
+// lookAhead finds the wishes that neighbours hold.
+func (f *Fetcher) lookAhead(now time.Duration) {
+	wishes, _ := f.Valuer.Wishes()
+	for _, i := range wishes {
+		if !f.Inventory.Near(i) || f.cost(now, f.find(target{index: i})) < noRoute {
+			continue
+		}
+		if _, held := f.Store.Held(i); !held && f.affordable(now, transfer.GradeOf(f.gain(now, i, nil), transfer.WholeBytes(f.Store.Entry(i).Size)), pullMargin) {
+			f.lookUp(now, i, 0)
 		}
 	}
 }

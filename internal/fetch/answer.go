@@ -44,6 +44,9 @@ func (f *Fetcher) hearHave(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() || !known {
 		return
 	}
+	if beyond > 0 && t.base == 0 {
+		f.Inventory.Lacks(from, t.index)
+	}
 	holds := f.holds(t)
 	tr := f.find(t)
 	if tr == nil && (holds || beyond >= noRoute) {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cairn/internal/inventory"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
@@ -34,6 +35,7 @@ type Config struct {
 	Member    func(item.DeviceID) bool
 	Members   func() int
 	Transfers *transfer.Transfers
+	Inventory *inventory.Table
 	Valuer    Valuer
 	Rand      *rand.Rand
 	Out       *wire.Outbox
@@ -94,6 +96,7 @@ func (f *Fetcher) Tick(now time.Duration) {
 	}
 	f.sweep(now)
 	f.survey()
+	f.lookAhead(now)
 	f.seekAhead(now)
 	f.pullAhead(now)
 }

@@ -38,7 +38,7 @@ func seconds(now time.Duration) uint16 { return max(uint16(now/time.Second), 1) 
 // Prospect returns the chance, relative to an item never sought, that a seek would find a holder now.
 func (f *Fetcher) Prospect(now time.Duration, i store.Index) float32 {
 	m := f.memory(i)
-	if m.soughtAt == 0 {
+	if m.soughtAt == 0 || f.Inventory.Near(i) {
 		return 1
 	}
 	return min(float32(time.Duration(seconds(now)-m.soughtAt)*time.Second)/float32(regainOver), 1)

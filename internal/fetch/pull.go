@@ -69,6 +69,9 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 	i, known := f.Store.Find(p.Key)
 	known = known && p.Version > 0 && f.Store.Entry(i).Version == p.Version
 	t := target{i, p.Base}
+	if known && !p.withdraws() {
+		f.Inventory.Lacks(from, i)
+	}
 	switch {
 	case p.to != f.Self:
 		if known && !p.withdraws() {

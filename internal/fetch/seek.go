@@ -81,6 +81,9 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
+	if fresh && t.base == 0 && !f.holds(t) && f.cost(now, tr) >= noRoute {
+		f.lookUp(now, t.index, from)
+	}
 	if fresh || f.cost(now, tr) < noRoute || f.holds(t) {
 		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
 	}

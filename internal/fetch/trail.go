@@ -131,3 +131,30 @@ func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {
 	tr := f.find(target{index: i})
 	return tr != nil && now < tr.soughtAt+trailLife
 }
+
+// lookUp starts a trail at the neighbour with the best link among those whose inventories list an item.
+func (f *Fetcher) lookUp(now time.Duration, i store.Index, except item.DeviceID) {
+	var best item.DeviceID
+	least, equals, member := noRoute, 0, false
+	for id := range f.Inventory.Holders(i) {
+		member = member || f.Member(id)
+		cost := f.linkCost(now, id)
+		if cost < least && id != except {
+			best, least, equals = id, cost, 1
+		} else if cost == least && id != except && best != 0 {
+			if equals++; f.Rand.IntN(equals) == 0 {
+				best = id
+			}
+		}
+	}
+	if best == 0 {
+		return
+	}
+	tr := f.trail(now, target{index: i})
+	if member {
+		tr.memberAt = now
+	}
+	if least < f.cost(now, tr) {
+		f.learn(now, tr, best, 0)
+	}
+}

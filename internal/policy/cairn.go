@@ -12,6 +12,8 @@ const (
 	nearHorizon = 120
 	// stewardShare is how much of a local hit it is worth that a member can supply an item.
 	stewardShare = 0.2
+	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
+	strangerLikeness = 0.3
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
@@ -35,6 +37,14 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 		return rate * nearHorizon
 	}
 	return rate * farHorizon
+}
+
+func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {
+	rate := c.Demand.LongRate(int(i))
+	if !member {
+		rate = strangerLikeness*rate + (1-strangerLikeness)*c.Demand.CommonRate(int(i))
+	}
+	return rate / c.Bytes(i)
 }
 
 // steward reports whether this device wins the item by rendezvous hashing, under

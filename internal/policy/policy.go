@@ -38,6 +38,12 @@ type Observer interface {
 // Stocker is a Policy that wants to know when a copy has been stored.
 type Stocker interface{ Stored(i store.Index) }
 
+// Sharer is a Policy with an estimate of how a neighbour would rank an item, which decides
+// what rides on the device's transfers. Other policies take neighbours to rank as they do.
+type Sharer interface {
+	HoldElsewhere(i store.Index, member bool) float32
+}
+
 // Loner is a Policy under which every device is a group of its own.
 type Loner interface{ Ungrouped() }
 

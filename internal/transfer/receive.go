@@ -33,6 +33,7 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		return
 	}
 	t.air.heard(now, from, h.grade, h.carries)
+	t.riding.heard(now, h.Key)
 	if h.to != t.self {
 		t.sending.overheard(now, t.self, h)
 	}
@@ -40,15 +41,19 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if p == nil {
 		return
 	}
+	t.gather(now, h, p, piece)
+}
+
+func (t *Transfers) gather(now time.Duration, h pieceHeader, p *partial, piece []byte) {
 	if h.to == t.self {
 		p.askedAt = now
 	}
-	if p.from, p.at = from, now; p.decoder.Add(h.index, piece) {
+	if p.from, p.at = h.from, now; p.decoder.Add(h.index, piece) {
 		p.pieces.add(h.index)
 	}
 	if p.decoder.Missing() > 0 {
 		if h.last {
-			t.Host.Stalled(now, h.Ref, from)
+			t.Host.Stalled(now, h.Ref, h.from)
 		}
 		return
 	}

@@ -141,9 +141,16 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 		h.carries = c.following
 	}
 	s.scratch = s.scratch[:0]
-	h.write(&s.scratch)
-	s.scratch = erasure.Piece(s.scratch, j.blob.data, PieceBytes, j.next)
-	t.Out.Add(wire.Piece, s.scratch)
+	if riders := t.riders(now, c); len(riders) > 0 {
+		t.writeSum(now, &s.scratch, h, j.blob, riders)
+		t.Out.Add(wire.Sum, s.scratch)
+		t.Count("sent_riding_pieces", len(riders))
+	} else {
+		h.write(&s.scratch)
+		s.scratch = erasure.Piece(s.scratch, j.blob.data, PieceBytes, j.next)
+		t.Out.Add(wire.Piece, s.scratch)
+	}
+	t.riding.heard(now, j.Key)
 	t.air.note(now, c.grade)
 	if j.blob.encoding == deltaChain {
 		t.Count("sent_delta_bytes", len(s.scratch))

@@ -43,11 +43,12 @@ type Host interface {
 
 // Config joins transfers to the rest of a device.
 type Config struct {
-	Store    *store.Store
-	Identity *identity.Identity
-	Rand     *rand.Rand
-	Out      *wire.Outbox
-	Host     Host
+	Store     *store.Store
+	Identity  *identity.Identity
+	Rand      *rand.Rand
+	Out       *wire.Outbox
+	Host      Host
+	Inventory Inventory
 	// SpareBytes bounds deltas and overheard partial transfers together.
 	SpareBytes int
 	// PieceTime is how long a piece takes on an idle channel.
@@ -67,6 +68,9 @@ type Transfers struct {
 	deltas   deltas
 	staged   map[item.Key]*item.Sealed
 	early    []early
+	riding   riding
+	loaded   []loaded
+	sum      sum
 }
 
 // New returns idle transfers.
@@ -74,6 +78,7 @@ func New(c Config) *Transfers {
 	return &Transfers{
 		Config: c, self: item.IDOf(c.Identity.Device), staged: map[item.Key]*item.Sealed{},
 		sending:  sending{due: wire.Never, luck: c.Rand.Float64()},
+		riding:   riding{airedAt: wire.LongAgo},
 		partials: partials{limit: c.SpareBytes * 2 / 3},
 		deltas:   deltas{limit: c.SpareBytes / 3, chains: map[item.Key]*chain{}},
 	}

@@ -32,12 +32,15 @@ const (
 	Twin
 	Rival
 	Hush
+	Sum
+	Inventory
+	Holds
 )
 
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Proof, Hello, Level, Twin:
+	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"

@@ -70,7 +70,7 @@ func (s story) sendEveryKind() {
 // FuzzMessages has a stranger repeat one message of any kind and content.
 func FuzzMessages(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
-	for kind := range byte(wire.Twin + 2) {
+	for kind := range byte(wire.Holds + 2) {
 		for _, size := range []int{0, 12, 60, wire.MaxMessageBytes} {
 			payload := make([]byte, size)
 			_, _ = random.Read(payload) // it never fails

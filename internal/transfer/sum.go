@@ -1,0 +1,187 @@
+package transfer
+
+import (
+	"cmp"
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/erasure"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// A sum is the XOR of one piece each of several current versions: the one that
+// was asked for, and its riders. Whoever holds all but one gets a piece of that one.
+// Their shapes are summed too, so that the header is no longer than a piece's.
+
+const (
+	// The blobs that sums are made or solved with are kept for loadedFor, up to this many and this much.
+	maxLoaded, maxLoadedBytes = 8, (1 + maxRiders) * maxBlobBytes
+	loadedFor                 = time.Second
+)
+
+// term is one version's part in a sum.
+type term struct {
+	pieceHeader
+	item  store.Index
+	known bool
+}
+
+// sum is being made or solved.
+type sum struct {
+	shape         uint64
+	data, scratch []byte
+}
+
+// add adds a blob's piece. Adding it again takes it out.
+func (s *sum) add(b blob, index int) {
+	s.shape ^= uint64(b.tag)<<24 | uint64(b.bytes)<<2 | uint64(b.encoding)
+	s.scratch = erasure.Piece(s.scratch[:0], b.data, PieceBytes, index)
+	s.data = append(s.data, make([]byte, max(len(s.scratch)-len(s.data), 0))...)
+	subtle.XORBytes(s.data, s.data, s.scratch)
+}
+
+// rest returns the shape of the one version that is left in the sum.
+func (s *sum) rest(ref Ref) shape {
+	return shape{ref, uint32(s.shape >> 24), int(s.shape >> 2 & (1<<22 - 1)), byte(s.shape & encodingMask)}
+}
+
+func shortKey(key item.Key) uint32 { return uint32(key >> 32) }
+
+// writeSum appends the sum of a job's piece and the next of each rider.
+func (t *Transfers) writeSum(now time.Duration, w *wire.Writer, h pieceHeader, main blob, riders []store.Index) {
+	s, terms := &t.sum, append(make([]pieceHeader, 0, 1+maxRiders), h)
+	s.shape, s.data = 0, s.data[:0]
+	s.add(main, h.index)
+	for _, i := range riders {
+		if b, ok := t.loadBlob(now, i); ok {
+			terms = append(terms, t.advanceRide(now, i, b))
+			s.add(b, terms[len(terms)-1].index)
+		} else {
+			t.riding.job = nil
+		}
+	}
+	flags := byte(len(terms)-1) << 4
+	for at, m := range terms {
+		if m.last {
+			flags |= 1 << at
+		}
+	}
+	w.Raw([]byte{flags, byte(h.grade), byte(h.carries), byte(h.tag)})
+	w.Fixed(uint64(h.to), 4)
+	w.Fixed(s.shape, 6)
+	for _, m := range terms {
+		w.Fixed(uint64(shortKey(m.Key)), 4)
+		w.Byte(byte(m.index))
+	}
+	w.Raw(s.data)
+}
+
+// HearSum takes one sum. It takes each version to be the catalog's: if the sender meant another, the tag or the signature shows it.
+func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	flags, grade, carries, check := r.Byte(), Grade(r.Byte()), Grade(r.Byte()), r.Byte()
+	to, shapes := item.DeviceID(r.Fixed(4)), r.Fixed(6)
+	if flags>>4 > maxRiders {
+		return
+	}
+	var all [1 + maxRiders]term
+	terms := all[:1+flags>>4]
+	for at := range terms {
+		m := &terms[at]
+		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
+			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
+		}
+		m.from, m.index, m.last = from, int(r.Byte()), flags>>at&1 != 0
+	}
+	data := r.Rest()
+	if !r.OK() {
+		return
+	}
+	t.air.heard(now, from, grade, carries)
+	if terms[0].to = to; to != t.self {
+		t.sending.overheard(now, t.self, terms[0].pieceHeader)
+	}
+	for _, m := range terms {
+		t.riding.heard(now, m.Key)
+	}
+	if !t.solve(now, terms, shapes, check, data) && to == t.self {
+		for _, m := range terms[1:] {
+			if m.known {
+				t.Inventory.Disown(m.item)
+			}
+		}
+	}
+}
+
+// solve gathers the piece of the one version that this device lacks, if it wants it.
+// It returns false if the device lacks more, or has other bytes of the rest than the sender.
+func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check byte, data []byte) bool {
+	lacks := func(m term) bool {
+		if !m.known {
+			return true
+		}
+		body, held := t.Store.Held(m.item)
+		return !held || body.Version != m.Version
+	}
+	lacked := slices.IndexFunc(terms, lacks)
+	if lacked < 0 {
+		return true
+	}
+	if !terms[lacked].known || slices.ContainsFunc(terms[lacked+1:], lacks) {
+		return false
+	}
+	h, s := terms[lacked].pieceHeader, &t.sum
+	if !t.wants(h) {
+		return true
+	}
+	s.shape, s.data = shapes, append(s.data[:0], data...)
+	for at, m := range terms {
+		if at == lacked {
+			continue
+		}
+		b, ok := t.loadBlob(now, m.item)
+		if !ok || at == 0 && byte(b.tag) != check {
+			return false
+		}
+		s.add(b, m.index)
+	}
+	h.shape = s.rest(h.Ref)
+	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes || h.encoding >= deltaChain {
+		return false
+	}
+	if p := t.partialFor(now, h); p != nil {
+		t.gather(now, h, p, s.data[:min(len(s.data), erasure.Size(h.bytes, PieceBytes, h.index))])
+	}
+	return true
+}
+
+type loaded struct {
+	blob
+	at time.Duration
+}
+
+// loadBlob returns an item's current version as it goes on the air, if it is held.
+func (t *Transfers) loadBlob(now time.Duration, i store.Index) (blob, bool) {
+	e := t.Store.Entry(i)
+	ref := Ref{e.Key, e.Version}
+	for at := range t.loaded {
+		if l := &t.loaded[at]; l.Ref == ref {
+			l.at = now
+			return l.blob, true
+		}
+	}
+	s := t.load(ref)
+	if s == nil {
+		return blob{}, false
+	}
+	b := wholeBlob(s)
+	slices.SortStableFunc(t.loaded, func(a, b loaded) int { return cmp.Compare(b.at, a.at) })
+	count, bytes := 1, b.bytes
+	t.loaded = append(slices.DeleteFunc(t.loaded, func(l loaded) bool {
+		count, bytes = count+1, bytes+l.bytes
+		return count > maxLoaded || bytes > maxLoadedBytes || now > l.at+loadedFor
+	}), loaded{b, now})
+	return b, true
+}
