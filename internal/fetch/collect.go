@@ -23,7 +23,7 @@ type collection struct {
 	from   item.DeviceID
 	urgent bool
 	due    time.Duration
-	began  time.Duration
+	began  time.Duration // of the present wait for pieces
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
@@ -60,7 +60,7 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 			retry *= 4
 		}
 		if progress, ok := f.Transfers.Progress(c.Ref); now >= c.due && ok && now < progress.At+collectRetry {
-			c.due = progress.At + collectRetry
+			c.due, c.began = progress.At+collectRetry, progress.At
 		} else if now >= c.due {
 			p := pull{Request: transfer.Request{Ref: c.Ref, Reads: transfer.RepairReads, Urgent: c.urgent}, to: c.from}
 			if i, ok := f.Store.Find(c.Key); ok {
