@@ -2,7 +2,6 @@ package transfer_test
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,9 +17,14 @@ import (
 func eachLacksOne(t *testing.T, options sim.Options, sizes ...int) simtest.Script {
 	options.Policy = "lru"
 	s := simtest.Start(t, simtest.Row(reader+len(sizes), simtest.Together, sizes...), options)
+	// The readers cannot hear each other, so the sender is one that holds everything.
+	apart := func(frame medium.Delivery, to int) bool { return frame.From >= reader && to >= reader }
+	s.Drop = apart
 	s.RunFor(10 * time.Second)
 	for n := range sizes {
-		s.Drop = func(frame medium.Delivery, to int) bool { return to == reader+n && frame.Purpose == "data" }
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			return apart(frame, to) || to == reader+n && frame.Purpose == "data"
+		}
 		for other := range sizes {
 			if other != n {
 				s.Get(reader+other, n)
@@ -28,7 +32,7 @@ func eachLacksOne(t *testing.T, options sim.Options, sizes ...int) simtest.Scrip
 		}
 		s.RunFor(2 * time.Second)
 	}
-	s.Drop = nil
+	s.Drop = apart
 	s.RunFor(15 * time.Second)
 	for n := range sizes {
 		if len(s.Holds(reader+n, n)) > 0 {
@@ -42,8 +46,6 @@ func TestOneTransferBringsEachListenerWhatItLacks(t *testing.T) {
 	for _, sizes := range [][]int{{mapBytes, mapBytes / 2}, {mapBytes, 100}, {mapBytes, 2 * mapBytes / 3, 2 * mapBytes / 3}} {
 		for _, plain := range []bool{false, true} {
 			s := eachLacksOne(t, sim.Options{Plain: plain}, sizes...)
-			// Only the owner and its backup hold everything, and one of them must send.
-			s.Drop = func(frame medium.Delivery, to int) bool { return frame.From > reader }
 			sent := meter(s)
 			s.Get(reader, 0)
 			s.RunFor(3 * time.Second)
@@ -65,14 +67,14 @@ func TestOneTransferBringsEachListenerWhatItLacks(t *testing.T) {
 func TestAnAskerThatHasLostTheRiderIsStillServed(t *testing.T) {
 	s := eachLacksOne(t, sim.Options{}, mapBytes/4, mapBytes/4)
 	s.Inject(scenario.Fault{Kind: scenario.Damage, Device: reader})
-	sums := 0
+	sums, apart := 0, s.Drop
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		var plain [wire.MaxFrameBytes]byte
 		_, messages, _ := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0).Open(&plain, frame.Bytes)
-		if to == reader && slices.Contains(messages[:1], byte(wire.Sum)) {
+		if to == reader && wire.Kind(messages[0]) == wire.Sum {
 			sums++
 		}
-		return false
+		return apart(frame, to)
 	}
 	if s.Expect(s.Read(reader, reader, 0), record.OK); sums == 0 {
 		t.Error("nothing rode on the transfer")
