@@ -13,6 +13,8 @@ const (
 	hushEvery  = time.Second
 	hushEnough = 5
 	hushLasts  = 1500 * time.Millisecond
+	// A neighbour whose frames wait for starvedAfter gets a hush too, which is called within hushSoon.
+	starvedAfter, hushSoon = 500 * time.Millisecond, 300 * time.Millisecond
 )
 
 // hush keeps fetching off the air around a repair. The radio gives every sender an equal
@@ -72,5 +74,17 @@ func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
 	if hops := int(r.Byte()); r.OK() && hops > 0 && hops <= hushHops {
 		t.air.hush.take(now, hops)
 		t.air.note(now, spareGrade)
+	}
+}
+
+// MakeWay calls for a hush around a neighbour whose frame has waited so long for the air. Between
+// senders that cannot sense each other, a device may otherwise never find the channel free.
+func (t *Transfers) MakeWay(now, waited time.Duration) {
+	if h := &t.air.hush; waited > starvedAfter && !t.Plain {
+		if _, hushed := h.nearest(now); !hushed {
+			h.take(now, hushHops-1)
+			h.echoes, h.callAt = 0, now+time.Duration(t.Rand.Int64N(int64(hushSoon)))
+			t.Count("hushes_for_starved", 1)
+		}
 	}
 }
