@@ -11,7 +11,7 @@ const (
 	// pullsAhead is how many fetches a device keeps going that no read is waiting for.
 	pullsAhead = 2
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
-	seeksAhead = 90
+	seeksAhead = 35
 
 	// A seek ahead must be this far under the price at most, which is to say worth passing on: inventories cover the first hop.
 	aheadMargin = passMargin - transfer.Octave
@@ -32,9 +32,14 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 	if round != f.wishRound {
 		f.wishRound, f.nextWish = round, 0
 	}
+	// Where the air is idle and nobody new has come, a seek that has failed is likely to fail again.
+	pause := seekAgain
+	if f.Transfers.Price(now) == 0 && now > f.arrivedAt+regainOver {
+		pause = regainOver
+	}
 	for looks := 3*seeks + 2; seeks > 0 && looks > 0 && f.nextWish < len(wishes); f.nextWish++ {
 		i := wishes[f.nextWish]
-		if f.Prospect(now, i) < float32(seekAgain)/float32(regainOver) || f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
+		if f.Prospect(now, i) < float32(pause)/float32(regainOver) || f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
 			continue // outdated copies are pursued
 		}
 		looks--

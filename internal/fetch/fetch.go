@@ -50,6 +50,7 @@ type Fetcher struct {
 	speakDue            time.Duration
 	wants               map[wantKey]*want
 	wantList            []*want
+	postponed           []store.Index // pursuits that wait for room among the wants
 	wantDue             time.Duration
 	wishRound, nextWish int
 	memories            []memory
@@ -95,6 +96,7 @@ func (f *Fetcher) Tick(now time.Duration) {
 		f.arrivals, f.arrivedAt = arrivals, now
 	}
 	f.sweep(now)
+	f.takeTurns(now)
 	f.survey()
 	f.lookAhead(now)
 	f.seekAhead(now)

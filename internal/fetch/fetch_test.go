@@ -104,3 +104,48 @@ func TestWhatAMemberReadsIsOnTheOthersBeforeTheyPart(t *testing.T) {
 	}
 	s.End()
 }
+
+func TestMorePursuitsThanFitTakeTurnsAndLeaveRoomForReads(t *testing.T) {
+	const lost, found, colleague = 1100, 1100 + 20, 3
+	sc := simtest.Row(5, simtest.Together, slices.Repeat([]int{100}, found)...)
+	sc.Items = append(sc.Items, scenario.Item{Owner: colleague, Name: "map", Bytes: 100_000, Exists: true})
+	s := onDemand(t, sc)
+	for n := lost; n < found; n++ {
+		s.Get(colleague, n)
+	}
+	s.Place(backup, simtest.Away)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.Get(owner, found)
+	s.Within(2*time.Minute, "the owner has what its neighbours hold", func() bool {
+		return s.Status(owner).Copies == found-lost+1
+	})
+}
+
+func TestANeighboursInventorySavesTheSeek(t *testing.T) {
+	const reader = 2
+	s := onDemand(t, simtest.Row(3, simtest.Together, 10_000, 10_000))
+	s.Get(reader, 0)
+	s.RunFor(10 * time.Second)
+	before := s.Status(reader).Counters["seeks_hurried"]
+	s.Get(reader, 1)
+	if after := s.Status(reader).Counters["seeks_hurried"]; before == 0 || after > before {
+		t.Errorf("the first read took %d seeks, and the second %d", before, after-before)
+	}
+	s.End()
+}
+
+func TestAHopelessWishIsSoughtSeldomOnIdleAir(t *testing.T) {
+	const reader = 2
+	sc := simtest.Row(4, simtest.Together, 10_000)
+	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
+	s := simtest.Begin(t, sc)
+	s.Expect(s.Read(reader, reader, 0), record.NoHolder)
+	s.RunFor(3 * time.Minute)
+	before := s.Counters()["seeks_ahead"]
+	s.RunFor(10 * time.Minute)
+	if seeks := s.Counters()["seeks_ahead"] - before; seeks > 10 {
+		t.Errorf("%d seeks in ten minutes", seeks)
+	}
+	s.End()
+}

@@ -20,10 +20,11 @@ const (
 
 // memory is the little that a device remembers of every item, after its trail has gone.
 type memory struct {
-	soughtAt uint16 // in seconds, wrapping; 0 if it has not been sought in vain
-	trail    uint16 // the slot of the trail to its whole version, or 0
-	starved  uint8  // reads that other groups have missed since any neighbour showed that it holds it
-	spread   uint8  // roughly how many members hold it
+	soughtAt  uint16 // in seconds, wrapping; 0 if it has not been sought in vain
+	trail     uint16 // the slot of the trail to its whole version, or 0
+	starved   uint8  // reads that other groups have missed since any neighbour showed that it holds it
+	spread    uint8  // roughly how many members hold it
+	postponed bool   // in Fetcher.postponed
 }
 
 func (f *Fetcher) memory(i store.Index) *memory {
@@ -70,7 +71,7 @@ func (f *Fetcher) Overheard(i store.Index, byMember, toMember bool) {
 // Changed forgets what was known of an item's earlier version.
 func (f *Fetcher) Changed(i store.Index) {
 	f.release(f.memory(i))
-	*f.memory(i) = memory{}
+	*f.memory(i) = memory{postponed: f.memory(i).postponed}
 }
 
 // gain returns the future reads that fetching an item would save, given how many members have it already.

@@ -92,13 +92,6 @@ func (f *Fetcher) Await(now time.Duration, i store.Index, deadline time.Duration
 	f.at(w, now)
 }
 
-// Pursue fetches an item's current version whenever that is worth the air, for as long as it is worth anything.
-func (f *Fetcher) Pursue(now time.Duration, i store.Index) {
-	w := f.want(now, own(i), wire.Never)
-	w.due = wire.Never
-	f.at(w, now+f.within(0, gatherFor))
-}
-
 // Wanted reports whether this device has asked for an item, for itself or to pass it on.
 func (f *Fetcher) Wanted(i store.Index) bool {
 	return f.wants[own(i)] != nil || f.wants[wantKey{target{index: i}, true}] != nil
