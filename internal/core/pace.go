@@ -15,6 +15,8 @@ const (
 	// In a crowd, each neighbour beyond quietAbove lengthens the pause between a device's requests.
 	quietAbove        = 64
 	quietPerNeighbour = 12 * time.Millisecond
+	// starvedAfter is a wait for the air that a few rivals do not explain.
+	starvedAfter = 300 * time.Millisecond
 )
 
 // pace is the congestion control of a plain device, which yields to nobody and
@@ -52,7 +54,16 @@ func (n *Node) stepFetcher() time.Duration {
 	return wake
 }
 
+// starved reports whether a device that has just started cannot get the air. Between senders that do not sense
+// each other the channel is hardly ever free, and its neighbours would not learn that it is back, perhaps without its backups.
+func (n *Node) starved() bool {
+	return n.now < n.startedAt+settledAfter && n.radio.queued > 0 && n.now > n.radio.movedAt+starvedAfter
+}
+
 func (n *Node) stepTransfers() time.Duration {
+	if n.starved() {
+		n.transfers.CallHush(n.now)
+	}
 	if n.resting() {
 		return n.radio.pace.restUntil
 	}

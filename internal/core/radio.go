@@ -96,8 +96,6 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.inventory.HearPages(h.From, r)
 		case wire.Holds:
 			n.inventory.HearChanges(h.From, r)
-		case wire.Custody:
-			n.transfers.MakeWay(now, n.presence.Lag(now, h))
 		case wire.Rival:
 			n.transfers.HearRival(now, r)
 		case wire.Hush:

@@ -13,16 +13,15 @@ const (
 	hushEvery  = time.Second
 	hushEnough = 5
 	hushLasts  = 1500 * time.Millisecond
-	// A neighbour whose frames wait for starvedAfter gets a hush too, which is called within hushSoon.
-	starvedAfter, hushSoon = 500 * time.Millisecond, 300 * time.Millisecond
 )
 
 // hush keeps fetching off the air around a repair. The radio gives every sender an equal
 // turn, so each crew that fetched unheard would take as much air as the repair gets.
 type hush struct {
-	heard  [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
-	echoes int
-	callAt time.Duration
+	heard    [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
+	echoes   int
+	callAt   time.Duration
+	calledAt time.Duration // for this device's own sake
 }
 
 func (h *hush) take(now time.Duration, hops int) {
@@ -77,14 +76,11 @@ func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
 	}
 }
 
-// MakeWay calls for a hush around a neighbour whose frame has waited so long for the air. Between
-// senders that cannot sense each other, a device may otherwise never find the channel free.
-func (t *Transfers) MakeWay(now, waited time.Duration) {
-	if h := &t.air.hush; waited > starvedAfter && !t.Plain {
-		if _, hushed := h.nearest(now); !hushed {
-			h.take(now, hushHops-1)
-			h.echoes, h.callAt = 0, now+time.Duration(t.Rand.Int64N(int64(hushSoon)))
-			t.Count("hushes_for_starved", 1)
-		}
+// CallHush asks the senders around this device for a pause.
+func (t *Transfers) CallHush(now time.Duration) {
+	if h := &t.air.hush; now >= h.calledAt+hushEvery/2 && !t.Plain {
+		h.calledAt = now
+		t.Out.Add(wire.Hush, []byte{1})
+		t.Count("hushes_called", 1)
 	}
 }
