@@ -16,9 +16,8 @@ const (
 	// A device that owns much still takes leastFairSeconds of backups.
 	leastFairSeconds = 10
 
-	// A crowded device asks every pleadEvery for moves that take about pleadFor of air.
-	pleadEvery     = 2 * time.Second
-	pleadFor       = 400 * time.Millisecond
+	// Devices that hear one another take turns to ask for a move, so that moves take 1 / pleaSpacing of the air.
+	pleaSpacing    = 3
 	maxMovesAtOnce = 2
 	// pleaLasts is about how long a backup that has been moved takes to be released.
 	pleaLasts = 20 * time.Second
@@ -52,29 +51,34 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 	if now < k.pleadAt {
 		return
 	}
-	k.pleadAt = now + k.jittered(pleadEvery)
 	k.pleas = slices.DeleteFunc(k.pleas, func(p plea) bool {
 		still, _ := k.store.Body(p.Index, p.Version)
 		return now > p.at+pleaLasts || still != p.Body
 	})
-	excess := k.backupBytes() - min(k.uncrowdedBytes(), k.fairBytes())
+	limit := min(k.uncrowdedBytes(), k.fairBytes())
+	excess := k.backupBytes() - limit
 	for _, p := range k.pleas {
 		excess -= int64(p.Bytes)
 	}
-	for cost := time.Duration(0); excess > 0 && cost < pleadFor; {
-		b, found := k.drawBackup()
-		if !found {
-			return
-		}
-		e := k.store.Entry(b.Index)
-		w := message(opCrowded, e.OwnerID, 0)
-		w.Fixed(uint64(e.Key), 8)
-		k.host.Send(w)
-		k.auditSoon(now, e.OwnerID)
-		k.pleas = append(k.pleas, plea{b, now})
-		excess -= int64(b.Bytes)
-		cost += max(k.airtime(b.Bytes), pleadFor/maxMovesAtOnce)
+	// The most crowded is the likeliest to have the next turn.
+	if excess <= 0 || k.rand.Int64N(excess+max(limit, 0)/2) >= excess {
+		return
 	}
+	b, found := k.drawBackup()
+	if !found {
+		return
+	}
+	e := k.store.Entry(b.Index)
+	w := message(opCrowded, e.OwnerID, 0)
+	w.Fixed(uint64(e.Key), 8)
+	k.host.Send(w)
+	k.auditSoon(now, e.OwnerID)
+	k.pleas = append(k.pleas, plea{b, now})
+	k.awaitTurn(now, b.Index)
+}
+
+func (k *Keeper) awaitTurn(now time.Duration, moving store.Index) {
+	k.pleadAt = max(k.pleadAt, now+pleaSpacing*k.airtime(int(k.store.Entry(moving).Size)))
 }
 
 // drawBackup draws one whose owner is in reach. It favours large ones, yet does not stay with one for which nobody has room.
@@ -95,11 +99,12 @@ func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
 func (k *Keeper) hearCrowded(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	key := item.Key(r.Fixed(8))
 	i, known := k.store.Find(key)
-	if !r.OK() || !known || !k.owns(i) {
+	if !r.OK() || !known {
 		return
 	}
+	k.awaitTurn(now, i)
 	k.noteCrowded(now, from)
-	if held, _ := k.store.Held(i); held.Partner == from && k.current(held) && len(k.backups) < maxMovesAtOnce {
+	if held, _ := k.store.Held(i); k.owns(i) && held.Partner == from && k.current(held) && len(k.backups) < maxMovesAtOnce {
 		k.startBackup(now, held, &placement{key: key, relieves: true})
 	}
 }

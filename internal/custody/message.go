@@ -44,7 +44,8 @@ const maxAge = 50 * 365 * 24 * time.Hour
 func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 	r := wire.NewReader(payload)
 	kind, to, token := op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
-	if !r.OK() || from == k.self || to != k.self && (to != anyone || kind != opAsk && kind != opSurvey) {
+	forAll := kind == opCrowded || to == anyone && (kind == opAsk || kind == opSurvey)
+	if !r.OK() || from == k.self || to != k.self && !forAll {
 		return
 	}
 	switch kind {

@@ -97,6 +97,9 @@ func (a *air) price(now time.Duration) Grade {
 }
 
 func (a *air) findPrice(now time.Duration) Grade {
+	if _, hushed := a.hush.nearest(now); hushed {
+		return repairGrade // the air only seems idle
+	}
 	a.note(now, 0)
 	slots := a.slots
 	slots[uint64(a.slot)%priceSlots] = smallWriteGrade // it has only begun
@@ -116,11 +119,11 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 	for _, s := range a.senders {
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
 		switch outranked := yields(grade, s.carries, sending, s.id < self); {
-		case outranked && s.carries >= spareGrade && s.carries.class() > grade.class(), outranked && s.carries >= newsGrade:
+		case outranked && s.carries >= repairGrade && s.carries.class() > grade.class(), outranked && s.carries >= newsGrade:
 			free = max(free, s.at+promisedSilence)
 		case outranked:
 			free = max(free, s.at+silenceMin+below*silencePerOctave/Octave+jitter(silenceJitter))
-		case s.grade >= spareGrade && grade < spareGrade: // the next of them may need a moment
+		case s.grade >= repairGrade && grade < repairGrade: // the next of them may need a moment
 			free = max(free, s.at+promisedSilence)
 		case !sending && yields(grade, s.grade, false, false):
 			free = max(free, s.at+below*handoverPerOctave/Octave+jitter(handoverJitter))

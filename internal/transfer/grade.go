@@ -17,6 +17,9 @@ const (
 	// RepairReads is what a request for a version that has lost a holder claims.
 	RepairReads = 1e7
 
+	// moveGrade is that of a version that has two holders and goes to a better one. Only the worthiest fetching comes first.
+	moveGrade = gradeOfOne + 3*Octave
+
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
 	requestBytes = 700
@@ -29,7 +32,6 @@ const (
 // The classes of claim, by their lowest grades. Each class gives way to all above it.
 const (
 	fetchGrade      Grade = 1
-	spareGrade      Grade = 158 // a version that has two holders goes to its owner, or to a better place
 	repairGrade     Grade = 170 // a version that has lost its second holder
 	newsGrade       Grade = 198 // a backlog of news
 	writeGrade      Grade = 206 // a write on its way to a second device
@@ -37,7 +39,7 @@ const (
 	smallWriteGrade Grade = 250 // a note or an edit, which delays nothing much
 )
 
-var classes = [...]Grade{smallWriteGrade, pressedGrade, writeGrade, newsGrade, repairGrade, spareGrade, fetchGrade}
+var classes = [...]Grade{smallWriteGrade, pressedGrade, writeGrade, newsGrade, repairGrade, fetchGrade}
 
 // class returns the lowest grade of g's class.
 func (g Grade) class() Grade {
@@ -58,7 +60,7 @@ func GradeOf(reads float32, bytes int) Grade {
 
 // repairGradeOf puts first the device whose repairs have least time to spare.
 func repairGradeOf(slack time.Duration) Grade {
-	const slackPerGrade, pressedSlack = 3 * time.Second, 38 * time.Second
+	const slackPerGrade, pressedSlack = 3 * time.Second, 50 * time.Second
 	if slack > pressedSlack {
 		return newsGrade - 1 - Grade(min((slack-pressedSlack)/slackPerGrade, time.Duration(newsGrade-1-repairGrade)))
 	}

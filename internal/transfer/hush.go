@@ -72,7 +72,6 @@ func (t *Transfers) passHush(now time.Duration) time.Duration {
 func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
 	if hops := int(r.Byte()); r.OK() && hops > 0 && hops <= hushHops {
 		t.air.hush.take(now, hops)
-		t.air.note(now, spareGrade)
 	}
 }
 

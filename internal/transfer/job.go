@@ -180,7 +180,7 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 		if now+time.Duration(left)*pieceTime < a.Deadline {
 			reads += a.Waiting
 		}
-		grade := min(GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes)), spareGrade-1)
+		grade := min(GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes)), repairGrade-1)
 		switch {
 		case a.Urgent && j.single: // the write stands in for the repair of what it replaces
 			grade = max(writeGradeOf(left), repairGradeOf(slack))
@@ -189,7 +189,7 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 		case a.repair() && j.single:
 			grade = repairGradeOf(slack)
 		case a.repair():
-			grade = spareGrade
+			grade = moveGrade
 		}
 		if grade > 0 {
 			pieces = max(pieces, left)
