@@ -7,6 +7,8 @@ import (
 	"os"
 	"runtime"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/lab/record"
 )
@@ -50,7 +52,25 @@ func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err
 	if err != nil {
 		return release, err
 	}
+	// A part that loses power rejoins with whatever folders the mark vouches for.
+	if err := syncFileSystem(p.folder.path); err != nil {
+		return release, err
+	}
 	return release, p.folder.mark(m)
+}
+
+// unsynced leaves durability to one syncFileSystem, in place of two waits for the disk for each item.
+type unsynced struct{ disk.FS }
+
+func (unsynced) Sync(string) error { return nil }
+func (unsynced) SyncDir() error    { return nil }
+
+func syncFileSystem(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(folder.Fd())), folder.Close())
 }
 
 func (d *device) provision(wiped bool) error {
@@ -68,7 +88,7 @@ func (d *device) provision(wiped bool) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.part.district.Provision(d.number, folder), folder.Close())
+	return errors.Join(d.part.district.Provision(d.number, unsynced{folder}), folder.Close())
 }
 
 // inspectDisks tells the hub which bodies really lie on the stopped devices' disks.
