@@ -12,7 +12,7 @@ reserves room first, which costs one round trip. Each side echoes a random numbe
 needs a sequence number on disk. Repairs and handovers use the same exchange at a lower priority.
 
 **One durable fact drives repair:** a pinned body whose partner is nobody. A verdict of "lacking", a new disk and 30
-minutes of silence all only set that. A claim from another device may be a replay, so it is never believed: it makes
+minutes of silence all only set that. Another device's word that it has the body may be a replay, so it is never believed: it makes
 that device the first to be asked, and the exchange then ends without a transfer.
 
 **Descent, not order, releases a backup.** A higher version may have been written by an owner that never saw the lower
@@ -79,11 +79,12 @@ had their items back and no device knew of a version with one holder. With four 
 | three devices, 152 items, 8.6 MB | 60 s | 54 s |
 
 The channel is the limit, so the pacing matters little. The order does: 10 s after the loss of 65 items, 19 had one
-holder, where 45 had before. With the crews moving, a device with 214 items still took 83 s.
+holder, where 45 had before. With the crews moving, a device with 214 items still took 83 s. [repairs.md](repairs.md) goes on from there.
 
 ## Left open
 
-- Nothing clears a displaced body. An owner that often writes without its earlier versions fills its neighbours' budgets.
+- Only a person clears a displaced body. An owner that often writes without its earlier versions fills its neighbours' budgets.
+- A backup that is rolled back out of direct reach is replaced only after 30 minutes, since nobody can tell that from a restart.
 - A backup whose partner was a surplus one that the owner has released makes another, until it meets the owner itself.
 - In the last run, one seed broke no promise but missed a final read: 114 KB over four hops, under `ungrouped --plain`,
   with budgets that hold one such partial transfer. Other fetches kept the air busy, and the read ended `channel-busy`.

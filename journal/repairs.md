@@ -1,0 +1,71 @@
+# A new backup within a minute
+
+## Problem
+
+[The outside check](outside-check.md) lost nine saved versions to a second wipe, more than 60 s after the first. Five rounds of
+tuning on real processes, at 4.5 minutes a run, had only taken its default seed from 72 s to 65 s.
+
+So we turned the check's plans for twelve seeds into scenario folders, with its movement, faults and writes, which `lab sim` plays in
+5 s each. For each wipe we took the time until the last version with one holder had two, and listed every frame sent within 250 m of the
+survivor. On seeds 1 to 8, 13 of 49 wipes took over 60 s, and the lab's checker found 14 versions lost. Repairs moved about 70 KB/s of the channel's 218. The rest went to:
+
+- crews 150 to 250 m away, which share the air but cannot hear the repair. They took 0.3 to 0.9 of a channel, and each sender gets an equal turn;
+- writes, 0.1 to 0.3;
+- offers, pulls and seeks, 0.15 to 0.25;
+- versions that a neighbour had a copy of, up to a fifth of the bytes.
+
+The scenario also starts with each backup on the owner's nearest neighbour, so one device held 9 MB where the mean is 3.3.
+
+## What we tried
+
+Each row adds to the one above. Times are the mean of the 49 wipes, which moves by about 2 s between near-equal versions. Two of the
+wipes are an owner and its backup within 25 s, which no repair can meet; they count as 99 s.
+
+| Change | Mean, s | Over 60 s |
+| --- | --- | --- |
+| as it was | 43.8 | 13 |
+| ask who has a copy and pin that; 12 backups at once; least slack first | 44.3 | 13 |
+| (instead of the next: repairs never yield, to win more turns) | 36.6 | 11 |
+| a repair that is short of time goes before large writes | 36.4 | 8 |
+| a repair hushes fetching two calls away | 35.6 | 8 |
+| repeats share frames; an owner's own fetching no longer claims to be a repair | 36.9 | 11 |
+| (a device passes on what it holds beyond 15 s of the channel, at full speed) | 50.9 | 18 |
+| the same beyond 24 s, two moves at a time, refusals not held against repairs | 32.2 | 5 |
+| slack reckoned on the whole channel, not half | 30.4 | 5 |
+| (oldest loss first, whatever its size) | 31.9 | 6 |
+
+On all twelve seeds, letting a write stand in for the repair of the version that it replaces then gave 28.2 s, with 4 of 69 wipes over 60 s.
+Hushing only for repairs that are short of time gave 30.5 s and 6. The default seed's worst wipe had taken 74 s. With the fixes below,
+in eight runs each, it took:
+
+| A repair goes before large writes once its slack is under | Moves may take | Worst wipe, s |
+| --- | --- | --- |
+| 38 s | a quarter of the air | 48 to 55 |
+| 50 s | a quarter | 43 to 58 |
+| 50 s | half | 42 to 50 |
+
+We kept 50 s and a third.
+
+## What failed
+
+- **Levelling everything.** With a fair share of 15 s, half of all backups were on the move. They filled the repairs' places, devices
+  that refused them were shunned for repairs too, and 48 versions were lost. A moved byte costs as much air as a repaired one, so only the
+  worst are worth moving.
+- **Moves above all fetching.** In a crowd of 128 they took nine tenths of the air for a minute, and wiped owners could not get
+  their items back. The outside check found it. Devices in earshot now take turns to ask for one move, and a move has a fixed grade among fetches.
+- **A hushed device took the air for idle**, and sent seeks as fast as it could. The price is now high during a hush.
+- **A backup waited behind its item's unconfirmed write**, which waited behind all repairs, for 40 s.
+
+## Wrong guesses
+
+- We had blamed the gaps between handshakes, and tuned windows for it. Removing the gaps gained nothing: the air was full, of other crews.
+- We had measured in one crowd, where everybody hears the repair. That is the easy case.
+
+## What it costs, and what remains
+
+Under the check's load, which has a wipe every 25 s in four crews, writes saved within 5 s fell from 99% to 96%. Those that
+wait are over 10 KB.
+
+Every byte that has one holder must leave that holder's radio. Seed 3 loses 13 MB in one place within 30 s, and its last repairs end
+after 60 to 72 s. A crew that shares the air but has no link to anybody near the repair cannot be hushed. Only a third copy of everything
+would end that, and it would take each crew two minutes of a whole channel.
