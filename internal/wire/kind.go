@@ -35,12 +35,13 @@ const (
 	Sum
 	Inventory
 	Holds
+	Popularity
 )
 
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
+	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Popularity:
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"
