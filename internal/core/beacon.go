@@ -73,7 +73,6 @@ func (n *Node) sendBeacon() {
 	n.news.SendLevel()
 	add(wire.Presence, func(w *wire.Writer) { n.presence.AppendBeacon(n.now, w, len(n.links.Neighbours()) > 24) })
 	add(wire.Reads, n.writeReads)
-	add(wire.Popularity, n.writePopularity)
 	if n.sharesInventory() {
 		n.inventory.SendPages(n.cache.Floor())
 	}

@@ -77,13 +77,12 @@ type Node struct {
 	observer  policy.Observer // nil for most policies
 	ungrouped bool
 
-	radio     radio
-	beacons   beacons
-	summaries summaries
-	reads     reads
-	holdings  holdings
-	index     nameIndex
-	keeps     []string
+	radio    radio
+	beacons  beacons
+	reads    reads
+	holdings holdings
+	index    nameIndex
+	keeps    []string
 
 	startedAt, tickDue time.Duration
 	items              int // that demand and keeps have been told of

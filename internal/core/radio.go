@@ -112,8 +112,6 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			}
 		case wire.Reads:
 			n.hearReads(h.From, r)
-		case wire.Popularity:
-			n.hearPopularity(r)
 		case wire.Level:
 			level = n.news.HearLevel(now, h.From, r)
 		case wire.Hello, wire.Summary, wire.Zoom, wire.Describe:

@@ -39,8 +39,8 @@ func (m *Model) learn(e *entry) {
 	m.course.read(&m.views[byPlace].clusters[e.cluster[byPlace]])
 	var part [predictors]float32
 	popularity := m.popularity(e)
-	part[district] = popularity
-	for k := everyone; k < tallies; k++ {
+	part[everyone] = popularity
+	for k := own; k < tallies; k++ {
 		part[k] = e.count[k] / m.unit[k]
 	}
 	for v := range m.views {
@@ -76,7 +76,7 @@ func (m *Model) reweigh() {
 	for k := range b.weight {
 		b.weight[k] /= sum
 		switch {
-		case k == district:
+		case k == everyone:
 			b.scale[k] = 1 / (b.whole.mass() + 1)
 		case k < tallies:
 			b.scale[k] = 1 / float32(m.total[k]+1)
@@ -110,10 +110,9 @@ func (m *Model) refresh(seconds float64) {
 	for k := range gain {
 		gain[k] = rate * (1 - ahead) * b.weight[k] * b.scale[k]
 	}
-	m.perRead, m.perBurst = 1/m.unit[district], 1/m.unit[burst]
-	m.perPopular, m.perCount[district] = rate*b.scale[district], gain[district]
-	m.perLocal = rate / (float32(m.total[everyone]) + priorReads*b.whole.items)
-	for k := everyone; k < tallies; k++ {
+	m.perRead, m.perBurst = 1/m.unit[everyone], 1/m.unit[burst]
+	m.perPopular, m.perCount[everyone] = rate*b.scale[everyone], gain[everyone]
+	for k := own; k < tallies; k++ {
 		m.perCount[k] = gain[k] / m.unit[k]
 	}
 	for v := range m.views {

@@ -47,7 +47,6 @@ type view struct {
 
 	// These are apart from clusters so that reads and estimates touch little memory.
 	unfolded [][circles]float32
-	hearsay  []float32 // what other devices have added to the popularity of its items
 	factors  []factors
 }
 
@@ -74,7 +73,6 @@ func newView() view {
 func (v *view) open(within []uint16) uint16 {
 	v.clusters = append(v.clusters, cluster{home: within[0], within: within})
 	v.unfolded = append(v.unfolded, [circles]float32{})
-	v.hearsay = append(v.hearsay, 0)
 	v.factors = append(v.factors, factors{})
 	return uint16(len(v.clusters) - 1)
 }
@@ -182,13 +180,6 @@ func (v *view) fold(keep *decay) {
 			cluster.add(reads)
 			for _, z := range cluster.within {
 				v.zones[z].add(reads)
-			}
-		}
-		if more := v.hearsay[c]; more != 0 {
-			v.hearsay[c] = 0
-			cluster.all = max(cluster.all+more, 0)
-			for _, z := range cluster.within {
-				v.zones[z].all = max(v.zones[z].all+more, 0)
 			}
 		}
 		cluster.decay(keep)

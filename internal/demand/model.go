@@ -28,8 +28,7 @@ const (
 
 // Each item has one decayed count of each kind.
 const (
-	district = iota // all reads, for long, merged with what other devices have counted: the item's popularity
-	everyone        // all reads, for long
+	everyone = iota // all reads, for long: the item's popularity
 	own
 	pooled // own and members' reads
 	burst  // all reads, briefly: demand that has just jumped
@@ -37,7 +36,7 @@ const (
 )
 
 // tallyMemory is the time constant of each kind of count, in seconds.
-var tallyMemory = [tallies]float64{district: 3600, everyone: 3600, own: 900, pooled: 300, burst: burstMemory}
+var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory}
 
 const (
 	// priorReads is how many reads every item is credited with before any is seen.
@@ -81,9 +80,9 @@ type Model struct {
 	unfolded [circles]int  // reads since then, by Who
 
 	// These turn an item's counts into a rate.
-	perRead, perBurst    float32 // reads for each unit of the long and the brief count of everyone's
-	perCount             [tallies]float32
-	perPopular, perLocal float32
+	perRead, perBurst float32 // reads for each unit of the long and the brief count of everyone's
+	perCount          [tallies]float32
+	perPopular        float32
 }
 
 // New returns a model that knows no items.
@@ -118,7 +117,6 @@ func (m *Model) Observe(i int, who Who) {
 	if who != Stranger {
 		e.count[pooled] += m.unit[pooled]
 	}
-	e.count[district] += m.unit[district]
 	e.count[everyone] += m.unit[everyone]
 	e.count[burst] += m.unit[burst]
 	m.unfolded[who]++
@@ -148,7 +146,7 @@ func (m *Model) Tick(now time.Duration) {
 
 // memory returns the present time constant of a kind of count.
 func (m *Model) memory(tally int) float64 {
-	if tally > everyone {
+	if tally != everyone {
 		return tallyMemory[tally]
 	}
 	return 1 / (1/tallyMemory[everyone] + unrestDecay*max(m.unrest-calmUnrest, 0))
@@ -159,7 +157,7 @@ func (m *Model) decay(seconds float64) {
 	ownReads := float64(m.unfolded[Own])
 	pooledReads := ownReads + float64(m.unfolded[Member])
 	all := pooledReads + float64(m.unfolded[Stranger])
-	for k, reads := range [tallies]float64{district: all, everyone: all, own: ownReads, pooled: pooledReads, burst: all} {
+	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all} {
 		keep := math.Exp(-seconds / m.memory(k))
 		m.total[k] = (m.total[k] + reads) * keep
 		m.span[k] = (m.span[k] + seconds) * keep
@@ -185,13 +183,13 @@ func flush(count float32) float32 {
 // Rate returns the reads a second that this device should expect of item i over the next few minutes.
 func (m *Model) Rate(i int) float32 {
 	e := &m.items[i]
-	lift := m.perCount[district] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
-	return m.popularity(e)*lift + e.count[everyone]*m.perCount[everyone] + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
+	lift := m.perCount[everyone] + m.views[byName].factors[e.cluster[byName]].lift + m.views[byPlace].factors[e.cluster[byPlace]].lift
+	return m.popularity(e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
 }
 
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
-	return (1-popularShare)*m.Rate(i) + popularShare*(m.items[i].count[everyone]/m.unit[everyone]+priorReads)*m.perLocal
+	return (1-popularShare)*m.Rate(i) + popularShare*m.popularity(&m.items[i])*m.perPopular
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.
@@ -200,7 +198,7 @@ func (m *Model) CommonRate(i int) float32 { return m.popularity(&m.items[i]) * m
 // popularity is an item's long-run count of reads, unless its latest share of its
 // clusters' reads is higher than chance can explain: then that share counts at once.
 func (m *Model) popularity(e *entry) float32 {
-	usual := e.count[district]*m.perRead + priorReads
+	usual := e.count[everyone]*m.perRead + priorReads
 	excess := e.count[burst]*m.perBurst - jumpReads
 	if excess <= 0 {
 		return usual

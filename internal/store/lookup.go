@@ -49,28 +49,6 @@ func (c *catalog) FindPrefix(top uint32, bits int) (found Index, ok bool) {
 	return found, ok
 }
 
-// Slice appends, in order of key, the items whose keys start with the given number of bits of from.
-func (c *catalog) Slice(items []Index, from item.Key, bits int) []Index {
-	rest := ^item.Key(0) >> bits
-	first, start := c.home(from&^rest), len(items)
-	homes := c.home(from|rest) - first + 1
-	for n := 0; n < len(c.table); n++ {
-		cell := c.table[(first+n)&(len(c.table)-1)]
-		if cell == 0 && n >= homes {
-			break
-		}
-		if cell == 0 || c.Entry(cell.index()).Key|rest != from|rest {
-			continue
-		}
-		// The table is nearly in order already.
-		items = append(items, cell.index())
-		for at := len(items) - 1; at > start && c.Entry(items[at-1]).Key > c.Entry(items[at]).Key; at-- {
-			items[at-1], items[at] = items[at], items[at-1]
-		}
-	}
-	return items
-}
-
 func (c *catalog) home(key item.Key) int {
 	return int(key >> bits.LeadingZeros64(uint64(len(c.table)-1)))
 }

@@ -35,13 +35,12 @@ const (
 	Sum
 	Inventory
 	Holds
-	Popularity
 )
 
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds, Popularity:
+	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
 	case Notices, Summary, Zoom, Describe:
 		return "news"
