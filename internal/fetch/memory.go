@@ -15,9 +15,7 @@ const (
 	originBoost = 3
 	// An item sought in vain regains its full prospect over this time.
 	regainOver = 150 * time.Second
-	// A fetch from another group is worth more if its link is less likely than usual to last.
-	partingBoost, usualLasts, partingWithin = 1.5, 0.6, time.Minute
-	maxSpread                               = 15
+	maxSpread  = 15
 )
 
 // memory is the little that a device remembers of every item, after its trail has gone.
@@ -83,9 +81,6 @@ func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
 	}
 	m := f.memory(i)
 	gain := f.Valuer.Gain(i, tr.near(now) || m.spread > 1) / float32(min(max(int(m.spread), 1), f.Members()))
-	if tr != nil && tr.via != 0 && !f.Member(tr.via) && !tr.near(now) && now < tr.viaAt+sourceLife {
-		gain *= float32(1 + partingBoost*(usualLasts-f.Links.Lasts(tr.via, partingWithin)))
-	}
 	return gain * f.rescue(i)
 }
 
