@@ -202,7 +202,7 @@ func (n *Node) Step(clock Clock) *Output {
 	wake := n.keeper.Step(now, n.wall)
 	n.noteNewItems()
 	n.stepBeacon()
-	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1))))
+	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1)), n.radio.queued == 0))
 	wake = min(wake, n.stepChallenges())
 	if n.radio.out.Open() {
 		n.rideAlong()

@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"example.com/cairn/internal/news"
 	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/wire"
 )
@@ -114,7 +115,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.hearReads(h.From, r)
 		case wire.Level:
 			level = n.news.HearLevel(now, h.From, r)
-		case wire.Hello, wire.Summary, wire.Zoom, wire.Describe:
+		case wire.Hello, wire.Summary, wire.Filter, wire.Zoom, wire.Describe:
 			n.news.Hear(now, h.From, kind, r)
 		}
 		if !live && (verdict != presence.Late || kind != wire.Notices) {
@@ -122,7 +123,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		}
 		switch kind {
 		case wire.Notices:
-			if len(payload) > wire.MaxMessageBytes/2 {
+			if news.IsBacklog(len(payload)) {
 				n.transfers.YieldToNews(now, h.From)
 			}
 			if n.presence.Proven(h.From) || !n.news.Brings(payload) {

@@ -126,7 +126,7 @@ func (a *air) step() {
 			d.Out.Add(wire.Beacon, w)
 			d.SendLevel()
 		}
-		d.Step(a.now, 3)
+		d.Step(a.now, 3, true)
 		d.Out.Flush()
 	}
 }

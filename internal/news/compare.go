@@ -1,6 +1,7 @@
 package news
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -12,8 +13,7 @@ const (
 	// A range of at most leafItems is sent whole; a larger one is looked at more closely.
 	leafItems       = 24
 	firstRangeItems = 4
-	zoomRanges      = 100
-	zoomRangeItems  = 6
+	rangeGrowth     = 1.35
 	rangeHashBytes  = 3
 	// noticesPerRound bounds an answer, so that the asker can stop once it has caught up.
 	noticesPerRound = 400
@@ -36,6 +36,7 @@ type comparison struct {
 
 	began           uint64 // this device's count of changes when the pass began
 	rest, restUntil time.Duration
+	namesAsked      bool // in this pass
 
 	suspects   []suspect
 	suspectDue time.Duration
@@ -48,7 +49,7 @@ type comparison struct {
 	behindHeard time.Duration
 }
 
-// zoom ends an answer, and names the next range that differs.
+// zoom ends an answer. It names a range to send a filter of or, if that is empty, where the next summary begins.
 type zoom struct {
 	to        item.DeviceID
 	high, low item.Version
@@ -61,9 +62,15 @@ func writeState(w *wire.Writer, s state) {
 
 func readState(r *wire.Reader) state { return state{uint32(r.Fixed(4)), r.Fixed(7)} }
 
+func (n *News) beginComparison(at time.Duration, peer item.DeviceID, theirs state) {
+	c := &n.compare
+	c.peer, c.theirs, c.due, c.high, c.low, c.tries, c.began = peer, theirs, at, 0, 0, 0, n.count
+	c.namesAsked = false
+}
+
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
-	if z := c.zoom; z != nil && len(n.flood.queue) == 0 {
+	if z := c.zoom; z != nil && !n.flood.answering(now) {
 		w := n.writer()
 		w.Fixed(uint64(z.to), 4)
 		writeState(w, n.order.state)
@@ -77,7 +84,11 @@ func (n *News) stepComparison(now time.Duration) {
 		if c.tries++; c.tries > 3 || c.theirs == n.order.state || n.wasOnce(c.theirs) {
 			c.due = wire.Never
 		} else {
-			n.sendSummary()
+			if c.low < c.high {
+				n.sendFilter()
+			} else {
+				n.sendSummary()
+			}
 			c.due = now + n.patience()
 		}
 	}
@@ -94,20 +105,41 @@ func (n *News) patience() time.Duration {
 	return answerTimeout / 4
 }
 
-// sendSummary hashes the catalog in ranges: ever larger ones from the top, or even ones below a zoom.
-func (n *News) sendSummary() {
-	c, slots := &n.compare, n.order.slots
-	high, size, growth := aboveAll, float64(firstRangeItems), 1.35
-	if c.high > 0 {
-		high, growth = c.high, 1
-		size = float64(max(zoomRangeItems, len(n.order.between(c.low, c.high))/zoomRanges+1))
-	}
+// question is what summaries and filters begin with.
+type question struct {
+	theirs state
+	high   item.Version
+	bulk   bool // the asker has next to nothing, so it needs names too
+	room   int  // for notices in the answer
+}
+
+func (n *News) beginQuestion(high item.Version) *wire.Writer {
 	w := n.writer()
-	w.Fixed(uint64(c.peer), 4)
+	w.Fixed(uint64(n.compare.peer), 4)
 	writeState(w, n.order.state)
-	w.Uint(uint64(len(slots)))
+	w.Uint(uint64(len(n.order.slots)))
 	w.Uint(uint64(high))
-	for end, ranges := n.order.from(high), 0; high > 0 && ranges < zoomRanges; ranges++ {
+	return w
+}
+
+// hearQuestion reports whether this device is to answer.
+func (n *News) hearQuestion(now time.Duration, r *wire.Reader) (q question, answer bool) {
+	to, theirs, items := item.DeviceID(r.Fixed(4)), readState(r), int(r.Uint(1<<31))
+	q = question{theirs, item.Version(r.Uint(uint64(aboveAll))), items < len(n.order.slots)*15/16, noticesPerRound}
+	if q.bulk {
+		q.room = bulkNoticesPerRound
+	}
+	if r.OK() && to != n.self && n.start.level && (theirs == n.order.state || n.wasOnce(theirs)) {
+		n.postponeSuspects(now) // the answer will do for both
+	}
+	return q, r.OK() && to == n.self && len(n.flood.queue) <= bulkNoticesPerRound
+}
+
+// sendSummary hashes the catalog in ever larger ranges, from the top or from where the last answer ended.
+func (n *News) sendSummary() {
+	slots, high, size := n.order.slots, cmp.Or(n.compare.high, aboveAll), float64(firstRangeItems)
+	w := n.beginQuestion(high)
+	for end := n.order.from(high); high > 0; size *= rangeGrowth {
 		low := item.Version(0)
 		if at := end - int(size); at >= 0 {
 			low = slots[at].version
@@ -117,68 +149,57 @@ func (n *News) sendSummary() {
 		w.Uint(uint64(high - low))
 		w.Uint(uint64(count))
 		w.Fixed(uint64(hash), rangeHashBytes)
-		high, end, size = low, begin, size*growth
-		if len(*w) > wire.MaxMessageBytes-16 {
-			break
-		}
+		high, end = low, begin
 	}
 	n.Out.Add(wire.Summary, *w)
 }
 
+// hearSummary sends the small ranges that differ, down to the first large one. It asks
+// for filters from there down to the last range that differs next to it, or in which the asker has fewer.
 func (n *News) hearSummary(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	to, theirs, items := item.DeviceID(r.Fixed(4)), readState(r), int(r.Uint(1<<31))
-	high := item.Version(r.Uint(uint64(aboveAll)))
-	if !r.OK() {
+	q, answer := n.hearQuestion(now, r)
+	if !answer {
 		return
 	}
-	if to != n.self {
-		if n.start.level && (theirs == n.order.state || n.wasOnce(theirs)) {
-			n.postponeSuspects(now) // the answer will do for both
-		}
-		return
-	}
-	if len(n.flood.queue) > bulkNoticesPerRound {
-		return
-	}
-	bulk := items < len(n.order.slots)*15/16
-	room, next := noticesPerRound, zoom{to: from}
-	if bulk {
-		room = bulkNoticesPerRound
-	}
-	for r.More() && next.high == 0 {
+	next := zoom{to: from}
+	for high := q.high; r.More(); {
 		low := high - item.Version(r.Uint(uint64(high)))
 		count, hash := int(r.Uint(1<<31)), uint32(r.Fixed(rangeHashBytes))
 		if !r.OK() {
 			return
 		}
 		slots := n.order.between(low, high)
-		if mine, have := sum(slots); have > 0 && (have != count || (mine^hash)<<(32-8*rangeHashBytes) != 0) {
-			if room <= 0 || have > leafItems && count > leafItems/2 && count > have/2 && high-low > 1 {
-				next.high, next.low = high, low
-			} else if sent, rest := n.queueNewest(now, slots, room, bulk); rest > low {
+		mine, have := sum(slots)
+		differs := have > 0 && (have != count || (mine^hash)<<(32-8*rangeHashBytes) != 0)
+		switch {
+		case !differs:
+		case next.high != 0:
+			if next.low == high || have > count {
+				next.low = low
+			}
+		case q.room <= 0 || have > leafItems && count > 0:
+			next.high, next.low = high, low
+		default:
+			sent, rest := n.queueNewest(now, slots, q, func(slot) bool { return false })
+			if q.room -= sent; rest > low {
 				next.high, next.low = rest, low
-			} else {
-				room -= sent
 			}
 		}
 		high = low
 	}
-	if next.high == 0 {
-		next.high, next.low = high, high
-	}
 	n.compare.zoom = &next
 }
 
-// queueNewest queues about room of the slots from the top. It returns how many,
-// and the version below which the rest lie.
-func (n *News) queueNewest(now time.Duration, slots []slot, room int, describe bool) (sent int, rest item.Version) {
+// queueNewest queues the slots that the asker lacks, from the top, until the answer's
+// room is about used. It returns how many, and the version below which the rest lie.
+func (n *News) queueNewest(now time.Duration, slots []slot, q question, known func(slot) bool) (sent int, rest item.Version) {
 	for at := len(slots) - 1; at >= 0; at-- {
-		if sent >= max(room, leafItems) && slots[at].version < slots[at+1].version {
+		if sent >= max(q.room, leafItems) && slots[at].version < slots[at+1].version {
 			return sent, slots[at+1].version
 		}
-		if i := slots[at].index; i != superseded {
-			q := n.flood.add(i, now, link.Mask{}, true)
-			q.describe = q.describe || describe
+		if s := slots[at]; s.index != superseded && !known(s) {
+			notice := n.flood.add(s.index, now, link.Mask{}, true)
+			notice.describe = notice.describe || q.bulk
 			sent++
 		}
 	}
@@ -201,12 +222,12 @@ func (n *News) hearZoom(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		if theirs != n.order.state {
 			c.levelDue = now // now it is their turn to ask
 		}
-	case high == 0 && n.count == c.began:
+	case high == 0 && n.count == c.began && (!c.namesAsked || n.Store.Refusal() != nil):
 		// A whole pass has brought nothing, as when the catalog is full.
 		c.rest = min(2*c.rest+answerTimeout, maxRest)
 		c.due, c.restUntil = wire.Never, now+c.rest
 	case high == 0:
-		c.began, c.rest = n.count, 0
+		c.began, c.rest, c.namesAsked = n.count, 0, false
 		c.due = now + n.within(answerTimeout/6, answerTimeout/2) // some of the answer was lost
 	default:
 		c.due = now

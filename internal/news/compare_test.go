@@ -93,7 +93,7 @@ func TestAFewDifferencesCostLittleInALargeCatalog(t *testing.T) {
 	theirs := append(catalogOf(items), listing(7000, 7001)) // from an owner whose clock is hours slow
 	a := newAir(t, 1, ours, theirs)
 	a.converge(15*time.Second, slices.Concat(ours, theirs))
-	if spent := a.bytes[wire.Notices] + a.bytes[wire.Summary] + a.bytes[wire.Zoom]; spent > items/2 {
+	if spent := a.bytes[wire.Notices] + a.bytes[wire.Summary] + a.bytes[wire.Filter] + a.bytes[wire.Zoom]; spent > items/2 {
 		t.Errorf("three differences cost %d bytes", spent)
 	}
 	clear(a.bytes)

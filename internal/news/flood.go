@@ -26,6 +26,12 @@ const (
 	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
 	earlyBytes = 300
 
+	// Those who have a backlog of more than backlogNotices to repeat take turns: each is quiet for a while after hearing another.
+	backlogNotices     = 64
+	minQuiet, maxQuiet = 40 * time.Millisecond, 200 * time.Millisecond
+	// In a crowd, a backlog is repeated only for backlogAudience neighbours or more.
+	backlogAudience = 3
+
 	// Notices beyond these limits are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
 	maxUnfamiliar    = 4096
@@ -46,6 +52,7 @@ type flood struct {
 	waiting    map[store.Index]*queued
 	due        time.Duration
 	unfamiliar map[store.Index]time.Duration // until when
+	quietUntil time.Duration                 // for repeats
 	batch      wire.Batch
 }
 
@@ -71,15 +78,25 @@ func (f *flood) add(i store.Index, due time.Duration, uncovered link.Mask, asked
 	return q
 }
 
-// heard notes that another device has sent the same notice.
-func (f *flood) heard(i store.Index, covered link.Mask, crowded bool) {
+// heard notes that another device has sent the same notice. It is not repeated for fewer neighbours than fewest.
+func (f *flood) heard(i store.Index, covered link.Mask, crowded bool, fewest int) {
 	if q := f.waiting[i]; q != nil {
 		q.uncovered = q.uncovered.Without(covered)
-		if q.repeats++; crowded && q.repeats >= enoughRepeats {
+		if q.repeats++; crowded && q.repeats >= enoughRepeats || q.uncovered.Count() < fewest {
 			q.uncovered = link.Mask{}
 		}
 		q.asked = q.asked && q.describe
 	}
+}
+
+// answering reports whether notices that somebody has asked for are due and have yet to leave.
+func (f *flood) answering(now time.Duration) bool {
+	for _, i := range slices.Backward(f.queue) {
+		if q := f.waiting[i]; q.asked && q.due <= now {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *flood) markUnfamiliar(i store.Index, now time.Duration) {
@@ -124,7 +141,7 @@ func (f *flood) nextNeeded(now time.Duration, good link.Mask) time.Duration {
 }
 
 // sendNotices sends the queue when it is due, or when a frame is leaving anyway.
-func (n *News) sendNotices(now time.Duration, frames int) {
+func (n *News) sendNotices(now time.Duration, frames int, idle bool) {
 	f := &n.flood
 	good := n.Links.Good()
 	if now >= f.due {
@@ -134,20 +151,25 @@ func (n *News) sendNotices(now time.Duration, frames int) {
 		return
 	}
 	room, spare := frames*wire.MaxMessageBytes-64, earlyBytes
+	// A frame in the radio cannot be taken back, so repeats go one frame at a time, and in a backlog only into an empty radio.
+	repeatRoom := wire.MaxMessageBytes - 64
+	if now < f.quietUntil || !idle && len(f.queue) > backlogNotices {
+		repeatRoom = 0
+	}
 	f.queue = slices.DeleteFunc(f.queue, func(i store.Index) bool {
 		if room <= 0 {
 			return false
 		}
 		q := f.waiting[i]
 		if q.needed(good) {
-			if q.due > now && spare <= 0 {
+			if q.due > now && spare <= 0 || !q.asked && repeatRoom <= 0 {
 				return false
 			}
 			_, unfamiliar := f.unfamiliar[i]
 			before := len(f.batch.Writer)
 			n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
 			written := len(f.batch.Writer) - before
-			room, spare = room-written, spare-written
+			room, repeatRoom, spare = room-written, repeatRoom-written, spare-written
 			f.batch.End(n.Out)
 		}
 		delete(f.waiting, i)

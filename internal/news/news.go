@@ -113,6 +113,8 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 		n.hearDescribe(now, r)
 	case wire.Summary:
 		n.hearSummary(now, from, r)
+	case wire.Filter:
+		n.hearFilter(now, from, r)
 	case wire.Zoom:
 		n.hearZoom(now, from, r)
 	case wire.Hello:
@@ -121,9 +123,10 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 }
 
 // Step sends what is due, in at most the given number of full frames, and returns when more will be.
-func (n *News) Step(now time.Duration, frames int) time.Duration {
+// Idle says that the radio's queue is empty.
+func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	n.stepStart(now)
-	n.sendNotices(now, frames)
+	n.sendNotices(now, frames, idle)
 	n.stepComparison(now)
 	return min(n.start.helloDue, n.flood.due, n.compare.due, n.compare.suspectDue, n.compare.levelDue)
 }

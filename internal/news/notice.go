@@ -97,6 +97,9 @@ func readNotice(r *wire.Reader, now time.Duration) (v notice) {
 	return v
 }
 
+// IsBacklog reports whether a message of notices is too long to be of fresh writes alone.
+func IsBacklog(bytes int) bool { return bytes > wire.MaxMessageBytes/2 }
+
 // Brings reports whether a message of notices has any that this catalog lacks.
 func (n *News) Brings(notices []byte) bool {
 	for r := wire.NewReader(notices); r.More(); {
@@ -110,12 +113,16 @@ func (n *News) Brings(notices []byte) bool {
 
 // HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
 func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
-	if c := &n.compare; from == c.peer && c.tries > 0 && !n.start.level {
+	backlog, crowded := IsBacklog(r.Len()), len(n.Links.Neighbours()) > manyNeighbours
+	if c := &n.compare; from == c.peer && c.tries > 0 && (backlog || !n.start.level) {
 		c.due = max(c.due, now+n.patience()) // the answer is still coming
 	}
 	covered := n.Links.Covered(from)
 	uncovered := n.Links.Good().Without(covered)
-	due := now + n.floodDelay(uncovered)
+	due, fewest := now+n.floodDelay(uncovered), 1
+	if backlog && crowded {
+		fewest = backlogAudience
+	}
 	var unknown []item.Key
 	for r.More() {
 		v := readNotice(r, heardAt)
@@ -129,16 +136,19 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 		}
 		switch {
 		case v.version == mine:
-			n.flood.heard(i, covered, len(n.Links.Neighbours()) > manyNeighbours)
+			n.flood.heard(i, covered, crowded, fewest)
 		case v.version < mine:
 			n.flood.add(i, due, link.Mask{}, true)
 		case mine == 0 && v.form == bare:
 			unknown = append(unknown, v.key)
 		default:
-			if i, ok := n.merge(now, i, v); ok && !uncovered.Empty() && n.start.level {
+			if i, ok := n.merge(now, i, v); ok && uncovered.Count() >= fewest && n.start.level {
 				n.flood.add(i, due, uncovered, false)
 			}
 		}
+	}
+	if backlog && len(n.flood.queue) > backlogNotices {
+		n.flood.quietUntil = now + n.within(minQuiet, maxQuiet)
 	}
 	n.askToDescribe(from, unknown)
 }
@@ -163,7 +173,7 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 		}
 		l = store.ListingOf(s, v.savedAt)
 	}
-	i, fresh, _ := n.learn(now, l) // a full catalog is reported by the store
+	i, fresh, _ := n.learn(now, l) // the store reports a refusal
 	return i, fresh
 }
 
@@ -173,6 +183,7 @@ func (n *News) askToDescribe(from item.DeviceID, keys []item.Key) {
 	if len(keys) == 0 || from != n.compare.peer {
 		return
 	}
+	n.compare.namesAsked = true
 	w := n.writer()
 	w.Fixed(uint64(from), 4)
 	for _, key := range keys[:min(len(keys), maxDescribeKeys)] {

@@ -13,6 +13,8 @@ const (
 	maxSuspects = 12
 	// So many changes around the moment of a beacon may have reached its sender in another order.
 	reorderedBefore, reorderedAfter = 4, 8
+	// floodingChanges since a beacon mean that a backlog is passing through. Asking for it would only have it sent twice.
+	floodingChanges = 200
 )
 
 // suspect is a neighbour's catalog that had more than this one when its beacon
@@ -63,8 +65,10 @@ func (n *News) stepSuspects(now time.Duration) {
 			c.suspectDue = min(c.suspectDue, s.due)
 			return false
 		}
-		if c.due == wire.Never && now >= c.restUntil && !n.overtook(s) {
-			c.peer, c.theirs, c.due, c.high, c.tries, c.began = s.peer, s.theirs, now, 0, 0, n.count
+		free := c.due == wire.Never || c.tries > 1 && n.Links.Quality(now, s.peer) > n.Links.Quality(now, c.peer)
+		flooded := n.count > s.count+floodingChanges && n.order.mass > s.theirs.mass
+		if free && now >= c.restUntil && !flooded && !n.overtook(s) {
+			n.beginComparison(now, s.peer, s.theirs)
 		}
 		return true
 	})

@@ -76,6 +76,7 @@ type catalog struct {
 	types      stringTable
 	tombstones map[Index][]byte
 	unlogged   []Index
+	refusal    error
 }
 
 func newCatalog() catalog {
@@ -136,14 +137,21 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 	}
 	row := l.row()
 	if i, ok := c.Find(row.key); ok && !c.isNamed(i, l.Owner, l.Name) {
-		return 0, fmt.Errorf("%s/%s has the same key as %s", l.Owner, l.Name, c.describe(i))
+		c.refusal = fmt.Errorf("%s/%s has the same key as %s", l.Owner, l.Name, c.describe(i))
+		return 0, c.refusal
 	}
 	i, changed, err := c.merge(&row)
+	if err != nil {
+		c.refusal = err
+	}
 	if changed {
 		c.markUnlogged(i)
 	}
 	return i, err
 }
+
+// Refusal says why a well-formed item could not be listed, if that has happened since Open.
+func (c *catalog) Refusal() error { return c.refusal }
 
 func (l *Listing) check() error {
 	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxBodyBytes {

@@ -124,6 +124,9 @@ func (s *Store) Close() error {
 // the disk is failing now.
 func (s *Store) Problems() []string {
 	problems := slices.Clone(s.problems)
+	if s.refusal != nil {
+		problems = append(problems, fmt.Sprintf("an item is missing from the catalog: %v", s.refusal))
+	}
 	if s.failure != nil {
 		problems = append(problems, fmt.Sprintf("the last write to the disk failed: %v", s.failure))
 	}

@@ -55,6 +55,9 @@ func (r *Reader) OK() bool { return !r.bad }
 // More reports whether bytes are left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // Fail marks the input as bad.
 func (r *Reader) Fail() { r.rest, r.bad = nil, true }
 

@@ -35,6 +35,7 @@ const (
 	Sum
 	Inventory
 	Holds
+	Filter
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -42,7 +43,7 @@ func (k Kind) Purpose() string {
 	switch k {
 	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
-	case Notices, Summary, Zoom, Describe:
+	case Notices, Summary, Filter, Zoom, Describe:
 		return "news"
 	case Seek, Have, Pull, Rival, Hush:
 		return "request"
