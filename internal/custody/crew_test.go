@@ -167,9 +167,10 @@ func (d *device) hearNews(from *device) {
 	d.words[from.self] = word{d.clock(), from.incarnation()}
 	for i := range store.Index(from.store.Len()) {
 		if e, s := from.store.Entry(i), from.store; e.Version > d.highest(e.Key) {
+			proof, _, _ := item.ParseHead(s.Proof(i))
 			d.Announce(store.Listing{
 				Owner: s.Owner(i), Name: s.Name(i), Version: e.Version, Size: int(e.Size),
-				SavedAt: e.SavedAt - from.offset + d.offset, Tombstone: s.Tombstone(i),
+				SavedAt: e.SavedAt - from.offset + d.offset, Proof: proof,
 			})
 		}
 	}

@@ -33,6 +33,7 @@ type Keeper struct {
 	results  []Result
 	keys     []string                     // idempotency notes, oldest first
 	reissued map[store.Index]item.Version // the last reissue of an own item in this run
+	rumours  map[store.Index]rumour
 
 	backups  []*placement
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
@@ -74,6 +75,7 @@ func New(c Config, now time.Duration) *Keeper {
 		reissued: map[store.Index]item.Version{},
 		findings: map[item.Key]finding{},
 		slack:    repairWithin,
+		rumours:  map[store.Index]rumour{},
 		resting:  map[item.Key]time.Duration{},
 		shunned:  map[item.DeviceID]shun{},
 		crowded:  map[item.DeviceID]time.Duration{},

@@ -16,13 +16,35 @@ func (k *Keeper) regain(now time.Duration, i store.Index) {
 	// What this run has saved cannot be an ancestor of anything older, so there
 	// is no need to wait for a commit that may be out of reach.
 	held, _ := k.store.Held(i)
-	if mine := k.head(i); mine != nil && mine.Boot == k.boot && e.SavedAt < held.SavedAt {
+	mine := k.head(i)
+	ofThisRun := mine != nil && mine.Boot == k.boot
+	if ofThisRun && e.SavedAt < held.SavedAt {
 		k.reissue(now, i)
 	} else if s := k.bodyOf(e.Key, e.Version); s != nil {
 		_ = k.Admit(now, i, s) // noticeStrandedBodies tries again
+	} else if ofThisRun && k.reissued[i] != mine.Version && k.soughtInVain(now, i) {
+		if w := k.reissue(now, i); w != nil {
+			w.overrules = true
+		}
 	} else {
 		k.host.Recover(i)
 	}
+}
+
+// rumour is news of a version of an own item that nobody has produced.
+type rumour struct {
+	version item.Version
+	since   time.Duration
+}
+
+// soughtInVain reports whether an own item's highest version has been sought for so long that the
+// news of it is taken to be false. Only a twin can have saved a later one than this run did, and the
+// wait is for that case. A body from an earlier run is never put above it: the disk may be old.
+func (k *Keeper) soughtInVain(now time.Duration, i store.Index) bool {
+	if version := k.store.Entry(i).Version; k.rumours[i].version != version || k.host.Alone() || k.host.Twin() {
+		k.rumours[i] = rumour{version, now}
+	}
+	return now-k.rumours[i].since > presumedLost
 }
 
 // outranks reports whether the held body of an own item was saved later than a
@@ -40,12 +62,15 @@ func (k *Keeper) outranks(i store.Index, higher *item.Sealed, savedAt time.Durat
 
 // reissue writes the held body of an own item again, above the highest version.
 // The new commit does not descend from that one, which is therefore kept and reported.
-func (k *Keeper) reissue(now time.Duration, i store.Index) {
+// It returns the write, or nil if there can be none now.
+func (k *Keeper) reissue(now time.Duration, i store.Index) *write {
 	mine, key := k.head(i), k.store.Entry(i).Key
 	if mine == nil || k.host.Twin() || k.writing(key) != nil || len(k.writes) >= maxWrites {
-		return
+		return nil
 	}
-	k.writes = append(k.writes, &write{Request: requestFor(mine), key: key, reissue: true})
+	w := &write{Request: requestFor(mine), key: key, reissue: true}
+	k.writes = append(k.writes, w)
 	k.counters["reissues"]++
 	k.wakeBy(now)
+	return w
 }

@@ -8,14 +8,10 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// latestClockSecond, in the year 2174, is as far as a clock is believed. It
-// leaves two thousand million versions above any that a wrong clock makes.
-const latestClockSecond = 3 << 31
-
 // nextVersion returns a version above highest, or 0 if there is none. Its
 // random bits keep an owner that has forgotten a version from using it again.
 func nextVersion(highest item.Version, wall time.Time, random uint64) item.Version {
-	clock := item.Version(min(max(wall.Unix(), 0), latestClockSecond))
+	clock := item.Version(min(max(wall.Unix(), 0), item.LatestClockSecond))
 	count := max(highest>>item.VersionRandomBits+1, clock)
 	version := count<<item.VersionRandomBits | item.Version(random&(1<<item.VersionRandomBits-1))
 	if version > item.MaxVersion {
@@ -36,7 +32,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	e := *k.store.Entry(i)
 	c := item.Commit{
 		Name: w.Name, Type: w.Type, Place: w.Place, Deleted: w.Delete, Boot: k.boot,
-		Version: nextVersion(max(e.Version, w.placement.highest), wall, k.rand.Uint64()),
+		Version: nextVersion(max(e.Version, min(w.placement.highest, item.MaxUnsignedVersion)), wall, k.rand.Uint64()),
 	}
 	if c.Version == 0 {
 		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})

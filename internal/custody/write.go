@@ -34,6 +34,7 @@ type write struct {
 	recoverBy   time.Duration
 	over        *item.Version // for a late repeat, the highest version that it may replace
 	reissue     bool          // it writes the held body again, above a higher version
+	overrules   bool          // that version is a rumour, and the body is one that a client wrote in this run
 
 	sealed    *item.Sealed  // nil until signed
 	index     store.Index   // set with sealed
@@ -278,7 +279,7 @@ func (k *Keeper) obstacle(w *write) string {
 // settle ends a write that is on two devices. The partner is 0 if only the news
 // told so; the ordinary search for a backup then finds it.
 func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk uint32) {
-	if w.reissue {
+	if w.reissue && !w.overrules {
 		k.reissued[w.index] = w.sealed.Version
 	}
 	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now, SavedAt: w.signedAt}, w.sealed)

@@ -34,6 +34,13 @@ const MaxVersion Version = 1<<53 - 1
 // stands the owner's clock in seconds, or a higher count.
 const VersionRandomBits = 20
 
+// LatestClockSecond, in the year 2174, is as far as a clock is believed.
+const LatestClockSecond = 3 << 31
+
+// MaxUnsignedVersion is the highest version that is believed without its owner's signature. So
+// neither a wrong clock nor false news can use up the two thousand million versions above it.
+const MaxUnsignedVersion Version = (LatestClockSecond+1)<<VersionRandomBits - 1
+
 // DeviceID stands for a device's name on the air. It is never 0, and enrolment
 // refuses a name whose ID is taken.
 type DeviceID uint32

@@ -202,9 +202,10 @@ func (a *air) converge(limit time.Duration, listings []store.Listing) {
 func (d *device) listings() (all []store.Listing) {
 	for i := range store.Index(d.Store.Len()) {
 		e := d.Store.Entry(i)
+		proof, _, _ := item.ParseHead(d.Store.Proof(i))
 		all = append(all, store.Listing{
 			Owner: d.Store.Owner(i), Name: d.Store.Name(i), Type: d.Store.Type(i), Place: e.Place,
-			Version: e.Version, Size: int(e.Size), SavedAt: e.SavedAt, Tombstone: d.Store.Tombstone(i),
+			Version: e.Version, Size: int(e.Size), SavedAt: e.SavedAt, Proof: proof,
 		})
 	}
 	return all
@@ -220,7 +221,7 @@ func newest(listings []store.Listing) map[string]outcome {
 	byName := map[string]outcome{}
 	for _, l := range listings {
 		if l.Version > byName[l.Name].version {
-			byName[l.Name] = outcome{l.Version, l.Size, l.Tombstone != nil}
+			byName[l.Name] = outcome{l.Version, l.Size, l.Proof != nil}
 		}
 	}
 	return byName

@@ -9,12 +9,12 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// The forms of a notice. Only a deletion is signed: the others can retire a
-// copy, but never put bytes before a reader or erase a backup.
+// The forms of a notice. Only deletions and the highest version numbers are signed: the others can
+// retire a copy, but never put bytes before a reader, erase a backup or use up an item's numbers.
 const (
 	bare      = iota // key, version, size and age
 	described        // owner, name, type and place for the key
-	deletion         // the signed commit and its age
+	signed           // the commit and its age
 	formBits  = 2
 
 	ageUnit = 50 * time.Millisecond
@@ -26,10 +26,10 @@ const (
 
 func (n *News) writeNotice(w *wire.Writer, now time.Duration, i store.Index, describe bool) {
 	e := n.Store.Entry(i)
-	switch {
-	case e.Deleted:
-		w.Uint(deletion)
-		w.Bytes(n.Store.Tombstone(i).Bytes)
+	switch proof := n.Store.Proof(i); {
+	case proof != nil:
+		w.Uint(signed)
+		w.Bytes(proof)
 	case describe:
 		w.Uint(uint64(e.Size)<<formBits | described)
 		w.String(n.Store.Owner(i))
@@ -72,7 +72,7 @@ type notice struct {
 	savedAt           time.Duration
 	owner, name, kind []byte
 	place             item.Place
-	tombstone         []byte
+	commit            *item.Commit // not yet verified
 }
 
 func readNotice(r *wire.Reader, now time.Duration) (v notice) {
@@ -85,13 +85,12 @@ func readNotice(r *wire.Reader, now time.Duration) (v notice) {
 		v.owner, v.name, v.kind = r.Bytes(item.MaxOwnerBytes), r.Bytes(item.MaxNameBytes), r.Bytes(item.MaxTypeBytes)
 		v.place, v.version = readPlace(r), item.Version(r.Version())
 		v.key = item.KeyOf(string(v.owner), string(v.name))
-	case deletion:
-		v.tombstone = r.Bytes(wire.MaxMessageBytes)
-		if s, err := item.Parse(v.tombstone); err == nil && s.Deleted {
-			v.key, v.version = s.Key(), s.Version
+	case signed:
+		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
+			v.commit, v.key, v.version = c, c.Key(), c.Version
 		}
 	}
-	if v.savedAt = now - transit - r.Age(ageUnit); v.version == 0 {
+	if v.savedAt = now - transit - r.Age(ageUnit); v.version == 0 || v.version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}
 	return v
@@ -166,12 +165,11 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 		if item.CheckOwner(l.Owner) != nil || item.CheckName(l.Name) != nil || item.CheckType(l.Type) != nil {
 			return i, false
 		}
-	case deletion:
-		s, err := item.Parse(append([]byte(nil), v.tombstone...))
-		if err != nil || n.Identity.Verify(s) != nil {
+	case signed:
+		if n.Identity.VerifyCommit(v.commit) != nil {
 			return i, false
 		}
-		l = store.ListingOf(s, v.savedAt)
+		l = store.ListingOf(&item.Sealed{Commit: *v.commit}, v.savedAt)
 	}
 	i, fresh, _ := n.learn(now, l) // the store reports a refusal
 	return i, fresh

@@ -52,35 +52,35 @@ type Listing struct {
 	Version           item.Version
 	Size              int
 	SavedAt           time.Duration
-	Tombstone         *item.Sealed // the verified deletion, if Version is one
+	Proof             *item.Commit // verified; only of a deletion, or of a version above item.MaxUnsignedVersion
 }
 
-// ListingOf returns the news that a verified version amounts to.
+// ListingOf returns the news that a verified version amounts to. It needs only the commit.
 func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
 	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
-	if s.Deleted {
-		l.Tombstone = s
+	if s.Deleted || s.Version > item.MaxUnsignedVersion {
+		l.Proof = &s.Commit
 	}
 	return l
 }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
-	pages      []*[pageEntries]Entry // so that an entry never moves
-	count      int
-	largest    int
-	table      []cell // open addressing on the key's top bits, at most half full
-	names      []byte
-	owners     stringTable
-	ownerIDs   []item.DeviceID
-	types      stringTable
-	tombstones map[Index][]byte
-	unlogged   []Index
-	refusal    error
+	pages    []*[pageEntries]Entry // so that an entry never moves
+	count    int
+	largest  int
+	table    []cell // open addressing on the key's top bits, at most half full
+	names    []byte
+	owners   stringTable
+	ownerIDs []item.DeviceID
+	types    stringTable
+	proofs   map[Index][]byte // encoded commits
+	unlogged []Index
+	refusal  error
 }
 
 func newCatalog() catalog {
-	c := catalog{table: make([]cell, 64), tombstones: map[Index][]byte{}}
+	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}}
 	c.types.intern(nil)
 	return c
 }
@@ -118,9 +118,12 @@ func (c *catalog) Tombstone(i Index) *item.Sealed {
 	if !c.Entry(i).Deleted {
 		return nil
 	}
-	s, _ := item.Parse(c.tombstones[i]) // it parsed when it was learned
+	s, _ := item.Parse(c.proofs[i]) // it parsed when it was learned
 	return s
 }
+
+// Proof returns the encoded commit that news of the item's version must carry, or nil if it needs none.
+func (c *catalog) Proof(i Index) []byte { return c.proofs[i] }
 
 func (c *catalog) nameOf(e *Entry) []byte { return c.names[e.nameAt:][:e.nameBytes] }
 
@@ -129,7 +132,7 @@ func (c *catalog) isNamed(i Index, owner, name string) bool {
 }
 
 // Learn adds an item or raises it to a higher version. At the same version it
-// takes only the type, the place and a tombstone; older news changes nothing.
+// takes only the type, the place and a proof; older news changes nothing.
 // It touches no disk.
 func (c *catalog) Learn(l Listing) (Index, error) {
 	if err := l.check(); err != nil {
@@ -157,8 +160,10 @@ func (l *Listing) check() error {
 	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxBodyBytes {
 		return errors.New("the version or the size is out of range")
 	}
-	if t := l.Tombstone; t != nil && (!t.Deleted || t.Version != l.Version || t.Owner != l.Owner || t.Name != l.Name) {
-		return errors.New("the tombstone is not a deletion of this item at this version")
+	if p := l.Proof; p == nil && l.Version > item.MaxUnsignedVersion {
+		return errors.New("so high a version needs its owner's signature")
+	} else if p != nil && (p.Version != l.Version || p.Owner != l.Owner || p.Name != l.Name) {
+		return errors.New("the proof is not of this item at this version")
 	}
 	return errors.Join(item.CheckOwner(l.Owner), item.CheckName(l.Name), item.CheckType(l.Type))
 }
@@ -171,14 +176,15 @@ type row struct {
 	version           item.Version
 	size              int
 	savedAt           time.Duration
-	tombstone         []byte
+	proof             []byte
+	deleted           bool
 }
 
 func (l *Listing) row() row {
 	r := row{key: item.KeyOf(l.Owner, l.Name), owner: []byte(l.Owner), name: []byte(l.Name), kind: []byte(l.Type),
 		place: l.Place, version: l.Version, size: l.Size, savedAt: l.SavedAt}
-	if l.Tombstone != nil {
-		r.tombstone = l.Tombstone.Bytes
+	if l.Proof != nil {
+		r.proof, r.deleted = l.Proof.Append(nil), l.Proof.Deleted
 	}
 	return r
 }
@@ -198,17 +204,19 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	c.raise(i, r.version, r.size, r.savedAt)
 	e.Place = r.place
 	e.kind, _ = c.types.intern(r.kind)
-	if len(r.tombstone) > 0 && !e.Deleted {
+	if len(r.proof) > 0 && !e.Deleted {
+		c.proofs[i] = append([]byte(nil), r.proof...)
+	}
+	if r.deleted {
 		e.Deleted, e.Size = true, 0
-		c.tombstones[i] = append([]byte(nil), r.tombstone...)
 	}
 	return i, !known || *e != before, nil
 }
 
-// Raise is Learn for a known item, without its text. It reports whether the
-// version was higher, and if so the item no longer counts as deleted.
+// Raise is Learn for a known item, without its text or a proof. It reports whether the
+// version was taken, and if so the item no longer counts as deleted.
 func (c *catalog) Raise(i Index, version item.Version, size int, savedAt time.Duration) bool {
-	if version > item.MaxVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, size, savedAt) {
+	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, size, savedAt) {
 		return false
 	}
 	c.markUnlogged(i)
@@ -220,8 +228,8 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 	if version <= e.Version {
 		return false
 	}
-	if e.Deleted {
-		delete(c.tombstones, i)
+	if e.Deleted || e.Version > item.MaxUnsignedVersion {
+		delete(c.proofs, i)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
 	c.largest = max(c.largest, size)

@@ -105,8 +105,8 @@ func (s *Store) logIsBloated() bool {
 
 // neededLogBytes estimates the size of a log with no outdated record.
 func (s *Store) neededLogBytes() int {
-	const entryBytes, tombstoneBytes = 64, 320
-	return len(s.names) + entryBytes*s.count + tombstoneBytes*len(s.tombstones) + s.noteBytes
+	const entryBytes, proofBytes = 64, 320
+	return len(s.names) + entryBytes*s.count + proofBytes*len(s.proofs) + s.noteBytes
 }
 
 // rewriteLog replaces the log with one that says only what holds now.

@@ -34,7 +34,7 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Uint(uint64(e.Version))
 	w.Uint(uint64(e.Size))
 	w.Int(int64(e.SavedAt))
-	w.Bytes(c.tombstones[i])
+	w.Bytes(c.proofs[i])
 	if !e.Place.Known {
 		w.Byte(0)
 		return
@@ -48,16 +48,20 @@ func readRow(r *wire.Reader) row {
 	e := row{
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
 		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
-		savedAt: time.Duration(r.Int()), tombstone: r.Bytes(item.MaxHeadBytes),
+		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes),
 	}
 	e.key = item.KeyOf(string(e.owner), string(e.name))
 	if r.Byte() != 0 {
 		e.place = item.Place{Lat: int32(r.Fixed(4)), Lon: int32(r.Fixed(4)), Known: true}
 	}
-	if len(e.tombstone) > 0 {
-		if _, err := item.Parse(e.tombstone); err != nil {
+	if len(e.proof) > 0 {
+		if c, _, err := item.ParseHead(e.proof); err != nil {
 			r.Fail()
+		} else {
+			e.deleted = c.Deleted
 		}
+	} else if e.version > item.MaxUnsignedVersion {
+		e.version, e.size = 0, 0 // an earlier build believed it; if it is true, its body or the news will say so
 	}
 	return e
 }

@@ -105,7 +105,8 @@ func TestCatalogMergesByMaximum(t *testing.T) {
 	}
 	for _, bad := range []Listing{
 		{Owner: "a/b", Name: "c"}, {Owner: "a", Name: "c\n"}, {Owner: "a", Name: "c", Size: -1},
-		{Owner: "a", Name: "c", Version: 6, Tombstone: deletion(0, 6)},
+		{Owner: "a", Name: "c", Version: 6, Proof: &deletion(0, 6).Commit},
+		{Owner: "a", Name: "c", Version: item.MaxUnsignedVersion + 1},
 	} {
 		if _, err := s.Learn(bad); err == nil {
 			t.Errorf("%+v was learned", bad)
