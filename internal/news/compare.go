@@ -62,12 +62,6 @@ func writeState(w *wire.Writer, s state) {
 
 func readState(r *wire.Reader) state { return state{uint32(r.Fixed(4)), r.Fixed(7)} }
 
-func (n *News) beginComparison(at time.Duration, peer item.DeviceID, theirs state) {
-	c := &n.compare
-	c.peer, c.theirs, c.due, c.high, c.low, c.tries, c.began = peer, theirs, at, 0, 0, 0, n.count
-	c.namesAsked = false
-}
-
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
 	if z := c.zoom; z != nil && !n.flood.answering(now) {

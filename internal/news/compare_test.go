@@ -120,3 +120,16 @@ func TestTheOrderDependsOnlyOnTheCatalog(t *testing.T) {
 		}
 	})
 }
+
+func TestASplitsNewsIsSentAboutOnce(t *testing.T) {
+	const items, edits, noticeBytes = 20_000, 2000, 20
+	ours, theirs := catalogOf(items), catalogOf(items)
+	for n := range edits { // their versions interleave, so every range differs
+		ours, theirs = append(ours, listing(2*n, items+n/7)), append(theirs, listing(2*n+1, items+n/7))
+	}
+	a := newAir(t, 1, ours, theirs)
+	a.converge(15*time.Second, slices.Concat(ours, theirs))
+	if spent, needed := a.bytes[wire.Notices], 2*edits*noticeBytes; spent > needed*5/4 {
+		t.Errorf("%d bytes of notices were sent, where %d were needed", spent, needed)
+	}
+}

@@ -72,12 +72,6 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 		return
 	}
 	q.room = bulkNoticesPerRound // none of them is wasted
-	sent, rest := n.queueNewest(now, n.order.between(low, q.high), q, f.has)
-	c := &n.compare
-	c.zoom = &zoom{from, max(rest, low), bottom}
-	if kRev > 0 && sent > leafItems && !q.bulk && c.due == wire.Never {
-		// After a split each side lacks the other's versions of the same minutes, whichever has more mass.
-		n.beginComparison(now+answerTimeout/4, from, q.theirs)
-		c.high, c.low = q.high, bottom
-	}
+	_, rest := n.queueNewest(now, n.order.between(low, q.high), q, f.has)
+	n.compare.zoom = &zoom{from, max(rest, low), bottom}
 }

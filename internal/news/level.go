@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/wire"
 )
 
@@ -20,16 +19,8 @@ const (
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
 
-	// doubtAfter leaves 20 s of the convergence promise for the news to reach the neighbour.
-	doubtAfter  = 40 * time.Second
-	behindAfter = 5 * time.Second
-	// forgetAheadAfter drops the evidence of a neighbour that has left.
-	forgetAheadAfter = 15 * time.Second
-
-	// recentChanges is how far back a neighbour's digest is looked for among this device's own.
-	recentChanges = 128
-	usableLink    = 0.2
-	solidLink     = 0.8
+	usableLink = 0.2
+	solidLink  = 0.8
 )
 
 // start is the levelling that follows every start, since the disk may be old.
@@ -67,20 +58,6 @@ func (n *News) Unvouched(now time.Duration) bool {
 		return false
 	}
 	return now > s.heardAt+ListenFor || now > max(s.echoAt, s.at)+deafAfter
-}
-
-// Behind reports whether a neighbour is known to have news that has not arrived here.
-func (n *News) Behind(now time.Duration) bool { return n.behindFor(now) > behindAfter }
-
-// InDoubt reports that the device has been behind for so long that its copies may not be served.
-func (n *News) InDoubt(now time.Duration) bool { return n.behindFor(now) > doubtAfter }
-
-func (n *News) behindFor(now time.Duration) time.Duration {
-	c := &n.compare
-	if n.order.mass >= c.behindMass || now > c.behindHeard+forgetAheadAfter {
-		return 0
-	}
-	return now - c.behindSince
 }
 
 func (n *News) stepStart(now time.Duration) {
@@ -190,43 +167,6 @@ func (n *News) compared(now time.Duration, from item.DeviceID, theirs state) (in
 	if s := &n.start; includes && slices.Contains(s.echoers, from) {
 		s.matched = max(s.matched, theirs.mass+1)
 	}
-	if c := &n.compare; theirs.mass > n.order.mass && n.Links.Quality(now, from) >= solidLink {
-		if n.order.mass >= c.behindMass || now > c.behindHeard+forgetAheadAfter {
-			c.behindMass, c.behindSince = theirs.mass, now
-		}
-		if theirs.mass >= c.behindMass {
-			c.behindHeard = now
-		}
-	}
+	n.noteLead(now, from, theirs)
 	return includes
-}
-
-// since returns the number of the change at which this catalog left the given state.
-func (n *News) since(theirs state) (number uint64, ok bool) {
-	if theirs.mass > n.order.mass {
-		return 0, false
-	}
-	for back := uint64(1); back <= min(n.count, recentChanges); back++ {
-		if n.changes[(n.count-back)%rememberedChanges].before == theirs.digest {
-			return n.count - back, true
-		}
-	}
-	return 0, false
-}
-
-func (n *News) wasOnce(theirs state) bool {
-	_, ok := n.since(theirs)
-	return ok
-}
-
-// repeatSince sends a neighbour exactly what it has missed, once the flood must have passed it by.
-func (n *News) repeatSince(now time.Duration, to item.DeviceID, theirs state) {
-	number, _ := n.since(theirs)
-	if now < n.changes[number%rememberedChanges].at+maxFloodDelay || n.Links.Quality(now, to) < solidLink {
-		return
-	}
-	due := now + n.turn(minFloodDelay, maxFloodDelay*2/3)
-	for ; number < n.count; number++ {
-		n.flood.add(n.changes[number%rememberedChanges].index, due, link.Mask{}, true)
-	}
 }

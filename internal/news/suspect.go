@@ -68,7 +68,8 @@ func (n *News) stepSuspects(now time.Duration) {
 		free := c.due == wire.Never || c.tries > 1 && n.Links.Quality(now, s.peer) > n.Links.Quality(now, c.peer)
 		flooded := n.count > s.count+floodingChanges && n.order.mass > s.theirs.mass
 		if free && now >= c.restUntil && !flooded && !n.overtook(s) {
-			n.beginComparison(now, s.peer, s.theirs)
+			c.peer, c.theirs, c.due, c.high, c.low, c.tries = s.peer, s.theirs, now, 0, 0, 0
+			c.began, c.namesAsked = n.count, false
 		}
 		return true
 	})

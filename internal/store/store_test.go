@@ -152,6 +152,9 @@ func TestLimits(t *testing.T) {
 	if _, err := s.Learn(Listing{Owner: "one more", Name: "x"}); !errors.Is(err, ErrCatalogFull) || s.Type(MaxOwners-1) != "" {
 		t.Errorf("one owner too many: %v; one type too many: %q", err, s.Type(MaxOwners-1))
 	}
+	if problems := s.Problems(); len(problems) != 1 || !strings.Contains(problems[0], ErrCatalogFull.Error()) {
+		t.Errorf("a full catalog is reported as %q", problems)
+	}
 	if s.SetNote("big", make([]byte, MaxNoteValueBytes+1)) == nil {
 		t.Error("an oversized note was taken")
 	}

@@ -46,7 +46,8 @@ func (p *planner) drawFaults() {
 		}
 	}
 	for device := range p.devices {
-		p.play(p.Storm, device, scenario.DiskOK, scenario.AirOK, scenario.Unmute, scenario.Resume, scenario.Start)
+		// The second start sets off a power failure that was waiting for a stopped device to run.
+		p.play(p.Storm, device, scenario.DiskOK, scenario.AirOK, scenario.Unmute, scenario.Resume, scenario.Start, scenario.Start)
 	}
 	if p.oneIn(50) {
 		p.play(p.Storm, pick(p, 0, p.devices-1), scenario.Kill, scenario.Wipe) // an end of the chain is lost for good

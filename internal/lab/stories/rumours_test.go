@@ -28,7 +28,7 @@ func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) 
 	write, v := s.Save(owner, note), s.newSpeaker()
 	for range 2 {
 		s.RunFor(time.Minute)
-		s.spreadRumour(v, item.Version(s.knows(owner, note)) + 1<<30)
+		s.spreadRumour(v, item.Version(s.knows(owner, note))+1<<30)
 		s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
 		s.RunFor(31 * time.Minute)
 		s.expectToRead(write, owner, backup, colleague, newcomer)
@@ -48,7 +48,7 @@ func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	s.Save(owner, note)
 	write = s.Save(owner, note)
 	s.RunFor(5 * time.Second)
-	s.spreadRumour(v, item.Version(write.Version) + 1)
+	s.spreadRumour(v, item.Version(write.Version)+1)
 	for _, device := range []int{owner, backup, colleague} {
 		s.Play(device, scenario.Kill, scenario.Start)
 	}
