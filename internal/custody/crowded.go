@@ -20,7 +20,8 @@ const (
 	pleaSpacing    = 3
 	maxMovesAtOnce = 2
 	// pleaLasts is about how long a backup that has been moved takes to be released.
-	pleaLasts = 20 * time.Second
+	pleaLasts        = 20 * time.Second
+	crampedPleaLasts = 5 * time.Second
 )
 
 // plea is a backup that its owner has been asked to move.
@@ -51,9 +52,14 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 	if now < k.pleadAt {
 		return
 	}
+	// While reads may be missing for lack of room, a device neither leaves its turn to chance nor waits long for a plea that came to nothing.
+	cramped, lasts := k.backupBytes() > k.uncrowdedBytes(), pleaLasts
+	if cramped {
+		lasts = crampedPleaLasts
+	}
 	k.pleas = slices.DeleteFunc(k.pleas, func(p plea) bool {
 		still, _ := k.store.Body(p.Index, p.Version)
-		return now > p.at+pleaLasts || still != p.Body
+		return now > p.at+lasts || still != p.Body
 	})
 	limit := min(k.uncrowdedBytes(), k.fairBytes())
 	excess := k.backupBytes() - limit
@@ -61,7 +67,7 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 		excess -= int64(p.Bytes)
 	}
 	// The most crowded is the likeliest to have the next turn.
-	if excess <= 0 || k.rand.Int64N(excess+max(limit, 0)/2) >= excess {
+	if excess <= 0 || !cramped && k.rand.Int64N(excess+max(limit, 0)/2) >= excess {
 		return
 	}
 	b, found := k.drawBackup()
