@@ -14,6 +14,8 @@ type Verdict map[string]*Outcome
 type Outcome struct {
 	Cases           int
 	Broken, Excused []string
+	Longest         Millis // of a rule with a time limit, the case that came closest to it or went furthest over
+	LongestCase     string
 }
 
 type checker struct {
@@ -35,13 +37,15 @@ func Check(r *Record) Verdict {
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkOrder, c.checkConditions,
-			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkRepairs, c.checkEnding,
+			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {
 			check(s)
 		}
 	}
 	c.checkDeviceMemory()
 	c.checkAnnouncements()
+	c.checkOffers()
+	c.checkListedBytes()
 	c.checkWatches()
 	c.checkCatalogs()
 	c.checkForks()
@@ -64,11 +68,20 @@ func (c *checker) holdUnless(rule string, kept, excused bool, evidence ...any) {
 	switch {
 	case kept:
 	case excused:
-		o.Excused = append(o.Excused, strings.TrimSpace(fmt.Sprintln(evidence...)))
+		o.Excused = append(o.Excused, sentence(evidence))
 	default:
-		o.Broken = append(o.Broken, strings.TrimSpace(fmt.Sprintln(evidence...)))
+		o.Broken = append(o.Broken, sentence(evidence))
 	}
 }
+
+// measure notes the time that a case of a rule took, after hold.
+func (c *checker) measure(rule string, took Millis, evidence ...any) {
+	if o := c.verdict[rule]; took > o.Longest {
+		o.Longest, o.LongestCase = took, sentence(evidence)
+	}
+}
+
+func sentence(evidence []any) string { return strings.TrimSpace(fmt.Sprintln(evidence...)) }
 
 // Broken names the rules that were broken.
 func (v Verdict) Broken() []string {
@@ -82,6 +95,9 @@ func (v Verdict) String() string {
 	for _, rule := range slices.Sorted(maps.Keys(v)) {
 		o := v[rule]
 		fmt.Fprintf(&text, "%-22s %8d cases %5d broken %4d excused\n", rule, o.Cases, len(o.Broken), len(o.Excused))
+		if o.Longest > 0 {
+			fmt.Fprintf(&text, "    longest: %d s: %s\n", o.Longest/second, o.LongestCase)
+		}
 		for _, evidence := range o.Broken[:min(shown, len(o.Broken))] {
 			fmt.Fprintf(&text, "    broken: %s\n", evidence)
 		}

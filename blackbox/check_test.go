@@ -48,6 +48,8 @@ func (s *sample) poll(name string, at Millis, device int, gone []int, entries ..
 	s.add(name, at, Exchange{Kind: kindCopies, Device: device, Item: noItem, Gone: gone, Entries: entries})
 }
 
+func backup(item int, version int64) Entry { return Entry{Item: item, Version: version, Backup: true} }
+
 func sampleBody(write int) Content { return contentOf([]byte{byte(write)}, "text/plain", "1,2") }
 
 func newSample() *sample {
@@ -64,7 +66,10 @@ func newSample() *sample {
 		Watches: []Watch{{Device: bob, From: 5 * second, To: 25 * second,
 			Before: []Entry{{Item: hazard, Version: 10}}, After: []Entry{{Item: hazard, Version: 20}},
 			Events: []Entry{{Item: hazard, Version: 20, At: 11 * second}}}},
-		Files: []File{{bob, closed, 60, 1, "pinned"}},
+		Files: []File{
+			{bob, hazard, 20, 1, "pinned"}, {ada, hazard, 20, 1, "pinned"}, {ada, closed, 60, 1, "pinned"}, {bob, closed, 60, 1, "pinned"},
+			{dee, forked, 80, 1, "pinned"}, {bob, forked, 80, 1, "pinned"}, {cy, later, 90, 1, "pinned"}, {bob, later, 90, 1, "pinned"},
+		},
 	}}
 	const unavailable, unreachable = http.StatusServiceUnavailable, "unreachable in this island"
 	s.get("survey", 1, ada, hazard, Exchange{Kind: kindSurvey, Version: 10, Age: second, Content: sampleBody(0)})
@@ -72,7 +77,7 @@ func newSample() *sample {
 	s.put("edit", 10, hazard, 1, Exchange{Version: 20, IfMatch: 10})
 	s.put("repeat", 12, hazard, 1, Exchange{Version: 20, IfMatch: 10})
 	s.poll("", 12, ada, nil, Entry{Item: hazard, Version: 20})
-	s.poll("backup", 12, bob, nil, Entry{Item: hazard, Version: 20})
+	s.poll("backup", 12, bob, nil, backup(hazard, 20))
 	s.poll("", 12, dee, nil)
 	s.get("stale", 15, cy, hazard, Exchange{Version: 10, Age: 15 * second, Checked: 15 * second, Content: sampleBody(0)})
 	s.get("older", 16, cy, hazard, Exchange{Version: 10, Age: 16 * second, OlderOK: true, SupersededBy: 20, Content: sampleBody(0)})
@@ -83,9 +88,9 @@ func newSample() *sample {
 	s.put("create", 30, closed, 3, Exchange{Version: 50})
 	s.put("delete", 31, closed, 4, Exchange{Method: http.MethodDelete, Version: 60})
 	s.put("", 40, forked, 5, Exchange{Version: 70})
-	s.poll("", 42, bob, nil, Entry{Item: forked, Version: 70})
+	s.poll("", 42, bob, nil, backup(forked, 70))
 	s.put("overwrite", 60, forked, 6, Exchange{Version: 80})
-	s.poll("", 62, bob, nil, Entry{Item: forked, Version: 80})
+	s.poll("", 62, bob, nil, backup(forked, 80))
 	s.get("floorless", 106, cy, hazard, Exchange{NoFloor: true, Status: unavailable, Error: unreachable, Reason: "catching-up"})
 	s.get("floored", 115, cy, hazard, Exchange{Status: unavailable, Error: unreachable, Reason: "no-holder"})
 	s.put("lone", 116, later, 7, Exchange{Status: unavailable, Error: "not saved", Reason: "alone"})
@@ -93,7 +98,7 @@ func newSample() *sample {
 
 	end := sampleAudit / second
 	s.poll("ada's last", end, ada, nil)
-	s.poll("bob's last", end, bob, nil, Entry{Item: later, Version: 90})
+	s.poll("bob's last", end, bob, nil, backup(later, 90))
 	s.poll("cy's last", end, cy, nil, Entry{Item: later, Version: 90})
 	s.poll("dee's last", end, dee, nil, Entry{Item: forked, Version: 80})
 	s.get("final", end, ada, hazard, Exchange{Client: auditor, Version: 20, Age: 290 * second, Content: sampleBody(1)})
@@ -113,6 +118,32 @@ func (s *sample) check() Verdict {
 
 func (s *sample) serveFirst(at Millis, device int) {
 	s.get("", at, device, hazard, Exchange{Version: 10, Age: at * second, Checked: at * second, Content: sampleBody(0)})
+}
+
+// loseBackup puts the hazard's backup on dee, whose disk is new at 55 s, and makes no other.
+func (s *sample) loseBackup() {
+	s.named["backup"].Entries = nil
+	s.poll("dee's backup", 13, dee, nil, backup(hazard, 20))
+	s.poll("", 45, dee, nil)
+	s.poll("", 56, dee, []int{hazard})
+}
+
+// loseBoth goes on to wipe the owner, which loses the hazard for good.
+func (s *sample) loseBoth(at Millis) {
+	s.loseBackup()
+	s.wipe(at, ada)
+	s.poll("", at-1, ada, nil)
+	s.poll("", at+6, ada, []int{hazard})
+	s.named["final"].Status, s.named["final"].Version = http.StatusServiceUnavailable, 0
+}
+
+func (s *sample) wipe(at Millis, device int) {
+	s.Faults = append(s.Faults, Fault{at * second, "kill", device, 0}, Fault{at * second, "wipe", device, 0}, Fault{(at + 5) * second, "start", device, 0})
+}
+
+func (s *sample) leave(at float64, device int) {
+	here := s.Tracks[device][0]
+	s.Tracks[device] = []Waypoint{{at, here.X, 0}, {at + 1, here.X, 1000 * float64(device+1)}}
 }
 
 // doctorings has, for each rule, a change to the sample that breaks it.
@@ -138,20 +169,20 @@ var doctorings = map[string]func(s *sample){
 	"wrong-304":         func(s *sample) { s.named["unchanged"].Floor = 10 },
 	"device-went-back":  func(s *sample) { s.serveFirst(25, bob) },
 	"served-superseded": func(s *sample) { s.serveFirst(18, cy) },
+	"offers-superseded": func(s *sample) { s.named["retired"].Gone = nil },
 	"unlevelled-answer": func(s *sample) { x := s.named["floorless"]; x.Status, x.Version = http.StatusOK, 20 },
 	"floor-refused":     func(s *sample) { s.named["floored"].Reason = "catching-up" },
 
 	"still-serving":  func(s *sample) { s.serveFirst(74, cy) },
 	"not-erased":     func(s *sample) { s.Files = append(s.Files, File{cy, closed, 50, 1, "copy"}) },
+	"item-forgotten": func(s *sample) { s.named["floored"].Reason = "unknown-item" },
 	"catalog-behind": func(s *sample) { x := s.named["catalog"]; x.Entries = x.Entries[1:] },
 
 	"unreadable-at-end": func(s *sample) { x := s.named["final"]; x.Status, x.Version = http.StatusServiceUnavailable, 0 },
 	"one-holder-at-end": func(s *sample) { s.named["bob's last"].Gone = []int{hazard} },
-	"slow-repair": func(s *sample) {
-		s.poll("", 45, dee, nil, Entry{Item: hazard, Version: 20, Backup: true})
-		s.poll("", 56, dee, []int{hazard})
-		s.named["backup"].Entries = nil
-	},
+	"unpinned-at-end":   func(s *sample) { s.Files[0].Role = "copy" },
+	"backup-dropped":    func(s *sample) { s.poll("", 150, bob, nil, Entry{Item: hazard, Version: 20}) },
+	"slow-repair":       (*sample).loseBackup,
 	"owner-lacks-item":  func(s *sample) { s.named["dee's last"].Entries = nil },
 	"latest-not-on-top": func(s *sample) { s.named["overwrite"].Version = 65 },
 	"displaced-lost":    func(s *sample) { s.named["displaced"].Status = http.StatusNotFound },
@@ -188,6 +219,68 @@ func TestEachRuleCanFail(t *testing.T) {
 		if !strings.Contains(string(promises), "`"+rule+"`") {
 			t.Errorf("README.md does not list %s", rule)
 		}
+	}
+}
+
+func TestEdgesOfRules(t *testing.T) {
+	const kept, broken, excused = "kept", "broken", "excused"
+	copyOnBob := func(s *sample, at Millis) { s.poll("", at, bob, nil, Entry{Item: hazard, Version: 20}) }
+	for _, c := range []struct {
+		name, rule, want string
+		doctor           func(s *sample)
+	}{
+		{"a copy is no backup at the save", "no-second-holder", broken, func(s *sample) { s.named["backup"].Entries[0].Backup = false }},
+		{"a copy is no backup at the end", "one-holder-at-end", broken, func(s *sample) { copyOnBob(s, 150) }},
+		{"a copy is no repair", "slow-repair", broken, func(s *sample) { s.loseBackup(); copyOnBob(s, 60) }},
+		{"a backup is a repair", "slow-repair", kept, func(s *sample) { s.loseBackup(); s.poll("", 110, bob, nil, backup(hazard, 20)) }},
+		{"any company will do for a repair", "slow-repair", broken, func(s *sample) { s.loseBackup(); s.leave(70, dee) }},
+		{"a survivor that cannot know need not repair", "slow-repair", kept, func(s *sample) { s.loseBackup(); s.leave(52, dee) }},
+		{"a lone survivor cannot repair", "slow-repair", kept, func(s *sample) { s.loseBackup(); s.leave(100, ada) }},
+		{"a backup may move", "backup-dropped", kept, func(s *sample) { s.poll("", 149, dee, nil, backup(hazard, 20)); copyOnBob(s, 150) }},
+		{"an own item may not", "backup-dropped", broken, func(s *sample) { s.poll("", 150, ada, []int{hazard}) }},
+
+		{"a second loss within 60 s", "unreadable-at-end", excused, func(s *sample) { s.loseBoth(110) }},
+		{"a second loss after 60 s", "unreadable-at-end", broken, func(s *sample) { s.loseBoth(120) }},
+		{"a second loss that follows one unseen", "unreadable-at-end", excused, func(s *sample) { s.loseBoth(150); s.leave(52, dee) }},
+		{"a second loss after a short meeting", "unreadable-at-end", broken, func(s *sample) { s.loseBoth(150); s.leave(70, dee) }},
+		{"the loss of a copy is no first loss", "unreadable-at-end", broken, func(s *sample) {
+			s.loseBoth(110)
+			s.named["dee's backup"].Entries[0].Backup = false
+		}},
+		{"a backup that outlasted both losses", "unreadable-at-end", broken, func(s *sample) {
+			s.loseBoth(110)
+			s.poll("", 130, bob, nil, backup(hazard, 20))
+			s.poll("", 140, bob, []int{hazard})
+		}},
+
+		{"displaced bodies count", "over-budget", broken, func(s *sample) {
+			s.Items[forked].Bytes = 100
+			s.Files = append(s.Files, File{bob, forked, 70, 100, "displaced"})
+		}},
+		{"listed copies count, whatever used_bytes says", "over-budget", broken, func(s *sample) { s.named["backup"].Entries[0].Bytes = 101 }},
+	} {
+		s := newSample()
+		c.doctor(s)
+		got, outcome := kept, s.check()[c.rule]
+		if len(outcome.Broken) > 0 {
+			got = broken
+		} else if len(outcome.Excused) > 0 {
+			got = excused
+		}
+		if got != c.want {
+			t.Errorf("%s: %s is %s, not %s: %v", c.name, c.rule, got, c.want, outcome)
+		}
+	}
+}
+
+func TestVerdictShowsTheLongestRepair(t *testing.T) {
+	s := newSample()
+	s.loseBackup()
+	s.poll("", 96, bob, nil)
+	s.poll("", 99, bob, nil, backup(hazard, 20))
+	// From dee's first answer at 56 s to the last poll without the new backup, in whole seconds.
+	if text := s.check().String(); !strings.Contains(text, "longest: 39 s") {
+		t.Error(text)
 	}
 }
 

@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"iter"
 	"net/http"
 	"slices"
 )
@@ -31,6 +32,7 @@ type holding struct {
 	device int
 	span
 	maybeFrom Millis // the poll before from
+	maybeTo   Millis // the poll after to
 	atEnd     bool
 }
 
@@ -44,6 +46,7 @@ type story struct {
 	versions map[int64]*version
 	top      *version // the highest
 	holdings []*holding
+	pins     []*holding // the parts of the holdings that may not be evicted: the owner's, and backups
 }
 
 func (c *checker) gatherStories() {
@@ -150,41 +153,70 @@ func (s *story) savedWrites() []*write {
 
 // gatherHoldings replays the polls. A holding does not span a lost disk.
 func (c *checker) gatherHoldings() {
-	held := make([]map[int]*holding, len(c.Devices))
 	c.polls = make([][]*Exchange, len(c.Devices))
-	for device := range held {
-		held[device] = map[int]*holding{}
-	}
 	for _, x := range c.Exchanges {
-		if x.Kind != kindCopies || x.Status != http.StatusOK {
-			continue
+		if x.Kind == kindCopies && x.Status == http.StatusOK {
+			c.polls[x.Device] = append(c.polls[x.Device], x)
 		}
-		previous := Millis(0)
-		if polls := c.polls[x.Device]; len(polls) > 0 {
-			previous = polls[len(polls)-1].Sent
+	}
+	for device := range c.polls {
+		for _, h := range c.follow(device, func(Entry) bool { return true }) {
+			c.stories[h.Item].holdings = append(c.stories[h.Item].holdings, h)
 		}
-		c.polls[x.Device] = append(c.polls[x.Device], x)
-		now := held[x.Device]
-		begin := func(e Entry) {
-			h := &holding{Entry: e, device: x.Device, span: span{from: x.End}, maybeFrom: previous}
-			now[e.Item], c.stories[e.Item].holdings = h, append(c.stories[e.Item].holdings, h)
+		for _, h := range c.follow(device, func(e Entry) bool { return e.Backup || c.Items[e.Item].Owner == device }) {
+			c.stories[h.Item].pins = append(c.stories[h.Item].pins, h)
 		}
-		for _, item := range x.Gone {
-			delete(now, item)
-		}
-		for _, e := range x.Entries {
-			delete(now, e.Item)
-		}
-		if c.lostDisk(x.Device, previous, x.End) {
-			for _, h := range now {
-				begin(h.Entry)
+	}
+}
+
+// listings gives each of a device's polls with all that it listed, by item. The map is reused.
+func (c *checker) listings(device int) iter.Seq2[*Exchange, map[int]Entry] {
+	return func(yield func(*Exchange, map[int]Entry) bool) {
+		listed := map[int]Entry{}
+		for _, x := range c.polls[device] {
+			for _, item := range x.Gone {
+				delete(listed, item)
+			}
+			for _, e := range x.Entries {
+				listed[e.Item] = e
+			}
+			if !yield(x, listed) {
+				return
 			}
 		}
-		for _, e := range x.Entries {
-			begin(e)
-		}
-		for _, h := range now {
-			h.to, h.atEnd = x.Sent, x.Sent >= c.AuditAt
-		}
 	}
+}
+
+// follow finds a device's holdings among the entries that count.
+func (c *checker) follow(device int, counts func(Entry) bool) (all []*holding) {
+	open, previous := map[int]*holding{}, Millis(0)
+	for x, listed := range c.listings(device) {
+		newDisk := c.lostDisk(device, previous, x.End)
+		for item, h := range open {
+			if e := listed[item]; newDisk || e.Version != h.Version || !counts(e) {
+				h.maybeTo = x.End
+				delete(open, item)
+			}
+		}
+		for item, e := range listed {
+			if !counts(e) {
+				continue
+			}
+			if open[item] == nil {
+				open[item] = &holding{Entry: e, device: device, span: span{from: x.End}, maybeFrom: previous, maybeTo: never}
+				all = append(all, open[item])
+			}
+			open[item].to, open[item].atEnd = x.Sent, x.Sent >= c.AuditAt
+		}
+		previous = x.Sent
+	}
+	return all
+}
+
+// endingLoss returns the loss of a disk that may have ended a holding.
+func (c *checker) endingLoss(h *holding) (loss span, found bool) {
+	if !c.lostDisk(h.device, h.to, h.maybeTo) {
+		return span{}, false
+	}
+	return c.lives[h.device].losses[c.disk(h.device, h.to)], true
 }

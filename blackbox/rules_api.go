@@ -45,6 +45,21 @@ func (c *checker) checkForm(x *Exchange) {
 	}
 }
 
+// checkListedBytes: the copies that a poll lists fit in the budget, whatever used_bytes says.
+func (c *checker) checkListedBytes() {
+	for device := range c.Devices {
+		for x, listed := range c.listings(device) {
+			var bytes int64
+			for _, e := range listed {
+				if c.Items[e.Item].Owner != device {
+					bytes += int64(e.Bytes)
+				}
+			}
+			c.hold("over-budget", bytes <= c.BudgetBytes, x, "lists", bytes, "bytes of others' bodies")
+		}
+	}
+}
+
 // checkPresence: a running device answers, and in time. One that started alone answers only reads with a floor.
 func (c *checker) checkPresence(x *Exchange) {
 	during := span{x.Sent, x.End}

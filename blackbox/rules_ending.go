@@ -26,13 +26,13 @@ func (c *checker) checkEnding(s *story) {
 	c.checkTop(s)
 	if !s.top.deleted {
 		var holders []int
-		for _, h := range s.holdings {
+		for _, h := range s.pins {
 			if h.atEnd && h.Version == s.top.number {
 				holders = append(holders, h.device)
 			}
 		}
-		c.holdUnless("one-holder-at-end", len(holders) >= 2, gone, s.top, "is on", holders)
-		c.holdUnless("owner-lacks-item", slices.Contains(holders, s.Owner), gone, s.top, "is on", holders)
+		c.holdUnless("one-holder-at-end", len(holders) >= 2, gone, s.top, "is own or a backup on", holders)
+		c.holdUnless("owner-lacks-item", slices.Contains(holders, s.Owner), gone, s.top, "is own or a backup on", holders)
 	}
 }
 
@@ -49,55 +49,6 @@ func (c *checker) checkTop(s *story) {
 			slices.ContainsFunc(candidates, func(w *write) bool { return w.replaced >= saved.began })
 		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
 	}
-}
-
-// checkRepairs: once a survivor has had 60 s in one island with its partner's new disk, a second device has the version.
-func (c *checker) checkRepairs(s *story) {
-	for _, lost := range s.holdings {
-		if !lost.Backup && lost.device != s.Owner || !c.lostDisk(lost.device, lost.to, c.nextPoll(lost.device, lost.to)) {
-			continue
-		}
-		back := c.lives[lost.device].losses[c.disk(lost.device, lost.to)].to
-		for _, survivor := range s.holdings {
-			if survivor.device == lost.device || survivor.Version != lost.Version || survivor.from > back || survivor.to < back {
-				continue
-			}
-			single := span{back, survivor.to}
-			for _, h := range s.holdings {
-				if h.device != survivor.device && h.Version >= lost.Version && h.to >= back {
-					single.to = min(single.to, h.maybeFrom)
-				}
-			}
-			c.hold("slow-repair", !c.together(lost.device, survivor.device, single), survivor, "alone from", single.from, "to", single.to, "ms, after", lost)
-		}
-	}
-}
-
-// mayBeLost reports whether the owner and a backup both lost their disks, too close together for a repair.
-func (c *checker) mayBeLost(s *story, v *version) bool {
-	if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.atEnd && h.Version == v.number }) {
-		return false
-	}
-	since := v.first.Sent
-	if v.write != nil {
-		since = v.write.began
-	}
-	for _, own := range c.lives[s.Owner].losses {
-		for device, l := range c.lives {
-			for _, other := range l.losses {
-				if device == s.Owner || own.to < since || other.to < since {
-					continue
-				}
-				// A backup's disk may have gone before any poll showed the version on it.
-				held := c.nextPoll(device, v.first.End) > other.from && other.from+faultLag > since ||
-					slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.device == device && h.Version == v.number && h.from < other.to })
-				if held && !c.together(s.Owner, device, span{min(own.to, other.to), max(own.from, other.from)}) {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }
 
 // checkCatalogs: after the calm, every device lists the highest version of every item, and no deleted one.
@@ -156,16 +107,24 @@ func (c *checker) checkForks() {
 	}
 }
 
-// checkFiles: the disks bear out the answers about deletions and the budget.
+// checkFiles: the disks bear out the answers about backups, deletions and the budget.
 func (c *checker) checkFiles() {
-	used := make([]int64, len(c.Devices))
+	used, pinned := make([]int64, len(c.Devices)), make([][]int, len(c.Items))
 	for _, f := range c.Files {
 		s := c.stories[f.Item]
-		if s.Owner != f.Device && f.Role != "displaced" {
+		if s.top != nil && f.Version == s.top.number && f.Role == "pinned" {
+			pinned[f.Item] = append(pinned[f.Item], f.Device)
+		}
+		if s.Owner != f.Device {
 			used[f.Device] += int64(min(int(f.Bytes), s.Bytes)) // without the commit
 		}
 		if s.top != nil && s.top.deleted && f.Role != "displaced" {
 			c.hold("not-erased", f.Version >= s.top.number, f, "is left after", s.top)
+		}
+	}
+	for _, s := range c.stories {
+		if on := pinned[s.number]; s.top != nil {
+			c.holdUnless("unpinned-at-end", len(on) >= 2, len(on) < 2 && c.mayBeLost(s, s.top), s.top, "has a pinned file on", on)
 		}
 	}
 	for device, bytes := range used {

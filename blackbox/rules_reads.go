@@ -109,7 +109,7 @@ func (c *checker) showings() []showing {
 }
 
 // checkDeviceMemory: a disk never serves below what it has served. A process serves below what it knows
-// only for older=ok, with a warning, and never once it knows of a deletion.
+// only for older=ok, with a warning, and never once it knows of a deletion. Neither forgets that the item exists.
 func (c *checker) checkDeviceMemory() {
 	type key struct{ device, item, epoch int }
 	served, known := map[key]*showing{}, map[key]*showing{}
@@ -127,6 +127,11 @@ func (c *checker) checkDeviceMemory() {
 				raise(served, key{s.device, s.Item, c.disk(s.device, s.from)}, s)
 			}
 		}
+		if x.Kind == kindRead && x.Status != noAnswer {
+			if s := cmp.Or(served[key{x.Device, x.Item, c.disk(x.Device, x.End)}], known[key{x.Device, x.Item, c.session(x.Device, x.End)}]); s != nil {
+				c.hold("item-forgotten", x.Reason != "unknown-item", x, "after", s.Version, "in", s.source)
+			}
+		}
 		if !x.servedVersion() {
 			continue
 		}
@@ -136,6 +141,21 @@ func (c *checker) checkDeviceMemory() {
 		if s := known[key{x.Device, x.Item, c.session(x.Device, x.End)}]; s != nil {
 			warned := x.SupersededBy >= s.Version && (!s.Deleted || x.SupersededBy > s.Version)
 			c.hold("served-superseded", x.Version >= s.Version || warned, x, "after", s.Version, "in", s.source)
+		}
+	}
+}
+
+// checkOffers: once a process has shown a version, its next poll has no older one among those that it would send.
+func (c *checker) checkOffers() {
+	for _, shown := range c.showings() {
+		polled := c.nextPoll(shown.device, shown.to)
+		if polled == never || c.session(shown.device, polled) != c.session(shown.device, shown.from) {
+			continue
+		}
+		for _, h := range c.stories[shown.Item].holdings {
+			if h.device == shown.device && h.from <= polled && h.to > shown.to {
+				c.hold("offers-superseded", h.Version >= shown.Version, h, "after", shown.Version, "in", shown.source)
+			}
 		}
 	}
 }

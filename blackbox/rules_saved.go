@@ -32,14 +32,22 @@ func (c *checker) checkLoneWrites(s *story) {
 	}
 }
 
-// checkBackups: after "saved", the next poll of some other device shows the version.
+// checkBackups: after "saved", the next poll of some other device shows the version as a backup.
 func (c *checker) checkBackups(s *story) {
 	for _, w := range s.savedWrites() {
 		if w.ack.Kind != kindWrite || w.deletes() {
 			continue
 		}
 		shown := slices.ContainsFunc(s.holdings, func(h *holding) bool {
-			return h.device != s.Owner && h.Version >= w.ack.Version && h.maybeFrom <= w.ack.End
+			// By that poll the backup may have moved on, and left a copy.
+			return h.device != s.Owner && h.Version >= w.ack.Version && h.maybeFrom <= w.ack.End &&
+				slices.ContainsFunc(s.pins, func(pin *holding) bool {
+					by := w.ack.End
+					if pin.device != h.device {
+						by = c.nextPoll(h.device, by)
+					}
+					return pin.device != s.Owner && pin.Version >= w.ack.Version && pin.maybeFrom <= by
+				})
 		})
 		// A later write may release the backup before its holder is polled.
 		unpolledUntil, unpolledLoss := w.ack.End, false

@@ -152,8 +152,8 @@ func (w *world) findIslands(r *Record, at Millis) []int16 {
 // together reports whether two devices shared an island for 60 s without a break, within s.
 func (w *world) together(a, b int, s span) bool {
 	unbroken := Millis(0)
-	for at := (s.from + second - 1) / second; at < min(s.to/second, Millis(len(w.islands))); at++ {
-		if island := w.islands[at]; island[a] < 0 || island[a] != island[b] {
+	for _, island := range w.during(s) {
+		if island[a] < 0 || island[a] != island[b] {
 			unbroken = 0
 		} else if unbroken += second; unbroken >= promisedTime {
 			return true
@@ -161,6 +161,36 @@ func (w *world) together(a, b int, s span) bool {
 	}
 	return false
 }
+
+// timeToRepair is the time within s that a survivor had with any device in reach, since it could know of another's
+// new disk. It could from the start of their first meeting in one island.
+func (w *world) timeToRepair(survivor, lost int, s span) (had Millis) {
+	knows := false
+	for _, island := range w.during(s) {
+		here := island[survivor]
+		switch {
+		case knows:
+			if here >= 0 && (slices.Contains(island[:survivor], here) || slices.Contains(island[survivor+1:], here)) {
+				had += second
+			}
+		case here >= 0 && here == island[lost]:
+			had += second
+			knows = had >= shortestMeeting
+		default:
+			had = 0
+		}
+	}
+	return had
+}
+
+// during returns the islands of the whole seconds within s.
+func (w *world) during(s span) [][]int16 {
+	to := max(0, min(s.to/second, Millis(len(w.islands))))
+	return w.islands[min((s.from+second-1)/second, to):to]
+}
+
+// shortestMeeting leaves out brushes in which no frame need pass.
+const shortestMeeting = 5 * second
 
 // promisedTime bounds both convergence and the making of a new backup.
 const promisedTime = 60 * second
