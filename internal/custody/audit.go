@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -35,12 +36,12 @@ const (
 
 // audit tells one device, a message at a time, what this one holds with it or for it.
 type audit struct {
-	left, sent []store.Body
-	token      uint64
-	message    []byte // nil between messages
-	sendAt     time.Duration
-	retries    int
-	answerer   incarnation
+	left, sent    []store.Body
+	token         uint64
+	message       []byte // nil between messages
+	began, sendAt time.Duration
+	retries       int
+	answerer      incarnation
 }
 
 func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
@@ -62,7 +63,7 @@ func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
 	if now < max(p.auditAt, p.restUntil, k.startedAt+auditDelay) || peer.Quality < usableLink {
 		return
 	}
-	p.audit, p.auditAt = &audit{sendAt: now}, now+k.jittered(auditEvery)
+	p.audit, p.auditAt = &audit{began: now, sendAt: now}, now+k.jittered(auditEvery)
 	for _, b := range k.bodies() {
 		if b.Role == store.Pinned && b.Partner == p.id || k.store.Entry(b.Index).OwnerID == p.id {
 			p.audit.left = append(p.audit.left, b)
@@ -210,6 +211,10 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 			recorded = k.obey(now, from, b, verdict(verdicts[n])) && recorded
 		}
 		restarted := a.answerer != incarnation{} && a.answerer != answerer
+		// What was placed since the audit began is not in it, and may have gone with the partner's last run.
+		restarted = restarted || answerer != p.known && slices.ContainsFunc(k.bodies(), func(b store.Body) bool {
+			return b.Role == store.Pinned && b.Partner == from && b.Since > a.began
+		})
 		a.message, a.answerer, p.prodUntil = nil, answerer, 0
 		switch {
 		case restarted:

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/wire"
 )
 
 // The seeded search found each of these. A seed's history changes with every
@@ -179,4 +180,40 @@ func TestAFewLostBeaconsDoNotMakeADeviceGiveUp(t *testing.T) {
 	s.Drop = nil
 	s.Get(colleague, note)
 	s.End()
+}
+
+func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
+	const opClaim, photo = 7, 1
+	sc := crew(2, 3000, 3000)
+	sc.Items[photo].Exists = false
+	s := begin(t, sc)
+	claims := func(frame []byte) bool {
+		_, messages := s.open(frame)
+		for kind, payload := range wire.Messages(messages) {
+			if kind == wire.Custody && payload[0] == opClaim {
+				return true
+			}
+		}
+		return false
+	}
+	asked := false
+	s.OnSend = func(from int, frame core.Frame) { asked = asked || from == owner && claims(frame.Bytes) }
+	s.Drop = func(frame medium.Delivery, _ int) bool { return claims(frame.Bytes) }
+	s.RunUntil(10*time.Minute, func() bool { return asked })
+	s.Save(owner, photo)
+
+	// The answer comes from the new disk, before any beacon has told of that.
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Drop = func(frame medium.Delivery, _ int) bool {
+		_, messages := s.open(frame.Bytes)
+		for kind := range wire.Messages(messages) {
+			if kind == wire.Presence && frame.From == backup {
+				return true
+			}
+		}
+		return false
+	}
+	s.RunFor(5 * time.Second)
+	s.Drop = nil
+	s.EndTogether()
 }
