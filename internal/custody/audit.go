@@ -223,7 +223,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 			p.audit, p.audited, p.restUntil = nil, false, now+auditGap
 		case len(a.left) == 0:
 			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
-			p.restUntil = now + auditGap
+			p.restUntil, p.unmet = now+auditGap, false
 			k.notePartner(p)
 			k.counters["audits"]++
 		}

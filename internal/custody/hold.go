@@ -2,6 +2,7 @@ package custody
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -63,7 +64,11 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 		b.Role = store.Pinned
 		k.counters["items_recovered"]++
 	}
-	return k.install(b, s)
+	err := k.install(b, s)
+	if err != nil && e.OwnerID == k.self && !slices.Contains(k.unstored, i) {
+		k.unstored = append(k.unstored, i)
+	}
+	return err
 }
 
 // reconcile acts on an item whose catalog entry may be ahead of its body.
@@ -136,6 +141,7 @@ func (k *Keeper) noticeStrandedBodies(now time.Duration) {
 		return
 	}
 	k.recheckAt = now + recheckEvery
+	k.learned, k.unstored = append(k.learned, k.unstored...), nil
 	for _, b := range k.bodies() {
 		e := *k.store.Entry(b.Index)
 		held, _ := k.store.Held(b.Index)

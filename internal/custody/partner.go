@@ -30,6 +30,7 @@ type partner struct {
 	known        incarnation   // the one whose holdings are believed
 	heard, noted time.Duration // the last word of that one, and the last on disk
 	audited      bool          // it has answered for all of them since this device started
+	unmet        bool          // it is known only from this device's disk, which may be old
 	restUntil    time.Duration // after its last audit
 	auditAt      time.Duration
 	prodUntil    time.Duration // it is to be asked for its claims
@@ -44,7 +45,7 @@ func (k *Keeper) loadPartners() {
 		id, err := strconv.ParseUint(strings.TrimPrefix(note, partnerNotes), 10, 32)
 		r := wire.NewReader(value)
 		if known, heard := readIncarnation(&r), time.Duration(r.Int()); err == nil && r.OK() {
-			k.partners = append(k.partners, &partner{id: item.DeviceID(id), known: known, heard: heard, noted: heard})
+			k.partners = append(k.partners, &partner{id: item.DeviceID(id), known: known, unmet: true, heard: heard, noted: heard})
 		}
 	}
 	slices.SortFunc(k.partners, func(a, b *partner) int { return cmp.Compare(a.id, b.id) })
@@ -129,7 +130,7 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 			p.known = incarnation{session, disk}
 			k.notePartner(p)
 		}
-	case ok && session == p.known.session && last > p.heard:
+	case ok && session == p.known.session && last > p.heard && !p.unmet:
 		if p.heard = last; last-p.noted >= wordNotedEvery {
 			k.notePartner(p)
 		}

@@ -217,3 +217,44 @@ func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
 	s.Drop = nil
 	s.EndTogether()
 }
+
+func TestAnOwnersDiskIsFullJustAsItsDeletionComesBack(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.RunFor(10 * time.Second)
+	s.Place(colleague, mobility.Point{X: 95})
+	s.Place(backup, mobility.Point{X: 190}) // too far to bring it
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start, scenario.DiskFull)
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.DiskOK)
+	s.Within(30*time.Second, "the owner has pinned its deletion again", func() bool { return len(s.Holds(owner, note)) > 0 })
+	s.EndTogether()
+}
+
+func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
+	const spare, relay = 3, 4
+	s := begin(t, crew(5, 3000))
+	s.Play(relay, scenario.Kill)
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Kill)
+
+	// The spare backs the item up on the colleague while it cannot confer with the first backup, and then finds that one surplus.
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (frame.From == backup || to == backup) && frame.Purpose == "custody"
+	}
+	s.become(spare, owner)
+	s.Within(2*time.Minute, "the colleague has a backup", func() bool { return s.Status(colleague).Backups == 1 })
+	s.RunFor(2 * time.Minute)
+	s.Drop = nil
+	s.Within(7*time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
+
+	// The original returns two hops from the first, and all that the spare did is lost.
+	s.Play(spare, scenario.Kill, scenario.Wipe)
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.Place(relay, mobility.Point{X: 95})
+	s.Place(backup, mobility.Point{X: 190})
+	s.Play(owner, scenario.Start)
+	s.Play(relay, scenario.Start)
+	s.Within(31*time.Minute, "the original has made a new backup", func() bool { return s.Status(relay).Backups == 1 })
+	s.End()
+}
