@@ -93,4 +93,28 @@ holder, where 45 had before. With the crews moving, a device with 214 items stil
 
 Once the search's excuse for crowded runs was tightened, two of 10,000 seeds left a version on one device while another had room: half of a
 small budget was set aside for partial transfers. A backup may now take that room as a last resort. The price is that a device full of backups
-cannot receive a large item for a read. Three of 100,000 seeds (24698, 29395 and 37616) end with such a read unanswered; that cause was traced only for 37616.
+cannot receive a large item for a read. Three of 100,000 seeds (24698, 29395 and 37616) ended with such a read unanswered.
+
+In all three, backups and the item that was read added up to more than the budget: the backups that the device started with, one taken as a
+last resort, and an outdated one beside its successor. No rule for admission could mend the first or the third, so backups must be able to move.
+
+| Option | Verdict |
+| --- | --- |
+| Always keep room for one transfer | brings back the versions on one device |
+| The holder passes a backup on by itself | not built: the owner would not know the new holder, and so would not notice its loss |
+| The holder asks the owner to move one, and is released as surplus | chosen. It needs the owner in reach |
+
+A signed version now also goes at once to a device that it does not crowd, and a device does not pull again what has not fitted. In a story,
+a read that could not fit had cost 4.4 MB of air in 30 s. An owner prefers a backup outside its group, and so moved a crowded outsider's
+straight back, until it was made to remember who is crowded.
+
+## Holes that the stricter checker showed
+
+Once only pinned bodies counted as holders, 5 of 40,000 seeds left a version on one device.
+
+| Seeds | Cause | Now |
+| --- | --- | --- |
+| 209629, 221233 | An audit began before a write, and was answered by the partner's next disk. That disk then counted as checked | such an audit starts again |
+| 223283 | An owner's disk refused its own deletion as it came back. Only items with a body were tried again | it is tried every 10 s |
+| 232018 | A spare released a backup. The original came back two hops from it, and word of that device kept it believed | after a start, passed-on word counts only once the two have compared |
+| 238313 | An owner restarted just after word of its backup's wipe had gone round, and heard none for 97 s | word of a lost disk goes round more often |

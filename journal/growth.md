@@ -48,7 +48,7 @@ radio's queue, at every hop. The receiver now measures that from the frame's sta
 stream that is on time, and its notices were held until its queue drained and it could be proved. They are now dated
 when they are freed. A unit test covers that case and the next run had none, but the failing run was not traced.
 
-## A large merge is still slow
+## A large merge was still slow
 
 The target for `converge_s` is 30. In `forks` each island has about 2,000 versions that the others lack. In the 100 s after
 the merge a device sent about 40 KB of notices beyond its usual share, so the time goes to repeats.
@@ -62,7 +62,7 @@ the merge a device sent about 40 KB of notices beyond its usual share, so the ti
 | Two repeats alone, on a later build of fetching (kept) | 31 |
 | Fetching pauses while a backlog is heard, on 21 crews (dropped) | 24, against 17 without |
 
-Not tried: sending the notices of items that are widely held first. Only those can be served out of date.
+That guess was half wrong. [news.md](news.md#a-large-merge) goes on from there.
 
 ## More devices
 

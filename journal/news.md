@@ -38,6 +38,58 @@ Fresh notices are flooded, and a device repeats one only if it has a good neighb
 - **Longer flood delays.** 4 s instead of 1.5 s saved 0.1% of the air and no miss (18.83 against 18.84, on `harbor` with
   24 crews and 1,400 s), and slowed news down a chain.
 
+## A large merge
+
+In `forks`, `converge_s` was 35 against a target of 30. We had blamed repeats. To see where the time went, a throwaway harness counted each
+second how many notices every device still lacked. As a proxy it put 1,700 made-up versions into each island just before the merge. That is
+harsher than `forks`, and seconds differ by two or three from run to run.
+
+All 640 devices fell in step: at any moment the tenth that lacked most was within about 400 notices of the tenth that lacked least. So the
+flood was quick, and the news was slow to get *out of* the other island, at about 100 notices a second.
+
+- After a split every range differs. A comparison then took 600 versions a round from the top, so the bottom was nine round trips away.
+- It gave up after three lost rounds, or as soon as its mass passed the peer's, and the next began at the top again.
+- An answer ended only when the sender had no notice at all left to send. At 20 writes a second that was rare: 4 in 10 summaries got one.
+
+| Proxy, seed 1 | Seconds until 90% had arrived | Until all had | Air for news, s |
+| --- | --- | --- | --- |
+| Before | 33 | not measured | 192 |
+| A Bloom filter for a range that differs; an answer ends when it has left | 19 | 33 | 155 |
+| And no comparison while a backlog is flooding in | 16 | 30 | 129 |
+| And repeats take turns, a frame at a time | 14 | 41 | 95 |
+| And a filter reaches to the last range in which the asker has fewer; a silent peer gives way to a better one | 13 | 28 | 86 |
+| And no repeat of a backlog for one or two neighbours; 9 bits a version instead of 6 | 11 | 25 | 72 |
+
+The proxy was made cheaper twice along the way, so only large steps in that table mean anything. On `forks` itself, seed 1, `converge_s` fell
+from 35 to 14, miss in the minute of the merge from 43.7 to 41.5, and over the scored five minutes from 38.1 to 37.3. On `harbor --crews 10`,
+700 s, seeds 1 and 2, news took 2.9 and 2.3 s of air against 2.4 and 2.3, of about 1,070 s in all.
+
+| Also tried | Result |
+| --- | --- |
+| Flood delays three times as long for a backlog | as many repeats as before |
+| Each answer in another order, so that several answerers overlap less | no gain |
+| The answerer asks back at once, whatever its mass | `converge_s` 15 against 14 on `forks`, and 98 s of air against 89 |
+| One repeat heard is enough | more air, and holes that lasted |
+
+What is left is the flood: each notice is still sent about 90 times among 40 crews, and for 12 s news has most of the air.
+
+A pass that had only asked for names used to count as fruitless. With 10 to 20% loss the pauses then grew to 10 s, and 5 of 3,000 random
+forks missed their minute. It now counts so only if the store has refused an item.
+
+## False news
+
+A device with the incident's key can send a notice of a version that nobody signed. Its item is then unreadable, and after the highest number
+it was for good. To the owner such a notice looks just like true news of a version that its old disk has forgotten.
+
+| Option | Verdict |
+| --- | --- |
+| The owner writes its body again above any version that nobody produces | unsafe: with an old disk it puts an earlier save above a later one that is only out of reach |
+| The same, if the notice's age says that it was saved since the owner's start | unsafe: a carrier that was off with a wrong clock makes true news too young |
+| The same, only for what a client saved since the owner's start, after 30 minutes | chosen. Only a twin can have saved a later one |
+| A tag in every notice that only the owner can check | would heal every case at once. Not built: a fifth more bytes in each notice, and a new format of commit |
+| Refuse numbers above a limit | the false notice would name the limit, and the owner's next be refused |
+| Believe numbers above a limit only with the owner's signature | chosen. Such notices take 300 bytes, but only after false news or a clock beyond 2174 |
+
 ## Wrong guess
 
 We expected comparisons to be the main cost. On that run, floods took 6.2 MB, summaries 1.3 MB and their answers 0.8 MB.

@@ -232,3 +232,14 @@ func FuzzHear(f *testing.F) {
 		c.expectHolders(store.Pinned, "one", 0, 1)
 	})
 }
+
+func TestACrowdedOutsiderIsRelievedByAMember(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, outsider, member := c.devices[0], c.devices[1], c.devices[2]
+	outsider.group, member.island = 1, 1
+	owner.save("note", "own")
+	member.island, outsider.limit = 0, 100
+	outsider.restart()
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "own", 0, 2)
+}
