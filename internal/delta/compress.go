@@ -19,13 +19,16 @@ const (
 	dictionaryID       = 1
 )
 
+// Compressor keeps its encoder, since making one takes longer than packing a note. The zero value is ready.
+type Compressor struct{ encoder *zstd.Encoder }
+
 // Compress returns b compressed, or nil if that gains nothing. It gives up
 // within microseconds on photos, archives and the like.
-func Compress(b []byte) []byte {
+func (c *Compressor) Compress(b []byte) []byte {
 	if looksRandom(b) {
 		return nil
 	}
-	return pack(b, nil)
+	return c.pack(b, nil)
 }
 
 // Expand undoes Compress. It refuses a result of more than limit bytes before making it.
@@ -46,26 +49,32 @@ func looksRandom(b []byte) bool {
 	return true
 }
 
-// pack returns b's length and a zstd frame, or nil if they are no smaller than b.
-func pack(b, dictionary []byte) []byte {
+func newEncoder(dictionary []byte) *zstd.Encoder {
+	var more []zstd.EOption
+	if len(dictionary) >= minDictionaryBytes {
+		more = append(more, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
+	}
+	// The fastest level misses most matches in a dictionary, and higher ones gain nothing.
+	encoder, _ := zstd.NewWriter(nil, append(more,
+		zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false),
+	)...) // nil if it refuses the dictionary
+	return encoder
+}
+
+// pack returns b's length and a zstd frame, or nil if they are no smaller than b. A Compressor serves one dictionary.
+func (c *Compressor) pack(b, dictionary []byte) []byte {
 	if len(b) < minPackBytes {
 		return nil
 	}
-	// The fastest level misses most matches in a dictionary, and higher ones gain nothing.
-	options := []zstd.EOption{
-		zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
-		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false),
-	}
-	if len(dictionary) >= minDictionaryBytes {
-		options = append(options, zstd.WithEncoderDictRaw(dictionaryID, dictionary))
-	}
-	encoder, err := zstd.NewWriter(nil, options...)
-	if err != nil {
-		return nil
+	if c.encoder == nil {
+		if c.encoder = newEncoder(dictionary); c.encoder == nil {
+			return nil
+		}
 	}
 	var length wire.Writer
 	length.Uint(uint64(len(b)))
-	if packed := encoder.EncodeAll(b, length); len(packed) < len(b) {
+	if packed := c.encoder.EncodeAll(b, length); len(packed) < len(b) {
 		return packed
 	}
 	return nil

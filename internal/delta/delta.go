@@ -33,7 +33,7 @@ func Make(old, new []byte) []byte {
 		suffix++
 	}
 	form, middle := byte(middlePlain), new[prefix:len(new)-suffix]
-	if packed := pack(middle, old[prefix:len(old)-suffix]); packed != nil {
+	if packed := (&Compressor{}).pack(middle, old[prefix:len(old)-suffix]); packed != nil {
 		form, middle = middlePacked, packed
 	}
 	var patch wire.Writer

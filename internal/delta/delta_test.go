@@ -67,7 +67,7 @@ func TestRandomEditsComeBack(t *testing.T) {
 func TestCompress(t *testing.T) {
 	text := bytes.Repeat([]byte("gas leak at the corner; "), 10_000)
 	for _, b := range [][]byte{text, text[:200], slices.Concat(random(1, 50_000), text[:50_000])} {
-		packed := Compress(b)
+		packed := new(Compressor).Compress(b)
 		if got, err := Expand(packed, len(b)); err != nil || !bytes.Equal(got, b) {
 			t.Errorf("%d bytes did not come back: %v", len(b), err)
 		}
@@ -76,7 +76,7 @@ func TestCompress(t *testing.T) {
 		}
 	}
 	for _, size := range []int{0, 10, 500, 100_000} {
-		if Compress(random(1, size)) != nil {
+		if new(Compressor).Compress(random(1, size)) != nil {
 			t.Errorf("%d random bytes were compressed", size)
 		}
 	}
@@ -118,6 +118,6 @@ func BenchmarkMake(b *testing.B) {
 func BenchmarkCompressRandom(b *testing.B) {
 	body := random(1, 100_000)
 	for b.Loop() {
-		Compress(body)
+		new(Compressor).Compress(body)
 	}
 }

@@ -55,6 +55,7 @@ type Table struct {
 	neighbours []*neighbour
 	listeners  []listener
 	candidates bitset
+	nextWord   int // of candidates
 
 	scratch, message wire.Writer
 }

@@ -8,8 +8,12 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// unknownShare is the chance that a neighbour lacks an item on a page that it has not sent.
-const unknownShare = 0.5
+const (
+	// unknownShare is the chance that a neighbour lacks an item on a page that it has not sent.
+	unknownShare = 0.5
+	// maxLooks bounds the items that are weighed for one rider. The next choice goes on from there.
+	maxLooks = 600
+)
 
 // listener is a neighbour who would decode a sum of versions, since it lacks at most one of them.
 type listener struct {
@@ -86,7 +90,9 @@ func (t *Table) include(i store.Index) {
 func (t *Table) bestRider(appeal func(store.Index) float32) (best store.Index, ok bool) {
 	var most float32
 	var lacking [maxNeighbours]uint64
-	for w, word := range t.candidates {
+	for words, looks := 0, 0; words < len(t.candidates) && looks < maxLooks; words++ {
+		t.nextWord = (t.nextWord + 1) % len(t.candidates)
+		w, word := t.nextWord, t.candidates[t.nextWord]
 		if word == 0 {
 			continue
 		}
@@ -97,7 +103,7 @@ func (t *Table) bestRider(appeal func(store.Index) float32) (best store.Index, o
 				wanted |= lacking[at]
 			}
 		}
-		for ; wanted != 0; wanted &= wanted - 1 {
+		for looks += bits.OnesCount64(wanted); wanted != 0; wanted &= wanted - 1 {
 			i := store.Index(64*w + bits.TrailingZeros64(wanted))
 			r, page := t.ranks(i), pageOf(t.Store.Entry(i).Key)
 			var gain, loss float32

@@ -3,7 +3,6 @@ package transfer
 import (
 	"hash/crc32"
 
-	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
@@ -50,9 +49,9 @@ func newBlob(ref Ref, encoding byte, data []byte) blob {
 	return blob{shape{ref, crc32.Checksum(data, castagnoli) >> 8, len(data), encoding}, data}
 }
 
-func wholeBlob(s *item.Sealed) blob {
+func (t *Transfers) wholeBlob(s *item.Sealed) blob {
 	ref := Ref{s.Key(), s.Version}
-	if smaller := delta.Compress(s.Bytes); smaller != nil {
+	if smaller := t.compressor.Compress(s.Bytes); smaller != nil {
 		return newBlob(ref, compressed, smaller)
 	}
 	return newBlob(ref, whole, s.Bytes)

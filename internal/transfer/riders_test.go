@@ -13,14 +13,16 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// apart keeps the readers from hearing each other, so that the sender is one that holds everything.
+func apart(frame medium.Delivery, to int) bool { return frame.From >= reader && to >= reader }
+
 // eachLacksOne starts readers that fetch only on demand. Reader n holds every item but item n.
-func eachLacksOne(t *testing.T, options sim.Options, sizes ...int) simtest.Script {
+func eachLacksOne(t *testing.T, options sim.Options, prepare func(simtest.Script), sizes ...int) simtest.Script {
 	options.Policy = "lru"
 	s := simtest.Start(t, simtest.Row(reader+len(sizes), simtest.Together, sizes...), options)
-	// The readers cannot hear each other, so the sender is one that holds everything.
-	apart := func(frame medium.Delivery, to int) bool { return frame.From >= reader && to >= reader }
 	s.Drop = apart
 	s.RunFor(10 * time.Second)
+	prepare(s)
 	for n := range sizes {
 		s.Drop = func(frame medium.Delivery, to int) bool {
 			return apart(frame, to) || to == reader+n && frame.Purpose == "data"
@@ -42,10 +44,12 @@ func eachLacksOne(t *testing.T, options sim.Options, sizes ...int) simtest.Scrip
 	return s
 }
 
+func asItIs(simtest.Script) {}
+
 func TestOneTransferBringsEachListenerWhatItLacks(t *testing.T) {
 	for _, sizes := range [][]int{{mapBytes, mapBytes / 2}, {mapBytes, 100}, {mapBytes, 2 * mapBytes / 3, 2 * mapBytes / 3}} {
 		for _, plain := range []bool{false, true} {
-			s := eachLacksOne(t, sim.Options{Plain: plain}, sizes...)
+			s := eachLacksOne(t, sim.Options{Plain: plain}, asItIs, sizes...)
 			sent := meter(s)
 			s.Get(reader, 0)
 			s.RunFor(3 * time.Second)
@@ -64,10 +68,28 @@ func TestOneTransferBringsEachListenerWhatItLacks(t *testing.T) {
 	}
 }
 
+func TestTextRidesCompressed(t *testing.T) {
+	text := bytes.Repeat([]byte("north quay: flooded\n"), mapBytes/20)
+	s := eachLacksOne(t, sim.Options{}, func(s simtest.Script) {
+		s.Drop = func(_ medium.Delivery, to int) bool { return to >= reader }
+		write := s.Edit(owner, 1)
+		write.WriteRequest.Body, write.Digest = text, record.DigestOf(text)
+		s.Expect(write, record.Saved)
+		s.Drop = apart
+		s.RunFor(20 * time.Second)
+	}, mapBytes/10, 100)
+	s.Get(reader, 0)
+	s.RunFor(time.Second)
+	if len(s.Holds(reader+1, 1)) == 0 || !bytes.Equal(s.Get(reader+1, 1).ReadResult.Sealed.Body, text) {
+		t.Error("the text did not ride on an item of a tenth of its size")
+	}
+	s.End()
+}
+
 func TestAnAskerThatHasLostTheRiderIsStillServed(t *testing.T) {
-	s := eachLacksOne(t, sim.Options{}, mapBytes/4, mapBytes/4)
+	s := eachLacksOne(t, sim.Options{}, asItIs, mapBytes/4, mapBytes/4)
 	s.Inject(scenario.Fault{Kind: scenario.Damage, Device: reader})
-	sums, apart := 0, s.Drop
+	sums := 0
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		var plain [wire.MaxFrameBytes]byte
 		_, messages, _ := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0).Open(&plain, frame.Bytes)

@@ -73,9 +73,9 @@ func (t *Transfers) encode(j *job) {
 		c := t.deltas.find(j.Ref)
 		j.blob = newBlob(j.Ref, deltaChain, c.encode(c.from(j.base)))
 	} else if j.sealed != nil {
-		j.blob = wholeBlob(j.sealed)
+		j.blob = t.wholeBlob(j.sealed)
 	} else if s := t.load(j.Ref); s != nil {
-		j.blob = wholeBlob(s)
+		j.blob = t.wholeBlob(s)
 	} else {
 		j.askers, j.bytes = nil, 0
 		return

@@ -14,9 +14,11 @@ import (
 
 // A sum is the XOR of one piece each of several current versions: the one that
 // was asked for, and its riders. Whoever holds all but one gets a piece of that one.
-// Their shapes are summed too, so that the header is no longer than a piece's.
+// Their tags and lengths are summed too, so that the header is no longer than a piece's.
 
 const (
+	// A sum's flags have two bits for each version, compressed and last, and then the number of riders.
+	ridersShift = 2 * (1 + maxRiders)
 	// The blobs that sums are made or solved with are kept for loadedFor, up to this many and this much.
 	maxLoaded, maxLoadedBytes = 8, (1 + maxRiders) * maxBlobBytes
 	loadedFor                 = time.Second
@@ -37,15 +39,10 @@ type sum struct {
 
 // add adds a blob's piece. Adding it again takes it out.
 func (s *sum) add(b blob, index int) {
-	s.shape ^= uint64(b.tag)<<24 | uint64(b.bytes)<<2 | uint64(b.encoding)
+	s.shape ^= uint64(b.tag)<<24 | uint64(b.bytes)
 	s.scratch = erasure.Piece(s.scratch[:0], b.data, PieceBytes, index)
 	s.data = append(s.data, make([]byte, max(len(s.scratch)-len(s.data), 0))...)
 	subtle.XORBytes(s.data, s.data, s.scratch)
-}
-
-// rest returns the shape of the one version that is left in the sum.
-func (s *sum) rest(ref Ref) shape {
-	return shape{ref, uint32(s.shape >> 24), int(s.shape >> 2 & (1<<22 - 1)), byte(s.shape & encodingMask)}
 }
 
 func shortKey(key item.Key) uint32 { return uint32(key >> 32) }
@@ -56,17 +53,17 @@ func (t *Transfers) writeSum(now time.Duration, w *wire.Writer, h pieceHeader, m
 	s.shape, s.data = 0, s.data[:0]
 	s.add(main, h.index)
 	for _, i := range riders {
-		if b, ok := t.loadBlob(now, i); ok {
+		if b, ok := t.loadBlob(now, i, true); ok {
 			terms = append(terms, t.advanceRide(now, i, b))
 			s.add(b, terms[len(terms)-1].index)
 		} else {
 			t.riding.job = nil
 		}
 	}
-	flags := byte(len(terms)-1) << 4
+	flags := byte(len(terms)-1) << ridersShift
 	for at, m := range terms {
-		if m.last {
-			flags |= 1 << at
+		if flags |= m.encoding << (2 * at); m.last {
+			flags |= 2 << (2 * at)
 		}
 	}
 	w.Raw([]byte{flags, byte(h.grade), byte(h.carries), byte(h.tag)})
@@ -83,17 +80,17 @@ func (t *Transfers) writeSum(now time.Duration, w *wire.Writer, h pieceHeader, m
 func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	flags, grade, carries, check := r.Byte(), Grade(r.Byte()), Grade(r.Byte()), r.Byte()
 	to, shapes := item.DeviceID(r.Fixed(4)), r.Fixed(6)
-	if flags>>4 > maxRiders {
+	if flags>>ridersShift > maxRiders {
 		return
 	}
 	var all [1 + maxRiders]term
-	terms := all[:1+flags>>4]
+	terms := all[:1+flags>>ridersShift]
 	for at := range terms {
 		m := &terms[at]
 		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
 			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
 		}
-		m.from, m.index, m.last = from, int(r.Byte()), flags>>at&1 != 0
+		m.from, m.index, m.encoding, m.last = from, int(r.Byte()), flags>>(2*at)&compressed, flags>>(2*at)&2 != 0
 	}
 	data := r.Rest()
 	if !r.OK() {
@@ -141,14 +138,14 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 		if at == lacked {
 			continue
 		}
-		b, ok := t.loadBlob(now, m.item)
+		b, ok := t.loadBlob(now, m.item, m.encoding == compressed)
 		if !ok || at == 0 && byte(b.tag) != check {
 			return false
 		}
 		s.add(b, m.index)
 	}
-	h.shape = s.rest(h.Ref)
-	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes || h.encoding >= deltaChain {
+	h.tag, h.bytes = uint32(s.shape>>24), int(s.shape&(1<<24-1))
+	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes {
 		return false
 	}
 	if p := t.partialFor(now, h); p != nil {
@@ -163,7 +160,7 @@ type loaded struct {
 }
 
 // loadBlob returns an item's current version as it goes on the air, if it is held.
-func (t *Transfers) loadBlob(now time.Duration, i store.Index) (blob, bool) {
+func (t *Transfers) loadBlob(now time.Duration, i store.Index, mayCompress bool) (blob, bool) {
 	e := t.Store.Entry(i)
 	ref := Ref{e.Key, e.Version}
 	for at := range t.loaded {
@@ -176,7 +173,12 @@ func (t *Transfers) loadBlob(now time.Duration, i store.Index) (blob, bool) {
 	if s == nil {
 		return blob{}, false
 	}
-	b := wholeBlob(s)
+	var b blob
+	if mayCompress {
+		b = t.wholeBlob(s)
+	} else {
+		b = newBlob(ref, whole, s.Bytes)
+	}
 	slices.SortStableFunc(t.loaded, func(a, b loaded) int { return cmp.Compare(b.at, a.at) })
 	count, bytes := 1, b.bytes
 	t.loaded = append(slices.DeleteFunc(t.loaded, func(l loaded) bool {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -61,16 +62,17 @@ type Config struct {
 // Transfers is one device's sending and receiving.
 type Transfers struct {
 	Config
-	self     item.DeviceID
-	air      air
-	sending  sending
-	partials partials
-	deltas   deltas
-	staged   map[item.Key]*item.Sealed
-	early    []early
-	riding   riding
-	loaded   []loaded
-	sum      sum
+	self       item.DeviceID
+	air        air
+	sending    sending
+	partials   partials
+	deltas     deltas
+	staged     map[item.Key]*item.Sealed
+	early      []early
+	compressor delta.Compressor
+	riding     riding
+	loaded     []loaded
+	sum        sum
 }
 
 // New returns idle transfers.
