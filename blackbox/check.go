@@ -36,7 +36,7 @@ func Check(r *Record) Verdict {
 	}
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
-			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkOrder, c.checkConditions,
+			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
 			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {
 			check(s)

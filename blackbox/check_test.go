@@ -120,6 +120,13 @@ func (s *sample) serveFirst(at Millis, device int) {
 	s.get("", at, device, hazard, Exchange{Version: 10, Age: at * second, Checked: at * second, Content: sampleBody(0)})
 }
 
+// repeatForked has dee, whose disk is new at 55 s, take a repeat from before that for a new write.
+func (s *sample) repeatForked(at Millis) {
+	s.poll("", 56, bob, nil)
+	s.poll("", 56, dee, nil)
+	s.put("", at, forked, 5, Exchange{Version: 85})
+}
+
 // loseBackup puts the hazard's backup on dee, whose disk is new at 55 s, and makes no other.
 func (s *sample) loseBackup() {
 	s.named["backup"].Entries = nil
@@ -154,6 +161,7 @@ var doctorings = map[string]func(s *sample){
 	"no-second-holder":  func(s *sample) { s.named["backup"].Entries = nil },
 	"saved-twice":       func(s *sample) { s.named["repeat"].Version = 21 },
 	"repeat-disowned":   func(s *sample) { s.named["repeat"].Status = http.StatusPreconditionFailed },
+	"repeat-forgotten":  func(s *sample) { s.repeatForked(70) },
 	"order":             func(s *sample) { s.named["delete"].Version = 49 },
 	"condition-ignored": func(s *sample) { s.named["edit"].IfMatch = 9 },
 	"phantom-version":   func(s *sample) { s.named["ada's last"].Entries = []Entry{{Item: hazard, Version: 30}} },
@@ -253,6 +261,9 @@ func TestEdgesOfRules(t *testing.T) {
 			s.poll("", 140, bob, []int{hazard})
 		}},
 
+		{"a repeat before the backup has told its keys", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(63) }},
+		{"a repeat far from the backup", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(70); s.leave(52, dee) }},
+
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100
 			s.Files = append(s.Files, File{bob, forked, 70, 100, "displaced"})
@@ -261,7 +272,7 @@ func TestEdgesOfRules(t *testing.T) {
 	} {
 		s := newSample()
 		c.doctor(s)
-		got, outcome := kept, s.check()[c.rule]
+		got, outcome := kept, cmp.Or(s.check()[c.rule], new(Outcome))
 		if len(outcome.Broken) > 0 {
 			got = broken
 		} else if len(outcome.Excused) > 0 {

@@ -93,6 +93,42 @@ func (c *checker) checkRepeats(s *story) {
 	}
 }
 
+// keysMeeting is ample for a backup to tell its neighbour a version's keys.
+const keysMeeting = 10 * second
+
+// checkToldKeys: an owner that has lost its disk knows a repeat again once it has met the backup of that write.
+func (c *checker) checkToldKeys(s *story) {
+	for _, w := range s.savedWrites() {
+		for _, x := range w.tries {
+			if x.Status == noAnswer || x.Sent < w.ack.End || !c.lostDisk(s.Owner, w.ack.End, x.Sent) {
+				continue
+			}
+			loss := c.lives[s.Owner].losses[c.disk(s.Owner, x.Sent)-1]
+			told := slices.IndexFunc(s.pins, func(h *holding) bool {
+				return h.device != s.Owner && h.Version == w.ack.Version && h.from <= loss.to && loss.to <= h.to &&
+					!c.lostDisk(h.device, loss.to, x.End) && c.neighboured(s.Owner, h.device, span{loss.to, x.Sent})
+			})
+			if told >= 0 {
+				// A reissue, or an earlier repeat, may already have given the write a second number.
+				anew := x.saved() && s.versions[x.Version].first.End >= x.Sent
+				c.hold("repeat-forgotten", !anew, w, "though", s.pins[told])
+			}
+		}
+	}
+}
+
+// neighboured reports whether two devices had a good link for keysMeeting without a break, within s.
+func (c *checker) neighboured(a, b int, s span) bool {
+	unbroken := Millis(0)
+	for at := s.from; at+second <= s.to && unbroken < keysMeeting; at += second {
+		now := c.during(span{at, at + 2*second})
+		if unbroken += second; len(now) == 0 || now[0][a] < 0 || now[0][a] != now[0][b] || !c.near(placeAt(c.Tracks[a], at), placeAt(c.Tracks[b], at)) {
+			unbroken = 0
+		}
+	}
+	return unbroken >= keysMeeting
+}
+
 // checkOrder: on one disk, a later write has a higher version. That covers late repeats.
 func (c *checker) checkOrder(s *story) {
 	for _, later := range s.savedWrites() {

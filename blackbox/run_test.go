@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 )
@@ -28,9 +29,9 @@ func TestPromises(t *testing.T) {
 	if broken := verdict.Broken(); len(broken) > 0 {
 		t.Errorf("broken: %v", broken)
 	}
-	// These two need a race that a run may not have. Any other idle rule means that the run proved too little.
+	// These need a race that a run may not have. Any other idle rule means that the run proved too little.
 	for rule := range doctorings {
-		if verdict[rule] == nil && rule != "displaced-lost" && rule != "condition-ignored" {
+		if verdict[rule] == nil && !slices.Contains([]string{"displaced-lost", "condition-ignored", "repeat-forgotten"}, rule) {
 			t.Errorf("the run never put %s to the test", rule)
 		}
 	}

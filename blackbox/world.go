@@ -117,6 +117,11 @@ func (w *world) lostDisk(device int, from, to Millis) bool {
 	return w.disk(device, from) != w.disk(device, to)
 }
 
+// near reports whether two places are close enough for a good link.
+func (r *Record) near(a, b Waypoint) bool {
+	return math.Hypot(a.X-b.X, a.Y-b.Y) < goodLinkShare*r.RangeM
+}
+
 // findIslands joins devices by the links that are good for the whole second from at.
 func (w *world) findIslands(r *Record, at Millis) []int16 {
 	const unseen = -2
@@ -129,9 +134,7 @@ func (w *world) findIslands(r *Record, at Millis) []int16 {
 			island[device] = unseen
 		}
 	}
-	near := func(p []Waypoint, a, b int) bool {
-		return math.Hypot(p[a].X-p[b].X, p[a].Y-p[b].Y) < goodLinkShare*r.RangeM
-	}
+	near := func(p []Waypoint, a, b int) bool { return r.near(p[a], p[b]) }
 	var join func(device int, label int16)
 	join = func(device int, label int16) {
 		island[device] = label
