@@ -17,6 +17,8 @@ const (
 	quietPerNeighbour = 12 * time.Millisecond
 	// starvedAfter is a wait for the air that a few rivals do not explain.
 	starvedAfter = 300 * time.Millisecond
+	// If a sender within earshot has had the air in the last unheardFor, the channel is only busy.
+	unheardFor = 2 * time.Second
 )
 
 // pace is the congestion control of a plain device, which yields to nobody and
@@ -57,7 +59,7 @@ func (n *Node) stepFetcher() time.Duration {
 // starved reports whether a device that has just started cannot get the air. Between senders that do not sense
 // each other the channel is hardly ever free, and its neighbours would not learn that it is back, perhaps without its backups.
 func (n *Node) starved() bool {
-	return n.now < n.startedAt+settledAfter && n.radio.queued > 0 && n.now > n.radio.movedAt+starvedAfter
+	return n.now < n.startedAt+settledAfter && n.radio.queued > 0 && n.now > n.radio.movedAt+starvedAfter && n.now > n.transfers.AiredAt()+unheardFor
 }
 
 func (n *Node) stepTransfers() time.Duration {
