@@ -28,8 +28,60 @@ worthier sender. The pieces are erasure-coded, so every listener can use any of 
 Doubling the channel's rate took full `harbor` from 23.0 to 18.9 at 1,400 s. So a tenth more air is worth about half a
 point, which is what most single changes brought.
 
+## Where the air went
+
+Before riders, on `harbor` with 15 crews and `waypoint` with 12, counted in the nodes and the medium:
+
+| | At a rally | At work | `waypoint` |
+| --- | --- | --- | --- |
+| Time for which a device senses a sender | 94% | 88% | 92% |
+| Airtime that is pieces | 93% | 93% | 95% |
+| Pieces sent to an asker that had some already; over a link under 70% | 46%; 16% | 18%; 6% | 30%; 16% |
+| Listeners to a piece | 27 | 17 | 8 |
+| Of them, had the item | 51% | 47% | 53% |
+| Gathered the piece, but never finished | 11% | 3% | 9% |
+| Finished | 37% | 49% | 37% |
+
+Idle air, control and headers were each under a tenth, so we left them. The largest loss was listeners who had the item.
+
+## Using the listeners who have it
+
+Rows are `harbor` with 15 crews and 1,200 s, and `waypoint` with 12 crews and 700 s, on seed 1; noise is about 0.2. We first
+let nodes read their neighbours' holdings, and in some rows their estimates of demand, straight from the simulator, to see
+what could be worth building. That code was never a candidate and is not in the history.
+
+| Design | What the sender knew | `harbor` | `waypoint` |
+| --- | --- | --- | --- |
+| As it was | | 16.6 | 31.1 |
+| Push the item with the highest worth summed over listeners | holdings | 20.6 | 34.8 |
+| | holdings and demand | 17.1 | 31.0 |
+| The same at 0.3 of that worth | holdings and demand | 16.9 | 30.7 |
+| Grade a pull by all its listeners | holdings and demand | 16.4 | 31.3 |
+| The holder with most lacking listeners answers first | holdings | 16.7 | |
+| One rider, valued by the sender's own demand | holdings | 15.5 | 27.9 |
+| One rider, valued for strangers by popularity | holdings | 15.0 | 28.3 |
+| One rider | holdings and demand | 14.5 | 27.2 |
+| One rider | real inventories | 15.8 | 28.4 |
+| Two riders (kept) | real inventories | 15.5 | 27.8 |
+| Three riders | real inventories | 15.5 | 27.8 |
+
+A push takes air from pulls, and sums only what the next hop gains. With the sender's own demand it also sends exactly
+the items that the sender overrates. A rider has both faults too, but takes no air. With two, a `waypoint` device stored
+29.7 pieces a second instead of 21.7.
+
+Tried with riders, for no change beyond the noise: 100 or 500 bytes of inventory a beacon instead of 200; favouring riders that
+somebody has pulled; withdrawing a pull that a rider has met; pieces for a link of 75% instead of 90%; riders three times as long as
+the transfer; presuming that those near a sender now hold what it sent.
+
+Three terms would have needed a header 10 bytes longer, and so shorter pieces everywhere. Summing their tags and lengths as well avoids that.
+
 ## What failed
 
+- **Riders made `notes` five times slower to simulate.** Each listener built a zstd encoder to find that a small item does not compress. A sum now says which terms are compressed.
+- **A device between three senders that cannot sense each other never got the air.** Seeks had left gaps by accident, and inventories removed
+  them: an owner took 30 s to notice that its backup was wiped. A hush for any neighbour whose frames were half a second late took
+  `harbor` from 16.8 to 25.2, and to 18.0 if only custody's frames counted (906b54a). Now only a device that has just started calls
+  one, and only if it hears no sender; without that condition a district's first minute missed 73 instead of 66.
 - **Two holders deferred to each other for ever.** Each sent one piece, heard the other, and waited the same 600 ms. Eight
   readers of one map all missed on an idle channel. District runs hid it. The lower ID now goes on.
 - **Writes never yielded, even to each other.** A dozen at once in one place pushed each other out of every receiver's

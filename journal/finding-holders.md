@@ -12,6 +12,7 @@ holders and routes for free.
 | Design | Cost, on paper | Verdict |
 | --- | --- | --- |
 | Each group floods a filter of what it holds | 6% of the air, and useless where there are no groups | not built |
+| Each device tells its neighbours what it holds | measured at 1 to 2% of the air | added for [riders](air.md#using-the-listeners-who-have-it), and names holders one hop away |
 | Spread wants, and let any holder answer with the body | holders in several directions all send 50 KB over several hops | not built |
 | Seek, answer, pull; seeks ride in other frames and go as far as their worth pays for | measured at 5 to 8% of the air | chosen |
 
@@ -34,14 +35,25 @@ Beacons already list the items read, so we added one bit: whether the reader hol
 | Keep a fetch alive for 25 s instead of 8 | 19.0 to 19.1 |
 | Forget trails after 8 s instead of 20 | `waypoint` 38.1 to 38.9 |
 
+With inventories, on `harbor` with 15 crews and `waypoint` with 12:
+
+| Change | `harbor` | `waypoint` |
+| --- | --- | --- |
+| Riders only | 15.6 | 28.0 |
+| Pull from a neighbour whose inventory lists the item | 15.2 | 27.6 |
+| Also answer seeks from inventories, and seek ahead only what is worth passing on | 15.3 | 26.9 |
+| Also start 35 seeks a second in one place instead of 90, and count members who hold an item from inventories | 15.1 | 27.0 |
+
 ## What failed
+
+An owner that had lost 1,100 items filled the table of fetches with them, and every read that needed the radio was then refused in
+silence. Such fetches now take turns in three quarters of the table.
 
 On an idle chain, one read in about twenty took 25 s or more. A relay would not pass the seek on, because its neighbour's
 list of links said that everyone was covered. Where the air is free, a repeated seek is now passed on regardless.
 
 ## What limits it now
 
-On `waypoint` a device has about 8 good neighbours with different histories. A piece sent there ends up in 3.7 caches, and
-caches fill at 22 KB/s. Items from the lowest third of demand took a quarter of the pieces and saved a tenth as many reads
-each. The sender does not know who around it lacks what; the model did. Pushing by the sum of the listeners' needs, from
-compact inventories, is the next thing to try.
+On `waypoint` a device has about 8 listeners with different histories, and with riders a piece ends up in 4.4 caches. Two fifths of the
+misses are items of the reader's own block that nobody within 300 m holds. We expected a sender who knew its listeners' needs to do better than
+pulls. It [did not](air.md#using-the-listeners-who-have-it).
