@@ -8,10 +8,24 @@ import (
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
+
+const startsNote = "starts"
+
+// countStart counts this start on the disk, by which others can tell if the disk is ever rolled back.
+func (n *Node) countStart() presence.Disk {
+	earlier := wire.NewReader(n.store.Note(startsNote))
+	starts := max(uint16(earlier.Fixed(2))+1, 1)
+	var note wire.Writer
+	note.Fixed(uint64(starts), 2)
+	n.store.SetNote(startsNote, note)
+	_ = n.store.Sync() // if this fails, the next start may look like a rollback, which only costs air
+	return presence.Disk{ID: n.store.DiskID(), Starts: starts}
+}
 
 // custodyHost lends the rest of the node to the keeper of writes and backups.
 type custodyHost struct{ *Node }
@@ -36,6 +50,8 @@ func (n custodyHost) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool
 	last, disk, session, ok := n.presence.Word(id)
 	return last, disk, session, ok && disk != 0
 }
+
+func (n custodyHost) LostAt(id item.DeviceID) time.Duration { return n.presence.LostAt(id) }
 
 func (n custodyHost) Level() bool { return n.news.Level() }
 

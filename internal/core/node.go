@@ -119,7 +119,7 @@ func (n *Node) assemble() error {
 	n.startRadio()
 	n.links = link.New(n.self, n.rand)
 	n.group = group.New(n.self, n.links)
-	n.presence = presence.New(c.Identity.Device, n.store.DiskID(), n.rand)
+	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.demand = demand.New()
 	n.view = &policy.View{
 		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare, Plain: c.Plain,

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const tick = 20 * time.Millisecond
@@ -138,6 +139,8 @@ func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 	w, ok := d.words[id]
 	return w.at, w.disk, w.session, ok
 }
+
+func (d *device) LostAt(item.DeviceID) time.Duration { return wire.LongAgo }
 
 func (d *device) Level() bool             { return len(d.words) > 0 }
 func (d *device) Alone() bool             { return len(d.neighbours()) == 0 }

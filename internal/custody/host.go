@@ -19,6 +19,8 @@ type Host interface {
 	Peers() []Peer
 	// Word gives the latest news of any device, direct or passed on.
 	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
+	// LostAt gives about when a device was last found with an empty or old disk, or wire.LongAgo.
+	LostAt(id item.DeviceID) time.Duration
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
 	// Alone reports whether nobody was heard soon after the start, or lately.

@@ -15,7 +15,7 @@ var ada, ben = item.IDOf("ada"), item.IDOf("ben")
 
 // newTable returns a table whose disk has the same number as its device.
 func newTable(name string, seed uint64) *Table {
-	return New(name, uint32(item.IDOf(name)), rand.New(rand.NewPCG(seed, uint64(item.IDOf(name)))))
+	return New(name, Disk{uint32(item.IDOf(name)), 1}, rand.New(rand.NewPCG(seed, uint64(item.IDOf(name)))))
 }
 
 // sender numbers and stamps frames as one start of a device does.

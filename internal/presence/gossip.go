@@ -20,7 +20,7 @@ const (
 
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
 func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
-	w.Fixed(uint64(t.disk), 4)
+	t.disk.write(w)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -36,6 +36,9 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 		most := worthAiring
 		for _, d := range t.list {
 			gain := d.heardAt - d.airedAt
+			if d.lostLately(now) && d.airedAt != wire.LongAgo {
+				gain *= lossHaste
+			}
 			if d.airedDisk != 0 && d.airedDisk != d.disk {
 				gain = wire.Never // somebody may have to make new backups
 			}
@@ -52,7 +55,7 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 		}
 		w.Fixed(uint64(best.id), 4)
 		w.Fixed(uint64(best.session), 4)
-		w.Fixed(uint64(best.disk), 4)
+		Disk{best.disk, best.startsNow()}.write(w)
 		// Rounding up keeps word from growing younger as it goes round.
 		w.Age(now-best.heardAt+wordUnit, wordUnit)
 		if best.checkedAt == wire.LongAgo {
@@ -60,28 +63,33 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 		} else {
 			w.Age(best.heardAt-best.checkedAt+2*wordUnit, wordUnit)
 		}
+		if best.lostLately(now) {
+			w.Age(now-best.lostAt+2*wordUnit, wordUnit)
+		} else {
+			w.Uint(0)
+		}
 	}
 }
 
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, name := uint32(r.Fixed(4)), r.Bytes(item.MaxOwnerBytes)
+	disk, name := readDisk(r), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
 	sender := t.device(from)
-	sender.airedDisk = cmp.Or(sender.airedDisk, disk)
-	if sender.disk = disk; level {
+	sender.airedDisk = cmp.Or(sender.airedDisk, disk.ID)
+	if sender.noteDisk(now, sender.session, disk); level {
 		sender.checkedAt = now
 	}
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
 	}
 	for r.More() {
-		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), uint32(r.Fixed(4))
+		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
 		heardAt := now - r.Age(wordUnit)
-		unchecked := r.Age(wordUnit)
+		unchecked, lostAgo := r.Age(wordUnit), r.Age(wordUnit)
 		if !r.OK() || id == t.self {
 			continue
 		}
@@ -93,10 +101,16 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.airedAt = max(d.airedAt, heardAt-worthAiring/2)
 		}
 		if told && heardAt >= d.heardAt-2*wordUnit || d.airedDisk == 0 {
-			d.airedDisk = disk
+			d.airedDisk = disk.ID
+		}
+		lostAt := heardAt // should this word itself show a loss
+		if lostAgo > 0 {
+			lostAt = now - lostAgo
+			d.lostAt = max(d.lostAt, lostAt)
 		}
 		if heardAt > d.heardAt {
-			d.heardAt, d.session, d.disk = heardAt, session, disk
+			d.heardAt, d.session = heardAt, session
+			d.noteDisk(lostAt, session, disk)
 		}
 		if level && unchecked > 0 {
 			d.checkedAt = max(d.checkedAt, heardAt-unchecked+wordUnit)

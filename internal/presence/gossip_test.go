@@ -30,7 +30,7 @@ func TestWordOfADeviceIsPassedOn(t *testing.T) {
 		tell(a, b, time.Minute, true)
 		tell(b, c, 5*time.Minute, level)
 		last, disk, session, ok := c.Word(ada)
-		if !ok || last > time.Minute || last < time.Minute-5*time.Second || disk != a.disk || session != 1 {
+		if !ok || last > time.Minute || last < time.Minute-5*time.Second || disk != a.disk.ID || session != 1 {
 			t.Errorf("word of ada: %v at %v, disk %x, session %d", ok, last, disk, session)
 		}
 		if checked := c.CheckedAt(ada); checked > time.Minute || (checked > 50*time.Second) != level {

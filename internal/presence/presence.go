@@ -22,6 +22,9 @@ type device struct {
 
 	name          string
 	session, disk uint32
+	starts        uint16 // see Disk
+	countedIn     uint32 // the session that had that count
+	lostAt        time.Duration
 	airedDisk     uint32        // the one that the neighbours have been told, or the first heard of
 	heardAt       time.Duration // by anybody
 	checkedAt     time.Duration // when this device last had all of its news
@@ -33,7 +36,7 @@ type device struct {
 type Table struct {
 	self    item.DeviceID
 	name    string
-	disk    uint32
+	disk    Disk
 	rand    *rand.Rand
 	byID    map[item.DeviceID]*device
 	list    []*device
@@ -43,7 +46,7 @@ type Table struct {
 }
 
 // New returns an empty table for the named device and its disk.
-func New(name string, disk uint32, random *rand.Rand) *Table {
+func New(name string, disk Disk, random *rand.Rand) *Table {
 	return &Table{
 		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{},
 		proofs: proofs{challengeAt: wire.Never},
@@ -69,7 +72,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		delete(t.byID, d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago}
+	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago}
 	t.byID[id] = d
 	return d
 }

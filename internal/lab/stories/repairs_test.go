@@ -106,3 +106,30 @@ func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
 	}
 	s.EndTogether()
 }
+
+// Its owner is out of range when it happens, and never again comes closer than three hops.
+func TestABackupIsRolledBackFarAway(t *testing.T) {
+	for _, rolledBack := range []bool{true, false} {
+		const farBackup, near, middle = backup, colleague, newcomer
+		s := beginUnder(t, "lru", crew(4, 5000))
+		s.walk(harbour, near, middle)
+		s.Play(farBackup, scenario.Kill, scenario.Snapshot, scenario.Start)
+		s.RunFor(20 * time.Second)
+		saved := s.Save(owner, note)
+		s.walk(harbour, farBackup)
+		if s.Play(farBackup, scenario.Kill); rolledBack {
+			s.Play(farBackup, scenario.Rollback)
+		}
+		s.Play(farBackup, scenario.Start)
+		s.RunFor(5 * time.Minute)
+
+		for hops, device := range []int{farBackup, middle, near, owner} {
+			s.Place(device, harbour.Add(mobility.Point{X: 100 * float64(hops)}))
+		}
+		s.RunFor(time.Minute)
+		if made := s.Status(near).Backups == 1; made != rolledBack {
+			t.Errorf("rolled back: %v; new backup: %v; holders: %v", rolledBack, made, s.Holders(note, saved.Version))
+		}
+		s.EndTogether()
+	}
+}

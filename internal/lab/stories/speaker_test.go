@@ -22,7 +22,7 @@ func (s story) newSpeaker() *speaker {
 		for device := range s.Devices() {
 			s.Overhear(device, frame)
 		}
-	}}, presence.New("speaker", 1, nil)}
+	}}, presence.New("speaker", presence.Disk{ID: 1}, nil)}
 	s.OnSend = func(_ int, frame core.Frame) { v.answerChallenges(s.open(frame.Bytes)) }
 	v.say(0, nil) // a device's first frame proves nothing
 	s.Step()
