@@ -12,7 +12,7 @@ import (
 const (
 	// fairSeconds of the channel is as much as a device's own items and backups should take to replace.
 	// Around other crews a repair gets only part of the air, and has a minute.
-	fairSeconds = 24
+	fairSeconds = 28
 	// A device that owns much still takes leastFairSeconds of backups.
 	leastFairSeconds = 10
 
