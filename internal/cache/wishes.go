@@ -19,7 +19,7 @@ const (
 	// keptReads is the claim on the air of what the user asked to keep.
 	keptReads = 100
 	// ownReads is that of an item of this device's own. It is less than a repair's, since others see to its safety.
-	ownReads = 3000
+	ownReads = 30_000
 )
 
 // Gain returns the future reads that fetching an item's current version would save.

@@ -51,7 +51,7 @@ func (n custodyHost) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool
 	return last, disk, session, ok && disk != 0
 }
 
-func (n custodyHost) LostAt(id item.DeviceID) time.Duration { return n.presence.LostAt(id) }
+func (n custodyHost) Starts(id item.DeviceID) (uint16, time.Duration) { return n.presence.Starts(id) }
 
 func (n custodyHost) Level() bool { return n.news.Level() }
 

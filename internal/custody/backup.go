@@ -14,6 +14,8 @@ import (
 const (
 	// repairWithin is how soon a version that has lost a holder must have another.
 	repairWithin = time.Minute
+	// headStart is that of a device with next to nothing to repair.
+	headStart = 15 * time.Second
 	// Losses this close together count as one.
 	sameLoss = 4 * time.Second
 
@@ -67,6 +69,8 @@ func (k *Keeper) measureSlack(now time.Duration, unsafe []store.Body) {
 			k.slack = min(k.slack, b.Since+repairWithin-doneAt)
 		}
 	}
+	// Where the air is too short for all, what delays the others little should not be late for their sake.
+	k.slack -= max(headStart-3*(doneAt-now), 0)
 }
 
 // startBackups finds second holders for the unsafe bodies. Those that a neighbour has a copy of cost no air, and go first.

@@ -140,7 +140,7 @@ func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 	return w.at, w.disk, w.session, ok
 }
 
-func (d *device) LostAt(item.DeviceID) time.Duration { return wire.LongAgo }
+func (d *device) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
 
 func (d *device) Level() bool             { return len(d.words) > 0 }
 func (d *device) Alone() bool             { return len(d.neighbours()) == 0 }

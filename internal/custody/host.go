@@ -19,8 +19,9 @@ type Host interface {
 	Peers() []Peer
 	// Word gives the latest news of any device, direct or passed on.
 	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
-	// LostAt gives about when a device was last found with an empty or old disk, or wire.LongAgo.
-	LostAt(id item.DeviceID) time.Duration
+	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that
+	// is unknown, and about when it was last found with an empty or old disk.
+	Starts(id item.DeviceID) (count uint16, lostAt time.Duration)
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
 	// Alone reports whether nobody was heard soon after the start, or lately.

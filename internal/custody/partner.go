@@ -20,11 +20,6 @@ const (
 	// prodLapse is how long a prod waits for its device to come into reach.
 	prodLapse = 10 * time.Minute
 
-	// A partner that has come back with an old disk has auditFirst to say what it still holds, if it is in reach.
-	auditFirst = 8 * time.Second
-	// wordSlop is how much word that is passed on can misplace a time.
-	wordSlop = time.Minute
-
 	maxPartners  = 4096
 	partnerNotes = "partner/"
 )
@@ -40,15 +35,8 @@ type partner struct {
 	auditAt      time.Duration
 	prodUntil    time.Duration // it is to be asked for its claims
 	audit        *audit
-	rewound      rewound
+	runs         []run // its latest few, oldest first
 	needed       bool
-}
-
-// rewound is a session in which a partner runs on an old disk.
-type rewound struct {
-	session uint32
-	knownAt time.Duration
-	givenUp bool
 }
 
 func partnerNote(id item.DeviceID) string { return partnerNotes + strconv.FormatUint(uint64(id), 10) }
@@ -58,7 +46,7 @@ func (k *Keeper) loadPartners() {
 		id, err := strconv.ParseUint(strings.TrimPrefix(note, partnerNotes), 10, 32)
 		r := wire.NewReader(value)
 		if known, heard := readIncarnation(&r), time.Duration(r.Int()); err == nil && r.OK() {
-			k.partners = append(k.partners, &partner{id: item.DeviceID(id), known: known, unmet: true, heard: heard, noted: heard})
+			k.partners = append(k.partners, &partner{id: item.DeviceID(id), known: known, unmet: true, heard: heard, noted: heard, runs: readRuns(&r)})
 		}
 	}
 	slices.SortFunc(k.partners, func(a, b *partner) int { return cmp.Compare(a.id, b.id) })
@@ -68,6 +56,7 @@ func (k *Keeper) notePartner(p *partner) {
 	var w wire.Writer
 	p.known.write(&w)
 	w.Int(int64(p.heard))
+	writeRuns(&w, p.runs)
 	k.store.SetNote(partnerNote(p.id), w)
 	p.noted = p.heard
 }
@@ -124,7 +113,7 @@ func (k *Keeper) watchPartners(now time.Duration) {
 			continue
 		}
 		k.takeWord(now, p)
-		k.watchForOldDisk(now, p, peers)
+		k.watchForRollback(now, p)
 		k.considerAudit(now, p, peers)
 	}
 }
@@ -151,20 +140,6 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	case now-p.heard > presumedLost:
 		// Word of a later session does not count: that may be running on an old disk.
 		k.giveUp(now, p, func(b store.Body) bool { return now-b.Since > presumedLost })
-	}
-}
-
-// watchForOldDisk gives up a partner that has been rolled back and cannot be asked what it has lost.
-func (k *Keeper) watchForOldDisk(now time.Duration, p *partner, peers []Peer) {
-	_, _, session, ok := k.host.Word(p.id)
-	if !ok || session == p.known.session || k.host.LostAt(p.id) < p.heard-wordSlop {
-		return
-	}
-	if p.rewound.session != session {
-		p.rewound = rewound{session: session, knownAt: now}
-	}
-	if _, inReach := findPeer(peers, p.id); !p.rewound.givenUp && (!inReach || now >= p.rewound.knownAt+auditFirst) {
-		p.rewound.givenUp = k.giveUp(now, p, func(store.Body) bool { return true })
 	}
 }
 

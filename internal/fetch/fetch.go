@@ -59,6 +59,7 @@ type Fetcher struct {
 	frontier            float64 // the quality of the best link to another group, if none is good
 	collections         []*collection
 	collectAt           time.Duration
+	awaited             []awaited
 	forwarded           float32 // seeks passed on lately, decaying
 	arrivals            uint32
 	arrivedAt           time.Duration // when a link last became good

@@ -88,7 +88,7 @@ func (f *Fetcher) Await(now time.Duration, i store.Index, deadline time.Duration
 	if now > w.deadline {
 		w.waiting, w.seeks, w.pulledAt = 0, 0, wire.LongAgo
 	}
-	w.waiting, w.deadline = w.waiting+1, max(w.deadline, deadline)
+	w.waiting, w.deadline = w.waiting+f.insistence(now, i, deadline), max(w.deadline, deadline)
 	f.at(w, now)
 }
 

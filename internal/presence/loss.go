@@ -51,10 +51,10 @@ func (d *device) startsNow() uint16 {
 
 func (d *device) lostLately(now time.Duration) bool { return d.lostAt > now-lossIsNews }
 
-// LostAt returns about when a device was last found with an empty or old disk, or wire.LongAgo.
-func (t *Table) LostAt(id item.DeviceID) time.Duration {
+// Starts returns the count of a device's present session, or 0, and about when it was last found with an empty or old disk.
+func (t *Table) Starts(id item.DeviceID) (count uint16, lostAt time.Duration) {
 	if d := t.byID[id]; d != nil {
-		return d.lostAt
+		return d.startsNow(), d.lostAt
 	}
-	return wire.LongAgo
+	return 0, wire.LongAgo
 }

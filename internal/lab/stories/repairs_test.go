@@ -88,7 +88,7 @@ func TestANoteIsSavedDuringALongRepair(t *testing.T) {
 }
 
 func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
-	const hub, mapsEach, fairMaps = backup, 20, 30
+	const hub, mapsEach, fairMaps = backup, 22, 35
 	sc := crew(0)
 	for _, x := range []float64{-10, 0, 10, 60, 65} {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
@@ -99,7 +99,7 @@ func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
 	if backups := s.Status(hub).Backups; backups <= fairMaps {
 		t.Fatalf("the story needs a crowded device, and this one has %d backups", backups)
 	}
-	s.Within(2*time.Minute, "its disk could be made good in 24 s of the channel", func() bool { return s.Status(hub).Backups <= fairMaps })
+	s.Within(2*time.Minute, "its disk could be made good in 28 s of the channel", func() bool { return s.Status(hub).Backups <= fairMaps })
 	s.RunFor(2 * time.Minute)
 	if backups := s.Status(hub).Backups; backups < fairMaps-5 {
 		t.Errorf("it went on to %d backups, which wastes air", backups)
@@ -108,10 +108,11 @@ func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
 }
 
 // Its owner is out of range when it happens, and never again comes closer than three hops.
+// Of two items, only the one that was saved after the snapshot needs a new backup.
 func TestABackupIsRolledBackFarAway(t *testing.T) {
 	for _, rolledBack := range []bool{true, false} {
 		const farBackup, near, middle = backup, colleague, newcomer
-		s := beginUnder(t, "lru", crew(4, 5000))
+		s := beginUnder(t, "lru", crew(4, 5000, 5000))
 		s.walk(harbour, near, middle)
 		s.Play(farBackup, scenario.Kill, scenario.Snapshot, scenario.Start)
 		s.RunFor(20 * time.Second)
@@ -127,8 +128,8 @@ func TestABackupIsRolledBackFarAway(t *testing.T) {
 			s.Place(device, harbour.Add(mobility.Point{X: 100 * float64(hops)}))
 		}
 		s.RunFor(time.Minute)
-		if made := s.Status(near).Backups == 1; made != rolledBack {
-			t.Errorf("rolled back: %v; new backup: %v; holders: %v", rolledBack, made, s.Holders(note, saved.Version))
+		if made := s.Status(near).Backups; made > 1 || (made == 1) != rolledBack {
+			t.Errorf("rolled back: %v; new backups: %v; holders: %v", rolledBack, made, s.Holders(note, saved.Version))
 		}
 		s.EndTogether()
 	}
