@@ -49,7 +49,7 @@ flood was quick, and the news was slow to get *out of* the other island, at abou
 
 - After a split every range differs. A comparison then took 600 versions a round from the top, so the bottom was nine round trips away.
 - It gave up after three lost rounds, or as soon as its mass passed the peer's, and the next began at the top again.
-- An answer ended only when the sender had no notice at all left to send. At 20 writes a second that was rare: 4 in 10 summaries got one.
+- An answer ended only when the sender had no notice at all left to send. At 20 writes a second that could take long. With losses too, only 4 in 10 summaries got their end.
 
 | Proxy, seed 1 | Seconds until 90% had arrived | Until all had | Air for news, s |
 | --- | --- | --- | --- |
@@ -73,7 +73,7 @@ from 35 to 14, miss in the minute of the merge from 43.7 to 41.5, and over the s
 
 What is left is the flood: each notice is still sent about 90 times among 40 crews, and for 12 s news has most of the air.
 
-A pass that had only asked for names used to count as fruitless. With 10 to 20% loss the pauses then grew to 10 s, and 5 of 3,000 random
+A pass that had only asked for names used to count as fruitless. With 10 to 20% loss the pauses then grew to 10 s, and 3 of 3,000 random
 forks missed their minute. It now counts so only if the store has refused an item.
 
 ## False news
