@@ -154,6 +154,10 @@ func (d *device) start(command ...string) *exec.Cmd {
 	cmd.Stdout, cmd.Stderr = &output, &output
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	cmd.WaitDelay = 10 * time.Second
+	// A paused program in the group of the shell that started the tests is hung up on when that shell ends.
+	// Outside it Ctrl-C no longer reaches the program, so it dies with this thread, which the test keeps.
+	runtime.LockOSThread()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	d.check(cmd.Start())
 	d.Cleanup(func() {
 		if err := cmd.Wait(); d.Failed() || cmd == d.node && !cmd.ProcessState.Success() {
