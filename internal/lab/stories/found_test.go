@@ -258,3 +258,17 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 	s.Within(31*time.Minute, "the original has made a new backup", func() bool { return s.Status(relay).Backups == 1 })
 	s.End()
 }
+
+func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	for place, device := range []int{owner, colleague, newcomer, backup} {
+		s.Place(device, mobility.Point{X: 95 * float64(place)})
+	}
+	s.RunFor(2 * time.Minute)
+	s.Play(owner, scenario.Kill)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(25 * time.Second)
+	s.Play(owner, scenario.Start)
+	s.Within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
+	s.EndTogether()
+}
