@@ -74,6 +74,10 @@ func (n custodyHost) Abandon(key item.Key) { n.fetcher.Abandon(key) }
 func (n custodyHost) Recover(i store.Index) { n.fetcher.Pursue(n.now, i) }
 
 func (n custodyHost) Hurry(i store.Index, deadline time.Duration) {
+	n.fetcher.Hurry(n.now, i, deadline)
+}
+
+func (n custodyHost) Await(i store.Index, deadline time.Duration) {
 	n.fetcher.Await(n.now, i, deadline)
 }
 

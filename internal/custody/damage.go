@@ -61,7 +61,7 @@ func (k *Keeper) stepMending(now time.Duration) {
 	for n := range min(len(k.damaged), maxBackupsAtOnce) {
 		if d := &k.damaged[n]; now >= d.seekAt {
 			d.seekAt = now + mendEvery
-			k.host.Hurry(d.Index, d.seekAt)
+			k.host.Await(d.Index, d.seekAt)
 		}
 	}
 }

@@ -37,7 +37,9 @@ type Host interface {
 	Abandon(key item.Key)
 	// Recover fetches the catalog's version from anywhere, and ends in Keeper.Admit.
 	Recover(i store.Index)
-	// Hurry does the same for a write that waits for it until a deadline.
+	// Await does the same until a deadline, as for a read.
+	Await(i store.Index, deadline time.Duration)
+	// Hurry is Await for a write, which comes before all reads and repairs.
 	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
 	Announce(store.Listing)

@@ -92,6 +92,13 @@ func (f *Fetcher) Await(now time.Duration, i store.Index, deadline time.Duration
 	f.at(w, now)
 }
 
+// Hurry fetches an item for a write that would otherwise replace it unseen, and forget its idempotency keys.
+func (f *Fetcher) Hurry(now time.Duration, i store.Index, deadline time.Duration) {
+	f.Await(now, i, deadline)
+	w := f.want(now, own(i), deadline)
+	w.waiting, w.pulledAt = transfer.RepairReads, wire.LongAgo
+}
+
 // Wanted reports whether this device has asked for an item, for itself or to pass it on.
 func (f *Fetcher) Wanted(i store.Index) bool {
 	return f.wants[own(i)] != nil || f.wants[wantKey{target{index: i}, true}] != nil

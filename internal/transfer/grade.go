@@ -14,7 +14,7 @@ const (
 	// Octave is the difference in grade between a transfer and one worth twice as much.
 	Octave = 4
 
-	// RepairReads is what a request for a version that has lost a holder claims.
+	// RepairReads is what a request for a version that has lost a holder claims, or one that a write waits for.
 	RepairReads = 1e7
 
 	// moveGrade is that of a version that has two holders and goes to a better one. Only the worthiest fetching comes first.

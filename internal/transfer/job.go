@@ -48,6 +48,9 @@ type asker struct {
 // repair allows for the rounding of a request's worth, and for a few hops.
 func (a *asker) repair() bool { return a.Reads >= RepairReads/4 }
 
+// beforeWrite reports whether a write waits for the version.
+func (a *asker) beforeWrite() bool { return a.Waiting >= RepairReads/16 }
+
 // job is the sending of one encoding of one version.
 type job struct {
 	Ref
@@ -184,7 +187,7 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 		switch {
 		case a.Urgent && j.single: // the write stands in for the repair of what it replaces
 			grade = max(writeGradeOf(left), repairGradeOf(slack))
-		case a.Urgent:
+		case a.Urgent, a.beforeWrite() && now < a.Deadline:
 			grade = writeGradeOf(left)
 		case a.repair() && j.single:
 			grade = repairGradeOf(slack)

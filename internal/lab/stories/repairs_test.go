@@ -134,3 +134,17 @@ func TestABackupIsRolledBackFarAway(t *testing.T) {
 		s.EndTogether()
 	}
 }
+
+// The owner must fetch the note before it writes, for the note names the keys that led to it.
+func TestAWipedOwnerKnowsARepeatWhileRepairsFillTheAir(t *testing.T) {
+	sc := crew(4, 200)
+	addMaps(sc, owner, 25)
+	s := beginUnder(t, "lru", sc)
+	first := s.Save(owner, note)
+	latest := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(3 * time.Second)
+	s.Expect(s.Repeat(first), record.Unconfirmed)
+	s.expectToRead(latest, owner, backup)
+	s.EndTogether()
+}
