@@ -28,6 +28,8 @@ const (
 	distantSilence = 200 * time.Millisecond
 	// reportFor is how long after hearing a sender a device tells its neighbours of it.
 	reportFor = 100 * time.Millisecond
+	// Pieces that fill less than contestedPercent of the channel, though more are waiting, have unheard rivals.
+	contestedPercent = 58
 	// The price is the grade of the slot with this rank, from the lowest, so one quiet slot does not make the air free.
 	priceRank = 1
 
@@ -48,17 +50,19 @@ type sender struct {
 
 // air orders the transfers of devices that hear one another: the worthiest sends, and the others keep silent.
 type air struct {
-	senders  []sender
-	distant  []sender          // heard only by neighbours, who report them
-	slots    [priceSlots]Grade // the highest grade heard or sent in each
-	hush     hush
-	pricedAt time.Duration
-	priced   Grade
-	slot     int64
+	senders   []sender
+	distant   []sender          // heard only by neighbours, who report them
+	slots     [priceSlots]Grade // the highest grade heard or sent in each
+	pieces    [priceSlots]int   // heard or sent in each
+	pieceTime time.Duration
+	hush      hush
+	pricedAt  time.Duration
+	priced    Grade
+	slot      int64
 }
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
-	a.note(now, grade)
+	a.carried(now, grade)
 	if grade.ofRepair() {
 		a.hush.take(now, 0)
 	}
@@ -83,9 +87,26 @@ func (a *air) note(now time.Duration, grade Grade) {
 	slot := int64(now / priceSlot)
 	for a.slot = max(a.slot, slot-priceSlots); a.slot < slot; {
 		a.slot++
-		a.slots[uint64(a.slot)%priceSlots] = 0
+		a.slots[uint64(a.slot)%priceSlots], a.pieces[uint64(a.slot)%priceSlots] = 0, 0
 	}
 	a.slots[uint64(slot)%priceSlots] = max(a.slots[uint64(slot)%priceSlots], grade)
+}
+
+// carried notes a piece that was heard or sent.
+func (a *air) carried(now time.Duration, grade Grade) {
+	a.note(now, grade)
+	a.pieces[uint64(a.slot)%priceSlots]++
+}
+
+// contested reports whether senders that cannot be heard seem to take much of the air.
+func (a *air) contested() bool {
+	pieces := 0
+	for at, n := range a.pieces {
+		if uint64(at) != uint64(a.slot)%priceSlots {
+			pieces += n
+		}
+	}
+	return time.Duration(pieces)*a.pieceTime < (priceSlots-1)*priceSlot*contestedPercent/100
 }
 
 // price is about the lowest grade that has had the air lately, or 0 if it has been idle.
@@ -117,6 +138,9 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 		}
 	}
 	for _, s := range a.senders {
+		if grade.class() == pressedGrade && s.grade.ofRepair() && a.contested() {
+			continue // each sender gets an equal turn, so together they win more of the air
+		}
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))
 		switch outranked := yields(grade, s.carries, sending, s.id < self); {
 		case outranked && s.carries >= repairGrade && s.carries.class() > grade.class(), outranked && s.carries >= newsGrade:

@@ -151,7 +151,7 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 		t.Out.Add(wire.Piece, s.scratch)
 	}
 	t.riding.heard(now, j.Key)
-	t.air.note(now, c.grade)
+	t.air.carried(now, c.grade)
 	if j.blob.encoding == deltaChain {
 		t.Count("sent_delta_bytes", len(s.scratch))
 	} else {

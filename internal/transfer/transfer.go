@@ -79,6 +79,7 @@ type Transfers struct {
 func New(c Config) *Transfers {
 	return &Transfers{
 		Config: c, self: item.IDOf(c.Identity.Device), staged: map[item.Key]*item.Sealed{},
+		air:      air{pieceTime: c.PieceTime},
 		sending:  sending{due: wire.Never, luck: c.Rand.Float64()},
 		riding:   riding{airedAt: wire.LongAgo},
 		partials: partials{limit: c.SpareBytes * 2 / 3},

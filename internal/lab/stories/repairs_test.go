@@ -138,7 +138,8 @@ func TestABackupIsRolledBackFarAway(t *testing.T) {
 // The owner must fetch the note before it writes, for the note names the keys that led to it.
 func TestAWipedOwnerKnowsARepeatWhileRepairsFillTheAir(t *testing.T) {
 	sc := crew(4, 200)
-	addMaps(sc, owner, 25)
+	sc.Items[note].Exists = false // so that its backup is not on the device that has the maps'
+	addMaps(sc, owner, 32)
 	s := beginUnder(t, "lru", sc)
 	first := s.Save(owner, note)
 	latest := s.Save(owner, note)
