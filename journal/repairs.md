@@ -46,6 +46,27 @@ in eight runs each, it took:
 
 We kept 50 s and a third.
 
+Moves then turned out to cost `harbor` (12 crews, 900 s) 0.5 to 0.9 points. Moving only what is beyond 28 s of the channel cost
+0.2, and relieved the worst device sooner, since it no longer shared its turns.
+
+## After the check was made stricter
+
+The check had counted any copy as a second holder. From here on, so that only pinned ones count, the figures are not comparable with those above.
+
+| Change | Mean, s | Over 60 s |
+| --- | --- | --- |
+| word of a rollback gives up all that was shared | 34.0 | 9 |
+| a device with little to repair gets a head start of up to 15 s | 31.8 | 5 |
+| a rollback gives up only what was placed in the forgotten runs (other changes to fetching came in too) | 33.0 | 7 |
+| repairs stop yielding to one another where unheard senders take the air | 30.8 | 6 |
+
+The means hardly move, but the default seed's worst wipe went from 60 to 66 s, through 45 to 56, to 42 to 49.
+
+**A rollback two hops away went unnoticed**, because only an audit could tell it from a restart, and an audit needs direct reach.
+Taking every restart of a distant partner for a loss would have copied megabytes for each flat battery. Instead a disk counts
+its starts, and beacons pass the count on: a new session whose count has not risen is an old disk. A snapshot taken while a device
+runs keeps the count of that run, and is found only by an audit or after 30 minutes.
+
 ## What failed
 
 - **Levelling everything.** With a fair share of 15 s, half of all backups were on the move. They filled the repairs' places, devices
@@ -55,6 +76,8 @@ We kept 50 s and a third.
   their items back. The outside check found it. Devices in earshot now take turns to ask for one move, and a move has a fixed grade among fetches.
 - **A hushed device took the air for idle**, and sent seeks as fast as it could. The price is now high during a hush.
 - **A backup waited behind its item's unconfirmed write**, which waited behind all repairs, for 40 s.
+- **A wiped owner took a repeat for a new write**, because the 200-byte note that named its keys waited behind the repairs of its own maps.
+  What a write waits for now has a write's grade.
 
 ## Wrong guesses
 
