@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	maxPartials    = 64
+	maxPartials    = 128
 	keepPartialFor = time.Minute
+	// What is only overheard takes its room in steps, since most of it is never finished.
+	roomStep = 4 * PieceBytes
 	// askedBytes lets several large versions that were asked for arrive by turns, on a small budget too.
 	askedBytes = 4 * maxBlobBytes
 )
@@ -20,6 +22,7 @@ const (
 type partial struct {
 	shape
 	decoder *erasure.Decoder
+	room    int // the bytes that it may hold so far
 	pieces  Pieces
 	from    item.DeviceID
 	at      time.Duration
@@ -88,6 +91,26 @@ func (t *Transfers) TooLarge(now time.Duration, ref Ref) bool {
 	})
 }
 
+// enlarge gives a new or known partial transfer the room for one more piece, or for all if it was asked for.
+func (ps *partials) enlarge(now time.Duration, p *partial, asked bool) bool {
+	room := p.bytes
+	if gathered := (p.count() - p.decoder.Missing()) * PieceBytes; !asked {
+		room = min(gathered/roomStep*roomStep+roomStep, room)
+	}
+	if room <= p.room {
+		return true
+	}
+	ps.remove(func(other *partial) bool { return other == p })
+	made := ps.makeRoom(now, room, asked)
+	if made {
+		p.room = room
+	}
+	if p.room > 0 {
+		ps.list, ps.bytes = append(ps.list, p), ps.bytes+p.room
+	}
+	return made
+}
+
 // makeRoom drops the partial transfers that are least likely to be finished. What
 // is only overheard never displaces what this device has asked for, or what is still flowing.
 func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
@@ -122,7 +145,7 @@ func (ps *partials) remove(gone func(*partial) bool) {
 		if !gone(p) {
 			return false
 		}
-		ps.bytes -= p.bytes
+		ps.bytes -= p.room
 		return true
 	})
 }

@@ -67,17 +67,20 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 	if h.shape == ps.refused && now < ps.refusedAt+refusalLife && h.to != t.self {
 		return nil
 	}
-	for _, p := range slices.Backward(ps.list) {
-		if p.shape == h.shape {
-			return p
+	var p *partial
+	for _, known := range slices.Backward(ps.list) {
+		if known.shape == h.shape {
+			p = known
+			break
 		}
 	}
-	if !t.wants(h) || !ps.makeRoom(now, h.bytes, h.to == t.self) {
+	if p == nil && t.wants(h) {
+		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
+	}
+	if p == nil || !ps.enlarge(now, p, h.to == t.self) {
 		ps.refused, ps.refusedAt = h.shape, now
 		return nil
 	}
-	p := &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
-	ps.list, ps.bytes = append(ps.list, p), ps.bytes+h.bytes
 	return p
 }
 

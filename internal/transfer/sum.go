@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -159,6 +160,14 @@ type loaded struct {
 	at time.Duration
 }
 
+// unload frees the blobs that have not been used lately, and now and then the encoder, which takes 2 MB.
+func (t *Transfers) unload(now time.Duration) {
+	t.loaded = slices.DeleteFunc(t.loaded, func(l loaded) bool { return now > l.at+loadedFor })
+	if now > t.compressorSince+loadedFor {
+		t.compressor, t.compressorSince = delta.Compressor{}, now
+	}
+}
+
 // loadBlob returns an item's current version as it goes on the air, if it is held.
 func (t *Transfers) loadBlob(now time.Duration, i store.Index, mayCompress bool) (blob, bool) {
 	e := t.Store.Entry(i)
@@ -183,7 +192,7 @@ func (t *Transfers) loadBlob(now time.Duration, i store.Index, mayCompress bool)
 	count, bytes := 1, b.bytes
 	t.loaded = append(slices.DeleteFunc(t.loaded, func(l loaded) bool {
 		count, bytes = count+1, bytes+l.bytes
-		return count > maxLoaded || bytes > maxLoadedBytes || now > l.at+loadedFor
+		return count > maxLoaded || bytes > maxLoadedBytes
 	}), loaded{b, now})
 	return b, true
 }

@@ -62,17 +62,18 @@ type Config struct {
 // Transfers is one device's sending and receiving.
 type Transfers struct {
 	Config
-	self       item.DeviceID
-	air        air
-	sending    sending
-	partials   partials
-	deltas     deltas
-	staged     map[item.Key]*item.Sealed
-	early      []early
-	compressor delta.Compressor
-	riding     riding
-	loaded     []loaded
-	sum        sum
+	self            item.DeviceID
+	air             air
+	sending         sending
+	partials        partials
+	deltas          deltas
+	staged          map[item.Key]*item.Sealed
+	early           []early
+	compressor      delta.Compressor
+	compressorSince time.Duration
+	riding          riding
+	loaded          []loaded
+	sum             sum
 }
 
 // New returns idle transfers.
@@ -92,6 +93,7 @@ func New(c Config) *Transfers {
 func (t *Transfers) Step(now time.Duration, queued, left int) time.Duration {
 	due := t.passHush(now)
 	t.send(now, queued, left)
+	t.unload(now)
 	return min(due, t.sending.due)
 }
 
