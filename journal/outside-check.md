@@ -8,7 +8,7 @@ would pass. So a model that never saw the code wrote a second client and checker
 ## Design
 
 It has only HTTP, the scenario that it wrote, and the documented file names. Who holds what comes from polling
-`/v1/copies` every 3 s, and islands come from the movement. Each of its 37 rules has a doctored record that breaks it.
+`/v1/copies` every 3 s, and islands come from the movement. Each of its 42 rules has a doctored record that breaks it.
 
 The first run had scattered faults and broke nothing. The findings came once the faults were aimed: a wipe of an owner
 85 s after a wipe of its backup, nine neighbours killed at once, and a calm that gathers everybody in one crowd.
@@ -83,3 +83,49 @@ the 10 s in which everybody gathers; that dip was not explained. Seed 3 wipes fi
 
 Not tried: keeping less on any one device by spreading an owner's backups over many partners, pinning a copy that a neighbour already
 has instead of sending one, and a third holder made while the air is idle.
+
+## A stricter check
+
+A review of the check found three holes. A second model, also without sight of the code, held each against the promises. All three were real.
+
+| Hole | Now | What it had hidden |
+| --- | --- | --- |
+| Any listed copy counted as the second holder | Only the owner and `backup: true` count | Seed 4: a version was on nothing but evictable copies for 100 s |
+| A repair was due, and a double loss unexcused, only after 60 unbroken seconds beside the lost partner | The time runs from their first 5 s in one island, while the survivor has any device in reach | Seed 1: a rollback two hops away was never noticed. Seed 2: 33 late repairs |
+| Displaced bodies were left out of the budget | They count | nothing |
+
+The 5 s are a judgement: the promise says "since it could know", and a shorter brush need carry no frame.
+
+Five rules are new: `backup-dropped`, `unpinned-at-end`, `offers-superseded`, `item-forgotten` and `repeat-forgotten`. The last ends an excuse that
+the promises limit to the time until an owner meets its backup, and that the check had granted for ever. Its 10 s are a judgement too.
+The workload, the timing, the faults and the default seed are unchanged.
+
+All runs had 160 s of load and a 10 MB budget. The first seven were judged again by replay. *Longest* is the most time to repair that a version
+spent on one holder; the limit is 60 s. *Load* is the machine's load average at the start and the end, on 32 cores.
+
+| Build | Devices | Seed | Load | `slow-repair` | Longest, s | Other rules broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| e674e95 | 64 | 1 | 37, 23 | 1 | 77 | `repeat-forgotten` 1 |
+| e674e95 | 64 | 3 | 37, 23 | 5 | 64 | |
+| e674e95 | 128 | 6 | 23, 19 | 2 | 70 | `repeat-forgotten` 2, `unreadable-at-end` 2, `owner-lacks-item` 1 |
+| a99ee90 | 64 | 2 | 18, 59 | 33 | 89 | `repeat-forgotten` 1 |
+| a99ee90 | 64 | 5 | 18, 59 | 0 | 17 | |
+| 2e77648 | 64 | 1 | 56, 30 | 0 | 46 | |
+| 2e77648 | 64 | 4 | 56, 30 | 1 | 65 | |
+| 0df87ce | 64 | 2 | 30, 35 | 1 | 65 | |
+| 0df87ce | 64 | 3 | 30, 35 | 4 | 69 | |
+| fd4b082 | 128 | 6 | 34, 27 | 0 | 50 | `repeat-forgotten` 2, `backup-dropped` 1 |
+| 90464f5 | 64 | 1 | 27, 27 | 0 | 43 | |
+| 90464f5 | 64 | 3 | 27, 27 | 1 | 61 | |
+
+No run lost an item's latest version, or broke a timing rule. What they found, as seen from outside:
+
+- **A rolled-back backup two hops away was not noticed** until the two became neighbours.
+- **Small repairs waited behind other devices' large ones.** Bodies of 24 to 34 KB came last, after maps of 200 KB.
+- **A wiped owner did not get a 200-byte note from its neighbour** in the 3 s before a write, so it took a repeat for a new write.
+  Once, a displaced backup had not told its keys after 13 s, and two repeats overwrote a newer edit.
+- **In a calm crowd of 128, reads of 4 KB notes got `channel-busy` for 20 s,** and an owner still lacked one item 126 s after its return.
+- **A repair left only copies** (seed 4). It may have been pinned on a device in the 35 ms before that one was wiped; polls cannot tell. Unexplained.
+- **A live backup was released** within 6 s of a crew-mate's wipe, and the version had one holder for 12 to 18 s. That mate had probably just confirmed it.
+
+The node changed between these builds in answer to the first four. At 90464f5, seed 3 still repaired one map of 199 KB late.
