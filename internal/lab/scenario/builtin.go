@@ -38,8 +38,8 @@ func BuiltIns() []BuiltIn {
 		{Name: "shift", About: "two hours of harbor, so that caches have long been full", model: "groups-local", Seconds: 7200, measureFromS: 5400},
 		{Name: "laptop", About: "one split and rejoin, small enough for 2 cores", Crews: 3, Seconds: 480},
 
-		{Name: "storms", About: "crews stand at the edge of each other's range, with 20 MB caches, and links flap", roam: atRangeEdge,
-			shape: func(s *Settings, _ *load) { s.CopyBudgetBytes = 20_000_000 }},
+		{Name: "storms", About: "crews stand at the edge of each other's range, with full caches of 10 MB, and links flap", roam: atRangeEdge,
+			shape: func(s *Settings, _ *load) { s.CopyBudgetBytes, s.Radio.Fade = 10_000_000, 0.25 }},
 		{Name: "leavers", About: "the only holders of ten maps drive off a minute after everyone starts to read them", Seconds: 720,
 			roam: withLeavers, finish: addLeavingMaps},
 		{Name: "forks", About: "three islands rejoin after five minutes apart, at 20 writes a second", Seconds: 900, measureFromS: 600,

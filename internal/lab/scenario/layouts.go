@@ -43,11 +43,11 @@ func inCrowd(rng *rand.Rand, d district, seconds int) roaming {
 	return inCrews(rng, d, seconds, 20, func(int) path { return standAt(d.middle().Add(inDisc(rng, 30))) }, d.homeBlock)
 }
 
-// atRangeEdge stands tight crews 145 m apart. The links between crews are 115
-// to 175 m long, so with a range of 150 m each fade makes or breaks them.
+// atRangeEdge stands tight crews 135 m apart. The links between crews are 105
+// to 165 m long, so with a range of 150 m each fade makes or breaks them.
 func atRangeEdge(rng *rand.Rand, d district, seconds int) roaming {
 	return inCrews(rng, d, seconds, 15, func(crew int) path {
-		return standAt(d.rally(crew, false).Sub(d.middle()).Scale(145 / rallyPitch).Add(d.middle()))
+		return standAt(d.rally(crew, false).Sub(d.middle()).Scale(135 / rallyPitch).Add(d.middle()))
 	}, d.homeBlock)
 }
 
