@@ -24,6 +24,7 @@ const (
 	// roomyBytes is the free space in which any item is likely to fit.
 	roomyBytes  = 200_000
 	declinedFor = 2 * time.Minute
+	evictedFor  = 4 * time.Minute
 )
 
 type ranked struct {
@@ -50,8 +51,9 @@ type Cache struct {
 	round         int
 	wished        []bool
 	declined      []bool
-	evicted       [2][]bool // since declinedSince, and in the period before
+	evicted       [2][]bool // since evictedSince, and in the period before
 	declinedSince time.Duration
+	evictedSince  time.Duration
 	scratch       []ranked
 	rankedAt      time.Duration
 	backupBytes   int64   // at the last ranking
@@ -192,7 +194,9 @@ func (c *Cache) Tick(now time.Duration) {
 	}
 	if now > c.declinedSince+declinedFor {
 		c.declined, c.declinedSince = nil, now
-		c.evicted = [2][]bool{nil, c.evicted[0]}
+	}
+	if now > c.evictedSince+evictedFor {
+		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
 	}
 	c.rankedAt, c.backupBytes = now, 0
 	for b := range c.store.Bodies() {
@@ -206,6 +210,7 @@ func (c *Cache) Tick(now time.Duration) {
 	if c.free() < c.view.BudgetBytes/8 {
 		c.rankCopies()
 	}
+	c.view.Displaced = c.Floor() / clearGain
 	if len(c.view.Links.Neighbours()) > 0 {
 		c.rankWishes()
 	}

@@ -43,7 +43,8 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.Devic
 		n.noteNewItems()
 		n.holdings.fetched = append(n.holdings.fetched, i)
 		if !n.config.Plain || !n.fetcher.OnlyRelays(i) {
-			n.admit(i, s, len(n.reads.waiting[key]) > 0)
+			// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
+			n.admit(i, s, len(n.reads.waiting[key]) > 0 && n.cache.Floor() == 0)
 		}
 		n.fetcher.Arrived(now, i, from)
 	}

@@ -16,7 +16,7 @@ const (
 
 // noteRead counts a read as demand, here and in the next beacon.
 func (n *Node) noteRead(i store.Index) {
-	n.observe(i, n.self, demand.Own)
+	n.observe(i, n.self, demand.Own, n.holdsCurrent(i))
 	b := &n.beacons
 	if b.readCount++; len(b.reads) < maxSharedReads {
 		b.reads = append(b.reads, i)
@@ -25,8 +25,11 @@ func (n *Node) noteRead(i store.Index) {
 	}
 }
 
-func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who) {
+func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who, held bool) {
 	n.noteNewItems()
+	if !held && who != demand.Stranger {
+		n.demand.Missed(int(i))
+	}
 	if n.demand.Observe(int(i), who); n.observer != nil {
 		n.observer.Observe(i, reader)
 	}
@@ -67,7 +70,7 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 			continue
 		}
 		n.fetcher.Read(i, who == demand.Member, at < held)
-		if n.observe(i, from, who); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {
+		if n.observe(i, from, who, at < held); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {
 			n.fetcher.Holds(n.now, i, from)
 		}
 	}

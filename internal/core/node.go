@@ -122,7 +122,7 @@ func (n *Node) assemble() error {
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.demand = demand.New()
 	n.view = &policy.View{
-		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare, Plain: c.Plain,
+		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare, BitsPerSecond: c.BitsPerSecond, Plain: c.Plain,
 		Catalog: n.store, Demand: n.demand, Links: n.links, Members: []item.DeviceID{n.self},
 	}
 	chosen, err := policy.New(c.Policy, n.view)

@@ -6,7 +6,7 @@ import "math"
 // one for each of a cluster's counts and one for each of its zone's.
 const (
 	perSet     = int(circles) * spans
-	predictors = tallies + views*2*perSet
+	predictors = foretelling + views*2*perSet
 )
 
 const (
@@ -31,7 +31,7 @@ func newBlend() (b blend) {
 	return b
 }
 
-func setOf(view, level int) int { return tallies + (2*view+level)*perSet }
+func setOf(view, level int) int { return foretelling + (2*view+level)*perSet }
 
 // learn credits each predictor with its part in foretelling a read of this device.
 func (m *Model) learn(e *entry) {
@@ -40,7 +40,7 @@ func (m *Model) learn(e *entry) {
 	var part [predictors]float32
 	popularity := m.popularity(e)
 	part[everyone] = popularity
-	for k := own; k < tallies; k++ {
+	for k := own; k < foretelling; k++ {
 		part[k] = e.count[k] / m.unit[k]
 	}
 	for v := range m.views {
@@ -78,10 +78,10 @@ func (m *Model) reweigh() {
 		switch {
 		case k == everyone:
 			b.scale[k] = 1 / (b.whole.mass() + 1)
-		case k < tallies:
+		case k < foretelling:
 			b.scale[k] = 1 / float32(m.total[k]+1)
 		default:
-			b.scale[k] = 1 / (b.whole.reads[(k-tallies)%perSet] + 1)
+			b.scale[k] = 1 / (b.whole.reads[(k-foretelling)%perSet] + 1)
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (m *Model) refresh(seconds float64) {
 	}
 	m.perRead, m.perBurst = 1/m.unit[everyone], 1/m.unit[burst]
 	m.perPopular, m.perCount[everyone] = rate*b.scale[everyone], gain[everyone]
-	for k := own; k < tallies; k++ {
+	for k := own; k < foretelling; k++ {
 		m.perCount[k] = gain[k] / m.unit[k]
 	}
 	for v := range m.views {

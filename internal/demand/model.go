@@ -32,11 +32,15 @@ const (
 	own
 	pooled // own and members' reads
 	burst  // all reads, briefly: demand that has just jumped
+	missed // own and members' reads that found no copy on the device, very briefly
+	abroad // strangers' reads, very briefly
 	tallies
+
+	foretelling = missed // the kinds before this one are predictors
 )
 
 // tallyMemory is the time constant of each kind of count, in seconds.
-var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory}
+var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory, missed: 20, abroad: 30}
 
 const (
 	// priorReads is how many reads every item is credited with before any is seen.
@@ -67,7 +71,7 @@ type entry struct {
 type Model struct {
 	items  []entry
 	unit   [tallies]float32 // what one read adds to a count now
-	total  [tallies]float64 // decayed sums over all items, in reads
+	total  [tallies]float64 // decayed sums over all items, in reads; for missed, of all the group's reads
 	span   [tallies]float64 // decayed seconds that they cover
 	views  [views]view
 	blend  blend
@@ -81,7 +85,7 @@ type Model struct {
 
 	// These turn an item's counts into a rate.
 	perRead, perBurst float32 // reads for each unit of the long and the brief count of everyone's
-	perCount          [tallies]float32
+	perCount          [foretelling]float32
 	perPopular        float32
 }
 
@@ -114,7 +118,9 @@ func (m *Model) Observe(i int, who Who) {
 		m.learn(e)
 		e.count[own] += m.unit[own]
 	}
-	if who != Stranger {
+	if who == Stranger {
+		e.count[abroad] += m.unit[abroad]
+	} else {
 		e.count[pooled] += m.unit[pooled]
 	}
 	e.count[everyone] += m.unit[everyone]
@@ -157,7 +163,7 @@ func (m *Model) decay(seconds float64) {
 	ownReads := float64(m.unfolded[Own])
 	pooledReads := ownReads + float64(m.unfolded[Member])
 	all := pooledReads + float64(m.unfolded[Stranger])
-	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all} {
+	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all, missed: pooledReads, abroad: all - pooledReads} {
 		keep := math.Exp(-seconds / m.memory(k))
 		m.total[k] = (m.total[k] + reads) * keep
 		m.span[k] = (m.span[k] + seconds) * keep

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	maxRescue    = 16
 	// originBoost multiplies the worth of a pull from another group at the item's owner or backup.
 	originBoost = 3
+	// exitBoost takes its place anywhere in the owner's group, if the pull is insistent and outsiders have
+	// missed the item exitMisses times. That ends once one of them has it, so each item goes out once.
+	exitBoost, exitMisses = 6, 4
 	// An item sought in vain regains its full prospect over this time.
 	regainOver = 150 * time.Second
 	maxSpread  = 15
@@ -86,4 +90,16 @@ func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
 
 func (f *Fetcher) rescue(i store.Index) float32 {
 	return max(float32(f.memory(i).starved)/float32(starvedReads), 1)
+}
+
+// leaving returns the worth of another group's pull, which is more if it may take the first copy out of this group.
+func (f *Fetcher) leaving(i store.Index, reads float32) float32 {
+	const belowRepair = transfer.RepairReads / 8
+	boost := float32(1)
+	if reads >= insistentReads && f.memory(i).starved >= exitMisses && f.Member(f.Store.Entry(i).OwnerID) {
+		boost = exitBoost
+	} else if held, _ := f.Store.Held(i); held.Role == store.Pinned {
+		boost = originBoost * f.rescue(i)
+	}
+	return max(reads, min(reads*boost, belowRepair))
 }

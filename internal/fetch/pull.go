@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
@@ -82,8 +81,8 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 			f.stopRelaying(now, t)
 		}
 	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
-		if held, _ := f.Store.Held(i); known && held.Role == store.Pinned && !f.Member(from) {
-			p.Reads *= originBoost * f.rescue(i) // this may be the first copy to leave the group
+		if known && !f.Member(from) {
+			p.Reads = f.leaving(i, p.Reads)
 		}
 		if !f.Transfers.Ask(now, p.Request) && known {
 			f.relay(now, t, p)

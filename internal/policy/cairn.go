@@ -10,33 +10,69 @@ const (
 	farHorizon = 160
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = 120
-	// stewardShare is how much of a local hit it is worth that a member can supply an item.
-	stewardShare = 0.2
+	// fullShare is what remains of either in a full cache, whose next choices are close calls that are often undone.
+	fullShare = 0.5
+	// A read that a member answers is worth a local hit less its air, and nothing if that takes this many seconds.
+	dearSeconds = 0.2
+	// stewardTrust is the chance that an item's steward has it and answers in time.
+	stewardTrust = 0.5
+
+	// An item with wideShare of the reads, here and in other groups, spreads onwards from each
+	// group that gets it, so its misses count spreadWorth times. Few items can have such a share.
+	wideShare, spreadWorth = 0.005, 10
+	// Beside its owner less will do, and it counts for more: this may be the only way out, and the owner may leave.
+	originShare, originWorth = 0.002, 50
+	// mostMisses, a second, keeps those claims far below a repair's.
+	mostMisses = 1
+
 	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
 	strangerLikeness = 0.3
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
-// reads often ranks high on all of them. Beyond that each item has one steward
-// in the group, who holds it for everyone.
+// reads often ranks high on all of them. Beyond that each item that is cheap
+// to send has one steward in the group, who holds it for everyone.
 type cairn struct{ *View }
 
 func newCairn(v *View) Policy { return cairn{v} }
 
 func (c cairn) Hold(i store.Index) float32 {
-	rate := c.Demand.LongRate(int(i))
-	if c.steward(c.Catalog.Entry(i).Key) {
-		rate *= 1 + stewardShare*float32(len(c.Members)-1)
+	bytes := c.Bytes(i)
+	rank := c.Demand.LongRate(int(i)) / bytes
+	byAir := 1 - 8*bytes/(dearSeconds*float32(c.BitsPerSecond))
+	switch {
+	case byAir <= 0:
+		return rank
+	case c.steward(c.Catalog.Entry(i).Key):
+		return rank * (1 + byAir*float32(len(c.Members)-1))
 	}
-	return rate / c.Bytes(i)
+	return rank * (1 - byAir*stewardTrust)
 }
 
 func (c cairn) Gain(i store.Index, near bool) float32 {
-	rate := c.Demand.LongRate(int(i)) * float32(len(c.Members))
+	rate, horizon := c.Demand.LongRate(int(i)), float32(farHorizon)
 	if near {
-		return rate * nearHorizon
+		horizon = nearHorizon
 	}
-	return rate * farHorizon
+	if c.Displaced > 0 {
+		if _, held := c.Catalog.Held(i); !held {
+			rate, horizon = rate-c.Displaced*c.Bytes(i), horizon*fullShare
+		}
+	}
+	return max(rate*float32(len(c.Members))*horizon, c.spreading(i, near))
+}
+
+// spreading returns the claim of an item that several groups are missing at once, or 0.
+func (c cairn) spreading(i store.Index, near bool) float32 {
+	misses, share := c.Demand.Clamour(int(i))
+	reads := min(misses, mostMisses) * farHorizon
+	switch {
+	case share >= originShare && !near && c.Links.Link(c.Catalog.Entry(i).OwnerID) != nil:
+		return reads * originWorth
+	case share >= wideShare:
+		return reads * spreadWorth
+	}
+	return 0
 }
 
 func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {

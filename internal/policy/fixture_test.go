@@ -28,7 +28,7 @@ func viewOf(budget int64, sizes ...int) *View {
 	for n, size := range sizes {
 		must(catalog.Learn(store.Listing{Owner: owner.Device, Name: fmt.Sprint(n), Version: 1, Size: size - 1}))
 	}
-	return &View{Self: 1, BudgetBytes: budget, Catalog: catalog, Links: link.New(1, rand.New(rand.NewPCG(1, 1)))}
+	return &View{Self: 1, BudgetBytes: budget, BitsPerSecond: 2_000_000, Catalog: catalog, Links: link.New(1, rand.New(rand.NewPCG(1, 1)))}
 }
 
 // read has a policy see so many reads of an item.

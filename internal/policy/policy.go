@@ -19,7 +19,7 @@ import (
 // every few seconds, so they must be quick, and give the same answers in the same run.
 type Policy interface {
 	// Hold ranks an item's copy: when the budget is full, lower ranks make room
-	// for higher ones. An item ranked 0 is kept only for a read that waits for it.
+	// for higher ones. An item ranked 0 is kept only for a read that waits for it, and only in free room.
 	Hold(i store.Index) float32
 	// Gain returns the future reads that fetching the item now would save, which
 	// is its claim on the air. At 0 it is fetched only for a waiting read.
@@ -49,14 +49,16 @@ type Loner interface{ Ungrouped() }
 
 // View is what a device knows. The device keeps it current; a policy only reads it.
 type View struct {
-	Now         time.Duration
-	Self        item.DeviceID
-	BudgetBytes int64
-	Plain       bool // only the asker keeps a transfer, and nobody yields
-	Catalog     *store.Store
-	Demand      *demand.Model
-	Links       *link.Table
-	Members     []item.DeviceID // of the group, in order, this device included
+	Now           time.Duration
+	Self          item.DeviceID
+	BudgetBytes   int64
+	BitsPerSecond int
+	Plain         bool // only the asker keeps a transfer, and nobody yields
+	Catalog       *store.Store
+	Demand        *demand.Model
+	Links         *link.Table
+	Members       []item.DeviceID // of the group, in order, this device included
+	Displaced     float32         // the rank of the copy that a new one would evict; 0 while there is room
 }
 
 // Bytes returns the size of an item's body, and never 0.

@@ -1,0 +1,94 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/demand"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// crewOfFour returns device 1's policy in a group that has read every item alike for five minutes.
+func crewOfFour(sizes ...int) cairn {
+	c := cairn{viewOf(1e6, sizes...)}
+	c.Demand, c.Members = demand.New(), []item.DeviceID{1, 2, 3, 4}
+	c.Demand.SetMembers(len(c.Members))
+	for i := range store.Index(len(sizes)) {
+		c.Demand.Add(int(i), c.Catalog.Name(i), item.Place{})
+	}
+	c.pass(300)
+	return c
+}
+
+// pass lets time go by, in which each item is read once a second here and once by a stranger.
+func (c cairn) pass(seconds int) {
+	for range seconds {
+		for i := range c.Catalog.Len() {
+			c.Demand.Observe(i, demand.Own)
+			c.Demand.Observe(i, demand.Stranger)
+		}
+		c.Now += time.Second
+		c.Demand.Tick(c.Now)
+	}
+}
+
+func TestOneMemberHoldsASmallItemForAllButNotALargeOne(t *testing.T) {
+	const small, large = 0, 1
+	c := crewOfFour(5000, 200_000)
+	above := [2]int{}
+	for _, c.Self = range c.Members {
+		for i := range store.Index(2) {
+			switch alone := c.Demand.LongRate(int(i)) / c.Bytes(i); {
+			case c.Hold(i) > alone:
+				above[i]++
+			case i == small && c.Hold(i) == alone:
+				t.Errorf("device %d does not rely on the steward", c.Self)
+			}
+		}
+	}
+	if above != [2]int{small: 1, large: 0} {
+		t.Errorf("stewards of the small and the large item: %v", above)
+	}
+}
+
+func TestAFetchIsWorthOnlyWhatItAddsToAFullCache(t *testing.T) {
+	c := crewOfFour(100_000)
+	roomy := c.Gain(0, false)
+	c.Displaced = c.Hold(0) / 2
+	if gain := c.Gain(0, false); gain <= 0 || gain > roomy/2 {
+		t.Errorf("in place of a copy half as good: %g, and %g with room", gain, roomy)
+	}
+	c.Displaced = 2 * c.Hold(0)
+	if gain := c.Gain(0, false); gain != 0 {
+		t.Errorf("in place of a better copy: %g", gain)
+	}
+}
+
+func TestWhatSeveralGroupsMissGoesFirstAndMostOfAllBesideItsOwner(t *testing.T) {
+	const wide, ours, quiet = 0, 1, 2
+	c := crewOfFour(200_000, 200_000, 200_000)
+	c.Demand = demand.New()
+	for i := range 3 {
+		c.Demand.Add(i, "", item.Place{})
+	}
+	for range 10 {
+		for _, i := range []int{wide, ours} {
+			c.Demand.Observe(i, demand.Member)
+			c.Demand.Missed(i)
+		}
+		c.Demand.Observe(wide, demand.Stranger)
+		c.Demand.Observe(quiet, demand.Stranger)
+	}
+	onwards := c.spreading(wide, false)
+	if onwards == 0 || c.spreading(ours, false) != 0 || c.spreading(quiet, false) != 0 {
+		t.Errorf("claims: %g, %g, %g", onwards, c.spreading(ours, false), c.spreading(quiet, false))
+	}
+	c.Links.Heard(c.Now, owner.DeviceID, 1)
+	if c.spreading(wide, false) <= onwards || c.spreading(wide, true) != onwards {
+		t.Errorf("beside the owner: %g, and %g once a member has it", c.spreading(wide, false), c.spreading(wide, true))
+	}
+	if c.pass(60); c.spreading(wide, false) != 0 {
+		t.Error("the claim outlasts the misses")
+	}
+}
