@@ -121,7 +121,7 @@ func (m *Model) refresh(seconds float64) {
 		for i := range view.clusters {
 			c := &view.clusters[i]
 			view.factors[i] = factors{
-				lift:     c.rate(gain[setOf(v, 0):]) + view.zones[c.home].rate(gain[setOf(v, 1):]),
+				lift:     c.rate(gain[setOf(v, 0):], &b.whole) + view.zones[c.home].rate(gain[setOf(v, 1):], &b.whole),
 				perBurst: c.mass() / (jumpMargin * (c.reads[int(Stranger)*spans+burstSpan] + jumpReads)),
 			}
 		}

@@ -137,11 +137,29 @@ func (v *view) addByPlace(place item.Place) uint16 {
 }
 
 // rate returns the rate that each read of an item's popularity stands for, given what each read of the set does.
-func (t *traffic) rate(gains []float32) (sum float32) {
-	for k, reads := range t.reads {
-		sum += reads * gains[k]
+// Each count is first drawn towards what the next longer or wider one expects. Otherwise
+// the ranks of a quiet set's items would swing with its few latest reads.
+func (t *traffic) rate(gains []float32, whole *traffic) (sum float32) {
+	for circle := range int(circles) {
+		share := t.reads[perSet-1] / (whole.reads[perSet-1] + 1)
+		for k := (circle+1)*spans - 1; k >= circle*spans; k-- {
+			all := whole.reads[k] + 1
+			reads := shrink(t.reads[k], share*all)
+			share, sum = reads/all, sum+reads*gains[k]
+		}
 	}
 	return sum / max(t.mass(), priorReads)
+}
+
+// shrink keeps as much of a count's difference from the expected as chance cannot explain.
+func shrink(reads, expected float32) float32 {
+	const doubt = 3 // variances
+	// A decayed count varies by half as much as a plain one.
+	off, chance := reads-expected, doubt*(expected+1)/2
+	if off*off <= chance {
+		return expected
+	}
+	return reads - chance/off
 }
 
 // decay is what is kept of each count at a refresh.

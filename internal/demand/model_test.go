@@ -125,6 +125,24 @@ func TestSuddenInterestInOneItem(t *testing.T) {
 	}
 }
 
+func TestAQuietFolderKeepsItsRateThroughChance(t *testing.T) {
+	s := newStreet(true, false)
+	low, high := float32(math.Inf(1)), float32(0)
+	s.run(1200, func() {
+		s.read(Own, 3+int(s.now/time.Minute)%2, 5) // so that the latest reads predict best
+		s.read(Member, 3+int(s.now/time.Minute)%2, 50)
+		if s.rng.IntN(4) == 0 {
+			s.read(Member, 9, 1)
+		}
+		if s.now > 10*time.Minute {
+			low, high = min(low, s.siteRate(9)), max(high, s.siteRate(9))
+		}
+	})
+	if high > 2*low {
+		t.Errorf("a steady rate was put between %g and %g", low, high)
+	}
+}
+
 func TestWalkerExpectsTheSiteAhead(t *testing.T) {
 	s := newStreet(false, true)
 	s.run(1000, func() {
