@@ -71,7 +71,14 @@ the items that the sender overrates. A rider has both faults too, but takes no a
 
 Tried with riders, for no change beyond the noise: 100 or 500 bytes of inventory a beacon instead of 200; favouring riders that
 somebody has pulled; withdrawing a pull that a rider has met; pieces for a link of 75% instead of 90%; riders three times as long as
-the transfer; presuming that those near a sender now hold what it sent.
+the transfer; presuming that those near a sender now hold what it sent; estimating each stranger's demand from the folder
+that it reads most; finishing overheard transfers only if 12% is missing.
+
+Riders leave more transfers unfinished. An overheard one used to take room for its whole length; counting only the pieces that had come, and
+allowing 128, took `harbor` from 15.2 to 14.9 and `waypoint` from 27.1 to 26.7. Three further changes together, one of them half as much memory again, gave
+14.7 and 26.6, and were not kept: a device has little memory to spare.
+
+Riders do nothing for `photos` (12 crews, 700 s: 28.3 with and without), where every item is large.
 
 Three terms would have needed a header 10 bytes longer, and so shorter pieces everywhere. Summing their tags and lengths as well avoids that.
 

@@ -44,6 +44,9 @@ With inventories, on `harbor` with 15 crews and `waypoint` with 12:
 | Also answer seeks from inventories, and seek ahead only what is worth passing on | 15.3 | 26.9 |
 | Also start 35 seeks a second in one place instead of 90, and count members who hold an item from inventories | 15.1 | 27.0 |
 
+The count of members gained nothing alone, and was not kept. Nor did pulling from the holder that most lacking neighbours hear, together with
+a lower worth for what a member holds (15.4 and 27.3, with and without).
+
 ## What failed
 
 An owner that had lost 1,100 items filled the table of fetches with them, and every read that needed the radio was then refused in
