@@ -55,7 +55,7 @@ The check had counted any copy as a second holder. From here on, so that only pi
 
 | Change | Mean, s | Over 60 s |
 | --- | --- | --- |
-| word of a rollback gives up all that was shared | 34.0 | 9 |
+| word of a rollback gives up all that was shared | 34.0 | 8 |
 | a device with little to repair gets a head start of up to 15 s | 31.8 | 5 |
 | a rollback gives up only what was placed in the forgotten runs (other changes to fetching came in too) | 33.0 | 7 |
 | repairs stop yielding to one another where unheard senders take the air | 30.8 | 6 |
