@@ -71,6 +71,8 @@ from 35 to 14, miss in the minute of the merge from 43.7 to 41.5, and over the s
 | The answerer asks back at once, whatever its mass | `converge_s` 15 against 14 on `forks`, and 98 s of air against 89 |
 | One repeat heard is enough | more air, and holes that lasted |
 
+On later builds, with other changes to fetching and repairs, `converge_s` was 20 on seed 1 and 21 on seed 2. Why it rose was not traced.
+
 What is left is the flood: each notice is still sent about 90 times among 40 crews, and for 12 s news has most of the air.
 
 A pass that had only asked for names used to count as fruitless. With 10 to 20% loss the pauses then grew to 10 s, and 3 of 3,000 random
