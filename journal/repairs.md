@@ -47,7 +47,16 @@ in eight runs each, it took:
 We kept 50 s and a third.
 
 Moves then turned out to cost `harbor` (12 crews, 900 s) 0.5 to 0.9 points. Moving only what is beyond 28 s of the channel cost
-0.2, and relieved the worst device sooner, since it no longer shared its turns.
+0.2, and relieved the worst device sooner, since it no longer shared its turns. That run had no crew with much more data than the others.
+On ones that have, moves still cost more than a point, so we made them fewer and more useful:
+
+| Miss, 12 crews, seed 1 | `harbor`, 1,200 s | `photos`, 700 s | The check's default seed, worst wipe |
+| --- | --- | --- | --- |
+| no moves | 13.0, and 13.4 on the next row's build | 28.3 | 54 to 56 s |
+| every backup beyond 28 s, to any device below that | 14.4 | 36.0 | 42 to 49 s |
+| only bodies with no copy nearby count; only devices below 18 s take them; the most read go first, and carry riders (kept) | 13.8 | 29.9 | 48 to 54 s |
+
+In that `harbor` the worst device starts with 12 MB, which no repair could move in a minute. We pay the half point for that.
 
 ## After the check was made stricter
 

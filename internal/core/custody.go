@@ -85,6 +85,20 @@ func (n custodyHost) Announce(l store.Listing) {
 	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
 }
 
+func (n custodyHost) Copied(i store.Index, partner item.DeviceID) bool {
+	for holder := range n.inventory.Holders(i) {
+		if holder != partner {
+			return true
+		}
+	}
+	return false
+}
+
+func (n custodyHost) ReadRate(i store.Index) float32 {
+	n.noteNewItems()
+	return n.demand.LongRate(int(i))
+}
+
 // MakeRoom lets a backup, unlike a copy, also have the room of partial transfers and deltas.
 func (n custodyHost) MakeRoom(bytes int) bool {
 	return n.cache.MakeRoom(int64(bytes), -1) || n.store.UsedBytes()+int64(bytes) <= n.config.BudgetBytes

@@ -22,6 +22,9 @@ const (
 	// confirmedFor is how recent the word of a partner must be for a surplus backup to go.
 	confirmedFor = 2 * time.Minute
 
+	// That word must also have come settledAfter it took the body, in case storing was the last thing that it did.
+	settledAfter = 4 * time.Second
+
 	claimsPerMessage = 32
 )
 
@@ -183,7 +186,10 @@ func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.Devic
 	}
 	p := k.partner(now, held.Partner)
 	last, disk, session, ok := k.host.Word(p.id)
-	if !ok || !p.audited || p.known != (incarnation{session, disk}) || now-last > confirmedFor {
+	if !ok || !p.audited || p.known != (incarnation{session, disk}) || now-last > confirmedFor || last < held.Since+settledAfter {
+		if now < held.Since+2*auditGap {
+			k.prod(now, claimant) // the new partner will soon have been heard again
+		}
 		return false
 	}
 	// A backup outside the group is worth more than one within, so the member's goes instead.

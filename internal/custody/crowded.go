@@ -10,11 +10,11 @@ import (
 )
 
 const (
-	// fairSeconds of the channel is as much as a device's own items and backups should take to replace.
-	// Around other crews a repair gets only part of the air, and has a minute.
-	fairSeconds = 28
-	// A device that owns much still takes leastFairSeconds of backups.
-	leastFairSeconds = 10
+	// A device is exposed if what only it and a partner hold would take more than exposedAbove of the channel to
+	// replace. Around other crews a repair gets only part of the air, and has a minute.
+	exposedAbove = 28 * time.Second
+	// Only a device that stays below lightBelow relieves it. Where all are exposed, moves would take air and gain nothing.
+	lightBelow = 18 * time.Second
 
 	// Devices that hear one another take turns to ask for a move, so that moves take 1 / pleaSpacing of the air.
 	pleaSpacing    = 3
@@ -30,15 +30,23 @@ type plea struct {
 	at time.Duration
 }
 
-// fairBytes is how much backups may take before the loss of this disk would be more than the air can make good in time.
-func (k *Keeper) fairBytes() int64 {
-	perSecond, own := int64(k.bitsPerSecond/8), int64(0)
+// exposure is the air that the loss of this disk would cost, leaving out the bodies that are being moved.
+func (k *Keeper) exposure() time.Duration {
+	bytes := 0
 	for _, b := range k.bodies() {
-		if k.owns(b.Index) {
-			own += int64(b.Bytes)
+		if k.exposed(b) {
+			bytes += b.Bytes
 		}
 	}
-	return max(perSecond*fairSeconds-own, perSecond*leastFairSeconds)
+	return k.airtime(bytes)
+}
+
+func (k *Keeper) exposed(b store.Body) bool {
+	return k.current(b) && !k.pleaded(b) && !k.host.Copied(b.Index, b.Partner)
+}
+
+func (k *Keeper) pleaded(b store.Body) bool {
+	return slices.ContainsFunc(k.pleas, func(p plea) bool { return p.Index == b.Index })
 }
 
 // uncrowdedBytes is how much backups may take and still let the largest item arrive for a read.
@@ -46,39 +54,51 @@ func (k *Keeper) uncrowdedBytes() int64 {
 	return k.budget - min(int64(k.store.LargestSize()+item.MaxHeadBytes), k.reserve)
 }
 
-// pleadForRoom asks owners to put backups elsewhere, if those are more than is fair or leave no room for a
+// pleadForRoom asks an owner to put a backup elsewhere, if this device is exposed or has no room for a
 // transfer. A backup stays until its owner releases it as surplus, so it is never on one device alone.
 func (k *Keeper) pleadForRoom(now time.Duration) {
 	if now < k.pleadAt {
 		return
 	}
-	// While reads may be missing for lack of room, a device neither leaves its turn to chance nor waits long for a plea that came to nothing.
-	cramped, lasts := k.backupBytes() > k.uncrowdedBytes(), pleaLasts
-	if cramped {
+	// While reads may be missing for lack of room, a device does not wait long for a plea that came to nothing.
+	excess, lasts := k.backupBytes()-k.uncrowdedBytes(), pleaLasts
+	if excess > 0 {
 		lasts = crampedPleaLasts
 	}
 	k.pleas = slices.DeleteFunc(k.pleas, func(p plea) bool {
 		still, _ := k.store.Body(p.Index, p.Version)
 		return now > p.at+lasts || still != p.Body
 	})
-	limit := min(k.uncrowdedBytes(), k.fairBytes())
-	excess := k.backupBytes() - limit
 	for _, p := range k.pleas {
 		excess -= int64(p.Bytes)
 	}
-	// The most crowded is the likeliest to have the next turn.
-	if excess <= 0 || !cramped && k.rand.Int64N(excess+max(limit, 0)/2) >= excess {
-		return
+	if excess > 0 {
+		if b, found := k.drawBackup(); found {
+			k.plead(now, b)
+			k.auditSoon(now, k.store.Entry(b.Index).OwnerID)
+		}
+	} else if k.airtime(int(k.pinnedBytes())) > exposedAbove {
+		// The most exposed is the likeliest to have the next turn.
+		if over := k.exposure() - exposedAbove; over > 0 && time.Duration(k.rand.Int64N(int64(over+exposedAbove/4))) < over {
+			if b, found := k.mostReadBackup(); found {
+				k.plead(now, b)
+			}
+		}
 	}
-	b, found := k.drawBackup()
-	if !found {
-		return
+}
+
+func (k *Keeper) pinnedBytes() (bytes int64) {
+	for _, shared := range k.sharedBytes() {
+		bytes += int64(shared)
 	}
+	return bytes
+}
+
+func (k *Keeper) plead(now time.Duration, b store.Body) {
 	e := k.store.Entry(b.Index)
 	w := message(opCrowded, e.OwnerID, 0)
 	w.Fixed(uint64(e.Key), 8)
 	k.host.Send(w)
-	k.auditSoon(now, e.OwnerID)
 	k.pleas = append(k.pleas, plea{b, now})
 	k.awaitTurn(now, b.Index)
 }
@@ -87,18 +107,37 @@ func (k *Keeper) awaitTurn(now time.Duration, moving store.Index) {
 	k.pleadAt = max(k.pleadAt, now+pleaSpacing*k.airtime(int(k.store.Entry(moving).Size)))
 }
 
-// drawBackup draws one whose owner is in reach. It favours large ones, yet does not stay with one for which nobody has room.
-func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
-	peers, bytes := k.host.Peers(), 0
+// movable yields the backups whose owners are in reach and have not been asked lately.
+func (k *Keeper) movable(yield func(store.Body) bool) {
+	peers := k.host.Peers()
 	for _, b := range k.bodies() {
 		_, inReach := findPeer(peers, k.store.Entry(b.Index).OwnerID)
-		if inReach && b.Role == store.Pinned && !slices.ContainsFunc(k.pleas, func(p plea) bool { return p.Index == b.Index }) {
-			if bytes += b.Bytes; k.rand.IntN(bytes) < b.Bytes {
-				chosen = b
-			}
+		if inReach && b.Role == store.Pinned && !k.pleaded(b) && !yield(b) {
+			return
+		}
+	}
+}
+
+// drawBackup favours large ones, yet does not stay with one for which nobody has room.
+func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
+	bytes := 0
+	for b := range k.movable {
+		if bytes += b.Bytes; k.rand.IntN(bytes) < b.Bytes {
+			chosen = b
 		}
 	}
 	return chosen, bytes > 0
+}
+
+// mostReadBackup chooses an exposed one that is large, and that those who overhear its move will want to keep.
+func (k *Keeper) mostReadBackup() (chosen store.Body, found bool) {
+	var most float32
+	for b := range k.movable {
+		if worth := k.host.ReadRate(b.Index) * float32(b.Bytes); k.exposed(b) && (!found || worth >= most) {
+			chosen, most, found = b, worth, true
+		}
+	}
+	return chosen, found
 }
 
 // hearCrowded offers an own item to the other neighbours, if the sender has its backup.

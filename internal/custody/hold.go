@@ -89,6 +89,7 @@ func (k *Keeper) reconcile(now time.Duration, i store.Index) {
 		k.dropFollowed(i, tombstone)
 	case held.Version != 0 && held.Role == store.Pinned:
 		k.auditSoon(now, e.OwnerID)
+		k.partner(now, e.OwnerID).restUntil = now // the owner may lack this version's keys, and take a repeat for a new write
 	}
 }
 

@@ -43,6 +43,10 @@ type Host interface {
 	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
 	Announce(store.Listing)
+	// Copied reports whether a neighbour other than the partner is known to hold an item's current version.
+	Copied(i store.Index, partner item.DeviceID) bool
+	// ReadRate is how often an item is expected to be read here.
+	ReadRate(i store.Index) float32
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool
 }

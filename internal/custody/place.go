@@ -19,8 +19,9 @@ const (
 	// patientRetry is for a peer that only waits for the air.
 	patientRetry = 2500 * time.Millisecond // well within offerLapse
 	// A peer is given up after this many repeats without a reply.
-	askRetries   = 3
-	offerRetries = 8
+	askRetries     = 3
+	offerRetries   = 8
+	patientRetries = 5
 	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
 	callOutAfter = 2
 
@@ -261,7 +262,9 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 	case kind == opRefuse && fromPeer:
 		k.refused(now, p, refusal(r.Byte()))
 	case kind == opWorking && fromPeer:
-		p.working, p.retries = true, offerRetries
+		if p.working, p.retries = true, offerRetries; !p.awaited() {
+			p.retries = patientRetries
+		}
 		k.charge(now, p)
 	case kind == opStored && p.sealed != nil:
 		if version, in := readVersion(r), readIncarnation(r); r.OK() && version == p.sealed.Version {

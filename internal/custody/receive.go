@@ -101,8 +101,8 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	if version != 0 {
 		limit = k.uncrowdedBytes()
 	}
-	if relieves {
-		limit = min(limit, k.fairBytes())
+	if relieves && k.airtime(int(k.pinnedBytes())+size) > lightBelow {
+		return refuseNoRoom
 	}
 	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
 	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {

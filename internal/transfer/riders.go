@@ -82,7 +82,7 @@ func (r *riding) heard(now time.Duration, key item.Key) {
 func (t *Transfers) riders(now time.Duration, c choice) []store.Index {
 	r, j := &t.riding, c.job
 	main, version := t.known(j.Key)
-	if j.blob.encoding == deltaChain || slices.ContainsFunc(j.askers, func(a asker) bool { return a.Urgent || a.repair() }) || version != j.Version {
+	if j.blob.encoding == deltaChain || slices.ContainsFunc(j.askers, func(a asker) bool { return a.Urgent || a.repair() && j.single || a.beforeWrite() }) || version != j.Version {
 		return nil
 	}
 	if !t.nameable(j.Key) {
