@@ -78,6 +78,9 @@ Riders leave more transfers unfinished. An overheard one used to take room for i
 allowing 128, took `harbor` from 15.2 to 14.9 and `waypoint` from 27.1 to 26.7. Three further changes together, one of them half as much memory again, gave
 14.7 and 26.6, and were not kept: a device has little memory to spare.
 
+With inventories, fewer retired copies were refreshed in `forks` (12 crews): 92.4% instead of 97.9%, probably because more
+fetches compete for the air. Raising the worth of a refresh from 2 reads to 5 gave 97.3%, and miss 28.6 instead of 28.9. On `harbor` it gave 15.7 instead of 15.4.
+
 Riders do nothing for `photos` (12 crews, 700 s: 28.3 with and without), where every item is large.
 
 Three terms would have needed a header 10 bytes longer, and so shorter pieces everywhere. Summing their tags and lengths as well avoids that.

@@ -23,7 +23,7 @@ expected reads over a horizon, less if members have the item already, and more i
 | Favour items that other groups *miss* and nobody near holds | `harbor` 17.9 to 17.6; `waypoint` 36.1 to 35.0 | yes |
 | Divide a fetch's worth by the members who have the item | 18.8 with and without | kept, so that a wiped device does not claim the air of sixteen |
 | The steward's weight | 16 crews, 20 MB: 0.15, 19.9; 0.5, 20.1; 1, 20.3 | 0.2 |
-| What keeping a copy current is worth | `small`: 8 reads, 9.6 and 99.5% refreshed; 2 reads, 9.4 and 98.6% | 2 |
+| What keeping a copy current is worth | `small`: 8 reads, 9.6 and 99.5% refreshed; 2 reads, 9.4 and 98.6% | 2, and 5 since [inventories](air.md#using-the-listeners-who-have-it) |
 
 ## Holders who leave
 

@@ -12,7 +12,7 @@ const (
 	minGain   = 0.05
 	maxWishes = 400
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
-	refreshReads = 2
+	refreshReads = 5
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
 
