@@ -9,8 +9,8 @@ paid for. Copies must move one at a time, each when it is worth the air.
 
 ## The design
 
-A copy ranks by expected reads per byte, and each item's steward in the group ranks it higher. A fetch is worth the group's
-expected reads over a horizon, less if members have the item already, and more if other groups keep missing it.
+A copy ranks by expected reads per byte, and a small item's steward in the group ranks it higher. A fetch is worth the group's
+expected reads over a horizon: less if members have the item already or it must evict another, and more if other groups miss it too.
 
 ## What we tried
 
@@ -22,7 +22,8 @@ expected reads over a horizon, less if members have the item already, and more i
 | Favour items that other groups read too | full `harbor`, 1,400 s: no, 23.0; three times, 23.7; nine times, 24.4 | no |
 | Favour items that other groups *miss* and nobody near holds | `harbor` 17.9 to 17.6; `waypoint` 36.1 to 35.0 | yes |
 | Divide a fetch's worth by the members who have the item | 18.8 with and without | kept, so that a wiped device does not claim the air of sixteen |
-| The steward's weight | 16 crews, 20 MB: 0.15, 19.9; 0.5, 20.1; 1, 20.3 | 0.2 |
+| The steward's weight | 16 crews, 20 MB: 0.15, 19.9; 0.5, 20.1; 1, 20.3 | 0.2 at first; now by size, [below](#full-caches) |
+| Take first from whoever is about to leave, by the chance that the link lasts (35ee556) | `harbor`, 15 crews, 1,200 s: 16.7 without, 16.9 with. `patrol`, 12 crews, 900 s, looking 20 s ahead: 36.9, 36.7 | no |
 | What keeping a copy current is worth | `small`: 8 reads, 9.6 and 99.5% refreshed; 2 reads, 9.4 and 98.6% | 2, and 5 since [inventories](air.md#using-the-listeners-who-have-it) |
 
 ## Holders who leave
@@ -37,8 +38,66 @@ as it spreads.
 | After 3 misses, up to 32 times | 9, 5 | 70%, 43% | `jumps` 33.8 to 36.1; `waypoint` 26.8 to 27.2 |
 | Also favour every hop inside the owner's group | 9, 5 | 63%, 43% | not measured |
 
-None was kept: none came near 99%, and the best cost more on `jumps` than it gained. Even with every map out, 2 MB for each
-of 39 crews is about 100 s of all the air there is, and scoring starts when the crew has gone.
+None of those was kept. A trace of one neighbour then showed the real obstacle: 40 s after the reads began its estimate was a third of the
+truth, and the way out cost three to five hops. Watching for the crew's departure cannot help, since at 11 m/s its links last only seconds.
+
+So there is now a separate, quick signal: the group's misses of an item in the last 20 s, if strangers read it too.
+On 12 crews, seed 1, where the maps' reads were 44% answered before:
+
+| Signal and claim | Maps' reads answered | Cost elsewhere |
+| --- | --- | --- |
+| Any item with 0.1% of all reads heard lately, up to 32 times its worth | 91% | the run's other reads miss 3.5 points more |
+| The same, counting only misses, and strangers' most | 83% | with 8 times more beside the owner: `jumps` 33.4 to 34.7, `harbor` 16.7 to 17.3 |
+| Missed by the group *and* read by strangers, 12 times | 86% | |
+| That, and 6 times more beside the owner | 90% | `jumps` 33.6, `harbor` 17.0 at a share of 0.3% |
+| Instead 12 times more for the first copy out of the owner's group | 92%; 82% on seed 2 | `harbor` 16.9 at 0.5% |
+| The same at 30 times instead of 12 | 91% | |
+| With riders: beside the owner only; both | 85%, 87%. On seed 3: 78%, 86% | `harbor`, 12 crews: 13.2 with and without the first; 14.6 to 14.7 with both, on a later build |
+
+Both were kept, because one map that stays behind costs ten points. `jumps` is too noisy to show less than a point: runs of
+nearly the same code lay between 32.4 and 34.9.
+
+**What the air allows.** In the full scenario the air carries 7.3 channels. One lossless broadcast for each of 39 crews is 50 s of all of
+it, so 99% needs a flawless relay that starts with the first read. With a hop between crews, a broadcast within each and a quarter lost, it is 130 s, which gives about 94%.
+On seed 1, before the shrinking of counts, nine maps got out, the last reached the far corner 150 s after scoring began, and 69% of the reads were answered. The way
+out passes a map every 3.5 s, and the maps that are already out compete with it. The other reads pay:
+on 12 crews their miss rose by about 2 points, and miss in all fell from 24.6 to 21.9.
+
+## Full caches
+
+On `shift` groups were worth half a point. A static optimum for one harbor crew with true rates and 46 MB a member shows what
+they could be worth, if every steward already held its share:
+
+| Stewards hold items up to | Miss | Air for reads that a member answers |
+| --- | --- | --- |
+| nothing | 11.4 | 0 |
+| 25 KB | 9.0 | 27 KB/s |
+| 40 KB | 7.8 | 55 KB/s |
+| 100 KB | 5.1 | 195 KB/s |
+
+A crew's whole share of the air is 70 KB/s, losses included, and it must also pay for every change of block and for filling the stewards. And devices without
+groups hold different things by chance: they got as many reads over the air as groups did (1.4% against 1.3%).
+
+The first proxy was `shift --crews 12 --budget 25MB --seconds 2800`. Of its 13.0 points, 5.5 were items that nobody in the island had, 3.3
+were further off in it, and 4.2 were on a neighbour. The true limit is air, not the estimate ([demand.md](demand.md#trading-popularity)).
+
+| Change, each on top of the last unless it says otherwise | Miss |
+| --- | --- |
+| none; `ungrouped` | 13.03; 13.39 |
+| A fetch counts only what it adds to the copy that it evicts | 12.81 |
+| Stewards only for items up to 50 or 60 KB, weighted by size, on whom the others rely | 12.72 |
+| Stewards fetch their share ahead (not kept) | 12.69 |
+| A read pulls from the steward without a seek (not kept; inventories now do this) | 12.65 |
+| Shorter horizons, and a waiting read forces no copy in | 12.56 |
+| Also stewards for large items, and twice the weight on long-run popularity (not kept) | 12.92 |
+| What was kept, with [shrunk counts](demand.md#chance-in-quiet-folders) | 12.52 |
+
+With riders, on `shift --crews 8 --budget 16MB --seconds 2000 --measure-from 1200`: 16.0 before, 15.1 after, and 15.7 for `ungrouped`, which gains
+too. Choosing the steward among the members whose inventory has the item gave 15.0, so the plain hash stayed.
+
+A copy that was stored only for a waiting read became the lowest, and then any overheard item outranked it. Not storing it, and remembering
+evictions for 4 to 8 minutes instead of 2 to 4, took `storms` on 12 crews from 26.6 to 26.0 and its `refetched` from 3.5% to 1.4%; the proxy's fell from 15% to 5%.
+Part of that fall is only in the count: bytes that answer a read and are not stored are not counted as fetched. This holds for every policy.
 
 ## Wrong guesses
 

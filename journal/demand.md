@@ -48,5 +48,32 @@ It takes 20 bytes an item, 5 ns for a rate, and 20 µs for a second of 300 reads
 - **Better priors.** Discounting counts, as suits a power law, moved harbor by under 0.1. A prior that grows with the cluster's mean gained 0.6 with few reads, and lost up to 0.2 on flat and with opaque names.
 - **Patches of 45 or 100 m** instead of 64 m moved no workload by more than 0.4.
 
+## Trading popularity
+
+Neighbours passed on a byte for each item, one slice of the keys at a time, as a prior for its share of its folder or place
+(37c7f74, reverted). These are the product's misses, on seed 1, before riders:
+
+| | Without | Keep the highest count heard | Average the counts | The district's true counts, for free |
+| --- | --- | --- | --- | --- |
+| `waypoint`, 24 crews, 900 s | 35.2 | 35.9 | 35.5 | 35.3 |
+| `patrol`, 12 crews, 900 s | 36.9 | 36.3 | 36.5 | 35.8 |
+| the same, trusting popularity for 40% or 60% of the rate | 36.9 | 37.1 | 36.6 | 35.0 |
+| `harbor`, 15 crews, 1,200 s | 16.7 | 16.8 | | |
+| `flat`, 12 crews, 1,200 s | 29.8 | | 29.9 | |
+| `shift`, 12 crews, 25 MB, 2,800 s | 13.0 | 13.1 | | |
+
+The replay had promised 2 points on `waypoint` from true counts, and 0.1 to 0.3 on `harbor`. But there any item can be had, while the items that
+nobody near has read are also those that nobody near holds. Letting the district's counts stand for long-run popularity too cost `harbor` 0.4.
+
+Guessing what strangers want from their latest reads, for the choice of riders, gave 17.4 against 17.2 on that `harbor`.
+
+## Chance in quiet folders
+
+On `harbor` two thirds of the weight goes to counts of 20 s, since they alone follow a change of block. A far folder gets about four reads in that time, so
+all its items' ranks swung by half. Each count is now drawn towards the next longer one by what chance can explain. That took `storms` on 12 crews from 26.8 to 26.1, and was
+better in each of three pairs of `jumps` (by 0.15, 1.4 and 2.4, which is noisy). It cost `harbor` on 12 crews 0.14, and did nothing for `shift`.
+
+## What limits it
+
 With enough air the blend is 2 points from an ideal cache on harbor, and 1 on flat. Going from 25 to 80 KB/s is worth 5 or more.
 What limits the product is the bytes that reach a device.
