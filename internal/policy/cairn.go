@@ -21,7 +21,7 @@ const (
 	// group that gets it, so its misses count spreadWorth times. Few items can have such a share.
 	wideShare, spreadWorth = 0.005, 10
 	// Beside its owner less will do, and it counts for more: this may be the only way out, and the owner may leave.
-	originShare, originWorth = 0.002, 50
+	originShare, originWorth = 0.003, 50
 	// mostMisses, a second, keeps those claims far below a repair's.
 	mostMisses = 1
 
@@ -65,9 +65,15 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 // spreading returns the claim of an item that several groups are missing at once, or 0.
 func (c cairn) spreading(i store.Index, near bool) float32 {
 	misses, share := c.Demand.Clamour(int(i))
+	if share < originShare {
+		return 0
+	}
+	if _, held := c.Catalog.Held(i); held {
+		return 0 // an outdated copy is brought up to date anyway
+	}
 	reads := min(misses, mostMisses) * farHorizon
 	switch {
-	case share >= originShare && !near && c.Links.Link(c.Catalog.Entry(i).OwnerID) != nil:
+	case !near && c.Links.Link(c.Catalog.Entry(i).OwnerID) != nil:
 		return reads * originWorth
 	case share >= wideShare:
 		return reads * spreadWorth
