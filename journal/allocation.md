@@ -57,9 +57,13 @@ On 12 crews, seed 1, where the maps' reads were 44% answered before:
 Both were kept, because one map that stays behind costs ten points. `jumps` is too noisy to show less than a point: runs of
 nearly the same code lay between 32.4 and 34.9.
 
+The thresholds were then raised, and outdated copies left out, because `patrol` had gone from 33.6 to 34.5 (12 crews, 900 s). That brought it back to 33.6, and
+`leavers` on seed 2 from 88% to 86%. But `patrol` was 34.3 with no such claims at all, so this may be noise. `edits` was 27.6 before all the changes in this
+section and the next, and 28.1 to 28.8 in four variants after them; no one change explained that. `opaque` stayed at 19.7, and `waypoint` went from 22.5 to 22.9.
+
 **What the air allows.** In the full scenario the air carries 7.3 channels. One lossless broadcast for each of 39 crews is 50 s of all of
 it, so 99% needs a flawless relay that starts with the first read. With a hop between crews, a broadcast within each and a quarter lost, it is 130 s, which gives about 94%.
-On seed 1, before the shrinking of counts, nine maps got out, the last reached the far corner 150 s after scoring began, and 69% of the reads were answered. The way
+On seed 1, without shrunk counts or the raised thresholds, nine maps got out, the last reached the far corner 150 s after scoring began, and 69% of the reads were answered. The way
 out passes a map every 3.5 s, and the maps that are already out compete with it. The other reads pay:
 on 12 crews their miss rose by about 2 points, and miss in all fell from 24.6 to 21.9.
 

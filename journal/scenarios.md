@@ -45,8 +45,11 @@ was not tried: a wrong guess would change a run without a sign.
 
 ## The three failures
 
-- **storms.** With crews of 15 m radius 145 m apart, no good link joins two crews (40 islands), while
-  links at full range join them all. Caches are cut to 20 MB so that evictions happen in the scored half.
+- **storms.** With crews of 15 m radius 135 m apart, no good link joins two crews (40 islands), while
+  links at full range join them all. At first they stood 145 m apart with 20 MB caches and the usual fade, and `dcg` missed only 0.4 more.
+  Now caches hold 10 MB and the fade is 0.25. On seed 1, cut to 900 s, `cairn` misses 31.3 (31.8 with no fade) and refetches 1.25%, and `dcg` 32.5 and 4.6%.
+  On 12 crews, each with more air, it is 22.7 and 3.3% against 25.0 and 10.7%.
+  What hurts `dcg` is replanning full caches, not the flapping: 120 m apart with 8 MB it refetched 21% with a fade of 0.25 and 22% with none.
 - **leavers.** The crew first drove west. A test of the geometry showed it still within a fade's reach of
   the next row of crews 5 s after scoring began, which made the scenario easier than intended. It now
   drives diagonally away.
