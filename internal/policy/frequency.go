@@ -18,6 +18,8 @@ const (
 	// transport nobody else gains by it, and the less is fetched ahead the better.
 	sharedHorizon = 2000
 	plainHorizon  = 3
+	// In a full cache much of what is fetched ahead is soon evicted again.
+	fullHorizon = 500
 )
 
 // column holds a value for each item, which is zero until it is set.
@@ -74,6 +76,9 @@ func (f *frequencies) perByte(i store.Index) float32 {
 func (f *frequencies) worth(count float32) float32 {
 	if f.Plain {
 		return count / f.seconds * plainHorizon
+	}
+	if f.Displaced > 0 {
+		return count / f.seconds * fullHorizon
 	}
 	return count / f.seconds * sharedHorizon
 }
