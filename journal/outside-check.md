@@ -77,12 +77,11 @@ Each change was followed by new runs of the unchanged check. The counts are `slo
 | Eight frames in the radio's queue during a repair (ac6e005, kept) | 15, and failed again in a second run | 87 | 65 |
 | Eight backups at once and quicker retries (dropped) | 14 | | 65 |
 
-**It is still open.** On ac6e005, 128 devices with seed 6 again lost nine versions for good. In a simulated crowd, repairs move about
+**It was still open.** On ac6e005, 128 devices with seed 6 again lost nine versions for good. In a simulated crowd, repairs move about
 140 KB/s beside 40 KB/s of writes, of the 218 that the channel carries. Seed 1 must move about 8 MB for one device, and its rate halves for
 the 10 s in which everybody gathers; that dip was not explained. Seed 3 wipes five disks in 115 s, which is probably more than the channel can carry at all.
 
-Not tried: keeping less on any one device by spreading an owner's backups over many partners, pinning a copy that a neighbour already
-has instead of sending one, and a third holder made while the air is idle.
+[repairs.md](repairs.md) tells where the air really went, and what was done about it.
 
 ## A stricter check
 

@@ -56,7 +56,7 @@ group needs more air than there is, so most of a cache stays with what the devic
 Those settings were chosen before riders, and mostly on caches with room. On `storms` with 12 crews and 900 s, where `cairn` misses 22.7,
 `dcg` misses 25.0 as it is, 24.4 with a floor of 3 reads, 24.6 with a plan every 90 s, and 23.8 with a horizon of 500 s. Using that horizon
 only in a full cache gave 24.0 there, and took `dcg-stable` from 18.5 to 17.8 on `shift --crews 8 --budget 16MB --seconds 2000 --measure-from 1200`
-(`cairn`: 14.9). It is not built in, so on full caches the rivals' figures are 0.7 to 1.3 points short of their best.
+(`cairn`: 14.9). That is built in.
 
 `ungrouped` was checked against its definition: its members are itself alone for ranks, stewards, fetches and pooled counts. It still
 hears its crew's reads, as strangers', and its blend learns to trust them. That is much of why groups add little.
