@@ -50,8 +50,8 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 	const detail = "version %d is pinned on %d of the two devices that it needs"
 	losses, _ := j.losses(version)
 	if len(holders) == 0 {
-		if first, second, twice := lastTwo(losses); twice && !j.hadTimeBetween(first, second) {
-			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and only copies are left", version, 0)
+		if first, second, twice := lastTwo(losses); twice && !j.hadTimeBetween(first, second) && !j.ownerRunsAtEnd() {
+			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and no owner is left to pin a copy", version, 0)
 			return
 		}
 	} else if lost, found := lastBut(losses, holders[0]); found && j.unnoticed(lost, holders[0]) {
@@ -62,14 +62,20 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 	j.lone = append(j.lone, loneVersion{finding, holders, j.sealedBytes(version), j.it.Owner})
 }
 
-// unnoticed reports whether a survivor may still not know of a loss at the end. Word of a
-// new disk is passed on, but an old or damaged one shows only when the two compare.
+// ownerRunsAtEnd reports whether some device could have got the item back from a copy.
+func (j *judge) ownerRunsAtEnd() bool {
+	for device := range int32(j.t.Devices) {
+		if j.it.Owns(device, j.t.End) && !j.t.Device[device].Halted.Touch(j.t.End, j.t.End) {
+			return true
+		}
+	}
+	return false
+}
+
+// unnoticed reports whether a survivor has yet to have its 60 s since it could know of a loss.
 func (j *judge) unnoticed(lost loss, survivor int32) bool {
-	newDisk := slices.ContainsFunc(j.t.Device[lost.Device].Faults, func(f record.Fault) bool {
-		return f.At >= lost.at && (f.Kind == record.Wipe || f.Kind == record.Become)
-	})
 	from := min(lost.To, j.t.End)
-	return j.t.End-from < (silenceSeconds+repairSeconds)*1000 && !j.hadTime(survivor, lost.Span, from, j.t.End, newDisk)
+	return j.t.End-from < (silenceSeconds+repairSeconds)*1000 && !j.hadTime(survivor, lost.Span, from, j.t.End)
 }
 
 // checkTop looks for a saved write that began after the top version's had ended.

@@ -293,6 +293,13 @@ func TestCalmEnding(t *testing.T) {
 		s.pin(5100, owner, 5)
 		s.write(5000, 5, record.Saved)
 	}
+	loseBoth := func(s *script) {
+		s.run.Calm = true
+		s.hold(500, reader, 10)
+		s.fault(1000, owner, record.Kill, record.Wipe)
+		s.wipe(1000, backup)
+		s.onDisks(10, 10, reader)
+	}
 	// A device takes the backup of version 11, and loses it.
 	lostBy := func(fault string, device int32) func(*script) {
 		return func(s *script) {
@@ -360,15 +367,13 @@ func TestCalmEnding(t *testing.T) {
 			s.hold(299_000, reader, 10)
 			s.onDisks(10, 10, owner, reader)
 		}},
-		{name: "only copies are left after two losses at once", excused: breaks(aloneAtEnd), play: func(s *script) {
-			s.run.Calm = true
-			s.hold(500, reader, 10)
-			s.wipe(1000, owner)
-			s.wipe(1000, backup)
-			s.onDisks(10, 10, reader)
+		{name: "only copies are left after two losses at once", excused: breaks(aloneAtEnd), play: loseBoth},
+		{name: "the owner is back, and has not pinned a copy", broken: breaks(aloneAtEnd), play: func(s *script) {
+			loseBoth(s)
+			s.fault(3000, owner, record.Start)
 		}},
 		{name: "a neighbour's old disk goes unnoticed", broken: breaks(aloneAtEnd), play: lostBy(record.Rollback, backup)},
-		{name: "an old disk two hops away goes unnoticed", excused: breaks(aloneAtEnd), play: lostBy(record.Rollback, spare)},
+		{name: "an old disk two hops away goes unnoticed", broken: breaks(aloneAtEnd), play: lostBy(record.Rollback, spare)},
 		{name: "a new disk two hops away goes unnoticed", broken: breaks(aloneAtEnd), play: lostBy(record.Wipe, spare)},
 		{name: "a spare with the owner's identity is the owner", broken: breaks(shownEarly), play: func(s *script) {
 			s.fault(1000, owner, record.Kill)

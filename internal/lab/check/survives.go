@@ -146,12 +146,11 @@ func (j *judge) judgeLoss(version uint64) {
 }
 
 func (j *judge) hadTimeBetween(first, second loss) bool {
-	return j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at, true)
+	return j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at)
 }
 
 // hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
-// Unless the loss shows from afar, sharing an island with the loser does not tell it.
-func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms, showsFromAfar bool) bool {
+func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) bool {
 	loser := lost.Device
 	name := identityAt(&j.t.Device[loser], lost.From)
 	var together, linked, silent, repairing int // unbroken seconds of each
@@ -162,7 +161,7 @@ func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms, 
 		// A device that runs under another's name says nothing of its own disk.
 		named := identityAt(&j.t.Device[loser], at) == name
 		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
-		count(&together, able && oneIsland && showsFromAfar)
+		count(&together, able && oneIsland)
 		count(&linked, named && links.Good(survivor, loser))
 		count(&silent, !named || j.t.Device[loser].Halted.Touch(at, at))
 		count(&repairing, able && knows && links.Any(survivor))
