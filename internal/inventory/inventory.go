@@ -165,24 +165,30 @@ func (t *Table) neighbour(id item.DeviceID) *neighbour {
 	return nil
 }
 
+// words is the length of a bitset of the whole catalog.
+func (t *Table) words() int { return t.Store.Len()/64 + 1 }
+
+// room is how many neighbours' inventories can be kept.
+func (t *Table) room() int { return min(maxNeighbours, maxBytes/(8*t.words())) }
+
 func (t *Table) admit(id item.DeviceID) *neighbour {
-	words := t.Store.Len()/64 + 1
-	if len(t.neighbours) >= min(maxNeighbours, maxBytes/(8*words)) {
+	if len(t.neighbours) >= t.room() {
 		return nil
 	}
-	n := &neighbour{id: id, holds: make(bitset, words)}
+	n := &neighbour{id: id, holds: make(bitset, t.words())}
 	t.neighbours = append(t.neighbours, n)
 	return n
 }
 
 // Tick forgets the neighbours who have left, and those with poor links if room is short. It is called about once a second.
 func (t *Table) Tick() {
-	crowded := len(t.neighbours) >= min(maxNeighbours, maxBytes/(t.Store.Len()/8+8))
+	crowded := len(t.neighbours) >= t.room()
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *neighbour) bool {
 		l := t.Links.Link(n.id)
 		return l == nil || crowded && l.Quality() < worstLink
 	})
-	t.near = append(t.near[:0], make(bitset, t.Store.Len()/64+1)...)
+	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.room()), len(t.neighbours)) // the catalog may have grown
+	t.near = append(t.near[:0], make(bitset, t.words())...)
 	for _, n := range t.neighbours {
 		if n.member = t.Member(n.id); t.Links.Link(n.id).Quality() >= worstLink {
 			for w, word := range n.holds {

@@ -177,3 +177,28 @@ func TestNeighboursAreLimitedAndForgotten(t *testing.T) {
 		t.Errorf("%d inventories outlive their links", len(d.neighbours))
 	}
 }
+
+func TestInventoriesStayWithinTheirBytesAsTheCatalogGrows(t *testing.T) {
+	const items = 100_000
+	d := newDevice(1, 1)
+	for id := range item.DeviceID(maxNeighbours) {
+		newDevice(id+2, 1).tell(d, 0)
+	}
+	for n := range items {
+		d.learn(n)
+	}
+	for _, n := range d.neighbours {
+		n.holds.set(items-1, true)
+		for counter := range uint64(20) {
+			d.Links.Heard(0, n.id, counter+2)
+		}
+	}
+	d.Tick()
+	bytes := 0
+	for _, n := range d.neighbours {
+		bytes += 8 * len(n.holds)
+	}
+	if bytes > maxBytes || bytes < maxBytes/2 {
+		t.Errorf("%d inventories take %d bytes", len(d.neighbours), bytes)
+	}
+}
