@@ -49,6 +49,7 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")
 
+	machines := map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64}
 	for arch, processor := range map[string]string{"amd64": "x86_64", "arm64": "aarch64"} {
 		t.Run(arch, func(t *testing.T) {
 			root := t.TempDir()
@@ -58,8 +59,8 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 			output(t, root, "cmp", program, onlyFile(t, root, "cairn_*/cairn"))
 			output(t, root, "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "cairn@wlan0.service")
 			file, err := elf.Open(program)
-			if err != nil || file.Section(".interp") != nil {
-				t.Fatalf("%s is no static program: %v", program, err)
+			if err != nil || file.Machine != machines[arch] || file.Section(".interp") != nil {
+				t.Fatalf("%s is no static program for %s: %v", program, arch, err)
 			}
 			if file.Close(); arch == runtime.GOARCH {
 				expectDemo(t, arch, program)

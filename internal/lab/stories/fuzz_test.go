@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -70,7 +71,7 @@ func (s story) sendEveryKind() {
 // FuzzMessages has a stranger repeat one message of any kind and content.
 func FuzzMessages(f *testing.F) {
 	random := rand.NewChaCha8([32]byte{})
-	for kind := range byte(wire.Holds + 2) {
+	for kind := range byte(wire.Filter + 2) {
 		for _, size := range []int{0, 12, 60, wire.MaxMessageBytes} {
 			payload := make([]byte, size)
 			_, _ = random.Read(payload) // it never fails
@@ -82,6 +83,39 @@ func FuzzMessages(f *testing.F) {
 		v := s.newSpeaker()
 		for range 3 {
 			v.say(wire.Kind(kind), payload[:min(len(payload), wire.MaxMessageBytes)])
+			s.Step()
+		}
+		s.sendEveryKind()
+	})
+}
+
+// FuzzSums has a stranger send sums that name the crew's items, which random bytes never do.
+func FuzzSums(f *testing.F) {
+	for seed := range uint64(4) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		const ridersShift, sums = 6, 500
+		s, source := busyCrew(t), rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(seed >> 16)})
+		s.Expect(s.Read(colleague, colleague, 1), record.OK) // so that it has something to take out of a sum
+		v, random := s.newSpeaker(), rand.New(source)
+		for range sums {
+			riders := random.IntN(3)
+			var w wire.Writer
+			w.Byte(byte(riders<<ridersShift | random.IntN(1<<ridersShift)))
+			w.Fixed(random.Uint64(), 2) // the grades
+			check := random.Uint64N(1 << 8)
+			w.Fixed(check, 1)
+			w.Fixed(uint64(s.Identities[random.IntN(s.Devices())].DeviceID), 4)
+			w.Fixed(check<<24|random.Uint64N(1<<random.IntN(20)), 6) // the tag and the length
+			for range 1 + riders {
+				n := random.IntN(len(s.Items))
+				w.Fixed(uint64(item.KeyOf(s.Owner(n), s.Items[n].Name))>>32, 4)
+				w.Fixed(random.Uint64N(1<<random.IntN(9)), 1)
+			}
+			piece := make([]byte, random.IntN(wire.MaxMessageBytes-len(w)))
+			_, _ = source.Read(piece) // it never fails
+			v.say(wire.Sum, append(w, piece...))
 			s.Step()
 		}
 		s.sendEveryKind()
