@@ -21,9 +21,9 @@ const (
 	opStored                // version, session, disk: it is synced here
 	opClaim                 // whether to claim back, then key, version, boot and writes of each body held
 	opVerdict               // session, disk, then a verdict for each
-	opCrowded               // key: backups leave no room here, so move this one
+	opCrowded               // key: this device holds too many backups, so move this one
 	opSurvey                // key and version of each body: who has a copy?
-	opCopies                // a bit for each that is here
+	opCopies                // a bit for each that is here, and for each that is pinned
 )
 
 // anyone addresses a message to all who hear it.

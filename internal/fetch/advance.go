@@ -9,6 +9,27 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+const (
+	// How far under the price of the air a transfer may be and still be asked for.
+	pullMargin = 4
+	seekMargin = 2
+	// A seek gets a frame of its own only far above the price, unless a member is known to hold the item.
+	hurryMargin = -20
+	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
+	seekAgain = 8 * time.Second
+	// pullAgain is how often a pull is repeated on a busy channel.
+	pullAgain = 4 * time.Second
+	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
+	deltaFirst = 15 * time.Second
+
+	// flowingFor is how long after a piece a transfer is taken to be still running.
+	flowingFor = 500 * time.Millisecond
+	// hurriedRetry is the first pause before a waiting read asks again.
+	hurriedRetry = 400 * time.Millisecond
+	// A holder that has ignored this many pulls while the air was idle is given up.
+	maxIgnored = 3
+)
+
 // advance takes a want's next step, and returns when to look at it again, or never if it is over.
 func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
 	ref := f.ref(w.index)
@@ -21,7 +42,7 @@ func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
 	if now >= w.deadline {
 		w.waiting = 0
 	}
-	if now >= max(w.until, w.deadline) || f.current(w.index) || w.relayed && f.Transfers.Offer(ref, w.base) > 0 {
+	if now >= max(w.until, w.deadline) || f.upToDate(w.index) || w.relayed && f.Transfers.Offer(ref, w.base) > 0 {
 		return wire.Never
 	}
 	progress, partial := f.Transfers.Progress(ref)
@@ -139,7 +160,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	again = time.Duration(float64(again) * quality)
 	again += time.Duration(tr.beyond*tr.bytes/hopCost/transfer.PieceBytes) * f.Transfers.PieceTime
 	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
-		return tr.pulledAt + again + f.within(0, gatherFor/2)
+		return tr.pulledAt + again + wire.Between(f.Rand, 0, gatherFor/2)
 	}
 	if w.pulled == tr.via && now < w.pulledAt+again {
 		return w.pulledAt + again

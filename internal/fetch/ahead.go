@@ -13,7 +13,7 @@ const (
 	// seeksAhead is how many holders the devices in one place start looking for in a second.
 	seeksAhead = 35
 
-	// A seek ahead must be this far under the price at most, which is to say worth passing on: inventories cover the first hop.
+	// A seek ahead must be worth passing on at half its worth, since inventories cover the first hop.
 	aheadMargin = passMargin - transfer.Octave
 
 	maxOffers = 192
@@ -39,7 +39,7 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 	}
 	for looks := 3*seeks + 2; seeks > 0 && looks > 0 && f.nextWish < len(wishes); f.nextWish++ {
 		i := wishes[f.nextWish]
-		if f.Prospect(now, i) < float32(pause)/float32(regainOver) || f.current(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
+		if f.Prospect(now, i) < float32(pause)/float32(regainOver) || f.upToDate(i) || f.base(i, f.Store.Entry(i).Version) != 0 {
 			continue // outdated copies are pursued
 		}
 		looks--
@@ -69,7 +69,7 @@ func (f *Fetcher) lookAhead(now time.Duration) {
 
 // offer notes a trail to something that may be worth fetching.
 func (f *Fetcher) offer(tr *trail) {
-	if !tr.offered && tr.base == 0 && len(f.offers) < 2*maxOffers && !f.current(tr.index) {
+	if !tr.offered && tr.base == 0 && len(f.offers) < 2*maxOffers && !f.upToDate(tr.index) {
 		tr.offered, f.offers = true, append(f.offers, tr)
 	}
 }
@@ -88,7 +88,7 @@ func (f *Fetcher) pullAhead(now time.Duration) {
 	}
 	f.offers = slices.DeleteFunc(f.offers, func(tr *trail) bool {
 		tr.grade = 0
-		if cost := f.cost(now, tr); cost < noRoute && !f.current(tr.index) && tr.version == f.Store.Entry(tr.index).Version {
+		if cost := f.cost(now, tr); cost < noRoute && !f.upToDate(tr.index) && tr.version == f.Store.Entry(tr.index).Version {
 			bytes := tr.bytes
 			if progress, ok := f.Transfers.Progress(f.ref(tr.index)); ok && tr.beyond == 0 {
 				bytes = max(progress.MissingBytes, bytes/8)

@@ -22,7 +22,7 @@ func (f *Fetcher) answer(now time.Duration, tr *trail) bool {
 	}
 	wait = wait * time.Duration(max(len(f.Links.Neighbours()), usualNeighbours)) / usualNeighbours
 	// The best link answers first, and holders before those who only know of one.
-	delay := f.within(0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
+	delay := wire.Between(f.Rand, 0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
 	if !holds {
 		if tr.viaAt >= tr.askedAt && f.Links.Linked(tr.via, tr.asker) {
 			return true // the asker has heard the same

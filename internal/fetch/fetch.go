@@ -120,17 +120,13 @@ func (f *Fetcher) Step(now time.Duration) time.Duration {
 	return min(due, f.wantDue, f.speakDue)
 }
 
-func (f *Fetcher) within(low, high time.Duration) time.Duration {
-	return low + time.Duration(f.Rand.Int64N(int64(high-low)+1))
-}
-
 func (f *Fetcher) ref(i store.Index) transfer.Ref {
 	e := f.Store.Entry(i)
 	return transfer.Ref{Key: e.Key, Version: e.Version}
 }
 
-// current reports whether nothing is left to fetch of an item.
-func (f *Fetcher) current(i store.Index) bool {
+// upToDate reports whether nothing is left to fetch of an item.
+func (f *Fetcher) upToDate(i store.Index) bool {
 	held, _ := f.Store.Held(i)
 	e := f.Store.Entry(i)
 	return held.Version >= e.Version || e.Deleted

@@ -93,7 +93,7 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 // overhearPull lets another's pull stand for this device's own, or tells a member that it need not go outside the group.
 func (f *Fetcher) overhearPull(now time.Duration, t target, p pull) {
 	member := f.Member(p.From)
-	if !f.Transfers.Plain && !f.current(t.index) && (member || f.linkCost(now, p.to) < hopCost*3/2) {
+	if !f.Transfers.Plain && !f.upToDate(t.index) && (member || f.linkCost(now, p.to) < hopCost*3/2) {
 		tr := f.trail(now, t)
 		tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
 	} else if p.hops == 0 && member && !f.Member(p.to) && f.holds(t) {

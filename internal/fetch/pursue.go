@@ -22,7 +22,7 @@ func (f *Fetcher) Pursue(now time.Duration, i store.Index) {
 	}
 	w := f.want(now, own(i), wire.Never)
 	w.due = wire.Never
-	f.at(w, now+f.within(0, gatherFor))
+	f.at(w, now+wire.Between(f.Rand, 0, gatherFor))
 }
 
 func (f *Fetcher) postpone(i store.Index) {
@@ -36,7 +36,7 @@ func (f *Fetcher) takeTurns(now time.Duration) {
 	for len(f.postponed) > 0 && len(f.wants) < maxPursuits {
 		i := f.postponed[0]
 		f.postponed, f.memory(i).postponed = f.postponed[1:], false
-		if !f.current(i) {
+		if !f.upToDate(i) {
 			f.Pursue(now, i)
 		}
 	}

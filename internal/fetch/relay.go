@@ -8,6 +8,9 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// relayBoost makes up for what each relay and its neighbours gain from a version that passes by.
+const relayBoost = 1.3
+
 // relay takes on a neighbour's pull of something that is not here.
 func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	tr := f.trail(now, t)

@@ -42,7 +42,7 @@ type seek struct {
 func (f *Fetcher) seek(now time.Duration, tr *trail, reads float32, hurried bool) {
 	tr.seek, tr.hurried, tr.seekDue = seek{reads: transfer.Scale(reads)}, hurried, now
 	if !hurried {
-		tr.seekDue += f.within(gatherFor, 3*gatherFor)
+		tr.seekDue += wire.Between(f.Rand, gatherFor, 3*gatherFor)
 	}
 	tr.soughtAt, tr.passedAt = now, now
 	tr.fruitless++
@@ -109,11 +109,11 @@ func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask
 	// Holders answer first, and then whoever would reach the most passes it on.
 	spread := time.Duration(max(12-tr.uncovered.Count(), 2))
 	if tr.uncovered.Empty() {
-		tr.seekDue, tr.hurried = now+gatherFor+time.Duration(float64(4*gatherFor)*(1-f.frontier))+f.within(0, gatherFor/2), false
+		tr.seekDue, tr.hurried = now+gatherFor+time.Duration(float64(4*gatherFor)*(1-f.frontier))+wire.Between(f.Rand, 0, gatherFor/2), false
 	} else if hurried {
-		tr.seekDue = now + f.patience()*(2+spread/2)/3 + f.within(0, f.patience())
+		tr.seekDue = now + f.patience()*(2+spread/2)/3 + wire.Between(f.Rand, 0, f.patience())
 	} else {
-		tr.seekDue = now + gatherFor + f.within(0, spread*gatherFor/8)
+		tr.seekDue = now + gatherFor + wire.Between(f.Rand, 0, spread*gatherFor/8)
 	}
 	f.schedule(tr)
 }

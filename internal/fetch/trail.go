@@ -68,7 +68,7 @@ type trail struct {
 // holds reports whether this device could send a target.
 func (f *Fetcher) holds(t target) bool {
 	if t.base == 0 {
-		return f.current(t.index) && !f.Store.Entry(t.index).Deleted
+		return f.upToDate(t.index) && !f.Store.Entry(t.index).Deleted
 	}
 	return f.Transfers.Offer(f.ref(t.index), t.base) > 0
 }

@@ -11,29 +11,9 @@ import (
 )
 
 const (
-	// How far under the price of the air a transfer may be and still be asked for.
-	pullMargin = 4
-	seekMargin = 2
-	// A seek gets a frame of its own only far above the price, unless a member is known to hold the item.
-	hurryMargin = -20
-	// seekAgain is the pause after a fruitless seek. It grows while the neighbours stay the same.
-	seekAgain = 8 * time.Second
-	// pullAgain is how often a pull is repeated on a busy channel.
-	pullAgain = 4 * time.Second
-	// deltaFirst is how long an outdated copy looks for deltas before it considers the whole version.
-	deltaFirst = 15 * time.Second
+	maxWants = 1024
 	// An overheard transfer that lacks no more than this share is finished on the spot.
 	topUpShare = 0.3
-	// relayBoost makes up for what each relay and its neighbours gain from a version that passes by.
-	relayBoost = 1.3
-
-	maxWants = 1024
-	// flowingFor is how long after a piece a transfer is taken to be still running.
-	flowingFor = 500 * time.Millisecond
-	// hurriedRetry is the first pause before a waiting read asks again.
-	hurriedRetry = 400 * time.Millisecond
-	// A holder that has ignored this many pulls while the air was idle is given up.
-	maxIgnored = 3
 )
 
 type wantKey struct {
@@ -112,7 +92,7 @@ func (f *Fetcher) wake(now time.Duration, t target) {
 	if w := f.wants[own(t.index)]; w != nil && now < w.deadline {
 		f.at(w, now)
 	} else if w != nil {
-		f.at(w, now+f.within(0, gatherFor/2)) // so that one member asks for all
+		f.at(w, now+wire.Between(f.Rand, 0, gatherFor/2)) // so that one member asks for all
 	}
 }
 
@@ -161,7 +141,7 @@ func (f *Fetcher) Stalled(now time.Duration, ref transfer.Ref, from item.DeviceI
 	}
 	for _, w := range f.wantList {
 		if w.index == i {
-			delay := f.within(3*tick, gatherFor/2)
+			delay := wire.Between(f.Rand, 3*tick, gatherFor/2)
 			if w.pulled == from {
 				delay = 2 * tick
 			}

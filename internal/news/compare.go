@@ -222,7 +222,7 @@ func (n *News) hearZoom(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		c.due, c.restUntil = wire.Never, now+c.rest
 	case high == 0:
 		c.began, c.rest, c.namesAsked = n.count, 0, false
-		c.due = now + n.within(answerTimeout/6, answerTimeout/2) // some of the answer was lost
+		c.due = now + wire.Between(n.Rand, answerTimeout/6, answerTimeout/2) // some of the answer was lost
 	default:
 		c.due = now
 	}

@@ -131,14 +131,10 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	return min(n.start.helloDue, n.flood.due, n.compare.due, n.compare.suspectDue, n.compare.levelDue)
 }
 
-func (n *News) within(low, high time.Duration) time.Duration {
-	return low + time.Duration(n.Rand.Int64N(int64(high-low)+1))
-}
-
 // turn draws a delay for what any neighbour could send instead. In a crowd the
 // range stretches, so that the first to send is heard before the next begins.
 func (n *News) turn(low, high time.Duration) time.Duration {
-	return n.within(low, high*time.Duration(max(len(n.Links.Neighbours()), crowdSize))/crowdSize)
+	return wire.Between(n.Rand, low, high*time.Duration(max(len(n.Links.Neighbours()), crowdSize))/crowdSize)
 }
 
 func (n *News) writer() *wire.Writer {

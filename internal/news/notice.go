@@ -147,7 +147,7 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 		}
 	}
 	if backlog && len(n.flood.queue) > backlogNotices {
-		n.flood.quietUntil = now + n.within(minQuiet, maxQuiet)
+		n.flood.quietUntil = now + wire.Between(n.Rand, minQuiet, maxQuiet)
 	}
 	n.askToDescribe(from, unknown)
 }

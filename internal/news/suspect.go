@@ -37,7 +37,7 @@ func (n *News) pursue(now time.Duration, from item.DeviceID, theirs state) {
 	}
 	s := suspect{from, theirs, n.count, now + n.turn(maxFloodDelay*2/3, maxFloodDelay*2)}
 	if !n.start.level {
-		s.due = now + n.within(0, 100*time.Millisecond)
+		s.due = now + wire.Between(n.Rand, 0, 100*time.Millisecond)
 	}
 	if len(c.suspects) == maxSuspects {
 		at = n.Rand.IntN(maxSuspects)
@@ -49,7 +49,7 @@ func (n *News) pursue(now time.Duration, from item.DeviceID, theirs state) {
 func (n *News) postponeSuspects(now time.Duration) {
 	for i := range n.compare.suspects {
 		s := &n.compare.suspects[i]
-		s.due = max(s.due, now+n.within(answerTimeout/3, answerTimeout))
+		s.due = max(s.due, now+wire.Between(n.Rand, answerTimeout/3, answerTimeout))
 	}
 }
 
