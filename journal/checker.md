@@ -88,7 +88,7 @@ The second row led to a worse case. If the partner had not restarted, word of it
 one disk for good. A device now fetches a damaged backup again by itself.
 
 Both excuses were wider than the promise, and passed some endings that the earlier rule had failed. The first went once a rollback
-showed from any distance. The second now holds only where the owner is not running. Seeds 1 to 3,000 pass without them.
+showed from any distance. The second now holds only where the owner is not running. Seeds 1 to 12,000 pass without them.
 
 200 seeds still do not notice a node that never judges its own save to be the later one, or that serves before it has synced. The tests of
 `custody` and `store` do.
