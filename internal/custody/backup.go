@@ -27,6 +27,8 @@ const (
 	backupAirShare = 0.95
 	// backupRest keeps an item that nobody would take from holding up the others.
 	backupRest = 5 * time.Second
+	// redirectAfter lets a transfer end that the neighbours have only just overheard.
+	redirectAfter = 5 * time.Second
 )
 
 func (k *Keeper) backingUp(key item.Key) *placement {
@@ -87,6 +89,7 @@ func (k *Keeper) startBackups(now time.Duration) {
 	}
 	maps.DeleteFunc(k.resting, func(_ item.Key, until time.Duration) bool { return now >= until })
 	k.surveyFor(now, unsafe)
+	k.redirectBackups(now, peers)
 	for _, copied := range []bool{true, false} {
 		for _, b := range unsafe {
 			if len(k.backups) >= maxBackupsAtOnce || !copied && (k.bytesUnderWay() >= backupBytesAtOnce || k.airFree > now+airAhead) {
@@ -108,6 +111,20 @@ func (k *Keeper) startBackups(now time.Duration) {
 			if chosen {
 				k.startBackup(now, b, p)
 			}
+		}
+	}
+}
+
+// redirectBackups turns a repair that drags on to a neighbour who has got a copy since it began.
+func (k *Keeper) redirectBackups(now time.Duration, peers []Peer) {
+	for _, p := range k.backups {
+		holder := k.findings[p.key].holder
+		if holder == 0 || p.relieves || now < p.began+redirectAfter || slices.Contains(p.tried, holder) {
+			continue
+		}
+		p.preferred = []item.DeviceID{holder, k.store.Entry(p.index).OwnerID}
+		if id, _ := k.choosePeer(now, p, peers); id == holder {
+			p.engaged, p.sendAt = false, now
 		}
 	}
 }

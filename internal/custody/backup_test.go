@@ -243,3 +243,16 @@ func TestACrowdedOutsiderIsRelievedByAMember(t *testing.T) {
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "own", 0, 2)
 }
+
+func TestARepairThatStallsTurnsToANeighbourWhoHasOverheardIt(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	owner, listener := c.devices[0], c.devices[3]
+	owner.save("note", "one")
+	c.run(10 * time.Second)
+	c.devices[1].stalled, c.devices[2].stalled = true, true
+	c.devices[1].wipe()
+	c.run(3 * time.Second)
+	c.must(listener.Admit(listener.clock(), 0, owner.head(0)))
+	c.run(repairWithin - 3*time.Second)
+	c.expectHolders(store.Pinned, "one", 0, 3)
+}

@@ -57,6 +57,7 @@ type device struct {
 	skew    time.Duration
 	limit   int64
 	twin    bool
+	stalled bool          // what it collects never arrives
 	offset  time.Duration // device time less the crew's
 	staged  map[item.Key]*item.Sealed
 	pulls   []pull
@@ -184,7 +185,7 @@ func (d *device) hearNews(from *device) {
 
 func (d *device) fetchFrom(from *device) {
 	for _, p := range d.pulls {
-		if s := from.staged[p.key]; from.self == p.from && s != nil && s.Version == p.version {
+		if s := from.staged[p.key]; from.self == p.from && !d.stalled && s != nil && s.Version == p.version {
 			d.Abandon(p.key)
 			d.pulled++
 			d.Collected(d.clock(), s)
