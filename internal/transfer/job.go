@@ -46,7 +46,7 @@ type asker struct {
 }
 
 // repair allows for the rounding of a request's worth, and for a few hops.
-func (a *asker) repair() bool { return a.Reads >= RepairReads/4 }
+func (r *Request) repair() bool { return r.Reads >= RepairReads/4 }
 
 // beforeWrite reports whether a write waits for the version.
 func (a *asker) beforeWrite() bool { return a.Waiting >= RepairReads/16 }
@@ -76,7 +76,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	}
 	at := slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == base })
 	if at < 0 {
-		if s.prune(now); len(s.jobs) >= maxJobs && !r.Urgent {
+		if s.prune(now); len(s.jobs) >= maxJobs && !r.Urgent && !r.repair() {
 			t.Count("requests_refused", 1)
 			return true
 		}
