@@ -128,3 +128,25 @@ No run lost an item's latest version, or broke a timing rule. What they found, a
 - **A live backup was released** within 6 s of a crew-mate's wipe, and the version had one holder for 12 to 18 s. That mate had probably just confirmed it.
 
 The node changed between these builds in answer to the first four. At 90464f5, seed 3 still repaired one map of 199 KB late.
+
+## At full size
+
+| Build | Devices | Seed | Load | `slow-repair` | Longest, s | Other rules broken |
+| --- | --- | --- | --- | --- | --- | --- |
+| f7e7250 | 64 | 1 | 35 at the end | 0 | 49 | |
+| f7e7250 | 128 | 6 | 35 at the end | 3 | 63 | |
+| 9aa30d4, `-crews 40 -load 6m -budget 50000000` | 640 | 7 | up to 134 | 1,757 | 280 | 14 more, among them `still-serving` 980 and `unreadable-at-end` 3,188 |
+
+**The first run at 640 devices failed broadly.** The machine was overloaded, but that is not the cause: the same plan in `lab sim` broke promises
+178 times, 118 of *converged* and 60 of *survives*. The check scales its load with the devices, so the district had about 55 writes a second
+(24 times `harbor`'s), 986 restarts and 116 wipes in six minutes. Every device hears of every write, and a wiped one needs the whole catalog.
+News took 44% of the air, and two thirds of it once the crews had gathered. Repairs got what was left: 65 of the 116 wipes took over 60 s.
+
+The guard that should stop a device from serving when it is behind has two weaknesses. We traced them in a milder case, `dcg --plain`
+on `harbor` with seed 101, where one notice took 88 s to reach a crew:
+
+- It believes only neighbours whose links carry 80% of frames. In that jam the best links to other crews carried 65 to 80%, so it hardly ever fired.
+- It compares a sum of versions. While writes go on, later news lifts that sum past the neighbour's earlier one, though an item is still missing.
+
+Neither is fixed. What we would try: judge a link against the device's best one; count a device as behind until a comparison has ended;
+and, while news is short of air, send first the notices of items that a neighbour's inventory shows it to hold.
