@@ -26,5 +26,18 @@ a violation. Five minutes from empty caches mostly measures how fast they fill.
 | 5 | 4f34930 | 43.86 | 0.96 | 3,169 |
 | 6 | 003a917 | 41.81 | 1.06 | 3,411 |
 
-The new commit misses 1.75 points less, for a tenth more CPU. Commits after 003a917, which changed eviction and repairs,
-have not been compared in this way.
+The new commit misses 1.75 points less, for a tenth more CPU.
+
+The same again for ca7d0ff, which adds inventories, riders and the new repairs, on `harbor` cut to 420 s, seed 105. No run was void or had a violation.
+
+| Run | Commit | Miss | CPU a device, % of a core | CPU seconds in all |
+| --- | --- | --- | --- | --- |
+| 1 | 4f34930 | 39.86 | 0.97 | 4,333 |
+| 2 | ca7d0ff | 37.56 | 1.18 | 4,989 |
+| 3 | 4f34930 | 39.48 | 0.94 | 4,304 |
+| 4 | ca7d0ff | 37.56 | 1.18 | 5,032 |
+| 5 | 4f34930 | 39.34 | 0.95 | 4,374 |
+| 6 | ca7d0ff | 37.40 | 1.17 | 5,008 |
+
+It misses 1.9 points less for 23% more CPU a device and 1 MB more memory. `refreshed` fell from 99 to 97, and one run saved 99.2% of its
+writes within 5 s where the baseline always saved all.
