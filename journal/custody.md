@@ -118,3 +118,9 @@ Once only pinned bodies counted as holders, 5 of 40,000 seeds left a version on 
 | 223283 | An owner's disk refused its own deletion as it came back. Only items with a body were tried again | it is tried every 10 s |
 | 232018 | A spare released a backup. The original came back two hops from it, and word of that device kept it believed | after a start, passed-on word counts only once the two have compared |
 | 238313 | An owner restarted just after word of its backup's wipe had gone round, and heard none for 97 s | word of a lost disk goes round more often |
+
+## With only pinned holders counted
+
+Once the checker stopped taking copies for holders, 100,000 seeds on 9aa30d4 gave 8 failures, none of them traced to its end. Seven leave a version
+with one pinned holder. Five of those follow a rollback, mostly with restarts seconds apart; our guess is that nobody had word of the forgotten run's count.
+One follows damaged files, and one a twin. In the eighth, 53691, a device learned of a newer version only when its twin was switched off.
