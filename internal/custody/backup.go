@@ -95,23 +95,28 @@ func (k *Keeper) startBackups(now time.Duration) {
 			if len(k.backups) >= maxBackupsAtOnce || !copied && (k.bytesUnderWay() >= backupBytesAtOnce || k.airFree > now+airAhead) {
 				break
 			}
-			e := *k.store.Entry(b.Index)
-			found, asked := k.findings[e.Key]
-			_, resting := k.resting[e.Key]
+			key := k.store.Entry(b.Index).Key
+			found, asked := k.findings[key]
+			_, resting := k.resting[key]
 			if copied != (found.holder != 0) || resting || asked && now < found.waitUntil {
 				continue
 			}
-			p := &placement{key: e.Key, size: b.Bytes, preferred: []item.DeviceID{found.holder, e.OwnerID}}
-			p.outside = handingOver && k.handover.needed(b)
-			_, chosen := k.choosePeer(now, p, peers)
-			if !chosen && b.Partner == 0 {
-				p.outside = false
-				_, chosen = k.choosePeer(now, p, peers)
-			}
-			if chosen {
-				k.startBackup(now, b, p)
-			}
+			k.tryBackup(now, b, found.holder, handingOver && k.handover.needed(b), peers)
 		}
+	}
+}
+
+// tryBackup starts a backup if some peer will do. A body with no second holder settles for one within the group.
+func (k *Keeper) tryBackup(now time.Duration, b store.Body, holder item.DeviceID, outside bool, peers []Peer) {
+	e := k.store.Entry(b.Index)
+	p := &placement{key: e.Key, size: b.Bytes, preferred: []item.DeviceID{holder, e.OwnerID}, outside: outside}
+	_, chosen := k.choosePeer(now, p, peers)
+	if !chosen && outside && b.Partner == 0 {
+		p.outside = false
+		_, chosen = k.choosePeer(now, p, peers)
+	}
+	if chosen {
+		k.startBackup(now, b, p)
 	}
 }
 

@@ -155,8 +155,5 @@ func (k *Keeper) hearCrowded(now time.Duration, from item.DeviceID, r *wire.Read
 }
 
 func (k *Keeper) noteCrowded(now time.Duration, id item.DeviceID) {
-	if len(k.crowded) >= maxShunned {
-		clear(k.crowded)
-	}
-	k.crowded[id] = now + shunFull
+	setBounded(k.crowded, maxShunned, id, now+shunFull)
 }

@@ -193,3 +193,11 @@ func findPeer(peers []Peer, id item.DeviceID) (Peer, bool) {
 func without[T comparable](list []T, gone T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return v == gone })
 }
+
+// setBounded sets an entry of a table of hints, which is forgotten whole once it is full.
+func setBounded[K comparable, V any](table map[K]V, limit int, key K, value V) {
+	if len(table) >= limit {
+		clear(table)
+	}
+	table[key] = value
+}

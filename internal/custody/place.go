@@ -229,10 +229,7 @@ func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id i
 }
 
 func (k *Keeper) shun(now time.Duration, id item.DeviceID, bytes int, d time.Duration) {
-	if len(k.shunned) >= maxShunned {
-		clear(k.shunned)
-	}
-	k.shunned[id] = shun{bytes, now + d}
+	setBounded(k.shunned, maxShunned, id, shun{bytes, now + d})
 }
 
 func (k *Keeper) placementOf(token uint64) *placement {

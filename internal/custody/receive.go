@@ -88,6 +88,9 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 			return 0
 		}
 	}
+	if relieves && k.airtime(int(k.pinnedBytes())+size) > lightBelow {
+		return refuseNoRoom
+	}
 	total := k.backupBytes() + int64(size)
 	if held.Role == store.Pinned {
 		total -= int64(held.Bytes) // which the new version replaces
@@ -100,9 +103,6 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	limit := k.budget - k.reserve
 	if version != 0 {
 		limit = k.uncrowdedBytes()
-	}
-	if relieves && k.airtime(int(k.pinnedBytes())+size) > lightBelow {
-		return refuseNoRoom
 	}
 	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
 	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
@@ -118,10 +118,8 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 func (k *Keeper) lastResort(now time.Duration, key item.Key) bool {
 	first, refused := k.turnedAway[key]
 	if !refused || now > first+turnedAwayFor {
-		if len(k.turnedAway) >= maxTurnedAway {
-			clear(k.turnedAway)
-		}
-		first, k.turnedAway[key] = now, now
+		first = now
+		setBounded(k.turnedAway, maxTurnedAway, key, now)
 	}
 	return now >= first+shunFull/2
 }

@@ -43,8 +43,11 @@ func (h *hush) nearest(now time.Duration) (hops int, hushed bool) {
 // until returns when the hush ends for a transfer of this grade.
 func (h *hush) until(grade Grade) time.Duration {
 	until := wire.LongAgo
+	if grade >= repairGrade {
+		return until
+	}
 	for _, t := range h.heard {
-		if t != 0 && grade < repairGrade {
+		if t != 0 {
 			until = max(until, t)
 		}
 	}
