@@ -25,6 +25,10 @@ type stream struct {
 	proof
 }
 
+func newStream(now time.Duration, h wire.Header) stream {
+	return stream{counter: h.Counter, offset: now - h.Stamp, at: now}
+}
+
 // lag returns how much later than usual a frame has come.
 func (s *stream) lag(now time.Duration, h wire.Header) time.Duration {
 	lag := (now - h.Stamp - s.offset) % wire.StampPeriod
@@ -75,12 +79,15 @@ const (
 func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 	d := t.device(h.From)
 	if !d.live.continues(now, h) {
-		if d.live.hasPassed(h) || d.proposed.proven && d.proposed.hasPassed(h) || now < d.contestedAt+quietFor {
+		if d.live.hasPassed(h) || d.proposed.proven && d.proposed.hasPassed(h) {
+			return Stale
+		}
+		if now < d.contestedAt+quietFor && !d.proposed.proven {
 			return Stale
 		}
 		if !d.proposed.continues(now, h) {
 			repeated := h.Counter == d.proposed.counter
-			if d.proposed = (stream{counter: h.Counter, offset: now - h.Stamp, at: now}); repeated || now < d.live.at+quietFor {
+			if d.proposed = newStream(now, h); repeated || now < d.live.at+quietFor {
 				return Stale
 			}
 			return Unproven

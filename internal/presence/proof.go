@@ -62,6 +62,11 @@ func (t *Table) Witness(now time.Duration, h wire.Header) {
 	p.count++
 }
 
+func (p *proofs) fresh(now time.Duration, mark uint32) bool {
+	at := slices.Index(p.witnesses[:], mark)
+	return mark != 0 && at >= 0 && now <= p.heardAt[at]+maxLag
+}
+
 // Proven reports whether a device's live frames are known not to be a recording.
 func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven }
 
@@ -111,8 +116,7 @@ func (t *Table) HearProof(now time.Duration, h wire.Header, live bool, r *wire.R
 	}
 	stream := &t.device(h.From).live
 	if !stream.proven {
-		at := slices.Index(p.witnesses[:], named)
-		if named == 0 || at < 0 || now > p.heardAt[at]+maxLag {
+		if !p.fresh(now, named) {
 			return nil
 		}
 		stream.proven = true

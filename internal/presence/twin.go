@@ -27,6 +27,21 @@ type twin struct {
 // HasTwin reports whether another live device with this one's name has been heard lately.
 func (t *Table) HasTwin(now time.Duration) bool { return now < t.twin.provedAt+twinFor }
 
+// HearStale looks for a proof in a frame that Judge has taken for a recording, because a proven stream of the
+// same name goes on beside it. With a proof it is a twin's, who needs news like any other neighbour.
+func (t *Table) HearStale(now time.Duration, h wire.Header, messages []byte) {
+	d := t.device(h.From)
+	if now >= d.contestedAt+quietFor || d.proposed.proven || h.Counter>>32 == d.live.counter>>32 {
+		return
+	}
+	for kind, payload := range wire.Messages(messages) {
+		if r := wire.NewReader(payload); kind == wire.Proof && t.proofs.fresh(now, uint32(r.Fixed(4))) {
+			d.proposed = newStream(now, h)
+			d.proposed.proven = true
+		}
+	}
+}
+
 // HearOwnName takes the messages of a frame that has this device's name and another session.
 func (t *Table) HearOwnName(now time.Duration, messages []byte, out *wire.Outbox) {
 	tw := &t.twin
