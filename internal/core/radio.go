@@ -81,6 +81,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 	verdict := n.presence.Judge(now, h)
 	if verdict == presence.Stale {
 		n.count("frames_stale", 1)
+		n.presence.HearStale(now, h, messages)
 		return
 	}
 	n.radio.heardAt = now
