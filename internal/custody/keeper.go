@@ -27,7 +27,8 @@ type Keeper struct {
 	bitsPerSecond int
 	self          item.DeviceID
 	session       uint32
-	boot          uint32 // marks the commits of this run
+	boot          uint32    // marks the commits of this run
+	wall          time.Time // at the latest step
 
 	writes   []*write // in order of arrival
 	results  []Result
@@ -96,7 +97,7 @@ func New(c Config, now time.Duration) *Keeper {
 
 // Step does what is due, and returns when to step again.
 func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
-	if now < k.wake {
+	if k.wall = wall; now < k.wake {
 		return k.wake
 	}
 	k.wake = now + reviewEvery

@@ -7,6 +7,8 @@ import (
 	"example.com/cairn/internal/store"
 )
 
+const clocksAgreeWithin = 10 * time.Second
+
 // regain acts on an item of this device's own whose highest version is not held here.
 func (k *Keeper) regain(now time.Duration, i store.Index) {
 	e := *k.store.Entry(i)
@@ -57,7 +59,14 @@ func (k *Keeper) outranks(i store.Index, higher *item.Sealed, savedAt time.Durat
 		return false
 	}
 	held, _ := k.store.Held(i)
-	return savedAt < held.SavedAt || mine.Boot == k.boot && k.reissued[i] != mine.Version
+	return savedAt < held.SavedAt || (mine.Boot == k.boot || k.aheadOfClock(higher)) && k.reissued[i] != mine.Version
+}
+
+// aheadOfClock reports whether a version, whose ancestry is complete, was numbered at a time that this device's
+// clock has yet to reach. That slow clock then explains the order, and an age alone is too weak to uphold it:
+// it falls short if a holder's clock was set back while it was off.
+func (k *Keeper) aheadOfClock(s *item.Sealed) bool {
+	return !k.wall.IsZero() && len(s.Ancestry) < item.MaxAncestors && int64(s.Version>>item.VersionRandomBits) > k.wall.Add(clocksAgreeWithin).Unix()
 }
 
 // reissue writes the held body of an own item again, above the highest version.
