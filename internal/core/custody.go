@@ -46,6 +46,28 @@ func (n custodyHost) Peers() []custody.Peer {
 	return peers
 }
 
+func (n custodyHost) Toward(id item.DeviceID, passed []item.DeviceID) (item.DeviceID, bool) {
+	if l := n.links.Link(id); l != nil && l.Good() {
+		return id, true
+	}
+	var ways []item.DeviceID
+	for _, l := range n.links.Neighbours() {
+		if l.Good() && n.links.Linked(l.ID, id) && !slices.Contains(passed, l.ID) {
+			ways = append(ways, l.ID)
+		}
+	}
+	if len(ways) > 0 {
+		return ways[n.rand.IntN(len(ways))], true
+	}
+	// Chance decides between a good teller and a poor link, so that no repeat is bound to fail as the last did.
+	for _, next := range append([]item.DeviceID{id}, n.presence.Tellers(id)...) {
+		if n.rand.Float64() < n.links.Quality(n.now, next) && !slices.Contains(passed, next) {
+			return next, true
+		}
+	}
+	return id, n.links.Link(id) != nil
+}
+
 func (n custodyHost) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 	last, disk, session, ok := n.presence.Word(id)
 	return last, disk, session, ok && disk != 0

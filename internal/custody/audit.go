@@ -25,7 +25,14 @@ const (
 	// That word must also have come settledAfter it took the body, in case storing was the last thing that it did.
 	settledAfter = 4 * time.Second
 
+	// A partner out of direct reach is audited through others, while word of it is no older than this.
+	nearlyInReach = 2 * time.Minute
+
 	claimsPerMessage = 32
+	// maxClaimBytes leaves room in a frame for the longest route.
+	maxClaimBytes = wire.MaxMessageBytes - 32 - 4*(maxRelays+1)
+	// A body takes at most this much of a claim.
+	claimedBytes = 8 + 8 + 4 + 1 + 4*item.MaxWrites
 )
 
 type verdict byte
@@ -45,6 +52,7 @@ type audit struct {
 	began, sendAt time.Duration
 	retries       int
 	answerer      incarnation
+	relayed       bool
 }
 
 func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
@@ -52,21 +60,29 @@ func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
 	p.auditAt = min(p.auditAt, now+auditDelay)
 }
 
+// considerAudit starts one that is due. Where a body is in doubt, it does not wait for the two to meet.
 func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
-	peer, inReach := findPeer(peers, p.id)
-	if !inReach || p.audit != nil {
+	last, _, session, heard := k.host.Word(p.id)
+	if !heard || p.audit != nil {
 		return
 	}
-	if p.audited && peer.Session != p.known.session {
+	if p.audited && session != p.known.session && last >= p.heard {
 		p.audited, p.auditAt = false, now
 	}
 	if !p.audited {
 		p.auditAt = min(p.auditAt, now+auditRest)
 	}
-	if now < max(p.auditAt, p.restUntil, k.startedAt+auditDelay) || peer.Quality < usableLink {
+	if now < max(p.auditAt, p.restUntil, k.startedAt+auditDelay) {
 		return
 	}
-	p.audit, p.auditAt = &audit{began: now, sendAt: now}, now+k.jittered(auditEvery)
+	peer, _ := findPeer(peers, p.id)
+	relayed := peer.Quality < usableLink
+	inDoubt := !p.audited && k.sharedBytes()[p.id] > 0 || now < p.prodUntil
+	// The older the word, the less likely is the way that it shows.
+	if relayed && (!inDoubt || now-last > nearlyInReach || now < p.auditAt+(now-last)/4) {
+		return
+	}
+	p.audit, p.auditAt = &audit{began: now, sendAt: now, relayed: relayed}, now+k.jittered(auditEvery)
 	for _, b := range k.bodies() {
 		if b.Role == store.Pinned && b.Partner == p.id || k.store.Entry(b.Index).OwnerID == p.id {
 			p.audit.left = append(p.audit.left, b)
@@ -88,7 +104,12 @@ func (k *Keeper) stepAudits(now time.Duration) {
 				p.audit, p.auditAt = nil, now+auditRest
 				continue
 			}
-			k.host.Send(a.message)
+			// A poor link may be all that there is, or may be worse than a way round.
+			if a.relayed || a.retries <= auditRetries/2 {
+				k.relay(route{ahead: []item.DeviceID{p.id}}, a.message)
+			} else {
+				k.host.Send(a.message)
+			}
 			a.retries--
 			a.sendAt = now + k.jittered(calmRetry)
 		}
@@ -102,7 +123,7 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 	a.token, a.sent, a.sendAt, a.retries = k.newToken(), nil, now, auditRetries
 	w := message(opClaim, p.id, a.token)
 	writeFlag(&w, now < p.prodUntil)
-	for len(a.left) > 0 && len(a.sent) < claimsPerMessage {
+	for len(a.left) > 0 && len(a.sent) < claimsPerMessage && len(w)+claimedBytes <= maxClaimBytes {
 		b := a.left[0]
 		a.left = a.left[1:]
 		if s := k.read(b); s != nil {
@@ -127,9 +148,11 @@ func (k *Keeper) writeUnseen(w *wire.Writer, b store.Body, s *item.Sealed) {
 	w.Bytes(writes)
 }
 
-func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
+func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, relayed bool, r *wire.Reader) (verdicts []byte, ok bool) {
 	if readFlag(r) {
-		k.auditSoon(now, from)
+		if k.auditSoon(now, from); relayed {
+			k.partner(now, from).audited = false
+		}
 	}
 	w := message(opVerdict, from, token)
 	k.incarnation().write(&w)
@@ -142,9 +165,7 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 			w.Byte(byte(k.judge(now, from, key, &claimed)))
 		}
 	}
-	if r.OK() {
-		k.host.Send(w)
-	}
+	return w, r.OK()
 }
 
 // judge answers one claim. A claim may be a replay, so all that it leaves behind
@@ -181,7 +202,9 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 // surplus reports whether the owner can do without a claimant's backup of its held body.
 func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.DeviceID) bool {
 	key := k.store.Entry(held.Index).Key
-	if held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
+	peers := k.host.Peers()
+	outsider, inReach := findPeer(peers, claimant)
+	if !inReach || held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
 		return false
 	}
 	p := k.partner(now, held.Partner)
@@ -193,9 +216,7 @@ func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.Devic
 		return false
 	}
 	// A backup outside the group is worth more than one within, so the member's goes instead.
-	peers := k.host.Peers()
-	partner, _ := findPeer(peers, held.Partner)
-	if outsider, inReach := findPeer(peers, claimant); inReach && partner.Member && !outsider.Member && now >= k.crowded[claimant] {
+	if partner, _ := findPeer(peers, held.Partner); partner.Member && !outsider.Member && now >= k.crowded[claimant] {
 		k.swap(now, held, claimant)
 		return false
 	}
@@ -242,6 +263,9 @@ func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v ver
 	e := *k.store.Entry(b.Index)
 	if still, _ := k.store.Body(b.Index, b.Version); still != b {
 		return true
+	}
+	if v == released && from == e.OwnerID && b.Partner != 0 && b.Partner != from && k.current(b) {
+		k.prod(now, b.Partner) // it may count on this device
 	}
 	switch {
 	case v == lacking && b.Role == store.Pinned && b.Partner == from:

@@ -136,6 +136,8 @@ func (d *device) Peers() (peers []Peer) {
 	return peers
 }
 
+func (d *device) Toward(id item.DeviceID, _ []item.DeviceID) (item.DeviceID, bool) { return id, true }
+
 func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 	w, ok := d.words[id]
 	return w.at, w.disk, w.session, ok

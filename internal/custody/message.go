@@ -24,6 +24,7 @@ const (
 	opCrowded               // key: this device holds too many backups, so move this one
 	opSurvey                // key and version of each body: who has a copy?
 	opCopies                // a bit for each that is here, and for each that is pinned
+	opRelay                 // a route, and a claim or its verdicts
 )
 
 // anyone addresses a message to all who hear it.
@@ -43,7 +44,7 @@ const maxAge = 50 * 365 * 24 * time.Hour
 // Hear takes one wire.Custody message. It does not keep the payload.
 func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 	r := wire.NewReader(payload)
-	kind, to, token := op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
+	kind, to, token := readHead(&r)
 	forAll := kind == opCrowded || to == anyone && (kind == opAsk || kind == opSurvey)
 	if !r.OK() || from == k.self || to != k.self && !forAll {
 		return
@@ -56,7 +57,11 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 	case opAccept, opRefuse, opWorking, opStored:
 		k.hearReply(now, from, token, kind, &r)
 	case opClaim:
-		k.hearClaim(now, from, token, &r)
+		if verdicts, ok := k.hearClaim(now, from, token, false, &r); ok {
+			k.host.Send(verdicts)
+		}
+	case opRelay:
+		k.hearRelay(now, &r)
 	case opVerdict:
 		k.hearVerdict(now, from, token, &r)
 	case opCrowded:
@@ -75,6 +80,10 @@ func message(kind op, to item.DeviceID, token uint64) wire.Writer {
 	w.Fixed(uint64(to), 4)
 	w.Fixed(token, 8)
 	return w
+}
+
+func readHead(r *wire.Reader) (kind op, to item.DeviceID, token uint64) {
+	return op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
 }
 
 func writeVersion(w *wire.Writer, v item.Version) { w.Uint(uint64(v)) }

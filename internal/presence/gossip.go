@@ -11,7 +11,7 @@ import (
 const (
 	wordsPerBeacon = 2
 	// worthAiring is how much fresher word of a device must be than what the neighbours have heard.
-	worthAiring = 45 * time.Second
+	worthAiring = 12 * time.Second
 	// newDiskAirings is how many beacons carry word of a lost disk, since one may itself be lost.
 	newDiskAirings = 3
 	nameEvery      = 8 // beacons
@@ -94,6 +94,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			continue
 		}
 		d := t.device(id)
+		d.noteTeller(teller{from, heardAt})
 		if told {
 			d.airedAt = max(d.airedAt, heardAt)
 		} else if heardAt < d.heardAt+worthAiring {

@@ -30,6 +30,7 @@ type device struct {
 	checkedAt     time.Duration // when this device last had all of its news
 	airings       int           // of a disk other than airedDisk
 	airedAt       time.Duration // the heardAt that the neighbours have been told
+	tellers       []teller
 }
 
 // Table is one device's knowledge of the others.
