@@ -150,7 +150,7 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (
 	if includes = n.compared(now, from, theirs); theirs == n.order.state {
 		return true
 	}
-	if quality := n.Links.Quality(now, from); quality < usableLink && n.start.level {
+	if quality := n.Links.Quality(now, from); quality < usableLink && n.start.level && from != n.self { // a twin has no link
 		return includes
 	}
 	if includes {
