@@ -74,7 +74,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		return
 	case h.From == n.self:
 		if h.Session() != n.radio.cipher.Session() {
-			n.presence.HearOwnName(now, messages, &n.radio.out)
+			n.hearTwin(h, messages)
 		}
 		return
 	}

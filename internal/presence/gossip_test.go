@@ -75,7 +75,7 @@ func FuzzHear(f *testing.F) {
 		r := wire.NewReader(payload)
 		a.ReadBeacon(now, ben, &r, true, true)
 		peer{Table: a}.hear(now, frame{wire.Header{From: ben}, payload})
-		sent(func(out *wire.Outbox) { a.HearOwnName(now, payload, out) })
+		sent(func(out *wire.Outbox) { a.HearOwnName(now, wire.Header{}, payload, out) })
 		if name := a.Name(ben); name != "" && item.IDOf(name) != ben || a.Proven(ben) || a.HasTwin(now) {
 			t.Errorf("ben is called %q, proven %v; twin %v", name, a.Proven(ben), a.HasTwin(now))
 		}

@@ -141,7 +141,7 @@ func TestHeldMessagesAreBounded(t *testing.T) {
 
 func TestATwinIsToldFromARecordingOfIt(t *testing.T) {
 	hear := func(table *Table, now time.Duration, packed []byte) []byte {
-		return sent(func(out *wire.Outbox) { table.HearOwnName(now, packed, out) })
+		return sent(func(out *wire.Outbox) { table.HearOwnName(now, wire.Header{}, packed, out) })
 	}
 	original, twin := newTable("ada", 1), newTable("ada", 2)
 	var recording [][]byte

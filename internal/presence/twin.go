@@ -22,6 +22,7 @@ const (
 type twin struct {
 	token                              uint64
 	challengedAt, answeredAt, provedAt time.Duration
+	frames                             stream
 }
 
 // HasTwin reports whether another live device with this one's name has been heard lately.
@@ -43,8 +44,10 @@ func (t *Table) HearStale(now time.Duration, h wire.Header, messages []byte) {
 }
 
 // HearOwnName takes the messages of a frame that has this device's name and another session.
-func (t *Table) HearOwnName(now time.Duration, messages []byte, out *wire.Outbox) {
+// It reports whether the frame is a live twin's, and on time.
+func (t *Table) HearOwnName(now time.Duration, h wire.Header, messages []byte, out *wire.Outbox) (live bool) {
 	tw := &t.twin
+	live = t.HasTwin(now) && tw.frames.continues(now, h)
 	send := func(kind byte, token uint64) {
 		w := wire.Writer{kind}
 		w.Fixed(token, 8)
@@ -59,11 +62,12 @@ func (t *Table) HearOwnName(now time.Duration, messages []byte, out *wire.Outbox
 			tw.answeredAt = now
 			send(response, token)
 		case step == response && token == tw.token && now < tw.challengedAt+challengeEvery:
-			tw.provedAt = now
+			tw.provedAt, tw.frames = now, newStream(now, h)
 		}
 	}
 	if now > tw.challengedAt+challengeEvery && now > tw.provedAt+twinFor/3 {
 		tw.token, tw.challengedAt = t.rand.Uint64(), now
 		send(challenge, tw.token)
 	}
+	return live
 }

@@ -140,3 +140,15 @@ func TestTwoSlowClocksMakeAForgottenSaveLookTheLater(t *testing.T) {
 	s.expectToRead(latest, owner, backup, colleague)
 	s.EndTogether()
 }
+
+func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
+	const spare = colleague
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, owner)
+	s.become(spare, owner)
+	s.RunFor(10 * time.Second)
+	s.Save(spare, note)
+	s.walk(hill, spare)
+	s.RunFor(time.Minute)
+	s.End()
+}
