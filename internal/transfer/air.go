@@ -138,6 +138,9 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 		}
 	}
 	for _, s := range a.senders {
+		if grade.class() == pressedGrade && s.grade >= smallWriteGrade {
+			continue // it has its turn anyway, and stopping for it would cost more air than it takes
+		}
 		if grade.class() == pressedGrade && s.grade.ofRepair() && a.contested() {
 			continue // each sender gets an equal turn, so together they win more of the air
 		}

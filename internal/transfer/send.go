@@ -120,7 +120,9 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 			continue
 		}
 		if s.window == 0 {
-			s.window, s.luck = 1, t.Rand.Float64()
+			if s.window, s.luck = 1, t.Rand.Float64(); c.grade.ofRepair() {
+				s.window = repairWindow / 2
+			}
 			t.Count("bursts", 1)
 		}
 		if t.sendPiece(now, c) {
