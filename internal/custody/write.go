@@ -296,9 +296,10 @@ func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk
 
 // supersede deals with a signed write that a higher version has overtaken. One
 // signed in this run is later than any that an earlier run made, and is signed again.
+// A version saved since this run began is a twin's, though, which is not to be outbid.
 func (k *Keeper) supersede(now time.Duration, w *write) {
 	k.remove(store.Body{Index: w.index, Version: w.sealed.Version})
-	if w.sealed.Boot != k.boot || k.host.Twin() {
+	if w.sealed.Boot != k.boot || k.host.Twin() || k.store.Entry(w.index).SavedAt > k.startedAt {
 		k.finish(now, w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -150,5 +151,26 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 	s.Save(spare, note)
 	s.walk(hill, spare)
 	s.RunFor(time.Minute)
+	s.End()
+}
+
+// The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
+func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
+	const spare, opStored = colleague, 6
+	s := begin(t, crew(3, 3000))
+	s.chain(owner, backup, spare)
+	s.become(spare, owner)
+	s.RunFor(20 * time.Second)
+	stored := false
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		stored = stored || s.carries(frame.Bytes, opStored)
+		return to == spare && stored
+	}
+	write := s.Edit(spare, note)
+	s.RunFor(time.Second / 2)
+	s.Get(backup, note)
+	s.Save(owner, note)
+	s.Drop = nil
+	s.Expect(write, record.Unconfirmed)
 	s.End()
 }

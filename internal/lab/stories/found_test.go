@@ -182,20 +182,23 @@ func TestAFewLostBeaconsDoNotMakeADeviceGiveUp(t *testing.T) {
 	s.End()
 }
 
+// carries reports whether a frame has a custody message with this op.
+func (s story) carries(frame []byte, op byte) bool {
+	_, messages := s.open(frame)
+	for kind, payload := range wire.Messages(messages) {
+		if kind == wire.Custody && payload[0] == op {
+			return true
+		}
+	}
+	return false
+}
+
 func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
 	const opClaim, photo = 7, 1
 	sc := crew(2, 3000, 3000)
 	sc.Items[photo].Exists = false
 	s := begin(t, sc)
-	claims := func(frame []byte) bool {
-		_, messages := s.open(frame)
-		for kind, payload := range wire.Messages(messages) {
-			if kind == wire.Custody && payload[0] == opClaim {
-				return true
-			}
-		}
-		return false
-	}
+	claims := func(frame []byte) bool { return s.carries(frame, opClaim) }
 	asked := false
 	s.OnSend = func(from int, frame core.Frame) { asked = asked || from == owner && claims(frame.Bytes) }
 	s.Drop = func(frame medium.Delivery, _ int) bool { return claims(frame.Bytes) }
