@@ -1,7 +1,7 @@
 package presence
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -12,10 +12,14 @@ const (
 	wordsPerBeacon = 2
 	// worthAiring is how much fresher word of a device must be than what the neighbours have heard.
 	worthAiring = 12 * time.Second
-	// newDiskAirings is how many beacons carry word of a lost disk, since one may itself be lost.
-	newDiskAirings = 3
-	nameEvery      = 8 // beacons
-	wordUnit       = 2 * time.Second
+	// Word of devices that have lost data has places of its own, so that in a large island it never waits its turn.
+	lossesPerBeacon = 4
+	// lossAirings is how many beacons carry the first word of a loss, since one may itself be lost.
+	lossAirings = 3
+	// Times of a loss this close together are taken for one, heard of by different ways.
+	sameLoss  = 10 * time.Second
+	nameEvery = 8 // beacons
+	wordUnit  = 2 * time.Second
 )
 
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
@@ -30,44 +34,63 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 	if crowded {
 		words /= 2
 	}
-	var previous *device
-	for range words {
-		var best *device
-		most := worthAiring
-		for _, d := range t.list {
-			gain := d.heardAt - d.airedAt
-			if d.lostLately(now) && d.airedAt != wire.LongAgo {
-				gain *= lossHaste
-			}
-			if d.airedDisk != 0 && d.airedDisk != d.disk {
-				gain = wire.Never // somebody may have to make new backups
-			}
-			if gain > most && d.disk != 0 && d != previous {
-				best, most = d, gain
-			}
+	losses, others := make([]*device, 0, lossesPerBeacon), make([]*device, 0, wordsPerBeacon)
+	for _, d := range t.list {
+		switch {
+		case d.disk == 0 || d.unaired() <= worthAiring:
+		case d.lostLately(now):
+			losses = keepLeastAired(losses, d, lossesPerBeacon)
+		default:
+			others = keepLeastAired(others, d, words)
 		}
-		if best == nil {
-			return
-		}
-		best.airedAt, previous = best.heardAt, best
-		if best.airings++; most != wire.Never || best.airings >= newDiskAirings {
-			best.airedDisk, best.airings = best.disk, 0
-		}
-		w.Fixed(uint64(best.id), 4)
-		w.Fixed(uint64(best.session), 4)
-		Disk{best.disk, best.startsNow()}.write(w)
-		// Rounding up keeps word from growing younger as it goes round.
-		w.Age(now-best.heardAt+wordUnit, wordUnit)
-		if best.checkedAt == wire.LongAgo {
-			w.Uint(0)
-		} else {
-			w.Age(best.heardAt-best.checkedAt+2*wordUnit, wordUnit)
-		}
-		if best.lostLately(now) {
-			w.Age(now-best.lostAt+2*wordUnit, wordUnit)
-		} else {
-			w.Uint(0)
-		}
+	}
+	for _, d := range append(losses, others...) {
+		d.air(now, w)
+	}
+}
+
+// unaired is how much fresher word of a device is than what the neighbours have been told.
+// A loss of which they have not been told comes before all that, the latest first.
+func (d *device) unaired() time.Duration {
+	if d.lossUnaired() {
+		return wire.Never/2 + d.lostAt
+	}
+	return d.heardAt - d.airedAt
+}
+
+func (d *device) lossUnaired() bool { return d.airedLoss < d.lostAt-sameLoss }
+
+func keepLeastAired(kept []*device, d *device, limit int) []*device {
+	at := len(kept)
+	for at > 0 && kept[at-1].unaired() < d.unaired() {
+		at--
+	}
+	if at == limit {
+		return kept
+	}
+	return slices.Insert(kept[:min(len(kept), limit-1)], at, d)
+}
+
+// air writes word of a device.
+func (d *device) air(now time.Duration, w *wire.Writer) {
+	if d.airings++; !d.lossUnaired() || d.airings >= lossAirings {
+		d.airedLoss, d.airings = d.lostAt, 0
+	}
+	d.airedAt = d.heardAt
+	w.Fixed(uint64(d.id), 4)
+	w.Fixed(uint64(d.session), 4)
+	Disk{d.disk, d.startsNow()}.write(w)
+	// Rounding up keeps word from growing younger as it goes round.
+	w.Age(now-d.heardAt+wordUnit, wordUnit)
+	if d.checkedAt == wire.LongAgo {
+		w.Uint(0)
+	} else {
+		w.Age(d.heardAt-d.checkedAt+2*wordUnit, wordUnit)
+	}
+	if d.lostLately(now) {
+		w.Age(now-d.lostAt+2*wordUnit, wordUnit)
+	} else {
+		w.Uint(0)
 	}
 }
 
@@ -79,7 +102,6 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	sender := t.device(from)
-	sender.airedDisk = cmp.Or(sender.airedDisk, disk.ID)
 	if sender.noteDisk(now, sender.session, disk); level {
 		sender.checkedAt = now
 	}
@@ -101,13 +123,12 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			// Some neighbour has missed it, and always would if this counted as having told them.
 			d.airedAt = max(d.airedAt, heardAt-worthAiring/2)
 		}
-		if told && heardAt >= d.heardAt-2*wordUnit || d.airedDisk == 0 {
-			d.airedDisk = disk.ID
-		}
 		lostAt := heardAt // should this word itself show a loss
 		if lostAgo > 0 {
 			lostAt = now - lostAgo
-			d.lostAt = max(d.lostAt, lostAt)
+			if d.lostAt = max(d.lostAt, lostAt); told && heardAt >= d.heardAt-2*wordUnit {
+				d.airedLoss = max(d.airedLoss, lostAt)
+			}
 		}
 		if heardAt > d.heardAt {
 			d.heardAt, d.session = heardAt, session

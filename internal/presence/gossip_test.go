@@ -63,6 +63,27 @@ func TestWordNeverGrowsYoungerAsItGoesRound(t *testing.T) {
 	})
 }
 
+func TestWordOfALossDoesNotWaitItsTurnInALargeIsland(t *testing.T) {
+	teller, wiped := newTable("ben", 1), newTable("ada", 1)
+	tell(wiped, teller, time.Minute, true)
+	wiped.disk.ID++
+	for now := time.Minute + 3*time.Second; now < 2*time.Minute; now += 3 * time.Second {
+		tell(wiped, teller, now, true)
+		beacon(teller, now)
+	}
+	for n := range 300 {
+		tell(newTable(fmt.Sprint("device-", n), 1), teller, 2*time.Minute, true)
+	}
+	newcomer := newTable("cleo", 1)
+	for now := 2 * time.Minute; now <= 2*time.Minute+worthAiring+3*time.Second; now += 3 * time.Second {
+		tell(wiped, teller, now, true)
+		tell(teller, newcomer, now, true)
+	}
+	if _, disk, _, _ := newcomer.Word(ada); disk != wiped.disk.ID {
+		t.Errorf("the newcomer has word of disk %x, not of %x", disk, wiped.disk.ID)
+	}
+}
+
 func FuzzHear(f *testing.F) {
 	b := newTable("ben", 1)
 	tell(newTable("cleo", 1), b, time.Minute, true)

@@ -7,12 +7,9 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const (
-	// Word of a device that has lost data goes round lossHaste times as often, for so long.
-	// Its partners may join its island at any time, and then have a minute.
-	lossIsNews = 30 * time.Minute
-	lossHaste  = 5
-)
+// lossIsNews is how long word of a device that has lost data comes first.
+// Its partners may join its island at any time, and then have a minute.
+const lossIsNews = 30 * time.Minute
 
 // Disk tells a device's disk from an empty one, and from an older copy of itself.
 type Disk struct {

@@ -25,10 +25,10 @@ type device struct {
 	starts        uint16 // see Disk
 	countedIn     uint32 // the session that had that count
 	lostAt        time.Duration
-	airedDisk     uint32        // the one that the neighbours have been told, or the first heard of
+	airedLoss     time.Duration // the lostAt that the neighbours have been told
 	heardAt       time.Duration // by anybody
 	checkedAt     time.Duration // when this device last had all of its news
-	airings       int           // of a disk other than airedDisk
+	airings       int           // of a later loss than that
 	airedAt       time.Duration // the heardAt that the neighbours have been told
 	tellers       []teller
 }
@@ -73,7 +73,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		delete(t.byID, d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago}
+	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago, airedLoss: ago}
 	t.byID[id] = d
 	return d
 }
