@@ -27,6 +27,9 @@ type radio struct {
 	heardAt time.Duration
 	pace    pace
 	airtime map[string]time.Duration
+
+	mismatch      wire.Mismatch // the latest
+	mismatchUntil time.Duration // when it is no longer reported
 }
 
 func (n *Node) startRadio() {
@@ -70,7 +73,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 	h, messages, ok := n.radio.cipher.Open(&n.radio.plain, frame)
 	switch {
 	case !ok:
-		n.count("frames_foreign", 1)
+		n.hearUnreadable(frame)
 		return
 	case h.From == n.self:
 		if h.Session() != n.radio.cipher.Session() {

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	frameFormat = 1
+	// frameFormat rises when messages change their meaning. The envelope stays, so that any build can tell which format it hears.
+	frameFormat = 2
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
 	stampBytes  = 3
 	tagBytes    = 12
@@ -61,21 +62,50 @@ func (c *Cipher) Seal(now time.Duration, messages []byte) []byte {
 	w.Fixed(c.counter, 8)
 	w.Fixed(uint64(now/StampUnit), stampBytes)
 	w.Raw(messages)
-	return c.aead.Seal(w[:headerBytes], w[1:headerBytes], w[headerBytes:], nil)
+	return c.aead.Seal(w[:headerBytes], w[1:headerBytes], w[headerBytes:], authenticated(w))
 }
 
-// Open decrypts frame into buf. It fails for any frame that the key did not seal.
-func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, messages []byte, ok bool) {
-	if len(frame) < frameOverhead || len(frame) > MaxFrameBytes || frame[0] != frameFormat {
-		return h, nil, false
+// authenticated is what the tag covers besides the nonce and the contents. Format 1 left its number out.
+func authenticated(frame []byte) []byte {
+	if frame[0] == 1 {
+		return nil
 	}
-	plain, err := c.aead.Open(buf[:0], frame[1:headerBytes], frame[headerBytes:], nil)
-	if err != nil {
+	return frame[:1]
+}
+
+func (c *Cipher) decrypt(buf *[MaxFrameBytes]byte, frame []byte) (plain []byte, ok bool) {
+	if len(frame) < frameOverhead || len(frame) > MaxFrameBytes {
+		return nil, false
+	}
+	plain, err := c.aead.Open(buf[:0], frame[1:headerBytes], frame[headerBytes:], authenticated(frame))
+	return plain, err == nil
+}
+
+// Mismatch is a frame that the key did seal, but in a format that this build does not speak.
+type Mismatch struct {
+	From         item.DeviceID
+	Theirs, Ours int
+}
+
+// Mismatch reports whether a frame is of another format.
+func (c *Cipher) Mismatch(buf *[MaxFrameBytes]byte, frame []byte) (Mismatch, bool) {
+	if _, ok := c.decrypt(buf, frame); !ok || frame[0] == frameFormat {
+		return Mismatch{}, false
+	}
+	return Mismatch{senderOf(frame), int(frame[0]), frameFormat}, true
+}
+
+func senderOf(frame []byte) item.DeviceID { return item.DeviceID(binary.BigEndian.Uint32(frame[1:])) }
+
+// Open decrypts frame into buf. It fails for any frame that the key did not seal in this format.
+func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, messages []byte, ok bool) {
+	plain, ok := c.decrypt(buf, frame)
+	if !ok || frame[0] != frameFormat {
 		return h, nil, false
 	}
 	r := NewReader(plain)
 	h = Header{
-		From:    item.DeviceID(binary.BigEndian.Uint32(frame[1:])),
+		From:    senderOf(frame),
 		Counter: binary.BigEndian.Uint64(frame[5:]),
 		Stamp:   time.Duration(r.Fixed(stampBytes)) * StampUnit,
 	}

@@ -54,6 +54,9 @@ func TestAFrameHidesItsMessagesAndOpensOnlyUnchanged(t *testing.T) {
 		if _, _, ok := open(key, changed); ok {
 			t.Errorf("it opens with bit %d changed", bit)
 		}
+		if m, ok := NewCipher(key, 99, 0).Mismatch(new([MaxFrameBytes]byte), changed); ok {
+			t.Errorf("with bit %d changed it passes for format %d", bit, m.Theirs)
+		}
 		if _, _, ok := open(key, frame[:bit/8]); ok {
 			t.Errorf("its first %d bytes open", bit/8)
 		}
@@ -71,6 +74,9 @@ func FuzzOpen(f *testing.F) {
 		before := slices.Clone(frame)
 		if _, _, ok := open(key, frame); ok != bytes.Equal(frame, genuine) || !bytes.Equal(frame, before) {
 			t.Errorf("%x: opened %v, and left %x", before, ok, frame)
+		}
+		if _, ok := NewCipher(key, 99, 0).Mismatch(new([MaxFrameBytes]byte), frame); ok {
+			t.Errorf("%x passes for another format", frame)
 		}
 	})
 }

@@ -1,0 +1,35 @@
+package core
+
+import (
+	"fmt"
+	"time"
+)
+
+// mismatchFor is how long a device of another radio format is reported after its last frame.
+const mismatchFor = time.Minute
+
+// hearUnreadable tells a device of this incident that runs another build from a stranger.
+func (n *Node) hearUnreadable(frame []byte) {
+	r := &n.radio
+	m, ok := r.cipher.Mismatch(&r.plain, frame)
+	if !ok {
+		n.count("frames_foreign", 1)
+		return
+	}
+	n.count("frames_other_format", 1)
+	r.mismatch, r.mismatchUntil = m, n.now+mismatchFor
+}
+
+// mismatchRisks says which device needs an upgrade, if one of another format has been heard lately.
+func (n *Node) mismatchRisks() []string {
+	m := n.radio.mismatch
+	if n.now >= n.radio.mismatchUntil {
+		return nil
+	}
+	older := "that device"
+	if m.Theirs > m.Ours {
+		older = "this device"
+	}
+	return []string{fmt.Sprintf("%s is in range but speaks radio format %d, and this device speaks format %d, so they share nothing. Upgrade Cairn on %s.",
+		n.nameOf(m.From), m.Theirs, m.Ours, older)}
+}
