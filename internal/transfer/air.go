@@ -30,6 +30,8 @@ const (
 	reportFor = 100 * time.Millisecond
 	// Pieces that fill less than contestedPercent of the channel, though more are waiting, have unheard rivals.
 	contestedPercent = 58
+	// Against those, repairs send side by side if their grades are within contestedMargin.
+	contestedMargin = 2
 	// The price is the grade of the slot with this rank, from the lowest, so one quiet slot does not make the air free.
 	priceRank = 1
 
@@ -64,7 +66,7 @@ type air struct {
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
 	a.carried(now, grade)
 	if grade.ofRepair() {
-		a.hush.take(now, 0)
+		a.hush.take(now, 0, grade)
 	}
 	a.senders = update(a.senders, sender{from, now, grade, carries})
 }
@@ -129,8 +131,8 @@ func (a *air) findPrice(now time.Duration) Grade {
 }
 
 // freeAt returns when a device may send at this grade. luck, from 0 to 1, parts equals.
-func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
-	free := a.hush.until(grade)
+func (a *air) freeAt(now time.Duration, self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
+	free := a.hush.until(now, grade)
 	jitter := func(most time.Duration) time.Duration { return time.Duration(luck * float64(most)) }
 	for _, s := range a.distant {
 		if int(s.grade) > int(grade)+distantMargin && grade < repairGrade {
@@ -141,7 +143,7 @@ func (a *air) freeAt(self item.DeviceID, grade Grade, sending bool, luck float64
 		if grade.class() == pressedGrade && s.grade >= smallWriteGrade {
 			continue // it has its turn anyway, and stopping for it would cost more air than it takes
 		}
-		if grade.class() == pressedGrade && s.grade.ofRepair() && a.contested() {
+		if grade.class() == pressedGrade && s.grade.ofRepair() && grade >= s.grade-contestedMargin && a.contested() {
 			continue // each sender gets an equal turn, so together they win more of the air
 		}
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))

@@ -13,20 +13,53 @@ const (
 	hushEvery  = time.Second
 	hushEnough = 5
 	hushLasts  = 1500 * time.Millisecond
+	// A repair with about 40 s to spare or less also silences the large writes, and the repairs more than hushMargin
+	// below it, that only its neighbours hear. Those further off may not share its air, and have deadlines of their own.
+	criticalGrade = pressedGrade + 3
+	hushMargin    = 3
 )
+
+// urgency is the grade of the most pressed repair that was heard of lately.
+type urgency struct {
+	grade Grade
+	until time.Duration
+}
+
+func (u *urgency) take(now time.Duration, grade Grade) {
+	if grade >= u.at(now) {
+		*u = urgency{grade, now + hushLasts}
+	}
+}
+
+func (u urgency) at(now time.Duration) Grade {
+	if now >= u.until {
+		return 0
+	}
+	return u.grade
+}
+
+// covers allows for a grade that has risen a step between two hearings.
+func covers(grade, other Grade) bool { return int(grade)+1 >= int(other) }
 
 // hush keeps fetching off the air around a repair. The radio gives every sender an equal
 // turn, so each crew that fetched unheard would take as much air as the repair gets.
 type hush struct {
-	heard    [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
-	echoes   int
-	callAt   time.Duration
-	calledAt time.Duration // for this device's own sake
+	heard          [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
+	near, reported urgency                     // of the repairs that this device hears, and that its neighbours do
+	echoes         int
+	callAt         time.Duration
+	calledAt       time.Duration // for this device's own sake
 }
 
-func (h *hush) take(now time.Duration, hops int) {
-	if nearest, _ := h.nearest(now); hops <= nearest+1 && hops > 0 {
+func (h *hush) take(now time.Duration, hops int, grade Grade) {
+	switch nearest, _ := h.nearest(now); {
+	case hops == 0:
+		h.near.take(now, grade)
+	case hops <= nearest+1 && covers(grade, h.near.at(now)):
 		h.echoes++
+	}
+	if hops == 1 {
+		h.reported.take(now, grade)
 	}
 	h.heard[hops] = now + hushLasts
 }
@@ -41,9 +74,13 @@ func (h *hush) nearest(now time.Duration) (hops int, hushed bool) {
 }
 
 // until returns when the hush ends for a transfer of this grade.
-func (h *hush) until(grade Grade) time.Duration {
+func (h *hush) until(now time.Duration, grade Grade) time.Duration {
 	until := wire.LongAgo
 	if grade >= repairGrade {
+		// A repair that is heard here has its turn by the finer rules of air.
+		if far := h.reported.at(now); far >= criticalGrade && grade < far-hushMargin && !covers(h.near.at(now), far) {
+			return h.reported.until
+		}
 		return until
 	}
 	for _, t := range h.heard {
@@ -63,7 +100,7 @@ func (t *Transfers) passHush(now time.Duration) time.Duration {
 		return wire.Never
 	}
 	if h.callAt != 0 && now >= h.callAt && h.echoes < hushEnough {
-		t.Out.Add(wire.Hush, []byte{byte(hops + 1)})
+		t.Out.Add(wire.Hush, []byte{byte(hops + 1), byte(h.near.at(now))})
 	}
 	if h.callAt == 0 || now >= h.callAt {
 		h.echoes, h.callAt = 0, now+hushEvery/2+time.Duration(t.Rand.Int64N(int64(hushEvery)))
@@ -73,8 +110,8 @@ func (t *Transfers) passHush(now time.Duration) time.Duration {
 
 // HearHush takes a neighbour's call for a hush.
 func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
-	if hops := int(r.Byte()); r.OK() && hops > 0 && hops <= hushHops {
-		t.air.hush.take(now, hops)
+	if hops, grade := int(r.Byte()), Grade(r.Byte()); r.OK() && hops > 0 && hops <= hushHops {
+		t.air.hush.take(now, hops, grade)
 	}
 }
 
@@ -82,7 +119,7 @@ func (t *Transfers) HearHush(now time.Duration, r *wire.Reader) {
 func (t *Transfers) CallHush(now time.Duration) {
 	if h := &t.air.hush; now >= h.calledAt+hushEvery/2 && !t.Plain {
 		h.calledAt = now
-		t.Out.Add(wire.Hush, []byte{1})
+		t.Out.Add(wire.Hush, []byte{1, 0})
 		t.Count("hushes_called", 1)
 	}
 }

@@ -108,7 +108,7 @@ func (t *Transfers) send(now time.Duration, queued, left int) {
 		if s.due = due; c.job == nil {
 			return
 		}
-		if free := t.air.freeAt(t.self, c.grade, sending, s.luck); free > now && (!t.Plain || c.grade >= writeGrade) {
+		if free := t.air.freeAt(now, t.self, c.grade, sending, s.luck); free > now && (!t.Plain || c.grade >= writeGrade) {
 			s.due, s.window = min(due, free), 0
 			return
 		}

@@ -149,3 +149,25 @@ func TestAWipedOwnerKnowsARepeatWhileRepairsFillTheAir(t *testing.T) {
 	s.expectToRead(latest, owner, backup)
 	s.EndTogether()
 }
+
+// A pair shares the air with the survivor but cannot hear it. Left alone, its writes would take half of it.
+func TestLargeWritesOutOfEarshotWaitForAPressedRepair(t *testing.T) {
+	const maps, writer = 30, 3
+	sc := crew(2)
+	addMaps(sc, owner, maps)
+	for _, x := range []float64{100, 195, 205} { // a go-between, a writer and its backup
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
+	}
+	first := addMaps(sc, writer, 4)
+	s := beginUnder(t, "lru", sc)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	for second := 0; !s.onTwoDevices(maps); second++ {
+		if second == 42 {
+			t.Fatal("after 42 s, a repair that needs 30 s of the channel has not ended")
+		}
+		s.Write(writer, writer, first+second%4, mapBytes)
+		s.RunFor(time.Second)
+	}
+	s.RunFor(30 * time.Second)
+	s.EndTogether()
+}
