@@ -130,8 +130,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 				d.airedLoss = max(d.airedLoss, lostAt)
 			}
 		}
-		if heardAt > d.heardAt {
-			d.heardAt, d.session = heardAt, session
+		// At the edge of a device's range, its stray frames are fresher than any word, but do not tell its disk.
+		if heardAt > d.heardAt || d.disk == 0 && session == d.session {
+			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
 		}
 		if level && unchecked > 0 {

@@ -84,6 +84,18 @@ func TestWordOfALossDoesNotWaitItsTurnInALargeIsland(t *testing.T) {
 	}
 }
 
+// An owner once heard a few frames of its wiped backup, though no beacon, and so ignored all word of the new disk.
+func TestOlderWordTellsTheDiskOfADeviceThatIsBarelyHeard(t *testing.T) {
+	wiped, teller, edge := newTable("ada", 1), newTable("ben", 1), newTable("cleo", 1)
+	tell(wiped, teller, time.Minute, true)
+	heard := time.Minute + 5*time.Second
+	meet(edge, heard, &sender{ada, 1 << 32})
+	tell(teller, edge, heard+time.Second, true)
+	if last, disk, _, _ := edge.Word(ada); disk != wiped.disk.ID || last < heard {
+		t.Errorf("word of disk %x at %v, not of %x at %v", disk, last, wiped.disk.ID, heard)
+	}
+}
+
 func FuzzHear(f *testing.F) {
 	b := newTable("ben", 1)
 	tell(newTable("cleo", 1), b, time.Minute, true)
