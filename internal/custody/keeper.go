@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // reviewEvery is how often the keeper looks over its partners and backups.
@@ -42,8 +43,8 @@ type Keeper struct {
 	crowded  map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
 	airFree  time.Duration                   // when backups will have used no more than their share of the air
 	handover handover
-	beatAt   time.Duration // see repeatAt
-	surveys  []survey      // the latest few
+	beat     wire.Beat
+	surveys  []survey // the latest few
 	findings map[item.Key]finding
 	slack    time.Duration // see Slack
 
@@ -178,7 +179,7 @@ func (k *Keeper) airtime(bytes int) time.Duration {
 
 // jittered spreads retries, so that devices that collided once do not again.
 func (k *Keeper) jittered(d time.Duration) time.Duration {
-	return d*3/4 + time.Duration(k.rand.Int64N(int64(d/2)))
+	return wire.Between(k.rand, d*3/4, d*5/4)
 }
 
 func (k *Keeper) newToken() uint64 { return max(k.rand.Uint64(), 1) }

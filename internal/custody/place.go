@@ -129,7 +129,7 @@ func (k *Keeper) advance(now time.Duration, p *placement) bool {
 	return true
 }
 
-// repeatAt puts the slow repeats of all placements at the same moments, so that they share a frame.
+// repeatAt returns when a placement sends its request again.
 func (k *Keeper) repeatAt(now time.Duration, p *placement) time.Duration {
 	retry := calmRetry
 	if p.write != nil {
@@ -141,10 +141,7 @@ func (k *Keeper) repeatAt(now time.Duration, p *placement) time.Duration {
 	if p.working && !p.awaited() {
 		retry = patientRetry
 	}
-	if k.beatAt < now+retry/2 || k.beatAt > now+retry*5/4 {
-		k.beatAt = now + k.jittered(retry)
-	}
-	return k.beatAt
+	return k.beat.After(now, retry, k.rand)
 }
 
 func (k *Keeper) request(now time.Duration, p *placement) []byte {

@@ -12,6 +12,8 @@ import (
 const (
 	// collectRetry is how long a write's second device waits for pieces before it asks again.
 	collectRetry = 250 * time.Millisecond
+	// calmCollectRetry is the same for a backup.
+	calmCollectRetry = time.Second
 	// It waits longer each time, up to this.
 	slowestCollectRetry = 3 * time.Second
 	maxCollections      = 64
@@ -57,7 +59,7 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 	for _, c := range f.collections {
 		retry := collectRetry
 		if !c.urgent {
-			retry *= 4
+			retry = calmCollectRetry
 		}
 		if progress, ok := f.Transfers.Progress(c.Ref); now >= c.due && ok && now < progress.At+collectRetry {
 			c.due, c.began = progress.At+collectRetry, progress.At
@@ -67,20 +69,12 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 				p.Base = f.base(i, c.Version)
 			}
 			f.sendPull(now, p)
-			c.due = f.collectAgainAt(now, min(max(retry, (now-c.began)/2), slowestCollectRetry))
+			pause := min(max(retry, (now-c.began)/2), slowestCollectRetry)
+			if c.due = now + pause; pause >= calmCollectRetry {
+				c.due = f.collectBeat.After(now, pause, f.Rand)
+			}
 		}
 		due = min(due, c.due)
 	}
 	return due
-}
-
-// collectAgainAt puts the slow repeats of all collections at the same moments, so that they share a frame.
-func (f *Fetcher) collectAgainAt(now, pause time.Duration) time.Duration {
-	if pause < 4*collectRetry {
-		return now + pause
-	}
-	if f.collectAt < now+pause/2 || f.collectAt > now+pause*3/2 {
-		f.collectAt = now + pause
-	}
-	return f.collectAt
 }

@@ -58,7 +58,7 @@ type Fetcher struct {
 	aheadDue            time.Duration
 	frontier            float64 // the quality of the best link to another group, if none is good
 	collections         []*collection
-	collectAt           time.Duration
+	collectBeat         wire.Beat
 	awaited             []awaited
 	forwarded           float32 // seeks passed on lately, decaying
 	arrivals            uint32
