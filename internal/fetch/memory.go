@@ -94,12 +94,11 @@ func (f *Fetcher) rescue(i store.Index) float32 {
 
 // leaving returns the worth of another group's pull, which is more if it may take the first copy out of this group.
 func (f *Fetcher) leaving(i store.Index, reads float32) float32 {
-	const belowRepair = transfer.RepairReads / 8
 	boost := float32(1)
 	if reads >= insistentReads && f.memory(i).starved >= exitMisses && f.Member(f.Store.Entry(i).OwnerID) {
 		boost = exitBoost
 	} else if held, _ := f.Store.Held(i); held.Role == store.Pinned {
 		boost = originBoost * f.rescue(i)
 	}
-	return max(reads, min(reads*boost, belowRepair))
+	return max(reads, min(reads*boost, transfer.MostFetchReads))
 }

@@ -45,11 +45,11 @@ type asker struct {
 	left    int // pieces to send, once the job has its blob
 }
 
-// repair allows for the rounding of a request's worth, and for a few hops.
-func (r *Request) repair() bool { return r.Reads >= RepairReads/4 }
+// repair reports whether the version is to become a backup.
+func (r *Request) repair() bool { return r.Reads >= leastRepairReads }
 
 // beforeWrite reports whether a write waits for the version.
-func (a *asker) beforeWrite() bool { return a.Waiting >= RepairReads/16 }
+func (a *asker) beforeWrite() bool { return a.Waiting >= leastBeforeWriteReads }
 
 // job is the sending of one encoding of one version.
 type job struct {
