@@ -94,6 +94,15 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	}
 }
 
+// repeatLosses has word of lost disks aired again, for a neighbour that has started since and so has none.
+func (t *Table) repeatLosses(now time.Duration) {
+	for _, d := range t.list {
+		if d.lostLately(now) {
+			d.airedAt = wire.LongAgo
+		}
+	}
+}
+
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
@@ -102,6 +111,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	sender := t.device(from)
+	if sender.countedIn != sender.session {
+		t.repeatLosses(now)
+	}
 	if sender.noteDisk(now, sender.session, disk); level {
 		sender.checkedAt = now
 	}
