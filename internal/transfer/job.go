@@ -76,7 +76,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	}
 	at := slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == base })
 	if at < 0 {
-		if s.prune(now); len(s.jobs) >= maxJobs && !r.Urgent && !r.repair() {
+		if s.prune(now); (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Urgent && !r.repair() {
 			t.Count("requests_refused", 1)
 			return true
 		}

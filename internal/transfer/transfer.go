@@ -62,6 +62,9 @@ type Config struct {
 // Transfers is one device's sending and receiving.
 type Transfers struct {
 	Config
+	// RepairsOnly refuses all requests but those for writes and new backups.
+	RepairsOnly bool
+
 	self            item.DeviceID
 	air             air
 	sending         sending
