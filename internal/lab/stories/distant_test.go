@@ -163,7 +163,7 @@ func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
 	s.RunFor(20 * time.Second)
 	stored := false
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		stored = stored || s.carries(frame.Bytes, opStored)
+		stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
 		return to == spare && stored
 	}
 	write := s.Edit(spare, note)
