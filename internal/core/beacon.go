@@ -70,7 +70,7 @@ func (n *Node) sendBeacon() {
 		n.links.AppendBeacon(n.now, w, interval)
 		n.group.AppendBeacon(w)
 	})
-	n.news.SendLevel()
+	n.news.SendLevel(n.now)
 	add(wire.Presence, func(w *wire.Writer) { n.presence.AppendBeacon(n.now, w, len(n.links.Neighbours()) > 24) })
 	add(wire.Reads, n.writeReads)
 	if n.sharesInventory() {

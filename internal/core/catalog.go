@@ -57,7 +57,7 @@ func (n *Node) listed(i store.Index) Listed {
 	return l
 }
 
-func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind(n.now) }
+func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() }
 
 func (n *Node) cursor() Cursor { return Cursor{n.radio.cipher.Session() | 1, n.news.Count()} }
 
@@ -116,7 +116,7 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 	n.at(clock)
 	for b := range n.store.Bodies() {
-		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsCurrent(b.Index) && !n.store.Entry(b.Index).Deleted {
+		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsCurrent(b.Index) && !n.store.Entry(b.Index).Deleted && !n.withholds(b.Index) {
 			copies = append(copies, n.listed(b.Index))
 		}
 	}

@@ -47,6 +47,8 @@ func (n *Node) holding(i store.Index) Holding {
 		return Holding{}
 	case held.Version < e.Version:
 		h.State = Retired
+	case n.withholds(i):
+		return Holding{}
 	}
 	return h
 }

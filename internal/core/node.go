@@ -134,6 +134,7 @@ func (n *Node) assemble() error {
 	n.cache = cache.New(n.view, chosen)
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
+		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven,
 	}, n.now)
 	n.inventory = inventory.New(inventory.Config{Store: n.store, Links: n.links, Out: &n.radio.out, Member: n.member, Rank: n.cache.RankElsewhere})
 	n.transfers = transfer.New(transfer.Config{
@@ -244,6 +245,7 @@ func (n *Node) tick() {
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)
+	n.followDoubt()
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
 		n.cache.Tick(now)

@@ -119,7 +119,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.hearReads(h.From, r)
 		case wire.Level:
 			level = n.news.HearLevel(now, h.From, r)
-		case wire.Hello, wire.Summary, wire.Filter, wire.Zoom, wire.Describe:
+		case wire.Hello, wire.Ask, wire.Sketch, wire.Want, wire.Filter, wire.Answered:
 			n.news.Hear(now, h.From, kind, r)
 		}
 		if !live && (verdict != presence.Late || kind != wire.Notices) {

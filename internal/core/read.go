@@ -109,10 +109,7 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 
 // mayAnswer reports whether the catalog can be trusted for this read.
 func (n *Node) mayAnswer(w *waiter) bool {
-	if !n.news.Level() {
-		return w.HasFloor && n.news.Unvouched(n.now)
-	}
-	return !n.news.InDoubt(n.now)
+	return !n.news.InDoubt() && (n.news.Level() || w.HasFloor && n.news.Unvouched(n.now))
 }
 
 // try answers a read, refuses it, or sets when to try again.

@@ -37,7 +37,7 @@ func (n *Node) Status(clock Clock) Status {
 	if n.presence.HasTwin(now) {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
 	}
-	if n.news.InDoubt(now) {
+	if n.news.InDoubt() {
 		s.Risks = append(s.Risks, "The catalog has been behind a neighbour's for too long, so no copy is served until it has caught up.")
 	}
 	for _, id := range n.view.Members {

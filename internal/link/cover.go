@@ -21,7 +21,9 @@ const (
 	// within this share of the radio's reach, or without a fix, if both are this Near.
 	maxListed                 = 72
 	coveredReach, coveredNear = 0.7, 0.8
-	filterHashes              = 3
+	// clearlyShorter, in metres, is more than the error of a fix.
+	clearlyShorter = 8
+	filterHashes   = 3
 	// A filter that has not been renewed for this many beacon intervals is not believed.
 	filterIntervals = 10
 )
@@ -32,6 +34,9 @@ type Mask [2]uint64
 
 // Without returns the neighbours in m that are not in other.
 func (m Mask) Without(other Mask) Mask { return Mask{m[0] &^ other[0], m[1] &^ other[1]} }
+
+// With returns the neighbours in either.
+func (m Mask) With(other Mask) Mask { return Mask{m[0] | other[0], m[1] | other[1]} }
 
 // And returns the neighbours in both.
 func (m Mask) And(other Mask) Mask { return Mask{m[0] & other[0], m[1] & other[1]} }
@@ -100,6 +105,14 @@ func (g *goodSet) each(yield func(int, *Link) bool) {
 // Good returns the neighbours whose links are good.
 func (t *Table) Good() Mask { return t.good.mask }
 
+// MaskOf returns the set of one neighbour, or none if its link is not good.
+func (t *Table) MaskOf(id item.DeviceID) (m Mask) {
+	if l := t.Link(id); l != nil && l.Good() {
+		m.flip(int(l.cover.bit))
+	}
+	return m
+}
+
 // Good reports whether the link is among the table's good ones.
 func (l *Link) Good() bool { return l.cover.good }
 
@@ -132,6 +145,15 @@ func (t *Table) standClose(a, b *Link) bool {
 		return apart.dot(apart) < limit*limit
 	}
 	return min(a.Near, b.Near) > coveredNear
+}
+
+// Between reports whether via is a step on a way to far: it has a good link there, and both hops are clearly shorter than the direct one.
+func Between(via, far *Link) bool {
+	if !via.Located || !far.Located || !via.Good() || via.Distance > far.Distance-clearlyShorter {
+		return false
+	}
+	hop, limit := via.motion.offset.plus(far.motion.offset, -1), far.Distance-clearlyShorter
+	return hop.dot(hop) < limit*limit && (via.cover.filter.partial || via.cover.filter.has(far.ID))
 }
 
 // Linked reports whether a, which is this device or a neighbour, counts its link to b as good.

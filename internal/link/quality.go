@@ -22,6 +22,8 @@ const (
 	usualMemory, usualTrials = 20.0, 0.3
 	// vanishChance is the chance, in one beacon interval, that a neighbour stops or leaves unforeseen.
 	vanishChance = 0.01
+	// silentBeacons missed in a row make a neighbour silent.
+	silentBeacons = 2
 	// minPar bounds how far interference may lower the bar for a good or close link, and parMemory how quickly.
 	minPar, parMemory = 0.5, 30.0
 )
@@ -53,6 +55,16 @@ func (t *Table) Quality(_ time.Duration, id item.DeviceID) float64 {
 
 // Quality returns the chance that a frame gets across now.
 func (l *Link) Quality() float64 { return float64(l.delivery.quality) }
+
+// Steady reports whether the neighbour is still heard, and either stands well within reach or has, over the
+// last 20 s or so, got across at least half of what interference leaves of the best link.
+func (t *Table) Steady(l *Link) bool {
+	d := &l.delivery
+	return !l.Silent() && (l.Located && l.Distance < coveredReach*t.curve.reach || d.usualHeard/(d.usualTrials+1) >= t.par*poorQuality)
+}
+
+// Silent reports whether so many of the neighbour's beacons are overdue that it has probably left.
+func (l *Link) Silent() bool { return l.delivery.overdue >= silentBeacons }
 
 // rate folds the last tick's frames into the link's quality: what is expected at
 // its distance, corrected by how recent frames did against that expectation.

@@ -172,6 +172,9 @@ func (t *Table) Tick(now time.Duration) {
 // table's own, and is valid until the next call of Heard or Tick.
 func (t *Table) Neighbours() []*Link { return t.neighbours }
 
+// HeardAt returns when the neighbour's last frame came.
+func (l *Link) HeardAt() time.Duration { return l.lastHeard }
+
 // Link returns the link to a neighbour, or nil if that device has not been heard lately.
 func (t *Table) Link(id item.DeviceID) *Link {
 	if l := t.byID[id]; l != nil && l.up {

@@ -95,7 +95,8 @@ func (a *air) start(listings []store.Listing) *device {
 	}
 	d.News = New(Config{
 		Store: catalog, Identity: id, Links: link.New(id.DeviceID, a.rand), Rand: a.rand,
-		Out:     &wire.Outbox{Emit: func(packed []byte, _ wire.Kind) { d.queue = append(d.queue, slices.Clone(packed)) }},
+		Out:           &wire.Outbox{Emit: func(packed []byte, _ wire.Kind) { d.queue = append(d.queue, slices.Clone(packed)) }},
+		BitsPerSecond: 2_000_000, Proven: func(item.DeviceID) bool { return true },
 		Learned: func(time.Duration, store.Index) { d.learned++ },
 	}, a.now)
 	a.devices = append(a.devices, d)
@@ -124,7 +125,7 @@ func (a *air) step() {
 			var w wire.Writer
 			d.Links.AppendBeacon(a.now, &w, beaconTicks*tick)
 			d.Out.Add(wire.Beacon, w)
-			d.SendLevel()
+			d.SendLevel(a.now)
 		}
 		d.Step(a.now, 3, true)
 		d.Out.Flush()
@@ -190,13 +191,23 @@ func (a *air) converge(limit time.Duration, listings []store.Listing) {
 	a.t.Helper()
 	want := newest(listings)
 	a.within(limit, "the catalogs are the same", func() bool {
-		return !slices.ContainsFunc(a.devices, func(d *device) bool { return d.order.state != a.devices[0].order.state })
+		return !slices.ContainsFunc(a.devices, func(d *device) bool { return !d.order.sums(a.devices[0].order) })
 	})
 	for i, d := range a.devices {
 		if got := newest(d.listings()); !maps.Equal(got, want) {
 			a.t.Fatalf("device %d ended with other versions, of %d items where %d were saved", i, len(got), len(want))
 		}
 	}
+}
+
+// sums reports whether two catalogs have the same digest, mass and sketches.
+func (o *order) sums(other *order) bool {
+	return o.digest == other.digest && o.mass == other.mass && o.sketches == other.sketches
+}
+
+// questionBytes is what comparisons have taken, without their notices.
+func (a *air) questionBytes() int {
+	return a.bytes[wire.Ask] + a.bytes[wire.Sketch] + a.bytes[wire.Want] + a.bytes[wire.Filter] + a.bytes[wire.Answered]
 }
 
 func (d *device) listings() (all []store.Listing) {

@@ -1,229 +1,261 @@
 package news
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/wire"
 )
 
 const (
-	// A range of at most leafItems is sent whole; a larger one is looked at more closely.
-	leafItems       = 24
-	firstRangeItems = 4
-	rangeGrowth     = 1.35
-	rangeHashBytes  = 3
-	// noticesPerRound bounds an answer, so that the asker can stop once it has caught up.
-	noticesPerRound = 400
-	// bulkNoticesPerRound is the same for an asker that has next to nothing.
-	bulkNoticesPerRound = 2000
-
 	answerTimeout = 1200 * time.Millisecond
-	maxRest       = 10 * time.Second
-	aboveAll      = item.MaxVersion + 1
+	// A question is repeated if its answer has not begun within questionTimeout.
+	questionTimeout = 500 * time.Millisecond
+	maxTries        = 4
+	// After a filter that brings fewer notices than this, a sketch may show the rest.
+	fruitfulAnswer = 32
+	// wideGap is more differences than are ever just in flight, or than a sketch finds cheaply.
+	wideGap = 200
+	// busyChanges within a digest's span mean that too many are in flight for a narrow sketch.
+	busyChanges = 160
+	// resumeWithin is how long the place where the last filter ended is of use.
+	resumeWithin = 10 * time.Second
+	// askDigestBytes lets a peer find about 450 missed changes from a question alone.
+	askDigestBytes = 64
+	maxWanted      = 300
 )
 
-// comparison is this device's pursuit of a neighbour whose catalog has more.
-// The one with less mass asks, and walks down the versions until it has as much.
+// step is the next question of a comparison. Each is dearer than the one before, and finds more differences.
+type step int
+
+const (
+	byAge    step = iota // a filter of the youngest versions, which comes first while many are in flight
+	byDigest             // the peer sends what the digest shows to be missing, or else its sketch
+	byHashes             // what a sketch has shown
+	byFilter             // a range of versions at a time, from the top
+)
+
+// comparison is this device's pursuit of one neighbour's catalog.
 type comparison struct {
-	peer      item.DeviceID
-	theirs    state
-	due       time.Duration
-	high, low item.Version // where to look next; high 0 is from the top
-	tries     int
+	peer  item.DeviceID
+	step  step
+	due   time.Duration // wire.Never between comparisons
+	tries int           // since the last answer that led anywhere
+	count uint64        // of this device's changes at the last question
 
-	began           uint64 // this device's count of changes when the pass began
-	rest, restUntil time.Duration
-	namesAsked      bool // in this pass
+	detail     detail   // of the sketches to ask for
+	unsketched partMask // the parts whose sketches have yet to be read
+	blurred    bool     // a sketch has had too many differences
+	lacked     []lacked
+	sketchMass uint64
 
-	suspects   []suspect
-	suspectDue time.Duration
-
-	zoom     *zoom // to be sent after the notices that answer a summary
-	levelDue time.Duration
-
-	behindMass  uint64 // what a good neighbour had at behindSince
-	behindSince time.Duration
-	behindHeard time.Duration
+	high    item.Version // where the next filter begins; 0 is the top
+	highAt  time.Duration
+	youngAt time.Duration // when the last filter by age was sent
+	fedAt   time.Duration // when a backlog last brought something
 }
 
-// zoom ends an answer. It names a range to send a filter of or, if that is empty, where the next summary begins.
-type zoom struct {
-	to        item.DeviceID
-	high, low item.Version
+// lacked is a version that a sketch or a notice has shown to be missing.
+type lacked struct {
+	hash    uint32
+	unnamed bool
 }
 
-func writeState(w *wire.Writer, s state) {
-	w.Fixed(uint64(s.digest), 4)
-	w.Fixed(s.mass, 7)
+func (n *News) busy(now time.Duration) bool { return n.changesSince(now-digestSpan) > busyChanges }
+
+func (n *News) beginComparison(now time.Duration, with *claim) {
+	c := &n.compare
+	c.peer, c.due, c.tries = with.peer, now, 0
+	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
+	overdue := n.behindFor > overdueAfter
+	if !overdue {
+		c.detail = 0
+	}
+	c.turnToDigest(detail(b2i(!n.start.level || overdue) + 2*b2i(n.busy(now))))
+	if n.busy(now) && !n.order.copied && now > c.highAt+resumeWithin && (now < with.since+overdueAfter || now > c.youngAt+overdueAfter) {
+		c.step = byAge
+	}
+	if now > c.highAt+resumeWithin {
+		c.high = 0
+	}
 }
 
-func readState(r *wire.Reader) state { return state{uint32(r.Fixed(4)), r.Fixed(7)} }
+// endComparison leaves a claim that is still open for later, and tells the neighbours if they may now be behind.
+func (n *News) endComparison(now time.Duration) {
+	c := &n.compare
+	if open := n.claims.byPeer[c.peer]; open != nil {
+		open.rest = min(2*open.rest+questionTimeout, maxRest)
+		open.askAt = now + open.rest
+		n.claims.due = min(n.claims.due, open.askAt)
+	}
+	c.due, c.lacked = wire.Never, nil
+}
 
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
-	if z := c.zoom; z != nil && !n.flood.answering(now) {
-		w := n.writer()
-		w.Fixed(uint64(z.to), 4)
-		writeState(w, n.order.state)
-		w.Uint(uint64(z.high))
-		w.Uint(uint64(z.low))
-		n.Out.Add(wire.Zoom, *w)
-		c.zoom = nil
+	if now < c.due {
+		return
 	}
-	n.stepSuspects(now)
-	if now >= c.due {
-		if c.tries++; c.tries > 3 || c.theirs == n.order.state || n.wasOnce(c.theirs) {
-			c.due = wire.Never
-		} else {
-			if c.low < c.high {
-				n.sendFilter()
-			} else {
-				n.sendSummary()
-			}
-			c.due = now + n.patience()
+	if open := n.claims.byPeer[c.peer]; open != nil && n.review(now, open) {
+		return
+	}
+	if c.tries++; c.tries > maxTries || n.start.level && now < n.mayAskAt()-n.costOfAsking(questionBurst) {
+		n.endComparison(now)
+		return
+	}
+	if c.step == byHashes && c.tries == maxTries {
+		c.turnToDigest(0) // they may have been superseded meanwhile
+	}
+	if c.step == byDigest && c.blurred {
+		if c.blurred, c.tries = false, 1; c.detail < maxDetail {
+			c.detail++
+		} else if n.turnToFilters(now, c.sketchMass); c.due == wire.Never {
+			return
 		}
 	}
-	if now >= c.levelDue {
-		n.SendLevel()
+	switch c.due, c.count = now+n.turn(questionTimeout, questionTimeout), n.count; c.step {
+	case byAge:
+		c.youngAt = now
+		n.sendYoungest(now)
+	case byDigest:
+		n.sendAsk(now)
+	case byHashes:
+		n.sendWant(now, c.lacked)
+	case byFilter:
+		n.sendRange(now)
 	}
 }
 
-// patience is how long an answer may pause before it counts as lost. Reads wait for the first levelling, so that is hurried.
-func (n *News) patience() time.Duration {
-	if n.start.level {
-		return answerTimeout
-	}
-	return answerTimeout / 4
-}
-
-// question is what summaries and filters begin with.
-type question struct {
-	theirs state
-	high   item.Version
-	bulk   bool // the asker has next to nothing, so it needs names too
-	room   int  // for notices in the answer
-}
-
-func (n *News) beginQuestion(high item.Version) *wire.Writer {
+func (n *News) beginQuestion() *wire.Writer {
 	w := n.writer()
 	w.Fixed(uint64(n.compare.peer), 4)
-	writeState(w, n.order.state)
-	w.Uint(uint64(len(n.order.slots)))
-	w.Uint(uint64(high))
+	w.Uint(uint64(n.order.items())<<1 | uint64(b2i(n.order.copied)))
 	return w
 }
 
-// hearQuestion reports whether this device is to answer.
-func (n *News) hearQuestion(now time.Duration, r *wire.Reader) (q question, answer bool) {
-	to, theirs, items := item.DeviceID(r.Fixed(4)), readState(r), int(r.Uint(1<<31))
-	q = question{theirs, item.Version(r.Uint(uint64(aboveAll))), items < len(n.order.slots)*15/16, noticesPerRound}
-	if q.bulk {
-		q.room = bulkNoticesPerRound
+func (n *News) sendAsk(now time.Duration) {
+	c, w := &n.compare, n.beginQuestion()
+	n.order.write(w, max(n.digestBytes(now), askDigestBytes))
+	w.Raw([]byte{byte(c.detail), byte(c.unsketched)})
+	sketchBytes := 0
+	for parts := range c.detail.parts {
+		if parts&c.unsketched != 0 {
+			sketchBytes += markBytes * sketchRows * c.detail.width() / 2 // the peer pays the other half
+		}
 	}
-	if r.OK() && to != n.self && n.start.level && (theirs == n.order.state || n.wasOnce(theirs)) {
-		n.postponeSuspects(now) // the answer will do for both
-	}
-	return q, r.OK() && to == n.self && len(n.flood.queue) <= bulkNoticesPerRound
+	n.ask(now, wire.Ask, w, sketchBytes)
 }
 
-// sendSummary hashes the catalog in ever larger ranges, from the top or from where the last answer ended.
-func (n *News) sendSummary() {
-	slots, high, size := n.order.slots, cmp.Or(n.compare.high, aboveAll), float64(firstRangeItems)
-	w := n.beginQuestion(high)
-	for end := n.order.from(high); high > 0; size *= rangeGrowth {
-		low := item.Version(0)
-		if at := end - int(size); at >= 0 {
-			low = slots[at].version
-		}
-		begin := n.order.from(low)
-		hash, count := sum(slots[begin:end])
-		w.Uint(uint64(high - low))
-		w.Uint(uint64(count))
-		w.Fixed(uint64(hash), rangeHashBytes)
-		high, end = low, begin
-	}
-	n.Out.Add(wire.Summary, *w)
+// turnToDigest goes on with a digest, and sketches of at least the given detail.
+func (c *comparison) turnToDigest(least detail) {
+	c.step, c.unsketched, c.lacked, c.blurred, c.detail = byDigest, allParts, nil, false, max(c.detail, least)
 }
 
-// hearSummary sends the small ranges that differ, down to the first large one. It asks
-// for filters from there down to the last range that differs next to it, or in which the asker has fewer.
-func (n *News) hearSummary(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	q, answer := n.hearQuestion(now, r)
-	if !answer {
-		return
-	}
-	next := zoom{to: from}
-	for high := q.high; r.More(); {
-		low := high - item.Version(r.Uint(uint64(high)))
-		count, hash := int(r.Uint(1<<31)), uint32(r.Fixed(rangeHashBytes))
-		if !r.OK() {
-			return
+func (n *News) sendWant(now time.Duration, wanted []lacked) {
+	w := n.beginQuestion()
+	for _, l := range wanted[:min(len(wanted), maxWanted)] {
+		hash := l.hash &^ 1 // the last bit asks for the name
+		if l.unnamed {
+			hash++
 		}
-		slots := n.order.between(low, high)
-		mine, have := sum(slots)
-		differs := have > 0 && (have != count || (mine^hash)<<(32-8*rangeHashBytes) != 0)
-		switch {
-		case !differs:
-		case next.high != 0:
-			if next.low == high || have > count {
-				next.low = low
-			}
-		case q.room <= 0 || have > leafItems && count > 0:
-			next.high, next.low = high, low
-		default:
-			sent, rest := n.queueNewest(now, slots, q, func(slot) bool { return false })
-			if q.room -= sent; rest > low {
-				next.high, next.low = rest, low
-			}
-		}
-		high = low
+		w.Fixed(uint64(hash), 4)
 	}
-	n.compare.zoom = &next
+	n.ask(now, wire.Want, w, 0)
 }
 
-// queueNewest queues the slots that the asker lacks, from the top, until the answer's
-// room is about used. It returns how many, and the version below which the rest lie.
-func (n *News) queueNewest(now time.Duration, slots []slot, q question, known func(slot) bool) (sent int, rest item.Version) {
-	for at := len(slots) - 1; at >= 0; at-- {
-		if sent >= max(q.room, leafItems) && slots[at].version < slots[at+1].version {
-			return sent, slots[at+1].version
-		}
-		if s := slots[at]; s.index != superseded && !known(s) {
-			notice := n.flood.add(s.index, now, link.Mask{}, true)
-			notice.describe = notice.describe || q.bulk
-			sent++
-		}
-	}
-	return sent, 0
-}
-
-func (n *News) hearZoom(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	to, theirs := item.DeviceID(r.Fixed(4)), readState(r)
-	high := item.Version(r.Uint(uint64(aboveAll)))
-	low := item.Version(r.Uint(uint64(high)))
+// turnToFilters goes on with a peer whose catalog differs widely. If that has less, it is the peer's turn to ask.
+func (n *News) turnToFilters(now time.Duration, mass uint64) {
 	c := &n.compare
-	if !r.OK() || to != n.self || from != c.peer {
+	if mass < n.order.mass {
+		n.levelDue = now
+		n.endComparison(now)
 		return
 	}
-	n.compared(now, from, theirs)
-	c.theirs, c.high, c.low, c.tries = theirs, high, low, 0
+	c.beginFilters(now)
+}
+
+func (c *comparison) beginFilters(now time.Duration) { c.step, c.due, c.tries = byFilter, now, 0 }
+
+// askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
+func (n *News) askBack(now time.Duration, peer item.DeviceID) {
+	if c := &n.compare; c.due == wire.Never || c.step != byFilter {
+		c.peer, c.high, c.lacked = peer, 0, nil
+		c.beginFilters(now)
+		n.refundQuestions(now)
+	}
+}
+
+// received notes a notice that a sketch may have shown to be missing.
+func (c *comparison) received(v *notice) {
+	if len(c.lacked) > 0 {
+		hash := hashOf(v.key, v.Version)
+		c.lacked = slices.DeleteFunc(c.lacked, func(l lacked) bool { return l.hash == hash })
+	}
+}
+
+// afterNotices follows up a message of notices, of which the unnamed were of no use.
+func (n *News) afterNotices(now time.Duration, from item.DeviceID, fed bool, unnamed []lacked) {
+	c := &n.compare
 	switch {
-	case !n.order.lacks(theirs):
-		c.due, c.rest = wire.Never, 0
-		if theirs != n.order.state {
-			c.levelDue = now // now it is their turn to ask
+	case c.due == wire.Never:
+	case c.step == byHashes && len(c.lacked) == 0:
+		n.settle(now, c.peer, c.sketchMass)
+	case from == c.peer:
+		if c.tries > 0 && fed {
+			c.due = max(c.due, now+answerTimeout) // the answer is still coming
 		}
-	case high == 0 && n.count == c.began && (!c.namesAsked || n.Store.Refusal() != nil):
-		// A whole pass has brought nothing, as when the catalog is full.
-		c.rest = min(2*c.rest+answerTimeout, maxRest)
-		c.due, c.restUntil = wire.Never, now+c.rest
-	case high == 0:
-		c.began, c.rest, c.namesAsked = n.count, 0, false
-		c.due = now + wire.Between(n.Rand, answerTimeout/6, answerTimeout/2) // some of the answer was lost
+		// Only the asker wants the names. Any other who stays without them gets them in its own comparison.
+		if len(unnamed) > 0 {
+			n.sendWant(now, unnamed)
+		}
+	}
+}
+
+func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	to, theirs := item.DeviceID(r.Fixed(4)), readState(r)
+	sent, low := r.Uint(1<<31), item.Version(r.Uint(uint64(aboveAll)))
+	far := r.Byte() != 0
+	c := &n.compare
+	if !r.OK() || to != n.self || from != c.peer || c.due == wire.Never {
+		return
+	}
+	learned := n.count - c.count
+	if min(sent, learned) >= fruitfulAnswer {
+		n.refundQuestions(now)
+	}
+	if n.heardState(now, from, &theirs); c.due == wire.Never || n.claims.byPeer[from] == nil {
+		return
+	}
+	switch {
+	case low == aboveAll:
+		n.turnToFilters(now, theirs.mass)
+	case c.step == byAge && learned >= wideGap && sent >= wideGap:
+		c.beginFilters(now)
+	case sent > learned+fruitfulAnswer && learned > 0 && n.Store.Refusal() == nil:
+		c.due, c.tries, c.highAt = now, 0, now // much of the answer was lost
+	case c.step == byAge && far:
+		n.turnToFilters(now, theirs.mass)
+	case c.step == byAge && n.start.level && now < n.claims.byPeer[from].since+overdueAfter:
+		n.endComparison(now) // the flood may bring the last few
+	case c.step == byAge:
+		c.step, c.due, c.tries = byDigest, now, 0
+	case c.step != byFilter:
+		// Some of the answer was lost, or names are on their way.
+		if c.due = now + wire.Between(n.Rand, answerTimeout/6, answerTimeout/2); n.count > c.count {
+			c.tries = 0
+		}
+	case low == 0 && n.Store.Refusal() != nil:
+		c.high = 0
+		n.endComparison(now) // the catalog is full
 	default:
-		c.due = now
+		if c.high, c.highAt, c.due, c.tries = low, now, now, 0; !far && (low == 0 || sent < fruitfulAnswer) {
+			c.turnToDigest(1)
+		}
+		if low == 0 && theirs.mass < n.order.mass && far {
+			n.turnToFilters(now, theirs.mass)
+		} else if low == 0 && learned == 0 && sent > 0 {
+			n.endComparison(now) // nothing gets through
+		}
 	}
 }

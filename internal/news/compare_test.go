@@ -80,7 +80,7 @@ func TestAnEmptyDeviceGetsEveryDetail(t *testing.T) {
 }
 
 func TestItemsThatShareOneVersionNumberAllArrive(t *testing.T) {
-	catalog := catalogOf(2 * bulkNoticesPerRound)
+	catalog := catalogOf(2 * noticesPerAnswer)
 	for n := range catalog {
 		catalog[n].Version = thisMorning
 	}
@@ -93,11 +93,11 @@ func TestAFewDifferencesCostLittleInALargeCatalog(t *testing.T) {
 	theirs := append(catalogOf(items), listing(7000, 7001)) // from an owner whose clock is hours slow
 	a := newAir(t, 1, ours, theirs)
 	a.converge(15*time.Second, slices.Concat(ours, theirs))
-	if spent := a.bytes[wire.Notices] + a.bytes[wire.Summary] + a.bytes[wire.Filter] + a.bytes[wire.Zoom]; spent > items/2 {
+	if spent := a.bytes[wire.Notices] + a.questionBytes(); spent > items/2 {
 		t.Errorf("three differences cost %d bytes", spent)
 	}
 	clear(a.bytes)
-	if a.runFor(time.Minute); a.bytes[wire.Notices]+a.bytes[wire.Summary] > 0 {
+	if a.runFor(time.Minute); a.bytes[wire.Notices]+a.questionBytes() > 0 {
 		t.Errorf("level catalogs still talk: %v", a.bytes)
 	}
 }
@@ -108,15 +108,15 @@ func TestTheOrderDependsOnlyOnTheCatalog(t *testing.T) {
 		d := a.devices[0]
 		for _, draw := range rapid.SliceOfN(rapid.IntRange(0, 20*30), 1, 200).Draw(rt, "changes") {
 			before := d.order.state
-			if a.announce(0, listing(draw%20, draw/20)); d.order.state != before && !before.lacks(d.order.state) {
-				rt.Fatal("a catalog does not lack its own later state")
+			if a.announce(0, listing(draw%20, draw/20)); d.order.state != before && before.mass >= d.order.mass {
+				rt.Fatal("a catalog has as much mass as its own later state")
 			}
 		}
 		fresh := newOrder(d.Store)
 		low := thisMorning + item.Version(rapid.IntRange(0, 30<<item.VersionRandomBits).Draw(rt, "low"))
-		hash, count := sum(d.order.between(low, aboveAll))
-		if wantHash, wantCount := sum(fresh.between(low, aboveAll)); d.order.state != fresh.state || hash != wantHash || count != wantCount {
-			rt.Fatalf("kept up: %+v with %d on top; made afresh: %+v with %d", d.order.state, count, fresh.state, wantCount)
+		top := slices.DeleteFunc(slices.Clone(d.order.between(low, aboveAll)), func(s slot) bool { return s.index == superseded })
+		if want := fresh.between(low, aboveAll); !d.order.sums(fresh) || !slices.Equal(top, want) {
+			rt.Fatalf("kept up: %+v with %v on top; made afresh: %+v with %v", d.order.state, top, fresh.state, want)
 		}
 	})
 }
@@ -132,4 +132,16 @@ func TestASplitsNewsIsSentAboutOnce(t *testing.T) {
 	if spent, needed := a.bytes[wire.Notices], 2*edits*noticeBytes; spent > needed*5/4 {
 		t.Errorf("%d bytes of notices were sent, where %d were needed", spent, needed)
 	}
+}
+
+func TestCatalogsForManyEmptyDevicesKeepToTheirShareOfTheAir(t *testing.T) {
+	const span = 10 * time.Second
+	catalog := catalogOf(60_000)
+	a := newAir(t, 1, catalog, catalog, nil, nil, nil)
+	a.runFor(span)
+	aired := wire.Airtime(a.bytes[wire.Notices]+a.questionBytes(), a.devices[0].BitsPerSecond)
+	if allowed := time.Duration(sparseShare * float64(span+burst)); aired > allowed || aired < allowed/2 {
+		t.Errorf("news took %v of the first %v, where it may take %v", aired, span, allowed)
+	}
+	a.converge(time.Minute, catalog)
 }

@@ -1,117 +1,115 @@
 package news
 
 import (
-	"maps"
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
-const maxFloodDelay = 1500 * time.Millisecond
-
 const (
 	// A notice waits so that neighbours can repeat it instead, and others can share its frame.
-	minFloodDelay = 60 * time.Millisecond
-	// unfamiliarFor is how long after learning a name a device assumes that others may not know it.
-	unfamiliarFor = 15 * time.Minute
+	minFloodDelay, maxFloodDelay = 60 * time.Millisecond, 1500 * time.Millisecond
+	// While much news is moving, a device that has repeated some within relayFor goes first again, after a delay in which a batch gathers.
+	relayFor                     = 3 * time.Second
+	minRelayDelay, maxRelayDelay = 400 * time.Millisecond, 700 * time.Millisecond
+	// freshFor is how long after its saving a version may still be on its first way round.
+	freshFor = 10 * time.Second
 
-	// Among many neighbours some always seem uncovered, so there a notice that has
-	// been heard enoughRepeats times counts as spread. Comparisons mend the rest.
-	manyNeighbours, enoughRepeats = 12, 2
+	// Among many neighbours some always seem uncovered, so there a notice counts as spread once it has been heard
+	// enoughRepeats times, or once a repeat leaves out less than 1 in negligibleShare. Comparisons mend the rest.
+	manyNeighbours  = 12
+	enoughRepeats   = 2
+	negligibleShare = 8
 	// crowdSize is the number of neighbours beyond which turns stretch.
 	crowdSize = 64
-	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
-	earlyBytes = 300
 
-	// Those who have a backlog of more than backlogNotices to repeat take turns: each is quiet for a while after hearing another.
-	backlogNotices     = 64
-	minQuiet, maxQuiet = 40 * time.Millisecond, 200 * time.Millisecond
-	// In a crowd, a backlog is repeated only for backlogAudience neighbours or more.
-	backlogAudience = 3
+	// More than backlogNotices at once are a backlog, which waits behind fresh news and small answers.
+	backlogNotices = 64
+	// In a crowd, a backlog or what has been repeated once is sent for no fewer than leastAudience neighbours.
+	leastAudience = 3
 
-	// Notices beyond these limits are left to the comparison of catalogs.
+	// Notices beyond this limit are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
-	maxUnfamiliar    = 4096
 )
 
 // queued is a notice that waits to be sent.
 type queued struct {
 	uncovered link.Mask // good neighbours that no sender of it has reached
-	asked     bool      // send it whoever is covered, unless somebody else does
-	describe  bool
-	repeats   uint8 // heard from others
 	due       time.Duration
+	asker     item.DeviceID // if there is one
+	asked     bool          // send it whoever is covered, unless somebody else does
+	describe  bool
+	backlog   bool  // which queue it is in
+	repeats   uint8 // heard from others
 }
 
 // flood queues notices. A device repeats one only for a good neighbour that no earlier sender reached.
 type flood struct {
-	queue      []store.Index
-	waiting    map[store.Index]*queued
-	due        time.Duration
-	unfamiliar map[store.Index]time.Duration // until when
-	quietUntil time.Duration                 // for repeats
-	batch      wire.Batch
+	fresh, backlog []store.Index
+	waiting        map[store.Index]*queued
+	pace
 }
 
 func newFlood() flood {
-	return flood{
-		waiting: map[store.Index]*queued{}, unfamiliar: map[store.Index]time.Duration{},
-		due: wire.Never, batch: wire.NewBatch(wire.Notices),
-	}
+	return flood{waiting: map[store.Index]*queued{}, pace: pace{freshDue: wire.Never, backlogDue: wire.Never}}
 }
 
-func (f *flood) add(i store.Index, due time.Duration, uncovered link.Mask, asked bool) *queued {
+// add returns the item's place in a queue, for the caller to say whom it is for.
+func (f *flood) add(i store.Index, due time.Duration, backlog bool) *queued {
 	q := f.waiting[i]
-	if q == nil {
-		if q = (&queued{due: due}); len(f.queue) >= maxQueuedNotices {
-			return q
-		}
-		f.waiting[i], f.queue = q, append(f.queue, i)
+	switch {
+	case q == nil && len(f.waiting) >= maxQueuedNotices:
+		return &queued{}
+	case q == nil && backlog:
+		q = &queued{due: due, backlog: true}
+		f.waiting[i], f.backlog = q, append(f.backlog, i)
+	case q == nil:
+		q = &queued{due: due}
+		f.waiting[i], f.fresh = q, append(f.fresh, i)
+	case q.backlog && !backlog:
+		q.backlog, f.fresh = false, append(f.fresh, i) // the backlog passes over it
 	}
-	q.uncovered[0] |= uncovered[0]
-	q.uncovered[1] |= uncovered[1]
-	q.asked = q.asked || asked
-	q.due, f.due = min(q.due, due), min(f.due, due)
+	if q.due = min(q.due, due); q.backlog {
+		f.backlogDue = min(f.backlogDue, due)
+	} else {
+		f.freshDue = min(f.freshDue, due)
+	}
 	return q
 }
 
-// heard notes that another device has sent the same notice. It is not repeated for fewer neighbours than fewest.
-func (f *flood) heard(i store.Index, covered link.Mask, crowded bool, fewest int) {
-	if q := f.waiting[i]; q != nil {
-		q.uncovered = q.uncovered.Without(covered)
-		if q.repeats++; crowded && q.repeats >= enoughRepeats || q.uncovered.Count() < fewest {
-			q.uncovered = link.Mask{}
-		}
-		q.asked = q.asked && q.describe
-	}
+func (f *flood) addAsked(i store.Index, due time.Duration, asker item.DeviceID, backlog, describe bool) {
+	q := f.add(i, due, backlog)
+	q.asked, q.asker, q.describe = true, asker, q.describe || describe
 }
 
-// answering reports whether notices that somebody has asked for are due and have yet to leave.
-func (f *flood) answering(now time.Duration) bool {
-	for _, i := range slices.Backward(f.queue) {
-		if q := f.waiting[i]; q.asked && q.due <= now {
+// owes reports whether notices for an asker have yet to leave.
+func (f *flood) owes(asker item.DeviceID, backlog bool) bool {
+	queue := f.fresh
+	if backlog {
+		queue = f.backlog
+	}
+	for _, i := range slices.Backward(queue) {
+		if q := f.waiting[i]; q != nil && q.asked && q.asker == asker {
 			return true
 		}
 	}
 	return false
 }
 
-func (f *flood) markUnfamiliar(i store.Index, now time.Duration) {
-	if len(f.unfamiliar) < maxUnfamiliar {
-		f.unfamiliar[i] = now + unfamiliarFor
-	}
-}
-
-// Tick forgets what is no longer needed. It is called now and then.
-func (n *News) Tick(now time.Duration) {
-	maps.DeleteFunc(n.flood.unfamiliar, func(_ store.Index, until time.Duration) bool { return until < now })
-}
+func (q *queued) needed(good link.Mask) bool { return q.asked || !q.uncovered.And(good).Empty() }
 
 // floodDelay lets the device that would reach the most go first.
-func (n *News) floodDelay(uncovered link.Mask) time.Duration {
+func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration {
+	if n.busy(now) && len(n.Links.Neighbours()) > manyNeighbours {
+		if now < n.flood.repeatedAt+relayFor {
+			return wire.Between(n.Rand, minRelayDelay, maxRelayDelay)
+		}
+		return time.Second + n.turn(0, 2*maxFloodDelay/time.Duration(1+min(uncovered.Count(), 16)/8))
+	}
 	longest := maxFloodDelay / time.Duration(1+min(uncovered.Count(), 16)/4)
 	if len(n.Links.Neighbours()) < 8 {
 		longest /= 4 // there is hardly anybody to wait for
@@ -119,64 +117,77 @@ func (n *News) floodDelay(uncovered link.Mask) time.Duration {
 	return n.turn(minFloodDelay, longest)
 }
 
-func (q *queued) needed(good link.Mask) bool { return q.asked || !q.uncovered.And(good).Empty() }
-
-// nextNeeded returns when the first notice is due that is still needed. Otherwise each
-// would leave with the earliest of all, before any neighbour could make it needless.
-func (f *flood) nextNeeded(now time.Duration, good link.Mask) time.Duration {
-	due := wire.Never
-	f.queue = slices.DeleteFunc(f.queue, func(i store.Index) bool {
-		if due <= now {
-			return false
-		}
-		q := f.waiting[i]
-		if !q.needed(good) {
-			delete(f.waiting, i)
-			return true
-		}
-		due = min(due, q.due)
-		return false
-	})
-	return due
+// hearing is what the notices of one message have in common.
+type hearing struct {
+	from               item.DeviceID
+	covered, uncovered link.Mask // by the sender
+	lagging            link.Mask // the uncovered, less those who seem to be ahead
+	due                time.Duration
+	full               bool
+	crowded            bool
 }
 
-// sendNotices sends the queue when it is due, or when a frame is leaving anyway.
-func (n *News) sendNotices(now time.Duration, frames int, idle bool) {
-	f := &n.flood
-	good := n.Links.Good()
-	if now >= f.due {
-		f.due = f.nextNeeded(now, good)
+// HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
+func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
+	n.spend(now, r.Len())
+	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len()), crowded: len(n.Links.Neighbours()) > manyNeighbours}
+	h.uncovered = n.Links.Good().Without(h.covered)
+	h.lagging, h.due = h.uncovered.Without(n.ahead(now)), now+n.floodDelay(now, h.uncovered)
+	var unnamed []lacked
+	var last notice
+	before := n.count
+	for r.More() {
+		v := readNotice(r, &last, heardAt)
+		if !r.OK() {
+			break
+		}
+		i, mine := n.find(v.key)
+		if mine == 0 && !v.form.hasName() {
+			unnamed = append(unnamed, lacked{hashOf(v.key, v.Version), true})
+			continue
+		}
+		switch n.compare.received(&v); {
+		case v.Version == mine:
+			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
+		case v.Version < mine:
+			n.flood.addAsked(i, h.due, 0, h.full && v.old(now), false)
+		default:
+			n.hearNewer(now, &h, i, v)
+		}
 	}
-	if len(f.queue) == 0 || frames <= 0 || now < f.due && !n.Out.Open() {
+	if h.full {
+		n.flood.giveTurn(now, n.Rand)
+	}
+	n.afterNotices(now, from, h.full && n.count > before, unnamed)
+}
+
+func (v *notice) old(now time.Duration) bool { return now > v.SavedAt+freshFor }
+
+// hearRepeat takes out of a waiting notice's audience those whom another device has just told.
+func (n *News) hearRepeat(now time.Duration, h *hearing, q *queued, told form) {
+	if q == nil {
 		return
 	}
-	room, spare := frames*wire.MaxMessageBytes-64, earlyBytes
-	// A frame in the radio cannot be taken back, so repeats go one frame at a time, and in a backlog only into an empty radio.
-	repeatRoom := wire.MaxMessageBytes - 64
-	if now < f.quietUntil || !idle && len(f.queue) > backlogNotices {
-		repeatRoom = 0
+	q.uncovered = q.uncovered.Without(h.covered)
+	negligible := q.uncovered.Count() < max(leastAudience, n.Links.Good().Count()/negligibleShare)
+	if q.repeats++; h.crowded && (q.repeats >= enoughRepeats || negligible || now < n.share.freeAt()) {
+		q.uncovered = link.Mask{}
 	}
-	f.queue = slices.DeleteFunc(f.queue, func(i store.Index) bool {
-		if room <= 0 {
-			return false
-		}
-		q := f.waiting[i]
-		if q.needed(good) {
-			if q.due > now && spare <= 0 || !q.asked && repeatRoom <= 0 {
-				return false
-			}
-			_, unfamiliar := f.unfamiliar[i]
-			before := len(f.batch.Writer)
-			n.writeNotice(&f.batch.Writer, now, i, q.describe || unfamiliar)
-			written := len(f.batch.Writer) - before
-			room, repeatRoom, spare = room-written, repeatRoom-written, spare-written
-			f.batch.End(n.Out)
-		}
-		delete(f.waiting, i)
-		return true
-	})
-	f.batch.Flush(n.Out)
-	if len(f.queue) == 0 {
-		f.due = wire.Never
+	q.asked = q.asked && (q.describe && !told.hasName() || q.asker != 0 && h.from != q.asker && !n.Links.Linked(h.from, q.asker))
+}
+
+// hearNewer learns a version, and queues it for the neighbours that may lack it.
+func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice) {
+	audience, backlog := h.uncovered, h.full && v.old(now)
+	if v.old(now) {
+		audience = h.lagging
+	}
+	worthwhile := !audience.Empty() && (!h.full || !h.crowded || audience.Count() >= leastAudience)
+	if i, ok := n.merge(now, i, v); ok && worthwhile && n.start.level {
+		q := n.flood.add(i, h.due, backlog)
+		q.uncovered, q.repeats = q.uncovered.With(audience), 0
+	}
+	if backlog {
+		n.compare.fedAt = now
 	}
 }

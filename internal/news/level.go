@@ -18,9 +18,8 @@ const (
 	// deafAfter is when neighbours that never answer are taken not to hear this device.
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
-
-	usableLink = 0.2
-	solidLink  = 0.8
+	// digestSpan is about how long after a beacon its digest must still be of use.
+	digestSpan = 20 * time.Second
 )
 
 // start is the levelling that follows every start, since the disk may be old.
@@ -30,18 +29,20 @@ type start struct {
 	token           uint32
 	level           bool
 	heardAt, echoAt time.Duration
-	firstEcho       time.Duration
+	firstEcho       time.Duration   // of this attempt
+	joinedAt        time.Duration   // the first echo since the device last heard nobody
 	target          uint64          // the most mass heard while gathering
 	targetAt        time.Duration   // when a neighbour last had that much
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
 	echoers         []item.DeviceID // neighbours known to be live
 	echoes          []uint32        // tokens to echo
+	echoMass        uint64          // this catalog's, when the first of them came
 }
 
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
 		at: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
-		heardAt: wire.LongAgo, echoAt: wire.LongAgo, firstEcho: wire.Never,
+		heardAt: wire.LongAgo, echoAt: wire.LongAgo, firstEcho: wire.Never, joinedAt: wire.Never,
 	}
 }
 
@@ -60,19 +61,32 @@ func (n *News) Unvouched(now time.Duration) bool {
 	return now > s.heardAt+ListenFor || now > max(s.echoAt, s.at)+deafAfter
 }
 
+// lateBy returns how long the device has been among live neighbours without getting level.
+func (s *start) lateBy(now time.Duration) time.Duration {
+	if s.level || now > s.heardAt+deafAfter {
+		s.joinedAt = wire.Never
+	}
+	return now - min(s.joinedAt, now)
+}
+
 func (n *News) stepStart(now time.Duration) {
 	s := &n.start
 	if s.level {
 		return
 	}
+	n.share.askedAt = 0
 	if s.matched > s.target && now-gatherFor >= s.firstEcho {
-		s.level, s.helloDue, s.echoers = true, wire.Never, nil
+		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
+		for _, c := range n.claims.list {
+			c.since, c.evidence = now, evidence{} // a neighbour has just vouched for this catalog
+		}
 		return
 	}
 	if now < s.helloDue {
 		return
 	}
-	if s.helloDue = now + n.turn(helloInterval, helloInterval); s.matched > s.target && s.firstEcho != wire.Never {
+	s.helloDue = now + n.turn(helloInterval, helloInterval)
+	if s.firstEcho != wire.Never && (s.matched > s.target || now < s.echoAt+ListenFor && now > s.firstEcho+gatherFor) {
 		return
 	}
 	if n.Unvouched(now) {
@@ -82,7 +96,7 @@ func (n *News) stepStart(now time.Duration) {
 	}
 	w := n.writer()
 	w.Fixed(uint64(s.token), 4)
-	writeState(w, n.order.state)
+	n.order.write(w, n.digestBytes(now))
 	n.Out.Add(wire.Hello, *w)
 }
 
@@ -92,49 +106,59 @@ func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if !r.OK() {
 		return
 	}
-	n.heardState(now, from, theirs)
+	if n.heardState(now, from, &theirs); len(s.echoes) == 0 {
+		s.echoMass = n.order.mass
+	}
 	if len(s.echoes) < maxEchoes && !slices.Contains(s.echoes, token) {
 		s.echoes = append(s.echoes, token)
 	}
 	crowd := time.Duration(min(len(n.Links.Neighbours()), 25))
-	n.compare.levelDue = min(n.compare.levelDue, now+n.turn(0, (crowd+5)*10*time.Millisecond))
+	n.levelDue = min(n.levelDue, now+n.turn(0, (crowd+5)*10*time.Millisecond))
+}
+
+// digestBytes is as much of the digest as the pace of changes calls for.
+func (n *News) digestBytes(now time.Duration) int {
+	return min(minDigestBytes+n.changesSince(now-digestSpan)/8, maxDigestBytes)
 }
 
 // SendLevel says what state the catalog is in, and echoes the greetings heard.
-func (n *News) SendLevel() {
+func (n *News) SendLevel(now time.Duration) {
 	w := n.writer()
-	writeState(w, n.order.state)
+	n.order.write(w, n.digestBytes(now))
+	n.writeAlarm(now, w)
 	for _, token := range n.start.echoes {
 		w.Fixed(uint64(token), 4)
 	}
 	n.Out.Add(wire.Level, *w)
-	n.start.echoes, n.compare.levelDue = n.start.echoes[:0], wire.Never
+	n.start.echoes, n.levelDue = n.start.echoes[:0], wire.Never
 }
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	s, theirs := &n.start, readState(r)
+	s, theirs, raised := &n.start, readState(r), readAlarm(now, r)
 	if !r.OK() {
 		return false
 	}
 	for r.More() {
 		token := uint32(r.Fixed(4))
 		if token == s.token && !s.level {
-			s.echoAt, s.firstEcho = now, min(s.firstEcho, now)
+			s.echoAt, s.firstEcho, s.joinedAt = now, min(s.firstEcho, now), min(s.joinedAt, now)
 			if !slices.Contains(s.echoers, from) && len(s.echoers) < maxEchoes {
 				s.echoers = append(s.echoers, from)
 			}
 		}
-		if at := slices.Index(s.echoes, token); at >= 0 && theirs.mass >= n.order.mass {
+		if at := slices.Index(s.echoes, token); at >= 0 && theirs.mass >= s.echoMass {
 			if s.echoes = slices.Delete(s.echoes, at, at+1); len(s.echoes) == 0 {
-				n.compare.levelDue = wire.Never
+				n.levelDue = wire.Never
 			}
 		}
 	}
-	return n.heardState(now, from, theirs)
+	includes = n.heardState(now, from, &theirs)
+	n.hearAlarm(now, from, raised, &theirs)
+	return includes
 }
 
-func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (includes bool) {
+func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	if s := &n.start; !s.level {
 		if theirs.mass >= s.target {
 			s.targetAt = now
@@ -147,26 +171,12 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs state) (
 		}
 		s.heardAt, s.helloDue = now, min(s.helloDue, now+helloInterval)
 	}
-	if includes = n.compared(now, from, theirs); theirs == n.order.state {
-		return true
-	}
-	if quality := n.Links.Quality(now, from); quality < usableLink && n.start.level && from != n.self { // a twin has no link
-		return includes
-	}
-	if includes {
-		n.repeatSince(now, from, theirs)
-	} else if n.order.lacks(theirs) {
-		n.pursue(now, from, theirs)
-	}
-	return includes
+	return n.account(now, from, theirs)
 }
 
-// compared notes what a neighbour's state says about this catalog.
-func (n *News) compared(now time.Duration, from item.DeviceID, theirs state) (includes bool) {
-	includes = theirs == n.order.state || n.wasOnce(theirs)
-	if s := &n.start; includes && slices.Contains(s.echoers, from) {
-		s.matched = max(s.matched, theirs.mass+1)
+// match notes that this catalog includes a neighbour's of the given mass.
+func (s *start) match(neighbour item.DeviceID, mass uint64) {
+	if slices.Contains(s.echoers, neighbour) {
+		s.matched = max(s.matched, mass+1)
 	}
-	n.noteLead(now, from, theirs)
-	return includes
 }

@@ -1,10 +1,11 @@
 // Package news keeps every device's catalog level with its neighbours'. Fresh
-// notices are flooded; beacons show who has missed some; and two catalogs that
-// differ are compared range by range, newest first.
+// notices are flooded; beacons show who may have missed some; and that device
+// asks one neighbour, whose answer anybody may overhear.
 package news
 
 import (
 	"math/rand/v2"
+	"sort"
 	"time"
 
 	"example.com/cairn/internal/identity"
@@ -24,15 +25,25 @@ type Config struct {
 	Links    *link.Table
 	Rand     *rand.Rand
 	Out      *wire.Outbox
+	// BitsPerSecond is the channel's rate.
+	BitsPerSecond int
+	// Proven reports whether a neighbour is known not to be a recording.
+	Proven func(item.DeviceID) bool
 	// Learned is called after the catalog's version of an item has risen.
 	Learned func(now time.Duration, i store.Index)
 }
 
 // change is one rise of the catalog.
 type change struct {
-	at     time.Duration
-	before uint32 // the digest
-	index  store.Index
+	at       time.Duration
+	from, to item.Version
+	index    store.Index
+}
+
+func (c change) effect(key item.Key) (d digest) {
+	d.toggle(key, c.from)
+	d.toggle(key, c.to)
+	return d
 }
 
 // News is one device's part in spreading the catalog.
@@ -42,17 +53,29 @@ type News struct {
 	order   *order
 	changes []change // a ring
 	count   uint64   // of all changes since the start
+	basis   basis
+	labels  labels
+	share   share
+	claims  claims
+	alarm   alarm
+	answers []answer
 	flood   flood
 	compare comparison
 	start   start
 	scratch wire.Writer
+
+	levelDue  time.Duration // when the state is told ahead of the next beacon
+	mendedAt  time.Duration // when a version last came that was long overdue
+	behindFor time.Duration // as of the last Tick
+	inDoubt   bool
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
-	n.flood = newFlood()
-	n.compare = comparison{due: wire.Never, suspectDue: wire.Never, levelDue: wire.Never, behindSince: wire.Never}
+	n.flood, n.labels, n.claims = newFlood(), labels{}, newClaims()
+	n.order.copied = n.order.items() == 0
+	n.compare.due, n.levelDue = wire.Never, wire.Never
 	n.start = newStart(now, c.Rand)
 	return n
 }
@@ -61,7 +84,7 @@ func New(c Config, now time.Duration) *News {
 func (n *News) Announce(now time.Duration, l store.Listing) error {
 	i, fresh, err := n.learn(now, l)
 	if fresh {
-		n.flood.add(i, now, link.Mask{}, true)
+		n.flood.add(i, now, false).asked = true
 	}
 	return err
 }
@@ -72,26 +95,34 @@ func (n *News) learn(now time.Duration, l store.Listing) (i store.Index, fresh b
 	if known && l.Version <= n.order.version(i) {
 		return i, false, nil
 	}
-	relabelled := !known || n.order.version(i) == 0 || n.Store.Type(i) != l.Type || n.Store.Entry(i).Place != l.Place
+	named := !known || n.order.version(i) == 0
+	relabelled := !named && (n.Store.Type(i) != l.Type || n.Store.Entry(i).Place != l.Place)
 	if i, err = n.Store.Learn(l); err != nil {
 		return i, false, err
 	}
-	if relabelled {
-		n.flood.markUnfamiliar(i, now)
+	if named || relabelled {
+		n.labels.note(now, i, l, named)
 	}
 	n.rose(now, i)
 	return i, true, nil
 }
 
 func (n *News) rose(now time.Duration, i store.Index) {
-	c := change{now, n.order.digest, i}
+	e := n.Store.Entry(i)
+	c := change{now, n.order.version(i), e.Version, i}
 	if len(n.changes) < rememberedChanges {
 		n.changes = append(n.changes, c)
 	} else {
 		n.changes[n.count%rememberedChanges] = c
 	}
 	n.count++
-	n.order.raise(i, n.Store.Entry(i))
+	if !n.order.copied {
+		n.basis.add(c.effect(e.Key), n.count)
+	}
+	if now > e.SavedAt+alarmAfter {
+		n.mendedAt = now
+	}
+	n.order.raise(i, e)
 	n.Learned(now, i)
 }
 
@@ -106,17 +137,25 @@ func (n *News) Change(number uint64) (store.Index, bool) {
 	return n.changes[number%rememberedChanges].index, true
 }
 
+// changesSince returns how many of the remembered changes came after a time.
+func (n *News) changesSince(at time.Duration) int {
+	return sort.Search(len(n.changes), func(back int) bool { return n.changes[(n.count-1-uint64(back))%rememberedChanges].at <= at })
+}
+
 // Hear takes one of the messages that this package sends, other than notices and levels.
 func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
+	n.spend(now, r.Len())
 	switch kind {
-	case wire.Describe:
-		n.hearDescribe(now, r)
-	case wire.Summary:
-		n.hearSummary(now, from, r)
+	case wire.Ask:
+		n.hearAsk(now, from, r)
+	case wire.Sketch:
+		n.hearSketch(now, from, r)
+	case wire.Want:
+		n.hearWant(now, from, r)
 	case wire.Filter:
 		n.hearFilter(now, from, r)
-	case wire.Zoom:
-		n.hearZoom(now, from, r)
+	case wire.Answered:
+		n.hearAnswered(now, from, r)
 	case wire.Hello:
 		n.hearHello(now, from, r)
 	}
@@ -126,9 +165,29 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 // Idle says that the radio's queue is empty.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	n.stepStart(now)
-	n.sendNotices(now, frames, idle)
+	n.stepClaims(now)
 	n.stepComparison(now)
-	return min(n.start.helloDue, n.flood.due, n.compare.due, n.compare.suspectDue, n.compare.levelDue)
+	due := n.sendNotices(now, frames, idle)
+	n.endAnswers(now)
+	if now >= n.levelDue {
+		n.SendLevel(now)
+	}
+	return min(due, n.start.helloDue, n.compare.due, n.claims.due, n.levelDue)
+}
+
+// Tick brings the slow measures up to date. It is called about once a second.
+func (n *News) Tick(now time.Duration) {
+	n.labels.expire(now)
+	n.reviewClaims(now)
+	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighClaims(now))
+	// Claims come and go with their links, so a doubt lasts until none is overdue.
+	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.behindFor > overdueAfter
+}
+
+// send adds a message that counts against the news's share of the air.
+func (n *News) send(now time.Duration, kind wire.Kind, w *wire.Writer) {
+	n.spend(now, len(*w))
+	n.Out.Add(kind, *w)
 }
 
 // turn draws a delay for what any neighbour could send instead. In a crowd the

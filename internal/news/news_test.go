@@ -88,13 +88,13 @@ func TestADeviceThatCannotCatchUpIsInDoubtWithinThePromise(t *testing.T) {
 	d := a.devices[1]
 	a.blocked = func(_, _ int, kind wire.Kind) bool { return kind == wire.Notices }
 	a.announce(0, listing(3, 100))
-	a.within(15*time.Second, "it knows that it is behind", func() bool { return d.Behind(a.now) })
-	a.within(40*time.Second, "it is in doubt", func() bool { return d.InDoubt(a.now) })
-	if spent := a.bytes[wire.Summary]; spent > 5000 {
+	a.within(15*time.Second, "it knows that it is behind", func() bool { return d.Behind() })
+	a.within(40*time.Second, "it is in doubt", func() bool { return d.InDoubt() })
+	if spent := a.questionBytes(); spent > 5000 {
 		t.Errorf("fruitless comparisons took %d bytes", spent)
 	}
 	a.blocked = apart
-	a.within(20*time.Second, "the doubt has left with the neighbour", func() bool { return !d.InDoubt(a.now) })
+	a.within(20*time.Second, "the doubt has left with the neighbour", func() bool { return !d.InDoubt() })
 }
 
 func TestChangesAreRememberedInOrderUpToALimit(t *testing.T) {
@@ -114,9 +114,10 @@ func TestChangesAreRememberedInOrderUpToALimit(t *testing.T) {
 // noticesOf returns the message in which a device would describe the listings.
 func noticesOf(t testing.TB, listings ...store.Listing) wire.Writer {
 	var w wire.Writer
+	var last notice
 	d := newAir(t, 1, listings).devices[0]
 	for i := range store.Index(len(listings)) {
-		d.writeNotice(&w, 0, i, true)
+		d.writeNotice(&w, &last, 0, i, described)
 	}
 	return w
 }
@@ -159,7 +160,7 @@ func FuzzHear(f *testing.F) {
 			t.Error("Brings overlooked a notice")
 		}
 		a.converge(time.Minute, append(d.listings(), catalog...))
-		if fresh := newOrder(d.Store); d.order.state != fresh.state {
+		if fresh := newOrder(d.Store); !d.order.sums(fresh) {
 			t.Errorf("the digest is %+v, but the catalog's is %+v", d.order.state, fresh.state)
 		}
 	})

@@ -4,96 +4,131 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
-// The forms of a notice. Only deletions and the highest version numbers are signed: the others can
-// retire a copy, but never put bytes before a reader, erase a backup or use up an item's numbers.
-const (
-	bare      = iota // key, version, size and age
-	described        // owner, name, type and place for the key
-	signed           // the commit and its age
-	formBits  = 2
+// form says what a notice has besides its size and age. Only deletions and the highest version numbers are signed: the
+// others can retire a copy, but never put bytes before a reader, erase a backup or use up an item's numbers.
+type form uint8
 
+const (
+	bare      form = iota // key and version
+	described             // owner, name, type, place and version
+	signed                // the commit
+	labelled              // key, type, place and version
+	formBits  = 2
+)
+
+const (
 	ageUnit = 50 * time.Millisecond
 	// transit is how long a frame usually takes from one device's step to the next's.
 	transit = 30 * time.Millisecond
-
-	maxDescribeKeys = 160
 )
 
-func (n *News) writeNotice(w *wire.Writer, now time.Duration, i store.Index, describe bool) {
-	e := n.Store.Entry(i)
-	switch proof := n.Store.Proof(i); {
-	case proof != nil:
-		w.Uint(signed)
+// notice is one entry of a message. Its fields travel as their differences from the
+// notice before, which takes a named one from about 80 bytes to 30.
+type notice struct {
+	store.Listing // its Proof is not yet verified
+	form          form
+	key           item.Key
+}
+
+func (f form) hasName() bool { return f == described || f == signed }
+
+// writeNotice appends the notice of an item after the last one, and makes it the last.
+func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form) {
+	e, proof := n.Store.Entry(i), n.Store.Proof(i)
+	if proof != nil {
+		w.Uint(uint64(signed))
 		w.Bytes(proof)
-	case describe:
-		w.Uint(uint64(e.Size)<<formBits | described)
-		w.String(n.Store.Owner(i))
-		w.String(n.Store.Name(i))
-		w.String(n.Store.Type(i))
-		writePlace(w, e.Place)
-		w.Version(uint64(e.Version))
-	default:
-		w.Uint(uint64(e.Size) << formBits) // bare
-		w.Fixed(uint64(e.Key), 8)
-		w.Version(uint64(e.Version))
+		w.Age(now-e.SavedAt, ageUnit)
+		return
 	}
+	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
+		writeText(w, &last.Owner, n.Store.Owner(i))
+		writeText(w, &last.Name, n.Store.Name(i))
+	} else {
+		w.Fixed(uint64(e.Key), 8)
+	}
+	if f != bare {
+		writeText(w, &last.Type, n.Store.Type(i))
+		writePlace(w, &last.Place, e.Place)
+	}
+	w.Int(int64(e.Version - last.Version))
+	last.Version = e.Version
 	w.Age(now-e.SavedAt, ageUnit)
 }
 
-func writePlace(w *wire.Writer, p item.Place) {
-	if !p.Known {
-		w.Bytes(nil)
-		return
-	}
-	w.Uint(8)
-	w.Fixed(uint64(uint32(p.Lat)), 4)
-	w.Fixed(uint64(uint32(p.Lon)), 4)
-}
-
-func readPlace(r *wire.Reader) item.Place {
-	field := wire.NewReader(r.Bytes(8))
-	if p := (item.Place{Lat: int32(field.Fixed(4)), Lon: int32(field.Fixed(4)), Known: true}); field.OK() {
-		return p
-	}
-	return item.Place{}
-}
-
-// notice is one entry as heard. Its slices point into the frame.
-type notice struct {
-	form              int
-	key               item.Key
-	version           item.Version
-	size              int
-	savedAt           time.Duration
-	owner, name, kind []byte
-	place             item.Place
-	commit            *item.Commit // not yet verified
-}
-
-func readNotice(r *wire.Reader, now time.Duration) (v notice) {
-	head := r.Uint(item.MaxBodyBytes<<formBits | described)
-	v.form, v.size = int(head&(1<<formBits-1)), int(head>>formBits)
-	switch v.form {
-	case bare:
-		v.key, v.version = item.Key(r.Fixed(8)), item.Version(r.Version())
-	case described:
-		v.owner, v.name, v.kind = r.Bytes(item.MaxOwnerBytes), r.Bytes(item.MaxNameBytes), r.Bytes(item.MaxTypeBytes)
-		v.place, v.version = readPlace(r), item.Version(r.Version())
-		v.key = item.KeyOf(string(v.owner), string(v.name))
+// readNotice takes the notice after the last one.
+func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
+	head := r.Uint(item.MaxBodyBytes<<formBits | uint64(labelled))
+	switch v.form, v.Size = form(head%(1<<formBits)), int(head>>formBits); v.form {
 	case signed:
 		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
-			v.commit, v.key, v.version = c, c.Key(), c.Version
+			v.Proof, v.key, v.Version = c, c.Key(), c.Version
 		}
+	case described:
+		v.Owner, v.Name = readText(r, &last.Owner, item.MaxOwnerBytes), readText(r, &last.Name, item.MaxNameBytes)
+		v.key = item.KeyOf(v.Owner, v.Name)
+	default:
+		v.key = item.Key(r.Fixed(8))
 	}
-	if v.savedAt = now - transit - r.Age(ageUnit); v.version == 0 || v.version > item.MaxUnsignedVersion && v.form != signed {
+	if v.form == labelled || v.form == described {
+		v.Type, v.Place = readText(r, &last.Type, item.MaxTypeBytes), readPlace(r, &last.Place)
+	}
+	if v.form != signed {
+		last.Version += item.Version(r.Int())
+		v.Version = last.Version
+	}
+	if v.SavedAt = now - transit - r.Age(ageUnit); v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}
 	return v
+}
+
+func writeText(w *wire.Writer, last *string, text string) {
+	shared := 0
+	for shared < min(len(text), len(*last)) && text[shared] == (*last)[shared] {
+		shared++
+	}
+	w.Uint(uint64(shared))
+	w.String(text[shared:])
+	*last = text
+}
+
+func readText(r *wire.Reader, last *string, limit int) string {
+	shared := int(r.Uint(uint64(len(*last))))
+	*last = (*last)[:shared] + string(r.Bytes(limit-shared))
+	return *last
+}
+
+// writePlace marks a known place with an odd number.
+func writePlace(w *wire.Writer, last *item.Place, p item.Place) {
+	if !p.Known {
+		w.Int(0)
+		return
+	}
+	w.Int(2*int64(p.Lat-last.Lat) + 1)
+	w.Int(int64(p.Lon - last.Lon))
+	*last = p
+}
+
+func readPlace(r *wire.Reader, last *item.Place) item.Place {
+	north := r.Int()
+	if north == 0 {
+		return item.Place{}
+	}
+	*last = item.Place{Lat: last.Lat + int32(north>>1), Lon: last.Lon + int32(r.Int()), Known: true}
+	return *last
+}
+
+// find returns an item and the version that this catalog has of it, or 0.
+func (n *News) find(key item.Key) (store.Index, item.Version) {
+	if i, known := n.Store.Find(key); known {
+		return i, n.order.version(i)
+	}
+	return 0, 0
 }
 
 // IsBacklog reports whether a message of notices is too long to be of fresh writes alone.
@@ -101,102 +136,32 @@ func IsBacklog(bytes int) bool { return bytes > wire.MaxMessageBytes/2 }
 
 // Brings reports whether a message of notices has any that this catalog lacks.
 func (n *News) Brings(notices []byte) bool {
+	var last notice
 	for r := wire.NewReader(notices); r.More(); {
-		v := readNotice(&r, 0)
-		if i, known := n.Store.Find(v.key); r.OK() && (!known || v.version > n.order.version(i)) {
+		v := readNotice(&r, &last, 0)
+		if _, mine := n.find(v.key); r.OK() && v.Version > mine {
 			return true
 		}
 	}
 	return false
 }
 
-// HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
-func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
-	backlog, crowded := IsBacklog(r.Len()), len(n.Links.Neighbours()) > manyNeighbours
-	if c := &n.compare; from == c.peer && c.tries > 0 && (backlog || !n.start.level) {
-		c.due = max(c.due, now+n.patience()) // the answer is still coming
-	}
-	covered := n.Links.Covered(from)
-	uncovered := n.Links.Good().Without(covered)
-	due, fewest := now+n.floodDelay(uncovered), 1
-	if backlog && crowded {
-		fewest = backlogAudience
-	}
-	var unknown []item.Key
-	for r.More() {
-		v := readNotice(r, heardAt)
-		if !r.OK() {
-			break
-		}
-		i, known := n.Store.Find(v.key)
-		mine := item.Version(0)
-		if known {
-			mine = n.order.version(i)
-		}
-		switch {
-		case v.version == mine:
-			n.flood.heard(i, covered, crowded, fewest)
-		case v.version < mine:
-			n.flood.add(i, due, link.Mask{}, true)
-		case mine == 0 && v.form == bare:
-			unknown = append(unknown, v.key)
-		default:
-			if i, ok := n.merge(now, i, v); ok && uncovered.Count() >= fewest && n.start.level {
-				n.flood.add(i, due, uncovered, false)
-			}
-		}
-	}
-	if backlog && len(n.flood.queue) > backlogNotices {
-		n.flood.quietUntil = now + wire.Between(n.Rand, minQuiet, maxQuiet)
-	}
-	n.askToDescribe(from, unknown)
-}
-
 // merge takes a notice of a version above the catalog's.
 func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, bool) {
-	l := store.Listing{Version: v.version, Size: v.size, SavedAt: v.savedAt}
+	l := v.Listing
 	switch v.form {
 	case bare:
-		n.Store.Raise(i, v.version, v.size, v.savedAt)
+		n.Store.Raise(i, l.Version, l.Size, l.SavedAt)
 		n.rose(now, i)
 		return i, true
-	case described:
-		l.Owner, l.Name, l.Type, l.Place = string(v.owner), string(v.name), string(v.kind), v.place
-		if item.CheckOwner(l.Owner) != nil || item.CheckName(l.Name) != nil || item.CheckType(l.Type) != nil {
-			return i, false
-		}
+	case labelled:
+		l.Owner, l.Name = n.Store.Owner(i), n.Store.Name(i)
 	case signed:
-		if n.Identity.VerifyCommit(v.commit) != nil {
+		if n.Identity.VerifyCommit(l.Proof) != nil {
 			return i, false
 		}
-		l = store.ListingOf(&item.Sealed{Commit: *v.commit}, v.savedAt)
+		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
 	}
-	i, fresh, _ := n.learn(now, l) // the store reports a refusal
+	i, fresh, _ := n.learn(now, l) // the store checks the text, and reports a refusal
 	return i, fresh
-}
-
-// askToDescribe asks for the names behind keys. Few of those who heard the same
-// notices ask: a device that stays without them gets them in its next comparison.
-func (n *News) askToDescribe(from item.DeviceID, keys []item.Key) {
-	if len(keys) == 0 || from != n.compare.peer {
-		return
-	}
-	n.compare.namesAsked = true
-	w := n.writer()
-	w.Fixed(uint64(from), 4)
-	for _, key := range keys[:min(len(keys), maxDescribeKeys)] {
-		w.Fixed(uint64(key), 8)
-	}
-	n.Out.Add(wire.Describe, *w)
-}
-
-func (n *News) hearDescribe(now time.Duration, r *wire.Reader) {
-	if item.DeviceID(r.Fixed(4)) != n.self {
-		return
-	}
-	for r.More() {
-		if i, ok := n.Store.Find(item.Key(r.Fixed(8))); ok && n.order.version(i) > 0 {
-			n.flood.add(i, now, link.Mask{}, true).describe = true
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package news
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -8,21 +9,13 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// state sums up a catalog. Merging only raises the mass, so a device with less
-// mass than a neighbour surely lacks something.
-type state struct {
-	digest uint32
-	mass   uint64
-}
-
-// lacks reports whether a catalog in state s can gain from one in state other.
-func (s state) lacks(other state) bool { return s != other && s.mass <= other.mass }
-
 type slot struct {
 	version item.Version
 	hash    uint32
 	index   store.Index // superseded once the item has a later slot
 }
+
+func byVersion(a, b slot) int { return cmp.Compare(a.version, b.version) }
 
 const superseded store.Index = -1
 
@@ -30,6 +23,7 @@ const superseded store.Index = -1
 // so what two catalogs differ in gathers at the top; wrong clocks only cost rounds.
 type order struct {
 	state
+	sketches [maxParts]sketch
 	slots    []slot
 	versions []item.Version // by index
 	dead     int
@@ -37,24 +31,29 @@ type order struct {
 
 func hashOf(key item.Key, version item.Version) uint32 {
 	h := (uint64(key) ^ uint64(version)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	return uint32((h ^ h>>29) * 0x94d049bb133111eb >> 32)
+	return uint32((h^h>>29)*0x94d049bb133111eb>>32) &^ 1
 }
 
 func newOrder(catalog *store.Store) *order {
 	o := &order{versions: make([]item.Version, catalog.Len()), slots: make([]slot, 0, catalog.Len()*9/8)}
+	for part := range o.sketches {
+		o.sketches[part].width = wideSketch
+	}
+	o.bytes = maxDigestBytes
 	for i := range store.Index(catalog.Len()) {
 		if e := catalog.Entry(i); e.Version > 0 {
 			o.slots = append(o.slots, o.count(i, e))
 		}
 	}
-	slices.SortFunc(o.slots, func(a, b slot) int { return int(int64(a.version) - int64(b.version)) })
+	slices.SortFunc(o.slots, byVersion)
 	return o
 }
 
 func (o *order) count(i store.Index, e *store.Entry) slot {
 	s := slot{e.Version, hashOf(e.Key, e.Version), i}
 	o.versions[i] = e.Version
-	o.digest += s.hash
+	o.digest.toggle(e.Key, e.Version)
+	o.sketches[partOf(e.Key)].add(markOf(e.Key, s.hash), plus)
 	o.mass += uint64(e.Version >> item.VersionRandomBits)
 	return s
 }
@@ -76,7 +75,8 @@ func (o *order) raise(i store.Index, e *store.Entry) {
 		for o.slots[at].index != i {
 			at++
 		}
-		o.digest -= o.slots[at].hash
+		o.digest.toggle(e.Key, old)
+		o.sketches[partOf(e.Key)].add(markOf(e.Key, o.slots[at].hash), minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
 		o.slots[at] = slot{version: old, index: superseded}
 		if o.dead++; o.dead > len(o.slots)/16 {
@@ -94,13 +94,22 @@ func (o *order) from(version item.Version) int {
 // between returns the slots from version low up to, but without, high.
 func (o *order) between(low, high item.Version) []slot { return o.slots[o.from(low):o.from(high)] }
 
-// sum returns the hash and number of the current slots among slots.
-func sum(slots []slot) (hash uint32, count int) {
-	for _, s := range slots {
-		if s.index != superseded {
-			hash += s.hash
-			count++
+// items returns how many items have a version.
+func (o *order) items() int { return len(o.slots) - o.dead }
+
+// withHashes returns the items whose versions have one of the hashes, newest first.
+func (o *order) withHashes(hashes []uint32) (found []slot) {
+	var likely [1 << 12]bool
+	for _, hash := range hashes {
+		likely[hash>>20] = true
+	}
+	for _, s := range slices.Backward(o.slots) {
+		if len(found) == len(hashes) {
+			break
+		}
+		if likely[s.hash>>20] && s.index != superseded && slices.Contains(hashes, s.hash) {
+			found = append(found, s)
 		}
 	}
-	return hash, count
+	return found
 }

@@ -8,8 +8,8 @@ const (
 	messageOverhead = 1 + 2 // kind, length
 )
 
-// Kind says which mechanism a message belongs to. Numbers are only appended,
-// and a device skips a kind that it does not know.
+// Kind says which mechanism a message belongs to. Within a format of
+// frames, numbers are only appended, and a device skips a kind that it does not know.
 type Kind byte
 
 // The kinds of message.
@@ -21,20 +21,21 @@ const (
 	Hello
 	Level
 	Notices
-	Summary
-	Describe
+	Ask
+	Want
 	Seek
 	Have
 	Pull
 	Piece
 	Custody
-	Zoom
+	Answered
 	Twin
 	Rival
 	Hush
 	Sum
 	Inventory
 	Holds
+	Sketch
 	Filter
 )
 
@@ -43,7 +44,7 @@ func (k Kind) Purpose() string {
 	switch k {
 	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
-	case Notices, Summary, Filter, Zoom, Describe:
+	case Notices, Ask, Sketch, Want, Filter, Answered:
 		return "news"
 	case Seek, Have, Pull, Rival, Hush:
 		return "request"

@@ -50,6 +50,12 @@ func (s story) sendEveryKind() {
 			s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 		case 1:
 			s.Delete(owner, owner, 0)
+		case 2: // it misses the news of an edit, and must ask for it
+			s.Play(far, scenario.Mute)
+			written[s.Edit(owner, round).Digest] = true
+			s.RunFor(2 * time.Second)
+			s.Play(far, scenario.Unmute)
+			s.RunFor(8 * time.Second)
 		case 3:
 			s.become(backup, owner)
 		}
@@ -187,7 +193,7 @@ func TestTheFuzzedCrewSendsEveryKindOfMessage(t *testing.T) {
 	}
 	s.sendEveryKind()
 	for kind := wire.Beacon; kind <= wire.Twin; kind++ {
-		if !sent[kind] && kind != wire.Describe { // that needs a name to be missed while its news is not
+		if !sent[kind] {
 			t.Errorf("no message of kind %d was sent", kind)
 		}
 	}

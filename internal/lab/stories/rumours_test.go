@@ -17,7 +17,7 @@ func (s story) spreadRumour(v *speaker, version item.Version) {
 	var notice wire.Writer
 	notice.Uint(size << formBits)
 	notice.Fixed(uint64(item.KeyOf(s.Owner(note), s.Items[note].Name)), 8)
-	notice.Version(uint64(version))
+	notice.Int(int64(version))
 	notice.Age(0, time.Second)
 	v.say(wire.Notices, notice)
 	s.RunFor(5 * time.Second)

@@ -1,0 +1,146 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	behindAfter = 5 * time.Second
+	// alarmAfter is when a device tells the island that news is stuck.
+	alarmAfter = 20 * time.Second
+	// doubtAfter leaves 20 s of the convergence promise for the news to reach a neighbour, and for that to be heard.
+	doubtAfter = 40 * time.Second
+	// An alarm lasts this long after its origin last raised it, and is passed on whenever it has been extended by alarmStep.
+	alarmLasts, alarmStep = 12 * time.Second, 4 * time.Second
+
+	// A claim goes on counting for this long after its link has ceased to be steady.
+	credibleFor = 8 * time.Second
+
+	maxAlarmAge = time.Hour
+)
+
+// evidence is what a claim says about the convergence promise.
+type evidence struct {
+	from       time.Duration // since when it has counted
+	credibleAt time.Duration
+	counts     bool
+	delayed    time.Duration // how long the neighbour had itself been waiting for news
+}
+
+// alarm says that news exists which has not reached the devices that raise or pass it on.
+// Only its origin extends it, so it cannot go round for ever.
+type alarm struct {
+	since, until time.Duration
+	raisedAt     time.Duration
+	airedUntil   time.Duration // as far as the neighbours have been told
+}
+
+func (a *alarm) age(now time.Duration) time.Duration {
+	if now >= a.until {
+		return 0
+	}
+	return now - a.since
+}
+
+// writeAlarm keeps quiet about an alarm that late news may have answered since. Beside a
+// catalog that is now complete, it would put in doubt everybody who has the same.
+func (n *News) writeAlarm(now time.Duration, w *wire.Writer) {
+	a := &n.alarm
+	if a.age(now) < time.Second || a.raisedAt < n.mendedAt {
+		w.Age(0, time.Second)
+		return
+	}
+	w.Age(a.age(now).Truncate(time.Second), time.Second)
+	w.Uint(uint64((a.until - now) / time.Second))
+	a.airedUntil = a.until
+}
+
+func readAlarm(now time.Duration, r *wire.Reader) (a alarm) {
+	if age := min(r.Age(time.Second), maxAlarmAge); age > 0 {
+		a.since, a.until = now-age, now+time.Duration(r.Uint(uint64(alarmLasts/time.Second)))*time.Second
+	}
+	return a
+}
+
+// Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
+func (n *News) Behind() bool { return n.behindFor > behindAfter }
+
+// InDoubt reports that the device may have lacked news for so long that its copies may not be served. Only Tick changes it.
+func (n *News) InDoubt() bool { return n.inDoubt }
+
+// weighClaims returns how long this device has been behind a neighbour, and raises the alarm.
+func (n *News) weighClaims(now time.Duration) (behindFor time.Duration) {
+	for _, c := range n.claims.list {
+		// A neighbour with less may yet have something that this device lacks. But it may also be deaf, or a recording.
+		l := n.Links.Link(c.peer)
+		if l == nil || now > c.since+behindAfter && n.bypassed(now, l) {
+			c.counts = false
+			continue
+		}
+		if n.Links.Steady(l) && (c.richer || n.Proven(c.peer) && n.Links.Linked(c.peer, n.self)) {
+			if c.credibleAt = now; !c.counts {
+				c.from, c.counts = now, true
+			}
+		}
+		if c.counts = c.counts && now < c.credibleAt+credibleFor; !c.counts {
+			continue
+		}
+		age := min(now, l.HeardAt()+silentAfter) - c.from
+		if age > overdueAfter {
+			age += c.delayed
+		}
+		if c.richer || age > doubtAfter {
+			behindFor = max(behindFor, age)
+		}
+		unanswered := c.theirs.mass > n.order.mass || c.richer && c.heardAt > n.mendedAt
+		if unanswered && age > alarmAfter && n.start.level && !l.Silent() {
+			n.raise(now, alarm{since: now - age, until: now + alarmLasts})
+		}
+	}
+	return behindFor
+}
+
+// bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and
+// raises the alarm if that fails. The links that are left still join every island.
+func (n *News) bypassed(now time.Duration, far *link.Link) bool {
+	return slices.ContainsFunc(n.Links.Neighbours(), func(via *link.Link) bool {
+		c := n.claims.byPeer[via.ID]
+		return link.Between(via, far) && now < via.HeardAt()+silentAfter && (c == nil || c.richer || now < c.since+overdueAfter)
+	})
+}
+
+func (n *News) raise(now time.Duration, raised alarm) {
+	a := &n.alarm
+	switch {
+	case now >= a.until || raised.since < a.since-alarmStep:
+		*a = alarm{since: raised.since, until: raised.until, raisedAt: now, airedUntil: now}
+	case raised.since < a.since+alarmStep && raised.until > a.until:
+		a.since, a.until, a.raisedAt = raised.since, raised.until, now
+	}
+	if a.until >= a.airedUntil+alarmStep {
+		n.levelDue = min(n.levelDue, now+n.turn(minFloodDelay, maxFloodDelay))
+	}
+}
+
+// hearAlarm takes up a neighbour's alarm, unless this catalog has old news that the neighbour's lacks. That may be just what it is waiting for.
+func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised alarm, theirs *state) {
+	if raised.age(now) == 0 || !n.Proven(from) {
+		return
+	}
+	if c := n.claims.byPeer[from]; c != nil && c.since == now {
+		c.delayed = raised.age(now)
+	}
+	missed, includes := n.missedBy(*theirs)
+	if !includes || slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor }) {
+		return
+	}
+	n.raise(now, raised)
+	if a := &n.alarm; n.Links.Good().Without(n.Links.Covered(from)).Empty() && len(n.start.echoes) == 0 {
+		a.airedUntil, n.levelDue = max(a.airedUntil, raised.until), wire.Never
+	}
+}

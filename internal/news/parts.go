@@ -1,0 +1,128 @@
+package news
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// A catalog is sketched in up to maxParts parts, by the top of the key. Each fills a frame, and is of use without the others.
+const (
+	maxParts          = 8
+	allParts partMask = 1<<maxParts - 1
+)
+
+// partMask is a set of the smallest parts.
+type partMask uint8
+
+func partOf(key item.Key) int { return int(uint64(key) >> 61) }
+
+// detail says how large a sketch is: 0 is a narrow one of the whole catalog, 1 a wide one, and each further step halves its parts.
+type detail int
+
+const maxDetail detail = 4
+
+func (d detail) width() int {
+	if d == 0 {
+		return narrowSketch
+	}
+	return wideSketch
+}
+
+// parts yields the parts that each frame covers.
+func (d detail) parts(yield func(partMask) bool) {
+	size := maxParts >> max(d-1, 0)
+	for first := 0; first < maxParts && yield(allParts>>(maxParts-size)<<first); first += size {
+	}
+}
+
+// sketchOf returns the sketch of some parts of the catalog.
+func (o *order) sketchOf(parts partMask, width int) sketch {
+	sum := sketch{width: width}
+	for part := range o.sketches {
+		if parts>>part&1 != 0 {
+			sum.merge(&o.sketches[part])
+		}
+	}
+	return sum
+}
+
+func (n *News) sendSketches(now time.Duration, d detail, wanted partMask) {
+	for parts := range d.parts {
+		if parts&wanted != 0 {
+			w := n.writer()
+			w.Fixed(n.order.mass, massBytes)
+			w.Byte(byte(parts))
+			n.order.sketchOf(parts, d.width()).write(w)
+			n.send(now, wire.Sketch, w)
+		}
+	}
+}
+
+func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	mass, parts, theirs := r.Fixed(massBytes), partMask(r.Byte()), readSketch(r)
+	c := &n.compare
+	asked := c.peer == from && c.due != wire.Never && c.step == byDigest && parts&c.unsketched != 0
+	if !r.OK() || !asked && (parts != allParts || n.claims.byPeer[from] == nil) {
+		return
+	}
+	ours, others, ok := n.order.sketchOf(parts, theirs.width).compare(&theirs)
+	var missing []lacked
+	var surplus []uint32
+	if ok {
+		missing, surplus = n.sortOut(ours, others)
+	}
+	if !asked {
+		if ok && len(missing) == 0 {
+			n.settle(now, from, mass)
+		}
+		return
+	}
+	if c.unsketched == allParts {
+		c.sketchMass = mass
+	}
+	if ok {
+		n.offer(now, from, surplus)
+		c.lacked, c.unsketched, c.tries = append(c.lacked, missing...), c.unsketched&^parts, 0
+	} else {
+		c.blurred = true
+	}
+	switch {
+	case c.unsketched == 0 && len(c.lacked) == 0:
+		n.settle(now, from, c.sketchMass)
+	case c.unsketched == 0:
+		c.step, c.due = byHashes, now
+	case bits.Len8(uint8(c.unsketched)) <= bits.Len8(uint8(parts)):
+		c.due = now
+	default:
+		c.due = now + questionTimeout // more parts are on their way
+	}
+}
+
+// sortOut tells what each side of a comparison lacks. Of two versions of an
+// item, the other's counts as the newer unless this device remembers replacing it.
+func (n *News) sortOut(ours, theirs []mark) (missing []lacked, surplus []uint32) {
+	for _, c := range n.changes {
+		if len(theirs) > 0 && c.from != 0 {
+			key := n.Store.Entry(c.index).Key
+			if at := slices.Index(theirs, markOf(key, hashOf(key, c.from))); at >= 0 {
+				theirs = slices.Delete(theirs, at, at+1)
+			}
+		}
+	}
+	rival := func(of mark, among []mark) bool {
+		return slices.ContainsFunc(among, func(m mark) bool { return m.keyTop() == of.keyTop() })
+	}
+	for _, m := range theirs {
+		missing = append(missing, lacked{m.hash(), !rival(m, ours)})
+	}
+	for _, m := range ours {
+		if !rival(m, theirs) {
+			surplus = append(surplus, m.hash())
+		}
+	}
+	return missing, surplus
+}

@@ -1,0 +1,155 @@
+package news
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// Those who have a backlog to repeat take turns: each is quiet for a while after hearing another.
+	minQuiet, maxQuiet = 40 * time.Millisecond, 200 * time.Millisecond
+	// An answer gets a frame this often even if others have used up the share.
+	slowestAnswer = answerTimeout / 2
+	// A repeat of fresh news waits at most this long for room in the share.
+	longestWait = 2 * time.Second
+	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
+	earlyBytes = 300
+	// noticeRoom leaves some of a frame for what rides along.
+	noticeRoom = wire.MaxMessageBytes - 32
+)
+
+// pace is when a device may next send notices.
+type pace struct {
+	freshDue, backlogDue time.Duration
+	quietUntil           time.Duration // for repeats of a backlog
+	repeatedAt           time.Duration // when it last repeated fresh news
+	backlogSentAt        time.Duration
+}
+
+func (p *pace) giveTurn(now time.Duration, random *rand.Rand) {
+	p.quietUntil = now + wire.Between(random, minQuiet, maxQuiet)
+}
+
+// sendNotices sends what is due, fresh news first, and returns when more will be.
+func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Duration {
+	f := &n.flood
+	if frames <= 0 {
+		return wire.Never // the radio brings the next step
+	}
+	if now >= f.freshDue || n.Out.Open() && len(f.fresh) > 0 {
+		n.sendFresh(now)
+	}
+	n.sendBacklog(now, frames, idle)
+	return min(f.freshDue, f.backlogDue)
+}
+
+func (n *News) sendFresh(now time.Duration) {
+	f, spent := &n.flood, now < n.share.freeAt()
+	dueOf := func(q *queued) time.Duration {
+		if spent && !q.asked {
+			return q.due + longestWait
+		}
+		return q.due
+	}
+	if f.freshDue = n.prune(&f.fresh, false, now, dueOf); now < f.freshDue && !n.Out.Open() {
+		return
+	}
+	repeating := slices.ContainsFunc(f.fresh, func(i store.Index) bool {
+		q := f.waiting[i]
+		return q != nil && !q.asked && dueOf(q) <= now && q.needed(n.Links.Good())
+	})
+	if repeating {
+		f.repeatedAt = now
+	}
+	// A device whose turn it is takes all along. Any other would send them before a neighbour could make that needless.
+	busy := n.busy(now)
+	n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
+		return repeating || q.asked && q.due <= now || !busy && written < earlyBytes
+	})
+}
+
+func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
+	f := &n.flood
+	dueOf := func(q *queued) time.Duration {
+		if q.asker != 0 && q.asked {
+			return min(n.share.freeAt(), f.backlogSentAt+slowestAnswer)
+		} else if !idle {
+			return now + minQuiet // a frame in the radio cannot be taken back, so repeats go only into an empty one
+		}
+		return max(q.due, f.quietUntil, n.share.freeAt())
+	}
+	for ; frames > 0 && now >= f.backlogDue; frames-- {
+		if f.backlogDue = n.prune(&f.backlog, true, now, dueOf); now < f.backlogDue {
+			if f.backlogDue != wire.Never {
+				f.backlogDue += wire.Between(n.Rand, 0, minQuiet) // all who wait for the share would start together
+			}
+			return
+		}
+		n.sendFrame(now, &f.backlog, true, func(q *queued, _ int) bool { return dueOf(q) <= now })
+		f.backlogSentAt, idle = now, false
+	}
+}
+
+// prune drops the notices at the head of a queue that are no longer needed, and returns when the first of the others is due.
+func (n *News) prune(queue *[]store.Index, backlog bool, now time.Duration, dueOf func(*queued) time.Duration) time.Duration {
+	due, good := wire.Never, n.Links.Good()
+	*queue = slices.DeleteFunc(*queue, func(i store.Index) bool {
+		if due <= now {
+			return false
+		}
+		q := n.flood.waiting[i]
+		if q == nil || q.backlog != backlog {
+			return true
+		} else if !q.needed(good) {
+			delete(n.flood.waiting, i)
+			return true
+		}
+		due = min(due, dueOf(q))
+		return false
+	})
+	return due
+}
+
+// sendFrame sends as many of a queue's notices as are ready and fit one message.
+func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, ready func(q *queued, written int) bool) {
+	w, good, full := n.writer(), n.Links.Good(), false
+	var last notice
+	*queue = slices.DeleteFunc(*queue, func(i store.Index) bool {
+		if full {
+			return false
+		}
+		q := n.flood.waiting[i]
+		if q == nil || q.backlog != backlog {
+			return true
+		}
+		if q.needed(good) {
+			if !ready(q, len(*w)) {
+				return false
+			}
+			before, f := len(*w), n.labels.form(i, n.order.version(i))
+			if q.describe {
+				f = described
+			}
+			if n.writeNotice(w, &last, now, i, f); len(*w) > noticeRoom {
+				*w, full = (*w)[:before], true
+				return false
+			}
+		}
+		delete(n.flood.waiting, i)
+		return true
+	})
+	if len(*w) > 0 {
+		n.send(now, wire.Notices, w)
+	}
+}
+
+func b2i(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
