@@ -34,6 +34,10 @@ func (n *Node) watchHoldings() {
 			n.fetcher.Pursue(n.now, i)
 		}
 	}
+	// A run's first report is its whole list. With nothing to list it still makes one, or a later change would pass for that.
+	if len(h.touched) == 0 && n.store.Len() > 0 {
+		n.output.Holdings = append(n.output.Holdings, Holding{Key: n.store.Entry(0).Key, State: Dropped})
+	}
 }
 
 func (n *Node) holding(i store.Index) Holding {

@@ -275,3 +275,18 @@ func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
 	s.Within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
 	s.EndTogether()
 }
+
+// Its next report, of the deletion, was taken for the list of its start, as if it had kept the old copy until then.
+func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
+	s := beginUnder(t, "lru", crew(3, 3000))
+	s.Get(colleague, note)
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	if held := s.Holds(colleague, note); len(held) > 0 {
+		t.Fatalf("the story needs the copy gone, and the disk has versions %v", held)
+	}
+	s.Save(owner, note)
+	s.RunFor(70 * time.Second)
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.RunFor(10 * time.Second)
+	s.EndTogether()
+}
