@@ -84,7 +84,6 @@ holder, where 45 had before. With the crews moving, a device with 214 items stil
 ## Left open
 
 - Only a person clears a displaced body. An owner that often writes without its earlier versions fills its neighbours' budgets.
-- A backup that is rolled back out of direct reach is replaced only after 30 minutes, since nobody can tell that from a restart.
 - A backup whose partner was a surplus one that the owner has released makes another, until it meets the owner itself.
 - In the last run, one seed broke no promise but missed a final read: 114 KB over four hops, under `ungrouped --plain`,
   with budgets that hold one such partial transfer. Other fetches kept the air busy, and the read ended `channel-busy`.
@@ -121,6 +120,47 @@ Once only pinned bodies counted as holders, 5 of 40,000 seeds left a version on 
 
 ## With only pinned holders counted
 
-Once the checker stopped taking copies for holders, 100,000 seeds on 9aa30d4 gave 8 failures, none of them traced to its end. Seven leave a version
-with one pinned holder. Five of those follow a rollback, mostly with restarts seconds apart; our guess is that nobody had word of the forgotten run's count.
-One follows damaged files, and one a twin. In the eighth, 53691, a device learned of a newer version only when its twin was switched off.
+Once the checker stopped taking copies for holders, 100,000 seeds on 9aa30d4 gave 8 failures. Seven left a version
+with one pinned holder: five after a rollback, mostly with restarts seconds apart, one after damaged files and one after a twin.
+In the eighth, 53691, a device learned of a newer version only when its twin was switched off.
+
+**A count of starts is too weak a witness.** It shows a rollback only to a device that heard the forgotten count, and only until restarts
+have carried the count past it. Damage that takes the log too leaves no witness at all. Only the two holders can tell, by comparing, and
+at the ends of a chain they never meet.
+
+| Option | Verdict |
+| --- | --- |
+| Take every restart of a distant partner for a loss | not built: megabytes for each flat battery |
+| Flood the audit | not built: a frame from every device for each restart |
+| Pass the audit along the neighbours who had the freshest word of the partner | chosen. Word ages at each hop, so those lie on the way, and no routes need be kept |
+
+It runs only while a body is in doubt. It also ended a waste that nobody had noticed: a distant partner that had merely restarted was given up after 30 minutes.
+Under the outside check's load, relays take about 0.7 s of 360 s of airtime.
+
+These came out of the same work. Each has a story in `distant_test.go`, and all nine there fail on 800e303.
+
+| Failure | Cause | Now |
+| --- | --- | --- |
+| word of a wipe came too late | relays that had not known the old disk passed it on every 45 s, and one beacon was lost | every 12 s |
+| the second of two twins got no news | a neighbour took it for a recording for 20 s at a time, and the first always answered the challenge sooner | a proof counts even in a frame that is taken for stale |
+| a twin kept an outdated copy (53691) | with nobody else about, each ignored the other | twins exchange news |
+| one write became two versions | a twin's save overtook it, and it was signed again above that | it stays unconfirmed |
+| a forgotten save ended on top | its only holder's clock was set back while it was off, so it seemed the younger | an age does not uphold a number that is ahead of the owner's clock |
+
+## What 400,000 seeds leave
+
+On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. None lost a version.
+
+| Seeds | Cause | Now |
+| --- | --- | --- |
+| 185727, and 54723 on a later build | A power cut took a device's only copy, so it started with nothing to report. The lab took its next report, a deletion a minute or more later, for its starting list | a device always reports at its start |
+| 145837, 370884 | The owner was lost for good between the storing of a write and its acknowledgement. The records have no pending bodies, so the checker sees no lost holder to excuse | open |
+| 156230 | A wiped owner wrote with a clock a day slow, and the clock jumped three days ahead just before a power cut. Its save then seemed older than the one that it had forgotten | open |
+| 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counts the least that a seal can take, thought that it did | open |
+| 354358 | Under `dafn`, with 20% loss, 169 KB did not cross a chain of 270 m in 20 s | open; not traced further |
+
+A backup could make a third copy whenever an owner falls silent just after a write, which would pass 370884. We did not build it: the version
+is on two disks, and out of reach is not lost. The cure is for the records to show pending bodies.
+
+For 156230 we looked for evidence on the owner's own disk, and there is none: an original that returns after a spare has written blind sees the same
+numbers and ages, and must yield. Only a backup that ran throughout knows the true age. It could say so in its audit, but by then the owner has put the other body on top.
