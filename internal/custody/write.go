@@ -303,6 +303,10 @@ func (k *Keeper) supersede(now time.Duration, w *write) {
 		k.finish(now, w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}
+	// Others may have read it under its first number, which a plain "saved" with the second would deny.
+	if w.placement == nil || len(w.placement.offered) > 0 {
+		k.answer(w, Result{Outcome: Unconfirmed})
+	}
 	k.stopPlacing(now, w)
 	w.sealed = nil
 	k.wakeBy(now)

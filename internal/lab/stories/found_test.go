@@ -290,3 +290,31 @@ func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	s.EndTogether()
 }
+
+// The write is stored and read under a slow clock's number, but the owner hears of the forgotten version before the acknowledgement.
+func TestABlindWriteIsReadBeforeItIsSignedAgain(t *testing.T) {
+	const opStored = 6
+	s := begin(t, crew(3, 3000))
+	s.Play(backup, scenario.Kill)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.setClock(owner, -time.Hour)
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
+	stored := false
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		stored = stored || s.carries(frame.Bytes, opStored)
+		return stored && frame.From == colleague
+	}
+	write := s.Edit(owner, note)
+	write.WriteRequest.Wait = 20 * time.Second
+	s.RunFor(time.Second / 2)
+	s.Get(colleague, note)
+	s.Play(backup, scenario.Start)
+	s.Expect(write, record.Unconfirmed)
+	s.Drop = nil
+	s.RunFor(20 * time.Second)
+	s.Expect(s.Repeat(write), record.Saved)
+	s.expectToRead(write, owner, backup, colleague)
+	s.EndTogether()
+}
