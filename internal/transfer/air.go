@@ -19,13 +19,15 @@ const (
 	// promisedSilence is the longer wait after a write, a new backup or a backlog of news, whose frames may be far apart on a shared channel.
 	promisedSilence = 200 * time.Millisecond
 	// bargeMargin is how much worthier a transfer must be to interrupt another.
-	bargeMargin = 10
+	bargeMargin = 4
 	// repairMargin is the same between repairs.
 	repairMargin = 1
 	// A sender that only neighbours hear must be distantMargin worthier to silence this device, for distantSilence.
 	// Yielding to it more readily leaves air unused.
-	distantMargin  = 14
+	distantMargin  = 6
 	distantSilence = 200 * time.Millisecond
+	// Its grade counts towards the price here, less distantDiscount.
+	distantDiscount = 10
 	// reportFor is how long after hearing a sender a device tells its neighbours of it.
 	reportFor = 100 * time.Millisecond
 	// Pieces that fill less than contestedPercent of the channel, though more are waiting, have unheard rivals.

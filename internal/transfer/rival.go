@@ -29,6 +29,6 @@ func (t *Transfers) HearRival(now time.Duration, r *wire.Reader) {
 	heard := func(s sender) bool { return uint16(s.id) == short && now < s.at+reportFor }
 	if r.OK() && short != uint16(t.self) && !slices.ContainsFunc(t.air.senders, heard) {
 		t.air.distant = update(t.air.distant, sender{item.DeviceID(short), now, grade, grade})
-		t.air.note(now, grade-Grade(min(distantMargin, int(grade))))
+		t.air.note(now, grade-Grade(min(distantDiscount, int(grade))))
 	}
 }
