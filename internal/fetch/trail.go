@@ -90,6 +90,22 @@ func (f *Fetcher) cost(now time.Duration, tr *trail) int {
 	return tr.beyond + f.linkCost(now, tr.via)
 }
 
+// burden ranks the ways to a target. It is their cost, halved if a member holds it: then the whole group hears the transfer.
+func (f *Fetcher) burden(now time.Duration, via item.DeviceID, beyond int) int {
+	cost := beyond + f.linkCost(now, via)
+	if beyond == 0 && cost < noRoute && f.Member(via) {
+		return cost / 2
+	}
+	return cost
+}
+
+func (f *Fetcher) trailBurden(now time.Duration, tr *trail) int {
+	if f.cost(now, tr) >= noRoute {
+		return noRoute
+	}
+	return f.burden(now, tr.via, tr.beyond)
+}
+
 // learn notes that a neighbour can supply a target, and reports whether that is now the best way.
 func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond int) bool {
 	if beyond == 0 && f.Member(via) {
@@ -99,7 +115,8 @@ func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond 
 		tr.memberAt = now
 	}
 	cost, old := beyond+f.linkCost(now, via), f.cost(now, tr)
-	if via != tr.via && (cost >= noRoute || cost > old || cost == old && now < tr.viaAt+time.Second) {
+	burden, oldBurden := f.burden(now, via, beyond), f.trailBurden(now, tr)
+	if via != tr.via && (cost >= noRoute || burden > oldBurden || burden == oldBurden && now < tr.viaAt+time.Second) {
 		return false
 	}
 	tr.via, tr.beyond, tr.viaAt = via, beyond, now
@@ -132,13 +149,13 @@ func (f *Fetcher) Sought(now time.Duration, i store.Index) bool {
 	return tr != nil && now < tr.soughtAt+trailLife
 }
 
-// lookUp starts a trail at the neighbour with the best link among those whose inventories list an item.
+// lookUp starts a trail at the least burdensome neighbour among those whose inventories list an item.
 func (f *Fetcher) lookUp(now time.Duration, i store.Index, except item.DeviceID) {
 	var best item.DeviceID
 	least, equals, member := noRoute, 0, false
 	for id := range f.Inventory.Holders(i) {
 		member = member || f.Member(id)
-		cost := f.linkCost(now, id)
+		cost := f.burden(now, id, 0)
 		if cost < least && id != except {
 			best, least, equals = id, cost, 1
 		} else if cost == least && id != except && best != 0 {
@@ -154,7 +171,7 @@ func (f *Fetcher) lookUp(now time.Duration, i store.Index, except item.DeviceID)
 	if member {
 		tr.memberAt = now
 	}
-	if least < f.cost(now, tr) {
+	if least < f.trailBurden(now, tr) {
 		f.learn(now, tr, best, 0)
 	}
 }

@@ -10,11 +10,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const (
-	maxWants = 1024
-	// An overheard transfer that lacks no more than this share is finished on the spot.
-	topUpShare = 0.3
-)
+const maxWants = 1024
 
 type wantKey struct {
 	target
@@ -134,10 +130,7 @@ func (f *Fetcher) Stalled(now time.Duration, ref transfer.Ref, from item.DeviceI
 	if !progress.Delta {
 		tr := f.trail(now, target{index: i})
 		tr.pulledAt = wire.LongAgo
-		f.learn(now, tr, from, 0)
-		if float64(progress.MissingBytes) <= topUpShare*float64(progress.TotalBytes) {
-			f.want(now, own(i), now+pullAgain)
-		}
+		f.learn(now, tr, from, 0) // the rest of an overheard version competes with all other offers
 	}
 	for _, w := range f.wantList {
 		if w.index == i {
