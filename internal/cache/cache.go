@@ -4,6 +4,7 @@ package cache
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,16 +16,16 @@ import (
 
 const (
 	// clearGain is how much higher a copy must rank than those that it replaces.
-	clearGain = 1.7
+	clearGain = 1.2
 	// returnGain is the same for a copy that was evicted lately, or ranks that waver would move it back and forth.
 	returnGain = 3
 	rankEvery  = 6 * time.Second
 	// rankedPerSecond stretches the time between rankings for a very large catalog.
 	rankedPerSecond = 8000
-	// roomyBytes is the free space in which any item is likely to fit.
-	roomyBytes  = 200_000
-	declinedFor = 2 * time.Minute
-	evictedFor  = 4 * time.Minute
+	// roomyBytes is the free space in which any item is likely to fit. A small budget needs only roomyPart of itself.
+	roomyBytes, roomyPart = 200_000, 16
+	declinedFor           = 2 * time.Minute
+	evictedFor            = 4 * time.Minute
 )
 
 type ranked struct {
@@ -56,7 +57,9 @@ type Cache struct {
 	evictedSince  time.Duration
 	scratch       []ranked
 	rankedAt      time.Duration
-	backupBytes   int64   // at the last ranking
+	backupBytes   int64 // at the last ranking
+	edgeRank      float32
+	edgeFree      int64   // the free bytes for which edgeRank was found
 	cutoff        float32 // gain per byte below which an item was no wish at the last ranking
 }
 
@@ -107,19 +110,41 @@ func (c *Cache) Welcomes(i store.Index) bool {
 	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) || c.toArchive(i) {
 		return true
 	}
-	rank := c.policy.Hold(i)
-	if flag(c.evicted[0], i) || flag(c.evicted[1], i) {
-		return c.fits(i) && rank > returnGain*c.lowest() && rank > 0
+	margin, edge := float32(clearGain), c.edge()
+	if need := c.need(i); need <= c.free() {
+		margin = 1
+	} else if need > c.roomy() {
+		edge = c.bestDisplaced(need)
 	}
-	return rank > 0 && c.fits(i) && (c.need(i) <= c.free() || rank > clearGain*c.lowest())
+	if flag(c.evicted[0], i) || flag(c.evicted[1], i) {
+		margin = returnGain
+	}
+	return c.fits(i) && c.policy.Hold(i) > margin*edge
 }
 
 // Floor returns the rank that a new copy of the usual size must exceed.
-func (c *Cache) Floor() float32 {
-	if c.free() > roomyBytes {
-		return 0
+func (c *Cache) Floor() float32 { return clearGain * c.edge() }
+
+func (c *Cache) roomy() int64 { return min(roomyBytes, c.view.BudgetBytes/roomyPart) }
+
+// edge returns the rank of the best copy that would go to make the cache roomy, or 0 if it is.
+// The very lowest copy would say little: it is often a small one that filled a gap.
+func (c *Cache) edge() float32 {
+	if c.edgeFree != c.free() {
+		c.edgeFree, c.edgeRank = c.free(), c.bestDisplaced(c.roomy())
 	}
-	return clearGain * c.lowest()
+	return c.edgeRank
+}
+
+// bestDisplaced returns the highest rank among the copies that would be evicted for so many bytes.
+func (c *Cache) bestDisplaced(bytes int64) (rank float32) {
+	for at := len(c.victims) - 1; at >= 0 && bytes > c.free(); at-- {
+		if v := c.victims[at]; c.evictable(v.index) {
+			held, _ := c.store.Held(v.index)
+			bytes, rank = bytes-int64(held.Bytes), v.rank
+		}
+	}
+	return rank
 }
 
 // RankElsewhere estimates how a member's cache, or another neighbour's, would rank an item.
@@ -130,16 +155,6 @@ func (c *Cache) RankElsewhere(i store.Index, member bool) float32 {
 	return c.policy.Hold(i)
 }
 
-// lowest returns the rank of the copy that would be evicted next.
-func (c *Cache) lowest() float32 {
-	for ; len(c.victims) > 0; c.victims = c.victims[:len(c.victims)-1] {
-		if v := c.victims[len(c.victims)-1]; c.evictable(v.index) {
-			return v.rank
-		}
-	}
-	return 0
-}
-
 func (c *Cache) evictable(i store.Index) bool {
 	held, ok := c.store.Held(i)
 	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i)
@@ -148,7 +163,7 @@ func (c *Cache) evictable(i store.Index) bool {
 // MakeRoom evicts the lowest copies until so many more bytes fit, sparing one item. It reports whether they do.
 func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 	for reranked := false; bytes > c.free(); {
-		if c.lowest(); len(c.victims) == 0 {
+		if len(c.victims) == 0 {
 			if reranked {
 				return false
 			}
@@ -157,7 +172,7 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 			continue
 		}
 		i := c.victims[len(c.victims)-1].index
-		if c.victims = c.victims[:len(c.victims)-1]; i != spare {
+		if c.victims = c.victims[:len(c.victims)-1]; i != spare && c.evictable(i) {
 			held, _ := c.store.Held(i)
 			c.Evicting(held)
 			setFlag(&c.evicted[0], i, true)
@@ -210,14 +225,14 @@ func (c *Cache) Tick(now time.Duration) {
 	if c.free() < c.view.BudgetBytes/8 {
 		c.rankCopies()
 	}
-	c.view.Displaced = c.Floor() / clearGain
+	c.view.Displaced = c.edge()
 	if len(c.view.Links.Neighbours()) > 0 {
 		c.rankWishes()
 	}
 }
 
 func (c *Cache) rankCopies() {
-	c.victims = c.victims[:0]
+	c.victims, c.edgeFree = c.victims[:0], math.MaxInt64
 	for b := range c.store.Bodies() {
 		if b.Role == store.Copy {
 			c.victims = append(c.victims, ranked{b.Index, c.policy.Hold(b.Index)})

@@ -1,0 +1,52 @@
+package cache_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/policy"
+	"example.com/cairn/internal/store"
+)
+
+// fixedRanks is a policy that ranks each item as it is told to.
+type fixedRanks []float32
+
+func (r fixedRanks) Hold(i store.Index) float32   { return r[i] }
+func (fixedRanks) Gain(store.Index, bool) float32 { return 0 }
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func TestANewcomerIsMeasuredAgainstAllThatItWouldDisplace(t *testing.T) {
+	const held, worseMap, betterMap, worseScrap = 3, 3, 4, 5
+	sizes, ranks := []int{1000, 100_000, 100_000, 100_000, 100_000, 100}, fixedRanks{1, 10, 20, 5, 13, 5}
+	random := rand.NewChaCha8([32]byte{})
+	incident := must(identity.NewIncident("test", random))
+	owner := must(incident.Enroll("owner", random))
+	catalog := must(store.Open(fake.NewPool().NewDisk(1), must(incident.Enroll("reader", random)), time.Unix(1e9, 0), 1))
+	c := cache.New(&policy.View{Self: 1, BudgetBytes: 205_000, Catalog: catalog}, ranks)
+	for i := range store.Index(len(sizes)) {
+		s := owner.Seal(item.Commit{Name: fmt.Sprint(i), Version: 1}, make([]byte, sizes[i]))
+		if must(catalog.Learn(store.ListingOf(s, 0))); i < held {
+			if err := catalog.Put(store.Body{Index: i, Version: 1, Role: store.Copy}, s); err != nil {
+				t.Fatal(err)
+			}
+			c.Stored(i)
+		}
+	}
+	for i, want := range map[store.Index]bool{worseMap: false, betterMap: true, worseScrap: false} {
+		if c.Welcomes(i) != want {
+			t.Errorf("item %d of rank %g: welcome is %t", i, ranks[i], !want)
+		}
+	}
+}
