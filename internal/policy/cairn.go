@@ -30,8 +30,8 @@ const (
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
-// reads often ranks high on all of them. Beyond that each item that is cheap
-// to send has one steward in the group, who holds it for everyone.
+// reads often ranks high on all of them. Beyond that each item
+// has one steward in the group, who holds it for everyone.
 type cairn struct{ *View }
 
 func newCairn(v *View) Policy { return cairn{v} }
@@ -39,14 +39,13 @@ func newCairn(v *View) Policy { return cairn{v} }
 func (c cairn) Hold(i store.Index) float32 {
 	bytes := c.Bytes(i)
 	rank := c.Demand.LongRate(int(i)) / bytes
-	byAir := 1 - 8*bytes/(dearSeconds*float32(c.BitsPerSecond))
-	switch {
-	case byAir <= 0:
-		return rank
-	case c.steward(c.Catalog.Entry(i).Key):
-		return rank * (1 + byAir*float32(len(c.Members)-1))
+	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
+	if !c.steward(c.Catalog.Entry(i).Key) {
+		return rank * (1 - byAir*stewardTrust)
 	}
-	return rank * (1 - byAir*stewardTrust)
+	// When the group's interest turns to an item of any size, one copy at hand saves fetching it from others.
+	others := float32(len(c.Members) - 1)
+	return max(rank*(1+byAir*others), others*c.Demand.CommonRate(int(i))/bytes)
 }
 
 func (c cairn) Gain(i store.Index, near bool) float32 {

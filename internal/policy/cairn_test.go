@@ -33,7 +33,7 @@ func (c cairn) pass(seconds int) {
 	}
 }
 
-func TestOneMemberHoldsASmallItemForAllButNotALargeOne(t *testing.T) {
+func TestOneMemberHoldsAnItemForAllButIsReliedOnOnlyForASmallOne(t *testing.T) {
 	const small, large = 0, 1
 	c := crewOfFour(5000, 200_000)
 	above := [2]int{}
@@ -42,12 +42,12 @@ func TestOneMemberHoldsASmallItemForAllButNotALargeOne(t *testing.T) {
 			switch alone := c.Demand.LongRate(int(i)) / c.Bytes(i); {
 			case c.Hold(i) > alone:
 				above[i]++
-			case i == small && c.Hold(i) == alone:
-				t.Errorf("device %d does not rely on the steward", c.Self)
+			case (c.Hold(i) < alone) != (i == small):
+				t.Errorf("device %d ranks item %d at %g, and at %g alone", c.Self, i, c.Hold(i), alone)
 			}
 		}
 	}
-	if above != [2]int{small: 1, large: 0} {
+	if above != [2]int{small: 1, large: 1} {
 		t.Errorf("stewards of the small and the large item: %v", above)
 	}
 }
