@@ -4,8 +4,22 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
+
+// Deltas of up to tossBytes that are worth tossReads are tossed over a link that costs tossCost or more.
+const tossBytes, tossReads, tossCost = 12_000, 30, 3 * hopCost
+
+// toss answers a seek with the deltas themselves. News gets across links on which an answer,
+// a pull and a piece seldom all do, and it has put the seeker's copy out of use.
+func (f *Fetcher) toss(now time.Duration, t target, to item.DeviceID, reads float32) {
+	ref := f.ref(t.index)
+	if bytes := f.Transfers.Offer(ref, t.base); bytes > 0 && bytes <= tossBytes && reads >= tossReads {
+		f.Transfers.Ask(now, transfer.Request{Ref: ref, From: to, Base: t.base, Reads: reads, Quality: f.Links.Quality(now, to)})
+		f.Count("deltas_tossed", 1)
+	}
+}
 
 // answer schedules an answer to the trail's asker, if this device knows of a holder.
 func (f *Fetcher) answer(now time.Duration, tr *trail) bool {

@@ -149,3 +149,27 @@ func TestAHopelessWishIsSoughtSeldomOnIdleAir(t *testing.T) {
 	}
 	s.End()
 }
+
+func TestAnEditThatIsMuchReadFollowsItsNoticeOverAPoorLink(t *testing.T) {
+	const reader, edge = 2, 141
+	sc := simtest.Row(4, simtest.Together, 100_000)
+	sc.Radio.Fade = 0
+	s := simtest.Begin(t, sc)
+	s.Get(reader, 0)
+	s.Place(backup, mobility.Point{X: -simtest.Together})
+	s.Place(reader, mobility.Point{X: edge})
+	s.Place(reader+1, mobility.Point{X: edge + simtest.Together})
+	readAWhile := func(seconds int) {
+		for range seconds {
+			s.Read(reader, reader, 0)
+			s.RunFor(time.Second)
+		}
+	}
+	readAWhile(90)
+	saved := s.Save(owner, 0)
+	readAWhile(90)
+	if got := s.Get(reader, 0); got.Version != saved.Version || s.Counters()["deltas_tossed"] == 0 {
+		t.Errorf("the reader has version %d of %d, after %d tosses", got.Version, saved.Version, s.Counters()["deltas_tossed"])
+	}
+	s.End()
+}

@@ -73,6 +73,9 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if tr.via == from {
 		tr.via = 0
 	}
+	if t.base != 0 && cost >= tossCost {
+		f.toss(now, t, from, s.reads.Amount())
+	}
 	if cost >= noRoute {
 		return
 	}
