@@ -164,8 +164,10 @@ func (t *Transfers) sendPiece(now time.Duration, c choice) (full bool) {
 	for i := range j.askers {
 		j.askers[i].left--
 	}
-	if j.askers = slices.DeleteFunc(j.askers, func(a asker) bool { return a.left <= 0 }); len(j.askers) == 0 {
-		j.expires = now + keepSentFor
+	if j.askers = slices.DeleteFunc(j.askers, func(a asker) bool { return a.left <= 0 }); len(j.askers) > 0 {
+		t.Out.Flush() // a short piece's spares would be lost with it in one frame
+		return true
 	}
+	j.expires = now + keepSentFor
 	return len(s.scratch) > PieceBytes/2
 }
