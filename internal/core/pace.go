@@ -19,12 +19,14 @@ const (
 	starvedAfter = 300 * time.Millisecond
 	// If a sender within earshot has had the air in the last unheardFor, the channel is only busy.
 	unheardFor = 2 * time.Second
+	// hushFor keeps up a hush that has worked, since the next chance to call one may be many seconds away.
+	hushFor = 4 * time.Second
 )
 
 // pace is the congestion control of a plain device, which yields to nobody and
 // backs off only from its own delay, as TCP would. Without it every device
 // contends at once, and the news that the promises need is lost with all else.
-type pace struct{ restUntil, quietUntil, exemptUntil time.Duration }
+type pace struct{ restUntil, quietUntil, exemptUntil, hushUntil time.Duration }
 
 // left takes how long the radio needed for its latest frames.
 func (p *pace) left(now, waited time.Duration) {
@@ -64,6 +66,9 @@ func (n *Node) starved() bool {
 
 func (n *Node) stepTransfers() time.Duration {
 	if n.starved() {
+		n.radio.pace.hushUntil = n.now + hushFor
+	}
+	if n.now < n.radio.pace.hushUntil {
 		n.transfers.CallHush(n.now)
 	}
 	if n.resting() {
