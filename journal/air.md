@@ -19,9 +19,9 @@ worthier sender. The pieces are erasure-coded, so every listener can use any of 
 | Question | Options | Kept |
 | --- | --- | --- |
 | How long to stay silent | full `harbor`, 1,200 s: 120 ms plus 30 ms an octave, 25.4; 300 plus 100, 26.4. Later, full `harbor`: 80 ms with 60 of jitter, 20.3; 60 with 20, 20.0. Later still: 40 ms, 18.1; 20 ms, 18.1 | 60 ms. Below that, writes saved in time fell towards 99% |
-| Learning of senders that cannot be heard, from neighbours' reports | full `harbor`, 1,000 s: never yield to them, 29.0; yield if 2 octaves worthier, 29.0; 1 octave, 29.4; any, 30.1 | yield if 3.5 octaves worthier. Without it, 98.2% of writes were saved in time instead of 99.4% |
+| Learning of senders that cannot be heard, from neighbours' reports | full `harbor`, 1,000 s: never yield to them, 29.0; yield if 2 octaves worthier, 29.0; 1 octave, 29.4; any, 30.1 | yield if 3.5 octaves worthier, and [later](#a-second-look-at-order) 1.5. Without it, 98.2% of writes were saved in time instead of 99.4% |
 | Spare pieces beyond the expected loss | full `harbor`, 1,200 s: 1.5 deviations, 25.4; 0.5, 25.2. `waypoint`: none, 38.9; 2, 39.8 | none |
-| Finishing an overheard transfer | never, 19.7; if at most 30% is missing, 19.0; up to 60%, with five times the memory, 19.4 | 30% |
+| Finishing an overheard transfer | never, 19.7; if at most 30% is missing, 19.0; up to 60%, with five times the memory, 19.4 | 30%; since riders, [only by its worth](#a-second-look-at-order) |
 | Five times the memory for partial transfers | 19.0 against 19.0 | no |
 | Asking for transfers under the price | only at the price, 19.3; an octave under, 18.8; two octaves and twice as many at once, 19.6 | an octave |
 
@@ -85,8 +85,51 @@ Riders do nothing for `photos` (12 crews, 700 s: 28.3 with and without), where e
 
 Three terms would have needed a header 10 bytes longer, and so shorter pieces everywhere. Summing their tags and lengths as well avoids that.
 
+## A second look at order
+
+A log of every piece in the full `harbor` showed where the 8 points above an ideal cache come from. Crews can get new items only
+at a rally, where 40 of them share 7.9 channels. Each item that a crew needs costs 2.3 to 3 times its size: 1.7 to bring it across, on
+links that deliver 78%, and 0.8 to spread it inside. So a crew gets about 1.5 MB of what it most needs at each rally. Meanwhile a fifth of
+the rally's air went to transfers of low worth.
+
+Rows are `harbor` with 15 crews, 1,300 s, scored from 700 s, on seeds 1 and 2, where it stood at 16.09 and 18.25. Noise is about 0.15.
+
+| Change | Miss | Kept |
+| --- | --- | --- |
+| Yield to an unheard sender 1.5 octaves worthier instead of 3.5 | 15.71, 17.78 | yes |
+| Interrupt a sender at 1 octave instead of 2.5 | 16.04, 17.70 | yes |
+| Prefer a member's copy at up to twice the cost | 15.91, 18.10 | yes |
+| Those three | 15.97, 17.66 | |
+| And yield to an unheard sender at half an octave; at any margin | 16.01, 17.78; 16.19, 18.02 | no |
+| And finish an overheard version only by its worth | 15.75, 17.41 | yes |
+| On top of those: no yielding within half an octave; within one | 15.68, 17.60; 15.72, 17.39 | no: writes saved in 5 s fell to 97 to 99% |
+| Send as many pieces as the best link into the asker's group needs | 15.98, 17.65 against 15.97, 17.66 | no |
+| Riders for a link of 80%; one more spare piece | 15.75, 17.36; 15.82, 17.38 | no |
+| Gather requests for 2 s; for 0.5 s | 15.60, 17.34; 15.87, 17.13 | no |
+| Beacons half as often | 15.82, 17.56 | no: more seeks make up for them |
+
+The last three rows are on a build with fewer moves of backups. On it, over four seeds, the kept changes took the mean from 15.79 to 15.42.
+
+Then we measured the ceilings, by altering the lab for one run. Such code is never committed.
+
+| If | Gain, in points |
+| --- | --- |
+| requests took no air and never collided | 0.45 |
+| all control frames did | 1.05 |
+| the channel were a fifth faster; twice as fast | 2.1; 5.5 |
+| every device knew its true demand | none |
+
+So halving all control traffic would gain half a point, and shorter headers a tenth. Pooling the pieces that different members overhear, to
+finish them after the split, was not built: what a crew overhears from afar is other crews' blocks, and worth little to it.
+
+A hush for any write that had waited 2.5 s cost 0.27 over four seeds, and saved no more writes in time.
+
 ## What failed
 
+- **A small delta's spare pieces shared its frame.** For a poor link three were sent, packed together, so they were lost together. A test of
+  [tossed deltas](finding-holders.md#news-that-outruns-its-body) showed it.
+- **A hush ended too soon.** Between three senders that do not sense each other, a restarted device got its call out, the air was quiet for 1.5 s, and the next
+  call took 10 s. A repair of 25 s then took up to 45 s in 150 seeds. Keeping the hush up for 4 s made that 39.
 - **Riders made `notes` five times slower to simulate.** Each listener built a zstd encoder to find that a small item does not compress. A sum now says which terms are compressed.
 - **A device between three senders that cannot sense each other never got the air.** Seeks had left gaps by accident, and inventories removed
   them: an owner took 30 s to notice that its backup was wiped. A hush for any neighbour whose frames were half a second late took

@@ -61,6 +61,10 @@ The thresholds were then raised, and outdated copies left out, because `patrol` 
 `leavers` on seed 2 from 88% to 86%. But `patrol` was 34.3 with no such claims at all, so this may be noise. `edits` was 27.6 before all the changes in this
 section and the next, and 28.1 to 28.8 in four variants after them; no one change explained that. `opaque` stayed at 19.7, and `waypoint` went from 22.5 to 22.9.
 
+A later attempt on 24 crews and three seeds, where 84% were answered, found nothing better. Six times the claim within a group gave 77%, because twice a map
+stayed behind while others spread; a fifth of it 82%; all claims four times as high 84%; lower thresholds 80%; a higher claim on the way out 78%.
+The maps already outrank all other fetching, so a higher claim only reorders them among themselves.
+
 **What the air allows.** In the full scenario the air carries 7.3 channels. One lossless broadcast for each of 39 crews is 50 s of all of
 it, so 99% needs a flawless relay that starts with the first read. With a hop between crews, a broadcast within each and a quarter lost, it is 130 s, which gives about 94%.
 On seed 1, without shrunk counts or the raised thresholds, nine maps got out, the last reached the far corner 150 s after scoring began, and 69% of the reads were answered. The way
@@ -103,8 +107,26 @@ A copy that was stored only for a waiting read became the lowest, and then any o
 evictions for 4 to 8 minutes instead of 2 to 4, took `storms` on 12 crews from 26.6 to 26.0 and its `refetched` from 3.5% to 1.4%; the proxy's fell from 15% to 5%.
 Part of that fall is only in the count: bytes that answer a read and are not stored are not counted as fetched. This holds for every policy.
 
+### A library in the group
+
+Sixteen caches hold 800 MB, but after 5,400 s of `shift` a crew had only 102 MB of different items. So a steward now keeps an item of any size
+by its popularity in the district, times the other members. On `shift` with 12 crews, 4,000 s, scored from 2,800 s:
+
+| Seeds 1, 2, 3 | Miss |
+| --- | --- |
+| `ungrouped` | 9.70 |
+| Stewards for small items only | 9.40 (half a point of it [one outdated map](finding-holders.md#news-that-outruns-its-body)), 7.68, 7.46 |
+| And the library (kept) | 8.76, 7.61, 7.45 |
+| The library, and no member relies on a steward | 8.70 (at half the weight), 7.58, 7.34; but `storms` 24.3 against 24.0 |
+| The library alone; that at 2.5 times the weight with stewards | 7.63, 7.18; 7.60, 7.27 (seeds 2, 3) |
+
+In the longer run, with 0.4 to 1.2 of that weight, the different items rose only to 115 to 119 MB. **That is why groups cannot earn 3 points here.** A crew takes in about
+10 MB of new items at each rally, whoever stores them, and loses little of it even without a plan, since its members evict different things by chance.
+
 ## Wrong guesses
 
+- We expected a crew to gain by spreading its own items inside while the air is free, so that any member could hand them over at a rally. Over four seeds it gave 15.5 against 15.4.
+- We expected rare items to deserve more. Twice the worth for one that at most two neighbours hold gave 15.9 and 17.9, and four times 16.3 and 18.0, against 15.9 and 17.6.
 - We expected the last hop inside a group to be wasted at a rally, since the group can make it later. The reads missed in
   the meantime cost as much as the air saved.
 - We expected items that everybody reads to deserve more, since they spread onwards. They arrive by overhearing anyway. A
@@ -117,3 +139,16 @@ Part of that fall is only in the count: bytes that answer a read and are not sto
 Once caches were full, 8 to 19% of the bytes fetched had been evicted in the last five minutes, because ranks waver. On
 `small`, seed 2: as it was, 5.0% refetched and miss 8.16; asking three times the rank of a copy evicted lately, 2.6% and 8.00;
 also raising the margin for any newcomer from 1.2 to 1.7, 1.9% and 7.97. The last was kept.
+
+That was a cure for the symptom, and `storms` still refetched 5.6%. Raising the margin for a return further worked there and hurt where demand really moves.
+The cause was elsewhere: a newcomer was measured against the one lowest copy, which was mostly some scrap that had filled a gap. So nearly anything got in,
+evicted better copies for the rest of its room, and they came back the same way.
+
+| `refetched` and miss | `storms`, 15 crews | `jumps`, 12 crews, 12 MB, two seeds | `shift`, 12 crews, 25 MB, two seeds |
+| --- | --- | --- | --- |
+| As it was | 8.8%, 24.1 | 8.6%, 31.2 | 4.9%, 12.66 |
+| A return needs 20 times the rank | 1.8%, 24.2 | 2.6%, 32.4 | |
+| No return for 4 to 8 minutes | 0.9%, 24.1 | 0.8%, 33.6 | |
+| Measure against the best of the lowest 200 KB | 0.5%, 24.0 | 5.2%, 31.9 | 3.1%, 12.75 |
+| And a scrap must beat that too | 0.7%, 23.9 | 4.8%, 31.5 | 3.5%, 12.70 |
+| And a margin of 1.2 again (kept) | 0.8%, 23.8 | 5.1%, 31.3 | 3.7%, 12.52 |

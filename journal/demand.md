@@ -77,3 +77,4 @@ better in each of three pairs of `jumps` (by 0.15, 1.4 and 2.4, which is noisy).
 
 With enough air the blend is 2 points from an ideal cache on harbor, and 1 on flat. Going from 25 to 80 KB/s is worth 5 or more.
 What limits the product is the bytes that reach a device.
+Handing every device its true rates, in a throwaway build, gave 16.0 and 17.6 on `harbor` with 15 crews, against 15.9 and 17.6 without.

@@ -47,6 +47,26 @@ With inventories, on `harbor` with 15 crews and `waypoint` with 12:
 The count of members gained nothing alone, and was not kept. Nor did pulling from the holder that most lacking neighbours hear, together with
 a lower worth for what a member holds (15.4 and 27.3, with and without).
 
+## News that outruns its body
+
+Two of eight runs of `shift` stood 0.5 and 0.9 points above the rest. In one, a single item made all the difference: a crew that worked 240 m from the
+owner's heard of a new version of the hottest map, retired its copies, and missed for six minutes in all. A notice needs one lucky frame.
+A delta needed four: seek, answer, pull and piece. In `edits` such misses were 1.4 to 2.8 points.
+
+Ignoring news from poor links would hide the loss, and was not tried: a device that has heard that a hazard map is outdated must not serve it as current.
+
+Rows are `edits` with 12 crews, 1,300 s, scored from 400 s, as means of four seeds.
+
+| A seek for deltas over a poor link is answered with the deltas | Miss | Of that, outdated copies | `refreshed` |
+| --- | --- | --- | --- |
+| never | 24.39 | 1.44 | 95.2 |
+| if they are worth 30 reads (kept) | 24.18 | 1.05 | 94.5 |
+| also over middling links, and hot items are sought every second | 24.25 | 1.09 | 94.5 |
+| only by a device with no good link to another group | 24.24 | 1.24 | 95.1 |
+| that, and hot items are sought every second | 24.13 | 1.29 | 95.1 |
+
+With no threshold, `waypoint` gained 0.35 on two seeds, but at a rally, where poor links abound, `refreshed` fell by 2.5.
+
 ## What failed
 
 An owner that had lost 1,100 items filled the table of fetches with them, and every read that needed the radio was then refused in
