@@ -62,7 +62,7 @@ The thresholds were then raised, and outdated copies left out, because `patrol` 
 section and the next, and 28.1 to 28.8 in four variants after them; no one change explained that. `opaque` stayed at 19.7, and `waypoint` went from 22.5 to 22.9.
 
 A later attempt on 24 crews and three seeds, where 84% were answered, found nothing better. Six times the claim within a group gave 77%, because twice a map
-stayed behind while others spread; a fifth of it 82%; all claims four times as high 84%; lower thresholds 80%; a higher claim on the way out 78%.
+stayed behind while others spread; with lower thresholds as well 80%, and with a higher claim on the way out 78%. A fifth of the claim within a group gave 82%, and four times that between groups 84%.
 The maps already outrank all other fetching, so a higher claim only reorders them among themselves.
 
 **What the air allows.** In the full scenario the air carries 7.3 channels. One lossless broadcast for each of 39 crews is 50 s of all of
@@ -121,7 +121,7 @@ by its popularity in the district, times the other members. On `shift` with 12 c
 | The library alone; that at 2.5 times the weight with stewards | 7.63, 7.18; 7.60, 7.27 (seeds 2, 3) |
 
 In the longer run, with 0.4 to 1.2 of that weight, the different items rose only to 115 to 119 MB. **That is why groups cannot earn 3 points here.** A crew takes in about
-10 MB of new items at each rally, whoever stores them, and loses little of it even without a plan, since its members evict different things by chance.
+8 MB of new items at each rally, whoever stores them, and loses little of it even without a plan, since its members evict different things by chance.
 
 ## Wrong guesses
 

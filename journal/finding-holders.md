@@ -49,8 +49,8 @@ a lower worth for what a member holds (15.4 and 27.3, with and without).
 
 ## News that outruns its body
 
-Two of eight runs of `shift` stood 0.5 and 0.9 points above the rest. In one, a single item made all the difference: a crew that worked 240 m from the
-owner's heard of a new version of the hottest map, retired its copies, and missed for six minutes in all. A notice needs one lucky frame.
+Two of eight runs of `shift` stood 0.5 and 0.9 points above the rest. In one, a single item made all the difference: a crew at the edge of the others'
+range heard of a new version of the hottest map, retired its copies, and missed for six minutes in all. A notice needs one lucky frame.
 A delta needed four: seek, answer, pull and piece. In `edits` such misses were 1.4 to 2.8 points.
 
 Ignoring news from poor links would hide the loss, and was not tried: a device that has heard that a hazard map is outdated must not serve it as current.
