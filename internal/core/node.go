@@ -200,10 +200,10 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := n.keeper.Step(now, n.wall)
+	wake := n.unlessJammed(n.stepKeeper)
 	n.noteNewItems()
 	n.stepBeacon()
-	wake = min(wake, n.stepFetcher(), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1)), n.radio.queued == 0))
+	wake = min(wake, n.unlessJammed(n.stepFetcher), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1)), n.radio.queued == 0))
 	wake = min(wake, n.stepChallenges())
 	if n.radio.out.Open() {
 		n.rideAlong()
@@ -213,7 +213,7 @@ func (n *Node) Step(clock Clock) *Output {
 			n.inventory.SendChanges()
 		}
 	}
-	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
+	wake = min(wake, n.unlessJammed(n.stepTransfers), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()
 	n.radio.left = 0
 	n.keepWithinBudget()
@@ -227,6 +227,8 @@ func (n *Node) Step(clock Clock) *Output {
 	n.delivered, n.output = n.output, Output{Frames: last.Frames[:0], Reads: last.Reads[:0], Writes: last.Writes[:0], Holdings: last.Holdings[:0]}
 	return &n.delivered
 }
+
+func (n *Node) stepKeeper() time.Duration { return n.keeper.Step(n.now, n.wall) }
 
 // tick brings the slow measures up to date.
 func (n *Node) tick() {

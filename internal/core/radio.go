@@ -26,6 +26,7 @@ type radio struct {
 	movedAt time.Duration
 	heardAt time.Duration
 	pace    pace
+	backoff backoff
 	airtime map[string]time.Duration
 
 	mismatch      wire.Mismatch // the latest
@@ -62,6 +63,7 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 // Left says that so many frames have left the radio's queue, or were refused by it.
 func (n *Node) Left(frames int) {
 	if r := &n.radio; frames > 0 {
+		r.backoff.left(n.now, (n.now-r.movedAt)/time.Duration(frames), len(n.links.Neighbours()), n.rand)
 		r.pace.left(n.now, n.now-r.movedAt)
 		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
 	}
