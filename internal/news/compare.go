@@ -21,6 +21,8 @@ const (
 	busyChanges = 160
 	// resumeWithin is how long the place where the last filter ended is of use.
 	resumeWithin = 10 * time.Second
+	// holesFor is how long after a backlog its holes are the likeliest difference.
+	holesFor = 30 * time.Second
 	// askDigestBytes lets a peer find about 450 missed changes from a question alone.
 	askDigestBytes = 64
 	maxWanted      = 300
@@ -68,12 +70,13 @@ func (n *News) beginComparison(now time.Duration, with *claim) {
 	c := &n.compare
 	c.peer, c.due, c.tries = with.peer, now, 0
 	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
-	overdue := n.behindFor > overdueAfter
-	if !overdue {
+	if !n.overdue() {
 		c.detail = 0
 	}
-	c.turnToDigest(detail(b2i(!n.start.level || overdue) + 2*b2i(n.busy(now))))
-	if n.busy(now) && !n.order.copied && now > c.highAt+resumeWithin && (now < with.since+overdueAfter || now > c.youngAt+overdueAfter) {
+	c.turnToDigest(detail(b2i(!n.start.level || n.overdue()) + 2*b2i(n.busy(now))))
+	// What a backlog has left out is not young.
+	afterBacklog := n.order.copied || now < c.highAt+resumeWithin || now < c.fedAt+holesFor
+	if n.busy(now) && !afterBacklog && (now < with.since+overdueAfter || now > c.youngAt+overdueAfter) {
 		c.step = byAge
 	}
 	if now > c.highAt+resumeWithin {
@@ -92,9 +95,14 @@ func (n *News) endComparison(now time.Duration) {
 	c.due, c.lacked = wire.Never, nil
 }
 
-func (n *News) stepComparison(now time.Duration) {
+// stepComparison asks the next question if it is due. Stuck says that the last may still be in the radio.
+func (n *News) stepComparison(now time.Duration, stuck bool) {
 	c := &n.compare
 	if now < c.due {
+		return
+	}
+	if stuck && c.tries > 0 {
+		c.due = now + questionTimeout
 		return
 	}
 	if open := n.claims.byPeer[c.peer]; open != nil && n.review(now, open) {

@@ -70,6 +70,8 @@ func readAlarm(now time.Duration, r *wire.Reader) (a alarm) {
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
 func (n *News) Behind() bool { return n.behindFor > behindAfter }
 
+func (n *News) overdue() bool { return n.behindFor > overdueAfter }
+
 // InDoubt reports that the device may have lacked news for so long that its copies may not be served. Only Tick changes it.
 func (n *News) InDoubt() bool { return n.inDoubt }
 

@@ -75,7 +75,7 @@ func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
 	n.flood, n.labels, n.claims = newFlood(), labels{}, newClaims()
 	n.order.copied = n.order.items() == 0
-	n.compare.due, n.levelDue = wire.Never, wire.Never
+	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start = newStart(now, c.Rand)
 	return n
 }
@@ -166,7 +166,7 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	n.stepStart(now)
 	n.stepClaims(now)
-	n.stepComparison(now)
+	n.stepComparison(now, !idle && len(n.Links.Neighbours()) > 2*crowdSize)
 	due := n.sendNotices(now, frames, idle)
 	n.endAnswers(now)
 	if now >= n.levelDue {
@@ -181,7 +181,7 @@ func (n *News) Tick(now time.Duration) {
 	n.reviewClaims(now)
 	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighClaims(now))
 	// Claims come and go with their links, so a doubt lasts until none is overdue.
-	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.behindFor > overdueAfter
+	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.overdue()
 }
 
 // send adds a message that counts against the news's share of the air.

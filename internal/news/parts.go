@@ -76,8 +76,12 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 		missing, surplus = n.sortOut(ours, others)
 	}
 	if !asked {
-		if ok && len(missing) == 0 {
+		switch {
+		case ok && len(missing) == 0:
 			n.settle(now, from, mass)
+		case ok && n.overdue() && (c.due == wire.Never || c.step == byDigest):
+			// In a jam, somebody else's answer may come long before this device's own.
+			c.peer, c.step, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
 		}
 		return
 	}

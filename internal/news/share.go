@@ -47,7 +47,7 @@ func (n *News) costOfAsking(airtime time.Duration) time.Duration {
 // ask sends a question, and pays for it and for the bytes that it calls for besides notices.
 func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerBytes int) {
 	cost := n.costOfAsking(wire.Airtime(len(*w)+answerBytes, n.BitsPerSecond))
-	if n.behindFor > overdueAfter && n.share.paidAt < now+burst/4 {
+	if n.overdue() && n.share.paidAt < now+burst/4 {
 		cost /= laggardsParts
 	}
 	n.share.askedAt = max(n.share.askedAt, now) + cost
