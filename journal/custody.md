@@ -149,11 +149,12 @@ These came out of the same work. Each has a story in `distant_test.go`, and all 
 
 ## What 400,000 seeds leave
 
-On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. None lost a version.
+On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. Later builds showed two more.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |
 | 185727, and 54723 on a later build | A power cut took a device's only copy, so it started with nothing to report. The lab took its next report, a deletion a minute or more later, for its starting list | a device always reports at its start |
+| 115668, on a later build | A blind write under a slow clock was stored and read, then overtaken by a forgotten version and signed again. Its client was told "saved" with the second number only | it is told "unconfirmed", and a repeat settles it |
 | 145837, 370884 | The owner was lost for good between the storing of a write and its acknowledgement. The records have no pending bodies, so the checker sees no lost holder to excuse | open |
 | 156230 | A wiped owner wrote with a clock a day slow, and the clock jumped three days ahead just before a power cut. Its save then seemed older than the one that it had forgotten | open |
 | 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counts the least that a seal can take, thought that it did | open |

@@ -101,3 +101,54 @@ wait are over 10 KB.
 Every byte that has one holder must leave that holder's radio. Seed 3 loses 13 MB in one place within 30 s, and its last repairs end
 after 60 to 72 s. A crew that shares the air but has no link to anybody near the repair cannot be hushed. Only a third copy of everything
 would end that, and it would take each crew two minutes of a whole channel.
+
+## The repair nearest its deadline goes first
+
+The check still failed on seeds 2, 3 and 4 and on `-crews 8 -seed 6`, at 61 to 65 s, and at 640 devices. Three small changes came first; we kept no separate figures for them.
+
+- A pressed repair no longer stops for each small write. Starting again with one frame cost more air than the note took.
+- Word of a lost disk has four places of its own in a beacon. Among 640 devices it had waited its turn, and a partner two hops away heard of a wipe after 70 s.
+- While reads need the air, moves begin at 36 s of exposure instead of 28. They cost `harbor` up to half a point, and did not shorten the check's repairs, whose wipes come too early.
+
+We then simulated the check's plans again, and counted each survivor's time as the check does. Of seeds 1 to 24, three had a repair of over 60 s.
+We listed each sender within 250 m of the survivor, by grade. The air was full, and mostly of other repairs: the survivor with the least time left had a quarter to a half of it,
+because senders that it could not hear got equal turns whatever their slack.
+
+The figures are for the hardest plans (seeds 1, 2, 3, 8 and 19, and 6 with 8 crews), each under several draws of the radio: the mean of each run's slowest repair.
+
+| Change, 16 runs | Slowest, s | Runs at 60 s or more |
+| --- | --- | --- |
+| as it was | 60.1 | 11 |
+| for 5 minutes after a neighbour's wipe, move backups beyond 22 s | 60.3 | 11 |
+| the same beyond 18 s, with half the air | 63.4 | 11 |
+| all pressed repairs send at once below 75% of the channel, not 58% | 67.4 | 11 |
+| a hush carries the repair's grade, and from 29 s of slack silences large writes and calmer repairs | 57.6 | 4 |
+| with that, repairs never send at once | 56.2 | 5 |
+| with that, only repairs within two grades do | 55.2 | 4 |
+
+| Change, 24 runs | Slowest, s | Runs at 60 s or more |
+| --- | --- | --- |
+| the last row above | 55.8 | 8 |
+| the grade goes one call, not two | 53.7 | 5 |
+| the same from 41 s of slack (kept) | 52.9 | 4 |
+| the same from 50 s | 55.1 | 7 |
+| kept, with 11 frames in the radio instead of 8 | 54.2 | 4 |
+| kept, with 650 KB under way instead of 400 | 53.9 | 6 |
+
+Two calls reach 450 m, and so silenced repairs that did not share the air. Differences of a second are noise. Writes saved within 5 s went from 94.5% to 94.0% in these plans.
+We had expected moves after a first wipe to buy slack. They did not, and we did not find out why; the air between these wipes is seldom free.
+
+**One run took 86 s on an idle channel.** An owner at the edge of its wiped backup's range heard a few of its frames, but no beacon. It then knew a new session and no disk,
+and ignored all passed-on word of the disk, because that was older than the frames. Older word now fills in the disk of the same session.
+
+### What remains
+
+Seeds 25 to 40 were not used for tuning, and two of them are still late: 28 at 71 s and 31 at 85 s. In seed 28 one device holds 8.7 MB, and a busy crew with no link to it takes half of the air.
+In seed 31, two wipes leave 12 MB to repair in one crew. Seed 3 loses 13 MB in one place, and ends within a few seconds of the limit.
+
+**The 640-device plan still fails, with the new news protocol too.** In simulation, 54 of 265 losses take 60 s or more, up to 240 s, and versions are lost.
+The late ones begin once the crews close up, after about 200 s. Within 250 m of the slowest survivors, news then takes about one channel's worth of airtime, custody's own messages 0.35 to 0.5,
+beacons 0.2 and repairs 0.5 to 0.8. Each of these losses leaves up to 7 MB, or 33 s of a channel, and the plan has one every 2.5 s.
+
+We tried holding back audits and the repeats of backups while a device's radio is backlogged. That halved the dropped frames, but custody's airtime fell only from 282 s to 266 s, and 57 losses were late. We dropped it.
+Audits are two fifths of that airtime, because the plan has 986 restarts.
