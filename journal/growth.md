@@ -101,3 +101,17 @@ control to 16.7 for the first 30 s and 6.3 for the next. Then it was 1.7.
 
 Control creeps up by a third. It was not split by kind over time; over the whole run, custody sends a quarter of the
 control frames, and its audits grow with the number of items.
+
+## Control traffic, measured again
+
+With inventories, riders and the new comparison of catalogs, on seed 1 from 60 to 420 s:
+
+| Build | Scenario | Control | News | Beacons | Custody | Requests |
+| --- | --- | --- | --- | --- | --- | --- |
+| 745ac67 | `small` | 1.41 | 0.035 | 0.52 | 0.06 | 0.80 |
+| | `large` | 2.05 | 0.225 | 0.49 | 0.08 | 1.26 |
+| [The second design of news](news.md#news-under-overload) | `small` | 1.40 | 0.027 | 0.52 | 0.06 | 0.80 |
+| | `large` | 1.99 | 0.158 | 0.51 | 0.08 | 1.25 |
+
+**The target of 25% is missed**: growth was 46%, not the 27% of the older build, and is now 42%. Seeks and pulls alone add 32 points, and news 9.
+Most of the news in `large` is the backlog of one merge. Shorter beacons would save air in both scenarios, and so only raise the ratio.

@@ -6,6 +6,8 @@ Every device must know every item's highest version within 60 s of joining an is
 writes a second there are 6,000 notices to spread. A model put that at 64 s with 110-byte notices and 17 s with 20-byte
 ones. Log positions cannot be used to find what a neighbour lacks, because a rolled-back disk reuses them.
 
+The first design is told first. [A second](#news-under-overload) replaced its comparison and its guard.
+
 ## Options
 
 Only the last row of each table was built; the others were costed on paper.
@@ -95,3 +97,65 @@ it was for good. To the owner such a notice looks just like true news of a versi
 ## Wrong guess
 
 We expected comparisons to be the main cost. On that run, floods took 6.2 MB, summaries 1.3 MB and their answers 0.8 MB.
+
+## News under overload
+
+Two failures showed that the first design did not hold under load. `harbor --seed 101 --policy dcg --plain` broke *converged* three times, and
+[the outside check](outside-check.md#at-full-size) at 640 devices broke it broadly. We wrote that check's plan out as a scenario again, with its
+movement, its faults and 18,502 writes; deletions became small edits. In `lab sim` it gave 229 violations of *converged*, and news had 30% of the air.
+
+The cause is that at 55 writes a second no two catalogs are ever equal. A hash of the whole, even with the last 12 changes tried, then says
+"different" for ever, so everybody compares with everybody. And the mass cannot say that one old version is missing among many new ones.
+
+| Part | Was | Is |
+| --- | --- | --- |
+| Does my catalog include the neighbour's? | try subsets of 12 changes | solve for up to 992: the digest is linear, and grows by a bit for each recent change |
+| A few differences, of any age | hashes of ranges, a round trip for each level | an invertible Bloom table. We had rejected that for a split's news, for which filters remain |
+| Air | unbounded | a share, counted from what a device hears; questions in equal parts, since in a jam most go unheard |
+| Guard | behind in mass, on a link of 80% | a claim open for 40 s, on a link that is near or half as good as the best; an alarm for those further on |
+
+The first form of this was written in one piece, and its own experiments were not recorded. So the parts were not measured one by one. These were:
+
+| The check's plan; each row adds to the one above | *Converged* broken | *Survives* broken | `converge_s` | News, % of air | `catching-up`, % of reads |
+| --- | --- | --- | --- | --- | --- |
+| The first design | 229 | 59 | 164 | 29.6 | 4.6 |
+| The new one; requests back off once frames wait 32 ms, and pieces from 80 | 1 | 19 | 75 | 13.8 | 4.8 |
+| (no backing off) | 6 | 30 | 85 | 15.1 | 5.3 |
+| Backing off from 80 and 120 ms; fetching yields to a backlog again | 0 | 27 | 43 | 14.2 | 4.8 |
+| Asking back after a split | 9 | 29 | 72 | 14.3 | 5.4 |
+| Writes and backups do not back off | 5 | 28 | 88 | 14.8 | 5.5 |
+| Quiet alarms; overheard sketches; backing off only among over 128 neighbours; others' changes to repairs (kept) | 0 | 26 | 45 | 14.2 | 1.2 |
+
+Each is one run. Counts under 10 differ by chance, as the fourth and fifth rows show, so the last row's 0 is no proof. Without the reads of the first 330 s, which
+happens to be harsher, a build just before the last row still broke *converged* 3 times. Those that we traced in earlier runs were backups on devices that were not yet level: they
+refuse reads, but would send the version to a new backup.
+
+### What failed
+
+- **Backing off everywhere.** In `harbor` frames often wait 80 ms, for a few unheard senders. Writes saved within 5 s fell from 98.5% to 87.6% with a
+  threshold of 32 ms, and to 91.6% with 80 ms (15 crews, seed 1). Exempting writes cured that, and also took away the gain. What tells a jam is many neighbours.
+- **An alarm from a device that had caught up.** Its claims stay open until each neighbour's next beacon, 20 s or more in a crowd. Its alarm then went out beside a complete
+  catalog, and all who had the same took it up: 620 of 640 devices were in doubt, while nine in ten lacked next to nothing. Under `dcg --plain` that cost 4.4% of reads.
+  Now an alarm is not aired once an old version has arrived since it was raised. About 30 devices were left in doubt, and under `dcg --plain` no read was refused.
+- **Wider sketches for overdue devices, alone.** Four in five sketches had been unreadable. But only a third of the questions were heard, some 6 s late, and with wider
+  sketches and no backing off the worst tenth lacked 20 versions instead of 6. They stayed, with backing off and the use of sketches that others asked for.
+- **Offering torn copies anew.** A copy that a power loss has torn is found out when it is read. Withdrawn in doubt and then reported again, it looked like a fresh claim,
+  311 times. A device now reads its old copies when it first falls into doubt.
+- **Judging a link only by its frames.** In a story that dropped every frame with news, the link looked poor for that very reason, and never counted. A near one now does.
+
+### The merge, again
+
+The new design first took `forks` (seed 1) to a `converge_s` of 36 and 38. A count of old versions learned each second showed two floods, 15 s apart:
+only the side with less mass asked. A filter now says how many versions it holds, so the answerer sees that it lacks many too, and asks back at once.
+We had tried that on the first design without gain. It now gave 30 and 21. Then about 400 filters of young versions were sent every 3 s, for holes that were old;
+skipping that step for 30 s after a backlog gave 17.
+
+### Also found
+
+- A device that had just started got word of a lost disk only every 12 to 15 s, so one lost frame failed a story. Neighbours now repeat it for a newcomer.
+- In the long story of three islands, a read of 185 KB over about 13 hops once missed its 30 s, with no news on the air: its route changed several times on the way.
+  The story passes on the final build, but nothing was done for that read.
+
+### Wrong guess
+
+We expected the share to be what saves the air. In the first of these runs it was used up in 14 of 290,000 device-seconds. The saving comes from not asking.
