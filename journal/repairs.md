@@ -119,10 +119,10 @@ The figures are for the hardest plans (seeds 1, 2, 3, 8 and 19, and 6 with 8 cre
 | Change, 16 runs | Slowest, s | Runs at 60 s or more |
 | --- | --- | --- |
 | as it was | 60.1 | 11 |
-| for 5 minutes after a neighbour's wipe, move backups beyond 22 s | 60.3 | 11 |
+| for 5 minutes after a neighbour's wipe, move backups beyond 22 s | 60.3 | 10 |
 | the same beyond 18 s, with half the air | 63.4 | 11 |
 | all pressed repairs send at once below 75% of the channel, not 58% | 67.4 | 11 |
-| a hush carries the repair's grade, and from 29 s of slack silences large writes and calmer repairs | 57.6 | 4 |
+| a hush carries the repair's grade, and from 29 s of slack silences large writes and calmer repairs | 57.6 | 5 |
 | with that, repairs never send at once | 56.2 | 5 |
 | with that, only repairs within two grades do | 55.2 | 4 |
 
