@@ -26,7 +26,7 @@ const (
 	flowingFor = 500 * time.Millisecond
 	// hurriedRetry is the first pause before a waiting read asks again.
 	hurriedRetry = 400 * time.Millisecond
-	// A holder that has ignored this many pulls while the air was idle is given up.
+	// A holder or a relay that has ignored this many pulls while the air was idle is given up.
 	maxIgnored = 3
 )
 
@@ -172,8 +172,9 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	if w.pulled != tr.via {
 		f.withdraw(now, w)
 		w.ignored = 0
-	} else if idle && tr.beyond == 0 {
-		if w.ignored++; float64(w.ignored)*quality > maxIgnored {
+	} else if idle && (tr.beyond == 0 || w.waiting > 0) {
+		// Pulls to a relay are so far apart that a read cannot wait to see whether a poor link has lost them.
+		if w.ignored++; float64(w.ignored)*quality > maxIgnored || tr.beyond > 0 && w.ignored > maxIgnored {
 			f.Inventory.Lacks(tr.via, w.index)
 			tr.via, w.pulled = 0, 0
 			return now + tick

@@ -318,3 +318,24 @@ func TestABlindWriteIsReadBeforeItIsSignedAgain(t *testing.T) {
 	s.expectToRead(write, owner, backup, colleague)
 	s.EndTogether()
 }
+
+// The reader still hears the relay's beacons, so the link does not look broken to it.
+func TestAReadGivesUpARelayThatNoLongerAnswers(t *testing.T) {
+	const reader, first, second = 2, 3, 4
+	s := beginUnder(t, "lru", crew(5, mapBytes))
+	s.Place(reader, mobility.Point{X: 200})
+	s.Place(first, mobility.Point{X: 100})
+	s.Place(second, mobility.Point{X: 100, Y: 10})
+	s.RunFor(time.Minute)
+	relay := -1
+	s.OnSend = func(from int, frame core.Frame) {
+		if relay < 0 && from >= first && frame.Purpose == "data" {
+			relay = from
+		}
+	}
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == relay && frame.Purpose != "beacon" }
+	read := s.Read(reader, reader, theMap)
+	read.ReadRequest.Wait = 15 * time.Second
+	s.Expect(read, record.OK)
+	s.End()
+}
