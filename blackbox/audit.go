@@ -49,7 +49,7 @@ func (a *author) survey() map[int]Entry {
 			if item.Owner == device && item.Exists {
 				x, body := a.insist(kindSurvey, device, number)
 				a.drafts.Lock()
-				first[number] = Entry{Item: number, Version: x.Version, Bytes: len(body)}
+				first[number] = Entry{Item: number, Version: x.Version, Bytes: len(body), Type: x.Content.Type, Place: x.Content.Place}
 				if _, edited := a.bodies[number]; edited {
 					a.bodies[number] = body
 				}

@@ -33,11 +33,13 @@ func Check(r *Record) Verdict {
 	for _, x := range r.Exchanges {
 		c.checkForm(x)
 		c.checkPresence(x)
+		c.checkDoubt(x)
+		c.checkHeldReads(x)
 	}
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
-			c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkReleases, c.checkRepairs, c.checkEnding,
+			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {
 			check(s)
 		}
@@ -45,6 +47,7 @@ func Check(r *Record) Verdict {
 	c.checkDeviceMemory()
 	c.checkAnnouncements()
 	c.checkOffers()
+	c.checkDescriptions()
 	c.checkListedBytes()
 	c.checkWatches()
 	c.checkCatalogs()

@@ -85,9 +85,9 @@ func newSample() *sample {
 	s.get("fresh", 20, bob, hazard, Exchange{Version: 20, Floor: 20, Age: 10 * second, Content: sampleBody(1)})
 	s.get("unchanged", 21, bob, hazard, Exchange{Status: http.StatusNotModified, Version: 20, Floor: 20, FloorAsETag: true, Age: 11 * second})
 	s.put("bad", 22, hazard, 2, Exchange{Status: http.StatusPreconditionFailed, WantRefusal: http.StatusPreconditionFailed})
-	s.put("create", 30, closed, 3, Exchange{Version: 50})
+	s.put("create", 30, closed, 3, Exchange{Status: http.StatusCreated, Version: 50})
 	s.put("delete", 31, closed, 4, Exchange{Method: http.MethodDelete, Version: 60})
-	s.put("", 40, forked, 5, Exchange{Version: 70})
+	s.put("", 40, forked, 5, Exchange{Status: http.StatusCreated, Version: 70})
 	s.poll("", 42, bob, nil, backup(forked, 70))
 	s.put("overwrite", 60, forked, 6, Exchange{Version: 80})
 	s.poll("", 62, bob, nil, backup(forked, 80))
@@ -108,7 +108,27 @@ func newSample() *sample {
 		Entries: []Entry{{Item: hazard, Version: 20}, {Item: forked, Version: 80}, {Item: later, Version: 90}}})
 	s.get("reset", end, bob, noItem, Exchange{Kind: kindReset, Reason: "reset"})
 	s.get("keep", end, bob, noItem, Exchange{Kind: kindKeep})
+	s.describe(s.Watches[0].Events)
+	for _, x := range s.Exchanges {
+		s.describe(x.Entries)
+	}
 	return s
+}
+
+func (s *sample) describe(entries []Entry) {
+	body := sampleBody(0)
+	for i := range entries {
+		entries[i].Bytes, entries[i].Type, entries[i].Place = body.Bytes, body.Type, body.Place
+	}
+}
+
+func (s *sample) leaveUnconfirmed(at Millis, item int) {
+	s.put("", at, item, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "in-progress"})
+}
+
+func (s *sample) miss(name, reason string) {
+	x := s.named[name]
+	x.Status, x.Error, x.Reason, x.Version = http.StatusServiceUnavailable, "unreachable in this island", reason, 0
 }
 
 func (s *sample) check() Verdict {
@@ -166,6 +186,16 @@ var doctorings = map[string]func(s *sample){
 	"condition-ignored": func(s *sample) { s.named["edit"].IfMatch = 9 },
 	"phantom-version":   func(s *sample) { s.named["ada's last"].Entries = []Entry{{Item: hazard, Version: 30}} },
 	"queued-lost":       func(s *sample) { s.named["delivered"].Status = http.StatusServiceUnavailable },
+
+	"served-unsaved":       func(s *sample) { s.named["bob's last"].Entries = nil },
+	"slow-refusal":         func(s *sample) { x := s.named["lone"]; x.Wait, x.End = defaultWait, x.Sent+defaultWait },
+	"unconfirmed-dropped":  func(s *sample) { s.leaveUnconfirmed(150, hazard) },
+	"good-write-refused":   func(s *sample) { x := s.named["delete"]; x.Status, x.Version = http.StatusNotFound, 0 },
+	"wrong-created":        func(s *sample) { s.named["create"].Status = http.StatusOK },
+	"held-unserved":        func(s *sample) { s.miss("fresh", "only-older") },
+	"listed-size":          func(s *sample) { s.named["backup"].Entries[0].Bytes++ },
+	"listed-type-or-place": func(s *sample) { s.named["catalog"].Entries[0].Type = "image/jpeg" },
+	"still-catching-up":    func(s *sample) { s.miss("final", "catching-up") },
 
 	"never-written":      func(s *sample) { s.named["fresh"].Content.Type = "image/jpeg" },
 	"two-bodies":         func(s *sample) { s.named["fresh"].Content = sampleBody(0) },
@@ -263,6 +293,22 @@ func TestEdgesOfRules(t *testing.T) {
 
 		{"a repeat before the backup has told its keys", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(63) }},
 		{"a repeat far from the backup", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(70); s.leave(52, dee) }},
+
+		{"an unconfirmed write may be overtaken", "unconfirmed-dropped", kept, func(s *sample) { s.leaveUnconfirmed(5, hazard) }},
+		{"or lost with the disk", "unconfirmed-dropped", kept, func(s *sample) { s.leaveUnconfirmed(150, hazard); s.wipe(160, ada) }},
+		{"a lone write may wait for an unconfirmed one", "slow-refusal", kept, func(s *sample) {
+			s.leaveUnconfirmed(99, later)
+			s.named["lone"].End += defaultWait
+		}},
+		{"a true condition must pass", "good-write-refused", broken, func(s *sample) {
+			x := s.named["edit"]
+			x.Status, x.Version = http.StatusPreconditionFailed, 0
+		}},
+		{"a holder may be in doubt", "held-unserved", kept, func(s *sample) { s.miss("fresh", "catching-up") }},
+		{"an unconfirmed write has its own reasons", "malformed", broken, func(s *sample) {
+			s.put("", 5, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "catching-up"})
+		}},
+		{"an event gives the place", "listed-type-or-place", broken, func(s *sample) { s.Watches[0].Events[0].Place = "2,1" }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100

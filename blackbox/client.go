@@ -193,16 +193,28 @@ func contentOf(body []byte, contentType, place string) Content {
 // line is an item as listings, copies, statuses and events show it.
 type line struct {
 	Owner, Name     string
+	Type            string
+	Place           *place
 	Version         int64
 	Bytes           int
 	Backup, Deleted bool
+}
+
+type place struct{ Lat, Lon float64 }
+
+// String gives the form of Cairn-Place.
+func (p *place) String() string {
+	if p == nil {
+		return ""
+	}
+	return strconv.FormatFloat(p.Lat, 'f', -1, 64) + "," + strconv.FormatFloat(p.Lon, 'f', -1, 64)
 }
 
 func (c *client) entries(x *Exchange, lines []line) []Entry {
 	entries := make([]Entry, 0, len(lines))
 	for _, l := range lines {
 		if item, known := c.numbers[[2]string{l.Owner, l.Name}]; x.expect(known, "lists an unknown name") {
-			entries = append(entries, Entry{Item: item, Version: l.Version, Bytes: l.Bytes, Backup: l.Backup, Deleted: l.Deleted})
+			entries = append(entries, Entry{Item: item, Version: l.Version, Bytes: l.Bytes, Type: l.Type, Place: l.Place.String(), Backup: l.Backup, Deleted: l.Deleted})
 		}
 	}
 	return entries

@@ -128,6 +128,8 @@ type Entry struct {
 	Item    int
 	Version int64
 	Bytes   int    `json:",omitempty"`
+	Type    string `json:",omitempty"`
+	Place   string `json:",omitempty"`
 	Backup  bool   `json:",omitempty"`
 	Deleted bool   `json:",omitempty"`
 	At      Millis `json:",omitempty"` // when an event arrived

@@ -13,6 +13,7 @@ const (
 var (
 	readReasons  = []string{"no-holder", "channel-busy", "only-older", "unknown-item", "catching-up"}
 	writeReasons = []string{"alone", "no-room", "catching-up"} // and "twin", but no run has twins
+	openReasons  = []string{"alone", "no-room", "in-progress", "superseded"}
 	writeStatus  = []int{200, 201, 202, 403, 404, 409, 412, 413, 422, 429, 504}
 )
 
@@ -25,8 +26,10 @@ func (c *checker) checkForm(x *Exchange) {
 	switch unavailable := x.Status == http.StatusServiceUnavailable; {
 	case x.Kind == kindWrite && unavailable:
 		documented = x.Error == "not saved" && slices.Contains(writeReasons, x.Reason)
+	case x.Kind == kindWrite && x.unconfirmed():
+		documented = x.Error == "unconfirmed" && x.Version == 0 && slices.Contains(openReasons, x.Reason)
 	case x.Kind == kindWrite:
-		documented = slices.Contains(writeStatus, x.Status) && x.saved() == (x.Version > 0) && x.unconfirmed() == (x.Error == "unconfirmed")
+		documented = slices.Contains(writeStatus, x.Status) && x.saved() == (x.Version > 0) && x.Error != "unconfirmed"
 	case x.Kind == kindRead || x.Kind == kindSurvey:
 		documented = x.servedVersion() && x.Version > 0 ||
 			unavailable && (x.Method == http.MethodHead || x.Error == "unreachable in this island" && slices.Contains(readReasons, x.Reason))

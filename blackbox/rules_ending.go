@@ -16,6 +16,7 @@ func (c *checker) checkEnding(s *story) {
 			c.hold("queued-lost", len(w.versions) > 0, x)
 		}
 	}
+	c.checkUnconfirmed(s)
 	if s.top == nil {
 		return
 	}
@@ -36,12 +37,30 @@ func (c *checker) checkEnding(s *story) {
 	}
 }
 
+// topWrites finds the writes that the highest version can be from.
+func (s *story) topWrites() []*write {
+	switch {
+	case s.top == nil:
+		return nil
+	case s.top.write != nil:
+		return []*write{s.top.write}
+	}
+	return slices.DeleteFunc(slices.Clone(s.writes), func(w *write) bool { return w.deletes() != s.top.deleted || w.began == never })
+}
+
+// checkUnconfirmed: an owner keeps trying a write that it has signed, so that write or a later one ends on top.
+func (c *checker) checkUnconfirmed(s *story) {
+	for _, w := range s.writes {
+		if w.ack == nil && slices.ContainsFunc(w.tries, (*Exchange).unconfirmed) && !c.lostDisk(s.Owner, 0, never) {
+			kept := slices.ContainsFunc(s.topWrites(), func(top *write) bool { return top.placed >= w.began })
+			c.hold("unconfirmed-dropped", kept, w, "is not saved, and the highest version is", s.top)
+		}
+	}
+}
+
 // checkTop: the highest version is not from a write that came before a saved one.
 func (c *checker) checkTop(s *story) {
-	candidates := []*write{s.top.write}
-	if s.top.write == nil {
-		candidates = slices.DeleteFunc(slices.Clone(s.writes), func(w *write) bool { return w.deletes() != s.top.deleted || w.began == never })
-	}
+	candidates := s.topWrites()
 	for _, saved := range s.savedWrites() {
 		kept := slices.ContainsFunc(candidates, func(w *write) bool { return w.placed >= saved.began })
 		// The owner that would have put it back on top has lost its disk again, or took a repeat for a new write.

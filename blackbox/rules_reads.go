@@ -79,6 +79,7 @@ type showing struct {
 	Entry
 	device int
 	served bool
+	listed bool // Entry is a whole line of a catalog, a poll or a watch
 	source any
 }
 
@@ -86,7 +87,9 @@ type showing struct {
 func (c *checker) showings() []showing {
 	var all []showing
 	for _, x := range c.Exchanges {
-		show := func(e Entry, served bool) { all = append(all, showing{span{x.Sent, x.End}, e, x.Device, served, x}) }
+		show := func(e Entry, served bool) {
+			all = append(all, showing{span{x.Sent, x.End}, e, x.Device, served, x.Item == noItem, x})
+		}
 		if x.servedVersion() || x.saved() {
 			show(Entry{Item: x.Item, Version: x.Version, Deleted: c.stories[x.Item].versions[x.Version].deleted}, true)
 		}
@@ -101,7 +104,7 @@ func (c *checker) showings() []showing {
 	}
 	for _, w := range c.Watches {
 		for _, e := range w.Events {
-			all = append(all, showing{span{w.From, e.At}, e, w.Device, false, "a watch"})
+			all = append(all, showing{span{w.From, e.At}, e, w.Device, false, true, "a watch"})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b showing) int { return cmp.Compare(a.to, b.to) })
@@ -205,5 +208,42 @@ func (c *checker) checkConvergence(s *story) {
 	}
 	for _, h := range s.holdings {
 		check(h.device, h.Version, span{h.to, h.to}, h)
+	}
+}
+
+// checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
+func (c *checker) checkDoubt(x *Exchange) {
+	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
+		c.hold("still-catching-up", x.Reason != "catching-up", x)
+	}
+}
+
+// checkHeldReads: a process serves an own item or a backup that it lists before and after the read, unless it is catching up.
+// So a write that is not yet saved supersedes nothing, and the polls that other rules rest on are true.
+func (c *checker) checkHeldReads(x *Exchange) {
+	if x.Kind != kindRead || x.Method != http.MethodGet || x.Status == noAnswer || x.Reason == "catching-up" {
+		return
+	}
+	for _, h := range c.stories[x.Item].pins {
+		if h.device == x.Device && h.from < x.Sent && x.End < h.to && x.Floor <= h.Version &&
+			c.session(x.Device, x.Sent) == c.session(x.Device, c.nextPoll(x.Device, x.End)) {
+			c.hold("held-unserved", x.Version == h.Version, x, "though", h)
+		}
+	}
+}
+
+// checkDescriptions: a catalog, a poll or an event describes a version as it was written. Polls have no type or place.
+func (c *checker) checkDescriptions() {
+	for _, shown := range c.showings() {
+		v := c.stories[shown.Item].versions[shown.Version]
+		if !shown.listed || v == nil || v.write == nil {
+			continue
+		}
+		want := v.write.tries[0].Content
+		evidence := []any{"device", shown.device, "has", shown.Entry, "in", shown.source, "for", want, "of", v}
+		c.hold("listed-size", shown.Deleted == v.deleted && shown.Bytes == want.Bytes, evidence...)
+		if x, _ := shown.source.(*Exchange); !v.deleted && (x == nil || x.Kind != kindCopies) {
+			c.hold("listed-type-or-place", shown.Type == want.Type && shown.Place == want.Place, evidence...)
+		}
 	}
 }

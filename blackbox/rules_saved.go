@@ -28,44 +28,138 @@ func (c *checker) checkLoneWrites(s *story) {
 	for _, w := range s.writes {
 		if x := w.tries[0]; x.Kind == kindWrite && x.Status != noAnswer && c.alone(x.Device, span{x.Sent, x.End}) {
 			c.hold("lone-write", x.refused() || x.Queue && x.Status == http.StatusAccepted, x)
+			if !x.Queue && c.knownAlone(x) && !s.mayWaitForAnother(w) {
+				c.hold("slow-refusal", x.End-x.Sent < quickRefusal+answerLag, x)
+			}
 		}
 	}
 }
 
-// checkBackups: after "saved", the next poll of some other device shows the version as a backup.
+const (
+	longSilence  = 18 * second
+	quickRefusal = second
+)
+
+// knownAlone reports whether a running device had heard nobody for 18 s, or since a start whose listening was over.
+func (c *checker) knownAlone(x *Exchange) bool {
+	if !c.running(x.Device, span{x.Sent - listenAlone, x.End}) {
+		return false
+	}
+	since := x.Sent - longSilence
+	if session := c.session(x.Device, x.Sent); session > 0 {
+		since = max(since, c.lives[x.Device].starts[session-1])
+	}
+	return c.alone(x.Device, span{since, x.End})
+}
+
+// mayWaitForAnother reports whether another write of the item can have been signed, and not yet saved, when w was sent.
+func (s *story) mayWaitForAnother(w *write) bool {
+	x := w.tries[0]
+	return slices.ContainsFunc(s.writes, func(o *write) bool {
+		return o != w && o.began < x.Sent+quickRefusal && !slices.ContainsFunc(s.writes, func(since *write) bool {
+			return since.ack != nil && since.ack.End < x.Sent && (since == o || since.began > o.replaced)
+		})
+	})
+}
+
+// standing finds the saved write that an owner surely had on top throughout x, if its disk was never lost. It is nil if
+// the item surely had no version.
+func (c *checker) standing(s *story, w *write, x *Exchange) (top *write, sure bool) {
+	if c.lostDisk(s.Owner, 0, x.End) || x != w.tries[0] {
+		return nil, false
+	}
+	for _, o := range s.savedWrites() {
+		if o.ack.End < x.Sent && (top == nil || o.ack.Version > top.ack.Version) {
+			top = o
+		}
+	}
+	return top, !slices.ContainsFunc(s.writes, func(o *write) bool {
+		return o != w && o != top && o.began <= x.End && (top == nil || o.replaced >= top.began)
+	})
+}
+
+// checkStatuses: a write is refused only for a fault that it has, and 201 tells a new or deleted item from an edit.
+func (c *checker) checkStatuses(s *story) {
+	for _, w := range s.writes {
+		for _, x := range w.tries {
+			if x.Kind != kindWrite || x.WantRefusal != 0 || x.Status == noAnswer {
+				continue
+			}
+			top, sure := c.standing(s, w, x)
+			exists := top != nil && !top.deletes()
+			if sure && x.saved() {
+				c.hold("wrong-created", (x.Status == http.StatusCreated) == (!exists && !w.deletes()), x, "after", top)
+			}
+			deserved := true
+			switch x.Status {
+			case http.StatusForbidden, http.StatusRequestEntityTooLarge:
+				deserved = false
+			case http.StatusUnprocessableEntity: // a new disk may have given the key to a write that reused it
+				deserved = c.lostDisk(s.Owner, 0, x.End)
+			case http.StatusConflict:
+				deserved = slices.ContainsFunc(s.writes, func(o *write) bool { return o.tries[0].Queue && o.began <= x.End })
+			case http.StatusNotFound:
+				deserved = w.deletes() && !(sure && exists)
+			case http.StatusPreconditionFailed:
+				deserved = x.IfAbsent && (!sure || exists) || x.IfMatch != 0 && (!sure || !exists || top.ack.Version != x.IfMatch)
+			}
+			c.hold("good-write-refused", deserved, x, "after", top)
+		}
+	}
+}
+
+// checkBackups: after "saved", the next poll of some other device shows the version as a backup. So it does after a
+// read has served a version that no answer had called saved.
 func (c *checker) checkBackups(s *story) {
-	for _, w := range s.savedWrites() {
-		if w.ack.Kind != kindWrite || w.deletes() {
+	for _, w := range s.writes {
+		if w.tries[0].Kind != kindWrite || w.deletes() {
 			continue
 		}
-		shown := slices.ContainsFunc(s.holdings, func(h *holding) bool {
-			// By that poll the backup may have moved on, and left a copy.
-			return h.device != s.Owner && h.Version >= w.ack.Version && h.maybeFrom <= w.ack.End &&
-				slices.ContainsFunc(s.pins, func(pin *holding) bool {
-					by := w.ack.End
-					if pin.device != h.device {
-						by = c.nextPoll(h.device, by)
-					}
-					return pin.device != s.Owner && pin.Version >= w.ack.Version && pin.maybeFrom <= by
-				})
-		})
-		// A later write may release the backup before its holder is polled.
-		unpolledUntil, unpolledLoss := w.ack.End, false
-		for device := range c.Devices {
-			next := c.nextPoll(device, w.ack.End)
-			unpolledUntil = max(unpolledUntil, next)
-			unpolledLoss = unpolledLoss || device != s.Owner && c.lostDisk(device, w.began, next) && c.wasUp(device, w)
+		if w.ack != nil {
+			c.checkBackup("no-second-holder", s, w, w.ack)
 		}
-		overtaken := slices.ContainsFunc(s.writes, func(o *write) bool { return o != w && o.began < unpolledUntil && o.placed > w.began })
-		if shown || !overtaken {
-			c.holdUnless("no-second-holder", shown, unpolledLoss, w.ack)
+		for _, v := range w.versions {
+			if v.first.Kind == kindRead {
+				c.checkBackup("served-unsaved", s, w, v.first)
+			}
 		}
 	}
 }
 
-// wasUp reports whether a device may have run at some time during a write.
-func (c *checker) wasUp(device int, w *write) bool {
-	return !slices.ContainsFunc(c.lives[device].losses, func(off span) bool { return off.from+faultLag < w.began && w.placed < off.to })
+// checkBackup holds a rule against x, an answer which implies that a version of w is on two devices.
+func (c *checker) checkBackup(rule string, s *story, w *write, x *Exchange) {
+	shown := slices.ContainsFunc(s.holdings, func(h *holding) bool {
+		// By that poll the backup may have moved on, and left a copy.
+		return h.device != s.Owner && h.Version >= x.Version && h.maybeFrom <= x.End &&
+			slices.ContainsFunc(s.pins, func(pin *holding) bool {
+				by := x.End
+				if pin.device != h.device {
+					by = c.nextPoll(h.device, by)
+				}
+				return pin.device != s.Owner && pin.Version >= x.Version && pin.maybeFrom <= by
+			})
+	})
+	// A write that went unanswered, or into the outbox, may have found its backup at any time until x.
+	saving := span{w.began, w.placed}
+	if x.Kind == kindRead {
+		saving.to = x.End
+	}
+	// A later write may release the backup before its holder is polled.
+	unpolledUntil, unpolledLoss := x.End, false
+	for device := range c.Devices {
+		next := c.nextPoll(device, x.End)
+		unpolledUntil = max(unpolledUntil, next)
+		unpolledLoss = unpolledLoss || device != s.Owner && c.lostDisk(device, w.began, next) && c.wasUp(device, saving)
+	}
+	overtaken := slices.ContainsFunc(s.writes, func(o *write) bool { return o != w && o.began < unpolledUntil && o.placed > w.began })
+	if shown || !overtaken {
+		c.holdUnless(rule, shown, unpolledLoss, x)
+	}
+}
+
+// wasUp reports whether a device may have run at some time during s.
+func (c *checker) wasUp(device int, s span) bool {
+	return !slices.ContainsFunc(c.lives[device].losses, func(off span) bool { return off.from+faultLag < s.from && s.to < off.to })
 }
 
 func (c *checker) nextPoll(device int, after Millis) Millis {

@@ -31,7 +31,7 @@ func TestPromises(t *testing.T) {
 	}
 	// These need a race that a run may not have. Any other idle rule means that the run proved too little.
 	for rule := range doctorings {
-		if verdict[rule] == nil && !slices.Contains([]string{"displaced-lost", "condition-ignored", "repeat-forgotten"}, rule) {
+		if verdict[rule] == nil && !slices.Contains([]string{"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal"}, rule) {
 			t.Errorf("the run never put %s to the test", rule)
 		}
 	}

@@ -150,3 +150,12 @@ on `harbor` with seed 101, where one notice took 88 s to reach a crew:
 
 Neither is fixed. What we would try: judge a link against the device's best one; count a device as behind until a comparison has ended;
 and, while news is short of air, send first the notices of items that a neighbour's inventory shows it to hold.
+
+## A third reading of the promises
+
+A third model, again without sight of the code, listed what the documents promise and added nine rules: `served-unsaved`, `held-unserved`, `slow-refusal`,
+`unconfirmed-dropped`, `good-write-refused`, `wrong-created`, `listed-size`, `listed-type-or-place` and `still-catching-up`. `malformed` now also
+checks the reasons of a 504. The workload, the timing, the faults and the seeds are unchanged.
+
+**Catalogs list a new version with an older version's type and place.** It happens when a write changes them, and a device misses that version's notice,
+or learns the item after a lost disk. At 9febef5, seed 1, 48 of 64 devices still listed the old type of such items at the audit. Reads give the right ones.
