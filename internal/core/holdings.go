@@ -12,6 +12,7 @@ type holdings struct {
 	touched  []store.Index
 	fetched  []store.Index
 	evicted  []store.Index
+	listed   bool // the first report of this run has been made
 }
 
 func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }
@@ -33,10 +34,6 @@ func (n *Node) watchHoldings() {
 		if holds && held.Version < e.Version && !e.Deleted {
 			n.fetcher.Pursue(n.now, i)
 		}
-	}
-	// A run's first report is its whole list. With nothing to list it still makes one, or a later change would pass for that.
-	if len(h.touched) == 0 && n.store.Len() > 0 {
-		n.output.Holdings = append(n.output.Holdings, Holding{Key: n.store.Entry(0).Key, State: Dropped})
 	}
 }
 
@@ -76,5 +73,10 @@ func (n *Node) reportHoldings() {
 		}
 		n.output.Holdings = append(n.output.Holdings, is)
 	}
+	// A run's first report is its whole list. With nothing to list it still makes one, or a later change would pass for that.
+	if !h.listed && len(n.output.Holdings) == 0 && n.store.Len() > 0 {
+		n.output.Holdings = append(n.output.Holdings, Holding{Key: n.store.Entry(0).Key, State: Dropped})
+	}
+	h.listed = true
 	h.touched, h.fetched, h.evicted = h.touched[:0], h.fetched[:0], h.evicted[:0]
 }

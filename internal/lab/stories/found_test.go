@@ -339,3 +339,18 @@ func TestAReadGivesUpARelayThatNoLongerAnswers(t *testing.T) {
 	s.Expect(read, record.OK)
 	s.End()
 }
+
+// The backup sets its body aside for a blind write, and loses power before it has that. Its next start pins the old body again.
+func TestABackupLosesPowerBetweenDisplacingAndStoring(t *testing.T) {
+	for operations := range 8 {
+		s := begin(t, crew(2, 3000))
+		s.Inject(scenario.Fault{Kind: scenario.Crash, Device: backup, Arg: int64(operations)})
+		s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && frame.Purpose == "data" }
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.Await(s.Edit(owner, note))
+		s.Play(backup, scenario.Start)
+		s.Drop = nil
+		s.RunFor(30 * time.Second)
+		s.End()
+	}
+}
