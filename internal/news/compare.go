@@ -52,10 +52,11 @@ type comparison struct {
 	lacked     []lacked
 	sketchMass uint64
 
-	high    item.Version // where the next filter begins; 0 is the top
-	highAt  time.Duration
-	youngAt time.Duration // when the last filter by age was sent
-	fedAt   time.Duration // when a backlog last brought something
+	high     item.Version // where the next filter begins; 0 is the top
+	filtered bool         // the filters of this comparison have reached the bottom
+	highAt   time.Duration
+	youngAt  time.Duration // when the last filter by age was sent
+	fedAt    time.Duration // when a backlog last brought something
 }
 
 // lacked is a version that a sketch or a notice has shown to be missing.
@@ -68,7 +69,7 @@ func (n *News) busy(now time.Duration) bool { return n.changesSince(now-digestSp
 
 func (n *News) beginComparison(now time.Duration, with *claim) {
 	c := &n.compare
-	c.peer, c.due, c.tries = with.peer, now, 0
+	c.peer, c.due, c.tries, c.filtered = with.peer, now, 0, false
 	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
 	if !n.overdue() {
 		c.detail = 0
@@ -108,7 +109,9 @@ func (n *News) stepComparison(now time.Duration, stuck bool) {
 	if open := n.claims.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	if c.tries++; c.tries > maxTries || n.start.level && now < n.mayAskAt()-n.costOfAsking(questionBurst) {
+	// A first filter is what the questions before it were paid for.
+	spent := n.start.level && now < n.mayAskAt()-n.costOfAsking(questionBurst) && (c.step != byFilter || c.tries > 1)
+	if c.tries++; c.tries > maxTries || spent {
 		n.endComparison(now)
 		return
 	}
@@ -183,7 +186,9 @@ func (n *News) turnToFilters(now time.Duration, mass uint64) {
 	c.beginFilters(now)
 }
 
-func (c *comparison) beginFilters(now time.Duration) { c.step, c.due, c.tries = byFilter, now, 0 }
+func (c *comparison) beginFilters(now time.Duration) {
+	c.step, c.due, c.tries, c.detail = byFilter, now, 0, 0
+}
 
 // askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
 func (n *News) askBack(now time.Duration, peer item.DeviceID) {
@@ -257,6 +262,7 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 		c.high = 0
 		n.endComparison(now) // the catalog is full
 	default:
+		c.filtered = low == 0
 		if c.high, c.highAt, c.due, c.tries = low, now, now, 0; !far && (low == 0 || sent < fruitfulAnswer) {
 			c.turnToDigest(1)
 		}

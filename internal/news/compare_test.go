@@ -145,3 +145,16 @@ func TestCatalogsForManyEmptyDevicesKeepToTheirShareOfTheAir(t *testing.T) {
 	}
 	a.converge(time.Minute, catalog)
 }
+
+func TestAWideGapGoesToFiltersWithoutEverFinerSketches(t *testing.T) {
+	const items, edits = 3000, 1000
+	ahead := catalogOf(items)
+	for n := range edits {
+		ahead = append(ahead, listing(n, items+n))
+	}
+	a := newAir(t, 1, ahead, catalogOf(items))
+	a.converge(15*time.Second, ahead)
+	if spent := a.bytes[wire.Sketch]; spent > maxParts*wire.MaxMessageBytes*3/4 { // less than the finest alone
+		t.Errorf("sketches took %d bytes", spent)
+	}
+}

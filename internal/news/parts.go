@@ -69,7 +69,8 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	if !r.OK() || !asked && (parts != allParts || n.claims.byPeer[from] == nil) {
 		return
 	}
-	ours, others, ok := n.order.sketchOf(parts, theirs.width).compare(&theirs)
+	own := n.order.sketchOf(parts, theirs.width)
+	ours, others, ok := own.compare(&theirs)
 	var missing []lacked
 	var surplus []uint32
 	if ok {
@@ -83,6 +84,11 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 			// In a jam, somebody else's answer may come long before this device's own.
 			c.peer, c.step, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
 		}
+		return
+	}
+	// Ever finer sketches would use up the share of questions, where one filter may do.
+	if own.swamps(&theirs) && !c.filtered {
+		c.beginFilters(now)
 		return
 	}
 	if c.unsketched == allParts {

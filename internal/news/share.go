@@ -18,7 +18,7 @@ const (
 	// Questions may take questionShare of the channel, in equal parts for a device and its neighbours.
 	// In a jam most go unheard, so listening would not bound them.
 	questionShare = 0.1
-	// A device that is overdue takes the parts of so many, while it hears that most are leaving theirs unused.
+	// A device that is overdue, or has few neighbours as on a bridge between islands, takes the parts of so many, while it hears that most are leaving theirs unused.
 	laggardsParts = 8
 	questionBurst = 40 * time.Millisecond // of airtime
 )
@@ -47,7 +47,7 @@ func (n *News) costOfAsking(airtime time.Duration) time.Duration {
 // ask sends a question, and pays for it and for the bytes that it calls for besides notices.
 func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerBytes int) {
 	cost := n.costOfAsking(wire.Airtime(len(*w)+answerBytes, n.BitsPerSecond))
-	if n.overdue() && n.share.paidAt < now+burst/4 {
+	if (n.overdue() || len(n.Links.Neighbours()) < crowdSize/2) && n.share.paidAt < now+burst/4 {
 		cost /= laggardsParts
 	}
 	n.share.askedAt = max(n.share.askedAt, now) + cost

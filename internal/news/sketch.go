@@ -73,6 +73,18 @@ func readSketch(r *wire.Reader) (s sketch) {
 	return s
 }
 
+// swamps reports whether two wide sketches differ in every cell, which takes about twice as many marks as they can show.
+func (s *sketch) swamps(other *sketch) bool {
+	for row := range s.cells {
+		for at, sum := range s.cells[row] {
+			if sum == other.cells[row][at] {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // compare returns the marks that only this sketch has, and those that only the other has. It fails if there are too many.
 func (s sketch) compare(other *sketch) (ours, theirs []mark, ok bool) {
 	rest := s
