@@ -147,18 +147,23 @@ These came out of the same work. Each has a story in `distant_test.go`, and all 
 | one write became two versions | a twin's save overtook it, and it was signed again above that | it stays unconfirmed |
 | a forgotten save ended on top | its only holder's clock was set back while it was off, so it seemed the younger | an age does not uphold a number that is ahead of the owner's clock |
 
-## What 400,000 seeds leave
+## What more seeds leave
 
-On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. Later builds showed two more.
+On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. Another 600,000 plays on later builds showed the rest. On 0998bf3, seeds 1 to 100,000 pass, and three of the
+100,000 from 500,001 fail. So about two in 100,000 still do, against our aim of one in 300,000.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |
 | 185727, and 54723 on a later build | A power cut took a device's only copy, so it started with nothing to report. The lab took its next report, a deletion a minute or more later, for its starting list | a device always reports at its start |
 | 115668, on a later build | A blind write under a slow clock was stored and read, then overtaken by a forgotten version and signed again. Its client was told "saved" with the second number only | it is told "unconfirmed", and a repeat settles it |
-| 145837, 370884 | The owner was lost for good between the storing of a write and its acknowledgement. The records have no pending bodies, so the checker sees no lost holder to excuse | open |
+| 478211, on a later build | Our first cure for 185727 reported "nothing held" before the first step, which pinned a body that a power loss had left set aside | it reports after that step |
+| 2431, on a later build | A read's relay was 135 m away and its link faded. Only a holder was ever given up for ignoring pulls, so the read asked that relay for 10 s | a relay is too, if a read waits on an idle channel |
+| 145837, 370884, 549739 | The owner was lost for good between the storing of a write and its acknowledgement. The records have no pending bodies, so the checker sees no lost holder to excuse | open |
 | 156230 | A wiped owner wrote with a clock a day slow, and the clock jumped three days ahead just before a power cut. Its save then seemed older than the one that it had forgotten | open |
 | 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counts the least that a seal can take, thought that it did | open |
-| 354358 | Under `dafn`, with 20% loss, 169 KB did not cross a chain of 270 m in 20 s | open; not traced further |
+| 354358 | Under `dafn`, with 20% loss, 169 KB did not cross a chain of 270 m in 20 s | passes on 0998bf3, perhaps by the cure for 2431; not traced |
+| 511939 | A final read of 5 KB ended `channel-busy`, under budgets of 20 KB | open; not traced |
+| 547536 | An owner released a surplus backup 2 s after the other backup's wipe, of which it could not know, and was wiped in that same millisecond. The checker counts the released one as still bound | open |
 
 A backup could make a third copy whenever an owner falls silent just after a write, which would pass 370884. We did not build it: the version
 is on two disks, and out of reach is not lost. The cure is for the records to show pending bodies.

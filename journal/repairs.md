@@ -141,6 +141,9 @@ We had expected moves after a first wipe to buy slack. They did not, and we did 
 **One run took 86 s on an idle channel.** An owner at the edge of its wiped backup's range heard a few of its frames, but no beacon. It then knew a new session and no disk,
 and ignored all passed-on word of the disk, because that was older than the frames. Older word now fills in the disk of the same session.
 
+On real processes, with the new news protocol and on a busy machine, one run each passed: the slowest repair took 56 s on seed 2, 58 s on seed 3, 37 s on seed 4
+and 47 s on `-crews 8 -seed 6`. `harbor` (15 crews, 1,300 s, scored from 700, seeds 1 and 2) missed 15.7% and 18.1% with these changes alone, against 16.1% and 18.3% on 800e303.
+
 ### What remains
 
 Seeds 25 to 40 were not used for tuning, and two of them are still late: 28 at 71 s and 31 at 85 s. In seed 28 one device holds 8.7 MB, and a busy crew with no link to it takes half of the air.
