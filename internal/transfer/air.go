@@ -24,10 +24,10 @@ const (
 	repairMargin = 1
 	// A sender that only neighbours hear must be distantMargin worthier to silence this device, for distantSilence.
 	// Yielding to it more readily leaves air unused.
-	distantMargin  = 6
+	distantMargin  = 10
 	distantSilence = 200 * time.Millisecond
 	// Its grade counts towards the price here, less distantDiscount.
-	distantDiscount = 10
+	distantDiscount = 14
 	// reportFor is how long after hearing a sender a device tells its neighbours of it.
 	reportFor = 100 * time.Millisecond
 	// Pieces that fill less than contestedPercent of the channel, though more are waiting, have unheard rivals.
