@@ -108,7 +108,7 @@ func (f *Fetcher) base(i store.Index, wanted item.Version) transfer.Base {
 }
 
 func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
-	idle, due := f.Transfers.Price(now) == 0, now+seekAgain/2
+	quiet, due := f.quiet(now), now+seekAgain/2
 	if w.waiting > 0 {
 		due = now + hurriedRetry*time.Duration(1+w.seeks)
 	} else if len(ways) == 1 && ways[0].base != 0 {
@@ -116,14 +116,16 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 	}
 	for _, tr := range ways {
 		again := f.seekPause(tr)
-		if w.waiting > 0 && idle {
+		if w.waiting > 0 && quiet {
 			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
 		} else if tr.base != 0 && now < w.since+deltaFirst {
 			again = deltaFirst / 5
 		}
 		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
 		// A frame of its own is spent only where the read stands a fair chance.
-		hurried := w.waiting > 0 && (idle || tr.fruitless < 2) && (f.affordable(now, grade, hurryMargin) || f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin))
+		outstanding := f.Transfers.Price(now) > 0 && f.affordable(now, grade, hurryMargin)
+		atHand := f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin)
+		hurried := w.waiting > 0 && (quiet || tr.fruitless < 2 && (outstanding || atHand))
 		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
 			f.seek(now, tr, reads+w.waiting, hurried)
 		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {

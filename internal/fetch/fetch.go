@@ -61,6 +61,7 @@ type Fetcher struct {
 	collectBeat         wire.Beat
 	awaited             []awaited
 	forwarded           float32 // seeks passed on lately, decaying
+	hurriedHeard        float32 // neighbours' own hurried seeks, likewise
 	arrivals            uint32
 	arrivedAt           time.Duration // when a link last became good
 
@@ -92,7 +93,8 @@ func (f *Fetcher) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r 
 
 // Tick forgets old trails and chooses what to fetch ahead. It is called about once a second.
 func (f *Fetcher) Tick(now time.Duration) {
-	f.forwarded *= forwardedDecay
+	f.forwarded *= seekDecay
+	f.hurriedHeard *= seekDecay
 	if arrivals := f.Links.Arrivals(); arrivals != f.arrivals {
 		f.arrivals, f.arrivedAt = arrivals, now
 	}

@@ -85,6 +85,26 @@ func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
 	}
 }
 
+func TestACrewThatKeepsMissingDoesNotFillTheAirWithSeeks(t *testing.T) {
+	const seconds, readsASecond = 30, 40
+	sc := simtest.Row(18, 2, slices.Repeat([]int{100}, seconds*readsASecond)...)
+	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
+	s, requests := onDemand(t, sc), 0
+	s.OnSend = func(_ int, frame core.Frame) {
+		if frame.Purpose == "request" {
+			requests++
+		}
+	}
+	for n := range s.Items {
+		s.Read(2+n%16, 2+n%16, n)
+		s.RunFor(time.Second / readsASecond)
+	}
+	if requests > 2*len(s.Items) {
+		t.Errorf("%d hopeless reads took %d frames", len(s.Items), requests)
+	}
+	s.End()
+}
+
 func TestWhatAMemberReadsIsOnTheOthersBeforeTheyPart(t *testing.T) {
 	const keen, quiet = 2, 3
 	sc := simtest.Row(4, simtest.Together, slices.Repeat([]int{20_000}, 5)...)

@@ -21,7 +21,10 @@ const (
 	// passAgain is the least time between passing on two seeks for one item.
 	passAgain = 2800 * time.Millisecond
 
-	forwardedDecay = 0.7 // a second
+	// quietSeeks is a decayed count of hurried seeks, about 6 a second, beyond which the air is not spent freely on more.
+	quietSeeks = 20
+
+	seekDecay = 0.7 // a second, of the counts of seeks
 	// Among more neighbours than this, answers are spread further and fewer seeks are started by each.
 	usualNeighbours = 48
 	// With so few neighbours, even a poor link or a doubtful one is worth trying.
@@ -36,6 +39,12 @@ const (
 type seek struct {
 	hops  int            // that it has come
 	reads transfer.Grade // that the target would save
+}
+
+// quiet reports whether the air is free for reads that may be hopeless. Where many miss, it only
+// seems so: their seeks would fill it, and hold up the first transfers when another group comes by.
+func (f *Fetcher) quiet(now time.Duration) bool {
+	return f.Transfers.Price(now) == 0 && f.hurriedHeard < quietSeeks
 }
 
 // seek asks the neighbours on this device's own behalf.
@@ -57,6 +66,9 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	tr, cost, covered, member := f.trail(now, t), f.linkCost(now, from), f.Links.Covered(from), f.Member(from)
+	if s.hops == 0 && hurried {
+		f.hurriedHeard++
+	}
 	if s.hops == 0 && (member || cost < 2*hopCost) {
 		if now > tr.soughtAt+3*gatherFor {
 			tr.fruitless++
@@ -80,7 +92,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 	again := passAgain * time.Duration(1+min(tr.fruitless/2, 3))
-	if hurried && (tr.fruitless < 2 || f.Transfers.Price(now) == 0) {
+	if hurried && (tr.fruitless < 2 || f.quiet(now)) {
 		again = hurriedRetry * 3 / 4
 	}
 	fresh := now > tr.passedAt+again
@@ -101,7 +113,7 @@ func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(covered)
 	// Neighbours' lists can be wrong. Where the air is free, a read that has to ask again, or has few to ask, does not rely on them.
 	neighbours, repeated := len(f.Links.Neighbours()), hurried && now < tr.passedAt+answerFor
-	if f.Transfers.Price(now) == 0 && neighbours > 1 && (repeated || neighbours <= fewNeighbours) {
+	if f.quiet(now) && neighbours > 1 && (repeated || neighbours <= fewNeighbours) {
 		tr.uncovered = f.Links.Good()
 	}
 	tr.passedAt = now
