@@ -19,7 +19,7 @@ worthier sender. The pieces are erasure-coded, so every listener can use any of 
 | Question | Options | Kept |
 | --- | --- | --- |
 | How long to stay silent | full `harbor`, 1,200 s: 120 ms plus 30 ms an octave, 25.4; 300 plus 100, 26.4. Later, full `harbor`: 80 ms with 60 of jitter, 20.3; 60 with 20, 20.0. Later still: 40 ms, 18.1; 20 ms, 18.1 | 60 ms. Below that, writes saved in time fell towards 99% |
-| Learning of senders that cannot be heard, from neighbours' reports | full `harbor`, 1,000 s: never yield to them, 29.0; yield if 2 octaves worthier, 29.0; 1 octave, 29.4; any, 30.1 | yield if 3.5 octaves worthier, and [later](#a-second-look-at-order) 1.5. Without it, 98.2% of writes were saved in time instead of 99.4% |
+| Learning of senders that cannot be heard, from neighbours' reports | full `harbor`, 1,000 s: never yield to them, 29.0; yield if 2 octaves worthier, 29.0; 1 octave, 29.4; any, 30.1 | yield if 3.5 octaves worthier, and [later](#a-second-look-at-order) 2.5. Without it, 98.2% of writes were saved in time instead of 99.4% |
 | Spare pieces beyond the expected loss | full `harbor`, 1,200 s: 1.5 deviations, 25.4; 0.5, 25.2. `waypoint`: none, 38.9; 2, 39.8 | none |
 | Finishing an overheard transfer | never, 19.7; if at most 30% is missing, 19.0; up to 60%, with five times the memory, 19.4 | 30%; since riders, [only by its worth](#a-second-look-at-order) |
 | Five times the memory for partial transfers | 19.0 against 19.0 | no |
@@ -96,7 +96,7 @@ Rows are `harbor` with 15 crews, 1,300 s, scored from 700 s, on seeds 1 and 2, w
 
 | Change | Miss | Kept |
 | --- | --- | --- |
-| Yield to an unheard sender 1.5 octaves worthier instead of 3.5 | 15.71, 17.78 | yes |
+| Yield to an unheard sender 1.5 octaves worthier instead of 3.5 | 15.71, 17.78 | in part: see below |
 | Interrupt a sender at 1 octave instead of 2.5 | 16.04, 17.70 | yes |
 | Prefer a member's copy at up to twice the cost | 15.91, 18.10 | yes |
 | Those three | 15.97, 17.66 | |
@@ -109,6 +109,15 @@ Rows are `harbor` with 15 crews, 1,300 s, scored from 700 s, on seeds 1 and 2, w
 | Beacons half as often | 15.82, 17.56 | no: more seeks make up for them |
 
 The last three rows are on a build with fewer moves of backups. On it, over four seeds, the kept changes took the mean from 15.79 to 15.42.
+
+**The small district misled us.** With 40 crews, on seed 1, yielding to unheard senders gained nothing: each has more of them, and more air goes unused.
+
+| Margin, in octaves | `harbor`, 1,300 s | `waypoint`, 1,100 s |
+| --- | --- | --- |
+| Before all the changes above | 19.08 | 36.68 |
+| 1.5 | 18.83 | 36.96 |
+| 2.5 (kept) | 18.54 | 36.76 |
+| 3.5 | 18.71 | 36.56 |
 
 Then we measured the ceilings, by altering the lab for one run. Such code is never committed.
 

@@ -67,6 +67,19 @@ Rows are `edits` with 12 crews, 1,300 s, scored from 400 s, as means of four see
 
 With no threshold, `waypoint` gained 0.35 on two seeds, but at a rally, where poor links abound, `refreshed` fell by 2.5.
 
+## Idle air that was not idle
+
+In the full `patrol`, requests took 26% of the airtime. Six frames in ten were seeks, sent while the price was 0: a crew on its own misses 40 reads a second, and
+since the air seemed free each was repeated and passed on by every member. We had taken that to cost nothing. It costs battery, and it takes the air just when another crew drives by.
+
+| Means of two seeds, 900 s | `patrol`, 16 crews: miss; requests' share | `harbor`, 15 crews: the same |
+| --- | --- | --- |
+| As it was | 38.0; 21% | 19.6; 6.8% |
+| The air is not free while neighbours start 6 hurried seeks a second | 37.3; 6.9% | 19.5; 3.8% |
+| The same at 2 a second | 37.1; 6.7% | 19.4; 3.6% |
+| At 6, and then only a read that a member can answer is hurried at all (kept) | 36.8; 6.8% | 19.5; 4.0% |
+| That at 2 a second, and no read is hurried twice | 38.0; 6.0% | 19.4; 3.6% |
+
 ## What failed
 
 An owner that had lost 1,100 items filled the table of fetches with them, and every read that needed the radio was then refused in
