@@ -159,3 +159,9 @@ skipping that step for 30 s after a backlog gave 17.
 ### Wrong guess
 
 We expected the share to be what saves the air. In the first of these runs it was used up in 14 of 290,000 device-seconds. The saving comes from not asking.
+
+## A type or place that was missed
+
+The outside check found catalogs that listed a new version with an older one's type and place, for good. A short notice left them out, on the guess that
+whoever knew the item knew those too. Spelling them out always would double a notice. Marking them unknown would need a new field on disk. So a short notice now
+has a 16-bit check of them, and one that does not match counts as a notice of an unknown name. One missed change in 65,536 still slips through, until the body arrives.

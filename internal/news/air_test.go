@@ -226,13 +226,15 @@ type outcome struct {
 	version item.Version
 	size    int
 	deleted bool
+	kind    string
+	place   item.Place
 }
 
 func newest(listings []store.Listing) map[string]outcome {
 	byName := map[string]outcome{}
 	for _, l := range listings {
 		if l.Version > byName[l.Name].version {
-			byName[l.Name] = outcome{l.Version, l.Size, l.Proof != nil}
+			byName[l.Name] = outcome{l.Version, l.Size, l.Proof != nil, l.Type, l.Place}
 		}
 	}
 	return byName

@@ -142,7 +142,7 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 			break
 		}
 		i, mine := n.find(v.key)
-		if mine == 0 && !v.form.hasName() {
+		if v.Version > mine && !n.canList(&v, i, mine) {
 			unnamed = append(unnamed, lacked{hashOf(v.key, v.Version), true})
 			continue
 		}

@@ -1,11 +1,13 @@
 package news
 
 import (
+	"hash/crc32"
 	"maps"
 	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -33,7 +35,7 @@ func (ls labels) note(now time.Duration, i store.Index, l store.Listing, named b
 	}
 }
 
-// form returns the shortest form of notice that should do for a version. Whoever lacks the name after all asks for it.
+// form returns the shortest form of notice that should do for a version. Whoever lacks more after all asks for it.
 func (ls labels) form(i store.Index, version item.Version) form {
 	switch l := ls[i]; {
 	case l.namedIn == version:
@@ -42,6 +44,19 @@ func (ls labels) form(i store.Index, version item.Version) form {
 		return labelled
 	}
 	return bare
+}
+
+// labelCheck sums up an item's type and place.
+func (n *News) labelCheck(i store.Index) uint16 {
+	var w wire.Writer
+	w.String(n.Store.Type(i))
+	writePlace(&w, &item.Place{}, n.Store.Entry(i).Place)
+	return uint16(crc32.ChecksumIEEE(w))
+}
+
+// canList reports whether the catalog, at version mine, has what a notice leaves out. It may have missed a change of type or place.
+func (n *News) canList(v *notice, i store.Index, mine item.Version) bool {
+	return v.form.hasName() || mine != 0 && (v.form == labelled || v.labelCheck == n.labelCheck(i))
 }
 
 func (ls labels) expire(now time.Duration) {

@@ -58,6 +58,16 @@ func TestALostNoticeIsMadeUpFor(t *testing.T) {
 	a.converge(10*time.Second, append(catalog, missed...))
 }
 
+func TestAMissedChangeOfTypeAndPlaceIsMadeUpFor(t *testing.T) {
+	catalog, moved := catalogOf(10), listing(3, 100)
+	moved.Type, moved.Place = "image/png", item.PlaceAt(1, 2)
+	// The first has always known the item so, and sees no reason to spell it out.
+	a := newAir(t, 1, append(slices.Delete(slices.Clone(catalog), 3, 4), moved), catalog)
+	moved.Version++
+	a.announce(0, moved)
+	a.converge(20*time.Second, append(catalog, moved))
+}
+
 func TestAStartingDeviceIsLevelOnlyWithItsNeighboursNews(t *testing.T) {
 	for seed := range uint64(20) {
 		catalog := append(catalogOf(200), listing(3, 300), deletionOf(listing(4, 301)))

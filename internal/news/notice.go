@@ -13,7 +13,7 @@ import (
 type form uint8
 
 const (
-	bare      form = iota // key and version
+	bare      form = iota // key, a check of the type and place, and version
 	described             // owner, name, type, place and version
 	signed                // the commit
 	labelled              // key, type, place and version
@@ -32,6 +32,7 @@ type notice struct {
 	store.Listing // its Proof is not yet verified
 	form          form
 	key           item.Key
+	labelCheck    uint16 // of a bare one
 }
 
 func (f form) hasName() bool { return f == described || f == signed }
@@ -51,7 +52,9 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	} else {
 		w.Fixed(uint64(e.Key), 8)
 	}
-	if f != bare {
+	if f == bare {
+		w.Fixed(uint64(n.labelCheck(i)), 2)
+	} else {
 		writeText(w, &last.Type, n.Store.Type(i))
 		writePlace(w, &last.Place, e.Place)
 	}
@@ -74,7 +77,9 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 	default:
 		v.key = item.Key(r.Fixed(8))
 	}
-	if v.form == labelled || v.form == described {
+	if v.form == bare {
+		v.labelCheck = uint16(r.Fixed(2))
+	} else if v.form != signed {
 		v.Type, v.Place = readText(r, &last.Type, item.MaxTypeBytes), readPlace(r, &last.Place)
 	}
 	if v.form != signed {

@@ -13,10 +13,11 @@ import (
 
 // spreadRumour tells every device of a version of the note that nobody has signed.
 func (s story) spreadRumour(v *speaker, version item.Version) {
-	const size, formBits = 5000, 2
+	const size, formBits, labelled = 5000, 2, 3
 	var notice wire.Writer
-	notice.Uint(size << formBits)
+	notice.Uint(size<<formBits | labelled)
 	notice.Fixed(uint64(item.KeyOf(s.Owner(note), s.Items[note].Name)), 8)
+	notice.Raw([]byte{0, 0, 0}) // no type and no place
 	notice.Int(int64(version))
 	notice.Age(0, time.Second)
 	v.say(wire.Notices, notice)
