@@ -150,6 +150,24 @@ only the side with less mass asked. A filter now says how many versions it holds
 We had tried that on the first design without gain. It now gave 30 and 21. Then about 400 filters of young versions were sent every 3 s, for holes that were old;
 skipping that step for 30 s after a backlog gave 17.
 
+The long story of three islands, joined by one device in each gap, then failed on a later build: the news took 66 s, and the guard did not cover the islands
+beyond. A bridge had climbed through ever finer sketches of a thousand differences, used up its share of questions, and waited 13 s at a time.
+Going to filters once a sketch differs in every cell gave 40 s for the story's versions, but some others were still missing at 60 s. Doing so whatever the masses, with a larger
+share for devices with few neighbours, gave 28 s, and 40 s for all. The first design had taken 31 s.
+
+### Where it stands
+
+| Run | Build | Result |
+| --- | --- | --- |
+| `harbor`, seed 101 | 1c50446 | miss 19.20, `converge_s` 11, `refreshed` 99.2, 99.6% saved in 5 s |
+| the same, `dcg --plain` | 1c50446 | no violations, `converge_s` 18, miss 49.9 |
+| `forks`, seed 1 to 670 s; seed 101 | 1c50446; e6f464a | `converge_s` 17; 16 |
+| `crowd`, third minute | e6f464a | miss 92.5 and 98% saved, where 745ac67 had 96.7 and 48% |
+| The check's plan | e6f464a; 0998bf3; 1c50446 | *converged* broken 0, 0 and 3 times; *survives* 26, 28 and 13 times |
+
+**The guard is not yet sound under that plan.** In the last run one device would have served three ordinary copies for 66 s and was never in doubt; why was not traced.
+The check itself has not been run again on 640 processes. On 64 it passes, at e6f464a.
+
 ### Also found
 
 - A device that had just started got word of a lost disk only every 12 to 15 s, so one lost frame failed a story. Neighbours now repeat it for a newcomer.
