@@ -87,7 +87,7 @@ func newSample() *sample {
 	s.put("bad", 22, hazard, 2, Exchange{Status: http.StatusPreconditionFailed, WantRefusal: http.StatusPreconditionFailed})
 	s.put("create", 30, closed, 3, Exchange{Status: http.StatusCreated, Version: 50})
 	s.put("delete", 31, closed, 4, Exchange{Method: http.MethodDelete, Version: 60})
-	s.put("", 40, forked, 5, Exchange{Status: http.StatusCreated, Version: 70})
+	s.put("unseen", 40, forked, 5, Exchange{Status: http.StatusCreated, Version: 70})
 	s.poll("", 42, bob, nil, backup(forked, 70))
 	s.put("overwrite", 60, forked, 6, Exchange{Version: 80})
 	s.poll("", 62, bob, nil, backup(forked, 80))
@@ -145,6 +145,12 @@ func (s *sample) repeatForked(at Millis) {
 	s.poll("", 56, bob, nil)
 	s.poll("", 56, dee, nil)
 	s.put("", at, forked, 5, Exchange{Version: 85})
+}
+
+// loseAnswer has dee's first save go unanswered, and its repeat get another number on the new disk.
+func (s *sample) loseAnswer() {
+	s.named["unseen"].Status, s.named["unseen"].Version = noAnswer, 0
+	s.repeatForked(58)
 }
 
 // loseBackup puts the hazard's backup on dee, whose disk is new at 55 s, and makes no other.
@@ -309,6 +315,10 @@ func TestEdgesOfRules(t *testing.T) {
 			s.put("", 5, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "catching-up"})
 		}},
 		{"an event gives the place", "listed-type-or-place", broken, func(s *sample) { s.Watches[0].Events[0].Place = "2,1" }},
+
+		{"a save after the last polls", "served-unsaved", kept, func(s *sample) { s.named["bob's last"].Entries, s.named["cy's last"].Entries = nil, nil }},
+		{"a displaced body explains a number that no answer gave", "phantom-version", kept, (*sample).loseAnswer},
+		{"another body does not", "phantom-version", broken, func(s *sample) { s.loseAnswer(); s.named["displaced"].Content = sampleBody(6) }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100

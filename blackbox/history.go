@@ -39,14 +39,15 @@ type holding struct {
 // story is all that happened to one item.
 type story struct {
 	Item
-	number   int
-	writes   []*write
-	reads    []*Exchange // those that gave a version
-	audited  []*Exchange // the audit's insistent reads
-	versions map[int64]*version
-	top      *version // the highest
-	holdings []*holding
-	pins     []*holding // the parts of the holdings that may not be evicted: the owner's, and backups
+	number    int
+	writes    []*write
+	reads     []*Exchange // those that gave a version
+	audited   []*Exchange // the audit's insistent reads
+	displaced []*Exchange // the audit's reads of displaced bodies
+	versions  map[int64]*version
+	top       *version // the highest
+	holdings  []*holding
+	pins      []*holding // the parts of the holdings that may not be evicted: the owner's, and backups
 }
 
 func (c *checker) gatherStories() {
@@ -70,6 +71,9 @@ func (c *checker) gatherStories() {
 		}
 		if x.Kind == kindRead && x.Client == auditor {
 			s.audited = append(s.audited, x)
+		}
+		if x.Kind == kindDisplaced && x.Status == http.StatusOK {
+			s.displaced = append(s.displaced, x)
 		}
 		if x.servedVersion() {
 			s.reads = append(s.reads, x)

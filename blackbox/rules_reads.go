@@ -175,10 +175,19 @@ func (c *checker) checkAnnouncements() {
 			if v != nil && v.write != nil {
 				return w == v.write && w.began <= shown.to
 			}
-			return w.began <= shown.to && (len(w.versions) == 0 || c.lostDisk(s.Owner, 0, shown.to))
+			return w.began <= shown.to && (c.provedDisplaced(w, shown.Version) || len(w.versions) == 0 || c.lostDisk(s.Owner, 0, shown.to))
 		})
 		c.hold("phantom-version", possible, "item", shown.Item, "version", shown.Version, "in", shown.source)
 	}
+}
+
+// provedDisplaced reports whether the audit read a write's very bytes as a displaced version. That gives the number of a try
+// whose answer was lost together with the owner's disk, so that a repeat became another version.
+func (c *checker) provedDisplaced(w *write, number int64) bool {
+	x := w.tries[0]
+	return slices.ContainsFunc(c.stories[x.Item].displaced, func(d *Exchange) bool {
+		return d.Version == number && d.Content.Digest == x.Content.Digest && len(w.tries) > 1 && c.lostDisk(x.Device, w.began, w.tries[len(w.tries)-1].Sent)
+	})
 }
 
 // checkConvergence: after 60 s with a holder of a newer version, a device neither serves nor lists an older one.

@@ -119,7 +119,9 @@ func (c *checker) checkBackups(s *story) {
 			c.checkBackup("no-second-holder", s, w, w.ack)
 		}
 		for _, v := range w.versions {
-			if v.first.Kind == kindRead {
+			// No poll can show the backup of a version that was saved after the last ones.
+			polled := c.nextPoll(s.Owner, v.first.End) != never || slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == v.number })
+			if v.first.Kind == kindRead && polled {
 				c.checkBackup("served-unsaved", s, w, v.first)
 			}
 		}

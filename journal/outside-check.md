@@ -157,5 +157,39 @@ A third model, again without sight of the code, listed what the documents promis
 `unconfirmed-dropped`, `good-write-refused`, `wrong-created`, `listed-size`, `listed-type-or-place` and `still-catching-up`. `malformed` now also
 checks the reasons of a 504. The workload, the timing, the faults and the seeds are unchanged.
 
-**Catalogs list a new version with an older version's type and place.** It happens when a write changes them, and a device misses that version's notice,
-or learns the item after a lost disk. At 9febef5, seed 1, 48 of 64 devices still listed the old type of such items at the audit. Reads give the right ones.
+**Catalogs list a new version with an older version's type and place.** It happened after a write had changed them. At 9febef5, seed 1, 48 of 64 devices still listed
+the old type of some items at the audit; seed 2 failed too. Reads gave the right ones. Fixed in aa0c99f, where no run breaks that rule.
+
+### The runs at aa0c99f
+
+One run each, the largest beside the others, at a load average of 12 to 136 on 32 cores.
+
+| Devices | Seed | `slow-repair` | Longest, s | Other rules broken | Excused |
+| --- | --- | --- | --- | --- | --- |
+| 64 | 1 | 0 | 46 | | `no-second-holder` 1, `order` 1 |
+| 64 | 3 | 0 | 58 | | |
+| 128 | 6 | 0 | 44 | `slow-refusal` 1 | `no-second-holder` 4, `refused-appeared` 2, `order` 1, `saved-twice` 1, `displaced-lost` 1 |
+| 640, `-load 6m -budget 50000000` | 7 | 1,444 | 240, and unfinished | 17 more | 141 versions gone in double losses, among others |
+
+**The full size still fails.** Its load ends at 406 s, the devices have gathered by 411 s, and the audit begins at 481 s.
+
+| Finding | Evidence | Rules |
+| --- | --- | --- |
+| News falls behind under load, and the calm does not clear it | `catching-up` answered 1 to 3% of reads until 320 s, and 31% by 400 s. 284 devices gave it in the audit. Every catalog was behind on 35 items or more, and one wiped device's differed on 16,282 | `still-catching-up`, `catalog-behind`, `unreadable-at-end`, `not-erased`, `not-kept` |
+| Doubt does not stop every outdated answer | 32 reads and 191 listed copies on 160 devices, the first at 383 s. Device 154 listed one 153 s after its successor's save | `still-serving` 223 |
+| Repairs are late, and the crowd does not finish them | They follow 54 lost disks, and 999 were open at the audit. Seven maps of 134 to 185 KB were lost for good, one of them 78 s after its backup had come back empty. 37 versions were left on evictable copies alone | `slow-repair`, `one-holder-at-end`, `unpinned-at-end`, `owner-lacks-item` |
+| Signed writes wait through the whole calm | 179 were still pending on their owners | `unconfirmed-dropped` |
+| Writes overrun their `wait` in the crowd | 30 of the 142 sent from 404.3 s on took 7 to 41 s, or had no answer in 75 s. Those devices answered polls within 33 ms and no read was late, so it was not the machine | `overdue` 30, `no-answer` 5 |
+| Forks are not settled | An owner with a slow clock had not put its later save on top 90 s after its return. Two backups had not reported a displaced body | `latest-not-on-top`, `displaced-lost` |
+| A repeat became a second version | 21 s after a wiped owner's return beside its backup | `repeat-forgotten` 1 |
+| A lone owner refuses later than promised | After 20 to 28 s of silence, 25 of 41 writes still took over a second; after 28 s, none of 9. The promise says 18 s. Seen at 128 devices too | `slow-refusal` 10 |
+
+The run first showed 20 broken rules. Two were mistakes of the check, and the records were judged again without them:
+
+- `phantom-version`, 32 cases of two writes. Each was saved without an answer, its owner was wiped, and a repeat got another number. The rule now accepts
+  the first number, only if the audit read that write's bytes under it as a displaced body.
+- `served-unsaved`, 6 cases. The versions were saved during the audit, after the last polls, which therefore could not show a backup.
+
+Some other counts are too high, and those rules were left as they are. Owners in doubt did not serve versions that their folders had as pinned: 23 of 24 `queued-lost`, 19 of 198
+`unconfirmed-dropped`, four of the five items under `latest-not-on-top`, and about 52,000 of 169,000 `catalog-behind`, where the catalog was ahead of the check.
+The third `displaced-lost` concerns bytes that a repeat had put back on top.
