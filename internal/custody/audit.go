@@ -204,7 +204,8 @@ func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.Devic
 	key := k.store.Entry(held.Index).Key
 	peers := k.host.Peers()
 	outsider, inReach := findPeer(peers, claimant)
-	if !inReach || held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
+	// A distant backup serves another place, so it stays unless its holder needs the room.
+	if !inReach && now >= k.crampedAfar[claimant] || held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
 		return false
 	}
 	p := k.partner(now, held.Partner)

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -83,15 +84,19 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 		excess -= int64(p.Bytes)
 	}
 	if excess > 0 {
-		if b, found := k.drawBackup(); found {
-			k.plead(now, b)
+		if b, found := k.drawBackup(k.inReach()); found {
+			k.host.Send(k.plead(now, b))
 			k.auditSoon(now, k.store.Entry(b.Index).OwnerID)
+		} else if b, found := k.drawBackup(k.heardOfLately(now)); found {
+			owner := k.store.Entry(b.Index).OwnerID
+			k.relay(route{ahead: []item.DeviceID{owner}}, k.plead(now, b))
+			k.prod(now, owner) // or the audit that releases it would wait for them to meet
 		}
 	} else if limit := k.exposureLimit(); k.airtime(int(k.pinnedBytes())) > limit {
 		// The most exposed is the likeliest to have the next turn.
 		if over := k.exposure() - limit; over > 0 && time.Duration(k.rand.Int64N(int64(over+limit/4))) < over {
 			if b, found := k.mostReadBackup(); found {
-				k.plead(now, b)
+				k.host.Send(k.plead(now, b))
 			}
 		}
 	}
@@ -104,34 +109,50 @@ func (k *Keeper) pinnedBytes() (bytes int64) {
 	return bytes
 }
 
-func (k *Keeper) plead(now time.Duration, b store.Body) {
+// plead takes note of a plea, and returns its message.
+func (k *Keeper) plead(now time.Duration, b store.Body) []byte {
 	e := k.store.Entry(b.Index)
 	w := message(opCrowded, e.OwnerID, 0)
 	w.Fixed(uint64(e.Key), 8)
-	k.host.Send(w)
 	k.pleas = append(k.pleas, plea{b, now})
 	k.awaitTurn(now, b.Index)
+	return w
 }
 
 func (k *Keeper) awaitTurn(now time.Duration, moving store.Index) {
 	k.pleadAt = max(k.pleadAt, now+pleaSpacing*k.airtime(int(k.store.Entry(moving).Size)))
 }
 
-// movable yields the backups whose owners are in reach and have not been asked lately.
-func (k *Keeper) movable(yield func(store.Body) bool) {
+func (k *Keeper) inReach() func(item.DeviceID) bool {
 	peers := k.host.Peers()
-	for _, b := range k.bodies() {
-		_, inReach := findPeer(peers, k.store.Entry(b.Index).OwnerID)
-		if inReach && b.Role == store.Pinned && !k.pleaded(b) && !yield(b) {
-			return
+	return func(id item.DeviceID) bool {
+		_, found := findPeer(peers, id)
+		return found
+	}
+}
+
+func (k *Keeper) heardOfLately(now time.Duration) func(item.DeviceID) bool {
+	return func(id item.DeviceID) bool {
+		last, _, _, heard := k.host.Word(id)
+		return heard && id != k.self && now-last <= nearlyInReach
+	}
+}
+
+// movable yields the backups whose owners can be asked, and have not been lately.
+func (k *Keeper) movable(canAsk func(owner item.DeviceID) bool) iter.Seq[store.Body] {
+	return func(yield func(store.Body) bool) {
+		for _, b := range k.bodies() {
+			if canAsk(k.store.Entry(b.Index).OwnerID) && b.Role == store.Pinned && !k.pleaded(b) && !yield(b) {
+				return
+			}
 		}
 	}
 }
 
 // drawBackup favours large ones, yet does not stay with one for which nobody has room.
-func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
+func (k *Keeper) drawBackup(canAsk func(owner item.DeviceID) bool) (chosen store.Body, found bool) {
 	bytes := 0
-	for b := range k.movable {
+	for b := range k.movable(canAsk) {
 		if bytes += b.Bytes; k.rand.IntN(bytes) < b.Bytes {
 			chosen = b
 		}
@@ -142,7 +163,7 @@ func (k *Keeper) drawBackup() (chosen store.Body, found bool) {
 // mostReadBackup chooses an exposed one that is large, and that those who overhear its move will want to keep.
 func (k *Keeper) mostReadBackup() (chosen store.Body, found bool) {
 	var most float32
-	for b := range k.movable {
+	for b := range k.movable(k.inReach()) {
 		if worth := k.host.ReadRate(b.Index) * float32(b.Bytes); k.exposed(b) && (!found || worth >= most) {
 			chosen, most, found = b, worth, true
 		}

@@ -48,6 +48,8 @@ type Keeper struct {
 	findings map[item.Key]finding
 	slack    time.Duration // see Slack
 
+	crampedAfar map[item.DeviceID]time.Duration // devices out of reach that have no room for a read, and until when
+
 	reservations []*reservation
 	diskFailed   time.Duration // until when this device takes no backups
 	pleas        []plea
@@ -84,6 +86,7 @@ func New(c Config, now time.Duration) *Keeper {
 		crowded:  map[item.DeviceID]time.Duration{},
 		counters: map[string]uint64{},
 		wake:     now, startedAt: now, reviewAt: now, diskFailed: now,
+		crampedAfar: map[item.DeviceID]time.Duration{},
 	}
 	k.resumeWrites()
 	k.loadKeys()

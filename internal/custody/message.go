@@ -24,7 +24,7 @@ const (
 	opCrowded               // key: this device holds too many backups, so move this one
 	opSurvey                // key and version of each body: who has a copy?
 	opCopies                // a bit for each that is here, and for each that is pinned
-	opRelay                 // a route, and a claim or its verdicts
+	opRelay                 // a route, and a claim, its verdicts or a plea
 )
 
 // anyone addresses a message to all who hear it.

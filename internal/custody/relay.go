@@ -10,7 +10,7 @@ import (
 
 const maxRelays = 16
 
-// route carries an audit between devices that are not in direct reach. A claim
+// route carries an audit or a plea between devices that are not in direct reach. A claim
 // finds its way hop by hop, and its verdicts go back the way that it came.
 type route struct {
 	behind []item.DeviceID // that have sent it, the first first
@@ -70,5 +70,8 @@ func (k *Keeper) hearRelay(now time.Duration, r *wire.Reader) {
 		}
 	case kind == opVerdict:
 		k.hearVerdict(now, from, token, &inner)
+	case kind == opCrowded:
+		setBounded(k.crampedAfar, maxShunned, from, now+shunFull)
+		k.hearCrowded(now, from, &inner)
 	}
 }

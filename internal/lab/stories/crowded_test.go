@@ -47,6 +47,26 @@ func TestABackupMovesOnFromACrowdedOutsiderToAMember(t *testing.T) {
 	s.EndTogether()
 }
 
+func TestBackupsMoveOnFromACrowdedDeviceThatOnlyOthersLinkToTheirOwner(t *testing.T) {
+	sc, photo := crowdedCrew()
+	const relay = 4
+	for place, device := range []int{owner, newcomer, relay, colleague, backup} {
+		// It starts where the backups are dealt, and is in a chain before any can be moved.
+		start := sc.Movement[device][0].Point
+		sc.Movement[device] = mobility.Path{{Point: start}, {Point: mobility.Point{X: 95 * float64(place)}, T: 0.1}}
+	}
+	s := begin(t, sc)
+	s.RunFor(time.Minute)
+	s.Expect(s.ReadPatiently(backup, photo), record.OK)
+
+	// They stay where they are now.
+	made := s.Counters()["backups_made"]
+	if s.RunFor(11 * time.Minute); s.Counters()["backups_made"] != made {
+		t.Errorf("after %d backups, %d were made", made, s.Counters()["backups_made"])
+	}
+	s.EndTogether()
+}
+
 func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 	sc, photo := crowdedCrew()
 	sc.Movement[owner] = mobility.Path{{Point: camp}, {Point: hill, T: 0.1}} // before it can move a backup
