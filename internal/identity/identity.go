@@ -107,12 +107,26 @@ func (id *Identity) VerifyCommit(c *item.Commit) error {
 		return err
 	}
 	if !id.passed.verify(id.incidentKey, certified(c.Owner, c.PublicKey), c.Certificate) {
+		if mostlyEqual(c.PublicKey, publicOf(id.key)) {
+			return ErrBadSignature // this device's own commit, damaged: it must not pass for another incident's
+		}
 		return ErrNotEnrolled
 	}
 	if !id.passed.verify(c.PublicKey, id.signed(c.Append(make([]byte, 0, item.MaxHeadBytes))), c.Signature) {
 		return ErrBadSignature
 	}
 	return nil
+}
+
+// mostlyEqual reports whether two keys share half their bytes, as no two that were drawn apart do.
+func mostlyEqual(a, b [32]byte) bool {
+	equal := 0
+	for i := range a {
+		if a[i] == b[i] {
+			equal++
+		}
+	}
+	return equal >= len(a)/2
 }
 
 // signed returns what an owner signs, given an encoded commit.

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
 )
 
 func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
@@ -48,6 +49,40 @@ func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
 			s.Within(time.Minute, "the backup reports the displaced version", func() bool {
 				return slices.ContainsFunc(s.Status(backup).Displaced, func(l core.Listed) bool { return l.Version == item.Version(forgotten.Version) })
 			})
+			s.EndTogether()
+		})
+	}
+}
+
+func TestAnOwnerStartsWithNothingLeftButOneDamagedBody(t *testing.T) {
+	// Counted back from the end of a commit, which its signature takes.
+	const certificate, key = item.SignatureBytes + 1, item.SignatureBytes + 64 + 1
+	for name, places := range map[string][]int{"in its certificate": {certificate}, "in its key": {key}, "in both": {certificate, key}} {
+		t.Run(name, func(t *testing.T) {
+			const size = 300
+			s := begin(t, crew(3, size))
+			saved := s.Save(owner, note)
+			s.RunFor(15 * time.Second)
+			s.Play(owner, scenario.Kill)
+			folder := s.Disk(owner)
+			bodies, _ := store.BodyFiles(folder)
+			data, _ := folder.ReadFile(bodies[0].Name)
+			data = slices.Clone(data)
+			for _, back := range places {
+				data[len(data)-size-back] ^= 0xff
+			}
+			for _, file := range []string{"format", "log", bodies[0].Name} {
+				s.Spoil(owner, file, true)
+			}
+			if err := folder.WriteFile(bodies[0].Name, data); err != nil {
+				t.Fatal(err)
+			}
+
+			if s.Play(owner, scenario.Start); s.Refusal(owner) != nil {
+				t.Fatal(s.Refusal(owner))
+			}
+			s.RunFor(30 * time.Second)
+			s.expectToRead(saved, owner)
 			s.EndTogether()
 		})
 	}
