@@ -49,6 +49,10 @@ func (j *judge) checkCalm() {
 func (j *judge) judgeLone(version uint64, holders []int32) {
 	const detail = "version %d is pinned on %d of the two devices that it needs"
 	losses, _ := j.losses(version)
+	if lost, found := j.pendingLoss(version); found {
+		losses = append(losses, lost)
+		slices.SortStableFunc(losses, latestFirst)
+	}
 	if len(holders) == 0 {
 		if first, second, twice := lastTwo(losses); twice && !j.hadTimeBetween(first, second) && !j.ownerRunsAtEnd() {
 			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and no owner is left to pin a copy", version, 0)

@@ -386,3 +386,59 @@ func TestCalmEnding(t *testing.T) {
 		}},
 	})
 }
+
+func TestAnOwnerIsLostWithAnUnconfirmedWrite(t *testing.T) {
+	// The backup stores version 11 at 5 s, and the owner never hears of that.
+	stored := func(more func(*script)) func(*script) {
+		return func(s *script) {
+			s.run.Calm = true
+			s.write(5000, 11, record.Unconfirmed)
+			s.pin(5060, backup, 11)
+			s.report(5080, owner, 10, record.Retired).Pinned = true
+			more(s)
+		}
+	}
+	onlyTheBackup := func(more func(*script)) func(*script) {
+		return stored(func(s *script) {
+			s.onDisks(11, 11, backup)
+			more(s)
+		})
+	}
+	onlyACopy := func(ownerLost, backupLost record.Ms) func(*script) {
+		return stored(func(s *script) {
+			s.hold(6000, reader, 11)
+			s.fault(ownerLost, owner, record.Kill, record.Wipe)
+			s.wipe(backupLost, backup)
+			s.onDisks(11, 11, reader)
+		})
+	}
+	alone := breaks(aloneAtEnd)
+	tell(t, []story{
+		{name: "the backup cannot know yet", excused: alone, play: onlyTheBackup(func(s *script) {
+			s.fault(9000, owner, record.Kill, record.Wipe)
+		})},
+		{name: "the backup has had half an hour of silence", broken: alone, play: onlyTheBackup(func(s *script) {
+			s.run.End = 2_000_000
+			s.fault(9000, owner, record.Kill, record.Wipe)
+		})},
+		{name: "the owner is back with an empty disk", broken: alone, play: onlyTheBackup(func(s *script) { s.wipe(9000, owner) })},
+		{name: "the owner is only off", broken: alone, play: onlyTheBackup(func(s *script) { s.fault(9000, owner, record.Kill) })},
+		{name: "the owner runs, and never pins it", broken: alone, play: onlyTheBackup(func(s *script) { s.onDisks(10, 10, owner) })},
+		{name: "the owner is lost just after the backup", excused: alone, play: onlyACopy(15_000, 9000)},
+		{name: "the owner is lost a minute after the backup", broken: alone, play: onlyACopy(75_000, 9000)},
+		{name: "a rollback may have taken it long before the wipe", broken: alone, play: func(s *script) {
+			s.fault(1000, owner, record.Snapshot)
+			s.fault(7000, owner, record.Kill, record.Rollback, record.Start)
+			onlyACopy(100_000, 95_000)(s)
+		}},
+		{name: "the backup is lost just after the owner", excused: alone, play: onlyACopy(9000, 15_000)},
+		{name: "the backup is lost after half an hour of silence", broken: alone, play: func(s *script) {
+			s.run.End = 2_000_000
+			onlyACopy(9000, 1_900_000)(s)
+		}},
+		{name: "the owner is back, and has not pinned the copy", broken: alone, play: func(s *script) {
+			onlyACopy(15_000, 9000)(s)
+			s.fault(16_000, owner, record.Start)
+		}},
+	})
+}

@@ -105,9 +105,11 @@ func (j *judge) losses(version uint64) (losses []loss, keepers int) {
 			losses = append(losses, loss{s, min(s.To, max(s.Damaged, s.Since))})
 		}
 	}
-	slices.SortStableFunc(losses, func(a, b loss) int { return int(b.at) - int(a.at) })
+	slices.SortStableFunc(losses, latestFirst)
 	return losses, len(bound)
 }
+
+func latestFirst(a, b loss) int { return int(b.at) - int(a.at) }
 
 // lastBut returns the latest of the losses that is not a device's own.
 func lastBut(losses []loss, device int32) (loss, bool) {

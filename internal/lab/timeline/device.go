@@ -167,7 +167,11 @@ func (d *Device) damagedAt(item int32, from, to record.Ms) record.Ms {
 
 // Intact reports whether nothing from `from` to `to` can have taken the item off the disk.
 func (d *Device) Intact(item int32, from, to record.Ms) bool {
-	lost := func(s Session) bool { return s.DiskLost != Never && s.DiskLost >= from && s.DiskLost <= to }
 	// Damage may lie unnoticed for any time, so it counts from the beginning.
-	return !slices.ContainsFunc(d.Sessions, lost) && d.damagedAt(item, Always, to) == Never
+	return !d.LostDisk(from, to) && d.damagedAt(item, Always, to) == Never
+}
+
+// LostDisk reports whether the disk was wiped or rolled back from `from` to `to`, inclusive.
+func (d *Device) LostDisk(from, to record.Ms) bool {
+	return slices.ContainsFunc(d.Sessions, func(s Session) bool { return s.DiskLost != Never && s.DiskLost >= from && s.DiskLost <= to })
 }
