@@ -54,7 +54,7 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 		slices.SortStableFunc(losses, latestFirst)
 	}
 	if len(holders) == 0 {
-		if first, second, twice := lastTwo(losses); twice && !j.hadTimeBetween(first, second) && !j.ownerRunsAtEnd() {
+		if j.lostBothTooSoon(losses) && !j.ownerRunsAtEnd() {
 			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and no owner is left to pin a copy", version, 0)
 			return
 		}

@@ -19,10 +19,23 @@ func (j *judge) checkDisplaced() {
 			continue
 		}
 		if at, forgotten := j.forgottenAt(v.Number); forgotten && j.allWrittenAfter(j.it.Above(v.Number), at) {
-			if device, kept := j.intactBackup(v.Number, at); kept {
-				j.flag(displacedLost, j.it.Superseded(v.Number), device, "gave up version %d, which its owner wrote over without having seen it", v.Number)
+			if backup := j.intactBackup(v.Number, at); backup != nil {
+				j.judgeDisplaced(backup, at)
 			}
 		}
+	}
+}
+
+// judgeDisplaced excuses a backup that was released in the millisecond of its owner's loss, and
+// so before it, if the owner had not had the time to notice that its other backup was lost.
+func (j *judge) judgeDisplaced(backup *timeline.Span, forgottenAt record.Ms) {
+	const detail = "gave up version %d, which its owner wrote over without having seen it"
+	at := j.it.Superseded(backup.Version)
+	losses, _ := j.losses(backup.Version)
+	if backup.To == forgottenAt && backup.End == timeline.Changed && j.lostBothTooSoon(losses) {
+		j.excuse(displacedLost, at, backup.Device, detail+"; it was released as surplus, and both other holders lost it without 60 s to make a new backup", backup.Version)
+	} else {
+		j.flag(displacedLost, at, backup.Device, detail, backup.Version)
 	}
 }
 
@@ -50,19 +63,20 @@ func (j *judge) allWrittenAfter(versions []timeline.Version, at record.Ms) bool 
 	})
 }
 
-// intactBackup returns a device that backed a version up at a time. Any of them
-// may have been the one to keep it, so none must have had harm done to its disk.
-func (j *judge) intactBackup(version uint64, at record.Ms) (device int32, found bool) {
-	for _, s := range j.it.Spans {
+// intactBackup returns the longest lasting of a version's backups at a time, or nil. Any of
+// them may have been the one to keep it, so none must have had harm done to its disk.
+func (j *judge) intactBackup(version uint64, at record.Ms) (backup *timeline.Span) {
+	for i := range j.it.Spans {
+		s := &j.it.Spans[i]
 		if s.Version != version || !s.Pinned || s.To < at || j.it.Owns(s.Device, s.From) {
 			continue
 		}
 		if !j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End) {
-			return 0, false
+			return nil
 		}
-		if s.From <= at {
-			device, found = s.Device, true
+		if s.From <= at && (backup == nil || s.To >= backup.To) {
+			backup = s
 		}
 	}
-	return device, found
+	return backup
 }

@@ -442,3 +442,32 @@ func TestAnOwnerIsLostWithAnUnconfirmedWrite(t *testing.T) {
 		}},
 	})
 }
+
+func TestABackupIsReleasedAsItsOwnerIsWiped(t *testing.T) {
+	// The spare has a second backup. The owner is wiped at 100 s, and then writes without version 10.
+	const wiped = 100_000
+	released := func(at record.Ms, more func(*script)) func(*script) {
+		return func(s *script) {
+			s.pin(500, spare, 10)
+			s.hold(at, backup, 10)
+			more(s)
+			s.wipe(wiped, owner)
+			s.save(105_000, 11)
+			s.onDisks(11, 11, owner, backup)
+		}
+	}
+	spareLost := func(at record.Ms) func(*script) { return func(s *script) { s.wipe(at, spare) } }
+	dropsIt := func(s *script, device int32) { s.report(106_000, device, 10, record.Dropped) }
+	lost := breaks(displacedLost)
+	tell(t, []story{
+		{name: "just after the other's loss", excused: lost, play: released(wiped, spareLost(98_000))},
+		{name: "a minute after the other's loss", broken: lost, play: released(wiped, spareLost(30_000))},
+		{name: "a millisecond after the wipe", broken: lost, play: released(wiped+1, spareLost(98_000))},
+		{name: "the other is intact", broken: lost, play: released(wiped, func(s *script) { dropsIt(s, spare) })},
+		{name: "a third is intact", broken: lost, play: released(wiped, func(s *script) {
+			s.pin(500, reader, 10)
+			s.wipe(98_000, spare)
+			dropsIt(s, reader)
+		})},
+	})
+}

@@ -147,6 +147,12 @@ func (j *judge) judgeLoss(version uint64) {
 	}
 }
 
+// lostBothTooSoon reports whether the last two holders lost a version without the time for a new backup in between.
+func (j *judge) lostBothTooSoon(losses []loss) bool {
+	first, second, twice := lastTwo(losses)
+	return twice && !j.hadTimeBetween(first, second)
+}
+
 func (j *judge) hadTimeBetween(first, second loss) bool {
 	return j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at)
 }
