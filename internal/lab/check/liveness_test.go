@@ -272,8 +272,18 @@ func TestRoomAfterACalm(t *testing.T) {
 			more(s)
 		}
 	}
+	// By the least that a seal can take, both would fit either budget.
+	measured := func(budget int64) func(*script) {
+		return crowded(true, func(s *script) {
+			s.run.BudgetBytes = budget
+			s.run.Bodies.Add(record.Body{Device: owner, Version: 10, Digest: 10, Bytes: 1250})
+			s.run.Bodies.Add(record.Body{Device: backup, Item: 1, Version: 20, Digest: 20, Bytes: 1270})
+		})
+	}
 	alone := breaks(aloneAtEnd)
 	tell(t, []story{
+		{name: "the files are a byte too large", excused: alone, play: measured(2519)},
+		{name: "the files just fit", broken: alone, play: measured(2520)},
 		{name: "no room anywhere", excused: alone, play: crowded(true, func(*script) {})},
 		{name: "room in a larger budget", broken: alone, play: crowded(true, func(s *script) { s.run.BudgetBytes = 2500 })},
 		{name: "room on another device", broken: alone, play: crowded(true, func(s *script) { s.fault(9000, spare, record.Start) })},

@@ -13,7 +13,13 @@ type loneVersion struct {
 	owner   int32
 }
 
+// sealedBytes returns the room that a version takes: as found on a disk, or else the least that it can.
 func (j *judge) sealedBytes(version uint64) int64 {
+	for _, b := range j.it.Bodies {
+		if b.Version == version && b.Bytes > 0 {
+			return int64(b.Bytes)
+		}
+	}
 	if v := j.it.Version(version); v != nil && v.Deletion {
 		return sealBytes
 	}

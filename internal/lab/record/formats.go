@@ -12,6 +12,10 @@ type format[Row any] struct {
 	read         func(*fields) Row
 }
 
+func (f format[Row]) accepts(header string) bool {
+	return header == f.header || f.file == bodyFormat.file && header == unsizedBodyHeader
+}
+
 const opHeader = "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min"
 
 var (
@@ -38,10 +42,19 @@ var holdingFormat = format[Holding]{"holdings.csv.gz", "ms,device,item,version,s
 			State: State(f.oneOf(stateNames)), Pinned: f.flag(), Fetched: f.flag()}
 	}}
 
-var bodyFormat = format[Body]{"bodies.csv.gz", "device,item,version,digest",
-	func(l line, b *Body) line { return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest) },
+// unsizedBodyHeader is that of the runs of earlier builds, which can still be checked.
+const unsizedBodyHeader = "device,item,version,digest"
+
+var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes",
+	func(l line, b *Body) line {
+		return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest).int(b.Bytes)
+	},
 	func(f *fields) Body {
-		return Body{Device: f.int(), Item: f.int(), Version: f.uint(), Digest: f.digest()}
+		b := Body{Device: f.int(), Item: f.int(), Version: f.uint(), Digest: f.digest()}
+		if f.more {
+			b.Bytes = f.int()
+		}
+		return b
 	}}
 
 var faultFormat = format[Fault]{"faults.csv.gz", "ms,fault,device,arg",

@@ -70,7 +70,7 @@ func load[Row any](ctx context.Context, dir string, f format[Row], add func(Row)
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	lines := bufio.NewScanner(text)
-	if !lines.Scan() || lines.Text() != f.header {
+	if !lines.Scan() || !f.accepts(lines.Text()) {
 		return fmt.Errorf("%s line 1: the header must be %s", path, f.header)
 	}
 	var row fields

@@ -26,7 +26,7 @@ func write(t *testing.T, ops int) (dir string, run *Run) {
 	}
 	w.Op(Op{Kind: Probe, Client: -1, Outcome: CatchingUp})
 	w.Holding(Holding{Version: 4, At: -20, Device: 1, State: Retired, Pinned: true})
-	w.Body(Body{Version: 4, Digest: 1 << 63})
+	w.Body(Body{Version: 4, Digest: 1 << 63, Bytes: 1264})
 	w.Fault(Fault{At: 5, Kind: Skew, Arg: -0.25})
 	w.Regroup(Regroup{At: 8, Device: 1})
 	w.Airtime(100, "data", time.Millisecond)
@@ -102,6 +102,16 @@ func TestLoadNamesWhatIsWrong(t *testing.T) {
 		if _, err := Load(t.Context(), dir); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %s", err, c.want)
 		}
+	}
+}
+
+func TestBodiesWithoutSizesAreLoaded(t *testing.T) {
+	dir, _ := write(t, 1)
+	if err := os.WriteFile(filepath.Join(dir, bodyFormat.file), compress([]byte(unsizedBodyHeader+"\n1,0,4,\n")), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if run, err := Load(t.Context(), dir); err != nil || *run.Bodies.At(0) != (Body{Device: 1, Version: 4}) {
+		t.Errorf("got %+v, %v", run, err)
 	}
 }
 

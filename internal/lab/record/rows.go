@@ -129,6 +129,7 @@ type Body struct {
 	Version      uint64
 	Digest       Digest
 	Device, Item int32
+	Bytes        int32 // with its commit, as a budget counts it; 0 if not recorded
 }
 
 // The faults that the checker understands. It ignores any other kind.
