@@ -1,7 +1,6 @@
 package check
 
 import (
-	"fmt"
 	"slices"
 
 	"example.com/cairn/internal/lab/record"
@@ -37,11 +36,24 @@ func (j *judge) checkCalm() {
 	}
 	for i := range j.it.Ops {
 		if op := &j.it.Ops[i]; op.Kind == record.Audit && op.Version != top.Number {
-			j.flag(unreadableAtEnd, op.End, op.Device, "answered %s (version %d) where version %d was due", op.Outcome, op.Version, top.Number)
+			j.judgeFinalRead(op, top.Number)
 		}
 	}
 	j.checkTop(top)
-	j.countBound(top.Number)
+	j.countBound(top.Number, holders)
+}
+
+// judgeFinalRead flags a read that did not get the version that was due. One that
+// could not fetch it may have had no room, which is judged once all items are known.
+func (j *judge) judgeFinalRead(op *record.Op, due uint64) {
+	finding := j.finding(unreadableAtEnd, op.End, op.Device, "answered %s (version %d) where version %d was due", op.Outcome, op.Version, due)
+	unreachable := op.Outcome == record.ChannelBusy || op.Outcome == record.NoHolder
+	// A deletion travels as news, and an older body lets a small delta do.
+	if unreachable && !j.mayBeDeletion(due) && !j.it.Owns(op.Device, op.Sent) && j.it.Held(op.Device, op.Sent) == nil {
+		j.missed = append(j.missed, missedRead{finding, op.Sent, j.sealedBytes(due)})
+	} else {
+		j.broken.add(finding)
+	}
 }
 
 // judgeLone excuses a version that lacks a holder if nobody had the time to make
@@ -62,8 +74,8 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 		j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; device %d lost it, and the other has not had 60 s since it could know", version, 1, lost.Device)
 		return
 	}
-	finding := Finding{aloneAtEnd.promise, aloneAtEnd.name, j.t.End, j.it.Owner, j.it.Number, fmt.Sprintf(detail, version, len(holders))}
-	j.lone = append(j.lone, loneVersion{finding, holders, j.sealedBytes(version), j.it.Owner})
+	finding := j.finding(aloneAtEnd, j.t.End, j.it.Owner, detail, version, len(holders))
+	j.lone = append(j.lone, loneVersion{finding, j.placed(version, holders)})
 }
 
 // ownerRunsAtEnd reports whether some device could have got the item back from a copy.

@@ -64,7 +64,7 @@ func (c *Checker) Result() Result {
 		broken.merge(j.broken)
 		excused.merge(j.excused)
 	}
-	c.judgeLoneVersions(&broken, &excused)
+	c.judgeRoom(&broken, &excused)
 	r := Result{ByPromise: map[Promise]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
 	for _, p := range Promises {
 		r.ByPromise[p] = broken.count[p]
@@ -81,6 +81,8 @@ type judge struct {
 	it              *timeline.Item
 	broken, excused findings
 	lone            []loneVersion
+	missed          []missedRead
+	needed          []neededBackup
 	bound           map[int32]int64 // by device: bytes that it may not give up after a calm
 
 	attempts           map[record.Digest]*attempts
@@ -94,12 +96,16 @@ type rule struct {
 	name    string
 }
 
+func (j *judge) finding(r rule, at record.Ms, device int32, format string, args ...any) Finding {
+	return Finding{r.promise, r.name, at, device, j.it.Number, fmt.Sprintf(format, args...)}
+}
+
 func (j *judge) flag(r rule, at record.Ms, device int32, format string, args ...any) {
-	j.broken.add(Finding{r.promise, r.name, at, device, j.it.Number, fmt.Sprintf(format, args...)})
+	j.broken.add(j.finding(r, at, device, format, args...))
 }
 
 func (j *judge) excuse(r rule, at record.Ms, device int32, format string, args ...any) {
-	j.excused.add(Finding{r.promise, r.name, at, device, j.it.Number, fmt.Sprintf(format, args...)})
+	j.excused.add(j.finding(r, at, device, format, args...))
 }
 
 // findings counts all findings and keeps the earliest.

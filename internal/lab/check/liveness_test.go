@@ -280,7 +280,13 @@ func TestRoomAfterACalm(t *testing.T) {
 			s.run.Bodies.Add(record.Body{Device: backup, Item: 1, Version: 20, Digest: 20, Bytes: 1270})
 		})
 	}
-	alone := breaks(aloneAtEnd)
+	missing := func(play func(*script), device int32, outcome record.Outcome) func(*script) {
+		return func(s *script) {
+			play(s)
+			s.op(record.Op{Kind: record.Audit, Sent: 299_000, End: 299_500, Device: device, Outcome: outcome})
+		}
+	}
+	alone, unreadable, both := breaks(aloneAtEnd), breaks(unreadableAtEnd), breaks(aloneAtEnd, unreadableAtEnd)
 	tell(t, []story{
 		{name: "the files are a byte too large", excused: alone, play: measured(2519)},
 		{name: "the files just fit", broken: alone, play: measured(2520)},
@@ -288,8 +294,19 @@ func TestRoomAfterACalm(t *testing.T) {
 		{name: "room in a larger budget", broken: alone, play: crowded(true, func(s *script) { s.run.BudgetBytes = 2500 })},
 		{name: "room on another device", broken: alone, play: crowded(true, func(s *script) { s.fault(9000, spare, record.Start) })},
 		{name: "a copy can make room", broken: breaks(aloneAtEnd, letGoEarly), play: crowded(false, func(*script) {})},
-		{name: "reads must work even so", broken: breaks(unreadableAtEnd), excused: alone, play: crowded(true, func(s *script) {
-			s.op(record.Op{Kind: record.Audit, Sent: 299_000, End: 299_500, Device: backup, Outcome: record.NoHolder})
+		{name: "a read cannot fit either", excused: both, play: missing(measured(2519), backup, record.ChannelBusy)},
+		{name: "a read just fits", broken: both, play: missing(measured(2520), backup, record.ChannelBusy)},
+		{name: "a read fails for another reason", broken: unreadable, excused: alone, play: missing(measured(2519), backup, record.CatchingUp)},
+		{name: "the owner's read needs no room", broken: unreadable, excused: alone, play: missing(measured(2519), owner, record.ChannelBusy)},
+		{name: "a backup could have moved for the read", broken: both, play: missing(crowded(true, func(s *script) {
+			s.fault(9000, spare, record.Start)
+		}), backup, record.NoHolder)},
+		{name: "a surplus backup could have gone for the read", broken: both, play: missing(crowded(true, func(s *script) {
+			s.fault(9000, spare, record.Start)
+			s.run.Holdings.Add(record.Holding{At: 9500, Device: spare, Item: 1, Version: 20, State: record.Serving, Pinned: true})
+		}), backup, record.NoHolder)},
+		{name: "the backup came after the read", broken: unreadable, excused: alone, play: crowded(true, func(s *script) {
+			s.op(record.Op{Kind: record.Audit, Sent: 3000, End: 3500, Device: backup, Outcome: record.NoHolder})
 		})},
 	})
 }

@@ -1,16 +1,40 @@
 package check
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
+)
 
 // sealBytes is the least that a digest, a key, a certificate and a signature add to a body.
 const sealBytes = 32 + 32 + 64 + 64
 
-// loneVersion is a newest version that ended a calm on fewer than two devices.
-type loneVersion struct {
-	Finding
+// placed is a newest version, and the running devices that have it pinned after a calm.
+type placed struct {
 	holders []int32
 	bytes   int64
 	owner   int32
+}
+
+// loneVersion is a newest version that ended a calm on fewer than two devices.
+type loneVersion struct {
+	Finding
+	placed
+}
+
+// neededBackup is one that its device may give up only if another takes it over.
+type neededBackup struct {
+	placed
+	device int32
+	since  record.Ms
+}
+
+// missedRead is a final read that had to fetch so many bytes, and got none.
+type missedRead struct {
+	Finding
+	sent  record.Ms
+	bytes int64
 }
 
 // sealedBytes returns the room that a version takes: as found on a disk, or else the least that it can.
@@ -26,9 +50,13 @@ func (j *judge) sealedBytes(version uint64) int64 {
 	return sealBytes + int64(j.it.Bytes)
 }
 
+func (j *judge) placed(version uint64, holders []int32) placed {
+	return placed{holders, j.sealedBytes(version), j.it.Owner}
+}
+
 // countBound adds up what each device may not give up at the end: the one backup of
 // the newest version, and displaced bodies. Copies and surplus backups can make room.
-func (j *judge) countBound(top uint64) {
+func (j *judge) countBound(top uint64, holders []int32) {
 	var backups []int32
 	for _, device := range j.it.Holders {
 		if s := j.it.Held(device, j.t.End); s != nil && s.Pinned && s.Version == top && !j.it.Owns(device, j.t.End) {
@@ -42,6 +70,7 @@ func (j *judge) countBound(top uint64) {
 	if len(backups) <= needed {
 		for _, device := range backups {
 			j.bound[device] += j.sealedBytes(top)
+			j.needed = append(j.needed, neededBackup{j.placed(top, holders), device, j.it.Held(device, j.t.End).From})
 		}
 	}
 	for _, b := range j.it.Bodies {
@@ -52,31 +81,62 @@ func (j *judge) countBound(top uint64) {
 	}
 }
 
-// judgeLoneVersions excuses a version's lack of a second holder only if no budget could take it.
-func (c *Checker) judgeLoneVersions(broken, excused *findings) {
-	bound := make([]int64, c.t.Devices)
-	var lone []loneVersion
-	for _, j := range c.judges {
-		lone = append(lone, j.lone...)
-		for device, bytes := range j.bound {
-			bound[device] += bytes
-		}
-	}
-	for _, v := range lone {
-		var free []int64
-		for device := range int32(c.t.Devices) {
-			if !slices.Contains(v.holders, device) && !c.t.Device[device].Halted.Touch(c.t.End, c.t.End) {
-				free = append(free, c.t.BudgetBytes-bound[device])
-				if device == v.owner {
-					free = append(free, v.bytes) // its own items are outside its budget
-				}
+// room is what the budgets have left after a calm.
+type room struct {
+	t      *timeline.Timeline
+	bound  []int64 // by device
+	needed []neededBackup
+}
+
+// elsewhere returns the room that each running device has for a version that it has not pinned.
+func (r *room) elsewhere(v placed) (free []int64) {
+	for device := range int32(r.t.Devices) {
+		if !slices.Contains(v.holders, device) && !r.t.Device[device].Halted.Touch(r.t.End, r.t.End) {
+			free = append(free, r.t.BudgetBytes-r.bound[device])
+			if device == v.owner {
+				free = append(free, v.bytes) // its own items are outside its budget
 			}
 		}
-		if len(v.holders) == 1 && len(free) > 0 && slices.Max(free) < v.bytes {
-			v.Detail += ", and no other's budget has room for it"
-			excused.add(v.Finding)
+	}
+	return free
+}
+
+// forRead returns what a reader's budget had left beside the backups that no other device could take over.
+func (r *room) forRead(read missedRead) int64 {
+	left := r.t.BudgetBytes
+	for _, b := range r.needed {
+		takes := func(free int64) bool { return free >= b.bytes }
+		if b.device == read.Device && b.since <= read.sent && !slices.ContainsFunc(r.elsewhere(b.placed), takes) {
+			left -= b.bytes
+		}
+	}
+	return left
+}
+
+// judgeRoom excuses a version's lack of a second holder, or a missed read, only if the budgets allowed nothing else.
+func (c *Checker) judgeRoom(broken, excused *findings) {
+	r := room{t: c.t, bound: make([]int64, c.t.Devices)}
+	for _, j := range c.judges {
+		r.needed = append(r.needed, j.needed...)
+		for device, bytes := range j.bound {
+			r.bound[device] += bytes
+		}
+	}
+	decide := func(f Finding, noRoom bool, why string) {
+		if noRoom {
+			f.Detail += why
+			excused.add(f)
 		} else {
-			broken.add(v.Finding)
+			broken.add(f)
+		}
+	}
+	for _, j := range c.judges {
+		for _, v := range j.lone {
+			free := r.elsewhere(v.placed)
+			decide(v.Finding, len(v.holders) == 1 && len(free) > 0 && slices.Max(free) < v.bytes, ", and no other's budget has room for it")
+		}
+		for _, read := range j.missed {
+			decide(read.Finding, r.forRead(read) < read.bytes, ", and backups that fit nowhere else leave no room for it")
 		}
 	}
 }
