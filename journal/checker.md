@@ -93,6 +93,22 @@ showed from any distance. The second now holds only where the owner is not runni
 200 seeds still do not notice a node that never judges its own save to be the later one, or that serves before it has synced. The tests of
 `custody` and `store` do.
 
+## Three false alarms in 600,000 seeds
+
+Six seeds stayed open after the long searches. In three the node was at fault ([custody.md](custody.md#what-more-seeds-leave)). One of those, 370884, had been put down to the checker:
+its records show an owner that stops and never starts, and only the node's reason for refusing showed why. An excuse for it would have hidden a bug.
+
+| Seed | Wrong assumption | Now | Still flagged |
+| --- | --- | --- | --- |
+| 549739 | that an owner has only the versions that it reports | an unconfirmed version that reached a backup was on the owner's disk, and a wipe loses it | an owner that is only off, is back, or was rolled back first; a survivor that had its 60 s |
+| 547536 | that a backup released in the millisecond of the owner's wipe was still bound | an excused second loss | a release 1 ms later, another intact backup, an owner that had its 60 s |
+| 151669 | that a commit takes 192 bytes, where these took about 275 | sizes come from the files | a version that fits to the byte |
+| 151669 | that a final read can always be had | excused if needed backups that fit nowhere else leave no room | surplus or movable backups, as in 511939; any other refusal |
+
+The records could have listed pending bodies instead. That needs a new report from the node, and the write, the backup's report and the wipe already prove the loss.
+
+The last row reverses an earlier test, which demanded the read. No node can pass that one: a partial transfer counts towards the budget, and a backup may not go until another device has taken it over.
+
 ## A reading of the promise
 
 A second disk loss is excused unless the survivor had 60 s "since it could know of the first". Sharing an island for

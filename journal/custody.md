@@ -101,7 +101,7 @@ last resort, and an outdated one beside its successor. No rule for admission cou
 | --- | --- |
 | Always keep room for one transfer | brings back the versions on one device |
 | The holder passes a backup on by itself | not built: the owner would not know the new holder, and so would not notice its loss |
-| The holder asks the owner to move one, and is released as surplus | chosen. It needs the owner in reach |
+| The holder asks the owner to move one, and is released as surplus | chosen. It needs the owner in the island |
 
 A signed version now also goes at once to a device that it does not crowd, and a device does not pull again what has not fitted. In a story,
 a read that could not fit had cost 4.4 MB of air in 30 s. An owner prefers a backup outside its group, and so moved a crowded outsider's
@@ -150,7 +150,7 @@ These came out of the same work. Each has a story in `distant_test.go`, and all 
 ## What more seeds leave
 
 On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. Another 600,000 plays on later builds showed the rest. On 0998bf3, seeds 1 to 100,000 pass, and three of the
-100,000 from 500,001 fail. So about two in 100,000 still do, against our aim of one in 300,000.
+100,000 from 500,001 fail. That was about two in 100,000, against our aim of one in 300,000. Of the six that then stayed open, 156230 still is. The cures for the other five have been through seeds 1 to 4,000 only, so the rate is not measured again.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |
@@ -158,15 +158,18 @@ On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 
 | 115668, on a later build | A blind write under a slow clock was stored and read, then overtaken by a forgotten version and signed again. Its client was told "saved" with the second number only | it is told "unconfirmed", and a repeat settles it |
 | 478211, on a later build | Our first cure for 185727 reported "nothing held" before the first step, which pinned a body that a power loss had left set aside | it reports after that step |
 | 2431, on a later build | A read's relay was 135 m away and its link faded. Only a holder was ever given up for ignoring pulls, so the read asked that relay for 10 s | a relay is too, if a read waits on an idle channel |
-| 145837, 370884, 549739 | The owner was lost for good between the storing of a write and its acknowledgement. The records have no pending bodies, so the checker sees no lost holder to excuse | open |
-| 156230 | A wiped owner wrote with a clock a day slow, and the clock jumped three days ahead just before a power cut. Its save then seemed older than the one that it had forgotten | open |
-| 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counts the least that a seal can take, thought that it did | open |
+| 370884 | Taken at first for an owner lost for good. In fact it refused to start: its format file and the spare were gone, and damage to the key and certificate of its only body read as "another incident" | a commit with most of the device's own key is damaged, not foreign. A sole body of another owner's can still mislead it |
+| 549739, and by the look of it 145837 on an earlier build | The backup was rolled back, and 6 s later the owner was lost for good with the write unconfirmed. The checker saw only the first loss | it [infers the second](checker.md#three-false-alarms-in-600000-seeds) |
+| 156230 | A wiped owner wrote with a clock a day slow. The clock jumped three days ahead, and the power failed at the next disk operation, before the jump was written down. Its save then seemed older than the one that it had forgotten | open. The design promises the latest save on top, so the checker is right |
+| 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counted the least that a seal can take, thought that it did | it uses the files' sizes, and excuses both |
 | 354358 | Under `dafn`, with 20% loss, 169 KB did not cross a chain of 270 m in 20 s | passes on 0998bf3, perhaps by the cure for 2431; not traced |
-| 511939 | A final read of 5 KB ended `channel-busy`, under budgets of 20 KB | open; not traced |
-| 547536 | An owner released a surplus backup 2 s after the other backup's wipe, of which it could not know, and was wiped in that same millisecond. The checker counts the released one as still bound | open |
+| 511939 | Four surplus backups left a device 65 bytes short of the room for a 5 KB read. Their owner was two hops away, and both the plea for room and the release needed direct reach | the plea is relayed, and the owner then releases from a distance |
+| 547536 | An owner released a surplus backup 2 s after the other backup's wipe, of which it could not know, and was wiped in that same millisecond. The checker counted the released one as still bound | it reports that as an excused second loss |
 
-A backup could make a third copy whenever an owner falls silent just after a write, which would pass 370884. We did not build it: the version
-is on two disks, and out of reach is not lost. The cure is for the records to show pending bodies.
+A backup could make a third copy whenever an owner falls silent just after a write. We did not build it: the version is on two disks, and out of reach is not lost.
+
+For 511939 the owner could have released every distant surplus backup. That would change ordinary runs, where such a backup serves another place, so it does so only for a device
+that has asked for room. A full device whose backups fit nowhere keeps asking, now over several hops too.
 
 For 156230 we looked for evidence on the owner's own disk, and there is none: an original that returns after a spare has written blind sees the same
 numbers and ages, and must yield. Only a backup that ran throughout knows the true age. It could say so in its audit, but by then the owner has put the other body on top.
