@@ -171,6 +171,9 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 func (k *Keeper) engageNext(now time.Duration, p *placement) bool {
 	p.ticket, p.working = 0, false
 	id, found := k.choosePeer(now, p, k.host.Peers())
+	if p.awaited() && k.host.Alone() {
+		found = false // links outlast a silence, and asking each in turn would take seconds
+	}
 	if p.awaited() && !slices.Contains(p.tried, anyone) && (!found || p.silences >= callOutAfter) {
 		id, found = anyone, true
 	}

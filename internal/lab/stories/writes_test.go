@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 )
 
 var writers = []struct {
@@ -113,6 +114,18 @@ func TestALoneOwnersWriteNeverAppears(t *testing.T) {
 	s.walk(camp, owner)
 	s.expectToRead(saved, owner, backup, colleague)
 	s.EndTogether()
+}
+
+func TestALoneOwnerRefusesAtOnceThoughItRemembersItsLinks(t *testing.T) {
+	s := begin(t, simtest.Row(48, 1, 5000)) // in a crowd beacons are slow, so links last longer
+	s.RunFor(time.Minute)
+	s.Play(owner, scenario.Mute)
+	s.RunFor(19 * time.Second)
+	began := s.Now()
+	if s.Expect(s.Edit(owner, note), record.NotSaved); s.Now() > began+time.Second {
+		t.Errorf("the refusal took %v", s.Now()-began)
+	}
+	s.End()
 }
 
 func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
