@@ -200,7 +200,7 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := n.unlessJammed(n.stepKeeper)
+	wake := n.stepKeeper()
 	n.noteNewItems()
 	n.stepBeacon()
 	wake = min(wake, n.unlessJammed(n.stepFetcher), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1)), n.radio.queued == 0))
@@ -228,7 +228,12 @@ func (n *Node) Step(clock Clock) *Output {
 	return &n.delivered
 }
 
-func (n *Node) stepKeeper() time.Duration { return n.keeper.Step(n.now, n.wall) }
+func (n *Node) stepKeeper() time.Duration {
+	if at := n.radio.backoff.freeAt(n.radio.queued); n.now < at {
+		return min(at, n.keeper.Idle(n.now, n.wall))
+	}
+	return n.keeper.Step(n.now, n.wall)
+}
 
 // tick brings the slow measures up to date.
 func (n *Node) tick() {

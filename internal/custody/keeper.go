@@ -105,13 +105,7 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 		return k.wake
 	}
 	k.wake = now + reviewEvery
-	for len(k.learned) > 0 {
-		learned := k.learned
-		k.learned = nil
-		for _, i := range learned {
-			k.reconcile(now, i)
-		}
-	}
+	k.reconcileLearned(now)
 	if now >= k.reviewAt {
 		k.reviewAt = now + reviewEvery
 		k.review(now)
@@ -123,6 +117,29 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 	k.stepAudits(now)
 	k.expireReservations(now)
 	return k.wake
+}
+
+// Idle takes the place of Step while the device must keep off the air: it acts on
+// news, and answers the writes whose time is up. It returns when it is due again.
+func (k *Keeper) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
+	k.wall, wake = wall, wire.Never
+	k.reconcileLearned(now)
+	for _, w := range k.writes {
+		if k.expireWaiters(now, w); len(w.waiters) > 0 {
+			wake = now + pollEvery
+		}
+	}
+	return wake
+}
+
+func (k *Keeper) reconcileLearned(now time.Duration) {
+	for len(k.learned) > 0 {
+		learned := k.learned
+		k.learned = nil
+		for _, i := range learned {
+			k.reconcile(now, i)
+		}
+	}
 }
 
 func (k *Keeper) wakeBy(t time.Duration) { k.wake = min(k.wake, t) }

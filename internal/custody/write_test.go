@@ -232,3 +232,18 @@ func TestNextVersion(t *testing.T) {
 		t.Errorf("above the highest version comes %d", v)
 	}
 }
+
+func TestAWriteIsAnsweredInTimeWhileTheDeviceKeepsOffTheAir(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	c.run(time.Second)
+	d := c.devices[0]
+	id, deadline := d.begin(Request{Name: "note", Body: []byte("gas")}), c.now+5*time.Second
+	c.air = nil
+	for c.now < deadline {
+		c.now = min(d.Idle(d.clock(), d.wall())-d.offset, deadline+time.Second)
+	}
+	d.Idle(d.clock(), d.wall())
+	if got := d.Results(); len(got) != 1 || got[0].ID != id || got[0].Outcome != NotSaved || c.now > deadline+pollEvery || len(c.air) > 0 {
+		t.Errorf("at %v, after %d messages: %+v", c.now, len(c.air), got)
+	}
+}
