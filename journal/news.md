@@ -178,6 +178,19 @@ The check itself has not been run again on 640 processes. On 64 it passes, at e6
 
 We expected the share to be what saves the air. In the first of these runs it was used up in 14 of 290,000 device-seconds. The saving comes from not asking.
 
+## What is left of the overload
+
+The outside check at 640 devices still fails. Two findings were plain bugs. Backing off skipped the whole of custody, so writes overran their wait by up to a minute
+and deleted bodies stayed; now only the sending waits. And a lone owner asked each remembered neighbour in turn before it refused.
+
+For the rest we traced every device in a simulation of the same plan. The two that we followed, of those flagged for an outdated copy, were in doubt in time and answered no reads. What they
+still offered were backups, which must be able to go to a new holder. As the crews close up, a device has 60 to 70 neighbours, its links deliver 20 to 60%, and 50 claims
+stay open for a minute. One version took 100 s to go from 23 devices to 585. So doubt mostly holds, but deletions are late, and most reads are refused.
+
+We guessed that news frames kept renewing the pause and so starved repairs. Giving them a turn at least every 6 s changed nothing: 53 late losses against 54, and 850 violations against 745.
+The plan wipes a disk every 2.5 s, each with up to 7 MB that has no other copy. That is up to 2.8 MB/s of repairs, and the gathered district carries 1.6, so no protocol
+can be sure to meet it. The slow news has no such excuse, and is the next thing to mend.
+
 ## A type or place that was missed
 
 The outside check found catalogs that listed a new version with an older one's type and place, for good. A short notice left them out, on the guess that
