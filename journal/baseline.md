@@ -41,3 +41,18 @@ The same again for ca7d0ff, which adds inventories, riders and the new repairs, 
 
 It misses 1.9 points less for 23% more CPU a device and 1 MB more memory. `refreshed` fell from 99 to 97, and one run saved 99.2% of its
 writes within 5 s where the baseline always saved all.
+
+The same for aa0c99f, on `harbor` cut to 420 s and scored from 210 s, seed 106, on 32 cores (AMD EPYC). No run was void or had a violation.
+
+| Run | Commit | Miss | CPU a device, % of a core | CPU seconds in all | Private memory a device, MB | Saved within 5 s, % | Refreshed, % | Late, p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 4f34930 | 39.20 | 0.98 | 4,369 | 23.3 | 99.6 | 98.7 | 8.2 |
+| 2 | aa0c99f | 36.87 | 1.08 | 4,645 | 23.7 | 99.4 | 98.8 | 6.9 |
+| 3 | 4f34930 | 39.10 | 0.91 | 4,167 | 22.7 | 99.6 | 98.6 | 8.1 |
+| 4 | aa0c99f | 36.98 | 1.10 | 4,734 | 23.7 | 99.2 | 98.8 | 6.7 |
+| 5 | 4f34930 | 39.51 | 0.93 | 4,233 | 22.8 | 99.6 | 98.1 | 8.5 |
+| 6 | aa0c99f | 36.54 | 1.14 | 4,904 | 23.7 | 99.6 | 98.6 | 7.6 |
+
+By the medians it misses 2.3 points less, where the baseline's runs span 0.4, for 19% more CPU a device, 1 MB more memory and 28% more
+bytes written to disk (20.2 MB a device against 15.8). `refreshed` is level with the baseline, and two runs of three saved slightly
+fewer writes within 5 s.
