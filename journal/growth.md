@@ -115,3 +115,7 @@ With inventories, riders and the new comparison of catalogs, on seed 1 from 60 t
 
 **The target of 25% is missed**: growth was 46%, not the 27% of the older build, and is now 42%. Seeks and pulls alone add 32 points, and news 9.
 Most of the news in `large` is the backlog of one merge. Shorter beacons would save air in both scenarios, and so only raise the ratio.
+
+The cause was in `fetch`: [seeks on air that only seemed idle](finding-holders.md#idle-air-that-was-not-idle), which a larger district has more of, since more of its reads are hopeless.
+Without them, on seed 101, requests take 0.66 in `small` and 0.70 in `large`, and control 1.28 and 1.43. **That is a growth of 12%**, most of it news.
+The whole of `small` for 12 hours ends with control at 1.10, against 1.08 after half an hour.
