@@ -173,3 +173,9 @@ that has asked for room. A full device whose backups fit nowhere keeps asking, n
 
 For 156230 we looked for evidence on the owner's own disk, and there is none: an original that returns after a spare has written blind sees the same
 numbers and ages, and must yield. Only a backup that ran throughout knows the true age. It could say so in its audit, but by then the owner has put the other body on top.
+
+## A repeat during a repair
+
+On a seed that it had not used before (11), the outside check saw two repeats become second versions, half a minute after their owner's disk was lost. No record was kept, but
+a story gave the same: the owner's 3 s to fetch its last version passed in a hush, whose price no fetch could pay, and a large version also ranked below the
+repairs. Such a fetch now ignores the price, and goes just ahead of its holder's repairs, since it is one of them. The story needs both changes.

@@ -108,7 +108,7 @@ func (f *Fetcher) base(i store.Index, wanted item.Version) transfer.Base {
 }
 
 func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
-	quiet, due := f.quiet(now), now+seekAgain/2
+	eager, due := f.quiet(now) || w.beforeWrite(), now+seekAgain/2
 	if w.waiting > 0 {
 		due = now + hurriedRetry*time.Duration(1+w.seeks)
 	} else if len(ways) == 1 && ways[0].base != 0 {
@@ -116,16 +116,16 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 	}
 	for _, tr := range ways {
 		again := f.seekPause(tr)
-		if w.waiting > 0 && quiet {
+		if w.waiting > 0 && eager {
 			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
 		} else if tr.base != 0 && now < w.since+deltaFirst {
 			again = deltaFirst / 5
 		}
-		grade := transfer.GradeOf(reads+w.waiting, tr.bytes)
+		grade := w.grade(reads, tr.bytes)
 		// A frame of its own is spent only where the read stands a fair chance.
 		outstanding := f.Transfers.Price(now) > 0 && f.affordable(now, grade, hurryMargin)
 		atHand := f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin)
-		hurried := w.waiting > 0 && (quiet || tr.fruitless < 2 && (outstanding || atHand))
+		hurried := w.waiting > 0 && (eager || tr.fruitless < 2 && (outstanding || atHand))
 		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
 			f.seek(now, tr, reads+w.waiting, hurried)
 		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {
@@ -168,7 +168,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		return w.pulledAt + again
 	}
 	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
-	if !w.relayed && !f.affordable(now, transfer.GradeOf(worth, airBytes), pullMargin) {
+	if !w.relayed && !f.affordable(now, w.grade(reads, airBytes), pullMargin) {
 		return now + time.Second
 	}
 	if w.pulled != tr.via {

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -35,6 +36,17 @@ type want struct {
 	ignored  int
 	stalled  bool // the sender has said that it is done
 	seeks    int
+}
+
+// beforeWrite reports whether a write waits for the version.
+func (w *want) beforeWrite() bool { return w.waiting >= transfer.RepairReads }
+
+// grade returns a want's claim on the air. One that holds up a write is sent as a write, so no price is too high for it.
+func (w *want) grade(reads float32, bytes int) transfer.Grade {
+	if w.beforeWrite() {
+		return math.MaxUint8
+	}
+	return transfer.GradeOf(reads+w.waiting, bytes)
 }
 
 func (f *Fetcher) want(now time.Duration, key wantKey, until time.Duration) *want {

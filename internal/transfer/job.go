@@ -187,6 +187,8 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 		switch {
 		case a.Urgent && j.single: // the write stands in for the repair of what it replaces
 			grade = max(writeGradeOf(left), repairGradeOf(slack))
+		case a.beforeWrite() && now < a.Deadline && j.single: // it goes back to its owner, which is a repair too
+			grade = max(writeGradeOf(left), repairGradeOf(slack)+1)
 		case a.Urgent, a.beforeWrite() && now < a.Deadline:
 			grade = writeGradeOf(left)
 		case a.repair() && j.single:

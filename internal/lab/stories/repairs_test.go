@@ -171,3 +171,17 @@ func TestLargeWritesOutOfEarshotWaitForAPressedRepair(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	s.EndTogether()
 }
+
+// The repairs hush all fetching, and this map's turn comes last.
+func TestAWipedOwnerKnowsARepeatWhileItsItemsAreRepaired(t *testing.T) {
+	sc := crew(2, mapBytes+1000)
+	addMaps(sc, owner, 25)
+	s := begin(t, sc)
+	first := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(8 * time.Second)
+	if repeat := s.Expect(s.Repeat(first), record.Saved); repeat.Version != first.Version {
+		t.Errorf("the write was saved as version %d, and again as %d", first.Version, repeat.Version)
+	}
+	s.EndTogether()
+}
