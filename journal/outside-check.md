@@ -193,3 +193,26 @@ The run first showed 20 broken rules. Two were mistakes of the check, and the re
 Some other counts are too high, and those rules were left as they are. Owners in doubt did not serve versions that their folders had as pinned: 23 of 24 `queued-lost`, 19 of 198
 `unconfirmed-dropped`, four of the five items under `latest-not-on-top`, and about 52,000 of 169,000 `catalog-behind`, where the catalog was ahead of the check.
 The third `displaced-lost` concerns bytes that a repeat had put back on top.
+
+### The runs at b0f57a0
+
+One run each, one after another, with the check unchanged, at a load average of 8 to 88 on 32 cores. Seed 11 is new.
+
+| Devices | Seed | `slow-repair` | Longest, s | Other rules broken | Excused |
+| --- | --- | --- | --- | --- | --- |
+| 64 | 1 | 0 | 46 | | `no-second-holder` 1, `order` 1 |
+| 64 | 3 | 0 | 58 | | |
+| 64 | 11 | 0 | 29 | `repeat-forgotten` 2 | `no-second-holder` 1 |
+| 128 | 6 | 0 | 41 | | `no-second-holder` 4, `latest-not-on-top` 1, `order` 1, `saved-twice` 1 |
+| 640, `-load 6m -budget 50000000` | 7 | 1,505 | 240, and unfinished | 15 more | 154 versions gone in double losses, among others |
+
+- **No write overran its `wait`.** `overdue` and `no-answer` held in all five runs.
+- **`slow-refusal` is rarer, but not gone:** 1 of 167 cases at 640 devices, and none of 39 in the others. Device 367 took 3.6 s over a write sent 26 s into a mute.
+- **Seed 11 fails `repeat-forgotten` in both of its cases.** Writes of 9 KB and 139 KB, repeated after 26 s and 35 s, each became a second version,
+  though another device still listed the first. The run kept no record, and the cause is not traced.
+- **The full size fails as before on late repairs and slow news.** Nine versions of 120 to 185 KB, of devices 160 and 347, were lost without excuse:
+  no folder had them or a later saved version. One of those items had a later write pending. Another 37 versions were left on evictable copies alone.
+
+The other rules broken at 640 devices: `catalog-behind` 183,562, `still-catching-up` 69,014 (295 devices), `unreadable-at-end` 5,532, `owner-lacks-item` 1,547,
+`unpinned-at-end` 1,156, `one-holder-at-end` 1,145, `still-serving` 311, `unconfirmed-dropped` 178, `not-erased` 81, `queued-lost` 24, `latest-not-on-top` 11,
+`displaced-lost` 4, `not-kept` 2, `repeat-forgotten` 2 and `slow-refusal` 1. The counts are as printed, so they include the false cases that owners in doubt cause.
