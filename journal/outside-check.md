@@ -216,3 +216,9 @@ One run each, one after another, with the check unchanged, at a load average of 
 The other rules broken at 640 devices: `catalog-behind` 183,562, `still-catching-up` 69,014 (295 devices), `unreadable-at-end` 5,532, `owner-lacks-item` 1,547,
 `unpinned-at-end` 1,156, `one-holder-at-end` 1,145, `still-serving` 311, `unconfirmed-dropped` 178, `not-erased` 81, `queued-lost` 24, `latest-not-on-top` 11,
 `displaced-lost` 4, `not-kept` 2, `repeat-forgotten` 2 and `slow-refusal` 1. The counts are as printed, so they include the false cases that owners in doubt cause.
+
+### The small runs at 8b100fc
+
+One run each, side by side, with the check unchanged, at a load average of 7 to 15. Seeds 1, 3 and the new 12 pass, as does seed 6 at 128 devices; their longest repairs took 52, 55, 20 and 41 s.
+**Seed 11 (26 s) still fails `repeat-forgotten`, in one of its two cases.** Device 35 saved 139 KB at 33 s, was rolled back, and started at 52.4 s. It took a repeat at 66.3 s for a new write,
+though device 44 had listed the first version from 33.7 to 66.7 s. Seeds 3 and 12 had no case of that rule.
