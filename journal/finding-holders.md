@@ -93,3 +93,20 @@ list of links said that everyone was covered. Where the air is free, a repeated 
 On `waypoint` a device has about 8 listeners with different histories, and with riders a piece ends up in 4.4 caches. Two fifths of the
 misses are items of the reader's own block that nobody within 300 m holds. We expected a sender who knew its listeners' needs to do better than
 pulls. It [did not](air.md#using-the-listeners-who-have-it).
+
+## Reads over a dozen hops
+
+The story of three islands failed: a read of 23 KB did not cross two bridges in 30 s. A trace showed three faults. Relays were given up for
+silence while the version was still on its way. A request lapsed after 8 s, though its read waited longer. And hurried seeks circled an island for 20 hops, wiping out trails.
+Each row is one run, in which about five of 30 reads must travel, and all keep a request until its read's deadline.
+
+| Change | Reads that missed | Slowest, s |
+| --- | --- | --- |
+| none besides | 3 | |
+| ignore a seek that comes round again | 3 | |
+| give up only a relay within four hops of a holder (kept) | 0 | 21 |
+| both | 1 | |
+| never give up a relay, and repeat pulls sooner | 2 | |
+| that, and ignore such seeks | 0 | 26 |
+
+Only the giving up stands out from chance. **Such reads are still fragile**, and the circling seeks are not mended.

@@ -28,6 +28,8 @@ const (
 	hurriedRetry = 400 * time.Millisecond
 	// A holder or a relay that has ignored this many pulls while the air was idle is given up.
 	maxIgnored = 3
+	// A relay that is further than this from a holder is slow anyway, and its silence says nothing.
+	nearRelay = 4 * hopCost
 )
 
 // advance takes a want's next step, and returns when to look at it again, or never if it is over.
@@ -174,7 +176,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	if w.pulled != tr.via {
 		f.withdraw(now, w)
 		w.ignored = 0
-	} else if idle && (tr.beyond == 0 || w.waiting > 0) {
+	} else if idle && (tr.beyond == 0 || w.waiting > 0 && tr.beyond < nearRelay) {
 		// Pulls to a relay are so far apart that a read cannot wait to see whether a poor link has lost them.
 		if w.ignored++; float64(w.ignored)*quality > maxIgnored || tr.beyond > 0 && w.ignored > maxIgnored {
 			f.Inventory.Lacks(tr.via, w.index)

@@ -87,7 +87,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	if j.bytes == 0 {
 		j.bytes = bytes
 	}
-	a := asker{Request: r, expires: now + RequestLife}
+	a := asker{Request: r, expires: max(now+RequestLife, r.Deadline)} // over many hops, a version can take longer to get here
 	if r.Reads == 0 && !r.Urgent {
 		a.expires = r.Deadline
 	}
