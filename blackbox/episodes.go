@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// For every 64 devices. A lost disk costs about 3 MB of air, so more would outrun the channel.
+	// For every 64 paced devices. A lost disk costs about 3 MB of air, so more would outrun the channel.
 	faultEvery    = 4 * second
 	diskLossEvery = 25 * second
 	blackoutEvery = 90 * second
@@ -24,7 +24,7 @@ type episode func(p *plan, device int, at Millis)
 func (p *plan) addEpisodes() {
 	p.booked = make([][]span, len(p.Tracks))
 	play := func(every Millis, episodes ...episode) {
-		every = every * 64 / Millis(len(p.Tracks))
+		every = every * baseDevices / Millis(p.paced)
 		for turn, at := 0, p.loadAt+10*second; at+episodeTime < p.stop; turn, at = turn+1, at+every {
 			start := at + p.between(0, second)
 			if device, ok := p.bookAny(start); ok {

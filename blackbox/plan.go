@@ -20,6 +20,7 @@ const (
 	devicesPerCrew  = 16
 	writesPerDevice = 10 * 2.3 / 640 // a second: ten times harbor's
 	radioRangeM     = 150
+	baseDevices     = 64 // whose writes come to all of harbor's
 
 	// Harbor's crews stand together at first. Skipping that lets a short run see them split.
 	skipped = 60 * second
@@ -34,6 +35,7 @@ type plan struct {
 	*Record
 	random       *rand.Rand
 	loadAt, stop Millis
+	paced        int // the number of devices that the rates of writes and faults are multiplied by
 	steps        []step
 	notes        [][]int  // each device's small, often written items
 	written      []step   // the writes
@@ -48,6 +50,10 @@ func makePlan(c Config, folder string) (*plan, error) {
 		Record: &Record{RangeM: radioRangeM, BudgetBytes: c.BudgetBytes},
 		random: rand.New(rand.NewPCG(c.Seed, 0)),
 		loadAt: 8*second + Millis(devices)*60, // time for the survey
+		paced:  devices,
+	}
+	if c.District {
+		p.paced = min(devices, baseDevices)
 	}
 	p.stop = p.loadAt + c.Load.Milliseconds()
 	p.CalmAt = p.stop + gatherTime
@@ -55,7 +61,7 @@ func makePlan(c Config, folder string) (*plan, error) {
 	out, err := exec.Command(c.Binary, "lab", "scenario", "harbor", "--out", folder,
 		"--crews", fmt.Sprint(c.Crews), "--seed", fmt.Sprint(c.Seed), "--seconds", fmt.Sprint((skipped+p.AuditAt)/second),
 		"--range", fmt.Sprint(radioRangeM), "--budget", fmt.Sprint(c.BudgetBytes),
-		"--write-rate", fmt.Sprint(writesPerDevice*float64(devices))).CombinedOutput()
+		"--write-rate", fmt.Sprint(writesPerDevice*float64(p.paced))).CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("lab scenario: %w: %s", err, out)
 	}

@@ -25,6 +25,7 @@ type Config struct {
 	Seed        uint64
 	Load        time.Duration // of requests and faults, before the calm
 	BudgetBytes int64
+	District    bool // the whole district has the writes and faults of 64 devices, instead of every 64 having them
 }
 
 // cluster is the lab's cluster.json.

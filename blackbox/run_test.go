@@ -11,12 +11,13 @@ import (
 )
 
 var (
-	crews  = flag.Int("crews", 4, "crews of 16 devices; harbor has 40")
-	load   = flag.Duration("load", 160*time.Second, "how long requests and faults last, before the calm")
-	seed   = flag.Uint64("seed", 1, "seed of the scenario, the faults and the requests")
-	budget = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
-	out    = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`")
-	replay = flag.String("replay", "", "check this `record` again instead of making one")
+	crews    = flag.Int("crews", 4, "crews of 16 devices; harbor has 40")
+	load     = flag.Duration("load", 160*time.Second, "how long requests and faults last, before the calm")
+	seed     = flag.Uint64("seed", 1, "seed of the scenario, the faults and the requests")
+	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
+	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
+	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`")
+	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
 func TestPromises(t *testing.T) {
@@ -45,7 +46,7 @@ func record(t *testing.T) *Record {
 		}
 		return r
 	}
-	c := Config{Binary: filepath.Join(t.TempDir(), "cairn"), Folder: *out, Crews: *crews, Seed: *seed, Load: *load, BudgetBytes: *budget}
+	c := Config{Binary: filepath.Join(t.TempDir(), "cairn"), Folder: *out, Crews: *crews, Seed: *seed, Load: *load, BudgetBytes: *budget, District: *district}
 	if c.Folder == "" {
 		c.Folder = t.TempDir()
 	}

@@ -87,14 +87,19 @@ func (p *plan) newItem(owner int, name string, bytes int) int {
 
 // addNotes adds small items that the run creates and keeps changing, so that versions race.
 func (p *plan) addNotes() {
+	var busy [][]int // fewer writes go to fewer notes, so that they race as often
+	created := p.loadAt + max(15*second, min(15*second*Millis(p.stride()), p.stop-p.loadAt))
 	for device := range p.Tracks {
 		name := notesPrefix + pick(p.random, "plain-", "a//b/../", "Straße 7?#%2F ", "避難所/")
 		note := p.newItem(device, name, int(p.between(100, 4000)))
 		p.notes = append(p.notes, []int{note, p.newItem(device, notesPrefix, 200)})
-		p.write(p.between(p.loadAt, p.loadAt+15*second), note, maxBodyBytes)
+		p.write(p.between(p.loadAt, created), note, maxBodyBytes)
+		if device%p.stride() == 0 {
+			busy = append(busy, p.notes[device])
+		}
 	}
-	for range p.count(noteWritesPerDevice) {
-		note := pick(p.random, pick(p.random, p.notes...)...)
+	for range p.count(noteWritesPerDevice, p.paced) {
+		note := pick(p.random, pick(p.random, busy...)...)
 		p.mixedWrite(p.between(p.loadAt, p.stop), note, pick(p.random, 16, maxBodyBytes))
 	}
 	for _, bytes := range []int{0, maxBodyBytes} {
@@ -106,14 +111,14 @@ func (p *plan) addNotes() {
 // a few regulars of each item, so that there are old copies to serve. They go on through the calm.
 func (p *plan) addChasers() {
 	devices := len(p.Tracks)
-	for range p.count(chasesPerDevice) {
+	for chase := range p.count(chasesPerDevice, devices) {
 		w := pick(p.random, p.written...)
 		item := w.request.Item
 		at := w.at + pick(p.random, p.between(-20*second, 0), p.between(0, 3*second), p.between(0, 90*second))
 		device := pick(p.random, p.random.IntN(devices), (item*7+p.random.IntN(3)*23)%devices)
 		if at >= p.loadAt && at < p.AuditAt {
 			x := p.read(at, -1-p.random.IntN(roamers), device, item)
-			if at > p.stop || !p.isNote(item) && p.chance(0.8) {
+			if at > p.stop || !p.isNote(item) && p.chance(0.8) || chase%p.stride() != 0 {
 				x.Wait = 0 // leaves the air to harbor's reads and to repairs
 			}
 		}
@@ -122,6 +127,9 @@ func (p *plan) addChasers() {
 
 func (p *plan) isNote(item int) bool { return slices.Contains(p.notes[p.Items[item].Owner], item) }
 
-func (p *plan) count(perDeviceSecond float64) int {
-	return int(perDeviceSecond * float64(len(p.Tracks)) * float64((p.stop-p.loadAt)/second))
+// stride is the number of devices that share one paced device's rates.
+func (p *plan) stride() int { return len(p.Tracks) / p.paced }
+
+func (p *plan) count(perDeviceSecond float64, devices int) int {
+	return int(perDeviceSecond * float64(devices) * float64((p.stop-p.loadAt)/second))
 }
