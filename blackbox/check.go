@@ -35,11 +35,13 @@ func Check(r *Record) Verdict {
 		c.checkPresence(x)
 		c.checkDoubt(x)
 		c.checkHeldReads(x)
+		c.checkLevelling(x)
 	}
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
-			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkReleases, c.checkRepairs, c.checkEnding,
+			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
+			c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {
 			check(s)
 		}

@@ -136,6 +136,18 @@ func (s *sample) check() Verdict {
 	return Check(&s.Record)
 }
 
+// serveClosed has a device serve the note that was deleted at 31 s.
+func (s *sample) serveClosed(at Millis, device int) {
+	age := (at - 30) * second
+	s.get("", at, device, closed, Exchange{Version: 50, Age: age, Checked: age, Content: sampleBody(3)})
+}
+
+// answerAtStart has dee, whose disk is new at 55 s, serve the hazard's first version while bob beside it has the second.
+func (s *sample) answerAtStart() {
+	s.serveFirst(56, dee)
+	s.named[""].NoFloor = true
+}
+
 func (s *sample) serveFirst(at Millis, device int) {
 	s.get("", at, device, hazard, Exchange{Version: 10, Age: at * second, Checked: at * second, Content: sampleBody(0)})
 }
@@ -216,6 +228,9 @@ var doctorings = map[string]func(s *sample){
 	"offers-superseded": func(s *sample) { s.named["retired"].Gone = nil },
 	"unlevelled-answer": func(s *sample) { x := s.named["floorless"]; x.Status, x.Version = http.StatusOK, 20 },
 	"floor-refused":     func(s *sample) { s.named["floored"].Reason = "catching-up" },
+
+	"answered-before-level": (*sample).answerAtStart,
+	"still-undeleted":       func(s *sample) { s.serveClosed(95, cy) },
 
 	"still-serving":  func(s *sample) { s.serveFirst(74, cy) },
 	"not-erased":     func(s *sample) { s.Files = append(s.Files, File{cy, closed, 50, 1, "copy"}) },
@@ -319,6 +334,20 @@ func TestEdgesOfRules(t *testing.T) {
 		{"a save after the last polls", "served-unsaved", kept, func(s *sample) { s.named["bob's last"].Entries, s.named["cy's last"].Entries = nil, nil }},
 		{"a displaced body explains a number that no answer gave", "phantom-version", kept, (*sample).loseAnswer},
 		{"another body does not", "phantom-version", broken, func(s *sample) { s.loseAnswer(); s.named["displaced"].Content = sampleBody(6) }},
+
+		{"a deletion has 60 s", "still-undeleted", kept, func(s *sample) { s.serveClosed(90, cy) }},
+		{"from an owner in the island", "still-undeleted", kept, func(s *sample) { s.serveClosed(95, cy); s.leave(70, ada) }},
+		{"a deleted copy is not offered", "still-undeleted", broken, func(s *sample) { s.poll("", 95, bob, nil, Entry{Item: closed, Version: 50}) }},
+		{"a start far from any holder", "answered-before-level", kept, func(s *sample) { s.answerAtStart(); s.leave(52, dee) }},
+		{"a read with a floor need not wait", "answered-before-level", kept, func(s *sample) { s.serveFirst(56, dee) }},
+		{"a save waits too", "answered-before-level", broken, func(s *sample) {
+			s.named["overwrite"].Version = 65
+			s.poll("", 61, bob, nil)
+		}},
+		{"the first catalog has every existing item", "item-forgotten", broken, func(s *sample) {
+			s.get("early", 5, dee, hazard, Exchange{})
+			s.miss("early", "unknown-item")
+		}},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100

@@ -151,6 +151,10 @@ func (s *story) writeOf(content Content) *write {
 	return nil
 }
 
+func (s *story) isFirstTry(x *Exchange) bool {
+	return slices.ContainsFunc(s.writes, func(w *write) bool { return w.tries[0] == x })
+}
+
 func (s *story) savedWrites() []*write {
 	return slices.DeleteFunc(slices.Clone(s.writes), func(w *write) bool { return w.ack == nil })
 }

@@ -133,6 +133,8 @@ func (c *checker) checkDeviceMemory() {
 		if x.Kind == kindRead && x.Status != noAnswer {
 			if s := cmp.Or(served[key{x.Device, x.Item, c.disk(x.Device, x.End)}], known[key{x.Device, x.Item, c.session(x.Device, x.End)}]); s != nil {
 				c.hold("item-forgotten", x.Reason != "unknown-item", x, "after", s.Version, "in", s.source)
+			} else if c.Items[x.Item].Exists && c.disk(x.Device, x.End) == 0 {
+				c.hold("item-forgotten", x.Reason != "unknown-item", x, "though its first catalog had the item")
 			}
 		}
 		if !x.servedVersion() {
@@ -197,14 +199,7 @@ func (c *checker) checkConvergence(s *story) {
 	}
 	check := func(device int, version int64, at span, evidence any) {
 		for _, h := range s.holdings {
-			// A device that lost its disk has forgotten what it heard before.
-			met := span{h.from, min(h.to, at.from)}
-			for _, loss := range c.lives[device].losses {
-				if loss.to <= at.to {
-					met.from = max(met.from, loss.to)
-				}
-			}
-			if h.Version >= version && met.to-met.from >= promisedTime && c.together(device, h.device, met) {
+			if h.Version >= version && c.mustKnow(device, h, at) {
 				c.hold("still-serving", h.Version == version, evidence, "though", h)
 				if h.Version != version {
 					return
@@ -218,6 +213,76 @@ func (c *checker) checkConvergence(s *story) {
 	for _, h := range s.holdings {
 		check(h.device, h.Version, span{h.to, h.to}, h)
 	}
+}
+
+// mustKnow reports whether a device had been with a holder for 60 s by a time.
+func (c *checker) mustKnow(device int, h *holding, at span) bool {
+	// A device that lost its disk has forgotten what it heard before.
+	met := span{h.from, min(h.to, at.from)}
+	for _, loss := range c.lives[device].losses {
+		if loss.to <= at.to {
+			met.from = max(met.from, loss.to)
+		}
+	}
+	return met.to-met.from >= promisedTime && c.together(device, h.device, met)
+}
+
+// checkDeletions: a deletion converges like any version. Polls do not list deletions, so its one known holder is
+// the owner, from "saved" until another write or the loss of its disk.
+func (c *checker) checkDeletions(s *story) {
+	for _, w := range s.savedWrites() {
+		if !w.deletes() || c.lostDisk(s.Owner, w.began, w.ack.End) {
+			continue
+		}
+		deletion := &holding{Entry: Entry{Item: s.number, Version: w.ack.Version}, device: s.Owner, span: span{w.ack.End, never}}
+		for _, other := range s.writes {
+			if other != w && other.replaced >= w.began {
+				deletion.to = min(deletion.to, other.began)
+			}
+		}
+		if losses, disk := c.lives[s.Owner].losses, c.disk(s.Owner, w.ack.End); disk < len(losses) {
+			deletion.to = min(deletion.to, losses[disk].from)
+		}
+		for _, x := range s.reads {
+			if c.mustKnow(x.Device, deletion, span{x.Sent, x.End}) {
+				c.hold("still-undeleted", x.Version >= deletion.Version || x.SupersededBy > deletion.Version, x, "after", w.ack)
+			}
+		}
+		for _, h := range s.holdings {
+			if c.mustKnow(h.device, deletion, span{h.to, h.to}) {
+				c.hold("still-undeleted", h.Version > deletion.Version, h, "after", w.ack)
+			}
+		}
+	}
+}
+
+// settledNews is ample for a version's news to reach all of its holder's neighbours.
+const settledNews = 10 * second
+
+// checkLevelling: a device that starts beside a holder knows of that version before it saves, or answers without a floor.
+func (c *checker) checkLevelling(x *Exchange) {
+	answers := x.Kind == kindRead && x.NoFloor && (x.servedVersion() || x.Reason == "unknown-item")
+	session := c.session(x.Device, x.Sent)
+	if session == 0 || !answers && !(x.saved() && c.stories[x.Item].isFirstTry(x)) {
+		return
+	}
+	start := c.lives[x.Device].starts[session-1]
+	since := span{start, x.End}
+	for _, h := range c.stories[x.Item].holdings {
+		if h.device != x.Device && h.from+settledNews <= start && x.End <= h.to && c.beside(x.Device, h.device, since) {
+			c.hold("answered-before-level", max(x.Version, x.SupersededBy) >= h.Version, x, "after its start at", start, "ms, though", h)
+		}
+	}
+}
+
+// beside reports whether a starting device was a running one's neighbour, with both radios on, throughout s.
+func (c *checker) beside(starter, other int, s span) bool {
+	lagged := span{s.from - faultLag, s.to}
+	near := c.running(other, lagged) && !overlaps(c.lives[starter].muted, lagged) && !overlaps(c.lives[other].muted, lagged)
+	for at := s.from; near && at < s.to+second; at += second {
+		near = c.near(placeAt(c.Tracks[starter], at), placeAt(c.Tracks[other], at))
+	}
+	return near
 }
 
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
