@@ -10,6 +10,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"example.com/cairn/internal/item"
 )
 
@@ -129,7 +132,8 @@ func readKeyFile(path, kind string) (file keyFile, err error) {
 		return file, err
 	}
 	defer f.Close()
-	if err := json.NewDecoder(io.LimitReader(f, maxFileBytes)).Decode(&file); err != nil {
+	text := transform.NewReader(io.LimitReader(f, maxFileBytes), unicode.BOMOverride(transform.Nop))
+	if err := json.NewDecoder(text).Decode(&file); err != nil {
 		return file, fmt.Errorf("%s is not a %q file: %w", path, kind, err)
 	}
 	if file.Kind != kind {

@@ -83,6 +83,9 @@ func TestKeyFiles(t *testing.T) {
 		}
 	}
 	text := must(os.ReadFile(a))
+	if err := os.WriteFile(b, append([]byte("\ufeff"), text...), 0o600); err != nil || must(Load(b)).Device != "a" {
+		t.Errorf("a file with a byte-order mark was misread: %v", err)
+	}
 	for _, bad := range [][]byte{text[:50], bytes.Replace(text, []byte(`"a"`), []byte(`"c"`), 1), must(os.ReadFile(filepath.Join(dir, incidentFileName)))} {
 		if err := os.WriteFile(b, bad, 0o600); err != nil {
 			t.Fatal(err)
