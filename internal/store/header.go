@@ -17,6 +17,9 @@ const (
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )
 
+// Marks are the files by either of which a data folder is told from any other.
+var Marks = []string{formatName, logName}
+
 // Reasons why Open refuses a folder, which it then leaves untouched.
 var (
 	ErrForeign     = errors.New("the data folder is not this device's")
