@@ -51,27 +51,38 @@ func Export(w io.Writer, d Device, prefix, owner string) (versions int, err erro
 	return versions, writeRecord(w, nil, 0, d.Wall())
 }
 
-// Import gives d each version in an export file. A version that d refuses is
-// counted and skipped. If the file turns out bad, the versions before the fault stay.
+// Import gives d each version in an export file, or in several that were joined end to end.
+// A version that d refuses is counted and skipped. If the file turns out bad, the versions before the fault stay.
 func Import(r io.Reader, d Device) (schema.Imported, error) {
 	result := schema.Imported{Reasons: []string{}}
-	file := bufio.NewReader(r)
-	if err := readFirstLine(file, d.Identity().IncidentID); err != nil {
-		return result, err
-	}
-	for record := 1; ; record++ {
-		head, sealed, err := readRecord(file)
-		if err != nil {
-			return result, fmt.Errorf("%w; the %d versions before that were read", err, record-1)
+	for file := bufio.NewReader(r); ; {
+		err := importOne(file, d, &result)
+		if read := total(result); err != nil && read > 0 {
+			err = fmt.Errorf("%w; versions read before that: %d", err, read)
 		}
-		if len(sealed) == 0 {
+		if err != nil {
+			return result, err
+		}
+		if _, err := file.Peek(1); err == io.EOF {
 			return result, nil
+		}
+	}
+}
+
+func importOne(file *bufio.Reader, d Device, result *schema.Imported) error {
+	if err := readFirstLine(file, d.Identity().IncidentID); err != nil {
+		return err
+	}
+	for {
+		head, sealed, err := readRecord(file)
+		if err != nil || len(sealed) == 0 {
+			return err
 		}
 		switch fresh, err := d.Import(sealed, head.ageAt(d.Wall())); {
 		case err != nil:
 			result.Refused++
 			if len(result.Reasons) < maxReasons {
-				result.Reasons = append(result.Reasons, fmt.Sprintf("%s: %v", describe(record, sealed), err))
+				result.Reasons = append(result.Reasons, fmt.Sprintf("%s: %v", describe(total(*result), sealed), err))
 			}
 		case fresh:
 			result.Fresh++
@@ -80,6 +91,8 @@ func Import(r io.Reader, d Device) (schema.Imported, error) {
 		}
 	}
 }
+
+func total(result schema.Imported) int { return result.Fresh + result.Known + result.Refused }
 
 func describe(record int, sealed []byte) string {
 	if commit, _, err := item.ParseHead(sealed); err == nil {

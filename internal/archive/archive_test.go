@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,6 +100,24 @@ func TestEveryCutOrChangedByteIsNoticed(t *testing.T) {
 		}
 		if _, err := Import(bytes.NewReader(exportOf(enroll(t, "ada")[0], time.Now())), bo); !errors.Is(err, ErrBadFile) {
 			t.Errorf("another incident's file gave %v", err)
+		}
+	})
+}
+
+func TestFilesThatWereJoinedOrMangled(t *testing.T) {
+	ids := enroll(t, "ada", "bo", "cy")
+	first, second := string(exportOf(ids[0], time.Now())), string(exportOf(ids[1], time.Now()))
+	stopped(t, ids[2], t.TempDir(), func(cy *node.Device) {
+		if got, err := Import(strings.NewReader(first+second), cy); got.Fresh != 4 || err != nil {
+			t.Errorf("two files in one gave %+v, %v", got, err)
+		}
+		for file, cause := range map[string]string{
+			first + "more":                          "versions read before that: 2",
+			strings.ReplaceAll(first, "\n", "\r\n"): "copied as text",
+		} {
+			if _, err := Import(strings.NewReader(file), cy); !errors.Is(err, ErrBadFile) || !strings.Contains(err.Error(), cause) {
+				t.Errorf("got %v, want %q", err, cause)
+			}
 		}
 	})
 }

@@ -89,7 +89,9 @@ func readFirstLine(r *bufio.Reader, incidentID string) error {
 	id, isExport := strings.CutPrefix(string(line), magic)
 	switch {
 	case err != nil || !isExport:
-		return fmt.Errorf("%w: it does not start with %q", ErrBadFile, strings.TrimSpace(magic))
+		return fmt.Errorf("%w: it has something else where %q should be, so it is no export, or was compressed or changed", ErrBadFile, strings.TrimSpace(magic))
+	case strings.HasSuffix(id, "\r\n"):
+		return fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
 	case id != incidentID+"\n":
 		return fmt.Errorf("%w: it is from another incident", ErrBadFile)
 	}
