@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,8 +36,10 @@ must be new, or to standard output. The file is signed but not encrypted.`,
 }
 
 func (o *exportOptions) run(s *session, args []string) (err error) {
-	if _, err := os.Stat(o.dataDir); o.dataDir != "" && err != nil {
-		return badInput(fmt.Errorf("--data: %w", err))
+	if o.dataDir != "" {
+		if err := o.checkUsed(); err != nil {
+			return badInput(err)
+		}
 	}
 	var versions int
 	path := cmp.Or(strings.Join(args, ""), "-")

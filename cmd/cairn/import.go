@@ -57,6 +57,9 @@ func (s *session) importFile(stopped stoppedDevice, path string) (imported clien
 	} else {
 		source = s.input()
 	}
+	if stopped.dataDir != "" && stopped.checkUsed() != nil {
+		fmt.Fprintf(s.log, "No device has used %s yet, so it becomes a new data folder.\n", stopped.dataDir)
+	}
 	metered, stop := s.meter(source, "Read")
 	defer stop()
 	if stopped.dataDir == "" {

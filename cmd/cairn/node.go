@@ -92,15 +92,11 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 
 // serve runs an open device until ctx ends. Without the lab's air it uses the interface.
 func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
-	folder, err := disk.Open(filepath.Join(o.config.DataDir, outbox.Folder))
+	queued, folder, err := openOutbox(o.config.DataDir)
 	if err != nil {
 		return err
 	}
 	defer folder.Close()
-	queued, err := outbox.Open(folder)
-	if err != nil {
-		return err
-	}
 	listener, err := api.Listen(o.listen, o.access)
 	if err != nil {
 		return blameInput(err, api.ErrBadAddress)
@@ -125,6 +121,18 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { queued.Drain(ctx, device.Write); return nil })
 	return workers.Wait()
+}
+
+func openOutbox(dataDir string) (*outbox.Outbox, io.Closer, error) {
+	folder, err := disk.Open(filepath.Join(dataDir, outbox.Folder))
+	if err != nil {
+		return nil, nil, err
+	}
+	queued, err := outbox.Open(folder)
+	if err != nil {
+		return nil, nil, errors.Join(err, folder.Close())
+	}
+	return queued, folder, nil
 }
 
 // blameInput marks err as bad input if it is of that kind.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -10,7 +11,6 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/store"
 )
 
@@ -22,6 +22,16 @@ func (d *stoppedDevice) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&d.dataDir, "data", "", "a stopped device's data `folder`")
 	command.MarkFlagsRequiredTogether("identity", "data")
 	command.MarkFlagsMutuallyExclusive("node", "data")
+}
+
+// checkUsed catches a mistaken folder, which opening would turn into an empty device.
+func (d *stoppedDevice) checkUsed() (err error) {
+	for _, mark := range store.Marks {
+		if _, err = os.Stat(filepath.Join(d.dataDir, mark)); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%s is no device's data folder: %w", d.dataDir, err)
 }
 
 func (d *stoppedDevice) open(use func(*node.Device) error) error {
@@ -42,14 +52,9 @@ func (d *stoppedDevice) open(use func(*node.Device) error) error {
 }
 
 func (d *stoppedDevice) countQueued() (int, error) {
-	folder, err := disk.Open(filepath.Join(d.dataDir, outbox.Folder))
+	queued, folder, err := openOutbox(d.dataDir)
 	if err != nil {
 		return 0, err
 	}
-	defer folder.Close()
-	queued, err := outbox.Open(folder)
-	if err != nil {
-		return 0, err
-	}
-	return len(queued.List()), nil
+	return len(queued.List()), folder.Close()
 }
