@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,9 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 )
+
+// firstFixWait lets a device that has just started get its position, which comes once a second.
+const firstFixWait = 3 * time.Second
 
 type putOptions struct {
 	writeFlags
@@ -81,8 +85,11 @@ func (o *putOptions) settleContent(s *session) error {
 	case "":
 		return nil
 	case "here":
-		status, err := s.Status(s.ctx)
-		if o.Place = status.Place; err == nil && o.Place == nil {
+		status, known, err := pollUntil(s, firstFixWait, func() (client.Status, bool, error) {
+			status, err := s.Status(s.ctx)
+			return status, status.Place != nil, err
+		}, func(client.Status) string { return "Waiting for a position" })
+		if o.Place = status.Place; err == nil && !known {
 			return fmt.Errorf("%s has no position; give --place LAT,LON", status.Device)
 		}
 		return err
