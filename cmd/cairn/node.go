@@ -143,10 +143,11 @@ func blameInput(err, kind error) error {
 	return err
 }
 
-// Bit rates outside these are surely a slip, such as megabits given as bits.
+// Values outside these are surely a slip, such as megabits given as bits.
 const (
-	minBitRate = 50_000
-	maxBitRate = 1_000_000_000
+	minBudgetBytes = 10_000
+	minBitRate     = 50_000
+	maxBitRate     = 1_000_000_000
 )
 
 func (o *nodeOptions) check() error {
@@ -157,6 +158,8 @@ func (o *nodeOptions) check() error {
 		return errors.New("--data must name a folder")
 	case o.iface != "" && (o.config.BitsPerSecond < minBitRate || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d", minBitRate, maxBitRate)
+	case o.iface != "" && o.config.BudgetBytes < minBudgetBytes:
+		return fmt.Errorf("--copy-budget is only %d bytes; give a unit, as in %[1]dMB", o.config.BudgetBytes)
 	}
 	if _, _, err := net.SplitHostPort(o.gpsd); o.gpsd != "" && err != nil {
 		return fmt.Errorf("--gpsd must be HOST:PORT: %w", err)

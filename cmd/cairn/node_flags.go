@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"example.com/cairn/internal/api"
 )
 
@@ -39,6 +42,9 @@ func (o *nodeOptions) loadAccess() (err error) {
 
 func readToken(path string) (string, error) {
 	text, err := os.ReadFile(path)
+	if err == nil {
+		text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
+	}
 	if err != nil {
 		return "", fmt.Errorf("--token-file: %w", err)
 	}
