@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -53,9 +52,6 @@ func init() {
 }
 
 func (c *simCommand) run(cmd *cobra.Command, args []string) error {
-	if c.options.Dir == "" {
-		return badInput(errors.New("--out needs a folder"))
-	}
 	if err := policy.Check(c.options.Policy); err != nil {
 		return badInput(err)
 	}

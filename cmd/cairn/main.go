@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // Exit codes, which scripts rely on.
@@ -56,7 +57,7 @@ func run() int {
 	accepted := false
 	rootCommand.AddCommand(labCommand)
 	rootCommand.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		err := errors.Join(cmd.ValidateRequiredFlags(), refuseEmptyFlags(cmd), cmd.ValidateFlagGroups())
 		if accepted = err == nil; cmd.Parent() == labCommand {
 			labPulse.start(inForeground(os.Stderr))
 		}
@@ -75,4 +76,14 @@ func run() int {
 		return exitUsage
 	}
 	return exitFailed
+}
+
+// refuseEmptyFlags keeps an unset shell variable from standing for the working folder.
+func refuseEmptyFlags(cmd *cobra.Command) (err error) {
+	cmd.Flags().Visit(func(flag *pflag.Flag) {
+		if _, required := flag.Annotations[cobra.BashCompOneRequiredFlag]; required && flag.Value.String() == "" {
+			err = fmt.Errorf("--%s is empty", flag.Name)
+		}
+	})
+	return err
 }

@@ -154,8 +154,6 @@ func (o *nodeOptions) check() error {
 	switch {
 	case (o.iface == "") == (o.labRadio == ""):
 		return errors.New("give the radio's network interface with --interface")
-	case o.config.DataDir == "":
-		return errors.New("--data must name a folder")
 	case o.iface != "" && (o.config.BitsPerSecond < minBitRate || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d", minBitRate, maxBitRate)
 	case o.iface != "" && o.config.BudgetBytes < minBudgetBytes:
