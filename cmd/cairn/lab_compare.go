@@ -92,9 +92,11 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 			failed = append(failed, trials[i].Dir)
 		}
 	}
-	if err := report.WriteComparison(filepath.Join(c.request.Dir, "comparison.html"), reports); err != nil {
+	page := filepath.Join(c.request.Dir, "comparison.html")
+	if err := report.WriteComparison(page, reports); err != nil {
 		return err
 	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "Report:", page)
 	if len(failed) > 0 {
 		return fmt.Errorf("promises were broken in %s", strings.Join(failed, ", "))
 	}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime/pprof"
 	"slices"
 	"text/tabwriter"
@@ -79,12 +80,13 @@ func (c *simCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "took %.1f s; the records are in %s\n", time.Since(began).Seconds(), c.options.Dir)
+	fmt.Fprintf(cmd.ErrOrStderr(), "took %.1f s\n", time.Since(began).Seconds())
 	if err := c.print(cmd.OutOrStdout(), result); err != nil {
 		return err
 	}
+	fmt.Fprintln(cmd.ErrOrStderr(), "Report:", filepath.Join(c.options.Dir, "report.html"))
 	if result.Failed() {
-		return fmt.Errorf("promises were broken %d times", result.Violations)
+		return failureOf(result.Report)
 	}
 	return nil
 }
