@@ -17,7 +17,7 @@ var unreachableDetails = map[string]string{
 	core.ChannelBusy: "A copy may be in reach, but the radio could not carry it in time.",
 	core.OnlyOlder:   "Only an older version is in reach; older=ok accepts this device's, unless it is below the floor.",
 	core.UnknownItem: "No such item is known here; it may exist beyond this island.",
-	core.CatchingUp:  "This device has not yet compared its catalog with another's; if it is alone, send a floor such as min=0.",
+	core.CatchingUp:  "This device's catalog is not level with its neighbours' yet; try again, with a floor such as min=0 if it is alone.",
 }
 
 func (s *Server) read(w http.ResponseWriter, r request) error {
