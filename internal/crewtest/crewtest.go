@@ -19,6 +19,7 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/loopback"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/store"
@@ -40,7 +41,7 @@ type Device struct {
 
 	crew     *Crew
 	identity *identity.Identity
-	address  string
+	port     loopback.Port
 	stop     func() error
 
 	radio  *perfectRadio // guarded by crew.mu, as is island
@@ -56,6 +57,7 @@ func New() *Crew {
 func (c *Crew) Close() {
 	for _, d := range c.devices {
 		d.Stop()
+		d.port.Release()
 	}
 	check(os.RemoveAll(c.folder))
 }
@@ -64,8 +66,9 @@ func (c *Crew) Close() {
 func (c *Crew) Add(name string, island int) *Device {
 	d := &Device{
 		IdentityFile: filepath.Join(c.folder, name+".id"), DataDir: filepath.Join(c.folder, name),
-		crew: c, identity: must(c.incident.Enroll(name, rand.Reader)), address: "127.0.0.1:0", island: island,
+		crew: c, identity: must(c.incident.Enroll(name, rand.Reader)), port: must(loopback.Reserve(0)), island: island,
 	}
+	d.URL = "http://" + d.port.Address()
 	check(d.identity.Save(d.IdentityFile))
 	c.mu.Lock()
 	c.devices = append(c.devices, d)
@@ -87,9 +90,7 @@ func (d *Device) Start() {
 		Identity: d.identity, DataDir: d.DataDir, BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond,
 	}))
 	folder := must(disk.Open(filepath.Join(d.DataDir, outbox.Folder)))
-	queued, listener := must(outbox.Open(folder)), must(net.Listen("tcp", d.address))
-	d.address = listener.Addr().String()
-	d.URL = "http://" + d.address
+	queued, listener := must(outbox.Open(folder)), must(net.Listen("tcp", d.port.Address()))
 	air, server := d.newRadio(), api.New(device, queued, d.Access)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/loopback"
 	"example.com/cairn/internal/radio"
 	"example.com/cairn/internal/radio/stream"
 )
@@ -15,7 +16,7 @@ type device struct {
 	part   *part
 	number int
 	name   string
-	port   port
+	port   loopback.Port
 
 	faulting sync.Mutex // held while a fault is played
 
@@ -28,7 +29,7 @@ func (d *device) home() string         { return filepath.Join(d.part.folder.path
 func (d *device) identityFile() string { return filepath.Join(d.home(), "identity") }
 func (d *device) data() string         { return filepath.Join(d.home(), "data") }
 func (d *device) snapshot() string     { return filepath.Join(d.home(), "snapshot") }
-func (d *device) url() string          { return "http://" + d.port.address() }
+func (d *device) url() string          { return "http://" + d.port.Address() }
 
 func (d *device) current() *process {
 	d.mu.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/loopback"
 )
 
 // prepareDisks gives each device its port and its folder: as at time 0, or as
@@ -24,14 +25,14 @@ func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err
 	reserved := 0
 	release = func() {
 		for _, d := range p.devices[:reserved] {
-			d.port.release()
+			d.port.Release()
 		}
 	}
 	for i, d := range p.devices {
-		if d.port, err = reservePort(m.Ports[i]); err != nil {
+		if d.port, err = loopback.Reserve(m.Ports[i]); err != nil {
 			return release, err
 		}
-		m.Ports[i], reserved = d.port.number, i+1
+		m.Ports[i], reserved = d.port.Number, i+1
 	}
 	if kept {
 		return release, nil

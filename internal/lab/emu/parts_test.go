@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/loopback"
 )
 
 // machines starts the parts of one run on loopback, each with folders of its own.
@@ -21,9 +22,9 @@ type machines struct {
 }
 
 func newMachines(t *testing.T, s *scenario.Scenario, parts int) *machines {
-	hub := must(reservePort(0))(t)
-	t.Cleanup(hub.release)
-	m := &machines{scenario: written(t, s), hub: hub.address()}
+	hub := must(loopback.Reserve(0))(t)
+	t.Cleanup(hub.Release)
+	m := &machines{scenario: written(t, s), hub: hub.Address()}
 	for range parts {
 		m.outs = append(m.outs, t.TempDir())
 	}
