@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -89,6 +90,8 @@ func explain(err error) error {
 		return exitError{exitDeleted, err}
 	case errors.Is(err, context.Canceled):
 		return errInterrupted
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		return fmt.Errorf("%w\nSSL_CERT_FILE=FILE trusts the certificate that the device was given with --tls-cert", err)
 	case errors.Is(err, client.ErrNoAnswer):
 		return fmt.Errorf("%w\nIs \"cairn node\" running there? --node URL or CAIRN_NODE picks another device", err)
 	case !refused:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -75,6 +76,14 @@ func (s *session) advise(asked string, err error) error {
 	refusal, ok := errors.AsType[*client.Error](err)
 	if ok && refusal.Reason == "only-older" {
 		return fmt.Errorf("%w\nThe flag for that is --older, and the floor is the highest version that you have seen on any device", err)
+	}
+	if errors.Is(err, client.ErrUnreachable) {
+		queued, _ := s.Outbox(s.ctx) // the advice can do without it
+		for _, write := range slices.Backward(queued) {
+			if !write.Delete && (asked == write.Owner+"/"+write.Name || asked == client.Me+"/"+write.Name) {
+				return fmt.Errorf("%w\nA write of it is on this device only: \"cairn outbox %d\" prints it", err, write.ID)
+			}
+		}
 	}
 	if ok && refusal.Reason == "unknown-item" {
 		for page := range s.List(s.ctx, client.Query{Filter: client.Filter{Prefix: asked}, Limit: 1}) {

@@ -52,6 +52,9 @@ func (s *session) keep(prefix string, wait time.Duration) error {
 	if err := s.report(kept, "Keeping %q: %s", prefix, describeKept(kept)); err != nil {
 		return err
 	}
+	if status, err := s.Status(s.ctx); err == nil && status.Behind {
+		fmt.Fprintln(s.log, behindWarning)
+	}
 	if kept.Items == 0 {
 		fmt.Fprintln(s.log, "No name that this device knows starts so yet. PREFIX is the start of a name, without the owner.")
 	}
