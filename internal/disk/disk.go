@@ -102,7 +102,20 @@ func (d *Dir) claim() error {
 	if err := d.handle.Chmod(0o700); err != nil {
 		return err
 	}
-	return d.Sync("..") // or a power loss could take the whole new folder
+	return SyncName(d.path) // or a power loss could take the whole new folder
+}
+
+// SyncName makes the name of a new file or folder durable. It leaves that to the system
+// in a folder that this user may enter but not read, or whose file system syncs no folders.
+func SyncName(path string) error {
+	parent, err := os.Open(filepath.Join(path, ".."))
+	if err == nil {
+		err = errors.Join(parent.Sync(), parent.Close())
+	}
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
+		return nil
+	}
+	return err
 }
 
 // Close releases the folder.

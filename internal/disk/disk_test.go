@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -76,5 +77,33 @@ func TestRootLeavesFilesToTheFoldersOwner(t *testing.T) {
 	var file syscall.Stat_t
 	if err := errors.Join(dir.WriteFile("a", nil), syscall.Stat(filepath.Join(path, "a"), &file)); err != nil || file.Uid != service {
 		t.Errorf("the file belongs to %d: %v", file.Uid, err)
+	}
+}
+
+func TestAFolderOpensInsideOneThatCannotBeListed(t *testing.T) {
+	const user = 61568
+	parent, err := os.MkdirTemp("", "cairn-disk-test-")
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(parent, "data")
+	t.Cleanup(func() { os.Remove(path); os.Remove(parent) })
+	if err := errors.Join(os.Mkdir(path, 0o700), os.Chmod(parent, 0o311)); err != nil {
+		t.Fatal(err)
+	}
+	opened := make(chan error)
+	go func() {
+		runtime.LockOSThread() // and never unlocked, so that the thread ends with its other user
+		if os.Chown(path, user, user) == nil {
+			syscall.RawSyscall(syscall.SYS_SETFSUID, user, 0, 0) // root may list anything
+		}
+		dir, err := disk.Open(path)
+		if err == nil {
+			err = dir.Close()
+		}
+		opened <- err
+	}()
+	if err := <-opened; err != nil {
+		t.Error(err)
 	}
 }

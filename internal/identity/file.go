@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 )
 
@@ -160,7 +161,7 @@ func createPrivate(path string, data []byte) error {
 		return err
 	}
 	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if err = errors.Join(err, f.Sync(), f.Close(), disk.SyncName(path)); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/cairn/internal/disk"
 )
 
 const (
@@ -135,5 +137,5 @@ func emptyTree(path string) error {
 	if err := os.Mkdir(path, 0o700); err != nil {
 		return err
 	}
-	return syncPath(filepath.Dir(path))
+	return disk.SyncName(path)
 }
