@@ -1,11 +1,11 @@
 package emu
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+
+	"example.com/cairn/internal/lab/record"
 )
 
 const clusterFile = "cluster.json"
@@ -36,7 +36,7 @@ func newClusterWriter(dir string) *clusterWriter {
 	w := &clusterWriter{latest: make(chan Cluster, 1)}
 	w.done.Go(func() {
 		for c := range w.latest {
-			w.err = writeJSON(filepath.Join(dir, clusterFile), c)
+			w.err = record.WriteJSON(filepath.Join(dir, clusterFile), c)
 		}
 	})
 	return w
@@ -56,32 +56,4 @@ func (w *clusterWriter) close() error {
 	close(w.latest)
 	w.done.Wait()
 	return w.err
-}
-
-// writeJSON replaces a file durably, so that a reader or a crash finds it whole.
-func writeJSON(path string, value any) error {
-	text, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	draft := path + ".new"
-	if err := os.WriteFile(draft, append(text, '\n'), 0o644); err != nil {
-		return err
-	}
-	if err := syncPath(draft); err != nil {
-		return err
-	}
-	if err := os.Rename(draft, path); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(path))
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
 }

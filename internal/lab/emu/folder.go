@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/lab/record"
 )
 
 const (
@@ -67,7 +68,12 @@ func (f *folder) claim() error {
 }
 
 // mark must come before anything else is put in the folder.
-func (f *folder) mark(m marker) error { return writeJSON(filepath.Join(f.path, markerFile), m) }
+func (f *folder) mark(m marker) error {
+	if err := record.WriteJSON(filepath.Join(f.path, markerFile), m); err != nil {
+		return err
+	}
+	return f.lock.Sync()
+}
 
 // clear removes all but the marker, which then names no run.
 func (f *folder) clear() error {
@@ -138,4 +144,13 @@ func emptyTree(path string) error {
 		return err
 	}
 	return disk.SyncName(path)
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
 }

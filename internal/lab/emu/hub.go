@@ -63,15 +63,9 @@ func newHub(c *Config, d *district.District, t terms, flip Switch) (h *hub, err 
 		first, end := c.share(number)
 		h.seats = append(h.seats, &seat{number: number, first: first, end: end})
 	}
-	// Scripts wait for these files, and must not find an earlier run's.
-	stale := []string{clusterFile}
-	if !c.Idle {
-		stale = append(stale, "report.json", "report.html")
-	}
-	for _, name := range stale {
-		if err := os.Remove(filepath.Join(c.Out, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
+	// Scripts wait for this file, and must not find an earlier run's.
+	if err := os.Remove(filepath.Join(c.Out, clusterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	if !c.Idle {
 		h.schedule.End = d.Duration()

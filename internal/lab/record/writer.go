@@ -1,20 +1,14 @@
 package record
 
 import (
-	"encoding/json"
 	"errors"
-	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 )
-
-// runFile holds the Setup and Ending. It is written last, so it marks a finished run.
-const runFile = "run.json"
 
 // Writer collects a run's records in memory and, if it has a folder, compresses
 // them into it in the background. It is safe for concurrent use.
@@ -37,10 +31,7 @@ func NewWriter(dir string, setup Setup) (*Writer, error) {
 	if dir == "" {
 		return w, nil
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	if err := os.Remove(filepath.Join(dir, runFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := prepareFolder(dir); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(w.history.open(dir, historyFormat), w.holdings.open(dir, holdingFormat)); err != nil {
@@ -157,11 +148,7 @@ func (w *Writer) Close(ending Ending) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
-	text, err := json.MarshalIndent(run, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(filepath.Join(w.dir, runFile), append(text, '\n'), 0o644); err != nil {
+	if err := WriteJSON(filepath.Join(w.dir, runFile), run); err != nil {
 		return nil, err
 	}
 	return run, run.validate()

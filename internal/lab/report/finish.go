@@ -1,9 +1,7 @@
 package report
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 
 	"example.com/cairn/internal/lab/check"
@@ -23,17 +21,13 @@ func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 	if w.Dir() == "" {
 		return r, nil
 	}
-	text, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(filepath.Join(w.Dir(), "report.json"), append(text, '\n'), 0o644); err != nil {
+	if err := record.WriteJSON(filepath.Join(w.Dir(), record.ReportFile), r); err != nil {
 		return nil, err
 	}
 	if r.scene, err = newScene(t); err != nil {
 		return nil, err
 	}
-	return r, WriteComparison(filepath.Join(w.Dir(), "report.html"), []*Report{r})
+	return r, WriteComparison(filepath.Join(w.Dir(), record.PageFile), []*Report{r})
 }
 
 // measure checks and measures a run in one pass over its items.

@@ -2,18 +2,14 @@ package sim
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"time"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 )
-
-// countersFile holds Result.Counters in a run's folder.
-const countersFile = "counters.json"
 
 // Result is what a whole run comes to.
 type Result struct {
@@ -39,9 +35,5 @@ func Run(ctx context.Context, sc *scenario.Scenario, options Options, progress f
 	if result.Report, err = s.Finish(false); err != nil || options.Dir == "" {
 		return result, err
 	}
-	text, err := json.MarshalIndent(result.Counters, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	return result, os.WriteFile(filepath.Join(options.Dir, countersFile), append(text, '\n'), 0o644)
+	return result, record.WriteJSON(filepath.Join(options.Dir, record.CountersFile), result.Counters)
 }

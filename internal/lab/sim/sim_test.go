@@ -119,7 +119,7 @@ func TestHistoryIsTheSameOnAnyNumberOfCores(t *testing.T) {
 			t.Fatal(result.Summary())
 		}
 		var files []byte
-		for _, name := range []string{"history.csv.gz", "holdings.csv.gz", "airtime.csv.gz", "bodies.csv.gz", countersFile} {
+		for _, name := range []string{"history.csv.gz", "holdings.csv.gz", "airtime.csv.gz", "bodies.csv.gz", record.CountersFile} {
 			content, err := os.ReadFile(filepath.Join(dir, name))
 			if err != nil {
 				t.Fatal(err)
@@ -134,10 +134,19 @@ func TestHistoryIsTheSameOnAnyNumberOfCores(t *testing.T) {
 	}
 }
 
-func TestRunStopsWhenCancelled(t *testing.T) {
+func TestACancelledRunLeavesNoResultOfAnEarlierOne(t *testing.T) {
+	options := Options{Dir: t.TempDir()}
+	if _, err := Run(t.Context(), line(2), options, func(time.Duration, Tally) {}); err != nil {
+		t.Fatal(err)
+	}
 	ctx, cancel := context.WithCancel(t.Context())
-	if _, err := Run(ctx, line(2), Options{}, func(time.Duration, Tally) { cancel() }); !errors.Is(err, context.Canceled) {
+	if _, err := Run(ctx, line(2), options, func(time.Duration, Tally) { cancel() }); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+	for _, name := range []string{record.ReportFile, record.PageFile, record.CountersFile} {
+		if _, err := os.Stat(filepath.Join(options.Dir, name)); err == nil {
+			t.Errorf("%s is still there", name)
+		}
 	}
 }
 
