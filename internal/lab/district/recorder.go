@@ -100,7 +100,7 @@ func (r *Recorder) Second(air *medium.Medium, positions []mobility.Point) {
 	total := air.Airtime()
 	for _, purpose := range slices.Sorted(maps.Keys(total)) {
 		if used := total[purpose] - r.airtime[purpose]; used > 0 {
-			r.Airtime(record.MsOf(air.Now()-time.Second), purpose, used)
+			r.Air(record.Air{Second: int32(air.Now()/time.Second) - 1, Purpose: purpose, Time: used})
 		}
 	}
 	r.airtime = total

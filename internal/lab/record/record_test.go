@@ -29,8 +29,7 @@ func write(t *testing.T, ops int) (dir string, run *Run) {
 	w.Body(Body{Version: 4, Digest: 1 << 63, Bytes: 1264})
 	w.Fault(Fault{At: 5, Kind: Skew, Arg: -0.25})
 	w.Regroup(Regroup{At: 8, Device: 1})
-	w.Airtime(100, "data", time.Millisecond)
-	w.Airtime(900, "data", time.Nanosecond)
+	w.Air(Air{Second: 1, Purpose: "data", Time: time.Millisecond + time.Nanosecond})
 	for _, x := range []float64{-1.234, -1.234, 5000.5} {
 		w.Positions(func(device int) (float64, float64) { return x * float64(device), 7 })
 	}

@@ -5,9 +5,7 @@ import (
 	"math"
 	"path/filepath"
 	"runtime/debug"
-	"slices"
 	"sync"
-	"time"
 )
 
 // Writer collects a run's records in memory and, if it has a folder, compresses
@@ -16,7 +14,6 @@ type Writer struct {
 	mu       sync.Mutex
 	dir      string
 	run      Run
-	air      []Air // of the latest second
 	history  stream[Op]
 	holdings stream[Holding]
 }
@@ -79,32 +76,13 @@ func (w *Writer) Fault(f Fault) { add(w, &w.run.Faults, f) }
 // Regroup records one change of a device's group.
 func (w *Writer) Regroup(r Regroup) { add(w, &w.run.Regroups, r) }
 
+// Air records the airtime of one purpose in one second.
+func (w *Writer) Air(a Air) { add(w, &w.run.Air, a) }
+
 func add[Row any](w *Writer, table *Table[Row], row Row) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	table.Add(row)
-}
-
-// Airtime books time on the air. Call it for each frame, or with a sum at least once a second.
-func (w *Writer) Airtime(at Ms, purpose string, d time.Duration) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	second := int32(max(at, 0) / 1000)
-	if len(w.air) > 0 && w.air[0].Second != second {
-		w.flushAir()
-	}
-	i := slices.IndexFunc(w.air, func(a Air) bool { return a.Purpose == purpose })
-	if i < 0 {
-		i, w.air = len(w.air), append(w.air, Air{Second: second, Purpose: purpose})
-	}
-	w.air[i].Time += d
-}
-
-func (w *Writer) flushAir() {
-	for _, a := range w.air {
-		w.run.Air.Add(a)
-	}
-	w.air = w.air[:0]
 }
 
 // Positions records where every device is, in metres. The first call is for
@@ -126,7 +104,6 @@ func (w *Writer) Close(ending Ending) (*Run, error) {
 	defer w.mu.Unlock()
 	run := &w.run
 	run.Ending = ending
-	w.flushAir()
 	if w.dir == "" {
 		return run, run.validate()
 	}

@@ -72,10 +72,10 @@ func smallRun(t *testing.T, dir, name string) *Report {
 	w.Op(record.Op{Kind: record.Write, Outcome: record.Unconfirmed, Start: 40_000, Sent: 40_000, End: 45_000, Item: 1, Digest: 7})
 	w.Regroup(record.Regroup{At: 5000})
 	w.Regroup(record.Regroup{At: 50_000})
-	w.Airtime(0, "beacon", time.Hour)
-	w.Airtime(20_000, "beacon", time.Second)
-	w.Airtime(20_500, "data", time.Second)
-	w.Airtime(21_000, "data", 2*time.Second)
+	w.Air(record.Air{Second: 0, Purpose: "beacon", Time: time.Hour})
+	w.Air(record.Air{Second: 20, Purpose: "beacon", Time: time.Second})
+	w.Air(record.Air{Second: 20, Purpose: "data", Time: time.Second})
+	w.Air(record.Air{Second: 21, Purpose: "data", Time: 2 * time.Second})
 	return must[*Report](t)(Finish(w, record.Ending{End: 130_000, LateP99Ms: 101}))
 }
 
