@@ -1,15 +1,11 @@
 package emu
 
 import (
-	"time"
-
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
-
-const ticksPerSecond = int(time.Second / medium.Tick)
 
 // air drives the radio model, and sorts what it delivers by part.
 type air struct {
@@ -49,14 +45,12 @@ func (a *air) apply(f record.Fault, pid int) {
 // nothing happened gets none, so its process sleeps on.
 func (a *air) fill(t *tick, first, end int) {
 	clear(a.numbers)
-	ticks := int(a.Now() / medium.Tick)
 	var numbers []int32
 	for device := first; device < end; device++ {
 		if a.pids[device] == 0 {
 			continue
 		}
-		// Devices get their fixes in turn, so that no tick wakes them all.
-		d := delivery{Device: device, Pid: a.pids[device], Left: a.Left(device), HasFix: (ticks+device)%ticksPerSecond == 0}
+		d := delivery{Device: device, Pid: a.pids[device], Left: a.Left(device), HasFix: a.FixDue(device)}
 		if d.HasFix {
 			d.Fix = a.Fix(device)
 		}

@@ -145,6 +145,11 @@ func (m *Medium) Left(device int) int { return m.stations[device].left }
 // Airtime is how long frames have held the air so far, summed over senders, by purpose.
 func (m *Medium) Airtime() map[string]time.Duration { return maps.Clone(m.airtime) }
 
+// FixDue is true for each device at one tick of every second. They take turns, so that no tick wakes them all.
+func (m *Medium) FixDue(device int) bool {
+	return (m.now+time.Duration(device)*Tick)%time.Second == 0
+}
+
 // Fix is the position that a device's receiver reports at Now, with its error.
 // It is unknown if the scenario has no fix.
 func (m *Medium) Fix(device int) item.Place {

@@ -13,8 +13,6 @@ import (
 	"example.com/cairn/internal/lab/medium"
 )
 
-const ticksPerSecond = int(time.Second / medium.Tick)
-
 // device is one node with its driver. During a tick's parallel part it reads
 // the air and touches nothing but its own fields.
 type device struct {
@@ -89,21 +87,20 @@ func (d *device) tick() {
 	now := air.Now()
 	d.listen(now)
 	d.left += air.Left(d.index)
-	// Devices take their turn at different ticks of the second, as real ones would.
-	turn := (int(now/medium.Tick)+d.index)%ticksPerSecond == 0
-	if turn {
+	fixDue := air.FixDue(d.index)
+	if fixDue { // once a second will do
 		d.giveUpCalls(now)
 	}
 	if d.paused {
 		return
 	}
 	due := len(d.unsent) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
-	if !due && !turn {
+	if !due && !fixDue {
 		return
 	}
 	d.sendCalls(now)
 	clock := d.clock(now)
-	if turn {
+	if fixDue {
 		d.node.Fix(clock, air.Fix(d.index))
 	}
 	if due {
