@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
 
+	"example.com/cairn/internal/lab/machine"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -35,12 +35,8 @@ type Machine struct {
 
 // ThisMachine measures this machine, and the disk that the run's data folders would go on.
 func ThisMachine(c *Config) (Machine, error) {
-	m := Machine{Cores: runtime.GOMAXPROCS(0), OpenFiles: openFileLimit(), MemoryBytes: kilobyteField("/proc/meminfo", "MemAvailable")}
-	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			m.MemoryBytes = min(m.MemoryBytes, limit)
-		}
-	}
+	m := Machine{Cores: runtime.GOMAXPROCS(0), OpenFiles: openFileLimit()}
+	_, m.MemoryBytes = machine.Memory()
 	var disk syscall.Statfs_t
 	path := c.dataRoot()
 	err := syscall.Statfs(path, &disk)

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/cairn/internal/lab/machine"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/radio/stream"
 )
@@ -118,7 +119,7 @@ func (d *device) log(stderr io.Reader) (cause string) {
 // measure notes how much private memory the device has now.
 func (d *device) measure() {
 	if p := d.current(); p != nil {
-		private := privateBytes(p.command.Process.Pid)
+		private := machine.PrivateBytes(p.command.Process.Pid)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		p.private = max(p.private, private)

@@ -1,9 +1,6 @@
 package emu
 
 import (
-	"bytes"
-	"fmt"
-	"os"
 	"syscall"
 	"time"
 
@@ -35,22 +32,6 @@ func ownCPU() time.Duration {
 	var r syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &r) // fails only for bad arguments
 	return cpuOf(&r)
-}
-
-// privateBytes returns the memory that a process shares with no other, or 0 if it has gone.
-func privateBytes(pid int) int64 {
-	return kilobyteField(fmt.Sprintf("/proc/%d/status", pid), "RssAnon")
-}
-
-// kilobyteField returns the bytes that a "Name: N kB" line of a file stands for, or 0.
-func kilobyteField(path, name string) int64 {
-	text, _ := os.ReadFile(path)
-	_, rest, _ := bytes.Cut(text, []byte(name+":"))
-	var kilobytes int64
-	if _, err := fmt.Sscan(string(rest), &kilobytes); err != nil {
-		return 0
-	}
-	return kilobytes << 10
 }
 
 // summarise leaves out devices whose part died before it could measure them.

@@ -5,8 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/pbnjay/memory"
-
+	"example.com/cairn/internal/lab/machine"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -24,7 +23,10 @@ func MemoryNeeded(sc *scenario.Scenario) int64 {
 }
 
 // MemoryAllowed is how many bytes of this machine's memory runs may plan to use.
-func MemoryAllowed() int64 { return int64(memory.TotalMemory()) / 10 * 6 }
+func MemoryAllowed() int64 {
+	total, _ := machine.Memory()
+	return total / 10 * 6
+}
 
 // PrepareHeap tunes a process that will do nothing but simulate, in about that
 // many bytes. Hundreds of nodes look things up all over gigabytes, so address
@@ -32,7 +34,7 @@ func MemoryAllowed() int64 { return int64(memory.TotalMemory()) / 10 * 6 }
 // touched, marked for huge pages and freed; what is allocated later lands there.
 // It refuses if the machine has less memory than that.
 func PrepareHeap(bytes int64) error {
-	if total := int64(memory.TotalMemory()); bytes > total {
+	if total, _ := machine.Memory(); bytes > total {
 		return fmt.Errorf("this needs about %.1f GB of memory, and the machine has %.1f GB; try fewer devices, items or runs at once",
 			float64(bytes)/1e9, float64(total)/1e9)
 	}

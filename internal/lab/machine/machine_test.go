@@ -1,0 +1,33 @@
+package machine
+
+import (
+	"os"
+	"testing"
+	"testing/fstest"
+)
+
+func TestAContainerHasOnlyItsLimit(t *testing.T) {
+	for _, path := range containerLimits {
+		for limit, want := range map[string][2]int64{
+			"max\n":                 {8192, 4096},
+			"9223372036854771712\n": {8192, 4096},
+			"5000\n":                {5000, 4096},
+			"1000\n":                {1000, 1000},
+		} {
+			root := fstest.MapFS{
+				"proc/meminfo": {Data: []byte("MemTotal:  8 kB\nMemFree:  1 kB\nMemAvailable:  4 kB\n")},
+				path:           {Data: []byte(limit)},
+			}
+			if total, available := memory(root); [2]int64{total, available} != want {
+				t.Errorf("with %q in %s: %d bytes, %d available", limit, path, total, available)
+			}
+		}
+	}
+}
+
+func TestThisProcessFitsThisMachine(t *testing.T) {
+	total, _ := Memory()
+	if private := PrivateBytes(os.Getpid()); private <= 0 || private > total {
+		t.Errorf("%d bytes of %d", private, total)
+	}
+}
