@@ -28,12 +28,24 @@ func Piece(dst, blob []byte, pieceBytes, index int) []byte {
 	if index < count {
 		return append(dst, slice(blob, pieceBytes, index)...)
 	}
-	start := len(dst)
-	dst = append(dst, make([]byte, Size(len(blob), pieceBytes, index))...)
+	start, size := len(dst), Size(len(blob), pieceBytes, index)
+	dst = append(dst, make([]byte, padded(size))...)
 	for own := range count {
-		field.GalMulSliceXor(weight(index, own), slice(blob, pieceBytes, own), dst[start:])
+		addShare(dst[start:], blob, pieceBytes, index, own)
 	}
-	return dst
+	return dst[:start+size]
+}
+
+// padded rounds a length up to whole vectors, which keeps the arithmetic off its slow path.
+func padded(bytes int) int {
+	const vectorBytes = 64
+	return Count(bytes, vectorBytes) * vectorBytes
+}
+
+// addShare adds one of the blob's own pieces to a parity piece, or takes it out. The padding gets what follows in the blob.
+func addShare(sum, blob []byte, pieceBytes, parity, own int) {
+	rest := blob[own*pieceBytes:]
+	field.GalMulSliceXor(weight(parity, own), rest[:min(len(rest), padded(pieceBytes))], sum)
 }
 
 func slice(blob []byte, pieceBytes, index int) []byte {
@@ -91,12 +103,15 @@ func (d *Decoder) Blob() []byte {
 			erased = append(erased, own)
 		}
 	}
-	equations := make([][]byte, 0, len(erased))
 	for _, p := range d.pieces {
 		if p.index < len(d.pieces) {
 			copy(slice(blob, d.pieceBytes, p.index), p.data)
-		} else {
-			equations = append(equations, d.equation(p, erased))
+		}
+	}
+	equations := make([][]byte, 0, len(erased))
+	for _, p := range d.pieces {
+		if p.index >= len(d.pieces) {
+			equations = append(equations, d.equation(p, blob, erased))
 		}
 	}
 	solve(equations)
@@ -107,11 +122,9 @@ func (d *Decoder) Blob() []byte {
 }
 
 // equation returns the weights of the erased pieces in a parity piece, followed
-// by what is left of it once the pieces at hand are taken out.
-func (d *Decoder) equation(parity piece, erased []int) []byte {
-	// Padding to a whole number of vectors keeps the arithmetic off the slow path.
-	const vectorBytes = 32
-	row := make([]byte, Count(len(erased)+len(parity.data), vectorBytes)*vectorBytes)
+// by what is left of it once the pieces at hand, which are in blob, are taken out.
+func (d *Decoder) equation(parity piece, blob []byte, erased []int) []byte {
+	row := make([]byte, padded(len(erased)+padded(len(parity.data))))
 	for n, own := range erased {
 		row[n] = weight(parity.index, own)
 	}
@@ -119,7 +132,7 @@ func (d *Decoder) equation(parity piece, erased []int) []byte {
 	copy(rest, parity.data)
 	for _, p := range d.pieces {
 		if p.index < len(d.pieces) {
-			field.GalMulSliceXor(weight(parity.index, p.index), p.data, rest)
+			addShare(rest, blob, d.pieceBytes, parity.index, p.index)
 		}
 	}
 	return row

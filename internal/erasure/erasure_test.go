@@ -65,14 +65,15 @@ func TestImpossiblePiecesAreRefused(t *testing.T) {
 
 // BenchmarkDecode rebuilds 100 KB of which every fifth piece was lost.
 func BenchmarkDecode(b *testing.B) {
+	const pieceBytes = 1340 // as on the air, no whole number of vectors
 	blob := randomBlob(100_000)
 	var pieces [MaxPieces][]byte
 	for index := range pieces {
-		pieces[index] = Piece(nil, blob, 1344, index)
+		pieces[index] = Piece(nil, blob, pieceBytes, index)
 	}
 	b.SetBytes(int64(len(blob)))
 	for b.Loop() {
-		d := NewDecoder(len(blob), 1344)
+		d := NewDecoder(len(blob), pieceBytes)
 		for index := 0; d.Missing() > 0; index++ {
 			if index%5 != 0 {
 				d.Add(index, pieces[index])
