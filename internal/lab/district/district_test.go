@@ -138,3 +138,13 @@ func TestFloorsFollowTheClient(t *testing.T) {
 		t.Errorf("an answer below the floor that was sent is hidden from the checker as %v", got)
 	}
 }
+
+func TestARunTooLongToCheckIsRefusedAtItsStart(t *testing.T) {
+	d := threeInLine(t)
+	for days, wantRefusal := range map[int]bool{13: false, 15: true, 366: true} {
+		d.Seconds = days * 24 * 3600
+		if _, err := d.NewRecorder("", "cairn", false, false); (err != nil) != wantRefusal {
+			t.Errorf("%d days: %v", days, err)
+		}
+	}
+}

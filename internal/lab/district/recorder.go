@@ -29,6 +29,10 @@ type Recorder struct {
 // NewRecorder starts the records of a run in dir, or in memory alone if dir is
 // empty. It hashes the first bodies and, for a folder, the scenario, which takes seconds on a large one.
 func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder, error) {
+	// A run goes on until its last answer.
+	if err := record.CheckSize(d.Devices(), record.MsOf(d.Duration()+d.ReadDeadline()+time.Minute)); err != nil {
+		return nil, err
+	}
 	setup := record.Setup{
 		Scenario: d.Name, Seed: int64(d.Seed), Policy: policy, Plain: plain, Live: live, Devices: d.Devices(),
 		MeasureFrom: record.MsOf(d.MeasureFrom()), ReadDeadline: record.MsOf(d.ReadDeadline()),

@@ -17,7 +17,7 @@ import (
 
 // Limits on a run, which bound the checker's tables.
 const (
-	MaxDevices       = 1 << 14
+	maxDevices       = 1 << 14
 	maxDeviceSeconds = 1 << 28
 	maxEnd           = 14 * 24 * 3600 * 1000
 )
@@ -35,7 +35,7 @@ func Load(ctx context.Context, dir string) (*Run, error) {
 	if err := json.Unmarshal(text, run); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err := run.validateSize(); err != nil {
+	if err := CheckSize(run.Devices, run.End); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	var positions Table[position]
@@ -110,17 +110,18 @@ func (r *Run) place(rows *Table[position]) error {
 
 func (r *Run) hasDevice(device int32) bool { return device >= 0 && int(device) < r.Devices }
 
-func (r *Run) validateSize() error {
-	if r.Devices < 1 || r.Devices > MaxDevices || r.End < 0 || r.End > maxEnd || r.Devices*int(r.End/1000) > maxDeviceSeconds {
-		return fmt.Errorf("%d devices for %d ms is beyond the limits of %d devices, 14 days and %d device-seconds",
-			r.Devices, r.End, MaxDevices, maxDeviceSeconds)
+// CheckSize returns an error if a run of so many devices that ends at this time could not be checked.
+func CheckSize(devices int, end Ms) error {
+	if devices < 1 || devices > maxDevices || end < 0 || end > maxEnd || devices*int(end/1000) > maxDeviceSeconds {
+		return fmt.Errorf("a run of %d devices for this long is beyond the limits of %d devices, 14 days and %d device-seconds",
+			devices, maxDevices, maxDeviceSeconds)
 	}
 	return nil
 }
 
 // validate makes sure that every row can be used as an index.
 func (r *Run) validate() error {
-	if err := r.validateSize(); err != nil {
+	if err := CheckSize(r.Devices, r.End); err != nil {
 		return err
 	}
 	if len(r.Positions) == 0 {

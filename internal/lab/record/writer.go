@@ -22,9 +22,6 @@ type Writer struct {
 func NewWriter(dir string, setup Setup) (*Writer, error) {
 	setup.Build = build()
 	w := &Writer{dir: dir, run: Run{Setup: setup}}
-	if err := w.run.validateSize(); err != nil {
-		return nil, err
-	}
 	if dir == "" {
 		return w, nil
 	}
