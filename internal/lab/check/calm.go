@@ -22,7 +22,7 @@ func (j *judge) checkCalm() {
 	var holders []int32
 	for _, device := range j.it.Holders {
 		s := j.it.Held(device, j.t.End)
-		if s == nil || j.t.Device[device].Halted.Touch(j.t.End, j.t.End) {
+		if s == nil || !j.t.RunsAtEnd(device) {
 			continue
 		}
 		if s.Version < top.Number && !s.Retired {
@@ -81,7 +81,7 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 // ownerRunsAtEnd reports whether some device could have got the item back from a copy.
 func (j *judge) ownerRunsAtEnd() bool {
 	for device := range int32(j.t.Devices) {
-		if j.it.Owns(device, j.t.End) && !j.t.Device[device].Halted.Touch(j.t.End, j.t.End) {
+		if j.it.Owns(device, j.t.End) && j.t.RunsAtEnd(device) {
 			return true
 		}
 	}
@@ -125,5 +125,5 @@ func (j *judge) soleOwner(owner int32, from record.Ms) bool {
 			}
 		}
 	}
-	return !j.t.Device[owner].Halted.Touch(j.t.End, j.t.End)
+	return j.t.RunsAtEnd(owner)
 }

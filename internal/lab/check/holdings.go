@@ -31,7 +31,7 @@ func (j *judge) steady(op *record.Op) *timeline.Span {
 	from, until := op.Sent-j.t.Lag-1, j.t.ReportedBy(op.Device, op.End)
 	d := &j.t.Device[op.Device]
 	// A report may be missing around a restart and at the end of the run.
-	session := d.Sessions[d.SessionAt(from)]
+	session := d.Session(from)
 	if s := j.it.Held(op.Device, from); s != nil && min(s.To, session.To, j.t.End) > until && session.Reported <= from {
 		return s
 	}
@@ -52,7 +52,7 @@ func (j *judge) checkServed(op *record.Op) {
 	d := &j.t.Device[op.Device]
 	if s := j.steady(op); s != nil && s.Retired && s.Version >= op.Version {
 		j.flag(servedSuperseded, op.End, op.Device, "served version %d, which it knew to be superseded", op.Version)
-	} else if op.Kind == record.Probe && op.Outcome == record.OK && min(d.Sessions[d.SessionAt(op.Sent)].To, j.t.End) > until {
+	} else if op.Kind == record.Probe && op.Outcome == record.OK && min(d.Session(op.Sent).To, j.t.End) > until {
 		j.flag(unreportedCopy, op.End, op.Device, "answered a spot check with version %d, which it had not reported", op.Version)
 	}
 }

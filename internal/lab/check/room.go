@@ -64,7 +64,7 @@ func (j *judge) countBound(top uint64, holders []int32) {
 		}
 	}
 	needed := 1
-	if j.t.Device[j.it.Owner].Halted.Touch(j.t.End, j.t.End) {
+	if !j.t.RunsAtEnd(j.it.Owner) {
 		needed = 2
 	}
 	if len(backups) <= needed {
@@ -91,7 +91,7 @@ type room struct {
 // elsewhere returns the room that each running device has for a version that it has not pinned.
 func (r *room) elsewhere(v placed) (free []int64) {
 	for device := range int32(r.t.Devices) {
-		if !slices.Contains(v.holders, device) && !r.t.Device[device].Halted.Touch(r.t.End, r.t.End) {
+		if !slices.Contains(v.holders, device) && r.t.RunsAtEnd(device) {
 			free = append(free, r.t.BudgetBytes-r.bound[device])
 			if device == v.owner {
 				free = append(free, v.bytes) // its own items are outside its budget

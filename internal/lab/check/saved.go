@@ -49,7 +49,7 @@ func (j *judge) checkAck(op *record.Op) {
 		j.flag(ackedEarly, op.End, op.Device, "answered \"saved\" for version %d before any other device had a backup", op.Version)
 	}
 	d := &j.t.Device[op.Device]
-	reportLost := j.t.Live && d.Sessions[d.SessionAt(op.Sent)].To <= j.t.ReportedBy(op.Device, op.End)
+	reportLost := j.t.Live && d.Session(op.Sent).To <= j.t.ReportedBy(op.Device, op.End)
 	// The owner syncs a version before it looks for a backup. If its disk then
 	// fails, the version stays pending, which is not reported.
 	stuckPending := d.BadDisk.Touch(j.attempts[bodyOf(op)].firstSent, op.End)

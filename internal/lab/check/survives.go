@@ -160,14 +160,14 @@ func (j *judge) hadTimeBetween(first, second loss) bool {
 // hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
 func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) bool {
 	loser := lost.Device
-	name := identityAt(&j.t.Device[loser], lost.From)
+	name := j.t.Device[loser].Session(lost.From).Identity
 	var together, linked, silent, repairing int // unbroken seconds of each
 	knows := false
 	for second := j.t.SecondOf(from+j.t.Lag) + 1; second < j.t.SecondOf(to); second++ {
 		links, islands, at := j.t.Links(second), j.t.Islands(second), record.Ms(second*1000)
 		able := !j.t.Device[survivor].BadDisk.Touch(at, at+999) && !j.t.Device[loser].BadDisk.Touch(at, at+999)
 		// A device that runs under another's name says nothing of its own disk.
-		named := identityAt(&j.t.Device[loser], at) == name
+		named := j.t.Device[loser].Session(at).Identity == name
 		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
 		count(&together, able && oneIsland)
 		count(&linked, named && links.Good(survivor, loser))
@@ -180,8 +180,6 @@ func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) 
 	}
 	return false
 }
-
-func identityAt(d *timeline.Device, at record.Ms) int32 { return d.Sessions[d.SessionAt(at)].Identity }
 
 func count(run *int, goesOn bool) {
 	if *run++; !goesOn {

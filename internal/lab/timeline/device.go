@@ -151,6 +151,9 @@ func (d *Device) SessionAt(at record.Ms) int {
 	return max(i-1, 0)
 }
 
+// Session returns the session that SessionAt numbers.
+func (d *Device) Session(at record.Ms) *Session { return &d.Sessions[d.SessionAt(at)] }
+
 // damagedAt returns when damage first may have hit an item held from `from` to `to`, or Never.
 // Damage to a log also takes what is appended behind it before the next start.
 func (d *Device) damagedAt(item int32, from, to record.Ms) record.Ms {
@@ -158,7 +161,7 @@ func (d *Device) damagedAt(item int32, from, to record.Ms) record.Ms {
 		if f.Kind != record.Damage || f.At > to {
 			continue
 		}
-		if int32(f.Arg) == item && f.At >= from || f.Arg < 0 && f.At >= d.Sessions[d.SessionAt(from)].From {
+		if int32(f.Arg) == item && f.At >= from || f.Arg < 0 && f.At >= d.Session(from).From {
 			return f.At
 		}
 	}

@@ -110,8 +110,7 @@ func (it *Item) Superseded(number uint64) record.Ms {
 
 // Owns reports whether a device has the owner's identity at a time.
 func (it *Item) Owns(device int32, at record.Ms) bool {
-	d := &it.t.Device[device]
-	return d.Sessions[d.SessionAt(at)].Identity == it.Owner
+	return it.t.Device[device].Session(at).Identity == it.Owner
 }
 
 // SpansOf returns one device's spans, in order.

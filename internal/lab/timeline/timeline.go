@@ -68,8 +68,7 @@ func (t *Timeline) playFaults() {
 // findReports works out when each session had listed its bodies, which it does all at once.
 func (t *Timeline) findReports() {
 	for h := range t.Holdings.All() {
-		d := &t.Device[h.Device]
-		s := &d.Sessions[d.SessionAt(h.At)]
+		s := t.Device[h.Device].Session(h.At)
 		s.Reported = min(s.Reported, h.At)
 	}
 	for _, d := range t.Device {
@@ -93,6 +92,9 @@ func (t *Timeline) ReportedBy(device int32, at record.Ms) record.Ms {
 	}
 	return at + t.Lag
 }
+
+// RunsAtEnd reports whether a device is neither stopped nor paused when the run ends.
+func (t *Timeline) RunsAtEnd(device int32) bool { return !t.Device[device].Halted.Touch(t.End, t.End) }
 
 // byItem lists a table's row numbers item by item, each item's in the table's order.
 type byItem struct{ starts, rows []int32 }
