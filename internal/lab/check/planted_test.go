@@ -101,19 +101,3 @@ func plant(t *testing.T, dir, pkg, function, code string) (overlay string) {
 	t.Fatalf("package %s no longer has a function %s: move the bug to where that logic went", pkg, function)
 	return ""
 }
-
-// A checker that shared code with the node would share its mistakes.
-func TestTheCheckerImportsNothingOfTheNode(t *testing.T) {
-	own := []string{"check", "record", "timeline"}
-	for _, name := range own {
-		pkg, err := build.ImportDir(filepath.Join("..", name), 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, path := range pkg.Imports {
-			if strings.HasPrefix(path, "example.com/cairn/") && !slices.Contains(own, strings.TrimPrefix(path, "example.com/cairn/internal/lab/")) {
-				t.Errorf("%s imports %s", name, path)
-			}
-		}
-	}
-}

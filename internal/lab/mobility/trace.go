@@ -93,15 +93,14 @@ func (t *Trace) notef(format string, args ...any) {
 }
 
 // numberByID numbers the devices from 0 in the order of their ids.
-func (t *Trace) numberByID(paths map[int]Path) (ids []int) {
-	ids = slices.Sorted(maps.Keys(paths))
+func (t *Trace) numberByID(paths map[int]Path) {
+	ids := slices.Sorted(maps.Keys(paths))
 	for _, id := range ids {
 		t.Movement, t.Names = append(t.Movement, paths[id]), append(t.Names, strconv.Itoa(id))
 	}
 	if len(ids) > 0 && ids[len(ids)-1] != len(ids)-1 {
 		t.notef("ids %d to %d become devices 0 to %d", ids[0], ids[len(ids)-1], len(ids)-1)
 	}
-	return ids
 }
 
 func readFile(path string, progress io.Writer) (*Trace, error) {

@@ -94,8 +94,8 @@ func (o *OpStream) fill(s *Scenario) {
 	}
 }
 
-// Peek returns the next operation without taking it, or false at the end.
-func (o *OpStream) Peek() (Op, bool) {
+// peek returns the next operation without taking it, or false at the end.
+func (o *OpStream) peek() (Op, bool) {
 	if len(o.batch) == 0 {
 		if o.batch = <-o.batches; o.batch == nil {
 			return Op{}, false
@@ -106,7 +106,7 @@ func (o *OpStream) Peek() (Op, bool) {
 
 // Next takes the next operation, or returns false at the end.
 func (o *OpStream) Next() (Op, bool) {
-	op, ok := o.Peek()
+	op, ok := o.peek()
 	if ok {
 		o.batch = o.batch[1:]
 	}
@@ -116,7 +116,7 @@ func (o *OpStream) Next() (Op, bool) {
 // Until takes the operations that are due at or before t.
 func (o *OpStream) Until(t time.Duration) iter.Seq[Op] {
 	return func(yield func(Op) bool) {
-		for op, ok := o.Peek(); ok && op.At <= t; op, ok = o.Peek() {
+		for op, ok := o.peek(); ok && op.At <= t; op, ok = o.peek() {
 			o.batch = o.batch[1:]
 			if !yield(op) {
 				return
