@@ -20,6 +20,8 @@ const (
 	pollEvery = 40 * time.Millisecond
 	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
+	// callOutFor is how long a lone owner gives somebody who has just arrived to answer.
+	callOutFor = askRetries * urgentRetry
 )
 
 // write is one new version on its way to two devices. Until it is signed it can
@@ -32,6 +34,7 @@ type write struct {
 	waiters     []waiter
 	hurried     bool // it has asked for the version that it will replace
 	recoverBy   time.Duration
+	hopedAt     time.Duration // when it last had a prospect of a neighbour
 	over        *item.Version // for a late repeat, the highest version that it may replace
 	reissue     bool          // it writes the held body again, above a higher version
 	overrules   bool          // that version is a rumour, and the body is one that a client wrote in this run
@@ -58,6 +61,7 @@ func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
 		key:       item.KeyOf(k.identity.Device, r.Name),
 		waiters:   []waiter{{id, now + r.Wait}},
 		recoverBy: now + min(recoverFirst, r.Wait*3/5),
+		hopedAt:   now,
 	}
 	if r.Delete {
 		w.Body = nil
@@ -155,7 +159,8 @@ func (k *Keeper) prepare(now time.Duration, w *write) bool {
 		return false
 	case !k.host.Level():
 		return k.host.Alone() // then it calls out, in case somebody has just arrived
-	case w.placement == nil && now < w.recoverBy && k.lacksHighest(w.key):
+	case now < w.recoverBy && k.lacksHighest(w.key) && !k.host.Alone():
+		k.stopPlacing(now, w)
 		if i, _ := k.store.Find(w.key); !w.hurried {
 			w.hurried = true
 			k.host.Hurry(i, w.recoverBy)
@@ -229,26 +234,25 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 	if k.advance(now, p) {
 		return
 	}
-	switch refusedByAll := p.refusals > 0 && p.silences == 0; {
-	case w.sealed != nil || w.reissue:
-	case refusedByAll:
+	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && w.sealed == nil && !w.reissue {
 		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
-		return
-	case k.host.Alone():
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: Alone})
 		return
 	}
 	k.nextRound(now, p)
 }
 
+// expireWaiters answers the requests whose time is up. That is soon for a lone owner, whatever else their write waits for.
 func (k *Keeper) expireWaiters(now time.Duration, w *write) {
 	if len(w.waiters) == 0 {
 		return
 	}
 	k.wakeBy(now + pollEvery)
+	if p := k.writing(w.key).placement; !k.host.Alone() || w.sealed != nil || p != nil && p.ticket != 0 {
+		w.hopedAt = now
+	}
 	w.waiters = slices.DeleteFunc(w.waiters, func(waiting waiter) bool {
 		k.wakeBy(max(waiting.deadline, now))
-		if now < waiting.deadline {
+		if now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
 		k.report(w, waiting.id, Result{Outcome: NotSaved, Reason: k.obstacle(w)})
