@@ -53,6 +53,7 @@ type audit struct {
 	retries       int
 	answerer      incarnation
 	relayed       bool
+	first         bool // of the partner's present run, so it tells the keys of the partner's writes
 }
 
 func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
@@ -82,7 +83,7 @@ func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
 	if relayed && (!inDoubt || now-last > nearlyInReach || now < p.auditAt+(now-last)/4) {
 		return
 	}
-	p.audit, p.auditAt = &audit{began: now, sendAt: now, relayed: relayed}, now+k.jittered(auditEvery)
+	p.audit, p.auditAt = &audit{began: now, sendAt: now, relayed: relayed, first: !p.audited}, now+k.jittered(auditEvery)
 	for _, b := range k.bodies() {
 		if b.Role == store.Pinned && b.Partner == p.id || k.store.Entry(b.Index).OwnerID == p.id {
 			p.audit.left = append(p.audit.left, b)
@@ -130,17 +131,18 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 			w.Fixed(uint64(k.store.Entry(b.Index).Key), 8)
 			writeVersion(&w, b.Version)
 			w.Fixed(uint64(s.Boot), 4)
-			k.writeUnseen(&w, b, s)
+			k.writeUnseen(&w, p, b, s)
 			a.sent = append(a.sent, b)
 		}
 	}
 	a.message = w
 }
 
-// writeUnseen names the writes behind a superseded body, which its owner may have forgotten.
-func (k *Keeper) writeUnseen(w *wire.Writer, b store.Body, s *item.Sealed) {
+// writeUnseen names the writes behind a body to an owner that may have forgotten them: it has restarted, or has
+// written above it. The body itself may take a minute to get back.
+func (k *Keeper) writeUnseen(w *wire.Writer, p *partner, b store.Body, s *item.Sealed) {
 	var writes wire.Writer
-	if b.Version < k.store.Entry(b.Index).Version {
+	if e := k.store.Entry(b.Index); e.OwnerID == p.id && (p.audit.first || b.Version < e.Version) {
 		for _, hash := range s.Writes {
 			writes.Fixed(uint64(hash), 4)
 		}
@@ -184,6 +186,7 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 	}
 	switch owner := known && k.owns(i) && !k.host.Twin(); {
 	case mine == nil || mine.Version < claimed.Version:
+		k.noteUnseen(now, key, claimed)
 		return lacking
 	case mine.Version == claimed.Version:
 		if owner && k.surplus(now, held, from) {
@@ -238,7 +241,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 		for n, b := range a.sent {
 			recorded = k.obey(now, from, b, verdict(verdicts[n])) && recorded
 		}
-		restarted := a.answerer != incarnation{} && a.answerer != answerer
+		restarted := a.answerer != incarnation{} && a.answerer != answerer || answerer != p.known && !a.first
 		// What was placed since the audit began is not in it, and may have gone with the partner's last run.
 		restarted = restarted || answerer != p.known && slices.ContainsFunc(k.bodies(), func(b store.Body) bool {
 			return b.Role == store.Pinned && b.Partner == from && b.Since > a.began

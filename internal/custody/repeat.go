@@ -109,10 +109,11 @@ func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
 	if w.note == "" {
 		return Result{}, false
 	}
-	if !k.headRecalls(w) {
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.store.Note(unseenNote(w.key, shortHash(w.note))) != nil
-	}
 	switch head := k.headOf(w.key); {
+	case k.toldOf(w) && k.lacksHighest(w.key):
+		return Result{Outcome: Unconfirmed, Reason: InProgress}, true
+	case !k.headRecalls(w):
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.toldOf(w)
 	case head.Writes[0] != shortHash(w.note):
 		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
 	case head.Deleted != w.Delete || !bytes.Equal(head.Body, w.Body):
@@ -130,8 +131,13 @@ func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Vers
 
 func unseenNote(key item.Key, hash uint32) string { return fmt.Sprintf("%s%x/%x", keyNotes, key, hash) }
 
-// noteUnseen remembers the writes behind a version that this device wrote over
-// without having seen it, so that their repeats do not count as new.
+// toldOf reports whether w repeats a write that led to a version of which this device has only been told.
+func (k *Keeper) toldOf(w *write) bool {
+	return w.note != "" && k.store.Note(unseenNote(w.key, shortHash(w.note))) != nil
+}
+
+// noteUnseen remembers the writes behind a version that this device has yet to get back, or wrote
+// over without having seen it, so that their repeats do not count as new.
 func (k *Keeper) noteUnseen(now time.Duration, key item.Key, c *item.Commit) {
 	for _, hash := range c.Writes {
 		if note := unseenNote(key, hash); k.store.Note(note) == nil {

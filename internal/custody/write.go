@@ -32,8 +32,8 @@ type write struct {
 	note        string // names its idempotency note, or is empty
 	fingerprint uint64
 	waiters     []waiter
-	hurried     bool // it has asked for the version that it will replace
-	recoverBy   time.Duration
+	recoverBy   time.Duration // until when it waits for the version that it will replace
+	hurriedTo   time.Duration // until when that has been asked for
 	hopedAt     time.Duration // when it last had a prospect of a neighbour
 	over        *item.Version // for a late repeat, the highest version that it may replace
 	reissue     bool          // it writes the held body again, above a higher version
@@ -159,17 +159,34 @@ func (k *Keeper) prepare(now time.Duration, w *write) bool {
 		return false
 	case !k.host.Level():
 		return k.host.Alone() // then it calls out, in case somebody has just arrived
-	case now < w.recoverBy && k.lacksHighest(w.key) && !k.host.Alone():
-		k.stopPlacing(now, w)
-		if i, _ := k.store.Find(w.key); !w.hurried {
-			w.hurried = true
-			k.host.Hurry(i, w.recoverBy)
-		}
+	case k.awaitHighest(now, w):
 		return false
 	}
 	if result, decided := k.precondition(w); decided {
 		k.finish(now, w, result)
 		return false
+	}
+	return true
+}
+
+// awaitHighest holds an unsigned write back for a while, to fetch the version that it will replace. A repeat waits
+// for as long as its client does, since only that version can settle it.
+func (k *Keeper) awaitHighest(now time.Duration, w *write) (waits bool) {
+	if !k.lacksHighest(w.key) || k.host.Alone() {
+		return false
+	}
+	if k.toldOf(w) {
+		for _, waiting := range w.waiters {
+			w.recoverBy = max(w.recoverBy, waiting.deadline)
+		}
+	}
+	if now >= w.recoverBy {
+		return false
+	}
+	k.stopPlacing(now, w)
+	if i, _ := k.store.Find(w.key); w.hurriedTo < w.recoverBy {
+		w.hurriedTo = w.recoverBy
+		k.host.Hurry(i, w.recoverBy)
 	}
 	return true
 }
@@ -339,7 +356,7 @@ func (k *Keeper) answer(w *write, result Result) {
 
 // report gives one waiter its answer. It never says that nothing changed once a commit exists.
 func (k *Keeper) report(w *write, id uint64, result Result) {
-	if w.escaped && result.Outcome != Saved {
+	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && k.toldOf(w) {
 		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp {
 			result.Reason = InProgress
 		}

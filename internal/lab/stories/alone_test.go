@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody"
-	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -25,7 +24,7 @@ func (s story) expectQuickRefusals(writes ...*sim.Call) {
 
 // forgetTheBodies leaves the owner with a new disk that has the news of its items, but none of their bodies.
 func (s story) forgetTheBodies() {
-	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && frame.Purpose == "data" }
+	s.starveTheOwner()
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(10 * time.Second)
 }
