@@ -32,7 +32,7 @@ const (
 	// maxClaimBytes leaves room in a frame for the longest route.
 	maxClaimBytes = wire.MaxMessageBytes - 32 - 4*(maxRelays+1)
 	// A body takes at most this much of a claim.
-	claimedBytes = 8 + 8 + 4 + 1 + 4*item.MaxWrites
+	claimedBytes = 8 + 8 + 4 + 1 + 4*item.MaxWrites + 8
 )
 
 type verdict byte
@@ -132,6 +132,7 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 			writeVersion(&w, b.Version)
 			w.Fixed(uint64(s.Boot), 4)
 			k.writeUnseen(&w, p, b, s)
+			writeVersion(&w, k.savedAfter(b))
 			a.sent = append(a.sent, b)
 		}
 	}
@@ -162,6 +163,9 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 		key, claimed := item.Key(r.Fixed(8)), item.Commit{Version: readVersion(r), Boot: uint32(r.Fixed(4))}
 		for writes := wire.NewReader(r.Bytes(4 * item.MaxWrites)); writes.More(); {
 			claimed.Writes = append(claimed.Writes, uint32(writes.Fixed(4)))
+		}
+		if earlier := readVersion(r); earlier != 0 && r.OK() {
+			k.hearWitness(now, key, testimony{earlier, claimed.Version})
 		}
 		if r.OK() {
 			w.Byte(byte(k.judge(now, from, key, &claimed)))
@@ -246,7 +250,9 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 		restarted = restarted || answerer != p.known && slices.ContainsFunc(k.bodies(), func(b store.Body) bool {
 			return b.Role == store.Pinned && b.Partner == from && b.Since > a.began
 		})
-		a.message, a.answerer, p.prodUntil = nil, answerer, 0
+		if a.message, a.answerer = nil, answerer; p.prodUntil <= a.began+prodLapse { // a later prod needs an audit of its own
+			p.prodUntil = 0
+		}
 		switch {
 		case restarted:
 			p.audit, p.audited, p.auditAt = nil, false, now

@@ -58,10 +58,11 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	case k.outranks(i, s, e.SavedAt):
 		b.Role = store.Displaced
 		k.noteUnseen(now, e.Key, &s.Commit)
-		defer k.reissue(now, i)
+		defer k.reissue(now, k.head(i))
 		return k.put(b, s)
 	default:
 		b.Role = store.Pinned
+		k.yield(i, s)
 		k.counters["items_recovered"]++
 	}
 	err := k.install(b, s)

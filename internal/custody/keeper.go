@@ -31,11 +31,12 @@ type Keeper struct {
 	boot          uint32    // marks the commits of this run
 	wall          time.Time // at the latest step
 
-	writes   []*write // in order of arrival
-	results  []Result
-	keys     []string                     // idempotency notes, oldest first
-	reissued map[store.Index]item.Version // the last reissue of an own item in this run
-	rumours  map[store.Index]rumour
+	writes    []*write // in order of arrival
+	results   []Result
+	keys      []string                     // idempotency notes, oldest first
+	reissued  map[store.Index]item.Version // the last reissue of an own item in this run
+	rumours   map[store.Index]rumour
+	witnessed map[store.Index]testimony // the latest heard of an own item, or given of another's
 
 	backups  []*placement
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
@@ -75,17 +76,18 @@ func New(c Config, now time.Duration) *Keeper {
 	k := &Keeper{
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
 		turnedAway: map[item.Key]time.Duration{}, reserve: c.Reserve, budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
-		self:     item.IDOf(c.Identity.Device),
-		boot:     c.Rand.Uint32(),
-		reissued: map[store.Index]item.Version{},
-		findings: map[item.Key]finding{},
-		slack:    repairWithin,
-		rumours:  map[store.Index]rumour{},
-		resting:  map[item.Key]time.Duration{},
-		shunned:  map[item.DeviceID]shun{},
-		crowded:  map[item.DeviceID]time.Duration{},
-		counters: map[string]uint64{},
-		wake:     now, startedAt: now, reviewAt: now, diskFailed: now,
+		self:      item.IDOf(c.Identity.Device),
+		boot:      c.Rand.Uint32(),
+		reissued:  map[store.Index]item.Version{},
+		witnessed: map[store.Index]testimony{},
+		findings:  map[item.Key]finding{},
+		slack:     repairWithin,
+		rumours:   map[store.Index]rumour{},
+		resting:   map[item.Key]time.Duration{},
+		shunned:   map[item.DeviceID]shun{},
+		crowded:   map[item.DeviceID]time.Duration{},
+		counters:  map[string]uint64{},
+		wake:      now, startedAt: now, reviewAt: now, diskFailed: now,
 		crampedAfar: map[item.DeviceID]time.Duration{},
 	}
 	k.resumeWrites()
@@ -150,6 +152,7 @@ func (k *Keeper) review(now time.Duration) {
 	}
 	k.noticeDamage(now)
 	k.noticeStrandedBodies(now)
+	k.testify(now)
 	k.watchPartners(now)
 	k.startBackups(now)
 	k.pleadForRoom(now)

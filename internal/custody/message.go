@@ -19,7 +19,7 @@ const (
 	opOffer                 // ticket, version, whether it is saved, age: come and get it
 	opWorking               // the body is being collected
 	opStored                // version, session, disk: it is synced here
-	opClaim                 // whether to claim back, then key, version, boot and writes of each body held
+	opClaim                 // whether to claim back, then of each body held: key, version, boot, writes, a higher version that it came after
 	opVerdict               // session, disk, then a verdict for each
 	opCrowded               // key: this device holds too many backups, so move this one
 	opSurvey                // key and version of each body: who has a copy?

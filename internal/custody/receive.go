@@ -232,7 +232,9 @@ func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) refusal 
 	case k.owns(i) && k.outranks(i, s, v.savedAt):
 		k.announce(s, v.savedAt)
 		return refuseSuperseded
-	case !k.owns(i) && !here && !k.host.MakeRoom(len(s.Bytes)):
+	case k.owns(i):
+		k.yield(i, s)
+	case !here && !k.host.MakeRoom(len(s.Bytes)):
 		return refuseNoRoom
 	}
 	b := store.Body{Index: i, Role: store.Pinned, Partner: v.from, Since: now, SavedAt: v.savedAt}

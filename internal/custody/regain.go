@@ -21,11 +21,11 @@ func (k *Keeper) regain(now time.Duration, i store.Index) {
 	mine := k.head(i)
 	ofThisRun := mine != nil && mine.Boot == k.boot
 	if ofThisRun && e.SavedAt < held.SavedAt {
-		k.reissue(now, i)
+		k.reissue(now, mine)
 	} else if s := k.bodyOf(e.Key, e.Version); s != nil {
 		_ = k.Admit(now, i, s) // noticeStrandedBodies tries again
 	} else if ofThisRun && k.reissued[i] != mine.Version && k.soughtInVain(now, i) {
-		if w := k.reissue(now, i); w != nil {
+		if w := k.reissue(now, mine); w != nil {
 			w.overrules = true
 		}
 	} else {
@@ -59,7 +59,10 @@ func (k *Keeper) outranks(i store.Index, higher *item.Sealed, savedAt time.Durat
 		return false
 	}
 	held, _ := k.store.Held(i)
-	return savedAt < held.SavedAt || (mine.Boot == k.boot || k.aheadOfClock(higher)) && k.reissued[i] != mine.Version
+	if savedAt < held.SavedAt || k.witnessed[i] == (testimony{higher.Version, mine.Version}) {
+		return true
+	}
+	return (mine.Boot == k.boot || k.aheadOfClock(higher)) && k.reissued[i] != mine.Version
 }
 
 // aheadOfClock reports whether a version, whose ancestry is complete, was numbered at a time that this device's
@@ -69,15 +72,14 @@ func (k *Keeper) aheadOfClock(s *item.Sealed) bool {
 	return !k.wall.IsZero() && len(s.Ancestry) < item.MaxAncestors && int64(s.Version>>item.VersionRandomBits) > k.wall.Add(clocksAgreeWithin).Unix()
 }
 
-// reissue writes the held body of an own item again, above the highest version.
+// reissue writes a body of an own item again, above the highest version.
 // The new commit does not descend from that one, which is therefore kept and reported.
 // It returns the write, or nil if there can be none now.
-func (k *Keeper) reissue(now time.Duration, i store.Index) *write {
-	mine, key := k.head(i), k.store.Entry(i).Key
-	if mine == nil || k.host.Twin() || k.writing(key) != nil || len(k.writes) >= maxWrites {
+func (k *Keeper) reissue(now time.Duration, mine *item.Sealed) *write {
+	if mine == nil || k.host.Twin() || k.writing(mine.Key()) != nil || len(k.writes) >= maxWrites {
 		return nil
 	}
-	w := &write{Request: requestFor(mine), key: key, reissue: true}
+	w := &write{Request: requestFor(mine), key: mine.Key(), reissues: mine}
 	k.writes = append(k.writes, w)
 	k.counters["reissues"]++
 	k.wakeBy(now)

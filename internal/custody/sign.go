@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -41,7 +42,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	if w.note != "" {
 		c.Writes = []uint32{shortHash(w.note)}
 	}
-	if parent := k.head(i); parent != nil {
+	if parent := cmp.Or(w.reissues, k.head(i)); parent != nil {
 		descend(&c, &parent.Commit)
 	}
 	s := k.identity.Seal(c, w.Body)
@@ -49,6 +50,9 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 		w.created = e.Version == 0 || e.Deleted
 	}
 	k.noteSigned(now, w, s.Version, e.Version)
+	if w.reissues == nil {
+		k.store.SetNote(yieldNote(w.key), nil) // a client has had the last word
+	}
 	k.keptValid = false
 	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self, SavedAt: now}, s); err != nil {
 		k.counters["disk_errors"]++

@@ -35,8 +35,8 @@ type write struct {
 	recoverBy   time.Duration // until when it waits for the version that it will replace
 	hurriedTo   time.Duration // until when that has been asked for
 	hopedAt     time.Duration // when it last had a prospect of a neighbour
-	over        *item.Version // for a late repeat, the highest version that it may replace
-	reissue     bool          // it writes the held body again, above a higher version
+	over        *item.Version // if set, the highest version that it may replace
+	reissues    *item.Sealed  // the body that it writes again, above a higher version
 	overrules   bool          // that version is a rumour, and the body is one that a client wrote in this run
 
 	sealed    *item.Sealed  // nil until signed
@@ -208,7 +208,9 @@ func (k *Keeper) precondition(w *write) (result Result, decided bool) {
 	}
 	exists := e.Version != 0 && !e.Deleted
 	switch {
-	case w.reissue:
+	case w.reissues != nil && w.over != nil:
+		return Result{Outcome: NotSaved}, e.Version > *w.over
+	case w.reissues != nil:
 		return Result{Outcome: NotSaved}, !k.lacksHighest(w.key)
 	case w.escaped: // its conditions held when it was first signed
 		return Result{Outcome: Unconfirmed, Reason: Superseded}, w.over != nil && e.Version > *w.over
@@ -251,7 +253,7 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 	if k.advance(now, p) {
 		return
 	}
-	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && w.sealed == nil && !w.reissue {
+	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && w.sealed == nil && w.reissues == nil {
 		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
 		return
 	}
@@ -300,7 +302,7 @@ func (k *Keeper) obstacle(w *write) string {
 // settle ends a write that is on two devices. The partner is 0 if only the news
 // told so; the ordinary search for a backup then finds it.
 func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk uint32) {
-	if w.reissue && !w.overrules {
+	if w.reissues != nil && !w.overrules {
 		k.reissued[w.index] = w.sealed.Version
 	}
 	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now, SavedAt: w.signedAt}, w.sealed)

@@ -48,9 +48,8 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 		return nil, err
 	}
 
-	s.checkpoint = *cmp.Or(found.checkpoint, &checkpoint{0, s.header.created})
-	s.epoch = s.checkpoint.now + max(0, wall.Sub(s.checkpoint.wall))
-	s.clock, s.scrubbedAt = checkpoint{s.epoch, wall}, s.epoch
+	s.resumeClock(*cmp.Or(found.checkpoint, &checkpoint{0, s.header.created}), wall)
+	s.scrubbedAt = s.epoch
 	s.flushedAt = s.epoch - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)

@@ -18,11 +18,6 @@ import (
 const (
 	// flushEvery bounds what a crash forgets of changes that nothing waited for.
 	flushEvery = 10 * time.Second
-	// checkpointEvery bounds the running time that is forgotten if the wall
-	// clock is set back while the device is off.
-	checkpointEvery = 5 * time.Minute
-	// clockJump is how far the wall clock may stray from device time unrecorded.
-	clockJump = 500 * time.Millisecond
 	// maxProblems is how many of the latest problems are remembered.
 	maxProblems = 16
 )
@@ -54,16 +49,6 @@ type Store struct {
 	problems []string
 }
 
-// checkpoint ties device time to the wall clock.
-type checkpoint struct {
-	now  time.Duration
-	wall time.Time
-}
-
-// Epoch returns device time at Open: that of the last checkpoint, plus the time
-// since by the wall clock, if that is positive. It is 0 in a new folder.
-func (s *Store) Epoch() time.Duration { return s.epoch }
-
 // DiskID is random, never 0, and new for every folder that starts empty.
 func (s *Store) DiskID() uint32 { return s.header.diskID }
 
@@ -79,10 +64,6 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	if s.Sync() != nil || s.logIsBloated() && s.noteWrite(s.rewriteLog()) != nil {
 		s.retryAt = now + flushEvery
 	}
-}
-
-func (s *Store) clockJumped() bool {
-	return (s.clock.wall.Sub(s.checkpoint.wall) - (s.clock.now - s.checkpoint.now)).Abs() > clockJump
 }
 
 // Sync makes the catalog, the notes and every removal durable.
