@@ -30,7 +30,7 @@ licences() {
 
 manual() {
 	mkdir -p "$1"
-	git ls-files -z README.md docs | xargs -0 cp --parents --no-preserve=mode -t "$1"
+	git ls-files -z README.md docs blackbox/README.md journal | xargs -0 cp --parents --no-preserve=mode -t "$1"
 	GOARCH=$arch licences >"$1/third-party-licences.txt"
 }
 
