@@ -18,3 +18,10 @@ that on request. The question was what such a fetch is worth on the air.
 
 The last was chosen. As kept items they outbid reads, and could not be evicted. At the scenario's usual 0.17 writes a
 second it costs 0.9 points (13.8 to 14.7), again with every device an archive.
+
+## Files that went wrong without a word
+
+Two slips with export files gave exit code 0 and lost records. An import stopped at the first file's end, so
+`cat *.cairn | cairn import` dropped all the others; it now reads on, and other bytes after an end are an error. An export
+with `--data` naming the folder above the right one made a new store there and wrote an empty file; it now wants a
+`format` or a `log`. Refusing an import into an unused folder was rejected, as that is how a new device is loaded; it says so instead.

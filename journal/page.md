@@ -41,3 +41,10 @@ Floors are kept by incident ID. Two lab districts of one seed had the same ID, a
 | `put` of 200 files of 2 KB | 7.1 s | 5.3 s | 16 writes at once, not 8 |
 
 The machine's load differed between those runs; the memory is the firm figure. A plain `ls` of 200,000 takes 1.1 s, nearly all of it the command's own CPU, and prints from the first page on. Twelve files of 200 KB took 14 s, where the bare channel needs 10 s.
+
+## The manual's first example
+
+Run as a script, `put --place here` failed: the district's devices answer before their first fix, which comes once a
+second. A fix at the lab's first tick would only have narrowed the race, and a real device that has just started has the same one,
+so `put` waits up to 3 s. A read from the farthest crew also missed with `channel-busy` on idle air, in three of three
+tries within 4 s of the start and not in one try after 10 s. The cause was not traced; the example now retries.

@@ -1,7 +1,10 @@
 // Package page is the responder's page, which every device serves from its own binary.
 //
 // The page is plain JavaScript modules over the HTTP API, with no build step.
-// jsconfig.json lets an editor, or "tsc -p", check their JSDoc types.
+// These play it in Chromium, with screenshots in _artifacts, and check its JSDoc types:
+//
+//	CAIRN_LONG=1 go test ./internal/page -artifacts
+//	npx -p typescript tsc -p internal/page/jsconfig.json
 package page
 
 import (
