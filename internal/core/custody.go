@@ -38,8 +38,8 @@ func (n custodyHost) Send(payload []byte) {
 func (n custodyHost) Peers() []custody.Peer {
 	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
 	for _, l := range n.links.Neighbours() {
-		if _, disk, session, ok := n.presence.Word(l.ID); ok && disk != 0 {
-			peers = append(peers, custody.Peer{ID: l.ID, Session: session, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
+		if _, _, _, known := n.Word(l.ID); known {
+			peers = append(peers, custody.Peer{ID: l.ID, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })

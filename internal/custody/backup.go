@@ -148,7 +148,7 @@ func (k *Keeper) startBackup(now time.Duration, b store.Body, p *placement) {
 		return
 	}
 	if s := k.head(b.Index); s != nil {
-		p.token, p.began, p.sendAt = k.newToken(), now, now
+		k.beginPlacement(now, p)
 		k.stage(p, b.Index, s, k.store.Entry(b.Index).SavedAt)
 		k.backups = append(k.backups, p)
 	}

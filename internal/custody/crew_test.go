@@ -131,7 +131,7 @@ func (d *device) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, 
 
 func (d *device) Peers() (peers []Peer) {
 	for _, o := range d.neighbours() {
-		peers = append(peers, Peer{o.self, o.session, 1, o.group == d.group})
+		peers = append(peers, Peer{o.self, 1, o.group == d.group})
 	}
 	return peers
 }

@@ -60,11 +60,6 @@ func (k *Keeper) pleaded(b store.Body) bool {
 	return slices.ContainsFunc(k.pleas, func(p plea) bool { return p.Index == b.Index })
 }
 
-// uncrowdedBytes is how much backups may take and still let the largest item arrive for a read.
-func (k *Keeper) uncrowdedBytes() int64 {
-	return k.budget - min(int64(k.store.LargestSize()+item.MaxHeadBytes), k.reserve)
-}
-
 // pleadForRoom asks an owner to put a backup elsewhere, if this device is exposed or has no room for a
 // transfer. A backup stays until its owner releases it as surplus, so it is never on one device alone.
 func (k *Keeper) pleadForRoom(now time.Duration) {
@@ -100,13 +95,6 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 			}
 		}
 	}
-}
-
-func (k *Keeper) pinnedBytes() (bytes int64) {
-	for _, shared := range k.sharedBytes() {
-		bytes += int64(shared)
-	}
-	return bytes
 }
 
 // plead takes note of a plea, and returns its message.
@@ -186,5 +174,5 @@ func (k *Keeper) hearCrowded(now time.Duration, from item.DeviceID, r *wire.Read
 }
 
 func (k *Keeper) noteCrowded(now time.Duration, id item.DeviceID) {
-	setBounded(k.crowded, maxShunned, id, now+shunFull)
+	setBounded(k.crowded, id, now+shunFull)
 }

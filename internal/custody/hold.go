@@ -18,7 +18,7 @@ var errNotSetAside = errors.New("the disk failed to set a displaced body aside")
 // News is unsigned, so by itself it never releases a pinned body.
 func (k *Keeper) Learned(now time.Duration, i store.Index) {
 	held, _ := k.store.Held(i)
-	if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self || held.Version != 0 && held.Role == store.Pinned {
+	if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self || held.Role == store.Pinned {
 		k.learned = append(k.learned, i)
 		k.wakeBy(now)
 	}
@@ -58,7 +58,7 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	case k.outranks(i, s, e.SavedAt):
 		b.Role = store.Displaced
 		k.noteUnseen(now, e.Key, &s.Commit)
-		defer k.reissue(now, k.head(i))
+		k.reissue(now, k.head(i))
 		return k.put(b, s)
 	default:
 		b.Role = store.Pinned
@@ -88,7 +88,7 @@ func (k *Keeper) reconcile(now time.Duration, i store.Index) {
 			k.remove(held)
 		}
 		k.dropFollowed(i, tombstone)
-	case held.Version != 0 && held.Role == store.Pinned:
+	case held.Role == store.Pinned:
 		k.auditSoon(now, e.OwnerID)
 		k.partner(now, e.OwnerID).restUntil = now // the owner may lack this version's keys, and take a repeat for a new write
 	}
@@ -112,8 +112,8 @@ func (k *Keeper) install(b store.Body, s *item.Sealed) error {
 // displace sets the item's pinned body aside if s was signed without knowledge
 // of it, and reports whether it had to. After a disk error the body is still pinned.
 func (k *Keeper) displace(i store.Index, s *item.Sealed) bool {
-	held, ok := k.store.Held(i)
-	if !ok || held.Role != store.Pinned || held.Version >= s.Version {
+	held, _ := k.store.Held(i)
+	if held.Role != store.Pinned || held.Version >= s.Version {
 		return false
 	}
 	old := k.head(i) // one that cannot be read just now is kept too
@@ -167,4 +167,14 @@ func (k *Keeper) announce(s *item.Sealed, savedAt time.Duration) {
 		}
 	}
 	k.host.Announce(store.ListingOf(s, savedAt))
+}
+
+// Discard removes a displaced body at a person's word, and reports whether there was one. It
+// spares the item's highest version, which is set aside only until its owner has written above it.
+func (k *Keeper) Discard(i store.Index, version item.Version) (found bool, err error) {
+	b, _ := k.store.Body(i, version)
+	if b.Role != store.Displaced || version >= k.store.Entry(i).Version {
+		return false, nil
+	}
+	return true, k.remove(b)
 }

@@ -58,7 +58,6 @@ type Host interface {
 // Peer is a device in direct reach.
 type Peer struct {
 	ID      item.DeviceID
-	Session uint32  // changes at each of its starts
 	Quality float64 // the chance that a frame gets across
 	Member  bool    // of this device's group
 }

@@ -1,7 +1,6 @@
 package custody
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,24 +11,25 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// reviewEvery is how often the keeper looks over its partners and backups.
-const reviewEvery = time.Second
+const (
+	// reviewEvery is how often the keeper looks over its partners and backups.
+	reviewEvery = time.Second
+	maxHints    = 4096
+)
 
 // Keeper is one device's custody. Every body that is not a mere copy enters
 // and leaves the store through it.
 type Keeper struct {
-	store         *store.Store
-	identity      *identity.Identity
-	host          Host
-	rand          *rand.Rand
-	turnedAway    map[item.Key]time.Duration // backups refused for lack of room, and when first
-	reserve       int64
-	budget        int64
-	bitsPerSecond int
-	self          item.DeviceID
-	session       uint32
-	boot          uint32    // marks the commits of this run
-	wall          time.Time // at the latest step
+	store           *store.Store
+	identity        *identity.Identity
+	host            Host
+	rand            *rand.Rand
+	budget, reserve int64
+	bitsPerSecond   int
+	self            item.DeviceID
+	session         uint32
+	boot            uint32    // marks the commits of this run
+	wall            time.Time // at the latest step
 
 	writes    []*write // in order of arrival
 	results   []Result
@@ -41,22 +41,24 @@ type Keeper struct {
 	backups  []*placement
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
 	shunned  map[item.DeviceID]shun
-	crowded  map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
-	airFree  time.Duration                   // when backups will have used no more than their share of the air
+	airFree  time.Duration // when backups will have used no more than their share of the air
 	handover handover
 	beat     wire.Beat
 	surveys  []survey // the latest few
 	findings map[item.Key]finding
 	slack    time.Duration // see Slack
 
+	reservations []*reservation
+	turnedAway   map[item.Key]time.Duration // backups refused for lack of room, and when first
+	fullUntil    time.Duration              // after it has refused a backup for lack of room; then 0
+	diskFailed   time.Duration              // until when this device takes no backups
+
+	pleas       []plea
+	pleadAt     time.Duration
+	crowded     map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
 	crampedAfar map[item.DeviceID]time.Duration // devices out of reach that have no room for a read, and until when
 
-	reservations []*reservation
-	diskFailed   time.Duration // until when this device takes no backups
-	pleas        []plea
-	pleadAt      time.Duration
-	fullUntil    time.Duration // after it has refused a backup for lack of room; then 0
-	partners     []*partner
+	partners []*partner // by ID
 
 	damaged []damaged
 	mendAt  time.Duration
@@ -75,20 +77,20 @@ type Keeper struct {
 func New(c Config, now time.Duration) *Keeper {
 	k := &Keeper{
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
-		turnedAway: map[item.Key]time.Duration{}, reserve: c.Reserve, budget: c.Budget, bitsPerSecond: c.BitsPerSecond, session: c.Session,
-		self:      item.IDOf(c.Identity.Device),
-		boot:      c.Rand.Uint32(),
-		reissued:  map[store.Index]item.Version{},
-		witnessed: map[store.Index]testimony{},
-		findings:  map[item.Key]finding{},
-		slack:     repairWithin,
-		rumours:   map[store.Index]rumour{},
-		resting:   map[item.Key]time.Duration{},
-		shunned:   map[item.DeviceID]shun{},
-		crowded:   map[item.DeviceID]time.Duration{},
-		counters:  map[string]uint64{},
-		wake:      now, startedAt: now, reviewAt: now, diskFailed: now,
+		budget: c.Budget, reserve: c.Reserve, bitsPerSecond: c.BitsPerSecond,
+		self: item.IDOf(c.Identity.Device), session: c.Session, boot: c.Rand.Uint32(),
+		startedAt: now, wake: now, reviewAt: now, diskFailed: now, slack: repairWithin,
+
+		reissued:    map[store.Index]item.Version{},
+		rumours:     map[store.Index]rumour{},
+		witnessed:   map[store.Index]testimony{},
+		resting:     map[item.Key]time.Duration{},
+		shunned:     map[item.DeviceID]shun{},
+		findings:    map[item.Key]finding{},
+		turnedAway:  map[item.Key]time.Duration{},
+		crowded:     map[item.DeviceID]time.Duration{},
 		crampedAfar: map[item.DeviceID]time.Duration{},
+		counters:    map[string]uint64{},
 	}
 	k.resumeWrites()
 	k.loadKeys()
@@ -158,43 +160,6 @@ func (k *Keeper) review(now time.Duration) {
 	k.pleadForRoom(now)
 }
 
-// bodies lists every body that is not a mere copy, smallest first, which is the
-// order that makes most of them safe soonest. The slice is never changed, so a
-// caller may alter the store while it ranges over it.
-func (k *Keeper) bodies() []store.Body {
-	if !k.keptValid {
-		k.kept, k.shared, k.keptValid = nil, map[item.DeviceID]int{}, true
-		for b := range k.store.Bodies() {
-			if b.Role != store.Copy {
-				k.kept = append(k.kept, b)
-				k.shared[b.Partner] += b.Bytes
-			}
-		}
-		slices.SortStableFunc(k.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
-	}
-	return k.kept
-}
-
-func (k *Keeper) sharedBytes() map[item.DeviceID]int {
-	k.bodies()
-	return k.shared
-}
-
-func (k *Keeper) owns(i store.Index) bool { return k.store.Entry(i).OwnerID == k.self }
-
-// current reports whether b is pinned and the highest version known.
-func (k *Keeper) current(b store.Body) bool {
-	return b.Role == store.Pinned && b.Version == k.store.Entry(b.Index).Version
-}
-
-// highest returns the highest version known of an item, or 0.
-func (k *Keeper) highest(key item.Key) item.Version {
-	if i, ok := k.store.Find(key); ok {
-		return k.store.Entry(i).Version
-	}
-	return 0
-}
-
 // airtime is how long the radio needs for this many bytes, with the air to itself.
 func (k *Keeper) airtime(bytes int) time.Duration {
 	return time.Duration(bytes) * 8 * time.Second / time.Duration(k.bitsPerSecond)
@@ -207,21 +172,14 @@ func (k *Keeper) jittered(d time.Duration) time.Duration {
 
 func (k *Keeper) newToken() uint64 { return max(k.rand.Uint64(), 1) }
 
-func findPeer(peers []Peer, id item.DeviceID) (Peer, bool) {
-	if n := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id }); n >= 0 {
-		return peers[n], true
-	}
-	return Peer{}, false
-}
-
 // without returns a new slice, so that a loop over the old one can go on.
 func without[T comparable](list []T, gone T) []T {
 	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return v == gone })
 }
 
 // setBounded sets an entry of a table of hints, which is forgotten whole once it is full.
-func setBounded[K comparable, V any](table map[K]V, limit int, key K, value V) {
-	if len(table) >= limit {
+func setBounded[K comparable, V any](table map[K]V, key K, value V) {
+	if len(table) >= maxHints {
 		clear(table)
 	}
 	table[key] = value

@@ -120,8 +120,9 @@ func (k *Keeper) watchPartners(now time.Duration) {
 
 func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	last, disk, session, ok := k.host.Word(p.id)
+	wentWithOldDisk := func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last }
 	if ok && p.known == (incarnation{}) {
-		if !k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && b.PartnerDisk != disk && b.Since <= last }) {
+		if !k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && wentWithOldDisk(b) }) {
 			return
 		}
 		p.known = incarnation{session, disk}
@@ -129,7 +130,7 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	}
 	switch {
 	case ok && disk != p.known.disk && last >= p.heard:
-		if p.audited = false; k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last }) {
+		if p.audited = false; k.giveUp(now, p, wentWithOldDisk) {
 			p.known = incarnation{session, disk}
 			k.notePartner(p)
 		}

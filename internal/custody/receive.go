@@ -10,16 +10,11 @@ import (
 
 const (
 	maxReservations = 64
-	maxTurnedAway   = 4096
 	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
 	volunteers = 8
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 10 * time.Second
-	// backupShare of the copy budget may go to backups. The rest keeps reads working,
-	// but a version that is already signed may have that too, as a last resort.
-	backupShare   = 0.75
-	turnedAwayFor = 5 * time.Minute
 	// diskRest is how long a device takes no backups after its disk refused one.
 	diskRest = 10 * time.Second
 )
@@ -71,66 +66,6 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 	w.Fixed(v.ticket, 8)
 	writeVersion(&w, k.highest(key))
 	k.host.Send(w)
-}
-
-// refusalOf says why a version cannot be taken, or makes room for it and returns 0.
-func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int, relieves bool) refusal {
-	switch {
-	case version != 0 && version < k.highest(key):
-		return refuseSuperseded
-	case len(k.reservations) >= maxReservations || now < k.diskFailed || k.host.Twin():
-		return refuseNoRoom
-	}
-	var held store.Body
-	if i, ok := k.store.Find(key); ok {
-		held, _ = k.store.Held(i)
-		if k.owns(i) || held.Role == store.Pinned && held.Version != 0 && held.Version == version {
-			return 0
-		}
-	}
-	if relieves && k.airtime(int(k.pinnedBytes())+size) > lightBelow {
-		return refuseNoRoom
-	}
-	total := k.backupBytes() + int64(size)
-	if held.Role == store.Pinned {
-		total -= int64(held.Bytes) // which the new version replaces
-	}
-	for _, v := range k.reservations {
-		if v.key != key {
-			total += int64(v.size)
-		}
-	}
-	limit := k.budget - k.reserve
-	if version != 0 {
-		limit = k.uncrowdedBytes()
-	}
-	roomy := total <= min(int64(backupShare*float64(k.budget)), limit)
-	if !roomy && (version == 0 || relieves || total > k.budget || !k.lastResort(now, key)) || !k.host.MakeRoom(size) {
-		if !relieves {
-			k.fullUntil = now + turnedAwayFor
-		}
-		return refuseNoRoom
-	}
-	return 0
-}
-
-// lastResort reports whether an item was refused here a while ago, so that the others must have refused it too.
-func (k *Keeper) lastResort(now time.Duration, key item.Key) bool {
-	first, refused := k.turnedAway[key]
-	if !refused || now > first+turnedAwayFor {
-		first = now
-		setBounded(k.turnedAway, maxTurnedAway, key, now)
-	}
-	return now >= first+shunFull/2
-}
-
-func (k *Keeper) backupBytes() (bytes int64) {
-	for _, b := range k.bodies() {
-		if !k.owns(b.Index) {
-			bytes += int64(b.Bytes)
-		}
-	}
-	return bytes
 }
 
 func (k *Keeper) refuse(to item.DeviceID, token uint64, why refusal) {

@@ -71,7 +71,7 @@ func (k *Keeper) hearRelay(now time.Duration, r *wire.Reader) {
 	case kind == opVerdict:
 		k.hearVerdict(now, from, token, &inner)
 	case kind == opCrowded:
-		setBounded(k.crampedAfar, maxShunned, from, now+shunFull)
+		setBounded(k.crampedAfar, from, now+shunFull)
 		k.hearCrowded(now, from, &inner)
 	}
 }

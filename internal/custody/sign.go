@@ -53,9 +53,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	if w.reissues == nil {
 		k.store.SetNote(yieldNote(w.key), nil) // a client has had the last word
 	}
-	k.keptValid = false
-	if err := k.store.Put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self, SavedAt: now}, s); err != nil {
-		k.counters["disk_errors"]++
+	if err := k.put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self, SavedAt: now}, s); err != nil {
 		if disk.IsFull(err) && !w.escaped {
 			k.forgetKey(w.note)
 		} else {

@@ -39,7 +39,7 @@ func (k *Keeper) Status() Status {
 	risk(missing, "Items of this device's own whose latest version it has yet to get back")
 	risk(len(status.Displaced), "Saved versions that their owner wrote over without having seen them, and that are kept here")
 	risk(len(k.damaged), "Backups that were damaged here, and that this device has yet to get again")
-	if k.fullUntil != 0 || k.backupBytes() > int64(backupShare*float64(k.budget)) {
+	if k.fullUntil != 0 || k.backupBytes() > k.backupAllowance() {
 		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}
 	return status

@@ -63,11 +63,7 @@ func (k *Keeper) hearSurvey(from item.DeviceID, token uint64, r *wire.Reader) {
 	var held, pinned uint64
 	for n := 0; r.More() && n < bodiesPerSurvey; n++ {
 		key, version := item.Key(r.Fixed(8)), readVersion(r)
-		i, known := k.store.Find(key)
-		if !known {
-			continue
-		}
-		if b, ok := k.store.Held(i); ok && b.Version == version {
+		if b := k.heldOf(key); b.Version == version && version != 0 {
 			if held |= 1 << n; b.Role == store.Pinned {
 				pinned |= 1 << n
 			}

@@ -16,12 +16,8 @@ const (
 	maxWaiters      = 16 // requests that repeat one write
 	maxPlacedAtOnce = 16 // more would share the air so thinly that none ends in time
 
-	// pollEvery is how often a write looks whether what holds it up has passed.
-	pollEvery = 40 * time.Millisecond
 	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
-	// callOutFor is how long a lone owner gives somebody who has just arrived to answer.
-	callOutFor = askRetries * urgentRetry
 )
 
 // write is one new version on its way to two devices. Until it is signed it can
@@ -46,11 +42,6 @@ type write struct {
 	escaped   bool // a commit was signed for it, so it can never be called not saved
 	placement *placement
 	notBefore time.Duration // after a disk error
-}
-
-type waiter struct {
-	id       uint64
-	deadline time.Duration
 }
 
 // Write starts a write, which ends in one Result with the same id. The caller
@@ -79,13 +70,6 @@ func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
 		return
 	}
 	k.writes = append(k.writes, w)
-}
-
-// Results returns the answers since the last call.
-func (k *Keeper) Results() []Result {
-	results := k.results
-	k.results = nil
-	return results
 }
 
 func (k *Keeper) resumeWrites() {
@@ -191,15 +175,6 @@ func (k *Keeper) awaitHighest(now time.Duration, w *write) (waits bool) {
 	return true
 }
 
-func (k *Keeper) lacksHighest(key item.Key) bool {
-	i, ok := k.store.Find(key)
-	if !ok {
-		return false
-	}
-	held, _ := k.store.Held(i)
-	return held.Version < k.store.Entry(i).Version
-}
-
 // precondition decides an unsigned write that must not go ahead.
 func (k *Keeper) precondition(w *write) (result Result, decided bool) {
 	var e store.Entry
@@ -231,12 +206,8 @@ func (k *Keeper) startPlacing(now time.Duration, w *write) {
 	if p := k.backingUp(w.key); p != nil {
 		k.endBackup(now, p)
 	}
-	w.placement = k.newPlacement(now, w.key, item.MaxHeadBytes+len(w.Body))
-	w.placement.write = w
-	if i, ok := k.store.Find(w.key); ok {
-		held, _ := k.store.Held(i)
-		w.placement.preferred = []item.DeviceID{held.Partner}
-	}
+	w.placement = &placement{key: w.key, size: item.MaxHeadBytes + len(w.Body), write: w, preferred: []item.DeviceID{k.heldOf(w.key).Partner}}
+	k.beginPlacement(now, w.placement)
 	if w.sealed != nil {
 		k.stage(w.placement, w.index, w.sealed, w.signedAt)
 	}
@@ -258,45 +229,6 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 		return
 	}
 	k.nextRound(now, p)
-}
-
-// expireWaiters answers the requests whose time is up. That is soon for a lone owner, whatever else their write waits for.
-func (k *Keeper) expireWaiters(now time.Duration, w *write) {
-	if len(w.waiters) == 0 {
-		return
-	}
-	k.wakeBy(now + pollEvery)
-	if p := k.writing(w.key).placement; !k.host.Alone() || w.sealed != nil || p != nil && p.ticket != 0 {
-		w.hopedAt = now
-	}
-	w.waiters = slices.DeleteFunc(w.waiters, func(waiting waiter) bool {
-		k.wakeBy(max(waiting.deadline, now))
-		if now < min(waiting.deadline, w.hopedAt+callOutFor) {
-			return false
-		}
-		k.report(w, waiting.id, Result{Outcome: NotSaved, Reason: k.obstacle(w)})
-		return true
-	})
-	if len(w.waiters) == 0 && !w.escaped {
-		k.finish(now, w, Result{})
-	}
-}
-
-// obstacle names what has kept a write from being saved so far.
-func (k *Keeper) obstacle(w *write) string {
-	switch p := k.writing(w.key).placement; {
-	case k.host.Twin():
-		return Twin
-	case k.host.Alone():
-		return Alone
-	case !k.host.Level() || p == nil || p.ticket != 0:
-		return CatchingUp
-	case p.refused:
-		return NoRoom
-	case p.silences == 0 && p.peer != anyone: // its time ran out before a neighbour's did
-		return CatchingUp
-	}
-	return Alone
 }
 
 // settle ends a write that is on two devices. The partner is 0 if only the news
@@ -347,22 +279,4 @@ func (k *Keeper) finish(now time.Duration, w *write, result Result) {
 	k.stopPlacing(now, w)
 	k.writes = without(k.writes, w)
 	k.wakeBy(now)
-}
-
-func (k *Keeper) answer(w *write, result Result) {
-	for _, waiting := range w.waiters {
-		k.report(w, waiting.id, result)
-	}
-	w.waiters = nil
-}
-
-// report gives one waiter its answer. It never says that nothing changed once a commit exists.
-func (k *Keeper) report(w *write, id uint64, result Result) {
-	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && k.toldOf(w) {
-		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp {
-			result.Reason = InProgress
-		}
-	}
-	result.ID = id
-	k.results = append(k.results, result)
 }

@@ -45,25 +45,6 @@ type Entry struct {
 	held      slotNumber // of the Copy or Pinned body
 }
 
-// Listing is news of an item.
-type Listing struct {
-	Owner, Name, Type string
-	Place             item.Place
-	Version           item.Version
-	Size              int
-	SavedAt           time.Duration
-	Proof             *item.Commit // verified; only of a deletion, or of a version above item.MaxUnsignedVersion
-}
-
-// ListingOf returns the news that a verified version amounts to. It needs only the commit.
-func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
-	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
-	if s.Deleted || s.Version > item.MaxUnsignedVersion {
-		l.Proof = &s.Commit
-	}
-	return l
-}
-
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
 	pages    []*[pageEntries]Entry // so that an entry never moves
@@ -155,39 +136,6 @@ func (c *catalog) Learn(l Listing) (Index, error) {
 
 // Refusal says why a well-formed item could not be listed, if that has happened since Open.
 func (c *catalog) Refusal() error { return c.refusal }
-
-func (l *Listing) check() error {
-	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxBodyBytes {
-		return errors.New("the version or the size is out of range")
-	}
-	if p := l.Proof; p == nil && l.Version > item.MaxUnsignedVersion {
-		return errors.New("so high a version needs its owner's signature")
-	} else if p != nil && (p.Version != l.Version || p.Owner != l.Owner || p.Name != l.Name) {
-		return errors.New("the proof is not of this item at this version")
-	}
-	return errors.Join(item.CheckOwner(l.Owner), item.CheckName(l.Name), item.CheckType(l.Type))
-}
-
-// row is a listing whose text may still lie in the log's bytes.
-type row struct {
-	key               item.Key
-	owner, name, kind []byte
-	place             item.Place
-	version           item.Version
-	size              int
-	savedAt           time.Duration
-	proof             []byte
-	deleted           bool
-}
-
-func (l *Listing) row() row {
-	r := row{key: item.KeyOf(l.Owner, l.Name), owner: []byte(l.Owner), name: []byte(l.Name), kind: []byte(l.Type),
-		place: l.Place, version: l.Version, size: l.Size, savedAt: l.SavedAt}
-	if l.Proof != nil {
-		r.proof, r.deleted = l.Proof.Append(nil), l.Proof.Deleted
-	}
-	return r
-}
 
 func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	i, known := c.Find(r.key)

@@ -136,3 +136,35 @@ func (s *Store) setAside(name string, role Role) {
 		_ = s.fs.SyncDir() // or a crash could bring it back, in place of a good copy
 	}
 }
+
+// tempName is where a file is written before it takes its name.
+const tempName = "writing.tmp"
+
+// writeAtomically leaves name either as it was or with all of data. The change
+// is durable after the next SyncDir.
+func writeAtomically(fs disk.FS, name string, data []byte) error {
+	err := fs.WriteFile(tempName, data)
+	if err == nil {
+		err = fs.Sync(tempName)
+	}
+	if err == nil {
+		err = fs.Rename(tempName, name)
+	}
+	if err != nil {
+		return errors.Join(err, remove(fs, tempName))
+	}
+	return nil
+}
+
+func readIfPresent(folder disk.FS, name string) ([]byte, error) {
+	data, err := folder.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return data, err
+}
+
+func isBody(file disk.File) bool {
+	_, ok := parseBodyName(file.Name)
+	return ok
+}

@@ -6,7 +6,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -125,23 +124,4 @@ func (s *Store) report(format string, args ...any) {
 func (s *Store) noteWrite(err error) error {
 	s.failure = err
 	return err
-}
-
-// tempName is where a file is written before it takes its name.
-const tempName = "writing.tmp"
-
-// writeAtomically leaves name either as it was or with all of data. The change
-// is durable after the next SyncDir.
-func writeAtomically(fs disk.FS, name string, data []byte) error {
-	err := fs.WriteFile(tempName, data)
-	if err == nil {
-		err = fs.Sync(tempName)
-	}
-	if err == nil {
-		err = fs.Rename(tempName, name)
-	}
-	if err != nil {
-		return errors.Join(err, remove(fs, tempName))
-	}
-	return nil
 }

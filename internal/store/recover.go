@@ -1,0 +1,102 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+)
+
+// recoverBodies shelves the bodies in the folder. Their names decide their
+// roles; the log adds their partners, and tells which are missing.
+func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) error {
+	var bodies []BodyFile
+	for _, file := range files {
+		if body, ok := parseBodyName(file.Name); ok && body.Bytes == file.Size {
+			bodies = append(bodies, body)
+		} else if ok {
+			s.setAside(body.Name, body.Role)
+		}
+	}
+	// The first file of an item wins: the highest version, and a durable role over a copy.
+	slices.SortStableFunc(bodies, func(a, b BodyFile) int {
+		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.Role, a.Role))
+	})
+	for _, body := range bodies {
+		if err := s.recoverBody(body, logged); err != nil {
+			return err
+		}
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(logged), func(a, b versionID) int {
+		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.version, b.version))
+	}) {
+		s.accountFor(id.key, logged[id])
+	}
+	return nil
+}
+
+func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
+	savedAt := time.Duration(file.SavedMs-s.header.created.UnixMilli()) * time.Millisecond
+	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: savedAt}, file: file.Name}
+	i, err := s.listBody(&body, file.Key)
+	if errors.Is(err, ErrDamaged) {
+		s.setAside(file.Name, file.Role)
+		return nil
+	} else if errors.Is(err, ErrCatalogFull) {
+		s.report("%s is left unused: %v", file.Name, err)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	body.Index = i
+	e := s.Entry(i)
+	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && e.Deleted && body.Version < e.Version {
+		s.unlink(i, file.Name)
+		return nil
+	}
+	id := versionID{file.Key, file.Version}
+	if record, ok := logged[id]; ok && record.Role == body.Role {
+		body.Partner, body.PartnerDisk, body.Since = record.Partner, record.PartnerDisk, record.Since
+	} else if ok || body.Role != Copy {
+		s.markBodyUnlogged(body.id())
+	}
+	delete(logged, id)
+	body.listed = !e.unlogged
+	s.shelve(body)
+	return nil
+}
+
+// listBody finds a body's item. If the body is ahead of the catalog, the catalog
+// learns from it: only the name if it is pending, as that supersedes nothing.
+func (s *Store) listBody(body *slot, key item.Key) (Index, error) {
+	if i, ok := s.Find(key); ok && (body.Role == Pending || body.Version <= s.Entry(i).Version) {
+		return i, nil
+	}
+	sealed, err := s.read(body, key)
+	if err != nil {
+		return 0, err
+	}
+	if body.Role == Pending {
+		return s.Learn(Listing{Owner: sealed.Owner, Name: sealed.Name, Type: sealed.Type, Place: sealed.Place})
+	}
+	return s.Learn(ListingOf(sealed, min(body.SavedAt, s.epoch)))
+}
+
+// accountFor deals with a body that is in the log but not on the shelf.
+func (s *Store) accountFor(key item.Key, b Body) {
+	var ok bool
+	if b.Index, ok = s.Find(key); !ok {
+		s.report("a %s body is lost, and so is its item's name", b.Role)
+		return
+	}
+	e := s.Entry(b.Index)
+	if held, _ := s.Held(b.Index); b.Role == Pinned && (held.Version > b.Version || e.Deleted && e.Version > b.Version) {
+		s.markBodyUnlogged(b.id())
+		return
+	}
+	s.lose(b)
+}
