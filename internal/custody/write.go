@@ -224,7 +224,7 @@ func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 	if k.advance(now, p) {
 		return
 	}
-	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && w.sealed == nil && w.reissues == nil {
+	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && !w.escaped && w.reissues == nil {
 		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
 		return
 	}

@@ -247,3 +247,25 @@ func TestAWriteIsAnsweredInTimeWhileTheDeviceKeepsOffTheAir(t *testing.T) {
 		t.Errorf("at %v, after %d messages: %+v", c.now, len(c.air), got)
 	}
 }
+
+func TestAWriteThatMustBeSignedAgainOutlastsALackOfRoom(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner := c.devices[0]
+	c.devices[2].island = 1
+	owner.save("note", "one")
+	owner.island, owner.skew = 1, -time.Hour
+	owner.wipe()
+	c.lose = losing(opOffer)
+	owner.expect(Unconfirmed, keyed("two", "a"))
+
+	c.devices[1].island = 1
+	for _, d := range c.devices[1:] {
+		d.diskFailed = d.clock() + 10*time.Second
+	}
+	c.run(5 * time.Second)
+	c.lose = nil
+	c.run(shunFull + 5*time.Second)
+	if head := owner.headOf(item.KeyOf(owner.id.Device, "note")); string(head.Body) != "two" {
+		t.Errorf("the owner ends with %q", head.Body)
+	}
+}
