@@ -62,6 +62,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 
 // identify sets the header from the format file, or else from its spare in the
 // log. With neither, the bodies' signatures must at least be of this incident.
+// One alone that is not may be damaged, which must not keep a device from starting.
 func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) error {
 	for _, text := range [][]byte{format, spare} {
 		if h, ok := parseHeader(text); ok {
@@ -70,7 +71,7 @@ func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) 
 		}
 	}
 	s.header = fresh
-	var foreign error
+	foreign := 0
 	for _, file := range files {
 		if name, ok := parseBodyName(file.Name); ok {
 			_, err := s.read(&slot{Body: Body{Version: name.Version}, file: name.Name}, name.Key)
@@ -78,11 +79,14 @@ func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) 
 				return nil
 			}
 			if errors.Is(err, identity.ErrNotEnrolled) {
-				foreign = fmt.Errorf("%w: its bodies belong to another incident", ErrForeign)
+				foreign++
 			}
 		}
 	}
-	return foreign
+	if foreign > 1 {
+		return fmt.Errorf("%w: its bodies belong to another incident", ErrForeign)
+	}
+	return nil
 }
 
 // judgeLog tells a torn tail, which any crash may leave, from damage.

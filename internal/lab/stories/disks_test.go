@@ -63,24 +63,7 @@ func TestAnOwnerStartsWithNothingLeftButOneDamagedBody(t *testing.T) {
 			s := begin(t, crew(3, size))
 			saved := s.Save(owner, note)
 			s.RunFor(15 * time.Second)
-			s.Play(owner, scenario.Kill)
-			folder := s.Disk(owner)
-			bodies, _ := store.BodyFiles(folder)
-			data, _ := folder.ReadFile(bodies[0].Name)
-			data = slices.Clone(data)
-			for _, back := range places {
-				data[len(data)-size-back] ^= 0xff
-			}
-			for _, file := range []string{"format", "log", bodies[0].Name} {
-				s.Spoil(owner, file, true)
-			}
-			if err := folder.WriteFile(bodies[0].Name, data); err != nil {
-				t.Fatal(err)
-			}
-
-			if s.Play(owner, scenario.Start); s.Refusal(owner) != nil {
-				t.Fatal(s.Refusal(owner))
-			}
+			s.leaveOnlyADamagedBody(owner, size, places...)
 			s.RunFor(30 * time.Second)
 			s.expectToRead(saved, owner)
 			s.EndTogether()
@@ -165,4 +148,35 @@ func TestABackupIsDamagedTwoHopsFromItsOwner(t *testing.T) {
 	s.Within(5*time.Second, "the damage is found", func() bool { return s.Status(backup).Backups == 0 })
 	s.Within(time.Minute, "the backup is whole again", func() bool { return s.Status(backup).Backups == 1 })
 	s.EndTogether()
+}
+
+func TestADeviceStartsWithNothingLeftButOneDamagedBackup(t *testing.T) {
+	const size, certificate = 300, item.SignatureBytes + 1
+	s := begin(t, crew(2, size))
+	s.leaveOnlyADamagedBody(backup, size, certificate)
+	s.Within(time.Minute, "the backup is made again", func() bool { return s.Status(backup).Backups == 1 })
+	s.EndTogether()
+}
+
+// leaveOnlyADamagedBody restarts a device whose folder has lost all but one body of this size.
+// That is damaged at so many bytes before the end of its commit.
+func (s story) leaveOnlyADamagedBody(device, size int, places ...int) {
+	s.T.Helper()
+	s.Play(device, scenario.Kill)
+	folder := s.Disk(device)
+	bodies, _ := store.BodyFiles(folder)
+	data, _ := folder.ReadFile(bodies[0].Name)
+	data = slices.Clone(data)
+	for _, back := range places {
+		data[len(data)-size-back] ^= 0xff
+	}
+	for _, file := range []string{"format", "log", bodies[0].Name} {
+		s.Spoil(device, file, true)
+	}
+	if err := folder.WriteFile(bodies[0].Name, data); err != nil {
+		s.T.Fatal(err)
+	}
+	if s.Play(device, scenario.Start); s.Refusal(device) != nil {
+		s.T.Fatal(s.Refusal(device))
+	}
 }
