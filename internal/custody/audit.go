@@ -180,8 +180,11 @@ func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v ver
 	if still, _ := k.store.Body(b.Index, b.Version); still != b {
 		return true
 	}
-	if v == released && from == e.OwnerID && b.Partner != 0 && b.Partner != from && k.current(b) {
-		k.prod(now, b.Partner) // it may count on this device
+	if v == released && from == e.OwnerID && k.current(b) {
+		k.partner(now, from).releasedUntil = now + presumedLost
+		if b.Partner != 0 && b.Partner != from {
+			k.prod(now, b.Partner) // it may count on this device
+		}
 	}
 	switch {
 	case v == lacking && b.Role == store.Pinned && b.Partner == from:

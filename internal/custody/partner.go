@@ -26,17 +26,18 @@ const (
 
 // partner is a device that holds the other copy of something pinned here, or owns it.
 type partner struct {
-	id           item.DeviceID
-	known        incarnation   // the one whose holdings are believed
-	heard, noted time.Duration // the last word of that one, and the last on disk
-	audited      bool          // it has answered for all of them since this device started
-	unmet        bool          // it is known only from this device's disk, which may be old
-	restUntil    time.Duration // after its last audit
-	auditAt      time.Duration
-	prodUntil    time.Duration // it is to be asked for its claims
-	audit        *audit
-	runs         []run // its latest few, oldest first
-	needed       bool
+	id            item.DeviceID
+	known         incarnation   // the one whose holdings are believed
+	heard, noted  time.Duration // the last word of that one, and the last on disk
+	audited       bool          // it has answered for all of them since this device started
+	unmet         bool          // it is known only from this device's disk, which may be old
+	restUntil     time.Duration // after its last audit
+	auditAt       time.Duration
+	prodUntil     time.Duration // it is to be asked for its claims
+	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
+	audit         *audit
+	runs          []run // its latest few, oldest first
+	needed        bool
 }
 
 func partnerNote(id item.DeviceID) string { return partnerNotes + strconv.FormatUint(uint64(id), 10) }
@@ -92,7 +93,7 @@ func (k *Keeper) prod(now time.Duration, id item.DeviceID) {
 // body. Being out of reach is not enough, or every split would start a storm.
 func (k *Keeper) watchPartners(now time.Duration) {
 	for _, p := range k.partners {
-		p.needed = now < p.prodUntil
+		p.needed = now < max(p.prodUntil, p.releasedUntil)
 	}
 	for _, b := range k.bodies() {
 		if owner := k.store.Entry(b.Index).OwnerID; owner != k.self {
@@ -130,6 +131,9 @@ func (k *Keeper) takeWord(now time.Duration, p *partner) {
 	}
 	switch {
 	case ok && disk != p.known.disk && last >= p.heard:
+		if now < p.releasedUntil {
+			k.prod(now, p.id) // this disk may still count on the backup
+		}
 		if p.audited = false; k.giveUp(now, p, wentWithOldDisk) {
 			p.known = incarnation{session, disk}
 			k.notePartner(p)

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -182,11 +183,14 @@ func TestAFewLostBeaconsDoNotMakeADeviceGiveUp(t *testing.T) {
 	s.End()
 }
 
-// carries reports whether a frame has a custody message with this op.
-func (s story) carries(frame []byte, op byte) bool {
+// The first bytes of some of custody's messages.
+const opAsk, opStored, opClaim, opRelay = 1, 6, 7, 12
+
+// carries reports whether a frame has a custody message with one of these ops.
+func (s story) carries(frame []byte, ops ...byte) bool {
 	_, messages := s.open(frame)
 	for kind, payload := range wire.Messages(messages) {
-		if kind == wire.Custody && payload[0] == op {
+		if kind == wire.Custody && slices.Contains(ops, payload[0]) {
 			return true
 		}
 	}
@@ -194,7 +198,7 @@ func (s story) carries(frame []byte, op byte) bool {
 }
 
 func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
-	const opClaim, photo = 7, 1
+	const photo = 1
 	sc := crew(2, 3000, 3000)
 	sc.Items[photo].Exists = false
 	s := begin(t, sc)
@@ -293,7 +297,6 @@ func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
 
 // The write is stored and read under a slow clock's number, but the owner hears of the forgotten version before the acknowledgement.
 func TestABlindWriteIsReadBeforeItIsSignedAgain(t *testing.T) {
-	const opStored = 6
 	s := begin(t, crew(3, 3000))
 	s.Play(backup, scenario.Kill)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
@@ -353,4 +356,28 @@ func TestABackupLosesPowerBetweenDisplacingAndStoring(t *testing.T) {
 		s.RunFor(30 * time.Second)
 		s.End()
 	}
+}
+
+// The original neither restarts nor hears its twin, so only its former backup knows that anything has happened.
+func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
+	const spare = newcomer
+	s := begin(t, crew(4, 3000))
+	s.walk(hill, owner)
+
+	// The spare backs the item up on the colleague while it cannot confer with the first backup, and then finds that one surplus.
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (frame.From == backup || to == backup) && s.carries(frame.Bytes, opAsk, opClaim, opRelay)
+	}
+	s.become(spare, owner)
+	s.Within(time.Minute, "the colleague has a backup", func() bool { return s.Status(colleague).Backups == 1 })
+	s.RunFor(20 * time.Second)
+	s.Drop = nil
+	s.Within(time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
+
+	s.Play(spare, scenario.Kill, scenario.Wipe)
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.RunFor(time.Minute)
+	s.Place(owner, camp)
+	s.Within(time.Minute, "the original has made a new backup", func() bool { return s.Status(backup).Backups == 1 })
+	s.End()
 }

@@ -47,7 +47,6 @@ func TestAnOwnerKnowsARepeatBeforeItHasGotTheBodyBack(t *testing.T) {
 
 // A routine audit names no keys, so it must not pass for the first with the new disk.
 func TestAWipedOwnerAnswersAnAuditThatWasMeantForItsOldDisk(t *testing.T) {
-	const opClaim = 7
 	s := begin(t, crew(2, 50_000))
 	saved := s.Expect(s.Write(owner, owner, note, 50_000), record.Saved)
 	s.RunFor(time.Minute)
