@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// spinFor is how long a goroutine polls before it sleeps. The serial part of a
-// tick is shorter, and waking a sleeper would cost as much again.
-const spinFor = 150 * time.Microsecond
+// pollFor is how long a goroutine polls before it sleeps. It outlasts nearly every
+// tick's slowest node, since waking a sleeper can take as long as a whole tick.
+const pollFor = 4 * time.Millisecond
 
 // workers runs one job for every index, round after round, on a fixed set of
 // goroutines. Each begins with the same share every round, which keeps its
@@ -36,7 +36,8 @@ type sleeper struct {
 
 func (s *sleeper) await(ready func() bool) {
 	for began := time.Now(); !ready(); {
-		if time.Since(began) < spinFor {
+		if time.Since(began) < pollFor {
+			offerCore() // the one that it waits for may need it
 			continue
 		}
 		s.asleep.Store(true)

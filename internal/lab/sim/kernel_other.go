@@ -3,3 +3,5 @@
 package sim
 
 func preferHugePages([]byte) {}
+
+func offerCore() {}
