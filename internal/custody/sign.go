@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -43,7 +44,7 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 		c.Writes = []uint32{shortHash(w.note)}
 	}
 	if parent := cmp.Or(w.reissues, k.head(i)); parent != nil {
-		descend(&c, &parent.Commit)
+		k.descend(now, w.key, &c, &parent.Commit)
 	}
 	s := k.identity.Seal(c, w.Body)
 	if !w.escaped {
@@ -66,13 +67,28 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	return true
 }
 
-// descend records in c that it replaces parent, and all that parent replaced.
-func descend(c, parent *item.Commit) {
+// descend records in c that it replaces parent, and all that parent replaced. A run for which c has no room goes into a note.
+func (k *Keeper) descend(now time.Duration, key item.Key, c, parent *item.Commit) {
 	if parent.Boot != c.Boot {
 		c.Ancestry = []item.Ancestor{{Boot: parent.Boot, Last: parent.Version}}
 	}
 	c.Ancestry = append(c.Ancestry, parent.Ancestry...)
-	c.Ancestry = c.Ancestry[:min(len(c.Ancestry), item.MaxAncestors)]
+	if len(c.Ancestry) > item.MaxAncestors {
+		oldest := c.Ancestry[item.MaxAncestors]
+		k.remember(ancestorNote(key, oldest.Boot), attempt{at: now, version: oldest.Last})
+		c.Ancestry = c.Ancestry[:item.MaxAncestors]
+	}
 	c.Writes = append(c.Writes, parent.Writes...)
 	c.Writes = c.Writes[:min(len(c.Writes), item.MaxWrites)]
+}
+
+// ancestorNote is kept and forgotten with the idempotency keys.
+func ancestorNote(key item.Key, boot uint32) string {
+	return fmt.Sprintf("%s%x/run/%x", keyNotes, key, boot)
+}
+
+// longReplaced reports whether a version is from a run that an own item's commits no longer name, and was seen.
+func (k *Keeper) longReplaced(key item.Key, c *item.Commit) bool {
+	run, noted := parseAttempt(k.store.Note(ancestorNote(key, c.Boot)))
+	return noted && c.Version <= run.version
 }

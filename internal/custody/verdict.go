@@ -70,7 +70,7 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 		return holding
 	case !owner:
 		return lacking
-	case mine.Follows(claimed):
+	case mine.Follows(claimed) || k.longReplaced(key, claimed):
 		return released
 	}
 	k.noteUnseen(now, key, claimed)

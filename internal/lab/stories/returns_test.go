@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -71,5 +72,22 @@ func TestANewDeviceJoinsWithNothing(t *testing.T) {
 	s.Expect(s.Read(newcomer, newcomer, deleted), record.Deleted)
 	s.Get(newcomer, untouched)
 	s.expectToRead(s.Save(newcomer, its), owner, backup, colleague)
+	s.EndTogether()
+}
+
+// A commit has room to name only so many of its owner's earlier runs.
+func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Save(owner, note)
+	s.walk(hill, backup)
+	for range item.MaxAncestors + 2 {
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.Save(owner, note)
+	}
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.walk(camp, backup)
+	if displaced := s.Status(backup).Displaced; len(displaced) > 0 {
+		t.Errorf("%v is kept, though its owner had seen it", displaced)
+	}
 	s.EndTogether()
 }
