@@ -26,10 +26,8 @@ const (
 	flowingFor = 500 * time.Millisecond
 	// hurriedRetry is the first pause before a waiting read asks again.
 	hurriedRetry = 400 * time.Millisecond
-	// A holder or a relay that has ignored this many pulls while the air was idle is given up.
+	// A holder that has ignored this many pulls while the air was idle is given up.
 	maxIgnored = 3
-	// A relay that is further than this from a holder is slow anyway, and its silence says nothing.
-	nearRelay = 4 * hopCost
 )
 
 // advance takes a want's next step, and returns when to look at it again, or never if it is over.
@@ -150,52 +148,72 @@ func (f *Fetcher) seekPause(tr *trail) time.Duration {
 	return seekAgain * time.Duration(min(tr.fruitless, 2))
 }
 
+// pullPause is how long a pull is given before it is repeated, unless it is watched.
+func (f *Fetcher) pullPause(now time.Duration, w *want, tr *trail) time.Duration {
+	pause, idle := pullAgain, f.Transfers.Price(now) == 0
+	if w.waiting > 0 && idle {
+		pause = hurriedRetry
+	} else if w.waiting > 0 || idle {
+		pause = pullAgain / 2
+	}
+	piecesBeyond := tr.beyond * tr.bytes / hopCost / transfer.PieceBytes
+	return time.Duration(float64(pause)*f.Links.Quality(now, tr.via)) + time.Duration(piecesBeyond)*f.Transfers.PieceTime
+}
+
 // pullAlong asks the trail's next hop, unless a neighbour's pull will serve this device too.
 func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32, airBytes int) time.Duration {
-	worth := reads + w.waiting
-	idle := f.Transfers.Price(now) == 0
-	again := pullAgain
-	if w.waiting > 0 && idle {
-		again = hurriedRetry
-	} else if w.waiting > 0 || idle {
-		again = pullAgain / 2
+	worth, pause := reads+w.waiting, f.pullPause(now, w, tr)
+	if now < tr.pulledAt+pause && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
+		return tr.pulledAt + pause + wire.Between(f.Rand, 0, gatherFor/2)
 	}
-	quality := f.Links.Quality(now, tr.via)
-	again = time.Duration(float64(again) * quality)
-	again += time.Duration(tr.beyond*tr.bytes/hopCost/transfer.PieceBytes) * f.Transfers.PieceTime
-	if now < tr.pulledAt+again && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
-		return tr.pulledAt + again + wire.Between(f.Rand, 0, gatherFor/2)
+	watched := f.watched(now, w, tr)
+	if watched {
+		pause = quickPull
 	}
-	if w.pulled == tr.via && now < w.pulledAt+again {
-		return w.pulledAt + again
+	due := w.pulledAt + pause
+	if watched && w.atWork(tr) {
+		due = w.pulledAt + calmPull
+	}
+	if w.pulled == tr.via && now < due {
+		return due
 	}
 	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
 	if !w.relayed && !f.affordable(now, w.grade(reads, airBytes), pullMargin) {
 		return now + time.Second
 	}
+	if f.givesUp(now, w, tr, worth) {
+		f.Inventory.Lacks(tr.via, w.index)
+		tr.via, w.pulled = 0, 0
+		return now + tick
+	}
 	if w.pulled != tr.via {
 		f.withdraw(now, w)
-		w.ignored = 0
-	} else if idle && (tr.beyond == 0 || w.waiting > 0 && tr.beyond < nearRelay) {
-		// Pulls to a relay are so far apart that a read cannot wait to see whether a poor link has lost them.
-		if w.ignored++; float64(w.ignored)*quality > maxIgnored || tr.beyond > 0 && w.ignored > maxIgnored {
-			f.Inventory.Lacks(tr.via, w.index)
-			tr.via, w.pulled = 0, 0
-			return now + tick
-		}
 	}
-	base := tr.base
-	if !w.relayed {
+	base := tr.base // relays know only this trail
+	if !w.relayed && tr.beyond == 0 {
 		base = f.base(w.index, w.version)
-	}
-	if base != tr.base && tr.beyond > 0 {
-		base = tr.base // relays know only this trail
 	}
 	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
 	f.sendPull(now, pull{request, tr.via, w.hops})
 	f.Count("pulls", 1)
-	w.pulled, w.pulledAt = tr.via, now
-	return now + again
+	if w.pulled, w.pulledAt = tr.via, now; watched {
+		tr.heldUntil = now + pullAgain
+	}
+	return now + pause
+}
+
+// givesUp counts the pulls that the next hop has ignored on idle air, and reports whether they are too many.
+func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) bool {
+	switch {
+	case w.pulled != tr.via, w.atWork(tr):
+		w.ignored = 0
+	case f.watched(now, w, tr):
+		return f.noteSilence(w, tr, worth)
+	case tr.beyond == 0 && f.Transfers.Price(now) == 0:
+		w.ignored++
+		return float64(w.ignored)*f.Links.Quality(now, tr.via) > maxIgnored
+	}
+	return false
 }
 
 func (f *Fetcher) withdraw(now time.Duration, w *want) {

@@ -1,6 +1,9 @@
 package fetch
 
 import (
+	"math"
+	"time"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
@@ -13,6 +16,11 @@ const (
 	hurry
 	lowBits = 1<<5 - 1
 )
+
+// timeUnit is that of the durations in entries, which take a byte.
+const timeUnit = 100 * time.Millisecond
+
+func inUnits(d time.Duration) byte { return byte(min(max(d, 0)/timeUnit, math.MaxUint8)) }
 
 // writeTarget names an item by the top of its key, unless that is ambiguous.
 func (f *Fetcher) writeTarget(w *wire.Writer, t target, flags byte) {

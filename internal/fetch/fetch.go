@@ -116,6 +116,7 @@ func (f *Fetcher) Step(now time.Duration) time.Duration {
 		f.stepWants(now)
 	}
 	f.pulls.Flush(f.Out)
+	f.seeks.Flush(f.Out)
 	if now >= f.speakDue || len(f.speaking) > 0 && f.Out.Open() {
 		f.speak(now)
 	}

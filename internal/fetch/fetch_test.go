@@ -30,6 +30,26 @@ func TestAHolderIsFoundSeveralHopsAway(t *testing.T) {
 	}
 }
 
+func TestAReadCrossesADozenHopsWhateverIsLost(t *testing.T) {
+	for name, columns := range map[string]int{"a chain": 1, "a band": 4} {
+		for seed := range uint64(10) {
+			const length = 14
+			sc := simtest.Row(length, simtest.Hop, 20_000)
+			for n := length; n < length*columns; n++ { // most links across the band are poor, and fade
+				sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: float64(n%length*simtest.Hop + n/length%2*simtest.Hop/2), Y: float64(n/length) * 110})...)
+			}
+			sc.Seed = seed
+			s := simtest.Begin(t, sc)
+			s.RunFor(20 * time.Second)
+			began := s.Now()
+			if s.Expect(s.ReadPatiently(length-1, 0), record.OK); s.Now()-began > 20*time.Second {
+				t.Errorf("along %s, on seed %d, the read took %v", name, seed, s.Now()-began)
+			}
+			s.End()
+		}
+	}
+}
+
 func TestTheNearestHolderSends(t *testing.T) {
 	s := onDemand(t, simtest.Row(6, simtest.Hop, 50_000))
 	s.Expect(s.ReadPatiently(4, 0), record.OK)

@@ -9,8 +9,6 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const deadlineUnit = 100 * time.Millisecond
-
 // pull asks one neighbour to send a version. One that is worth nothing withdraws the request.
 type pull struct {
 	transfer.Request
@@ -36,9 +34,8 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 	if p.Base != 0 {
 		w.Fixed(uint64(p.Base), 4)
 	}
-	wait := min(max(p.Deadline-now, 0)/deadlineUnit, math.MaxUint8)
 	quality := f.Links.Quality(now, p.to) * math.MaxUint8
-	w.Raw([]byte{byte(transfer.Scale(p.Reads)), byte(transfer.Scale(p.Waiting)), byte(wait), byte(quality)})
+	w.Raw([]byte{byte(transfer.Scale(p.Reads)), byte(transfer.Scale(p.Waiting)), inUnits(p.Deadline - now), byte(quality)})
 	progress, _ := f.Transfers.Progress(p.Ref)
 	progress.Pieces.Write(w)
 	f.pulls.End(f.Out)
@@ -52,7 +49,7 @@ func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
 		p.Base = transfer.Base(r.Fixed(4))
 	}
 	p.Reads, p.Waiting = transfer.Grade(r.Byte()).Amount(), transfer.Grade(r.Byte()).Amount()
-	p.Deadline = now + time.Duration(r.Byte())*deadlineUnit
+	p.Deadline = now + time.Duration(r.Byte())*timeUnit
 	p.Quality = float64(r.Byte()) / math.MaxUint8
 	p.Pieces = transfer.ReadPieces(r)
 	return p
@@ -81,6 +78,9 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 			f.stopRelaying(now, t)
 		}
 	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
+		if known && f.find(t) != nil {
+			f.find(t).answerTaken()
+		}
 		if known && !f.Member(from) {
 			p.Reads = f.leaving(i, p.Reads)
 		}
@@ -92,13 +92,16 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 
 // overhearPull lets another's pull stand for this device's own, or tells a member that it need not go outside the group.
 func (f *Fetcher) overhearPull(now time.Duration, t target, p pull) {
+	if tr := f.find(t); tr != nil && tr.via == p.From && tr.beyond > 0 && p.Waiting > 0 {
+		tr.viaAt, tr.silent = now, false // the next hop is at work
+	}
 	member := f.Member(p.From)
 	if !f.Transfers.Plain && !f.upToDate(t.index) && (member || f.linkCost(now, p.to) < hopCost*3/2) {
 		tr := f.trail(now, t)
 		tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
 	} else if p.hops == 0 && member && !f.Member(p.to) && f.holds(t) {
 		tr := f.trail(now, t)
-		tr.asker, tr.askedAt, tr.hurried = p.From, now, true
+		tr.asked(now, p.From, true)
 		f.answer(now, tr)
 	}
 }

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/store"
@@ -17,6 +18,10 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	if tr.via == p.From || p.hops >= maxHops {
 		tr.via = 0
 	}
+	watched := p.Waiting > 0 && f.Transfers.Price(now) == 0
+	if watched && now > tr.viaAt+sourceLife {
+		tr.viaAt = now // a way that has lapsed is worth trying, since silence is soon noticed
+	}
 	if f.cost(now, tr) >= noRoute {
 		f.refuse(now, tr)
 		return
@@ -29,13 +34,15 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	if p.Waiting > 0 {
 		w.waiting, w.deadline, w.hops = p.Waiting*share, p.Deadline, max(w.hops, p.hops+1)
 	}
+	if watched && w.pulled != 0 {
+		f.tell(now, tr) // or the asker, which hears no pull go on, would take this device for gone
+	}
 	f.at(w, now)
 }
 
 // refuse tells the neighbours that the trail ends here.
 func (f *Fetcher) refuse(now time.Duration, tr *trail) {
-	tr.haveDue = now
-	f.schedule(tr)
+	f.tell(now, tr)
 	f.Count("pulls_refused", 1)
 }
 
@@ -44,6 +51,11 @@ func (f *Fetcher) stopRelaying(now time.Duration, t target) {
 		w.until, w.deadline = wire.LongAgo, wire.LongAgo
 		f.at(w, now)
 	}
+}
+
+// RelaysForRead reports whether this device has asked for an item to pass it on to a waiting read.
+func (f *Fetcher) RelaysForRead(now time.Duration, i store.Index) bool {
+	return slices.ContainsFunc(f.wantList, func(w *want) bool { return w.index == i && w.relayed && now < w.deadline })
 }
 
 // OnlyRelays reports whether this device has asked for an item just to pass it on.

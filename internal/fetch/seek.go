@@ -14,7 +14,7 @@ const (
 	passMargin = 3
 	// A device that has passed on this many seeks lately takes only the very worthiest.
 	forwardedCap = 300
-	// hearsayLife is how long a device answers seeks from what it has only heard.
+	// hearsayLife is how long after a holder was seen a device answers seeks with the way to it.
 	hearsayLife = 8 * time.Second
 	// Seeks and answers that no read waits for are gathered for about this long.
 	gatherFor = time.Second
@@ -49,7 +49,7 @@ func (f *Fetcher) quiet(now time.Duration) bool {
 
 // seek asks the neighbours on this device's own behalf.
 func (f *Fetcher) seek(now time.Duration, tr *trail, reads float32, hurried bool) {
-	tr.seek, tr.hurried, tr.seekDue = seek{reads: transfer.Scale(reads)}, hurried, now
+	tr.seek, tr.hurried, tr.seekDue, tr.seekRepeats = seek{reads: transfer.Scale(reads)}, hurried, now, repeats{}
 	if !hurried {
 		tr.seekDue += wire.Between(f.Rand, gatherFor, 3*gatherFor)
 	}
@@ -65,25 +65,30 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() || !known || f.Store.Entry(t.index).Deleted {
 		return
 	}
-	tr, cost, covered, member := f.trail(now, t), f.linkCost(now, from), f.Links.Covered(from), f.Member(from)
+	tr := f.trail(now, t)
+	if s.hops == maxHops { // it goes no further, so even an old way is better than none
+		if f.knowsHolder(now, tr, sourceLife) {
+			tr.asked(now, from, hurried)
+			f.answer(now, tr)
+		}
+		return
+	}
+	cost, covered, member := f.linkCost(now, from), f.Links.Covered(from), f.Member(from)
 	if s.hops == 0 && hurried {
 		f.hurriedHeard++
 	}
 	if s.hops == 0 && (member || cost < 2*hopCost) {
-		if now > tr.soughtAt+3*gatherFor {
-			tr.fruitless++
-		}
-		f.memory(t.index).soughtAt = seconds(now)
-		if tr.soughtAt = now; tr.seek.hops == 0 && (hurried || !tr.hurried) {
-			tr.seekDue = wire.Never
-		}
+		f.shareSeek(now, tr, hurried)
 	}
 	tr.uncovered = tr.uncovered.Without(covered)
 	if s.hops >= tr.seek.hops && member {
 		tr.weak = false
 	}
-	if tr.via == from {
-		tr.via = 0
+	if s.hops > tr.seek.hops {
+		tr.seekTaken()
+	}
+	if tr.via == from && (s.hops == 0 || tr.beyond == 0) {
+		tr.via = 0 // a relay that only passes a seek on may still have its way
 	}
 	if t.base != 0 && cost >= tossCost {
 		f.toss(now, t, from, s.reads.Amount())
@@ -91,26 +96,50 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if cost >= noRoute {
 		return
 	}
-	again := passAgain * time.Duration(1+min(tr.fruitless/2, 3))
-	if hurried && (tr.fruitless < 2 || f.quiet(now)) {
-		again = hurriedRetry * 3 / 4
-	}
-	fresh := now > tr.passedAt+again
+	fresh := now > tr.passedAt+f.passPause(now, tr, s, hurried)
 	if fresh && t.base == 0 && !f.holds(t) && f.cost(now, tr) >= noRoute {
 		f.lookUp(now, t.index, from)
 	}
-	if fresh || f.cost(now, tr) < noRoute || f.holds(t) {
-		tr.asker, tr.askedAt, tr.hurried = from, now, hurried
-	}
-	if !f.answer(now, tr) && fresh {
+	if f.knowsHolder(now, tr, hearsayLife) {
+		tr.asked(now, from, hurried)
+		f.answer(now, tr)
+	} else if fresh {
+		tr.asked(now, from, hurried)
 		tr.weak = f.frontier > 0 && (s.hops == 0 || !member) && cost < 2*hopCost
 		f.passOn(now, tr, s, covered, hurried)
 	}
 }
 
+func (tr *trail) asked(now time.Duration, by item.DeviceID, hurried bool) {
+	tr.asker, tr.askedAt, tr.hurried = by, now, hurried
+}
+
+// shareSeek lets a close neighbour's own seek stand for this device's, which would hear the same answers.
+func (f *Fetcher) shareSeek(now time.Duration, tr *trail, hurried bool) {
+	if now > tr.soughtAt+3*gatherFor {
+		tr.fruitless++
+	}
+	tr.soughtAt, f.memory(tr.index).soughtAt = now, seconds(now)
+	if tr.seek.hops == 0 && (hurried || !tr.hurried) {
+		tr.seekDue = wire.Never
+	}
+}
+
+// passPause is how long after one seek another is taken up. One that has come further than the last may be that one, come round again.
+func (f *Fetcher) passPause(now time.Duration, tr *trail, s seek, hurried bool) time.Duration {
+	switch {
+	case !hurried || tr.fruitless >= 2 && !f.quiet(now):
+		return passAgain * time.Duration(1+min(tr.fruitless/2, 3))
+	case s.hops > tr.seek.hops:
+		return passAgain
+	}
+	return hurriedRetry * 3 / 4
+}
+
 // passOn schedules a neighbour's seek to be repeated, if that would reach anybody new and is worth the air.
 func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask, hurried bool) {
 	tr.seek, tr.uncovered = seek{s.hops + 1, s.reads}, f.Links.Good().Without(covered)
+	tr.seekRepeats = f.repeatsFor(now, hurried && !tr.uncovered.Empty())
 	// Neighbours' lists can be wrong. Where the air is free, a read that has to ask again, or has few to ask, does not rely on them.
 	neighbours, repeated := len(f.Links.Neighbours()), hurried && now < tr.passedAt+answerFor
 	if f.quiet(now) && neighbours > 1 && (repeated || neighbours <= fewNeighbours) {
@@ -160,13 +189,10 @@ func (f *Fetcher) sendSeek(now time.Duration, tr *trail) {
 	if tr.seekDue = wire.Never; !f.mayPass(now, tr) {
 		return
 	}
-	flags := byte(tr.seek.hops)
 	if tr.hurried {
-		flags |= hurry
+		tr.seekDue = f.repeatAt(now, &tr.seekRepeats)
 	}
-	f.writeTarget(&f.seeks.Writer, tr.target, flags)
-	f.seeks.Byte(byte(tr.seek.reads))
-	f.seeks.End(f.Out)
+	f.writeSeek(tr, tr.seek, tr.hurried)
 	if tr.seek.hops > 0 {
 		f.forwarded++
 		f.Count("seeks_passed", 1)
@@ -175,6 +201,16 @@ func (f *Fetcher) sendSeek(now time.Duration, tr *trail) {
 	} else {
 		f.Count("seeks_ahead", 1)
 	}
+}
+
+func (f *Fetcher) writeSeek(tr *trail, s seek, hurried bool) {
+	flags := byte(s.hops)
+	if hurried {
+		flags |= hurry
+	}
+	f.writeTarget(&f.seeks.Writer, tr.target, flags)
+	f.seeks.Byte(byte(s.reads))
+	f.seeks.End(f.Out)
 }
 
 // survey finds whether this device is at the edge of its group, with only poor links to another.

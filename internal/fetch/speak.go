@@ -24,10 +24,10 @@ func (f *Fetcher) speak(now time.Duration) {
 		if tr.version != f.Store.Entry(tr.index).Version {
 			tr.seekDue, tr.haveDue = wire.Never, wire.Never
 		}
-		if now >= tr.haveDue || riding && now+gatherFor >= tr.haveDue {
+		if now >= tr.haveDue || riding && tr.haveMayRide(now) {
 			f.sendHave(now, tr)
 		}
-		if now >= tr.seekDue || riding && tr.seekDue != wire.Never && (tr.seek.hops == 0 || !tr.hurried && now > tr.passedAt+gatherFor*3/4 && (!tr.uncovered.Empty() || now+gatherFor > tr.seekDue)) {
+		if now >= tr.seekDue || riding && tr.seekMayRide(now) {
 			f.sendSeek(now, tr)
 		}
 		due := min(tr.seekDue, tr.haveDue)
@@ -36,4 +36,16 @@ func (f *Fetcher) speak(now time.Duration) {
 	})
 	f.haves.Flush(f.Out)
 	f.seeks.Flush(f.Out)
+}
+
+func (tr *trail) haveMayRide(now time.Duration) bool {
+	return now+gatherFor >= tr.haveDue && !tr.haveRepeats.begun
+}
+
+// seekMayRide reports whether a seek may go early. Another's must first leave time for answers, and for better placed devices.
+func (tr *trail) seekMayRide(now time.Duration) bool {
+	if tr.seekDue == wire.Never || tr.seek.hops == 0 {
+		return tr.seekDue != wire.Never
+	}
+	return !tr.hurried && now > tr.passedAt+gatherFor*3/4 && (!tr.uncovered.Empty() || now+gatherFor > tr.seekDue)
 }

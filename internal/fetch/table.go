@@ -78,7 +78,7 @@ func (f *Fetcher) trail(now time.Duration, t target) *trail {
 		e := f.Store.Entry(t.index)
 		tr = &trail{
 			target: t, version: e.Version, bytes: transfer.WholeBytes(e.Size), seekDue: wire.Never, haveDue: wire.Never,
-			viaAt: ago, memberAt: ago, soughtAt: ago, passedAt: ago, askedAt: ago, pulledAt: ago,
+			told: told{at: ago}, viaAt: ago, memberAt: ago, soughtAt: ago, passedAt: ago, askedAt: ago, pulledAt: ago,
 		}
 		if t.base != 0 {
 			tr.bytes = usualDeltaBytes

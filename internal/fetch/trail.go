@@ -24,6 +24,8 @@ const (
 	// hopCost is the cost of one perfect link. A lossy one costs more.
 	hopCost = 8
 	noRoute = 255
+	// switchCost is what another way must save before a pull that is under way moves to it.
+	switchCost = 3 * hopCost
 	// usualDeltaBytes stands in until an answer gives the size.
 	usualDeltaBytes = 1200
 )
@@ -40,11 +42,14 @@ type trail struct {
 	version item.Version
 	usedAt  time.Duration
 
-	via      item.DeviceID // the next hop towards a holder, or 0
-	beyond   int           // the cost from there on
-	bytes    int
-	viaAt    time.Duration
-	memberAt time.Duration // when a member was last known to hold it
+	via item.DeviceID // the next hop towards a holder, or 0
+	way
+	bytes     int
+	viaAt     time.Duration // when via last confirmed it
+	memberAt  time.Duration // when a member was last known to hold it
+	heldUntil time.Duration // a watched pull is under way until then
+	told      told
+	silent    bool // via ignores pulls, so any other way is better
 
 	soughtAt  time.Duration // by this device or a neighbour, for themselves
 	fruitless int           // such seeks since a holder was last known
@@ -53,13 +58,14 @@ type trail struct {
 	askedAt   time.Duration
 	hurried   bool // a read is waiting behind the seek
 
-	seekDue, haveDue time.Duration
-	seek             seek
-	uncovered        link.Mask
-	grade            transfer.Grade // as an offer
-	offered          bool           // in Fetcher.offers
-	weak             bool           // the seek has still to be tried over a poor link
-	listed           bool           // in Fetcher.speaking
+	seekDue, haveDue         time.Duration
+	seekRepeats, haveRepeats repeats
+	seek                     seek
+	uncovered                link.Mask
+	grade                    transfer.Grade // as an offer
+	offered                  bool           // in Fetcher.offers
+	weak                     bool           // the seek has still to be tried over a poor link
+	listed                   bool           // in Fetcher.speaking
 
 	pulledAt    time.Duration // by a neighbour, from a holder that this device hears too
 	pulledGrade transfer.Grade
@@ -107,32 +113,47 @@ func (f *Fetcher) trailBurden(now time.Duration, tr *trail) int {
 }
 
 // learn notes that a neighbour can supply a target, and reports whether that is now the best way.
-func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, beyond int) bool {
-	if beyond == 0 && f.Member(via) {
+func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, w way) bool {
+	if w.beyond == 0 && f.Member(via) {
 		if !tr.near(now) {
 			f.wake(now, tr.target)
 		}
 		tr.memberAt = now
 	}
-	cost, old := beyond+f.linkCost(now, via), f.cost(now, tr)
-	burden, oldBurden := f.burden(now, via, beyond), f.trailBurden(now, tr)
-	if via != tr.via && (cost >= noRoute || burden > oldBurden || burden == oldBurden && now < tr.viaAt+time.Second) {
+	cost, old := w.beyond+f.linkCost(now, via), f.cost(now, tr)
+	if via != tr.via && (cost >= noRoute || !f.better(now, tr, via, w)) {
 		return false
 	}
-	tr.via, tr.beyond, tr.viaAt = via, beyond, now
+	if old >= noRoute || cost >= noRoute || tr.silent && via != tr.via {
+		f.wake(now, tr.target)
+	}
+	tr.via, tr.way, tr.viaAt, tr.silent = via, w, now, false
 	if cost < noRoute {
 		tr.fruitless, tr.seekDue, f.memory(tr.index).soughtAt = 0, wire.Never, 0
 		f.offer(tr)
 	}
-	if old >= noRoute || cost >= noRoute {
-		f.wake(now, tr.target)
-	}
 	return cost < noRoute
+}
+
+// better reports whether a way through another neighbour should replace the trail's.
+func (f *Fetcher) better(now time.Duration, tr *trail, via item.DeviceID, w way) bool {
+	burden, old := f.burden(now, via, w.beyond), f.trailBurden(now, tr)
+	switch {
+	case now > w.seenAt+sourceLife, tr.told.echoedBy(now, w):
+		return false
+	case tr.silent, old >= noRoute:
+		return true
+	case w.beyond > 0 && now < tr.heldUntil:
+		return burden+switchCost < old
+	case tr.beyond > 0 && now > tr.seenAt+hearsayLife && w.seenAt > tr.seenAt+echoMargin:
+		return true
+	}
+	return burden < old || burden == old && now >= tr.viaAt+time.Second
 }
 
 // Holds notes that a neighbour has shown that it holds an item's current version.
 func (f *Fetcher) Holds(now time.Duration, i store.Index, who item.DeviceID) {
-	f.learn(now, f.trail(now, target{index: i}), who, 0)
+	f.learn(now, f.trail(now, target{index: i}), who, way{0, now})
 }
 
 // Sourced reports whether a holder of an item's current version is known.
@@ -172,6 +193,6 @@ func (f *Fetcher) lookUp(now time.Duration, i store.Index, except item.DeviceID)
 		tr.memberAt = now
 	}
 	if least < f.trailBurden(now, tr) {
-		f.learn(now, tr, best, 0)
+		f.learn(now, tr, best, way{0, now})
 	}
 }

@@ -110,7 +110,7 @@ func (f *Fetcher) Arrived(now time.Duration, i store.Index, from item.DeviceID) 
 		if w.index != i {
 			continue
 		}
-		if from != 0 && (!w.relayed || w.base == 0) {
+		if from != 0 {
 			w.until, w.deadline = wire.LongAgo, wire.LongAgo // even if it was not stored
 		}
 		if w.pulled != 0 && !w.relayed {
@@ -122,7 +122,7 @@ func (f *Fetcher) Arrived(now time.Duration, i store.Index, from item.DeviceID) 
 		f.at(w, now)
 	}
 	for _, t := range []target{{index: i}, {i, f.Transfers.LatestBase(f.ref(i))}} {
-		if tr := f.find(t); tr != nil && from != tr.asker && !f.Links.Linked(from, tr.asker) {
+		if tr := f.find(t); tr != nil && from != tr.asker && !f.Links.Linked(from, tr.asker) && f.knowsHolder(now, tr, hearsayLife) {
 			f.answer(now, tr)
 		}
 	}
@@ -142,7 +142,7 @@ func (f *Fetcher) Stalled(now time.Duration, ref transfer.Ref, from item.DeviceI
 	if !progress.Delta {
 		tr := f.trail(now, target{index: i})
 		tr.pulledAt = wire.LongAgo
-		f.learn(now, tr, from, 0) // the rest of an overheard version competes with all other offers
+		f.learn(now, tr, from, way{0, now}) // the rest of an overheard version competes with all other offers
 	}
 	for _, w := range f.wantList {
 		if w.index == i {

@@ -75,6 +75,9 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		base = 0
 	}
 	at := slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == base })
+	if at < 0 && bytes == 0 { // the whole version may have passed through, in place of deltas
+		at = slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == 0 && j.bytes > 0 })
+	}
 	if at < 0 {
 		if s.prune(now); (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Urgent && !r.repair() {
 			t.Count("requests_refused", 1)
