@@ -44,7 +44,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.Devic
 		n.holdings.fetched = append(n.holdings.fetched, i)
 		if !n.config.Plain || !n.fetcher.OnlyRelays(i) {
 			// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
-			n.admit(i, s, len(n.reads.waiting[key]) > 0 && n.cache.Floor() == 0)
+			n.admit(i, s, (len(n.reads.waiting[key]) > 0 || n.fetcher.RelaysForRead(now, i)) && n.cache.Floor() == 0)
 		}
 		n.fetcher.Arrived(now, i, from)
 	}
