@@ -40,7 +40,7 @@ func (f *Fetcher) advance(now time.Duration, w *want) time.Duration {
 		w.version, w.since, w.pulled, w.pulledAt, w.seeks = ref.Version, now, 0, wire.LongAgo, 0
 	}
 	if now >= w.deadline {
-		w.waiting = 0
+		w.endWait()
 	}
 	if now >= max(w.until, w.deadline) || f.upToDate(w.index) || w.relayed && f.Transfers.Offer(ref, w.base) > 0 {
 		return wire.Never
@@ -108,7 +108,7 @@ func (f *Fetcher) base(i store.Index, wanted item.Version) transfer.Base {
 }
 
 func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
-	eager, due := f.quiet(now) || w.beforeWrite(), now+seekAgain/2
+	eager, due := f.quiet(now) || w.purpose == transfer.BeforeWrite, now+seekAgain/2
 	if w.waiting > 0 {
 		due = now + hurriedRetry*time.Duration(1+w.seeks)
 	} else if len(ways) == 1 && ways[0].base != 0 {
@@ -193,7 +193,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	if !w.relayed && tr.beyond == 0 {
 		base = f.base(w.index, w.version)
 	}
-	request := transfer.Request{Ref: f.ref(w.index), Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
+	request := transfer.Request{Ref: f.ref(w.index), Purpose: w.purpose, Base: base, Reads: reads, Waiting: w.waiting, Deadline: w.deadline}
 	f.sendPull(now, pull{request, tr.via, w.hops})
 	f.Count("pulls", 1)
 	if w.pulled, w.pulledAt = tr.via, now; watched {

@@ -22,18 +22,22 @@ const (
 // collection is the pull of a version that is on its way to this device as its backup.
 type collection struct {
 	transfer.Ref
-	from   item.DeviceID
-	urgent bool
-	due    time.Duration
-	began  time.Duration // of the present wait for pieces
+	from    item.DeviceID
+	purpose transfer.Purpose
+	due     time.Duration
+	began   time.Duration // of the present wait for pieces
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
 func (f *Fetcher) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, urgent bool) {
+	purpose := transfer.ForBackup
+	if urgent {
+		purpose = transfer.ForWrite
+	}
 	if c := f.collection(ref); c != nil {
-		c.from, c.urgent = from, urgent
+		c.from, c.purpose = from, purpose
 	} else if f.Abandon(ref.Key); len(f.collections) < maxCollections {
-		f.collections = append(f.collections, &collection{ref, from, urgent, now, now})
+		f.collections = append(f.collections, &collection{ref, from, purpose, now, now})
 	}
 }
 
@@ -58,13 +62,13 @@ func (f *Fetcher) stepCollections(now time.Duration) time.Duration {
 	due := wire.Never
 	for _, c := range f.collections {
 		retry := collectRetry
-		if !c.urgent {
+		if c.purpose == transfer.ForBackup {
 			retry = calmCollectRetry
 		}
 		if progress, ok := f.Transfers.Progress(c.Ref); now >= c.due && ok && now < progress.At+collectRetry {
 			c.due, c.began = progress.At+collectRetry, progress.At
 		} else if now >= c.due {
-			p := pull{Request: transfer.Request{Ref: c.Ref, Reads: transfer.RepairReads, Urgent: c.urgent}, to: c.from}
+			p := pull{Request: transfer.Request{Ref: c.Ref, Purpose: c.purpose, Reads: vitalReads}, to: c.from}
 			if i, ok := f.Store.Find(c.Key); ok {
 				p.Base = f.base(i, c.Version)
 			}

@@ -9,12 +9,13 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// An entry starts with these flags, and five bits that depend on its kind.
+// An entry starts with a byte of flags, whose low bits count hops. A pull has its purpose in place of the last two flags.
 const (
-	longKey = 1 << (5 + iota)
-	hasBase
+	hasBase = 1 << (5 + iota)
+	longKey
 	hurry
-	lowBits = 1<<5 - 1
+	lowBits      = hasBase - 1
+	purposeShift = 6
 )
 
 // timeUnit is that of the durations in entries, which take a byte.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
 )
 
 const (
@@ -100,5 +99,5 @@ func (f *Fetcher) leaving(i store.Index, reads float32) float32 {
 	} else if held, _ := f.Store.Held(i); held.Role == store.Pinned {
 		boost = originBoost * f.rescue(i)
 	}
-	return max(reads, min(reads*boost, transfer.MostFetchReads))
+	return reads * boost
 }

@@ -20,12 +20,9 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 	if f.Transfers.TooLarge(now, p.Ref) {
 		return
 	}
-	w, flags := &f.pulls.Writer, byte(p.hops)
+	w, flags := &f.pulls.Writer, byte(p.Purpose)<<purposeShift|byte(p.hops)
 	if p.Base != 0 {
 		flags |= hasBase
-	}
-	if p.Urgent {
-		flags |= hurry
 	}
 	w.Byte(flags)
 	w.Fixed(uint64(p.to), 4)
@@ -43,7 +40,7 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 
 func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
 	flags := r.Byte()
-	p.From, p.hops, p.Urgent = from, int(flags&lowBits), flags&hurry != 0
+	p.From, p.hops, p.Purpose = from, int(flags&lowBits), transfer.Purpose(flags>>purposeShift)
 	p.to, p.Key, p.Version = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version())
 	if flags&hasBase != 0 {
 		p.Base = transfer.Base(r.Fixed(4))
@@ -55,7 +52,7 @@ func readPull(now time.Duration, from item.DeviceID, r *wire.Reader) (p pull) {
 	return p
 }
 
-func (p pull) withdraws() bool { return p.Reads == 0 && p.Waiting == 0 && !p.Urgent }
+func (p pull) withdraws() bool { return p.Reads == 0 && p.Waiting == 0 }
 
 func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	p := readPull(now, from, r)

@@ -32,7 +32,7 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 		w.reads, w.hops = reads, p.hops+1
 	}
 	if p.Waiting > 0 {
-		w.waiting, w.deadline, w.hops = p.Waiting*share, p.Deadline, max(w.hops, p.hops+1)
+		w.purpose, w.waiting, w.deadline, w.hops = p.Purpose, p.Waiting*share, p.Deadline, max(w.hops, p.hops+1)
 	}
 	if watched && w.pulled != 0 {
 		f.tell(now, tr) // or the asker, which hears no pull go on, would take this device for gone

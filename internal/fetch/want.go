@@ -11,7 +11,11 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const maxWants = 1024
+const (
+	maxWants = 1024
+	// vitalReads is the worth of what a promise needs: its seek is passed on, and its pull stands for any neighbour's.
+	vitalReads = 1e7
+)
 
 type wantKey struct {
 	target
@@ -28,7 +32,8 @@ type want struct {
 
 	waiting  float32 // reads, each counted by 1 / hops that the version must go on from here
 	deadline time.Duration
-	reads    float32 // future reads behind a relayed want, counted likewise
+	purpose  transfer.Purpose // of that wait
+	reads    float32          // future reads behind a relayed want, counted likewise
 	hops     int
 
 	pulled   item.DeviceID
@@ -38,16 +43,15 @@ type want struct {
 	seeks    int
 }
 
-// beforeWrite reports whether a write waits for the version.
-func (w *want) beforeWrite() bool { return w.waiting >= transfer.RepairReads }
-
-// grade returns a want's claim on the air. One that holds up a write is sent as a write, so no price is too high for it.
 func (w *want) grade(reads float32, bytes int) transfer.Grade {
-	if w.beforeWrite() {
-		return math.MaxUint8
+	if w.purpose == transfer.BeforeWrite {
+		return math.MaxUint8 // it is sent as a write, so no price is too high for it
 	}
 	return transfer.GradeOf(reads+w.waiting, bytes)
 }
+
+// endWait forgets the reads, or the write, whose deadline has passed.
+func (w *want) endWait() { w.waiting, w.purpose = 0, transfer.ForReads }
 
 func (f *Fetcher) want(now time.Duration, key wantKey, until time.Duration) *want {
 	w := f.wants[key]
@@ -74,7 +78,8 @@ func own(i store.Index) wantKey { return wantKey{target: target{index: i}} }
 func (f *Fetcher) Await(now time.Duration, i store.Index, deadline time.Duration) {
 	w := f.want(now, own(i), deadline)
 	if now > w.deadline {
-		w.waiting, w.seeks, w.pulledAt = 0, 0, wire.LongAgo
+		w.endWait()
+		w.seeks, w.pulledAt = 0, wire.LongAgo
 	}
 	w.waiting, w.deadline = w.waiting+f.insistence(now, i, deadline), max(w.deadline, deadline)
 	f.at(w, now)
@@ -84,7 +89,7 @@ func (f *Fetcher) Await(now time.Duration, i store.Index, deadline time.Duration
 func (f *Fetcher) Hurry(now time.Duration, i store.Index, deadline time.Duration) {
 	f.Await(now, i, deadline)
 	w := f.want(now, own(i), deadline)
-	w.waiting, w.pulledAt = transfer.RepairReads, wire.LongAgo
+	w.purpose, w.waiting, w.pulledAt = transfer.BeforeWrite, vitalReads, wire.LongAgo
 }
 
 // Wanted reports whether this device has asked for an item, for itself or to pass it on.

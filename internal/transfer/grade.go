@@ -14,13 +14,6 @@ const (
 	// Octave is the difference in grade between a transfer and one worth twice as much.
 	Octave = 4
 
-	// RepairReads is what a request for a version that has lost a holder claims, or one that a write waits for.
-	RepairReads = 1e7
-	// A claim is rounded on the air, and relays divide it by the hops still to go. Down to these, it keeps its class.
-	leastRepairReads, leastBeforeWriteReads = RepairReads / 4, RepairReads / 16
-	// MostFetchReads is what a raised claim for mere fetching stays within, so that it is never taken for a repair.
-	MostFetchReads = leastRepairReads / 2
-
 	// moveGrade is that of a version that has two holders and goes to a better one. Only the worthiest fetching comes first.
 	moveGrade = gradeOfOne + 3*Octave
 

@@ -25,17 +25,30 @@ const (
 	deferFor = 300 * time.Millisecond
 )
 
+// Purpose is what a version is asked for. It decides the transfer's class.
+type Purpose uint8
+
+const (
+	ForReads    Purpose = iota
+	ForBackup           // it has lost a holder, or moves to a better one
+	ForWrite            // it is on its way to the device that will make it saved
+	BeforeWrite         // a write that replaces it waits for it, until the deadline
+)
+
+// ToKeep reports whether the asker is to become the version's second holder.
+func (p Purpose) ToKeep() bool { return p == ForBackup || p == ForWrite }
+
 // Request is one neighbour's wish for a version.
 type Request struct {
 	Ref
 	From     item.DeviceID
+	Purpose  Purpose
 	Base     Base
 	Pieces   Pieces
 	Quality  float64       // of the link, as the asker has measured it
 	Reads    float32       // future reads that it would save, per hop still to go
 	Waiting  float32       // the same for reads that are waiting now,
 	Deadline time.Duration // until then
-	Urgent   bool
 }
 
 type asker struct {
@@ -44,12 +57,6 @@ type asker struct {
 	has     int // pieces, when it asked
 	left    int // pieces to send, once the job has its blob
 }
-
-// repair reports whether the version is to become a backup.
-func (r *Request) repair() bool { return r.Reads >= leastRepairReads }
-
-// beforeWrite reports whether a write waits for the version.
-func (a *asker) beforeWrite() bool { return a.Waiting >= leastBeforeWriteReads }
 
 // job is the sending of one encoding of one version.
 type job struct {
@@ -79,7 +86,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		at = slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == 0 && j.bytes > 0 })
 	}
 	if at < 0 {
-		if s.prune(now); (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Urgent && !r.repair() {
+		if s.prune(now); (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Purpose.ToKeep() {
 			t.Count("requests_refused", 1)
 			return true
 		}
@@ -91,7 +98,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		j.bytes = bytes
 	}
 	a := asker{Request: r, expires: max(now+RequestLife, r.Deadline)} // over many hops, a version can take longer to get here
-	if r.Reads == 0 && !r.Urgent {
+	if r.Reads == 0 {
 		a.expires = r.Deadline
 	}
 	for _, b := range r.Pieces.have {
@@ -165,7 +172,7 @@ func (j *job) plan(a *asker) {
 		}
 	}
 	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
-	if a.repair() {
+	if a.Purpose.ToKeep() {
 		quality = 0.98 // little air is spent on loss that may not happen: the asker will say what it lacks
 	}
 	a.left = int(need/quality + spareRound)
@@ -187,16 +194,16 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 			reads += a.Waiting
 		}
 		grade := min(GradeOf(reads, min(max(left*PieceBytes, j.bytes/finishBoost), j.bytes)), repairGrade-1)
-		switch {
-		case a.Urgent && j.single: // the write stands in for the repair of what it replaces
+		switch holdsUp := a.Purpose == BeforeWrite && now < a.Deadline; {
+		case a.Purpose == ForWrite && j.single: // the write stands in for the repair of what it replaces
 			grade = max(writeGradeOf(left), repairGradeOf(slack))
-		case a.beforeWrite() && now < a.Deadline && j.single: // it goes back to its owner, which is a repair too
+		case holdsUp && j.single: // it goes back to its owner, which is a repair too
 			grade = max(writeGradeOf(left), repairGradeOf(slack)+1)
-		case a.Urgent, a.beforeWrite() && now < a.Deadline:
+		case a.Purpose == ForWrite, holdsUp:
 			grade = writeGradeOf(left)
-		case a.repair() && j.single:
+		case a.Purpose == ForBackup && j.single:
 			grade = repairGradeOf(slack)
-		case a.repair():
+		case a.Purpose == ForBackup:
 			grade = moveGrade
 		}
 		if grade > 0 {

@@ -82,10 +82,8 @@ func (r *riding) heard(now time.Duration, key item.Key) {
 func (t *Transfers) riders(now time.Duration, c choice) []store.Index {
 	r, j := &t.riding, c.job
 	main, version := t.known(j.Key)
-	if j.blob.encoding == deltaChain || slices.ContainsFunc(j.askers, func(a asker) bool { return a.Urgent || a.repair() && j.single || a.beforeWrite() }) || version != j.Version {
-		return nil
-	}
-	if !t.nameable(j.Key) {
+	pressing := func(a asker) bool { return a.Purpose != ForReads && (a.Purpose != ForBackup || j.single) }
+	if j.blob.encoding == deltaChain || slices.ContainsFunc(j.askers, pressing) || version != j.Version || !t.nameable(j.Key) {
 		return nil
 	}
 	joined := slices.ContainsFunc(j.askers, func(a asker) bool { return !slices.Contains(r.askers, a.From) })

@@ -2,6 +2,7 @@ package transfer_test
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -137,8 +138,8 @@ func TestGradesKeepTheOrderOfWorth(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		reads, size := rapid.Float32Range(1e-3, 1e6).Draw(t, "reads"), rapid.IntRange(0, item.MaxBodyBytes).Draw(t, "bytes")
 		grade := transfer.GradeOf(reads, size)
-		if grade == 0 || grade > transfer.Scale(transfer.RepairReads) || transfer.GradeOf(0, size) != 0 {
-			t.Fatalf("grade %d claims nothing, or more than a repair asks for", grade)
+		if grade == 0 || grade > transfer.Scale(math.MaxFloat32) || transfer.GradeOf(0, size) != 0 {
+			t.Fatalf("grade %d claims nothing, or is off the scale", grade)
 		}
 		if transfer.GradeOf(2*reads, size) != grade+transfer.Octave || transfer.GradeOf(reads, 2*size) > grade {
 			t.Fatalf("grade %d does not rise with reads, or rises with size", grade)
