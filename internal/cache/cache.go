@@ -222,7 +222,8 @@ func (c *Cache) Tick(now time.Duration) {
 	if planner, ok := c.policy.(policy.Planner); ok {
 		planner.Plan()
 	}
-	if c.free() < c.view.BudgetBytes/8 {
+	// A cache with room needs no order yet, but each version that it has stored has added a victim.
+	if c.free() < c.view.BudgetBytes/8 || len(c.victims) > c.store.Len() {
 		c.rankCopies()
 	}
 	c.view.Displaced = c.edge()
