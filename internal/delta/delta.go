@@ -1,6 +1,6 @@
 // Package delta makes bodies smaller for the air: as patches against an older
-// version, or compressed. It keeps nothing between calls, since a live zstd
-// encoder would hold megabytes on an idle device.
+// version, or compressed. Only a Compressor keeps anything between calls,
+// since a live zstd encoder holds megabytes.
 package delta
 
 import (

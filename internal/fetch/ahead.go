@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 )
 
@@ -34,7 +35,7 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 	}
 	// Where the air is idle and nobody new has come, a seek that has failed is likely to fail again.
 	pause := seekAgain
-	if f.Transfers.Price(now) == 0 && now > f.arrivedAt+regainOver {
+	if f.idle(now) && now > f.arrivedAt+regainOver {
 		pause = regainOver
 	}
 	for looks := 3*seeks + 2; seeks > 0 && looks > 0 && f.nextWish < len(wishes); f.nextWish++ {
@@ -45,7 +46,7 @@ func (f *Fetcher) seekAhead(now time.Duration) {
 		looks--
 		tr := f.find(target{index: i})
 		gain := f.gain(now, i, tr)
-		if f.cost(now, tr) >= noRoute && f.affordable(now, transfer.GradeOf(gain, transfer.WholeBytes(f.Store.Entry(i).Size)), aheadMargin) {
+		if f.cost(now, tr) >= noRoute && f.affordable(now, f.wholeGrade(i, gain), aheadMargin) {
 			f.seek(now, f.trail(now, target{index: i}), gain, false)
 			if seeks--; gain >= insistentReads {
 				seeks, looks = seeks+1, looks+1
@@ -61,10 +62,14 @@ func (f *Fetcher) lookAhead(now time.Duration) {
 		if !f.Inventory.Near(i) || f.cost(now, f.find(target{index: i})) < noRoute {
 			continue
 		}
-		if _, held := f.Store.Held(i); !held && f.affordable(now, transfer.GradeOf(f.gain(now, i, nil), transfer.WholeBytes(f.Store.Entry(i).Size)), pullMargin) {
+		if _, held := f.Store.Held(i); !held && f.affordable(now, f.wholeGrade(i, f.gain(now, i, nil)), pullMargin) {
 			f.lookUp(now, i, 0)
 		}
 	}
+}
+
+func (f *Fetcher) wholeGrade(i store.Index, reads float32) transfer.Grade {
+	return transfer.GradeOf(reads, transfer.WholeBytes(f.Store.Entry(i).Size))
 }
 
 // offer notes a trail to something that may be worth fetching.

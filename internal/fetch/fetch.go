@@ -135,6 +135,9 @@ func (f *Fetcher) upToDate(i store.Index) bool {
 	return held.Version >= e.Version || e.Deleted
 }
 
+// idle reports whether the air has lately had room to spare.
+func (f *Fetcher) idle(now time.Duration) bool { return f.Transfers.Price(now) == 0 }
+
 // affordable reports whether a transfer of this grade stands a chance of getting the air.
 func (f *Fetcher) affordable(now time.Duration, grade transfer.Grade, margin int) bool {
 	return grade > 0 && (f.Transfers.Plain || int(grade)+margin >= int(f.Transfers.Price(now)))

@@ -74,16 +74,23 @@ func (f *Fetcher) hearPull(now time.Duration, from item.DeviceID, r *wire.Reader
 		if !f.Transfers.Cancel(p.Key, from) && known {
 			f.stopRelaying(now, t)
 		}
-	case known || f.Transfers.Offer(p.Ref, p.Base) > 0:
-		if known && f.find(t) != nil {
-			f.find(t).answerTaken()
-		}
-		if known && !f.Member(from) {
-			p.Reads = f.leaving(i, p.Reads)
-		}
-		if !f.Transfers.Ask(now, p.Request) && known {
-			f.relay(now, t, p)
-		}
+	case known:
+		f.takePull(now, t, p)
+	case f.Transfers.Offer(p.Ref, p.Base) > 0:
+		f.Transfers.Ask(now, p.Request) // a write that is not saved yet
+	}
+}
+
+// takePull sends a neighbour the current version that it asks for, or fetches it first.
+func (f *Fetcher) takePull(now time.Duration, t target, p pull) {
+	if tr := f.find(t); tr != nil {
+		tr.answerTaken()
+	}
+	if !f.Member(p.From) {
+		p.Reads = f.leaving(t.index, p.Reads)
+	}
+	if !f.Transfers.Ask(now, p.Request) {
+		f.relay(now, t, p)
 	}
 }
 

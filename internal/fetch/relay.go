@@ -18,7 +18,7 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	if tr.via == p.From || p.hops >= maxHops {
 		tr.via = 0
 	}
-	watched := p.Waiting > 0 && f.Transfers.Price(now) == 0
+	watched := p.Waiting > 0 && f.idle(now)
 	if watched && now > tr.viaAt+sourceLife {
 		tr.viaAt = now // a way that has lapsed is worth trying, since silence is soon noticed
 	}

@@ -29,7 +29,8 @@ const (
 	usualNeighbours = 48
 	// With so few neighbours, even a poor link or a doubtful one is worth trying.
 	fewNeighbours = 4
-	maxHops       = lowBits
+	// A seek that has come maxHops is answered but not passed on. One for a detour starts there.
+	maxHops = lowBits
 	// answerFor is how long after a seek its answer is still wanted.
 	answerFor = 5 * time.Second
 	tick      = 20 * time.Millisecond
@@ -44,7 +45,7 @@ type seek struct {
 // quiet reports whether the air is free for reads that may be hopeless. Where many miss, it only
 // seems so: their seeks would fill it, and hold up the first transfers when another group comes by.
 func (f *Fetcher) quiet(now time.Duration) bool {
-	return f.Transfers.Price(now) == 0 && f.hurriedHeard < quietSeeks
+	return f.idle(now) && f.hurriedHeard < quietSeeks
 }
 
 // seek asks the neighbours on this device's own behalf.
@@ -168,7 +169,7 @@ func (f *Fetcher) patience() time.Duration {
 }
 
 func (f *Fetcher) worthPassing(now time.Duration, tr *trail) bool {
-	if tr.seek.hops > maxHops || tr.uncovered.Empty() && !tr.weak {
+	if tr.uncovered.Empty() && !tr.weak {
 		return false
 	}
 	reads := tr.seek.reads.Amount() / float32(1+tr.seek.hops)

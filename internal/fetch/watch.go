@@ -21,7 +21,7 @@ const (
 
 // watched reports whether a want's pull is one hop of several on which a read waits, on idle air.
 func (f *Fetcher) watched(now time.Duration, w *want, tr *trail) bool {
-	return w.waiting > 0 && (tr.beyond > 0 || w.relayed) && f.Transfers.Price(now) == 0
+	return w.waiting > 0 && (tr.beyond > 0 || w.relayed) && f.idle(now)
 }
 
 // atWork reports whether the relay that was pulled has been heard to pull or answer since.

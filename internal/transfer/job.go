@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -54,7 +53,6 @@ type Request struct {
 type asker struct {
 	Request
 	expires time.Duration
-	has     int // pieces, when it asked
 	left    int // pieces to send, once the job has its blob
 }
 
@@ -100,9 +98,6 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 	a := asker{Request: r, expires: max(now+RequestLife, r.Deadline)} // over many hops, a version can take longer to get here
 	if r.Reads == 0 {
 		a.expires = r.Deadline
-	}
-	for _, b := range r.Pieces.have {
-		a.has += bits.OnesCount8(b)
 	}
 	if j.blob.data != nil {
 		j.plan(&a)
@@ -164,14 +159,10 @@ func (s *sending) prune(now time.Duration) {
 // plan works out how many pieces an asker needs.
 func (j *job) plan(a *asker) {
 	if a.Pieces.tag != j.blob.tag {
-		a.Pieces, a.has = Pieces{tag: j.blob.tag}, 0
+		a.Pieces = Pieces{tag: j.blob.tag}
 	}
-	for at, b := range a.Pieces.have {
-		if b != 0 {
-			j.next = max(j.next, (8*at+bits.Len8(b))%maxPieces)
-		}
-	}
-	need, quality := float64(max(j.blob.count()-a.has, 1)), min(max(a.Quality, 0.3), 0.98)
+	j.next = max(j.next, a.Pieces.end()%maxPieces)
+	need, quality := float64(max(j.blob.count()-a.Pieces.count(), 1)), min(max(a.Quality, 0.3), 0.98)
 	if a.Purpose.ToKeep() {
 		quality = 0.98 // little air is spent on loss that may not happen: the asker will say what it lacks
 	}
@@ -184,7 +175,7 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 		a := &j.askers[i]
 		left := a.left
 		if j.blob.data == nil {
-			left = max(j.bytes/PieceBytes+1-a.has, 1)
+			left = max(j.bytes/PieceBytes+1-a.Pieces.count(), 1)
 		}
 		if now > a.expires {
 			continue

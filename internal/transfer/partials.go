@@ -48,7 +48,6 @@ type misfit struct {
 type Progress struct {
 	Pieces       Pieces
 	MissingBytes int
-	TotalBytes   int
 	Delta        bool
 	At           time.Duration // of the latest piece
 }
@@ -60,7 +59,7 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 			continue
 		}
 		if missing := min(p.decoder.Missing()*PieceBytes, p.bytes); !ok || missing < best.MissingBytes {
-			best, ok = Progress{p.pieces, missing, p.bytes, p.encoding == deltaChain, p.at}, true
+			best, ok = Progress{p.pieces, missing, p.encoding == deltaChain, p.at}, true
 		}
 	}
 	return best, ok

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"hash/crc32"
+	"math/bits"
 
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
@@ -103,12 +104,26 @@ func (p *Pieces) has(index int) bool { return p.have[index/8]>>(index%8)&1 != 0 
 
 func (p *Pieces) add(index int) { p.have[index/8] |= 1 << (index % 8) }
 
+func (p *Pieces) count() (pieces int) {
+	for _, b := range p.have {
+		pieces += bits.OnesCount8(b)
+	}
+	return pieces
+}
+
+// end returns the index after the highest piece, or 0 if there is none.
+func (p *Pieces) end() int {
+	for at := len(p.have) - 1; at >= 0; at-- {
+		if p.have[at] != 0 {
+			return 8*at + bits.Len8(p.have[at])
+		}
+	}
+	return 0
+}
+
 // Write appends p.
 func (p *Pieces) Write(w *wire.Writer) {
-	used := len(p.have)
-	for used > 0 && p.have[used-1] == 0 {
-		used--
-	}
+	used := (p.end() + 7) / 8
 	if w.Bytes(p.have[:used]); used > 0 {
 		w.Fixed(uint64(p.tag), 3)
 	}

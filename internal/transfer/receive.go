@@ -32,19 +32,24 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if !r.OK() {
 		return
 	}
-	t.air.heard(now, from, h.grade, h.carries)
+	t.noteSender(now, h)
+	t.gather(now, h, piece)
+}
+
+// noteSender takes in who has the air, and with what.
+func (t *Transfers) noteSender(now time.Duration, h pieceHeader) {
+	t.air.heard(now, h.from, h.grade, h.carries)
 	t.riding.heard(now, h.Key)
 	if h.to != t.self {
 		t.sending.overheard(now, t.self, h)
 	}
+}
+
+func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 	p := t.partialFor(now, h)
 	if p == nil {
 		return
 	}
-	t.gather(now, h, p, piece)
-}
-
-func (t *Transfers) gather(now time.Duration, h pieceHeader, p *partial, piece []byte) {
 	if h.to == t.self {
 		p.askedAt = now
 	}

@@ -97,11 +97,9 @@ func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reade
 	if !r.OK() {
 		return
 	}
-	t.air.heard(now, from, grade, carries)
-	if terms[0].to = to; to != t.self {
-		t.sending.overheard(now, t.self, terms[0].pieceHeader)
-	}
-	for _, m := range terms {
+	terms[0].to, terms[0].grade, terms[0].carries = to, grade, carries
+	t.noteSender(now, terms[0].pieceHeader)
+	for _, m := range terms[1:] {
 		t.riding.heard(now, m.Key)
 	}
 	if !t.solve(now, terms, shapes, check, data) && to == t.self {
@@ -149,9 +147,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 	if lacked == 0 && byte(h.tag) != check || h.bytes == 0 || h.bytes > maxBlobBytes {
 		return false
 	}
-	if p := t.partialFor(now, h); p != nil {
-		t.gather(now, h, p, s.data[:min(len(s.data), erasure.Size(h.bytes, PieceBytes, h.index))])
-	}
+	t.gather(now, h, s.data[:min(len(s.data), erasure.Size(h.bytes, PieceBytes, h.index))])
 	return true
 }
 
