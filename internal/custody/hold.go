@@ -66,10 +66,17 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 		k.counters["items_recovered"]++
 	}
 	err := k.install(b, s)
-	if err != nil && e.OwnerID == k.self && !slices.Contains(k.unstored, i) {
-		k.unstored = append(k.unstored, i)
+	if err != nil && e.OwnerID == k.self {
+		k.recheck(i)
 	}
 	return err
+}
+
+// recheck has an own item looked at again, though it may have no body here.
+func (k *Keeper) recheck(i store.Index) {
+	if !slices.Contains(k.postponed, i) {
+		k.postponed = append(k.postponed, i)
+	}
 }
 
 // reconcile acts on an item whose catalog entry may be ahead of its body.
@@ -143,7 +150,7 @@ func (k *Keeper) noticeStrandedBodies(now time.Duration) {
 		return
 	}
 	k.recheckAt = now + recheckEvery
-	k.learned, k.unstored = append(k.learned, k.unstored...), nil
+	k.learned, k.postponed = append(k.learned, k.postponed...), nil
 	for _, b := range k.bodies() {
 		e := *k.store.Entry(b.Index)
 		held, _ := k.store.Held(b.Index)

@@ -67,7 +67,7 @@ type Keeper struct {
 	shared    map[item.DeviceID]int // bytes among them, by partner
 	keptValid bool
 	learned   []store.Index // items whose news awaits the next step
-	unstored  []store.Index // own items that came back when the disk would not take them
+	postponed []store.Index // own items that could not be got back just now
 
 	startedAt, wake, reviewAt, recheckAt time.Duration
 	counters                             map[string]uint64

@@ -13,7 +13,8 @@ const clocksAgreeWithin = 10 * time.Second
 func (k *Keeper) regain(now time.Duration, i store.Index) {
 	e := *k.store.Entry(i)
 	if w := k.writing(e.Key); w != nil && w.sealed != nil {
-		return // the news settles or supersedes that write first
+		k.recheck(i) // the news settles or supersedes that write first
+		return
 	}
 	// What this run has saved cannot be an ancestor of anything older, so there
 	// is no need to wait for a commit that may be out of reach.

@@ -381,3 +381,25 @@ func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
 	s.Within(time.Minute, "the original has made a new backup", func() bool { return s.Status(backup).Backups == 1 })
 	s.End()
 }
+
+// The owner left the news to settle its pending write, and once that was dropped it had no body to remind it of the item.
+func TestARollbackLeavesOnlyAPendingFirstWriteOfAnItemThatWasSinceDeleted(t *testing.T) {
+	sc := crew(3, 3000)
+	sc.Items[note].Exists = false
+	s := begin(t, sc)
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
+	write := s.Expect(s.Edit(owner, note), record.Unconfirmed)
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.Drop = nil
+	s.Expect(s.Repeat(write), record.Saved)
+	deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.RunFor(10 * time.Second)
+
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	for _, holder := range s.Holders(note, deletion.Version) {
+		s.Play(holder, scenario.Kill, scenario.Wipe, scenario.Start)
+	}
+	s.Play(owner, scenario.Start)
+	s.Within(time.Minute, "two devices hold the deletion", func() bool { return len(s.Holders(note, deletion.Version)) == 2 })
+	s.EndTogether()
+}
