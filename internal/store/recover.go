@@ -59,6 +59,10 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 		return nil
 	}
 	id := versionID{file.Key, file.Version}
+	// A crash cut its displacement short. Undoing that here needs no room on the disk.
+	if body.Role == Displaced && logged[id].Role == Pinned && body.Version == e.Version && e.held == 0 {
+		body.Role, s.misnamed = Pinned, append(s.misnamed, body.id())
+	}
 	if record, ok := logged[id]; ok && record.Role == body.Role {
 		body.Partner, body.PartnerDisk, body.Since = record.Partner, record.PartnerDisk, record.Since
 	} else if ok || body.Role != Copy {

@@ -403,3 +403,21 @@ func TestARollbackLeavesOnlyAPendingFirstWriteOfAnItemThatWasSinceDeleted(t *tes
 	s.Within(time.Minute, "two devices hold the deletion", func() bool { return len(s.Holders(note, deletion.Version)) == 2 })
 	s.EndTogether()
 }
+
+// The same, but the disk is then too full to record that the old body is pinned again.
+func TestABackupWithAFullDiskLosesPowerWhileDisplacing(t *testing.T) {
+	for operations := range 8 {
+		s := begin(t, crew(2, 3000))
+		s.starveTheOwner()
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(20 * time.Second)
+		s.Play(backup, scenario.DiskFull)
+		s.Inject(scenario.Fault{Kind: scenario.Crash, Device: backup, Arg: int64(operations)})
+		s.Await(s.Edit(owner, note))
+		s.Play(backup, scenario.Start)
+		if s.RunFor(time.Second); s.Status(backup).Backups != 1 {
+			t.Errorf("after %d disk operations the backup is gone", operations)
+		}
+		s.End()
+	}
+}
