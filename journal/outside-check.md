@@ -222,3 +222,81 @@ The other rules broken at 640 devices: `catalog-behind` 183,562, `still-catching
 One run each, side by side, with the check unchanged, at a load average of 7 to 15. Seeds 1, 3 and the new 12 pass, as does seed 6 at 128 devices; their longest repairs took 52, 55, 20 and 41 s.
 **Seed 11 (26 s) still fails `repeat-forgotten`, in one of its two cases.** Device 35 saved 139 KB at 33 s, was rolled back, and started at 52.4 s. It took a repeat at 66.3 s for a new write,
 though device 44 had listed the first version from 33.7 to 66.7 s. Seeds 3 and 12 had no case of that rule.
+
+## A fourth reading of the promises
+
+A fourth model, without sight of the code, held the rules against the specification and the manual again. Two promises had no rule, and one rule had a gap.
+
+| Promise | Why no rule saw it | Now |
+| --- | --- | --- |
+| Deletions converge in 60 s | `still-serving` finds holders in the polls, and polls list no deletions: none of the 48 in one run. Only the audit judged them | `still-undeleted`, with the owner as the holder |
+| After every start a device gets level with its neighbours before it answers or writes | `unlevelled-answer` covers a start while muted, and `device-went-back` an intact disk. A rolled-back device among neighbours could have served its old disk unnoticed | `answered-before-level`. That the neighbour has listed the version for 10 s is a judgement |
+| An item stays in the catalog | `item-forgotten` needed the device to have shown the item first | It also holds a first disk to every existing item |
+
+No run has broken them. Three things were weighed and left without a rule:
+
+- "Out of reach is not lost". From outside, a needless backup looks like one that was moved for balance.
+- "Its copy is brought up to date". The promise lets a copy be retired where air is short, and HTTP does not show whether it was.
+- Nothing promises that a read or a write succeeds under load, so a node that refused most of them before the calm would pass. The lab's `miss` and `saved_within_5s` measure that.
+
+## Could any protocol pass the scaled plan?
+
+This is about `-crews 40 -load 6m -budget 50000000 -seed 7`, and is worked out from its plan, with no node. One sender moves 218 KB/s, or 13.1 MB a minute,
+and senders within 250 m take turns. So the district has about 22 channels while the crews are out (90 to 240 s), 12 once they have returned (from 360 s), and 4 in the calm's grid.
+
+### What must cross the air
+
+| What | Bytes | Where and when |
+| --- | --- | --- |
+| Repairs after 116 wipes | 371 MB. If listeners keep what they overhear, so that no body is sent twice, 269 MB | From each survivor, within its 60 s; 63 to 463 s. No survivor has over 5.8 MB for one loss in the second case |
+| Wiped owners' own items | 145 MB, of which 138 can be the repair itself | By the audit |
+| 17,198 writes of running owners | 104 MB as deltas, 385 MB whole | No rule sets a time, or forbids "not saved". Once signed, by the audit |
+| Notices | 55 a second of 20 bytes, 1.1 KB/s before repeats | Everywhere, within 60 s |
+| A wiped device's catalog | 0.3 MB packed, 0.86 MB at 40 bytes an item | By the audit |
+| The notes for two keepers | 1.5 MB each, over about 2 hops: 6 MB | In the grid, by the audit's end |
+| The audit's far reads | 640 notes of 2 KB over 2 to 4 hops: about 4 MB | In the grid, in 20 s |
+
+Repairs count only bodies that existed at time 0, on the owner and its nearest device. Left out are those that a write replaced or deleted in time,
+16 MB of excused double losses, rollbacks, and all reads. So these figures are low.
+
+### Repairs against the air
+
+In all, the air is ample: 12 channels carry 1,000 MB in those 400 s. The trouble is local. For sets of survivors near one another, we added up the repairs
+that begin and are due within a stretch of time, and the most of them that could send at once in each second.
+
+| Protocol | Worst place | Must cross | The air there | Share |
+| --- | --- | --- | --- | --- |
+| Sends a body for each loss | 8 repairs of 5 disks near (1510, 944), 248 to 338 s | 22.5 MB | 19.6 MB | 115% |
+| Sends no body twice | 4 repairs of 4 disks near (720, 860), 328 to 404 s | 14.7 MB | 16.6 MB | 89% |
+
+Even 115% is no proof. Senders that draw the same slot both send, and a close receiver still gets its frame. If every such frame arrived and backoff cost
+nothing, that place would carry 23.4 MB. A protocol could also spread copies in idle air beforehand, though only a third of them would be needed.
+
+We then scheduled the repairs as an all-knowing master would: earliest deadline first, one hop, no collisions, no fetching. The table counts late repairs, each being one survivor's bodies for one loss.
+
+| A channel's KB/s for repairs | Is | No body twice, of 126 | A body for each loss, of 177 |
+| --- | --- | --- | --- |
+| 218 | all of it | 0 | 23 |
+| 207 | less 2% of loss and 3% of beacons | 0 | 27 |
+| 196 | less a tenth | 0, the longest in 60 s | 29 |
+| 185 | less the 15% that Cairn's news takes at this rate of writes | 4 | 33 |
+| 155 | what Cairn's repairs reach | 23; 9 MB open at the audit | 40; 34 MB open |
+
+At 207 KB/s with no body sent twice, all writes and packed catalogs fit behind the repairs by the audit, but 30% of the writes wait over 5 s. With writes first, 11 repairs are late even at 218.
+
+### Rule by rule
+
+| Rules that fail | Could a protocol meet them? |
+| --- | --- |
+| `slow-repair` | **Not shown impossible, but out of practical reach.** It takes 90% of the channel in the worst places, perfect order among crews that cannot hear each other, keeping all that is overheard, and delaying or refusing writes. Our schedule fails if any body is sent once for each loss, or if writes go first |
+| `one-holder-at-end`, `unpinned-at-end`, `owner-lacks-item` | **Yes, narrowly.** With no body sent twice, repairs end before the audit from 175 KB/s up. With a body for each loss 3 MB are open even at 218, since the calm cuts 12 channels to 4. The 7 MB that owners need from afar come on top |
+| `unreadable-at-end` | For versions lost after a late repair, as `slow-repair`. For owners that lack an item, as the row above. For owners in doubt and the far reads, **yes**: 4 MB against 4.4 to 17 MB |
+| `catalog-behind`, `still-catching-up`, `not-erased` | **Yes.** Nine senders cover the grid with good links. All 7,524 changed items, 2,577 of them with new names, are 0.25 MB: 10 s from all nine in turn. The whole catalog is 12 s packed and 36 s plain, of the calm's 70 |
+| `still-serving` | **Yes.** Notices repeated five times take 3% of a channel. The whole run's 0.25 MB cross a chain in about 4 s at a third of the rate. A device that cannot show that it is level may also stop serving, which costs no air |
+| `unconfirmed-dropped`, `queued-lost` | **Yes.** An owner need not sign or queue what the air cannot take, and a queued write here has 500 bytes |
+| `latest-not-on-top`, `displaced-lost` | **Yes.** The 73 forks have bodies of 600 bytes |
+| `not-kept` | **Yes,** if repairs have ended: 6 MB against the calm's 15 to 61 MB |
+| `repeat-forgotten` | **Yes.** The keys of a device's 30 items take 120 bytes, or one frame with their names' hashes, in 10 s |
+| `slow-refusal` | **Yes.** It needs no air |
+
+So the overload explains late repairs, and what follows from them. It does not excuse slow news, outdated answers or the other rules, which need a few percent of the air.
