@@ -239,6 +239,30 @@ No run has broken them. Three things were weighed and left without a rule:
 - "Its copy is brought up to date". The promise lets a copy be retired where air is short, and HTTP does not show whether it was.
 - Nothing promises that a read or a write succeeds under load, so a node that refused most of them before the calm would pass. The lab's `miss` and `saved_within_5s` measure that.
 
+## Harbor under its own load
+
+The 640-device plan scales writes and faults with the devices, so harbor as it is had never been checked. `-district` gives all 640 the rates of the
+64-device plan, whose writes happen to be harbor's 2.3 a second. The rates were fixed before the first run: an episode every 3.3 s, where the project's own target has one in 10.
+The note writes go to every tenth device, so that they race as often, and the 640 first notes are spread over 150 s. All roaming reads stay, but nine in ten no longer wait, and so cost no air.
+The other plans are unchanged: four of them have the same hash of steps and scenario files before and after.
+
+By the next section's arithmetic, seed 21's repairs take at most a third of the air anywhere. All runs had `-load 10m -budget 50000000`, took 16 minutes at a load average of up to 200, and put every rule to the test.
+
+| Build | Seed | Longest repair, s | Broken |
+| --- | --- | --- | --- |
+| f860cb6 | 21 | 38 | `unreadable-at-end` 63, `not-kept` 1, `repeat-forgotten` 1 |
+| 9aeee79 | 22 | 65 | `unreadable-at-end` 24, `slow-repair` 3, `not-kept` 2, `owner-lacks-item` 1 |
+
+| Finding | Evidence |
+| --- | --- |
+| Small reads across a calm crowd miss for 20 s | Each device reads one note of up to 4 KB from 216 or 333 m away, 1.4 MB in all. 63 and 23 of 640 failed four tries, nearly all with `channel-busy`. About 50 KB/s arrived |
+| `keep` stalls in that crowd | With seed 21, device 422 got under one note a second from 690 s on, with no writes and no waiting reads, and lacked 188 at the end. With seed 22 the keepers lacked 1 and 2 |
+| A repeat became a second version | Seed 21, device 258, 13 s after its return from a wipe and 27 m from its backup |
+| One lost disk was repaired late | Seed 22, device 274. It had 9.8 MB pinned, and new pins came at about 140 KB/s while other crews arrived. Three maps took 62 to 65 s |
+| That owner never got one map back | Its backups stood 60 and 75 m away. Its own reads got `channel-busy` for 20 s, 170 s after its return |
+
+Excused, but worth knowing: an owner with a new disk answered "not saved" to three repeats of writes that had been saved.
+
 ## Could any protocol pass the scaled plan?
 
 This is about `-crews 40 -load 6m -budget 50000000 -seed 7`, and is worked out from its plan, with no node. One sender moves 218 KB/s, or 13.1 MB a minute,
