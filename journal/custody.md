@@ -150,7 +150,7 @@ These came out of the same work. Each has a story in `distant_test.go`, and all 
 ## What more seeds leave
 
 On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 had six failures. Another 600,000 plays on later builds showed the rest. On 0998bf3, seeds 1 to 100,000 pass, and three of the
-100,000 from 500,001 fail. That was about two in 100,000, against our aim of one in 300,000. Of the six that then stayed open, 156230 still is. The cures for the other five have been through seeds 1 to 4,000 only, so the rate is not measured again.
+100,000 from 500,001 fail. That was about two in 100,000, against our aim of one in 300,000. Of the six that then stayed open, 156230 took [longest](#a-witness-to-the-order-of-two-saves). The cures for the other five have been through seeds 1 to 4,000 only, so the rate is not measured again.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |
@@ -160,7 +160,7 @@ On 745ac67 the first 100,000 seeds passed. That proved little: the next 300,000 
 | 2431, on a later build | A read's relay was 135 m away and its link faded. Only a holder was ever given up for ignoring pulls, so the read asked that relay for 10 s | a relay is too, if a read waits on an idle channel |
 | 370884 | Taken at first for an owner lost for good. In fact it refused to start: its format file and the spare were gone, and damage to the key and certificate of its only body read as "another incident" | a commit with most of the device's own key is damaged, not foreign. A sole body of another owner's can still mislead it |
 | 549739, and by the look of it 145837 on an earlier build | The backup was rolled back, and 6 s later the owner was lost for good with the write unconfirmed. The checker saw only the first loss | it [infers the second](checker.md#three-false-alarms-in-600000-seeds) |
-| 156230 | A wiped owner wrote with a clock a day slow. The clock jumped three days ahead, and the power failed at the next disk operation, before the jump was written down. Its save then seemed older than the one that it had forgotten | open. The design promises the latest save on top, so the checker is right |
+| 156230 | A wiped owner wrote with a clock a day slow. The clock jumped three days ahead, and the power failed at the next disk operation, before the jump was written down. Its save then seemed older than the one that it had forgotten | its backup [vouches for it](#a-witness-to-the-order-of-two-saves) |
 | 151669 | Two devices were left, and one's 9 KB budget was full of backups. The last item fitted neither as a backup nor for a read. The checker, which counted the least that a seal can take, thought that it did | it uses the files' sizes, and excuses both |
 | 354358 | Under `dafn`, with 20% loss, 169 KB did not cross a chain of 270 m in 20 s | passes on 0998bf3, perhaps by the cure for 2431; not traced |
 | 511939 | Four surplus backups left a device 65 bytes short of the room for a 5 KB read. Their owner was two hops away, and both the plea for room and the release needed direct reach | the plea is relayed, and the owner then releases from a distance |
@@ -179,3 +179,55 @@ numbers and ages, and must yield. Only a backup that ran throughout knows the tr
 On a seed that it had not used before (11), the outside check saw two repeats become second versions, half a minute after their owner's disk was lost. No record was kept, but
 a story gave the same: the owner's 3 s to fetch its last version passed in a hush, whose price no fetch could pay, and a large version also ranked below the
 repairs. Such a fetch now ignores the price, and goes just ahead of its holder's repairs, since it is one of them. The story needs both changes.
+
+Seed 11 failed again, now and then: 139 KB did not come back in 3 s. We meant to have a holder send the signed head on request. That was not built. The owner may neither answer "saved" nor
+descend from a body that it has not seen, so all that it can use is the keys, and the audit already named those for superseded bodies. The first audit of each run now names them for all.
+A routine audit that a new disk happened to answer then passed for that first one, and is started again.
+
+## A slow refusal
+
+The 3.6 s were 3 s of waiting for a lost version, which a lone owner cannot get, and 0.6 s of calling out. A story gave 3.5 s. Writes queued behind others, or beyond the 16 that are placed
+at once, were late too. One rule replaced the cases: an unsigned write is refused once its owner has been alone for 480 ms of it.
+
+## A witness to the order of two saves
+
+No rule can be free of wall clocks. If every holder of both versions has been off, an owner with a slow clock looks just like an original whose spare wrote blind, and
+one must win and the other yield. A count of starts or a disk's identity does not help: an original and its spare take turns in any order. So we looked for the best witness.
+
+A throwaway search played only this fault: a blind write, mostly under a wrong clock, then up to four restarts, half of them with a changed clock. Each figure is the number of 3,000 seeds
+that ended with the earlier save on top. In the second column a spare wrote and never met the earlier version, which the checker excuses.
+
+| Who says that the lower version is the later | Owner | Spare |
+| --- | --- | --- |
+| only the owner's own ages | 99 | 1,301 |
+| also a backup that has run throughout | 31 | 1,306 |
+| also any backup | 12 | 1,359 |
+| also a backup whose clock has not been found set back | 16 | 1,314 |
+| the same, and the backup seeks the owner out. Chosen | 6 | 1,317 |
+
+In each of the six, a holder's clock was set back while it was off, besides the owner's wrong clock. At first the owner asked the backup as it yielded. That failed because the jump of its
+clock had made it give the backup up for lost.
+
+A witness could also make an owner fetch a body that it never had, which would mend most of the second column. We did not build it. After an ordinary blind write, one clock put forward
+would then put the forgotten version on top.
+
+## Denser faults
+
+Fresh seeds now fail seldom: 100,000 from 700,001 passed before any of the above, and three of the 129,000 played from 800,001 and 900,001 failed after it. A throwaway variant with 15 to 60 faults a seed, mostly of disks and clocks, and
+few small items failed 10 of 75,000.
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 819187 | A twin released the backup that the original, only away, counted on | a released backup asks any other disk of its owner to compare |
+| dense | A sole damaged backup made a folder without log and format file look foreign | it takes two such bodies |
+| dense | A backup was older than the eight runs that a commit names, so it counted as displaced, and a deletion left it | the owner notes the runs that drop out, and releases it |
+| dense, twice | An owner left news of its deletion to a pending write, which was dropped. With no body, nothing reminded it | it looks again every 10 s |
+| dense, twice | Power failed as a backup was being displaced, and the disk was too full to pin it again | the store undoes that as it opens |
+| by reading | A write that had to be signed again was dropped if its owner was alone, or all neighbours were full | it keeps trying |
+
+The rest are the lab's, and are open:
+
+| Seeds | Finding | Cause |
+| --- | --- | --- |
+| 910616, 961128 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and is taken for the new disk's |
+| dense, four times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator does not record such a start, so the checker sees no clock that changed while off |
