@@ -252,6 +252,9 @@ By the next section's arithmetic, seed 21's repairs take at most a third of the 
 | --- | --- | --- | --- |
 | f860cb6 | 21 | 38 | `unreadable-at-end` 63, `not-kept` 1, `repeat-forgotten` 1 |
 | 9aeee79 | 22 | 65 | `unreadable-at-end` 24, `slow-repair` 3, `not-kept` 2, `owner-lacks-item` 1 |
+| c9600d3 | 21 | 42 | `unreadable-at-end` 496, `not-kept` 1 (257 notes), `overdue` 1 (by 8 ms, in the audit) |
+
+In the last run the audit passed its 60 s, so far reads were sent with `wait=0`, and their count says little about the node.
 
 | Finding | Evidence |
 | --- | --- |
