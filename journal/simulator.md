@@ -31,8 +31,7 @@ frames that ended in the tick. That is quadratic, with a small constant. One tic
 In a whole run of 4,000 devices, reception was 7% of the CPU time, so neighbour lists were not built.
 
 **Fixed workers that poll.** Each starts on the same share of the devices at every tick, then takes from the others.
-A worker polls for 150 µs before it sleeps, which cost 6% of harbor's CPU time. Channels and a goroutine for each tick
-were not measured.
+A worker polls for [4 ms](#how-long-to-poll) before it sleeps. Channels and a goroutine for each tick were not measured.
 
 **Answers are dated at the tick.** Dating a local hit at its own millisecond would need a step of the node for each
 read, and would let a client's second read leave with a floor that lacks an answer from the same tick. The price is up
@@ -61,6 +60,35 @@ The estimate beforehand was 400 CPU-seconds, with decryption, checksums and eras
 Decryption was 4%. The largest costs were cache misses: reading a catalog entry was 11% of the run and probing maps 6%,
 because each node's tables have left the cache by its next tick. Asking the kernel for huge pages cut 200 s of harbor
 from 230 to 196 CPU-seconds.
+
+## How long to poll
+
+With riders, `small` took 47 s on 8 quiet cores, against a target of 45. Its profile was flat: no function of the node had over 4%, and most of the time went on
+cache misses. The cost was at the barrier. A tick's 128 steps took 2.4 ms in all, and the slowest of them 250 µs on average. Workers polled for 150 µs, which had been
+chosen to outlast the serial part, so they often fell asleep, and on a virtual machine woke too late for the next tick.
+
+The machine was too busy to compare whole runs, so one run drew its setting afresh for each virtual second. The figures are mean milliseconds for a virtual second,
+and each column is a run of its own, so compare only within one.
+
+| Poll for | 8 workers, load 30 | 8 workers, load 90 to 270 | 8 workers, load 280 to 430 | Two runs of 4 workers on the same 4 cores | The same again |
+| --- | --- | --- | --- | --- | --- |
+| 150 µs | 80 | 68 | 86 | 128 | 111 |
+| 500 µs | | 59 | | 133 | |
+| 1 ms | 50 | 58 | | 148 | |
+| 3 ms | 48 | | | | |
+| 1 ms, with `runtime.Gosched` | | 53 | | 127 | |
+| 1 ms, with `sched_yield` | | 50 | 64 | 117 | 105 |
+| 1 ms, with both | | | 66 | | 94 |
+| **4 ms, with `sched_yield`** | | | 58 | | 91 |
+
+Longer polling alone hurts a machine with too few cores. Offering the core while polling helps in both cases. The polling now shows as system time.
+
+| Also tried | Result |
+| --- | --- |
+| Padding parity pieces to whole vectors. A piece is 1,340 bytes, and the benchmark had used 1,344 | kept: the last 28 bytes had been 1.3% of the run |
+| Starting each share with the devices that were slowest a second before | 4% in a replay of measured steps; not built |
+| Interleaved shares | nothing, in the same replay |
+| Not solving a sum whose piece is then refused or a repeat | 2% of sums are; not built |
 
 ## What limits it
 
