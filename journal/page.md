@@ -42,6 +42,9 @@ Floors are kept by incident ID. Two lab districts of one seed had the same ID, a
 
 The machine's load differed between those runs; the memory is the firm figure. A plain `ls` of 200,000 takes 1.1 s, nearly all of it the command's own CPU, and prints from the first page on. Twelve files of 200 KB took 14 s, where the bare channel needs 10 s.
 
+Measured again on 4f4a303, with 8 devices and half to three quarters of the 32 cores busy: `ls` of 200,000 items took 1.5 s,
+`ls --json` 1.6 s and a search 0.05 s (medians of five). On b004f96 the page loaded in 303 ms, searched in 129 ms and listed what is near in 348 ms.
+
 ## The manual's first example
 
 Run as a script, `put --place here` failed: the district's devices answer before their first fix, which comes once a
