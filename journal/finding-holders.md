@@ -96,17 +96,44 @@ pulls. It [did not](air.md#using-the-listeners-who-have-it).
 
 ## Reads over a dozen hops
 
-The story of three islands failed: a read of 23 KB did not cross two bridges in 30 s. A trace showed three faults. Relays were given up for
-silence while the version was still on its way. A request lapsed after 8 s, though its read waited longer. And hurried seeks circled an island for 20 hops, wiping out trails.
-Each row is one run, in which about five of 30 reads must travel, and all keep a request until its read's deadline.
+The story of three islands failed: a read of 23 KB did not cross two bridges in 30 s. We first tried six variants on that one story, and kept the one that
+passed best. It was mostly luck: on three other seeds the story failed once, and once passed by 2 s.
 
-| Change | Reads that missed | Slowest, s |
+So we measured far reads by themselves. Each is of 3 to 90 KB, crosses 11 to 20 hops of idle air, and waits 30 s.
+
+| Shape | Devices | Missed, before | After | Median, s | Nine in ten, s |
+| --- | --- | --- | --- | --- | --- |
+| a chain, 100 m apart | 17 | 4 of 120 | 0 of 180 | 9.3 to 5.4 | 25 to 9.6 |
+| a chain, 115 m apart | 14 | 117 of 120 | 15 of 180 | to 16.5 | to 29 |
+| a grid, 85 m apart | 84 | 7 of 120 | 0 of 180 | 8.0 to 4.8 | 26 to 9.3 |
+| a scattered band | 120 | 29 of 120 | 0 of 180 | 14.3 to 6.4 | to 12 |
+| twelve crews in a row, 110 m apart | 144 | 20 of 120 | 0 of 180 | 11.6 to 5.4 | to 10.5 |
+| the story's islands | 602 | 9 of 48 | 0 of 48 | 19.3 to 6.0 | to 12.6 |
+
+The first runs were under `lru`, which stores all that it relays, and so flatter the old code. Traces showed these causes:
+
+| Cause | Cure |
+| --- | --- |
+| A lost pull was repeated only after the time that the whole version needed, up to 4 s | The next hop's own pull or answer confirms it. Until then it is repeated every 0.2 s |
+| Links fade for 4 s. A relay gave up after 1.5 s, and its refusal tore down the whole way | It asks its neighbours for a detour after 0.4 s, and gives up after 3 s |
+| Devices beside a torn way kept offering it, and each offer renewed the others'. Pulls went round in loops for 20 s | An answer carries the age of its evidence. A device takes no answer that could stem from its own |
+| Seeks that came round again turned the askers, and so the answers, the wrong way | For 2.8 s a seek that has come further than the last is not taken up. A passed-on seek no longer wipes a trail |
+| On a chain, a seek and its answer needed 28 frames in a row | With four neighbours or fewer, each is sent up to three times |
+| Relays did not store an item that nobody near had read, so each new way began at the first holder again | They keep it in free room if a read waits |
+| A relay that asked for deltas and got the whole version kept asking | Any arrival ends the want |
+
+| On the way there; each row adds to the last kept | Missed of 120, then of 180: band; crews | Kept |
 | --- | --- | --- |
-| none besides | 3 | |
-| ignore a seek that comes round again | 3 | |
-| give up only a relay within four hops of a holder (kept) | 0 | 21 |
-| both | 1 | |
-| never give up a relay, and repeat pulls sooner | 2 | |
-| that, and ignore such seeks | 0 | 26 |
+| confirmed pulls, and 6 s of patience | 10; 1 | yes, at 3 s |
+| remember a second next hop | 13; 2 | no: the better ones had seldom spoken |
+| a round number in seeks, which wipes old trails after a failure | 6; 0, against 13; 4 | no: ages do the same for fetches that no read waits for |
+| a pull under way moves only to a way three hops cheaper | 3; 0 | yes |
+| ask for a detour | 1; 0, and nine in ten within 13 s instead of 20 | yes |
+| keep pulling over a link that has become too poor | the same | no |
+| with ages: answer from evidence of 4 s instead of 8 | chain: 10 of 120 instead of 0 | no |
+| repeat seeks among any number of neighbours | no gain, and a hopeless read took too many frames | no |
 
-Only the giving up stands out from chance. **Such reads are still fragile**, and the circling seeks are not mended.
+**Wrong guess.** We blamed the circling seeks, and they were the least of it. The shapes alone also misled us: with round numbers they all passed, while the story
+still failed on two seeds of four. There, dozens of devices wish for the item before the read begins, and their loops were already in place.
+
+On busy air none of the quick repeats apply, and a far read still mostly misses. That is by design: it is worth little for the air that it would take.
