@@ -158,18 +158,21 @@ func (n *News) stepClaims(now time.Duration) {
 }
 
 func (n *News) worthAsking(now time.Duration, c *claim) bool {
+	l := n.Links.Link(c.peer)
 	switch {
 	case c.peer == n.self:
 		return true // a twin has no link
-	case n.Links.Link(c.peer) == nil || now > n.Links.Link(c.peer).HeardAt()+silentAfter:
+	case l == nil || now > l.HeardAt()+silentAfter:
 		return false
 	case !n.start.level:
 		return true
-	case n.Links.Quality(now, c.peer) < usableLink:
+	case l.Quality() < usableLink:
 		return false
-	case c.counts && (now > c.since+overdueAfter && c.richer || now > c.since+2*overdueAfter):
+	}
+	switch age := n.openUntil(now, c, l) - c.since; {
+	case c.counts && (age > overdueAfter && c.richer || age > 2*overdueAfter):
 		return true
-	case !c.richer && n.bypassed(now, n.Links.Link(c.peer)):
+	case !c.richer && n.bypassed(now, l):
 		return false
 	}
 	// After more changes than a digest reaches, the next beacon tells more than the last.

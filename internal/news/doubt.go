@@ -26,10 +26,12 @@ const (
 
 // evidence is what a claim says about the convergence promise.
 type evidence struct {
-	from       time.Duration // since when it has counted
+	credible   bool
+	from       time.Duration // since when it has been, without a break
 	credibleAt time.Duration
-	counts     bool
-	delayed    time.Duration // how long the neighbour had itself been waiting for news
+	// A credible claim counts unless a nearer neighbour stands for it. Who is nearer keeps changing, so that must not reset its age.
+	counts  bool
+	delayed time.Duration // how long the neighbour had itself been waiting for news
 }
 
 // alarm says that news exists which has not reached the devices that raise or pass it on.
@@ -80,19 +82,20 @@ func (n *News) weighClaims(now time.Duration) (behindFor time.Duration) {
 	for _, c := range n.claims.list {
 		// A neighbour with less may yet have something that this device lacks. But it may also be deaf, or a recording.
 		l := n.Links.Link(c.peer)
-		if l == nil || now > c.since+behindAfter && n.bypassed(now, l) {
+		if l == nil {
 			c.counts = false
 			continue
 		}
 		if n.Links.Steady(l) && (c.richer || n.Proven(c.peer) && n.Links.Linked(c.peer, n.self)) {
-			if c.credibleAt = now; !c.counts {
-				c.from, c.counts = now, true
+			if c.credibleAt = now; !c.credible {
+				c.from, c.credible = now, true
 			}
 		}
-		if c.counts = c.counts && now < c.credibleAt+credibleFor; !c.counts {
+		c.credible = c.credible && now < c.credibleAt+credibleFor
+		if c.counts = c.credible && (now <= c.since+behindAfter || !n.bypassed(now, l)); !c.counts {
 			continue
 		}
-		age := min(now, l.HeardAt()+silentAfter) - c.from
+		age := n.openUntil(now, c, l) - c.from
 		if age > overdueAfter {
 			age += c.delayed
 		}
@@ -105,6 +108,15 @@ func (n *News) weighClaims(now time.Duration) (behindFor time.Duration) {
 		}
 	}
 	return behindFor
+}
+
+// openUntil returns how far a claim's age may be counted. One with more mass is surely still open. Any other may have been
+// met since by too many changes to tell, so it waits for the neighbour's next state, which in a crowd can take a minute.
+func (n *News) openUntil(now time.Duration, c *claim, l *link.Link) time.Duration {
+	if c.theirs.mass > n.order.mass || n.count-c.count < c.theirs.reach() {
+		return min(now, l.HeardAt()+silentAfter)
+	}
+	return min(now, c.heardAt+silentAfter)
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and
