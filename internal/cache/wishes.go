@@ -24,7 +24,9 @@ const (
 
 // Gain returns the future reads that fetching an item's current version would save.
 func (c *Cache) Gain(i store.Index, near bool) float32 {
-	gain := c.policy.Gain(i, near)
+	expected := c.policy.Gain(i, near)
+	// Reads that were expected and have stopped coming should not keep the air from what somebody is waiting for.
+	gain := expected * c.view.Demand.Liveliness()
 	_, held := c.store.Held(i)
 	switch {
 	case c.own(i):
@@ -35,7 +37,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 		return gain + keptReads
 	case held, c.toArchive(i):
 		return gain + refreshReads
-	case gain < minGain:
+	case expected < minGain:
 		return 0
 	case !c.Welcomes(i):
 		if near {

@@ -193,6 +193,16 @@ func (m *Model) Rate(i int) float32 {
 	return m.popularity(e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
 }
 
+// Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading.
+func (m *Model) Liveliness() float32 {
+	const least = 1.0 / 256
+	lately, usually := m.total[missed]*m.span[pooled], m.total[pooled]*m.span[missed]
+	if 2*lately >= usually {
+		return 1
+	}
+	return float32(max(2*lately/usually, least))
+}
+
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
 	return (1-popularShare)*m.Rate(i) + popularShare*m.popularity(&m.items[i])*m.perPopular

@@ -223,3 +223,18 @@ func BenchmarkRate(b *testing.B) {
 		m.Rate(i % items)
 	}
 }
+
+func TestLivelinessFallsOnlyOnceTheGroupHasStoppedReading(t *testing.T) {
+	s := newStreet(true, true)
+	s.run(600, func() {
+		if s.read(Member, 3, s.rng.IntN(20)); s.Liveliness() != 1 {
+			t.Fatalf("at %v of steady reading it is %.2f", s.now, s.Liveliness())
+		}
+	})
+	if s.run(90, func() { s.read(Stranger, 7, 10) }); s.Liveliness() > 0.05 || s.Liveliness() == 0 {
+		t.Errorf("after 90 s without a read it is %.3f", s.Liveliness())
+	}
+	if s.run(20, func() { s.read(Member, 3, 10) }); s.Liveliness() != 1 {
+		t.Errorf("20 s after reading began again it is %.2f", s.Liveliness())
+	}
+}

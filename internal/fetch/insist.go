@@ -10,8 +10,8 @@ import (
 const (
 	// A read that comes within insistWithin of the end of one that missed counts insistBoost times as much, up to maxInsistence.
 	insistWithin  = 3 * time.Second
-	insistBoost   = 8
-	maxInsistence = 256
+	insistBoost   = 16
+	maxInsistence = 4096
 	// insistAfter tells a repeat from several reads at once.
 	insistAfter = time.Second
 	maxInsisted = 32
