@@ -106,12 +106,17 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	n.inventory.Superseded(i)
 	n.keeper.Learned(now, i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
-	held, holds := n.store.Held(i)
-	if !e.Deleted && held.Version < e.Version && (holds || archived || n.cache.Kept(i)) {
-		n.fetcher.Pursue(now, i)
-	}
+	n.pursue(i, archived)
 	n.holdings.touch(i)
 	n.stir(e.Key)
+}
+
+// pursue goes after the current version of an item that is held, kept or otherwise wanted.
+func (n *Node) pursue(i store.Index, wanted bool) {
+	e := n.store.Entry(i)
+	if held, holds := n.store.Held(i); !e.Deleted && held.Version < e.Version && (wanted || holds || n.cache.Kept(i)) {
+		n.fetcher.Pursue(n.now, i)
+	}
 }
 
 // keepWithinBudget evicts copies for the transfers that were asked for, or drops transfers if backups leave no room.

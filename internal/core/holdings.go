@@ -26,14 +26,10 @@ func (n *Node) watchHoldings() {
 		n.stir(n.store.Entry(i).Key)
 	}
 	for i := range store.Index(n.store.Len()) {
-		e := n.store.Entry(i)
-		held, holds := n.store.Held(i)
-		if holds || e.Deleted {
+		if _, holds := n.store.Held(i); holds || n.store.Entry(i).Deleted {
 			h.touch(i)
 		}
-		if holds && held.Version < e.Version && !e.Deleted {
-			n.fetcher.Pursue(n.now, i)
-		}
+		n.pursue(i, false)
 	}
 }
 

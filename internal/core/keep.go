@@ -74,6 +74,7 @@ func (n *Node) setKeeps(prefix string, note []byte, keeps []string) error {
 	for i := range store.Index(n.store.Len()) {
 		if name := n.store.Name(i); strings.HasPrefix(name, prefix) {
 			n.cache.SetKept(i, n.isKept(name))
+			n.pursue(i, false)
 		}
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 )
@@ -38,6 +39,19 @@ func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
 	if restart(s, other); len(s.Node(other).Keeps()) > 0 {
 		t.Error("the prefix came back")
 	}
+	s.End()
+}
+
+func TestManyKeptItemsComeAtOnceEvenIfTheDeviceRestartsBeforeTheyDo(t *testing.T) {
+	const notes = 300
+	s := simtest.Begin(t, simtest.Row(4, simtest.Hop, slices.Repeat([]int{1000}, notes)...))
+	s.Place(other, simtest.Away)
+	if _, err := s.Node(other).Keep(s.Clock(other), "hazards/"); err != nil {
+		t.Fatal(err)
+	}
+	s.Play(other, scenario.Kill, scenario.Start)
+	s.Place(other, mobility.Point{X: other * simtest.Hop})
+	s.Within(30*time.Second, "all are held", func() bool { return s.Node(other).Keeps()[0].HeldItems == notes })
 	s.End()
 }
 
