@@ -116,8 +116,6 @@ func (n custodyHost) Copied(i store.Index, partner item.DeviceID) bool {
 	return false
 }
 
-func (n custodyHost) AirIdle() bool { return n.transfers.Price(n.now) == 0 }
-
 func (n custodyHost) ReadRate(i store.Index) float32 {
 	n.noteNewItems()
 	return n.demand.LongRate(int(i))

@@ -155,7 +155,6 @@ func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(byt
 
 func (d *device) Await(i store.Index, _ time.Duration)   { d.Recover(i) }
 func (d *device) Copied(store.Index, item.DeviceID) bool { return false }
-func (d *device) AirIdle() bool                          { return true }
 func (d *device) ReadRate(store.Index) float32           { return 0 }
 func (d *device) Hurry(i store.Index, _ time.Duration)   { d.Recover(i) }
 

@@ -14,9 +14,6 @@ const (
 	// A device is exposed if what only it and a partner hold would take more than exposedAbove of the channel to
 	// replace. Around other crews a repair gets only part of the air, and has a minute.
 	exposedAbove = 28 * time.Second
-	// While reads need the air, only a loss that would be late even with most of the channel is worth moves.
-	// Below that, the copies that neighbours fetch anyway soon end the exposure for nothing.
-	overexposedAbove = 36 * time.Second
 	// Only a device that stays below lightBelow relieves it. Where all are exposed, moves would take air and gain nothing.
 	lightBelow = 18 * time.Second
 
@@ -43,13 +40,6 @@ func (k *Keeper) exposure() time.Duration {
 		}
 	}
 	return k.airtime(bytes)
-}
-
-func (k *Keeper) exposureLimit() time.Duration {
-	if k.host.AirIdle() {
-		return exposedAbove
-	}
-	return overexposedAbove
 }
 
 func (k *Keeper) exposed(b store.Body) bool {
@@ -87,9 +77,9 @@ func (k *Keeper) pleadForRoom(now time.Duration) {
 			k.relay(route{ahead: []item.DeviceID{owner}}, k.plead(now, b))
 			k.prod(now, owner) // or the audit that releases it would wait for them to meet
 		}
-	} else if limit := k.exposureLimit(); k.airtime(int(k.pinnedBytes())) > limit {
+	} else if k.airtime(int(k.pinnedBytes())) > exposedAbove {
 		// The most exposed is the likeliest to have the next turn.
-		if over := k.exposure() - limit; over > 0 && time.Duration(k.rand.Int64N(int64(over+limit/4))) < over {
+		if over := k.exposure() - exposedAbove; over > 0 && time.Duration(k.rand.Int64N(int64(over+exposedAbove/4))) < over {
 			if b, found := k.mostReadBackup(); found {
 				k.host.Send(k.plead(now, b))
 			}

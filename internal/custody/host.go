@@ -47,8 +47,6 @@ type Host interface {
 	Announce(store.Listing)
 	// Copied reports whether a neighbour other than the partner is known to hold an item's current version.
 	Copied(i store.Index, partner item.DeviceID) bool
-	// AirIdle reports whether transfers have lately left the air unused.
-	AirIdle() bool
 	// ReadRate is how often an item is expected to be read here.
 	ReadRate(i store.Index) float32
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
