@@ -1,56 +1,84 @@
 package core
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"example.com/cairn/internal/wire"
 )
 
 const (
-	// Among more than denseNeighbours, frames that usually wait longer than jamWait for their turn have so many
-	// rivals that most collide. Among fewer, such waits come from a few unheard senders, and backing off only delays writes.
-	jamWait = 60 * time.Millisecond
-	// After each frame, a device then keeps quiet for about backoffFactor times the excess, up to maxBackoff.
-	backoffFactor = 40
-	maxBackoff    = 3 * time.Second
-	// The usual wait follows the last waitMemory frames. One long stall counts as longestCounted.
-	waitMemory     = 8
-	longestCounted = 300 * time.Millisecond
+	// Under a pressure of 1, the talk of a device and its neighbours may take this share of the channel, in equal parts.
+	talkShare = 0.5
+	// A device can save up its part for talkSavings, and is never silenced for longer than longestSilence.
+	talkSavings    = 4 * time.Second
+	longestSilence = 3 * time.Second
+	longestRest    = 400 * time.Millisecond
 )
 
-// backoff keeps the number of devices that contend for the air small. The radio draws from only 32 slots however many there
-// are, so in a jam most frames collide, and writes and repairs answer that with more. News keeps to its own share, and goes on.
+// backoff is how a device makes room in a jam. After a burst of bulk, which is pieces or a backlog of news that was asked
+// for, it rests. All else is talk, of which it has an allowance. Replies and beacons are charged, but never wait.
 type backoff struct {
-	usualWait time.Duration
-	jammed    bool
-	until     time.Duration
+	jam
+	paidAt    time.Duration // when the allowance will have made up for all talk
+	restUntil time.Duration
+	bulk      uint32 // a bit for each frame in the radio, the oldest lowest
 }
 
-// left takes how long the radio needed for each of its latest frames.
-func (b *backoff) left(now, waited time.Duration, neighbours int, random *rand.Rand) {
-	b.usualWait += (min(waited, longestCounted) - b.usualWait) / waitMemory
-	if b.jammed = b.usualWait > jamWait && neighbours > denseNeighbours; b.jammed && now >= b.until {
-		pause := min(backoffFactor*(b.usualWait-jamWait), maxBackoff)
-		b.until = now + wire.Between(random, pause/2, pause)
+func (b *backoff) queueBulk(behind int) { b.bulk = b.bulk&(1<<behind-1) | 1<<behind }
+
+func (b *backoff) queueTalk(now time.Duration, behind int, airtime time.Duration, neighbours int) {
+	b.bulk &= 1<<behind - 1
+	cost := time.Duration(float64(airtime) * b.pressure() * float64(neighbours) / talkShare)
+	b.paidAt = min(max(b.paidAt, now)+cost, now+talkSavings+longestSilence)
+}
+
+// left takes how long the radio needed for its latest frames. Each frame of bulk calls for a rest of its own length times the pressure.
+func (b *backoff) left(now, waited time.Duration, frames int, bulkTime time.Duration) {
+	slowness := max(float64(bulkTime)/float64(wire.Airtime(wire.MaxFrameBytes, DefaultBitsPerSecond)), 1)
+	b.jam.left(now, time.Duration(float64(waited)/slowness), frames)
+	for range frames {
+		if b.bulk&1 != 0 {
+			b.restUntil = min(max(b.restUntil, now-waited)+time.Duration(float64(bulkTime)*b.pressure()), now+longestRest)
+		}
+		b.bulk >>= 1
 	}
 }
 
-// freeAt returns when a device with so many frames in its radio may add to them.
-func (b *backoff) freeAt(queued int) time.Duration {
-	switch {
-	case !b.jammed:
-		return wire.LongAgo
-	case queued > 0:
-		return b.until + maxBackoff // the radio brings the next step sooner
+// talkAt returns when a device with so many frames in its radio may next speak unasked. In a
+// jam it gathers what it has to say while earlier talk still waits, since that cannot be taken back.
+func (b *backoff) talkAt(queued int) time.Duration {
+	if b.pressure() > 0 && ^b.bulk&(1<<queued-1) != 0 {
+		return wire.Never // the radio brings the next step
 	}
-	return b.until
+	return b.paidAt - talkSavings
 }
 
-// unlessJammed runs a step that may send, or else returns when it can be run.
-func (n *Node) unlessJammed(step func() time.Duration) time.Duration {
-	if at := n.radio.backoff.freeAt(n.radio.queued); n.now < at {
-		return at
+// stepTalk runs all that may send anything but pieces, and returns when more will be due.
+func (n *Node) stepTalk() time.Duration {
+	r := &n.radio
+	talkAt, awaited := r.backoff.talkAt(r.queued), r.awaited
+	r.awaited = false
+	if n.now < talkAt && !awaited && !r.out.Open() && n.now < n.beacons.due {
+		wake := n.keeper.Idle(n.now, n.wall)
+		n.noteNewItems()
+		return min(wake, talkAt, n.stepAnswers())
 	}
-	return step()
+	wake := n.keeper.Step(n.now, n.wall)
+	n.noteNewItems()
+	n.stepBeacon()
+	wake = min(wake, n.stepFetcher(), n.news.Step(n.now, max(newsFrames-r.queued, min(r.left, 1)), r.queued == 0))
+	return min(wake, n.stepChallenges(), n.transfers.PassHush(n.now))
+}
+
+// stepAnswers carries on the exchanges of news that are sure to teach somebody something, at the pace of bulk.
+func (n *Node) stepAnswers() time.Duration {
+	const answerFrames = 2
+	switch r := &n.radio; {
+	case !n.news.Mending() || r.queued >= answerFrames:
+		return wire.Never
+	case n.now < r.backoff.restUntil:
+		return r.backoff.restUntil
+	default:
+		return n.news.Step(n.now, answerFrames-r.queued, r.queued == 0)
+	}
 }

@@ -160,6 +160,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	now := max(n.now, clock.Running+n.offset)
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
+		n.radio.movedAt += now - n.now // nor have its frames waited for the air
 		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall
@@ -200,20 +201,17 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := n.stepKeeper()
-	n.noteNewItems()
-	n.stepBeacon()
-	wake = min(wake, n.unlessJammed(n.stepFetcher), n.news.Step(now, max(newsFrames-n.radio.queued, min(n.radio.left, 1)), n.radio.queued == 0))
-	wake = min(wake, n.stepChallenges())
+	wake := n.stepTalk()
 	if n.radio.out.Open() {
 		n.rideAlong()
 		n.presence.Prove(&n.radio.out)
 		n.transfers.ReportRival(now)
+		n.radio.backoff.report(&n.radio.out)
 		if n.sharesInventory() {
 			n.inventory.SendChanges()
 		}
 	}
-	wake = min(wake, n.unlessJammed(n.stepTransfers), n.stepReads(), n.tickDue, n.beacons.due)
+	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
 	n.radio.out.Flush()
 	n.radio.left = 0
 	n.keepWithinBudget()
@@ -228,13 +226,6 @@ func (n *Node) Step(clock Clock) *Output {
 	return &n.delivered
 }
 
-func (n *Node) stepKeeper() time.Duration {
-	if at := n.radio.backoff.freeAt(n.radio.queued); n.now < at {
-		return min(at, n.keeper.Idle(n.now, n.wall))
-	}
-	return n.keeper.Step(n.now, n.wall)
-}
-
 // tick brings the slow measures up to date.
 func (n *Node) tick() {
 	now := n.now
@@ -242,6 +233,8 @@ func (n *Node) tick() {
 		n.tickDue = now + tickEvery
 	}
 	n.links.Tick(now)
+	n.radio.backoff.tick(now, n.harm(), n.transfers.HeardPrice(now))
+	n.transfers.SetJammed(n.radio.backoff.pressure() > 0.5, n.radio.backoff.worst.price)
 	n.inventory.Tick()
 	if n.group.Tick(now); !n.ungrouped {
 		n.view.Members = n.group.Members()

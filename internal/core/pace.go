@@ -12,9 +12,10 @@ const (
 	custodyFor = 500 * time.Millisecond
 	// requestFrames is the longest queue that requests join. They are gathered until it is shorter.
 	requestFrames = 2
-	// In a crowd, each neighbour beyond quietAbove lengthens the pause between a device's requests.
-	quietAbove        = 64
-	quietPerNeighbour = 12 * time.Millisecond
+	// In a crowd, each neighbour beyond quietAbove lengthens the pause between a device's requests. A longer
+	// pause than that of quietUpTo would not let a pull cross three hops in a read's wait.
+	quietAbove, quietUpTo = 64, 96
+	quietPerNeighbour     = 12 * time.Millisecond
 	// starvedAfter is a wait for the air that a few rivals do not explain.
 	starvedAfter = 300 * time.Millisecond
 	// If a sender within earshot has had the air in the last unheardFor, the channel is only busy.
@@ -53,7 +54,7 @@ func (n *Node) stepFetcher() time.Duration {
 	}
 	wake := n.fetcher.Step(n.now)
 	if n.radio.out.Open() {
-		p.quietUntil = n.now + time.Duration(max(len(n.links.Neighbours())-quietAbove, 0))*quietPerNeighbour
+		p.quietUntil = n.now + time.Duration(max(min(len(n.links.Neighbours()), quietUpTo)-quietAbove, 0))*quietPerNeighbour
 	}
 	return wake
 }
@@ -73,6 +74,9 @@ func (n *Node) stepTransfers() time.Duration {
 	}
 	if n.resting() {
 		return n.radio.pace.restUntil
+	}
+	if until := n.radio.backoff.restUntil; n.now < until {
+		return until
 	}
 	return n.transfers.Step(n.now, n.radio.queued, n.radio.left)
 }

@@ -27,6 +27,7 @@ type radio struct {
 	heardAt time.Duration
 	pace    pace
 	backoff backoff
+	awaited bool // a neighbour holds room for a version, and waits for its offer
 	airtime map[string]time.Duration
 
 	mismatch      wire.Mismatch // the latest
@@ -52,6 +53,11 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 		n.count("frames_dropped", 1)
 		return
 	}
+	if main == wire.Piece || main == wire.Sum || main == wire.Notices && n.news.AnswersInBulk() {
+		r.backoff.queueBulk(r.queued)
+	} else {
+		r.backoff.queueTalk(n.now, r.queued, n.airtime(len(messages)), len(n.links.Neighbours()))
+	}
 	r.queued++
 	frame := Frame{r.cipher.Seal(n.now, messages), main.Purpose()}
 	n.presence.Witness(n.now, r.cipher.Sealed())
@@ -63,7 +69,7 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 // Left says that so many frames have left the radio's queue, or were refused by it.
 func (n *Node) Left(frames int) {
 	if r := &n.radio; frames > 0 {
-		r.backoff.left(n.now, (n.now-r.movedAt)/time.Duration(frames), len(n.links.Neighbours()), n.rand)
+		r.backoff.left(n.now, n.now-r.movedAt, frames, n.airtime(wire.MaxFrameBytes))
 		r.pace.left(n.now, n.now-r.movedAt)
 		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
 	}
@@ -105,6 +111,8 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.inventory.HearChanges(h.From, r)
 		case wire.Rival:
 			n.transfers.HearRival(now, r)
+		case wire.Jam:
+			n.radio.backoff.hear(r)
 		case wire.Hush:
 			n.transfers.HearHush(now, r)
 		case wire.Seek, wire.Have, wire.Pull:
@@ -141,7 +149,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())
 		case wire.Custody:
-			n.keeper.Hear(now, h.From, payload)
+			n.radio.awaited = n.keeper.Hear(now, h.From, payload) || n.radio.awaited
 		}
 	}
 }

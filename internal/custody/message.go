@@ -41,13 +41,14 @@ const (
 // maxAge keeps a received age from overflowing device time.
 const maxAge = 50 * 365 * 24 * time.Hour
 
-// Hear takes one wire.Custody message. It does not keep the payload.
-func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
+// Hear takes one wire.Custody message. It does not keep the payload. It reports whether
+// the sender holds room for this device, which lapses unless the next Step comes soon.
+func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
 	r := wire.NewReader(payload)
 	kind, to, token := readHead(&r)
 	forAll := kind == opCrowded || to == anyone && (kind == opAsk || kind == opSurvey)
 	if !r.OK() || from == k.self || to != k.self && !forAll {
-		return
+		return false
 	}
 	switch kind {
 	case opAsk:
@@ -72,6 +73,7 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) {
 		k.hearCopies(from, token, &r)
 	}
 	k.wakeBy(now)
+	return kind == opAccept
 }
 
 func message(kind op, to item.DeviceID, token uint64) wire.Writer {

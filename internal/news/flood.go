@@ -51,6 +51,7 @@ type queued struct {
 type flood struct {
 	fresh, backlog []store.Index
 	waiting        map[store.Index]*queued
+	wanted         bool // a neighbour has asked for fresh notices that have yet to leave
 	pace
 }
 
@@ -83,6 +84,7 @@ func (f *flood) add(i store.Index, due time.Duration, backlog bool) *queued {
 
 func (f *flood) addAsked(i store.Index, due time.Duration, asker item.DeviceID, backlog, describe bool) {
 	q := f.add(i, due, backlog)
+	f.wanted = f.wanted || asker != 0
 	q.asked, q.asker, q.describe = true, asker, q.describe || describe
 }
 

@@ -12,8 +12,8 @@ import (
 const (
 	// Those who have a backlog to repeat take turns: each is quiet for a while after hearing another.
 	minQuiet, maxQuiet = 40 * time.Millisecond, 200 * time.Millisecond
-	// An answer gets a frame this often even if others have used up the share.
-	slowestAnswer = answerTimeout / 2
+	// Once the share is used up, an answer gets a frame every answerEvery, or every slowestAnswer if it must take turns.
+	answerEvery, slowestAnswer = 20 * time.Millisecond, answerTimeout / 2
 	// A repeat of fresh news waits at most this long for room in the share.
 	longestWait = 2 * time.Second
 	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
@@ -44,6 +44,7 @@ func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Durati
 		n.sendFresh(now)
 	}
 	n.sendBacklog(now, frames, idle)
+	f.wanted = f.wanted && f.freshDue <= now
 	return min(f.freshDue, f.backlogDue)
 }
 
@@ -76,7 +77,8 @@ func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
 	f := &n.flood
 	dueOf := func(q *queued) time.Duration {
 		if q.asker != 0 && q.asked {
-			return min(n.share.freeAt(), f.backlogSentAt+slowestAnswer)
+			turn := min(max(f.quietUntil, f.backlogSentAt+answerEvery), f.backlogSentAt+slowestAnswer)
+			return min(n.share.freeAt(), turn)
 		} else if !idle {
 			return now + minQuiet // a frame in the radio cannot be taken back, so repeats go only into an empty one
 		}

@@ -34,6 +34,8 @@ const (
 	contestedPercent = 58
 	// Against those, repairs send side by side if their grades are within contestedMargin.
 	contestedMargin = 2
+	// Nothing is fetched that is this far below the price around a device in a jam.
+	jamDiscount = 4 * Octave
 	// The price is the grade of the slot with this rank, from the lowest, so one quiet slot does not make the air free.
 	priceRank = 1
 
@@ -60,6 +62,8 @@ type air struct {
 	pieces    [priceSlots]int   // heard or sent in each
 	pieceTime time.Duration
 	hush      hush
+	jammed    bool
+	floor     Grade // in a jam, the lowest grade that may be sent
 	pricedAt  time.Duration
 	priced    Grade
 	slot      int64
@@ -125,6 +129,10 @@ func (a *air) findPrice(now time.Duration) Grade {
 	if _, hushed := a.hush.nearest(now); hushed {
 		return repairGrade // the air only seems idle
 	}
+	return max(a.heardPrice(now), a.floor)
+}
+
+func (a *air) heardPrice(now time.Duration) Grade {
 	a.note(now, 0)
 	slots := a.slots
 	slots[uint64(a.slot)%priceSlots] = smallWriteGrade // it has only begun
@@ -135,6 +143,9 @@ func (a *air) findPrice(now time.Duration) Grade {
 // freeAt returns when a device may send at this grade. luck, from 0 to 1, parts equals.
 func (a *air) freeAt(now time.Duration, self item.DeviceID, grade Grade, sending bool, luck float64) time.Duration {
 	free := a.hush.until(now, grade)
+	if grade < a.floor {
+		free = max(free, now+priceSlot)
+	}
 	jitter := func(most time.Duration) time.Duration { return time.Duration(luck * float64(most)) }
 	for _, s := range a.distant {
 		if int(s.grade) > int(grade)+distantMargin && grade < repairGrade {
@@ -145,7 +156,7 @@ func (a *air) freeAt(now time.Duration, self item.DeviceID, grade Grade, sending
 		if grade.class() == pressedGrade && s.grade >= smallWriteGrade {
 			continue // it has its turn anyway, and stopping for it would cost more air than it takes
 		}
-		if grade.class() == pressedGrade && s.grade.ofRepair() && grade >= s.grade-contestedMargin && a.contested() {
+		if grade.class() == pressedGrade && s.grade.ofRepair() && grade >= s.grade-contestedMargin && !a.jammed && a.contested() {
 			continue // each sender gets an equal turn, so together they win more of the air
 		}
 		below := time.Duration(min(max(int(s.grade)-int(grade), 0), maxOctaves*Octave))

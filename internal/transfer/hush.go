@@ -91,8 +91,8 @@ func (h *hush) until(now time.Duration, grade Grade) time.Duration {
 	return until
 }
 
-// passHush calls for a hush if it is this device's turn, and returns when to look again.
-func (t *Transfers) passHush(now time.Duration) time.Duration {
+// PassHush calls for a hush if it is this device's turn, and returns when to look again.
+func (t *Transfers) PassHush(now time.Duration) time.Duration {
 	h := &t.air.hush
 	hops, hushed := h.nearest(now)
 	if !hushed || hops == hushHops || t.Plain {

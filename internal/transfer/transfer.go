@@ -94,11 +94,19 @@ func New(c Config) *Transfers {
 // Step queues pieces behind the frames that are still in the radio, of which
 // some have left since the last step. It returns when to step again.
 func (t *Transfers) Step(now time.Duration, queued, left int) time.Duration {
-	due := t.passHush(now)
 	t.send(now, queued, left)
 	t.unload(now)
-	return min(due, t.sending.due)
+	return t.sending.due
 }
+
+// SetJammed says whether devices nearby cannot get the air, and the price there. Repairs then take turns
+// and do not send side by side to win more of it, and what is worth far less than that price waits.
+func (t *Transfers) SetJammed(jammed bool, price Grade) {
+	t.air.jammed, t.air.floor = jammed, min(price-min(price, jamDiscount), repairGrade)
+}
+
+// HeardPrice is the price of the air by what this device has heard itself.
+func (t *Transfers) HeardPrice(now time.Duration) Grade { return t.air.heardPrice(now) }
 
 // Price is about the lowest grade that gets the air here now, or 0 if it is idle.
 func (t *Transfers) Price(now time.Duration) Grade { return t.air.price(now) }

@@ -37,6 +37,7 @@ const (
 	Holds
 	Sketch
 	Filter
+	Jam
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -46,7 +47,7 @@ func (k Kind) Purpose() string {
 		return "beacon"
 	case Notices, Ask, Sketch, Want, Filter, Answered:
 		return "news"
-	case Seek, Have, Pull, Rival, Hush:
+	case Seek, Have, Pull, Rival, Hush, Jam:
 		return "request"
 	case Custody:
 		return "custody"
