@@ -82,6 +82,8 @@ and each column is a run of its own, so compare only within one.
 | **4 ms, with `sched_yield`** | | | 58 | | 91 |
 
 Longer polling alone hurts a machine with too few cores. Offering the core while polling helps in both cases. The polling now shows as system time.
+At a load of 24, two more such runs gave 37.2 and 45.8 ms for 150 µs against 28.7 and 33.3 for the new setting, and adding `runtime.Gosched` gained nothing.
+Whole runs at loads of 24 to 245 took 48 to 68 s, where two of the old code took 82 and 102 s. None was timed on a quiet machine.
 
 | Also tried | Result |
 | --- | --- |
