@@ -213,8 +213,8 @@ would then put the forgotten version on top.
 
 ## Denser faults
 
-Fresh seeds now fail seldom: 100,000 from 700,001 passed before any of the above, and three of the 129,000 played from 800,001 and 900,001 failed after it. A throwaway variant with 15 to 60 faults a seed, mostly of disks and clocks, and
-few small items failed 10 of 75,000.
+Fresh seeds now fail seldom: 100,000 from 700,001 passed before any of the above, and four of the 199,000 played from 800,001, 900,001 and 1,000,001 failed after it. A throwaway variant with 15 to 60 faults a seed, mostly of disks and clocks, and
+few small items failed 12 of 115,000.
 
 | Seed | Cause | Now |
 | --- | --- | --- |
@@ -223,11 +223,12 @@ few small items failed 10 of 75,000.
 | dense | A backup was older than the eight runs that a commit names, so it counted as displaced, and a deletion left it | the owner notes the runs that drop out, and releases it |
 | dense, twice | An owner left news of its deletion to a pending write, which was dropped. With no body, nothing reminded it | it looks again every 10 s |
 | dense, twice | Power failed as a backup was being displaced, and the disk was too full to pin it again | the store undoes that as it opens |
+| dense | A clock jumped while the disk failed for a moment, and the store waited 10 s to try again. The witness had lost its disk | it tries every second |
 | by reading | A write that had to be signed again was dropped if its owner was alone, or all neighbours were full | it keeps trying |
 
 The rest are the lab's, and are open:
 
 | Seeds | Finding | Cause |
 | --- | --- | --- |
-| 910616, 961128 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and is taken for the new disk's |
-| dense, four times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator does not record such a start, so the checker sees no clock that changed while off |
+| 910616, 961128, 1043916 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and is taken for the new disk's |
+| dense, five times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator does not record such a start, so the checker sees no clock that changed while off |

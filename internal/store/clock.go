@@ -12,6 +12,8 @@ const (
 	checkpointEvery = 5 * time.Minute
 	// clockJump is how far the wall clock may stray from device time unrecorded.
 	clockJump = 500 * time.Millisecond
+	// jumpRetry is how soon a failing disk is asked again to record that. Until it has, a crash would bend every age.
+	jumpRetry = time.Second
 
 	setBackNote = "clock-set-back"
 )

@@ -61,7 +61,9 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	}
 	s.flushedAt = now
 	if s.Sync() != nil || s.logIsBloated() && s.noteWrite(s.rewriteLog()) != nil {
-		s.retryAt = now + flushEvery
+		if s.retryAt = now + flushEvery; s.clockJumped() {
+			s.retryAt = now + jumpRetry
+		}
 	}
 }
 

@@ -181,6 +181,19 @@ func TestDeviceTimeSurvivesWrongClocks(t *testing.T) {
 	want(restartAt(0), 2*time.Hour+time.Second)
 }
 
+func TestAClockJumpIsRecordedSoonAfterTheDiskRecovers(t *testing.T) {
+	d := newDisk(1)
+	s, jumped := open(t, d), noon.Add(time.Hour)
+	d.SetFull(true)
+	s.Tick(time.Second, jumped)
+	d.SetFull(false)
+	s.Tick(3*time.Second, jumped.Add(2*time.Second))
+	d.Crash()
+	if epoch := must(Open(d, self, jumped.Add(3*time.Second), 1)).Epoch(); epoch != 4*time.Second {
+		t.Errorf("the epoch is %v, want 4s", epoch)
+	}
+}
+
 func TestLogStaysBounded(t *testing.T) {
 	d := newDisk(1)
 	s := open(t, d)
