@@ -123,6 +123,25 @@ by its popularity in the district, times the other members. On `shift` with 12 c
 In the longer run, with 0.4 to 1.2 of that weight, the different items rose only to 115 to 119 MB. **That is why groups cannot earn 3 points here.** A crew takes in about
 8 MB of new items at each rally, whoever stores them, and loses little of it even without a plan, since its members evict different things by chance.
 
+## The rival's lead on `waypoint`
+
+In the full `waypoint`, `dcg-stable` misses 0.3 to 0.4 less than Cairn. Groups there have few members, so we guessed that a fetch, which is
+credited with the members' reads, claims too little beside a refresh or a waiting read. Rows are 24 crews, 900 s, scored from 500 s, on seed 1.
+
+| Miss; `refreshed` | 50 MB | 25 MB |
+| --- | --- | --- |
+| Cairn | 31.18; 96.3 | 31.97; 96.3 |
+| `dcg-stable` | 32.19; 86.2 | 32.94; 86.6 |
+| `ungrouped` | | 31.93; 96.6 |
+| Count at least 4 members; 6 | 6: 31.20; 92.8 | 4: 31.69; 93.1 |
+| At least 12, and a refresh is worth 15 reads | 31.55; 94.5 | |
+| No discount on a fetch into a full cache | | 32.09; 95.6 |
+| 40% of the rate from popularity, instead of 15% | | 32.01; 96.4 |
+
+None was kept: the one gain is near the noise, and costs 3 points of `refreshed`. **The proxy does not show the gap at all**, nor does one of 15 crews (24.4 against 25.7).
+The full run on seed 1 gave 32.64; 91.4 against 32.25; 79.4. Minute by minute, Cairn is level or up to 0.7 ahead until the 15th, and then falls behind, to 0.9 in the 30th.
+So the cause grows with time, and a proxy must be long. We did not find it. One untested guess is that more copies need more refreshes, which the rival mostly skips when they are far.
+
 ## Wrong guesses
 
 - We expected a crew to gain by spreading its own items inside while the air is free, so that any member could hand them over at a rally. Over four seeds it gave 15.5 against 15.4.

@@ -136,4 +136,7 @@ The first runs were under `lru`, which stores all that it relays, and so flatter
 **Wrong guess.** We blamed the circling seeks, and they were the least of it. The shapes alone also misled us: with round numbers they all passed, while the story
 still failed on two seeds of four. There, dozens of devices wish for the item before the read begins, and their loops were already in place.
 
-On busy air none of the quick repeats apply, and a far read still mostly misses. That is by design: it is worth little for the air that it would take.
+The whole story, on seven seeds, then answered all 40 reads that had to travel. The slowest took 21 s, for 111 KB, and the others at most 15.
+`harbor` (15 crews, 1,300 s, seeds 1 to 3) went from 15.54, 17.14 and 14.02 to 15.77, 17.25 and 13.99, and `waypoint` (24 crews, 900 s) from 31.41 to 31.18. Both are about the noise.
+
+On busy air none of the quick repeats apply. We did not measure far reads there.
