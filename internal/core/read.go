@@ -13,8 +13,8 @@ import (
 const (
 	// MaxWaitingReads bounds the reads that wait for the radio. Any more are told at once that the channel is busy.
 	MaxWaitingReads = 1024
-	// newsWait is how long a read of an unknown name waits for news of it.
-	newsWait = 3 * time.Second
+	// newsWait is how long a read of an unknown name waits for news of it. A lost notice is made up for after the next beacon.
+	newsWait = 4 * time.Second
 	// aloneAfter is the silence after which a read does not wait for the radio.
 	// It spans six beacons: a lossy link loses three in a row too often.
 	aloneAfter = 18 * time.Second

@@ -77,6 +77,8 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 	delay := n.turn(minAskDelay, maxAskDelay)
 	if n.busy(now) {
 		delay += busyDelay
+	} else if len(n.Links.Neighbours()) < fewNeighbours {
+		delay /= 4 // no second repeat is on its way
 	}
 	switch {
 	case !n.start.level:

@@ -24,6 +24,7 @@ const (
 	manyNeighbours  = 12
 	enoughRepeats   = 2
 	negligibleShare = 8
+	fewNeighbours   = 8
 	// crowdSize is the number of neighbours beyond which turns stretch.
 	crowdSize = 64
 
@@ -113,7 +114,7 @@ func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration 
 		return time.Second + n.turn(0, 2*maxFloodDelay/time.Duration(1+min(uncovered.Count(), 16)/8))
 	}
 	longest := maxFloodDelay / time.Duration(1+min(uncovered.Count(), 16)/4)
-	if len(n.Links.Neighbours()) < 8 {
+	if len(n.Links.Neighbours()) < fewNeighbours {
 		longest /= 4 // there is hardly anybody to wait for
 	}
 	return n.turn(minFloodDelay, longest)
