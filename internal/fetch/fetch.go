@@ -22,6 +22,8 @@ type Valuer interface {
 	// Gain returns the future reads that fetching an item's current version
 	// would save. near says that a member of the group holds it already.
 	Gain(i store.Index, near bool) float32
+	// Kept reports whether the user has asked for an item to be held.
+	Kept(i store.Index) bool
 	// Wishes lists items worth fetching ahead of any read, best first. round changes with the list.
 	Wishes() (wishes []store.Index, round int)
 }

@@ -14,6 +14,8 @@ const (
 	pullAgain = 4 * time.Second
 	// A holder that has ignored this many pulls while the air was idle is given up.
 	maxIgnored = 3
+	// On busy air it is given up only for a waiting read that is so far above the price that it should have had its turn.
+	deafMargin = -2 * transfer.Octave
 )
 
 // pullPause is how long a pull is given before it is repeated, unless it is watched.
@@ -70,7 +72,7 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	return now + pause
 }
 
-// givesUp counts the pulls that the next hop has ignored on idle air, and reports whether they are too many.
+// givesUp counts the pulls that the next hop has ignored though there was air for them, and reports whether they are too many.
 func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) bool {
 	switch {
 	case w.pulled != tr.via, w.atWork(tr):
@@ -80,6 +82,9 @@ func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) 
 	case tr.beyond == 0 && f.idle(now):
 		w.ignored++
 		return float64(w.ignored)*f.Links.Quality(now, tr.via) > maxIgnored
+	case tr.beyond == 0 && w.waiting > 0 && f.affordable(now, transfer.GradeOf(worth, tr.bytes), deafMargin):
+		w.ignored++
+		return w.ignored > maxIgnored // on busy air, pulls are too far apart to allow for a poor link
 	}
 	return false
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
 )
 
 const (
@@ -39,4 +40,9 @@ func (f *Fetcher) insistence(now time.Duration, i store.Index, deadline time.Dur
 	}
 	f.awaited = append(f.awaited[max(len(f.awaited)+1-maxInsisted, 0):], awaited{i, now, deadline, 1})
 	return 1
+}
+
+// outbids reports whether a request is worth so much more than the last that it is sent without the usual pause.
+func outbids(reads float32, last transfer.Grade) bool {
+	return transfer.Scale(reads) >= last+3*transfer.Octave
 }

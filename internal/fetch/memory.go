@@ -79,8 +79,8 @@ func (f *Fetcher) Changed(i store.Index) {
 
 // gain returns the future reads that fetching an item would save, given how many members have it already.
 func (f *Fetcher) gain(now time.Duration, i store.Index, tr *trail) float32 {
-	if f.Store.Entry(i).OwnerID == f.Self {
-		return f.Valuer.Gain(i, false)
+	if f.Store.Entry(i).OwnerID == f.Self || f.Valuer.Kept(i) {
+		return f.Valuer.Gain(i, false) // it is wanted here, whoever else has it
 	}
 	m := f.memory(i)
 	gain := f.Valuer.Gain(i, tr.near(now) || m.spread > 1) / float32(min(max(int(m.spread), 1), f.Members()))

@@ -10,13 +10,19 @@ import (
 const (
 	// Pursuits fill the table of wants only this far, which leaves room for reads and relays.
 	maxPursuits = maxWants * 3 / 4
+	// What the user keeps does not have to take turns with retired copies.
+	maxKeptPursuits = maxWants * 15 / 16
 	// pursuitTurn is how long one that finds no holder keeps its place while others wait.
 	pursuitTurn = 30 * time.Second
 )
 
 // Pursue fetches an item's current version whenever that is worth the air, for as long as it is worth anything.
 func (f *Fetcher) Pursue(now time.Duration, i store.Index) {
-	if len(f.wants) >= maxPursuits && f.wants[own(i)] == nil {
+	limit := maxPursuits
+	if f.Valuer.Kept(i) {
+		limit = maxKeptPursuits
+	}
+	if len(f.wants) >= limit && f.wants[own(i)] == nil {
 		f.postpone(i)
 		return
 	}
@@ -45,7 +51,7 @@ func (f *Fetcher) takeTurns(now time.Duration) {
 		if waiting == 0 {
 			return
 		}
-		if w.until == wire.Never && w.pulled == 0 && now > w.since+pursuitTurn {
+		if w.until == wire.Never && w.pulled == 0 && now > w.since+pursuitTurn && (!f.Valuer.Kept(w.index) || f.Valuer.Kept(f.postponed[0])) {
 			w.until = wire.LongAgo
 			f.at(w, now)
 			f.postpone(w.index)

@@ -31,6 +31,9 @@ func (f *Fetcher) relay(now time.Duration, t target, p pull) {
 	if reads := p.Reads * share; reads >= w.reads || now > w.pulledAt+pullAgain {
 		w.reads, w.hops = reads, p.hops+1
 	}
+	if outbids(p.Waiting*share, transfer.Scale(w.waiting)) {
+		w.pulledAt = wire.LongAgo // the next hop has only the old price
+	}
 	if p.Waiting > 0 {
 		w.purpose, w.waiting, w.deadline, w.hops = p.Purpose, p.Waiting*share, p.Deadline, max(w.hops, p.hops+1)
 	}

@@ -26,7 +26,11 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 	}
 	for _, tr := range ways {
 		again := f.seekPause(tr)
-		if w.waiting > 0 && eager {
+		// A seek that was priced out says nothing about one that is worth much more.
+		raised := w.waiting > 0 && tr.seek.hops == 0 && tr.fruitless > 0 && outbids(reads+w.waiting, tr.seek.reads)
+		if raised {
+			again = hurriedRetry
+		} else if w.waiting > 0 && eager {
 			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
 		} else if tr.base != 0 && now < w.since+deltaFirst {
 			again = deltaFirst / 5
@@ -35,7 +39,7 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 		// A frame of its own is spent only where the read stands a fair chance.
 		outstanding := !f.idle(now) && f.affordable(now, grade, hurryMargin)
 		atHand := f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin)
-		hurried := w.waiting > 0 && (eager || tr.fruitless < 2 && (outstanding || atHand))
+		hurried := w.waiting > 0 && (eager || raised || tr.fruitless < 2 && (outstanding || atHand))
 		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
 			f.seek(now, tr, reads+w.waiting, hurried)
 		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {
