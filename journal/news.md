@@ -189,7 +189,7 @@ stay open for a minute. One version took 100 s to go from 23 devices to 585. So 
 
 We guessed that news frames kept renewing the pause and so starved repairs. Giving them a turn at least every 6 s changed nothing: 53 late losses against 54, and 850 violations against 745.
 The plan wipes a disk every 2.5 s, each with up to 7 MB that has no other copy. That is up to 2.8 MB/s of repairs, and the gathered district carries 1.6, so no protocol
-can be sure to meet it. The slow news has no such excuse, and is the next thing to mend.
+can be sure to meet it. The slow news had no such excuse: [jams.md](jams.md) tells its cause.
 
 ## A type or place that was missed
 

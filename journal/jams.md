@@ -1,0 +1,82 @@
+# Making room in a jam
+
+## The problem
+
+Under the outside check's scaled plan (640 devices, 55 writes a second, a wiped disk every 2.5 s) outdated copies were served, and 70 s of calm did not
+clear the news. We had put that down to collisions among many neighbours, and had each device back off from its own slow frames.
+
+We played the plan in the simulator, and printed every 10 s the air by kind of message, the frames heard for each one sent, and how many versions each
+device lacked. For every violation we printed that device's state over the minute before. A run takes 4 minutes on 8 cores, and each row below is one run.
+Counts under 10 differ by chance.
+
+Collisions cost 30 to 45% of the frames, which is bad but no collapse. The traces showed something else. **Every device that was late had 10 to 16 frames
+in its radio, and stood in the middle of the district.** It senses senders on all sides that do not sense each other, so its channel is hardly ever free.
+The senders at the edges waited 20 to 50 ms for a frame, and those in the middle up to seconds. Backing off from one's own wait punished the victims again, and never reached the cause.
+
+## Options
+
+| Each row adds to the one above, unless it says otherwise | All violations | Of *converged* | `converge_s` | At the end: in doubt; not level |
+| --- | --- | --- | --- | --- |
+| Backing off from one's own wait, among over 128 neighbours | 2,944 | not counted apart | 122 | 63; 16 |
+| Instead, everywhere: a device may have frames waiting for 4 parts in its number of neighbours of the time | 950 | | 122 | 44; 20 |
+| 2 parts, and pressed repairs do not send side by side | 721 | | 92 | 22; 16 |
+| A catalog for an empty device does not wait for the news's share | 817 | | 96 | 20; 6 |
+| No answer does; a claim keeps its age (below) | 912 | 68 | 116 | 54; 6 |
+| (and a strained device does not repeat old news: dropped) | 1,407 | 490 | 134 | 80; 8 |
+| Instead of the own wait, the worst wait within two hops; from 100 ms | 840 | 5 | 65 | 3; 0 |
+| From 60 ms, and steeper | 889 | 0 | 49 | 7; 0 |
+| Only a device that is behind, or in a crowd, reports its wait | 808 | 3 | 70 | 3; 1 |
+| A crowd counts a fifth; the price is passed on too (kept) | 793 | 1 | 44 | 3; 0 |
+
+The other violations are late repairs and what follows from them. Nothing here moved those, and [the plan asks more of the air than a practical protocol can get](outside-check.md#could-any-protocol-pass-the-scaled-plan).
+
+### What it costs
+
+`harbor`, seed 1, 1,350 s, scored from 700 s:
+
+| Who reports a long wait | Miss | Saved in 5 s |
+| --- | --- | --- |
+| Nobody | 19.06 | 99.7 |
+| Everybody, from 60 ms | 19.74 | 99.8 |
+| Everybody, from 120 ms | 19.35 | 99.5 |
+| Only those behind, or among over 128 neighbours | 19.05 | 99.9 |
+
+At a rally some device always waits, and making room for it costs more reads than it saves. So a wait counts only where it holds up a promise.
+
+## The guard had a hole
+
+Two traced devices had been behind for a minute, with 57 open claims, and counted themselves behind for 3 to 20 s. A claim does not count while a nearer neighbour
+stands for it, and that also reset its age. In a moving crowd the nearest neighbour keeps changing, so no claim grew old. The age now runs on.
+
+That put a few devices of a calm crowd in doubt without cause: their claims had been met by more changes than the digest can account for, and the neighbour's next beacon, 17 s
+later, was lost half the time. Such a claim now stops ageing 8 s after its state was heard.
+
+## Fetching in a calm crowd
+
+The check under `harbor`'s own load ends with all 640 devices in a square of 390 m. There each reads a note from 2 to 4 hops away, all at once, with four tries of 5 s.
+63 never got theirs, a device that kept 750 notes got one a second, and a wiped owner did not get a map back from 60 m away.
+
+| Cause | Change |
+| --- | --- |
+| Nobody had read for 100 s, but fetching ahead still claimed the reads that it expected, and outranked all three | Its claim falls with the group's pace of reading, to 1 in 256 |
+| After a restart, kept items were only wished for, two at a time | They are pursued, as when their news comes |
+| A kept item's worth was divided by the members that had it | It is not |
+| Each relay paused 2 to 3 s between its requests | At most 0.4 s |
+| Half of the air went to transfers 20 grades below the price in the middle, whose senders could not hear that | A device in a jam passes on its price |
+| A read that was asked again claimed more, but did not seek again for 8 s, and relays did not pass on the higher bid | Both do |
+
+| Far reads that missed all four tries, of 640; `-district`, simulated | 100 s of load | 200 s | 10 minutes, seeds 21 and 22 |
+| --- | --- | --- | --- |
+| With the jam's back-off alone (110 s of load) | 68 | | |
+| Fetching ahead falls with the pace of reading | 25 | | -; 2 |
+| The price is passed on; softer back-off | 13 to 33 | 35 | 3 to 7; 4 |
+| A higher bid seeks again | | 23 | FAR21; FAR22 |
+
+More pulls at once for kept items, and a larger allowance of talk, changed nothing. The reads are 1.4 MB over 2 to 4 hops, which with pieces rounded up, losses and requests
+is 16 to 20 s of the air in the middle of the square. So the last few are lost to the air, and not to any one flaw.
+
+## Wrong guesses
+
+- That many neighbours make a jam. It is the geometry: 60 neighbours were enough, and 250 in one spot are less bad.
+- That a shorter flood would help. Without repeats of old news in a jam, seven times as many copies were outdated.
+- That the catalog for a wiped device was slow for losses. Its sender was limited to one frame in 0.6 s, by a share that others' questions had used up.
