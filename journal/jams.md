@@ -64,16 +64,19 @@ The check under `harbor`'s own load ends with all 640 devices in a square of 390
 | Each relay paused 2 to 3 s between its requests | At most 0.4 s |
 | Half of the air went to transfers 20 grades below the price in the middle, whose senders could not hear that | A device in a jam passes on its price |
 | A read that was asked again claimed more, but did not seek again for 8 s, and relays did not pass on the higher bid | Both do |
+| A read pulled for 20 s from a holder at the edge of range that never heard it, since only idle air counted against a holder | It seeks a better way, and gives that one up |
 
 | Far reads that missed all four tries, of 640; `-district`, simulated | 100 s of load | 200 s | 10 minutes, seeds 21 and 22 |
 | --- | --- | --- | --- |
 | With the jam's back-off alone (110 s of load) | 68 | | |
 | Fetching ahead falls with the pace of reading | 25 | | -; 2 |
 | The price is passed on; softer back-off | 13 to 33 | 35 | 3 to 7; 4 |
-| A higher bid seeks again | | 23 | FAR21; FAR22 |
+| A higher bid seeks again | | 23 | 2; 2 |
+| A deaf holder is given up | | | 0; 1 |
 
 More pulls at once for kept items, and a larger allowance of talk, changed nothing. The reads are 1.4 MB over 2 to 4 hops, which with pieces rounded up, losses and requests
-is 16 to 20 s of the air in the middle of the square. So the last few are lost to the air, and not to any one flaw.
+is 16 to 20 s of the air in the middle of the square. We took that for the cause of the last few misses, until we traced them: they were the deaf holders.
+The counts before the last two rows include up to two notes that were never written.
 
 ## Wrong guesses
 

@@ -61,7 +61,7 @@ func (n custodyHost) Toward(id item.DeviceID, passed []item.DeviceID) (item.Devi
 	}
 	// Chance decides between a good teller and a poor link, so that no repeat is bound to fail as the last did.
 	for _, next := range append([]item.DeviceID{id}, n.presence.Tellers(id)...) {
-		if n.rand.Float64() < n.links.Quality(n.now, next) && !slices.Contains(passed, next) {
+		if n.rand.Float64() < n.links.Quality(next) && !slices.Contains(passed, next) {
 			return next, true
 		}
 	}

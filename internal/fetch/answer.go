@@ -16,7 +16,7 @@ const tossBytes, tossReads, tossCost = 12_000, 30, 3 * hopCost
 func (f *Fetcher) toss(now time.Duration, t target, to item.DeviceID, reads float32) {
 	ref := f.ref(t.index)
 	if bytes := f.Transfers.Offer(ref, t.base); bytes > 0 && bytes <= tossBytes && reads >= tossReads {
-		f.Transfers.Ask(now, transfer.Request{Ref: ref, From: to, Base: t.base, Reads: reads, Quality: f.Links.Quality(now, to)})
+		f.Transfers.Ask(now, transfer.Request{Ref: ref, From: to, Base: t.base, Reads: reads, Quality: f.Links.Quality(to)})
 		f.Count("deltas_tossed", 1)
 	}
 }
@@ -38,7 +38,7 @@ func (f *Fetcher) answer(now time.Duration, tr *trail) {
 	}
 	wait = wait * time.Duration(max(len(f.Links.Neighbours()), usualNeighbours)) / usualNeighbours
 	// The best link answers first, and holders before those who only know of one.
-	delay := wire.Between(f.Rand, 0, wait) + wait*time.Duration(min(f.linkCost(now, tr.asker)-hopCost, 2*hopCost))/hopCost
+	delay := wire.Between(f.Rand, 0, wait) + wait*time.Duration(min(f.linkCost(tr.asker)-hopCost, 2*hopCost))/hopCost
 	if !holds && tr.viaAt < tr.askedAt {
 		delay += wait
 	} else if !holds && f.Links.Linked(tr.via, tr.asker) {

@@ -27,7 +27,7 @@ func (f *Fetcher) pullPause(now time.Duration, w *want, tr *trail) time.Duration
 		pause = pullAgain / 2
 	}
 	piecesBeyond := tr.beyond * tr.bytes / hopCost / transfer.PieceBytes
-	return time.Duration(float64(pause)*f.Links.Quality(now, tr.via)) + time.Duration(piecesBeyond)*f.Transfers.PieceTime
+	return time.Duration(float64(pause)*f.Links.Quality(tr.via)) + time.Duration(piecesBeyond)*f.Transfers.PieceTime
 }
 
 // pullAlong asks the trail's next hop, unless a neighbour's pull will serve this device too.
@@ -81,9 +81,11 @@ func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) 
 		return f.noteSilence(w, tr, worth)
 	case tr.beyond == 0 && f.idle(now):
 		w.ignored++
-		return float64(w.ignored)*f.Links.Quality(now, tr.via) > maxIgnored
+		return float64(w.ignored)*f.Links.Quality(tr.via) > maxIgnored
 	case tr.beyond == 0 && w.waiting > 0 && f.affordable(now, transfer.GradeOf(worth, tr.bytes), deafMargin):
-		w.ignored++
+		if w.ignored++; w.ignored == 1 && !w.relayed && f.linkCost(tr.via) > 2*hopCost {
+			f.seek(now, tr, worth, true) // two good hops would do better
+		}
 		return w.ignored > maxIgnored // on busy air, pulls are too far apart to allow for a poor link
 	}
 	return false

@@ -31,7 +31,7 @@ func (f *Fetcher) sendPull(now time.Duration, p pull) {
 	if p.Base != 0 {
 		w.Fixed(uint64(p.Base), 4)
 	}
-	quality := f.Links.Quality(now, p.to) * math.MaxUint8
+	quality := f.Links.Quality(p.to) * math.MaxUint8
 	w.Raw([]byte{byte(transfer.Scale(p.Reads)), byte(transfer.Scale(p.Waiting)), inUnits(p.Deadline - now), byte(quality)})
 	progress, _ := f.Transfers.Progress(p.Ref)
 	progress.Pieces.Write(w)
@@ -100,7 +100,7 @@ func (f *Fetcher) overhearPull(now time.Duration, t target, p pull) {
 		tr.viaAt, tr.silent = now, false // the next hop is at work
 	}
 	member := f.Member(p.From)
-	if !f.Transfers.Plain && !f.upToDate(t.index) && (member || f.linkCost(now, p.to) < hopCost*3/2) {
+	if !f.Transfers.Plain && !f.upToDate(t.index) && (member || f.linkCost(p.to) < hopCost*3/2) {
 		tr := f.trail(now, t)
 		tr.pulledAt, tr.pulledGrade = now, transfer.Scale(p.Reads+p.Waiting)
 	} else if p.hops == 0 && member && !f.Member(p.to) && f.holds(t) {

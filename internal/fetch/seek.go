@@ -74,7 +74,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 		return
 	}
-	cost, covered, member := f.linkCost(now, from), f.Links.Covered(from), f.Member(from)
+	cost, covered, member := f.linkCost(from), f.Links.Covered(from), f.Member(from)
 	if s.hops == 0 && hurried {
 		f.hurriedHeard++
 	}

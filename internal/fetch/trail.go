@@ -79,8 +79,8 @@ func (f *Fetcher) holds(t target) bool {
 	return f.Transfers.Offer(f.ref(t.index), t.base) > 0
 }
 
-func (f *Fetcher) linkCost(now time.Duration, to item.DeviceID) int {
-	quality := f.Links.Quality(now, to)
+func (f *Fetcher) linkCost(to item.DeviceID) int {
+	quality := f.Links.Quality(to)
 	if quality == 0 || quality < worstLink && len(f.Links.Neighbours()) > fewNeighbours {
 		return noRoute
 	}
@@ -93,12 +93,12 @@ func (f *Fetcher) cost(now time.Duration, tr *trail) int {
 	if tr == nil || tr.via == 0 || now > tr.viaAt+sourceLife {
 		return noRoute
 	}
-	return tr.beyond + f.linkCost(now, tr.via)
+	return tr.beyond + f.linkCost(tr.via)
 }
 
 // burden ranks the ways to a target. It is their cost, halved if a member holds it: then the whole group hears the transfer.
-func (f *Fetcher) burden(now time.Duration, via item.DeviceID, beyond int) int {
-	cost := beyond + f.linkCost(now, via)
+func (f *Fetcher) burden(via item.DeviceID, beyond int) int {
+	cost := beyond + f.linkCost(via)
 	if beyond == 0 && cost < noRoute && f.Member(via) {
 		return cost / 2
 	}
@@ -109,7 +109,7 @@ func (f *Fetcher) trailBurden(now time.Duration, tr *trail) int {
 	if f.cost(now, tr) >= noRoute {
 		return noRoute
 	}
-	return f.burden(now, tr.via, tr.beyond)
+	return f.burden(tr.via, tr.beyond)
 }
 
 // learn notes that a neighbour can supply a target, and reports whether that is now the best way.
@@ -120,7 +120,7 @@ func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, w way) 
 		}
 		tr.memberAt = now
 	}
-	cost, old := w.beyond+f.linkCost(now, via), f.cost(now, tr)
+	cost, old := w.beyond+f.linkCost(via), f.cost(now, tr)
 	if via != tr.via && (cost >= noRoute || !f.better(now, tr, via, w)) {
 		return false
 	}
@@ -137,7 +137,7 @@ func (f *Fetcher) learn(now time.Duration, tr *trail, via item.DeviceID, w way) 
 
 // better reports whether a way through another neighbour should replace the trail's.
 func (f *Fetcher) better(now time.Duration, tr *trail, via item.DeviceID, w way) bool {
-	burden, old := f.burden(now, via, w.beyond), f.trailBurden(now, tr)
+	burden, old := f.burden(via, w.beyond), f.trailBurden(now, tr)
 	switch {
 	case now > w.seenAt+sourceLife, tr.told.echoedBy(now, w):
 		return false
@@ -176,7 +176,7 @@ func (f *Fetcher) lookUp(now time.Duration, i store.Index, except item.DeviceID)
 	least, equals, member := noRoute, 0, false
 	for id := range f.Inventory.Holders(i) {
 		member = member || f.Member(id)
-		cost := f.burden(now, id, 0)
+		cost := f.burden(id, 0)
 		if cost < least && id != except {
 			best, least, equals = id, cost, 1
 		} else if cost == least && id != except && best != 0 {

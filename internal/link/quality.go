@@ -46,7 +46,7 @@ func (d *delivery) count(gap int32) {
 }
 
 // Quality returns the chance that a frame from the device gets across now, or 0 if it is no neighbour.
-func (t *Table) Quality(_ time.Duration, id item.DeviceID) float64 {
+func (t *Table) Quality(id item.DeviceID) float64 {
 	if l := t.byID[id]; l != nil {
 		return l.Quality()
 	}

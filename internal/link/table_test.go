@@ -80,8 +80,8 @@ func TestQualityFollowsDeliveryWithAndWithoutFix(t *testing.T) {
 		var near, far float64
 		for range 100 {
 			f.run(5 * time.Second)
-			near += f.tables[0].Quality(f.now, 2) / 100
-			far += f.tables[0].Quality(f.now, 3) / 100
+			near += f.tables[0].Quality(2) / 100
+			far += f.tables[0].Quality(3) / 100
 		}
 		if near < 0.92 || math.Abs(far-0.6) > 0.15 {
 			t.Errorf("fix %t: links that deliver 1 and 0.6 are rated %.2f and %.2f", origin.Known, near, far)
@@ -110,11 +110,11 @@ func TestLinkFadesAsNeighbourDrivesOff(t *testing.T) {
 		t.Errorf("chance of lasting: %.2f for the one who stays, %.2f for the one who leaves", stays, leaves)
 	}
 	f.run(6 * time.Second)
-	if q := table.Quality(f.now, 3); q > 0.3 || table.Good().Count() != 1 {
+	if q := table.Quality(3); q > 0.3 || table.Good().Count() != 1 {
 		t.Errorf("3 s out of range: quality %.2f, %d good links", q, table.Good().Count())
 	}
 	f.run(downAfter)
-	if table.Link(3) != nil || table.Quality(f.now, 3) != 0 || len(table.Neighbours()) != 1 {
+	if table.Link(3) != nil || table.Quality(3) != 0 || len(table.Neighbours()) != 1 {
 		t.Error("a silent device is still a neighbour")
 	}
 }

@@ -183,7 +183,7 @@ func (n *News) worthAsking(now time.Duration, c *claim) bool {
 
 // reachable is higher for a neighbour that is likely to answer.
 func (n *News) reachable(now time.Duration, c *claim) float64 {
-	return n.Links.Quality(now, c.peer) - c.rest.Seconds()/maxRest.Seconds()
+	return n.Links.Quality(c.peer) - c.rest.Seconds()/maxRest.Seconds()
 }
 
 // promise ranks the claims that are due.
