@@ -150,7 +150,7 @@ func (n *News) stepClaims(now time.Duration) {
 		}
 	}
 	if best != nil {
-		n.beginComparison(now, n.standIn(now, best))
+		n.beginComparison(now, n.standIn(best))
 		n.postponeClaims(now)
 	}
 	cs.due = wire.Never
@@ -182,13 +182,13 @@ func (n *News) worthAsking(now time.Duration, c *claim) bool {
 }
 
 // reachable is higher for a neighbour that is likely to answer.
-func (n *News) reachable(now time.Duration, c *claim) float64 {
+func (n *News) reachable(c *claim) float64 {
 	return n.Links.Quality(c.peer) - c.rest.Seconds()/maxRest.Seconds()
 }
 
 // promise ranks the claims that are due.
 func (n *News) promise(now time.Duration, c *claim) float64 {
-	rank := n.reachable(now, c)
+	rank := n.reachable(c)
 	if c.richer {
 		rank++
 	}
@@ -199,13 +199,13 @@ func (n *News) promise(now time.Duration, c *claim) float64 {
 }
 
 // standIn returns the best neighbour to ask among those that still show at least as much as a claim that is due.
-func (n *News) standIn(now time.Duration, due *claim) *claim {
+func (n *News) standIn(due *claim) *claim {
 	best, most := due, due.theirs.mass
 	for _, c := range n.claims.list {
 		most = max(most, c.theirs.mass)
 	}
 	// One that lacks something itself would blur a sketch.
-	rank := func(c *claim) float64 { return n.reachable(now, c) + float64(b2i(c.theirs.mass == most))/4 }
+	rank := func(c *claim) float64 { return n.reachable(c) + float64(b2i(c.theirs.mass == most))/4 }
 	for _, c := range n.claims.list {
 		if due.theirs.mass > n.order.mass && c.theirs.mass >= due.theirs.mass && rank(c) > rank(best) {
 			best = c
