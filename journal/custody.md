@@ -226,9 +226,9 @@ few small items failed 12 of 115,000.
 | dense | A clock jumped while the disk failed for a moment, and the store waited 10 s to try again. The witness had lost its disk | it tries every second |
 | by reading | A write that had to be signed again was dropped if its owner was alone, or all neighbours were full | it keeps trying |
 
-The rest are the lab's, and are open:
+The rest were the lab's. A report at 0 ms now comes before a fault at 0 ms, as at any other time, and such a start is recorded:
 
 | Seeds | Finding | Cause |
 | --- | --- | --- |
-| 910616, 961128, 1043916 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and is taken for the new disk's |
-| dense, five times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator does not record such a start, so the checker sees no clock that changed while off |
+| 910616, 961128, 1043916 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and was taken for the new disk's |
+| dense, five times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator did not record such a start, so the checker saw no clock that changed while off |

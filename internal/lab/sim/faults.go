@@ -92,7 +92,10 @@ func (s *Sim) restart(d *device) {
 	if d.node != nil {
 		return
 	}
-	d.refusal = d.start()
+	if d.refusal = d.start(); d.failure == errPowerLoss { // it ran long enough to have read its clock and written to its disk
+		s.played(d, record.Start, 0)
+		s.played(d, record.Kill, 0)
+	}
 	s.handleFailure(d)
 	if d.refusal != nil {
 		s.counters["starts_refused"]++

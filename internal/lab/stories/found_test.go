@@ -10,6 +10,8 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/wire"
 )
 
@@ -420,4 +422,11 @@ func TestABackupWithAFullDiskLosesPowerWhileDisplacing(t *testing.T) {
 		}
 		s.End()
 	}
+}
+
+func TestADiskThatIsWipedAtTimeZeroIsNotCreditedWithItsOldCopies(t *testing.T) {
+	s := simtest.Start(t, crew(4, 3000), sim.Options{})
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Mute, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.End()
 }

@@ -142,12 +142,12 @@ func (d *Device) identity() int32 {
 }
 
 // SessionAt returns the number of the last session that had started before a
-// time. What happens in the millisecond of a fault comes before it, except at time 0.
+// time. What happens in the millisecond of a fault comes before it.
 func (d *Device) SessionAt(at record.Ms) int {
 	if len(d.Sessions) == 1 {
 		return 0
 	}
-	i, _ := slices.BinarySearchFunc(d.Sessions, max(at, 1), func(s Session, t record.Ms) int { return cmp.Compare(s.From, t) })
+	i, _ := slices.BinarySearchFunc(d.Sessions, at, func(s Session, t record.Ms) int { return cmp.Compare(s.From, t) })
 	return max(i-1, 0)
 }
 
