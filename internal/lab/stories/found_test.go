@@ -430,3 +430,21 @@ func TestADiskThatIsWipedAtTimeZeroIsNotCreditedWithItsOldCopies(t *testing.T) {
 	s.RunFor(30 * time.Second)
 	s.End()
 }
+
+func TestAStartUnderAWrongClockLosesPowerAfterWritingThatClockDown(t *testing.T) {
+	for operations := range int64(7) {
+		s := begin(t, crew(2, 3000))
+		s.Play(backup, scenario.Kill)
+		s.RunFor(time.Second)
+		s.Inject(scenario.Fault{Kind: scenario.Skew, Device: backup, Skew: time.Hour})
+		s.Inject(scenario.Fault{Kind: scenario.Crash, Device: backup, Arg: operations})
+		s.Play(backup, scenario.Start, scenario.Kill)
+		s.RunFor(time.Second)
+		s.Inject(scenario.Fault{Kind: scenario.Skew, Device: backup})
+		s.RunFor(time.Second)
+		s.Play(backup, scenario.Start)
+		s.RunFor(10 * time.Second)
+		s.Get(backup, note)
+		s.End()
+	}
+}
