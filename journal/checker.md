@@ -115,3 +115,19 @@ A second disk loss is excused unless the survivor had 60 s "since it could know 
 one second cannot carry that knowledge. The checker counts 60 s in one island with the other device, or 60 s with any
 neighbour after 10 s on a good link with it or after it has been off for 30 minutes. Knowledge that travelled by
 another route is not held against the survivor.
+
+## Two more false alarms, reviewed
+
+Both were the lab's fault ([custody.md](custody.md#denser-faults)), and each has a story that fails under the old rule. A disk wiped at 0 ms was credited with its
+predecessor's copies. A start that lost power left a wrong clock on its disk, which the promise allows to bend an age, and no record showed it.
+
+Putting a report at 0 ms before a fault then costs no strictness. The simulator moves time on before it steps a node, so nothing that a new process does bears its start's millisecond.
+
+Recording the failed start as a start and a kill made `lab sim` more lenient in two ways. Hand-written records were flagged without those two rows, and passed with them:
+
+| Where | What passed | Remedy, still open |
+| --- | --- | --- |
+| a spare takes an owner's name, and its only start under that name loses power | it counted as a twin, though it sent nothing: `latest-not-on-top` was excused, and `not-saved-appeared` was not raised. `not-erased` on a disk uses the same test | a session of no length is nobody's twin |
+| a clock changes by an hour while off, and two starts follow, of which the first loses power | the change counted at both, so `wrong-age` was excused up to two hours | count from the first start's clock. The sum still bounds the error if that was never written down |
+
+`lab run` has always recorded a start as the process is made, so it is as it was. There, and for any restart within 2 s, one change of a clock can still count twice.
