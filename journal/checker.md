@@ -125,7 +125,7 @@ Putting a report at 0 ms before a fault then costs no strictness. The simulator 
 
 Recording the failed start as a start and a kill made `lab sim` more lenient in two ways. Hand-written records were flagged without those two rows, and passed with them:
 
-| Where | What passed | Remedy, still open |
+| Where | What passed | Now |
 | --- | --- | --- |
 | a spare takes an owner's name, and its only start under that name loses power | it counted as a twin, though it sent nothing: `latest-not-on-top` was excused, and `not-saved-appeared` was not raised. `not-erased` on a disk uses the same test | a session of no length is nobody's twin |
 | a clock changes by an hour while off, and two starts follow, of which the first loses power | the change counted at both, so `wrong-age` was excused up to two hours | count from the first start's clock. The sum still bounds the error if that was never written down |

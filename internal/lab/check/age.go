@@ -94,15 +94,20 @@ func findBends(t *timeline.Timeline) (bends []bend) {
 		}
 		written := timeline.Period{From: timeline.Always, To: 0} // when the clock on its disk was last set
 		var snapshot timeline.Period
+		started := timeline.Always
 		for _, f := range d.Faults {
 			switch f.Kind {
 			case record.Kill:
 				written = timeline.Period{From: lastSure(d, f.At, t.Lag), To: f.At + t.Lag}
+				if f.At == started { // that start's bend covers the change so far, whether or not it wrote its clock down
+					written.From = f.At - t.Lag
+				}
 			case record.Snapshot:
 				snapshot = written
 			case record.Rollback:
 				written = snapshot
 			case record.Start:
+				started = f.At
 				lowBefore, highBefore := skews(d, written.From, written.To)
 				lowAfter, highAfter := skews(d, f.At-t.Lag, f.At+t.Lag)
 				if ms := max(highAfter-lowBefore, highBefore-lowAfter); ms > 0 {

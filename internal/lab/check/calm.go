@@ -120,7 +120,7 @@ func (j *judge) checkTop(top timeline.Version) {
 func (j *judge) soleOwner(owner int32, from record.Ms) bool {
 	for device, d := range j.t.Device {
 		for _, s := range d.Sessions {
-			if int32(device) != owner && s.Identity == j.it.Owner && s.To > from {
+			if int32(device) != owner && s.RanAs(j.it.Owner) && s.To > from {
 				return false
 			}
 		}

@@ -87,7 +87,7 @@ func (j *judge) checkUnread(v timeline.Version, nth int) {
 func (j *judge) mayReissue(at record.Ms) bool {
 	for device := range int32(j.t.Devices) {
 		for _, s := range j.t.Device[device].Sessions {
-			if s.Identity == j.it.Owner && s.From <= at && !j.t.Device[device].Intact(j.it.Number, timeline.Always, at) {
+			if s.RanAs(j.it.Owner) && s.From <= at && !j.t.Device[device].Intact(j.it.Number, timeline.Always, at) {
 				return true
 			}
 		}

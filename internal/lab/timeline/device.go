@@ -52,6 +52,9 @@ type Session struct {
 	snapshot record.Ms // when the disk that a rollback then put back was copied, or Never
 }
 
+// RanAs reports whether the session had a device's name, and lasted long enough to do anything under it.
+func (s Session) RanAs(identity int32) bool { return s.Identity == identity && s.To > s.From }
+
 // Device is what the faults did to one device.
 type Device struct {
 	Sessions []Session
