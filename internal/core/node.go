@@ -165,6 +165,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	}
 	n.now, n.wall = now, clock.Wall
 	n.view.Now = n.now
+	n.timeDepartures()
 	return n.now
 }
 

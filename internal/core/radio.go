@@ -23,6 +23,7 @@ type radio struct {
 	reader  wire.Reader
 	queued  int // frames in the radio
 	left    int // since the last step
+	untimed int // of those, since the last call with a clock
 	movedAt time.Duration
 	heardAt time.Duration
 	pace    pace
@@ -66,9 +67,12 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 	n.output.Frames = append(n.output.Frames, frame)
 }
 
-// Left says that so many frames have left the radio's queue, or were refused by it.
-func (n *Node) Left(frames int) {
-	if r := &n.radio; frames > 0 {
+// Left says that so many frames have left the radio's queue, or were refused by it. The next call tells when.
+func (n *Node) Left(frames int) { n.radio.untimed += frames }
+
+func (n *Node) timeDepartures() {
+	if r, frames := &n.radio, n.radio.untimed; frames > 0 {
+		r.untimed = 0
 		r.backoff.left(n.now, n.now-r.movedAt, frames, n.airtime(wire.MaxFrameBytes))
 		r.pace.left(n.now, n.now-r.movedAt)
 		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
