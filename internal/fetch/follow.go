@@ -32,11 +32,11 @@ func (f *Fetcher) pullPause(now time.Duration, w *want, tr *trail) time.Duration
 
 // pullAlong asks the trail's next hop, unless a neighbour's pull will serve this device too.
 func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32, airBytes int) time.Duration {
-	worth, pause := reads+w.waiting, f.pullPause(now, w, tr)
-	if now < tr.pulledAt+pause && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth)) && w.pulled == 0 && !w.relayed {
+	worth, pause, watched := reads+w.waiting, f.pullPause(now, w, tr), f.watched(now, w, tr)
+	served := now < tr.pulledAt+pause && int(tr.pulledGrade)+transfer.Octave/2 >= int(transfer.Scale(worth))
+	if served && w.pulled == 0 && !w.relayed && !watched { // the relays might not watch the neighbour's
 		return tr.pulledAt + pause + wire.Between(f.Rand, 0, gatherFor/2)
 	}
-	watched := f.watched(now, w, tr)
 	if watched {
 		pause = quickPull
 	}
