@@ -232,3 +232,12 @@ The rest were the lab's. A report at 0 ms now comes before a fault at 0 ms, as a
 | --- | --- | --- |
 | 910616, 961128, 1043916 | `false-copy` | A spare takes another's name at 0 ms. Its old disk's report has the same time, and was taken for the new disk's |
 | dense, five times | `wrong-age` | A start under a wrong clock loses power after it has written that clock down. The simulator did not record such a start, so the checker saw no clock that changed while off |
+
+## "Not saved" to the repeat of a saved write
+
+The outside check excused it, and a reader of its records objected: a wiped owner that was still catching up answered "not saved" to a repeat, while the write
+was being served everywhere. It now answers "unconfirmed" if it started empty and is not level, or lacks the item's highest version. Saying so for every device that is not level
+would be simpler, but an intact owner would then call writes unconfirmed that it never tries again.
+
+The same record had a body that waited 45 s behind its own unconfirmed write. Neighbours had copies, so it did not count towards the device's time to spare, yet
+none could be pinned while the write was pending. It counts now. We did not reproduce that run, so this may not be its whole cause.

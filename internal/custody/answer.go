@@ -38,7 +38,11 @@ func (k *Keeper) expireWaiters(now time.Duration, w *write) {
 		if now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		k.report(w, waiting.id, Result{Outcome: NotSaved, Reason: k.obstacle(w)})
+		result := Result{Outcome: NotSaved, Reason: k.obstacle(w)}
+		if result.Reason == CatchingUp && k.mayBeForgotten(w) {
+			result = Result{Outcome: Unconfirmed, Reason: InProgress}
+		}
+		k.report(w, waiting.id, result)
 		return true
 	})
 	if len(w.waiters) == 0 && !w.escaped {

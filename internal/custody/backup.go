@@ -66,7 +66,7 @@ func (k *Keeper) measureSlack(now time.Duration, unsafe []store.Body) {
 	doneAt := now
 	for _, b := range unsafe {
 		key := k.store.Entry(b.Index).Key
-		if p := k.backingUp(key); b.Partner == 0 && (k.findings[key].holder == 0 || p != nil && p.working) {
+		if p := k.backingUp(key); b.Partner == 0 && (k.findings[key].holder == 0 || p != nil && p.working || k.writing(key) != nil) {
 			doneAt += k.airtime(b.Bytes)
 			k.slack = min(k.slack, b.Since+repairWithin-doneAt)
 		}
