@@ -88,7 +88,7 @@ func (j *jam) hear(r *wire.Reader) {
 // harm says how much a wait for the air matters to this device. Where it only delays fetching, backing off costs more reads than it saves.
 func (n *Node) harm() float64 {
 	switch {
-	case n.news.Behind():
+	case n.news.Behind(), len(n.links.Neighbours()) > throngAbove:
 		return 1
 	case len(n.links.Neighbours()) > denseNeighbours:
 		return crowdHarm

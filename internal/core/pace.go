@@ -16,6 +16,8 @@ const (
 	// pause than that of quietUpTo would not let a pull cross three hops in a read's wait.
 	quietAbove, quietUpTo = 64, 96
 	quietPerNeighbour     = 12 * time.Millisecond
+	// Beyond throngAbove, the requests of all would fill the channel, so it grows again, twice as fast.
+	throngAbove = 384
 	// starvedAfter is a wait for the air that a few rivals do not explain.
 	starvedAfter = 300 * time.Millisecond
 	// If a sender within earshot has had the air in the last unheardFor, the channel is only busy.
@@ -54,9 +56,13 @@ func (n *Node) stepFetcher() time.Duration {
 	}
 	wake := n.fetcher.Step(n.now)
 	if n.radio.out.Open() {
-		p.quietUntil = n.now + time.Duration(max(min(len(n.links.Neighbours()), quietUpTo)-quietAbove, 0))*quietPerNeighbour
+		p.quietUntil = n.now + quietAmong(len(n.links.Neighbours()))
 	}
 	return wake
+}
+
+func quietAmong(neighbours int) time.Duration {
+	return time.Duration(max(min(neighbours, quietUpTo)-quietAbove, 0)+2*max(neighbours-throngAbove, 0)) * quietPerNeighbour
 }
 
 // starved reports whether a device that has just started cannot get the air. Between senders that do not sense
