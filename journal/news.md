@@ -196,3 +196,10 @@ can be sure to meet it. The slow news had no such excuse: [jams.md](jams.md) tel
 The outside check found catalogs that listed a new version with an older one's type and place, for good. A short notice left them out, on the guess that
 whoever knew the item knew those too. Spelling them out always would double a notice. Marking them unknown would need a new field on disk. So a short notice now
 has a 16-bit check of them, and one that does not match counts as a notice of an unknown name. One missed change in 65,536 still slips through, until the body arrives.
+
+## Level with one neighbour only
+
+The outside check under `harbor`'s load saw a rolled-back owner serve its old version to a read without a floor, 2.1 s after its start, among 15 mates that all had the new one.
+A device counted as level once it had everything of the neighbour with the most mass. Where two islands are just meeting, that one can lack what the others have. Another crew
+stood at the edge of range in that run, so we take this for the cause; a test with two islands fails in the same way if the second one's first answers are lost. The device now goes on for up to 3 s while any other claim is open.
+Waiting for all of them without a limit would let a recording, or a neighbour at the edge of range, keep it from ever answering.

@@ -15,6 +15,8 @@ const (
 	helloInterval = 300 * time.Millisecond
 	// gatherFor gives slower neighbours time to show a fuller catalog.
 	gatherFor = 300 * time.Millisecond
+	// othersFor is how long a device that has matched the fullest catalog goes on after the others. Some may be out of reach, or recordings.
+	othersFor = 3 * time.Second
 	// deafAfter is when neighbours that never answer are taken not to hear this device.
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
@@ -34,6 +36,7 @@ type start struct {
 	target          uint64          // the most mass heard while gathering
 	targetAt        time.Duration   // when a neighbour last had that much
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
+	matchedAt       time.Duration   // when that reached the target
 	echoers         []item.DeviceID // neighbours known to be live
 	echoes          []uint32        // tokens to echo
 	echoMass        uint64          // this catalog's, when the first of them came
@@ -42,7 +45,7 @@ type start struct {
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
 		at: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
-		heardAt: wire.LongAgo, echoAt: wire.LongAgo, firstEcho: wire.Never, joinedAt: wire.Never,
+		heardAt: wire.LongAgo, echoAt: wire.LongAgo, firstEcho: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
 	}
 }
 
@@ -75,7 +78,7 @@ func (n *News) stepStart(now time.Duration) {
 		return
 	}
 	n.share.askedAt = 0
-	if s.matched > s.target && now-gatherFor >= s.firstEcho {
+	if s.matched > s.target && now-gatherFor >= s.firstEcho && !n.awaitsOthers(now) {
 		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
 		for _, c := range n.claims.list {
 			c.since, c.evidence = now, evidence{} // a neighbour has just vouched for this catalog
@@ -98,6 +101,15 @@ func (n *News) stepStart(now time.Duration) {
 	w.Fixed(uint64(s.token), 4)
 	n.order.write(w, n.digestBytes(now))
 	n.Out.Add(wire.Hello, *w)
+}
+
+// awaitsOthers reports whether a neighbour may still have news that the fullest lacks, as where two islands are just meeting.
+func (n *News) awaitsOthers(now time.Duration) bool {
+	s := &n.start
+	s.matchedAt = min(s.matchedAt, now)
+	return now < s.matchedAt+othersFor && slices.ContainsFunc(slices.Clone(n.claims.list), func(c *claim) bool {
+		return c.since <= s.matchedAt && c.peer != n.self && !n.review(now, c)
+	})
 }
 
 func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -164,7 +176,7 @@ func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) 
 			s.targetAt = now
 		}
 		if now > min(s.echoAt, s.targetAt)+deafAfter/2 && s.firstEcho != wire.Never {
-			s.target, s.matched, s.firstEcho = 0, 0, wire.Never // whoever set the target has gone
+			s.target, s.matched, s.firstEcho, s.matchedAt = 0, 0, wire.Never, wire.Never // whoever set the target has gone
 		}
 		if now-gatherFor < s.firstEcho {
 			s.target = max(s.target, theirs.mass)

@@ -79,6 +79,24 @@ func TestAStartingDeviceIsLevelOnlyWithItsNeighboursNews(t *testing.T) {
 	}
 }
 
+func TestADeviceThatStartsBetweenTwoIslandsIsLevelOnlyWithBoth(t *testing.T) {
+	for seed := range uint64(20) {
+		old := catalogOf(200)
+		fuller, own := append(slices.Clone(old), listing(3, 90_000)), append(slices.Clone(old), listing(4, 300))
+		a := newAir(t, seed, fuller, own)
+		const startAt = 10 * time.Second
+		a.blocked = func(from, to int, kind wire.Kind) bool { // the second island's first answers are lost
+			return from != 2 && to != 2 || from == 1 && kind == wire.Notices && a.now < startAt+1500*time.Millisecond
+		}
+		a.runFor(startAt)
+		d := a.start(old)
+		a.within(10*time.Second, "the old disk is level", d.Level)
+		if got := d.listings(); got[3].Version != fuller[200].Version || got[4].Version != own[200].Version {
+			t.Errorf("seed %d: it is level with versions %d and %d", seed, got[3].Version, got[4].Version)
+		}
+	}
+}
+
 func TestARecordingOfNeighboursDoesNotMakeADeviceLevel(t *testing.T) {
 	a := settled(t, 2, catalogOf(10), nil)
 	d := a.start(catalogOf(10))
