@@ -85,8 +85,8 @@ func TestADeviceThatStartsBetweenTwoIslandsIsLevelOnlyWithBoth(t *testing.T) {
 		fuller, own := append(slices.Clone(old), listing(3, 90_000)), append(slices.Clone(old), listing(4, 300))
 		a := newAir(t, seed, fuller, own)
 		const startAt = 10 * time.Second
-		a.blocked = func(from, to int, kind wire.Kind) bool { // the second island's first answers are lost
-			return from != 2 && to != 2 || from == 1 && kind == wire.Notices && a.now < startAt+1500*time.Millisecond
+		a.blocked = func(from, to int, kind wire.Kind) bool { // at first, only the fuller island's notices get through
+			return from != 2 && to != 2 || from != 0 && kind == wire.Notices && a.now < startAt+1500*time.Millisecond
 		}
 		a.runFor(startAt)
 		d := a.start(old)
