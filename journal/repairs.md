@@ -155,3 +155,9 @@ beacons 0.2 and repairs 0.5 to 0.8. Each of these losses leaves up to 7 MB, or 3
 
 We tried holding back audits and the repeats of backups while a device's radio is backlogged. That halved the dropped frames, but custody's airtime fell only from 282 s to 266 s, and 57 losses were late. We dropped it.
 Audits are two fifths of that airtime, because the plan has 986 restarts.
+
+## One limit of exposure again
+
+Under `harbor`'s own load, the outside check wiped a disk with 9.8 MB pinned, and its last repairs took 65 s at about 140 KB/s. So the limit of 36 s on a busy channel had no slack, and
+it is 28 s throughout again. In the simulated plan that loss took 49 s instead of 56, and on real processes 46 s. With the same day's changes to fetching, `harbor` misses 0.2 more,
+and 1.3 more in its first seven minutes, when the lab's first placement is being undone. We did not measure the two apart.
