@@ -327,3 +327,44 @@ At 207 KB/s with no body sent twice, all writes and packed catalogs fit behind t
 | `slow-refusal` | **Yes.** It needs no air |
 
 So the overload explains late repairs, and what follows from them. It does not excuse slow news, outdated answers or the other rules, which need a few percent of the air.
+
+## After the fixes for harbor's own load
+
+The node's engineer ran the `-district` plan twice on e226c58, side by side at a load average of 280.
+
+| Seed | Longest repair, s | Broken | From the record |
+| --- | --- | --- | --- |
+| 21 | 30 | `overdue` 5 | Five reads with `wait=0` on five devices, all sent within 0.4 s in the audit, took 2.4 to 3.2 s. That looks like a stall of the machine |
+| 22 | 47 | `unreadable-at-end` 1 | A far read of 2.7 KB got `channel-busy` for 20 s. Its owner served it and its backup had it, so this is speed |
+
+A fifth model, without sight of the code, then ran each plan once with the check unchanged. The node changed between the runs. The five small ones ran side by side.
+*Load* is the mean and the peak of the machine's load average.
+
+| Build | Plan | Seed | Load | Longest, s | Broken | Excused |
+| --- | --- | --- | --- | --- | --- | --- |
+| e143f63 | 64 devices | 1 | 49, 88 | 43 | | `no-second-holder` 1, `order` 1 |
+| e143f63 | 64 devices | 3 | 49, 88 | 80 | `slow-repair` 3 | |
+| e143f63 | 64 devices | 11 | 49, 88 | 29 | | `no-second-holder` 1 |
+| e143f63 | 64 devices | 12 | 49, 88 | 20 | | `no-second-holder` 2, `saved-twice` 1, `served-unsaved` 1 |
+| e143f63 | 128 devices | 6 | 49, 88 | 41 | | `no-second-holder` 3, `order` 1, `refused-appeared` 1, `saved-twice` 1 |
+| afc16ec | `-district` | 22 | 58, 108 | 46 | `answered-before-level` 15 | `refused-appeared` 2, `saved-twice` 2 |
+| e916fa4 | `-district` | 21 | 73, 122 | 34 | `not-kept` 1 | `latest-not-on-top` 5, `no-second-holder` 2, `order` 1 |
+
+`repeat-forgotten` held in all 23 of its cases, seed 11's two among them. No far read failed under `-district`, though with seed 21 about half of the tries missed.
+
+**Seed 3 broke the 60 s of *survives*,** which it had kept at 8b100fc with 55 s. It was not the machine: the two survivors answered every poll within 30 ms. At 120 s, 13.2 MB had one holder,
+more than a minute of air. But the order was wrong too. Device 60's last two maps, 385 KB of the oldest loss there, waited from 120 to 170 s while the total fell by 9 MB.
+Device 24 was killed after its partner's wipe, started again at 121 s, and repaired nothing before 150 s. Nothing was lost.
+
+**Seed 22 broke the start rule of *never backwards*.** Device 54 was rolled back and started at 254.4 s among its crew. It said `catching-up` at 255.7 s. At 256.5 s it answered a read without a floor
+with its old disk's version of its own note, although 15 neighbours had listed a newer one for 18 s. It served the newer one from 257.7 s. No floor was broken. 4f10834 is the answer to it, and came too late for this plan.
+
+**Seed 21's `not-kept` is speed.** Device 422 lacked 386 of 803 notes when the calm began, 30 at the audit's start and one at its end. The other keeper lacked two, and was not judged since it never restarted.
+
+### The excuses against the promises' words
+
+| Excused | Covered? |
+| --- | --- |
+| `refused-appeared`: a wiped owner said "not saved" to a repeat of a saved write. Three times here, and once in each of the engineer's runs. Device 579 had already listed that very version again | **No.** The API said that such a write "will never be visible". Since e916fa4 an owner that is catching up says "unconfirmed", and the promises narrow what "not saved" means from one that is alone or does not know that its disk is old. Seed 21 then had no case |
+| `order`, `saved-twice`, `latest-not-on-top`: an owner with an old or empty disk took a repeat for a new write. Four times that overwrote a newer edit | By the manual's paragraph on lost keys, yes. That paragraph narrows "ends with its latest save on top": the overwritten edit is kept as displaced only if the lost disk had made it |
+| `no-second-holder`, `served-unsaved`: a device that may have had the backup lost its disk before its next poll | It is a blind spot of the check, and no excuse of the promises. These ten cases are unproved either way |
