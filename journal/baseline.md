@@ -56,3 +56,19 @@ The same for aa0c99f, on `harbor` cut to 420 s and scored from 210 s, seed 106, 
 By the medians it misses 2.3 points less, where the baseline's runs span 0.4, for 19% more CPU a device, 1 MB more memory and 28% more
 bytes written to disk (20.2 MB a device against 15.8). `refreshed` is level with the baseline, and two runs of three saved slightly
 fewer writes within 5 s.
+
+The same for 3324532, on `harbor` cut to 420 s and scored from 210 s, seed 107, on 32 cores (AMD EPYC). No run was void or had a violation.
+
+| Run | Commit | Miss | CPU a device, % of a core | CPU seconds in all | Private memory a device, MB | Saved within 5 s, % | Refreshed, % | Late, p99, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 4f34930 | 40.82 | 1.00 | 4,457 | 23.4 | 100.0 | 98.5 | 9.8 |
+| 2 | 3324532 | 38.39 | 1.12 | 4,785 | 23.8 | 100.0 | 99.0 | 7.4 |
+| 3 | 4f34930 | 40.78 | 0.93 | 4,251 | 22.9 | 100.0 | 98.8 | 7.5 |
+| 4 | 3324532 | 38.38 | 1.12 | 4,851 | 23.7 | 100.0 | 98.7 | 8.7 |
+| 5 | 4f34930 | 40.43 | 0.91 | 4,182 | 22.7 | 100.0 | 99.0 | 7.2 |
+| 6 | 3324532 | 38.14 | 1.14 | 4,934 | 23.7 | 100.0 | 98.7 | 8.7 |
+
+By the medians it misses 2.4 points less, where the baseline's runs span 0.4, for 21% more CPU a device, 0.9 MB more memory and 26% more
+bytes written to disk (19.8 MB a device against 15.8). `refreshed` and lateness lie within the baseline's range. The gain is about
+that of aa0c99f on seed 106, so these short runs show no further gain since then. The host was busiest in run 1, whose CPU and
+lateness are the baseline's highest.
