@@ -366,5 +366,25 @@ with its old disk's version of its own note, although 15 neighbours had listed a
 | Excused | Covered? |
 | --- | --- |
 | `refused-appeared`: a wiped owner said "not saved" to a repeat of a saved write. Three times here, and once in each of the engineer's runs. Device 579 had already listed that very version again | **No.** The API said that such a write "will never be visible". Since e916fa4 an owner that is catching up says "unconfirmed", and the promises narrow what "not saved" means from one that is alone or does not know that its disk is old. Seed 21 then had no case |
-| `order`, `saved-twice`, `latest-not-on-top`: an owner with an old or empty disk took a repeat for a new write. Four times that overwrote a newer edit | By the manual's paragraph on lost keys, yes. That paragraph narrows "ends with its latest save on top": the overwritten edit is kept as displaced only if the lost disk had made it |
+| `order`, `saved-twice`, `latest-not-on-top`: an owner with an old or empty disk took a repeat for a new write. At least six times that overwrote a newer edit | By the manual's paragraph on lost keys, yes. That paragraph narrows "ends with its latest save on top": the overwritten edit is kept as displaced only if the lost disk had made it |
 | `no-second-holder`, `served-unsaved`: a device that may have had the backup lost its disk before its next poll | It is a blind spot of the check, and no excuse of the promises. These ten cases are unproved either way |
+
+### The scaled plan at 4f10834
+
+`-crews 40 -load 6m -budget 50000000 -seed 7`, once, at a load average of 132 and up to 215. It breaks 17 of 53 rules. `answered-before-level` held in all 49,582 cases, and `repeat-forgotten`, `slow-refusal` and `overdue` held too.
+
+| Rules | Breaks | From the record |
+| --- | --- | --- |
+| `slow-repair` 1,237, `one-holder-at-end` 958, `unpinned-at-end` 961, `owner-lacks-item` 1,495, `unreadable-at-end` 2,178 | *survives* | The longest repair had taken 280 s at the audit. No folder had 12 versions of 89 to 185 KB, of devices 160, 347, 352 and 364, or a later one. 178 more were excused. The audit passed its 60 s, so some of its reads did not wait |
+| `backup-dropped` 3 | *survives* | In the two cases that we followed, a live backup went 13 to 18 s after another backup's disk was wiped, and a new one came 15 to 20 s later. The owner had probably still counted the wiped one |
+| `still-serving` 63, `catalog-behind` 48,911, `still-catching-up` 6,527, `not-erased` 13 | *converged* | Ten items' outdated copies were listed; no read gave one. 176 devices were catching up in the audit, against 295 at b0f57a0 |
+| `order` 6, `latest-not-on-top` 2 | *saved*: a late repeat overwrites nothing | See below |
+| `latest-not-on-top` 3, `displaced-lost` 1 | old disks | Device 437's fork was unsettled at the audit. Device 6 had reissued, but was in doubt and did not serve it. No folder had device 615's displaced body, and the cause is not traced |
+| `bad-write-taken` 3 | the API | A wiped owner answered a false `If-Match` with "unconfirmed". None appeared |
+| `saved-twice` 1 | none | An unanswered write was saved, its owner was rolled back, and the repeat got another number. The paragraph on lost keys allows that |
+| `unconfirmed-dropped` 147 | *saved*, or speed | Not followed. The rule judges only owners that never lost a disk |
+| `not-kept` 2 | none | Each keeper lacked about 1,080 notes |
+
+**The cure for the false "not saved" has a fault of its own.** Since e916fa4 an owner that is catching up answers "unconfirmed" and signs nothing. Later writes do not wait for that write, and its repeat counts as new.
+Device 137, back from a wipe at 74 s, said "unconfirmed" at 78 s, saved another write at 99 s, and at 112 s saved the first one's repeat above it. Devices 62, 163, 413 and 512 did the same.
+A client that repeats as it is told thus overwrites a newer edit, on one disk. `order` was not broken at b0f57a0. The promises' table still says of "unconfirmed" that a version was signed and that later writes wait for it.
