@@ -236,8 +236,10 @@ The rest were the lab's. A report at 0 ms now comes before a fault at 0 ms, as a
 ## "Not saved" to the repeat of a saved write
 
 The outside check excused it, and a reader of its records objected: a wiped owner that was still catching up answered "not saved" to a repeat, while the write
-was being served everywhere. It now answers "unconfirmed" if it started empty and is not level, or lacks the item's highest version. Saying so for every device that is not level
-would be simpler, but an intact owner would then call writes unconfirmed that it never tries again.
+was being served everywhere. We had it answer "unconfirmed", signing nothing, if it started empty and was not level, or lacked the item's highest version.
+
+**That was worse, and is reverted.** Nothing remembered the key, so the owner saved a later write and then the repeat above it: five times in the check's overload plan, and never in
+100,000 seeds of the search. A sound form would note such keys on disk when a later write to the item is signed, as it does with those that backups tell. It is not built.
 
 The same record had a body that waited 45 s behind its own unconfirmed write. Neighbours had copies, so it did not count towards the device's time to spare, yet
 none could be pinned while the write was pending. It counts now. We did not reproduce that run, so this may not be its whole cause.

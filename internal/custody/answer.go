@@ -38,11 +38,7 @@ func (k *Keeper) expireWaiters(now time.Duration, w *write) {
 		if now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		result := Result{Outcome: NotSaved, Reason: k.obstacle(w)}
-		if result.Reason == CatchingUp && k.mayBeForgotten(w) {
-			result = Result{Outcome: Unconfirmed, Reason: InProgress}
-		}
-		k.report(w, waiting.id, result)
+		k.report(w, waiting.id, Result{Outcome: NotSaved, Reason: k.obstacle(w)})
 		return true
 	})
 	if len(w.waiters) == 0 && !w.escaped {

@@ -69,7 +69,6 @@ type Keeper struct {
 	learned   []store.Index // items whose news awaits the next step
 	postponed []store.Index // own items that could not be got back just now
 
-	startedEmpty                         bool
 	startedAt, wake, reviewAt, recheckAt time.Duration
 	counters                             map[string]uint64
 }
@@ -93,7 +92,6 @@ func New(c Config, now time.Duration) *Keeper {
 		crampedAfar: map[item.DeviceID]time.Duration{},
 		counters:    map[string]uint64{},
 	}
-	k.startedEmpty = k.store.Len() == 0
 	k.resumeWrites()
 	k.loadKeys()
 	k.loadPartners()

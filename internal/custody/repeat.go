@@ -123,11 +123,6 @@ func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
 	}
 }
 
-// mayBeForgotten reports whether w could be the repeat of a write that was saved before this device lost its data.
-func (k *Keeper) mayBeForgotten(w *write) bool {
-	return w.note != "" && (k.lacksHighest(w.key) || k.startedEmpty && !k.host.Level() && len(k.host.Peers()) > 0)
-}
-
 func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Version) {
 	if w.note != "" {
 		k.remember(w.note, attempt{at: now, fingerprint: w.fingerprint, version: version, over: over, created: w.created})

@@ -45,15 +45,6 @@ func TestAnOwnerKnowsARepeatBeforeItHasGotTheBodyBack(t *testing.T) {
 	}
 }
 
-func TestAWipedOwnerThatIsStillCatchingUpDoesNotDenyASavedWrite(t *testing.T) {
-	s := begin(t, crew(3, 3000))
-	saved := s.Save(owner, note)
-	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && frame.Purpose != "beacon" }
-	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.expectToKnowRepeat(saved)
-	s.EndTogether()
-}
-
 // A routine audit names no keys, so it must not pass for the first with the new disk.
 func TestAWipedOwnerAnswersAnAuditThatWasMeantForItsOldDisk(t *testing.T) {
 	s := begin(t, crew(2, 50_000))
