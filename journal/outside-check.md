@@ -388,3 +388,14 @@ with its old disk's version of its own note, although 15 neighbours had listed a
 **The cure for the false "not saved" has a fault of its own.** Since e916fa4 an owner that is catching up answers "unconfirmed" and signs nothing. Later writes do not wait for that write, and its repeat counts as new.
 Device 137, back from a wipe at 74 s, said "unconfirmed" at 78 s, saved another write at 99 s, and at 112 s saved the first one's repeat above it. Devices 62, 163, 413 and 512 did the same.
 A client that repeats as it is told thus overwrites a newer edit, on one disk. `order` was not broken at b0f57a0. The promises' table still says of "unconfirmed" that a version was signed and that later writes wait for it.
+
+### After the last fixes
+
+The check is unchanged, and these were run by the author of the fixes, once each and several at a time. 4266964 differs from 4199d7e only in taking back the "unconfirmed" that signed nothing.
+
+| Plan | Commit | Longest repair, s | Result |
+| --- | --- | --- | --- |
+| default; `-district`, seed 22 | 4199d7e | not noted; 46 | both pass |
+| seeds 3, 11 and 12; `-crews 8 -seed 6` | 4266964 | 59, 27, 24; 42 | all pass |
+
+Seed 3's pass proves little. Fourteen simulated draws of its plan took 55 to 64 s, and 56 to 63 s on f860cb6, so it is late about half the time.
