@@ -2,7 +2,6 @@ package news
 
 import (
 	"hash/crc32"
-	"maps"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -10,37 +9,36 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// unfamiliarFor is how long after its saving others may not know a new name.
+const unfamiliarFor = 15 * time.Minute
+
+// history is what this run has seen of an item's name, type and place. It tells how much the item's notices must say.
+type history uint8
+
 const (
-	// unfamiliarFor is how long after its saving others may not know a new name, type or place.
-	unfamiliarFor = 15 * time.Minute
-	maxUnfamiliar = 4096
+	seen       history = 1 << iota // a version of it has come
+	named                          // the present version brought its name
+	relabelled                     // its type or place has changed, here or on the way here
 )
 
-// labels remembers the items whose notices must say more than the key and the version.
-type labels map[store.Index]label
-
-type label struct {
-	until      time.Duration
-	namedIn    item.Version // the first that this device knew
-	relabelled bool
-}
-
-func (ls labels) note(now time.Duration, i store.Index, l store.Listing, named bool) {
-	if until := l.SavedAt + unfamiliarFor; until > now && len(ls) < maxUnfamiliar {
-		if named {
-			ls[i] = label{until: until, namedIn: l.Version}
-		} else {
-			ls[i] = label{until: until, relabelled: true}
-		}
+// noteHistory is called for each new version of an item, with what came with it.
+func (n *News) noteHistory(i store.Index, with history) {
+	for len(n.histories) <= int(i) {
+		n.histories = append(n.histories, 0)
 	}
+	n.histories[i] = n.histories[i]&^named | seen | with
 }
 
-// form returns the shortest form of notice that should do for a version. Whoever lacks more after all asks for it.
-func (ls labels) form(i store.Index, version item.Version) form {
-	switch l := ls[i]; {
-	case l.namedIn == version:
+// formOf returns the shortest form of notice that should do for an item. Whoever lacks more after all asks for it.
+func (n *News) formOf(now time.Duration, i store.Index) form {
+	var h history
+	if int(i) < len(n.histories) {
+		h = n.histories[i]
+	}
+	switch {
+	case h&named != 0 && now < n.Store.Entry(i).SavedAt+unfamiliarFor:
 		return described
-	case l.relabelled:
+	case h != seen:
 		return labelled
 	}
 	return bare
@@ -57,10 +55,4 @@ func (n *News) labelCheck(i store.Index) uint16 {
 // canList reports whether the catalog, at version mine, has what a notice leaves out. It may have missed a change of type or place.
 func (n *News) canList(v *notice, i store.Index, mine item.Version) bool {
 	return v.form.hasName() || mine != 0 && (v.form == labelled || v.labelCheck == n.labelCheck(i))
-}
-
-func (ls labels) expire(now time.Duration) {
-	if now/time.Second%60 == 0 {
-		maps.DeleteFunc(ls, func(_ store.Index, l label) bool { return l.until < now })
-	}
 }

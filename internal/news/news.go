@@ -54,7 +54,6 @@ type News struct {
 	changes []change // a ring
 	count   uint64   // of all changes since the start
 	basis   basis
-	labels  labels
 	share   share
 	claims  claims
 	alarm   alarm
@@ -63,6 +62,8 @@ type News struct {
 	compare comparison
 	start   start
 	scratch wire.Writer
+
+	histories []history // by item
 
 	levelDue  time.Duration // when the state is told ahead of the next beacon
 	mendedAt  time.Duration // when a version last came that was long overdue
@@ -73,7 +74,7 @@ type News struct {
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
-	n.flood, n.labels, n.claims = newFlood(), labels{}, newClaims()
+	n.flood, n.claims = newFlood(), newClaims()
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start = newStart(now, c.Rand)
@@ -82,7 +83,7 @@ func New(c Config, now time.Duration) *News {
 
 // Announce learns a version that has been saved here, and tells the neighbours.
 func (n *News) Announce(now time.Duration, l store.Listing) error {
-	i, fresh, err := n.learn(now, l)
+	i, fresh, err := n.learn(now, l, 0)
 	if fresh {
 		n.flood.add(i, now, false).asked = true
 	}
@@ -90,24 +91,25 @@ func (n *News) Announce(now time.Duration, l store.Listing) error {
 }
 
 // learn merges a full listing into the catalog.
-func (n *News) learn(now time.Duration, l store.Listing) (i store.Index, fresh bool, err error) {
+func (n *News) learn(now time.Duration, l store.Listing, with history) (i store.Index, fresh bool, err error) {
 	i, known := n.Store.Find(item.KeyOf(l.Owner, l.Name))
 	if known && l.Version <= n.order.version(i) {
 		return i, false, nil
 	}
-	named := !known || n.order.version(i) == 0
-	relabelled := !named && (n.Store.Type(i) != l.Type || n.Store.Entry(i).Place != l.Place)
+	if !known || n.order.version(i) == 0 {
+		with |= named
+	} else if n.Store.Type(i) != l.Type || n.Store.Entry(i).Place != l.Place {
+		with |= relabelled
+	}
 	if i, err = n.Store.Learn(l); err != nil {
 		return i, false, err
 	}
-	if named || relabelled {
-		n.labels.note(now, i, l, named)
-	}
-	n.rose(now, i)
+	n.rose(now, i, with)
 	return i, true, nil
 }
 
-func (n *News) rose(now time.Duration, i store.Index) {
+func (n *News) rose(now time.Duration, i store.Index, with history) {
+	n.noteHistory(i, with)
 	e := n.Store.Entry(i)
 	c := change{now, n.order.version(i), e.Version, i}
 	if len(n.changes) < rememberedChanges {
@@ -177,7 +179,6 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 
 // Tick brings the slow measures up to date. It is called about once a second.
 func (n *News) Tick(now time.Duration) {
-	n.labels.expire(now)
 	n.reviewClaims(now)
 	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighClaims(now))
 	// Claims come and go with their links, so a doubt lasts until none is overdue.

@@ -68,6 +68,27 @@ func TestAMissedChangeOfTypeAndPlaceIsMadeUpFor(t *testing.T) {
 	a.converge(20*time.Second, append(catalog, moved))
 }
 
+func TestAChangeOfPlaceNeedsNoQuestionHoweverManyItemsHaveChanged(t *testing.T) {
+	catalog := catalogOf(5000)
+	a := newAir(t, 1, catalog, catalog, catalog)
+	a.blocked = inChain
+	a.runFor(10 * time.Second)
+	for n := range catalog {
+		catalog[n] = listing(n, 10_000+n)
+		catalog[n].Place = item.PlaceAt(1, 2)
+		if a.announce(0, catalog[n]); n%10 == 0 {
+			a.step()
+		}
+	}
+	a.converge(30*time.Second, catalog)
+	moved := listing(4999, 20_000)
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || kind != wire.Beacon && kind != wire.Notices
+	}
+	a.announce(0, moved)
+	a.converge(5*time.Second, append(catalog, moved))
+}
+
 func TestAStartingDeviceIsLevelOnlyWithItsNeighboursNews(t *testing.T) {
 	for seed := range uint64(20) {
 		catalog := append(catalogOf(200), listing(3, 300), deletionOf(listing(4, 301)))

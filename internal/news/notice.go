@@ -153,20 +153,20 @@ func (n *News) Brings(notices []byte) bool {
 
 // merge takes a notice of a version above the catalog's.
 func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, bool) {
-	l := v.Listing
+	l, with := v.Listing, history(0)
 	switch v.form {
 	case bare:
 		n.Store.Raise(i, l.Version, l.Size, l.SavedAt)
-		n.rose(now, i)
+		n.rose(now, i, 0)
 		return i, true
 	case labelled:
-		l.Owner, l.Name = n.Store.Owner(i), n.Store.Name(i)
+		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
 	case signed:
 		if n.Identity.VerifyCommit(l.Proof) != nil {
 			return i, false
 		}
 		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
 	}
-	i, fresh, _ := n.learn(now, l) // the store checks the text, and reports a refusal
+	i, fresh, _ := n.learn(now, l, with) // the store checks the text, and reports a refusal
 	return i, fresh
 }

@@ -132,7 +132,7 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 			if !ready(q, len(*w)) {
 				return false
 			}
-			before, f := len(*w), n.labels.form(i, n.order.version(i))
+			before, f := len(*w), n.formOf(now, i)
 			if q.describe {
 				f = described
 			}
