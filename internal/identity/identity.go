@@ -82,12 +82,18 @@ type Identity struct {
 // Seal signs c as this device's version with the given body, which it copies.
 // It fills in Owner, Size, Digest and the keys. The rest must pass Commit.Check.
 func (id *Identity) Seal(c item.Commit, body []byte) *item.Sealed {
-	c.Owner, c.Size, c.Digest = id.Device, len(body), sha256.Sum256(body)
-	c.PublicKey, c.Certificate = publicOf(id.key), id.certificate
-	c.Signature = [64]byte(ed25519.Sign(id.key, id.signed(c.Append(nil))))
+	c.Size, c.Digest = len(body), sha256.Sum256(body)
+	c = *id.Sign(c)
 	head := c.Append(nil)
 	bytes := append(append(make([]byte, 0, len(head)+len(body)), head...), body...)
 	return &item.Sealed{Commit: c, Body: bytes[len(head):], Bytes: bytes}
+}
+
+// Sign is Seal for a body of which c already has the size and digest.
+func (id *Identity) Sign(c item.Commit) *item.Commit {
+	c.Owner, c.PublicKey, c.Certificate = id.Device, publicOf(id.key), id.certificate
+	c.Signature = [64]byte(ed25519.Sign(id.key, id.signed(c.Append(nil))))
+	return &c
 }
 
 // Verify checks that s is a whole version that its owner signed.
