@@ -70,9 +70,9 @@ func (k *Keeper) answer(w *write, result Result) {
 	w.waiters = nil
 }
 
-// report gives one waiter its answer. It never says that nothing changed once a commit exists.
+// report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
 func (k *Keeper) report(w *write, id uint64, result Result) {
-	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && k.toldOf(w) {
+	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && (k.toldOf(w) || k.predatesRun(w)) {
 		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp {
 			result.Reason = InProgress
 		}

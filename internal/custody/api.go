@@ -20,6 +20,8 @@ type Request struct {
 	IfMatch        item.Version
 	IfAbsent       bool
 	Wait           time.Duration
+	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
+	Queued         bool          // it has waited on this disk, in order, so only a version that the disk lacked can be newer
 }
 
 // Outcome is how a write ended.

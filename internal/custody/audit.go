@@ -33,6 +33,8 @@ const (
 // audit tells one device, a message at a time, what this one holds with it or for it.
 type audit struct {
 	left, sent    []store.Body
+	unproven      []store.Body // whose commits the owner has asked for
+	proof         []byte       // the one that is being sent, or nil
 	token         uint64
 	message       []byte // nil between messages
 	began, sendAt time.Duration
@@ -64,7 +66,7 @@ func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
 	}
 	peer, _ := findPeer(peers, p.id)
 	relayed := peer.Quality < usableLink
-	inDoubt := !p.audited && k.sharedBytes()[p.id] > 0 || now < p.prodUntil
+	inDoubt := !p.audited && (k.sharedBytes()[p.id] > 0 || k.holdsOutranked(p.id)) || now < p.prodUntil
 	// The older the word, the less likely is the way that it shows.
 	if relayed && (!inDoubt || now-last > nearlyInReach || now < p.auditAt+(now-last)/4) {
 		return
@@ -91,6 +93,9 @@ func (k *Keeper) stepAudits(now time.Duration) {
 				p.audit, p.auditAt = nil, now+auditRest
 				continue
 			}
+			if a.proof != nil {
+				k.composeProof(now, p) // anew, since it has an age
+			}
 			// A poor link may be all that there is, or may be worse than a way round.
 			if a.relayed || a.retries <= auditRetries/2 {
 				k.relay(route{ahead: []item.DeviceID{p.id}}, a.message)
@@ -108,6 +113,9 @@ func (k *Keeper) stepAudits(now time.Duration) {
 func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 	a := p.audit
 	a.token, a.sent, a.sendAt, a.retries = k.newToken(), nil, now, auditRetries
+	if k.nextProof(a) {
+		return
+	}
 	w := message(opClaim, p.id, a.token)
 	writeFlag(&w, now < p.prodUntil)
 	for len(a.left) > 0 && len(a.sent) < claimsPerMessage && len(w)+claimedBytes <= maxClaimBytes {
@@ -130,7 +138,7 @@ func (k *Keeper) composeClaim(now time.Duration, p *partner) {
 func (k *Keeper) writeUnseen(w *wire.Writer, p *partner, b store.Body, s *item.Sealed) {
 	var writes wire.Writer
 	if e := k.store.Entry(b.Index); e.OwnerID == p.id && (p.audit.first || b.Version < e.Version) {
-		for _, hash := range s.Writes {
+		for _, hash := range marksOf(&s.Commit) {
 			writes.Fixed(uint64(hash), 4)
 		}
 	}
@@ -149,6 +157,9 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 		}
 		recorded := true
 		for n, b := range a.sent {
+			if verdict(verdicts[n]) == unproven && from == k.store.Entry(b.Index).OwnerID && a.proof == nil {
+				a.unproven = append(a.unproven, b)
+			}
 			recorded = k.obey(now, from, b, verdict(verdicts[n])) && recorded
 		}
 		restarted := a.answerer != incarnation{} && a.answerer != answerer || answerer != p.known && !a.first
@@ -164,7 +175,7 @@ func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64
 			p.audit, p.audited, p.auditAt = nil, false, now
 		case !recorded:
 			p.audit, p.audited, p.restUntil = nil, false, now+auditGap
-		case len(a.left) == 0:
+		case len(a.left)+len(a.unproven) == 0:
 			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
 			p.restUntil, p.unmet = now+auditGap, false
 			k.notePartner(p)

@@ -36,7 +36,11 @@ type Keeper struct {
 	keys      []string                     // idempotency notes, oldest first
 	reissued  map[store.Index]item.Version // the last reissue of an own item in this run
 	rumours   map[store.Index]rumour
-	witnessed map[store.Index]testimony // the latest heard of an own item, or given of another's
+	witnessed map[store.Index]testimony    // the latest heard of an own item, or given of another's
+	regained  map[store.Index]item.Version // the last version of an own item that this run has had from another device
+	edits     []edit                       // oldest first
+	undos     []*undo
+	handBacks []handBack // soonest to lapse first
 
 	backups  []*placement
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
@@ -84,6 +88,7 @@ func New(c Config, now time.Duration) *Keeper {
 		reissued:    map[store.Index]item.Version{},
 		rumours:     map[store.Index]rumour{},
 		witnessed:   map[store.Index]testimony{},
+		regained:    map[store.Index]item.Version{},
 		resting:     map[item.Key]time.Duration{},
 		shunned:     map[item.DeviceID]shun{},
 		findings:    map[item.Key]finding{},
@@ -115,6 +120,7 @@ func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 		k.review(now)
 	}
 	k.wakeBy(k.reviewAt)
+	k.stepUndos(now)
 	k.stepWrites(now, wall)
 	k.stepBackups(now)
 	k.stepMending(now)
@@ -155,6 +161,7 @@ func (k *Keeper) review(now time.Duration) {
 	k.noticeDamage(now)
 	k.noticeStrandedBodies(now)
 	k.testify(now)
+	k.expireHandBacks(now)
 	k.watchPartners(now)
 	k.startBackups(now)
 	k.pleadForRoom(now)

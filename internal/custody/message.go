@@ -13,18 +13,20 @@ import (
 type op byte
 
 const (
-	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, whether it only relieves a holder: is there room?
-	opAccept                // ticket, highest version known: room is reserved
-	opRefuse                // refusal
-	opOffer                 // ticket, version, whether it is saved, age: come and get it
-	opWorking               // the body is being collected
-	opStored                // version, session, disk: it is synced here
-	opClaim                 // whether to claim back, then of each body held: key, version, boot, writes, a higher version that it came after
-	opVerdict               // session, disk, then a verdict for each
-	opCrowded               // key: this device holds too many backups, so move this one
-	opSurvey                // key and version of each body: who has a copy?
-	opCopies                // a bit for each that is here, and for each that is pinned
-	opRelay                 // a route, and a claim, its verdicts or a plea
+	opAsk      op = iota + 1 // key, version (0 if not yet signed), size, whether it only relieves a holder: is there room?
+	opAccept                 // ticket, highest version known: room is reserved
+	opRefuse                 // refusal
+	opOffer                  // ticket, version, whether it is saved, age: come and get it
+	opWorking                // the body is being collected
+	opStored                 // version, session, disk: it is synced here
+	opClaim                  // whether to claim back, then of each body held: key, version, boot, writes, a higher version that it came after
+	opVerdict                // session, disk, then a verdict for each
+	opCrowded                // key: this device holds too many backups, so move this one
+	opSurvey                 // key and version of each body: who has a copy?
+	opCopies                 // a bit for each that is here, and for each that is pinned
+	opRelay                  // a route, and a claim, a proof, their verdicts or a plea
+	opProof                  // age and commit of a claimed body, for one more verdict
+	opHandBack               // version of a displaced body, and an envelope: stage the one in the other
 )
 
 // anyone addresses a message to all who hear it.
@@ -61,6 +63,12 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		if verdicts, ok := k.hearClaim(now, from, token, false, &r); ok {
 			k.host.Send(verdicts)
 		}
+	case opProof:
+		if verdicts, ok := k.hearProof(now, from, token, &r); ok {
+			k.host.Send(verdicts)
+		}
+	case opHandBack:
+		k.hearHandBack(now, &r)
 	case opRelay:
 		k.hearRelay(now, &r)
 	case opVerdict:

@@ -130,6 +130,7 @@ func (k *Keeper) collect(v *reservation, version item.Version) {
 
 // Collected takes a verified version that Host.Collect has pulled.
 func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
+	k.handedBack(now, s)
 	if v := k.collecting(s.Key()); v != nil && v.version == s.Version {
 		v.version = 0
 		k.take(now, v, s)

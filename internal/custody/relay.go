@@ -68,6 +68,10 @@ func (k *Keeper) hearRelay(now time.Duration, r *wire.Reader) {
 		if verdicts, ok := k.hearClaim(now, from, token, true, &inner); ok {
 			k.relay(rt.back(), verdicts)
 		}
+	case kind == opProof:
+		if verdicts, ok := k.hearProof(now, from, token, &inner); ok {
+			k.relay(rt.back(), verdicts)
+		}
 	case kind == opVerdict:
 		k.hearVerdict(now, from, token, &inner)
 	case kind == opCrowded:

@@ -19,6 +19,9 @@ const maxKeys = 16_384
 
 const keyNotes = "write/"
 
+// requestLag is how long a request may have been on its way, which its client cannot count.
+const requestLag = 2 * time.Second
+
 // attempt is the durable note of the commit that an idempotency key led to.
 type attempt struct {
 	at             time.Duration
@@ -52,7 +55,7 @@ func (k *Keeper) loadKeys() {
 		k.keys, at[note] = append(k.keys, note), a.at
 		for _, w := range k.writes {
 			if w.sealed.Version == a.version && slices.Contains(w.sealed.Writes, shortHash(note)) {
-				w.note, w.fingerprint, w.created = note, a.fingerprint, a.created
+				w.note, w.fingerprint, w.created, w.mark = note, a.fingerprint, a.created, marksOf(&w.sealed.Commit)[0]
 			}
 		}
 	}
@@ -64,6 +67,7 @@ func (k *Keeper) loadKeys() {
 func (k *Keeper) repeats(w *write) bool {
 	sum := sha256.Sum256([]byte(w.IdempotencyKey))
 	w.note, w.fingerprint = keyNotes+hex.EncodeToString(sum[:8]), fingerprint(w)
+	w.mark = markOf(shortHash(w.note), w.Delete, sha256.Sum256(w.Body))
 	if n := slices.IndexFunc(k.writes, func(other *write) bool { return other.note == w.note }); n >= 0 {
 		k.join(k.writes[n], w)
 		return true
@@ -101,7 +105,7 @@ func (k *Keeper) join(first, repeat *write) {
 // headRecalls reports whether the item's own commit names w among the writes that led to it.
 func (k *Keeper) headRecalls(w *write) bool {
 	head := k.headOf(w.key)
-	return head != nil && slices.Contains(head.Writes, shortHash(w.note))
+	return head != nil && w.note != "" && (slices.Contains(head.Writes, shortHash(w.note)) || slices.Contains(head.Writes, w.mark))
 }
 
 // repeatInCommit recognises a repeated key whose note was lost with the disk.
@@ -110,17 +114,38 @@ func (k *Keeper) repeatInCommit(w *write) (Result, bool) {
 		return Result{}, false
 	}
 	switch head := k.headOf(w.key); {
-	case k.toldOf(w) && k.lacksHighest(w.key):
+	case k.outdated(w) && k.lacksHighest(w.key):
 		return Result{Outcome: Unconfirmed, Reason: InProgress}, true
 	case !k.headRecalls(w):
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.toldOf(w)
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.outdated(w)
 	case head.Writes[0] != shortHash(w.note):
 		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
 	case head.Deleted != w.Delete || !bytes.Equal(head.Body, w.Body):
 		return Result{Outcome: KeyReused}, true
 	default:
+		if i, _ := k.store.Find(w.key); w.Queued {
+			delete(k.regained, i) // that version is from the queue too, so the next in it may follow
+		}
 		return Result{Outcome: Saved, Version: head.Version}, true
 	}
+}
+
+// outdated reports whether w must not be signed: the highest version is its own first save, or a newer edit.
+func (k *Keeper) outdated(w *write) bool { return k.toldOf(w) || k.editedSince(w) }
+
+// editedSince reports whether w is a dated repeat, and its item has a version that was signed since it was first sent.
+func (k *Keeper) editedSince(w *write) bool {
+	i, known := k.store.Find(w.key)
+	if !known || w.RepeatAfter == 0 {
+		return false
+	}
+	e := k.store.Entry(i)
+	return e.Version != 0 && e.SavedAt >= w.firstSent && (!w.Queued || k.lacksHighest(w.key) || k.regained[i] == e.Version)
+}
+
+// predatesRun reports whether w is a dated repeat that an earlier run may have signed, on a disk that is gone.
+func (k *Keeper) predatesRun(w *write) bool {
+	return w.RepeatAfter > 0 && w.firstSent < k.startedAt+requestLag
 }
 
 func (k *Keeper) noteSigned(now time.Duration, w *write, version, over item.Version) {
@@ -133,7 +158,7 @@ func unseenNote(key item.Key, hash uint32) string { return fmt.Sprintf("%s%x/%x"
 
 // toldOf reports whether w repeats a write that led to a version of which this device has only been told.
 func (k *Keeper) toldOf(w *write) bool {
-	return w.note != "" && k.store.Note(unseenNote(w.key, shortHash(w.note))) != nil
+	return w.note != "" && (k.store.Note(unseenNote(w.key, shortHash(w.note))) != nil || k.store.Note(unseenNote(w.key, w.mark)) != nil)
 }
 
 // noteUnseen remembers the writes behind a version that this device has yet to get back, or wrote
@@ -182,7 +207,25 @@ func fingerprint(w *write) uint64 {
 	return binary.BigEndian.Uint64(h.Sum(nil))
 }
 
-// shortHash is how a commit names an idempotency key.
+// markOf names a write by its key and its body, so that another write under the same key is not taken for its repeat.
+func markOf(keyHash uint32, deleted bool, digest [sha256.Size]byte) uint32 {
+	var w wire.Writer
+	w.Fixed(uint64(keyHash), 4)
+	writeFlag(&w, deleted)
+	w.Raw(digest[:])
+	return shortHash(string(w))
+}
+
+// marksOf returns the marks of the writes that led to c, newest first. A commit names its own write by the key alone, since it has the digest.
+func marksOf(c *item.Commit) []uint32 {
+	marks := slices.Clone(c.Writes)
+	if len(marks) > 0 {
+		marks[0] = markOf(marks[0], c.Deleted, c.Digest)
+	}
+	return marks
+}
+
+// shortHash is how a commit names its own idempotency key.
 func shortHash(note string) uint32 {
 	sum := sha256.Sum256([]byte(note))
 	return binary.BigEndian.Uint32(sum[:])

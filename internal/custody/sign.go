@@ -43,8 +43,18 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 	if w.note != "" {
 		c.Writes = []uint32{shortHash(w.note)}
 	}
+	if r := w.undoes; r != nil && r.Boot != c.Boot {
+		c.Ancestry = []item.Ancestor{{Boot: r.Boot, Last: r.Version}}
+	}
+	w.base = nil
 	if parent := cmp.Or(w.reissues, k.head(i)); parent != nil {
 		k.descend(now, w.key, &c, &parent.Commit)
+		if parent.Boot != c.Boot {
+			w.base = &item.Commit{Boot: parent.Boot, Version: parent.Version}
+		}
+	}
+	if w.reissues != nil {
+		c.Writes = w.reissues.Writes
 	}
 	s := k.identity.Seal(c, w.Body)
 	if !w.escaped {
@@ -70,15 +80,15 @@ func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
 // descend records in c that it replaces parent, and all that parent replaced. A run for which c has no room goes into a note.
 func (k *Keeper) descend(now time.Duration, key item.Key, c, parent *item.Commit) {
 	if parent.Boot != c.Boot {
-		c.Ancestry = []item.Ancestor{{Boot: parent.Boot, Last: parent.Version}}
+		c.Ancestry = append(c.Ancestry, item.Ancestor{Boot: parent.Boot, Last: parent.Version})
 	}
 	c.Ancestry = append(c.Ancestry, parent.Ancestry...)
-	if len(c.Ancestry) > item.MaxAncestors {
-		oldest := c.Ancestry[item.MaxAncestors]
+	for len(c.Ancestry) > item.MaxAncestors {
+		oldest := c.Ancestry[len(c.Ancestry)-1]
 		k.remember(ancestorNote(key, oldest.Boot), attempt{at: now, version: oldest.Last})
-		c.Ancestry = c.Ancestry[:item.MaxAncestors]
+		c.Ancestry = c.Ancestry[:len(c.Ancestry)-1]
 	}
-	c.Writes = append(c.Writes, parent.Writes...)
+	c.Writes = append(c.Writes, marksOf(parent)...)
 	c.Writes = c.Writes[:min(len(c.Writes), item.MaxWrites)]
 }
 

@@ -22,6 +22,7 @@ const (
 	lacking           // the claimant has no second holder here
 	released          // the owner's word: a later version follows it, or another device has it
 	displaced         // the owner's word: a higher version was signed without knowledge of it
+	unproven          // the owner's word: that version may be a mere repeat, so show the commit
 )
 
 func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, relayed bool, r *wire.Reader) (verdicts []byte, ok bool) {
@@ -30,8 +31,7 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 			k.partner(now, from).audited = false
 		}
 	}
-	w := message(opVerdict, from, token)
-	k.incarnation().write(&w)
+	w := k.verdicts(from, token)
 	for n := 0; r.More() && n < claimsPerMessage; n++ {
 		key, claimed := item.Key(r.Fixed(8)), item.Commit{Version: readVersion(r), Boot: uint32(r.Fixed(4))}
 		for writes := wire.NewReader(r.Bytes(4 * item.MaxWrites)); writes.More(); {
@@ -47,7 +47,13 @@ func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, 
 	return w, r.OK()
 }
 
-// judge answers one claim. A claim may be a replay, so all that it leaves behind
+func (k *Keeper) verdicts(to item.DeviceID, token uint64) wire.Writer {
+	w := message(opVerdict, to, token)
+	k.incarnation().write(&w)
+	return w
+}
+
+// judge answers one claim, whose Writes are all marks. A claim may be a replay, so all that it leaves behind
 // is notes of writes that are over.
 func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, claimed *item.Commit) verdict {
 	if w := k.writing(key); w != nil && w.sealed != nil && w.sealed.Version == claimed.Version {
@@ -73,7 +79,9 @@ func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, clai
 	case mine.Follows(claimed) || k.longReplaced(key, claimed):
 		return released
 	}
-	k.noteUnseen(now, key, claimed)
+	if k.noteUnseen(now, key, claimed); repeatedIn(&mine.Commit, claimed.Writes) {
+		return unproven
+	}
 	return displaced
 }
 

@@ -42,8 +42,9 @@ func (k *Keeper) testify(now time.Duration) {
 	}
 }
 
-// yield takes note that an own item's held body is about to give way to a version that was signed without knowledge of it.
+// yield takes note that a version of an own item has come back, and whether the held body gives way to it unseen.
 func (k *Keeper) yield(i store.Index, higher *item.Sealed) {
+	k.regained[i] = higher.Version
 	if mine := k.head(i); mine != nil && mine.Version < higher.Version && !higher.Follows(&mine.Commit) {
 		k.store.SetNote(yieldNote(higher.Key()), versionBytes(mine.Version))
 	}

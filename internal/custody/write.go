@@ -27,6 +27,8 @@ type write struct {
 	key         item.Key
 	note        string // names its idempotency note, or is empty
 	fingerprint uint64
+	mark        uint32        // how later commits name it
+	firstSent   time.Duration // by its client's word, if it is a dated repeat
 	waiters     []waiter
 	recoverBy   time.Duration // until when it waits for the version that it will replace
 	hurriedTo   time.Duration // until when that has been asked for
@@ -34,10 +36,12 @@ type write struct {
 	over        *item.Version // if set, the highest version that it may replace
 	reissues    *item.Sealed  // the body that it writes again, above a higher version
 	overrules   bool          // that version is a rumour, and the body is one that a client wrote in this run
+	undoes      *item.Commit  // that version, if it is a mere repeat
 
 	sealed    *item.Sealed  // nil until signed
 	index     store.Index   // set with sealed
 	signedAt  time.Duration // likewise
+	base      *item.Commit  // the version that it replaces, if another run signed that
 	created   bool
 	escaped   bool // a commit was signed for it, so it can never be called not saved
 	placement *placement
@@ -53,6 +57,7 @@ func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
 		waiters:   []waiter{{id, now + r.Wait}},
 		recoverBy: now + min(recoverFirst, r.Wait*3/5),
 		hopedAt:   now,
+		firstSent: now - r.RepeatAfter,
 	}
 	if r.Delete {
 		w.Body = nil
@@ -159,7 +164,7 @@ func (k *Keeper) awaitHighest(now time.Duration, w *write) (waits bool) {
 	if !k.lacksHighest(w.key) || k.host.Alone() {
 		return false
 	}
-	if k.toldOf(w) {
+	if k.outdated(w) {
 		for _, waiting := range w.waiters {
 			w.recoverBy = max(w.recoverBy, waiting.deadline)
 		}
@@ -187,8 +192,10 @@ func (k *Keeper) precondition(w *write) (result Result, decided bool) {
 		return Result{Outcome: NotSaved}, e.Version > *w.over
 	case w.reissues != nil:
 		return Result{Outcome: NotSaved}, !k.lacksHighest(w.key)
-	case w.escaped: // its conditions held when it was first signed
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, w.over != nil && e.Version > *w.over
+	case w.escaped && w.over != nil: // its conditions held when it was first signed
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, e.Version > *w.over
+	case w.escaped: // the version that has overtaken it may show that it was a repeat
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.headRecalls(w) || k.editedSince(w)
 	}
 	if result, ok := k.repeatInCommit(w); ok {
 		return result, true
@@ -216,7 +223,8 @@ func (k *Keeper) startPlacing(now time.Duration, w *write) {
 func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
 	p := w.placement
 	if w.sealed == nil && p.ticket != 0 {
-		if !k.host.Level() || !k.sign(now, wall, w) {
+		// A dated repeat waits for the news of a version that only its peer knows of, since that has the age.
+		if !k.host.Level() || w.RepeatAfter > 0 && !w.escaped && p.highest > k.highest(w.key) || !k.sign(now, wall, w) {
 			return
 		}
 		k.stage(p, w.index, w.sealed, w.signedAt)
@@ -245,6 +253,10 @@ func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk
 		return
 	}
 	k.noteSaved(w)
+	k.noteEdit(w)
+	if partner != 0 && k.toldOf(w) { // too late, so that device may just have displaced a newer edit
+		k.prod(now, partner)
+	}
 	k.counters["writes_saved"]++
 	k.finish(now, w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
 }

@@ -49,7 +49,7 @@ type Commit struct {
 
 	Boot     uint32     // names the run of the owner that signed
 	Ancestry []Ancestor // newest first, at most MaxAncestors
-	Writes   []uint32   // hashes of this write's idempotency key and earlier ones', at most MaxWrites
+	Writes   []uint32   // hashes of this write's idempotency key, then of earlier ones' keys and bodies, at most MaxWrites
 
 	PublicKey   [32]byte // the owner's
 	Certificate [64]byte // the incident's signature on Owner and PublicKey
