@@ -13,7 +13,8 @@ import (
 // when a backup shows it a forgotten commit that names the same write, and then writes the newer edit again.
 
 const (
-	// maxEditBytes bounds the memory for this run's latest edits.
+	// A forgotten write was first sent before the start, so only a run's first edits are likely to meet its repeat.
+	editsFor     = 10 * time.Minute
 	maxEditBytes = 4 << 20
 	// undoLapse is how long an undo is tried. The holder's next audit begins it again.
 	undoLapse = 2 * time.Minute
@@ -40,11 +41,11 @@ type undo struct {
 	sendAt, lapses time.Duration
 }
 
+// noteEdit takes a saved write. A deletion erases the item's earlier edits.
 func (k *Keeper) noteEdit(w *write) {
-	if w.reissues != nil || w.note == "" || w.sealed.Boot != k.boot {
-		return
+	if w.note != "" && w.sealed.Boot == k.boot && w.signedAt < k.startedAt+editsFor {
+		k.edits = append(k.edits, edit{w.key, w.mark, w.signedAt, w.base, w.sealed})
 	}
-	k.edits = append(k.edits, edit{w.key, w.mark, w.signedAt, w.base, w.sealed})
 	bytes := 0
 	for n := range slices.Backward(k.edits) {
 		e := &k.edits[n]

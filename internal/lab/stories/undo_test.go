@@ -267,3 +267,34 @@ func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
 	s.expectToRead(newer, owner, backup, colleague, newcomer)
 	s.EndTogether()
 }
+
+// queued makes a call the try of a write that an earlier run has left in the outbox.
+func (s story) queued(c *sim.Call, at time.Duration) *sim.Call {
+	c.WriteRequest.RepeatAfter, c.WriteRequest.Queued = s.Now()-at, true
+	return c
+}
+
+func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
+	s := begin(t, crew(3, 5000))
+	queuedAt := s.Now()
+	s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Start)
+	s.Expect(s.queued(s.Edit(owner, note), queuedAt), record.Saved)
+	s.Expect(s.queued(s.Edit(owner, note), queuedAt), record.Saved)
+	s.EndTogether()
+}
+
+func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
+	s := begin(t, crew(3, 5000))
+	queuedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	first := s.Save(owner, note)
+	var newest *sim.Call
+	for range 5 {
+		newest = s.Save(owner, note)
+	}
+	s.Play(owner, scenario.Kill, scenario.Rollback, scenario.Start)
+	s.Expect(s.queued(s.Repeat(first), queuedAt), record.Unconfirmed)
+	s.expectToRead(newest, owner, backup)
+	s.EndTogether()
+}
