@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -140,6 +141,32 @@ func TestWritesAreSettledUnderOneKey(t *testing.T) {
 				t.Errorf("the floor is %d", floor)
 			}
 		})
+	}
+}
+
+func TestARepeatSaysWhenItWasFirstSent(t *testing.T) {
+	const answerTakes = 50 * time.Millisecond
+	slow := func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(answerTakes)
+		refusal(504, schema.Unconfirmed, "")(w, r)
+	}
+	device := script(t, nil, slow, refusal(403, schema.NotTheOwner, ""), refusal(503, schema.NotSaved, "alone"))
+	_, err := device.Put(t.Context(), "map", nil, client.WriteOptions{})
+	doubt, _ := errors.AsType[*client.Error](err)
+
+	// The key alone tells a later call that the write is in doubt, and since when.
+	_, err = device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: doubt.IdempotencyKey, Settle: client.NoWait})
+	if !errors.Is(err, client.ErrUnconfirmed) {
+		t.Errorf("the later call ended in %v", err)
+	}
+	ages := device.sent(func(r *http.Request) string { return r.Header.Get(schema.HeaderRepeatAfter) })
+	if len(ages) != 3 || ages[0] != "" {
+		t.Fatalf("sent the ages %q", ages)
+	}
+	for _, text := range ages[1:] {
+		if age, _ := time.ParseDuration(text + "ms"); age < answerTakes || age > time.Minute {
+			t.Errorf("sent the ages %q", ages)
+		}
 	}
 }
 

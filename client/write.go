@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +43,7 @@ type Written struct {
 //
 // ErrUnconfirmed means that the write may or may not be saved, and that repeating
 // it did not tell; the Error has the key to go on with. If Written has a Version,
-// the write is saved and only its floor was not kept. After any other error it will never appear.
+// the write is saved and only its floor was not kept. After any other error this call has changed nothing.
 func (c *Client) Put(ctx context.Context, name string, body []byte, options WriteOptions) (Written, error) {
 	return c.write(ctx, http.MethodPut, name, body, options)
 }
@@ -58,10 +58,11 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	if err != nil {
 		return Written{}, err
 	}
-	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, rand.Text())
+	keyAge := schema.ClientKeys.Age(options.IdempotencyKey, time.Now())
+	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, schema.ClientKeys.New(time.Now()))
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
-	a, err := c.settle(ctx, options.request(method, itemPath(device.name, name)), body, options)
+	a, err := c.settle(ctx, options.request(method, itemPath(device.name, name)), body, options, keyAge)
 	switch {
 	case err != nil:
 		c.known.Store(nil)
@@ -99,12 +100,17 @@ func (o WriteOptions) request(method, path string) request {
 
 // settle sends a write until its outcome is known. Once a try has left it in doubt, only
 // success ends the doubt: a device that has lost its disk cannot vouch for "not saved".
-func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions) (answer, error) {
-	giveUp := time.Now().Add(cmp.Or(options.Settle, DefaultSettle))
+// A key has an age if an earlier call ended in that doubt.
+func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, keyAge time.Duration) (answer, error) {
+	began := time.Now()
+	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	for inDoubt := false; ; inDoubt = true {
-		r.body = bytes.NewReader(body)
+	for inDoubt := keyAge > 0; ; inDoubt = true {
+		if r.body = bytes.NewReader(body); inDoubt {
+			elapsed := max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a suspension
+			r.header.Set(schema.HeaderRepeatAfter, strconv.FormatInt((keyAge+elapsed).Milliseconds(), 10))
+		}
 		a, err := c.exchange(ctx, r, effectiveWait(options.Wait))
 		if err == nil {
 			if err = a.failure(); err == nil {
@@ -113,7 +119,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		}
 		refusal, answered := errors.AsType[*Error](err)
 		unknown := errors.Is(err, ErrUnconfirmed) || a.status == http.StatusInternalServerError || !answered && connected.Load()
-		if !inDoubt && !unknown {
+		if !inDoubt && !unknown || keyAge > 0 && answered && refusal.Kind == schema.KeyReused {
 			return a, err
 		}
 		doubt := &Error{Kind: ErrUnconfirmed, IdempotencyKey: options.IdempotencyKey, Status: a.status, Detail: "This write may or may not be saved."}

@@ -66,7 +66,11 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 	case written.Version != 0:
 		return errors.Join(s.report(written, "%s", describeWrite(done, written)), err)
 	case written.Queued != nil && written.Queued.State == schema.StateRefused:
-		return s.failedOn(written.Owner, written.Name, &client.Error{Kind: client.ErrNotSaved, Reason: written.Queued.Reason, Detail: written.Queued.Detail})
+		kind := client.ErrNotSaved
+		if written.Queued.Reason == "superseded" {
+			kind = client.ErrUnconfirmed
+		}
+		return s.failedOn(written.Owner, written.Name, &client.Error{Kind: kind, Reason: written.Queued.Reason, Detail: written.Queued.Detail})
 	case err == nil:
 		return s.report(written, "%s", describeWrite(done, written))
 	case written.Owner == "":

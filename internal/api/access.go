@@ -97,7 +97,7 @@ func allowOrigin(w http.ResponseWriter, r *http.Request, origin string) (preflig
 		return false
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
-	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Place, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Place, Cairn-Repeat-After-Ms, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
 	header.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

@@ -137,6 +137,33 @@ func TestAWriteCarriesItsHeaders(t *testing.T) {
 	}
 }
 
+func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.write = core.WriteResult{Outcome: custody.Unconfirmed}
+	made := r.want(504, "PUT /v1/items/me/note", "").Header().Get("Idempotency-Key")
+	if first := d.writes[0].RepeatAfter; first != 0 || schema.NodeKeys.Age(made, d.Wall()) == 0 {
+		t.Errorf("the first request is dated %v, and got the key %q", first, made)
+	}
+	for _, c := range []struct {
+		key, header string
+		want        time.Duration
+	}{
+		{"k", "", 0},
+		{"k", "0", time.Millisecond},
+		{"k", "2500", 2500 * time.Millisecond},
+		{"k", "18446744073709551615", schema.MaxRepeatAfter},
+		{"edit.node7", "", 0},
+		{schema.ClientKeys.New(d.Wall().Add(-time.Hour)), "", 0},
+		{schema.NodeKeys.New(d.Wall().Add(-time.Hour)), "20", time.Hour},
+		{schema.NodeKeys.New(d.Wall().Add(time.Hour)), "", schema.MaxRepeatAfter},
+	} {
+		r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+c.key, "Cairn-Repeat-After-Ms: "+c.header)
+		if got := d.writes[len(d.writes)-1].RepeatAfter; got < c.want || got > c.want+c.want/100 {
+			t.Errorf("%+v is dated %v", c, got)
+		}
+	}
+}
+
 func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	for status, requests := range map[int][]string{
@@ -148,6 +175,7 @@ func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 			"PUT /v1/items/me/x|Cairn-Place: 91,0", "PUT /v1/items/me/x|Cairn-Place: NaN,0", "PUT /v1/items/me/x|Cairn-Place: 5",
 			"PUT /v1/items/me/x|If-Match: *", "PUT /v1/items/me/x|If-None-Match: \"3\"", "PUT /v1/items/me/x|Content-Encoding: gzip",
 			"PUT /v1/items/me/x|Content-Type: " + strings.Repeat("t", 128), "PUT /v1/items/me/x|Idempotency-Key: " + strings.Repeat("k", 256),
+			"PUT /v1/items/me/x|Cairn-Repeat-After-Ms: 5", "PUT /v1/items/me/x|Idempotency-Key: k|Cairn-Repeat-After-Ms: -5",
 			"GET /v1/items?limit=0", "GET /v1/items?limit=5001", "GET /v1/items?page=zz", "GET /v1/items?near=me", "GET /v1/items?within=5",
 			"GET /v1/items?near=1,1&within=NaN", "GET /v1/items?held=maybe", "PUT /v1/keep", "PUT /v1/keep?prefix=%0a", "POST /v1/import",
 		},

@@ -66,6 +66,11 @@ paths:
           description: If it cannot be saved now, keep it in the outbox and answer 202.
           schema: {type: string, enum: [ok]}
         - &key {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 255}}
+        - &repeat
+          name: Cairn-Repeat-After-Ms
+          in: header
+          description: On a repeat, the time since the write was first sent. It is then never saved above a later version.
+          schema: {type: integer, minimum: 0}
         - &match {name: If-Match, in: header, description: The version that must be current., schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - {name: Cairn-Place, in: header, description: "LAT,LON in degrees.", schema: {type: string}}
@@ -100,7 +105,7 @@ paths:
         4XX: *refused
     delete:
       summary: Save a deletion, which is a version
-      parameters: [*queue, *key, *match]
+      parameters: [*queue, *key, *repeat, *match]
       responses: *written
   /v1/items:
     get:

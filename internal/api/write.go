@@ -1,12 +1,12 @@
 package api
 
 import (
-	"cmp"
-	"crypto/rand"
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"example.com/cairn/internal/api/schema"
@@ -57,12 +57,9 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{
-		Name: name, Delete: r.Method == http.MethodDelete,
-		IdempotencyKey: cmp.Or(r.Header.Get(schema.HeaderIdempotency), rand.Text()),
-	}
-	if len(write.IdempotencyKey) > schema.MaxKeyBytes || !utf8.ValidString(write.IdempotencyKey) {
-		return write, badRequest("An Idempotency-Key must be UTF-8 of up to %d bytes.", schema.MaxKeyBytes)
+	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete}
+	if err := parseKey(r.Header, s.device.Wall(), &write); err != nil {
+		return write, err
 	}
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
@@ -71,6 +68,27 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 		return write, err
 	}
 	return write, parseContent(w, r, &write)
+}
+
+// parseKey takes a write's key or makes one, and dates a repeat.
+func parseKey(header http.Header, wall time.Time, write *core.WriteRequest) error {
+	key := header.Get(schema.HeaderIdempotency)
+	if len(key) > schema.MaxKeyBytes || !utf8.ValidString(key) {
+		return badRequest("An Idempotency-Key must be UTF-8 of up to %d bytes.", schema.MaxKeyBytes)
+	}
+	write.IdempotencyKey, write.RepeatAfter = key, schema.NodeKeys.Age(key, wall)
+	if text := header.Get(schema.HeaderRepeatAfter); text != "" {
+		ms, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || key == "" {
+			return badRequest("%s must be a whole number, and come with the first request's Idempotency-Key.", schema.HeaderRepeatAfter)
+		}
+		ms = min(max(ms, 1), uint64(schema.MaxRepeatAfter.Milliseconds()))
+		write.RepeatAfter = max(write.RepeatAfter, time.Duration(ms)*time.Millisecond)
+	}
+	if key == "" {
+		write.IdempotencyKey = schema.NodeKeys.New(wall)
+	}
+	return nil
 }
 
 func parseConditions(header http.Header, write *core.WriteRequest) (err error) {

@@ -4,12 +4,14 @@ import (
 	"context"
 	"time"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/custody"
 )
 
 // Drain saves the queued writes one at a time, until ctx ends. Every try of a
-// write carries the same idempotency key, so none is saved twice.
-func (o *Outbox) Drain(ctx context.Context, save func(context.Context, custody.Request) (custody.Result, error)) {
+// write carries the same idempotency key, so none is saved twice. Wall is the device's clock now.
+func (o *Outbox) Drain(ctx context.Context, wall time.Time, save func(context.Context, custody.Request) (custody.Result, error)) {
+	o.dateInherited(wall)
 	for {
 		q, write, err := o.next()
 		if q == nil {
@@ -38,6 +40,17 @@ func (o *Outbox) Drain(ctx context.Context, save func(context.Context, custody.R
 	}
 }
 
+// dateInherited makes repeats of the writes from earlier runs. The disk may have been rolled back since they were saved.
+func (o *Outbox) dateInherited(wall time.Time) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, q := range o.queue {
+		if q.inOrder && q.firstSent.IsZero() {
+			q.firstSent = time.Now().Add(-min(max(wall.Sub(q.QueuedAt), 0), schema.MaxRepeatAfter))
+		}
+	}
+}
+
 // next returns the oldest waiting write, if there is one.
 func (o *Outbox) next() (q *queued, write custody.Request, err error) {
 	o.mu.Lock()
@@ -46,7 +59,9 @@ func (o *Outbox) next() (q *queued, write custody.Request, err error) {
 		o.stuck = false
 		return nil, write, nil
 	}
-	write, _, err = o.readFile(q)
+	if write, _, err = o.readFile(q); !q.firstSent.IsZero() {
+		write.RepeatAfter, write.Queued = max(time.Since(q.firstSent), time.Millisecond), q.inOrder
+	}
 	return q, write, err
 }
 

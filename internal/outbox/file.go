@@ -95,7 +95,7 @@ func (o *Outbox) load() error {
 			}
 			continue
 		}
-		q := &queued{Entry: Entry{ID: id}, state: state}
+		q := &queued{Entry: Entry{ID: id}, state: state, inOrder: true}
 		write, queuedAt, err := o.readFile(q)
 		if err != nil && !q.Damaged {
 			return err

@@ -54,6 +54,9 @@ func (e Entry) Refused() bool {
 type queued struct {
 	Entry
 	state string // in its file's name
+	// firstSent is set if it may have been saved from another disk. It has a monotonic reading.
+	firstSent time.Time
+	inOrder   bool // whatever this disk has signed of its item was sent before it
 }
 
 func (q *queued) describe(write custody.Request, queuedAt time.Time) {
@@ -127,11 +130,19 @@ func (o *Outbox) add(write custody.Request, wall time.Time) (q *queued, isRepeat
 	}
 	// With the clock in it, an ID does not come round again after a restart.
 	o.lastID = max(o.lastID+1, uint64(max(wall.UnixMilli(), 0)))
-	if err := o.createFile(o.lastID, encode(write, wall)); err != nil {
+	queuedAt := wall.Add(-write.RepeatAfter)
+	if err := o.createFile(o.lastID, encode(write, queuedAt)); err != nil {
 		return nil, false, err
 	}
 	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting}
-	q.describe(write, wall)
+	if q.describe(write, queuedAt); write.RepeatAfter > 0 {
+		q.firstSent = time.Now().Add(-write.RepeatAfter)
+		for _, earlier := range o.queue {
+			if earlier.Write.Name == write.Name && !earlier.Refused() {
+				q.inOrder = !earlier.QueuedAt.After(queuedAt)
+			}
+		}
+	}
 	o.queue = append(o.queue, q)
 	select {
 	case o.added <- struct{}{}:

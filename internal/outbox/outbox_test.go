@@ -46,7 +46,7 @@ func names(o *Outbox) (names []string) {
 func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcome) (saved []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	o.Drain(ctx, func(_ context.Context, write custody.Request) (custody.Result, error) {
+	o.Drain(ctx, time.Now(), func(_ context.Context, write custody.Request) (custody.Result, error) {
 		if want := note(write.Name); string(write.Body) != string(want.Body) || write.IdempotencyKey != want.IdempotencyKey {
 			t.Errorf("tried %+v", write)
 		}
@@ -115,6 +115,34 @@ func TestAWaitingClientHearsTheOutcome(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWritesThatAnotherDiskMayHaveSavedAreDated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := fake.NewPool().NewDisk(1)
+		queue(t, open(t, folder), "inherited")
+		time.Sleep(time.Hour)
+		o := open(t, folder)
+		for _, name := range []string{"repeat", "inherited"} {
+			repeat := note(name)
+			repeat.IdempotencyKey, repeat.RepeatAfter = "repeat of "+name, time.Minute
+			if _, _, err := o.Write(t.Context(), repeat, time.Now()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		queue(t, o, "new")
+		time.Sleep(time.Second)
+		var tries []string
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		o.Drain(ctx, time.Now(), func(_ context.Context, write custody.Request) (custody.Result, error) {
+			tries = append(tries, fmt.Sprint(write.Name, " ", write.RepeatAfter, " ", write.Queued))
+			return custody.Result{Outcome: custody.Saved}, nil
+		})
+		if want := []string{"inherited 1h0m1s true", "repeat 1m1s false", "inherited 1m1s true", "new 0s false"}; !slices.Equal(tries, want) {
+			t.Errorf("tried %q", tries)
+		}
+	})
 }
 
 func TestARepeatedKeyQueuesOnce(t *testing.T) {

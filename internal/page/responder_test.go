@@ -203,12 +203,15 @@ func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
 	add := newCrew(t)
 	ada := add("ada", 0)
 	crewtest.AwaitNeighbour(ada.Device, add("bo", 0).Device)
-	var losing atomic.Bool
+	var losing, dated atomic.Bool
 	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(ada.URL)))
 	lossy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut && losing.Load() {
 			proxy.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
+		}
+		if r.Method == http.MethodPut {
+			dated.Store(r.Header.Get("Cairn-Repeat-After-Ms") != "")
 		}
 		proxy.ServeHTTP(w, r)
 	}))
@@ -224,6 +227,9 @@ func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
 	b.see("Saved on two devices")
 	if again := ada.get("hazard").Version; again != first {
 		t.Errorf("saved as %d, and again as %d", first, again)
+	}
+	if !dated.Load() {
+		t.Error("the repeat did not say when it was first sent")
 	}
 	ada.Stop()
 	b.see("not answering", "What you see is from")

@@ -17,6 +17,7 @@ const (
 	HeaderPlace        = "Cairn-Place"
 	HeaderSupersededBy = "Cairn-Superseded-By"
 	HeaderIdempotency  = "Idempotency-Key"
+	HeaderRepeatAfter  = "Cairn-Repeat-After-Ms"
 )
 
 // Defaults and limits of a request.

@@ -30,9 +30,14 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
 export async function save(status, write, tell) {
   const init = { method: write.body ? "PUT" : "DELETE", body: write.body, headers: headersOf(write) };
   tell(notice("plain", "Saving…"));
+  const began = { steady: performance.now(), wall: Date.now() };
   unsettled++;
   try {
     for (let inDoubt = false; ; inDoubt = true) {
+      if (inDoubt) {
+        const elapsed = Math.max(performance.now() - began.steady, Date.now() - began.wall); // only the wall clock counts sleep
+        init.headers.set("Cairn-Repeat-After-Ms", String(Math.ceil(elapsed)));
+      }
       const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
       if (!(answer instanceof Error)) {
         raiseFloor(answer.headers.get("Cairn-Incident") ?? "", status.device, write.name, Number(answer.headers.get("Cairn-Version")));
