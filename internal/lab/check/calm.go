@@ -94,26 +94,38 @@ func (j *judge) unnoticed(lost loss, survivor int32) bool {
 	return j.t.End-from < (silenceSeconds+repairSeconds)*1000 && !j.hadTime(survivor, lost.Span, from, j.t.End)
 }
 
-// checkTop looks for a saved write that began after the top version's had ended.
+// checkTop looks for a saved write that began after the top version's had ended, or had been saved and was only repeated.
 func (j *judge) checkTop(top timeline.Version) {
 	body, known := j.bodyOf[top.Number]
 	if !known {
 		return
 	}
+	const detail = "its write saved as version %d came after the one that ends on top, as version %d"
 	winner := j.attempts[body]
-	for i := range slices.Backward(j.it.Ops) {
-		op := &j.it.Ops[i]
-		if op.Outcome != record.Saved || j.attempts[bodyOf(op)].firstSent <= winner.lastEnd {
-			continue
-		}
-		const detail = "its write saved as version %d came after the one that ends on top, as version %d"
-		if j.t.Device[op.Device].Intact(j.it.Number, op.Sent, j.t.End) && j.soleOwner(op.Device, op.Sent) {
-			j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
-		} else {
-			j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it lost its disk again or had a twin, so nobody knows their order", op.Version, top.Number)
-		}
-		return
+	op, forgot := j.savedAfter(winner.lastEnd), false
+	if op == nil && body != deletion { // the records do not tell a deletion's repeat from another deletion
+		op = j.savedAfter(winner.acked)
+		forgot = !j.t.Device[winner.device].Intact(j.it.Number, winner.firstSent, winner.lastEnd) || !j.soleOwner(winner.device, winner.firstSent)
 	}
+	switch {
+	case op == nil:
+	case forgot:
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; that was repeated to an owner that may have forgotten its key", op.Version, top.Number)
+	case j.t.Device[op.Device].Intact(j.it.Number, op.Sent, j.t.End) && j.soleOwner(op.Device, op.Sent):
+		j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
+	default:
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it lost its disk again or had a twin, so nobody knows their order", op.Version, top.Number)
+	}
+}
+
+// savedAfter returns the last saved write that was first sent after a time, or nil.
+func (j *judge) savedAfter(at record.Ms) *record.Op {
+	for i := range slices.Backward(j.it.Ops) {
+		if op := &j.it.Ops[i]; op.Outcome == record.Saved && j.attempts[bodyOf(op)].firstSent > at {
+			return op
+		}
+	}
+	return nil
 }
 
 // soleOwner reports whether a device ran to the end, and no other had the owner's name after a time.

@@ -368,6 +368,21 @@ func TestCalmEnding(t *testing.T) {
 			s.pin(9000, spare, 10)
 			s.onDisks(10, 10, owner, backup, spare)
 		}},
+		{name: "a repeat overwrites a newer edit", broken: breaks(latestNotOnTop), play: func(s *script) {
+			s.run.Calm = true
+			s.save(1000, 11)
+			s.save(2000, 12)
+			s.save(9000, 13).Digest = 11
+			s.onDisks(13, 11, owner, backup)
+		}},
+		{name: "its owner had lost the key", excused: breaks(latestNotOnTop), play: func(s *script) {
+			s.run.Calm = true
+			s.save(1000, 11)
+			s.save(2000, 12)
+			s.wipe(3000, owner)
+			s.save(9000, 13).Digest = 11
+			s.onDisks(13, 11, owner, backup)
+		}},
 		{name: "the later save is reissued", play: func(s *script) {
 			misordered(s)
 			s.pin(9000, spare, 11)

@@ -44,6 +44,7 @@ var plantedBugs = []struct {
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
 	{"never replace a lost backup", "custody", "startBackups", `return`, aloneAtEnd, search},
 	{"drop a displaced body", "custody", "displace", `return false`, displacedLost, search},
+	{"take a repeat for a new write", "custody", "repeats", `return false`, latestNotOnTop, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
 	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},
 }
