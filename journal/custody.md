@@ -239,7 +239,46 @@ The outside check excused it, and a reader of its records objected: a wiped owne
 was being served everywhere. We had it answer "unconfirmed", signing nothing, if it started empty and was not level, or lacked the item's highest version.
 
 **That was worse, and is reverted.** Nothing remembered the key, so the owner saved a later write and then the repeat above it: five times in the check's overload plan, and never in
-100,000 seeds of the search. A sound form would note such keys on disk when a later write to the item is signed, as it does with those that backups tell. It is not built.
+100,000 seeds of the search. A sound form would note such keys on disk when a later write to the item is signed, as it does with those that backups tell. That is not built: [a date on the repeat](#undoing-and-dating-repeats) does it without a note.
 
 The same record had a body that waited 45 s behind its own unconfirmed write. Neighbours had copies, so it did not count towards the device's time to spare, yet
 none could be pinned while the write was pending. It counts now. We did not reproduce that run, so this may not be its whole cause.
+
+## Undoing and dating repeats
+
+An owner that has forgotten a key cannot tell its repeat from a new write. So either the client must say so, or the owner must put things right when it learns.
+Both are built. Each case has a story in `undo_test.go`. Ten of the first thirteen failed before, and the other three guard against undoing too much.
+
+A throwaway search gave one owner a wipe or a rollback, mostly into an island that had missed its last writes. It added 2 to 9 writes of one item within 14 s of the loss,
+two thirds of them repeated 2 to 40 s later. A third of the losses had a slow clock, and a fifth a later restart. The second plan had up to three losses, and the search's own faults too.
+Each figure is from 5,000 seeds, and no seed broke a rule of the checker.
+
+| | Earlier write on top, one loss | Several losses | "Not saved" to a saved write, one loss | Several |
+| --- | --- | --- | --- | --- |
+| before | 1,447 | 954 | 144 | 178 |
+| undoing alone | 718 | 627 | 144 | 178 |
+| and every repeat dated | 9 | 114 | 0 | 0 |
+
+Of the 114, the five that we read had more than one lost disk. Undoing made two seeds worse (2354 and 4682) and 731 better. In both, a repeat
+too old for the forgotten commit to name passed for a new edit, and was put above the repeat of the last write. Nothing that the owner has tells those apart.
+
+| Option | Verdict |
+| --- | --- |
+| The owner fetches the forgotten version | impossible: by then it is superseded, and no device sends such a version |
+| It signs the new commit, and the backup completes and announces it | not built: the version would be known while on one disk |
+| It signs an envelope, a commit of the same digest that is never saved, and the backup stages the bytes under that | chosen. Transfers are unchanged. It needs direct reach |
+| Act on the audit's claim | no: a claim is unsigned, and any device could then undo any write. The backup follows it with the commit |
+| Match repeats by key | no: another body under a reused key was saved, and must not be undone. Earlier writes are now named by key and body |
+| Put the forgotten version on top whenever it is newer than the repeat | no: an edit made since the loss may lie between. Unless the owner is sure, it changes nothing |
+| Keep replaced bodies on disk | not built. A snapshot with an edit and the original above it looks just like a blind edit with a repeat above it. Only ages across time switched off could tell, and a deletion would have more to erase |
+| Keep this run's edits in memory | chosen. A twin's repeat can still look like the original, so the forgotten version must also be older than the edit |
+| Name 15 writes in a commit | not taken. It cut the undated cases from 155 to 60 in 1,000 seeds, but adds up to 44 bytes to every version and delta, and older builds would call such a body damaged |
+| Wait longer for a missing version before any write | not built: it only moves the limit, and slows every write in an island that lacks the version |
+
+An owner's outbox is a client too: a rollback brings back queued writes that were saved since. Dating those by their queueing alone would have made each
+supersede the next. So only a version that the disk lacked at its start counts as newer than a queued write.
+
+Two holes showed on the way. A repeat that a forgotten version overtook could be signed again above it, as its descendant, and so release the newer edit for good.
+And a backup that had given up a rolled-back owner no longer compared with it from a distance.
+
+The lab's checker had let any repeat end on top, even on an intact disk, since it dated a write by its last request. It now counts from the first "saved".
