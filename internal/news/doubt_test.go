@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -40,4 +42,25 @@ func TestSteadyWritesOnLossyAirPutNobodyInDoubt(t *testing.T) {
 	if a.writeOn(5*time.Minute, func() bool { return slices.ContainsFunc(a.devices, (*device).InDoubt) }) {
 		t.Errorf("a device was in doubt at %v", a.now)
 	}
+}
+
+func TestADeviceThatCannotCompareStillTradesNewsOfItsBackups(t *testing.T) {
+	outdated, unheard := listing(3, 3), listing(4, 300)
+	a := newAir(t, 1, []store.Listing{outdated, listing(4, 4)}, []store.Listing{outdated, listing(4, 4)})
+	a.runFor(10 * time.Second)
+	a.blocked = func(_, _ int, kind wire.Kind) bool { return kind != wire.Beacon && kind != wire.Level }
+	a.announce(0, listing(3, 600))
+	a.announce(1, unheard)
+	laggard := a.devices[1]
+	for i, l := range []store.Listing{outdated, unheard} {
+		s := owner.Seal(item.Commit{Name: l.Name, Type: l.Type, Place: l.Place, Version: l.Version}, make([]byte, l.Size))
+		if err := laggard.Store.Put(store.Body{Index: store.Index(i), Version: l.Version, Role: store.Pinned}, s); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a.runFor(2 * time.Second)
+	a.blocked = func(_, _ int, kind wire.Kind) bool {
+		return kind != wire.Beacon && kind != wire.Level && kind != wire.Notices
+	}
+	a.converge(30*time.Second, []store.Listing{listing(3, 600), unheard})
 }

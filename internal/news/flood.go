@@ -153,7 +153,7 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 		case v.Version == mine:
 			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
 		case v.Version < mine:
-			n.flood.addAsked(i, h.due, 0, h.full && v.old(now), false)
+			n.flood.addAsked(i, h.due, 0, false, false)
 		default:
 			n.hearNewer(now, &h, i, v)
 		}

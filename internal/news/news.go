@@ -67,6 +67,7 @@ type News struct {
 
 	levelDue  time.Duration // when the state is told ahead of the next beacon
 	mendedAt  time.Duration // when a version last came that was long overdue
+	reciteAt  time.Duration
 	behindFor time.Duration // as of the last Tick
 	inDoubt   bool
 }
@@ -183,6 +184,7 @@ func (n *News) Tick(now time.Duration) {
 	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighClaims(now))
 	// Claims come and go with their links, so a doubt lasts until none is overdue.
 	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.overdue()
+	n.recite(now)
 }
 
 // send adds a message that counts against the news's share of the air.
