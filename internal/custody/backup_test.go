@@ -64,6 +64,24 @@ func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 	}
 }
 
+func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, partner, claimant := c.devices[0], c.devices[1], c.devices[2]
+	owner.save("note", "one")
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "one", 0, 1)
+	surplus := func() bool {
+		return owner.surplus(owner.clock(), owner.heldOf(item.KeyOf(owner.id.Device, "note")), claimant.self)
+	}
+	if !surplus() {
+		t.Error("a third backup would stay beside a partner that is at hand")
+	}
+	partner.kill()
+	if c.run(15 * time.Second); surplus() {
+		t.Error("a third backup would go, though the partner may have lost its disk")
+	}
+}
+
 func TestNewsAloneReleasesNoBackup(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// confirmedFor is how recent the word of a partner must be for a surplus backup to go.
-	confirmedFor = 2 * time.Minute
+	// A surplus backup goes only on recent word of the partner, which may since have lost its disk. Older word does if the room is needed.
+	confirmedFor, confirmedInNeedFor = 10 * time.Second, 2 * time.Minute
 	// That word must also have come settledAfter it took the body, in case storing was the last thing that it did.
 	settledAfter = 4 * time.Second
 )
@@ -96,7 +96,8 @@ func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.Devic
 	}
 	p := k.partner(now, held.Partner)
 	last, disk, session, ok := k.host.Word(p.id)
-	if !ok || !p.audited || p.known != (incarnation{session, disk}) || now-last > confirmedFor || last < held.Since+settledAfter {
+	recent := now-last <= confirmedFor || now-last <= confirmedInNeedFor && now < max(k.crowded[claimant], k.crampedAfar[claimant])
+	if !ok || !p.audited || p.known != (incarnation{session, disk}) || !recent || last < held.Since+settledAfter {
 		if now < held.Since+2*auditGap {
 			k.prod(now, claimant) // the new partner will soon have been heard again
 		}
