@@ -282,3 +282,8 @@ Two holes showed on the way. A repeat that a forgotten version overtook could be
 And a backup that had given up a rolled-back owner no longer compared with it from a distance.
 
 The lab's checker had let any repeat end on top, even on an intact disk, since it dated a write by its last request. It now counts from the first "saved".
+
+## A surplus that was none
+
+Three times in the outside check's overload plan, an owner released a third backup 14 to 18 s after its second had been wiped. It had had word of that one within two minutes, which counted as
+confirmed. Nothing was lost, and no window can be closed altogether, since a disk may go just after any word. It is 10 s now. A surplus costs only room, so the two minutes stay for a device that asks for some.

@@ -203,3 +203,31 @@ The outside check under `harbor`'s load saw a rolled-back owner serve its old ve
 A device counted as level once it had everything of the neighbour with the most mass. Where two islands are just meeting, that one can lack what the others have. Another crew
 stood at the edge of range in that run, so we take this for the cause; a test with two islands fails in the same way if the second one's first answers are lost. The device now goes on for up to 3 s while any other claim is open.
 Waiting for all of them without a limit would let a recording, or a neighbour at the edge of range, keep it from ever answering.
+
+## Slower on processes than in the simulator
+
+The outside check's overload plan ended with 176 devices in doubt, and the same plan in the simulator with 3. We blamed the busy machine. On a quiet one it was
+no better, and four devices served a version that had been outdated for two minutes.
+
+The record showed that only two of 640 devices had ever heard of the new version. The check gives each write a random type and place, and our copy of its plan did not. With that added, the
+simulator failed alike. A device remembered which items needed their labels spelled out, but only 4,096 of them. Beyond that even the first notice of a change was
+short, its checksum matched nobody's, and everybody left it aside. The limit had looked like one of bytes, and was a cliff.
+
+Each row is one run of seed 7. Most violations that remain are late repairs.
+
+| | All violations | Of *converged* | Devices in doubt, summed every 10 s | `converge_s` |
+| --- | --- | --- | --- | --- |
+| Before, with labels that never change | 30 | 7 | 323 | 64 |
+| Before | 472 | over 40 | 3,008 | 124 |
+| A byte for every item; a labelled notice is passed on as one; so is whatever this run has not seen change (kept) | 32 | 4 | 649 | 92 |
+| (and names spelled out in later versions too) | 57 | over 30 | 782 | 73 |
+| And a device that is 20 s behind announces its backups again (kept) | 30 | 2 | 753 | 82 |
+| (and a debt for questions of at most 8 s) | 30 | 1 | 593 | 62 |
+| (and answers rest a fifth as long as pieces) | 43 | 17 | 668 | 77 |
+
+The last four differ by little more than chance: on seed 8, *converged* held with and without the announcing. It stays because it is the only thing that bounds how long a device in doubt
+offers an outdated backup. The cap on the debt would have lifted the only bound on questions in a jam, for no clear gain.
+
+We traced the two that remain in the kept row. Both devices were in doubt, answered no read and had no backup of the item. What they held seems to have been an old deletion, which a device reports to the lab even in doubt.
+The last row had a worse case: a device came back from 18 s of silence with a deletion that its neighbours lacked, and for a minute nobody asked it, since it lacked so much more. Nothing mends that
+unless it holds the backup.
