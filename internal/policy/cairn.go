@@ -88,21 +88,15 @@ func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {
 	return rate / c.Bytes(i)
 }
 
-// steward reports whether this device wins the item by rendezvous hashing, under
-// which a change of members moves only the items of those who came or went.
+// steward reports whether this device wins the item by rendezvous hashing.
 func (c cairn) steward(key item.Key) bool {
-	mine := rendezvous(key, c.Self)
+	mine := item.Rendezvous(key, c.Self)
 	for _, member := range c.Members {
-		if rendezvous(key, member) > mine {
+		if item.Rendezvous(key, member) > mine {
 			return false
 		}
 	}
 	return true
-}
-
-func rendezvous(key item.Key, device item.DeviceID) uint64 {
-	h := (uint64(key) ^ uint64(device)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
-	return (h ^ h>>31) * 0x94d049bb133111eb
 }
 
 // ungrouped is cairn without its groups, to show what they are worth.

@@ -131,7 +131,7 @@ func (d *dcg) claims(group []host, items []weighted) []float32 {
 		for row, w := range items {
 			e, claim := d.Catalog.Entry(w.index), original
 			if e.OwnerID != member.id {
-				claim = counts[w.index] + tieBreak*float32(rendezvous(e.Key, member.id))
+				claim = counts[w.index] + tieBreak*float32(item.Rendezvous(e.Key, member.id))
 			}
 			claims[row*len(group)+at] = claim
 		}
