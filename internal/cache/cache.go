@@ -47,6 +47,8 @@ type Cache struct {
 
 	kept          []bool // by index
 	archived      []bool
+	spared        []bool
+	spares        []spare  // the oldest first
 	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
 	round         int
@@ -187,7 +189,7 @@ func (c *Cache) Stored(i store.Index) {
 	if stocker, ok := c.policy.(policy.Stocker); ok {
 		stocker.Stored(i)
 	}
-	r := ranked{i, c.policy.Hold(i)}
+	r := ranked{i, c.rank(i)}
 	at, _ := slices.BinarySearchFunc(c.victims, r, byFallingRank)
 	c.victims = slices.Insert(c.victims, at, r)
 }
@@ -213,6 +215,7 @@ func (c *Cache) Tick(now time.Duration) {
 	if now > c.evictedSince+evictedFor {
 		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
 	}
+	c.trimSpares()
 	c.rankedAt, c.backupBytes = now, 0
 	for b := range c.store.Bodies() {
 		if b.Role != store.Copy && !c.own(b.Index) {
@@ -236,7 +239,7 @@ func (c *Cache) rankCopies() {
 	c.victims, c.edgeFree = c.victims[:0], math.MaxInt64
 	for b := range c.store.Bodies() {
 		if b.Role == store.Copy {
-			c.victims = append(c.victims, ranked{b.Index, c.policy.Hold(b.Index)})
+			c.victims = append(c.victims, ranked{b.Index, c.rank(b.Index)})
 		}
 	}
 	slices.SortFunc(c.victims, byFallingRank)

@@ -27,14 +27,15 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func TestANewcomerIsMeasuredAgainstAllThatItWouldDisplace(t *testing.T) {
-	const held, worseMap, betterMap, worseScrap = 3, 3, 4, 5
-	sizes, ranks := []int{1000, 100_000, 100_000, 100_000, 100_000, 100}, fixedRanks{1, 10, 20, 5, 13, 5}
+// stocked returns a cache of items of these sizes, of which it holds the first few.
+func stocked(t *testing.T, view *policy.View, sizes []int, ranks fixedRanks, held store.Index) *cache.Cache {
+	t.Helper()
 	random := rand.NewChaCha8([32]byte{})
 	incident := must(identity.NewIncident("test", random))
 	owner := must(incident.Enroll("owner", random))
 	catalog := must(store.Open(fake.NewPool().NewDisk(1), must(incident.Enroll("reader", random)), time.Unix(1e9, 0), 1))
-	c := cache.New(&policy.View{Self: 1, BudgetBytes: 205_000, Catalog: catalog}, ranks)
+	view.Self, view.Catalog = 1, catalog
+	c := cache.New(view, ranks)
 	for i := range store.Index(len(sizes)) {
 		s := owner.Seal(item.Commit{Name: fmt.Sprint(i), Version: 1}, make([]byte, sizes[i]))
 		if must(catalog.Learn(store.ListingOf(s, 0))); i < held {
@@ -44,6 +45,13 @@ func TestANewcomerIsMeasuredAgainstAllThatItWouldDisplace(t *testing.T) {
 			c.Stored(i)
 		}
 	}
+	return c
+}
+
+func TestANewcomerIsMeasuredAgainstAllThatItWouldDisplace(t *testing.T) {
+	const held, worseMap, betterMap, worseScrap = 3, 3, 4, 5
+	sizes, ranks := []int{1000, 100_000, 100_000, 100_000, 100_000, 100}, fixedRanks{1, 10, 20, 5, 13, 5}
+	c := stocked(t, &policy.View{BudgetBytes: 205_000}, sizes, ranks, held)
 	for i, want := range map[store.Index]bool{worseMap: false, betterMap: true, worseScrap: false} {
 		if c.Welcomes(i) != want {
 			t.Errorf("item %d of rank %g: welcome is %t", i, ranks[i], !want)
