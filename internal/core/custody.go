@@ -14,7 +14,11 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const startsNote = "starts"
+const (
+	startsNote = "starts"
+	// companionNear is how near a neighbour must have stayed to count as a companion, though it is no member.
+	companionNear = 0.35
+)
 
 // countStart counts this start on the disk, by which others can tell if the disk is ever rolled back.
 func (n *Node) countStart() presence.Disk {
@@ -36,10 +40,14 @@ func (n custodyHost) Send(payload []byte) {
 }
 
 func (n custodyHost) Peers() []custody.Peer {
-	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
+	peers, overdueAfter := make([]custody.Peer, 0, len(n.links.Neighbours())), n.beaconInterval()*9/8
 	for _, l := range n.links.Neighbours() {
 		if _, _, _, known := n.Word(l.ID); known {
-			peers = append(peers, custody.Peer{ID: l.ID, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
+			member := n.group.Contains(l.ID)
+			peers = append(peers, custody.Peer{
+				ID: l.ID, Quality: l.Quality(), Member: member, Companion: member || min(l.Near, l.Bond) > companionNear,
+				HeardAt: l.HeardAt(), Overdue: n.now > l.HeardAt()+overdueAfter,
+			})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })
@@ -115,6 +123,10 @@ func (n custodyHost) Copied(i store.Index, partner item.DeviceID) bool {
 	}
 	return false
 }
+
+func (n custodyHost) FitsAsSpare(bytes int) bool { return n.cache.FitsAsSpare(bytes) }
+
+func (n custodyHost) KeepSpare(s *item.Sealed) bool { return n.keepSpare(s) }
 
 func (n custodyHost) ReadRate(i store.Index) float32 {
 	n.noteNewItems()

@@ -92,7 +92,7 @@ func (k *Keeper) startBackups(now time.Duration) {
 	k.redirectBackups(now, peers)
 	for _, copied := range []bool{true, false} {
 		for _, b := range unsafe {
-			if len(k.backups) >= maxBackupsAtOnce || !copied && (k.bytesUnderWay() >= backupBytesAtOnce || k.airFree > now+airAhead) {
+			if count, bytes := k.underWay((*placement).forSafety); count >= maxBackupsAtOnce || !copied && (bytes >= backupBytesAtOnce || k.airFree > now+airAhead) {
 				break
 			}
 			key := k.store.Entry(b.Index).Key
@@ -124,7 +124,7 @@ func (k *Keeper) tryBackup(now time.Duration, b store.Body, holder item.DeviceID
 func (k *Keeper) redirectBackups(now time.Duration, peers []Peer) {
 	for _, p := range k.backups {
 		holder := k.findings[p.key].holder
-		if holder == 0 || p.relieves || now < p.began+redirectAfter || slices.Contains(p.tried, holder) {
+		if holder == 0 || !p.forSafety() || now < p.began+redirectAfter || slices.Contains(p.tried, holder) {
 			continue
 		}
 		p.preferred = []item.DeviceID{holder, k.store.Entry(p.index).OwnerID}
@@ -134,13 +134,16 @@ func (k *Keeper) redirectBackups(now time.Duration, peers []Peer) {
 	}
 }
 
-func (k *Keeper) bytesUnderWay() (bytes int) {
+func (p *placement) forSafety() bool { return p.motive() == forSafety }
+
+// underWay counts each kind of backup apart, so that those that wait for the air never take a repair's place.
+func (k *Keeper) underWay(ofKind func(*placement) bool) (count, bytes int) {
 	for _, p := range k.backups {
-		if !p.relieves {
-			bytes += p.size
+		if ofKind(p) {
+			count, bytes = count+1, bytes+p.size
 		}
 	}
-	return bytes
+	return count, bytes
 }
 
 func (k *Keeper) startBackup(now time.Duration, b store.Body, p *placement) {
@@ -170,10 +173,14 @@ func (k *Keeper) swap(now time.Duration, b store.Body, claimant item.DeviceID) {
 
 func (k *Keeper) stepBackups(now time.Duration) {
 	for _, p := range k.backups {
-		if held, _ := k.store.Held(p.index); held.Version != p.sealed.Version || !k.current(held) {
+		if held, _ := k.store.Held(p.index); held.Version != p.sealed.Version || !k.current(held) || k.spareIsMoot(now, p, held) {
 			k.endBackup(now, p)
 		} else if !k.advance(now, p) {
-			k.resting[p.key] = now + backupRest
+			if p.spare() {
+				k.partner(now, p.missed).absence.restUntil = now + spareRest
+			} else {
+				k.resting[p.key] = now + backupRest
+			}
 			k.endBackup(now, p)
 		}
 	}
@@ -181,7 +188,7 @@ func (k *Keeper) stepBackups(now time.Duration) {
 
 // charge books a backup's transfer against the share of the air that backups may use.
 func (k *Keeper) charge(now time.Duration, p *placement) {
-	if p.write == nil && !p.charged {
+	if p.write == nil && p.forSafety() && !p.charged {
 		p.charged = true
 		k.airFree = max(k.airFree, now) + time.Duration(float64(k.airtime(p.size))/backupAirShare)
 	}

@@ -131,7 +131,7 @@ func (d *device) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, 
 
 func (d *device) Peers() (peers []Peer) {
 	for _, o := range d.neighbours() {
-		peers = append(peers, Peer{o.self, 1, o.group == d.group})
+		peers = append(peers, Peer{ID: o.self, Quality: 1, Member: o.group == d.group})
 	}
 	return peers
 }
@@ -155,6 +155,8 @@ func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(byt
 
 func (d *device) Await(i store.Index, _ time.Duration)   { d.Recover(i) }
 func (d *device) Copied(store.Index, item.DeviceID) bool { return false }
+func (d *device) FitsAsSpare(int) bool                   { return false }
+func (d *device) KeepSpare(*item.Sealed) bool            { return false }
 func (d *device) ReadRate(store.Index) float32           { return 0 }
 func (d *device) Hurry(i store.Index, _ time.Duration)   { d.Recover(i) }
 

@@ -47,6 +47,10 @@ type Host interface {
 	Announce(store.Listing)
 	// Copied reports whether a neighbour other than the partner is known to hold an item's current version.
 	Copied(i store.Index, partner item.DeviceID) bool
+	// FitsAsSpare reports whether KeepSpare would take a body of this size.
+	FitsAsSpare(bytes int) bool
+	// KeepSpare stores the catalog's version as a copy that is evicted last, and reports whether it could.
+	KeepSpare(s *item.Sealed) bool
 	// ReadRate is how often an item is expected to be read here.
 	ReadRate(i store.Index) float32
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
@@ -55,9 +59,12 @@ type Host interface {
 
 // Peer is a device in direct reach.
 type Peer struct {
-	ID      item.DeviceID
-	Quality float64 // the chance that a frame gets across
-	Member  bool    // of this device's group
+	ID        item.DeviceID
+	Quality   float64 // the chance that a frame gets across
+	Member    bool    // of this device's group
+	Companion bool    // a member, or as close as one: a restart takes a device out of its group for a while
+	HeardAt   time.Duration
+	Overdue   bool // it has been silent for longer than beacons are apart
 }
 
 // Config is what a Keeper works with.

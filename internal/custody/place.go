@@ -17,7 +17,7 @@ const (
 	retriesPerAge = 4
 	slowestRetry  = 1400 * time.Millisecond // within askLapse
 	// patientRetry is for a peer that only waits for the air.
-	patientRetry = 2500 * time.Millisecond // well within offerLapse
+	patientRetry = 4 * time.Second // twice within offerLapse
 	// A peer is given up after this many repeats without a reply.
 	askRetries     = 3
 	offerRetries   = 8
@@ -38,8 +38,10 @@ type placement struct {
 	savedAt   time.Duration // likewise
 	write     *write        // nil for a backup
 	preferred []item.DeviceID
-	outside   bool // only devices of other groups will do
-	relieves  bool // a crowded holder, so it must not crowd another
+	outside   bool          // only devices of other groups will do
+	relieves  bool          // a crowded holder, so it must not crowd another
+	missed    item.DeviceID // for a spare, the holder that is missing
+	need      time.Duration // see Precaution
 
 	// The peer of the moment.
 	peer      item.DeviceID
@@ -66,6 +68,16 @@ func (k *Keeper) beginPlacement(now time.Duration, p *placement) {
 
 func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
 
+func (p *placement) motive() motive {
+	switch {
+	case p.relieves:
+		return forRelief
+	case p.spare():
+		return forSpare
+	}
+	return forSafety
+}
+
 func (k *Keeper) stage(p *placement, i store.Index, s *item.Sealed, savedAt time.Duration) {
 	p.sealed, p.index, p.savedAt, p.size = s, i, savedAt, len(s.Bytes)
 	var previous *item.Sealed
@@ -83,7 +95,7 @@ func (k *Keeper) endPlacement(now time.Duration, p *placement) {
 	k.host.Unstage(p.key)
 	held, _ := k.store.Held(p.index)
 	for _, id := range p.offered {
-		if id != held.Partner {
+		if id != held.Partner && !p.spare() {
 			k.prod(now, id)
 		}
 	}
@@ -137,7 +149,7 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 		w.Fixed(uint64(p.key), 8)
 		writeVersion(&w, version)
 		w.Uint(uint64(p.size))
-		writeFlag(&w, p.relieves)
+		w.Byte(byte(p.motive()))
 		return w
 	}
 	if !slices.Contains(p.offered, p.peer) {
@@ -230,7 +242,7 @@ func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
 	case refuseNoRoom:
 		p.refusals++
 		p.refused = true
-		if p.relieves { // it may still have room for what must go somewhere
+		if p.motive() != forSafety { // it may still have room for what must go somewhere
 			k.noteCrowded(now, p.peer)
 		} else {
 			k.shun(now, p.peer, p.size, shunFull)
@@ -244,6 +256,10 @@ func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
 }
 
 func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, in incarnation) {
+	if p.spare() {
+		k.spared(now, p, by)
+		return
+	}
 	k.met(now, by, in)
 	if p.write != nil {
 		k.settle(now, p.write, by, in.disk)

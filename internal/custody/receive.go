@@ -25,6 +25,7 @@ type reservation struct {
 	token, ticket uint64
 	key           item.Key
 	size          int
+	spare         bool // a copy will do
 	lapses        time.Duration
 
 	version item.Version // set while it is being collected
@@ -43,7 +44,7 @@ func (k *Keeper) reservationOf(from item.DeviceID, token uint64) *reservation {
 
 func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, ofAnyone bool, r *wire.Reader) {
 	key, version, size := item.Key(r.Fixed(8)), readVersion(r), int(r.Uint(item.MaxSealedBytes))
-	relieves := readFlag(r)
+	asked := motive(r.Byte())
 	if !r.OK() {
 		return
 	}
@@ -52,13 +53,13 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 		if ofAnyone && k.rand.IntN(len(k.host.Peers())+1) >= volunteers {
 			return
 		}
-		if why := k.refusalOf(now, key, version, size, relieves); why != 0 {
+		if why := k.refusalOf(now, key, version, size, asked); why != 0 {
 			if !ofAnyone {
 				k.refuse(from, token, why)
 			}
 			return
 		}
-		v = &reservation{from: from, token: token, ticket: k.newToken(), key: key, size: size}
+		v = &reservation{from: from, token: token, ticket: k.newToken(), key: key, size: size, spare: asked == forSpare}
 		k.reservations = append(k.reservations, v)
 	}
 	v.lapses = max(v.lapses, now+askLapse)
@@ -137,7 +138,7 @@ func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
 	}
 }
 
-// take pins an offered version and says so. The reservation lingers, empty, to
+// take pins an offered version, or keeps it as a spare, and says so. The reservation lingers, empty, to
 // answer repeats of the offer.
 func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
 	if why := k.pin(now, v, s); why != 0 {
@@ -155,6 +156,12 @@ func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
 func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) refusal {
 	if s.Version < k.highest(v.key) || !v.saved && item.IDOf(s.Owner) != v.from {
 		return refuseSuperseded
+	}
+	if v.spare {
+		if !k.host.KeepSpare(s) {
+			return refuseNoRoom
+		}
+		return 0
 	}
 	i, err := k.index(&s.Commit)
 	if err != nil {

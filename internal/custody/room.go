@@ -15,14 +15,18 @@ const (
 )
 
 // refusalOf says why a version cannot be taken, or makes room for it and returns 0.
-func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int, relieves bool) refusal {
+func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version, size int, asked motive) refusal {
 	switch {
 	case version != 0 && version < k.highest(key):
 		return refuseSuperseded
 	case len(k.reservations) >= maxReservations || now < k.diskFailed || k.host.Twin():
 		return refuseNoRoom
+	case asked == forSpare && !k.host.FitsAsSpare(size):
+		return refuseNoRoom
+	case asked == forSpare:
+		return 0
 	}
-	held := k.heldOf(key)
+	held, relieves := k.heldOf(key), asked == forRelief
 	if i, known := k.store.Find(key); known && k.owns(i) || held.Role == store.Pinned && held.Version == version {
 		return 0
 	}

@@ -71,7 +71,7 @@ type air struct {
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
 	a.carried(now, grade)
-	if grade.ofRepair() {
+	if grade.ofRepair() && carries.ofRepair() { // a hush for the last few pieces would only leave the air idle
 		a.hush.take(now, 0, grade)
 	}
 	a.senders = update(a.senders, sender{from, now, grade, carries})

@@ -16,6 +16,8 @@ const (
 
 	// moveGrade is that of a version that has two holders and goes to a better one. Only the worthiest fetching comes first.
 	moveGrade = gradeOfOne + 3*Octave
+	// Precautions have the lowest grades of repairs, up to bestPrecaution.
+	bestPrecaution = repairGrade + 20
 
 	gradeOfOne = 100
 	// requestBytes is about what asking for a transfer costs.
@@ -59,10 +61,16 @@ func GradeOf(reads float32, bytes int) Grade {
 func repairGradeOf(slack time.Duration) Grade {
 	const slackPerGrade, pressedSlack = 3 * time.Second, 50 * time.Second
 	if slack > pressedSlack {
-		return newsGrade - 1 - Grade(min((slack-pressedSlack)/slackPerGrade, time.Duration(newsGrade-1-repairGrade)))
+		return newsGrade - 1 - Grade(min((slack-pressedSlack)/slackPerGrade, time.Duration(newsGrade-2-bestPrecaution)))
 	}
 	return pressedGrade + Grade(min((pressedSlack-slack)/slackPerGrade, time.Duration(smallWriteGrade-1-pressedGrade)))
 }
+
+func precautionGradeOf(need time.Duration) Grade {
+	return repairGrade + Grade(min(need/time.Second, time.Duration(bestPrecaution-repairGrade)))
+}
+
+func (g Grade) ofPrecaution() bool { return g >= repairGrade && g <= bestPrecaution }
 
 // writeGradeOf lets the write that has least left to send go first.
 func writeGradeOf(pieces int) Grade {

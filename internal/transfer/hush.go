@@ -17,6 +17,8 @@ const (
 	// below it, that only its neighbours hear. Those further off may not share its air, and have deadlines of their own.
 	criticalGrade = pressedGrade + 3
 	hushMargin    = 3
+	// Its hush lasts longer for fetching and precautions, since few calls get across the poor links between crews.
+	criticalHushLasts = 6 * time.Second
 )
 
 // urgency is the grade of the most pressed repair that was heard of lately.
@@ -46,6 +48,7 @@ func covers(grade, other Grade) bool { return int(grade)+1 >= int(other) }
 type hush struct {
 	heard          [hushHops + 1]time.Duration // until when each distance, in calls, is believed; 0 is the repair itself
 	near, reported urgency                     // of the repairs that this device hears, and that its neighbours do
+	critical       time.Duration               // until when a call for a critical repair holds, or 0
 	echoes         int
 	callAt         time.Duration
 	calledAt       time.Duration // for this device's own sake
@@ -55,13 +58,24 @@ func (h *hush) take(now time.Duration, hops int, grade Grade) {
 	switch nearest, _ := h.nearest(now); {
 	case hops == 0:
 		h.near.take(now, grade)
-	case hops <= nearest+1 && covers(grade, h.near.at(now)):
+	case hops <= nearest+1 && covers(grade, h.gradeAt(now, nearest)):
 		h.echoes++
 	}
 	if hops == 1 {
 		h.reported.take(now, grade)
 	}
+	if hops > 0 && grade >= criticalGrade {
+		h.critical = now + criticalHushLasts
+	}
 	h.heard[hops] = now + hushLasts
+}
+
+// gradeAt returns the grade of the most pressed repair so many calls away, as far as this device passes that on.
+func (h *hush) gradeAt(now time.Duration, hops int) Grade {
+	if hops == 0 {
+		return h.near.at(now)
+	}
+	return h.reported.at(now)
 }
 
 func (h *hush) nearest(now time.Duration) (hops int, hushed bool) {
@@ -70,16 +84,19 @@ func (h *hush) nearest(now time.Duration) (hops int, hushed bool) {
 			return hops, true
 		}
 	}
-	return hushHops, false
+	return hushHops, h.critical != 0 && now < h.critical
 }
 
 // until returns when the hush ends for a transfer of this grade.
 func (h *hush) until(now time.Duration, grade Grade) time.Duration {
 	until := wire.LongAgo
+	if h.critical != 0 && grade <= bestPrecaution {
+		until = h.critical
+	}
 	if grade >= repairGrade {
 		// A repair that is heard here has its turn by the finer rules of air.
 		if far := h.reported.at(now); far >= criticalGrade && grade < far-hushMargin && !covers(h.near.at(now), far) {
-			return h.reported.until
+			return max(until, h.reported.until)
 		}
 		return until
 	}
@@ -100,7 +117,7 @@ func (t *Transfers) PassHush(now time.Duration) time.Duration {
 		return wire.Never
 	}
 	if h.callAt != 0 && now >= h.callAt && h.echoes < hushEnough {
-		t.Out.Add(wire.Hush, []byte{byte(hops + 1), byte(h.near.at(now))})
+		t.Out.Add(wire.Hush, []byte{byte(hops + 1), byte(h.gradeAt(now, hops))})
 	}
 	if h.callAt == 0 || now >= h.callAt {
 		h.echoes, h.callAt = 0, now+hushEvery/2+time.Duration(t.Rand.Int64N(int64(hushEvery)))

@@ -68,6 +68,7 @@ type job struct {
 	next     int
 	sentAt   time.Duration
 	single   bool          // this device is the only holder that it knows of
+	need     time.Duration // see Host.Precaution
 	waits    time.Duration // until then another holder is sending it
 	expires  time.Duration
 }
@@ -91,7 +92,7 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo})
 	}
 	j := s.jobs[at]
-	j.single = t.single(r.Key)
+	j.single, j.need = t.single(r.Key), t.Host.Precaution(r.Key)
 	if j.bytes == 0 {
 		j.bytes = bytes
 	}
@@ -166,7 +167,9 @@ func (j *job) plan(a *asker) {
 	if a.Purpose.ToKeep() {
 		quality = 0.98 // little air is spent on loss that may not happen: the asker will say what it lacks
 	}
-	a.left = int(need/quality + spareRound)
+	if a.left = int(need/quality + spareRound); a.Purpose == ForBackup && need > lastPieces {
+		a.left++ // it mostly saves asking again, and lets more listeners finish
+	}
 }
 
 // grade returns the job's claim on the air, how many pieces remain, and for whom.
@@ -194,6 +197,8 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 			grade = writeGradeOf(left)
 		case a.Purpose == ForBackup && j.single:
 			grade = repairGradeOf(slack)
+		case a.Purpose == ForBackup && j.need > 0:
+			grade = precautionGradeOf(j.need)
 		case a.Purpose == ForBackup:
 			grade = moveGrade
 		}

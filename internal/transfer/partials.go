@@ -22,7 +22,8 @@ const (
 type partial struct {
 	shape
 	decoder *erasure.Decoder
-	room    int // the bytes that it may hold so far
+	room    int  // the bytes that it may hold so far
+	spare   bool // it is gathered for Host.KeepSpare
 	pieces  Pieces
 	from    item.DeviceID
 	at      time.Duration

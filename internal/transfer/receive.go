@@ -79,8 +79,10 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 			break
 		}
 	}
-	if p == nil && t.wants(h) {
-		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
+	if p == nil {
+		if spare := t.wantsSpare(h); spare || t.wants(h) {
+			p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), spare: spare, pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
+		}
 	}
 	if p == nil || !ps.enlarge(now, p, h.to == t.self) {
 		ps.refused, ps.refusedAt = h.shape, now
@@ -100,6 +102,14 @@ func (t *Transfers) wants(h pieceHeader) bool {
 	return t.Host.Wants(h.Ref, h.from, h.to)
 }
 
+func (t *Transfers) wantsSpare(h pieceHeader) bool {
+	if !h.grade.ofRepair() || h.grade.ofPrecaution() || h.encoding == deltaChain || h.to == t.self {
+		return false
+	}
+	i, version := t.known(h.Key)
+	return version != 0 && version == h.Version && t.Host.WantsSpare(i, h.bytes, h.from, h.to)
+}
+
 func (t *Transfers) complete(now time.Duration, p *partial) {
 	data := p.decoder.Blob()
 	if p.encoding == deltaChain {
@@ -115,6 +125,9 @@ func (t *Transfers) complete(now time.Duration, p *partial) {
 		data, _ = delta.Expand(data, maxBlobBytes)
 	}
 	if s, _ := item.Parse(data); t.verify(p.Ref, s) {
+		if p.spare {
+			t.Host.KeepSpare(s)
+		}
 		t.deliver(now, s, p.from)
 	}
 }

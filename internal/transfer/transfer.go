@@ -31,6 +31,10 @@ func BaseOf(v item.Version) Base { return Base(max(uint32(v), 1)) }
 type Host interface {
 	// Wants reports whether to gather a version that is on its way to some device.
 	Wants(ref Ref, from, to item.DeviceID) bool
+	// WantsSpare reports whether to gather the catalog's version of an item, which is being repaired, for KeepSpare.
+	WantsSpare(i store.Index, bytes int, from, to item.DeviceID) bool
+	// KeepSpare takes such a version, verified, before Arrived does.
+	KeepSpare(s *item.Sealed)
 	// Arrived hands over a verified version. It returns false if the version is
 	// not yet known to be saved; it is then handed over again with the news.
 	Arrived(now time.Duration, s *item.Sealed, from item.DeviceID) bool
@@ -40,6 +44,8 @@ type Host interface {
 	Stalled(now time.Duration, ref Ref, from item.DeviceID)
 	// RepairSlack is how much longer the versions that only this device holds could wait for the air.
 	RepairSlack() time.Duration
+	// Precaution says how badly a spare or a move of an item is needed to forestall a late repair, or 0 if it is not.
+	Precaution(key item.Key) time.Duration
 }
 
 // Config joins transfers to the rest of a device.
