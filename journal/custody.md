@@ -287,3 +287,14 @@ The lab's checker had let any repeat end on top, even on an intact disk, since i
 
 Three times in the outside check's overload plan, an owner released a third backup 14 to 18 s after its second had been wiped. It had had word of that one within two minutes, which counted as
 confirmed. Nothing was lost, and no window can be closed altogether, since a disk may go just after any word. It is 10 s now. A surplus costs only room, so the two minutes stay for a device that asks for some.
+
+With that rule, seeds 1 to 50,000 of the search pass. The outside check, which dates no repeat, passes too. These are its excused cases before and after, from one run each:
+
+| Plan | `latest-not-on-top` | `order` | `saved-twice` | `refused-appeared` |
+| --- | --- | --- | --- | --- |
+| `-seed 11` | 0, 0 | 0, 0 | 0, 0 | 0, 0 |
+| `-seed 12` | 0, 0 | 0, 0 | 1, 1 | 0, 0 |
+| `-crews 8 -seed 6` | 0, 0 | 1, 0 | 1, 1 | 1, 2 |
+| `-seed 12`, in a throwaway copy that repeats every write 10 to 35 s later | 5, 0 | 0, 0 | 3, 3 | 0, 0 |
+
+The last two columns cannot fall while repeats are undated.
