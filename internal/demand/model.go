@@ -77,11 +77,12 @@ type Model struct {
 	blend  blend
 	course course
 
-	members  int
-	unrest   float64
-	started  bool
-	last     time.Duration // of the latest refresh
-	unfolded [circles]int  // reads since then, by Who
+	members    int
+	unrest     float64
+	liveliness float32
+	started    bool
+	last       time.Duration // of the latest refresh
+	unfolded   [circles]int  // reads since then, by Who
 
 	// These turn an item's counts into a rate.
 	perRead, perBurst float32 // reads for each unit of the long and the brief count of everyone's
@@ -91,7 +92,7 @@ type Model struct {
 
 // New returns a model that knows no items.
 func New() *Model {
-	m := &Model{blend: newBlend(), members: 1, perRead: 1}
+	m := &Model{blend: newBlend(), members: 1, liveliness: 1, perRead: 1}
 	for k := range m.unit {
 		m.unit[k] = 1
 	}
@@ -147,7 +148,7 @@ func (m *Model) Tick(now time.Duration) {
 	m.unrest += (float64(m.blend.weight[burst]) - m.unrest) * min(seconds/unrestMemory, 1)
 	m.decay(seconds)
 	m.refresh(seconds)
-	m.unfolded = [circles]int{}
+	m.liveliness, m.unfolded = m.findLiveliness(), [circles]int{}
 }
 
 // memory returns the present time constant of a kind of count.
@@ -194,7 +195,9 @@ func (m *Model) Rate(i int) float32 {
 }
 
 // Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading.
-func (m *Model) Liveliness() float32 {
+func (m *Model) Liveliness() float32 { return m.liveliness }
+
+func (m *Model) findLiveliness() float32 {
 	const least = 1.0 / 256
 	lately, usually := m.total[missed]*m.span[pooled], m.total[pooled]*m.span[missed]
 	if 2*lately >= usually {
