@@ -16,7 +16,7 @@ const (
 )
 
 // backoff is how a device makes room in a jam. After a burst of bulk, which is pieces or a backlog of news that was asked
-// for, it rests. All else is talk, of which it has an allowance. Replies and beacons are charged, but never wait.
+// for, it rests. All else is talk, of which it has an allowance. Beacons and custody's replies are charged, but never wait.
 type backoff struct {
 	jam
 	paidAt    time.Duration // when the allowance will have made up for all talk

@@ -11,6 +11,8 @@ const (
 	// A jam begins where frames usually wait longer than jamWait for the air. Each further waitPerPressure adds 1
 	// to its pressure. A full frame takes 6 ms at the default rate, and on a slower radio all waits count for less.
 	jamWait, waitPerPressure = 60 * time.Millisecond, 40 * time.Millisecond
+	// Transfers are told of a jam only above jamPressure, since taking turns slows repairs.
+	jamPressure = 0.5
 	// crowdHarm is the part of its wait beyond that which a device in a crowd reports while it lacks no news.
 	crowdHarm = 0.2
 	// The usual wait follows the last waitMemory frames, and fades once none has left for waitFadesAfter.
@@ -48,6 +50,8 @@ type jam struct {
 func (j *jam) pressure() float64 {
 	return float64(max(j.worst.wait-jamWait, 0)) / float64(waitPerPressure)
 }
+
+func (j *jam) jammed() bool { return j.pressure() > jamPressure }
 
 // left takes how long the radio needed for its latest frames.
 func (j *jam) left(now, waited time.Duration, frames int) {

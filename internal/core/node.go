@@ -235,7 +235,7 @@ func (n *Node) tick() {
 	}
 	n.links.Tick(now)
 	n.radio.backoff.tick(now, n.harm(), n.transfers.HeardPrice(now))
-	n.transfers.SetJammed(n.radio.backoff.pressure() > 0.5, n.radio.backoff.worst.price)
+	n.transfers.SetJammed(n.radio.backoff.jammed(), n.radio.backoff.worst.price)
 	n.inventory.Tick()
 	if n.group.Tick(now); !n.ungrouped {
 		n.view.Members = n.group.Members()
