@@ -85,7 +85,10 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		at = slices.IndexFunc(s.jobs, func(j *job) bool { return j.Ref == r.Ref && j.base == 0 && j.bytes > 0 })
 	}
 	if at < 0 {
-		if s.prune(now); (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Purpose.ToKeep() {
+		if s.prune(now); len(s.jobs) >= maxJobs {
+			s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return len(j.askers) == 0 }) // they are done
+		}
+		if (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Purpose.ToKeep() {
 			t.Count("requests_refused", 1)
 			return true
 		}
