@@ -13,12 +13,17 @@ const (
 	talkSavings    = 4 * time.Second
 	longestSilence = 3 * time.Second
 	longestRest    = 400 * time.Millisecond
+	// A plain device also rests for plainRest times what any frame has waited beyond calmWait, up to longestPlainRest.
+	calmWait, plainRest, longestPlainRest = 20 * time.Millisecond, 20, 1500 * time.Millisecond
 )
 
 // backoff is how a device makes room in a jam. After a burst of bulk, which is pieces or a backlog of news that was asked
 // for, it rests. All else is talk, of which it has an allowance. Beacons and custody's replies are charged, but never wait.
 type backoff struct {
 	jam
+	// A plain device yields to nobody, so it must back off from its own delay, as TCP would. Otherwise
+	// all contend at once, and the news and writes that the promises need are lost with all else.
+	plain     bool
 	paidAt    time.Duration // when the allowance will have made up for all talk
 	restUntil time.Duration
 	bulk      uint32 // a bit for each frame in the radio, the oldest lowest
@@ -38,10 +43,18 @@ func (b *backoff) left(now, waited time.Duration, frames int, bulkTime time.Dura
 	b.jam.left(now, time.Duration(float64(waited)/slowness), frames)
 	for range frames {
 		if b.bulk&1 != 0 {
-			b.restUntil = min(max(b.restUntil, now-waited)+time.Duration(float64(bulkTime)*b.pressure()), now+longestRest)
+			b.rest(now-waited, time.Duration(float64(bulkTime)*b.pressure()), now+longestRest)
 		}
 		b.bulk >>= 1
 	}
+	if b.plain && waited > calmWait {
+		b.rest(now, plainRest*(waited-calmWait), now+longestPlainRest)
+	}
+}
+
+// rest adds to the present rest, or begins one at from, but does not take it beyond limit.
+func (b *backoff) rest(from, length, limit time.Duration) {
+	b.restUntil = max(b.restUntil, min(max(b.restUntil, from)+length, limit))
 }
 
 // talkAt returns when a device with so many frames in its radio may next speak unasked. In a

@@ -88,3 +88,14 @@ func TestOnlyAJamHoldsBackTalkAndBulkAndNotForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPlainDeviceRestsAfterItsOwnHarmlessWaits(t *testing.T) {
+	for _, plain := range []bool{false, true} {
+		var c chain
+		c.devices[0].plain = plain
+		c.run(20, starvedWait, 0, fullFrame)
+		if rest := c.devices[0].restUntil - c.now; (rest > 0) != plain || rest > longestPlainRest {
+			t.Errorf("plain (%v), it rests for %v", plain, rest)
+		}
+	}
+}

@@ -91,11 +91,11 @@ func (j *jam) hear(r *wire.Reader) {
 
 // harm says how much a wait for the air matters to this device. Where it only delays fetching, backing off costs more reads than it saves.
 func (n *Node) harm() float64 {
-	switch {
-	case n.news.Behind(), len(n.links.Neighbours()) > throngAbove:
+	switch neighbours := len(n.links.Neighbours()); {
+	case n.news.Behind():
 		return 1
-	case len(n.links.Neighbours()) > denseNeighbours:
-		return crowdHarm
+	case neighbours > denseNeighbours:
+		return min(crowdHarm+throng(neighbours), 1)
 	}
 	return 0
 }

@@ -3,12 +3,7 @@ package core
 import "time"
 
 const (
-	// A frame that waits longer than calmWait at the head of the radio's queue has met contention.
-	calmWait = 20 * time.Millisecond
-	// A device then rests for restFactor times the excess, up to maxRest.
-	restFactor = 20
-	maxRest    = 1500 * time.Millisecond
-	// It does not rest within custodyFor of its part in a write or a backup.
+	// Within custodyFor of its part in a write or a backup, a device does not pause between requests, nor a plain one rest.
 	custodyFor = 500 * time.Millisecond
 	// requestFrames is the longest queue that requests join. They are gathered until it is shorter.
 	requestFrames = 2
@@ -16,8 +11,10 @@ const (
 	// pause than that of quietUpTo would not let a pull cross three hops in a read's wait.
 	quietAbove, quietUpTo = 64, 96
 	quietPerNeighbour     = 12 * time.Millisecond
-	// Beyond throngAbove, the requests of all would fill the channel, so it grows again, twice as fast.
-	throngAbove = 384
+	// A frame of requests takes about 1 ms, so beyond throngAbove neighbours one from each no longer fits in
+	// that pause. Each further throngStep then adds quietPerThrong.
+	throngAbove, throngStep = 384, 128
+	quietPerThrong          = 3 * time.Second
 	// starvedAfter is a wait for the air that a few rivals do not explain.
 	starvedAfter = 300 * time.Millisecond
 	// If a sender within earshot has had the air in the last unheardFor, the channel is only busy.
@@ -26,29 +23,19 @@ const (
 	hushFor = 4 * time.Second
 )
 
-// pace is the congestion control of a plain device, which yields to nobody and
-// backs off only from its own delay, as TCP would. Without it every device
-// contends at once, and the news that the promises need is lost with all else.
-type pace struct{ restUntil, quietUntil, exemptUntil, hushUntil time.Duration }
+// pace is when a device may next make requests, and until when it calls for a hush.
+type pace struct{ quietUntil, exemptUntil, hushUntil time.Duration }
 
-// left takes how long the radio needed for its latest frames.
-func (p *pace) left(now, waited time.Duration) {
-	if waited > calmWait {
-		p.restUntil = min(max(p.restUntil, now)+restFactor*(waited-calmWait), now+maxRest)
-	}
-}
-
-// resting reports whether this device holds back its requests and pieces.
+// resting reports whether this device holds back its pieces, and a plain one its requests too.
 func (n *Node) resting() bool {
-	p := &n.radio.pace
-	return n.config.Plain && n.now < p.restUntil && n.now >= p.exemptUntil
+	return n.now < n.radio.backoff.restUntil && !(n.config.Plain && n.now < n.radio.pace.exemptUntil)
 }
 
 func (n *Node) stepFetcher() time.Duration {
 	p := &n.radio.pace
 	switch {
-	case n.resting():
-		return n.radio.pace.restUntil
+	case n.config.Plain && n.resting():
+		return n.radio.backoff.restUntil
 	case n.radio.queued > newsFrames || n.config.Plain && n.radio.queued > requestFrames:
 		return n.tickDue // the radio brings the next step sooner
 	case n.now < p.quietUntil && n.now >= p.exemptUntil && !n.radio.out.Open():
@@ -61,8 +48,12 @@ func (n *Node) stepFetcher() time.Duration {
 	return wake
 }
 
+// throng is 0 until there are so many neighbours that their requests alone could fill the channel, and rises steadily from there.
+func throng(neighbours int) float64 { return float64(max(neighbours-throngAbove, 0)) / throngStep }
+
 func quietAmong(neighbours int) time.Duration {
-	return time.Duration(max(min(neighbours, quietUpTo)-quietAbove, 0)+2*max(neighbours-throngAbove, 0)) * quietPerNeighbour
+	crowd := time.Duration(max(min(neighbours, quietUpTo)-quietAbove, 0))
+	return crowd*quietPerNeighbour + time.Duration(throng(neighbours)*float64(quietPerThrong))
 }
 
 // starved reports whether a device that has just started cannot get the air. Between senders that do not sense
@@ -79,10 +70,7 @@ func (n *Node) stepTransfers() time.Duration {
 		n.transfers.CallHush(n.now)
 	}
 	if n.resting() {
-		return n.radio.pace.restUntil
-	}
-	if until := n.radio.backoff.restUntil; n.now < until {
-		return until
+		return n.radio.backoff.restUntil
 	}
 	return n.transfers.Step(n.now, n.radio.queued, n.radio.left)
 }

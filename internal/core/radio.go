@@ -38,6 +38,7 @@ type radio struct {
 func (n *Node) startRadio() {
 	n.radio.cipher = wire.NewCipher(n.config.Identity.RadioKey, n.self, n.rand.Uint64())
 	n.radio.out.Emit, n.radio.heardAt = n.emit, wire.LongAgo
+	n.radio.backoff.plain = n.config.Plain
 	n.radio.airtime = map[string]time.Duration{}
 }
 
@@ -74,7 +75,6 @@ func (n *Node) timeDepartures() {
 	if r, frames := &n.radio, n.radio.untimed; frames > 0 {
 		r.untimed = 0
 		r.backoff.left(n.now, n.now-r.movedAt, frames, n.airtime(wire.MaxFrameBytes))
-		r.pace.left(n.now, n.now-r.movedAt)
 		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
 	}
 }
