@@ -16,8 +16,8 @@ const (
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
 
-	// keptReads is the claim on the air of what the user asked to keep.
-	keptReads = 100
+	// keptReads is the claim on the air of what the user asked to keep. A note then outranks most fetching ahead from a few hops away.
+	keptReads = 800
 	// ownReads is that of an item of this device's own. It is less than a repair's, since others see to its safety.
 	ownReads = 30_000
 )

@@ -44,6 +44,9 @@ func (f *Fetcher) answer(now time.Duration, tr *trail) {
 	} else if !holds && f.Links.Linked(tr.via, tr.asker) {
 		return // the asker has heard the same
 	}
+	if !holds && delay > answerFor && f.crowded() {
+		return // others are better placed
+	}
 	tr.haveDue, tr.haveRepeats = min(tr.haveDue, now+delay), f.repeatsFor(now, tr.hurried)
 	f.schedule(tr)
 }

@@ -47,25 +47,27 @@ type Config struct {
 // Fetcher is one device's part in finding and pulling versions.
 type Fetcher struct {
 	Config
-	trails              trails
-	speaking            []*trail // those with a seek or an answer to send
-	speakDue            time.Duration
-	wants               map[wantKey]*want
-	wantList            []*want
-	postponed           []store.Index // pursuits that wait for room among the wants
-	wantDue             time.Duration
-	wishRound, nextWish int
-	memories            []memory
-	offers              []*trail // to items that this device lacks
-	aheadDue            time.Duration
-	frontier            float64 // the quality of the best link to another group, if none is good
-	collections         []*collection
-	collectBeat         wire.Beat
-	awaited             []awaited
-	forwarded           float32 // seeks passed on lately, decaying
-	hurriedHeard        float32 // neighbours' own hurried seeks, likewise
-	arrivals            uint32
-	arrivedAt           time.Duration // when a link last became good
+	trails                 trails
+	speaking               []*trail // those with a seek or an answer to send
+	speakDue               time.Duration
+	wants                  map[wantKey]*want
+	wantList               []*want
+	postponed              []store.Index // pursuits that wait for room among the wants
+	wantDue                time.Duration
+	wishRound, nextWish    int
+	memories               []memory
+	offers                 []*trail // to items that this device lacks
+	aheadDue               time.Duration
+	frontier               float64 // the quality of the best link to another group, if none is good
+	collections            []*collection
+	collectBeat            wire.Beat
+	keeping                keeping
+	awaited                []awaited
+	forwarded              float32       // seeks passed on lately, decaying
+	hurriedHeard           float32       // neighbours' own hurried seeks, likewise
+	passDelay, passDrawnAt time.Duration // hurried seeks that came together are passed on together
+	arrivals               uint32
+	arrivedAt              time.Duration // when a link last became good
 
 	seeks, haves, pulls wire.Batch
 }
@@ -139,6 +141,9 @@ func (f *Fetcher) upToDate(i store.Index) bool {
 
 // idle reports whether the air has lately had room to spare.
 func (f *Fetcher) idle(now time.Duration) bool { return f.Transfers.Price(now) == 0 }
+
+// crowded reports whether there are so many neighbours that each is seldom heard, and several could do any job.
+func (f *Fetcher) crowded() bool { return len(f.Links.Neighbours()) > crowdNeighbours }
 
 // affordable reports whether a transfer of this grade stands a chance of getting the air.
 func (f *Fetcher) affordable(now time.Duration, grade transfer.Grade, margin int) bool {

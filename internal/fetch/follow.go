@@ -21,7 +21,9 @@ const (
 // pullPause is how long a pull is given before it is repeated, unless it is watched.
 func (f *Fetcher) pullPause(now time.Duration, w *want, tr *trail) time.Duration {
 	pause, idle := pullAgain, f.idle(now)
-	if w.waiting > 0 && idle {
+	if f.keeps(w) {
+		pause = keptPull
+	} else if w.waiting > 0 && idle {
 		pause = hurriedRetry
 	} else if w.waiting > 0 || idle {
 		pause = pullAgain / 2
@@ -48,8 +50,14 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		return due
 	}
 	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
-	if !w.relayed && !f.affordable(now, w.grade(reads, airBytes), pullMargin) {
+	if !w.relayed && !f.affordable(now, w.grade(reads, airBytes), pullMargin+f.leeway(now, w)) {
 		return now + time.Second
+	}
+	if f.keeps(w) && !f.keeping.admit(now, w, tr.via, time.Duration(airBytes+transfer.PieceBytes)*f.Transfers.PieceTime/transfer.PieceBytes) {
+		return now.Truncate(turnEvery) + turnEvery
+	}
+	if w.pulled == tr.via && !watched && f.doubtful(tr, worth) {
+		f.seekDetour(tr, worth)
 	}
 	if f.givesUp(now, w, tr, worth) {
 		f.Inventory.Lacks(tr.via, w.index)
@@ -72,6 +80,12 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 	return now + pause
 }
 
+// doubtful reports whether a pull that has to be repeated is worth a detour. In a crowd, a
+// link at the edge of range is judged by a few lucky frames, and there is nearly always a way round it.
+func (f *Fetcher) doubtful(tr *trail, worth float32) bool {
+	return f.crowded() && f.Links.Quality(tr.via) < costKnee && worth >= insistentReads/2
+}
+
 // givesUp counts the pulls that the next hop has ignored though there was air for them, and reports whether they are too many.
 func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) bool {
 	switch {
@@ -82,6 +96,9 @@ func (f *Fetcher) givesUp(now time.Duration, w *want, tr *trail, worth float32) 
 	case tr.beyond == 0 && f.idle(now):
 		w.ignored++
 		return float64(w.ignored)*f.Links.Quality(tr.via) > maxIgnored
+	case f.keeps(w) && len(f.Links.Neighbours()) > fewNeighbours:
+		w.ignored++
+		return w.ignored > keptPulls+tr.beyond/(2*hopCost)
 	case tr.beyond == 0 && w.waiting > 0 && f.affordable(now, transfer.GradeOf(worth, tr.bytes), deafMargin):
 		if w.ignored++; w.ignored == 1 && !w.relayed && f.linkCost(tr.via) > 2*hopCost {
 			f.seek(now, tr, worth, true) // two good hops would do better

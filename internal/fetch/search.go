@@ -18,9 +18,16 @@ const (
 
 // seekAll seeks each of a want's ways whose turn has come, and returns when to look again.
 func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float32) time.Duration {
+	if now < f.keeping.fullUntil && f.keeps(w) {
+		return now + keptPull
+	}
+	// In a crowd, unhurried answers are spread so widely that few find their way back over two hops.
+	prompt := f.keeps(w) && f.crowded()
 	eager, due := f.quiet(now) || w.purpose == transfer.BeforeWrite, now+seekAgain/2
 	if w.waiting > 0 {
 		due = now + hurriedRetry*time.Duration(1+w.seeks)
+	} else if f.keeps(w) {
+		due = now + keptSeek/2
 	} else if len(ways) == 1 && ways[0].base != 0 {
 		due = now + deltaFirst/5
 	}
@@ -32,6 +39,8 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 			again = hurriedRetry
 		} else if w.waiting > 0 && eager {
 			again = hurriedRetry * time.Duration(min(tr.fruitless, 4))
+		} else if f.keeps(w) && tr.fruitless < keptSeeks {
+			again = min(again, keptSeek)
 		} else if tr.base != 0 && now < w.since+deltaFirst {
 			again = deltaFirst / 5
 		}
@@ -39,8 +48,8 @@ func (f *Fetcher) seekAll(now time.Duration, w *want, ways []*trail, reads float
 		// A frame of its own is spent only where the read stands a fair chance.
 		outstanding := !f.idle(now) && f.affordable(now, grade, hurryMargin)
 		atHand := f.memory(w.index).spread > 0 && f.affordable(now, grade, seekMargin)
-		hurried := w.waiting > 0 && (eager || raised || tr.fruitless < 2 && (outstanding || atHand))
-		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin) {
+		hurried := prompt || w.waiting > 0 && (eager || raised || tr.fruitless < 2 && (outstanding || atHand))
+		if now >= tr.soughtAt+again && f.affordable(now, grade, seekMargin+f.leeway(now, w)) {
 			f.seek(now, tr, reads+w.waiting, hurried)
 		} else if hurried && tr.seek.hops == 0 && tr.seekDue != wire.Never {
 			tr.seekDue, tr.hurried = now, true

@@ -27,6 +27,8 @@ const (
 	seekDecay = 0.7 // a second, of the counts of seeks
 	// Among more neighbours than this, answers are spread further and fewer seeks are started by each.
 	usualNeighbours = 48
+	// Among more than crowdNeighbours, a seek that enoughEchoes others have passed on is left to them.
+	crowdNeighbours, enoughEchoes = 128, 2
 	// With so few neighbours, even a poor link or a doubtful one is worth trying.
 	fewNeighbours = 4
 	// A seek that has come maxHops is answered but not passed on. One for a detour starts there.
@@ -82,6 +84,11 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 		f.shareSeek(now, tr, hurried)
 	}
 	tr.uncovered = tr.uncovered.Without(covered)
+	if s.hops > 0 && s.hops >= tr.seek.hops && f.crowded() {
+		if tr.echoes++; tr.echoes >= enoughEchoes {
+			tr.uncovered = link.Mask{}
+		}
+	}
 	if s.hops >= tr.seek.hops && member {
 		tr.weak = false
 	}
@@ -91,7 +98,7 @@ func (f *Fetcher) hearSeek(now time.Duration, from item.DeviceID, r *wire.Reader
 	if tr.via == from && (s.hops == 0 || tr.beyond == 0) {
 		tr.via = 0 // a relay that only passes a seek on may still have its way
 	}
-	if t.base != 0 && cost >= tossCost {
+	if t.base != 0 && cost >= tossCost && !f.crowded() {
 		f.toss(now, t, from, s.reads.Amount())
 	}
 	if cost >= noRoute {
@@ -146,7 +153,7 @@ func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask
 	if f.quiet(now) && neighbours > 1 && (repeated || neighbours <= fewNeighbours) {
 		tr.uncovered = f.Links.Good()
 	}
-	tr.passedAt = now
+	tr.passedAt, tr.echoes = now, 0
 	if !f.worthPassing(now, tr) {
 		tr.seekDue = wire.Never
 		return
@@ -156,7 +163,10 @@ func (f *Fetcher) passOn(now time.Duration, tr *trail, s seek, covered link.Mask
 	if tr.uncovered.Empty() {
 		tr.seekDue, tr.hurried = now+gatherFor+time.Duration(float64(4*gatherFor)*(1-f.frontier))+wire.Between(f.Rand, 0, gatherFor/2), false
 	} else if hurried {
-		tr.seekDue = now + f.patience()*(2+spread/2)/3 + wire.Between(f.Rand, 0, f.patience())
+		if f.passDrawnAt != now {
+			f.passDelay, f.passDrawnAt = wire.Between(f.Rand, 0, f.patience()), now
+		}
+		tr.seekDue = now + f.patience()*(2+spread/2)/3 + f.passDelay
 	} else {
 		tr.seekDue = now + gatherFor + wire.Between(f.Rand, 0, spread*gatherFor/8)
 	}

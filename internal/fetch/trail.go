@@ -62,6 +62,7 @@ type trail struct {
 	seekRepeats, haveRepeats repeats
 	seek                     seek
 	uncovered                link.Mask
+	echoes                   int            // others who have passed the seek on
 	grade                    transfer.Grade // as an offer
 	offered                  bool           // in Fetcher.offers
 	weak                     bool           // the seek has still to be tried over a poor link

@@ -118,6 +118,9 @@ func (f *Fetcher) Arrived(now time.Duration, i store.Index, from item.DeviceID) 
 		if from != 0 {
 			w.until, w.deadline = wire.LongAgo, wire.LongAgo // even if it was not stored
 		}
+		if f.keeps(w) {
+			f.keeping.flowUntil = now + pullAgain
+		}
 		if w.pulled != 0 && !w.relayed {
 			f.aheadDue = now + tick
 		}

@@ -32,11 +32,16 @@ func (w *want) atWork(tr *trail) bool {
 // noteSilence counts a watched pull that has been ignored, and reports whether the next hop is to be given up.
 func (f *Fetcher) noteSilence(w *want, tr *trail, worth float32) bool {
 	if w.ignored++; w.ignored%detourAfter == 0 {
-		tr.silent = true
-		f.writeSeek(tr, seek{maxHops, transfer.Scale(worth)}, true)
-		f.Count("detours_sought", 1)
+		f.seekDetour(tr, worth)
 	}
 	return w.ignored > maxWatched
+}
+
+// seekDetour asks the neighbours for any other way than the trail's.
+func (f *Fetcher) seekDetour(tr *trail, worth float32) {
+	tr.silent = true
+	f.writeSeek(tr, seek{maxHops, transfer.Scale(worth)}, true)
+	f.Count("detours_sought", 1)
 }
 
 // repeats counts the further sendings of a seek or an answer.
