@@ -80,6 +80,15 @@ func (n *Node) setKeeps(prefix string, note []byte, keeps []string) error {
 	return nil
 }
 
+// regainKept goes after the kept items whose bodies have just gone, by damage or with a released backup.
+func (n *Node) regainKept() {
+	for _, i := range n.holdings.touched {
+		if n.cache.Kept(i) {
+			n.pursue(i, false)
+		}
+	}
+}
+
 // Keeps returns the progress of every kept prefix.
 func (n *Node) Keeps() (all []Kept) {
 	for _, prefix := range n.keeps {

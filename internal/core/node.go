@@ -216,6 +216,7 @@ func (n *Node) Step(clock Clock) *Output {
 	n.radio.out.Flush()
 	n.radio.left = 0
 	n.keepWithinBudget()
+	n.regainKept()
 	n.reportHoldings()
 
 	n.output.Writes = append(n.output.Writes, n.keeper.Results()...)
