@@ -298,3 +298,11 @@ With that rule, seeds 1 to 50,000 of the search pass. The outside check, which d
 | `-seed 12`, in a throwaway copy that repeats every write 10 to 35 s later | 5, 0 | 0, 0 | 3, 3 | 0, 0 |
 
 The last two columns cannot fall while repeats are undated.
+
+## An undo that nobody began
+
+The outside check's new rules for repeats failed on its seed 12. With a slow clock the repeat had the lower number, so at the meeting its owner wrote it again on top. The news of that would have
+had the backup compare, and so begin the undo. But the backup read the item, the body came in the same step as the news, and by the time custody looked there was nothing left to reconcile. A backup now
+asks for a comparison as it sets a body aside, if the new commit repeats a write that the old one names.
+
+The owner could instead fetch the higher version before it writes anything again, and so never put the repeat on top. That would delay every save that a wrong clock has misordered. It is not built.

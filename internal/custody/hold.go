@@ -129,6 +129,9 @@ func (k *Keeper) displace(i store.Index, s *item.Sealed) bool {
 	}
 	held.Role = store.Displaced
 	k.update(held)
+	if old != nil && !k.owns(i) && repeatedIn(&s.Commit, marksOf(&old.Commit)) {
+		k.repeaters = append(k.repeaters, k.store.Entry(i).OwnerID)
+	}
 	return true
 }
 

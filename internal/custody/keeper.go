@@ -40,7 +40,8 @@ type Keeper struct {
 	regained  map[store.Index]item.Version // the last version of an own item that this run has had from another device
 	edits     []edit                       // oldest first
 	undos     []*undo
-	handBacks []handBack // soonest to lapse first
+	repeaters []item.DeviceID // owners whose repeats have displaced a body here since the last review
+	handBacks []handBack      // soonest to lapse first
 
 	backups  []*placement
 	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
@@ -163,6 +164,7 @@ func (k *Keeper) review(now time.Duration) {
 	k.noticeDamage(now)
 	k.noticeStrandedBodies(now)
 	k.testify(now)
+	k.tellRepeaters(now)
 	k.expireHandBacks(now)
 	k.watchPartners(now)
 	k.startBackups(now)

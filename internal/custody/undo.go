@@ -151,6 +151,14 @@ func (k *Keeper) endUndo(u *undo) {
 	k.undos = without(k.undos, u)
 }
 
+// tellRepeaters has an audit show each owner what its repeat has displaced. The news alone calls for none if the body comes with it.
+func (k *Keeper) tellRepeaters(now time.Duration) {
+	for _, owner := range k.repeaters {
+		k.prod(now, owner)
+	}
+	k.repeaters = nil
+}
+
 // holdsOutranked reports whether this device keeps a body that an owner may have written over unseen.
 func (k *Keeper) holdsOutranked(owner item.DeviceID) bool {
 	return slices.ContainsFunc(k.bodies(), func(b store.Body) bool {

@@ -298,3 +298,26 @@ func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
 	s.expectToRead(newest, owner, backup)
 	s.EndTogether()
 }
+
+// A small version reaches a backup that reads it together with its news.
+func TestASlowClockHasARepeatWrittenAgainAboveWhatItsOwnerForgot(t *testing.T) {
+	for seed := range uint64(12) {
+		sc := crew(4, 600)
+		sc.Seed = seed
+		s := begin(t, sc)
+		s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+		s.walk(harbour, colleague, newcomer)
+		s.Expect(s.Read(backup, backup, note), record.OK)
+		first := s.Save(owner, note)
+		latest := first
+		if seed%2 == 1 {
+			latest = s.Save(owner, note)
+		}
+		s.wakeAtTheHarbour(forgetting{scenario.Rollback, -5 * time.Hour})
+		s.Expect(s.Repeat(first), record.Saved)
+		s.meetAtTheCamp()
+		s.expectToRead(latest, owner, backup, colleague, newcomer)
+		s.expectNothingDisplaced()
+		s.EndTogether()
+	}
+}
