@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -26,10 +27,12 @@ type author struct {
 func (a *author) play(s step) {
 	random := rand.New(rand.NewPCG(s.seed, 0))
 	body := a.draft(&s, random)
+	var first *Exchange
 	try := func() *Exchange {
 		x := s.request
+		a.date(&x, first)
 		a.write(&x, body)
-		s.request.Wait = defaultWait
+		first, s.request.Wait = cmp.Or(first, &x), defaultWait
 		if x.saved() {
 			a.drafts.Lock()
 			a.savedKey[x.Item] = x.Key
@@ -57,6 +60,33 @@ func (a *author) play(s step) {
 	if random.IntN(4) == 0 && pause(second, 40*second) {
 		try()
 	}
+}
+
+// date has every second write date its repeats. Half of those leave the key to the node, unless a kill may cut off
+// the answer that brings it. first is nil for the first try.
+func (a *author) date(x, first *Exchange) {
+	switch {
+	case x.Write%2 != 0 || x.WantRefusal != 0 || x.Queue:
+	case first == nil:
+		if x.Write%4 == 0 && a.staysUp(x.Device, span{a.now(), a.now() + x.Wait + answerLag}) {
+			x.NodeKey, x.Key = true, ""
+		}
+	case first.NodeKey && first.Key != "":
+		x.NodeKey, x.Key = true, first.Key
+	default:
+		x.RepeatAfter = a.now() - first.Sent + 1 // rounded up
+	}
+}
+
+// staysUp reports whether the plan has a device's process alive throughout s, from 2 s after its start.
+func (a *author) staysUp(device int, s span) bool {
+	up := true
+	for _, f := range a.record.Faults {
+		if f.Device == device && (f.Kind == "kill" && f.At <= s.to || f.Kind == "start" && f.At+faultLag <= s.from) {
+			up = f.Kind == "start"
+		}
+	}
+	return up
 }
 
 // draft completes a step's request and returns its body.

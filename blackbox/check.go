@@ -40,6 +40,7 @@ func Check(r *Record) Verdict {
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
+			c.checkDatedRepeats, c.checkSuperseded, c.checkUndoing,
 			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
 			c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {

@@ -205,6 +205,12 @@ var doctorings = map[string]func(s *sample){
 	"phantom-version":   func(s *sample) { s.named["ada's last"].Entries = []Entry{{Item: hazard, Version: 30}} },
 	"queued-lost":       func(s *sample) { s.named["delivered"].Status = http.StatusServiceUnavailable },
 
+	"dated-not-saved":       func(s *sample) { s.refuseRepeat(18 * second) },
+	"dated-overwrote":       func(s *sample) { s.repeatOverEdit().RepeatAfter = 23 * second },
+	"falsely-superseded":    func(s *sample) { s.supersedeRepeat(150) },
+	"edit-not-restored":     func(s *sample) { s.repeatOverEdit() },
+	"repeat-left-displaced": (*sample).repeatNewest,
+
 	"served-unsaved":       func(s *sample) { s.named["bob's last"].Entries = nil },
 	"slow-refusal":         func(s *sample) { x := s.named["lone"]; x.Wait, x.End = defaultWait, x.Sent+defaultWait },
 	"unconfirmed-dropped":  func(s *sample) { s.leaveUnconfirmed(150, hazard) },
@@ -282,12 +288,8 @@ func TestEachRuleCanFail(t *testing.T) {
 }
 
 func TestEdgesOfRules(t *testing.T) {
-	const kept, broken, excused = "kept", "broken", "excused"
 	copyOnBob := func(s *sample, at Millis) { s.poll("", at, bob, nil, Entry{Item: hazard, Version: 20}) }
-	for _, c := range []struct {
-		name, rule, want string
-		doctor           func(s *sample)
-	}{
+	checkEdges(t, []edge{
 		{"a copy is no backup at the save", "no-second-holder", broken, func(s *sample) { s.named["backup"].Entries[0].Backup = false }},
 		{"a copy is no backup at the end", "one-holder-at-end", broken, func(s *sample) { copyOnBob(s, 150) }},
 		{"a copy is no repair", "slow-repair", broken, func(s *sample) { s.loseBackup(); copyOnBob(s, 60) }},
@@ -354,7 +356,20 @@ func TestEdgesOfRules(t *testing.T) {
 			s.Files = append(s.Files, File{bob, forked, 70, 100, "displaced"})
 		}},
 		{"listed copies count, whatever used_bytes says", "over-budget", broken, func(s *sample) { s.named["backup"].Entries[0].Bytes = 101 }},
-	} {
+	})
+}
+
+const kept, broken, excused = "kept", "broken", "excused"
+
+// edge is a change to the sample, with what a rule must make of it.
+type edge struct {
+	name, rule, want string
+	doctor           func(s *sample)
+}
+
+func checkEdges(t *testing.T, edges []edge) {
+	t.Helper()
+	for _, c := range edges {
 		s := newSample()
 		c.doctor(s)
 		got, outcome := kept, cmp.Or(s.check()[c.rule], new(Outcome))

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -97,7 +98,13 @@ func (c *client) read(x *Exchange) []byte {
 
 // write sends one try of a write. x.Content describes body.
 func (c *client) write(x *Exchange, body []byte) {
-	query, header := fmt.Sprintf("?wait=%dms", x.Wait), http.Header{"Idempotency-Key": {x.Key}}
+	query, header := fmt.Sprintf("?wait=%dms", x.Wait), http.Header{}
+	if x.Key != "" {
+		header.Set("Idempotency-Key", x.Key)
+	}
+	if x.RepeatAfter != 0 {
+		header.Set("Cairn-Repeat-After-Ms", fmt.Sprint(x.RepeatAfter))
+	}
 	if x.Method == http.MethodPut {
 		header.Set("Content-Type", x.Content.Type)
 		header.Set("Cairn-Place", x.Content.Place)
@@ -115,7 +122,11 @@ func (c *client) write(x *Exchange, body []byte) {
 	if x.saved() {
 		x.Version = headerNumber(x, answer, "Cairn-Version")
 	}
-	x.expect(!x.saved() && !x.unconfirmed() || answer.Get("Idempotency-Key") == x.Key, "Idempotency-Key is not echoed")
+	if x.saved() || x.unconfirmed() {
+		key := answer.Get("Idempotency-Key")
+		x.Key = cmp.Or(x.Key, key)
+		x.expect(key != "" && key == x.Key, "Idempotency-Key is missing or another")
+	}
 }
 
 // ask sends a request without a body, and reports whether it got a 200 that fits into reply.

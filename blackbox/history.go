@@ -8,8 +8,9 @@ import (
 
 // write is a write with all its tries. An existing item's first version is one too, with the survey as its try.
 type write struct {
-	tries []*Exchange
-	ack   *Exchange // the first "saved"
+	tries  []*Exchange
+	ack    *Exchange // the first "saved"
+	signed *Exchange // the first answer which says that a version was signed
 	// began is the sending of the first try that was not refused. By placed the write had its number, if it ever got one.
 	began, placed Millis
 	replaced      Millis // placed, if a repeat to an owner that has lost its disk counts as a new write
@@ -17,6 +18,11 @@ type write struct {
 }
 
 func (w *write) deletes() bool { return w.tries[0].Method == http.MethodDelete }
+
+// isAbove reports whether the write has a version above number that was first seen after a time.
+func (w *write) isAbove(number int64, after Millis) bool {
+	return slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number && v.first.End >= after })
+}
 
 // version is a number that some answer gave for an item.
 type version struct {
@@ -48,6 +54,8 @@ type story struct {
 	top       *version // the highest
 	holdings  []*holding
 	pins      []*holding // the parts of the holdings that may not be evicted: the owner's, and backups
+
+	ownerShowed []showing
 }
 
 func (c *checker) gatherStories() {
@@ -85,14 +93,22 @@ func (c *checker) gatherStories() {
 	for _, s := range c.stories {
 		s.gatherVersions()
 	}
+	for _, w := range writes {
+		c.placeBySight(w)
+	}
+	for _, shown := range c.showings() {
+		if s := c.stories[shown.Item]; shown.device == s.Owner {
+			s.ownerShowed = append(s.ownerShowed, shown)
+		}
+	}
 	c.gatherHoldings()
 }
 
 func (c *checker) place(w *write) {
 	w.began, w.placed, w.replaced = never, never, never
-	var signed *Exchange
 	for _, x := range w.tries {
-		if x.refused() {
+		// A superseded repeat does nothing, though an owner that has lost a disk may find that out only after signing.
+		if x.refused() || x != w.tries[0] && x.superseded() && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}
 		w.began = min(w.began, x.Sent)
@@ -101,13 +117,29 @@ func (c *checker) place(w *write) {
 		}
 		switch {
 		case x.Status == http.StatusAccepted:
-		case signed == nil:
+		case w.signed == nil:
 			w.placed, w.replaced = x.End, x.End
-			if x.Status != noAnswer {
-				signed = x
+			if x.Status != noAnswer && !c.mayStandForRefusal(w, x) {
+				w.signed = x
 			}
-		case c.lostDisk(x.Device, signed.Sent, x.End):
+		case c.lostDisk(x.Device, w.signed.Sent, x.End):
 			w.replaced = x.End
+		}
+	}
+}
+
+// mayStandForRefusal reports whether x is an "unconfirmed" that a dated repeat can get with nothing signed.
+func (c *checker) mayStandForRefusal(w *write, x *Exchange) bool {
+	_, dated := c.datedAt(w, x)
+	_, beforeStart := c.datedBeforeStart(w, x)
+	return dated && x.superseded() || beforeStart && x.unconfirmed() && x.Reason != "in-progress"
+}
+
+// placeBySight dates a write by a read that came before the loss of its owner's disk, where only a repeat had an answer.
+func (c *checker) placeBySight(w *write) {
+	for _, v := range w.versions {
+		if seen := v.first.End; seen < w.placed && w.placed != never && c.lostDisk(w.tries[0].Device, seen, w.placed) {
+			w.placed = seen
 		}
 	}
 }

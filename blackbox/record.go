@@ -93,6 +93,8 @@ type Exchange struct {
 
 	Write       int    `json:",omitempty"` // shared by a write and its repeats
 	Key         string `json:",omitempty"`
+	NodeKey     bool   `json:",omitempty"` // the node made the key, or is left to
+	RepeatAfter Millis `json:",omitempty"` // sent as Cairn-Repeat-After-Ms
 	IfMatch     int64  `json:",omitempty"`
 	IfAbsent    bool   `json:",omitempty"`
 	Queue       bool   `json:",omitempty"`
@@ -161,6 +163,12 @@ func (x *Exchange) saved() bool {
 
 func (x *Exchange) unconfirmed() bool { return x.Status == http.StatusGatewayTimeout }
 
+func (x *Exchange) superseded() bool { return x.unconfirmed() && x.Reason == "superseded" }
+
+func (x *Exchange) notSaved() bool {
+	return x.Kind == kindWrite && x.Status == http.StatusServiceUnavailable
+}
+
 func (x *Exchange) refused() bool { return x.Status >= http.StatusBadRequest && !x.unconfirmed() }
 
 func (x *Exchange) String() string {
@@ -176,6 +184,8 @@ func (x *Exchange) String() string {
 		{x.IfMatch != 0, fmt.Sprintf("if-match=%d", x.IfMatch)},
 		{x.IfAbsent, "if-none-match=*"},
 		{x.Key != "", "key=" + x.Key},
+		{x.NodeKey, "node's-key"},
+		{x.RepeatAfter != 0, fmt.Sprintf("repeat-after=%d", x.RepeatAfter)},
 		{true, fmt.Sprintf("-> %d", x.Status)},
 		{x.Error != "", x.Error + "/" + x.Reason},
 		{x.Version != 0, fmt.Sprintf("v%d", x.Version)},

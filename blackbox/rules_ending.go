@@ -51,7 +51,7 @@ func (s *story) topWrites() []*write {
 // checkUnconfirmed: an owner keeps trying a write that it has signed, so that write or a later one ends on top.
 func (c *checker) checkUnconfirmed(s *story) {
 	for _, w := range s.writes {
-		if w.ack == nil && slices.ContainsFunc(w.tries, (*Exchange).unconfirmed) && !c.lostDisk(s.Owner, 0, never) {
+		if w.ack == nil && w.signed != nil && !c.lostDisk(s.Owner, 0, never) {
 			kept := slices.ContainsFunc(s.topWrites(), func(top *write) bool { return top.placed >= w.began })
 			c.hold("unconfirmed-dropped", kept, w, "is not saved, and the highest version is", s.top)
 		}
@@ -63,10 +63,15 @@ func (c *checker) checkTop(s *story) {
 	candidates := s.topWrites()
 	for _, saved := range s.savedWrites() {
 		kept := slices.ContainsFunc(candidates, func(w *write) bool { return w.placed >= saved.began })
-		// The owner that would have put it back on top has lost its disk again, or took a repeat for a new write.
-		excused := c.lostDisk(s.Owner, 0, saved.began) && c.lostDisk(s.Owner, saved.began, never) ||
-			slices.ContainsFunc(candidates, func(w *write) bool { return w.replaced >= saved.began })
+		// The owner that would have put it back on top has lost its disk again, or cannot undo a repeat that it took for a new write.
+		excused := !kept && (c.lostDisk(s.Owner, 0, saved.began) && c.lostDisk(s.Owner, saved.began, never) ||
+			slices.ContainsFunc(candidates, func(w *write) bool { return c.mayStayOnTop(s, w, saved) }))
 		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
+		for _, w := range s.writes {
+			if repeat := c.lateRepeat(w); repeat != nil && w.placed < saved.began && saved.ack.End < repeat.End && w.isAbove(saved.ack.Version, repeat.Sent) {
+				c.holdUnless("edit-not-restored", kept, excused, saved, "stays under", s.top, "after", w)
+			}
+		}
 	}
 }
 

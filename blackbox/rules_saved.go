@@ -11,13 +11,16 @@ func (c *checker) checkRefusals(s *story) {
 		first, last := w.tries[0], w.tries[len(w.tries)-1]
 		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
 		if w.began == never || last.Status == http.StatusServiceUnavailable {
-			forgot := w.began != never && c.lostDisk(s.Owner, w.began, last.End)
+			dated, _ := c.datedBeforeStart(w, last)
+			forgot := w.began != never && c.lostDisk(s.Owner, w.began, last.End) && !dated
 			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
 		}
 		if first.WantRefusal != 0 && first.Status != noAnswer {
 			// A device that is not ready may say so first.
 			kept := slices.Contains([]int{first.WantRefusal, http.StatusServiceUnavailable, http.StatusTooManyRequests}, first.Status)
-			forgot := first.WantRefusal == http.StatusUnprocessableEntity && c.lostDisk(s.Owner, 0, first.End)
+			forgot := first.WantRefusal == http.StatusUnprocessableEntity && slices.ContainsFunc(s.savedWrites(), func(o *write) bool {
+				return o.ack.Key == first.Key && c.lostDisk(s.Owner, o.began, first.End)
+			})
 			c.holdUnless("bad-write-taken", kept, forgot, first, "deserves", first.WantRefusal)
 		}
 	}
@@ -173,58 +176,6 @@ func (c *checker) nextPoll(device int, after Millis) Millis {
 	return never
 }
 
-// checkRepeats: a write becomes one version, however often it is sent. Only an owner that lost its disk reissues.
-func (c *checker) checkRepeats(s *story) {
-	for _, w := range s.writes {
-		if len(w.versions) > 0 {
-			reissued := c.lostDisk(s.Owner, 0, never) && (w.ack == nil || !slices.ContainsFunc(w.versions, func(v *version) bool { return v.number < w.ack.Version }))
-			forgot := w.replaced != w.placed
-			c.holdUnless("saved-twice", len(w.versions) == 1 || reissued, forgot, w, "appeared as", w.versions)
-		}
-		for _, x := range w.tries {
-			if w.ack != nil && x.Sent > w.ack.End && x.Status != noAnswer && !c.lostDisk(s.Owner, w.began, x.End) {
-				c.hold("repeat-disowned", !x.refused() || x.Status == http.StatusTooManyRequests, w)
-			}
-		}
-	}
-}
-
-// keysMeeting is ample for a backup to tell its neighbour a version's keys.
-const keysMeeting = 10 * second
-
-// checkToldKeys: an owner that has lost its disk knows a repeat again once it has met the backup of that write.
-func (c *checker) checkToldKeys(s *story) {
-	for _, w := range s.savedWrites() {
-		for _, x := range w.tries {
-			if x.Status == noAnswer || x.Sent < w.ack.End || !c.lostDisk(s.Owner, w.ack.End, x.Sent) {
-				continue
-			}
-			loss := c.lives[s.Owner].losses[c.disk(s.Owner, x.Sent)-1]
-			told := slices.IndexFunc(s.pins, func(h *holding) bool {
-				return h.device != s.Owner && h.Version == w.ack.Version && h.from <= loss.to && loss.to <= h.to &&
-					!c.lostDisk(h.device, loss.to, x.End) && c.neighboured(s.Owner, h.device, span{loss.to, x.Sent})
-			})
-			if told >= 0 {
-				// A reissue, or an earlier repeat, may already have given the write a second number.
-				anew := x.saved() && s.versions[x.Version].first.End >= x.Sent
-				c.hold("repeat-forgotten", !anew, w, "though", s.pins[told])
-			}
-		}
-	}
-}
-
-// neighboured reports whether two devices had a good link for keysMeeting without a break, within s.
-func (c *checker) neighboured(a, b int, s span) bool {
-	unbroken := Millis(0)
-	for at := s.from; at+second <= s.to && unbroken < keysMeeting; at += second {
-		now := c.during(span{at, at + 2*second})
-		if unbroken += second; len(now) == 0 || now[0][a] < 0 || now[0][a] != now[0][b] || !c.near(placeAt(c.Tracks[a], at), placeAt(c.Tracks[b], at)) {
-			unbroken = 0
-		}
-	}
-	return unbroken >= keysMeeting
-}
-
 // checkOrder: on one disk, a later write has a higher version. That covers late repeats.
 func (c *checker) checkOrder(s *story) {
 	for _, later := range s.savedWrites() {
@@ -233,10 +184,11 @@ func (c *checker) checkOrder(s *story) {
 				continue
 			}
 			for _, v := range earlier.versions {
-				// An owner that has lost its disk since, or before, may have reissued both.
 				above := slices.ContainsFunc(later.versions, func(o *version) bool { return o.number > v.number })
-				reissue := v.first.End > later.ack.End && c.lostDisk(s.Owner, 0, v.first.End) && len(earlier.versions) > 1
-				c.holdUnless("order", above, earlier.replaced > later.began || reissue, earlier, "as", v, "is above the later", later)
+				// A disk that has forgotten the later write may take a repeat of the earlier one, or reissue it. checkTop holds the end of that.
+				forgot := v.first.End > later.began && c.lostDisk(s.Owner, later.began, v.first.End) &&
+					(earlier.replaced > later.began || len(earlier.versions) > 1)
+				c.holdUnless("order", above, forgot, earlier, "as", v, "is above the later", later)
 			}
 		}
 	}

@@ -31,8 +31,12 @@ func TestPromises(t *testing.T) {
 		t.Errorf("broken: %v", broken)
 	}
 	// These need a race that a run may not have. Any other idle rule means that the run proved too little.
+	rare := []string{
+		"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal",
+		"dated-not-saved", "dated-overwrote", "falsely-superseded", "edit-not-restored", "repeat-left-displaced",
+	}
 	for rule := range doctorings {
-		if verdict[rule] == nil && !slices.Contains([]string{"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal"}, rule) {
+		if verdict[rule] == nil && !slices.Contains(rare, rule) {
 			t.Errorf("the run never put %s to the test", rule)
 		}
 	}

@@ -27,6 +27,7 @@ type life struct {
 	paused []span
 	muted  []span // as scheduled
 	starts []Millis
+	skews  []Fault
 	losses []span // from the kill to the start with a wiped or older disk
 }
 
@@ -76,6 +77,8 @@ func (l *life) play(f Fault) {
 		if last := len(l.losses) - 1; last >= 0 && l.losses[last].to == never {
 			l.losses[last].to = f.At
 		}
+	case "skew":
+		l.skews = append(l.skews, f)
 	case "pause":
 		l.paused = append(l.paused, begun)
 	case "resume":
@@ -89,6 +92,25 @@ func (l *life) play(f Fault) {
 
 func (w *world) running(device int, s span) bool {
 	return !overlaps(w.lives[device].off, s) && !overlaps(w.lives[device].paused, s)
+}
+
+// dead reports whether a device surely had no process throughout s.
+func (w *world) dead(device int, s span) bool {
+	l, session := w.lives[device], w.session(device, s.to)
+	return session < len(l.off) && l.off[session].from+faultLag <= s.from
+}
+
+// clockError is the least and the most that a device's wall clock can have been ahead during s.
+func (w *world) clockError(device int, s span) (ahead span) {
+	for _, f := range w.lives[device].skews {
+		switch by := f.Arg * second; {
+		case f.At+faultLag <= s.from:
+			ahead = span{by, by}
+		case f.At <= s.to:
+			ahead = span{min(ahead.from, by), max(ahead.to, by)}
+		}
+	}
+	return ahead
 }
 
 // alone reports whether a device was surely muted throughout s.
@@ -115,6 +137,11 @@ func (w *world) session(device int, at Millis) int {
 
 func (w *world) lostDisk(device int, from, to Millis) bool {
 	return w.disk(device, from) != w.disk(device, to)
+}
+
+// lastLoss is the loss that gave a device the disk that it has at a time, which must not be its first.
+func (w *world) lastLoss(device int, at Millis) span {
+	return w.lives[device].losses[w.disk(device, at)-1]
 }
 
 // near reports whether two places are close enough for a good link.

@@ -1,0 +1,142 @@
+package blackbox
+
+import (
+	"net/http"
+	"testing"
+)
+
+// In the sample, dee saves write 5 at 40 s with its backup on bob, has a new disk at 55 s, and saves write 6 at 60 s.
+
+// repeatOverEdit has dee save the repeat of write 5 above write 6.
+func (s *sample) repeatOverEdit() *Exchange {
+	s.repeatForked(63)
+	return s.named[""]
+}
+
+// repeatNewest leaves out write 6, so that the repeat of write 5 is the newest real edit.
+func (s *sample) repeatNewest() {
+	s.named["overwrite"].Status, s.named["overwrite"].Version = http.StatusServiceUnavailable, 0
+	s.repeatForked(63)
+}
+
+// restore has dee serve a write's body under a new number.
+func (s *sample) restore(write int) {
+	s.get("", 90, dee, forked, Exchange{Version: 88, Content: sampleBody(write)})
+}
+
+// refuseRepeat has dee answer "not saved" to a repeat of write 5.
+func (s *sample) refuseRepeat(after Millis) *Exchange {
+	s.put("", 58, forked, 5, Exchange{Status: http.StatusServiceUnavailable, Error: "not saved", Reason: "alone", RepeatAfter: after})
+	return s.named[""]
+}
+
+// supersedeRepeat has ada refuse a write, and turn its dated repeat away 5 s later.
+func (s *sample) supersedeRepeat(at Millis) {
+	s.put("", at, hazard, 9, Exchange{Status: http.StatusServiceUnavailable, Error: "not saved", Reason: "alone"})
+	s.put("", at+5, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "superseded", RepeatAfter: 5 * second})
+}
+
+// repeatAfterStart has a write find cy off, and its repeat get "unconfirmed" after cy's start at 105 s.
+func (s *sample) repeatAfterStart(after Millis, reason string) {
+	s.named["delivered"].Status = http.StatusServiceUnavailable
+	s.put("", 103, later, 9, Exchange{})
+	s.named[""].Status = noAnswer
+	s.put("", 110, later, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: reason, RepeatAfter: after})
+}
+
+// succeed has dee save so many more writes before it loses its disk, with their backups on bob.
+func (s *sample) succeed(writes int) {
+	for i := range Millis(writes) {
+		s.put("", 43+i, forked, 20+int(i), Exchange{Version: 71 + i})
+	}
+	s.poll("", 48, bob, nil, backup(forked, 70+int64(writes)))
+}
+
+func (s *sample) restart(at Millis, device int) {
+	s.Faults = append(s.Faults, Fault{at * second, "kill", device, 0}, Fault{(at + 3) * second, "start", device, 0})
+}
+
+func (s *sample) useNodeKey(repeat *Exchange) { s.named["unseen"].NodeKey, repeat.NodeKey = true, true }
+
+func (s *sample) slowClock() { s.Faults = append(s.Faults, Fault{51 * second, "skew", dee, -day}) }
+
+func TestEdgesOfDatedRepeats(t *testing.T) {
+	checkEdges(t, []edge{
+		{"an undated repeat may be refused", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0) }},
+		{"a dated one may not", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(18 * second) }},
+		{"nor one with the node's key", "dated-not-saved", broken, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)) }},
+		{"unless the clock has gone back", "dated-not-saved", kept, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)); s.slowClock() }},
+		{"which does not bend the header", "dated-not-saved", broken, func(s *sample) { s.refuseRepeat(18 * second); s.slowClock() }},
+		{"a repeat dated after the start may be refused", "dated-not-saved", kept, func(s *sample) { s.refuseRepeat(second) }},
+
+		{"an undated repeat may pass an edit", "dated-overwrote", kept, func(s *sample) { s.repeatOverEdit() }},
+		{"one with the node's key may not", "dated-overwrote", broken, func(s *sample) { s.useNodeKey(s.repeatOverEdit()) }},
+		{"not even for a while", "dated-overwrote", broken, func(s *sample) { s.repeatOverEdit().RepeatAfter = 23 * second; s.restore(6) }},
+		{"a dated one may pass an edit that its owner has lost", "dated-overwrote", kept, func(s *sample) {
+			s.succeed(1)
+			s.leave(52, dee)
+			s.put("", 58, forked, 5, Exchange{Version: 75, RepeatAfter: 18 * second})
+		}},
+		{"but not one that a neighbour must have told it of", "dated-overwrote", broken, func(s *sample) {
+			s.succeed(1)
+			s.poll("", 44, ada, nil, Entry{Item: forked, Version: 71})
+			s.put("", 58, forked, 5, Exchange{Version: 75, RepeatAfter: 18 * second})
+		}},
+
+		{"an edit supersedes a repeat", "falsely-superseded", kept, func(s *sample) { s.supersedeRepeat(8) }},
+		{"which then signs nothing", "unconfirmed-dropped", kept, func(s *sample) { s.supersedeRepeat(8) }},
+		{"and never appears", "refused-appeared", broken, func(s *sample) {
+			s.supersedeRepeat(8)
+			s.get("", 14, ada, hazard, Exchange{Version: 15, Content: sampleBody(9)})
+		}},
+		{"a dated repeat's unconfirmed may stand for not saved", "unconfirmed-dropped", kept, func(s *sample) { s.repeatAfterStart(7*second, "alone") }},
+		{"but not while on its way", "unconfirmed-dropped", broken, func(s *sample) { s.repeatAfterStart(7*second, "in-progress") }},
+		{"nor an undated one's", "unconfirmed-dropped", broken, func(s *sample) { s.repeatAfterStart(0, "alone") }},
+		{"a signed write is never not saved", "repeat-disowned", broken, func(s *sample) {
+			s.leaveUnconfirmed(150, hazard)
+			s.put("", 155, hazard, 9, Exchange{Status: http.StatusServiceUnavailable})
+		}},
+	})
+}
+
+func TestEdgesOfUndoneRepeats(t *testing.T) {
+	checkEdges(t, []edge{
+		{"the edit is written again", "edit-not-restored", kept, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"which is no second save", "saved-twice", excused, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"unless nothing was above it", "saved-twice", broken, func(s *sample) { s.restore(6) }},
+		{"a repeat is no excuse in itself", "latest-not-on-top", broken, func(s *sample) { s.repeatOverEdit() }},
+		{"nor is one whose first answer was lost", "edit-not-restored", broken, func(s *sample) {
+			s.named["unseen"].Status = noAnswer
+			s.get("", 43, bob, forked, Exchange{Version: 70, Content: sampleBody(5)})
+			s.repeatOverEdit()
+		}},
+		{"three successors still name the write", "edit-not-restored", broken, func(s *sample) { s.succeed(3); s.repeatOverEdit() }},
+		{"four do not", "edit-not-restored", excused, func(s *sample) { s.succeed(4); s.repeatOverEdit() }},
+		{"a restart before they meet", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.restart(66, dee) }},
+		{"a restart after they have met", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.restart(90, dee) }},
+		{"a deletion after the edit", "edit-not-restored", excused, func(s *sample) {
+			s.put("", 61, forked, 9, Exchange{Method: http.MethodDelete, Status: http.StatusGatewayTimeout})
+			s.repeatOverEdit()
+		}},
+		{"4 MB of further writes", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit().Content.Bytes = rememberedBytes }},
+		{"a repeat long after the start", "edit-not-restored", excused, func(s *sample) { s.repeatForked(660) }},
+		{"a backup that has lost its disk", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.wipe(56, bob) }},
+
+		{"the forgotten version is released", "repeat-left-displaced", kept, func(s *sample) {
+			s.repeatNewest()
+			s.named["displaced"].Status = http.StatusNotFound
+		}},
+		{"unless the owner restarts first", "repeat-left-displaced", excused, func(s *sample) { s.repeatNewest(); s.restart(66, dee) }},
+
+		{"a backup tells the keys of earlier writes", "repeat-forgotten", broken, func(s *sample) { s.succeed(3); s.repeatForked(70) }},
+		{"of three", "repeat-forgotten", kept, func(s *sample) { s.succeed(4); s.repeatForked(70) }},
+		{"a key that was told is never not saved", "repeat-forgotten", broken, func(s *sample) {
+			s.repeatForked(70)
+			s.named[""].Status, s.named[""].Version = http.StatusServiceUnavailable, 0
+		}},
+		{"an earlier write is not reissued above a later one on one disk", "order", broken, func(s *sample) {
+			s.put("", 70, forked, 9, Exchange{Version: 82})
+			s.restore(6)
+		}},
+	})
+}

@@ -1,0 +1,310 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+const (
+	keysMeeting = 10 * second // ample for a backup to tell its neighbour a version's keys
+	namedWrites = 4           // by each version, its own included
+
+	// How long after its start, and through how many further bytes, an owner remembers what it has saved.
+	rememberedTime  = 600 * second
+	rememberedBytes = 4_000_000
+)
+
+// checkRepeats: a write becomes one version, however often it is sent, and an owner that knows its key does not refuse it.
+func (c *checker) checkRepeats(s *story) {
+	for _, w := range s.writes {
+		if len(w.versions) > 0 {
+			unexplained := slices.DeleteFunc(slices.Clone(w.versions), func(v *version) bool { return c.mayBeReissue(s, v) })
+			// With a slow clock, a repeat that passes for a new write is reissued like one.
+			forgot := c.disksTried(w) > 1 && (len(unexplained) <= c.disksTried(w) || c.clockError(s.Owner, span{0, w.replaced}) != span{})
+			c.holdUnless("saved-twice", len(unexplained) == 1, forgot, w, "appeared as", w.versions)
+		}
+		for _, x := range w.tries {
+			switch {
+			case x.Status == noAnswer:
+			case w.ack != nil && x.Sent > w.ack.End && !c.lostDisk(s.Owner, w.began, x.End):
+				c.hold("repeat-disowned", !x.refused() || x.Status == http.StatusTooManyRequests, w)
+			case w.signed != nil && x.Sent > w.signed.End && !c.lostDisk(s.Owner, w.signed.Sent, x.End):
+				c.hold("repeat-disowned", !x.notSaved(), w)
+			}
+		}
+	}
+}
+
+// disksTried counts the owner's disks that may have taken a write as a new one.
+func (c *checker) disksTried(w *write) int {
+	disks := map[int]bool{}
+	for _, x := range w.tries {
+		if c.mayHaveSigned(x) {
+			disks[c.disk(x.Device, x.End)] = true
+		}
+	}
+	return len(disks)
+}
+
+func (c *checker) mayHaveSigned(x *Exchange) bool {
+	return !x.refused() && (x.Status != noAnswer || !c.dead(x.Device, span{x.Sent, x.End}))
+}
+
+// mayBeReissue reports whether the owner had cause to write a body again as v: a lost disk had let an earlier write get above it.
+func (c *checker) mayBeReissue(s *story, v *version) bool {
+	w, below := v.write, int64(0)
+	for _, own := range w.versions {
+		if own.number < v.number {
+			below = max(below, own.number)
+		}
+	}
+	between := func(number int64) bool { return below < number && number < v.number }
+	unread := slices.ContainsFunc(s.holdings, func(h *holding) bool { return between(h.Version) && s.versions[h.Version] == nil })
+	return below > 0 && slices.ContainsFunc(s.writes, func(o *write) bool {
+		return o != w && o.began <= w.placed && c.lostDisk(s.Owner, o.began, v.first.End) &&
+			(unread || c.disksTried(o) > len(o.versions) || slices.ContainsFunc(o.versions, func(its *version) bool { return between(its.number) }))
+	})
+}
+
+// checkToldKeys: an owner that has lost its disk knows a repeat again once it has met a backup that names the write.
+func (c *checker) checkToldKeys(s *story) {
+	for _, w := range s.writes {
+		for _, x := range w.tries {
+			if x.Status == noAnswer || !c.lostDisk(s.Owner, w.placed, x.Sent) || w.placed > x.Sent {
+				continue
+			}
+			loss := c.lastLoss(s.Owner, x.Sent)
+			told := slices.IndexFunc(s.pins, func(h *holding) bool {
+				return h.device != s.Owner && h.from <= loss.to && loss.to <= h.to && c.names(s, h.Version, w) &&
+					!c.lostDisk(h.device, loss.to, x.End) && c.neighboured(s.Owner, h.device, span{loss.to, x.Sent})
+			})
+			if told >= 0 {
+				// A reissue, or an earlier repeat, may already have given the write a second number.
+				v := s.versions[x.Version]
+				anew := x.saved() && v.first.End >= x.Sent && !c.mayBeReissue(s, v)
+				c.hold("repeat-forgotten", !anew && !x.notSaved(), w, "though", s.pins[told])
+			}
+		}
+	}
+}
+
+// names reports whether a version surely names a saved write: it is that write, or one of its next three on the same disk.
+func (c *checker) names(s *story, number int64, w *write) bool {
+	v := s.versions[number]
+	if v == nil || v.write == nil || v.write == w {
+		return v != nil && v.write == w
+	}
+	saved := slices.ContainsFunc(w.versions, func(own *version) bool { return own.first.End < v.write.began })
+	return saved && !c.lostDisk(s.Owner, w.began, v.first.End) && s.successors(w, v.first.End) < namedWrites
+}
+
+// successors is the most versions that can have followed a write by a time.
+func (s *story) successors(w *write, by Millis) (n int) {
+	for _, o := range s.writes {
+		if o != w && o.began <= by && o.replaced >= w.began {
+			n += max(1, len(o.versions))
+		}
+	}
+	return n
+}
+
+// neighboured reports whether two devices had a good link for keysMeeting without a break, within s.
+func (c *checker) neighboured(a, b int, s span) bool {
+	unbroken := Millis(0)
+	for at := s.from; at+second <= s.to && unbroken < keysMeeting; at += second {
+		now := c.during(span{at, at + 2*second})
+		if unbroken += second; len(now) == 0 || now[0][a] < 0 || now[0][a] != now[0][b] || !c.near(placeAt(c.Tracks[a], at), placeAt(c.Tracks[b], at)) {
+			unbroken = 0
+		}
+	}
+	return unbroken >= keysMeeting
+}
+
+// datedAt gives the times at which the owner can think that a repeat was first sent, if it is dated. The header leaves out the
+// repeat's own way to the owner, and a key that the node made goes by its wall clock.
+func (c *checker) datedAt(w *write, x *Exchange) (at span, dated bool) {
+	switch first := w.tries[0]; {
+	case x.RepeatAfter > 0:
+		return span{x.Sent - x.RepeatAfter, x.End - x.RepeatAfter}, true
+	case x.NodeKey && x != first:
+		then, now := c.clockError(x.Device, span{first.Sent, first.End}), c.clockError(x.Device, span{x.Sent, x.End})
+		return span{first.Sent + then.from - now.to, first.End + then.to - now.from}, true
+	}
+	return span{}, false
+}
+
+// datedBeforeStart reports whether a repeat surely, and whether it possibly, says that it was first sent before the owner's start.
+func (c *checker) datedBeforeStart(w *write, x *Exchange) (surely, possibly bool) {
+	at, dated := c.datedAt(w, x)
+	session := c.session(x.Device, x.End)
+	if !dated || session == 0 {
+		return false, dated && at.from < 0
+	}
+	l := c.lives[x.Device]
+	return at.to < l.starts[session-1], at.from <= l.off[session-1].to
+}
+
+// checkDatedRepeats: one from before the owner's start is never "not saved", and none is signed above a newer edit that the owner knows of.
+func (c *checker) checkDatedRepeats(s *story) {
+	for _, w := range s.writes {
+		for _, x := range w.tries[1:] {
+			if before, _ := c.datedBeforeStart(w, x); before && x.Status != noAnswer {
+				c.hold("dated-not-saved", !x.notSaved(), w)
+			}
+			for _, edit := range s.versions {
+				if c.guards(s, w, x, edit) {
+					c.hold("dated-overwrote", !c.signedAbove(s, w, x, edit), w, "appeared as", w.versions, "above", edit)
+				}
+			}
+		}
+	}
+}
+
+// guards reports whether x is dated before a version that its owner knew of.
+func (c *checker) guards(s *story, w *write, x *Exchange, edit *version) bool {
+	at, dated := c.datedAt(w, x)
+	o := edit.write
+	return dated && o != nil && o != w && o.began != never && o.began > max(at.to, w.tries[0].Sent)+ageTolerance(x.End-o.began) &&
+		c.ownerKnew(s, edit.number, x)
+}
+
+// signedAbove reports whether a write has a version above edit that only x, or a repeat as guarded as x, can have made.
+func (c *checker) signedAbove(s *story, w *write, x *Exchange, edit *version) bool {
+	return c.mayHaveSigned(x) && slices.ContainsFunc(w.versions, func(v *version) bool {
+		return v.number > edit.number && v.first.End >= x.Sent && !slices.ContainsFunc(w.tries, func(y *Exchange) bool {
+			misordered := !y.saved() && c.lostDisk(s.Owner, y.Sent, edit.first.End) && c.clockError(s.Owner, span{0, edit.first.End}) != span{}
+			return y.Sent <= v.first.End && c.mayHaveSigned(y) && !c.guards(s, w, y, edit) && (y.End >= edit.write.began || misordered)
+		})
+	})
+}
+
+// ownerKnew reports whether the owner had shown a version before x, or has had to get level with a holder of it.
+func (c *checker) ownerKnew(s *story, number int64, x *Exchange) bool {
+	session := c.session(s.Owner, x.End)
+	shown := slices.ContainsFunc(s.ownerShowed, func(shown showing) bool {
+		return shown.Version == number && shown.to < x.Sent &&
+			(c.session(s.Owner, shown.from) == session || shown.served && !c.lostDisk(s.Owner, shown.from, x.End))
+	})
+	return shown || session > 0 && x.Status != noAnswer && slices.ContainsFunc(s.holdings, func(h *holding) bool {
+		start := c.lives[s.Owner].starts[session-1]
+		return h.Version == number && h.device != s.Owner && h.from+settledNews <= start && start <= h.to &&
+			c.beside(s.Owner, h.device, span{start, x.End})
+	})
+}
+
+// checkSuperseded: a repeat is turned away as superseded only if a version can have been signed since its first sending.
+func (c *checker) checkSuperseded(s *story) {
+	for _, w := range s.writes {
+		for _, x := range w.tries {
+			if !x.superseded() {
+				continue
+			}
+			since := w.tries[0].Sent
+			if at, dated := c.datedAt(w, x); dated {
+				since = min(since, at.from)
+			}
+			since -= ageTolerance(x.End - since)
+			changed := slices.ContainsFunc(s.writes, func(o *write) bool {
+				if o == w { // to a new disk, the write's own version is another's
+					return w.began < x.Sent && c.lostDisk(s.Owner, w.began, x.End)
+				}
+				return o.began <= x.End && (o.replaced >= since || c.lostDisk(s.Owner, o.began, x.End) && len(o.versions) > 1)
+			})
+			c.hold("falsely-superseded", changed, w)
+		}
+	}
+}
+
+// lateRepeat finds the last try that an owner with another disk than the write's first may have saved as a new write.
+func (c *checker) lateRepeat(w *write) *Exchange {
+	for _, x := range slices.Backward(w.tries) {
+		if x.Sent > w.placed && c.mayHaveSigned(x) && c.lostDisk(x.Device, w.began, x.End) {
+			return x
+		}
+	}
+	return nil
+}
+
+// mayStayOnTop reports whether the promises let a repeat of w stay above a newer edit for good.
+func (c *checker) mayStayOnTop(s *story, w, edit *write) bool {
+	repeat := c.lateRepeat(w)
+	if repeat == nil || repeat.End < edit.began {
+		return false
+	}
+	loss := c.lastLoss(s.Owner, repeat.End)
+	if s.successors(w, loss.to) >= namedWrites {
+		return true
+	}
+	if edit.ack.End < loss.to {
+		return c.mayNotLearn(s, w, repeat, repeat.Sent)
+	}
+	erased := slices.ContainsFunc(s.writes, func(d *write) bool { return d != edit && d.deletes() && d.began != never && d.replaced >= edit.began })
+	return erased || c.mayNotLearn(s, w, repeat, min(edit.ack.Sent, repeat.Sent))
+}
+
+// mayNotLearn reports whether no backup can show the owner that it has saved a write twice, while it still remembers its saves since a time.
+func (c *checker) mayNotLearn(s *story, w *write, repeat *Exchange, since Millis) bool {
+	loss := c.lastLoss(s.Owner, repeat.End)
+	var forgotten *version // the last that names w
+	for _, v := range s.versions {
+		if v.first.End < loss.to && c.names(s, v.number, w) && (forgotten == nil || v.number > forgotten.number) {
+			forgotten = v
+		}
+	}
+	if forgotten == nil { // as far as anyone saw, the repeat was the write's first save
+		return true
+	}
+	l, session := c.lives[s.Owner], c.session(s.Owner, since)
+	if session == 0 || repeat.End > l.starts[session-1]+rememberedTime {
+		return true
+	}
+	remembered := span{repeat.End, c.writtenOver(s.Owner, since)}
+	if session < len(l.off) {
+		remembered.to = min(remembered.to, l.off[session].from)
+	}
+	intact := false
+	for _, h := range s.pins {
+		if h.device != s.Owner && h.maybeTo >= loss.from && h.maybeFrom < loss.to && c.names(s, h.Version, w) {
+			if !c.lostDisk(h.device, h.from, remembered.to) && remembered.to != never && c.neighboured(s.Owner, h.device, remembered) {
+				return false
+			}
+			intact = intact || !c.lostDisk(h.device, h.from, never)
+		}
+	}
+	// The calm brings the owner to every backup that is left.
+	return remembered.to != never || !intact && c.mayLoseBackup(s, forgotten)
+}
+
+// writtenOver is the time by which an owner may have written more than it remembers, counted from since.
+func (c *checker) writtenOver(owner int, since Millis) Millis {
+	bytes := 0
+	for _, x := range c.Exchanges {
+		if x.Kind == kindWrite && x.Device == owner && x.End >= since && !x.refused() {
+			if bytes += x.Content.Bytes; bytes > rememberedBytes {
+				return x.Sent
+			}
+		}
+	}
+	return never
+}
+
+func (c *checker) mayLoseBackup(s *story, v *version) bool {
+	for device, l := range c.lives {
+		if device != s.Owner && slices.ContainsFunc(l.losses, func(loss span) bool { return c.mayHaveBackedUp(s, v, v.write.began, device, loss) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkUndoing: if a write that was saved twice is the newest real edit, its forgotten version is not left as displaced.
+func (c *checker) checkUndoing(s *story) {
+	for _, w := range s.writes {
+		repeat := c.lateRepeat(w)
+		if repeat == nil || s.top == nil || s.top.write != w || len(w.versions) < 2 {
+			continue
+		}
+		left := slices.ContainsFunc(s.displaced, func(d *Exchange) bool { return d.Content.Digest == w.tries[0].Content.Digest })
+		c.holdUnless("repeat-left-displaced", !left, left && c.mayNotLearn(s, w, repeat, repeat.Sent), w, "is on top, and also displaced")
+	}
+}
