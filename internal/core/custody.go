@@ -95,6 +95,8 @@ func (n custodyHost) Stage(s, previous *item.Sealed) { n.transfers.Stage(s, prev
 
 func (n custodyHost) Unstage(key item.Key) { n.transfers.Unstage(key) }
 
+func (n custodyHost) Pulled(key item.Key) bool { return n.transfers.AskedToKeep(n.now, key) }
+
 func (n custodyHost) Collect(key item.Key, version item.Version, from item.DeviceID, urgent bool) {
 	n.fetcher.Collect(n.now, transfer.Ref{Key: key, Version: version}, from, urgent)
 }

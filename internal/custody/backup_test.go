@@ -33,6 +33,32 @@ func TestALostBackupIsMadeAgain(t *testing.T) {
 	}
 }
 
+func TestARepairLeavesAPeerThatGetsNowhere(t *testing.T) {
+	for name, fail := range map[string]func(*device){
+		"it never pulls":  func(d *device) { d.mum = true },
+		"it falls silent": func(d *device) { d.crew.lose = func(m sent) bool { return m.from == d } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 3)
+			owner := c.devices[0]
+			owner.save("note", "one")
+			c.run(10 * time.Second)
+			owner.wipe()
+			owner.stalled = true
+			for len(owner.pulls) == 0 {
+				owner.wanted = nil
+				c.step()
+			}
+			c.run(time.Second)
+			fail(owner)
+			c.run(14 * time.Second)
+			if held := c.devices[2].bodies(); len(held) != 1 {
+				t.Errorf("after 15 s, the third device has %d backups", len(held))
+			}
+		})
+	}
+}
+
 func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	c.devices[0].save("note", "one")

@@ -58,6 +58,7 @@ type device struct {
 	limit   int64
 	twin    bool
 	stalled bool          // what it collects never arrives
+	mum     bool          // nor do its pulls
 	offset  time.Duration // device time less the crew's
 	staged  map[item.Key]*item.Sealed
 	pulls   []pull
@@ -162,6 +163,12 @@ func (d *device) Hurry(i store.Index, _ time.Duration)   { d.Recover(i) }
 
 func (d *device) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
 	d.pulls = append(d.pulls, pull{key, version, from})
+}
+
+func (d *device) Pulled(key item.Key) bool {
+	return slices.ContainsFunc(d.neighbours(), func(o *device) bool {
+		return !o.mum && slices.ContainsFunc(o.pulls, func(p pull) bool { return p.key == key && p.from == d.self })
+	})
 }
 
 func (d *device) Abandon(key item.Key) {

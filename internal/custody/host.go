@@ -34,6 +34,8 @@ type Host interface {
 	// from previous if it can. Previous may be nil.
 	Stage(s, previous *item.Sealed)
 	Unstage(key item.Key)
+	// Pulled reports whether a device that is to keep an item has a request for it here.
+	Pulled(key item.Key) bool
 	// Collect pulls a staged version, until it ends in Keeper.Collected or is abandoned.
 	Collect(key item.Key, version item.Version, from item.DeviceID, urgent bool)
 	Abandon(key item.Key)

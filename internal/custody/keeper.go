@@ -43,15 +43,15 @@ type Keeper struct {
 	repeaters []item.DeviceID // owners whose repeats have displaced a body here since the last review
 	handBacks []handBack      // soonest to lapse first
 
-	backups  []*placement
-	resting  map[item.Key]time.Duration // items whose backup has just failed, and until when
-	shunned  map[item.DeviceID]shun
-	airFree  time.Duration // when backups will have used no more than their share of the air
-	handover handover
-	beat     wire.Beat
-	surveys  []survey // the latest few
-	findings map[item.Key]finding
-	slack    time.Duration // see Slack
+	backups           []*placement
+	resting           map[item.Key]time.Duration // items whose backup has just failed, and until when
+	shunned           map[item.DeviceID]shun
+	airFree           time.Duration // when backups will have used no more than their share of the air
+	handover          handover
+	beat, patientBeat wire.Beat
+	surveys           []survey // the latest few
+	findings          map[item.Key]finding
+	slack             time.Duration // see Slack
 
 	lostNearbyAt time.Duration // when a neighbour was last found with an empty or old disk
 

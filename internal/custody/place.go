@@ -17,11 +17,13 @@ const (
 	retriesPerAge = 4
 	slowestRetry  = 1400 * time.Millisecond // within askLapse
 	// patientRetry is for a peer that only waits for the air.
-	patientRetry = 4 * time.Second // twice within offerLapse
+	patientRetry = 4 * time.Second // well within offerLapse
 	// A peer is given up after this many repeats without a reply.
 	askRetries     = 3
 	offerRetries   = 8
-	patientRetries = 5
+	patientRetries = 4
+	// So is one that says that it is collecting, but has had no request here for this long.
+	unpulledFor = 7 * time.Second
 	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
 	callOutAfter = 2
 )
@@ -52,6 +54,7 @@ type placement struct {
 	sendAt    time.Duration
 	retries   int           // left before it counts as silent
 	collectBy time.Duration // when it counts as too slow
+	pulledAt  time.Duration // when it accepted, or was last found to have a request here
 
 	// A round asks each peer once.
 	tried              []item.DeviceID
@@ -133,10 +136,24 @@ func (k *Keeper) repeatAt(now time.Duration, p *placement) time.Duration {
 	if retry = min(max(retry, (now-p.began)/retriesPerAge), slowestRetry); retry < calmRetry {
 		return now + k.jittered(retry)
 	}
-	if p.working && !p.awaited() {
-		retry = patientRetry
-	}
 	return k.beat.After(now, retry, k.rand)
+}
+
+// hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
+func (k *Keeper) hearWorking(now time.Duration, p *placement) {
+	k.charge(now, p)
+	if p.working, p.retries = true, offerRetries; p.awaited() {
+		return
+	}
+	p.retries = patientRetries
+	if p.write == nil || now > p.began+retriesPerAge*calmRetry {
+		p.sendAt = k.patientBeat.After(now, patientRetry, k.rand)
+	}
+	if k.host.Pulled(p.key) {
+		p.pulledAt = now
+	} else if p.write == nil && now > p.pulledAt+unpulledFor {
+		p.collectBy, p.sendAt = now, now
+	}
 }
 
 func (k *Keeper) request(now time.Duration, p *placement) []byte {
@@ -212,10 +229,7 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 	case kind == opRefuse && fromPeer:
 		k.refused(now, p, refusal(r.Byte()))
 	case kind == opWorking && fromPeer:
-		if p.working, p.retries = true, offerRetries; !p.awaited() {
-			p.retries = patientRetries
-		}
-		k.charge(now, p)
+		k.hearWorking(now, p)
 	case kind == opStored && p.sealed != nil:
 		if version, in := readVersion(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
 			k.stored(now, p, from, in)
@@ -225,7 +239,7 @@ func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, 
 
 func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, ticket uint64, highest item.Version) {
 	p.peer, p.engaged, p.ticket, p.highest = from, true, ticket, highest
-	p.sendAt, p.retries, p.working = now, offerRetries, false
+	p.sendAt, p.pulledAt, p.retries, p.working = now, now, offerRetries, false
 	if p.write != nil {
 		p.collectBy = now + 3*time.Second + 4*k.airtime(p.size)
 	} else {

@@ -121,6 +121,13 @@ func (t *Transfers) single(key item.Key) bool {
 	return held.Role == store.Pinned && held.Partner == 0
 }
 
+// AskedToKeep reports whether a request for an item waits, from a device that is to become its holder.
+func (t *Transfers) AskedToKeep(now time.Duration, key item.Key) bool {
+	return slices.ContainsFunc(t.sending.jobs, func(j *job) bool {
+		return j.Key == key && slices.ContainsFunc(j.askers, func(a asker) bool { return a.Purpose.ToKeep() && now <= a.expires })
+	})
+}
+
 // Cancel withdraws a neighbour's request, and reports whether others still wait for the item here.
 func (t *Transfers) Cancel(key item.Key, from item.DeviceID) (others bool) {
 	for _, j := range t.sending.jobs {
