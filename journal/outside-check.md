@@ -399,3 +399,38 @@ The check is unchanged, and these were run by the author of the fixes, once each
 | seeds 3, 11 and 12; `-crews 8 -seed 6` | 4266964 | 59, 27, 24; 42 | all pass |
 
 Seed 3's pass proves little. Fourteen simulated draws of its plan took 55 to 64 s, and 56 to 63 s on f860cb6, so it is late about half the time.
+
+## Repeats after a lost disk
+
+The promises now say more: a repeat can be dated, and an owner undoes one that it took for a new write. A sixth model, without sight of the code, held the check against that.
+
+Every write with an even number now dates its repeats. Every fourth leaves its key to the node, unless the plan kills its owner around the first try: without the answer there would be no key to repeat.
+No random number is drawn for this, and the faults, the movement and the times are unchanged.
+
+| Change | Rules |
+| --- | --- |
+| New | `dated-overwrote`, `dated-not-saved`, `falsely-superseded`, `edit-not-restored`, `repeat-left-displaced` |
+| Wider | `repeat-forgotten` covers "not saved", a write whose first answer was lost, and the backups of its next three successors. `repeat-disowned` covers "not saved" after a signed "unconfirmed" |
+| Narrower excuses | `latest-not-on-top` had excused any repeat, and now only the cases that the promises list. `refused-appeared` excuses no dated repeat. `order` needs the later write's disk to be lost, and `bad-write-taken` the key's |
+| A narrower allowance | `saved-twice` took any second, higher number for a reissue once the owner had lost a disk. Now an earlier write must have got in between |
+| Made exact | `unconfirmed-dropped` and `order` took every 504 for a signed version. The API now gives one to a dated repeat with nothing signed: `superseded`, or in place of "not saved". That broke the old rule five times in four runs. `in-progress` and undated repeats count as before |
+| Made exact | `saved-twice` excuses a repeat on another disk whose first answer was lost, as it does one that had an answer |
+
+Judged again, the old records show what the new rules are for. Seed 21 at e916fa4 breaks `edit-not-restored` five times, all of them excused before, and `repeat-left-displaced` twice.
+The scaled plan at 4f10834 breaks `repeat-disowned` six times, by the "unconfirmed" that signed nothing.
+
+A mistake on the way: the first `saved-twice` wanted the number in between to have been read. With seed 6 it had only been listed, so a listed number now counts too.
+
+| Build | Plan | Seed | Broken |
+| --- | --- | --- | --- |
+| a429753 | 64 devices | 1, 11 | |
+| a429753 | 64 devices | 12 | `repeat-left-displaced` 1 |
+| a429753 | 128 devices | 6 | |
+| 14c93b4 | 64 devices | 2, 3, 5 | |
+| 14c93b4 | 64 devices | 4 | `owner-lacks-item` 1 |
+
+The first four were judged by replay, once the rules were written. The load average was 23 to 42.
+
+- **A forgotten version stayed displaced** (seed 12). A slow clock gave the repeat the lower number, and the owner reissued it when it met its backups. Two of them still reported the same bytes as displaced 130 s later.
+- **An owner reissued the repeat above the newer edit** (seed 6), also with a slow clock, 3 s after it came within 16 m of the edit's backup. It put the edit back 21 s later, just after that backup had restarted. No rule sets a time for this.
+- **An owner's items came back too slowly** (seed 4). It got none for the first 27 s of the calm, and lacked one map of 128 KB at the audit, 182 s after its return. Two backups had it.
