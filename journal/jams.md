@@ -93,8 +93,61 @@ been holding it together. On seed 1, 400 s:
 
 The limit of 384 is above the 330 neighbours that the check's square has at most, and was chosen for that. Nothing between the two densities was measured.
 
+We later tried one rule for all densities: 2 ms of pause for each neighbour beyond 64, and a wait that counts more the more there are. `crowd` missed 87.7%, with 94.6% saved.
+So the limit stays, but in one place, and the wait's weight now rises from it without a step: 75.9%, with 97.1% saved, in a run that also had the changes below.
+A frame of requests takes about 1 ms, so 384 is also where one from each neighbour stops fitting in the pause. We noticed that after choosing it.
+
+## Keeping 800 notes
+
+On seed 21 the check still failed `not-kept`. We played its plan in the simulator, with the air by kind, each keeper's wants, and every pull and piece of the last notes.
+
+**Why were so many missing when the calm began?** About 285 had no holder in the keepers' island for the last 150 s. The keepers had heard of them at a rally,
+where a note three hops away was worth less than the price. Another 60 were written or edited elsewhere.
+
+**What does the air allow?** The square is nearly one channel, since senders sense each other over 250 m. A note takes about 30 ms of it, with its hops and losses.
+The two keepers' 730 notes are 22 s of the air, and news has the first 10 to 15 s of the calm. So half of the calm is about the bound.
+
+| Cause | Change |
+| --- | --- |
+| A kept copy that was found damaged was never pursued again. The simulator's kills tear unsynced copies, and one keeper had 21 such | It is |
+| 100 reads were less than fetching ahead claimed | 800 |
+| The smallest notes set the price, and the keeper priced itself out of the others. When the price fell it pulled hundreds at once, and their holders jammed the air | A window of 3 s of air, with leeway below the price while notes arrive |
+| Among 330 neighbours an unhurried answer waits up to 28 s, but a relay passes it back only within 5 s of the seek | In a crowd those seeks are hurried. Late answers from devices that only know a way are dropped |
+| Most devices passed every seek on | In a crowd, two repeats are enough |
+| Links of 150 to 165 m were rated 0.45 to 0.8 and carried next to nothing. A relay pulled over one for 17 s. These were the last few notes | A detour is sought, and the keeper gives up a way after five pulls |
+| After the last notes had come, over a channel's worth of their pieces went on for 10 s. We suspect deltas tossed to everybody who had passed a seek on | No tossing in a crowd, after which that was gone |
+| A sender's 48 jobs included finished ones for 2 s, so one neighbour gave at most 24 items a second | They make way. The keeper asks one neighbour for at most 32 |
+
+| Seed 21, simulated, one run each | Lacking when the calm begins | All kept after | Far reads that missed, of 640 |
+| --- | --- | --- | --- |
+| Before | 357; 376 | 60 and 87 lack at 70 s | 12 |
+| 2,000 reads, and damaged copies pursued | 314; 316 | 88 s; over 90 s | 1 |
+| 800 reads, the window, and hurried seeks at any density while notes arrive | 295; 293 | 57 s | 0 |
+| Hurried only in a crowd; detours | 321; 314 | 59 s | 0 |
+| No tossing, and no late answers | 319; 313 | 49 s; about 51 s | 3 |
+| Finished jobs make way; and insistent reads are watched as on idle air (that was dropped) | 338; 325 | 54 s | 2 |
+| Seed 22, as kept | 158; 154 | 29 s | 0 |
+
+Hurried seeks at any density took five channels' worth of air when the islands met, since each was passed on in a frame of its own. Those that come together now go on together.
+No gain came from prompt answers by an item's owner and backup, from relays that repeat a pull whenever they are pulled, or from a link cost of 1 / quality³. A window of 1 s left half of the air unused.
+
+The far reads that still miss are not explained. Those that we traced were in the middle of the square, and sent no pull for 7 to 11 s, or found a way only at their last try.
+
+It costs nothing that we can measure: `harbor` missed 19.38% (seed 1, before the last two rows), and `small` 7.88% against 7.93%. A dense square of 400 gives one keeper its 400 notes in 25 s, where it took 50.
+
+## One rest for plain devices
+
+A plain device rested after its own slow frames, and again in a jam, by two timers. Both now add to one. `small`, 600 s scored from 300 s, miss and saved in 5 s:
+
+| | `dcg`, seed 1 | `dcg`, seed 2 | `lru`, seed 1 |
+| --- | --- | --- | --- |
+| Two timers | 55.2; 87.3 | 54.0; 93.0 | 57.1; 88.7 |
+| One (kept) | 55.4; 89.4 | 54.4; 93.8 | 55.9; 90.1 |
+| Only the jam's, with every wait reported | 52.3; 34.5 | | |
+
 ## Wrong guesses
 
 - That many neighbours make a jam. It is the geometry: 60 neighbours were enough, and 250 in one spot are less bad.
 - That a shorter flood would help. Without repeats of old news in a jam, seven times as many copies were outdated.
 - That the catalog for a wiped device was slow for losses. Its sender was limited to one frame in 0.6 s, by a share that others' questions had used up.
+- That the kept notes that nobody pursued were released backups. A release leaves a copy; they were damaged.
