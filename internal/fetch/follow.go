@@ -50,7 +50,9 @@ func (f *Fetcher) pullAlong(now time.Duration, w *want, tr *trail, reads float32
 		return due
 	}
 	// A relay asks whatever the price, since the air that the other hops take would be wasted otherwise.
-	if !w.relayed && !f.affordable(now, w.grade(reads, airBytes), pullMargin+f.leeway(now, w)) {
+	// So does an owner of its neighbour, who sends it above all fetching.
+	regains := f.Store.Entry(w.index).OwnerID == f.Self && tr.beyond == 0
+	if !w.relayed && !regains && !f.affordable(now, w.grade(reads, airBytes), pullMargin+f.leeway(now, w)) {
 		return now + time.Second
 	}
 	if f.keeps(w) && !f.keeping.admit(now, w, tr.via, time.Duration(airBytes+transfer.PieceBytes)*f.Transfers.PieceTime/transfer.PieceBytes) {
