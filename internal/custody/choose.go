@@ -53,7 +53,7 @@ func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id i
 		switch place := slices.Index(p.preferred, peer.ID); {
 		case unwilling:
 			rank = 1
-		case place >= 0 && peer.Quality >= goodLink, place == 0 && p.write == nil: // one that has a copy needs no good link
+		case place >= 0 && (peer.Quality >= goodLink || p.write == nil):
 			rank = bestRank + len(p.preferred) - place
 		}
 		if share := shared[peer.ID] / shareStep; rank > best || rank == best && share < leastShared {

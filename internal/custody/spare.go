@@ -42,6 +42,9 @@ func (k *Keeper) startSpares(now time.Duration, missing *partner, peers []Peer) 
 		bytes += b.Bytes
 	}
 	for _, b := range slices.Backward(bodies) {
+		if k.store.Entry(b.Index).OwnerID == missing.id {
+			continue // after a loss it must go to its owner anyway, and a repair takes it there soonest
+		}
 		key, excess := k.store.Entry(b.Index).Key, k.airtime(bytes)+others-sparedAbove
 		if excess <= 0 || now < max(k.findings[key].waitUntil, missing.absence.restUntil) || !k.maySpare() {
 			break

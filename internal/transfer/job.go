@@ -69,6 +69,7 @@ type job struct {
 	sentAt   time.Duration
 	single   bool          // this device is the only holder that it knows of
 	need     time.Duration // see Host.Precaution
+	owner    item.DeviceID // of the item, or 0 if that is not known
 	waits    time.Duration // until then another holder is sending it
 	expires  time.Duration
 }
@@ -95,6 +96,9 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		at, s.jobs = len(s.jobs), append(s.jobs, &job{Ref: r.Ref, base: base, sentAt: wire.LongAgo})
 	}
 	j := s.jobs[at]
+	if i, version := t.known(r.Key); version != 0 {
+		j.owner = t.Store.Entry(i).OwnerID
+	}
 	j.single, j.need = t.single(r.Key), t.Host.Precaution(r.Key)
 	if j.bytes == 0 {
 		j.bytes = bytes
@@ -211,6 +215,8 @@ func (j *job) grade(now, pieceTime, slack time.Duration) (best Grade, pieces int
 			grade = precautionGradeOf(j.need)
 		case a.Purpose == ForBackup:
 			grade = moveGrade
+		case a.From == j.owner: // it lost the item with its disk, and the repair may have gone to a spare
+			grade = bestPrecaution
 		}
 		if grade > 0 {
 			pieces = max(pieces, left)
