@@ -161,3 +161,52 @@ Audits are two fifths of that airtime, because the plan has 986 restarts.
 Under `harbor`'s own load, the outside check wiped a disk with 9.8 MB pinned, and its last repairs took 65 s at about 140 KB/s. So the limit of 36 s on a busy channel had no slack, and
 it is 28 s throughout again. In the simulated plan that loss took 49 s instead of 56, and on real processes 46 s. With the same day's changes to fetching, `harbor` misses 0.2 more,
 and 1.3 more in its first seven minutes, when the lab's first placement is being undone. We did not measure the two apart.
+
+## Spares
+
+The outside check's seed 3 took 59 s and 80 s on real processes. We played its plans in `lab sim` again. The figures are the mean of each run's slowest repair over
+nine or ten hard draws (seeds 1, 2, 3 twice, 9, 19, 28, 31, 32 and 39), and move by about 3 s between near-equal builds. *Miss* is the plans' own, in percent.
+
+| Change | Slowest, s | Miss |
+| --- | --- | --- |
+| as it was | 59 | 66 |
+| (listeners keep repairs and writes; all that a missing member shared is pushed to them, with no handshake) | 56 | 68 |
+| (the same for every body with no third copy, after any loss) | 60 | 68 |
+| (spares of all but 0.5 MB of a missing member's share, by handshake, in the repairs' places) | 67 | 70 |
+| (the same with places of their own; and above all fetching) | 57; 58 | 71; 80 |
+| no such spares; listeners keep repairs, a critical hush lasts 6 s, and a repair's last pieces call none | 56 | 66 |
+| (with that, moves from 20 s of exposure after a loss) | 55 | 67 |
+| spares only of what a missing device's partners hold beyond 14 to 16 s together | 49 to 53 | 68 to 70 |
+
+On twenty draws, with moves before all fetching, that gave 47.5 s. But `harbor`, which has no faults, then missed 19.9% and made 524 spares, probably for partners that had faded out.
+Doing both only within 10 minutes of a neighbour's lost disk gave 47.7 s, and `harbor` 19.25%. `small` went from 7.98% to 7.93%.
+
+| Plans 1 to 40, one draw each | Mean, s | Over 50 s | Slowest, s |
+| --- | --- | --- | --- |
+| before | 36.2 | 5 | 82, 71, 57, 55, 54 |
+| after | 32.4 | 1 | 81, 49, 48, 46, 45 |
+
+Plans 41 to 70 were new to that design, and gave 61, 59, 53, 52 and then 50 s or less. Ten plans of 8 crews gave 87 s (seed 4), 80 s (seed 5) and then 50 s or less. Both sets
+were played before the two cures below. On real processes, seeds 3, 2 and 19 took 56, 45 and 39 s, and on the last build 58, 47 and 44 s.
+
+**Spares delayed wiped owners.** A repair used to carry a body to its owner, and a pinned spare does not. Seed 19 broke `owner-lacks-item` eight times on real processes, and four of its simulated draws ended with 41 such items, where there had been 2.
+Now a missing device's own items get no spares, and an owner's fetch from a neighbour goes before spares and moves. Two of the 40 plans still end with one and three.
+
+**A stall that we could not reproduce.** In the 80 s run two maps waited for 50 s, which is about how long a sender waited for a peer that said it was collecting. Such a peer is now left after 7 s without a request.
+The survivor that repaired nothing for 29 s does so in simulation too: its loss is the latest, so it waits its turn.
+
+### What failed
+
+- **Spares for every absence.** The plans have four or five devices missing in one place at any time, and one absence in six is a loss. The false ones took the air.
+- **Pushing without a handshake.** A listener seldom got every piece of a map, and the sender could not tell.
+- **Overhearing alone** gains little in 160 s, since a body is seldom lost twice. It is kept for longer incidents, where we have not measured it.
+- **More moves,** from 22 s of exposure or with half the air, a hush of three calls, and silencing large writes two calls away each changed the mean by less than the noise.
+- **A call that passed on the highest grade it knew** kept a finished repair's grade alive, and silenced the next for 20 s or more. A call carries only the grade from its own distance.
+
+We had guessed that moves were too few. In fact some waited behind fetching for over 100 s, and a hush for a repair of one piece left the air idle for seconds.
+
+### What remains
+
+Around a slow repair, its pieces and other repairs' fill 70% of a channel, and crews that no hush reaches take 10 to 15%. Custody's messages take 8%, and requests, beacons, news and notes 3 to 4% each.
+Seed 31 has 12 MB to repair between two such crews. The late plans of 8 crews lose a disk of 9 to 11 MB before moves have relieved it. The 640-device plan was not played again.
+On the last build, seed 19 broke `unconfirmed-dropped` once on real processes: a lone owner answered a dated repeat of an unsaved write with "unconfirmed", and never saved it.
