@@ -210,3 +210,23 @@ We had guessed that moves were too few. In fact some waited behind fetching for 
 Around a slow repair, its pieces and other repairs' fill 70% of a channel, and crews that no hush reaches take 10 to 15%. Custody's messages take 8%, and requests, beacons, news and notes 3 to 4% each.
 Seed 31 has 12 MB to repair between two such crews. The late plans of 8 crews lose a disk of 9 to 11 MB before moves have relieved it. The 640-device plan was not played again.
 On the last build, seed 19 broke `unconfirmed-dropped` once on real processes: a lone owner answered a dated repeat of an unsaved write with "unconfirmed", and never saved it.
+
+### Spares starved a crowd
+
+That design was judged on plans of 64 and 128 devices. In the 640-device plan under `harbor`'s load it held the price of the air at a repair's for minutes, and 625 of the 640 reads
+at the end missed. Links in that crowd lose most frames, so partners that were alive went unanswered and seemed missing, and each spare for them hushed three hops.
+
+The first column is the mean of the slowest repair over twelve hard draws of 64 devices. The others are from one simulated run of `-district`, seed 21.
+
+| Spares | Slowest, s | Miss | Far reads missed at the end |
+| --- | --- | --- | --- |
+| as above | 48.8 | | 625 |
+| none sent, and moves at their old grade | 57.3 | 51.9 | 0 |
+| with no hush | 46.8 | 53.1 | 616 |
+| with moves at their old grade | 46.8 | 54.4 | 623 |
+| at the grade of worthy fetching | 53.5 | 52.5 | 162 |
+| with no hush, and moves at their old grade | 48.5 | 52.8 | 610 |
+| and none among over 64 neighbours (kept) | 48.5 | 52.6 | 0 |
+| (among over 96, or while over three companions are silent) | 47.7 | 52.4 | 0 |
+
+We first blamed the hush and the moves, and neither was the cause. Both went anyway, since they cost reads and gained nothing. Plan 31 still takes 77 s.

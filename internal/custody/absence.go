@@ -19,6 +19,8 @@ const (
 	slowCallEvery           = 3 * time.Second
 	// missedFor is how long after its last frame it counts as missing.
 	missedFor = 2 * time.Minute
+	// Among more neighbours than mostWatchers so many frames are lost that silence shows nothing.
+	mostWatchers = 64
 	// maxCallers bounds the others whose calls are noted.
 	maxCallers = 64
 )
@@ -51,7 +53,7 @@ func (k *Keeper) watchAbsences(now time.Duration) {
 		_, lostAt := k.host.Starts(p.ID)
 		k.lostNearbyAt = max(k.lostNearbyAt, lostAt)
 	}
-	mayAct := k.wary(now) && slices.ContainsFunc(peers, Peer.atHand) && k.host.Level()
+	mayAct := k.wary(now) && len(peers) <= mostWatchers && slices.ContainsFunc(peers, Peer.atHand) && k.host.Level()
 	for _, p := range k.partners {
 		a := &p.absence
 		if last, _, _, _ := k.host.Word(p.id); last != a.since {

@@ -160,11 +160,7 @@ func (k *Keeper) hearCrowded(now time.Duration, from item.DeviceID, r *wire.Read
 	k.noteCrowded(now, from)
 	busy, _ := k.underWay(func(p *placement) bool { return !p.spare() })
 	if held, _ := k.store.Held(i); k.owns(i) && held.Partner == from && k.current(held) && busy < maxMovesAtOnce {
-		p := &placement{key: key, relieves: true}
-		if k.wary(now) {
-			p.need = time.Second // behind fetching it could wait for minutes
-		}
-		k.startBackup(now, held, p)
+		k.startBackup(now, held, &placement{key: key, relieves: true})
 	}
 }
 

@@ -77,7 +77,7 @@ func (k *Keeper) spared(now time.Duration, p *placement, by item.DeviceID) {
 	k.reviewAt = now // the next may start
 }
 
-// Precaution says how badly a spare or a move of an item is needed to forestall a late repair, or 0 if it is not.
+// Precaution says how badly a spare of an item is needed to forestall a late repair, or 0 if it is not.
 func (k *Keeper) Precaution(key item.Key) time.Duration {
 	if p := k.backingUp(key); p != nil {
 		return p.need

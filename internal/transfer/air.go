@@ -71,7 +71,8 @@ type air struct {
 
 func (a *air) heard(now time.Duration, from item.DeviceID, grade, carries Grade) {
 	a.carried(now, grade)
-	if grade.ofRepair() && carries.ofRepair() { // a hush for the last few pieces would only leave the air idle
+	// A hush for the last few pieces would only leave the air idle. One for a precaution would stop the reads of three hops around.
+	if grade.ofRepair() && carries.ofRepair() && !grade.ofPrecaution() {
 		a.hush.take(now, 0, grade)
 	}
 	a.senders = update(a.senders, sender{from, now, grade, carries})

@@ -44,7 +44,7 @@ type Host interface {
 	Stalled(now time.Duration, ref Ref, from item.DeviceID)
 	// RepairSlack is how much longer the versions that only this device holds could wait for the air.
 	RepairSlack() time.Duration
-	// Precaution says how badly a spare or a move of an item is needed to forestall a late repair, or 0 if it is not.
+	// Precaution says how badly a spare of an item is needed to forestall a late repair, or 0 if it is not.
 	Precaution(key item.Key) time.Duration
 }
 
