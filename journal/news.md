@@ -231,3 +231,16 @@ offers an outdated backup. The cap on the debt would have lifted the only bound 
 We traced the two that remain in the kept row. Both devices were in doubt, answered no read and had no backup of the item. What they held seems to have been an old deletion, which a device reports to the lab even in doubt.
 The last row had a worse case: a device came back from 18 s of silence with a deletion that its neighbours lacked, and for a minute nobody asked it, since it lacked so much more. Nothing mends that
 unless it holds the backup.
+
+## Doubt without cause in a calm crowd
+
+Under `harbor`'s own load the outside check (seed 21, f89c382) found one of 640 devices answering `catching-up` for 11 s, 80 s after the last write, with a complete catalog. The simulator shows the same,
+on up to four devices at a time. Each has a claim whose state is about a minute old, from a neighbour 120 to 170 m away that has long since caught up. Its beacons are all lost, so its position has lapsed and no nearer
+neighbour can stand for it. Yet the link still counts as steady, and a stray frame now and then moves the claim's age on.
+
+| Tried, on three seeds | Result |
+| --- | --- |
+| Ask such a neighbour even while it is silent | no fewer: the links deliver 10 to 30% |
+| Do not count a neighbour that was last sighted beyond a good link's reach | no fewer; perhaps the last sighting was a near one |
+
+**It is not mended.** It costs time and no answer is wrong, while every cure that we can see weakens the guard. The next thing to look at is why so poor a link passes for half as good as the best.
