@@ -434,3 +434,38 @@ The first four were judged by replay, once the rules were written. The load aver
 - **A forgotten version stayed displaced** (seed 12). A slow clock gave the repeat the lower number, and the owner reissued it when it met its backups. Two of them still reported the same bytes as displaced 130 s later.
 - **An owner reissued the repeat above the newer edit** (seed 6), also with a slow clock, 3 s after it came within 16 m of the edit's backup. It put the edit back 21 s later, just after that backup had restarted. No rule sets a time for this.
 - **An owner's items came back too slowly** (seed 4). It got none for the first 27 s of the calm, and lacked one map of 128 KB at the audit, 182 s after its return. Two backups had it.
+
+### The runs at f89c382
+
+One run each from a fresh clone, with the check unchanged. The six small ones ran side by side, and other work shared the machine. *Load* is the mean and the peak.
+
+| Plan | Seed | Load | Longest, s | Broken | Excused |
+| --- | --- | --- | --- | --- | --- |
+| 64 devices | 1 | 70, 86 | 41 | | `no-second-holder` 2, `displaced-lost` 1, `order` 1, `saved-twice` 1 |
+| 64 devices | 3 | 70, 86 | 53 | | |
+| 64 devices | 11 | 71, 86 | 24 | | `no-second-holder` 2 |
+| 64 devices | 12 | 70, 86 | 21 | | `no-second-holder` 2, `saved-twice` 1 |
+| 64 devices | 8317, new | 70, 86 | 33 | | `no-second-holder` 1, `saved-twice` 1 |
+| 128 devices | 6 | 71, 86 | 42 | | `no-second-holder` 2, `saved-twice` 2 |
+| `-district` | 21 | 169, 266 | 27 | `still-catching-up` 5 | `no-second-holder` 2, `refused-appeared` 1 |
+| `-district` | 22 | 203, 309 | 39 | `overdue` 1 | `saved-twice` 3, `displaced-lost` 1 |
+| scaled | 7 | 119, 207 | 240, and unfinished | 11 rules, below | about 175 versions in double losses, `no-second-holder` 25, `saved-twice` 24, `refused-appeared` 5, `latest-not-on-top` 4, `order` 4, `displaced-lost` 3, `edit-not-restored` 2, `bad-write-taken` 2, `repeat-left-displaced` 1, `served-unsaved` 1 |
+
+Over the nine runs, `dated-not-saved` held in 816 cases, `dated-overwrote` in 762 and `falsely-superseded` in 223. `edit-not-restored` had 31, of which two were excused. Seed 4 was not run again.
+
+**Seed 21 is the node's fault, and costs only time.** Device 461 never had a fault. It answered `catching-up` from 731 to 742 s, although no poll had shown a new version since 660 s and its catalog was right.
+Device 447 stopped listing 1,810 copies at 721 s, before the audit's load, which looks like the same doubt. The cause is not traced, and the machine's load of about 240 may have had a part.
+
+**Seed 22 is the machine's.** The late read was sent at 728 s, in the audit. From 727 to 731 s, 223 devices took over 2 s for a request that does not wait, against a median of 46 ms.
+
+**Undoing can take 20 s.** With seed 6, device 80 was back in its crew from 82 s and put the edit back at 102 s. The backup was off from 88 to 91 s. The promises say "a few seconds", and no rule holds that.
+
+| The scaled plan's rules | Whose fault | From the record |
+| --- | --- | --- |
+| `slow-repair` 1,107, `one-holder-at-end` 803, `unpinned-at-end` 803, `owner-lacks-item` 1,416, `unreadable-at-end` 1,960 | the node's, or the air's | No folder had 24 versions of 82 to 185 KB, of devices 160, 347, 352 and 364. That is twice as many as at 4f10834. The audit passed its 60 s, so some of its reads did not wait |
+| `unconfirmed-dropped` 145 | the node's, in speed | 137 had a pending file at the audit. The other eight were not followed |
+| `not-kept` 2 | the node's, in speed | Each keeper lacked 1,095 notes |
+| `still-catching-up` 18 | the node's | Two devices, against 176 at 4f10834. `still-serving`, `not-erased`, `backup-dropped` and `order` now hold |
+| `repeat-left-displaced` 1 | the node's | Device 458 reissued a repeat with a lower number at 399 s. Device 449 had become a backup of the forgotten version just before, and still reported it at 491 s. Seed 12's case is gone |
+| `displaced-lost` 1 | the node's, or the promise's | Device 135 had the only displaced body, and was wiped 63 s after the owner's reissue. No second backup had been made, and the promises do not say that a displaced body gets none |
+| `catalog-behind` 10,177 | the check's | 5,057 concern nine writes that were pending when the audit began and were saved during it. In the other 5,120 the catalog had a higher number than any read gave, which is the known limit; we did not follow those |
