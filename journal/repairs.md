@@ -230,3 +230,16 @@ The first column is the mean of the slowest repair over twelve hard draws of 64 
 | (among over 96, or while over three companions are silent) | 47.7 | 52.4 | 0 |
 
 We first blamed the hush and the moves, and neither was the cause. Both went anyway, since they cost reads and gained nothing. Plan 31 still takes 77 s.
+
+### What faults cost
+
+Seed 101 of `harbor`, with a fault every 10 s. The target is a rise of at most 2 points on real processes. Each figure is one run.
+
+| Build | Simulated: miss; with faults | On processes |
+| --- | --- | --- |
+| 3511450, or 3324532 where there are no faults or real processes | 19.25; 21.60 | 19.49; 20.92 |
+| f89c382 | 19.36; 22.05 | 19.15; 21.21 |
+| f89c382, sending no spares | ; 22.18 | |
+
+**The rise is 2.06, and misses the target.** The earlier 1.43 now looks lucky, since the simulator gives 2.35 for that code. Sending spares is not the cause of the rest. We have not yet tried
+the shorter hush, or keeping no overheard repairs. In simulation, plans 42, 50 and 63 took 55, 53 and 62 s to repair on 4d14b6b, and seeds 4 and 5 with 8 crews 82 and 80 s; seed 4 of those also ended with 29 items that their owners lacked.
