@@ -226,7 +226,8 @@ Each row is one run of seed 7. Most violations that remain are late repairs.
 | (and answers rest a fifth as long as pieces) | 43 | 17 | 668 | 77 |
 
 The last four differ by little more than chance: on seed 8, *converged* held with and without the announcing. It stays because it is the only thing that bounds how long a device in doubt
-offers an outdated backup. The cap on the debt would have lifted the only bound on questions in a jam, for no clear gain.
+offers an outdated backup. With it, a neighbour's correction of an outdated notice no longer waits behind a backlog; that was not measured apart, and both runs of seed 8 had it.
+The cap on the debt would have lifted the only bound on questions in a jam, for no clear gain.
 
 We traced the two that remain in the kept row. Both devices were in doubt, answered no read and had no backup of the item. What they held seems to have been an old deletion, which a device reports to the lab even in doubt.
 The last row had a worse case: a device came back from 18 s of silence with a deletion that its neighbours lacked, and for a minute nobody asked it, since it lacked so much more. Nothing mends that
