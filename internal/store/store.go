@@ -33,7 +33,8 @@ type Store struct {
 	catalog
 	shelf
 	notebook
-	log logState
+	log     logState
+	flushes flushes
 
 	epoch      time.Duration
 	clock      checkpoint // as of the last Tick
