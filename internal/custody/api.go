@@ -20,6 +20,7 @@ type Request struct {
 	IfMatch        item.Version
 	IfAbsent       bool
 	Wait           time.Duration
+	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
 	Queued         bool          // it has waited on this disk, in order, so only a version that the disk lacked can be newer
 }
