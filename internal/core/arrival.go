@@ -29,32 +29,11 @@ func (n transferHost) Wants(ref transfer.Ref, from, to item.DeviceID) bool {
 	return to == n.self || n.fetcher.Wanted(i) || n.cache.Welcomes(i)
 }
 
-func (n transferHost) WantsSpare(i store.Index, bytes int, from, to item.DeviceID) bool {
-	if n.config.Plain || !n.cache.FitsAsSpare(bytes) || !n.keeper.Volunteers(n.store.Entry(i).Key, from, to) {
-		return false
-	}
-	if n.holdsCurrent(i) {
-		n.cache.Spare(i)
-		return false
-	}
-	return true
-}
+func (transferHost) WantsSpare(store.Index, int, item.DeviceID, item.DeviceID) bool { return false }
 
-// keepSpare stores the catalog's version as a copy that is evicted last, and reports whether it could.
-func (n *Node) keepSpare(s *item.Sealed) bool {
-	n.noteNewItems()
-	i, known := n.store.Find(s.Key())
-	if !known || n.store.Entry(i).Version != s.Version || s.Deleted || !n.admit(i, s, true) {
-		return false
-	}
-	n.cache.Spare(i)
-	n.count("spares_kept", 1)
-	return true
-}
+func (transferHost) KeepSpare(*item.Sealed) {}
 
-func (n transferHost) KeepSpare(s *item.Sealed) { n.keepSpare(s) }
-
-func (n transferHost) Precaution(key item.Key) time.Duration { return n.keeper.Precaution(key) }
+func (transferHost) Precaution(item.Key) time.Duration { return 0 }
 
 func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.DeviceID) bool {
 	key := s.Key()

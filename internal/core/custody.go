@@ -14,11 +14,7 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const (
-	startsNote = "starts"
-	// companionNear is how near a neighbour must have stayed to count as a companion, though it is no member.
-	companionNear = 0.35
-)
+const startsNote = "starts"
 
 // countStart counts this start on the disk, by which others can tell if the disk is ever rolled back.
 func (n *Node) countStart() presence.Disk {
@@ -40,14 +36,10 @@ func (n custodyHost) Send(payload []byte) {
 }
 
 func (n custodyHost) Peers() []custody.Peer {
-	peers, overdueAfter := make([]custody.Peer, 0, len(n.links.Neighbours())), n.beaconInterval()*9/8
+	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
 	for _, l := range n.links.Neighbours() {
 		if _, _, _, known := n.Word(l.ID); known {
-			member := n.group.Contains(l.ID)
-			peers = append(peers, custody.Peer{
-				ID: l.ID, Quality: l.Quality(), Member: member, Companion: member || min(l.Near, l.Bond) > companionNear,
-				HeardAt: l.HeardAt(), Overdue: n.now > l.HeardAt()+overdueAfter,
-			})
+			peers = append(peers, custody.Peer{ID: l.ID, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })
@@ -117,23 +109,7 @@ func (n custodyHost) Announce(l store.Listing) {
 	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
 }
 
-func (n custodyHost) Copied(i store.Index, partner item.DeviceID) bool {
-	for holder := range n.inventory.Holders(i) {
-		if holder != partner {
-			return true
-		}
-	}
-	return false
-}
-
-func (n custodyHost) FitsAsSpare(bytes int) bool { return n.cache.FitsAsSpare(bytes) }
-
-func (n custodyHost) KeepSpare(s *item.Sealed) bool { return n.keepSpare(s) }
-
-func (n custodyHost) ReadRate(i store.Index) float32 {
-	n.noteNewItems()
-	return n.demand.LongRate(int(i))
-}
+func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool { return true }
 
 // MakeRoom lets a backup, unlike a copy, also have the room of partial transfers and deltas.
 func (n custodyHost) MakeRoom(bytes int) bool {

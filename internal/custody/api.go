@@ -42,10 +42,11 @@ const (
 
 // Why a write was not saved.
 const (
-	Alone      = "alone"
-	NoRoom     = "no-room"
-	CatchingUp = "catching-up"
-	Twin       = "twin"
+	Alone       = "alone"
+	NoRoom      = "no-room"
+	CatchingUp  = "catching-up"
+	Twin        = "twin"
+	ChannelBusy = "channel-busy"
 )
 
 // Why a write is unconfirmed, beside Alone, NoRoom and Twin.

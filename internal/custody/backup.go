@@ -173,14 +173,10 @@ func (k *Keeper) swap(now time.Duration, b store.Body, claimant item.DeviceID) {
 
 func (k *Keeper) stepBackups(now time.Duration) {
 	for _, p := range k.backups {
-		if held, _ := k.store.Held(p.index); held.Version != p.sealed.Version || !k.current(held) || k.spareIsMoot(now, p, held) {
+		if held, _ := k.store.Held(p.index); held.Version != p.sealed.Version || !k.current(held) {
 			k.endBackup(now, p)
 		} else if !k.advance(now, p) {
-			if p.spare() {
-				k.partner(now, p.missed).absence.restUntil = now + spareRest
-			} else {
-				k.resting[p.key] = now + backupRest
-			}
+			k.resting[p.key] = now + backupRest
 			k.endBackup(now, p)
 		}
 	}

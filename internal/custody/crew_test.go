@@ -154,12 +154,9 @@ func (d *device) Unstage(key item.Key)    { delete(d.staged, key) }
 func (d *device) Recover(i store.Index)   { d.wanted = append(without(d.wanted, i), i) }
 func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(bytes) <= d.limit }
 
-func (d *device) Await(i store.Index, _ time.Duration)   { d.Recover(i) }
-func (d *device) Copied(store.Index, item.DeviceID) bool { return false }
-func (d *device) FitsAsSpare(int) bool                   { return false }
-func (d *device) KeepSpare(*item.Sealed) bool            { return false }
-func (d *device) ReadRate(store.Index) float32           { return 0 }
-func (d *device) Hurry(i store.Index, _ time.Duration)   { d.Recover(i) }
+func (d *device) Await(i store.Index, _ time.Duration)           { d.Recover(i) }
+func (d *device) Carries(time.Duration, int, time.Duration) bool { return true }
+func (d *device) Hurry(i store.Index, _ time.Duration)           { d.Recover(i) }
 
 func (d *device) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
 	d.pulls = append(d.pulls, pull{key, version, from})

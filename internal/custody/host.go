@@ -47,26 +47,17 @@ type Host interface {
 	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
 	Announce(store.Listing)
-	// Copied reports whether a neighbour other than the partner is known to hold an item's current version.
-	Copied(i store.Index, partner item.DeviceID) bool
-	// FitsAsSpare reports whether KeepSpare would take a body of this size.
-	FitsAsSpare(bytes int) bool
-	// KeepSpare stores the catalog's version as a copy that is evicted last, and reports whether it could.
-	KeepSpare(s *item.Sealed) bool
-	// ReadRate is how often an item is expected to be read here.
-	ReadRate(i store.Index) float32
+	// Carries reports whether the air can take a new write of this size, whose client waits so long.
+	Carries(now time.Duration, bytes int, wait time.Duration) bool
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool
 }
 
 // Peer is a device in direct reach.
 type Peer struct {
-	ID        item.DeviceID
-	Quality   float64 // the chance that a frame gets across
-	Member    bool    // of this device's group
-	Companion bool    // a member, or as close as one: a restart takes a device out of its group for a while
-	HeardAt   time.Duration
-	Overdue   bool // it has been silent for longer than beacons are apart
+	ID      item.DeviceID
+	Quality float64 // the chance that a frame gets across
+	Member  bool    // of this device's group
 }
 
 // Config is what a Keeper works with.

@@ -53,8 +53,6 @@ type Keeper struct {
 	findings          map[item.Key]finding
 	slack             time.Duration // see Slack
 
-	lostNearbyAt time.Duration // when a neighbour was last found with an empty or old disk
-
 	reservations []*reservation
 	turnedAway   map[item.Key]time.Duration // backups refused for lack of room, and when first
 	fullUntil    time.Duration              // after it has refused a backup for lack of room; then 0
@@ -86,7 +84,7 @@ func New(c Config, now time.Duration) *Keeper {
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
 		budget: c.Budget, reserve: c.Reserve, bitsPerSecond: c.BitsPerSecond,
 		self: item.IDOf(c.Identity.Device), session: c.Session, boot: c.Rand.Uint32(),
-		startedAt: now, wake: now, reviewAt: now, diskFailed: now, slack: repairWithin, lostNearbyAt: wire.LongAgo,
+		startedAt: now, wake: now, reviewAt: now, diskFailed: now, slack: repairWithin,
 
 		reissued:    map[store.Index]item.Version{},
 		rumours:     map[store.Index]rumour{},
@@ -168,7 +166,6 @@ func (k *Keeper) review(now time.Duration) {
 	k.expireHandBacks(now)
 	k.watchPartners(now)
 	k.startBackups(now)
-	k.watchAbsences(now)
 	k.pleadForRoom(now)
 }
 

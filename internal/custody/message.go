@@ -27,8 +27,6 @@ const (
 	opRelay                  // a route, and a claim, a proof, their verdicts or a plea
 	opProof                  // age and commit of a claimed body, for one more verdict
 	opHandBack               // version of a displaced body, and an envelope: stage the one in the other
-	opCall                   // the air that the loss of the addressee would cost the sender: is it still there?
-	opHere                   // it is, as any frame would show
 )
 
 // anyone addresses a message to all who hear it.
@@ -40,7 +38,6 @@ type motive byte
 const (
 	forSafety motive = iota // it needs a second holder
 	forRelief               // its backup is crowded
-	forSpare                // its other holder is missing, and a copy will do
 )
 
 type refusal byte
@@ -59,7 +56,7 @@ const maxAge = 50 * 365 * 24 * time.Hour
 func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
 	r := wire.NewReader(payload)
 	kind, to, token := readHead(&r)
-	forAll := kind == opCrowded || kind == opCall || to == anyone && (kind == opAsk || kind == opSurvey)
+	forAll := kind == opCrowded || to == anyone && (kind == opAsk || kind == opSurvey)
 	if !r.OK() || from == k.self || to != k.self && !forAll {
 		return false
 	}
@@ -86,8 +83,6 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		k.hearVerdict(now, from, token, &r)
 	case opCrowded:
 		k.hearCrowded(now, from, &r)
-	case opCall:
-		k.hearCall(from, to, &r)
 	case opSurvey:
 		k.hearSurvey(from, token, &r)
 	case opCopies:

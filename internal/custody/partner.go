@@ -35,7 +35,6 @@ type partner struct {
 	auditAt       time.Duration
 	prodUntil     time.Duration // it is to be asked for its claims
 	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
-	absence       absence
 	audit         *audit
 	runs          []run // its latest few, oldest first
 	needed        bool

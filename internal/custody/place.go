@@ -40,10 +40,8 @@ type placement struct {
 	savedAt   time.Duration // likewise
 	write     *write        // nil for a backup
 	preferred []item.DeviceID
-	outside   bool          // only devices of other groups will do
-	relieves  bool          // a crowded holder, so it must not crowd another
-	missed    item.DeviceID // for a spare, the holder that is missing
-	need      time.Duration // see Precaution
+	outside   bool // only devices of other groups will do
+	relieves  bool // a crowded holder, so it must not crowd another
 
 	// The peer of the moment.
 	peer      item.DeviceID
@@ -72,11 +70,8 @@ func (k *Keeper) beginPlacement(now time.Duration, p *placement) {
 func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
 
 func (p *placement) motive() motive {
-	switch {
-	case p.relieves:
+	if p.relieves {
 		return forRelief
-	case p.spare():
-		return forSpare
 	}
 	return forSafety
 }
@@ -98,7 +93,7 @@ func (k *Keeper) endPlacement(now time.Duration, p *placement) {
 	k.host.Unstage(p.key)
 	held, _ := k.store.Held(p.index)
 	for _, id := range p.offered {
-		if id != held.Partner && !p.spare() {
+		if id != held.Partner {
 			k.prod(now, id)
 		}
 	}
@@ -270,10 +265,6 @@ func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
 }
 
 func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, in incarnation) {
-	if p.spare() {
-		k.spared(now, p, by)
-		return
-	}
 	k.met(now, by, in)
 	if p.write != nil {
 		k.settle(now, p.write, by, in.disk)

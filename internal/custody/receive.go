@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	maxReservations = 64
+	// maxOpenPerSender is more than one device places at once, so no sender's burst takes another's turn.
+	maxOpenPerSender = 64
 	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
 	volunteers = 8
 	// A reservation lapses when its placement has been silent this long.
@@ -25,7 +26,6 @@ type reservation struct {
 	token, ticket uint64
 	key           item.Key
 	size          int
-	spare         bool // a copy will do
 	lapses        time.Duration
 
 	version item.Version // set while it is being collected
@@ -42,6 +42,16 @@ func (k *Keeper) reservationOf(from item.DeviceID, token uint64) *reservation {
 	return nil
 }
 
+// openFor counts a sender's reservations that still wait for their body.
+func (k *Keeper) openFor(from item.DeviceID) (count int) {
+	for _, v := range k.reservations {
+		if v.from == from && v.size > 0 {
+			count++
+		}
+	}
+	return count
+}
+
 func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, ofAnyone bool, r *wire.Reader) {
 	key, version, size := item.Key(r.Fixed(8)), readVersion(r), int(r.Uint(item.MaxSealedBytes))
 	asked := motive(r.Byte())
@@ -53,13 +63,16 @@ func (k *Keeper) hearAsk(now time.Duration, from item.DeviceID, token uint64, of
 		if ofAnyone && k.rand.IntN(len(k.host.Peers())+1) >= volunteers {
 			return
 		}
+		if k.openFor(from) >= maxOpenPerSender {
+			return
+		}
 		if why := k.refusalOf(now, key, version, size, asked); why != 0 {
 			if !ofAnyone {
 				k.refuse(from, token, why)
 			}
 			return
 		}
-		v = &reservation{from: from, token: token, ticket: k.newToken(), key: key, size: size, spare: asked == forSpare}
+		v = &reservation{from: from, token: token, ticket: k.newToken(), key: key, size: size}
 		k.reservations = append(k.reservations, v)
 	}
 	v.lapses = max(v.lapses, now+askLapse)
@@ -138,7 +151,7 @@ func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
 	}
 }
 
-// take pins an offered version, or keeps it as a spare, and says so. The reservation lingers, empty, to
+// take pins an offered version, and says so. The reservation lingers, empty, to
 // answer repeats of the offer.
 func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
 	if why := k.pin(now, v, s); why != 0 {
@@ -156,12 +169,6 @@ func (k *Keeper) take(now time.Duration, v *reservation, s *item.Sealed) {
 func (k *Keeper) pin(now time.Duration, v *reservation, s *item.Sealed) refusal {
 	if s.Version < k.highest(v.key) || !v.saved && item.IDOf(s.Owner) != v.from {
 		return refuseSuperseded
-	}
-	if v.spare {
-		if !k.host.KeepSpare(s) {
-			return refuseNoRoom
-		}
-		return 0
 	}
 	i, err := k.index(&s.Commit)
 	if err != nil {

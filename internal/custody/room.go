@@ -19,19 +19,12 @@ func (k *Keeper) refusalOf(now time.Duration, key item.Key, version item.Version
 	switch {
 	case version != 0 && version < k.highest(key):
 		return refuseSuperseded
-	case len(k.reservations) >= maxReservations || now < k.diskFailed || k.host.Twin():
+	case now < k.diskFailed || k.host.Twin():
 		return refuseNoRoom
-	case asked == forSpare && !k.host.FitsAsSpare(size):
-		return refuseNoRoom
-	case asked == forSpare:
-		return 0
 	}
 	held, relieves := k.heldOf(key), asked == forRelief
 	if i, known := k.store.Find(key); known && k.owns(i) || held.Role == store.Pinned && held.Version == version {
 		return 0
-	}
-	if relieves && k.airtime(int(k.pinnedBytes())+size) > lightBelow {
-		return refuseNoRoom
 	}
 	total := k.backupBytes() + int64(size)
 	if held.Role == store.Pinned {
@@ -71,13 +64,6 @@ func (k *Keeper) backupBytes() (bytes int64) {
 		if !k.owns(b.Index) {
 			bytes += int64(b.Bytes)
 		}
-	}
-	return bytes
-}
-
-func (k *Keeper) pinnedBytes() (bytes int64) {
-	for _, shared := range k.sharedBytes() {
-		bytes += int64(shared)
 	}
 	return bytes
 }

@@ -155,6 +155,10 @@ func (k *Keeper) prepare(now time.Duration, w *write) bool {
 		k.finish(now, w, result)
 		return false
 	}
+	if w.placement == nil && len(w.waiters) > 0 && !w.escaped && !k.host.Carries(now, len(w.Body), w.waiters[0].deadline-now) {
+		k.finish(now, w, Result{Outcome: NotSaved, Reason: ChannelBusy})
+		return false
+	}
 	return true
 }
 

@@ -87,26 +87,6 @@ func TestANoteIsSavedDuringALongRepair(t *testing.T) {
 	s.EndTogether()
 }
 
-func TestADeviceWithEverybodysBackupsPassesSomeOn(t *testing.T) {
-	const hub, mapsEach, fairMaps = backup, 22, 35
-	sc := crew(0)
-	for _, x := range []float64{-10, 0, 10, 60, 65} {
-		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
-	}
-	addMaps(sc, owner, mapsEach)
-	addMaps(sc, colleague, mapsEach)
-	s := beginUnder(t, "lru", sc)
-	if backups := s.Status(hub).Backups; backups <= fairMaps {
-		t.Fatalf("the story needs a crowded device, and this one has %d backups", backups)
-	}
-	s.Within(2*time.Minute, "its disk could be made good in 28 s of the channel", func() bool { return s.Status(hub).Backups <= fairMaps })
-	s.RunFor(2 * time.Minute)
-	if backups := s.Status(hub).Backups; backups < fairMaps-5 {
-		t.Errorf("it went on to %d backups, which wastes air", backups)
-	}
-	s.EndTogether()
-}
-
 // Its owner is out of range when it happens, and never again comes closer than three hops.
 // Of two items, only the one that was saved after the snapshot needs a new backup.
 func TestABackupIsRolledBackFarAway(t *testing.T) {
