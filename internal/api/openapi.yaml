@@ -382,7 +382,7 @@ components:
       properties: {safe: *flag, items: *count, left: *count, bytes_left: *count, outsiders: *count}
     Neighbour:
       type: object
-      required: [name, member, age_ms, quality, up_share, lasts, movement]
+      required: [name, member, age_ms, quality, up_share, lasts, place, movement]
       properties:
         name: *text
         member: *flag
@@ -390,6 +390,7 @@ components:
         quality: {type: number, description: The chance that a frame gets across.}
         up_share: *number
         lasts: {type: number, description: The chance that the link holds for five more minutes.}
+        place: *place
         movement:
           type: object
           nullable: true

@@ -44,7 +44,7 @@ func (s *Server) describeDevice() schema.Status {
 
 func neighbourJSON(n core.Neighbour) schema.Neighbour {
 	neighbour := schema.Neighbour{
-		Name: n.Name, Member: n.Member, AgeMs: n.Age.Milliseconds(), Quality: n.Quality, UpShare: n.UpShare, Lasts: n.Lasts,
+		Name: n.Name, Member: n.Member, AgeMs: n.Age.Milliseconds(), Quality: n.Quality, UpShare: n.UpShare, Lasts: n.Lasts, Place: placeJSON(n.Place),
 	}
 	if n.HasFix {
 		neighbour.Movement = &schema.Movement{DistanceM: n.DistanceM, RelativeSpeed: n.RelativeSpeed, SpatialDependence: n.SpatialDependence}

@@ -128,6 +128,7 @@ type Neighbour struct {
 	Age                     time.Duration
 	Quality, UpShare, Lasts float64 // Lasts is the chance that the link holds for five more minutes
 	HasFix                  bool    // the rest needs a fix at both ends
+	Place                   item.Place
 	DistanceM               float64
 	RelativeSpeed           float64
 	SpatialDependence       float64

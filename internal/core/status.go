@@ -48,7 +48,7 @@ func (n *Node) Status(clock Clock) Status {
 		s.Neighbours = append(s.Neighbours, Neighbour{
 			Name: n.nameOf(l.ID), Member: slices.Contains(n.view.Members, l.ID), Age: l.Age,
 			Quality: l.Quality(), UpShare: l.UpShare, Lasts: n.links.Lasts(l.ID, lastsHorizon),
-			HasFix: l.Located, DistanceM: l.Distance, RelativeSpeed: l.RelativeSpeed, SpatialDependence: l.SpatialDependence,
+			HasFix: l.Located, Place: n.links.Place(now, l), DistanceM: l.Distance, RelativeSpeed: l.RelativeSpeed, SpatialDependence: l.SpatialDependence,
 		})
 	}
 	for i := range store.Index(n.store.Len()) {

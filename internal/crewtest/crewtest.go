@@ -44,8 +44,9 @@ type Device struct {
 	port     loopback.Port
 	stop     func() error
 
-	radio  *perfectRadio // guarded by crew.mu, as is island
-	island int
+	radio       *perfectRadio // guarded by crew.mu, as is the rest
+	island      int
+	east, north float64
 }
 
 // New makes an incident.

@@ -9,7 +9,7 @@ import (
 	"example.com/cairn/internal/radio"
 )
 
-// Every device stands here.
+// Every device starts here.
 const lat, lon = 53.54, 9.98
 
 // inputQueue is far more than a running device lets pile up; a frame beyond it is lost.
@@ -34,7 +34,7 @@ func (r *perfectRadio) Receive() (*radio.Input, error) {
 	case in := <-r.inputs:
 		return &in, nil
 	case <-r.fixes.C:
-		return &radio.Input{HasFix: true, Fix: item.PlaceAt(lat, lon), At: radio.Uptime()}, nil
+		return &radio.Input{HasFix: true, Fix: r.device.position(), At: radio.Uptime()}, nil
 	case <-r.closed:
 		return nil, net.ErrClosed
 	}
@@ -72,4 +72,17 @@ func (r *perfectRadio) Problems() []string { return nil }
 func (r *perfectRadio) Close() error {
 	close(r.closed)
 	return nil
+}
+
+// StandAt puts the device so many metres from where it started. That does not change whom it hears.
+func (d *Device) StandAt(east, north float64) {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	d.east, d.north = east, north
+}
+
+func (d *Device) position() item.Place {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	return item.PlaceAt(lat, lon).Moved(d.east, d.north)
 }

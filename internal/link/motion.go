@@ -111,7 +111,7 @@ func (t *Table) locate(now time.Duration, l *Link) {
 		*m, l.Distance, l.RelativeSpeed, l.SpatialDependence = relativeMotion{}, 0, 0, 0
 		return
 	}
-	l.Distance = m.offset.plus(m.trusted(), (now - m.at).Seconds()).length()
+	l.Distance = m.offsetAt(now).length()
 }
 
 // trusted returns the relative velocity, shrunk as far as it may be noise.

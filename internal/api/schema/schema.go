@@ -190,6 +190,7 @@ type Neighbour struct {
 	UpShare  float64   `json:"up_share"`
 	Lasts    float64   `json:"lasts"`    // the chance that the link holds for five more minutes
 	Movement *Movement `json:"movement"` // needs a fix at both ends
+	Place    *Place    `json:"place"`    // likewise
 }
 
 // Movement is how the two ends of a link move together.
