@@ -43,6 +43,8 @@ type Entry struct {
 	owner     uint16
 	kind      uint16
 	held      slotNumber // of the Copy or Pinned body
+
+	measuredAt Guess // the catalog's guessed, less this age's Guess
 }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
@@ -58,6 +60,7 @@ type catalog struct {
 	proofs   map[Index][]byte // encoded commits
 	unlogged []Index
 	refusal  error
+	guessed  Guess // at all starts together
 }
 
 func newCatalog() catalog {
@@ -180,6 +183,7 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 		delete(c.proofs, i)
 	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
+	e.measuredAt = c.guessed
 	c.largest = max(c.largest, size)
 	return true
 }

@@ -45,7 +45,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 		return nil, err
 	}
 
-	s.resumeClock(*cmp.Or(found.checkpoint, &checkpoint{0, s.header.created}), wall)
+	guess := s.resumeClock(*cmp.Or(found.checkpoint, &checkpoint{0, s.header.created}), wall)
 	s.scrubbedAt = s.epoch
 	s.flushedAt = s.epoch - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
 
@@ -54,6 +54,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	if err := s.recoverBodies(files, found.bodies); err != nil {
 		return nil, err
 	}
+	s.resumeAges(guess)
 	if err := s.repair(format); err != nil && isNew {
 		return nil, fmt.Errorf("starting the data folder: %w", err)
 	}

@@ -16,6 +16,7 @@ const (
 	recordBody                  // a body that must be on the disk, and its partner; as a Copy, it need not be
 	recordNote
 	recordNoteDeleted
+	recordAge // how far an entry's age rests on wall clocks
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -35,13 +36,14 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Uint(uint64(e.Size))
 	w.Int(int64(e.SavedAt))
 	w.Bytes(c.proofs[i])
-	if !e.Place.Known {
+	if e.Place.Known {
+		w.Byte(1)
+		w.Fixed(uint64(e.Place.Lat), 4)
+		w.Fixed(uint64(e.Place.Lon), 4)
+	} else {
 		w.Byte(0)
-		return
 	}
-	w.Byte(1)
-	w.Fixed(uint64(e.Place.Lat), 4)
-	w.Fixed(uint64(e.Place.Lon), 4)
+	f.age(e)
 }
 
 func readRow(r *wire.Reader) row {
@@ -140,6 +142,8 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 				r.Fail()
 			}
 		}
+	case recordAge:
+		s.replayAge(r)
 	case recordBody:
 		if key, b := readBody(r); r.OK() && b.Role == Copy {
 			delete(found.bodies, versionID{key, b.Version})

@@ -177,8 +177,8 @@ func TestDeviceTimeSurvivesWrongClocks(t *testing.T) {
 	want(s, time.Hour)
 	s.Tick(time.Hour+time.Second, noon.Add(5*time.Hour)) // the clock jumps while the device runs
 	want(restartAt(5*time.Hour+time.Second), time.Hour+2*time.Second)
-	want(restartAt(-time.Hour), time.Hour+time.Second) // and is set back while it is off
-	want(restartAt(0), 2*time.Hour+time.Second)
+	want(restartAt(-time.Hour), time.Hour+2*time.Second) // and is set back while it is off
+	want(restartAt(0), 2*time.Hour+2*time.Second)
 }
 
 func TestAClockJumpIsRecordedSoonAfterTheDiskRecovers(t *testing.T) {
