@@ -158,3 +158,8 @@ func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised alarm, th
 		a.airedUntil, n.levelDue = max(a.airedUntil, raised.until), wire.Never
 	}
 }
+
+// Waiting returns how long news has been waiting to be sent or received here, or 0 if none is.
+func (n *News) Waiting(now time.Duration) time.Duration {
+	return max(now-min(n.flood.freshDue, n.flood.backlogDue, now), n.behindFor)
+}
