@@ -1,4 +1,4 @@
-// Package machine reads from Linux how much memory there is, and how much a process uses.
+// Package machine reads from Linux how much memory there is, and how much memory and CPU time a process uses.
 package machine
 
 import (

@@ -31,3 +31,13 @@ func TestThisProcessFitsThisMachine(t *testing.T) {
 		t.Errorf("%d bytes of %d", private, total)
 	}
 }
+
+func TestBusyTimeLeavesOutIdleTime(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/stat":      {Data: []byte("cpu  700 20 3 90000 50 0 0 0 0 0\ncpu0 1 1 1 1\n")},
+		"proc/self/stat": {Data: []byte("41 (a) b) R 1 41 41 0 -1 4194304 88 0 0 0 400 5 77 77 20 0\n")},
+	}
+	if got := busyTime(root); got != (CPU{Machine: 723, Own: 405}) {
+		t.Errorf("%+v", got)
+	}
+}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// pollFor is how long a goroutine polls before it sleeps. It outlasts nearly every
-// tick's slowest node, since waking a sleeper can take as long as a whole tick.
+// pollFor is how long a goroutine of a lone run polls before it sleeps. It outlasts nearly
+// every tick's slowest node, since waking a sleeper can take as long as a whole tick.
 const pollFor = 4 * time.Millisecond
 
 // workers runs one job for every index, round after round, on a fixed set of
@@ -19,6 +19,7 @@ type workers struct {
 	round    atomic.Int64
 	finished atomic.Int64 // jobs, over all rounds
 	stopped  atomic.Bool
+	solitude solitude
 }
 
 type share struct {
@@ -34,9 +35,9 @@ type sleeper struct {
 	alarm  chan struct{}
 }
 
-func (s *sleeper) await(ready func() bool) {
+func (s *sleeper) await(poll bool, ready func() bool) {
 	for began := time.Now(); !ready(); {
-		if time.Since(began) < pollFor {
+		if poll && time.Since(began) < pollFor {
 			offerCore() // the one that it waits for may need it
 			continue
 		}
@@ -62,6 +63,7 @@ func startWorkers(goroutines, count int, job func(index int)) *workers {
 		s.next.Store(s.to)
 		s.sleeper.alarm = make(chan struct{}, 1)
 	}
+	runsInProcess.Add(1)
 	for i := 1; i < goroutines; i++ {
 		go w.serve(i)
 	}
@@ -70,7 +72,7 @@ func startWorkers(goroutines, count int, job func(index int)) *workers {
 
 func (w *workers) serve(self int) {
 	for seen := int64(0); !w.stopped.Load(); {
-		w.shares[self].sleeper.await(func() bool { return w.round.Load() != seen || w.stopped.Load() })
+		w.shares[self].sleeper.await(w.solitude.alone.Load(), func() bool { return w.round.Load() != seen || w.stopped.Load() })
 		seen = w.round.Load()
 		w.work(self)
 	}
@@ -101,13 +103,14 @@ func (w *workers) run() {
 		}
 		return
 	}
+	w.solitude.look()
 	for i := range w.shares {
 		w.shares[i].next.Store(w.shares[i].from)
 	}
 	goal := w.round.Add(1) * w.count
 	w.wakeHelpers()
 	w.work(0)
-	w.shares[0].sleeper.await(func() bool { return w.finished.Load() == goal })
+	w.shares[0].sleeper.await(w.solitude.alone.Load(), func() bool { return w.finished.Load() == goal })
 }
 
 func (w *workers) wakeHelpers() {
@@ -117,6 +120,8 @@ func (w *workers) wakeHelpers() {
 }
 
 func (w *workers) stop() {
-	w.stopped.Store(true)
+	if !w.stopped.Swap(true) {
+		runsInProcess.Add(-1)
+	}
 	w.wakeHelpers()
 }
