@@ -20,7 +20,8 @@ type District struct {
 	*scenario.Scenario
 	Identities []*identity.Identity // by device
 
-	names    []string // by device
+	names    []string       // by device
+	devices  map[string]int // by name
 	items    map[item.Key]int
 	existing []int // items, in the catalog's order
 	listings []store.Listing
@@ -31,9 +32,10 @@ type District struct {
 
 // New enrols the scenario's devices, with keys drawn from its seed.
 func New(s *scenario.Scenario) (*District, error) {
-	d := &District{Scenario: s, items: make(map[item.Key]int, len(s.Items))}
+	d := &District{Scenario: s, devices: map[string]int{}, items: make(map[item.Key]int, len(s.Items))}
 	for device := range s.Devices() {
 		d.names = append(d.names, scenario.DeviceName(device))
+		d.devices[d.names[device]] = device
 	}
 	err := d.Enrol("")
 	if err != nil {
@@ -80,6 +82,16 @@ func (d *District) Draw(use string, a, b int) uint64 {
 
 // Owner returns the name of the device that owns an item.
 func (d *District) Owner(item int) string { return d.names[d.Items[item].Owner] }
+
+// DevicesOf returns the numbers of those of the named devices that are the scenario's.
+func (d *District) DevicesOf(names []string) (devices []int) {
+	for _, name := range names {
+		if device, ok := d.devices[name]; ok {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
 
 // ItemOf returns the number of the item with this key, if it is one of the scenario's.
 func (d *District) ItemOf(key item.Key) (int, bool) {

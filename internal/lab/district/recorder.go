@@ -87,6 +87,13 @@ func (r *Recorder) Reported(at time.Duration, device int, holdings []core.Holdin
 	}
 }
 
+// Group records the members that a device names as its group when the run ends.
+func (r *Recorder) Group(device int, members []string) {
+	for _, member := range r.district.DevicesOf(members) {
+		r.Member(record.Member{Device: int32(device), Member: int32(member)})
+	}
+}
+
 // Probe draws a spot check of a holding that was reported lately: the row of a
 // read to send with wait=0 and min=0.
 func (r *Recorder) Probe(at time.Duration) (row record.Op, ok bool) {

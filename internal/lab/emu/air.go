@@ -38,6 +38,8 @@ func (a *air) apply(f record.Fault, pid int) {
 		a.pids[device] = pid
 	case record.Mute, record.Unmute:
 		a.Mute(device, f.Kind == record.Mute)
+	case record.Deafen, record.Undeafen:
+		a.Deafen(device, f.Kind == record.Deafen)
 	}
 }
 

@@ -104,7 +104,7 @@ func (d *device) suffer(ctx context.Context, f scenario.Fault) (err error) {
 		d.signal(syscall.SIGSTOP)
 	case scenario.Resume:
 		d.signal(syscall.SIGCONT)
-	case scenario.Mute, scenario.Unmute:
+	case scenario.Mute, scenario.Unmute, scenario.Deafen, scenario.Undeafen:
 		d.record(string(f.Kind), 0, 0)
 	case scenario.Skew:
 		d.record(record.Skew, f.Skew.Seconds(), 0)

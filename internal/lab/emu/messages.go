@@ -20,7 +20,7 @@ type terms struct {
 	Plain, Idle  bool
 }
 
-const protocol = 1
+const protocol = 2
 
 // hello is a part's first message.
 type hello struct {
@@ -84,6 +84,7 @@ type news struct {
 	Late     []time.Duration
 	Usage    []usage
 	Bodies   []record.Body
+	Groups   []group
 	Notes    []string
 	Failures []string // these fail the run
 
@@ -108,6 +109,12 @@ type claim struct {
 	Device   int
 	Holdings []core.Holding
 	Regroups int
+}
+
+// group is whom a device names as its group when the run ends.
+type group struct {
+	Device  int
+	Members []string
 }
 
 // answer is the outcome of the scenario's operation of this number.
@@ -139,6 +146,9 @@ func (n *news) within(first, end, items int) bool {
 	}
 	for _, device := range n.Played {
 		check(device)
+	}
+	for _, g := range n.Groups {
+		check(g.Device)
 	}
 	for _, u := range n.Usage {
 		check(u.Device)

@@ -188,6 +188,9 @@ func (p *part) runDevices(ctx context.Context, w welcome) (err error) {
 	stopPlaying()
 	players.Wait()
 	p.load.requests.Wait()
+	if err == nil && !p.Idle {
+		p.reportGroups(ctx)
+	}
 	return err
 }
 

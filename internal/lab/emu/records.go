@@ -70,6 +70,9 @@ func (r *records) take(n *news, transit time.Duration) {
 	for _, u := range n.Usage {
 		r.usage[u.Device].add(u)
 	}
+	for _, g := range n.Groups {
+		r.Group(g.Device, g.Members)
+	}
 	for _, b := range n.Bodies {
 		r.Body(b)
 	}

@@ -30,14 +30,14 @@ func TestRunPlaysEveryFaultAndRecordsEveryOperation(t *testing.T) {
 		{At: 3 * time.Second, Kind: scenario.Skew, Device: 1, Skew: -time.Hour},
 		fault(3, scenario.Kill, 4), fault(4, scenario.Wipe, 4),
 		fault(4, scenario.Resume, 2), fault(5, scenario.Unmute, 3),
-		fault(6, scenario.Start, 4),
+		fault(6, scenario.Start, 4), fault(6, scenario.Deafen, 3), fault(8, scenario.Undeafen, 3),
 		fault(7, scenario.Kill, 0), fault(7, scenario.Rollback, 0), fault(7, scenario.Start, 0),
 	}
 	l := startLab(t, "run", written(t, s), "--out", out)
 	before := l.cluster(t, out)
 	run, _ := l.finished(t, out)
 
-	for device, want := range []string{"kill snapshot start kill rollback start", "skew", "pause resume", "mute unmute", "kill wipe start", ""} {
+	for device, want := range []string{"kill snapshot start kill rollback start", "skew", "pause resume", "mute unmute deafen undeafen", "kill wipe start", ""} {
 		if got := faultsOf(run, int32(device)); got != want {
 			t.Errorf("device %d suffered %q, want %q", device, got, want)
 		}
@@ -57,6 +57,10 @@ func TestRunPlaysEveryFaultAndRecordsEveryOperation(t *testing.T) {
 	}
 	if u := run.Usage; !run.Inspected || run.Bodies.Len() == 0 || run.Probes.Len() == 0 || u.CPUMean == 0 || u.PrivateMeanBytes == 0 {
 		t.Errorf("%d bodies, %d spot checks, usage %+v", run.Bodies.Len(), run.Probes.Len(), u)
+	}
+
+	if run.Members.Len() < s.Devices() {
+		t.Errorf("the groups at the end have %d members", run.Members.Len())
 	}
 
 	var after Cluster

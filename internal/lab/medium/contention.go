@@ -8,10 +8,9 @@ import (
 )
 
 const (
-	slot         = 20 * time.Microsecond
-	idleGap      = 50 * time.Microsecond
-	backoffSlots = 32
-	never        = time.Duration(math.MaxInt64)
+	slot    = 20 * time.Microsecond
+	idleGap = 50 * time.Microsecond
+	never   = time.Duration(math.MaxInt64)
 )
 
 // contender is a device that counts down to send its next frame.
@@ -52,7 +51,9 @@ func firstSlotAfter(idleFrom time.Duration) time.Duration {
 	return (idleFrom + idleGap + slot - 1) / slot * slot
 }
 
-func (m *Medium) backoff() time.Duration { return time.Duration(m.random.IntN(backoffSlots)) * slot }
+func (m *Medium) backoff() time.Duration {
+	return time.Duration(m.random.IntN(int(m.radio.BackoffSlots))) * slot
+}
 
 // contend starts the count for a device whose queue had no waiting frame.
 func (m *Medium) contend(device int) {

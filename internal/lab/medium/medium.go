@@ -47,13 +47,13 @@ type queued struct {
 }
 
 type station struct {
-	at         point
-	muted      bool
-	contending bool
-	waiting    []queued
-	onAir      int // 0 or 1
-	discarded  int // since the last step
-	left       int // during the last step
+	at          point
+	muted, deaf bool
+	contending  bool
+	waiting     []queued
+	onAir       int // 0 or 1
+	discarded   int // since the last step
+	left        int // during the last step
 }
 
 // Medium is the air of one district. Heard, Left and Fix only read, so many
@@ -119,6 +119,9 @@ func (m *Medium) Mute(device int, muted bool) {
 		m.withdraw(device)
 	}
 }
+
+// Deafen stops or restores a device's hearing. It still senses the carrier, and sends.
+func (m *Medium) Deafen(device int, deaf bool) { m.stations[device].deaf = deaf }
 
 // Reset empties the queue of a device whose node has stopped. Left will not
 // count those frames, since the next node never sent them.

@@ -285,3 +285,21 @@ func BenchmarkTick(b *testing.B) {
 		})
 	}
 }
+
+func TestFewerSlotsCollideMore(t *testing.T) {
+	r := steadyRadio()
+	r.BackoffSlots = 16
+	if lost := 1 - saturate(inLine(r, 0, 10), 5*time.Minute, 0, 1).share(0, 1); math.Abs(lost-2./17) > 0.01 {
+		t.Errorf("%.3f of the frames collide", lost)
+	}
+}
+
+func TestADeafRadioStillSends(t *testing.T) {
+	m := inLine(steadyRadio(), 0, 10)
+	for _, deaf := range []bool{true, false} {
+		m.Deafen(1, deaf)
+		if got := saturate(m, time.Second, 0, 1); got.share(1, 0) < 0.8 || deaf != (got.share(0, 1) == 0) {
+			t.Errorf("deaf %v: %v", deaf, got)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type Delivery struct {
 // Heard appends the frames that a device received during the last step, in order.
 func (m *Medium) Heard(device int, frames []Delivery) []Delivery {
 	s := &m.stations[device]
-	if s.muted {
+	if s.muted || s.deaf {
 		return frames
 	}
 	at, reach := s.at, m.longestLink()

@@ -67,6 +67,10 @@ var regroupFormat = format[Regroup]{"regroups.csv.gz", "ms,device",
 	func(l line, r *Regroup) line { return l.ms(r.At).int(r.Device) },
 	func(f *fields) Regroup { return Regroup{At: f.ms(), Device: f.int()} }}
 
+var memberFormat = format[Member]{"groups.csv.gz", "device,member",
+	func(l line, m *Member) line { return l.int(m.Device).int(m.Member) },
+	func(f *fields) Member { return Member{f.int(), f.int()} }}
+
 var airFormat = format[Air]{"airtime.csv.gz", "second,purpose,ns",
 	func(l line, a *Air) line { return l.int(a.Second).text(a.Purpose).uint(uint64(a.Time)) },
 	func(f *fields) Air {

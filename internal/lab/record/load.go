@@ -49,6 +49,12 @@ func Load(ctx context.Context, dir string) (*Run, error) {
 	files.Go(func() error { return load(ctx, dir, airFormat, run.Air.Add) })
 	files.Go(func() error { return load(ctx, dir, positionFormat, positions.Add) })
 	files.Go(func() error { return load(ctx, dir, itemFormat, func(it Item) { run.Items = append(run.Items, it) }) })
+	files.Go(func() error { // the runs of earlier builds have none
+		if err := load(ctx, dir, memberFormat, run.Members.Add); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
 	if err := files.Wait(); err != nil {
 		return nil, err
 	}
@@ -139,6 +145,7 @@ func (r *Run) validate() error {
 		validateRows(probeFormat, &r.Probes, op),
 		validateRows(holdingFormat, &r.Holdings, func(h *Holding) bool { return known(h.Device, h.Item) }),
 		validateRows(bodyFormat, &r.Bodies, func(b *Body) bool { return known(b.Device, b.Item) }),
+		validateRows(memberFormat, &r.Members, func(m *Member) bool { return r.hasDevice(m.Device) }),
 		validateRows(faultFormat, &r.Faults, func(f *Fault) bool { return r.hasDevice(f.Device) }))
 }
 

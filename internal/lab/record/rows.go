@@ -140,6 +140,8 @@ const (
 	Resume   = "resume"
 	Mute     = "mute"
 	Unmute   = "unmute"
+	Deafen   = "deafen" // the radio sends but does not hear
+	Undeafen = "undeafen"
 	Wipe     = "wipe"
 	Snapshot = "snapshot"
 	Rollback = "rollback"
@@ -165,6 +167,9 @@ type Regroup struct {
 	At     Ms
 	Device int32
 }
+
+// Member says that a running device counted another, or itself, in its group when the run ended.
+type Member struct{ Device, Member int32 }
 
 // Air is the airtime of one purpose in one second, summed over all senders.
 type Air struct {

@@ -58,6 +58,7 @@ type Run struct {
 	Bodies    Table[Body]    `json:"-"`
 	Faults    Table[Fault]   `json:"-"`
 	Regroups  Table[Regroup] `json:"-"`
+	Members   Table[Member]  `json:"-"`
 	Air       Table[Air]     `json:"-"`
 	Positions [][]Point      `json:"-"` // by second and device; after the last, nobody moves
 }

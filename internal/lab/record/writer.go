@@ -73,6 +73,9 @@ func (w *Writer) Fault(f Fault) { add(w, &w.run.Faults, f) }
 // Regroup records one change of a device's group.
 func (w *Writer) Regroup(r Regroup) { add(w, &w.run.Regroups, r) }
 
+// Member records one member of a device's group at the end of the run.
+func (w *Writer) Member(m Member) { add(w, &w.run.Members, m) }
+
 // Air records the airtime of one purpose in one second.
 func (w *Writer) Air(a Air) { add(w, &w.run.Air, a) }
 
@@ -117,6 +120,7 @@ func (w *Writer) Close(ending Ending) (*Run, error) {
 		save(w.dir, bodyFormat, &run.Bodies),
 		save(w.dir, faultFormat, &run.Faults),
 		save(w.dir, regroupFormat, &run.Regroups),
+		save(w.dir, memberFormat, &run.Members),
 		save(w.dir, airFormat, &run.Air),
 		w.history.close(), w.holdings.close())
 	if err != nil {

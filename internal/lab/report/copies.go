@@ -12,12 +12,14 @@ const (
 
 // copyTally adds up what became of the copies of the items that one visitor sees.
 type copyTally struct {
-	t                    *timeline.Timeline
-	longestOutdated      int // seconds
-	refreshed, refetched ratio
+	t                              *timeline.Timeline
+	groups                         groups
+	longestOutdated                int // seconds
+	refreshed, refetched, oneGroup ratio
 }
 
 func (c *copyTally) visit(it *timeline.Item) {
+	c.countOneGroup(it)
 	for _, e := range it.Exposures {
 		if !e.Span.Retired && record.Ms(e.To*1000) > c.t.MeasureFrom {
 			c.longestOutdated = max(c.longestOutdated, e.To-e.From)
@@ -88,10 +90,12 @@ func (c *copyTally) merge(other *copyTally) {
 	c.longestOutdated = max(c.longestOutdated, other.longestOutdated)
 	c.refreshed.add(other.refreshed)
 	c.refetched.add(other.refetched)
+	c.oneGroup.add(other.oneGroup)
 }
 
 func (c *copyTally) fill(r *Report) {
 	r.ConvergeS = float64(c.longestOutdated)
 	r.Refreshed, r.OutdatedCopies = c.refreshed.shareOr(1), c.refreshed.whole
 	r.Refetched = c.refetched.share()
+	r.OneGroup, r.SettledVersions = c.oneGroup.share(), c.oneGroup.whole
 }

@@ -32,11 +32,11 @@ func Finish(w *record.Writer, ending record.Ending) (*Report, error) {
 
 // measure checks and measures a run in one pass over its items.
 func measure(t *timeline.Timeline) *Report {
-	checker, perItem := check.New(t), make([]ratio, len(t.Items))
+	checker, perItem, groups := check.New(t), make([]ratio, len(t.Items)), groupsAtEnd(t)
 	var reads []*readTally
 	var copies []*copyTally
 	t.EachItem(func() func(*timeline.Item) {
-		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t}
+		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t, groups: groups}
 		reads, copies = append(reads, readsSeen), append(copies, copiesSeen)
 		return func(it *timeline.Item) {
 			judge(it)

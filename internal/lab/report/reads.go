@@ -36,6 +36,7 @@ type readTally struct {
 	perSecond, perDevice []ratio // misses
 	perItem              []ratio // shared, since an item has one visitor
 	causes               map[cause]int
+	told                 []record.Ms  // how long each miss waited
 	firstRead            []*record.Op // by device; all nil between items
 }
 
@@ -88,6 +89,7 @@ func (r *readTally) countRead(it *timeline.Item, op *record.Op) {
 	r.figure[accessible].count(islandHasCopy(it, op))
 	if missed {
 		r.causes[causeOf(r.t, it, op)]++
+		r.told = append(r.told, op.End-op.Start)
 	}
 }
 
@@ -133,6 +135,7 @@ func (r *readTally) merge(other *readTally) {
 	addAll(r.perSecond, other.perSecond)
 	addAll(r.perDevice, other.perDevice)
 	r.writes += other.writes
+	r.told = append(r.told, other.told...)
 	for c, n := range other.causes {
 		r.causes[c] += n
 	}
@@ -147,6 +150,8 @@ func (r *readTally) fill(report *Report) {
 	report.MissWorstTenth = top(r.perDevice, worstParts, ratio.share).share()
 	report.Within100Ms = r.figure[within100Ms].share()
 	report.Within1S = r.figure[within1S].share()
+	slices.Sort(r.told)
+	report.MissToldP50Ms, report.MissToldP90Ms = percentile(r.told, 50), percentile(r.told, 90)
 	report.Fresh = r.figure[fresh].share()
 	report.Accessible = r.figure[accessible].share()
 	report.SavedWithin5S, report.LinkedWrites = r.figure[savedInTime].shareOr(1), r.figure[savedInTime].whole
@@ -164,6 +169,14 @@ func (r *readTally) fill(report *Report) {
 		report.Series.Reads = append(report.Series.Reads, second.whole)
 		report.Series.Misses = append(report.Series.Misses, second.part)
 	}
+}
+
+// percentile returns the least of the sorted waits that so many in a hundred do not exceed, or 0 if there are none.
+func percentile(waits []record.Ms, percent int) int {
+	if len(waits) == 0 {
+		return 0
+	}
+	return int(waits[(len(waits)*percent+99)/100-1])
 }
 
 // top pools the one part in `parts` of the ratios that rank highest.

@@ -23,6 +23,8 @@ type Report struct {
 	MissByReason   map[string]float64 `json:"miss_by_reason"`
 	Within100Ms    float64            `json:"within_100ms"`
 	Within1S       float64            `json:"within_1s"`
+	MissToldP50Ms  int                `json:"miss_told_p50_ms"`
+	MissToldP90Ms  int                `json:"miss_told_p90_ms"`
 	Fresh          float64            `json:"fresh"`
 	Accessible     float64            `json:"accessible"`
 	SavedWithin5S  float64            `json:"saved_within_5s"`
@@ -31,6 +33,7 @@ type Report struct {
 	Regroups       float64            `json:"regroups_per_10min"`
 	Refetched      float64            `json:"refetched"`
 	Airtime        map[string]float64 `json:"airtime"`
+	OneGroup       float64            `json:"one_group"`
 	check.Result
 	LateP99Ms    float64 `json:"late_p99_ms"`
 	Void         bool    `json:"void"`
@@ -50,6 +53,8 @@ type Report struct {
 	// LinkedWrites and OutdatedCopies are what SavedWithin5S and Refreshed are shares of. With none, the share is 1.
 	LinkedWrites   int `json:"linked_writes"`
 	OutdatedCopies int `json:"outdated_copies"`
+	// SettledVersions is what OneGroup is a share of. With none, the share is 0.
+	SettledVersions int `json:"settled_versions"`
 	// AirSeconds is the time on the air by kind of frame, summed over all senders.
 	AirSeconds   map[string]float64 `json:"air_seconds"`
 	MissByMinute []float64          `json:"miss_by_minute"` // from time 0

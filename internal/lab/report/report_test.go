@@ -82,8 +82,9 @@ func smallRun(t *testing.T, dir, name string) *Report {
 func TestFigures(t *testing.T) {
 	want := &Report{
 		Reads: 6, Writes: 2, Miss: 3. / 6, MissLarge: 1, MissHot: 1. / 4, MissWorstTenth: 1, MissFirstRead: 3. / 4,
-		MissByReason: map[string]float64{"no-holder": 1. / 6, "channel-busy": 1. / 6, "late": 1. / 6},
-		Within100Ms:  2. / 6, Within1S: 3. / 6, Fresh: 2. / 6, Accessible: 5. / 6,
+		MissByReason:  map[string]float64{"no-holder": 1. / 6, "channel-busy": 1. / 6, "late": 1. / 6},
+		MissToldP50Ms: 900, MissToldP90Ms: 5001,
+		Within100Ms: 2. / 6, Within1S: 3. / 6, Fresh: 2. / 6, Accessible: 5. / 6,
 		SavedWithin5S: 1. / 2, LinkedWrites: 2, ConvergeS: 7, Refreshed: 1. / 2, OutdatedCopies: 2,
 		Regroups: 1, Refetched: 1. / 2,
 		Airtime: map[string]float64{"beacon": 0.25, "data": 0.75}, AirSeconds: map[string]float64{"beacon": 1, "data": 3},

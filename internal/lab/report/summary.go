@@ -35,10 +35,14 @@ func (r *Report) Summary() string {
 		r.Scenario, r.Seed, r.Label(), r.Devices, r.Reads, r.Writes, r.MeasureFromS)
 	line("miss", "%.2f%%   hot %s, large %s, first read %s, worst tenth %s",
 		100*r.Miss, percent(r.MissHot), percent(r.MissLarge), percent(r.MissFirstRead), percent(r.MissWorstTenth))
+	line("told", "half of the misses within %d ms, nine in ten within %d ms", r.MissToldP50Ms, r.MissToldP90Ms)
 	line("reads", "within 100 ms %s, within 1 s %s, fresh %s, accessible %s",
 		percent(r.Within100Ms), percent(r.Within1S), percent(r.Fresh), percent(r.Accessible))
 	line("writes", "saved within 5 s %s, converged in %g s, refreshed %s of %d copies",
 		percent(r.SavedWithin5S), r.ConvergeS, percent(r.Refreshed), r.OutdatedCopies)
+	if r.SettledVersions > 0 {
+		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
+	}
 	line("churn", "%.2f group changes a device in 10 minutes, refetched %s", r.Regroups, percent(r.Refetched))
 	air, total := []string{}, 0.0
 	for _, purpose := range largestFirst(r.Airtime) {

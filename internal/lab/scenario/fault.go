@@ -20,6 +20,8 @@ const (
 	Resume   FaultKind = "resume"
 	Mute     FaultKind = "mute"
 	Unmute   FaultKind = "unmute"
+	Deafen   FaultKind = "deafen" // the radio sends but does not hear
+	Undeafen FaultKind = "undeafen"
 	Wipe     FaultKind = "wipe"
 	Snapshot FaultKind = "snapshot"
 	Rollback FaultKind = "rollback"
@@ -43,7 +45,7 @@ const (
 )
 
 var (
-	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Wipe, Snapshot, Rollback, Skew}
+	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew}
 	faultKinds   = append(processKinds, Crash, DiskFull, FailSync, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
 )
 
@@ -75,7 +77,7 @@ type Fault struct {
 var errNoEffect = errors.New("it would change nothing")
 
 // deviceState is what the faults so far have done to a device.
-type deviceState struct{ stopped, crashing, paused, muted, snapshotted bool }
+type deviceState struct{ stopped, crashing, paused, muted, deaf, snapshotted bool }
 
 // apply follows one fault, or says why it makes no sense now.
 func (d *deviceState) apply(kind FaultKind) error {
@@ -101,6 +103,8 @@ func (d *deviceState) apply(kind FaultKind) error {
 		d.paused = kind == Pause && !d.stopped
 	case Mute, Unmute:
 		d.muted = kind == Mute
+	case Deafen, Undeafen:
+		d.deaf = kind == Deafen
 	default:
 		return nil
 	}

@@ -21,6 +21,7 @@ type Overrides struct {
 	MeasureFromS    *int
 	RangeM          *float64
 	BitsPerS        *int
+	BackoffSlots    *Slots
 	Loss            *float64
 	Fade            *float64
 	PositionErrorM  *float64
@@ -50,6 +51,7 @@ func (o *Overrides) all() []override {
 		{"write-rate", "give a generated scenario `N` writes a second in all", into(&o.WritesPerS, parseFinite)},
 		{"range", "radio range in `METRES`; the carrier-sense range keeps its ratio", into(&o.RangeM, parseFinite)},
 		{"rate", "channel rate in `BITS` a second, such as 500k or 2M", into(&o.BitsPerS, parseScaled[int]("bps"))},
+		{"backoff-slots", "senders draw their backoff from `N` slots; Linux uses 16", into(&o.BackoffSlots, parseScaled[Slots](""))},
 		{"loss", "`SHARE` of frames lost on a short link, from 0 to 1", into(&o.Loss, parseFinite)},
 		{"fade", "spread of each link's range, as a `SHARE` of it", into(&o.Fade, parseFinite)},
 		{"position-error", "error of a position fix in `METRES`; negative for no fix", into(&o.PositionErrorM, parseFinite)},
@@ -95,6 +97,7 @@ func (o Overrides) apply(s *Settings) error {
 	replace(&s.CopyBudgetBytes, o.CopyBudgetBytes)
 	replace(&s.Radio.RangeM, o.RangeM)
 	replace(&s.Radio.BitsPerS, o.BitsPerS)
+	replace(&s.Radio.BackoffSlots, o.BackoffSlots)
 	replace(&s.Radio.Loss, o.Loss)
 	replace(&s.Radio.Fade, o.Fade)
 	replace(&s.Radio.PositionErrorM, o.PositionErrorM)
@@ -141,7 +144,7 @@ func parseFinite(text string) (float64, error) {
 }
 
 // parseScaled reads a whole number that may end in k, M or G and then in unit.
-func parseScaled[T int | int64](unit string) func(string) (T, error) {
+func parseScaled[T ~int | int64](unit string) func(string) (T, error) {
 	return func(text string) (T, error) {
 		text = strings.TrimSuffix(strings.ToLower(text), unit)
 		v, err := parseFinite(strings.NewReplacer("k", "e3", "m", "e6", "g", "e9", " ", "").Replace(text))

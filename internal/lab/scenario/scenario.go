@@ -38,6 +38,7 @@ type Settings struct {
 
 // Radio holds the parameters of the radio model.
 type Radio struct {
+	BackoffSlots   Slots   `json:"backoff_slots,omitzero"`
 	BitsPerS       int     `json:"bits_per_s"`
 	Fade           float64 `json:"fade"`
 	Loss           float64 `json:"loss"`
@@ -46,12 +47,20 @@ type Radio struct {
 	SenseRangeM    float64 `json:"sense_range_m"`
 }
 
+// Slots is how many slots a sender draws its backoff from.
+type Slots int
+
+const defaultSlots = 32
+
+// IsZero keeps the default out of scenario.json, which the reference scenarios do not have it in.
+func (s Slots) IsZero() bool { return s == defaultSlots }
+
 // GoodLinkM returns the length below which a link is good.
 func (r Radio) GoodLinkM() float64 { return 0.7 * r.RangeM }
 
 // DefaultRadio returns the radio of the reference scenarios.
 func DefaultRadio() Radio {
-	return Radio{BitsPerS: 2_000_000, Fade: 0.1, Loss: 0.02, PositionErrorM: 5, RangeM: 150, SenseRangeM: 250}
+	return Radio{BackoffSlots: defaultSlots, BitsPerS: 2_000_000, Fade: 0.1, Loss: 0.02, PositionErrorM: 5, RangeM: 150, SenseRangeM: 250}
 }
 
 // DefaultSettings returns the reference settings, with seed 1 and the whole run scored.

@@ -41,6 +41,7 @@ func (s Settings) check() error {
 		{s.CopyBudgetBytes > 0, settingError{"copy_budget_bytes", "1 or more", s.CopyBudgetBytes}},
 		{s.ReadDeadlineMs >= 1 && s.ReadDeadlineMs <= 600_000, settingError{"read_deadline_ms", "1 to 600000", s.ReadDeadlineMs}},
 		{r.BitsPerS >= 1000 && r.BitsPerS <= 1e9, settingError{"bits_per_s", "1000 to 1000000000", r.BitsPerS}},
+		{r.BackoffSlots >= 1 && r.BackoffSlots <= 1024, settingError{"backoff_slots", "1 to 1024", r.BackoffSlots}},
 		{r.RangeM > 0 && r.RangeM <= 1e6, settingError{"range_m", "more than 0, up to 1000000", r.RangeM}},
 		{r.SenseRangeM >= 0 && r.SenseRangeM <= 1e7, settingError{"sense_range_m", "0 to 10000000", r.SenseRangeM}},
 		{r.Loss >= 0 && r.Loss <= 1, settingError{"loss", "a share from 0 to 1", r.Loss}},
@@ -136,10 +137,12 @@ func compareKeys(object []byte, of reflect.Type) (unknown, unset []string) {
 	_ = json.Unmarshal(object, &values) // it has been decoded into the struct already
 	keys := slices.Sorted(maps.Keys(values))
 	for field := range of.Fields() {
-		name := field.Tag.Get("json")
+		name, _, optional := strings.Cut(field.Tag.Get("json"), ",")
 		i := slices.IndexFunc(keys, func(key string) bool { return strings.EqualFold(key, name) })
 		if i < 0 {
-			unset = append(unset, name)
+			if !optional {
+				unset = append(unset, name)
+			}
 			continue
 		}
 		if field.Type.Kind() == reflect.Struct {

@@ -31,6 +31,9 @@ func (s *Sim) Inject(f scenario.Fault) {
 	case scenario.Mute, scenario.Unmute:
 		s.air.Mute(d.index, f.Kind == scenario.Mute)
 		s.played(d, string(f.Kind), 0)
+	case scenario.Deafen, scenario.Undeafen:
+		s.air.Deafen(d.index, f.Kind == scenario.Deafen)
+		s.played(d, string(f.Kind), 0)
 	case scenario.Skew:
 		d.skew = f.Skew
 		s.played(d, record.Skew, f.Skew.Seconds())

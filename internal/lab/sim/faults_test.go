@@ -141,3 +141,20 @@ func TestAForeignFrameReachesTheNode(t *testing.T) {
 		t.Errorf("counted %d foreign frames", got)
 	}
 }
+
+func TestADeafenedDeviceIsAnIslandOfItsOwn(t *testing.T) {
+	s := settled(t, line(3))
+	heardFrom := map[[2]int]bool{}
+	s.Drop = func(frame medium.Delivery, to int) bool { heardFrom[[2]int{frame.From, to}] = true; return false }
+	s.Play(2, scenario.Deafen)
+	s.RunFor(10 * time.Second)
+	if !heardFrom[[2]int{2, 1}] || heardFrom[[2]int{1, 2}] {
+		t.Errorf("heard, by sender and receiver: %v", heardFrom)
+	}
+	s.Play(2, scenario.Undeafen)
+	s.RunFor(10 * time.Second)
+	r, err := s.Finish(false)
+	if err != nil || r.Series.Islands[15] != 2 || r.Series.Islands[25] != 1 || !heardFrom[[2]int{1, 2}] {
+		t.Errorf("%v; islands %v; heard %v", err, r.Series.Islands, heardFrom)
+	}
+}

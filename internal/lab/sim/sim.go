@@ -230,6 +230,11 @@ func (s *Sim) Finish(calm bool) (*report.Report, error) {
 	if err := s.inspectDisks(); err != nil {
 		return nil, err
 	}
+	for _, d := range s.devices {
+		if d.node != nil && !d.paused {
+			s.recorder.Group(d.index, d.node.Status(s.Clock(d.index)).Group)
+		}
+	}
 	return report.Finish(s.recorder.Writer, record.Ending{End: record.MsOf(s.Now()), Inspected: true, Calm: calm})
 }
 

@@ -61,6 +61,7 @@ type Device struct {
 	Halted   Periods // stopped or paused
 	Paused   Periods
 	Muted    Periods
+	Deaf     Periods
 	BadDisk  Periods
 	Faults   []record.Fault // in order
 	blocked  map[int32]*Periods
@@ -95,6 +96,10 @@ func (d *Device) play(f record.Fault) {
 		d.Muted.open(f.At)
 	case record.Unmute:
 		d.Muted.close(f.At)
+	case record.Deafen:
+		d.Deaf.open(f.At)
+	case record.Undeafen:
+		d.Deaf.close(f.At)
 	case record.DiskBad:
 		d.BadDisk.open(f.At)
 	case record.DiskOK:

@@ -54,7 +54,8 @@ func (l *Links) near(a, b record.Point) bool {
 
 func (l *Links) hears(a, b int32) bool {
 	d := &l.t.Device[a]
-	return len(d.Faults) == 0 || !d.Halted.Touch(l.from, l.to) && !d.Muted.Touch(l.from, l.to) && !d.blocks(b, l.from, l.to)
+	return len(d.Faults) == 0 || !d.Halted.Touch(l.from, l.to) && !d.Muted.Touch(l.from, l.to) &&
+		!d.Deaf.Touch(l.from, l.to) && !d.blocks(b, l.from, l.to)
 }
 
 // Any reports whether a device has a good link.
