@@ -61,16 +61,18 @@ func (f *field) check(err error) {
 	}
 }
 
-func (f *field) feed(input string, command ...string) {
+func (f *field) feed(input string, command ...string) string {
 	f.Helper()
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stdin = strings.NewReader(input)
-	if output, err := cmd.CombinedOutput(); err != nil {
+	output, err := cmd.CombinedOutput()
+	if err != nil {
 		f.Fatalf("%q: %v\n%s", command, err, output)
 	}
+	return string(output)
 }
 
-func (f *field) run(command ...string) { f.Helper(); f.feed("", command...) }
+func (f *field) run(command ...string) string { f.Helper(); return f.feed("", command...) }
 
 func (f *field) namespace() string {
 	name := fmt.Sprintf("cairn-test-%d-%d", os.Getpid(), namespaces.Add(1))

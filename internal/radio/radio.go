@@ -27,6 +27,7 @@ type Input struct {
 	Frames [][]byte // heard
 	Late   int      // frames that the radio itself dropped, as they had waited too long
 	Left   int      // frames that left the queue, sent or not
+	Rate   int      // if not 0, the channel's rate as newly measured, in bits a second
 	HasFix bool     // Fix is a fresh reading, which may be the unknown place
 	Fix    item.Place
 	Skew   time.Duration // how far the lab sets the node's wall clock from the machine's

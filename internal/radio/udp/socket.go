@@ -19,56 +19,76 @@ import (
 const Port = 7440
 
 const (
-	headerBytes = 48 // IPv6 and UDP
-	// sendBufferBytes is small so that a busy channel holds frames in our queue,
-	// where the node can see them, and not in the kernel's.
-	sendBufferBytes = 4 * radio.MaxFrameBytes
-	sendTimeout     = time.Second
+	neededMTU = radio.MaxFrameBytes + 48 // with the headers of IPv6 and UDP
+	// Frames carry the rare ECN mark ECT(1), as the kernel counts such packets before any firewall sees them.
+	trafficClass = 1
 )
 
 // everyone is the all-nodes group. Every IPv6 interface is in it without being
 // configured, and no router forwards it.
 var everyone = netip.AddrPortFrom(netip.IPv6LinkLocalAllNodes(), Port)
 
-// socket broadcasts and hears on one interface.
+// socket broadcasts and hears on one interface. Errors of sending pile up where they were made, so hearing has its own.
 type socket struct {
-	*net.UDPConn
+	in, out        *net.UDPConn
 	interfaceIndex int
 }
 
 func openSocket(iface *net.Interface) (*socket, error) {
-	if need := radio.MaxFrameBytes + headerBytes; iface.MTU < need {
-		return nil, fmt.Errorf("%w: %s has an MTU of %d, and a frame needs %d", ErrUnfit, iface.Name, iface.MTU, need)
-	}
 	if iface.Flags&net.FlagMulticast == 0 {
 		return nil, fmt.Errorf("%w: %s does not carry multicast", ErrUnfit, iface.Name)
 	}
+	in, err := bind(iface, Port, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+	if err != nil {
+		return nil, err
+	}
+	out, err := bind(iface, 0, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
+			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass),
+			// Without this, a frame that the interface's queue drops counts as sent.
+			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
+		)
+	})
+	if err != nil {
+		return nil, errors.Join(err, in.Close())
+	}
+	return &socket{in, out, iface.Index}, nil
+}
+
+func bind(iface *net.Interface, port int, configure func(fd int) error) (*net.UDPConn, error) {
 	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) (err error) {
-		closed := raw.Control(func(fd uintptr) { err = configure(int(fd), iface) })
+		closed := raw.Control(func(fd uintptr) { err = errors.Join(unix.BindToDevice(int(fd), iface.Name), configure(int(fd))) })
 		return errors.Join(closed, err)
 	}}
-	conn, err := config.ListenPacket(context.Background(), "udp6", fmt.Sprintf("[::]:%d", Port))
+	conn, err := config.ListenPacket(context.Background(), "udp6", fmt.Sprintf("[::]:%d", port))
 	if err != nil {
 		return nil, fmt.Errorf("interface %s: %w", iface.Name, err)
 	}
-	return &socket{conn.(*net.UDPConn), iface.Index}, nil
+	return conn.(*net.UDPConn), nil
 }
 
-func configure(fd int, iface *net.Interface) error {
-	return errors.Join(
-		unix.BindToDevice(fd, iface.Name),
-		unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferBytes),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
-	)
+func (s *socket) close() {
+	s.in.Close()
+	s.out.Close()
 }
 
+// broadcast returns once the kernel has released the frame, which a Wi-Fi driver does when it has been on the air.
 func (s *socket) broadcast(frame []byte) error {
-	if err := s.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
+	raw, err := s.out.SyscallConn()
+	if err != nil {
 		return err
 	}
-	_, err := s.WriteToUDPAddrPort(frame, everyone)
-	return err
+	if _, err := s.out.WriteToUDPAddrPort(frame, everyone); err != nil {
+		return err
+	}
+	// Each release signals that the socket is writable, and Go's poller reports every such signal.
+	closed := raw.Write(func(fd uintptr) (done bool) {
+		var charged int
+		charged, err = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
+		return err != nil || charged <= 1 // some kernels keep one byte charged while they signal
+	})
+	return errors.Join(closed, err)
 }
 
 // hear calls heard with each frame and the time that it waited in the kernel,
@@ -78,7 +98,7 @@ func (s *socket) hear(heard func(frame []byte, waited time.Duration)) {
 	control := make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))))
 	arrival := (*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	for {
-		n, _, flags, _, err := s.ReadMsgUDPAddrPort(buffer, control)
+		n, _, flags, _, err := s.in.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}

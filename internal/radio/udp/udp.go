@@ -8,21 +8,16 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/radio"
-	"example.com/cairn/internal/wire"
 )
 
 const (
 	maxHeardFrames = 1024 // waiting for the node; more are lost
-
-	// meanBackoff is the usual wait for the channel before a frame, as in 802.11b.
-	meanBackoff = 360 * time.Microsecond
-
-	reopenEvery = time.Second
+	lookEvery      = time.Second
 )
 
 // ErrUnfit means that the interface is missing, or of a kind that cannot carry frames.
@@ -36,92 +31,114 @@ type Radio struct {
 	ready         chan struct{}
 	closed        chan struct{}
 	workers       sync.WaitGroup
+	socket        atomic.Pointer[socket]
 
-	mu      sync.Mutex
-	pending radio.Input
-	fault   error // of the last broadcast
+	mu       sync.Mutex
+	pending  radio.Input
+	traffic  traffic
+	problems []string
 }
 
-// Open starts to hear on the named interface, which may be down for now.
+// Open starts to hear on the named interface, which may be down for now. It never sends faster than bitsPerSecond.
 func Open(name string, bitsPerSecond int) (*Radio, error) {
 	iface, err := net.InterfaceByName(name)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", ErrUnfit, name, err)
 	}
-	s, err := openSocket(iface)
-	if err != nil {
-		return nil, err
+	if iface.MTU < neededMTU {
+		return nil, fmt.Errorf("%w: %s has an MTU of %d, and a frame needs %d", ErrUnfit, name, iface.MTU, neededMTU)
 	}
 	r := newRadio(name, bitsPerSecond)
-	r.workers.Go(func() { r.run(s) })
+	if err := r.attach(iface); err != nil {
+		return nil, err
+	}
+	r.workers.Go(r.watch)
+	r.workers.Go(func() { r.transmit(func(frame []byte) error { return r.socket.Load().broadcast(frame) }) })
 	return r, nil
 }
 
 func newRadio(name string, bitsPerSecond int) *Radio {
 	return &Radio{
-		name: name, bitsPerSecond: bitsPerSecond,
+		name: name, bitsPerSecond: bitsPerSecond, traffic: traffic{rate: bitsPerSecond},
 		queue: make(chan []byte, radio.QueueFrames-1), ready: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 }
 
-// run owns the socket. An adapter that is unplugged comes back as a new
-// interface of the same name, and needs a new socket.
-func (r *Radio) run(s *socket) {
-	listen := func(s *socket) { r.workers.Go(func() { s.hear(r.heard) }) }
-	listen(s)
-	var looked time.Time
-	r.transmit(func(frame []byte) error {
-		err := s.broadcast(frame)
-		if err == nil || time.Since(looked) < reopenEvery {
-			return err
-		}
-		looked = time.Now()
-		iface, lookErr := net.InterfaceByName(r.name)
-		if lookErr != nil || iface.Index == s.interfaceIndex {
-			return err
-		}
-		fresh, openErr := openSocket(iface)
-		if openErr != nil {
-			return openErr
-		}
-		s.Close()
-		s = fresh
-		listen(s)
-		return s.broadcast(frame)
-	})
-	s.Close()
+func (r *Radio) attach(iface *net.Interface) error {
+	s, err := openSocket(iface)
+	if err != nil {
+		return err
+	}
+	if old := r.socket.Swap(s); old != nil {
+		old.close()
+	}
+	r.workers.Go(func() { s.hear(r.heard) })
+	return nil
 }
 
-// transmit broadcasts the queue no faster than the bit rate, until Close.
-func (r *Radio) transmit(broadcast func([]byte) error) {
-	var free time.Time // when the last frame is off the air
-	for {
+// watch looks at the interface until Close. That can block while a driver is busy, so Problems only reads what it found.
+func (r *Radio) watch() {
+	defer func() { r.socket.Load().close() }()
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for d := (diagnosis{name: r.name}); ; {
+		state := readInterface(r.name)
+		if state.Interface != nil && state.Index != r.socket.Load().interfaceIndex {
+			// An adapter that was unplugged comes back as a new interface of the same name.
+			state.unusable = r.attach(state.Interface)
+		}
+		r.mu.Lock()
+		r.problems = d.look(time.Now(), state, r.traffic)
+		r.mu.Unlock()
 		select {
 		case <-r.closed:
 			return
-		case frame := <-r.queue:
-			if free.IsZero() {
-				free = time.Now()
-			}
-			err := broadcast(frame)
-			// Counting from the last frame's end keeps late timers from lowering the rate,
-			// and the floor keeps a stall from being made up in a burst.
-			airtime := r.airtime(len(frame))
-			free = free.Add(airtime)
-			if time.Since(free) > airtime {
-				free = time.Now()
-			}
-			time.Sleep(time.Until(free))
-			if len(r.queue) == 0 {
-				free = time.Time{}
-			}
-			r.update(func() { r.pending.Left, r.fault = r.pending.Left+1, err })
+		case <-ticker.C:
 		}
 	}
 }
 
-func (r *Radio) airtime(frameBytes int) time.Duration {
-	return meanBackoff + wire.Airtime(frameBytes, r.bitsPerSecond)
+// transmit broadcasts the queue until Close. The kernel gets one frame at a time, so that the rest wait where the
+// node can count them. A frame has left once the kernel has released it, but never faster than the bit rate allows.
+func (r *Radio) transmit(broadcast func([]byte) error) {
+	gauge := newGauge(r.bitsPerSecond)
+	var free time.Time // when the last frame was off the air; zero after an empty queue
+	for {
+		var frame []byte
+		select {
+		case <-r.closed:
+			return
+		case frame = <-r.queue:
+		}
+		began := time.Now()
+		r.mu.Lock()
+		heardBefore, rate := r.traffic.heard, r.traffic.rate
+		r.traffic.heldSince = began
+		r.mu.Unlock()
+
+		err := broadcast(frame)
+		d := departure{bytes: len(frame), took: time.Since(began), followed: !free.IsZero()}
+		if !d.followed {
+			free = began
+		}
+		// Counting from the last frame's end keeps late timers from lowering the rate,
+		// and the floor keeps a stall from being made up in a burst.
+		least := airtime(len(frame), r.bitsPerSecond)
+		if free = free.Add(least); time.Since(free) > least {
+			free = time.Now()
+		}
+		time.Sleep(time.Until(free))
+		if len(r.queue) == 0 {
+			free = time.Time{}
+		}
+		r.update(func() {
+			r.pending.Left++
+			r.traffic.noteSend(err)
+			if d.overtaken = r.traffic.heard != heardBefore; err == nil && gauge.note(d) != rate {
+				r.pending.Rate, r.traffic.rate = gauge.rate, gauge.rate
+			}
+		})
+	}
 }
 
 // update changes what waits for Receive, and wakes it.
@@ -137,11 +154,11 @@ func (r *Radio) update(change func()) {
 
 func (r *Radio) heard(frame []byte, waited time.Duration) {
 	if waited > radio.MaxFrameWait {
-		r.update(func() { r.pending.Late++ })
+		r.update(func() { r.traffic.heard++; r.pending.Late++ })
 		return
 	}
 	r.update(func() {
-		if len(r.pending.Frames) == 0 {
+		if r.traffic.heard++; len(r.pending.Frames) == 0 {
 			r.pending.At = radio.Uptime() - max(waited, 0)
 		}
 		if len(r.pending.Frames) < maxHeardFrames {
@@ -184,17 +201,11 @@ func (r *Radio) Send(out *radio.Output) error {
 	return nil
 }
 
-// Problems says why the last frame could not be sent, if it could not.
+// Problems says what was wrong with the interface at the last look.
 func (r *Radio) Problems() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch {
-	case r.fault == nil:
-		return nil
-	case errors.Is(r.fault, syscall.ENETUNREACH), errors.Is(r.fault, syscall.ENETDOWN), errors.Is(r.fault, syscall.EADDRNOTAVAIL):
-		return []string{fmt.Sprintf("Interface %s cannot send: it is down, has no carrier or has IPv6 switched off.", r.name)}
-	}
-	return []string{fmt.Sprintf("Interface %s cannot send: %v.", r.name, r.fault)}
+	return r.problems
 }
 
 // Close stops the radio. It must be called once.

@@ -56,16 +56,11 @@ func TestTheQueueHoldsSixteenFramesAndKeepsToTheBitRate(t *testing.T) {
 	})
 }
 
-func TestADownInterfaceIsReportedAndStillEmptiesTheQueue(t *testing.T) {
+func TestAFailingInterfaceStillEmptiesTheQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var fault error = syscall.ENETUNREACH
-		r := start(t, func([]byte) error { return fault })
-		if send(t, r, 3); len(r.Problems()) != 1 {
-			t.Errorf("while down: %q", r.Problems())
-		}
-		fault = nil
-		if send(t, r, 1); r.Problems() != nil {
-			t.Errorf("once up: %q", r.Problems())
+		r := start(t, func([]byte) error { return syscall.ENETUNREACH })
+		if send(t, r, 3); r.traffic.refused != 3 || r.traffic.accepted != 0 {
+			t.Errorf("%+v", r.traffic)
 		}
 	})
 }

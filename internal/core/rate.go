@@ -1,0 +1,12 @@
+package core
+
+// MinBitsPerSecond is the slowest channel on which news crosses an island within a minute.
+const MinBitsPerSecond = 250_000
+
+// SetRate gives the channel's rate as the radio has measured it.
+func (n *Node) SetRate(bitsPerSecond int) {
+	n.config.BitsPerSecond, n.view.BitsPerSecond = bitsPerSecond, bitsPerSecond
+}
+
+// Rate is the channel's rate in bits a second: the measured one, or else the configured one.
+func (n *Node) Rate() int { return n.config.BitsPerSecond }
