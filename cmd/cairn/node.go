@@ -47,7 +47,7 @@ func init() {
 	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
 	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
-	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second")
+	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second; a lower real one is measured")
 	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
 	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
 	flags.StringVar(&o.listen, "listen", schema.DefaultAddress, "the API's `address`; beyond loopback it needs a token and TLS")
@@ -146,7 +146,6 @@ func blameInput(err, kind error) error {
 // Values outside these are surely a slip, such as megabits given as bits.
 const (
 	minBudgetBytes = 10_000
-	minBitRate     = 50_000
 	maxBitRate     = 1_000_000_000
 )
 
@@ -154,8 +153,8 @@ func (o *nodeOptions) check() error {
 	switch {
 	case (o.iface == "") == (o.labRadio == ""):
 		return errors.New("give the radio's network interface with --interface")
-	case o.iface != "" && (o.config.BitsPerSecond < minBitRate || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
-		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d", minBitRate, maxBitRate)
+	case o.iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
+		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d; a slower channel cannot spread news within a minute", core.MinBitsPerSecond, maxBitRate)
 	case o.iface != "" && o.config.BudgetBytes < minBudgetBytes:
 		return fmt.Errorf("--copy-budget is only %d bytes; give a unit, as in %[1]dMB", o.config.BudgetBytes)
 	}

@@ -54,6 +54,7 @@ func printDevice(out io.Writer, status client.Status) {
 	row("holding", "%s, %s for others, %s of %s", formatCount(storage.Copies, "item"), formatCount(storage.Backups, "backup"),
 		formatBytes(storage.UsedBytes), formatBytes(storage.BudgetBytes))
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
+	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)
 	row("airtime", "%s", strings.Join(airtime, ", "))
 	for _, risk := range status.Risks {
 		row("RISK", "%s", risk)

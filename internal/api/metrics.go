@@ -38,6 +38,7 @@ func (s *Server) collect(metrics chan<- prometheus.Metric) {
 	gauge("neighbours", "Devices heard lately.", float64(len(status.Neighbours)))
 	gauge("group_members", "Devices in this one's group, itself included.", float64(len(status.Group)))
 	gauge("wrong_key", "1 if frames arrive but the incident's key opens none.", flag[status.Hearing == schema.HearingWrongKey])
+	gauge("channel_bytes_per_second", "The channel's rate, as measured or else as configured.", float64(status.BitsPerSecond)/8)
 	gauge("position_known", "1 if the device has a fix.", flag[status.Place != nil])
 	gauge("catalog_items", "Items that the device knows of.", float64(status.Storage.Items))
 	gauge("catalog_behind", "1 if the catalog may lack news.", flag[status.Behind])

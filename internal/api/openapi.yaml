@@ -399,7 +399,7 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, level, behind, storage, airtime, counters, risks, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, level, behind, storage, bits_per_s, airtime, counters, risks, displaced]
       properties:
         device: *text
         incident: *text
@@ -415,6 +415,7 @@ components:
           type: object
           required: [items, copies, backups, queued, used_bytes, budget_bytes]
           properties: {items: *count, copies: *count, backups: *count, queued: *count, used_bytes: *count, budget_bytes: *count}
+        bits_per_s: {type: integer, description: "The channel's rate, as measured or else as configured."}
         airtime: {type: object, description: "Seconds sent, by purpose.", additionalProperties: *number}
         counters: {type: object, additionalProperties: *count}
         risks: *texts

@@ -44,6 +44,7 @@ type Device interface {
 	Keeps() []core.Kept
 	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
+	CutOff() []string
 }
 
 // Server answers the API's requests.

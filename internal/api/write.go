@@ -138,8 +138,10 @@ func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, res
 	if result.Outcome != custody.Saved {
 		failure := writeFailure(result)
 		switch result.Outcome {
+		case custody.NotSaved:
+			failure.body.Detail = s.withCause(failure.body.Detail)
 		case custody.Unconfirmed:
-			failure.body.IdempotencyKey = write.IdempotencyKey
+			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), write.IdempotencyKey
 		case custody.Busy:
 			w.Header().Set("Retry-After", "1")
 		}

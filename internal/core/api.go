@@ -142,6 +142,7 @@ type Status struct {
 	Neighbours               []Neighbour
 	Level, Behind            bool
 	Items, Copies, Backups   int
+	BitsPerSecond            int // the channel's rate, as measured or else as configured
 	UsedBytes, BudgetBytes   int64
 	Airtime                  map[string]time.Duration // sent, by purpose
 	Counters                 map[string]uint64        // "frames_foreign" counts frames that the incident's key did not open

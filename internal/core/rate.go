@@ -7,6 +7,3 @@ const MinBitsPerSecond = 250_000
 func (n *Node) SetRate(bitsPerSecond int) {
 	n.config.BitsPerSecond, n.view.BitsPerSecond = bitsPerSecond, bitsPerSecond
 }
-
-// Rate is the channel's rate in bits a second: the measured one, or else the configured one.
-func (n *Node) Rate() int { return n.config.BitsPerSecond }

@@ -142,6 +142,9 @@ func (d *Device) take(in *radio.Input) {
 	d.skew, d.lastInput = in.Skew, in.At
 	clock := d.clock()
 	d.lateDrops += uint64(in.Late)
+	if in.Rate > 0 {
+		d.core.SetRate(in.Rate)
+	}
 	if in.Left > 0 {
 		d.core.Left(in.Left)
 	}

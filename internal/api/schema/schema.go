@@ -212,19 +212,20 @@ type Storage struct {
 
 // Status describes the device.
 type Status struct {
-	Device     string             `json:"device"`
-	Incident   string             `json:"incident"`
-	IncidentID string             `json:"incident_id"`
-	Policy     string             `json:"policy"`
-	Place      *Place             `json:"place"`
-	Hearing    string             `json:"hearing"`
-	Group      []string           `json:"group"`
-	Neighbours []Neighbour        `json:"neighbours"`
-	Level      bool               `json:"level"` // the catalog has been levelled since the start
-	Behind     bool               `json:"behind"`
-	Storage    Storage            `json:"storage"`
-	Airtime    map[string]float64 `json:"airtime"` // seconds sent, by purpose
-	Counters   map[string]uint64  `json:"counters"`
-	Risks      []string           `json:"risks"`
-	Displaced  []Item             `json:"displaced"`
+	Device        string             `json:"device"`
+	Incident      string             `json:"incident"`
+	IncidentID    string             `json:"incident_id"`
+	Policy        string             `json:"policy"`
+	Place         *Place             `json:"place"`
+	Hearing       string             `json:"hearing"`
+	Group         []string           `json:"group"`
+	Neighbours    []Neighbour        `json:"neighbours"`
+	Level         bool               `json:"level"` // the catalog has been levelled since the start
+	Behind        bool               `json:"behind"`
+	Storage       Storage            `json:"storage"`
+	BitsPerSecond int                `json:"bits_per_s"` // the channel's rate, as measured or else as configured
+	Airtime       map[string]float64 `json:"airtime"`    // seconds sent, by purpose
+	Counters      map[string]uint64  `json:"counters"`
+	Risks         []string           `json:"risks"`
+	Displaced     []Item             `json:"displaced"`
 }

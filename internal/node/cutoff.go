@@ -1,0 +1,13 @@
+package node
+
+import "example.com/cairn/internal/core"
+
+// CutOff has a sentence for each known reason why frames do not pass. It is cheap enough to ask at every failed request.
+func (d *Device) CutOff() []string {
+	return look(d, func(core.Clock) []string {
+		if d.radio == nil {
+			return nil
+		}
+		return d.radio.Problems()
+	})
+}
