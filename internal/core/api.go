@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 )
 
@@ -54,6 +55,7 @@ type ReadResult struct {
 	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
 	Age, Checked time.Duration
 	SupersededBy item.Version
+	Revoked      bool // Sealed is signed by a key that has been revoked since
 	Reason       string
 	RetryAfter   time.Duration
 }
@@ -86,6 +88,7 @@ type Listed struct {
 	Held              item.Version // the version whose bytes are here, or 0
 	Bytes             int
 	Deleted, Backup   bool
+	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration
 }
 
@@ -147,7 +150,8 @@ type Status struct {
 	Airtime                  map[string]time.Duration // sent, by purpose
 	Counters                 map[string]uint64        // "frames_foreign" counts frames that the incident's key did not open
 	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
-	Displaced                []Listed                 // saved bodies that their owner wrote over without having seen them
+	Revoked                  []identity.Revoked
+	Displaced                []Listed // saved bodies that their owner wrote over without having seen them
 }
 
 // HandoverProgress says how much that only this device's group holds is still to be copied out.

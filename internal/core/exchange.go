@@ -33,6 +33,9 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool
 	if err := n.config.Identity.Verify(s); err != nil {
 		return false, err
 	}
+	if err := n.checkImport(s); err != nil {
+		return false, err
+	}
 	before := n.news.Count()
 	if err := n.news.Announce(now, store.ListingOf(s, now-max(age, 0))); err != nil {
 		return false, err

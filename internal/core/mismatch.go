@@ -8,11 +8,16 @@ import (
 // mismatchFor is how long a device of another radio format is reported after its last frame.
 const mismatchFor = time.Minute
 
-// hearUnreadable tells a device of this incident that runs another build from a stranger.
+// hearUnreadable tells a device of this incident that has another key, or runs another build, from a stranger.
 func (n *Node) hearUnreadable(frame []byte) {
 	r := &n.radio
+	if from, message, ok := r.cipher.OpenLobby(&r.plain, frame); ok {
+		n.revocations.Hear(n.now, from, message)
+		return
+	}
 	m, ok := r.cipher.Mismatch(&r.plain, frame)
 	if !ok {
+		n.revocations.HearStranger(n.now)
 		n.count("frames_foreign", 1)
 		return
 	}

@@ -84,6 +84,8 @@ type Node struct {
 	index    nameIndex
 	keeps    []string
 
+	revocations revocations
+
 	startedAt, tickDue time.Duration
 	items              int // that demand and keeps have been told of
 	regroups           int
@@ -118,6 +120,7 @@ func (n *Node) assemble() error {
 	spare := min(max(c.BudgetBytes/spareShare, minSpareBytes), maxSpareBytes, c.BudgetBytes/2)
 	n.startRadio()
 	n.links = link.New(n.self, n.rand)
+	n.startRevocations()
 	n.group = group.New(n.self, n.links)
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.demand = demand.New()
@@ -202,7 +205,7 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := n.stepTalk()
+	wake := min(n.revocations.Step(now), n.stepTalk())
 	if n.radio.out.Open() {
 		n.rideAlong()
 		n.presence.Prove(&n.radio.out)
@@ -218,6 +221,7 @@ func (n *Node) Step(clock Clock) *Output {
 	n.keepWithinBudget()
 	n.regainKept()
 	n.reportHoldings()
+	n.flagReads()
 
 	n.output.Writes = append(n.output.Writes, n.keeper.Results()...)
 	n.output.Wake = max(wake, now+time.Millisecond) - n.offset

@@ -146,13 +146,15 @@ func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 
 func (d *device) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
 
-func (d *device) Level() bool             { return len(d.words) > 0 }
-func (d *device) Alone() bool             { return len(d.neighbours()) == 0 }
-func (d *device) Twin() bool              { return d.twin }
-func (d *device) Stage(s, _ *item.Sealed) { d.staged[s.Key()] = s }
-func (d *device) Unstage(key item.Key)    { delete(d.staged, key) }
-func (d *device) Recover(i store.Index)   { d.wanted = append(without(d.wanted, i), i) }
-func (d *device) MakeRoom(bytes int) bool { return d.store.UsedBytes()+int64(bytes) <= d.limit }
+func (d *device) Level() bool { return len(d.words) > 0 }
+func (d *device) Alone() bool { return len(d.neighbours()) == 0 }
+func (d *device) Twin() bool  { return d.twin }
+
+func (d *device) RevokedAt(item.DeviceID) time.Duration { return wire.LongAgo }
+func (d *device) Stage(s, _ *item.Sealed)               { d.staged[s.Key()] = s }
+func (d *device) Unstage(key item.Key)                  { delete(d.staged, key) }
+func (d *device) Recover(i store.Index)                 { d.wanted = append(without(d.wanted, i), i) }
+func (d *device) MakeRoom(bytes int) bool               { return d.store.UsedBytes()+int64(bytes) <= d.limit }
 
 func (d *device) Await(i store.Index, _ time.Duration)           { d.Recover(i) }
 func (d *device) Carries(time.Duration, int, time.Duration) bool { return true }

@@ -24,6 +24,8 @@ type Host interface {
 	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that
 	// is unknown, and about when it was last found with an empty or old disk.
 	Starts(id item.DeviceID) (count uint16, lostAt time.Duration)
+	// RevokedAt gives the time up to which a revoked device's disk counts as lost, or wire.LongAgo.
+	RevokedAt(id item.DeviceID) time.Duration
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
 	// Alone reports whether nobody was heard soon after the start, or lately.

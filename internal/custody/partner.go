@@ -113,6 +113,9 @@ func (k *Keeper) watchPartners(now time.Duration) {
 			k.store.SetNote(partnerNote(p.id), nil)
 			continue
 		}
+		if revokedAt := k.host.RevokedAt(p.id); revokedAt > wire.LongAgo {
+			k.giveUp(now, p, func(b store.Body) bool { return b.Since <= revokedAt })
+		}
 		k.takeWord(now, p)
 		k.watchForRollback(now, p)
 		k.considerAudit(now, p, peers)

@@ -1,12 +1,12 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -19,15 +19,15 @@ import (
 
 const (
 	incidentFileName = "incident.json"
-	devicesFolder    = "devices" // a file for each ID that is taken, holding the name
 
-	incidentKind = "cairn incident 1"
-	identityKind = "cairn identity 1"
-	maxFileBytes = 16 << 10
+	incidentKind   = "cairn incident 1"
+	identityKind   = "cairn identity 1"
+	revocationKind = "cairn revocation 1"
+	maxFileBytes   = 16 << 10
 )
 
-// ErrTaken means that a device's name, or the ID that it maps to, is already enrolled.
-var ErrTaken = errors.New("name taken")
+// ErrNoRevocation means that a file does not even claim to be a revocation.
+var ErrNoRevocation = errors.New("it is no revocation file")
 
 // keyFile is an incident or an identity as JSON.
 type keyFile struct {
@@ -38,6 +38,27 @@ type keyFile struct {
 	RadioKey    []byte `json:"radio_key"`
 	IncidentKey []byte `json:"incident_public_key,omitempty"`
 	Certificate []byte `json:"certificate,omitempty"`
+	revocationFields
+}
+
+// revocationFile is what base sends out. Its names are for whoever opens it; devices go by the signed list.
+type revocationFile struct {
+	Kind     string   `json:"kind"`
+	Incident string   `json:"incident"`
+	Revoked  []string `json:"revoked"`
+	revocationFields
+}
+
+type revocationFields struct {
+	List        []byte `json:"signed_list,omitempty"`
+	NewRadioKey []byte `json:"new_radio_key,omitempty"`
+}
+
+func (r Revocation) fields() revocationFields {
+	if r.Bytes == nil {
+		return revocationFields{}
+	}
+	return revocationFields{r.Bytes, r.RadioKey[:]}
 }
 
 // Save writes the incident's keys into dir, for this user alone. If there are
@@ -47,65 +68,17 @@ func (in *Incident) Save(dir string) error {
 		return err
 	}
 	file := keyFile{Kind: incidentKind, Incident: in.Name, SigningKey: in.key.Seed(), RadioKey: in.radioKey[:]}
-	return file.create(filepath.Join(dir, incidentFileName))
-}
-
-// LoadIncident reads the keys that Incident.Save wrote into dir.
-func LoadIncident(dir string) (*Incident, error) {
-	file, err := readKeyFile(filepath.Join(dir, incidentFileName), incidentKind)
-	if err != nil {
-		return nil, err
-	}
-	return incidentFrom(file.Incident, file.SigningKey, [32]byte(file.RadioKey))
-}
-
-// EnrollInto enrols a device in the incident kept in dir, and writes its
-// identity to path. It refuses a taken name (ErrTaken) and an existing file
-// (fs.ErrExist), and then changes nothing.
-func EnrollInto(dir, device, path string, random io.Reader) (*Identity, error) {
-	incident, err := LoadIncident(dir)
-	if err != nil {
-		return nil, err
-	}
-	id, err := incident.Enroll(device, random)
-	if err != nil {
-		return nil, err
-	}
-	claim, err := claimName(filepath.Join(dir, devicesFolder), device)
-	if err != nil {
-		return nil, err
-	}
-	if err := id.Save(path); err != nil {
-		return nil, errors.Join(err, os.Remove(claim))
-	}
-	return id, nil
-}
-
-func claimName(folder, device string) (claim string, err error) {
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return "", err
-	}
-	claim = filepath.Join(folder, fmt.Sprintf("%08x", uint32(item.IDOf(device))))
-	if err := createPrivate(claim, []byte(device)); !errors.Is(err, fs.ErrExist) {
-		return claim, err
-	}
-	holder, err := os.ReadFile(claim)
-	if err != nil {
-		return "", err
-	}
-	if string(holder) == device {
-		return "", fmt.Errorf("%w: %q is already enrolled", ErrTaken, device)
-	}
-	return "", fmt.Errorf("%w: %q would have the same ID on the air as %q; choose another", ErrTaken, device, holder)
+	return createJSON(filepath.Join(dir, incidentFileName), file)
 }
 
 // Save writes the identity to path, for this user alone. If the file exists,
 // the error wraps fs.ErrExist.
 func (id *Identity) Save(path string) error {
-	return keyFile{
+	return createJSON(path, keyFile{
 		Kind: identityKind, Incident: id.Incident, Device: id.Device, SigningKey: id.key.Seed(),
 		RadioKey: id.RadioKey[:], IncidentKey: id.incidentKey[:], Certificate: id.certificate[:],
-	}.create(path)
+		revocationFields: id.Revocation.fields(),
+	})
 }
 
 // Load reads the identity that Identity.Save wrote to path.
@@ -120,11 +93,39 @@ func Load(path string) (*Identity, error) {
 		return nil, fmt.Errorf("%s is damaged or was edited: its certificate does not match its names and key", path)
 	}
 	incidentKey := [32]byte(file.IncidentKey)
-	return &Identity{
+	id := &Identity{
 		Device: file.Device, DeviceID: item.IDOf(file.Device), Incident: file.Incident,
 		IncidentID: incidentID(incidentKey), RadioKey: [32]byte(file.RadioKey),
 		key: key, certificate: [64]byte(file.Certificate), incidentKey: incidentKey, passed: newMemo(deviceMemoSize),
-	}, nil
+	}
+	if file.List != nil || file.NewRadioKey != nil {
+		if id.Revocation, err = id.ParseRevocation(file.List, file.NewRadioKey); err != nil {
+			return nil, fmt.Errorf("%s is damaged or was edited: its list of revoked devices is not the one that was signed", path)
+		}
+	}
+	return id, nil
+}
+
+// SaveRevocation writes all that has been revoked to path, for this user alone. If the file exists, the error wraps fs.ErrExist.
+func (in *Incident) SaveRevocation(path string) error {
+	return createJSON(path, revocationFile{revocationKind, in.Name, List{}.Lacks(in.Revocation.List), in.Revocation.fields()})
+}
+
+// ReadRevocation reads and checks what SaveRevocation wrote.
+func (id *Identity) ReadRevocation(r io.Reader) (Revocation, error) {
+	text, err := readText(r)
+	if err != nil || !bytes.Contains(text, []byte(revocationKind)) {
+		return Revocation{}, ErrNoRevocation
+	}
+	var file revocationFile
+	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&file); err != nil {
+		return Revocation{}, fmt.Errorf("it is cut short or was changed: %w", err)
+	}
+	return id.ParseRevocation(file.List, file.NewRadioKey)
+}
+
+func readText(r io.Reader) ([]byte, error) {
+	return io.ReadAll(transform.NewReader(io.LimitReader(r, maxFileBytes), unicode.BOMOverride(transform.Nop)))
 }
 
 func readKeyFile(path, kind string) (file keyFile, err error) {
@@ -133,8 +134,11 @@ func readKeyFile(path, kind string) (file keyFile, err error) {
 		return file, err
 	}
 	defer f.Close()
-	text := transform.NewReader(io.LimitReader(f, maxFileBytes), unicode.BOMOverride(transform.Nop))
-	if err := json.NewDecoder(text).Decode(&file); err != nil {
+	text, err := readText(f)
+	if err != nil {
+		return file, err
+	}
+	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&file); err != nil {
 		return file, fmt.Errorf("%s is not a %q file: %w", path, kind, err)
 	}
 	if file.Kind != kind {
@@ -146,7 +150,7 @@ func readKeyFile(path, kind string) (file keyFile, err error) {
 	return file, nil
 }
 
-func (file keyFile) create(path string) error {
+func createJSON(path string, file any) error {
 	text, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		return err

@@ -24,6 +24,8 @@ var (
 type Incident struct {
 	Name string
 	ID   string // tells apart incidents of the same name
+	// Revocation is all that has been revoked so far.
+	Revocation Revocation
 
 	key      ed25519.PrivateKey
 	radioKey [32]byte
@@ -47,8 +49,8 @@ func incidentFrom(name string, seed []byte, radioKey [32]byte) (*Incident, error
 	return &Incident{Name: name, ID: incidentID(publicOf(key)), key: key, radioKey: radioKey, passed: newMemo(sharedMemoSize)}, nil
 }
 
-// Enroll makes a device's identity from random. It does not know which names
-// are taken; EnrollInto does.
+// Enroll makes a device's identity from random, or for a revoked name that of its replacement.
+// It does not know which names are taken; EnrollInto does.
 func (in *Incident) Enroll(device string, random io.Reader) (*Identity, error) {
 	if err := item.CheckOwner(device); err != nil {
 		return nil, err
@@ -58,9 +60,12 @@ func (in *Incident) Enroll(device string, random io.Reader) (*Identity, error) {
 		return nil, fmt.Errorf("making the device's key: %w", err)
 	}
 	key := ed25519.NewKeyFromSeed(seed)
+	if replaced, found := in.Revocation.Find(device); found {
+		key = in.successor(replaced)
+	}
 	return &Identity{
 		Device: device, DeviceID: item.IDOf(device), Incident: in.Name, IncidentID: in.ID, RadioKey: in.radioKey,
-		key: key, incidentKey: publicOf(in.key), passed: in.passed,
+		Revocation: in.Revocation, key: key, incidentKey: publicOf(in.key), passed: in.passed,
 		certificate: [64]byte(ed25519.Sign(in.key, certified(device, publicOf(key)))),
 	}, nil
 }
@@ -71,7 +76,8 @@ type Identity struct {
 	DeviceID   item.DeviceID
 	Incident   string // the incident's name
 	IncidentID string
-	RadioKey   [32]byte
+	RadioKey   [32]byte   // the incident's first
+	Revocation Revocation // as it stood when the device was enrolled
 
 	key         ed25519.PrivateKey
 	certificate [64]byte

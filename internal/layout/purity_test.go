@@ -18,7 +18,7 @@ var (
 		"fmt":                        {"Print", "Printf", "Println"},
 		"hash/maphash":               {"MakeSeed"},
 		module + "internal/disk":     {"Open"},
-		module + "internal/identity": {"Load", "LoadIncident", "EnrollInto"},
+		module + "internal/identity": {"Load", "LoadIncident", "EnrollInto", "ReplaceInto", "RevokeInto"},
 	}
 	// All the rest of math/rand/v2 draws on the global source.
 	seededRandomness = []string{"Rand", "Source", "PCG", "ChaCha8", "New", "NewPCG", "NewChaCha8"}

@@ -34,7 +34,7 @@ type header struct {
 }
 
 func newHeader(id *identity.Identity, wall time.Time, random uint64) header {
-	return header{id.IncidentID, id.Device, max(uint32(random>>32)^uint32(random), 1), wall}
+	return header{id.IncidentID, id.FullName(), max(uint32(random>>32)^uint32(random), 1), wall}
 }
 
 func (h header) encode() []byte {
@@ -63,8 +63,8 @@ func (h header) checkOwner(id *identity.Identity) error {
 	if h.incidentID != id.IncidentID {
 		return fmt.Errorf("%w: it belongs to another incident (%s, not %s)", ErrForeign, h.incidentID, id.IncidentID)
 	}
-	if h.device != id.Device {
-		return fmt.Errorf("%w: it belongs to %q, not %q", ErrForeign, h.device, id.Device)
+	if h.device != id.FullName() {
+		return fmt.Errorf("%w: it belongs to %q, not %q", ErrForeign, h.device, id.FullName())
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
 	"encoding/binary"
 	"iter"
 	"time"
@@ -35,34 +36,72 @@ func (h Header) Session() uint32 { return uint32(h.Counter >> 32) }
 
 // Cipher encrypts one device's frames and opens everyone's.
 type Cipher struct {
+	self item.DeviceID
+	main stream
+	// lobby carries revocations alone. Its key never changes, so devices meet there whatever their main keys are.
+	lobby stream
+}
+
+// stream has a counter of its own, because neighbours take a gap in it for lost frames.
+type stream struct {
 	aead    cipher.AEAD
-	self    item.DeviceID
 	counter uint64
 }
 
-// NewCipher starts the counter at random, so that no old disk can repeat a nonce.
-func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
+func newAEAD(key [32]byte) cipher.AEAD {
 	block, _ := aes.NewCipher(key[:])                    // the key has a valid length
 	aead, _ := cipher.NewGCMWithTagSize(block, tagBytes) // and so has the tag
-	return &Cipher{aead, self, random &^ (1 << 31)}
+	return aead
 }
+
+// NewCipher takes the incident's first key. It starts the counter at random, so that no old disk can repeat a nonce.
+func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
+	counter, lobbyKey := random&^(1<<31), sha256.Sum256(append([]byte("cairn lobby\n"), key[:]...))
+	return &Cipher{self, stream{newAEAD(key), counter}, stream{newAEAD(lobbyKey), counter}}
+}
+
+// Rekey replaces the main key. Frames under the old one no longer open.
+func (c *Cipher) Rekey(key [32]byte) { c.main.aead = newAEAD(key) }
 
 // Session is the session of the frames that c seals.
 func (c *Cipher) Session() uint32 { return c.Sealed().Session() }
 
-// Sealed returns the sender and counter of the latest frame that c has sealed.
-func (c *Cipher) Sealed() Header { return Header{From: c.self, Counter: c.counter} }
+// Sealed returns the sender and counter of the latest frame that c has sealed under the main key.
+func (c *Cipher) Sealed() Header { return Header{From: c.self, Counter: c.main.counter} }
 
-// Seal makes a frame of messages that an Outbox packed.
+// Seal makes a frame of messages that an Outbox packed. A Revocation message goes to the lobby, if it is alone.
 func (c *Cipher) Seal(now time.Duration, messages []byte) []byte {
-	c.counter++
+	s := &c.main
+	if _, alone := loneRevocation(messages); alone {
+		s = &c.lobby
+	}
+	s.counter++
 	w := make(Writer, 0, frameOverhead+len(messages))
 	w.Byte(frameFormat)
 	w.Fixed(uint64(c.self), 4)
-	w.Fixed(c.counter, 8)
+	w.Fixed(s.counter, 8)
 	w.Fixed(uint64(now/StampUnit), stampBytes)
 	w.Raw(messages)
-	return c.aead.Seal(w[:headerBytes], w[1:headerBytes], w[headerBytes:], authenticated(w))
+	return s.aead.Seal(w[:headerBytes], w[1:headerBytes], w[headerBytes:], authenticated(w))
+}
+
+func loneRevocation(messages []byte) (payload []byte, ok bool) {
+	r := NewReader(messages)
+	if Kind(r.Byte()) != Revocation {
+		return nil, false
+	}
+	payload = r.Bytes(MaxMessageBytes)
+	return payload, r.OK() && !r.More()
+}
+
+// OpenLobby decrypts a frame that has a Revocation message into buf. Revoked devices can make such frames too.
+func (c *Cipher) OpenLobby(buf *[MaxFrameBytes]byte, frame []byte) (from item.DeviceID, payload []byte, ok bool) {
+	plain, ok := c.lobby.decrypt(buf, frame)
+	if !ok || frame[0] != frameFormat {
+		return 0, nil, false
+	}
+	payload, ok = loneRevocation(plain[stampBytes:])
+	return senderOf(frame), payload, ok
 }
 
 // authenticated is what the tag covers besides the nonce and the contents. Format 1 left its number out.
@@ -73,11 +112,11 @@ func authenticated(frame []byte) []byte {
 	return frame[:1]
 }
 
-func (c *Cipher) decrypt(buf *[MaxFrameBytes]byte, frame []byte) (plain []byte, ok bool) {
+func (s *stream) decrypt(buf *[MaxFrameBytes]byte, frame []byte) (plain []byte, ok bool) {
 	if len(frame) < frameOverhead || len(frame) > MaxFrameBytes {
 		return nil, false
 	}
-	plain, err := c.aead.Open(buf[:0], frame[1:headerBytes], frame[headerBytes:], authenticated(frame))
+	plain, err := s.aead.Open(buf[:0], frame[1:headerBytes], frame[headerBytes:], authenticated(frame))
 	return plain, err == nil
 }
 
@@ -89,7 +128,7 @@ type Mismatch struct {
 
 // Mismatch reports whether a frame is of another format.
 func (c *Cipher) Mismatch(buf *[MaxFrameBytes]byte, frame []byte) (Mismatch, bool) {
-	if _, ok := c.decrypt(buf, frame); !ok || frame[0] == frameFormat {
+	if _, ok := c.main.decrypt(buf, frame); !ok || frame[0] == frameFormat {
 		return Mismatch{}, false
 	}
 	return Mismatch{senderOf(frame), int(frame[0]), frameFormat}, true
@@ -99,7 +138,7 @@ func senderOf(frame []byte) item.DeviceID { return item.DeviceID(binary.BigEndia
 
 // Open decrypts frame into buf. It fails for any frame that the key did not seal in this format.
 func (c *Cipher) Open(buf *[MaxFrameBytes]byte, frame []byte) (h Header, messages []byte, ok bool) {
-	plain, ok := c.decrypt(buf, frame)
+	plain, ok := c.main.decrypt(buf, frame)
 	if !ok || frame[0] != frameFormat {
 		return h, nil, false
 	}

@@ -38,6 +38,7 @@ const (
 	Sketch
 	Filter
 	Jam
+	Revocation
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -45,7 +46,7 @@ func (k Kind) Purpose() string {
 	switch k {
 	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
-	case Notices, Ask, Sketch, Want, Filter, Answered:
+	case Notices, Ask, Sketch, Want, Filter, Answered, Revocation:
 		return "news"
 	case Seek, Have, Pull, Rival, Hush, Jam:
 		return "request"

@@ -1,0 +1,90 @@
+package core
+
+import (
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/revoke"
+	"example.com/cairn/internal/store"
+)
+
+// ErrRevoked means that a version is not taken, because nothing shows that it was signed before its device was lost.
+var ErrRevoked = errors.New(`its device is revoked; "cairn unpack" and "cairn restore" save such items anew`)
+
+// revocations is the node's part in shutting out lost devices.
+type revocations struct {
+	*revoke.Guard
+	signers map[store.Index]signer // of revoked names' items, so that a listing reads each body only once
+}
+
+type signer struct {
+	version item.Version
+	key     [32]byte
+}
+
+func (n *Node) startRevocations() {
+	seed := sha256.Sum256(append([]byte("exchange keys\n"), n.config.Seed[:]...))
+	n.revocations.signers = map[store.Index]signer{}
+	n.revocations.Guard = revoke.New(revoke.Config{
+		Identity: n.config.Identity, Store: n.store, Cipher: n.radio.cipher, Out: &n.radio.out,
+		Rand: rand.New(rand.NewChaCha8(seed)), Neighbours: func() int { return len(n.links.Neighbours()) },
+	}, n.now)
+}
+
+// Revoke takes a checked revocation from base's file. It is durable once the ticket is Flushed.
+func (n *Node) Revoke(clock Clock, r identity.Revocation) (store.Ticket, error) {
+	err := n.revocations.Take(n.at(clock), r)
+	return n.store.Flush(), err
+}
+
+// RevocationFlushed reports whether the disk has answered for a ticket from Revoke.
+func (n *Node) RevocationFlushed(t store.Ticket) (done bool, err error) { return n.store.Flushed(t) }
+
+func (n *Node) revoked(c *item.Commit) bool {
+	return n.revocations.List().Revokes(c.Owner, c.PublicKey)
+}
+
+// checkImport refuses a revoked device's version that would be new here. Unlike a neighbour, a file cannot vouch for it.
+func (n *Node) checkImport(s *item.Sealed) error {
+	if !n.revoked(&s.Commit) {
+		return nil
+	}
+	if i, known := n.store.Find(s.Key()); known {
+		if e := n.store.Entry(i); e.Version > s.Version || e.Version == s.Version && (e.Deleted && s.Deleted || n.holdsCurrent(i)) {
+			return nil
+		}
+	}
+	return ErrRevoked
+}
+
+func (n *Node) flagReads() {
+	for at := range n.output.Reads {
+		r := &n.output.Reads[at]
+		r.Revoked = r.Sealed != nil && n.revoked(&r.Sealed.Commit)
+	}
+}
+
+// mayBeRevoked reports whether an item's version may be a revoked device's. Only its commit can show that it is a replacement's.
+func (n *Node) mayBeRevoked(i store.Index) bool {
+	list, owner, version := n.revocations.List(), n.store.Owner(i), n.store.Entry(i).Version
+	if _, listed := list.Find(owner); !listed {
+		return false
+	}
+	if n.revocations.signers[i].version != version {
+		s := n.store.Tombstone(i)
+		if s == nil {
+			s, _ = n.store.Get(i, version) // the store drops and reports a damaged body
+		}
+		if s == nil {
+			return true
+		}
+		n.revocations.signers[i] = signer{version, s.PublicKey}
+	}
+	return list.Revokes(owner, n.revocations.signers[i].key)
+}
+
+func (n custodyHost) RevokedAt(id item.DeviceID) time.Duration { return n.revocations.RevokedAt(id) }

@@ -1,0 +1,134 @@
+// Package revoke spreads base's list of revoked devices, and the radio key that goes with it.
+//
+// A device takes a list only together with its key, and from then on hears only devices that have done the same.
+// Whatever these hold of a revoked device they accepted before they knew, so no other package needs to check for it.
+package revoke
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	note = "revocation"
+	// rivalFor is how long a list from another copy of base's folder is reported after it was last heard.
+	rivalFor = time.Minute
+)
+
+// ErrRival means that each of two lists revokes a device that the other does not.
+var ErrRival = errors.New("it is from another copy of the incident's folder")
+
+// Config joins a Guard to the rest of a device.
+type Config struct {
+	Identity   *identity.Identity
+	Store      *store.Store
+	Cipher     *wire.Cipher
+	Out        *wire.Outbox
+	Rand       *rand.Rand // must be fit for keys
+	Neighbours func() int
+}
+
+// Guard is one device's knowledge of revocations. It sends nothing until there is one.
+type Guard struct {
+	Config
+	held    identity.Revocation
+	ids     []item.DeviceID // of its names
+	shutOut bool            // it revokes this device
+	takenAt time.Duration
+	offers  offers
+	request request
+
+	disputed   []string // the names on which it differs from a rival list
+	rivalUntil time.Duration
+}
+
+// New puts the latest radio key that the device has into its cipher.
+func New(c Config, now time.Duration) *Guard {
+	g := &Guard{Config: c, offers: offers{due: wire.Never, restUntil: now}, request: request{due: wire.Never}}
+	r := wire.NewReader(c.Store.Note(note))
+	takenAt, radioKey := time.Duration(r.Int()), r.Raw(32)
+	if list, err := c.Identity.ParseList(r.Rest()); err == nil {
+		g.use(takenAt, identity.Revocation{List: list, RadioKey: [32]byte(radioKey)})
+	}
+	_ = g.Take(now, c.Identity.Revocation) // a rival is reported once it is heard on the air
+	return g
+}
+
+// Take adopts a checked revocation, if it revokes more than was known.
+func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
+	if newer, err := g.weigh(r.List); !newer {
+		return err
+	}
+	if g.Identity.RevokedBy(r.List) {
+		r.RadioKey = g.secret() // which nobody else has, so the device is alone from now on
+	}
+	g.use(now, r)
+	var w wire.Writer
+	w.Int(int64(now))
+	w.Raw(r.RadioKey[:])
+	w.Raw(r.Bytes)
+	err := g.Store.SetNote(note, w)
+	g.Store.Flush()
+	g.request, g.rivalUntil = request{due: wire.Never}, now
+	g.offers.due, g.offers.neededUntil = now+g.turn(), now+offerFor
+	return err
+}
+
+func (g *Guard) use(takenAt time.Duration, r identity.Revocation) {
+	g.held, g.ids, g.shutOut, g.takenAt = r, nil, g.Identity.RevokedBy(r.List), takenAt
+	for _, revoked := range r.Revoked {
+		g.ids = append(g.ids, item.IDOf(revoked.Device))
+	}
+	g.Cipher.Rekey(r.RadioKey)
+}
+
+// weigh reports whether a list is to replace the one held. None ever does that would let a revoked device back in.
+func (g *Guard) weigh(l identity.List) (newer bool, err error) {
+	added, dropped := g.held.Lacks(l), l.Lacks(g.held.List)
+	if len(added) > 0 && len(dropped) > 0 {
+		return false, fmt.Errorf("%w, which has not revoked %s. Revoke that there too, and bring the new file", ErrRival, strings.Join(dropped, ", "))
+	}
+	return len(added) > 0, nil
+}
+
+func (g *Guard) secret() (secret [32]byte) {
+	for i := range secret {
+		secret[i] = byte(g.Rand.Uint32())
+	}
+	return secret
+}
+
+// List returns the devices that are known to be revoked.
+func (g *Guard) List() identity.List { return g.held.List }
+
+// RevokedAt returns a time up to which a device's disk counts as lost, or wire.LongAgo.
+func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
+	if slices.Contains(g.ids, id) {
+		return g.takenAt
+	}
+	return wire.LongAgo
+}
+
+// Risks returns a sentence for each thing that cuts this device off.
+func (g *Guard) Risks(now time.Duration) (risks []string) {
+	if g.shutOut {
+		return []string{"This device has been revoked, so it no longer hears or reaches any other, and saves nothing. Export what it holds and take it to base."}
+	}
+	if now < g.request.until {
+		risks = append(risks, "A neighbour has a newer list of revoked devices, and has not yet handed over the new radio key.")
+	}
+	if now < g.rivalUntil {
+		risks = append(risks, fmt.Sprintf("A neighbour's list of revoked devices is from another copy of the incident's folder, so the two share nothing. "+
+			"At base, revoke all of %s in one folder, and import that file.", strings.Join(g.disputed, ", ")))
+	}
+	return risks
+}
