@@ -25,10 +25,10 @@ func TestOneGroup(t *testing.T) {
 		}
 	}
 	for i, v := range versions {
-		w.Op(record.Op{Kind: record.Write, Outcome: record.Saved, Item: int32(i), End: v.saved, Version: 2})
-		w.Body(record.Body{Device: 3, Item: int32(i), Version: 1}) // an older version is no help
+		w.Op(record.Op{Kind: record.Write, Outcome: record.Saved, Item: int32(i), End: v.saved, Version: 2, Digest: 2})
+		w.Body(record.Body{Device: 3, Item: int32(i), Version: 1, Digest: 1}) // an older version is no help
 		for _, device := range v.holders {
-			w.Body(record.Body{Device: device, Item: int32(i), Version: 2})
+			w.Body(record.Body{Device: device, Item: int32(i), Version: 2, Digest: 2})
 		}
 	}
 	if r := must[*Report](t)(Finish(w, record.Ending{End: end})); r.OneGroup != 0.75 || r.SettledVersions != 4 {

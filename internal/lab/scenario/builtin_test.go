@@ -165,15 +165,15 @@ func TestRandomFaultsAreValidAndOfEveryKind(t *testing.T) {
 				t.Errorf("seed %s: %+v ends a fault of %v", seed, f, lasted)
 			}
 		}
-		if len(seen) != len(processKinds) {
+		if len(seen) != len(processKinds)-2 || seen[Deafen] || seen[Undeafen] { // a new kind would change every seed's faults
 			t.Errorf("seed %s has only %v", seed, seen)
 		}
 	}
 }
 
 func TestOverrides(t *testing.T) {
-	s := mustLoad(t, "laptop", "range", "75", "rate", "500k", "budget", "1.5MB", "loss", "0", "seconds", "2m")
-	want := Radio{BitsPerS: 500_000, Fade: 0.1, PositionErrorM: 5, RangeM: 75, SenseRangeM: 125}
+	s := mustLoad(t, "laptop", "range", "75", "rate", "500k", "budget", "1.5MB", "loss", "0", "seconds", "2m", "backoff-slots", "16")
+	want := Radio{BackoffSlots: 16, BitsPerS: 500_000, Fade: 0.1, PositionErrorM: 5, RangeM: 75, SenseRangeM: 125}
 	if s.Radio != want || s.CopyBudgetBytes != 1_500_000 || s.Seconds != 120 || s.MeasureFromS != 60 {
 		t.Errorf("settings %+v", s.Settings)
 	}
