@@ -20,7 +20,10 @@ func TestAFrameSaysWhoSentItAndWhen(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := NewCipher(key, 7, rapid.Uint64().Draw(t, "random"))
 		now := time.Duration(rapid.Int64Min(0).Draw(t, "now"))
-		messages := rapid.SliceOfN(rapid.Byte(), 0, MaxFrameBytes-frameOverhead).Draw(t, "messages")
+		messages := rapid.SliceOfN(rapid.Byte(), 0, MaxFrameBytes-frameOverhead).Filter(func(messages []byte) bool {
+			_, forLobby := loneRevocation(messages)
+			return !forLobby
+		}).Draw(t, "messages")
 		first, got, ok := open(key, c.Seal(now, messages))
 		if !ok || !bytes.Equal(got, messages) || first.From != 7 || first.Stamp != (now%StampPeriod).Truncate(StampUnit) {
 			t.Fatalf("opened %v as %+v, %x", ok, first, got)
@@ -93,4 +96,24 @@ func FuzzMessages(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAfterANewKeyTheOldOneOpensOnlyLoneRevocations(t *testing.T) {
+	sender, thief, buf := NewCipher(key, 7, 0), NewCipher(key, 99, 0), new([MaxFrameBytes]byte)
+	sender.Rekey([32]byte{4})
+	list, note := []byte{byte(Revocation), 1, 'l'}, []byte{byte(Notices), 1, 'n'}
+	for _, messages := range [][]byte{note, slices.Concat(list, note), slices.Concat(note, list)} {
+		frame := sender.Seal(0, messages)
+		_, _, opened := thief.Open(buf, frame)
+		if _, inLobby := thief.lobby.decrypt(buf, frame); opened || inLobby {
+			t.Errorf("the old key opens %q", messages)
+		}
+	}
+	before := sender.Sealed()
+	if from, payload, ok := thief.OpenLobby(buf, sender.Seal(0, list)); !ok || from != 7 || string(payload) != "l" {
+		t.Errorf("the list opened %v, as %q from %d", ok, payload, from)
+	}
+	if sender.Sealed() != before {
+		t.Error("neighbours would count the list's frame as lost")
+	}
 }

@@ -40,8 +40,9 @@ func TestMessagesLeaveInOrderInFullFrames(t *testing.T) {
 		out := listen(t, &frames)
 		for i, size := range rapid.SliceOfN(anySize, 1, 30).Draw(t, "sizes") {
 			payload := bytes.Repeat([]byte{byte(i)}, size)
-			out.Add(Kind(i), payload)
-			sent = append(sent, message{Kind(i), string(payload)})
+			kind := Revocation + 1 + Kind(i) // a lone Revocation would go under another key
+			out.Add(kind, payload)
+			sent = append(sent, message{kind, string(payload)})
 		}
 		out.Flush()
 		if out.Flush(); out.Open() || !reflect.DeepEqual(slices.Concat(frames...), sent) {
