@@ -2,20 +2,42 @@ package machine
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
+	"math/big"
+	"strings"
 )
 
 // CPU is the time for which cores have been busy so far, in the kernel's clock ticks.
-type CPU struct{ Machine, Own int64 }
+type CPU struct {
+	All int64 // on the cores that this process may use
+	Own int64
+}
 
-// BusyTime returns the CPU time of the whole machine and of this process.
+// BusyTime returns the CPU time of this process, and of all that run on its cores.
 func BusyTime() CPU { return busyTime(root) }
 
+// busyTime sums user and system time, whose fields proc(5) lists.
 func busyTime(root fs.FS) CPU {
-	machine, _ := fs.ReadFile(root, "proc/stat")
 	own, _ := fs.ReadFile(root, "proc/self/stat")
-	afterName := own[bytes.LastIndexByte(own, ')')+1:]
-	return CPU{Machine: sumFields(machine, 1, 4), Own: sumFields(afterName, 11, 13)} // user and system time; see proc(5)
+	busy := CPU{Own: sumFields(own[bytes.LastIndexByte(own, ')')+1:], 11, 13)}
+	allowed := allowedCores(root)
+	cores, _ := fs.ReadFile(root, "proc/stat")
+	for line := range bytes.Lines(cores) {
+		var core int
+		if _, err := fmt.Sscanf(string(line), "cpu%d", &core); err == nil && line[len("cpu")] != ' ' && allowed.Bit(core) == 1 {
+			busy.All += sumFields(line, 1, 4)
+		}
+	}
+	return busy
+}
+
+func allowedCores(root fs.FS) *big.Int {
+	status, _ := fs.ReadFile(root, "proc/self/status")
+	_, rest, _ := strings.Cut(string(status), "Cpus_allowed:")
+	mask := new(big.Int)
+	_, _ = fmt.Sscanf(strings.ReplaceAll(rest, ",", ""), "%x", mask) // without one, nobody else is seen
+	return mask
 }
 
 func sumFields(text []byte, from, to int) (sum int64) {

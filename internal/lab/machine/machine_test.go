@@ -32,12 +32,13 @@ func TestThisProcessFitsThisMachine(t *testing.T) {
 	}
 }
 
-func TestBusyTimeLeavesOutIdleTime(t *testing.T) {
+func TestBusyTimeLeavesOutIdleTimeAndOtherCores(t *testing.T) {
 	root := fstest.MapFS{
-		"proc/stat":      {Data: []byte("cpu  700 20 3 90000 50 0 0 0 0 0\ncpu0 1 1 1 1\n")},
-		"proc/self/stat": {Data: []byte("41 (a) b) R 1 41 41 0 -1 4194304 88 0 0 0 400 5 77 77 20 0\n")},
+		"proc/stat":        {Data: []byte("cpu  1 9 9 9\ncpu0 9 9 9 9\ncpu1 700 20 0 9 9\ncpu32 0 0 3 9\nintr 1 9 9 9\n")},
+		"proc/self/status": {Data: []byte("Cpus_allowed:\t1,00000002\nCpus_allowed_list:\t1,32\n")},
+		"proc/self/stat":   {Data: []byte("41 (a) b) R 1 41 41 0 -1 4194304 88 0 0 0 400 5 77 77 20 0\n")},
 	}
-	if got := busyTime(root); got != (CPU{Machine: 723, Own: 405}) {
+	if got := busyTime(root); got != (CPU{All: 723, Own: 405}) {
 		t.Errorf("%+v", got)
 	}
 }

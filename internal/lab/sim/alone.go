@@ -13,7 +13,7 @@ const lookEvery = 250 * time.Millisecond
 // runsInProcess counts the sets of workers that have not been stopped.
 var runsInProcess atomic.Int32
 
-// solitude knows whether a run has the machine to itself. Only then is polling free.
+// solitude knows whether a run has its cores to itself. Only then is polling free.
 type solitude struct {
 	alone    atomic.Bool
 	lookedAt time.Time
@@ -30,7 +30,7 @@ func (s *solitude) look() {
 
 // judge lets other programs have a fifth of the CPU time. A second run takes about half.
 func (s *solitude) judge(busy machine.CPU, runs int32) {
-	own, all := busy.Own-s.busy.Own, busy.Machine-s.busy.Machine
+	own, all := busy.Own-s.busy.Own, busy.All-s.busy.All
 	s.busy = busy
 	s.alone.Store(runs == 1 && 5*own >= 4*all)
 }
