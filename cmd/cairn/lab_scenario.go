@@ -40,7 +40,7 @@ every assumption.`,
 		RunE: o.run,
 	}
 	command.Flags().StringVar(&o.out, "out", "", "write the scenario to the folder `DIR`")
-	command.Flags().StringArrayVar(&o.traces, "trace", nil, "take the movement from `FILE` and the files after it (BonnMotion, ns-2, the ONE, GPX or EMANE)")
+	command.Flags().StringArrayVar(&o.traces, "trace", nil, "take the movement from `FILE` and the files after it (BonnMotion, ns-2, the ONE, GPX, EMANE or CSV)")
 	command.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	o.AddFlags(command.Flags(), labLog)
 	return command

@@ -30,7 +30,7 @@ func labTraceCommand() *cobra.Command {
 	var o labTraceOptions
 	command := &cobra.Command{
 		Use:   "trace FILE...",
-		Short: "Describe the movement in BonnMotion, ns-2, ONE, GPX or EMANE files",
+		Short: "Describe the movement in BonnMotion, ns-2, ONE, GPX, EMANE or CSV files",
 		Long: `Reads the files as one trace and reports link durations, relative speed,
 spatial dependence and islands over time. The format is told from the content.`,
 		Example: `  cairn lab trace crew/*.gpx --range 100

@@ -37,7 +37,7 @@ func readBonnMotion(file *textfile.File) (*Trace, error) {
 		}
 		values, err := numbers(make([]float64, 0, len(cut)), file, cut...)
 		if err != nil && len(rows) == 0 {
-			return nil, fmt.Errorf("%w; want a trace of BonnMotion, ns-2, the ONE, GPX or EMANE", err)
+			return nil, fmt.Errorf("%w; want a trace of BonnMotion, ns-2, the ONE, GPX, EMANE or CSV", err)
 		} else if err != nil {
 			return nil, err
 		}

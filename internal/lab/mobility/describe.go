@@ -13,13 +13,14 @@ const maxSamples = 1_500_000
 
 // Description is what a trace means for a radio network.
 type Description struct {
-	Format  string   `json:"format"`
-	Devices int      `json:"devices"`
-	Seconds float64  `json:"seconds"`
-	WidthM  float64  `json:"width_m"`
-	HeightM float64  `json:"height_m"`
-	Names   []string `json:"ids"`
-	Notes   []string `json:"notes"`
+	Format   string   `json:"format"`
+	Devices  int      `json:"devices"`
+	Seconds  float64  `json:"seconds"`
+	WidthM   float64  `json:"width_m"`
+	HeightM  float64  `json:"height_m"`
+	Names    []string `json:"ids"`
+	Notes    []string `json:"notes"`
+	Warnings []string `json:"warnings,omitempty"`
 
 	LinkM float64 `json:"link_m"` // two devices are linked while nearer than this
 	StepS int     `json:"step_s"`
@@ -55,7 +56,7 @@ func (t *Trace) Describe(ctx context.Context, linkM float64, progress io.Writer)
 	low, high := t.Movement.Bounds()
 	d := &Description{
 		Format: t.Format, Devices: n, Seconds: t.Seconds, WidthM: roundTo(high.X-low.X, 10), HeightM: roundTo(high.Y-low.Y, 10),
-		Names: t.Names, Notes: append([]string{}, t.Notes...), LinkM: linkM, StepS: 1 + int(t.Seconds*float64(max(n, 100))/maxSamples),
+		Names: t.Names, Warnings: t.Warnings, Notes: append([]string{}, t.Notes...), LinkM: linkM, StepS: 1 + int(t.Seconds*float64(max(n, 100))/maxSamples),
 	}
 	var speed, neighbours, relative, dependence mean
 	now, later, net := t.Movement.Cursor(), t.Movement.Cursor(), newNetwork(n)

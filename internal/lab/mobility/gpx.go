@@ -39,25 +39,23 @@ func readGPX(file *textfile.File) (*Trace, error) {
 		return nil, fmt.Errorf("%s: no track point has a time; routes, waypoints and untimed tracks are not movement", file.Path)
 	}
 	name := filepath.Base(file.Path)
-	if untimed > 0 {
-		t.notef("%s: %d points without a time are left out", name, untimed)
+	t.noteRecorded(file.Path, untimed, "time")
+	for i := range tracks {
+		tracks[i] = t.withoutStrays(file.Path, tracks[i])
 	}
-	t.notef("a device goes straight across gaps in its recording, and stands at its ends with the radio on before and after")
 	if !overlap(tracks) {
-		whole := slices.Concat(tracks...)
-		sortByTime(whole)
-		t.Movement, t.Names = Movement{whole}, []string{name}
+		t.Movement, t.Names = Movement{t.withoutStrays(file.Path, slices.Concat(tracks...)).path()}, []string{name}
 		return t, nil
 	}
 	t.notef("%s: its %d tracks overlap in time, so each is a device", name, len(tracks))
 	for i, track := range tracks {
-		t.Movement, t.Names = append(t.Movement, track), append(t.Names, fmt.Sprintf("%s track %d", name, i+1))
+		t.Movement, t.Names = append(t.Movement, track.path()), append(t.Names, fmt.Sprintf("%s track %d", name, i+1))
 	}
 	return t, nil
 }
 
-func overlap(tracks []Path) bool {
-	tracks = slices.SortedFunc(slices.Values(tracks), func(a, b Path) int { return cmp.Compare(a[0].T, b[0].T) })
+func overlap(tracks []recording) bool {
+	tracks = slices.SortedFunc(slices.Values(tracks), func(a, b recording) int { return cmp.Compare(a[0].T, b[0].T) })
 	for i, later := range tracks[1:] {
 		if earlier := tracks[i]; later[0].T < earlier[len(earlier)-1].T-maxTrackOverlap {
 			return true
@@ -67,11 +65,11 @@ func overlap(tracks []Path) bool {
 }
 
 // readTracks walks the tokens itself, so that an error has its line and a large file is never held whole.
-func readTracks(decoder *xml.Decoder) (tracks []Path, untimed int, err error) {
+func readTracks(decoder *xml.Decoder) (tracks []recording, untimed int, err error) {
 	var (
 		open  []string // the elements round the current token
-		track Path
-		point Point
+		track recording
+		point fix
 		when  []byte
 	)
 	inside := func(names ...string) bool {
@@ -93,7 +91,8 @@ func readTracks(decoder *xml.Decoder) (tracks []Path, untimed int, err error) {
 			}
 			if inside("trkpt") {
 				when = when[:0]
-				point, err = trackPoint(token.Attr)
+				point.line, _ = decoder.InputPos()
+				point.Point, err = trackPoint(token.Attr)
 			}
 		case xml.CharData:
 			if inside("trkpt", "time") {
@@ -106,11 +105,9 @@ func readTracks(decoder *xml.Decoder) (tracks []Path, untimed int, err error) {
 			case inside("trkpt") && text == "":
 				untimed++
 			case inside("trkpt"):
-				var at float64
-				at, err = unixSeconds(text)
-				track = append(track, Waypoint{at, point})
+				point.T, err = unixSeconds(text)
+				track = append(track, point)
 			case (inside("trk") || inside("gpx")) && len(track) > 0:
-				sortByTime(track)
 				tracks, track = append(tracks, track), nil
 			}
 			open = open[:len(open)-1]
@@ -138,7 +135,7 @@ func trackPoint(attributes []xml.Attr) (Point, error) {
 
 // unixSeconds reads an ISO 8601 time. GPX says that one with no zone is UTC.
 func unixSeconds(text string) (float64, error) {
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07", "2006-01-02T15:04:05 Z07:00", "2006-01-02T15:04:05 Z0700", "2006-01-02T15:04:05 UTC", "2006-01-02T15:04"} {
 		if at, err := time.Parse(layout, strings.Replace(text, " ", "T", 1)); err == nil {
 			return float64(at.UnixMilli()) / 1000, nil
 		}
@@ -154,5 +151,9 @@ func (t *Trace) countFromFirstPoint() {
 			path[i].T = roundTo(path[i].T-first, 1000)
 		}
 	}
-	t.notef("time 0 is %s, the earliest point", time.UnixMilli(int64(first*1000)).UTC().Format(time.RFC3339))
+	if first < MaxSeconds {
+		t.notef("time 0 is second %g of the files, the earliest point", first)
+	} else {
+		t.notef("time 0 is %s, the earliest point", time.UnixMilli(int64(first*1000)).UTC().Format(time.RFC3339))
+	}
 }

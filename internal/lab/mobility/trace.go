@@ -31,6 +31,7 @@ type Trace struct {
 	Seconds  float64
 	Switches []Switch // in time order
 	Notes    []string // what the reader assumed or left out
+	Warnings []string // points that the files should not have, by line
 
 	geographic bool // until Read projects them, X is longitude and Y latitude
 	dated      bool // until Read moves them, times count from 1970
@@ -69,7 +70,10 @@ func Read(progress io.Writer, paths ...string) (*Trace, error) {
 		all.project()
 	}
 	if all.Seconds = roundTo(max(all.Seconds, all.Movement.Seconds()), 1000); all.Seconds > MaxSeconds {
-		return nil, fmt.Errorf("%s: the trace spans %.0f days, which is over a year; check its times", strings.Join(paths, ", "), all.Seconds/86400)
+		return nil, fmt.Errorf("%s: the trace spans %.0f days, which is over a year; check its times%s", strings.Join(paths, ", "), all.Seconds/86400, all.suspects())
+	}
+	for _, warning := range all.Warnings {
+		fmt.Fprintln(progress, warning)
 	}
 	slices.SortStableFunc(all.Switches, func(a, b Switch) int { return cmp.Compare(a.T, b.T) })
 	return all, nil
@@ -80,7 +84,7 @@ func (t *Trace) add(part *Trace) {
 		t.Switches = append(t.Switches, Switch{s.T, s.Device + len(t.Movement), s.On})
 	}
 	t.Movement, t.Names = append(t.Movement, part.Movement...), append(t.Names, part.Names...)
-	t.Seconds = max(t.Seconds, part.Seconds)
+	t.Seconds, t.Warnings = max(t.Seconds, part.Seconds), append(t.Warnings, part.Warnings...)
 	for _, note := range part.Notes {
 		t.notef("%s", note)
 	}
@@ -90,6 +94,25 @@ func (t *Trace) notef(format string, args ...any) {
 	if note := fmt.Sprintf(format, args...); !slices.Contains(t.Notes, note) {
 		t.Notes = append(t.Notes, note)
 	}
+}
+
+// warnf is notef for a point that a recorder got wrong.
+func (t *Trace) warnf(format string, args ...any) {
+	if warning := fmt.Sprintf(format, args...); !slices.Contains(t.Warnings, warning) {
+		t.Warnings = append(t.Warnings, warning)
+	}
+}
+
+// suspects ends an error about a trace's length with where to look.
+func (t *Trace) suspects() string {
+	if len(t.Warnings) > 0 {
+		return ", from " + t.Warnings[0]
+	}
+	first := slices.IndexFunc(t.Movement, func(p Path) bool { return p[0].T == 0 })
+	if !t.dated || first < 0 {
+		return ""
+	}
+	return fmt.Sprintf(", beginning with those of %q", t.Names[first])
 }
 
 // numberByID numbers the devices from 0 in the order of their ids.
@@ -132,12 +155,13 @@ func readFile(path string, progress io.Writer) (*Trace, error) {
 var (
 	commentLine = regexp.MustCompile(`#[^\r\n]*`)
 	ns2Line     = regexp.MustCompile(`\$(node_|ns_|god_)`)
+	csvHeader   = regexp.MustCompile(`(?i)(^|[\r\n,;\t|])["#\s]*(lat|latitude|lon|lng|long|longitude)["\s]*[\r\n,;\t|]`)
 	eelLine     = regexp.MustCompile(`(?i)\snem:\d`)
 )
 
 // readerFor picks a reader by the start of the file.
 func readerFor(path string, head []byte) func(*textfile.File) (*Trace, error) {
-	text := commentLine.ReplaceAll(head, nil)
+	text, name := commentLine.ReplaceAll(head, nil), strings.TrimSuffix(strings.ToLower(path), ".gz")
 	switch {
 	case bytes.HasPrefix(bytes.TrimSpace(head), []byte("<")):
 		return readGPX
@@ -145,8 +169,11 @@ func readerFor(path string, head []byte) func(*textfile.File) (*Trace, error) {
 		return readNS2
 	case eelLine.Match(text):
 		return readEEL
-	case !strings.HasSuffix(strings.TrimSuffix(path, ".gz"), ".movements") && looksLikeONE(text):
+	case strings.HasSuffix(name, ".movements"):
+	case looksLikeONE(text):
 		return readONE
+	case strings.HasSuffix(name, ".csv") || csvHeader.Match(head):
+		return readCSV
 	}
 	return readBonnMotion
 }

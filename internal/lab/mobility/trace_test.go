@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/item"
 )
@@ -65,16 +66,38 @@ func eel() (text string) {
 	return text
 }
 
+// table writes the walk as CSV: a header, and a row in a format that is given the time, the unit, latitude and longitude.
+func table(header, row string, when func(time.Time) string) string {
+	for device, path := range walk {
+		for _, w := range path {
+			lat, lon := inDegrees(w.Point)
+			at := time.Date(2026, 5, 1, 23, 59, 45+int(w.T), 0, time.UTC)
+			header += "\n" + fmt.Sprintf(row, when(at), device+8, lat, lon)
+		}
+	}
+	return header
+}
+
+func as(layout string) func(time.Time) string {
+	return func(at time.Time) string { return at.Format(layout) }
+}
+
+const plainRow = "%s,%d,%.7f,%.7f"
+
 var spellings = map[string][]string{
-	"BonnMotion":    {"w.movements", "# comment\n0 0 0 1.0E1 100 0 20 100 0 30 100 50\r\n20 40 80 30 40 60"},
-	"3D":            {"w.movements", "#3D\n0 0 0 1 10 100 0 2 20 100 0 3 30 100 50 4\n20 40 80 0 30 40 60 0\n"},
-	"3D unmarked":   {"w.txt", "0 0 0 1 10 100 0 2 20 100 0 3 30 100 50 4\n20 40 80 0 30 40 60 0\n"},
-	"DisasterArea":  {"w.movements", strings.ReplaceAll("0 0 0 0 10 100 0 0 20 100 0 0 30 100 50 0 0 40 80 2 20 40 80 1 30 40 60 0", " ", "\n")},
-	"ONE":           {"w.one", "100 130 0 100 0 80\n100 10 40 80\n100 2 0 0\n\n110 2 100 0\n120 2 100 0\n120 10 40 80\n130 2 100 50\n130 10 40 60"},
-	"ONE paths":     {"w.txt", "1 0 30 0 100 0 80\np 0,0,0 10,100,0\nc 20,40,80 30,40,60\np 20,100,0 30,100,50\n"},
-	"GPX":           {"a.gpx", gpx(gpxTrack(walk[0][2:]) + gpxTrack(walk[0][:2])), "b.gpx", gpx(gpxTrack(walk[1]))},
-	"GPX in a file": {"a.gpx", gpx(gpxTrack(walk[0]) + gpxTrack(walk[1]))},
-	"EMANE":         {"w.eel", eel()},
+	"BonnMotion":             {"w.movements", "# comment\n0 0 0 1.0E1 100 0 20 100 0 30 100 50\r\n20 40 80 30 40 60"},
+	"3D":                     {"w.movements", "#3D\n0 0 0 1 10 100 0 2 20 100 0 3 30 100 50 4\n20 40 80 0 30 40 60 0\n"},
+	"3D unmarked":            {"w.txt", "0 0 0 1 10 100 0 2 20 100 0 3 30 100 50 4\n20 40 80 0 30 40 60 0\n"},
+	"DisasterArea":           {"w.movements", strings.ReplaceAll("0 0 0 0 10 100 0 0 20 100 0 0 30 100 50 0 0 40 80 2 20 40 80 1 30 40 60 0", " ", "\n")},
+	"ONE":                    {"w.one", "100 130 0 100 0 80\n100 10 40 80\n100 2 0 0\n\n110 2 100 0\n120 2 100 0\n120 10 40 80\n130 2 100 50\n130 10 40 60"},
+	"ONE paths":              {"w.txt", "1 0 30 0 100 0 80\np 0,0,0 10,100,0\nc 20,40,80 30,40,60\np 20,100,0 30,100,50\n"},
+	"GPX":                    {"a.gpx", gpx(gpxTrack(walk[0][2:]) + gpxTrack(walk[0][:2])), "b.gpx", gpx(gpxTrack(walk[1]))},
+	"GPX in a file":          {"a.gpx", gpx(gpxTrack(walk[0]) + gpxTrack(walk[1]))},
+	"CSV":                    {"w", table("time,unit,latitude,longitude", plainRow, as(time.RFC3339))},
+	"CSV in milliseconds":    {"w", table("Timestamp,ID,Lat,Lng", plainRow, func(at time.Time) string { return fmt.Sprint(at.UnixMilli()) })},
+	"CSV of one day":         {"w", table("time,unit,lat,lon", plainRow, func(at time.Time) string { return at.Add(time.Hour).Format("1/2/2006 3:04:05 PM") })},
+	"CSV from a spreadsheet": {"w.csv", strings.ReplaceAll(table("Fleet\nLon;Lat;Date;Time;Name;Unit", "%.7[4]f;%.7[3]f;%[1]s;x;RTW %[2]d", as("2006-01-02;15:04:05")), ".", ",")},
+	"EMANE":                  {"w.eel", eel()},
 	"ns-2": {"w", `set god_ [God instance]
 $ns_ at 20 "$node_(7) setdest 40 60 2"
 $ns_ at 20.0 "$node_(6) setdest 100 50 5"
@@ -156,6 +179,14 @@ func TestEMANEHoldsALocationUntilTheNext(t *testing.T) {
 
 func TestBadTracesNameLineAndCause(t *testing.T) {
 	for content, want := range map[string]string{
+		"time,lat,lon\n":                                                "w:1: no column is called unit",
+		"time,unit,lat,lon\n0,a,53.5N,9":                                `w:2: "53.5N" is not in decimal degrees`,
+		"time,unit,lat,lon\n1.77763E+09,a,53,9":                         `w:2: the time is "1.77763E+09"`,
+		"time,unit,lat,lon\n1/5/2026 9:00,a,53,9\n2/5/2026 9:00,a,53,9": "w:3: the date could have its day or its month first",
+		"time,unit,lat,lon\n23:59:00,a,53,9\n0:01:00,a,53,9":            "w:3: the times seem to pass midnight",
+		"time,unit,lat,lon\n46143.51,a,53,9\n46143.52,a,53,9":           "w:2: the times look like a spreadsheet's day numbers",
+		"time,unit,lat,lon\n5,a,53,9\n1777630000,a,53,9":                "from w:3: 20574 days from the point on line 2",
+		"time,unit,lat,lon\n1777630000,a,53,9\n5,b,53,9":                `beginning with those of "b"`,
 		"":                                       "w: the file is empty",
 		"PK\x00\x04":                             "w: not a text file",
 		"time,x,y\n":                             `w:1: "time,x,y" is not a number; want a trace of`,
@@ -174,6 +205,27 @@ func TestBadTracesNameLineAndCause(t *testing.T) {
 	} {
 		if _, err := readFiles(t, "w", content); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", content, err, want)
+		}
+	}
+}
+
+func TestStrayPointsAreLeftOutAndNamedByLine(t *testing.T) {
+	point := func(lat, lon, when string) string {
+		return fmt.Sprintf("<trkpt lat='%s' lon='%s'><time>%s</time></trkpt>\n", lat, lon, when)
+	}
+	const during, before = "2026-05-01T09:30:15Z", "2026-04-29T09:00:00Z"
+	clean := gpx(gpxTrack(walk[0]))
+	for want, stray := range map[string]string{
+		"w:3: 3.3 km and 5 s from the point on line": point("-33.87", "179.9995", during),
+		"w:3-7: ": strings.Repeat(point("0", "0", before), 5),
+		"w:3: 20574 days from the point on line 1": point("-33.9", "179.9995", "1970-01-01T00:00:00Z"),
+	} {
+		trace, err := readFiles(t, "w", strings.Join(slices.Insert(strings.SplitAfter(clean, "\n"), 2, stray), ""))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if len(trace.Warnings) != 1 || !strings.HasPrefix(trace.Warnings[0], want) || len(trace.Movement[0]) != len(walk[0]) || trace.Seconds != 30 {
+			t.Errorf("%v with warnings %q, want %q", trace.Movement, trace.Warnings, want)
 		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 type Table struct {
 	file      *File
 	names     []string
+	spellings [][]string
 	places    []int // of each named column in a row; -1 if it is absent
 	width     int
 	separator byte
@@ -30,8 +31,14 @@ type Table struct {
 
 // NewTable reads up to the header. Columns are then known by their index in
 // names; those not listed as optional must be there, and others are ignored.
+// A name such as "latitude|lat" lists other spellings, the best first.
 func NewTable(file *File, names []string, optional ...string) *Table {
-	t := &Table{file: file, names: names}
+	t := &Table{file: file}
+	for _, name := range names {
+		spellings := strings.Split(name, "|")
+		t.names, t.spellings = append(t.names, spellings[0]), append(t.spellings, spellings)
+	}
+	isOptional := func(name string) bool { return slices.Contains(optional, name) }
 	var closest []string
 	closestLine := 1
 	for file.Line < maxTitleLines && file.Scan() {
@@ -39,7 +46,7 @@ func NewTable(file *File, names []string, optional ...string) *Table {
 			if t.split(file.Bytes()) != nil {
 				continue
 			}
-			missing := slices.DeleteFunc(t.findColumns(), func(name string) bool { return slices.Contains(optional, name) })
+			missing := slices.DeleteFunc(t.findColumns(), isOptional)
 			if len(missing) == 0 {
 				return t
 			}
@@ -50,8 +57,9 @@ func NewTable(file *File, names []string, optional ...string) *Table {
 		}
 	}
 	if t.err = file.Err(); t.err == nil {
-		cause := fmt.Errorf("want a header row of %s", strings.Join(names, ","))
-		if len(closest) > 0 && len(closest) < len(names)-len(optional) {
+		needed := slices.DeleteFunc(slices.Clone(t.names), isOptional)
+		cause := fmt.Errorf("want a header row of %s", strings.Join(needed, ","))
+		if len(closest) > 0 && len(closest) < len(needed) {
 			cause = fmt.Errorf("no column is called %s; %w", strings.Join(closest, " or "), cause)
 		}
 		t.err = ErrorAt(file.Path, closestLine, cause)
@@ -62,16 +70,26 @@ func NewTable(file *File, names []string, optional ...string) *Table {
 // findColumns takes the current row as the header.
 func (t *Table) findColumns() (missing []string) {
 	t.places, t.width = t.places[:0], len(t.cells)
-	for _, name := range t.names {
-		named := func(cell []byte) bool { return strings.EqualFold(string(bytes.Trim(cell, "# \t\u00a0")), name) }
-		place := slices.IndexFunc(t.cells, named)
+	for i, spellings := range t.spellings {
+		place := t.findColumn(spellings)
 		if t.places = append(t.places, place); place < 0 {
-			missing = append(missing, name)
-		} else if slices.ContainsFunc(t.cells[place+1:], named) {
-			t.Failf("two columns are called %s", name)
+			missing = append(missing, t.names[i])
 		}
 	}
 	return missing
+}
+
+func (t *Table) findColumn(spellings []string) int {
+	for _, name := range spellings {
+		named := func(cell []byte) bool { return strings.EqualFold(string(bytes.Trim(cell, "# \t\u00a0")), name) }
+		if place := slices.IndexFunc(t.cells, named); place >= 0 {
+			if slices.ContainsFunc(t.cells[place+1:], named) {
+				t.Failf("two columns are called %s", name)
+			}
+			return place
+		}
+	}
+	return -1
 }
 
 // Next moves to the next row, and returns false at the end or after an error.
