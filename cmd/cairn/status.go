@@ -74,6 +74,9 @@ func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
 		if n.Member {
 			group = "ours"
 		}
+		if n.OneWay {
+			group = "ONE WAY"
+		}
 		if n.Movement != nil {
 			movement = fmt.Sprintf("%.0f m\t%.1f m/s", n.Movement.DistanceM, n.Movement.RelativeSpeed)
 		}

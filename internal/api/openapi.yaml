@@ -382,12 +382,13 @@ components:
       properties: {safe: *flag, items: *count, left: *count, bytes_left: *count, outsiders: *count}
     Neighbour:
       type: object
-      required: [name, member, age_ms, quality, up_share, lasts, place, movement]
+      required: [name, member, age_ms, quality, one_way, up_share, lasts, place, movement]
       properties:
         name: *text
         member: *flag
         age_ms: *count
         quality: {type: number, description: The chance that a frame gets across.}
+        one_way: {type: boolean, description: The neighbour does not hear this device.}
         up_share: *number
         lasts: {type: number, description: The chance that the link holds for five more minutes.}
         place: *place
@@ -406,7 +407,7 @@ components:
         incident_id: *text
         policy: *text
         place: *place
-        hearing: {type: string, enum: [neighbours, wrong-key, nothing]}
+        hearing: {type: string, enum: [neighbours, one-way, wrong-key, nothing]}
         group: *texts
         neighbours: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
         level: {type: boolean, description: The catalog has been levelled with a neighbour's since the start.}

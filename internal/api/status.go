@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 	"net/http"
+	"slices"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -28,8 +29,10 @@ func (s *Server) describeDevice() schema.Status {
 	for purpose, airtime := range device.Airtime {
 		status.Airtime[purpose] = airtime.Seconds()
 	}
-	if len(device.Neighbours) > 0 {
+	if slices.ContainsFunc(device.Neighbours, func(n core.Neighbour) bool { return !n.OneWay }) {
 		status.Hearing = schema.HearingNeighbours
+	} else if len(device.Neighbours) > 0 {
+		status.Hearing = schema.HearingOneWay
 	} else if device.WrongKey {
 		status.Hearing = schema.HearingWrongKey
 	}
@@ -44,7 +47,7 @@ func (s *Server) describeDevice() schema.Status {
 
 func neighbourJSON(n core.Neighbour) schema.Neighbour {
 	neighbour := schema.Neighbour{
-		Name: n.Name, Member: n.Member, AgeMs: n.Age.Milliseconds(), Quality: n.Quality, UpShare: n.UpShare, Lasts: n.Lasts, Place: placeJSON(n.Place),
+		Name: n.Name, Member: n.Member, AgeMs: n.Age.Milliseconds(), Quality: n.Quality, OneWay: n.OneWay, UpShare: n.UpShare, Lasts: n.Lasts, Place: placeJSON(n.Place),
 	}
 	if n.HasFix {
 		neighbour.Movement = &schema.Movement{DistanceM: n.DistanceM, RelativeSpeed: n.RelativeSpeed, SpatialDependence: n.SpatialDependence}

@@ -128,6 +128,7 @@ type Kept struct {
 type Neighbour struct {
 	Name                    string
 	Member                  bool
+	OneWay                  bool // it does not hear this device
 	Age                     time.Duration
 	Quality, UpShare, Lasts float64 // Lasts is the chance that the link holds for five more minutes
 	HasFix                  bool    // the rest needs a fix at both ends

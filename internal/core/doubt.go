@@ -1,18 +1,48 @@
 package core
 
 import (
+	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"example.com/cairn/internal/store"
 )
 
-// followDoubt withdraws the copies when the news says that they may be outdated, and offers them again afterwards.
+// vouchedFor is how long after a device last had all of an owner's news its items cannot
+// break the promised minute. The rest of that minute is for ticks and frames in flight.
+const vouchedFor = 55 * time.Second
+
+// doubts reports whether a newer version of an item may have been in the island for a minute, unknown to this device.
+func (n *Node) doubts(i store.Index) bool {
+	if !n.news.InDoubt() {
+		return false
+	}
+	e := n.store.Entry(i)
+	vouchedAt := n.presence.CheckedAt(e.OwnerID)
+	if n.store.Guess(i) == store.Measured {
+		vouchedAt = max(vouchedAt, e.SavedAt) // a successor is younger still
+	}
+	return n.news.Doubts(e.OwnerID) && n.now > vouchedAt+vouchedFor
+}
+
+// withholds reports whether the device would neither serve nor send its bytes of an item. Pinned
+// ones are not served in doubt either, but they still go to a new backup.
+func (n *Node) withholds(i store.Index) bool {
+	if !n.doubts(i) {
+		return false
+	}
+	held, _ := n.store.Held(i)
+	return held.Role != store.Pinned
+}
+
+// followDoubt withdraws the copies that come into doubt, and offers them again afterwards.
 func (n *Node) followDoubt() {
-	doubt := n.news.InDoubt()
-	if doubt == n.transfers.RepairsOnly {
+	was := n.inDoubt
+	if n.inDoubt = n.news.InDoubt(); !was && !n.inDoubt {
 		return
 	}
-	if n.transfers.RepairsOnly = doubt; doubt {
+	if !was {
 		if n.count("doubts", 1); n.counters["doubts"] == 1 {
 			n.dropTornCopies()
 		}
@@ -31,9 +61,20 @@ func (n *Node) dropTornCopies() {
 	}
 }
 
-// withholds reports whether the device would neither serve nor send its bytes of an item. Pinned
-// ones are not served in doubt either, but they still go to a new backup.
-func (n *Node) withholds(i store.Index) bool {
-	held, _ := n.store.Held(i)
-	return n.news.InDoubt() && held.Role != store.Pinned
+// newsRisks says what keeps news from this device, or its own from others.
+func (n *Node) newsRisks() (risks []string) {
+	var deaf []string
+	for _, l := range n.links.Neighbours() {
+		if l.OneWay() && n.links.HeardWell(l) {
+			deaf = append(deaf, n.nameOf(l.ID))
+		}
+	}
+	if slices.Sort(deaf); len(deaf) > 0 {
+		risks = append(risks, fmt.Sprintf("The radio works one way only: this device hears %s, but is not heard in return. "+
+			"Check the firewall there, and the antennas and transmit power at both ends.", strings.Join(deaf, ", ")))
+	}
+	if n.news.InDoubt() {
+		risks = append(risks, "A neighbour has news that has not arrived here. Until it has, items that it may be about are served only with older=ok.")
+	}
+	return risks
 }

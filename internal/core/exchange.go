@@ -37,7 +37,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool
 		return false, err
 	}
 	before := n.news.Count()
-	if err := n.news.Announce(now, store.ListingOf(s, now-max(age, 0))); err != nil {
+	if err := n.news.AnnounceGuessed(now, store.ListingOf(s, now-max(age, 0)), store.GuessFor(age)); err != nil {
 		return false, err
 	}
 	i, _ := n.store.Find(s.Key())

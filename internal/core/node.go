@@ -76,6 +76,7 @@ type Node struct {
 	view      *policy.View
 	observer  policy.Observer // nil for most policies
 	ungrouped bool
+	inDoubt   bool // as of the last tick
 
 	radio    radio
 	beacons  beacons
@@ -144,6 +145,7 @@ func (n *Node) assemble() error {
 		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n}, Inventory: n.inventory,
 		SpareBytes: int(spare), PieceTime: n.airtime(wire.MaxFrameBytes), Plain: c.Plain, Count: n.count,
 	})
+	n.transfers.Doubts = n.doubts
 	n.fetcher = fetch.New(fetch.Config{
 		Self: n.self, Store: n.store, Links: n.links, Member: n.member, Members: func() int { return len(n.view.Members) }, Transfers: n.transfers,
 		Inventory: n.inventory, Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,

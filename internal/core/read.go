@@ -108,8 +108,8 @@ func (n *Node) serveWaiting(s *item.Sealed) {
 }
 
 // mayAnswer reports whether the catalog can be trusted for this read.
-func (n *Node) mayAnswer(w *waiter) bool {
-	return !n.news.InDoubt() && (n.news.Level() || w.HasFloor && n.news.Unvouched(n.now))
+func (n *Node) mayAnswer(w *waiter, i store.Index, known bool) bool {
+	return (w.OlderOK || !known || !n.doubts(i)) && (n.news.Level() || w.HasFloor && n.news.Unvouched(n.now))
 }
 
 // try answers a read, refuses it, or sets when to try again.
@@ -121,7 +121,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		w.counted = true
 		n.noteRead(i)
 	}
-	if !n.mayAnswer(w) {
+	if !n.mayAnswer(w, i, known) {
 		if w.due = min(now+levelPoll, w.deadline); now >= w.deadline || n.news.Unvouched(now) {
 			n.refuse(w, CatchingUp)
 		}

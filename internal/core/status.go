@@ -38,16 +38,14 @@ func (n *Node) Status(clock Clock) Status {
 	if n.presence.HasTwin(now) {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
 	}
-	if n.news.InDoubt() {
-		s.Risks = append(s.Risks, "The catalog has been behind a neighbour's for too long, so no copy is served until it has caught up.")
-	}
+	s.Risks = append(s.Risks, n.newsRisks()...)
 	for _, id := range n.view.Members {
 		s.Group = append(s.Group, n.nameOf(id))
 	}
 	slices.Sort(s.Group)
 	for _, l := range n.links.Neighbours() {
 		s.Neighbours = append(s.Neighbours, Neighbour{
-			Name: n.nameOf(l.ID), Member: slices.Contains(n.view.Members, l.ID), Age: l.Age,
+			Name: n.nameOf(l.ID), Member: slices.Contains(n.view.Members, l.ID), Age: l.Age, OneWay: l.OneWay(),
 			Quality: l.Quality(), UpShare: l.UpShare, Lasts: n.links.Lasts(l.ID, lastsHorizon),
 			HasFix: l.Located, Place: n.links.Place(now, l), DistanceM: l.Distance, RelativeSpeed: l.RelativeSpeed, SpatialDependence: l.SpatialDependence,
 		})

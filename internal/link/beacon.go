@@ -13,6 +13,7 @@ const (
 	hasPosition = 1 << iota // latitude and longitude in 2 bytes each, velocity east and north in 1 each
 	hasFilter               // salt, size, bits
 	isPartial               // no field: the filter lists only some of the good links
+	hasFaint                // the other links, in 4 bytes
 )
 
 const (
@@ -47,6 +48,9 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, interval time.Du
 		if flags |= hasFilter; t.good.mask.Count() > maxListed {
 			flags |= isPartial
 		}
+		if len(t.neighbours) > min(t.good.mask.Count(), maxListed) {
+			flags |= hasFaint
+		}
 	}
 	w.Byte(flags)
 	w.Byte(byte(min(max((interval+intervalUnit-1)/intervalUnit, 1), math.MaxUint8)))
@@ -60,7 +64,9 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, interval time.Du
 	if flags&hasFilter != 0 {
 		f := t.ownFilter()
 		w.Byte(f.salt)
-		w.Bytes(f.bits[:f.size])
+		if w.Bytes(f.bits[:f.size]); flags&hasFaint != 0 {
+			w.Fixed(uint64(t.faintLinks(&f)), 4)
+		}
 		*a = announced{changes: t.good.changes, debt: a.debt + 2 + int(f.size)}
 	}
 }
@@ -75,6 +81,15 @@ func (t *Table) ownFilter() filter {
 		f.add(l.ID)
 	}
 	return f
+}
+
+func (t *Table) faintLinks(f *filter) (faint faintSet) {
+	for _, l := range t.neighbours {
+		if !f.has(l.ID) {
+			faint |= f.faintBit(l.ID)
+		}
+	}
+	return faint
 }
 
 func steps(p item.Place) (lat, lon uint16) {
@@ -97,6 +112,10 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		f.salt, f.partial = r.Byte(), flags&isPartial != 0
 		f.size = uint8(copy(f.bits[:], r.Bytes(maxFilterBytes)))
 	}
+	var faint faintSet
+	if flags&hasFaint != 0 {
+		faint = faintSet(r.Fixed(4))
+	}
 	if interval == 0 {
 		r.Fail()
 	}
@@ -105,7 +124,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		return
 	}
 
-	l.interval = interval
+	if l.interval = interval; flags&hasFilter != 0 {
+		t.noteReply(now, l, &f, faint)
+	}
 	if c := &l.cover; flags&hasFilter != 0 || now-c.filterAt > filterIntervals*interval {
 		c.filter, c.filterAt, c.cached = f, now, false
 	}

@@ -129,6 +129,9 @@ func (t *Table) remember(l *Link, seconds float64) {
 	l.known += seconds
 	approach(&l.UpShare, up, seconds, min(l.known, bondMemory))
 	// Soon after a start the means cover the time so far.
+	if l.OneWay() {
+		closeness = 0
+	}
 	approach(&l.Near, closeness, seconds, min(t.watched/3, nearMemory))
 	approach(&l.Bond, closeness, seconds, min(max(t.watched/2, t.watched-settleSeconds), bondMemory))
 }

@@ -53,8 +53,13 @@ func (t *Table) Quality(id item.DeviceID) float64 {
 	return 0
 }
 
-// Quality returns the chance that a frame gets across now.
-func (l *Link) Quality() float64 { return float64(l.delivery.quality) }
+// Quality returns the chance that a frame gets across now, which is taken to be the same both ways.
+func (l *Link) Quality() float64 {
+	if l.OneWay() {
+		return 0
+	}
+	return float64(l.delivery.quality)
+}
 
 // Steady reports whether the neighbour is still heard, and either stands well within reach or has, over the
 // last 20 s or so, got across at least half of what interference leaves of the best link.

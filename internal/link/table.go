@@ -57,6 +57,7 @@ type Link struct {
 	interval time.Duration
 	motion   relativeMotion
 	cover    cover
+	reply    reply
 	history  history
 }
 
@@ -95,7 +96,7 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) {
 	gap := counter - l.counter
 	switch {
 	case !l.up:
-		l.up, l.upSince, l.Age = true, now, 0
+		l.up, l.upSince, l.Age, l.reply = true, now, 0, reply{}
 		l.delivery = delivery{quality: firstQuality, usualHeard: float64(firstQuality), usualTrials: 1}
 		t.neighbours = append(t.neighbours, l)
 	case gap == 0 || -gap <= maxCounterGap: // a repeat says nothing about the link
@@ -144,7 +145,7 @@ func (t *Table) Tick(now time.Duration) {
 		l.Age = now - l.upSince
 		t.locate(now, l)
 		t.rate(now, l, seconds)
-		l.up = now-l.lastHeard <= max(downAfter, 3*l.interval)
+		l.up = now-l.lastHeard <= l.downAfter()
 		if !l.up {
 			t.lifetimes.broke(l)
 			l.Age, l.delivery.quality = 0, 0
@@ -167,6 +168,8 @@ func (t *Table) Tick(now time.Duration) {
 		}
 	}
 }
+
+func (l *Link) downAfter() time.Duration { return max(downAfter, 3*l.interval) }
 
 // Neighbours returns the links that are up, oldest first. The slice is the
 // table's own, and is valid until the next call of Heard or Tick.

@@ -32,7 +32,7 @@ func readQuestion(from item.DeviceID, r *wire.Reader) question {
 // takeQuestion reports whether this device is to answer. Either way, it puts off asking those who are at it already.
 func (n *News) takeQuestion(now time.Duration, q question) bool {
 	for _, id := range []item.DeviceID{q.from, q.to} {
-		if c := n.claims.byPeer[id]; c != nil && n.start.level && now < c.since+2*overdueAfter && (id == q.to || !c.richer) {
+		if c := n.gaps.byPeer[id]; c != nil && n.start.level && now < c.since+2*overdueAfter && (id == q.to || !c.richer) {
 			c.askAt = max(c.askAt, now+wire.Between(n.Rand, answerTimeout/2, 2*answerTimeout))
 		}
 	}
@@ -57,7 +57,7 @@ func (n *News) hearAsk(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	}
 	if n.heardState(now, from, &theirs); !n.takeQuestion(now, q) {
 		if theirs.mass == n.order.mass || n.includes(&theirs) {
-			n.postponeClaims(now) // the answer will do for both
+			n.postponeGaps(now) // the answer will do for both
 		}
 		return
 	}

@@ -15,8 +15,8 @@ const (
 	maxTries        = 4
 	// After a filter that brings fewer notices than this, a sketch may show the rest.
 	fruitfulAnswer = 32
-	// wideGap is more differences than are ever just in flight, or than a sketch finds cheaply.
-	wideGap = 200
+	// manyDifferences is more differences than are ever just in flight, or than a sketch finds cheaply.
+	manyDifferences = 200
 	// busyChanges within a digest's span mean that too many are in flight for a narrow sketch.
 	busyChanges = 160
 	// resumeWithin is how long the place where the last filter ended is of use.
@@ -67,7 +67,7 @@ type lacked struct {
 
 func (n *News) busy(now time.Duration) bool { return n.changesSince(now-digestSpan) > busyChanges }
 
-func (n *News) beginComparison(now time.Duration, with *claim) {
+func (n *News) beginComparison(now time.Duration, with *gap) {
 	c := &n.compare
 	c.peer, c.due, c.tries, c.filtered = with.peer, now, 0, false
 	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
@@ -85,13 +85,13 @@ func (n *News) beginComparison(now time.Duration, with *claim) {
 	}
 }
 
-// endComparison leaves a claim that is still open for later, and tells the neighbours if they may now be behind.
+// endComparison leaves a gap that is still open for later, and tells the neighbours if they may now be behind.
 func (n *News) endComparison(now time.Duration) {
 	c := &n.compare
-	if open := n.claims.byPeer[c.peer]; open != nil {
+	if open := n.gaps.byPeer[c.peer]; open != nil {
 		open.rest = min(2*open.rest+questionTimeout, maxRest)
 		open.askAt = now + open.rest
-		n.claims.due = min(n.claims.due, open.askAt)
+		n.gaps.due = min(n.gaps.due, open.askAt)
 	}
 	c.due, c.lacked = wire.Never, nil
 }
@@ -106,7 +106,7 @@ func (n *News) stepComparison(now time.Duration, stuck bool) {
 		c.due = now + questionTimeout
 		return
 	}
-	if open := n.claims.byPeer[c.peer]; open != nil && n.review(now, open) {
+	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
 	// A first filter is what the questions before it were paid for.
@@ -237,19 +237,19 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 	if min(sent, learned) >= fruitfulAnswer {
 		n.refundQuestions(now)
 	}
-	if n.heardState(now, from, &theirs); c.due == wire.Never || n.claims.byPeer[from] == nil {
+	if n.heardState(now, from, &theirs); c.due == wire.Never || n.gaps.byPeer[from] == nil {
 		return
 	}
 	switch {
 	case low == aboveAll:
 		n.turnToFilters(now, theirs.mass)
-	case c.step == byAge && learned >= wideGap && sent >= wideGap:
+	case c.step == byAge && learned >= manyDifferences && sent >= manyDifferences:
 		c.beginFilters(now)
 	case sent > learned+fruitfulAnswer && learned > 0 && n.Store.Refusal() == nil:
 		c.due, c.tries, c.highAt = now, 0, now // much of the answer was lost
 	case c.step == byAge && far:
 		n.turnToFilters(now, theirs.mass)
-	case c.step == byAge && n.start.level && now < n.claims.byPeer[from].since+overdueAfter:
+	case c.step == byAge && n.start.level && now < n.gaps.byPeer[from].since+overdueAfter:
 		n.endComparison(now) // the flood may bring the last few
 	case c.step == byAge:
 		c.step, c.due, c.tries = byDigest, now, 0

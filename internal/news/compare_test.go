@@ -146,7 +146,7 @@ func TestCatalogsForManyEmptyDevicesKeepToTheirShareOfTheAir(t *testing.T) {
 	a.converge(time.Minute, catalog)
 }
 
-func TestAWideGapGoesToFiltersWithoutEverFinerSketches(t *testing.T) {
+func TestManyDifferencesGoToFiltersWithoutEverFinerSketches(t *testing.T) {
 	const items, edits = 3000, 1000
 	ahead := catalogOf(items)
 	for n := range edits {

@@ -18,18 +18,18 @@ const (
 	// An alarm lasts this long after its origin last raised it, and is passed on whenever it has been extended by alarmStep.
 	alarmLasts, alarmStep = 12 * time.Second, 4 * time.Second
 
-	// A claim goes on counting for this long after its link has ceased to be steady.
+	// A gap goes on counting for this long after its link has ceased to be steady.
 	credibleFor = 8 * time.Second
 
 	maxAlarmAge = time.Hour
 )
 
-// evidence is what a claim says about the convergence promise.
+// evidence is what a gap says about the convergence promise.
 type evidence struct {
 	credible   bool
 	from       time.Duration // since when it has been, without a break
 	credibleAt time.Duration
-	// A credible claim counts unless a nearer neighbour stands for it. Who is nearer keeps changing, so that must not reset its age.
+	// A credible gap counts unless a nearer neighbour stands for it. Who is nearer keeps changing, so that must not reset its age.
 	counts  bool
 	delayed time.Duration // how long the neighbour had itself been waiting for news
 }
@@ -74,35 +74,44 @@ func (n *News) Behind() bool { return n.behindFor > behindAfter }
 
 func (n *News) overdue() bool { return n.behindFor > overdueAfter }
 
-// InDoubt reports that the device may have lacked news for so long that its copies may not be served. Only Tick changes it.
-func (n *News) InDoubt() bool { return n.inDoubt }
+// InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
+func (n *News) InDoubt() bool { return n.inDoubt || len(n.unasked) > 0 }
 
-// weighClaims returns how long this device has been behind a neighbour, and raises the alarm.
-func (n *News) weighClaims(now time.Duration) (behindFor time.Duration) {
-	for _, c := range n.claims.list {
-		// A neighbour with less may yet have something that this device lacks. But it may also be deaf, or a recording.
-		l := n.Links.Link(c.peer)
-		if l == nil {
-			c.counts = false
+// Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
+func (n *News) Doubts(owner item.DeviceID) bool {
+	return owner != n.self && (n.inDoubt || slices.Contains(n.unasked, owner))
+}
+
+// weighGaps returns how long this device has been behind a neighbour, and raises the alarm.
+func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
+	n.unasked = n.unasked[:0]
+	for _, g := range n.gaps.list {
+		// A link that works one way joins no island, so it says nothing of other owners' news.
+		l := n.Links.Link(g.peer)
+		if l == nil || l.OneWay() {
+			if g.counts, g.credible = false, false; l != nil && g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
+				n.unasked = append(n.unasked, g.peer)
+			}
 			continue
 		}
-		if n.Links.Steady(l) && (c.richer || n.Proven(c.peer) && n.Links.Linked(c.peer, n.self)) {
-			if c.credibleAt = now; !c.credible {
-				c.from, c.credible = now, true
+		// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
+		if n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
+			if g.credibleAt = now; !g.credible {
+				g.from, g.credible = now, true
 			}
 		}
-		c.credible = c.credible && now < c.credibleAt+credibleFor
-		if c.counts = c.credible && (now <= c.since+behindAfter || !n.bypassed(now, l)); !c.counts {
+		g.credible = g.credible && now < g.credibleAt+credibleFor
+		if g.counts = g.credible && (now <= g.since+behindAfter || !n.bypassed(now, l)); !g.counts {
 			continue
 		}
-		age := n.openUntil(now, c, l) - c.from
+		age := n.openUntil(now, g, l) - g.from
 		if age > overdueAfter {
-			age += c.delayed
+			age += g.delayed
 		}
-		if c.richer || age > doubtAfter {
+		if g.richer || age > doubtAfter {
 			behindFor = max(behindFor, age)
 		}
-		unanswered := c.theirs.mass > n.order.mass || c.richer && c.heardAt > n.mendedAt
+		unanswered := g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt
 		if unanswered && age > alarmAfter && n.start.level && !l.Silent() {
 			n.raise(now, alarm{since: now - age, until: now + alarmLasts})
 		}
@@ -110,21 +119,21 @@ func (n *News) weighClaims(now time.Duration) (behindFor time.Duration) {
 	return behindFor
 }
 
-// openUntil returns how far a claim's age may be counted. One with more mass is surely still open. Any other may have been
-// met since by too many changes to tell, so it waits for the neighbour's next state, which in a crowd can take a minute.
-func (n *News) openUntil(now time.Duration, c *claim, l *link.Link) time.Duration {
-	if c.theirs.mass > n.order.mass || n.count-c.count < c.theirs.reach() {
+// openUntil returns how far a gap's age may be counted. One with more mass is surely still open. Any other may have been
+// closed since in a way that the digest cannot show, so it waits for the neighbour's next state, which in a crowd can take a minute.
+func (n *News) openUntil(now time.Duration, g *gap, l *link.Link) time.Duration {
+	if g.theirs.mass > n.order.mass {
 		return min(now, l.HeardAt()+silentAfter)
 	}
-	return min(now, c.heardAt+silentAfter)
+	return min(now, g.heardAt+silentAfter)
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and
 // raises the alarm if that fails. The links that are left still join every island.
 func (n *News) bypassed(now time.Duration, far *link.Link) bool {
 	return slices.ContainsFunc(n.Links.Neighbours(), func(via *link.Link) bool {
-		c := n.claims.byPeer[via.ID]
-		return link.Between(via, far) && now < via.HeardAt()+silentAfter && (c == nil || c.richer || now < c.since+overdueAfter)
+		g := n.gaps.byPeer[via.ID]
+		return link.Between(via, far) && now < via.HeardAt()+silentAfter && (g == nil || g.richer || now < g.since+overdueAfter)
 	})
 }
 
@@ -146,8 +155,8 @@ func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised alarm, th
 	if raised.age(now) == 0 || !n.Proven(from) {
 		return
 	}
-	if c := n.claims.byPeer[from]; c != nil && c.since == now {
-		c.delayed = raised.age(now)
+	if g := n.gaps.byPeer[from]; g != nil && g.since == now {
+		g.delayed = raised.age(now)
 	}
 	missed, includes := n.missedBy(*theirs)
 	if !includes || slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor }) {

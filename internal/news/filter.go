@@ -133,7 +133,7 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 		}
 	}
 	// After a split each side lacks much, whichever has more mass.
-	if n.answer(now, q, lacked, low); unmatched >= wideGap {
+	if n.answer(now, q, lacked, low); unmatched >= manyDifferences {
 		n.askBack(now, from)
 	}
 }

@@ -83,6 +83,9 @@ func (f *flood) add(i store.Index, due time.Duration, backlog bool) *queued {
 	return q
 }
 
+// announce queues a notice for all neighbours.
+func (f *flood) announce(i store.Index, due time.Duration) { f.add(i, due, false).asked = true }
+
 func (f *flood) addAsked(i store.Index, due time.Duration, asker item.DeviceID, backlog, describe bool) {
 	q := f.add(i, due, backlog)
 	f.wanted = f.wanted || asker != 0
@@ -150,12 +153,15 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 			continue
 		}
 		switch n.compare.received(&v); {
-		case v.Version == mine:
-			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
-		case v.Version < mine:
-			n.flood.addAsked(i, h.due, 0, false, false)
-		default:
+		case v.Version > mine:
 			n.hearNewer(now, &h, i, v)
+		case v.Version < mine || n.betterAge(now, i, &v) < 0:
+			n.flood.announce(i, h.due)
+		case n.betterAge(now, i, &v) > 0:
+			n.takeAge(now, i, &v)
+			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
+		default:
+			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
 		}
 	}
 	if h.full {

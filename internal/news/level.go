@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func (n *News) stepStart(now time.Duration) {
 	n.share.askedAt = 0
 	if s.matched > s.target && now-gatherFor >= s.firstEcho && !n.awaitsOthers(now) {
 		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
-		for _, c := range n.claims.list {
+		for _, c := range n.gaps.list {
 			c.since, c.evidence = now, evidence{} // a neighbour has just vouched for this catalog
 		}
 		return
@@ -107,7 +108,7 @@ func (n *News) stepStart(now time.Duration) {
 func (n *News) awaitsOthers(now time.Duration) bool {
 	s := &n.start
 	s.matchedAt = min(s.matchedAt, now)
-	return now < s.matchedAt+othersFor && slices.ContainsFunc(slices.Clone(n.claims.list), func(c *claim) bool {
+	return now < s.matchedAt+othersFor && slices.ContainsFunc(slices.Clone(n.gaps.list), func(c *gap) bool {
 		return c.since <= s.matchedAt && c.peer != n.self && !n.review(now, c)
 	})
 }
@@ -137,17 +138,19 @@ func (n *News) digestBytes(now time.Duration) int {
 func (n *News) SendLevel(now time.Duration) {
 	w := n.writer()
 	n.order.write(w, n.digestBytes(now))
+	w.Uint(uint64(n.ages.count))
 	n.writeAlarm(now, w)
 	for _, token := range n.start.echoes {
 		w.Fixed(uint64(token), 4)
 	}
 	n.Out.Add(wire.Level, *w)
 	n.start.echoes, n.levelDue = n.start.echoes[:0], wire.Never
+	n.sampleAge(now)
 }
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	s, theirs, raised := &n.start, readState(r), readAlarm(now, r)
+	s, theirs, guessed, raised := &n.start, readState(r), int(r.Uint(store.MaxItems)), readAlarm(now, r)
 	if !r.OK() {
 		return false
 	}
@@ -165,14 +168,18 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 			}
 		}
 	}
-	includes = n.heardState(now, from, &theirs)
+	// Whatever this catalog has beyond the neighbour's is young, and so measured.
+	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
+		n.surveyAges(now)
+	}
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes
 }
 
 func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	if s := &n.start; !s.level {
-		if theirs.mass >= s.target {
+		// One that does not hear this device would hold it to a target that it can never ask for.
+		if theirs.mass >= s.target && (now-gatherFor < s.firstEcho || slices.Contains(s.echoers, from)) {
 			s.targetAt = now
 		}
 		if now > min(s.echoAt, s.targetAt)+deafAfter/2 && s.firstEcho != wire.Never {

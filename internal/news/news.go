@@ -55,8 +55,9 @@ type News struct {
 	count   uint64   // of all changes since the start
 	basis   basis
 	share   share
-	claims  claims
+	gaps    gaps
 	alarm   alarm
+	ages    ages
 	answers []answer
 	flood   flood
 	compare comparison
@@ -70,29 +71,39 @@ type News struct {
 	reciteAt  time.Duration
 	behindFor time.Duration // as of the last Tick
 	inDoubt   bool
+	unasked   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
-	n.flood, n.claims = newFlood(), newClaims()
+	n.flood, n.gaps = newFlood(), newGaps()
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start = newStart(now, c.Rand)
+	n.noteGuesses()
 	return n
 }
 
-// Announce learns a version that has been saved here, and tells the neighbours.
+// Announce learns a version that has been saved here, and tells the neighbours. What its age has from before the start is a guess.
 func (n *News) Announce(now time.Duration, l store.Listing) error {
-	i, fresh, err := n.learn(now, l, 0)
+	if before := n.Store.Epoch() - l.SavedAt; before > 0 {
+		return n.AnnounceGuessed(now, l, store.GuessFor(before))
+	}
+	return n.AnnounceGuessed(now, l, store.Measured)
+}
+
+// AnnounceGuessed is Announce for a version whose age is known to rest on wall clocks so far.
+func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.Guess) error {
+	i, fresh, err := n.learn(now, l, guess, 0)
 	if fresh {
-		n.flood.add(i, now, false).asked = true
+		n.flood.announce(i, now)
 	}
 	return err
 }
 
 // learn merges a full listing into the catalog.
-func (n *News) learn(now time.Duration, l store.Listing, with history) (i store.Index, fresh bool, err error) {
+func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with history) (i store.Index, fresh bool, err error) {
 	i, known := n.Store.Find(item.KeyOf(l.Owner, l.Name))
 	if known && l.Version <= n.order.version(i) {
 		return i, false, nil
@@ -105,12 +116,14 @@ func (n *News) learn(now time.Duration, l store.Listing, with history) (i store.
 	if i, err = n.Store.Learn(l); err != nil {
 		return i, false, err
 	}
-	n.rose(now, i, with)
+	n.rose(now, i, guess, with)
 	return i, true, nil
 }
 
-func (n *News) rose(now time.Duration, i store.Index, with history) {
+func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with history) {
+	n.Store.SetGuess(i, guess)
 	n.noteHistory(i, with)
+	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
 	c := change{now, n.order.version(i), e.Version, i}
 	if len(n.changes) < rememberedChanges {
@@ -168,21 +181,21 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 // Idle says that the radio's queue is empty.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	n.stepStart(now)
-	n.stepClaims(now)
+	n.stepGaps(now)
 	n.stepComparison(now, !idle && len(n.Links.Neighbours()) > 2*crowdSize)
 	due := n.sendNotices(now, frames, idle)
 	n.endAnswers(now)
 	if now >= n.levelDue {
 		n.SendLevel(now)
 	}
-	return min(due, n.start.helloDue, n.compare.due, n.claims.due, n.levelDue)
+	return min(due, n.start.helloDue, n.compare.due, n.gaps.due, n.levelDue)
 }
 
 // Tick brings the slow measures up to date. It is called about once a second.
 func (n *News) Tick(now time.Duration) {
-	n.reviewClaims(now)
-	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighClaims(now))
-	// Claims come and go with their links, so a doubt lasts until none is overdue.
+	n.reviewGaps(now)
+	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighGaps(now))
+	// Gaps come and go with their links, so a doubt lasts until none is overdue.
 	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.overdue()
 	n.recite(now)
 }

@@ -21,7 +21,9 @@ const (
 )
 
 const (
-	ageUnit = 50 * time.Millisecond
+	ageUnit              = 50 * time.Millisecond
+	maxAge               = 50 * 365 * 24 * time.Hour
+	maxGuess store.Guess = 1 << 56
 	// transit is how long a frame usually takes from one device's step to the next's.
 	transit = 30 * time.Millisecond
 )
@@ -33,6 +35,7 @@ type notice struct {
 	form          form
 	key           item.Key
 	labelCheck    uint16 // of a bare one
+	guess         store.Guess
 }
 
 func (f form) hasName() bool { return f == described || f == signed }
@@ -43,7 +46,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
-		w.Age(now-e.SavedAt, ageUnit)
+		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i))
 		return
 	}
 	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
@@ -60,7 +63,24 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	}
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
-	w.Age(now-e.SavedAt, ageUnit)
+	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i))
+}
+
+// writeAge marks with an odd number an age whose guess is not the last notice's.
+func writeAge(w *wire.Writer, last *notice, age time.Duration, guess store.Guess) {
+	units := uint64((min(max(age, 0), maxAge) + ageUnit/2) / ageUnit)
+	if w.Uint(2*units + uint64(b2i(guess != last.guess))); guess != last.guess {
+		w.Uint(uint64(min(guess, maxGuess)))
+	}
+	last.guess = guess
+}
+
+func readAge(r *wire.Reader, last *notice) (time.Duration, store.Guess) {
+	number := r.Uint(2*uint64(maxAge/ageUnit) + 1)
+	if number%2 == 1 {
+		last.guess = store.Guess(r.Uint(uint64(maxGuess)))
+	}
+	return time.Duration(number/2) * ageUnit, last.guess
 }
 
 // readNotice takes the notice after the last one.
@@ -86,7 +106,8 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 		last.Version += item.Version(r.Int())
 		v.Version = last.Version
 	}
-	if v.SavedAt = now - transit - r.Age(ageUnit); v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
+	age, guess := readAge(r, last)
+	if v.SavedAt, v.guess = now-transit-age, guess; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}
 	return v
@@ -139,12 +160,12 @@ func (n *News) find(key item.Key) (store.Index, item.Version) {
 // IsBacklog reports whether a message of notices is too long to be of fresh writes alone.
 func IsBacklog(bytes int) bool { return bytes > wire.MaxMessageBytes/2 }
 
-// Brings reports whether a message of notices has any that this catalog lacks.
+// Brings reports whether a message of notices has a version that this catalog lacks, or may have a better age.
 func (n *News) Brings(notices []byte) bool {
 	var last notice
 	for r := wire.NewReader(notices); r.More(); {
 		v := readNotice(&r, &last, 0)
-		if _, mine := n.find(v.key); r.OK() && v.Version > mine {
+		if i, mine := n.find(v.key); r.OK() && (v.Version > mine || v.Version == mine && v.guess < n.Store.Guess(i)) {
 			return true
 		}
 	}
@@ -157,7 +178,7 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 	switch v.form {
 	case bare:
 		n.Store.Raise(i, l.Version, l.Size, l.SavedAt)
-		n.rose(now, i, 0)
+		n.rose(now, i, v.guess, 0)
 		return i, true
 	case labelled:
 		l.Owner, l.Name, with = n.Store.Owner(i), n.Store.Name(i), relabelled
@@ -167,6 +188,6 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 		}
 		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
 	}
-	i, fresh, _ := n.learn(now, l, with) // the store checks the text, and reports a refusal
+	i, fresh, _ := n.learn(now, l, v.guess, with) // the store checks the text, and reports a refusal
 	return i, fresh
 }

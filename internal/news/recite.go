@@ -18,7 +18,7 @@ func (n *News) recite(now time.Duration) {
 	n.reciteAt = now + reciteEvery
 	for b := range n.Store.Bodies() {
 		if b.Role == store.Pinned && b.Version == n.order.version(b.Index) {
-			n.flood.add(b.Index, now, false).asked = true
+			n.flood.announce(b.Index, now)
 		}
 	}
 }

@@ -89,7 +89,8 @@ func (t *Transfers) Ask(now time.Duration, r Request) (ready bool) {
 		if s.prune(now); len(s.jobs) >= maxJobs {
 			s.jobs = slices.DeleteFunc(s.jobs, func(j *job) bool { return len(j.askers) == 0 }) // they are done
 		}
-		if (len(s.jobs) >= maxJobs || t.RepairsOnly) && !r.Purpose.ToKeep() {
+		i, version := t.known(r.Key)
+		if (len(s.jobs) >= maxJobs || version != 0 && t.Doubts != nil && t.Doubts(i)) && !r.Purpose.ToKeep() {
 			t.Count("requests_refused", 1)
 			return true
 		}

@@ -68,8 +68,8 @@ type Config struct {
 // Transfers is one device's sending and receiving.
 type Transfers struct {
 	Config
-	// RepairsOnly refuses all requests but those for writes and new backups.
-	RepairsOnly bool
+	// Doubts, if set, names the items that are sent only for writes and new backups.
+	Doubts func(store.Index) bool
 
 	self            item.DeviceID
 	air             air

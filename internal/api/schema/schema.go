@@ -177,6 +177,7 @@ type Handover struct {
 // Values of Status.Hearing.
 const (
 	HearingNeighbours = "neighbours"
+	HearingOneWay     = "one-way"   // others are heard, but none of them hears this device
 	HearingWrongKey   = "wrong-key" // frames arrive, but none opens with this incident's key
 	HearingNothing    = "nothing"
 )
@@ -187,6 +188,7 @@ type Neighbour struct {
 	Member   bool      `json:"member"` // of this device's group
 	AgeMs    int64     `json:"age_ms"`
 	Quality  float64   `json:"quality"`
+	OneWay   bool      `json:"one_way"` // it does not hear this device
 	UpShare  float64   `json:"up_share"`
 	Lasts    float64   `json:"lasts"`    // the chance that the link holds for five more minutes
 	Movement *Movement `json:"movement"` // needs a fix at both ends

@@ -1,0 +1,127 @@
+package news
+
+import (
+	"math/big"
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+// After a start, every age in the catalog rests on the wall clock. Ages with the same guess are wrong by the
+// same amount, so a device announces a few of them again, and a neighbour's better age for one corrects them all.
+const (
+	// sampleEvery is how often one guessed age is announced unprompted, and surveyEvery
+	// how often some of each guess are, while a neighbour has fewer guessed ages.
+	sampleEvery, surveyEvery = 20 * time.Second, 4 * time.Second
+	maxSurveyed              = 64 // guesses
+)
+
+// ages is the part of the catalog's ages that running clocks have not measured.
+type ages struct {
+	guessed            big.Int // a bit for each item
+	count              int
+	sampleAt, surveyAt time.Duration
+}
+
+func (a *ages) note(i store.Index, guessed bool) {
+	a.count += b2i(guessed) - int(a.guessed.Bit(int(i)))
+	a.guessed.SetBit(&a.guessed, int(i), uint(b2i(guessed)))
+}
+
+func (n *News) isGuessed(i store.Index) bool { return n.ages.guessed.Bit(int(i)) == 1 }
+
+func (n *News) noteGuesses() {
+	for i := range store.Index(n.Store.Len()) {
+		n.ages.note(i, n.order.version(i) > 0 && n.Store.Guess(i) != store.Measured)
+	}
+}
+
+// sampleAge adds a guessed age to a beacon now and then, in case a neighbour's guess is better.
+func (n *News) sampleAge(now time.Duration) {
+	if n.ages.count == 0 || now < n.ages.sampleAt || !n.start.level {
+		return
+	}
+	n.ages.sampleAt = now + sampleEvery
+	items := n.Store.Len()
+	for first, tried := n.Rand.IntN(items), 0; tried < items; tried++ {
+		if i := store.Index((first + tried) % items); n.isGuessed(i) {
+			n.flood.announce(i, now)
+			return
+		}
+	}
+}
+
+// surveyAges announces three items of each guess. A neighbour that came later than
+// its start has measured the youngest, one that left earlier the oldest, and any other some between.
+func (n *News) surveyAges(now time.Duration) {
+	if n.ages.count == 0 || now < n.ages.surveyAt || !n.start.level {
+		return
+	}
+	n.ages.surveyAt = now + surveyEvery
+	type sample struct {
+		youngest, oldest, drawn store.Index
+		among                   int
+	}
+	var samples []*sample
+	byGuess, items := map[store.Guess]*sample{}, n.Store.Len()
+	for first, tried := n.Rand.IntN(items), 0; tried < items; tried++ {
+		i := store.Index((first + tried) % items)
+		s := byGuess[n.Store.Guess(i)]
+		if !n.isGuessed(i) || s == nil && len(samples) == maxSurveyed {
+			continue
+		}
+		if s == nil {
+			s = &sample{youngest: i, oldest: i}
+			samples, byGuess[n.Store.Guess(i)] = append(samples, s), s
+		}
+		if savedAt := n.Store.Entry(i).SavedAt; savedAt > n.Store.Entry(s.youngest).SavedAt {
+			s.youngest = i
+		} else if savedAt < n.Store.Entry(s.oldest).SavedAt {
+			s.oldest = i
+		}
+		if s.among++; n.Rand.IntN(s.among) == 0 {
+			s.drawn = i
+		}
+	}
+	for _, s := range samples {
+		for _, i := range []store.Index{s.youngest, s.oldest, s.drawn} {
+			n.flood.announce(i, now)
+		}
+	}
+}
+
+// disagreement is how much later a notice dates a version than the catalog does, or 0 if hops and drift explain that.
+func (n *News) disagreement(now time.Duration, i store.Index, v *notice) time.Duration {
+	savedAt := n.Store.Entry(i).SavedAt
+	if by := v.SavedAt - savedAt; by.Abs() > time.Second+(now-max(v.SavedAt, savedAt))/1000 {
+		return by
+	}
+	return 0
+}
+
+// betterAge compares a notice's age for the catalog's version with the catalog's: 1 if it is
+// worth taking, -1 if the sender should take this device's. Guesses that agree are left alone.
+func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
+	mine := n.Store.Guess(i)
+	switch {
+	case v.guess == mine, min(v.guess, mine) != store.Measured && n.disagreement(now, i, v) == 0:
+		return 0
+	case v.guess < mine:
+		return 1
+	}
+	return -1
+}
+
+// takeAge corrects every age that has the same guess as this item's.
+func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
+	mine := n.Store.Guess(i)
+	same := func(other store.Index) bool { return n.isGuessed(other) && n.Store.Guess(other) == mine }
+	if by := n.disagreement(now, i, v); by != 0 {
+		n.Store.Redate(same, by, mine)
+	}
+	// The drift of two clocks over a long age is too much for a far shorter one.
+	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
+	n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.guess)
+	n.noteGuesses()
+	n.ages.surveyAt = now // the next beacon shows whether there is more to gain
+}

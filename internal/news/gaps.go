@@ -1,0 +1,235 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	usableLink = 0.2
+	// Mostly the flood brings what a beacon has shown, so a device waits this long before it asks.
+	minAskDelay, maxAskDelay = time.Second, 3 * time.Second
+	// poorerDelay is added for a neighbour with less mass, which surely lacks something and so asks first.
+	poorerDelay = 6 * time.Second
+	// busyDelay is added while the flood moves in batches.
+	busyDelay = 5 * time.Second
+	// overdueAfter is when a gap is pressed even though the air is full of news.
+	overdueAfter = 12 * time.Second
+	maxRest      = 8 * time.Second
+	// A neighbour that has been silent for this long may have left.
+	silentAfter = 8 * time.Second
+)
+
+// gap is open while this catalog is not known to include a neighbour's.
+type gap struct {
+	peer    item.DeviceID
+	theirs  state // as last heard
+	heardAt time.Duration
+	count   uint64 // of this device's changes at the time
+	richer  bool   // it had at least this catalog's mass then
+
+	since time.Duration // when the oldest state was heard that is still not known to be included
+	askAt time.Duration
+	rest  time.Duration // after a comparison that failed
+	evidence
+}
+
+// gaps are the open ones, oldest first.
+type gaps struct {
+	list   []*gap
+	byPeer map[item.DeviceID]*gap
+	due    time.Duration
+	// settled has the start of each neighbour's last digest that was included, so that one which stands still needs no new proof.
+	settled map[item.DeviceID]uint64
+}
+
+func newGaps() gaps {
+	return gaps{byPeer: map[item.DeviceID]*gap{}, settled: map[item.DeviceID]uint64{}, due: wire.Never}
+}
+
+// fingerprint is what all digests of one state have in common.
+func (s *state) fingerprint() uint64 { return s.digest[0]<<(64-8*minDigestBytes) ^ s.mass }
+
+// account takes a neighbour's state, and reports whether this catalog includes it.
+func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
+	gs := &n.gaps
+	if theirs.mass == 0 || gs.settled[from] == theirs.fingerprint() || n.includes(theirs) {
+		gs.settled[from] = theirs.fingerprint()
+		n.settle(now, from, theirs.mass)
+		return true
+	}
+	if g := gs.byPeer[from]; g != nil {
+		n.review(now, g)
+	}
+	g := gs.byPeer[from]
+	if g == nil {
+		if n.Links.Link(from) == nil && from != n.self || theirs.copied && theirs.mass < n.order.mass {
+			return false
+		}
+		g = &gap{peer: from, since: now, askAt: wire.Never}
+		gs.list, gs.byPeer[from] = append(gs.list, g), g
+	}
+	g.theirs, g.heardAt, g.count, g.richer = *theirs, now, n.count, theirs.mass >= n.order.mass
+	delay := n.turn(minAskDelay, maxAskDelay)
+	if n.busy(now) {
+		delay += busyDelay
+	} else if len(n.Links.Neighbours()) < fewNeighbours {
+		delay /= 4 // no second repeat is on its way
+	}
+	switch {
+	case !n.start.level:
+		delay = wire.Between(n.Rand, 0, 100*time.Millisecond)
+	case !g.richer:
+		delay += poorerDelay
+	}
+	g.askAt = min(g.askAt, now+max(delay, g.rest))
+	gs.due = min(gs.due, g.askAt)
+	return false
+}
+
+// settle notes that this catalog includes all that a neighbour had when it was last heard.
+func (n *News) settle(now time.Duration, peer item.DeviceID, mass uint64) {
+	n.start.match(peer, mass)
+	n.dropGap(now, peer)
+}
+
+func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
+	if gs := &n.gaps; gs.byPeer[peer] != nil {
+		gs.list = slices.DeleteFunc(gs.list, func(g *gap) bool { return g.peer == peer })
+		delete(gs.byPeer, peer)
+	}
+	if c := &n.compare; c.peer == peer && c.due != wire.Never {
+		c.high = 0
+		n.endComparison(now)
+	}
+}
+
+// review settles a gap if the news that has come since is enough, and reports whether it was.
+func (n *News) review(now time.Duration, g *gap) bool {
+	if n.count == g.count || !n.includes(&g.theirs) {
+		return false
+	}
+	n.gaps.settled[g.peer] = g.theirs.fingerprint()
+	n.settle(now, g.peer, g.theirs.mass)
+	return true
+}
+
+func (n *News) reviewGaps(now time.Duration) {
+	for _, g := range slices.Clone(n.gaps.list) {
+		if !n.review(now, g) && n.Links.Link(g.peer) == nil && (g.peer != n.self || now > g.heardAt+2*silentAfter) {
+			n.dropGap(now, g.peer)
+		}
+	}
+	if len(n.gaps.settled) > link.MaxLinks {
+		clear(n.gaps.settled)
+	}
+}
+
+// stepGaps starts a comparison once a gap is due.
+func (n *News) stepGaps(now time.Duration) {
+	gs := &n.gaps
+	if now < gs.due || n.compare.due != wire.Never {
+		return
+	}
+	if at := n.mayAskAt(); now < at && n.start.level {
+		gs.due = min(at, now+time.Second)
+		return
+	}
+	var best *gap
+	for _, g := range slices.Clone(gs.list) {
+		switch {
+		case now < g.askAt || n.review(now, g):
+		case !n.worthAsking(now, g):
+			g.askAt = now + wire.Between(n.Rand, minAskDelay/4, minAskDelay)
+		case best == nil || n.promise(now, g) > n.promise(now, best):
+			best = g
+		}
+	}
+	if best != nil {
+		n.beginComparison(now, n.standIn(best))
+		n.postponeGaps(now)
+	}
+	gs.due = wire.Never
+	for _, g := range gs.list {
+		gs.due = min(gs.due, g.askAt)
+	}
+}
+
+func (n *News) worthAsking(now time.Duration, g *gap) bool {
+	l := n.Links.Link(g.peer)
+	switch {
+	case g.peer == n.self:
+		return true // a twin has no link
+	case l == nil || now > l.HeardAt()+silentAfter:
+		return false
+	case !n.start.level:
+		return true
+	case l.Quality() < usableLink:
+		return false
+	}
+	switch age := n.openUntil(now, g, l) - g.since; {
+	case g.counts && (age > overdueAfter && g.richer || age > 2*overdueAfter):
+		return true
+	case !g.richer && n.bypassed(now, l):
+		return false
+	}
+	// After more changes than a digest reaches, the next beacon tells more than the last.
+	return n.count-g.count < g.theirs.reach() && now >= n.share.freeAt() && now > n.compare.fedAt+minAskDelay/2
+}
+
+// reachable is higher for a neighbour that is likely to answer.
+func (n *News) reachable(g *gap) float64 {
+	return n.Links.Quality(g.peer) - g.rest.Seconds()/maxRest.Seconds()
+}
+
+// promise ranks the gaps that are due.
+func (n *News) promise(now time.Duration, g *gap) float64 {
+	rank := n.reachable(g)
+	if g.richer {
+		rank++
+	}
+	if g.counts && now > g.since+overdueAfter && n.start.level {
+		rank++
+	}
+	return rank
+}
+
+// standIn returns the best neighbour to ask among those that still show at least as much as a gap that is due.
+func (n *News) standIn(due *gap) *gap {
+	best, most := due, due.theirs.mass
+	for _, g := range n.gaps.list {
+		most = max(most, g.theirs.mass)
+	}
+	// One that lacks something itself would blur a sketch.
+	rank := func(g *gap) float64 { return n.reachable(g) + float64(b2i(g.theirs.mass == most))/4 }
+	for _, g := range n.gaps.list {
+		if due.theirs.mass > n.order.mass && g.theirs.mass >= due.theirs.mass && rank(g) > rank(best) {
+			best = g
+		}
+	}
+	return best
+}
+
+// postponeGaps leaves time for an answer that may settle them too.
+func (n *News) postponeGaps(now time.Duration) {
+	until := now + wire.Between(n.Rand, answerTimeout/3, answerTimeout)
+	for _, g := range n.gaps.list {
+		if n.start.level && now < g.since+2*overdueAfter {
+			g.askAt = max(g.askAt, until)
+		}
+	}
+}
+
+// ahead returns the good neighbours that have had more for a while. Old news is probably old to them too.
+func (n *News) ahead(now time.Duration) (m link.Mask) {
+	for _, g := range n.gaps.list {
+		if g.richer && now > g.since+minAskDelay || now > g.since+overdueAfter {
+			m = m.With(n.Links.MaskOf(g.peer))
+		}
+	}
+	return m
+}
