@@ -205,7 +205,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	default:
 		return false
 	}
-	if s == nil || version < w.Min || n.store.BeforeServing(i) != nil {
+	if s == nil || version < w.Min || n.store.BeforeServing(i) != 0 {
 		return false
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i)}

@@ -35,7 +35,15 @@ type FS interface {
 	Remove(name string) error
 	// SyncDir makes every creation, renaming and removal so far durable.
 	SyncDir() error
+	// Space asks the system what is free.
+	Space() Space
 }
+
+// Space is what a user may still put on a disk. Each is Unlimited if the system does not say.
+type Space struct{ Bytes, Files int64 }
+
+// Unlimited is more than any disk has.
+const Unlimited = 1 << 60
 
 // File is one entry of a folder.
 type File struct {
@@ -45,17 +53,6 @@ type File struct {
 
 // ErrLocked means that another process has the folder open.
 var ErrLocked = errors.New("another node is using this data folder")
-
-// IsFull reports whether err says that the disk, or the user's share of it, is full.
-func IsFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-// IsGone reports whether err says that a file is missing or that the medium
-// cannot read it, as opposed to a shortage that may pass.
-func IsGone(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-}
 
 // Dir is a real folder.
 type Dir struct {
@@ -99,7 +96,9 @@ func (d *Dir) claim() error {
 	if _, err := d.handle.Readdirnames(1); err != io.EOF {
 		return err
 	}
-	if err := d.handle.Chmod(0o700); err != nil {
+	if err := d.handle.Chmod(0o700); errors.Is(err, syscall.EROFS) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	return SyncName(d.path) // or a power loss could take the whole new folder
@@ -186,5 +185,21 @@ func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
 
 // SyncDir implements FS.
 func (d *Dir) SyncDir() error { return d.handle.Sync() }
+
+// Space implements FS.
+func (d *Dir) Space() Space {
+	space := Space{Unlimited, Unlimited}
+	var system syscall.Statfs_t
+	if syscall.Statfs(d.path, &system) != nil {
+		return space
+	}
+	if system.Blocks > 0 {
+		space.Bytes = int64(system.Bavail) * int64(system.Bsize)
+	}
+	if system.Files > 0 {
+		space.Files = int64(min(system.Ffree, Unlimited))
+	}
+	return space
+}
 
 func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }

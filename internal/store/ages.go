@@ -58,9 +58,7 @@ func (s *Store) shiftTimes(chosen func(Index) bool, by time.Duration) {
 	}
 	for n := range s.slots {
 		if body := &s.slots[n]; body.file != "" && chosen(body.Index) {
-			body.SavedAt = (body.SavedAt + by).Truncate(time.Millisecond)
-			s.misnamed = append(s.misnamed, body.id()) // its name has that time
-			s.markUnlinked(body.Index)
+			s.retime(body, body.SavedAt+by)
 		}
 	}
 }

@@ -37,7 +37,9 @@ type Entry struct {
 	Deleted bool
 
 	unlogged  bool // changed since the log was last written
-	unlinked  bool // lost a file since the folder was last synced
+	logging   bool // is in a batch on its way to the log
+	unlinked  bool // has lost a servable body whose file is not yet gone for good
+	exposed   bool // and a batch has been at its files since the folder was last synced
 	nameBytes uint8
 	nameAt    uint32
 	owner     uint16
@@ -46,6 +48,8 @@ type Entry struct {
 
 	measuredAt Guess // the catalog's guessed, less this age's Guess
 }
+
+func (e *Entry) logged() bool { return !e.unlogged && !e.logging }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {

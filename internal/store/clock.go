@@ -69,7 +69,7 @@ func (s *Store) rewindClock() {
 		s.slots[n].Since = 0
 	}
 	s.SetNote(setBackNote, nil)
-	s.epoch, s.clock.now, s.scrubbedAt, s.flushedAt, s.log.mustRewrite = 0, 0, 0, 0, true
+	s.epoch, s.clock.now, s.inspectedAt, s.flushes.due, s.log.mustRewrite = 0, 0, 0, 0, true
 }
 
 func (s *Store) clockJumped() bool {

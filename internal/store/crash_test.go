@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
@@ -16,7 +18,8 @@ import (
 
 // TestCrashAtEveryOperation plays each seed's script again and again, and cuts
 // the power one disk operation later each time. Odd seeds also meet a full disk
-// and failing syncs.
+// and failing syncs. Each is also played with a driver, whose batches lag behind
+// the script and run between its steps.
 func TestCrashAtEveryOperation(t *testing.T) {
 	seeds := uint64(30)
 	if longtest.Wanted() {
@@ -26,11 +29,12 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	for seed := range seeds {
 		toPlay = append(toPlay, seed)
 	}
-	for _, seed := range toPlay {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+	for n := range 2 * len(toPlay) {
+		seed, driven := toPlay[n/2], n%2 == 1
+		t.Run(fmt.Sprint(seed, driven), func(t *testing.T) {
 			t.Parallel()
 			for ops, finished := 0, false; !finished; ops++ {
-				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1}
+				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1, driven: driven}
 				p.disk.CrashAfter(ops)
 				finished = survives(p.run)
 				p.disk.SetFull(false)
@@ -66,12 +70,21 @@ type play struct {
 	faulty bool
 	store  *Store
 	now    time.Duration
+	driven bool
+	waits  []wait
 
 	items      [3]promises
 	note, kept byte // the note's last value, and the last known to be durable
 }
 
+// wait is a promise that holds once its flush has succeeded.
+type wait struct {
+	ticket  Ticket
+	promise func()
+}
+
 type promises struct {
+	calls    int // that have changed the item
 	last     item.Version
 	served   item.Version
 	pinned   item.Version          // this version or a higher one must be pinned
@@ -84,9 +97,100 @@ func (p *play) run() {
 	for n := range p.items {
 		p.items[n] = promises{durable: map[item.Version]Body{}, removed: map[item.Version]bool{}, servable: map[item.Version]bool{}}
 	}
-	p.store = open(p.t, p.disk)
+	p.start()
 	for range 60 {
-		p.step(p.rng.IntN(len(p.items)))
+		if p.rng.IntN(20) == 0 { // the process is killed, and the power stays on
+			p.start()
+		}
+		if p.step(p.rng.IntN(len(p.items))); p.driven && p.rng.IntN(3) == 0 {
+			p.runBatch()
+		}
+	}
+	if p.driven {
+		p.expectFolderToFollow()
+	}
+}
+
+func (p *play) start() {
+	if p.store, p.waits = open(p.t, p.disk), nil; p.driven {
+		p.store.Drive()
+	}
+}
+
+// interrupted lets the script go on before each of a batch's operations that matter to a reader.
+type interrupted struct {
+	disk.FS
+	before func()
+}
+
+func (f interrupted) Sync(name string) error       { f.before(); return f.FS.Sync(name) }
+func (f interrupted) SyncDir() error               { f.before(); return f.FS.SyncDir() }
+func (f interrupted) Remove(name string) error     { f.before(); return f.FS.Remove(name) }
+func (f interrupted) Rename(from, to string) error { f.before(); return f.FS.Rename(from, to) }
+
+func (p *play) runBatch() {
+	b := p.store.Work()
+	if b == nil {
+		return
+	}
+	b.Run(interrupted{p.disk, func() {
+		if p.rng.IntN(4) == 0 {
+			p.step(p.rng.IntN(len(p.items)))
+		}
+	}})
+	p.store.Finish(b)
+	p.keepPromises()
+}
+
+func (p *play) onceDurable(promise func()) {
+	if !p.driven {
+		promise()
+		return
+	}
+	p.waits = append(p.waits, wait{p.store.Flush(), promise})
+	p.keepPromises()
+}
+
+// onceItemIsDurable makes a promise unless the item has been changed again by then.
+func (p *play) onceItemIsDurable(it *promises, promise func()) {
+	calls := it.calls
+	p.onceDurable(func() {
+		if it.calls == calls {
+			promise()
+		}
+	})
+}
+
+func (p *play) keepPromises() {
+	p.waits = slices.DeleteFunc(p.waits, func(w wait) bool {
+		done, err := p.store.Flushed(w.ticket)
+		if done && err == nil {
+			w.promise()
+		} else if err != nil && !p.faulty {
+			p.t.Errorf("a flush failed: %v", err)
+		}
+		return done
+	})
+}
+
+// expectFolderToFollow checks that a sound disk ends with the files of the shelf, and no others.
+func (p *play) expectFolderToFollow() {
+	p.disk.SetFull(false)
+	p.disk.FailSyncs(false)
+	if err := p.store.Close(); err != nil {
+		p.t.Errorf("closing: %v", err)
+	}
+	var want, got []string
+	for b := range p.store.Bodies() {
+		want = append(want, p.store.slot(p.store.slotOf[b.id()]).file)
+	}
+	for _, file := range must(p.disk.List()) {
+		if isBody(file) {
+			got = append(got, file.Name)
+		}
+	}
+	if slices.Sort(want); !slices.Equal(got, want) || p.store.backlogBytes != 0 {
+		p.t.Errorf("the folder has %q and the shelf %q, with a backlog of %d bytes", got, want, p.store.backlogBytes)
 	}
 }
 
@@ -107,15 +211,13 @@ func (p *play) step(n int) {
 	case choice == 15:
 		p.note++
 		ok(p.t, p.store.SetNote("count", []byte{p.note}))
-		if p.store.Sync() == nil {
-			p.kept = p.note
-		}
+		note := p.note
+		p.waits = append(p.waits, wait{p.store.Flush(), func() { p.kept = note }})
+		p.keepPromises()
 	case choice == 16:
 		p.now += flushEvery
 		p.store.Tick(p.now, noon.Add(p.now))
-		_ = p.store.rewriteLog()
-	case choice == 17: // the process is killed, and the power stays on
-		p.store = open(p.t, p.disk)
+		_ = rewriteLog(p.store)
 	case p.faulty:
 		fault := p.rng.IntN(4)
 		p.disk.SetFull(fault == 0)
@@ -131,13 +233,14 @@ func (p *play) write(n int, v item.Version, role Role, whole bool) {
 	b := Body{Index: learnFor(p.store, sealed, role), Version: v, Role: role, Partner: item.DeviceID(1 + p.rng.IntN(100))}
 
 	// Until the call succeeds, its effect may or may not outlive a crash.
+	it.calls++
 	delete(it.durable, v)
 	delete(it.removed, v)
 	if role.servable() {
 		it.servable[v] = true
 		maps.DeleteFunc(it.durable, func(older item.Version, b Body) bool { return b.Role == Pinned && older < v })
 	}
-	if role == Copy && v >= it.pinned || role != Pinned && v == it.pinned {
+	if held, _ := p.store.Held(b.Index); role == Copy && v >= it.pinned || role != Pinned && (v == it.pinned || p.driven && v == held.Version) {
 		it.pinned = 0
 	}
 	var err error
@@ -147,10 +250,11 @@ func (p *play) write(n int, v item.Version, role Role, whole bool) {
 		err = p.store.Update(b)
 	}
 	if err == nil && role != Copy {
-		it.durable[v] = b
-	}
-	if err == nil && role == Pinned {
-		it.pinned = v
+		p.onceItemIsDurable(it, func() {
+			if it.durable[v] = b; role == Pinned {
+				it.pinned = v
+			}
+		})
 	}
 	if p.failedUnexpectedly(err) {
 		p.t.Errorf("writing version %d as %s: %v", v, role, err)
@@ -168,12 +272,13 @@ func (p *play) remove(n int, v item.Version) {
 	if !known || !held {
 		return
 	}
+	it.calls++
 	delete(it.durable, v)
 	if b.Role == Pinned {
 		it.pinned = 0
 	}
 	if p.store.Remove(i, v) == nil && b.Role != Copy {
-		it.removed[v] = true
+		p.onceItemIsDurable(it, func() { it.removed[v] = true })
 	}
 }
 
@@ -182,7 +287,10 @@ func (p *play) serve(n int) {
 	if !known {
 		return
 	}
-	if b, held := p.store.Held(i); held && p.store.BeforeServing(i) == nil {
+	if b, held := p.store.Held(i); held && p.store.BeforeServing(i) == 0 {
+		if _, err := p.store.Get(i, b.Version); err != nil {
+			p.t.Errorf("item %d: %+v does not read: %v", n, b, err)
+		}
 		if b.Version < p.items[n].served {
 			p.t.Errorf("item %d: served version %d after %d", n, b.Version, p.items[n].served)
 		}

@@ -122,13 +122,13 @@ func TestALostBackupIsReportedUntilItIsReplaced(t *testing.T) {
 		flipByte(t, folder, name, 400)
 		ok(t, folder.Remove(fileOf(t, folder, version(1, 1))))
 		for now := range time.Duration(3) {
-			s.Tick(now*scrubEvery, noon.Add(now*scrubEvery))
+			s.Tick(now*inspectEvery, noon.Add(now*inspectEvery))
 		}
 		if lost := s.Lost(); !slices.Contains(lost, rotten) || !slices.Contains(lost, vanished) || s.Lost() != nil {
 			t.Fatalf("unread, the lost bodies are %+v", lost)
 		}
 		wantProblem(t, s, name+damagedSuffix)
-		ok(t, s.rewriteLog())
+		ok(t, rewriteLog(s))
 
 		s = open(t, folder)
 		if lost := s.Lost(); len(lost) != 2 || lost[0].Partner != rotten.Partner {
@@ -190,7 +190,7 @@ func FuzzLog(f *testing.F) {
 		s := open(t, d)
 		wantRole(t, s, version(0, 1), Pinned)
 		wantRole(t, s, version(0, 2), Pending)
-		ok(t, s.rewriteLog())
+		ok(t, rewriteLog(s))
 		if again := open(t, d); again.Len() != s.Len() {
 			t.Fatalf("%d items were written back as %d", s.Len(), again.Len())
 		}

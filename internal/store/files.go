@@ -72,81 +72,13 @@ func remove(folder disk.FS, name string) error {
 	return nil
 }
 
-// unlink removes one of an item's files. It is gone for good after syncDir.
-func (s *Store) unlink(i Index, name string) {
-	if remove(s.fs, name) != nil && !slices.Contains(s.litter, name) {
-		s.litter = append(s.litter, name)
-	}
-	s.markUnlinked(i)
-}
-
-func (s *Store) markUnlinked(i Index) {
-	if e := s.Entry(i); !e.unlinked {
-		e.unlinked = true
-		s.unlinked = append(s.unlinked, i)
-	}
-}
-
-// reuse takes a name off the list of files to remove, as it is about to be written.
-func (s *Store) reuse(name string) {
-	s.litter = slices.DeleteFunc(s.litter, func(litter string) bool { return litter == name })
-}
-
-// tidy makes the files' names agree with the shelf again after a failure.
-func (s *Store) tidy() error {
-	for ; len(s.litter) > 0; s.litter = s.litter[1:] {
-		if err := remove(s.fs, s.litter[0]); err != nil {
-			return err
-		}
-	}
-	for ; len(s.misnamed) > 0; s.misnamed = s.misnamed[1:] {
-		if n := s.slotOf[s.misnamed[0]]; n != 0 {
-			body := s.slot(n)
-			name := s.bodyName(s.Entry(body.Index).Key, &body.Body)
-			if err := s.fs.Rename(body.file, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			body.file = name
-		}
-	}
-	return nil
-}
-
-func (s *Store) syncDir() error {
-	if err := s.tidy(); err != nil {
-		return s.noteWrite(err)
-	}
-	if err := s.fs.SyncDir(); err != nil {
-		return s.noteWrite(err)
-	}
-	for _, i := range s.unlinked {
-		s.Entry(i).unlinked = false
-	}
-	s.unlinked = s.unlinked[:0]
-	return nil
-}
-
-// setAside takes a bad file out of use. One that may be the last of its kind is
-// kept. If this fails, the file is found to be bad again after the next Open.
-func (s *Store) setAside(name string, role Role) {
-	if role == Copy {
-		_ = s.fs.Remove(name)
-	} else if s.fs.Rename(name, name+damagedSuffix) == nil {
-		s.report("a %s body was damaged, and is kept as %s", role, name+damagedSuffix)
-		_ = s.fs.SyncDir() // or a crash could bring it back, in place of a good copy
-	}
-}
-
 // tempName is where a file is written before it takes its name.
 const tempName = "writing.tmp"
 
 // writeAtomically leaves name either as it was or with all of data. The change
 // is durable after the next SyncDir.
 func writeAtomically(fs disk.FS, name string, data []byte) error {
-	err := fs.WriteFile(tempName, data)
-	if err == nil {
-		err = fs.Sync(tempName)
-	}
+	err := writeAndSync(fs, tempName, data)
 	if err == nil {
 		err = fs.Rename(tempName, name)
 	}
@@ -154,6 +86,13 @@ func writeAtomically(fs disk.FS, name string, data []byte) error {
 		return errors.Join(err, remove(fs, tempName))
 	}
 	return nil
+}
+
+func writeAndSync(folder disk.FS, name string, data []byte) error {
+	if err := folder.WriteFile(name, data); err != nil {
+		return err
+	}
+	return folder.Sync(name)
 }
 
 func readIfPresent(folder disk.FS, name string) ([]byte, error) {

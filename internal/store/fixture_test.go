@@ -128,3 +128,13 @@ func wantRole(t testing.TB, s *Store, sealed *item.Sealed, role Role) Body {
 	}
 	return b
 }
+
+func beforeServing(s *Store, i Index) error {
+	_, err := s.Flushed(s.BeforeServing(i))
+	return err
+}
+
+func rewriteLog(s *Store) error {
+	s.compactDue = true
+	return s.catchUp()
+}

@@ -4,9 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"maps"
 	"slices"
+
+	"example.com/cairn/internal/disk"
 )
 
 const (
@@ -15,73 +16,96 @@ const (
 	slackBytes = 256 << 10
 )
 
-type logState struct {
+// logFile is the state of the log on the disk.
+type logFile struct {
 	bytes          int  // known to be sound
 	rewrittenBytes int  // its size after the last rewrite
 	raggedTail     bool // a failed or torn append may lie beyond bytes
 	mustRewrite    bool
-	wantCheckpoint bool
+	vanished       bool
 	damaged        []byte // the bad log that Open found, until it is kept aside
 }
 
-// flushLog makes every change in memory durable. Changes are marked rather than
-// queued, so a failing disk makes nothing pile up and a retry writes them afresh.
-func (s *Store) flushLog() error {
-	if s.log.mustRewrite {
-		return s.noteWrite(s.rewriteLog())
-	}
-	if len(s.unlogged)+len(s.unloggedBodies)+len(s.unloggedNotes) == 0 &&
-		!s.log.wantCheckpoint && !s.clockJumped() && s.clock.now-s.checkpoint.now < checkpointEvery {
-		return nil
-	}
-	err := s.appendToLog(s.encodeChanges())
-	if errors.Is(err, fs.ErrNotExist) {
-		s.report("the log vanished, and was written again from memory")
-		s.log.mustRewrite = true
-		return s.flushLog()
-	}
-	if err == nil {
-		s.markLogged()
-	}
-	return s.noteWrite(err)
+// logWork is what a batch adds to the log. Changes of the catalog and the notes
+// are marked rather than queued, so a failing disk makes nothing pile up: the
+// marks go back, and a retry writes them afresh.
+type logWork struct {
+	frames  frameWriter
+	whole   bool // it replaces the log
+	clock   checkpoint
+	entries []Index
+	notes   []string
+	bodies  []bodyID
 }
 
-func (s *Store) appendToLog(frames []byte) error {
-	if s.log.raggedTail {
-		if err := s.fs.Truncate(logName, s.log.bytes); err != nil {
-			return err
-		}
-	}
-	err := s.fs.Append(logName, frames)
-	if err == nil {
-		err = s.fs.Sync(logName)
-	}
-	if s.log.raggedTail = err != nil; s.log.raggedTail {
-		// Cut it off now, or a restart would read it back and take it for durable.
-		return errors.Join(err, s.fs.Truncate(logName, s.log.bytes))
-	}
-	s.log.bytes += len(frames)
-	return nil
+func (s *Store) logIsBehind() bool {
+	return len(s.unlogged)+len(s.unloggedBodies)+len(s.unloggedNotes) > 0 || s.log.mustRewrite ||
+		s.wantCheckpoint || s.clockJumped() || s.clock.now-s.checkpoint.now >= checkpointEvery
 }
 
-func (s *Store) encodeChanges() []byte {
-	var f frameWriter
+// takeLogWork encodes what has changed, or for a whole log all that holds now.
+func (s *Store) takeLogWork(whole bool) *logWork {
+	w := &logWork{whole: whole, clock: s.clock, entries: s.unlogged, notes: slices.Sorted(maps.Keys(s.unloggedNotes)), bodies: s.unloggedBodies}
+	s.unlogged, s.unloggedBodies = nil, nil
+	clear(s.unloggedNotes)
+	for _, i := range w.entries {
+		s.Entry(i).unlogged, s.Entry(i).logging = false, true
+	}
+	if whole {
+		w.frames = s.encodeAll()
+		return w
+	}
+	w.frames.checkpoint(s.clock)
+	for _, i := range w.entries {
+		w.frames.entry(&s.catalog, i)
+	}
+	for _, key := range w.notes {
+		w.frames.note(key, s.notes[key])
+	}
+	for _, id := range w.bodies {
+		w.frames.body(s.Entry(id.index).Key, s.expected(id))
+	}
+	return w
+}
+
+func (s *Store) encodeAll() frameWriter {
+	f := frameWriter{out: make([]byte, 0, s.neededLogBytes())}
+	f.header(s.header)
 	f.checkpoint(s.clock)
-	for _, i := range s.unlogged {
+	for i := range Index(s.count) {
 		f.entry(&s.catalog, i)
 	}
-	for _, key := range slices.Sorted(maps.Keys(s.unloggedNotes)) {
-		f.note(key, s.notes[key])
+	for key, value := range s.Notes("") {
+		f.note(key, value)
 	}
-	for _, id := range s.unloggedBodies {
-		f.body(s.Entry(id.index).Key, s.expected(id))
+	bodies := slices.AppendSeq(slices.Clone(s.missing), s.Bodies())
+	for _, c := range s.queue {
+		for _, old := range c.was {
+			bodies = append(bodies, old.Body)
+		}
 	}
-	return f.finish()
+	for _, b := range bodies {
+		if logged := s.expected(b.id()); logged.Role != Copy {
+			f.body(s.Entry(b.Index).Key, logged)
+		}
+	}
+	return f
 }
 
-// expected returns what the log should say of a body.
+// expected returns what the log should say of a body, before the queued changes
+// add their own records. A removal's is due as soon as it has started.
 func (s *Store) expected(id bodyID) Body {
-	if b, ok := s.Body(id.index, id.version); ok {
+	b, held := s.Body(id.index, id.version)
+	for _, c := range s.queue {
+		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 {
+			b, held = c.was[at].Body, !c.removes() || !c.started
+			break
+		} else if c.is.id() == id {
+			held = false
+			break
+		}
+	}
+	if held {
 		return b
 	}
 	if at := slices.IndexFunc(s.missing, func(b Body) bool { return b.id() == id }); at >= 0 {
@@ -90,13 +114,99 @@ func (s *Store) expected(id bodyID) Body {
 	return Body{Version: id.version, Role: Copy}
 }
 
-func (s *Store) markLogged() {
-	for _, i := range s.unlogged {
-		s.Entry(i).unlogged = false
+// writeLog adds the records of the changes whose files are in place, and makes all durable.
+func (b *Batch) writeLog(folder disk.FS) (err error) {
+	w := b.logWork
+	if w == nil {
+		return nil
 	}
-	s.unlogged, s.unloggedBodies = nil, nil
-	clear(s.unloggedNotes)
-	s.checkpoint, s.log.wantCheckpoint = s.clock, false
+	for _, c := range b.changes {
+		if c.removes() || c.err != nil || !c.durable() {
+			continue
+		}
+		for _, old := range c.was {
+			if old.Role != Copy && old.Version != c.is.Version {
+				w.frames.body(c.key, Body{Version: old.Version, Role: Copy})
+			}
+		}
+		w.frames.body(c.key, c.is.Body)
+	}
+	if w.whole {
+		err = b.replaceLog(folder, w.frames.finish())
+	} else {
+		err = b.log.append(folder, w.frames.finish())
+	}
+	b.logged, b.wrote = err == nil, b.wrote || err == nil
+	return err
+}
+
+func (l *logFile) append(folder disk.FS, frames []byte) error {
+	if l.raggedTail {
+		if err := folder.Truncate(logName, l.bytes); err != nil {
+			return err
+		}
+	}
+	err := folder.Append(logName, frames)
+	if err == nil {
+		err = folder.Sync(logName)
+	}
+	if l.raggedTail = err != nil; l.raggedTail {
+		// Cut it off now, or a restart would read it back and take it for durable.
+		return errors.Join(err, folder.Truncate(logName, l.bytes))
+	}
+	l.bytes += len(frames)
+	return nil
+}
+
+func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
+	if bad := b.log.damaged; bad != nil {
+		if err := writeAtomically(folder, damagedLogName(bad), bad); err != nil {
+			return err
+		}
+		if err := b.syncDir(folder); err != nil {
+			return err
+		}
+	}
+	if err := writeAtomically(folder, logName, log); err != nil {
+		return err
+	}
+	// Until the new name is durable, nothing appended to the file would be.
+	b.log.mustRewrite = true
+	if err := b.syncDir(folder); err != nil {
+		return err
+	}
+	b.log, b.settled = logFile{bytes: len(log), rewrittenBytes: len(log)}, true
+	return nil
+}
+
+func (s *Store) finishLog(b *Batch) {
+	if s.log = b.log; s.log.vanished {
+		s.log.vanished = false
+		s.report("the log vanished, and was written again from memory")
+	}
+	w := b.logWork
+	if w == nil {
+		return
+	}
+	for _, i := range w.entries {
+		s.Entry(i).logging = false
+	}
+	if b.logged {
+		s.checkpoint, s.wantCheckpoint = w.clock, false
+		return
+	}
+	for _, i := range w.entries {
+		s.markUnlogged(i)
+	}
+	for _, key := range w.notes {
+		s.unloggedNotes[key] = true
+	}
+	for _, id := range w.bodies {
+		s.markBodyUnlogged(id)
+	}
+	if s.flushes.retryAt = s.clock.now + flushEvery; s.clockJumped() {
+		s.flushes.retryAt = s.clock.now + jumpRetry
+	}
 }
 
 func (s *Store) logIsBloated() bool {
@@ -107,49 +217,6 @@ func (s *Store) logIsBloated() bool {
 func (s *Store) neededLogBytes() int {
 	const entryBytes, proofBytes = 64, 320
 	return len(s.names) + entryBytes*s.count + proofBytes*len(s.proofs) + s.noteBytes
-}
-
-// rewriteLog replaces the log with one that says only what holds now.
-func (s *Store) rewriteLog() error {
-	if err := s.keepDamagedLog(); err != nil {
-		return err
-	}
-	f := frameWriter{out: make([]byte, 0, s.neededLogBytes())}
-	f.header(s.header)
-	f.checkpoint(s.clock)
-	for i := range Index(s.count) {
-		f.entry(&s.catalog, i)
-	}
-	for key, value := range s.Notes("") {
-		f.note(key, value)
-	}
-	for _, b := range slices.AppendSeq(slices.Clone(s.missing), s.Bodies()) {
-		if b.Role != Copy {
-			f.body(s.Entry(b.Index).Key, b)
-		}
-	}
-	log := f.finish()
-	if err := writeAtomically(s.fs, logName, log); err != nil {
-		return err
-	}
-	// Until the new name is durable, nothing appended to the file would be.
-	s.log.mustRewrite = true
-	if err := s.syncDir(); err != nil {
-		return err
-	}
-	s.log = logState{bytes: len(log), rewrittenBytes: len(log)}
-	s.markLogged()
-	return nil
-}
-
-func (s *Store) keepDamagedLog() error {
-	if s.log.damaged == nil {
-		return nil
-	}
-	if err := writeAtomically(s.fs, damagedLogName(s.log.damaged), s.log.damaged); err != nil {
-		return err
-	}
-	return s.syncDir()
 }
 
 func damagedLogName(log []byte) string {

@@ -20,6 +20,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s := &Store{
 		fs: folder, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
 		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
+		stashes:  stashes{stashSums: map[uint64]uint32{}, unstashed: map[uint64][]byte{}},
 	}
 	files, err := folder.List()
 	if err != nil {
@@ -46,8 +47,8 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	}
 
 	guess := s.resumeClock(*cmp.Or(found.checkpoint, &checkpoint{0, s.header.created}), wall)
-	s.scrubbedAt = s.epoch
-	s.flushedAt = s.epoch - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
+	s.inspectedAt = s.epoch
+	s.flushes.due = s.epoch + flushEvery - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
 	s.judgeLog(log, &found, isNew)
@@ -57,6 +58,8 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s.resumeAges(guess)
 	if err := s.repair(format); err != nil && isNew {
 		return nil, fmt.Errorf("starting the data folder: %w", err)
+	} else if disk.IsReadOnly(err) {
+		s.takeAsFound()
 	}
 	return s, nil
 }
@@ -92,7 +95,7 @@ func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) 
 
 // judgeLog tells a torn tail, which any crash may leave, from damage.
 func (s *Store) judgeLog(log []byte, found *replay, isNew bool) {
-	s.log = logState{bytes: found.end, raggedTail: found.end < len(log)}
+	s.log = logFile{bytes: found.end, raggedTail: found.end < len(log)}
 	s.log.mustRewrite = found.damagedBytes > 0 || found.header == nil
 	switch {
 	case isNew || !s.log.mustRewrite:
@@ -119,7 +122,16 @@ func (s *Store) repair(format []byte) error {
 		s.report("the format file was damaged or missing, and was written again")
 	}
 	if err := writeAtomically(s.fs, formatName, s.header.encode()); err != nil {
-		return s.noteWrite(err)
+		return err
 	}
-	return s.syncDir()
+	return s.fs.SyncDir()
+}
+
+// takeAsFound lets a read-only folder serve what a crash left in it. The next Open will find the same.
+func (s *Store) takeAsFound() {
+	s.settled = true
+	s.forgetUnlinked()
+	for n := range s.slots {
+		s.slots[n].listed = true
+	}
 }

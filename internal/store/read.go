@@ -4,14 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"time"
+	"io/fs"
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 )
-
-// scrubEvery paces the checks of pinned bodies, which nobody may read for hours.
-const scrubEvery = 2 * time.Second
 
 // Reasons why Get returns no body.
 var (
@@ -26,20 +23,50 @@ func (s *Store) Get(i Index, version item.Version) (*item.Sealed, error) {
 	if n == 0 {
 		return nil, ErrNotHeld
 	}
-	sealed, err := s.read(s.slot(n), s.Entry(i).Key)
+	data, err := s.load(s.slot(n))
+	sealed, err := s.examine(n, data, err)
+	if err != nil {
+		_ = s.catchUp() // the damage matters more
+	}
+	return sealed, err
+}
+
+// load returns a body's bytes, from memory if they are not written yet.
+func (s *Store) load(body *slot) (data []byte, err error) {
+	if len(s.queue)+len(s.misnamed) == 0 {
+		return s.fs.ReadFile(body.file)
+	}
+	data, names := s.whereabouts(body)
+	if data != nil {
+		return data, nil
+	}
+	for _, name := range names {
+		if data, err = s.fs.ReadFile(name); !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return data, err
+}
+
+// examine checks what reading the body in slot n gave, and takes a bad body off
+// the shelf. One that may be the last of its kind is kept aside.
+func (s *Store) examine(n slotNumber, data []byte, readErr error) (*item.Sealed, error) {
+	body := s.slot(n)
+	sealed, err := s.check(body, s.Entry(body.Index).Key, data, readErr)
 	if errors.Is(err, ErrDamaged) {
-		was, _ := s.Held(i)
-		bad := s.unshelve(n)
-		s.setAside(bad.file, bad.Role)
-		s.markUnlinked(i)
-		s.lose(bad.Body)
-		s.announceChange(i, was)
+		s.damaged++
+		s.lose(body.Body)
+		s.takeOff(n, body.Role != Copy)
 	}
 	return sealed, err
 }
 
 func (s *Store) read(body *slot, key item.Key) (*item.Sealed, error) {
 	data, err := s.fs.ReadFile(body.file)
+	return s.check(body, key, data, err)
+}
+
+func (s *Store) check(body *slot, key item.Key, data []byte, err error) (*item.Sealed, error) {
 	if disk.IsGone(err) {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	} else if err != nil {
@@ -74,40 +101,19 @@ func (s *Store) lose(b Body) {
 	s.markBodyUnlogged(b.id())
 }
 
-// scrub reads the next pinned body in turn, if it is time to.
-func (s *Store) scrub(now time.Duration) {
-	if now-s.scrubbedAt < scrubEvery {
-		return
-	}
-	s.scrubbedAt = now
+// nextToScrub returns the pinned bodies in turn, since nobody may read them for hours.
+func (s *Store) nextToScrub() slot {
 	for range s.slots {
 		s.scrubbed = (s.scrubbed + 1) % len(s.slots)
-		if b := &s.slots[s.scrubbed]; b.Role == Pinned {
-			_, _ = s.Get(b.Index, b.Version) // Get itself deals with damage
-			return
+		if b := &s.slots[s.scrubbed]; b.Role == Pinned && s.lastChange(b.Index) == nil {
+			return *b
 		}
 	}
+	return slot{}
 }
 
-// BeforeServing makes sure that no crash can bring back a body or a catalog
-// version lower than Held(i), or than the item's deletion. It touches the disk
-// only if the item changed since the last sync. The catalog must have been told
-// of the version first.
-func (s *Store) BeforeServing(i Index) error {
-	if err := s.settle(); err != nil {
-		return err
+func (s *Store) finishScrub(b *Batch) {
+	if n := s.slotOf[b.scrub.id()]; n != 0 && len(s.misnamed) == 0 && s.lastChange(b.scrub.Index) == nil {
+		_, _ = s.examine(n, b.scrubbed, b.scrubErr) // which deals with damage
 	}
-	e := s.Entry(i)
-	if e.unlogged && (e.Deleted || e.held == 0 || !s.slot(e.held).listed) {
-		if err := s.flushLog(); err != nil {
-			return err
-		}
-	}
-	if e.held != 0 {
-		s.slot(e.held).listed = s.slot(e.held).Version <= e.Version
-	}
-	if e.unlinked {
-		return s.syncDir()
-	}
-	return nil
 }

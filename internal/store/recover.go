@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -20,6 +21,8 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 			bodies = append(bodies, body)
 		} else if ok {
 			s.setAside(body.Name, body.Role)
+		} else if strings.HasSuffix(file.Name, stashSuffix) {
+			_ = s.fs.Remove(file.Name) // it is never read again
 		}
 	}
 	// The first file of an item wins: the highest version, and a durable role over a copy.
@@ -55,13 +58,16 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 	body.Index = i
 	e := s.Entry(i)
 	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && e.Deleted && body.Version < e.Version {
-		s.unlink(i, file.Name)
+		s.litter, e.exposed = append(s.litter, file.Name), true
+		s.markUnlinked(i)
 		return nil
 	}
 	id := versionID{file.Key, file.Version}
 	// A crash cut its displacement short. Undoing that here needs no room on the disk.
 	if body.Role == Displaced && logged[id].Role == Pinned && body.Version == e.Version && e.held == 0 {
-		body.Role, s.misnamed = Pinned, append(s.misnamed, body.id())
+		body.Role = Pinned
+		body.file = s.bodyName(file.Key, &body.Body)
+		s.misnamed = append(s.misnamed, renaming{body.id(), file.Name, body.file})
 	}
 	if record, ok := logged[id]; ok && record.Role == body.Role {
 		body.Partner, body.PartnerDisk, body.Since = record.Partner, record.PartnerDisk, record.Since
@@ -103,4 +109,18 @@ func (s *Store) accountFor(key item.Key, b Body) {
 		return
 	}
 	s.lose(b)
+}
+
+// setAside takes a bad file out of use. One that may be the last of its kind is
+// kept. If this fails, the file is found to be bad again at the next Open.
+func (s *Store) setAside(name string, role Role) {
+	if role == Copy {
+		_ = s.fs.Remove(name)
+	} else if s.fs.Rename(name, name+damagedSuffix) == nil {
+		s.reportAside(name, role)
+	}
+}
+
+func (s *Store) reportAside(name string, role Role) {
+	s.report("a %s body was damaged, and is kept as %s", role, name+damagedSuffix)
 }

@@ -76,10 +76,6 @@ type shelf struct {
 	lost    []Body // those of them that Lost has yet to return
 
 	unloggedBodies []bodyID
-	unlinked       []Index
-	litter         []string // files that could not be removed
-	misnamed       []bodyID // still named for a role that they failed to take
-	scrubbedAt     time.Duration
 	scrubbed       int
 }
 

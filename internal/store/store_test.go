@@ -218,12 +218,12 @@ func TestCopiesAndRepeatedReadsNeedNoSync(t *testing.T) {
 	d := newDisk(1)
 	s := open(t, d)
 	b := put(t, s, version(0, 1), Copy)
-	ok(t, s.BeforeServing(b.Index))
+	ok(t, beforeServing(s, b.Index))
 	s.Raise(b.Index, 2, 0, 0)
 	d.FailSyncs(true)
 	before := d.BytesWritten()
 	other := put(t, s, version(1, 1), Copy)
-	ok(t, s.BeforeServing(b.Index))
+	ok(t, beforeServing(s, b.Index))
 	if written := d.BytesWritten() - before; written != int64(other.Bytes) {
 		t.Errorf("%d bytes were written for a copy of %d", written, other.Bytes)
 	}
@@ -240,7 +240,7 @@ func TestAFullDiskStillServes(t *testing.T) {
 		t.Errorf("putting on a full disk: %v", err)
 	}
 	wantProblem(t, s, "no space")
-	ok(t, s.BeforeServing(b.Index))
+	ok(t, beforeServing(s, b.Index))
 	wantRole(t, s, version(0, 1), Pinned)
 	d.SetFull(false)
 	if ok(t, s.Sync()); len(s.Problems()) > 0 {
@@ -255,7 +255,7 @@ func TestADeletedCopyDoesNotComeBack(t *testing.T) {
 		b := put(t, s, version(0, 1), Copy)
 		ok(t, errors.Join(d.Sync(fileOf(t, d, version(0, 1))), d.SyncDir()))
 		must(s.Learn(ListingOf(deletion(0, 2), 0)))
-		ok(t, s.BeforeServing(b.Index))
+		ok(t, beforeServing(s, b.Index))
 		d.Crash()
 		if s = open(t, d); !s.Entry(b.Index).Deleted || len(must(BodyFiles(d))) > 0 {
 			t.Fatalf("seed %d: the entry is %+v, the files %+v", seed, s.Entry(b.Index), must(BodyFiles(d)))
@@ -271,7 +271,7 @@ func TestOpenSyncsWhatAKilledProcessLeft(t *testing.T) {
 		learnFor(s, version(0, 2), Copy)
 		ok(t, errors.Join(s.Sync(), d.SyncDir()))
 		b := put(t, s, version(0, 2), Copy)
-		ok(t, open(t, d).BeforeServing(b.Index))
+		ok(t, beforeServing(open(t, d), b.Index))
 		d.Crash()
 		if got, _ := open(t, d).Held(b.Index); got.Version == 1 {
 			t.Fatalf("seed %d: version 1 is back after version 2 was served", seed)
@@ -289,7 +289,7 @@ func TestAFailedPromotionCannotBeServedLater(t *testing.T) {
 	}
 	d.FailSyncs(false)
 	put(t, s, version(0, 5), Copy)
-	ok(t, errors.Join(s.BeforeServing(b.Index), s.Remove(b.Index, 5), s.Sync()))
+	ok(t, errors.Join(beforeServing(s, b.Index), s.Remove(b.Index, 5), s.Sync()))
 	d.Crash()
 	wantRole(t, open(t, d), version(0, 4), Pending)
 }
@@ -325,7 +325,7 @@ func BenchmarkPutCopyOnFakeDisk(b *testing.B) {
 	s, sealed := open(b, newDisk(1)), other.Seal(item.Commit{Name: "x", Version: 1}, make([]byte, 50_000))
 	body := put(b, s, sealed, Copy)
 	for b.Loop() {
-		ok(b, errors.Join(s.Remove(body.Index, 1), s.Put(body, sealed), s.BeforeServing(body.Index)))
+		ok(b, errors.Join(s.Remove(body.Index, 1), s.Put(body, sealed), beforeServing(s, body.Index)))
 	}
 }
 

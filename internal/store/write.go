@@ -9,15 +9,25 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// ErrOlder means that a body cannot be served, since a higher version is held.
-var ErrOlder = errors.New("a higher version is held")
+// What waits in memory for the disk is bounded. Copies and stashes give way long before writes and backups.
+const (
+	maxCopyBacklogBytes = 2 << 20
+	maxBacklogBytes     = 8 << 20
+)
 
-// Put writes a verified version of a known item. Unless its role is Copy, it is
-// durable on return, along with the catalog and the notes. A Copy or Pinned body
-// replaces the item's earlier one. Put does not raise the catalog; Open does.
+// Reasons why a body is not taken.
+var (
+	ErrOlder = errors.New("a higher version is held")
+	ErrBusy  = errors.New("the disk is not keeping up")
+)
+
+// Put takes a verified version of a known item, whose bytes the caller must not
+// change. A Copy or Pinned body replaces the item's earlier one. Put does not
+// raise the catalog; Open does.
 //
-// After an error the store holds what it held before, but the next Open may
-// find that the call took effect.
+// The body is held at once. Unless its role is Copy, it is durable after the
+// next Flush. If the disk fails to take it, the store goes back to what it held
+// before, though the next Open may find that the call took effect.
 func (s *Store) Put(b Body, sealed *item.Sealed) error {
 	if b.Version != sealed.Version || !s.isNamed(b.Index, sealed.Owner, sealed.Name) {
 		return fmt.Errorf("version %d of %s/%s was put in another's place", sealed.Version, sealed.Owner, sealed.Name)
@@ -25,35 +35,15 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 	if err := s.checkOrder(&b); err != nil {
 		return err
 	}
+	if b.Role == Copy && !s.takesCopy(len(sealed.Bytes)) || s.backlogBytes >= maxBacklogBytes {
+		return ErrBusy
+	}
 	next := slot{Body: b, checksum: crc32.Checksum(sealed.Bytes, castagnoli), verified: true}
-	next.Bytes, next.SavedAt = len(sealed.Bytes), s.savedAt(&b)
-
-	if n := s.slotOf[b.id()]; n != 0 && (s.slot(n).Role != Copy || b.Role == Copy) {
-		// One version never has two durable files, which could disagree on its role.
-		old := s.slot(n)
-		if err := s.noteWrite(writeAtomically(s.fs, old.file, sealed.Bytes)); err != nil {
-			return err
-		}
-		old.checksum, old.verified = next.checksum, true
-		return s.rename(n, b)
-	}
-
-	next.file = s.bodyName(s.Entry(b.Index).Key, &next.Body)
-	s.reuse(next.file)
-	var err error
-	if b.Role == Copy {
-		err = s.fs.WriteFile(next.file, sealed.Bytes)
-	} else {
-		err = writeAtomically(s.fs, next.file, sealed.Bytes)
-	}
-	if s.noteWrite(err) == nil {
-		err = s.install(next)
-	}
-	if err != nil {
-		s.unlink(b.Index, next.file)
-	}
-	return err
+	next.Bytes = len(sealed.Bytes)
+	return s.install(next, sealed.Bytes)
 }
+
+func (s *Store) takesCopy(bytes int) bool { return s.backlogBytes+bytes <= maxCopyBacklogBytes }
 
 // Update changes a body's role or partner, with the same guarantees as Put.
 func (s *Store) Update(b Body) error {
@@ -64,47 +54,22 @@ func (s *Store) Update(b Body) error {
 	if err := s.checkOrder(&b); err != nil {
 		return err
 	}
-	if s.slot(n).Role != Copy || b.Role == Copy {
-		return s.rename(n, b)
-	}
-	// A copy was never synced, and the system may have failed to write it back
-	// unnoticed. Only writing it again makes it certain.
-	sealed, err := s.Get(b.Index, b.Version)
-	if err != nil {
-		return err
-	}
-	return s.Put(b, sealed)
-}
-
-// rename gives the body in slot n the role and partner of b.
-func (s *Store) rename(n slotNumber, b Body) error {
-	// Else a crash could bring back a higher version that was removed, and Open
-	// would drop this one in its favour.
-	if s.Entry(b.Index).unlinked && s.slot(n).Role != b.Role {
-		if err := s.syncDir(); err != nil {
+	if s.slot(n).Role == Copy && b.Role != Copy {
+		// A copy was never synced, and the system may have failed to write it back
+		// unnoticed. Only writing it again makes it certain.
+		sealed, err := s.Get(b.Index, b.Version)
+		if err != nil {
 			return err
 		}
+		return s.Put(b, sealed)
 	}
-	old := s.slot(n)
-	next := *old
+	if s.backlogBytes >= maxBacklogBytes {
+		return ErrBusy
+	}
+	next := *s.slot(n)
+	b.Bytes = next.Bytes
 	next.Body = b
-	next.Bytes, next.SavedAt = old.Bytes, s.savedAt(&b)
-	if next.file = s.bodyName(s.Entry(b.Index).Key, &next.Body); next.file != old.file {
-		s.reuse(next.file)
-		if err := s.fs.Rename(old.file, next.file); err != nil {
-			return s.noteWrite(err)
-		}
-		old.file = next.file
-	}
-	err := s.install(next)
-	if err != nil {
-		// Under its new name the body could be served after a restart, even if
-		// a higher version had been served and evicted in between.
-		s.misnamed = append(s.misnamed, b.id())
-		s.markUnlinked(b.Index)
-		_ = s.tidy()
-	}
-	return err
+	return s.install(next, nil)
 }
 
 func (s *Store) checkOrder(b *Body) error {
@@ -124,82 +89,59 @@ func (s *Store) savedAt(b *Body) time.Duration {
 	return at.Truncate(time.Millisecond)
 }
 
-// install puts a body whose file is in place on the shelf, instead of those that
-// it replaces. Their files go last, so that a crash always leaves one or the other.
-func (s *Store) install(next slot) error {
-	i := next.Index
-	was, _ := s.Held(i)
-	replaced := make([]slot, 0, 2)
+// install puts a body on the shelf instead of those that it replaces, and has the disk follow.
+func (s *Store) install(next slot, data []byte) error {
+	i, e := next.Index, s.Entry(next.Index)
+	held, _ := s.Held(i)
+	next.SavedAt = s.savedAt(&next.Body)
+	next.file, next.listed = s.bodyName(e.Key, &next.Body), e.logged() && e.Version >= next.Version
+	c := &change{index: i, data: data}
 	if n := s.slotOf[next.id()]; n != 0 {
-		replaced = append(replaced, s.unshelve(n))
+		old := s.unshelve(n)
+		c.was, next.listed = append(c.was, old), next.listed || old.listed
+		// One version never has two durable files, which could disagree on its role.
+		if old.Role != Copy || next.Role == Copy {
+			c.from = old.file
+		}
 	}
-	if n := s.Entry(i).held; n != 0 && next.Role.servable() {
-		replaced = append(replaced, s.unshelve(n))
+	if e.held != 0 && next.Role.servable() {
+		c.was = append(c.was, s.unshelve(e.held))
 	}
-	next.listed = !s.Entry(i).unlogged && s.Entry(i).Version >= next.Version
+	c.is = next
 	s.shelve(next)
-
-	durable := s.markIfDurable(&next.Body)
-	for _, old := range replaced {
-		durable = s.markIfDurable(&old.Body) || durable
+	if last := s.lastChange(i); data == nil && c.from == next.file && last != nil && !last.started && last.is.file == next.file {
+		last.is = next // a new partner needs no batch of its own
+	} else {
+		s.enqueue(c)
 	}
-	if durable {
-		if err := s.syncNamesThenLog(); err != nil {
-			s.unshelve(s.slotOf[next.id()])
-			for _, old := range replaced {
-				s.shelve(old)
-			}
-			return err
-		}
+	if next.Role.servable() && !s.cannotGoBack(i) {
+		s.flushSoon()
 	}
-	for _, old := range replaced {
-		if old.file != next.file {
-			s.unlink(i, old.file)
-		}
-	}
-	if next.Role.servable() {
-		s.forgetMissing(i, 0, next.Version)
-	}
-	s.announceChange(i, was)
-	return nil
+	s.announceChange(i, held)
+	return s.catchUp()
 }
 
-func (s *Store) markIfDurable(b *Body) bool {
-	if b.Role != Copy {
-		s.markBodyUnlogged(b.id())
-	}
-	return b.Role != Copy
-}
-
-// syncNamesThenLog keeps the log from ever naming a file that a crash can undo.
-func (s *Store) syncNamesThenLog() error {
-	if err := s.syncDir(); err != nil {
-		return err
-	}
-	return s.Sync()
+// retime gives a body another time of saving, which is part of its file's name.
+func (s *Store) retime(body *slot, savedAt time.Duration) {
+	old := *body
+	body.SavedAt = savedAt.Truncate(time.Millisecond)
+	body.file = s.bodyName(s.Entry(body.Index).Key, &body.Body)
+	s.enqueue(&change{index: body.Index, is: *body, was: []slot{old}, from: old.file})
 }
 
 // Remove drops a body if it is held, or gives up a lost one. The body is gone
-// even after an error, which only means that a crash could bring it back. So
-// could a crash soon after the removal of a Copy.
+// even if the disk fails, but until the next Flush a crash could bring it back.
 func (s *Store) Remove(i Index, version item.Version) error {
 	s.forgetMissing(i, version, version)
-	n := s.slotOf[bodyID{i, version}]
-	if n == 0 {
-		return nil
+	if n := s.slotOf[bodyID{i, version}]; n != 0 {
+		s.takeOff(n, false)
 	}
-	was, _ := s.Held(i)
-	old := s.unshelve(n)
-	var err error
-	if s.markIfDurable(&old.Body) {
-		// The log goes first, or a crash would make the removal look like a
-		// loss. If the disk is too full for that, the second try has room.
-		_ = s.flushLog()
-		s.unlink(i, old.file)
-		err = s.Sync()
-	} else {
-		s.unlink(i, old.file)
-	}
-	s.announceChange(i, was)
-	return err
+	return s.catchUp()
+}
+
+func (s *Store) takeOff(n slotNumber, aside bool) {
+	i := s.slot(n).Index
+	held, _ := s.Held(i)
+	s.enqueue(&change{index: i, was: []slot{s.unshelve(n)}, aside: aside})
+	s.announceChange(i, held)
 }

@@ -195,6 +195,14 @@ func (d *Disk) SyncDir() error {
 	return nil
 }
 
+// Space implements disk.FS.
+func (d *Disk) Space() disk.Space {
+	if d.full {
+		return disk.Space{Files: disk.Unlimited}
+	}
+	return disk.Space{Bytes: disk.Unlimited, Files: disk.Unlimited}
+}
+
 // BytesWritten counts the content written since the disk was made.
 func (d *Disk) BytesWritten() int64 { return d.bytesWritten }
 

@@ -1,0 +1,206 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
+)
+
+// Batch is disk work that shares its syncs. It has at most one change of each
+// item, so that an item's changes reach the disk in order.
+type Batch struct {
+	changes  []*change
+	stashes  []stashed
+	litter   []string
+	misnamed []renaming
+	logWork  *logWork // nil if the log is left alone
+	upTo     Ticket   // the tickets that it ends
+	flush    bool     // somebody waits for every name to be durable
+	barrier  bool     // earlier removals must be durable before any file changes its role
+	probe    bool     // find out whether a disk that has failed takes writes again
+	scrub    slot     // a body to read back
+
+	// Run brings these up to date.
+	log        logFile
+	settled    bool
+	looseNames bool
+	tidied     bool
+	logged     bool
+	wrote      bool  // anything, with success
+	again      bool  // nothing was tried, since the log must first be written afresh
+	err        error // of what the changes share
+	litterErr  error
+	probeErr   error
+	space      disk.Space
+	scrubbed   []byte
+	scrubErr   error
+}
+
+// probeBytes is what a disk must take to count as working again.
+var probeBytes [item.MaxBodyBytes]byte
+
+// Run does the work. It touches nothing but the batch and the folder, so it may
+// run on another thread while the store is in use.
+func (b *Batch) Run(folder disk.FS) {
+	if b.err = b.prepare(folder); b.again {
+		return
+	}
+	if b.err == nil {
+		b.err = b.write(folder)
+	}
+	if b.probe {
+		b.probeErr = writeAndSync(folder, tempName, probeBytes[:])
+		_ = b.remove(folder, tempName) // the next write replaces it otherwise
+	}
+	if b.scrub.file != "" {
+		b.scrubbed, b.scrubErr = folder.ReadFile(b.scrub.file)
+	}
+	b.space = folder.Space()
+}
+
+// prepare makes the folder what the store takes it for, after a kill or a failure.
+func (b *Batch) prepare(folder disk.FS) error {
+	if !b.settled && b.flush {
+		if err := b.settle(folder); err != nil || b.again {
+			return err
+		}
+	}
+	for ; len(b.misnamed) > 0; b.misnamed = b.misnamed[1:] {
+		if err := folder.Rename(b.misnamed[0].from, b.misnamed[0].to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		b.looseNames = true
+	}
+	for ; len(b.litter) > 0; b.litter = b.litter[1:] {
+		if err := b.remove(folder, b.litter[0]); err != nil {
+			return err
+		}
+	}
+	b.tidied = true
+	if b.logWork != nil && !b.logWork.whole && errors.Is(folder.Append(logName, nil), fs.ErrNotExist) {
+		b.log.mustRewrite, b.log.vanished, b.again = true, true, true
+	}
+	return nil
+}
+
+// settle makes durable what a killed process left. On a read-only disk that is as durable as it will ever be.
+func (b *Batch) settle(folder disk.FS) error {
+	if b.log.mustRewrite {
+		return nil // which settles it too
+	}
+	if err := folder.Sync(logName); err != nil && !disk.IsReadOnly(err) {
+		b.log.mustRewrite, b.again = true, true
+		return nil
+	}
+	if err := b.syncDir(folder); err != nil && !disk.IsReadOnly(err) {
+		return err
+	}
+	b.settled = true
+	return nil
+}
+
+// write puts new files first, then the log, and old files last. So the log never
+// names a file that a crash can undo, and a crash leaves the old body or the new.
+func (b *Batch) write(folder disk.FS) error {
+	b.drop(folder, func(c *change) bool { return c.removes() && !c.durable() })
+	b.writeStashes(folder)
+	if b.barrier && b.looseNames {
+		if err := b.syncDir(folder); err != nil {
+			return err
+		}
+	}
+	placed := false
+	for _, c := range b.changes {
+		if !c.removes() {
+			c.err = c.place(folder)
+			b.wrote = b.wrote || c.err == nil && c.data != nil
+			placed = placed || c.err == nil && c.durable() && (c.data != nil || c.touched || b.looseNames)
+		}
+	}
+	if placed {
+		if err := b.syncDir(folder); err != nil {
+			return err
+		}
+	}
+	err := b.writeLog(folder)
+	if b.drop(folder, (*change).removes) {
+		if b.flush = true; err != nil {
+			err = b.writeLog(folder) // now there may be room
+		}
+	}
+	b.drop(folder, func(c *change) bool { return err == nil || !c.durable() })
+	if b.flush && b.looseNames {
+		err = cmp.Or(err, b.syncDir(folder))
+	}
+	return cmp.Or(err, b.litterErr)
+}
+
+// place gives a change's body its file.
+func (c *change) place(folder disk.FS) (err error) {
+	switch {
+	case c.from == "" && c.is.Role == Copy:
+		err = folder.WriteFile(c.is.file, c.data)
+		c.touched = !disk.IsReadOnly(err)
+		return err
+	case c.from == "":
+		err = writeAtomically(folder, c.is.file, c.data)
+		c.touched = err == nil
+		return err
+	case c.data != nil:
+		err = writeAtomically(folder, c.from, c.data)
+	}
+	if err == nil && c.from != c.is.file {
+		err = folder.Rename(c.from, c.is.file)
+		c.touched = err == nil
+	}
+	return err
+}
+
+// drop removes the files that the chosen changes have taken off the shelf, and reports whether there were such changes.
+func (b *Batch) drop(folder disk.FS, chosen func(*change) bool) (some bool) {
+	for _, c := range b.changes {
+		if c.err != nil || c.dropped || !chosen(c) {
+			continue
+		}
+		c.dropped, some = true, true
+		for _, old := range c.was {
+			if c.aside {
+				// If this fails, the file is found to be bad again after the next Open.
+				c.aside = folder.Rename(old.file, old.file+damagedSuffix) == nil
+				b.looseNames = true
+			} else if old.file == c.from {
+				continue
+			} else if err := b.remove(folder, old.file); err != nil {
+				b.litter, b.litterErr = append(b.litter, old.file), err
+			}
+		}
+	}
+	return some
+}
+
+func (b *Batch) remove(folder disk.FS, name string) error {
+	b.looseNames = true
+	return remove(folder, name)
+}
+
+func (b *Batch) syncDir(folder disk.FS) error {
+	err := folder.SyncDir()
+	b.looseNames = b.looseNames && err != nil
+	return err
+}
+
+// failure returns why a change that puts something on the shelf has not taken effect, if it has not.
+func (b *Batch) failure(c *change) error {
+	if c.err == nil && (!c.dropped || c.durable() && !b.logged) {
+		return b.err
+	}
+	return c.err
+}
+
+func (b *Batch) has(i Index) bool {
+	return slices.ContainsFunc(b.changes, func(c *change) bool { return c.index == i })
+}

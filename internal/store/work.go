@@ -1,0 +1,158 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Limits on a batch, so that it ends soon even on a slow card.
+const (
+	maxBatchChanges    = 256
+	maxBatchFileSyncs  = 8
+	maxBatchWriteBytes = 1 << 20
+)
+
+// Drive leaves all writing to the caller from now on, who takes each batch from
+// Work, runs it and gives it to Finish. Until then every call does its own.
+func (s *Store) Drive() { s.driven = true }
+
+// catchUp does the work at once if there is no driver, and returns the first error.
+func (s *Store) catchUp() (err error) {
+	for !s.driven {
+		b := s.Work()
+		if b == nil {
+			break
+		}
+		b.Run(s.fs)
+		err = cmp.Or(err, s.finish(b))
+	}
+	return err
+}
+
+// Idle reports whether the disk has followed every change of a body.
+func (s *Store) Idle() bool { return len(s.queue) == 0 }
+
+// Work returns the next batch, or nil if there is nothing to do or the last is unfinished.
+func (s *Store) Work() *Batch {
+	waited := s.flushes.issued > s.flushes.ended
+	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.queue)+len(s.unstashed) == 0 {
+		return nil
+	}
+	b := &Batch{
+		litter: s.litter, misnamed: s.misnamed, upTo: s.flushes.ended,
+		log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
+	}
+	s.running, s.runningSince, s.litter, s.tidyDue = b, s.clock.now, nil, false
+	if s.compactDue { // on its own, so that a disk too full for it fails nothing else
+		s.compactDue, b.logWork = false, s.takeLogWork(true)
+		return b
+	}
+	durable := s.takeChanges(b)
+	b.stashes = s.takeStashes()
+	b.flush = b.upTo > s.flushes.ended || durable && !s.settled
+	if durable || b.flush && s.logIsBehind() {
+		b.logWork = s.takeLogWork(s.log.mustRewrite)
+	}
+	if s.inspectDue {
+		s.inspectDue, b.probe, b.scrub = false, s.refusing, s.nextToScrub()
+	}
+	return b
+}
+
+// takeChanges fills a batch from the queue, and reports whether the log has a part in it.
+func (s *Store) takeChanges(b *Batch) (durable bool) {
+	b.upTo = s.flushes.issued
+	syncs, bytes := 0, 0
+	for _, c := range s.queue {
+		if len(b.changes) == maxBatchChanges || syncs == maxBatchFileSyncs || bytes >= maxBatchWriteBytes {
+			b.upTo = min(b.upTo, c.after)
+			break
+		}
+		if b.has(c.index) {
+			b.upTo = min(b.upTo, c.after)
+			continue
+		}
+		c.started, b.changes, bytes = true, append(b.changes, c), bytes+len(c.data)
+		// Else a crash could bring back a higher version that was removed, and Open would drop this one in its favour.
+		b.barrier = b.barrier || c.recasts() && c.is.Role.servable() && s.Entry(c.index).exposed
+		if !c.durable() {
+			continue
+		}
+		if durable = true; c.data != nil {
+			syncs++
+		} else if c.removes() {
+			s.markBodyUnlogged(c.was[0].id())
+		}
+	}
+	return durable
+}
+
+// Finish takes in how a batch went, and reports whether that may matter to the store's users.
+func (s *Store) Finish(b *Batch) (matters bool) {
+	ended, undone, damaged := s.flushes.ended, s.undone, s.damaged
+	_ = s.finish(b) // tickets and Problems tell of it
+	return s.flushes.ended != ended || s.undone != undone || s.damaged != damaged
+}
+
+func (s *Store) finish(b *Batch) error {
+	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
+	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
+	s.finishLog(b)
+	stashErr := s.finishStashes(b)
+	if b.again {
+		for _, c := range b.changes {
+			c.started = false
+		}
+		return nil
+	}
+	err := cmp.Or(s.finishChanges(b), stashErr)
+	if b.err != nil && b.flush {
+		s.flushes.fail(b.err)
+	}
+	s.flushes.ended = max(s.flushes.ended, b.upTo)
+	if b.tidied && !s.looseNames && len(s.litter)+len(s.misnamed) == 0 {
+		s.forgetUnlinked()
+	}
+	s.noteHealth(b, err)
+	s.finishScrub(b)
+	return err
+}
+
+// finishChanges undoes those that failed, and returns the first error.
+func (s *Store) finishChanges(b *Batch) error {
+	first := b.err
+	for _, c := range b.changes {
+		if c.removes() {
+			s.finishRemoval(c)
+		} else if err := b.failure(c); err != nil {
+			if first = cmp.Or(first, err); s.undoFrom(c) {
+				s.flushes.fail(err)
+			}
+		} else if c.is.Role.servable() && s.slotOf[c.is.id()] != 0 {
+			s.forgetMissing(c.index, 0, c.is.Version)
+		}
+		if e := s.Entry(c.index); e.unlinked {
+			e.exposed = true
+		}
+	}
+	s.dequeue(func(c *change) bool { return c.started })
+	return first
+}
+
+func (s *Store) finishRemoval(c *change) {
+	switch old := c.was[0]; {
+	case c.aside && c.dropped:
+		s.reportAside(old.file, old.Role)
+	case !c.aside && !c.dropped:
+		s.litter = append(s.litter, old.file)
+	}
+}
+
+// forgetUnlinked follows a sync of the folder, after which no removed file can come back.
+func (s *Store) forgetUnlinked() {
+	s.unlinked = slices.DeleteFunc(s.unlinked, func(i Index) bool {
+		e := s.Entry(i)
+		e.unlinked, e.exposed = s.lastChange(i) != nil, false
+		return !e.unlinked
+	})
+}
