@@ -42,7 +42,10 @@ type (
 	Place       = schema.Place
 	Item        = schema.Item
 	Listing     = schema.Listing
-	Kept        = schema.Kept
+	Plan        = schema.Plan
+	Kept        = schema.Plan
+	Readiness   = schema.Readiness
+	Device      = schema.Device
 	QueuedWrite = schema.QueuedWrite
 	Imported    = schema.Imported
 	Handover    = schema.Handover
@@ -106,10 +109,6 @@ type request struct {
 	query        url.Values
 	header       http.Header
 	body         io.Reader
-}
-
-func itemPath(owner, name string) string {
-	return "/v1/items/" + url.PathEscape(owner) + "/" + url.PathEscape(name)
 }
 
 // send returns the device's answer, whatever its status.

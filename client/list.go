@@ -21,11 +21,30 @@ func (f Filter) query() url.Values { return url.Values{"prefix": {f.Prefix}, "ow
 // Query selects entries of the catalog.
 type Query struct {
 	Filter
-	Search   string  // a part of the name, in any case
-	HeldOnly bool    // items whose bytes are on the device
-	Near     string  // "LAT,LON", or Me for the device's position
-	WithinM  float64 // of Near; 250 if 0
-	Limit    int     // of items in all; none if 0
+	Search       string  // words that must all occur in the name or the owner, in any case
+	HeldOnly     bool    // items whose bytes are on the device
+	Near         string  // "LAT,LON", or Me for the device's position
+	WithinM      float64 // of Near; 250 if 0
+	InGroupOnly  bool    // items whose bytes are on the device or a member
+	UrgentOnly   bool
+	NearestFirst bool // instead of by name; needs Near
+	Limit        int  // of items in all; none if 0
+}
+
+func (q Query) query() url.Values {
+	query := Selection{q.Filter, q.Near, q.WithinM}.query()
+	query.Set("search", q.Search)
+	query.Set("held", strconv.FormatBool(q.HeldOnly))
+	if q.UrgentOnly {
+		query.Set("urgent", "true")
+	}
+	if q.InGroupOnly {
+		query.Set("reach", schema.ReachGroup)
+	}
+	if q.NearestFirst {
+		query.Set("order", "near")
+	}
+	return query
 }
 
 // List gives the catalog page by page, by name and then owner. There is at least one page.
@@ -33,14 +52,6 @@ type Query struct {
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[Listing, error] {
 	return func(yield func(Listing, error) bool) {
 		query := q.query()
-		query.Set("search", q.Search)
-		query.Set("held", strconv.FormatBool(q.HeldOnly))
-		if q.Near != "" {
-			query.Set("near", q.Near)
-		}
-		if q.WithinM != 0 {
-			query.Set("within", strconv.FormatFloat(q.WithinM, 'f', -1, 64))
-		}
 		for listed := 0; q.Limit <= 0 || listed < q.Limit; {
 			size := schema.MaxPageItems
 			if q.Limit > 0 {
@@ -56,23 +67,4 @@ func (c *Client) List(ctx context.Context, q Query) iter.Seq2[Listing, error] {
 			query.Set("page", page.Next)
 		}
 	}
-}
-
-// Keep has the device fetch and hold the items whose names start with prefix, across restarts.
-// It returns their progress at once, and may be called again to learn more.
-func (c *Client) Keep(ctx context.Context, prefix string) (kept Kept, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/keep", url.Values{"prefix": {prefix}}, &kept)
-	return kept, err
-}
-
-// Unkeep undoes Keep. The copies stay until the device needs their room.
-func (c *Client) Unkeep(ctx context.Context, prefix string) error {
-	return c.call(ctx, http.MethodDelete, "/v1/keep", url.Values{"prefix": {prefix}}, nil)
-}
-
-// Keeps returns the progress of every kept prefix.
-func (c *Client) Keeps(ctx context.Context) ([]Kept, error) {
-	var keeps schema.Keeps
-	err := c.call(ctx, http.MethodGet, "/v1/keep", nil, &keeps)
-	return keeps.Keeps, err
 }

@@ -25,11 +25,12 @@ type ReadOptions struct {
 
 // Version is one whole version of an item.
 type Version struct {
-	Owner, Name  string
+	Owner, Name  string // as stored, which may be in another Unicode form than was asked for
 	Version      uint64
 	Body         []byte
 	Type         string
 	Place        *Place
+	Urgent       bool
 	Age          time.Duration // since it was saved
 	Checked      time.Duration // since the device was known to be level with the owner
 	SupersededBy uint64        // the newer version, after OlderOK
@@ -69,6 +70,10 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		if failure != nil && !errors.Is(failure, ErrDeleted) {
 			return Version{}, failure
 		}
+		// The floor that counts is the stored item's, and a second try sends it.
+		if storedOwner, storedName, other := a.storedAs(); other {
+			owner, name, id.Name = storedOwner, storedName, storedName
+		}
 		got, err := a.version(name)
 		if err != nil {
 			return Version{}, err
@@ -84,6 +89,20 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 	return Version{}, &Error{Kind: ErrUnreachable, Reason: "only-older", Detail: "Every answer was older than a version already seen."}
 }
 
+// StoredName returns the name of the owner's item that looks like name, or name if there is none.
+// Put takes a name as it is, so pass one that a person has typed through this first.
+func (c *Client) StoredName(ctx context.Context, owner, name string) (string, error) {
+	a, err := c.exchange(ctx, request{method: http.MethodHead, path: schema.ItemPath(owner, name), query: url.Values{"wait": {"0"}}}, 0)
+	if _, stored, other := a.storedAs(); other {
+		return stored, nil
+	}
+	return name, err
+}
+
+func (a answer) storedAs() (owner, name string, other bool) {
+	return schema.ParseItemPath(a.header.Get(schema.HeaderStoredAs))
+}
+
 func (c *Client) raiseFloor(id ItemID, version uint64) (uint64, error) {
 	floor, err := c.config.Floors.Raise(id, version)
 	if err != nil {
@@ -93,7 +112,7 @@ func (c *Client) raiseFloor(id ItemID, version uint64) (uint64, error) {
 }
 
 func (o ReadOptions) request(owner, name string, floor uint64, wait time.Duration) request {
-	r := request{method: http.MethodGet, path: itemPath(owner, name), header: http.Header{}}
+	r := request{method: http.MethodGet, path: schema.ItemPath(owner, name), header: http.Header{}}
 	r.query = url.Values{"min": {strconv.FormatUint(max(floor, o.Min), 10)}, "wait": {wait.String()}}
 	if o.OlderOK {
 		r.query.Set("older", "ok")
@@ -118,6 +137,7 @@ func (a answer) version(name string) (v Version, err error) {
 		Owner: a.header.Get(schema.HeaderOwner), Name: name, Version: number(schema.HeaderVersion),
 		Age:       time.Duration(number(schema.HeaderAge)) * time.Millisecond,
 		Checked:   time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
+		Urgent:    a.header.Get(schema.HeaderUrgent) != "",
 		Unchanged: a.status == http.StatusNotModified,
 	}
 	if a.status == http.StatusOK {

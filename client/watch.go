@@ -17,18 +17,19 @@ import (
 const (
 	EventVersion = schema.EventVersion
 	EventDeleted = schema.EventDeleted
-	EventReset   = schema.EventReset // changes were missed, as when the device restarts: list again
-	EventLost    = "lost"            // the device has stopped answering; Watch keeps trying
+	EventArrived = schema.EventArrived // the body of a known version is now on the device
+	EventReset   = schema.EventReset   // changes were missed, as when the device restarts: list again
+	EventLost    = "lost"              // the device has stopped answering; Watch keeps trying
 )
 
 // Event is news from Watch.
 type Event struct {
 	Kind   string `json:"event"`
 	Cursor string `json:"cursor"` // a later Watch can go on from here
-	*Item         // of a version or deletion
+	*Item         // of a version, deletion or arrival
 }
 
-// Watch gives versions and deletions as the device learns of them, until ctx ends or it gives an error.
+// Watch gives versions, deletions and the arrivals of bodies as they come, until ctx ends or it gives an error.
 // With a Listing's Cursor nothing falls between the two; with none it starts now.
 // It reconnects by itself, unless the device did not answer in the first place.
 func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.Seq2[Event, error] {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptrace"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,7 @@ const DefaultSettle = 20 * time.Second
 type WriteOptions struct {
 	Type           string        // the body's content type
 	Place          *Place        // that the item is about
+	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
 	IfVersion      uint64        // writes only over this version
 	IfAbsent       bool          // writes only if the item does not exist
 	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
@@ -37,6 +39,8 @@ type Written struct {
 	Name    string       `json:"name"`
 	Version uint64       `json:"version,omitempty"` // set if it is saved on two devices
 	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it is on this device only
+	// Dropped says that a queued deletion found only queued writes, which will never be published.
+	Dropped bool `json:"dropped,omitempty"`
 }
 
 // Put saves a version of one of the device's own items.
@@ -62,24 +66,31 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, schema.ClientKeys.New(time.Now()))
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
-	a, err := c.settle(ctx, options.request(method, itemPath(device.name, name)), body, options, keyAge)
+	a, err := c.settle(ctx, options.request(method, schema.ItemPath(device.name, name)), body, options, keyAge)
 	switch {
 	case err != nil:
 		c.known.Store(nil)
 		return written, err
+	case a.status == http.StatusNoContent:
+		written.Dropped = true
+		return written, nil
 	case a.status == http.StatusAccepted:
 		return written, a.decode(&written.Queued)
 	}
 	if err := a.decode(&written); err != nil {
 		return written, err
 	}
-	_, err = c.raiseFloor(ItemID{a.header.Get(schema.HeaderIncident), written.Owner, name}, written.Version)
+	_, err = c.raiseFloor(ItemID{a.header.Get(schema.HeaderIncident), written.Owner, written.Name}, written.Version)
 	return written, err
 }
 
 func (o WriteOptions) request(method, path string) request {
 	r := request{method: method, path: path, header: http.Header{}, query: url.Values{"wait": {effectiveWait(o.Wait).String()}}}
-	r.header.Set(schema.HeaderIdempotency, o.IdempotencyKey)
+	// Under its usual spelling, net/http would send the write again after a lost answer, and not date it as a repeat.
+	r.header[strings.ToLower(schema.HeaderIdempotency)] = []string{o.IdempotencyKey}
+	if o.Urgent {
+		r.header.Set(schema.HeaderUrgent, "true")
+	}
 	if o.Type != "" {
 		r.header.Set("Content-Type", o.Type)
 	}
@@ -153,7 +164,7 @@ func (c *Client) QueuedBody(ctx context.Context, id uint64) ([]byte, error) {
 	return a.body, nil
 }
 
-// Discard removes a write from the outbox. A try that is under way may still be saved.
+// Discard removes a write from the outbox. If it was already signed for a neighbour, it may still be saved.
 func (c *Client) Discard(ctx context.Context, id uint64) error {
 	return c.call(ctx, http.MethodDelete, queuedPath(id), nil, nil)
 }

@@ -119,7 +119,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
-	workers.Go(func() error { queued.Drain(ctx, device.Wall(), device.Write); return nil })
+	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	return workers.Wait()
 }
 

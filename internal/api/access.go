@@ -23,7 +23,7 @@ type Access struct {
 
 var exposedHeaders = strings.Join([]string{
 	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderChecked,
-	schema.HeaderPlace, schema.HeaderSupersededBy, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
+	schema.HeaderPlace, schema.HeaderUrgent, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
 }, ", ")
 
 // ParseOrigin returns a site in the form that a browser sends it in.
@@ -97,7 +97,7 @@ func allowOrigin(w http.ResponseWriter, r *http.Request, origin string) (preflig
 		return false
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
-	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Place, Cairn-Repeat-After-Ms, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Place, Cairn-Repeat-After-Ms, Cairn-Urgent, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
 	header.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

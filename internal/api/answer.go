@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ func refuse(status int, kind, detail string, args ...any) *refusal {
 	return &refusal{status, schema.Error{Error: kind, Detail: fmt.Sprintf(detail, args...)}}
 }
 
-func badRequest(detail string, args ...any) error {
+func badRequest(detail string, args ...any) *refusal {
 	return refuse(http.StatusBadRequest, schema.BadRequest, detail, args...)
 }
 
@@ -68,11 +69,8 @@ func writeJSON(w http.ResponseWriter, status int, value any) error {
 	return nil
 }
 
-func writeBody(w http.ResponseWriter, contentType string, body []byte) {
-	if contentType == "" {
-		contentType = "application/octet-stream"
-	}
-	w.Header().Set("Content-Type", contentType)
+func writeBody(w http.ResponseWriter, storedType string, body []byte) {
+	w.Header().Set("Content-Type", cmp.Or(item.MediaType(storedType), "application/octet-stream"))
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	w.Write(body)
 }
@@ -95,9 +93,15 @@ func placeJSON(place item.Place) *schema.Place {
 }
 
 func itemJSON(l core.Listed) schema.Item {
+	held, reach := l.Held == l.Version && !l.Deleted, schema.OutOfReach
+	if held || l.Deleted { // a deletion is all in the catalog
+		reach = schema.ReachDevice
+	} else if l.InGroup {
+		reach = schema.ReachGroup
+	}
 	return schema.Item{
-		Owner: l.Owner, Name: l.Name, Version: uint64(l.Version), Bytes: l.Bytes, Type: l.Type, Place: placeJSON(l.Place),
+		Owner: l.Owner, Name: l.Name, Version: uint64(l.Version), Bytes: l.Bytes, Type: item.MediaType(l.Type), Place: placeJSON(l.Place),
 		AgeMs: l.Age.Milliseconds(), CheckedMs: l.Checked.Milliseconds(),
-		Held: l.Held == l.Version && !l.Deleted, HeldVersion: uint64(l.Held), Deleted: l.Deleted,
+		Urgent: item.IsUrgent(l.Type), Reach: reach, Held: held, HeldVersion: uint64(l.Held), Deleted: l.Deleted,
 	}
 }

@@ -76,7 +76,7 @@ func runDevice(t *testing.T, name string, link *cable) (rig, string) {
 	var workers sync.WaitGroup
 	workers.Go(func() { check(device.Run(t.Context(), link)) })
 	workers.Go(func() { check(server.Serve(t.Context(), listener)) })
-	workers.Go(func() { queued.Drain(t.Context(), device.Wall(), device.Write) })
+	workers.Go(func() { queued.Drain(t.Context(), device) })
 	t.Cleanup(func() { workers.Wait(); check(device.Close()) })
 	return rig{t, server}, "http://" + listener.Addr().String()
 }

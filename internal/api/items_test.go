@@ -74,7 +74,7 @@ func TestReadsWithoutABody(t *testing.T) {
 			t.Errorf("%+v %v", e, got.Header())
 		}
 	}
-	for r.server.reads.take() {
+	for r.server.waits.take() {
 	}
 	if e := decode[schema.Error](r.want(503, "GET /v1/items/ada/map", "")); e.Reason != core.ChannelBusy {
 		t.Errorf("beyond the limit: %+v", e)
@@ -173,7 +173,7 @@ func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 			"GET /v1/items/ada/x?wait=2", "GET /v1/items/ada/x?wait=-1s", "GET /v1/items/ada/x?wait=1h", "GET /v1/items/ada/x?older=yes",
 			"GET /v1/items/ada/x?min=%zz", "GET /v1/items/ada/x|If-None-Match: \"abc\"", "PUT /v1/items/me/..", "PUT /v1/items/me/x?queue=1",
 			"PUT /v1/items/me/x|Cairn-Place: 91,0", "PUT /v1/items/me/x|Cairn-Place: NaN,0", "PUT /v1/items/me/x|Cairn-Place: 5",
-			"PUT /v1/items/me/x|If-Match: *", "PUT /v1/items/me/x|If-None-Match: \"3\"", "PUT /v1/items/me/x|Content-Encoding: gzip",
+			"PUT /v1/items/me/x|If-None-Match: \"3\"", "PUT /v1/items/me/x|Content-Encoding: gzip",
 			"PUT /v1/items/me/x|Content-Type: " + strings.Repeat("t", 128), "PUT /v1/items/me/x|Idempotency-Key: " + strings.Repeat("k", 256),
 			"PUT /v1/items/me/x|Cairn-Repeat-After-Ms: 5", "PUT /v1/items/me/x|Idempotency-Key: k|Cairn-Repeat-After-Ms: -5",
 			"GET /v1/items?limit=0", "GET /v1/items?limit=5001", "GET /v1/items?page=zz", "GET /v1/items?near=me", "GET /v1/items?within=5",

@@ -1,17 +1,25 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
 )
 
-const defaultWithinM = 250
+// bookmark is what the token of a later page holds.
+type bookmark struct {
+	Cursor      string // the first page's, so that a watch from any page misses nothing
+	Owner, Name string
+	Near        item.Place // the first page's, since near=me moves
+	Metres      float64
+}
 
 func (s *Server) list(w http.ResponseWriter, r request) error {
 	query, cursor, err := s.parseQuery(r)
@@ -19,71 +27,60 @@ func (s *Server) list(w http.ResponseWriter, r request) error {
 		return err
 	}
 	page := s.device.List(query)
-	// Later pages repeat the first one's cursor, so that a watch from any of them misses nothing.
-	if cursor == "" {
-		cursor = formatCursor(page.Cursor)
-	}
-	listing := schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: cursor}
+	listing := schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
 	if page.More {
 		last := page.Items[len(page.Items)-1]
-		listing.Next = base64.RawURLEncoding.EncodeToString([]byte(cursor + "/" + last.Owner + "/" + last.Name))
+		token, _ := json.Marshal(bookmark{listing.Cursor, last.Owner, last.Name, query.Near, core.Selection{Near: query.Near}.Distance(last.Place)})
+		listing.Next = base64.RawURLEncoding.EncodeToString(token)
 	}
 	return writeJSON(w, http.StatusOK, listing)
 }
 
 // parseQuery also returns the first page's cursor, if this is a later page.
 func (s *Server) parseQuery(r request) (query core.Query, cursor string, err error) {
-	query = core.Query{Contains: r.query.Get("search"), Limit: schema.DefaultPageItems}
-	query.Prefix, query.Owner = s.filter(r)
-	if r.query.Has("held") {
-		if query.HeldOnly, err = strconv.ParseBool(r.query.Get("held")); err != nil {
-			return query, "", badRequest("held must be true or false.")
-		}
+	selection, err := s.selection(r)
+	if err != nil {
+		return query, "", err
+	}
+	query = core.Query{
+		Prefix: selection.Prefix, Owner: selection.Owner, Near: selection.Near, WithinM: selection.WithinM,
+		Contains: r.query.Get("search"), Limit: schema.DefaultPageItems,
+	}
+	var errs [4]error
+	query.HeldOnly, errs[0] = r.flag("held")
+	query.UrgentOnly, errs[1] = r.flag("urgent")
+	query.InGroupOnly, errs[2] = r.option("reach", schema.ReachGroup)
+	query.NearestFirst, errs[3] = r.option("order", "near")
+	if err := cmp.Or(errs[:]...); err != nil {
+		return query, "", err
+	}
+	if query.NearestFirst && !query.Near.Known {
+		return query, "", badRequest("order=near needs near=.")
 	}
 	if r.query.Has("limit") {
 		if query.Limit, err = strconv.Atoi(r.query.Get("limit")); err != nil || query.Limit < 1 || query.Limit > schema.MaxPageItems {
 			return query, "", badRequest("limit must be from 1 to %d.", schema.MaxPageItems)
 		}
 	}
+	var after bookmark
 	if token := r.query.Get("page"); token != "" {
-		text, err := base64.RawURLEncoding.DecodeString(token)
-		parts := strings.SplitN(string(text), "/", 3)
-		if err != nil || len(parts) != 3 {
+		if text, err := base64.RawURLEncoding.DecodeString(token); err != nil || json.Unmarshal(text, &after) != nil {
 			return query, "", badRequest("page must be the next of an earlier page.")
 		}
-		cursor, query.AfterOwner, query.AfterName = parts[0], parts[1], parts[2]
 	}
-	err = s.parseNear(r, &query)
-	return query, cursor, err
-}
-
-func (s *Server) parseNear(r request, query *core.Query) (err error) {
-	if !r.query.Has("near") && !r.query.Has("within") {
-		return nil
+	if query.AfterOwner, query.AfterName = after.Owner, after.Name; query.NearestFirst && after.Near.Known {
+		query.Near, query.AfterM = after.Near, after.Metres
 	}
-	query.WithinM = defaultWithinM
-	if r.query.Has("within") {
-		if query.WithinM, err = strconv.ParseFloat(r.query.Get("within"), 64); err != nil || !(query.WithinM > 0) {
-			return badRequest("within must be a positive number of metres.")
-		}
-	}
-	if near := r.query.Get("near"); near != me {
-		query.Near, err = parsePlace("near", near)
-		return err
-	}
-	if query.Near = s.device.Status().Place; !query.Near.Known {
-		return refuse(http.StatusBadRequest, schema.BadRequest, "This device has no position; send near=LAT,LON.").because("no-fix")
-	}
-	return nil
+	return query, after.Cursor, nil
 }
 
 func formatCursor(cursor core.Cursor) string {
-	return fmt.Sprintf("%d-%d", cursor.Session, cursor.Count)
+	return fmt.Sprintf("%d-%d-%d", cursor.Session, cursor.Count, cursor.Arrivals)
 }
 
 // parseCursor returns the zero cursor, which is no device's, for malformed text.
 func parseCursor(text string) (cursor core.Cursor) {
-	if _, err := fmt.Sscanf(text, "%d-%d", &cursor.Session, &cursor.Count); err != nil || formatCursor(cursor) != text {
+	if _, err := fmt.Sscanf(text, "%d-%d-%d", &cursor.Session, &cursor.Count, &cursor.Arrivals); err != nil || formatCursor(cursor) != text {
 		return core.Cursor{}
 	}
 	return cursor

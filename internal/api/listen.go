@@ -1,6 +1,7 @@
 package api
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,8 +9,6 @@ import (
 	"net"
 	"net/http"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"example.com/cairn/internal/api/schema"
 )
@@ -35,13 +34,12 @@ func Listen(address string, access Access) (net.Listener, error) {
 	if !resolved.IP.IsLoopback() && (access.Token == "" || access.Certificate == nil) {
 		return nil, fmt.Errorf("%w: other machines could reach %s, so it needs --token-file, --tls-cert and --tls-key", ErrBadAddress, address)
 	}
-	tcp, err := net.ListenTCP("tcp", resolved)
+	listener, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, err
 	}
-	listener := netutil.LimitListener(tcp, maxConnections)
 	if access.Certificate != nil {
-		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}})
+		return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}}), nil
 	}
 	return listener, nil
 }
@@ -51,6 +49,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:                      s,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnState:                    (&connections{open: map[net.Conn]*list.Element{}}).track,
 		MaxHeaderBytes:               maxHeaderBytes,
 		ReadTimeout:                  stallTimeout,
 		WriteTimeout:                 schema.MaxWait + stallTimeout,

@@ -5,6 +5,7 @@ info:
   description: >-
     One device's view of the incident's items. Every answer has Cairn-Incident, the incident's ID.
     Every answer from 400 up has an Error body. Any request may get 400, 401, 403 or 429.
+    An unknown or repeated query parameter gets 400.
 servers:
   - url: http://127.0.0.1:7440
 security: [{}, {bearer: []}, {basic: []}]
@@ -40,6 +41,8 @@ paths:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
             ETag: {required: true, schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
+            Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
+            Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
           content: &bytes
             "*/*": {}
@@ -65,15 +68,16 @@ paths:
           in: query
           description: If it cannot be saved now, keep it in the outbox and answer 202.
           schema: {type: string, enum: [ok]}
-        - &key {name: Idempotency-Key, in: header, schema: {type: string, maxLength: 255}}
+        - &key {name: Idempotency-Key, in: header, description: With or without quotes., schema: {type: string, maxLength: 255}}
         - &repeat
           name: Cairn-Repeat-After-Ms
           in: header
           description: On a repeat, the time since the write was first sent. It is then never saved above a later version.
           schema: {type: integer, minimum: 0}
-        - &match {name: If-Match, in: header, description: The version that must be current., schema: {type: string}}
+        - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - {name: Cairn-Place, in: header, description: "LAT,LON in degrees.", schema: {type: string}}
+        - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
       requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}
       responses: &written
         "200": &saved
@@ -90,12 +94,13 @@ paths:
             Location: {required: true, schema: {type: string}}
           content: &queued
             application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
+        "204": {description: "A queued deletion has dropped the item's queued writes, and no version of it was ever saved."}
         "404": {description: "A deletion of a name that the owner does not know.", content: *error}
         "409": {description: "An earlier write of this item waits in the outbox. Send queue=ok to follow it.", content: *error}
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
         "422": {description: The key was used for another body., content: *error}
-        "503": {description: "Not saved, and never visible. The reason is alone, no-room, catching-up or twin.", content: *error}
+        "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, catching-up or twin.", content: *error}
         "504":
           description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it.
           headers:
@@ -111,12 +116,15 @@ paths:
     get:
       summary: List the catalog by name and then owner, without deleted items
       parameters:
-        - &prefix {name: prefix, in: query, description: The start of the name., schema: {type: string}}
+        - &prefix {name: prefix, in: query, description: "The start of the name, in any Unicode form.", schema: {type: string}}
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
-        - {name: search, in: query, description: "Part of the name, in any case.", schema: {type: string}}
+        - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
         - {name: held, in: query, description: Only items whose bytes are here., schema: {type: boolean}}
-        - {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
-        - {name: within, in: query, description: Metres from near., schema: {type: number, default: 250}}
+        - {name: reach, in: query, description: Only items that are here or on a member., schema: {type: string, enum: [group]}}
+        - {name: urgent, in: query, description: Only urgent items., schema: {type: boolean}}
+        - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
+        - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
+        - &within {name: within, in: query, description: Metres from near., schema: {type: number, default: 250}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
         - {name: page, in: query, description: The next of the page before., schema: {type: string}}
       responses:
@@ -127,7 +135,7 @@ paths:
         4XX: *refused
   /v1/watch:
     get:
-      summary: Follow versions and deletions as they become known
+      summary: Follow versions, deletions and bodies as they come
       parameters:
         - *prefix
         - *owner
@@ -136,40 +144,75 @@ paths:
       responses:
         "200":
           description: >-
-            Server-sent events. The data of version and deleted is an Item. After reset, list again:
+            Server-sent events. The data of version, deleted and arrived is an Item; arrived says that the body of a
+            known version is now here. A stream from now begins with a bare id. After reset, list again:
             the cursor was not this device's, and the stream goes on from now.
           content:
             text/event-stream: {}
         4XX: *refused
-  /v1/keep:
+  /v1/ready:
     get:
-      summary: Show the progress of every kept prefix, or of one
-      parameters: [*prefix]
+      summary: Sum up how much of these items this device and its group hold
+      parameters: &selection [*prefix, *owner, *near, *within]
       responses:
         "200":
-          description: The kept prefixes.
+          description: The sums.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Readiness"}}
+        4XX: *refused
+  /v1/keep:
+    parameters: *selection
+    get:
+      summary: Show the progress of every keep, or of those with exactly this selection
+      responses:
+        "200":
+          description: The keeps.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Keeps"}}
         4XX: *refused
     put:
-      summary: Fetch and hold these items ahead of need, across restarts
+      summary: Fetch and hold these items ahead of need, across restarts. Send prefix (which may be empty), owner or near
       parameters:
-        - &kept {name: prefix, in: query, required: true, allowEmptyValue: true, schema: {type: string}}
+        - &group {name: group, in: query, description: The keep is for every member of the group., schema: {type: boolean}}
       responses:
-        "200":
+        "200": &planned
           description: The progress so far.
           content:
-            application/json: {schema: {$ref: "#/components/schemas/Kept"}}
-        "507": {description: They cannot fit., content: *error}
+            application/json: {schema: {$ref: "#/components/schemas/Plan"}}
+        "507": {description: "They cannot fit (no-room), or the disk failed.", content: *error}
         4XX: *refused
     delete:
-      summary: Stop keeping a prefix
-      parameters: [*kept]
-      responses:
-        "204": {description: It is no longer kept.}
-        "404": {description: It was not kept., content: *error}
-        "507": {description: The disk failed., content: *error}
+      summary: End a keep, given by its id or as it was put
+      parameters:
+        - *group
+        - &id {name: id, in: query, schema: {type: string}}
+      responses: &withdrawn
+        "204": {description: "It has ended, and will on every member that follows it."}
+        "404": {description: There is no such plan., content: *error}
+        "507": &failed {description: The disk failed., content: *error}
         4XX: *refused
+  /v1/next:
+    get:
+      summary: Show the group's forecasts
+      responses:
+        "200":
+          description: The forecasts.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Forecasts"}}
+        4XX: *refused
+    put:
+      summary: Tell the whole group that it will soon read these items. Send prefix, owner or near
+      parameters:
+        - *prefix
+        - *owner
+        - *near
+        - *within
+        - {name: for, in: query, description: "How long the forecast lasts, from 1s to 24h.", schema: {type: string, default: 30m}}
+      responses: {"200": *planned, "507": *failed, 4XX: *refused}
+    delete:
+      summary: End a forecast, given by its id or as it was put
+      parameters: [*prefix, *owner, *near, *within, *id]
+      responses: *withdrawn
   /v1/copies:
     get:
       summary: List every copy that the device would serve or send
@@ -310,7 +353,7 @@ components:
       properties: {owner: *text, name: *text, version: &v {$ref: "#/components/schemas/Version"}}
     Item:
       type: object
-      required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held]
+      required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held, reach, urgent]
       properties:
         owner: *text
         name: *text
@@ -322,7 +365,9 @@ components:
         checked_ms: *count
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
-        deleted: &flag {type: boolean}
+        reach: {type: string, enum: [device, group, out-of-reach], description: Where this version's bytes are.}
+        urgent: &flag {type: boolean}
+        deleted: *flag
     Listing:
       type: object
       required: [items, behind, cursor]
@@ -331,15 +376,40 @@ components:
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
-    Kept:
+    Readiness:
       type: object
-      required: [prefix, items, held_items, bytes, held_bytes]
-      properties: {prefix: *text, items: *count, held_items: *count, bytes: *count, held_bytes: *count}
+      required: [items, bytes, held_items, held_bytes, group_items, group_bytes, behind, ready]
+      properties: &readiness
+        items: *count
+        bytes: *count
+        held_items: {type: integer, description: On this device.}
+        held_bytes: *count
+        group_items: {type: integer, description: On this device or another member.}
+        group_bytes: *count
+        behind: {type: boolean, description: The catalog may lack some.}
+        ready: {type: boolean, description: "It is not behind, and the group has all."}
+    Plan:
+      type: object
+      required: [id, prefix, owner, near, within_m, group, by, items, bytes, held_items, held_bytes, group_items, group_bytes, behind, ready]
+      properties:
+        <<: *readiness
+        id: *text
+        prefix: *text
+        owner: *text
+        near: *place
+        within_m: *number
+        group: {type: boolean, description: Every member follows it.}
+        by: {type: string, description: The device that was told.}
+        expires_ms: {type: integer, format: int64, description: The time that a forecast has left.}
     Keeps:
       type: object
       required: [keeps]
       properties:
-        keeps: {type: array, items: {$ref: "#/components/schemas/Kept"}}
+        keeps: &plans {type: array, items: {$ref: "#/components/schemas/Plan"}}
+    Forecasts:
+      type: object
+      required: [next]
+      properties: {next: *plans}
     Copies:
       type: object
       required: [used_bytes, copies]
@@ -353,7 +423,7 @@ components:
             properties: {owner: *text, name: *text, version: *v, bytes: *count, backup: *flag}
     QueuedWrite:
       type: object
-      required: [id, owner, name, bytes, type, place, delete, idempotency_key, age_ms, state, reason, detail]
+      required: [id, owner, name, bytes, type, place, urgent, delete, idempotency_key, age_ms, state, reason, detail]
       properties:
         id: *count
         owner: *text
@@ -361,6 +431,7 @@ components:
         bytes: *count
         type: *text
         place: *place
+        urgent: *flag
         delete: *flag
         idempotency_key: *text
         age_ms: *count
@@ -400,7 +471,7 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, level, behind, storage, bits_per_s, airtime, counters, risks, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, displaced]
       properties:
         device: *text
         incident: *text
@@ -410,6 +481,15 @@ components:
         hearing: {type: string, enum: [neighbours, one-way, wrong-key, nothing]}
         group: *texts
         neighbours: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
+        devices:
+          type: array
+          description: Every other device that has been heard of or owns an item.
+          items:
+            type: object
+            required: [name, heard_ms]
+            properties:
+              name: *text
+              heard_ms: {type: integer, format: int64, nullable: true, description: Since it was last heard of; null if not since this one started.}
         level: {type: boolean, description: The catalog has been levelled with a neighbour's since the start.}
         behind: *flag
         storage:

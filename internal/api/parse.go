@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +23,18 @@ func (s *Server) itemOf(r request) (owner, name string, err error) {
 		return "", "", badRequest("An item is OWNER/NAME, but %v.", err)
 	}
 	return owner, name, nil
+}
+
+// storedName returns the spelling of the item that a request means, and tells the client if it is another.
+func (s *Server) storedName(w http.ResponseWriter, owner, name string) (string, string) {
+	if item.IsASCII(owner) && item.IsASCII(name) {
+		return owner, name
+	}
+	storedOwner, storedName := s.device.StoredName(owner, name)
+	if storedOwner != owner || storedName != name {
+		w.Header().Set(schema.HeaderStoredAs, schema.ItemPath(storedOwner, storedName))
+	}
+	return storedOwner, storedName
 }
 
 func (s *Server) resolve(owner string) string {
@@ -55,17 +68,21 @@ func (r request) option(name, value string) (bool, error) {
 	return r.query.Has(name), nil
 }
 
+// flag returns a parameter that is true or false, and false if it is absent.
+func (r request) flag(name string) (bool, error) {
+	on, err := strconv.ParseBool(r.query.Get(name))
+	if err != nil && r.query.Has(name) {
+		return false, badRequest("%s must be true or false.", name)
+	}
+	return on, nil
+}
+
 func parseVersion(what, text string) (item.Version, error) {
 	version, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || item.Version(version) > item.MaxVersion {
 		return 0, badRequest("%s must be a version, which is a whole number below 2^53.", what)
 	}
 	return item.Version(version), nil
-}
-
-// parseTag returns the version in an entity tag, with or without its quotes.
-func parseTag(header, tag string) (item.Version, error) {
-	return parseVersion(header, strings.Trim(strings.TrimPrefix(strings.TrimSpace(tag), "W/"), `"`))
 }
 
 func parsePlace(what, text string) (item.Place, error) {

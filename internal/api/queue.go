@@ -7,38 +7,41 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/outbox"
 )
 
 // queue answers a write that may wait in the outbox.
 func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
-	entry, left, err := s.outbox.Write(r.Context(), write, s.device.Wall())
+	entry, left, err := s.outbox.Write(r.Context(), write, s.device)
 	switch {
 	case errors.Is(err, outbox.ErrKeyReused):
 		return writeFailure(core.WriteResult{Outcome: custody.KeyReused})
 	case err != nil:
 		return diskFull(err)
+	case left && entry.Done() && entry.Result.Outcome != custody.Saved:
+		w.WriteHeader(http.StatusNoContent)
+		return nil
 	case left:
 		return s.answerWrite(w, write, entry.Result)
 	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
-	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry, s.device.Wall()))
+	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
 }
 
-func (s *Server) queuedJSON(entry outbox.Entry, wall time.Time) schema.QueuedWrite {
+func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	write := entry.Write
 	queued := schema.QueuedWrite{
-		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: write.Type,
+		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
-		AgeMs: max(0, wall.Sub(entry.QueuedAt).Milliseconds()), State: schema.StateWaiting,
+		AgeMs: entry.Waited(s.device).Milliseconds(), State: schema.StateWaiting,
 		Detail: "On this device only, until a neighbour takes the second copy.",
 	}
-	if outcome := entry.Result.Outcome; outcome != 0 && outcome != custody.Saved {
+	if entry.Result.Outcome != 0 && !entry.Done() {
 		last := writeFailure(entry.Result).body
 		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
 		if entry.Refused() {
@@ -52,9 +55,7 @@ func (s *Server) queuedJSON(entry outbox.Entry, wall time.Time) schema.QueuedWri
 }
 
 func (s *Server) listQueued(w http.ResponseWriter, _ request) error {
-	wall := s.device.Wall()
-	writes := each(s.outbox.List(), func(entry outbox.Entry) schema.QueuedWrite { return s.queuedJSON(entry, wall) })
-	return writeJSON(w, http.StatusOK, schema.Outbox{Writes: writes})
+	return writeJSON(w, http.StatusOK, schema.Outbox{Writes: each(s.outbox.List(), s.queuedJSON)})
 }
 
 // queuedID returns 0, which no write has, for anything but a number.

@@ -4,13 +4,14 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 )
+
+const tooManyReads = "Too many reads are already waiting on this device."
 
 var unreachableDetails = map[string]string{
 	core.NoHolder:    "No device in reach answered with a copy.",
@@ -26,10 +27,21 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 		return err
 	}
 	if !s.reads.take() {
-		return unreachable(w, core.ChannelBusy, 0, "Too many reads are already waiting on this device.")
+		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
 	}
 	defer s.reads.free()
-	result, err := s.device.Read(r.Context(), read)
+	// However many wait for the radio, what is on this device can still be read.
+	mayWait := s.waits.take()
+	if mayWait {
+		defer s.waits.free()
+	} else {
+		read.Wait = 0
+	}
+	result, err := s.readAnySpelling(w, r, read)
+	stream{w, r.Request}.extend()
+	if !mayWait && result.Sealed == nil {
+		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
+	}
 	if err != nil {
 		return unreachable(w, core.CatchingUp, 0, "This device is stopping.")
 	}
@@ -46,7 +58,7 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	switch {
 	case sealed.Deleted:
 		return refuse(http.StatusGone, schema.Deleted, "Its owner deleted this item.")
-	case slices.Contains(cached, sealed.Version) || r.Header.Get("If-None-Match") == "*":
+	case cached.any || slices.Contains(cached.strong, sealed.Version):
 		w.WriteHeader(http.StatusNotModified)
 	default:
 		writeBody(w, sealed.Type, sealed.Body)
@@ -54,33 +66,46 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	return nil
 }
 
+// readAnySpelling looks for the name again if it was unknown, since news may have come during the wait.
+func (s *Server) readAnySpelling(w http.ResponseWriter, r request, read core.ReadRequest) (core.ReadResult, error) {
+	began := time.Now()
+	read.Owner, read.Name = s.storedName(w, read.Owner, read.Name)
+	result, err := s.device.Read(r.Context(), read)
+	if result.Reason != core.UnknownItem {
+		return result, err
+	}
+	again := read
+	if again.Owner, again.Name = s.storedName(w, read.Owner, read.Name); again == read {
+		return result, err
+	}
+	again.Wait = max(read.Wait-time.Since(began), 0)
+	return s.device.Read(r.Context(), again)
+}
+
 // parseRead also returns the versions that the client says it has.
-func (s *Server) parseRead(r request) (read core.ReadRequest, cached []item.Version, err error) {
+func (s *Server) parseRead(r request) (read core.ReadRequest, cached tags, err error) {
 	if read.Owner, read.Name, err = s.itemOf(r); err != nil {
-		return read, nil, err
+		return read, cached, err
 	}
 	if read.Wait, err = r.wait(); err != nil {
-		return read, nil, err
+		return read, cached, err
 	}
 	if read.OlderOK, err = r.option("older", "ok"); err != nil {
-		return read, nil, err
+		return read, cached, err
 	}
 	for _, text := range r.query["min"] {
 		floor, err := parseVersion("min", text)
 		if err != nil {
-			return read, nil, err
+			return read, cached, err
 		}
 		read.Min, read.HasFloor = max(read.Min, floor), true
 	}
-	if tags := strings.Join(r.Header.Values("If-None-Match"), ","); tags != "" && tags != "*" {
-		for tag := range strings.SplitSeq(tags, ",") {
-			floor, err := parseTag("If-None-Match", tag)
-			if err != nil {
-				return read, nil, err
-			}
-			read.Min, read.HasFloor = max(read.Min, floor), true
-			cached = append(cached, floor)
-		}
+	if cached, err = parseTags(r.Header, "If-None-Match"); err != nil {
+		return read, cached, err
+	}
+	cached.strong = append(cached.strong, cached.weak...)
+	for _, floor := range cached.strong {
+		read.Min, read.HasFloor = max(read.Min, floor), true
 	}
 	return read, cached, nil
 }
@@ -100,6 +125,9 @@ func describeVersion(header http.Header, owner string, version item.Version) {
 
 func describeCommit(header http.Header, commit *item.Commit) {
 	describeVersion(header, commit.Owner, commit.Version)
+	if item.IsUrgent(commit.Type) {
+		header.Set(schema.HeaderUrgent, "true")
+	}
 	if commit.Place.Known {
 		header.Set(schema.HeaderPlace, placeJSON(commit.Place).String())
 	}

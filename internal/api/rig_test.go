@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -23,6 +24,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/plan"
 )
 
 // scripted is a device that answers as a test tells it to, and notes what it was asked.
@@ -60,9 +62,13 @@ func (d *scripted) List(query core.Query) core.Page {
 	return d.page
 }
 
-func (d *scripted) Keep(prefix string) (core.Kept, error) {
-	return core.Kept{Prefix: prefix}, d.keepErr
+func (d *scripted) Give(plan.Kind, core.Selection, time.Duration) (core.Plan, error) {
+	return core.Plan{}, d.keepErr
 }
+
+func (d *scripted) StoredName(owner, name string) (string, string) { return owner, name }
+func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
+func (d *scripted) Time() time.Duration                            { return 0 }
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {
 	return d.read.Sealed, d.read.Sealed.Version == version
@@ -188,9 +194,17 @@ func TestOpenAPIIsValidAndListsExactlyTheServersRoutes(t *testing.T) {
 	}
 	for template, path := range spec().Paths.Map() {
 		served := r.server.routes[routeOf(template)]
-		for method := range path.Operations() {
-			if served[method] == nil {
+		for method, operation := range path.Operations() {
+			var params []string
+			for _, param := range slices.Concat(path.Parameters, operation.Parameters) {
+				if param.Value.In == openapi3.ParameterInQuery {
+					params = append(params, param.Value.Name)
+				}
+			}
+			if served[method].handle == nil {
 				t.Errorf("%s %s is not served", method, template)
+			} else if slices.Sort(params); !slices.Equal(params, slices.Sorted(slices.Values(served[method].params))) {
+				t.Errorf("%s %s takes %v, and describes %v", method, template, served[method].params, params)
 			}
 			delete(served, method)
 		}

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
@@ -17,14 +18,16 @@ import (
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/page"
+	"example.com/cairn/internal/plan"
 )
 
 // How many requests of each kind may be open at once. More are refused.
 const (
-	maxReads   = 1024
-	maxWrites  = 64 // each holds a body
-	maxWatches = 64
-	maxOthers  = 64
+	maxWaitingReads = 1024
+	maxReads        = maxWaitingReads + 512
+	maxWrites       = 64 // each holds a body
+	maxWatches      = 64
+	maxOthers       = 64
 )
 
 //go:embed openapi.yaml
@@ -33,15 +36,18 @@ var openAPI []byte
 // Device is what the API asks of a node.Device.
 type Device interface {
 	archive.Device
+	outbox.Device
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
-	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
+	StoredName(owner, name string) (storedOwner, storedName string)
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
 	Copies() (usedBytes int64, copies []core.Listed)
 	Displaced(owner, name string, version item.Version) (*item.Sealed, bool)
 	DiscardDisplaced(owner, name string, version item.Version) (found bool, err error)
-	Keep(prefix string) (core.Kept, error)
-	Unkeep(prefix string) error
-	Keeps() []core.Kept
+	Give(kind plan.Kind, s core.Selection, lasts time.Duration) (core.Plan, error)
+	Withdraw(plan.ID) error
+	Plans() []core.Plan
+	Readiness(core.Selection) core.Readiness
+	OtherDevices() []core.OtherDevice
 	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
 	CutOff() []string
@@ -55,6 +61,7 @@ type Server struct {
 	routes map[string]methods // a path that ends in a slash takes everything below it
 	page   http.Handler       // answers every other path
 	reads  slots
+	waits  slots // for the reads that may wait for the radio
 }
 
 // request is an HTTP request with its parsed query and the path below its route.
@@ -67,29 +74,36 @@ type request struct {
 // handler writes an answer, or returns the error to answer with.
 type handler func(http.ResponseWriter, request) error
 
-type methods map[string]handler
+type methods map[string]endpoint
 
 // New returns the API of a device.
 func New(device Device, queued *outbox.Outbox, access Access) *Server {
-	s := &Server{device: device, outbox: queued, access: access, reads: make(slots, maxReads)}
+	s := &Server{device: device, outbox: queued, access: access, reads: make(slots, maxReads), waits: make(slots, maxWaitingReads)}
 	s.page = page.Handler(noSuchPath)
-	write := make(slots, maxWrites).limit(s.write)
-	other := make(slots, maxOthers).limit
+	writes, others := make(slots, maxWrites), make(slots, maxOthers)
+	read, write := takes("wait min older", s.read), takes("wait queue", writes.limit(s.write))
+	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
-		"/v1/items/":       {"GET": s.read, "HEAD": s.read, "PUT": write, "DELETE": write},
-		"/v1/items":        {"GET": other(s.list)},
-		"/v1/watch":        {"GET": make(slots, maxWatches).limit(s.watch)},
-		"/v1/keep":         {"GET": other(s.keeps), "PUT": other(s.keep), "DELETE": other(s.unkeep)},
-		"/v1/copies":       {"GET": other(s.copies)},
-		"/v1/outbox":       {"GET": other(s.listQueued)},
-		"/v1/outbox/":      {"GET": other(s.readQueued), "DELETE": other(s.removeQueued)},
-		"/v1/export":       {"GET": other(s.export)},
-		"/v1/import":       {"POST": other(s.importFile)},
-		"/v1/handover":     {"POST": other(s.handover)},
-		"/v1/displaced/":   {"GET": other(s.readDisplaced), "DELETE": other(s.discardDisplaced)},
-		"/v1/status":       {"GET": other(s.status)},
-		"/v1/openapi.yaml": {"GET": other(describe)},
-		"/metrics":         {"GET": other(s.metrics())},
+		"/v1/items/": {"GET": read, "HEAD": read, "PUT": write, "DELETE": write},
+		"/v1/items":  {"GET": other(selectionParams+" search held urgent reach order limit page", s.list)},
+		"/v1/watch":  {"GET": takes("prefix owner since", make(slots, maxWatches).limit(s.watch))},
+		"/v1/ready":  {"GET": other(selectionParams, s.ready)},
+		"/v1/keep": {
+			"GET": other(selectionParams, s.keeps), "PUT": other(selectionParams+" group", s.keep), "DELETE": other(selectionParams+" group id", s.unkeep),
+		},
+		"/v1/next": {
+			"GET": other("", s.forecasts), "PUT": other(selectionParams+" for", s.expect), "DELETE": other(selectionParams+" id", s.unexpect),
+		},
+		"/v1/copies":       {"GET": other("", s.copies)},
+		"/v1/outbox":       {"GET": other("", s.listQueued)},
+		"/v1/outbox/":      {"GET": other("", s.readQueued), "DELETE": other("", s.removeQueued)},
+		"/v1/export":       {"GET": other("prefix owner", s.export)},
+		"/v1/import":       {"POST": other("", s.importFile)},
+		"/v1/handover":     {"POST": other("to", s.handover)},
+		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
+		"/v1/status":       {"GET": other("", s.status)},
+		"/v1/openapi.yaml": {"GET": other("", describe)},
+		"/metrics":         {"GET": other("", s.metrics())},
 	}
 	return s
 }
@@ -124,17 +138,17 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 		noSuchPath(w, r)
 		return nil
 	}
-	handle, ok := allowed[r.Method]
+	endpoint, ok := allowed[r.Method]
 	if !ok {
 		names := strings.Join(slices.Sorted(maps.Keys(allowed)), ", ")
 		w.Header().Set("Allow", names)
 		return refuse(http.StatusMethodNotAllowed, schema.MethodNotAllowed, "This path takes %s.", names)
 	}
-	query, err := url.ParseQuery(r.URL.RawQuery)
+	query, err := endpoint.parse(r.URL.RawQuery)
 	if err != nil {
-		return badRequest("The query is malformed: %v.", err)
+		return err
 	}
-	return handle(w, request{r, query, rest})
+	return endpoint.handle(w, request{r, query, rest})
 }
 
 // splitRoute cuts a path after its third slash, if it has one.

@@ -10,7 +10,16 @@ import (
 )
 
 func (s *Server) status(w http.ResponseWriter, _ request) error {
-	return writeJSON(w, http.StatusOK, s.describeDevice())
+	status := s.describeDevice()
+	status.Devices = each(s.device.OtherDevices(), deviceJSON)
+	return writeJSON(w, http.StatusOK, status)
+}
+
+func deviceJSON(d core.OtherDevice) schema.Device {
+	if !d.Heard {
+		return schema.Device{Name: d.Name}
+	}
+	return schema.Device{Name: d.Name, HeardMs: new(d.Ago.Milliseconds())}
 }
 
 func (s *Server) describeDevice() schema.Status {

@@ -23,11 +23,13 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	prefix, owner := s.filter(r)
 	since := cmp.Or(r.Header.Get("Last-Event-ID"), r.query.Get("since"))
 	cursor := parseCursor(since)
-	if since == "" {
-		cursor = s.device.Changes(core.Cursor{}, prefix, owner, 1).Next
-	}
 	w.Header().Set("Content-Type", "text/event-stream")
 	events := stream{w, r.Request}
+	if since == "" {
+		// A browser that reconnects before the first event goes on from here. With no data it is no event.
+		cursor = s.device.Changes(core.Cursor{}, prefix, owner, 1).Next
+		fmt.Fprintf(events, "id: %s\n\n", formatCursor(cursor))
+	}
 	heartbeat := time.NewTicker(watchHeartbeat)
 	defer heartbeat.Stop()
 	for {
@@ -57,6 +59,8 @@ func writeEvents(w io.Writer, changes node.Changes) error {
 		name := schema.EventVersion
 		if listed.Deleted {
 			name = schema.EventDeleted
+		} else if listed.Arrived {
+			name = schema.EventArrived
 		}
 		if err := writeEvent(w, name, changes.Cursors[i], itemJSON(listed)); err != nil {
 			return err

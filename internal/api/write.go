@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -16,10 +17,11 @@ import (
 )
 
 var notSavedDetails = map[string]string{
-	custody.Alone:      "No other device is in reach to hold the second copy.",
-	custody.NoRoom:     "No device in reach has room for the second copy.",
-	custody.CatchingUp: "The wait ended before this device was level with its neighbours and one had offered room; try again, or wait longer.",
-	custody.Twin:       "Another running device has this one's name; switch one of them off.",
+	custody.Alone:       "No other device is in reach to hold the second copy.",
+	custody.NoRoom:      "No device in reach has room for the second copy.",
+	custody.CatchingUp:  "The wait ended before this device was level with its neighbours and one had offered room; try again, or wait longer.",
+	custody.ChannelBusy: "The radio cannot carry it within the wait; try again, wait longer, or send queue=ok.",
+	custody.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
 func (s *Server) write(w http.ResponseWriter, r request) error {
@@ -31,7 +33,7 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	w.Header().Set(schema.HeaderIdempotency, write.IdempotencyKey)
+	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
 	if mayQueue {
 		return s.queue(w, r, write)
 	}
@@ -51,7 +53,8 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if err != nil {
 		return write, err
 	}
-	if self := s.device.Identity().Device; owner != self {
+	self := s.device.Identity().Device
+	if item.Look(owner) != item.Look(self) {
 		return write, refuse(http.StatusForbidden, schema.NotTheOwner, "Only %s can change its items, and this device is %s.", owner, self)
 	}
 	if name == "." || name == ".." {
@@ -64,17 +67,27 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}
-	if err := parseConditions(r.Header, &write); err != nil || write.Delete {
+	if err := parseConditions(r.Header, &write); err != nil {
 		return write, err
 	}
-	return write, parseContent(w, r, &write)
+	// A plain PUT never overwrites a look-alike. Any other write is about the item that a read finds.
+	if write.Delete || write.IfAbsent || write.IfPresent || write.IfMatch != 0 {
+		_, write.Name = s.storedName(w, self, name)
+	}
+	if write.Delete {
+		return write, nil
+	}
+	if err := parseContent(w, r, &write); err != nil {
+		return write, err
+	}
+	return write, parseUrgency(r.Header, &write)
 }
 
 // parseKey takes a write's key or makes one, and dates a repeat.
 func parseKey(header http.Header, wall time.Time, write *core.WriteRequest) error {
-	key := header.Get(schema.HeaderIdempotency)
-	if len(key) > schema.MaxKeyBytes || !utf8.ValidString(key) {
-		return badRequest("An Idempotency-Key must be UTF-8 of up to %d bytes.", schema.MaxKeyBytes)
+	key := unquoteKey(header.Get(schema.HeaderIdempotency))
+	if len(key) > schema.MaxKeyBytes || !utf8.ValidString(key) || key == `""` || len(header.Values(schema.HeaderIdempotency)) > 1 {
+		return badRequest("A write takes one Idempotency-Key, which is UTF-8 of 1 to %d bytes.", schema.MaxKeyBytes)
 	}
 	write.IdempotencyKey, write.RepeatAfter = key, schema.NodeKeys.Age(key, wall)
 	if text := header.Get(schema.HeaderRepeatAfter); text != "" {
@@ -88,25 +101,16 @@ func parseKey(header http.Header, wall time.Time, write *core.WriteRequest) erro
 	if key == "" {
 		write.IdempotencyKey = schema.NodeKeys.New(wall)
 	}
+	write.Waited = write.RepeatAfter
 	return nil
 }
 
-func parseConditions(header http.Header, write *core.WriteRequest) (err error) {
-	if tags := header.Values("If-Match"); tags != nil {
-		if write.IfMatch, err = parseTag("If-Match", strings.Join(tags, ",")); err != nil {
-			return err
-		}
-		if write.IfMatch == 0 {
-			return refuse(http.StatusPreconditionFailed, schema.ConditionFailed, "No version is 0; If-None-Match: * asks for a new item.")
-		}
+// unquoteKey takes a key as a structured field's string, which is how the IETF's draft writes it, or bare.
+func unquoteKey(text string) string {
+	if len(text) > 2 && text[0] == '"' && text[len(text)-1] == '"' {
+		return strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(text[1 : len(text)-1])
 	}
-	if tags := header.Values("If-None-Match"); tags != nil {
-		if strings.Join(tags, ",") != "*" || write.IfMatch != 0 {
-			return badRequest("A write takes If-None-Match only as *, and not together with If-Match.")
-		}
-		write.IfAbsent = true
-	}
-	return nil
+	return text
 }
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
@@ -134,6 +138,25 @@ func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (e
 	return nil
 }
 
+func parseUrgency(header http.Header, write *core.WriteRequest) error {
+	urgent, err := strconv.ParseBool(cmp.Or(header.Get(schema.HeaderUrgent), "false"))
+	switch {
+	case err != nil:
+		return badRequest("%s must be true or false.", schema.HeaderUrgent)
+	case item.IsUrgent(write.Type):
+		return badRequest("%q is not a content type.", write.Type)
+	case !urgent:
+		return nil
+	case len(write.Body) > item.MaxUrgentBytes:
+		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge,
+			"An urgent item may have up to %d bytes; write a short urgent note that names the large item.", item.MaxUrgentBytes)
+	}
+	if write.Type = item.MarkUrgent(write.Type); item.CheckType(write.Type) != nil {
+		return badRequest("An urgent item's content type may have up to %d bytes.", item.MaxTypeBytes-len(item.MarkUrgent("")))
+	}
+	return nil
+}
+
 func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, result core.WriteResult) error {
 	if result.Outcome != custody.Saved {
 		failure := writeFailure(result)
@@ -141,7 +164,7 @@ func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, res
 		case custody.NotSaved:
 			failure.body.Detail = s.withCause(failure.body.Detail)
 		case custody.Unconfirmed:
-			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), write.IdempotencyKey
+			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), w.Header().Get(schema.HeaderIdempotency)
 		case custody.Busy:
 			w.Header().Set("Retry-After", "1")
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -51,7 +52,7 @@ func TestWhatIsReadOftenOutlastsASweep(t *testing.T) {
 
 func TestWhatIsKeptOutlastsAnyReads(t *testing.T) {
 	s := library(t)
-	if _, err := s.Node(reader).Keep(s.Clock(reader), s.Items[0].Name); err != nil {
+	if _, err := s.Node(reader).Keep(s.Clock(reader), core.Selection{Prefix: s.Items[0].Name}); err != nil {
 		t.Fatal(err)
 	}
 	s.Within(30*time.Second, "the kept item is held", func() bool { return len(s.Holds(reader, 0)) > 0 })

@@ -87,6 +87,8 @@ type Listed struct {
 	Version           item.Version
 	Held              item.Version // the version whose bytes are here, or 0
 	Bytes             int
+	InGroup           bool // another member holds Version
+	Arrived           bool // among changes: its body has come, after the news of it
 	Deleted, Backup   bool
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration
@@ -94,19 +96,23 @@ type Listed struct {
 
 // Query selects a page of the catalog, in order of name and then owner.
 type Query struct {
-	Prefix, Owner         string
-	Contains              string // part of the name, in any case
-	HeldOnly, WithDeleted bool
-	Near                  item.Place // with WithinM, only items about places this close
-	WithinM               float64
-	AfterName, AfterOwner string
-	Limit                 int
+	Prefix, Owner           string
+	Contains                string // words that must all occur in the name or the owner
+	HeldOnly, WithDeleted   bool
+	Near                    item.Place // with WithinM, only items about places this close
+	WithinM                 float64
+	InGroupOnly, UrgentOnly bool
+	NearestFirst            bool // with Near; a later page also needs AfterM
+	AfterM                  float64
+	AfterName, AfterOwner   string
+	Limit                   int
 }
 
 // Cursor marks a point in the changes that this device has learned since it started.
 type Cursor struct {
-	Session uint32
-	Count   uint64
+	Session  uint32
+	Count    uint64
+	Arrivals uint64
 }
 
 // Page is a part of the catalog.
@@ -115,13 +121,6 @@ type Page struct {
 	More   bool
 	Behind bool // the catalog is known to lack news, or has not been compared with any other
 	Cursor Cursor
-}
-
-// Kept is the progress of one kept prefix.
-type Kept struct {
-	Prefix           string
-	Items, HeldItems int
-	Bytes, HeldBytes int64
 }
 
 // Neighbour is what the device has measured of one link.

@@ -2,47 +2,15 @@ package core
 
 import (
 	"cmp"
-	"math"
 	"slices"
-	"sort"
 	"strings"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
 // MaxPage bounds the items in one page of the catalog or of its changes.
 const MaxPage = 10_000
-
-// nameIndex is the catalog in order of name and owner. It is built at the first listing.
-type nameIndex []store.Index
-
-func (n *Node) byName() nameIndex {
-	if len(n.index) == n.store.Len() {
-		return n.index
-	}
-	type named struct {
-		name  string
-		index store.Index
-	}
-	var added []named
-	for i := store.Index(len(n.index)); int(i) < n.store.Len(); i++ {
-		added = append(added, named{n.store.Name(i), i})
-	}
-	compare := func(a, b named) int {
-		if order := strings.Compare(a.name, b.name); order != 0 {
-			return order
-		}
-		return strings.Compare(n.store.Owner(a.index), n.store.Owner(b.index))
-	}
-	slices.SortFunc(added, compare)
-	merged, rest := make(nameIndex, 0, n.store.Len()), n.index
-	for _, a := range added {
-		at := sort.Search(len(rest), func(at int) bool { return compare(named{n.store.Name(rest[at]), rest[at]}, a) > 0 })
-		merged, rest = append(append(merged, rest[:at]...), a.index), rest[at:]
-	}
-	n.index = append(merged, rest...)
-	return n.index
-}
 
 func (n *Node) listed(i store.Index) Listed {
 	e, revoked := n.store.Entry(i), n.mayBeRevoked(i)
@@ -55,33 +23,35 @@ func (n *Node) listed(i store.Index) Listed {
 	if holds && !e.Deleted {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self
 	}
+	l.InGroup = !e.Deleted && n.inGroup(i)
 	return l
 }
 
 func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() }
 
-func (n *Node) cursor() Cursor { return Cursor{n.radio.cipher.Session() | 1, n.news.Count()} }
+// selects reports whether a canonical selection picks an item.
+func (n *Node) selects(s Selection, i store.Index) bool {
+	return s.Covers(n.store.Owner(i), n.store.Name(i), n.store.Entry(i).Place)
+}
 
 // List returns a page of the catalog.
 func (n *Node) List(clock Clock, q Query) Page {
 	n.at(clock)
-	page := Page{Behind: n.behind(), Cursor: n.cursor()}
-	index, contains, limit := n.byName(), strings.ToLower(q.Contains), min(cmp.Or(q.Limit, MaxPage), MaxPage)
-	first := sort.Search(len(index), func(at int) bool {
-		name := n.store.Name(index[at])
-		return name >= q.Prefix && (name > q.AfterName || name == q.AfterName && n.store.Owner(index[at]) > q.AfterOwner)
-	})
-	for _, i := range index[first:] {
-		name, e := n.store.Name(i), n.store.Entry(i)
-		if !strings.HasPrefix(name, q.Prefix) {
-			break
-		}
+	page, limit := Page{Behind: n.behind(), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
+	selection := Selection{Prefix: q.Prefix, Owner: q.Owner, Near: q.Near, WithinM: q.WithinM}.Canonical()
+	index, words := n.withPrefix(selection.Prefix), search(strings.Fields(item.Fold(q.Contains)))
+	if first := n.after(index, fullNameOf(q.AfterOwner, q.AfterName)); q.NearestFirst {
+		index = n.byDistance(index, selection, q.AfterM, first)
+	} else {
+		index = index[first:]
+	}
+	for _, i := range index {
+		e := n.store.Entry(i)
 		_, held := n.store.Held(i)
 		switch {
 		case e.Version == 0, e.Deleted && !q.WithDeleted, q.HeldOnly && !held && !e.Deleted:
-		case q.Owner != "" && n.store.Owner(i) != q.Owner:
-		case q.Near.Known && (!e.Place.Known || math.Hypot(e.Place.From(q.Near)) > q.WithinM):
-		case contains != "" && !strings.Contains(strings.ToLower(name), contains):
+		case q.InGroupOnly && !n.holdsCurrent(i) && !n.inGroup(i), q.UrgentOnly && !item.IsUrgent(n.store.Type(i)):
+		case !n.selects(selection, i), len(words) > 0 && !words.finds(n.store.Owner(i), n.store.Name(i)):
 		case len(page.Items) == limit:
 			page.More = true
 			return page
@@ -92,25 +62,16 @@ func (n *Node) List(clock Clock, q Query) Page {
 	return page
 }
 
-// Changes returns the items that have changed since a cursor, the cursor after
-// each, and the one to go on from. ok is false if since is not this device's,
-// or is too old; next is then the present.
-func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit int) (changes []Listed, each []Cursor, next Cursor, ok bool) {
-	n.at(clock)
-	present := n.cursor()
-	if since.Session != present.Session || since.Count > present.Count {
-		return nil, nil, present, false
-	}
-	for next = since; next.Count < present.Count && len(changes) < min(cmp.Or(limit, MaxPage), MaxPage); {
-		i, remembered := n.news.Change(next.Count)
-		if !remembered {
-			return nil, nil, present, false
-		}
-		if next.Count++; strings.HasPrefix(n.store.Name(i), prefix) && (owner == "" || n.store.Owner(i) == owner) {
-			changes, each = append(changes, n.listed(i)), append(each, next)
+// byDistance sorts the items of an area that lie beyond afterM, or exactly so far and from first on in the index.
+func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first int) (sorted []store.Index) {
+	distance := func(i store.Index) float64 { return area.Distance(n.store.Entry(i).Place) }
+	for at, i := range index {
+		if metres := distance(i); metres <= area.WithinM && (metres > afterM || metres == afterM && at >= first) {
+			sorted = append(sorted, i)
 		}
 	}
-	return changes, each, next, true
+	slices.SortStableFunc(sorted, func(a, b store.Index) int { return cmp.Compare(distance(a), distance(b)) })
+	return sorted
 }
 
 // Copies returns the bytes of the budget in use, and every copy that the device would serve or send.

@@ -57,7 +57,7 @@ func TestPagesAddUpToTheSortedCatalog(t *testing.T) {
 		}
 		var want, got []core.Listed
 		for _, l := range known {
-			if strings.HasPrefix(l.Name, q.Prefix) && strings.Contains(strings.ToLower(l.Name), strings.ToLower(q.Contains)) &&
+			if strings.HasPrefix(l.Name, q.Prefix) && strings.Contains(strings.ToLower(l.Owner+" "+l.Name), strings.ToLower(q.Contains)) &&
 				cmp.Or(q.Owner, l.Owner) == l.Owner && (q.WithDeleted || !l.Deleted) {
 				want = append(want, l)
 			}

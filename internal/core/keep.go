@@ -5,107 +5,198 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
+	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
 )
 
 const (
-	// MaxKeeps bounds the kept prefixes.
-	MaxKeeps = 64
-	keepNote = "keep/"
+	plansNote = "plans"
+	// keepNotes hold one kept prefix each, in a folder that has no plansNote yet.
+	keepNotes = "keep/"
 )
 
 // ErrNoRoom means that what is to be kept does not fit beside the backups.
 var ErrNoRoom = errors.New("not enough room in the copy budget")
 
-func (n *Node) loadKeeps() {
-	for key := range n.store.Notes(keepNote) {
-		n.keeps = append(n.keeps, strings.TrimPrefix(key, keepNote))
-	}
+// Selection picks items by name, owner and place.
+type Selection = plan.Selection
+
+// Plan is a keep or a forecast, and how far the device has come with it.
+type Plan struct {
+	plan.Plan
+	Readiness
+	Left time.Duration // of a forecast
 }
 
-func (n *Node) isKept(name string) bool {
-	return slices.ContainsFunc(n.keeps, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+// planning is the plans, and what they ask of each item.
+type planning struct {
+	book           *plan.Book
+	kept, expected flags
 }
 
-// Keep has the device fetch and hold the items whose names start with prefix, across restarts.
-func (n *Node) Keep(clock Clock, prefix string) (Kept, error) {
-	n.at(clock)
-	if slices.Contains(n.keeps, prefix) {
-		return n.kept(prefix), nil
-	}
-	if len(n.keeps) >= MaxKeeps {
-		return Kept{}, fmt.Errorf("%w: %d prefixes are kept already", ErrNoRoom, MaxKeeps)
-	}
-	var bytes int64
-	for i := range store.Index(n.store.Len()) {
-		held, _ := n.store.Held(i)
-		name, e := n.store.Name(i), n.store.Entry(i)
-		if e.OwnerID != n.self && !e.Deleted && (held.Role == store.Pinned || strings.HasPrefix(name, prefix) || n.isKept(name)) {
-			bytes += int64(transfer.WholeBytes(e.Size))
+func (n *Node) loadPlans() {
+	n.plans.book = plan.New(n.config.Identity.Device, n.rand)
+	if saved := n.store.Note(plansNote); saved != nil {
+		n.plans.book.Restore(n.now, saved)
+	} else {
+		for key := range n.store.Notes(keepNotes) {
+			n.plans.book.Give(n.now, plan.Keep, Selection{Prefix: strings.TrimPrefix(key, keepNotes)}, 0)
 		}
 	}
-	if bytes > n.view.BudgetBytes {
-		return Kept{}, fmt.Errorf("%w: kept items and backups would take %d of %d bytes", ErrNoRoom, bytes, n.view.BudgetBytes)
-	}
-	if err := n.setKeeps(prefix, []byte{1}, append(slices.Clone(n.keeps), prefix)); err != nil {
-		return Kept{}, err
-	}
-	return n.kept(prefix), nil
+	n.plans.book.Changed() // noteNewItems marks every item
 }
 
-// Unkeep ends Keep. The copies stay until the cache needs their room.
-func (n *Node) Unkeep(prefix string) error {
-	return n.setKeeps(prefix, nil, slices.DeleteFunc(slices.Clone(n.keeps), func(kept string) bool { return kept == prefix }))
+// Keep has the device fetch and hold the selected items, now and later, across restarts.
+func (n *Node) Keep(clock Clock, s Selection) (Plan, error) { return n.Give(clock, plan.Keep, s, 0) }
+
+// Expect tells the whole group that it will soon read the selected items. The forecast ends by itself.
+func (n *Node) Expect(clock Clock, s Selection, lasts time.Duration) (Plan, error) {
+	return n.Give(clock, plan.Forecast, s, lasts)
 }
 
-// setKeeps changes nothing unless the disk has taken it.
-func (n *Node) setKeeps(prefix string, note []byte, keeps []string) error {
-	before := n.store.Note(keepNote + prefix)
-	if err := n.store.SetNote(keepNote+prefix, note); err != nil {
+// Give starts a plan of any kind. Only a forecast has use for lasts, and only a keep can fail for room.
+func (n *Node) Give(clock Clock, kind plan.Kind, s Selection, lasts time.Duration) (Plan, error) {
+	n.at(clock)
+	var given plan.Plan
+	err := n.changePlans(func(book *plan.Book) error {
+		before := book.Plans()
+		var fits bool
+		if given, fits = book.Give(n.now, kind, s, lasts); !fits {
+			return fmt.Errorf("%w: %d selections are kept already", ErrNoRoom, kind.Limit())
+		}
+		if kind == plan.Forecast || slices.Contains(before, given) {
+			return nil
+		}
+		if bytes := n.keptBytes(); bytes > n.view.BudgetBytes {
+			return fmt.Errorf("%w: kept items and backups would take %d of %d bytes", ErrNoRoom, bytes, n.view.BudgetBytes)
+		}
+		return nil
+	})
+	if err != nil {
+		return Plan{}, err
+	}
+	return n.progress(given), nil
+}
+
+// Withdraw ends a plan, for the whole group if it is the group's. The copies stay until the cache needs their room.
+func (n *Node) Withdraw(clock Clock, id plan.ID) error {
+	n.at(clock)
+	return n.changePlans(func(book *plan.Book) error {
+		book.Withdraw(id)
+		return nil
+	})
+}
+
+// changePlans changes nothing unless the disk has taken it.
+func (n *Node) changePlans(change func(*plan.Book) error) error {
+	n.applyPlans()
+	book, note := n.plans.book, n.store.Note(plansNote)
+	before := book.Save(n.now)
+	err := change(book)
+	if !book.Changed() {
 		return err
 	}
-	if err := n.store.Sync(); err != nil {
-		return errors.Join(err, n.store.SetNote(keepNote+prefix, before))
-	}
-	slices.Sort(keeps)
-	n.keeps = keeps
-	for i := range store.Index(n.store.Len()) {
-		if name := n.store.Name(i); strings.HasPrefix(name, prefix) {
-			n.cache.SetKept(i, n.isKept(name))
-			n.pursue(i, false)
+	if err == nil {
+		if err = n.store.SetNote(plansNote, book.Save(n.now)); err == nil {
+			err = n.store.Sync()
 		}
+	}
+	if err != nil {
+		book.Restore(n.now, before)
+		book.Changed()
+		return errors.Join(err, n.store.SetNote(plansNote, note))
+	}
+	n.markAll()
+	return nil
+}
+
+// applyPlans follows up what the members and the time have done to the plans.
+func (n *Node) applyPlans() {
+	if n.plans.book.Changed() {
+		// If the disk refuses, the members tell the plans again after a restart.
+		_ = n.store.SetNote(plansNote, n.plans.book.Save(n.now))
+		n.store.Flush()
+		n.markAll()
+	}
+}
+
+func (n *Node) markAll() {
+	for i := range store.Index(n.items) {
+		n.mark(i)
+	}
+}
+
+func (n *Node) covered(i store.Index) (kept, expected bool) {
+	if n.plans.book.Empty() {
+		return false, false
+	}
+	return n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Entry(i).Place)
+}
+
+// notePlanned takes in an item that is new to the catalog, or to this run.
+func (n *Node) notePlanned(i store.Index) {
+	n.mark(i)
+	n.arrivals.held.set(i, n.holdsCurrent(i))
+}
+
+// mark passes on what the plans now ask of an item.
+func (n *Node) mark(i store.Index) {
+	kept, expected := n.covered(i)
+	if n.plans.kept.set(i, kept) {
+		n.setKept(i, kept)
+	}
+	if n.plans.expected.set(i, expected) {
+		n.setExpected(i, expected)
+	}
+}
+
+// followChanges looks again at the items whose version or body has changed in this step.
+// A new version may be about another place, and a kept body may have gone by damage or with a released backup.
+func (n *Node) followChanges(touched []store.Index) {
+	n.noteNewItems()
+	n.applyPlans()
+	for _, i := range touched {
+		if n.mark(i); n.plans.kept.has(i) {
+			n.setKept(i, true)
+		}
+	}
+	n.noteArrivals(touched)
+}
+
+// keptBytes returns how much of the budget the kept items and the backups need together.
+func (n *Node) keptBytes() (bytes int64) {
+	for i := range store.Index(n.store.Len()) {
+		held, _ := n.store.Held(i)
+		kept, _ := n.covered(i)
+		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept || held.Role == store.Pinned) {
+			bytes += n.roomFor(i)
+		}
+	}
+	return bytes
+}
+
+func (n *Node) keepRisks() []string {
+	if !n.plans.kept.any() {
+		return nil
+	}
+	if bytes := n.keptBytes(); bytes > n.view.BudgetBytes {
+		return []string{fmt.Sprintf("What is kept has outgrown the copy budget: with the backups it needs %.1f of %.1f MB, so some of it is not held. Keep less, or raise --copy-budget.",
+			float64(bytes)/1e6, float64(n.view.BudgetBytes)/1e6)}
 	}
 	return nil
 }
 
-// regainKept goes after the kept items whose bodies have just gone, by damage or with a released backup.
-func (n *Node) regainKept() {
-	for _, i := range n.holdings.touched {
-		if n.cache.Kept(i) {
-			n.pursue(i, false)
-		}
-	}
-}
-
-// Keeps returns the progress of every kept prefix.
-func (n *Node) Keeps() (all []Kept) {
-	for _, prefix := range n.keeps {
-		all = append(all, n.kept(prefix))
+// Plans returns every keep and forecast that the device follows.
+func (n *Node) Plans(clock Clock) (all []Plan) {
+	n.at(clock)
+	for _, p := range n.plans.book.Plans() {
+		all = append(all, n.progress(p))
 	}
 	return all
 }
 
-func (n *Node) kept(prefix string) Kept {
-	k := Kept{Prefix: prefix}
-	for i := range store.Index(n.store.Len()) {
-		if e := n.store.Entry(i); n.cache.Kept(i) && e.Version > 0 && !e.Deleted && strings.HasPrefix(n.store.Name(i), prefix) {
-			k.Items, k.Bytes = k.Items+1, k.Bytes+int64(e.Size)
-			if n.holdsCurrent(i) {
-				k.HeldItems, k.HeldBytes = k.HeldItems+1, k.HeldBytes+int64(e.Size)
-			}
-		}
-	}
-	return k
+func (n *Node) progress(p plan.Plan) Plan {
+	return Plan{p, n.readiness(p.Selection), max(p.Until-n.now, 0)}
 }

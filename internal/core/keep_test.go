@@ -11,18 +11,25 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/plan"
 )
+
+var hazards = core.Selection{Prefix: "hazards/"}
+
+func plans(s simtest.Script, device int) []core.Plan { return s.Node(device).Plans(s.Clock(device)) }
 
 func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
 	sc := simtest.Row(4, simtest.Hop, 30_000, 30_000, 30_000, 30_000)
 	sc.Items[2].Exists, sc.Items[3].Name = false, "maps/quay"
 	s := simtest.Begin(t, sc)
 	keeps := func(items int) func() bool {
-		bytes := int64(items) * 30_000
-		want := []core.Kept{{Prefix: "hazards/", Items: items, HeldItems: items, Bytes: bytes, HeldBytes: bytes}}
-		return func() bool { return slices.Equal(s.Node(other).Keeps(), want) }
+		want := core.Tally{Items: items, Bytes: int64(items) * 30_000}
+		return func() bool {
+			kept := plans(s, other)
+			return len(kept) == 1 && kept[0].Selection == hazards && kept[0].All == want && kept[0].Held == want
+		}
 	}
-	if k, err := s.Node(other).Keep(s.Clock(other), "hazards/"); err != nil || k.Items != 2 || k.HeldItems != 0 {
+	if k, err := s.Node(other).Keep(s.Clock(other), hazards); err != nil || k.All.Items != 2 || k.Held.Items != 0 {
 		t.Fatalf("%+v, %v", k, err)
 	}
 	s.Within(time.Minute, "both items are held", keeps(2))
@@ -33,10 +40,10 @@ func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
 		return keeps(3)() && slices.Contains(s.Holders(1, edited.Version), other) && slices.Contains(s.Holders(2, created.Version), other)
 	})
 
-	if err := s.Node(other).Unkeep("hazards/"); err != nil {
+	if err := s.Node(other).Withdraw(s.Clock(other), plans(s, other)[0].ID); err != nil {
 		t.Fatal(err)
 	}
-	if restart(s, other); len(s.Node(other).Keeps()) > 0 {
+	if restart(s, other); len(plans(s, other)) > 0 {
 		t.Error("the prefix came back")
 	}
 	s.End()
@@ -46,12 +53,12 @@ func TestManyKeptItemsComeAtOnceEvenIfTheDeviceRestartsBeforeTheyDo(t *testing.T
 	const notes = 300
 	s := simtest.Begin(t, simtest.Row(4, simtest.Hop, slices.Repeat([]int{1000}, notes)...))
 	s.Place(other, simtest.Away)
-	if _, err := s.Node(other).Keep(s.Clock(other), "hazards/"); err != nil {
+	if _, err := s.Node(other).Keep(s.Clock(other), hazards); err != nil {
 		t.Fatal(err)
 	}
 	s.Play(other, scenario.Kill, scenario.Start)
 	s.Place(other, mobility.Point{X: other * simtest.Hop})
-	s.Within(30*time.Second, "all are held", func() bool { return s.Node(other).Keeps()[0].HeldItems == notes })
+	s.Within(30*time.Second, "all are held", func() bool { return plans(s, other)[0].Held.Items == notes })
 	s.End()
 }
 
@@ -63,11 +70,11 @@ func TestAKeepThatCannotHoldIsRefusedAndChangesNothing(t *testing.T) {
 	}
 	s := simtest.Begin(t, sc)
 	node := s.Node(reader)
-	if _, err := node.Keep(s.Clock(reader), "hazards/"); !errors.Is(err, core.ErrNoRoom) || len(node.Keeps()) > 0 {
-		t.Errorf("more than the budget: %v, keeping %+v", err, node.Keeps())
+	if _, err := node.Keep(s.Clock(reader), hazards); !errors.Is(err, core.ErrNoRoom) || len(plans(s, reader)) > 0 {
+		t.Errorf("more than the budget: %v, keeping %+v", err, plans(s, reader))
 	}
-	for n := range core.MaxKeeps + 1 {
-		if _, err := node.Keep(s.Clock(reader), fmt.Sprint("empty/", n)); errors.Is(err, core.ErrNoRoom) != (n == core.MaxKeeps) {
+	for n := range plan.Keep.Limit() + 1 {
+		if _, err := node.Keep(s.Clock(reader), core.Selection{Prefix: fmt.Sprint("empty/", n)}); errors.Is(err, core.ErrNoRoom) != (n == plan.Keep.Limit()) {
 			t.Errorf("prefix %d: %v", n, err)
 		}
 	}
@@ -76,13 +83,13 @@ func TestAKeepThatCannotHoldIsRefusedAndChangesNothing(t *testing.T) {
 func TestAKeepThatTheDiskRefusesIsNotInForce(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(3, simtest.Together, 100))
 	s.Play(reader, scenario.DiskFull)
-	if _, err := s.Node(reader).Keep(s.Clock(reader), "hazards/"); err == nil || len(s.Node(reader).Keeps()) > 0 {
-		t.Fatalf("error %v, keeping %+v", err, s.Node(reader).Keeps())
+	if _, err := s.Node(reader).Keep(s.Clock(reader), hazards); err == nil || len(plans(s, reader)) > 0 {
+		t.Fatalf("error %v, keeping %+v", err, plans(s, reader))
 	}
 	s.Play(reader, scenario.DiskOK)
 	s.RunFor(time.Minute)
 	s.Get(reader, 0)
-	if restart(s, reader); len(s.Node(reader).Keeps()) > 0 {
+	if restart(s, reader); len(plans(s, reader)) > 0 {
 		t.Error("the refused prefix appeared after a restart")
 	}
 }

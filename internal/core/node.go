@@ -83,7 +83,8 @@ type Node struct {
 	reads    reads
 	holdings holdings
 	index    nameIndex
-	keeps    []string
+	plans    planning
+	arrivals arrivals
 
 	revocations revocations
 
@@ -109,7 +110,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	if err := n.assemble(); err != nil {
 		return nil, err
 	}
-	n.loadKeeps()
+	n.loadPlans()
 	n.noteNewItems()
 	n.watchHoldings()
 	return n, nil
@@ -208,6 +209,7 @@ func (n *Node) Step(clock Clock) *Output {
 		n.tick()
 	}
 	wake := min(n.revocations.Step(now), n.stepTalk())
+	n.plans.book.Send(now, &n.radio.out)
 	if n.radio.out.Open() {
 		n.rideAlong()
 		n.presence.Prove(&n.radio.out)
@@ -221,7 +223,7 @@ func (n *Node) Step(clock Clock) *Output {
 	n.radio.out.Flush()
 	n.radio.left = 0
 	n.keepWithinBudget()
-	n.regainKept()
+	n.followChanges(n.holdings.touched)
 	n.reportHoldings()
 	n.flagReads()
 
@@ -250,6 +252,7 @@ func (n *Node) tick() {
 		n.regroups = n.group.Changes()
 	}
 	n.noteNewItems()
+	n.plans.book.Tick(now, n.view.Members)
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)
@@ -258,7 +261,7 @@ func (n *Node) tick() {
 	if n.news.Level() {
 		n.cache.Tick(now)
 		// A device that keeps restarting would fetch ahead only to lose it again.
-		if now > n.startedAt+settledAfter || len(n.keeps) > 0 {
+		if now > n.startedAt+settledAfter || !n.plans.book.Empty() {
 			n.fetcher.Tick(now)
 		}
 	}
@@ -268,11 +271,8 @@ func (n *Node) tick() {
 func (n *Node) noteNewItems() {
 	for ; n.items < n.store.Len(); n.items++ {
 		i := store.Index(n.items)
-		name := n.store.Name(i)
-		n.demand.Add(n.items, name, n.store.Entry(i).Place)
-		if n.isKept(name) {
-			n.cache.SetKept(i, true)
-		}
+		n.demand.Add(n.items, n.store.Name(i), n.store.Entry(i).Place)
+		n.notePlanned(i)
 	}
 }
 

@@ -152,6 +152,8 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			}
 		case wire.Presence:
 			n.presence.ReadBeacon(now, h.From, r, level, n.links.Good().Without(n.links.Covered(h.From)).Empty())
+		case wire.Plans:
+			n.plans.book.Hear(now, h.From, r)
 		case wire.Custody:
 			n.radio.awaited = n.keeper.Hear(now, h.From, payload) || n.radio.awaited
 		}

@@ -31,7 +31,7 @@ func (n *Node) Status(clock Clock) Status {
 	s := Status{
 		Device: n.config.Identity.Device, Incident: n.config.Identity.Incident, Policy: n.config.Policy, Place: n.beacons.place, BitsPerSecond: n.config.BitsPerSecond,
 		Level: n.news.Level(), Behind: n.behind(), Backups: custody.Backups, UsedBytes: n.usedBytes(), BudgetBytes: n.config.BudgetBytes,
-		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks()),
+		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.keepRisks()),
 	}
 	maps.Copy(s.Counters, custody.Counters)
 	s.Revoked, s.Risks = n.revocations.List().Revoked, append(n.revocations.Risks(now), s.Risks...)

@@ -18,7 +18,9 @@ type Request struct {
 	Delete         bool
 	IdempotencyKey string
 	IfMatch        item.Version
+	OrMatch        []item.Version // further versions that IfMatch accepts
 	IfAbsent       bool
+	IfPresent      bool
 	Wait           time.Duration
 	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0

@@ -207,7 +207,7 @@ func (k *Keeper) precondition(w *write) (result Result, decided bool) {
 	switch {
 	case w.Delete && e.Version == 0:
 		return Result{Outcome: NotFound}, true
-	case w.IfAbsent && exists, w.IfMatch != 0 && (!exists || w.IfMatch != e.Version):
+	case !w.Allows(exists, e.Version):
 		return Result{Outcome: ConditionFailed, Version: e.Version}, true
 	}
 	return Result{}, false

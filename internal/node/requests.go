@@ -98,23 +98,6 @@ func (d *Device) DiscardDisplaced(owner, name string, version item.Version) (fou
 	return found, err
 }
 
-// Keep makes the device fetch and hold the items with this prefix.
-func (d *Device) Keep(prefix string) (kept core.Kept, err error) {
-	d.do(func(clock core.Clock) { kept, err = d.core.Keep(clock, prefix) })
-	return kept, err
-}
-
-// Unkeep undoes Keep.
-func (d *Device) Unkeep(prefix string) (err error) {
-	d.do(func(core.Clock) { err = d.core.Unkeep(prefix) })
-	return err
-}
-
-// Keeps returns the progress of every kept prefix.
-func (d *Device) Keeps() []core.Kept {
-	return look(d, func(core.Clock) []core.Kept { return d.core.Keeps() })
-}
-
 // Export returns an item's current version or deletion, if it is here.
 func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
 	d.do(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })

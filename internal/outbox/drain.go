@@ -2,67 +2,93 @@ package outbox
 
 import (
 	"context"
+	"slices"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/custody"
 )
 
+// Device saves writes.
+type Device interface {
+	Clock
+	// Write fails only if ctx ends first. A write that is not yet signed then never will be.
+	Write(context.Context, custody.Request) (custody.Result, error)
+}
+
+// try is an attempt to save a write.
+type try struct {
+	*queued
+	cancel context.CancelFunc
+	ended  chan struct{}
+}
+
 // Drain saves the queued writes one at a time, until ctx ends. Every try of a
-// write carries the same idempotency key, so none is saved twice. Wall is the device's clock now.
-func (o *Outbox) Drain(ctx context.Context, wall time.Time, save func(context.Context, custody.Request) (custody.Result, error)) {
-	o.dateInherited(wall)
-	for {
-		q, write, err := o.next()
-		if q == nil {
-			select {
-			case <-o.added:
-				continue
-			case <-ctx.Done():
-				return
-			}
-		}
-		result := custody.Result{Outcome: custody.DiskFull}
-		if err == nil {
-			write.Wait = tryFor
-			if result, err = save(ctx, write); err != nil {
-				return
-			}
-		}
-		if o.settle(q, result) {
+// write carries the same idempotency key, so none is saved twice.
+func (o *Outbox) Drain(ctx context.Context, device Device) {
+	o.dateInherited(now(device))
+	for ctx.Err() == nil {
+		var pause <-chan time.Time
+		added := o.added
+		switch tried, done := o.tryNext(ctx, device); {
+		case done:
 			continue
+		case tried:
+			pause, added = time.After(retryAfter), nil
 		}
 		select {
-		case <-time.After(retryAfter):
+		case <-added:
+		case <-pause:
 		case <-ctx.Done():
-			return
 		}
 	}
 }
 
-// dateInherited makes repeats of the writes from earlier runs. The disk may have been rolled back since they were saved.
-func (o *Outbox) dateInherited(wall time.Time) {
+// dateInherited puts the writes from earlier runs on this run's clock.
+func (o *Outbox) dateInherited(now moment) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for _, q := range o.queue {
-		if q.inOrder && q.firstSent.IsZero() {
-			q.firstSent = time.Now().Add(-min(max(wall.Sub(q.QueuedAt), 0), schema.MaxRepeatAfter))
-		}
+		q.handedOver = now.earlier(q.handedOver.until(now))
 	}
 }
 
-// next returns the oldest waiting write, if there is one.
-func (o *Outbox) next() (q *queued, write custody.Request, err error) {
+// tryNext tries the oldest waiting write, if there is one, and reports whether the next may follow.
+func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t := &try{cancel: cancel, ended: make(chan struct{})}
+	write, err := o.begin(t, device)
+	if t.queued == nil {
+		return false, false
+	}
+	result := custody.Result{Outcome: custody.DiskFull}
+	if err == nil {
+		result, err = device.Write(ctx, write)
+	}
+	close(t.ended)
+	if err != nil && ctx.Err() != nil {
+		return true, true
+	}
+	return true, o.settle(t.queued, result)
+}
+
+func (o *Outbox) begin(t *try, clock Clock) (write custody.Request, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if q = o.find(func(q *queued) bool { return !q.Refused() }); q == nil {
+	err = o.dropDeleted()
+	q := o.find(func(q *queued) bool { return !q.Refused() })
+	if q == nil {
 		o.stuck = false
-		return nil, write, nil
+		return write, nil
 	}
-	if write, _, err = o.readFile(q); !q.firstSent.IsZero() {
-		write.RepeatAfter, write.Queued = max(time.Since(q.firstSent), time.Millisecond), q.inOrder
+	if t.queued, o.trying = q, t; err != nil {
+		return write, err
 	}
-	return q, write, err
+	write, _, err = o.readFile(q)
+	if write.Wait, write.Waited = tryFor, q.Waited(clock); q.repeat {
+		write.RepeatAfter, write.Queued = max(write.Waited, time.Millisecond), q.inOrder
+	}
+	return write, err
 }
 
 // settle records how a try ended, and reports whether the next write may follow.
@@ -71,10 +97,10 @@ func (o *Outbox) settle(q *queued, result custody.Result) (done bool) {
 	defer o.mu.Unlock()
 	q.Result = result
 	switch {
-	case result.Outcome == custody.Saved:
-		done = o.remove(q) == nil
-	case q.Damaged:
+	case !slices.Contains(o.queue, q), q.Damaged:
 		done = true
+	case q.Done():
+		done = o.remove(q) == nil
 	case q.Refused():
 		// Unless the refusal is on disk, a restart would try it again after later writes.
 		if done = o.renameFile(q, refusals[result.Outcome]) == nil; !done {

@@ -42,6 +42,11 @@ type fileHead struct {
 	IfMatch  item.Version `json:"if_match"`
 	IfAbsent bool         `json:"if_absent"`
 	QueuedMs int64        `json:"queued_unix_ms"`
+
+	QueuedAt  *time.Duration `json:"queued_device_ns"`
+	OrMatch   []item.Version `json:"or_match"`
+	IfPresent bool           `json:"if_present"`
+	Cancels   bool           `json:"cancels"`
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -52,28 +57,29 @@ func parseFileName(name string) (id uint64, state string, ok bool) {
 	return id, state, err == nil && name == fileName(id, state)
 }
 
-func encode(write custody.Request, queuedAt time.Time) []byte {
+func encode(write custody.Request, h handover) []byte {
 	head, _ := json.Marshal(fileHead{ // plain fields always encode
-		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, queuedAt.UnixMilli(),
+		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
+		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
 	})
 	content := append(append(head, '\n'), write.Body...)
 	sum := sha256.Sum256(content)
 	return append(sum[:], content...)
 }
 
-func decode(file []byte) (write custody.Request, queuedAt time.Time, err error) {
+func decode(file []byte) (write custody.Request, h handover, err error) {
 	if len(file) < sha256.Size || sha256.Sum256(file[sha256.Size:]) != [sha256.Size]byte(file) {
-		return write, queuedAt, errDamaged
+		return write, h, errDamaged
 	}
 	line, body, _ := bytes.Cut(file[sha256.Size:], []byte("\n"))
 	var head fileHead
 	if json.Unmarshal(line, &head) != nil {
-		return write, queuedAt, errDamaged
+		return write, h, errDamaged
 	}
 	return custody.Request{
 		Name: head.Name, Body: body, Type: head.Type, Place: head.Place, Delete: head.Delete,
-		IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent,
-	}, time.UnixMilli(head.QueuedMs), nil
+		IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent,
+	}, handover{moment{time.UnixMilli(head.QueuedMs), head.QueuedAt}, head.Cancels}, nil
 }
 
 // load reads the folder. A damaged file is listed as such, and never erased.
@@ -95,12 +101,12 @@ func (o *Outbox) load() error {
 			}
 			continue
 		}
-		q := &queued{Entry: Entry{ID: id}, state: state, inOrder: true}
-		write, queuedAt, err := o.readFile(q)
+		q := &queued{Entry: Entry{ID: id}, state: state, repeat: true, inOrder: true}
+		write, h, err := o.readFile(q)
 		if err != nil && !q.Damaged {
 			return err
 		}
-		q.describe(write, queuedAt)
+		q.describe(write, h)
 		for outcome, refusal := range refusals {
 			if state == refusal {
 				q.Result = custody.Result{Outcome: outcome, Reason: refusal}
@@ -111,13 +117,13 @@ func (o *Outbox) load() error {
 	return nil
 }
 
-func (o *Outbox) readFile(q *queued) (write custody.Request, queuedAt time.Time, err error) {
+func (o *Outbox) readFile(q *queued) (write custody.Request, h handover, err error) {
 	file, err := o.folder.ReadFile(fileName(q.ID, q.state))
 	if err == nil {
-		write, queuedAt, err = decode(file)
+		write, h, err = decode(file)
 	}
 	q.Damaged = errors.Is(err, errDamaged) || disk.IsGone(err)
-	return write, queuedAt, err
+	return write, h, err
 }
 
 func (o *Outbox) createFile(id uint64, content []byte) (err error) {

@@ -35,12 +35,24 @@ var (
 
 // Entry describes a queued write.
 type Entry struct {
-	ID       uint64
-	Write    custody.Request // without its body
-	Bytes    int
-	QueuedAt time.Time
-	Result   custody.Result // of its last try, if there was one
-	Damaged  bool
+	ID      uint64
+	Write   custody.Request // without its body
+	Bytes   int
+	Result  custody.Result // of its last try, if there was one
+	Damaged bool
+	handover
+}
+
+// handover is what the outbox knows of a write beside the request.
+type handover struct {
+	handedOver moment
+	// cancels says that it is a deletion, which came after queued writes of its item. It may find nothing to delete.
+	cancels bool
+}
+
+// Done reports whether the write has had its effect.
+func (e Entry) Done() bool {
+	return e.Result.Outcome == custody.Saved || e.cancels && e.Result.Outcome == custody.NotFound
 }
 
 // Refused reports whether the write can never be saved. It then stays for a person to look at.
@@ -48,19 +60,18 @@ func (e Entry) Refused() bool {
 	if e.Result.Outcome == custody.Unconfirmed {
 		return e.Damaged || e.Result.Reason == custody.Superseded
 	}
-	return e.Damaged || refusals[e.Result.Outcome] != ""
+	return e.Damaged || refusals[e.Result.Outcome] != "" && !e.Done()
 }
 
 type queued struct {
 	Entry
-	state string // in its file's name
-	// firstSent is set if it may have been saved from another disk. It has a monotonic reading.
-	firstSent time.Time
-	inOrder   bool // whatever this disk has signed of its item was sent before it
+	state   string // in its file's name
+	repeat  bool   // it may have been saved from another disk, or from this one before it was rolled back
+	inOrder bool   // whatever this disk has signed of its item was sent before it
 }
 
-func (q *queued) describe(write custody.Request, queuedAt time.Time) {
-	q.Write, q.Bytes, q.QueuedAt = write, len(write.Body), queuedAt
+func (q *queued) describe(write custody.Request, h handover) {
+	q.Write, q.Bytes, q.handover = write, len(write.Body), h
 	q.Write.Body = nil
 }
 
@@ -75,6 +86,7 @@ type Outbox struct {
 	mu     sync.Mutex
 	queue  []*queued
 	lastID uint64
+	trying *try          // the latest
 	stuck  bool          // the last try must be repeated
 	tried  chan struct{} // closed after the next try
 }
@@ -90,16 +102,16 @@ func Open(folder disk.FS) (*Outbox, error) {
 
 // Write queues a write durably, and watches it for up to its Wait while the
 // queue moves. If it was saved or refused by then, it has left the outbox.
-func (o *Outbox) Write(ctx context.Context, write custody.Request, wall time.Time) (_ Entry, left bool, err error) {
+func (o *Outbox) Write(ctx context.Context, write custody.Request, clock Clock) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	q, isRepeat, err := o.add(write, wall)
+	q, isRepeat, err := o.add(write, now(clock))
 	if err != nil {
 		return Entry{}, false, err
 	}
-	for q.Result.Outcome != custody.Saved && !q.Refused() && !o.stuck && ctx.Err() == nil {
+	for !q.Done() && !q.Refused() && !o.stuck && ctx.Err() == nil {
 		tried := o.tried
 		o.mu.Unlock()
 		select {
@@ -110,15 +122,15 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, wall time.Tim
 	}
 	// A client that was once told "queued" may no longer have the body, so that one stays.
 	refusedAtOnce := q.Refused() && !q.Damaged && !isRepeat && o.remove(q) == nil
-	return q.Entry, q.Result.Outcome == custody.Saved || refusedAtOnce, nil
+	return q.Entry, q.Done() || refusedAtOnce, nil
 }
 
-func (o *Outbox) add(write custody.Request, wall time.Time) (q *queued, isRepeat bool, err error) {
+func (o *Outbox) add(write custody.Request, now moment) (q *queued, isRepeat bool, err error) {
 	total := len(write.Body)
 	for _, q := range o.queue {
 		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
 			first, _, err := o.readFile(q)
-			if err == nil && !bytes.Equal(encode(first, wall), encode(write, wall)) {
+			if err == nil && !bytes.Equal(encode(first, handover{}), encode(write, handover{})) {
 				err = ErrKeyReused
 			}
 			return q, true, err
@@ -129,21 +141,20 @@ func (o *Outbox) add(write custody.Request, wall time.Time) (q *queued, isRepeat
 		return nil, false, ErrFull
 	}
 	// With the clock in it, an ID does not come round again after a restart.
-	o.lastID = max(o.lastID+1, uint64(max(wall.UnixMilli(), 0)))
-	queuedAt := wall.Add(-write.RepeatAfter)
-	if err := o.createFile(o.lastID, encode(write, queuedAt)); err != nil {
-		return nil, false, err
-	}
-	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting}
-	if q.describe(write, queuedAt); write.RepeatAfter > 0 {
-		q.firstSent = time.Now().Add(-write.RepeatAfter)
-		for _, earlier := range o.queue {
-			if earlier.Write.Name == write.Name && !earlier.Refused() {
-				q.inOrder = !earlier.QueuedAt.After(queuedAt)
-			}
+	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
+	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting, repeat: write.RepeatAfter > 0}
+	q.describe(write, handover{handedOver: now.earlier(write.RepeatAfter)})
+	for _, earlier := range o.queue {
+		if earlier.Write.Name == write.Name && !earlier.Refused() {
+			q.inOrder = earlier.handedOver.until(now) >= write.RepeatAfter
 		}
 	}
+	q.cancels = slices.ContainsFunc(o.queue, q.undoes)
+	if err := o.createFile(q.ID, encode(write, q.handover)); err != nil {
+		return nil, false, err
+	}
 	o.queue = append(o.queue, q)
+	_ = o.dropDeleted() // no try begins until that has worked
 	select {
 	case o.added <- struct{}{}:
 	default:
@@ -151,7 +162,38 @@ func (o *Outbox) add(write custody.Request, wall time.Time) (q *queued, isRepeat
 	return q, false, nil
 }
 
+// undoes reports whether q is a deletion that leaves nothing of an earlier write.
+func (q *queued) undoes(earlier *queued) bool {
+	return q.Write.Delete && !q.Refused() && !earlier.Write.Delete && !earlier.Refused() && earlier.Write.Name == q.Write.Name &&
+		(!q.repeat || q.inOrder)
+}
+
+// dropDeleted removes the writes that a later deletion undoes, so that they are never published.
+func (o *Outbox) dropDeleted() error {
+	var undone []*queued
+	for at, q := range o.queue {
+		if !q.cancels {
+			continue
+		}
+		for _, earlier := range o.queue[:at] {
+			if q.undoes(earlier) {
+				undone = append(undone, earlier)
+			}
+		}
+	}
+	for _, q := range undone {
+		if err := o.remove(q); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (o *Outbox) remove(q *queued) error {
+	if t := o.trying; t != nil && t.queued == q {
+		t.cancel()
+		<-t.ended
+	}
 	if err := o.removeFile(q); err != nil {
 		return err
 	}
@@ -211,7 +253,7 @@ func (o *Outbox) Read(id uint64) (write custody.Request, err error) {
 	return write, err
 }
 
-// Remove ends a write's tries. One that is under way, or was unconfirmed, may still be saved.
+// Remove ends a write's tries. If one has already been signed for a neighbour, it may still be saved.
 func (o *Outbox) Remove(id uint64) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -13,6 +13,16 @@ import (
 	"example.com/cairn/internal/disk/fake"
 )
 
+// saver is a device whose clocks are true.
+type saver func(context.Context, custody.Request) (custody.Result, error)
+
+func (saver) Wall() time.Time     { return time.Now() }
+func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
+
+func (s saver) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
+	return s(ctx, write)
+}
+
 func open(t *testing.T, folder *fake.Disk) *Outbox {
 	t.Helper()
 	o, err := Open(folder)
@@ -29,7 +39,7 @@ func note(name string) custody.Request {
 func queue(t *testing.T, o *Outbox, names ...string) {
 	t.Helper()
 	for _, name := range names {
-		if _, left, err := o.Write(t.Context(), note(name), time.Now()); left || err != nil {
+		if _, left, err := o.Write(t.Context(), note(name), saver(nil)); left || err != nil {
 			t.Fatalf("%s: left %v, %v", name, left, err)
 		}
 	}
@@ -46,7 +56,7 @@ func names(o *Outbox) (names []string) {
 func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcome) (saved []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	o.Drain(ctx, time.Now(), func(_ context.Context, write custody.Request) (custody.Result, error) {
+	o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
 		if want := note(write.Name); string(write.Body) != string(want.Body) || write.IdempotencyKey != want.IdempotencyKey {
 			t.Errorf("tried %+v", write)
 		}
@@ -55,7 +65,7 @@ func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcom
 			saved = append(saved, write.Name)
 		}
 		return result, nil
-	})
+	}))
 	return saved
 }
 
@@ -109,7 +119,7 @@ func TestAWaitingClientHearsTheOutcome(t *testing.T) {
 			go drain(t, o, always(outcome))
 			write := note("a")
 			write.Wait = time.Hour
-			entry, left, err := o.Write(t.Context(), write, time.Now())
+			entry, left, err := o.Write(t.Context(), write, saver(nil))
 			if err != nil || entry.Result.Outcome != outcome || left != leaves || (names(o) == nil) != leaves {
 				t.Errorf("outcome %v: %+v, left %v, %v", outcome, entry, left, err)
 			}
@@ -126,7 +136,7 @@ func TestWritesThatAnotherDiskMayHaveSavedAreDated(t *testing.T) {
 		for _, name := range []string{"repeat", "inherited"} {
 			repeat := note(name)
 			repeat.IdempotencyKey, repeat.RepeatAfter = "repeat of "+name, time.Minute
-			if _, _, err := o.Write(t.Context(), repeat, time.Now()); err != nil {
+			if _, _, err := o.Write(t.Context(), repeat, saver(nil)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -135,10 +145,10 @@ func TestWritesThatAnotherDiskMayHaveSavedAreDated(t *testing.T) {
 		var tries []string
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		o.Drain(ctx, time.Now(), func(_ context.Context, write custody.Request) (custody.Result, error) {
+		o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
 			tries = append(tries, fmt.Sprint(write.Name, " ", write.RepeatAfter, " ", write.Queued))
 			return custody.Result{Outcome: custody.Saved}, nil
-		})
+		}))
 		if want := []string{"inherited 1h0m1s true", "repeat 1m1s false", "inherited 1m1s true", "new 0s false"}; !slices.Equal(tries, want) {
 			t.Errorf("tried %q", tries)
 		}
@@ -150,7 +160,7 @@ func TestARepeatedKeyQueuesOnce(t *testing.T) {
 	queue(t, o, "a", "a")
 	other := note("a")
 	other.Body = nil
-	if _, _, err := o.Write(t.Context(), other, time.Now()); !errors.Is(err, ErrKeyReused) || len(o.List()) != 1 {
+	if _, _, err := o.Write(t.Context(), other, saver(nil)); !errors.Is(err, ErrKeyReused) || len(o.List()) != 1 {
 		t.Errorf("%v, queued %v", err, names(o))
 	}
 }
@@ -160,7 +170,7 @@ func TestAFullOutboxOrDiskRefusesAndKeepsTheRest(t *testing.T) {
 	o := open(t, folder)
 	for _, fault := range []func(bool){folder.SetFull, folder.FailSyncs} {
 		fault(true)
-		if _, _, err := o.Write(t.Context(), note("lost"), time.Now()); err == nil {
+		if _, _, err := o.Write(t.Context(), note("lost"), saver(nil)); err == nil {
 			t.Error("a failing disk queued a write")
 		}
 		fault(false)
@@ -168,7 +178,7 @@ func TestAFullOutboxOrDiskRefusesAndKeepsTheRest(t *testing.T) {
 	for i := range MaxWrites {
 		queue(t, o, fmt.Sprint(i))
 	}
-	if _, _, err := o.Write(t.Context(), note("over"), time.Now()); !errors.Is(err, ErrFull) {
+	if _, _, err := o.Write(t.Context(), note("over"), saver(nil)); !errors.Is(err, ErrFull) {
 		t.Errorf("one too many: %v", err)
 	}
 	if left := names(open(t, folder)); len(left) != MaxWrites || left[0] != "0" {

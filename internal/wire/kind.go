@@ -39,12 +39,13 @@ const (
 	Filter
 	Jam
 	Revocation
+	Plans
 )
 
 // Purpose is what a frame's airtime is booked to.
 func (k Kind) Purpose() string {
 	switch k {
-	case Beacon, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
+	case Beacon, Plans, Reads, Presence, Proof, Hello, Level, Twin, Inventory, Holds:
 		return "beacon"
 	case Notices, Ask, Sketch, Want, Filter, Answered, Revocation:
 		return "news"

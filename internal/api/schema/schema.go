@@ -15,6 +15,8 @@ const (
 	HeaderAge          = "Cairn-Age-Ms"
 	HeaderChecked      = "Cairn-Checked-Ms"
 	HeaderPlace        = "Cairn-Place"
+	HeaderUrgent       = "Cairn-Urgent"
+	HeaderStoredAs     = "Content-Location" // the item's path, if it is spelled otherwise than the request's
 	HeaderSupersededBy = "Cairn-Superseded-By"
 	HeaderIdempotency  = "Idempotency-Key"
 	HeaderRepeatAfter  = "Cairn-Repeat-After-Ms"
@@ -27,6 +29,8 @@ const (
 	DefaultPageItems = 1000
 	MaxPageItems     = 5000
 	MaxKeyBytes      = 255
+	DefaultWithinM   = 250
+	DefaultForecast  = 30 * time.Minute
 )
 
 // Values of Error.Error.
@@ -83,8 +87,17 @@ type Item struct {
 	CheckedMs   int64  `json:"checked_ms"`
 	Held        bool   `json:"held"`                   // this version's bytes are here
 	HeldVersion uint64 `json:"held_version,omitempty"` // may be an older one, for older=ok
+	Reach       string `json:"reach"`
+	Urgent      bool   `json:"urgent"`
 	Deleted     bool   `json:"deleted,omitempty"`
 }
+
+// Values of Item.Reach: where the version's bytes are.
+const (
+	ReachDevice = "device"
+	ReachGroup  = "group"
+	OutOfReach  = "out-of-reach" // though a read may still get them from another group
+)
 
 // Listing is one page of the catalog.
 type Listing struct {
@@ -94,25 +107,47 @@ type Listing struct {
 	Cursor string `json:"cursor"`         // send as since= to watch
 }
 
-// Names of watch events. The first two carry an Item.
+// Names of watch events. All but the last carry an Item.
 const (
 	EventVersion = "version"
 	EventDeleted = "deleted"
+	EventArrived = "arrived" // the body of a version that was known before
 	EventReset   = "reset"
 )
 
-// Kept is the progress of one kept prefix.
-type Kept struct {
-	Prefix    string `json:"prefix"`
-	Items     int    `json:"items"`
-	HeldItems int    `json:"held_items"`
-	Bytes     int64  `json:"bytes"`
-	HeldBytes int64  `json:"held_bytes"`
+// Readiness says how much of a selection could be read if the group were cut off now.
+type Readiness struct {
+	Items      int   `json:"items"`
+	Bytes      int64 `json:"bytes"`
+	HeldItems  int   `json:"held_items"` // on this device
+	HeldBytes  int64 `json:"held_bytes"`
+	GroupItems int   `json:"group_items"` // on this device or another member
+	GroupBytes int64 `json:"group_bytes"`
+	Behind     bool  `json:"behind"` // the catalog may lack some
+	Ready      bool  `json:"ready"`  // it is not behind, and the group has all
 }
 
-// Keeps lists kept prefixes.
+// Plan is a keep or a forecast, and its progress.
+type Plan struct {
+	ID        string  `json:"id"`
+	Prefix    string  `json:"prefix"`
+	Owner     string  `json:"owner"`
+	Near      *Place  `json:"near"`
+	WithinM   float64 `json:"within_m"`
+	Group     bool    `json:"group"`                // every member follows it
+	By        string  `json:"by"`                   // the device that was told
+	ExpiresMs int64   `json:"expires_ms,omitempty"` // the time that a forecast has left
+	Readiness
+}
+
+// Keeps lists what is kept.
 type Keeps struct {
-	Keeps []Kept `json:"keeps"`
+	Keeps []Plan `json:"keeps"`
+}
+
+// Forecasts lists where the group is going next.
+type Forecasts struct {
+	Next []Plan `json:"next"`
 }
 
 // Copy is one version that the device would serve or send.
@@ -144,9 +179,10 @@ type QueuedWrite struct {
 	Bytes          int    `json:"bytes"`
 	Type           string `json:"type"`
 	Place          *Place `json:"place"`
+	Urgent         bool   `json:"urgent"`
 	Delete         bool   `json:"delete"`
 	IdempotencyKey string `json:"idempotency_key"`
-	AgeMs          int64  `json:"age_ms"` // since it was queued, by this device's wall clock
+	AgeMs          int64  `json:"age_ms"` // since its client handed it over
 	State          string `json:"state"`
 	Reason         string `json:"reason"` // how its last try ended, if there was one
 	Detail         string `json:"detail"`
@@ -202,6 +238,12 @@ type Movement struct {
 	SpatialDependence float64 `json:"spatial_dependence"`
 }
 
+// Device is another device of the incident.
+type Device struct {
+	Name    string `json:"name"`
+	HeardMs *int64 `json:"heard_ms"` // since it was last heard of, also through others; nil if not since this one started
+}
+
 // Storage counts what the device holds.
 type Storage struct {
 	Items       int   `json:"items"` // in the catalog
@@ -222,6 +264,7 @@ type Status struct {
 	Hearing       string             `json:"hearing"`
 	Group         []string           `json:"group"`
 	Neighbours    []Neighbour        `json:"neighbours"`
+	Devices       []Device           `json:"devices"`
 	Level         bool               `json:"level"` // the catalog has been levelled since the start
 	Behind        bool               `json:"behind"`
 	Storage       Storage            `json:"storage"`

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -16,12 +17,12 @@ import (
 
 func (s story) keep(device int, prefix string) (lacks func() int) {
 	s.T.Helper()
-	if _, err := s.Node(device).Keep(s.Clock(device), prefix); err != nil {
+	if _, err := s.Node(device).Keep(s.Clock(device), core.Selection{Prefix: prefix}); err != nil {
 		s.T.Fatal(err)
 	}
 	return func() int {
-		kept := s.Node(device).Keeps()[0]
-		return kept.Items - kept.HeldItems
+		kept := s.Node(device).Plans(s.Clock(device))[0]
+		return kept.All.Items - kept.Held.Items
 	}
 }
 

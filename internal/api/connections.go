@@ -1,0 +1,38 @@
+package api
+
+import (
+	"container/list"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// connections makes room for a new connection by closing the one that has had no request for
+// longest. If new ones had to wait, one client's idle connections would lock out all others.
+type connections struct {
+	mu   sync.Mutex
+	open map[net.Conn]*list.Element // its place in idle, or nil
+	idle list.List
+}
+
+func (c *connections) track(conn net.Conn, state http.ConnState) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	place, open := c.open[conn]
+	if place != nil {
+		c.idle.Remove(place)
+	}
+	switch {
+	case state == http.StateNew, open && state == http.StateIdle:
+		c.open[conn] = c.idle.PushBack(conn)
+	case open && state == http.StateActive:
+		c.open[conn] = nil
+	default:
+		delete(c.open, conn)
+	}
+	if len(c.open) > maxConnections {
+		oldest := c.idle.Remove(c.idle.Front()).(net.Conn)
+		delete(c.open, oldest)
+		go oldest.Close() // with TLS that writes, and may block
+	}
+}

@@ -1,0 +1,71 @@
+package core
+
+import (
+	"cmp"
+
+	"example.com/cairn/internal/store"
+)
+
+// rememberedArrivals is how far a watch may fall behind before it is reset.
+const rememberedArrivals = 4096
+
+// arrivals lists the bodies that came after the news of their versions.
+type arrivals struct {
+	items []store.Index // a ring
+	count uint64
+	held  flags  // the current version's body was here at the end of the last step
+	news  uint64 // how many changes of the catalog held takes into account
+}
+
+func (n *Node) noteArrivals(touched []store.Index) {
+	a := &n.arrivals
+	for ; a.news < n.news.Count(); a.news++ {
+		if i, remembered := n.news.Change(a.news); remembered {
+			a.held.set(i, n.holdsCurrent(i))
+		}
+	}
+	for _, i := range touched {
+		if held := n.holdsCurrent(i); a.held.set(i, held) && held {
+			if len(a.items) < rememberedArrivals {
+				a.items = append(a.items, i)
+			}
+			a.items[a.count%rememberedArrivals] = i
+			a.count++
+			n.output.News = true
+		}
+	}
+}
+
+func (n *Node) cursor() Cursor {
+	return Cursor{n.radio.cipher.Session() | 1, n.news.Count(), n.arrivals.count}
+}
+
+// Changes returns the items whose versions or bodies have come since a cursor, the
+// cursor after each, and the one to go on from. ok is false if since is not this
+// device's, or is too old; next is then the present.
+func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit int) (changes []Listed, each []Cursor, next Cursor, ok bool) {
+	n.at(clock)
+	present, selection := n.cursor(), Selection{Prefix: prefix, Owner: owner}.Canonical()
+	if since.Session != present.Session || since.Count > present.Count || present.Arrivals-since.Arrivals > uint64(len(n.arrivals.items)) {
+		return nil, nil, present, false
+	}
+	for next = since; next != present && len(changes) < min(cmp.Or(limit, MaxPage), MaxPage); {
+		i, remembered := n.news.Change(next.Count)
+		arrived := next.Count == present.Count
+		switch {
+		case arrived:
+			i = n.arrivals.items[next.Arrivals%rememberedArrivals]
+			next.Arrivals++
+		case remembered:
+			next.Count++
+		default:
+			return nil, nil, present, false
+		}
+		if n.selects(selection, i) && (!arrived || n.holdsCurrent(i) && !n.store.Entry(i).Deleted) {
+			l := n.listed(i)
+			l.Arrived = arrived
+			changes, each = append(changes, l), append(each, next)
+		}
+	}
+	return changes, each, next, true
+}

@@ -1,0 +1,34 @@
+package core
+
+import (
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+)
+
+// inGroup reports whether some other member holds an item's current version.
+func (n *Node) inGroup(i store.Index) bool {
+	for holder := range n.inventory.Holders(i) {
+		if n.member(holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// setKept is called when an item starts or stops being kept, and again when a kept one's version or body has changed.
+func (n *Node) setKept(i store.Index, kept bool) {
+	if n.cache.Kept(i) != kept {
+		n.cache.SetKept(i, kept)
+	}
+	n.pursue(i, false)
+}
+
+// setExpected is called, on every member, when a forecast starts or stops covering an item.
+func (n *Node) setExpected(i store.Index, expected bool) {
+	if expected {
+		n.count("items_expected", 1)
+	}
+}
+
+// roomFor returns how much of the budget a copy of an item's current version takes.
+func (n *Node) roomFor(i store.Index) int64 { return int64(transfer.WholeBytes(n.store.Entry(i).Size)) }

@@ -1,0 +1,15 @@
+package custody
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/item"
+)
+
+// Allows reports whether the request's conditions hold for an item at its current version.
+func (r *Request) Allows(exists bool, current item.Version) bool {
+	if r.IfMatch != 0 {
+		return exists && (current == r.IfMatch || slices.Contains(r.OrMatch, current))
+	}
+	return !(r.IfAbsent && exists || r.IfPresent && !exists)
+}
