@@ -1,0 +1,104 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/scenario"
+)
+
+const to1970 = -1_800_000_000 * time.Second
+
+// restartWithClock switches devices off for a while, and on again with a wall clock that is off by so much.
+func (s story) restartWithClock(offBy time.Duration, devices ...int) {
+	for _, device := range devices {
+		s.Play(device, scenario.Kill)
+		s.setClock(device, offBy)
+	}
+	s.RunFor(5 * time.Second)
+	for _, device := range devices {
+		s.Play(device, scenario.Start)
+	}
+}
+
+func TestAgesAreRightSoonAfterAStartWithAWrongClock(t *testing.T) {
+	const untouched = 1
+	for name, offBy := range map[string]time.Duration{"a day fast": 24 * time.Hour, "a minute slow": -time.Minute, "in 1970": to1970} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(3, 3000, 3000))
+			s.Save(owner, note)
+			savedAt := s.Now()
+			s.RunFor(time.Minute)
+			s.restartWithClock(offBy, owner)
+			s.RunFor(time.Minute)
+			s.expectAge(note, savedAt, owner, backup, colleague)
+			s.expectAge(untouched, 0, owner, backup, colleague) // every device guesses that age, but the others guess less
+			s.EndTogether()
+		})
+	}
+}
+
+func TestABoardStartsIn1970AgainAndAgain(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	s.Play(newcomer, scenario.Kill, scenario.Wipe)
+	s.Save(owner, note)
+	savedAt := s.Now()
+	for range 20 {
+		for _, offBy := range []time.Duration{to1970, 0} {
+			s.restartWithClock(offBy, owner)
+			s.RunFor(time.Second)
+		}
+	}
+	s.Play(newcomer, scenario.Start)
+	s.RunFor(time.Minute)
+	s.expectAge(note, savedAt, owner, backup, colleague, newcomer)
+	s.expectToRead(s.Save(owner, note), newcomer)
+	s.EndTogether()
+}
+
+// The visitor has measured only the older ages.
+func TestAVisitorsMeasuredAgesCorrectAWholeChainThatGuessed(t *testing.T) {
+	const devices, visitor, items = 5, 5, 5
+	s := begin(t, crew(devices+1, 3000, 3000, 3000, 3000, 3000))
+	savedAt := make([]time.Duration, items)
+	for n := range items {
+		if n == 2 {
+			s.walk(hill, visitor)
+		}
+		s.Save(owner, n)
+		savedAt[n] = s.Now()
+		s.RunFor(20 * time.Second)
+	}
+	s.chain(0, 1, 2, 3, 4)
+	s.restartWithClock(3*time.Hour, 0, 1, 2, 3, 4)
+	s.RunFor(time.Minute)
+	s.Place(visitor, beside(camp, -5))
+	s.RunFor(time.Minute)
+	for n := range items {
+		s.expectAge(n, savedAt[n], owner, backup, visitor)
+	}
+	s.RunFor(30 * time.Second)
+	for n := range items {
+		for device := range devices {
+			s.Await(s.ReadPatiently(device, n))
+			s.expectAge(n, savedAt[n], device)
+		}
+	}
+	s.EndTogether()
+}
+
+func TestAGuessedAgeNeverReplacesAMeasuredOne(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	s.Save(owner, note)
+	savedAt := s.Now()
+	s.walk(hill, colleague)
+	s.restartWithClock(time.Hour, owner, backup, newcomer)
+	s.RunFor(time.Minute)
+	s.Place(colleague, beside(camp, colleague))
+	for range 12 {
+		s.RunFor(5 * time.Second)
+		s.expectAge(note, savedAt, colleague)
+	}
+	s.expectAge(note, savedAt, owner, backup, newcomer)
+	s.EndTogether()
+}
