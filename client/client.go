@@ -51,6 +51,7 @@ type (
 	Handover    = schema.Handover
 	Status      = schema.Status
 	Neighbour   = schema.Neighbour
+	Revoked     = schema.Revoked
 )
 
 // Config describes a client. Its zero value asks the device on this machine.

@@ -34,6 +34,7 @@ type Version struct {
 	Age          time.Duration // since it was saved
 	Checked      time.Duration // since the device was known to be level with the owner
 	SupersededBy uint64        // the newer version, after OlderOK
+	Revoked      bool          // it is signed by a device that has been reported lost since
 	Unchanged    bool          // it is ReadOptions.Have, and comes without Body and Type
 }
 
@@ -138,6 +139,7 @@ func (a answer) version(name string) (v Version, err error) {
 		Age:       time.Duration(number(schema.HeaderAge)) * time.Millisecond,
 		Checked:   time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
 		Urgent:    a.header.Get(schema.HeaderUrgent) != "",
+		Revoked:   a.header.Get(schema.HeaderRevoked) != "",
 		Unchanged: a.status == http.StatusNotModified,
 	}
 	if a.status == http.StatusOK {

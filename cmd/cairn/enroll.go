@@ -2,9 +2,7 @@ package main
 
 import (
 	"crypto/rand"
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +11,8 @@ import (
 )
 
 func init() {
-	var incident, out string
+	var o baseOptions
+	var replace bool
 	command := &cobra.Command{
 		Use:   "enroll DEVICE --incident DIR --out FILE",
 		Short: "Make one device's identity file",
@@ -23,21 +22,24 @@ func init() {
 			if err := item.CheckOwner(args[0]); err != nil {
 				return badInput(err)
 			}
-			if _, err := identity.LoadIncident(incident); err != nil {
-				return badInput(fmt.Errorf("--incident must be a folder made by \"cairn incident new\": %w", err))
+			if _, err := loadIncident(o.incident); err != nil {
+				return err
 			}
-			id, err := identity.EnrollInto(incident, args[0], out, rand.Reader)
-			if errors.Is(err, identity.ErrTaken) || errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
-				return badInput(err)
+			enroll := identity.EnrollInto
+			if replace {
+				enroll = identity.ReplaceInto
 			}
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %q in incident %q: %s\n", id.Device, id.Incident, out)
+			id, err := enroll(o.incident, args[0], o.out, rand.Reader)
+			if err != nil {
+				return explainRefusal(err)
 			}
-			return err
+			fmt.Fprintf(cmd.OutOrStdout(), "Enrolled %q in incident %q: %s\n", id.Device, id.Incident, o.out)
+			if replace {
+				fmt.Fprintf(cmd.OutOrStdout(), "It is generation %d. Start it with an empty data folder, and it takes over the items.\n", id.Generation())
+			}
+			return nil
 		},
 	}
-	command.Flags().StringVar(&incident, "incident", "", "the incident's folder")
-	command.Flags().StringVar(&out, "out", "", "the identity file to make")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("incident"), command.MarkFlagRequired("out")))
-	rootCommand.AddCommand(command)
+	command.Flags().BoolVar(&replace, "replace", false, "enrol the replacement of a revoked device, under its name")
+	o.addTo(command, "the identity file to make")
 }

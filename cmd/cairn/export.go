@@ -12,21 +12,24 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/node"
 )
 
 type exportOptions struct {
 	stoppedDevice
 	filter client.Filter
+	gaps   exportGaps
 }
 
 func init() {
-	var o exportOptions
+	o := exportOptions{gaps: exportGaps{}}
 	command := addClientCommand(&cobra.Command{
 		Use:   "export [FILE]",
 		Short: "Write the device's signed versions to a file",
 		Long: `Writes the current versions and deletions that the device holds to FILE, which
-must be new, or to standard output. The file is signed but not encrypted.`,
+must be new, or to standard output. The file is signed but not encrypted.
+It says whose items the file may lack. "cairn unpack" makes ordinary files of it.`,
 		Example: "  cairn export shift1.cairn\n  cairn export shift1.cairn --identity ada.id --data cairn-data",
 		Args:    cobra.MaximumNArgs(1),
 	}, o.run)
@@ -54,7 +57,7 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.report(map[string]any{"file": path, "versions": versions}, "Exported %s to %s", formatCount(versions, "version"), path)
+	return s.report(map[string]any{"file": path, "versions": versions, "may_lack": o.gaps.list()}, "Exported %s to %s", formatCount(versions, "version"), path)
 }
 
 func (o *exportOptions) exportToFile(s *session, path string) (versions int, err error) {
@@ -92,35 +95,59 @@ func (o *exportOptions) export(s *session, out io.Writer) (versions int, err err
 
 // produce writes the file, and returns a sentence for each thing that it lacks.
 func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err error) {
-	var items, held, queued, displaced int
+	produce := o.fromNode
 	if o.dataDir != "" {
-		err = o.open(func(device *node.Device) error {
-			if o.filter.Owner == client.Me {
-				o.filter.Owner = device.Identity().Device
-			}
-			status := device.Status()
-			items, held, displaced = status.Items, status.Copies, len(status.Displaced)
-			_, err := archive.Export(file, device, o.filter.Prefix, o.filter.Owner)
-			return err
-		})
-		if err == nil {
-			queued, err = o.countQueued()
-		}
-	} else {
-		var status client.Status
-		if status, err = s.Status(s.ctx); err == nil {
-			items, held, queued, displaced = status.Storage.Items, status.Storage.Copies, status.Storage.Queued, len(status.Displaced)
-			err = s.Export(s.ctx, file, o.filter)
-		}
+		produce = o.fromFolder
 	}
-	if err == nil && held < items {
-		left = append(left, fmt.Sprintf("The device holds %d of the %d items in its catalog, and exports only those; \"cairn keep\" fetches more.", held, items))
+	queued, displaced, err := produce(s, file)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && queued > 0 {
+	left = o.gaps.sentences()
+	if queued > 0 {
 		left = append(left, fmt.Sprintf("NOT in the file: %s in the outbox, still unsaved.", formatCount(queued, "write")))
 	}
-	if err == nil && displaced > 0 {
+	if displaced > 0 {
 		left = append(left, fmt.Sprintf(`NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(displaced, "displaced version")))
 	}
-	return left, err
+	return left, nil
+}
+
+// fromNode lists first, so that what arrives meanwhile is not taken to be in the file.
+func (o *exportOptions) fromNode(s *session, file io.Writer) (queued, displaced int, err error) {
+	status, err := s.Status(s.ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	for page, err := range s.List(s.ctx, client.Query{Filter: o.filter}) {
+		if err != nil {
+			return 0, 0, err
+		}
+		for _, it := range page.Items {
+			o.gaps.note(it.Owner, it.Held, it.CheckedMs)
+		}
+	}
+	return status.Storage.Queued, len(status.Displaced), s.Export(s.ctx, file, o.filter)
+}
+
+func (o *exportOptions) fromFolder(_ *session, file io.Writer) (queued, displaced int, err error) {
+	err = o.open(func(device *node.Device) error {
+		self := device.Identity().Device
+		if o.filter.Owner == client.Me {
+			o.filter.Owner = self
+		}
+		for l := range archive.Catalog(device, core.Query{Prefix: o.filter.Prefix, Owner: o.filter.Owner}) {
+			if l.Owner == self {
+				l.Checked = 0 // it has written nothing since it stopped
+			}
+			o.gaps.note(l.Owner, l.Held == l.Version, l.Checked.Milliseconds())
+		}
+		displaced = len(device.Status().Displaced)
+		_, err := archive.Export(file, device, o.filter.Prefix, o.filter.Owner)
+		return err
+	})
+	if err == nil {
+		queued, err = o.countQueued()
+	}
+	return queued, displaced, err
 }

@@ -19,9 +19,11 @@ func init() {
 	var stopped stoppedDevice
 	command := addClientCommand(&cobra.Command{
 		Use:   "import [FILE]",
-		Short: "Give the device the versions in an exported file",
+		Short: "Give the device the versions in an exported file, or a revocation",
 		Long: `Checks the signature of each version in FILE, or standard input, and gives the
-device those that it lacks. Importing twice is harmless. It exits 1 if any is refused.`,
+device those that it lacks. Importing twice is harmless. It exits 1 if any is refused.
+
+FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.`,
 		Example: "  cairn import maps.cairn\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -31,9 +33,12 @@ device those that it lacks. Importing twice is harmless. It exits 1 if any is re
 		} else if err != nil {
 			return err
 		}
+		if len(imported.Revoked) > 0 {
+			return s.report(imported, "Revoked: %s. This device tells all that it meets; now delete the file.", strings.Join(imported.Revoked, ", "))
+		}
 		err = s.report(imported, "Imported %s; %d already known, %d refused", formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
 		if imported.Refused > 0 {
-			return fmt.Errorf("refused %s, such as:\n%s", formatCount(imported.Refused, "version"), strings.Join(imported.Reasons, "\n"))
+			return refusedVersions(imported.Refused, imported.Reasons)
 		}
 		return err
 	})
@@ -49,11 +54,11 @@ func (s *session) importFile(stopped stoppedDevice, path string) (imported clien
 		}
 		defer file.Close()
 		if info, err := file.Stat(); err == nil && info.IsDir() {
-			return imported, badInput(fmt.Errorf("%s is a folder: \"cairn put NAME %[1]s\" saves its files", path))
+			return imported, badInput(fmt.Errorf("%s is a folder: \"cairn put NAME %[1]s\" saves its files, and \"cairn restore\" an unpacked export", path))
 		}
 		source = file
 	} else if isTerminal(s.in) {
-		return imported, badInput(errors.New("name a FILE that \"cairn export\" wrote"))
+		return imported, badInput(errors.New("name a FILE that \"cairn export\" or \"cairn revoke\" wrote"))
 	} else {
 		source = s.input()
 	}

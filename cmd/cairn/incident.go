@@ -43,3 +43,31 @@ func init() {
 	incident.AddCommand(create)
 	rootCommand.AddCommand(incident)
 }
+
+// baseOptions are shared by the commands that make a file from an incident's folder.
+type baseOptions struct{ incident, out string }
+
+func (o *baseOptions) addTo(command *cobra.Command, out string) {
+	command.Flags().StringVar(&o.incident, "incident", "", "the incident's folder")
+	command.Flags().StringVar(&o.out, "out", "", out)
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("incident"), command.MarkFlagRequired("out")))
+	rootCommand.AddCommand(command)
+}
+
+func loadIncident(dir string) (*identity.Incident, error) {
+	incident, err := identity.LoadIncident(dir)
+	if err != nil {
+		return nil, badInput(fmt.Errorf("--incident must be a folder made by \"cairn incident new\": %w", err))
+	}
+	return incident, nil
+}
+
+// explainRefusal tells a wrong name or path from a failure.
+func explainRefusal(err error) error {
+	for _, refusal := range []error{identity.ErrTaken, identity.ErrUnknownName, identity.ErrNotRevoked, fs.ErrExist, fs.ErrNotExist} {
+		if errors.Is(err, refusal) {
+			return badInput(err)
+		}
+	}
+	return err
+}

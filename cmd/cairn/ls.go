@@ -108,6 +108,9 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 		} else if it.HeldVersion != 0 {
 			here = "older"
 		}
+		if it.Revoked {
+			it.Name += "  (may be from a REVOKED device)"
+		}
 		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatAge(it.AgeMs), formatAge(it.CheckedMs), here, asText(it.Owner+"/"+it.Name))
 	}
 	return out.Flush()

@@ -56,6 +56,9 @@ func printDevice(out io.Writer, status client.Status) {
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
 	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)
 	row("airtime", "%s", strings.Join(airtime, ", "))
+	for _, r := range status.Revoked {
+		row("revoked", "%s, up to generation %d", r.Device, r.Generation)
+	}
 	for _, risk := range status.Risks {
 		row("RISK", "%s", risk)
 	}

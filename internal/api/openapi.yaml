@@ -43,6 +43,7 @@ paths:
             Cairn-Place: {schema: {type: string}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
+            Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
             Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
           content: &bytes
             "*/*": {}
@@ -260,14 +261,14 @@ paths:
         4XX: *refused
   /v1/import:
     post:
-      summary: Check and take in the versions of an export file
+      summary: Check and take in the versions of an export file, or a revocation file
       requestBody: {required: true, content: *export}
       responses:
         "200":
           description: The whole file was read.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Imported"}}
-        "400": {description: "Not this incident's export, or cut short. Versions before the cut stay imported.", content: *error}
+        "400": {description: "Not this incident's export or revocation, or cut short. Versions before the cut stay imported.", content: *error}
         4XX: *refused
   /v1/handover:
     post:
@@ -368,6 +369,7 @@ components:
         reach: {type: string, enum: [device, group, out-of-reach], description: Where this version's bytes are.}
         urgent: &flag {type: boolean}
         deleted: *flag
+        revoked: {type: boolean, description: "Its key has been revoked since, or it is not here and its owner has had one revoked."}
     Listing:
       type: object
       required: [items, behind, cursor]
@@ -446,7 +448,7 @@ components:
     Imported:
       type: object
       required: [fresh, known, refused, reasons]
-      properties: {fresh: *count, known: *count, refused: *count, reasons: &texts {type: array, items: *text}}
+      properties: {fresh: *count, known: *count, refused: *count, reasons: &texts {type: array, items: *text}, revoked: *texts}
     Handover:
       type: object
       required: [safe, items, left, bytes_left, outsiders]
@@ -471,7 +473,7 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, revoked, displaced]
       properties:
         device: *text
         incident: *text
@@ -500,4 +502,8 @@ components:
         airtime: {type: object, description: "Seconds sent, by purpose.", additionalProperties: *number}
         counters: {type: object, additionalProperties: *count}
         risks: *texts
+        revoked:
+          type: array
+          description: Names whose keys are revoked, up to a generation.
+          items: {type: object, required: [device, generation], properties: {device: *text, generation: *count}}
         displaced: *items

@@ -52,6 +52,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	describeCommit(header, &sealed.Commit)
 	header.Set(schema.HeaderAge, strconv.FormatInt(result.Age.Milliseconds(), 10))
 	header.Set(schema.HeaderChecked, strconv.FormatInt(result.Checked.Milliseconds(), 10))
+	if result.Revoked {
+		header.Set(schema.HeaderRevoked, "true")
+	}
 	if result.SupersededBy != 0 {
 		header.Set(schema.HeaderSupersededBy, formatVersion(result.SupersededBy))
 	}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/identity"
 )
 
 func (s *Server) status(w http.ResponseWriter, _ request) error {
@@ -33,7 +34,7 @@ func (s *Server) describeDevice() schema.Status {
 			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,
 		},
 		Airtime: map[string]float64{}, Counters: device.Counters, BitsPerSecond: device.BitsPerSecond,
-		Risks: append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON),
+		Risks: append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
 	}
 	for purpose, airtime := range device.Airtime {
 		status.Airtime[purpose] = airtime.Seconds()
@@ -52,6 +53,10 @@ func (s *Server) describeDevice() schema.Status {
 		status.Risks = append(status.Risks, fmt.Sprintf("Writes in the outbox that cannot be saved and need a person's look: %d.", queued.Refused))
 	}
 	return status
+}
+
+func revokedJSON(r identity.Revoked) schema.Revoked {
+	return schema.Revoked{Device: r.Device, Generation: r.Generation}
 }
 
 func neighbourJSON(n core.Neighbour) schema.Neighbour {

@@ -35,6 +35,8 @@ const (
 // ErrBadFile means that the input is not a whole export of this incident.
 var ErrBadFile = errors.New("the file cannot be imported")
 
+var errNoExport = fmt.Errorf("%w: it has something else where %q should be, so it is no export or revocation, or was compressed or changed", ErrBadFile, strings.TrimSpace(magic))
+
 type recordHead struct {
 	Length        uint32
 	AgeMs, WallMs int64
@@ -84,15 +86,45 @@ func readRecord(r io.Reader) (head recordHead, sealed []byte, err error) {
 
 func cutShort(err error) error { return fmt.Errorf("%w: it is cut short (%w)", ErrBadFile, err) }
 
+// readVersions gives take each record of an export file, or of several that were joined end to end.
+// With no incidentID, the file may be any incident's.
+func readVersions(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) (err error) {
+	versions := 0
+	defer func() {
+		if err != nil && versions > 0 {
+			err = fmt.Errorf("%w; versions read before that: %d", err, versions)
+		}
+	}()
+	for {
+		if err := readFirstLine(file, incidentID); err != nil {
+			return err
+		}
+		for ; ; versions++ {
+			head, sealed, err := readRecord(file)
+			if err != nil {
+				return err
+			} else if len(sealed) == 0 {
+				break
+			}
+			if err := take(head, sealed); err != nil {
+				return err
+			}
+		}
+		if _, err := file.Peek(1); err == io.EOF {
+			return nil
+		}
+	}
+}
+
 func readFirstLine(r *bufio.Reader, incidentID string) error {
 	line, err := r.ReadSlice('\n')
 	id, isExport := strings.CutPrefix(string(line), magic)
 	switch {
 	case err != nil || !isExport:
-		return fmt.Errorf("%w: it has something else where %q should be, so it is no export, or was compressed or changed", ErrBadFile, strings.TrimSpace(magic))
+		return errNoExport
 	case strings.HasSuffix(id, "\r\n"):
 		return fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
-	case id != incidentID+"\n":
+	case incidentID != "" && id != incidentID+"\n":
 		return fmt.Errorf("%w: it is from another incident", ErrBadFile)
 	}
 	return nil

@@ -15,6 +15,9 @@ import (
 // ErrRevoked means that a version is not taken, because nothing shows that it was signed before its device was lost.
 var ErrRevoked = errors.New(`its device is revoked; "cairn unpack" and "cairn restore" save such items anew`)
 
+// ErrRivalRevocation means that a revocation would undo one that the device has.
+var ErrRivalRevocation = revoke.ErrRival
+
 // revocations is the node's part in shutting out lost devices.
 type revocations struct {
 	*revoke.Guard

@@ -108,7 +108,7 @@ func Load(path string) (*Identity, error) {
 
 // SaveRevocation writes all that has been revoked to path, for this user alone. If the file exists, the error wraps fs.ErrExist.
 func (in *Incident) SaveRevocation(path string) error {
-	return createJSON(path, revocationFile{revocationKind, in.Name, List{}.Lacks(in.Revocation.List), in.Revocation.fields()})
+	return createJSON(path, revocationFile{revocationKind, in.Name, in.Revocation.Devices(), in.Revocation.fields()})
 }
 
 // ReadRevocation reads and checks what SaveRevocation wrote.

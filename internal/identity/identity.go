@@ -70,6 +70,11 @@ func (in *Incident) Enroll(device string, random io.Reader) (*Identity, error) {
 	}, nil
 }
 
+// Verify checks that s is a whole version that its owner signed.
+func (in *Incident) Verify(s *item.Sealed) error {
+	return (&Identity{key: in.key, incidentKey: publicOf(in.key), passed: in.passed}).Verify(s)
+}
+
 // Identity is what one device needs to take part. It is safe for concurrent use.
 type Identity struct {
 	Device     string

@@ -66,6 +66,9 @@ func (l List) Revokes(device string, key [32]byte) bool {
 	return listed && !bytes.HasPrefix(key[:], r.successor[:])
 }
 
+// Devices returns the names on the list.
+func (l List) Devices() []string { return List{}.Lacks(l) }
+
 // Lacks returns the names for which other revokes more than l does.
 func (l List) Lacks(other List) (devices []string) {
 	for _, theirs := range other.Revoked {

@@ -18,6 +18,7 @@ const (
 	HeaderUrgent       = "Cairn-Urgent"
 	HeaderStoredAs     = "Content-Location" // the item's path, if it is spelled otherwise than the request's
 	HeaderSupersededBy = "Cairn-Superseded-By"
+	HeaderRevoked      = "Cairn-Revoked" // "true" if the version is signed by a key that has been revoked since
 	HeaderIdempotency  = "Idempotency-Key"
 	HeaderRepeatAfter  = "Cairn-Repeat-After-Ms"
 )
@@ -90,6 +91,7 @@ type Item struct {
 	Reach       string `json:"reach"`
 	Urgent      bool   `json:"urgent"`
 	Deleted     bool   `json:"deleted,omitempty"`
+	Revoked     bool   `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
 }
 
 // Values of Item.Reach: where the version's bytes are.
@@ -195,10 +197,11 @@ type Outbox struct {
 
 // Imported counts what an import did with a file's versions.
 type Imported struct {
-	Fresh   int      `json:"fresh"`   // new to this device
-	Known   int      `json:"known"`   // already here, or superseded
-	Refused int      `json:"refused"` // forged, damaged or without room
-	Reasons []string `json:"reasons"` // for the first few refusals
+	Fresh   int      `json:"fresh"`             // new to this device
+	Known   int      `json:"known"`             // already here, or superseded
+	Refused int      `json:"refused"`           // forged, damaged or without room
+	Reasons []string `json:"reasons"`           // for the first few refusals
+	Revoked []string `json:"revoked,omitempty"` // the devices that it names, if the file is a revocation
 }
 
 // Handover says how much that only this device's group holds is still to be copied out.
@@ -254,6 +257,12 @@ type Storage struct {
 	BudgetBytes int64 `json:"budget_bytes"`
 }
 
+// Revoked is a name whose keys base has revoked, up to a generation. A name's first key is generation 1.
+type Revoked struct {
+	Device     string `json:"device"`
+	Generation int    `json:"generation"`
+}
+
 // Status describes the device.
 type Status struct {
 	Device        string             `json:"device"`
@@ -273,4 +282,5 @@ type Status struct {
 	Counters      map[string]uint64  `json:"counters"`
 	Risks         []string           `json:"risks"`
 	Displaced     []Item             `json:"displaced"`
+	Revoked       []Revoked          `json:"revoked"`
 }

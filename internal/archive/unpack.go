@@ -1,0 +1,101 @@
+package archive
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+)
+
+// Unpacked counts what became of an export's versions.
+type Unpacked struct {
+	Files     int      `json:"files"`
+	Deletions int      `json:"deletions"`
+	Refused   int      `json:"refused"`
+	Reasons   []string `json:"reasons"` // for the first few refusals
+}
+
+// Unpack writes each body of an export as a file in folder, and an index of all versions, even if the export turns out bad.
+// It checks each body against its digest. Only with an incident can it check signatures, and mark revoked devices' versions.
+func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unpacked, error) {
+	result, index, names := Unpacked{Reasons: []string{}}, []Entry{}, fileNames{}
+	verify, incidentID := verifyDigest, ""
+	if incident != nil {
+		verify, incidentID = incident.Verify, incident.ID
+	}
+	err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte) error {
+		s, err := item.Parse(sealed)
+		if err == nil {
+			err = verify(s)
+		}
+		if err != nil {
+			result.Refused++
+			result.Reasons = addReason(result.Reasons, len(index)+result.Refused, sealed, err)
+			return nil
+		}
+		entry := entryOf(s, head)
+		if incident != nil {
+			entry.Revoked = new(incident.Revocation.Revokes(s.Owner, s.PublicKey))
+		}
+		if s.Deleted {
+			result.Deletions++
+		} else {
+			entry.File = names.choose(s.Owner, s.Name, entry.Type)
+			if err := writeBody(folder, entry, s.Body); err != nil {
+				return err
+			}
+			result.Files++
+		}
+		index = append(index, entry)
+		return nil
+	})
+	if err != nil && len(index) == 0 {
+		return result, err
+	}
+	return result, errors.Join(err, writeIndex(folder, index))
+}
+
+func verifyDigest(s *item.Sealed) error {
+	if sha256.Sum256(s.Body) != s.Digest {
+		return identity.ErrBadDigest
+	}
+	return nil
+}
+
+func entryOf(s *item.Sealed, head recordHead) Entry {
+	exported := time.UnixMilli(head.WallMs)
+	entry := Entry{
+		Owner: s.Owner, Name: s.Name, Version: uint64(s.Version), Type: item.MediaType(s.Type), Bytes: s.Size, Deleted: s.Deleted,
+		Written: exported.Add(-head.ageAt(exported)).UTC().Format(time.RFC3339), SHA256: hex.EncodeToString(s.Digest[:]),
+	}
+	if s.Place.Known {
+		lat, lon := s.Place.Degrees()
+		entry.Place = &schema.Place{Lat: lat, Lon: lon}
+	}
+	return entry
+}
+
+func writeBody(folder *os.Root, entry Entry, body []byte) error {
+	if err := folder.MkdirAll(path.Dir(entry.File), 0o700); err != nil {
+		return err
+	}
+	return createFile(folder, entry.File, body)
+}
+
+// createFile refuses to replace a file, which a disk that takes two names for one would otherwise do.
+func createFile(folder *os.Root, name string, content []byte) error {
+	file, err := folder.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
