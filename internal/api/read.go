@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -46,7 +47,7 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 		return unreachable(w, core.CatchingUp, 0, "This device is stopping.")
 	}
 	if result.Sealed == nil {
-		return unreachable(w, result.Reason, result.RetryAfter, s.withCause(unreachableDetails[result.Reason]))
+		return unreachable(w, result.Reason, result.RetryAfter, cmp.Or(result.Detail, s.withCause(unreachableDetails[result.Reason])))
 	}
 	sealed, header := result.Sealed, w.Header()
 	describeCommit(header, &sealed.Commit)

@@ -57,6 +57,7 @@ type ReadResult struct {
 	SupersededBy item.Version
 	Revoked      bool // Sealed is signed by a key that has been revoked since
 	Reason       string
+	Detail       string // sentences for a person, if there is more to say than the Reason
 	RetryAfter   time.Duration
 }
 

@@ -92,13 +92,11 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 		}
 	}
 	n.cache.Declined(i)
-	// Older bytes must not be served after these have been.
+	// Older bytes are of no more use.
 	if old, ok := n.store.Held(i); ok && old.Role == store.Copy {
-		_ = n.store.Remove(i, old.Version) // it is gone even so, and servePassing syncs
+		_ = n.store.Remove(i, old.Version) // it is gone even so
 	}
-	if _, stillHeld := n.store.Held(i); !stillHeld {
-		n.servePassing(s)
-	}
+	n.serveWaiting(s)
 	return false
 }
 

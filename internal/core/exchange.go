@@ -45,7 +45,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool
 		return n.news.Count() > before, nil
 	}
 	if !n.admit(i, s, true) {
-		return false, errors.Join(ErrNoRoom, n.store.Sync())
+		return false, errors.Join(ErrNoRoom, n.store.Failure())
 	}
 	return true, nil
 }

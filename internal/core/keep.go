@@ -89,7 +89,7 @@ func (n *Node) Withdraw(clock Clock, id plan.ID) error {
 	})
 }
 
-// changePlans changes nothing unless the disk has taken it.
+// changePlans takes the change back if the disk refuses it.
 func (n *Node) changePlans(change func(*plan.Book) error) error {
 	n.applyPlans()
 	book, note := n.plans.book, n.store.Note(plansNote)
@@ -98,18 +98,21 @@ func (n *Node) changePlans(change func(*plan.Book) error) error {
 	if !book.Changed() {
 		return err
 	}
-	if err == nil {
-		if err = n.store.SetNote(plansNote, book.Save(n.now)); err == nil {
-			err = n.store.Sync()
-		}
-	}
-	if err != nil {
+	takeBack := func() {
 		book.Restore(n.now, before)
 		book.Changed()
-		return errors.Join(err, n.store.SetNote(plansNote, note))
+		_ = n.store.SetNote(plansNote, note) // it fitted before
+		n.markAll()
+	}
+	if err == nil {
+		err = n.store.SetNote(plansNote, book.Save(n.now))
+	}
+	if err != nil {
+		takeBack()
+		return err
 	}
 	n.markAll()
-	return nil
+	return n.flushOrUndo(takeBack)
 }
 
 // applyPlans follows up what the members and the time have done to the plans.

@@ -81,6 +81,7 @@ type Node struct {
 	radio    radio
 	beacons  beacons
 	reads    reads
+	undos    []undo
 	holdings holdings
 	index    nameIndex
 	plans    planning

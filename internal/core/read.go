@@ -31,6 +31,7 @@ type waiter struct {
 	counted  bool         // as demand
 	awaited  item.Version // that the fetcher has been asked for
 	done     bool
+	disk     diskHold
 }
 
 // reads are those that could not be answered at once.
@@ -92,13 +93,7 @@ func (n *Node) stir(key item.Key) {
 	}
 }
 
-// servePassing answers the reads of a current version that was not stored.
-func (n *Node) servePassing(s *item.Sealed) {
-	if len(n.reads.waiting[s.Key()]) > 0 && n.store.Sync() == nil {
-		n.serveWaiting(s)
-	}
-}
-
+// serveWaiting answers the reads of a current version, whether or not it was stored.
 func (n *Node) serveWaiting(s *item.Sealed) {
 	for _, w := range n.reads.waiting[s.Key()] {
 		if n.reads.due = n.now; !w.done {
@@ -188,15 +183,17 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 	return NoHolder
 }
 
-// serve answers with the current version, or with an older one if that is allowed, and reports whether it could.
+// serve answers with the current version, or with an older one if that is allowed, and reports whether it could or waits only for the disk.
 func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool {
+	passing := n.passingFor(w, i, s)
 	e := n.store.Entry(i)
 	version, savedAt := e.Version, e.SavedAt
 	held, holds := n.store.Held(i)
 	switch {
 	case e.Deleted:
 		s = n.store.Tombstone(i)
-	case s != nil && s.Version == version:
+	case passing != nil:
+		s = passing
 	case holds && (held.Version == version || older && held.Version < version):
 		if held.Version < version {
 			version, savedAt = held.Version, held.SavedAt
@@ -205,8 +202,11 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	default:
 		return false
 	}
-	if s == nil || version < w.Min || n.store.BeforeServing(i) != 0 {
+	if s == nil || version < w.Min {
 		return false
+	}
+	if n.heldByDisk(w, i, passing) {
+		return true
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i)}
 	if version < e.Version {

@@ -2,7 +2,7 @@
 //
 // There is no loop and no ticker. Whoever has something for the core (the
 // radio, a request, or the timer that the core asked for) takes the lock, hands
-// it over and runs one step.
+// it over and runs one step. Writes and syncs run without the lock, one batch at a time.
 package node
 
 import (
@@ -44,6 +44,7 @@ type Config struct {
 type Device struct {
 	identity *identity.Identity
 	dir      *disk.Dir
+	writer   sync.WaitGroup
 
 	mu        sync.Mutex
 	core      *core.Node
@@ -57,6 +58,8 @@ type Device struct {
 	lastID    uint64
 	reads     map[uint64]chan core.ReadResult
 	writes    map[uint64]chan core.WriteResult
+	diskWaits []*diskWait
+	imported  bool
 	news      chan struct{} // closed when there is news; nil if nobody waits for it
 }
 
@@ -89,9 +92,14 @@ func OpenStopped(id *identity.Identity, dataDir string) (*Device, error) {
 
 // Close makes everything durable and unlocks the folder. Run must have returned.
 func (d *Device) Close() error {
+	d.writer.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return errors.Join(d.core.Close(d.clock()), d.dir.Close())
+	err := d.core.Close(d.clock())
+	if !d.imported && (disk.IsReadOnly(err) || disk.IsFull(err)) {
+		err = nil // all that anybody was told is durable, and such a disk can still be served and exported
+	}
+	return errors.Join(err, d.dir.Close())
 }
 
 // Run keeps the device on the air until ctx ends or the radio fails, and closes the radio.
@@ -163,6 +171,7 @@ func (d *Device) take(in *radio.Input) {
 }
 
 func (d *Device) step(clock core.Clock) {
+	defer d.startDiskWork()
 	if d.radio == nil {
 		return
 	}

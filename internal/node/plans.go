@@ -9,14 +9,16 @@ import (
 
 // Give starts a keep, or a forecast that lasts so long.
 func (d *Device) Give(kind plan.Kind, s core.Selection, lasts time.Duration) (given core.Plan, err error) {
-	d.do(func(clock core.Clock) { given, err = d.core.Give(clock, kind, s, lasts) })
+	err = d.durably(func(clock core.Clock) (err error) {
+		given, err = d.core.Give(clock, kind, s, lasts)
+		return err
+	})
 	return given, err
 }
 
 // Withdraw ends a plan.
-func (d *Device) Withdraw(id plan.ID) (err error) {
-	d.do(func(clock core.Clock) { err = d.core.Withdraw(clock, id) })
-	return err
+func (d *Device) Withdraw(id plan.ID) error {
+	return d.durably(func(clock core.Clock) error { return d.core.Withdraw(clock, id) })
 }
 
 // Plans returns every keep and forecast that the device follows.

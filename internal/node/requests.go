@@ -94,7 +94,10 @@ func (d *Device) Displaced(owner, name string, version item.Version) (s *item.Se
 
 // DiscardDisplaced removes such a body.
 func (d *Device) DiscardDisplaced(owner, name string, version item.Version) (found bool, err error) {
-	d.do(func(core.Clock) { found, err = d.core.DiscardDisplaced(owner, name, version) })
+	err = d.durably(func(core.Clock) (err error) {
+		found, err = d.core.DiscardDisplaced(owner, name, version)
+		return err
+	})
 	return found, err
 }
 
@@ -104,9 +107,19 @@ func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, 
 	return s, age, ok
 }
 
-// Import checks a signed version and takes it in.
+// Import checks a signed version and takes it in. It waits for the write, so that a long import keeps pace with the disk.
 func (d *Device) Import(sealed []byte, age time.Duration) (fresh bool, err error) {
-	d.do(func(clock core.Clock) { fresh, err = d.core.Import(clock, sealed, age) })
+	s, err := item.Parse(sealed)
+	if err != nil {
+		return false, err
+	}
+	err = d.awaitDisk(func(clock core.Clock) (err error) {
+		d.imported = true
+		fresh, err = d.core.Import(clock, sealed, age)
+		return err
+	}, func() func() (bool, error) {
+		return func() (bool, error) { return d.core.Written(s.Key(), s.Version) }
+	})
 	return fresh, err
 }
 

@@ -46,7 +46,7 @@ func (o *Outbox) Drain(ctx context.Context, device Device) {
 // dateInherited puts the writes from earlier runs on this run's clock.
 func (o *Outbox) dateInherited(now moment) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	for _, q := range o.queue {
 		q.handedOver = now.earlier(q.handedOver.until(now))
 	}
@@ -74,7 +74,7 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 
 func (o *Outbox) begin(t *try, clock Clock) (write custody.Request, err error) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	err = o.dropDeleted()
 	q := o.find(func(q *queued) bool { return !q.Refused() })
 	if q == nil {
@@ -94,7 +94,7 @@ func (o *Outbox) begin(t *try, clock Clock) (write custody.Request, err error) {
 // settle records how a try ended, and reports whether the next write may follow.
 func (o *Outbox) settle(q *queued, result custody.Result) (done bool) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	q.Result = result
 	switch {
 	case !slices.Contains(o.queue, q), q.Damaged:

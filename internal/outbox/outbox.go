@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/custody"
@@ -82,6 +83,7 @@ const Folder = "outbox"
 type Outbox struct {
 	folder disk.FS
 	added  chan struct{}
+	count  atomic.Pointer[Count] // as of the last unlock
 
 	mu     sync.Mutex
 	queue  []*queued
@@ -97,6 +99,7 @@ func Open(folder disk.FS) (*Outbox, error) {
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
+	o.recount()
 	return o, nil
 }
 
@@ -106,14 +109,14 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, clock Clock) 
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	q, isRepeat, err := o.add(write, now(clock))
 	if err != nil {
 		return Entry{}, false, err
 	}
 	for !q.Done() && !q.Refused() && !o.stuck && ctx.Err() == nil {
 		tried := o.tried
-		o.mu.Unlock()
+		o.unlock()
 		select {
 		case <-tried:
 		case <-ctx.Done():
@@ -211,7 +214,7 @@ func (o *Outbox) find(match func(*queued) bool) *queued {
 // List returns the queued writes, oldest first.
 func (o *Outbox) List() []Entry {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	entries := make([]Entry, len(o.queue))
 	for i, q := range o.queue {
 		entries[i] = q.Entry
@@ -219,32 +222,17 @@ func (o *Outbox) List() []Entry {
 	return entries
 }
 
-// Count is how many writes are in each state.
-type Count struct{ Waiting, Refused int }
-
-// Count counts the queued writes.
-func (o *Outbox) Count() (count Count) {
-	for _, entry := range o.List() {
-		if entry.Refused() {
-			count.Refused++
-		} else {
-			count.Waiting++
-		}
-	}
-	return count
-}
-
 // Waiting reports whether a write of the named item is still to be saved.
 func (o *Outbox) Waiting(name string) bool {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	return o.find(func(q *queued) bool { return q.Write.Name == name && !q.Refused() }) != nil
 }
 
 // Read returns a queued write with its body.
 func (o *Outbox) Read(id uint64) (write custody.Request, err error) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	q := o.find(func(q *queued) bool { return q.ID == id })
 	if q == nil {
 		return write, ErrNotQueued
@@ -256,7 +244,7 @@ func (o *Outbox) Read(id uint64) (write custody.Request, err error) {
 // Remove ends a write's tries. If one has already been signed for a neighbour, it may still be saved.
 func (o *Outbox) Remove(id uint64) error {
 	o.mu.Lock()
-	defer o.mu.Unlock()
+	defer o.unlock()
 	q := o.find(func(q *queued) bool { return q.ID == id })
 	if q == nil {
 		return ErrNotQueued

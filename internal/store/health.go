@@ -54,6 +54,9 @@ func (s *Store) noteHealth(b *Batch, err error) {
 	}
 }
 
+// Failure returns why the last write failed, or nil if one has succeeded since.
+func (s *Store) Failure() error { return s.failure }
+
 // Trouble says in a sentence why the disk does not store now, or returns "".
 func (s *Store) Trouble() string {
 	switch {

@@ -105,7 +105,7 @@ func (s *Store) lose(b Body) {
 func (s *Store) nextToScrub() slot {
 	for range s.slots {
 		s.scrubbed = (s.scrubbed + 1) % len(s.slots)
-		if b := &s.slots[s.scrubbed]; b.Role == Pinned && s.lastChange(b.Index) == nil {
+		if b := &s.slots[s.scrubbed]; b.Role == Pinned && !s.Writing(b.Index) {
 			return *b
 		}
 	}
@@ -113,7 +113,7 @@ func (s *Store) nextToScrub() slot {
 }
 
 func (s *Store) finishScrub(b *Batch) {
-	if n := s.slotOf[b.scrub.id()]; n != 0 && len(s.misnamed) == 0 && s.lastChange(b.scrub.Index) == nil {
+	if n := s.slotOf[b.scrub.id()]; n != 0 && len(s.misnamed) == 0 && !s.Writing(b.scrub.Index) {
 		_, _ = s.examine(n, b.scrubbed, b.scrubErr) // which deals with damage
 	}
 }

@@ -29,8 +29,8 @@ func (s *Store) catchUp() (err error) {
 	return err
 }
 
-// Idle reports whether the disk has followed every change of a body.
-func (s *Store) Idle() bool { return len(s.queue) == 0 }
+// Writing reports whether the disk has yet to follow a change of the item's bodies.
+func (s *Store) Writing(i Index) bool { return s.lastChange(i) != nil }
 
 // Work returns the next batch, or nil if there is nothing to do or the last is unfinished.
 func (s *Store) Work() *Batch {
@@ -152,7 +152,7 @@ func (s *Store) finishRemoval(c *change) {
 func (s *Store) forgetUnlinked() {
 	s.unlinked = slices.DeleteFunc(s.unlinked, func(i Index) bool {
 		e := s.Entry(i)
-		e.unlinked, e.exposed = s.lastChange(i) != nil, false
+		e.unlinked, e.exposed = s.Writing(i), false
 		return !e.unlinked
 	})
 }

@@ -33,7 +33,8 @@ const (
 	Crash     FaultKind = "crash"     // the power fails after Arg more disk operations
 	DiskFull  FaultKind = "disk-full" // writes fail
 	FailSync  FaultKind = "fail-sync" // syncs fail
-	DiskOK    FaultKind = "disk-ok"   // ends DiskFull and FailSync
+	SlowDisk  FaultKind = "slow-disk" // a sync takes Arg ms
+	DiskOK    FaultKind = "disk-ok"   // ends DiskFull, FailSync and SlowDisk
 	Damage    FaultKind = "damage"    // file number Arg, modulo their count, is corrupted
 	Lose      FaultKind = "lose"      // that file vanishes
 	Deaf      FaultKind = "deaf"      // the device stops hearing device Arg
@@ -46,7 +47,7 @@ const (
 
 var (
 	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew}
-	faultKinds   = append(processKinds, Crash, DiskFull, FailSync, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
+	faultKinds   = append(processKinds, Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
 )
 
 // SimOnly reports whether the fault cannot be played on real processes.
@@ -59,7 +60,7 @@ func (k FaultKind) argLimit(devices int) int {
 		return devices
 	case Duplicate:
 		return 101
-	case Crash, Damage, Lose, Delay, Replay:
+	case Crash, SlowDisk, Damage, Lose, Delay, Replay:
 		return math.MaxInt32
 	}
 	return 0

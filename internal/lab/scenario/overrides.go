@@ -26,6 +26,7 @@ type Overrides struct {
 	Fade            *float64
 	PositionErrorM  *float64
 	CopyBudgetBytes *int64
+	SyncMs          *int
 	FaultsEvery     *time.Duration
 
 	// These shape a generated scenario, and are refused for a folder.
@@ -56,6 +57,7 @@ func (o *Overrides) all() []override {
 		{"fade", "spread of each link's range, as a `SHARE` of it", into(&o.Fade, parseFinite)},
 		{"position-error", "error of a position fix in `METRES`; negative for no fix", into(&o.PositionErrorM, parseFinite)},
 		{"budget", "each device's copy budget in `BYTES`, such as 20MB", into(&o.CopyBudgetBytes, parseScaled[int64]("b"))},
+		{"sync-ms", "time that a disk takes over a sync, in `MILLISECONDS`; for the simulator only", into(&o.SyncMs, parseScaled[int]("ms"))},
 		{"faults-every", "add a random fault of 5 to 60 s every `DURATION` on average, such as 10s", into(&o.FaultsEvery, time.ParseDuration)},
 	}
 }
@@ -95,6 +97,7 @@ func (o Overrides) apply(s *Settings) error {
 	replace(&s.Seconds, o.Seconds)
 	replace(&s.MeasureFromS, o.MeasureFromS)
 	replace(&s.CopyBudgetBytes, o.CopyBudgetBytes)
+	replace(&s.SyncMs, o.SyncMs)
 	replace(&s.Radio.RangeM, o.RangeM)
 	replace(&s.Radio.BitsPerS, o.BitsPerS)
 	replace(&s.Radio.BackoffSlots, o.BackoffSlots)

@@ -34,7 +34,11 @@ type Settings struct {
 	ReadDeadlineMs  int    `json:"read_deadline_ms"`
 	Seconds         int    `json:"seconds"`
 	Seed            uint64 `json:"seed"`
+	SyncMs          int    `json:"sync_ms,omitzero"`
 }
+
+// SyncTime is how long the simulator's disks take over a sync.
+func (s Settings) SyncTime() time.Duration { return time.Duration(s.SyncMs) * time.Millisecond }
 
 // Radio holds the parameters of the radio model.
 type Radio struct {

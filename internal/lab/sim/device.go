@@ -13,6 +13,9 @@ import (
 	"example.com/cairn/internal/lab/medium"
 )
 
+// maxStepsPerTick keeps time passing even if a node and an instant disk answer each other for ever.
+const maxStepsPerTick = 4
+
 // device is one node with its driver. During a tick's parallel part it reads
 // the air and touches nothing but its own fields.
 type device struct {
@@ -27,11 +30,12 @@ type device struct {
 	ears     ears
 	unsent   []*Call
 	waiting  []*Call
-	ended    []*Call      // for collect
-	output   *core.Output // for collect
-	failure  error        // for collect: errPowerLoss, or a panic
+	ended    []*Call     // for collect
+	output   core.Output // for collect
+	failure  error       // for collect: errPowerLoss, or a panic
 	identity *identity.Identity
 	disk     *fake.Disk
+	card     card
 	starts   int
 	doomed   bool  // its power is set to fail
 	refusal  error // of its last start
@@ -39,7 +43,7 @@ type device struct {
 
 func newDevice(s *Sim, index int, disk *fake.Disk) *device {
 	random := rand.New(rand.NewPCG(s.Draw("ears", index, 0), 0))
-	return &device{sim: s, index: index, identity: s.Identities[index], disk: disk, ears: ears{random: random}}
+	return &device{sim: s, index: index, identity: s.Identities[index], disk: disk, card: card{syncTime: s.SyncTime()}, ears: ears{random: random}}
 }
 
 func (d *device) clock(now time.Duration) core.Clock {
@@ -94,7 +98,7 @@ func (d *device) tick() {
 	if d.paused {
 		return
 	}
-	due := len(d.unsent) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
+	due := d.card.work != nil && d.workDisk(now) || len(d.unsent) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
 	if !due && !fixDue {
 		return
 	}
@@ -116,7 +120,15 @@ func (d *device) step(clock core.Clock) {
 		d.node.Left(d.left)
 		d.left = 0
 	}
-	out := d.node.Step(clock)
+	for range maxStepsPerTick {
+		if d.take(d.node.Step(clock)); !d.workDisk(clock.Running) {
+			return
+		}
+	}
+	d.wake = clock.Running
+}
+
+func (d *device) take(out *core.Output) {
 	d.wake = out.Wake
 	for i := range out.Reads {
 		d.readAnswered(&out.Reads[i])
@@ -125,7 +137,8 @@ func (d *device) step(clock core.Clock) {
 		d.writeAnswered(&out.Writes[i])
 	}
 	if len(out.Frames)+len(out.Holdings)+out.Regroups > 0 {
-		d.output = out
+		d.output.Frames, d.output.Holdings = append(d.output.Frames, out.Frames...), append(d.output.Holdings, out.Holdings...)
+		d.output.Regroups += out.Regroups
 		d.sim.reported[d.index] = true
 	}
 }

@@ -39,7 +39,7 @@ func (s *Sim) Inject(f scenario.Fault) {
 		s.played(d, record.Skew, f.Skew.Seconds())
 	case scenario.Wipe, scenario.Snapshot, scenario.Rollback, scenario.Become:
 		s.swapDisk(d, f)
-	case scenario.Crash, scenario.DiskFull, scenario.FailSync, scenario.DiskOK, scenario.Damage, scenario.Lose:
+	case scenario.Crash, scenario.DiskFull, scenario.FailSync, scenario.SlowDisk, scenario.DiskOK, scenario.Damage, scenario.Lose:
 		s.harmDisk(d, f)
 	case scenario.Deaf, scenario.Duplicate, scenario.Delay, scenario.Replay, scenario.AirOK:
 		s.harmEars(d, f)
@@ -75,6 +75,7 @@ func (s *Sim) handleFailure(d *device) {
 
 // kill cuts a device's power. Its clients see their connections break.
 func (s *Sim) kill(d *device) {
+	d.card.abandon()
 	d.disk.Crash()
 	d.doomed = false
 	if d.node == nil {
@@ -140,7 +141,13 @@ func (s *Sim) harmDisk(d *device, f scenario.Fault) {
 	case scenario.FailSync:
 		d.disk.FailSyncs(true)
 		s.played(d, record.DiskBad, 0)
+	case scenario.SlowDisk:
+		d.card.setSyncTime(s.Now(), time.Duration(f.Arg)*time.Millisecond)
+		if d.card.syncTime >= stalledSync {
+			s.played(d, record.DiskBad, 0)
+		}
 	case scenario.DiskOK:
+		d.card.setSyncTime(s.Now(), s.SyncTime())
 		d.disk.SetFull(false)
 		d.disk.FailSyncs(false)
 		s.played(d, record.DiskOK, 0)

@@ -196,8 +196,7 @@ func (s *Sim) stepDevices() {
 }
 
 func (s *Sim) collect(d *device) {
-	if out := d.output; out != nil {
-		d.output = nil
+	if out := &d.output; len(out.Frames)+len(out.Holdings)+out.Regroups > 0 {
 		for _, frame := range out.Frames {
 			if s.OnSend != nil {
 				s.OnSend(d.index, frame)
@@ -205,6 +204,8 @@ func (s *Sim) collect(d *device) {
 			s.air.Send(d.index, frame.Bytes, frame.Purpose)
 		}
 		s.recorder.Reported(s.Now(), d.index, out.Holdings, out.Regroups)
+		clear(out.Frames)
+		out.Frames, out.Holdings, out.Regroups = out.Frames[:0], out.Holdings[:0], 0
 	}
 	s.endCalls(d)
 	s.handleFailure(d)
@@ -267,6 +268,9 @@ func (s *Sim) Counters() map[string]uint64 {
 // Close ends the Sim's goroutines. The records of a run that was not finished are given up.
 func (s *Sim) Close() {
 	s.workers.stop()
+	for _, d := range s.devices {
+		d.card.abandon()
+	}
 	// Finish has reported any error that matters.
 	_, _ = s.closeOps(), s.recorder.Abandon()
 }

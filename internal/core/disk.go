@@ -1,0 +1,127 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// diskWait is how long even a read with no wait of its own waits for the disk to make a version safe to serve.
+const diskWait = time.Second
+
+// DiskWork is writes and syncs that a driver runs away from the node.
+type DiskWork = store.Batch
+
+// undo takes back a change whose flush fails.
+type undo struct {
+	ticket   store.Ticket
+	takeBack func()
+}
+
+// diskHold is what a read keeps while it waits for the disk.
+type diskHold struct {
+	ticket  store.Ticket
+	passing *item.Sealed // which may not be stored by then
+}
+
+// DriveDisk leaves all writing to the driver from now on. After every Step it
+// asks NextDiskWork, runs that, and reports back with DiskDone.
+func (n *Node) DriveDisk() { n.store.Drive() }
+
+// NextDiskWork returns nil if there is none, or the last is not done.
+func (n *Node) NextDiskWork() *DiskWork { return n.store.Work() }
+
+// DiskDone takes back work that has been run, and reports whether the node must be stepped.
+func (n *Node) DiskDone(clock Clock, work *DiskWork) (step bool) {
+	n.at(clock)
+	if !n.store.Finish(work) {
+		return false
+	}
+	for _, u := range slices.Backward(n.undos) {
+		if _, err := n.store.Flushed(u.ticket); err != nil {
+			u.takeBack()
+		}
+	}
+	n.undos = slices.DeleteFunc(n.undos, func(u undo) bool { return n.flushEnded(u.ticket) })
+	for _, w := range n.reads.list {
+		if w.disk.ticket != 0 && n.flushEnded(w.disk.ticket) {
+			n.stir(w.key)
+		}
+	}
+	return true
+}
+
+func (n *Node) flushEnded(t store.Ticket) bool {
+	done, _ := n.store.Flushed(t)
+	return done
+}
+
+// Flush asks for every change so far to be made durable. The function says how far that has come.
+func (n *Node) Flush() (ended func() (bool, error)) {
+	t := n.store.Flush()
+	return func() (bool, error) { return n.store.Flushed(t) }
+}
+
+// flushOrUndo calls takeBack if the disk refuses the changes so far. It returns the error if that is known at once.
+func (n *Node) flushOrUndo(takeBack func()) error {
+	t := n.store.Flush()
+	done, err := n.store.Flushed(t)
+	if !done {
+		n.undos = append(n.undos, undo{t, takeBack})
+	} else if err != nil {
+		takeBack()
+	}
+	return err
+}
+
+// Written reports whether the disk is done with an item's bodies, and its error if it has not kept that version.
+func (n *Node) Written(key item.Key, version item.Version) (bool, error) {
+	i, known := n.store.Find(key)
+	if !known {
+		return true, nil
+	}
+	if e := n.store.Entry(i); e.Version != version || e.Deleted || n.holdsCurrent(i) {
+		return !n.store.Writing(i), nil
+	}
+	return true, n.store.Failure()
+}
+
+// passingFor returns the body that a read may be given without its being held, if there is one.
+func (n *Node) passingFor(w *waiter, i store.Index, s *item.Sealed) *item.Sealed {
+	if s == nil {
+		s = w.disk.passing
+	}
+	held, holds := n.store.Held(i)
+	if s == nil || s.Version != n.store.Entry(i).Version {
+		return nil
+	}
+	// Older bytes must not be served after these have been.
+	if holds && held.Version < s.Version {
+		if held.Role != store.Copy {
+			return nil
+		}
+		_ = n.store.Remove(i, held.Version) // it is gone even so, and the read waits until that is durable
+	}
+	return s
+}
+
+// heldByDisk reports whether a crash could still take the item back below what
+// the read is to get. If so the read is set to wait, or is refused.
+func (n *Node) heldByDisk(w *waiter, i store.Index, passing *item.Sealed) bool {
+	_, failure := n.store.Flushed(w.disk.ticket)
+	t := n.store.BeforeServing(i)
+	if t == 0 {
+		return false
+	}
+	w.disk, w.due = diskHold{t, passing}, max(w.deadline, w.deadline-w.Wait+diskWait)
+	if failure != nil || n.flushEnded(t) || n.now >= w.due {
+		n.count("reads_refused_for_disk", 1)
+		n.refuse(w, CatchingUp)
+		n.output.Reads[len(n.output.Reads)-1].Detail = "This device has the version, but must note that on its disk before it serves it. " +
+			cmp.Or(n.store.Trouble(), "The disk is slow.")
+	}
+	return true
+}

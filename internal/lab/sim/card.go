@@ -1,0 +1,96 @@
+package sim
+
+import (
+	"iter"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk"
+)
+
+// stalledSync is the time of a sync from which a disk counts as bad: no write fits into a client's wait.
+const stalledSync = time.Second
+
+// card runs a node's disk work in virtual time. Only syncs take time, and each
+// takes effect at its end, so a power loss meanwhile may lose what it covers.
+type card struct {
+	syncTime time.Duration
+	work     *core.DiskWork
+	due      time.Duration // of the sync that the work waits for
+	resume   func() (struct{}, bool)
+	stop     func()
+}
+
+// abandoned is what ends the work of a node that has stopped.
+type abandoned struct{}
+
+// slowDisk hands control back to the simulator before each sync.
+type slowDisk struct {
+	disk.FS
+	yield func(struct{}) bool
+}
+
+func (s slowDisk) Sync(name string) error { s.wait(); return s.FS.Sync(name) }
+func (s slowDisk) SyncDir() error         { s.wait(); return s.FS.SyncDir() }
+
+func (s slowDisk) wait() {
+	if !s.yield(struct{}{}) {
+		panic(abandoned{})
+	}
+}
+
+func (c *card) begin(work *core.DiskWork, folder disk.FS, now time.Duration) {
+	if c.work, c.due = work, now; c.syncTime == 0 {
+		work.Run(folder)
+		return
+	}
+	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
+		defer func() {
+			if cause := recover(); cause != nil && cause != (abandoned{}) {
+				panic(cause)
+			}
+		}()
+		work.Run(slowDisk{folder, yield})
+	})
+}
+
+// advance plays the syncs that have ended by now, and reports whether the work is done.
+func (c *card) advance(now time.Duration) bool {
+	for c.resume != nil && c.due <= now {
+		if _, waits := c.resume(); waits {
+			c.due += c.syncTime
+		} else {
+			c.resume, c.stop = nil, nil
+		}
+	}
+	return c.resume == nil
+}
+
+// setSyncTime also shortens the sync that is under way.
+func (c *card) setSyncTime(now, syncTime time.Duration) {
+	c.syncTime, c.due = syncTime, min(c.due, now+syncTime)
+}
+
+func (c *card) abandon() {
+	if c.stop != nil {
+		c.stop()
+	}
+	*c = card{syncTime: c.syncTime}
+}
+
+// workDisk carries the node's disk work as far as it gets by now, and reports whether the node must be stepped.
+func (d *device) workDisk(now time.Duration) (step bool) {
+	for c := &d.card; ; c.work = nil {
+		if c.work == nil {
+			work := d.node.NextDiskWork()
+			if work == nil {
+				return step
+			}
+			c.begin(work, d.disk, now)
+		}
+		if !c.advance(now) {
+			return step
+		}
+		step = d.node.DiskDone(d.clock(now), c.work) || step
+	}
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/core"
+)
+
+// diskPatience is how long a request waits for the disk.
+const diskPatience = 10 * time.Second
+
+// ErrDiskStalled means that the disk has neither taken nor refused a change.
+var ErrDiskStalled = errors.New("the disk has stalled; the change counts for now, but a restart may undo it")
+
+// diskWait is a request that waits for the disk.
+type diskWait struct {
+	ended  func() (bool, error)
+	result chan error
+}
+
+// startDiskWork runs the core's next batch, if it has one, without the lock.
+func (d *Device) startDiskWork() {
+	work := d.core.NextDiskWork()
+	if work == nil {
+		return
+	}
+	d.writer.Go(func() {
+		work.Run(d.dir)
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		clock := d.clock()
+		mustStep := d.core.DiskDone(clock, work)
+		if d.endDiskWaits(); mustStep {
+			d.step(clock)
+		} else {
+			d.startDiskWork()
+		}
+	})
+}
+
+func (d *Device) endDiskWaits() {
+	d.diskWaits = slices.DeleteFunc(d.diskWaits, func(w *diskWait) bool {
+		done, err := w.ended()
+		if done {
+			w.result <- err
+		}
+		return done
+	})
+}
+
+// durably makes a change, and waits until it is durable.
+func (d *Device) durably(change func(core.Clock) error) error {
+	return d.awaitDisk(change, d.core.Flush)
+}
+
+// awaitDisk makes a change, and unless that fails waits until the function that watch returns says that it has ended.
+func (d *Device) awaitDisk(change func(core.Clock) error, watch func() func() (bool, error)) error {
+	w := &diskWait{result: make(chan error, 1)}
+	d.do(func(clock core.Clock) {
+		if err := change(clock); err != nil {
+			w.result <- err
+			return
+		}
+		w.ended, d.diskWaits = watch(), append(d.diskWaits, w)
+		d.endDiskWaits()
+	})
+	select {
+	case err := <-w.result:
+		return err
+	case <-time.After(diskPatience):
+		d.do(func(core.Clock) {
+			d.diskWaits = slices.DeleteFunc(d.diskWaits, func(other *diskWait) bool { return other == w })
+		})
+		return ErrDiskStalled
+	}
+}
