@@ -155,7 +155,7 @@ func TestForeignFoldersAreRefusedUntouched(t *testing.T) {
 		"another device, no format":     {id: other, lose: []string{formatName}, want: ErrForeign},
 		"another incident":              {id: stranger, want: ErrForeign},
 		"another incident, only bodies": {id: stranger, lose: []string{formatName, logName}, want: ErrForeign},
-		"newer format":                  {id: self, format: "cairn data format 2\nanything", want: ErrNewerFormat},
+		"newer format":                  {id: self, format: "cairn data format 3\nanything", want: ErrNewerFormat},
 	} {
 		d := newDisk(1)
 		fill(t, d)

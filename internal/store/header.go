@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	formatName    = "format"
-	formatVersion = 1
+	formatName = "format"
+	// Format 2 adds kinds of log record and of commit, which a program that reads only 1 would take for damage.
+	formatVersion = 2
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )
@@ -37,8 +38,10 @@ func newHeader(id *identity.Identity, wall time.Time, random uint64) header {
 	return header{id.IncidentID, id.FullName(), max(uint32(random>>32)^uint32(random), 1), wall}
 }
 
-func (h header) encode() []byte {
-	text := fmt.Appendf(nil, headerLines, formatVersion, h.incidentID, h.device, h.diskID, h.created.UnixMicro())
+func (h header) encode() []byte { return h.encodeAs(formatVersion) }
+
+func (h header) encodeAs(version int) []byte {
+	text := fmt.Appendf(nil, headerLines, version, h.incidentID, h.device, h.diskID, h.created.UnixMicro())
 	return fmt.Appendf(text, "check %08x\n", crc32.Checksum(text, castagnoli))
 }
 
@@ -47,7 +50,7 @@ func parseHeader(text []byte) (h header, ok bool) {
 	var created int64
 	_, err := fmt.Sscanf(string(text), headerLines, &version, &h.incidentID, &h.device, &h.diskID, &created)
 	h.created = time.UnixMicro(created)
-	return h, err == nil && bytes.Equal(h.encode(), text)
+	return h, err == nil && bytes.Equal(h.encodeAs(version), text)
 }
 
 // checkFormat reads the first line alone, which is all that later formats keep.

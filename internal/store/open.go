@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -112,15 +113,21 @@ func (s *Store) judgeLog(log []byte, found *replay, isNew bool) {
 // format file, so a folder with a format file and no log is damaged, not new.
 func (s *Store) repair(format []byte) error {
 	_ = s.fs.Remove(tempName) // the next write replaces it otherwise
-	if err := s.Sync(); err != nil {
-		return err
+	_, sound := parseHeader(format)
+	if sound && !bytes.Equal(format, s.header.encode()) {
+		// The new number comes before any new record. If the disk refuses, the next Open tries again.
+		_ = s.writeFormat()
 	}
-	if _, ok := parseHeader(format); ok {
-		return nil
+	if err := s.Sync(); err != nil || sound {
+		return err
 	}
 	if format != nil || s.count > 0 {
 		s.report("the format file was damaged or missing, and was written again")
 	}
+	return s.writeFormat()
+}
+
+func (s *Store) writeFormat() error {
 	if err := writeAtomically(s.fs, formatName, s.header.encode()); err != nil {
 		return err
 	}
