@@ -3,6 +3,7 @@ module example.com/cairn
 go 1.26.8
 
 require (
+	github.com/bep/imagemeta v1.1.0
 	github.com/chromedp/cdproto v0.160.1
 	github.com/chromedp/chromedp v0.24.0
 	github.com/getkin/kin-openapi v0.153.0

@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
+	"unicode"
 
 	"example.com/cairn/internal/api/schema"
 )
@@ -93,6 +95,9 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 // StoredName returns the name of the owner's item that looks like name, or name if there is none.
 // Put takes a name as it is, so pass one that a person has typed through this first.
 func (c *Client) StoredName(ctx context.Context, owner, name string) (string, error) {
+	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+		return name, nil
+	}
 	a, err := c.exchange(ctx, request{method: http.MethodHead, path: schema.ItemPath(owner, name), query: url.Values{"wait": {"0"}}}, 0)
 	if _, stored, other := a.storedAs(); other {
 		return stored, nil

@@ -40,7 +40,7 @@ type scriptCrew struct {
 	devices map[string]*crewtest.Device
 }
 
-// scriptDevice is "device NAME add|move ISLAND", "device NAME token TOKEN" and "device NAME meets|stop|start".
+// scriptDevice is "device NAME add|move ISLAND", "device NAME token TOKEN", "device NAME learns OWNER ITEM" and "device NAME meets|stop|start".
 // Adding sets $NAME to its URL, and $NAME_id and $NAME_data to its files.
 func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 	crew, name := ts.Value("crew").(*scriptCrew), args[0]
@@ -56,6 +56,8 @@ func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 		d.MoveTo(scriptNumber(ts, args[2]))
 	case "token":
 		d.Access.Token = args[2]
+	case "learns":
+		d.Learn(args[2], args[3], 1, 100)
 	case "meets":
 		crewtest.AwaitNeighbour(d)
 	case "stop":

@@ -100,6 +100,9 @@ func describeVersion(v client.Version) string {
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
+	if v.Urgent {
+		text += "; URGENT"
+	}
 	if v.Revoked {
 		text += "; from a REVOKED device"
 	}
@@ -112,7 +115,7 @@ func describeVersion(v client.Version) string {
 func versionJSON(v client.Version, deleted bool) map[string]any {
 	fields := map[string]any{
 		"owner": v.Owner, "name": v.Name, "version": v.Version, "age_ms": v.Age.Milliseconds(), "checked_ms": v.Checked.Milliseconds(),
-		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked,
+		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent,
 	}
 	if !deleted && !v.Unchanged {
 		addBodyJSON(fields, v.Type, v.Body)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 )
 
 const behindWarning = "This device's catalog is behind, so there may be items and versions that it has not heard of."
@@ -25,7 +26,8 @@ func init() {
 		Use:   "ls [PREFIX]",
 		Short: "List the catalog",
 		Long: `Lists the items whose names start with PREFIX, whoever owns them. CHECKED is how
-long ago this device was known to be level with the owner.`,
+long ago this device was known to be level with the owner. HERE is yes, group
+(another member has it), older (only an older version is here) or no (out of reach).`,
 		Example: "  cairn ls block7/\n  cairn ls --near me --search hazard\n  cairn ls --owner me",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -35,11 +37,12 @@ long ago this device was known to be level with the owner.`,
 		return s.list(query)
 	})
 	flags := command.Flags()
-	flags.StringVar(&query.Owner, "owner", "", "only this `device`'s items; \"me\" is the one asked")
-	flags.StringVar(&query.Search, "search", "", "only names that contain this `text`, in any case")
+	addSelectionFlags(flags, &query.Owner, &query.Near, &query.WithinM)
+	flags.StringVar(&query.Search, "search", "", "only items with all these `words` in their name or owner, in any case")
 	flags.BoolVar(&query.HeldOnly, "held", false, "only items whose bytes are on this device")
-	flags.StringVar(&query.Near, "near", "", "only items about places near `LAT,LON`, or \"me\"")
-	flags.Float64Var(&query.WithinM, "within", 0, "how near, in `metres` (default 250)")
+	flags.BoolVar(&query.InGroupOnly, "in-group", false, "only items whose bytes are on this device or another member")
+	flags.BoolVar(&query.UrgentOnly, "urgent", false, "only urgent items")
+	flags.BoolVar(&query.NearestFirst, "nearest", false, "with --near, the nearest first")
 	flags.IntVar(&query.Limit, "limit", 0, "list at most this many")
 }
 
@@ -105,8 +108,13 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 		here := "no"
 		if it.Held {
 			here = "yes"
+		} else if it.Reach == schema.ReachGroup {
+			here = "group"
 		} else if it.HeldVersion != 0 {
 			here = "older"
+		}
+		if it.Urgent {
+			it.Name += "  (URGENT)"
 		}
 		if it.Revoked {
 			it.Name += "  (may be from a REVOKED device)"

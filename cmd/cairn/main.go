@@ -57,7 +57,7 @@ func run() int {
 	accepted := false
 	rootCommand.AddCommand(labCommand)
 	rootCommand.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), refuseEmptyFlags(cmd), cmd.ValidateFlagGroups())
+		err := errors.Join(cmd.ValidateRequiredFlags(), refuseEmptyFlags(cmd), refuseRepeatedFlags(cmd, os.Args[1:]), cmd.ValidateFlagGroups())
 		if accepted = err == nil; cmd.Parent() == labCommand {
 			labPulse.start(inForeground(os.Stderr))
 		}

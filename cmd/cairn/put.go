@@ -16,6 +16,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/whereabouts"
 )
 
 // firstFixWait lets a device that has just started get its position, which comes once a second.
@@ -40,7 +41,8 @@ devices have it. A FOLDER's files become NAME/PATH; unchanged ones are skipped.`
 	flags := command.Flags()
 	o.add(flags)
 	flags.StringVar(&o.Type, "type", "", "the content `type` (default: by the file's extension or first bytes)")
-	flags.StringVar(&o.place, "place", "", "the place that it is about: `LAT,LON`, or \"here\"")
+	flags.StringVar(&o.place, "place", "", "the place that it is about: `LAT,LON`, \"here\" or \"none\" (default: from a photo or GeoJSON)")
+	flags.BoolVar(&o.Urgent, "urgent", false, "a hazard: send it to every device ahead of other items (up to 10 KB)")
 	flags.BoolVar(&o.IfAbsent, "if-absent", false, "write only if there is no such item")
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-version")
 }
@@ -70,8 +72,15 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err != nil {
 		return badInput(err)
 	}
+	if name, err = s.StoredName(s.ctx, client.Me, name); err != nil {
+		return err
+	}
+	options := o.optionsFor(s, name, file, body)
+	if options.Place != o.Place {
+		fmt.Fprintf(s.log, "Its place is %s, as the file says.\n", options.Place)
+	}
 	stop := s.waiting("Saving " + name)
-	written, err := s.Put(s.ctx, name, body, o.optionsFor(name, file, body))
+	written, err := s.Put(s.ctx, name, body, options)
 	stop()
 	return s.reportWrite("Saved", written, err)
 }
@@ -82,7 +91,7 @@ func (o *putOptions) settleContent(s *session) error {
 		return badInput(err)
 	}
 	switch o.place {
-	case "":
+	case "", "none":
 		return nil
 	case "here":
 		status, known, err := pollUntil(s, firstFixWait, func() (client.Status, bool, error) {
@@ -102,13 +111,21 @@ func (o *putOptions) settleContent(s *session) error {
 	return nil
 }
 
-func (o *putOptions) optionsFor(name, file string, body []byte) client.WriteOptions {
+func (o *putOptions) optionsFor(s *session, name, file string, body []byte) client.WriteOptions {
 	options := o.options()
 	byContent, byName := http.DetectContentType(body), cmp.Or(mime.TypeByExtension(filepath.Ext(file)), mime.TypeByExtension(filepath.Ext(name)))
 	if strings.Contains(byContent, "utf-16") {
 		byName = "" // which would claim UTF-8
 	}
 	options.Type = cmp.Or(o.Type, byName, byContent)
+	if o.place != "" {
+		return options
+	}
+	if place, err := whereabouts.Of(body); err != nil {
+		fmt.Fprintf(s.log, "%s gets no place: %v. --place LAT,LON gives it one.\n", name, err)
+	} else if lat, lon := place.Degrees(); place.Known {
+		options.Place = &client.Place{Lat: lat, Lon: lon}
+	}
 	return options
 }
 

@@ -45,7 +45,7 @@ func (o *putOptions) putFolder(s *session, prefix, folder string) error {
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
 		prefix += "/"
 	}
-	files, err := listFolder(s, prefix, folder)
+	files, err := o.listFolder(s, prefix, folder)
 	if err != nil {
 		return badInput(fmt.Errorf("nothing was saved:\n%w", err))
 	}
@@ -69,8 +69,9 @@ func (o *putOptions) putFolder(s *session, prefix, folder string) error {
 }
 
 // listFolder checks every file before any is saved.
-func listFolder(s *session, prefix, folder string) (files []*folderFile, _ error) {
+func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*folderFile, _ error) {
 	var problems []error
+	byLook := map[string]string{}
 	err := fs.WalkDir(os.DirFS(folder), ".", func(path string, entry fs.DirEntry, err error) error {
 		file := filepath.Join(folder, path)
 		if err != nil || path == "." {
@@ -93,7 +94,13 @@ func listFolder(s *session, prefix, folder string) (files []*folderFile, _ error
 		if bad := item.CheckName(prefix + path); bad != nil {
 			err = fmt.Errorf("%q: %w", file, bad)
 		}
-		problems = append(problems, err)
+		if o.Urgent && len(body) > item.MaxUrgentBytes {
+			err = fmt.Errorf("%s is too large: an urgent item holds up to %d bytes", file, item.MaxUrgentBytes)
+		}
+		if twin := byLook[item.Look(path)]; twin != "" {
+			err = fmt.Errorf("%+q and %+q look the same, so they would be one item: rename one", twin, file)
+		}
+		byLook[item.Look(path)], problems = file, append(problems, err)
 		files = append(files, &folderFile{Written: client.Written{Name: prefix + path}, File: file, Outcome: "not-tried", bytes: len(body)})
 		return s.ctx.Err()
 	})
@@ -136,11 +143,14 @@ func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedW
 	if err != nil {
 		return err
 	}
-	options := o.optionsFor(f.Name, f.File, body)
+	if f.Name, err = s.StoredName(s.ctx, client.Me, f.Name); err != nil {
+		return err
+	}
+	options := o.optionsFor(s, f.Name, f.File, body)
 	// A write in the outbox would replace the saved version, however equal that is.
 	if !slices.ContainsFunc(queued, func(q client.QueuedWrite) bool { return q.Name == f.Name }) {
 		old, err := s.Get(s.ctx, client.Me, f.Name, client.ReadOptions{Wait: client.NoWait})
-		if err == nil && bytes.Equal(old.Body, body) && old.Type == options.Type && samePlace(old.Place, options.Place) {
+		if err == nil && bytes.Equal(old.Body, body) && old.Type == options.Type && old.Urgent == options.Urgent && samePlace(old.Place, options.Place) {
 			f.Owner, f.Version, f.Outcome = old.Owner, old.Version, "unchanged"
 			return nil
 		}

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -29,6 +31,7 @@ func init() {
 		table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 		printDevice(table, status)
 		printNeighbours(table, status.Neighbours)
+		printFurtherDevices(table, status)
 		return table.Flush()
 	})
 }
@@ -84,5 +87,24 @@ func printNeighbours(out io.Writer, neighbours []client.Neighbour) {
 			movement = fmt.Sprintf("%.0f m\t%.1f m/s", n.Movement.DistanceM, n.Movement.RelativeSpeed)
 		}
 		fmt.Fprintf(out, "%s\t%s\t%s\t%.0f%%\t%.0f%%\t%.0f%%\t%s\n", n.Name, group, formatAge(n.AgeMs), 100*n.Quality, 100*n.UpShare, 100*n.Lasts, movement)
+	}
+}
+
+// printFurtherDevices lists those that are not neighbours, the longest silent first.
+func printFurtherDevices(out io.Writer, status client.Status) {
+	devices := slices.DeleteFunc(status.Devices, func(d client.Device) bool {
+		return slices.ContainsFunc(status.Neighbours, func(n client.Neighbour) bool { return n.Name == d.Name })
+	})
+	silence := func(d client.Device) int64 { return *cmp.Or(d.HeardMs, new(int64(math.MaxInt64))) }
+	slices.SortStableFunc(devices, func(a, b client.Device) int { return cmp.Compare(silence(b), silence(a)) })
+	if len(devices) > 0 {
+		fmt.Fprintln(out, "\nOTHER DEVICE\tLAST HEARD OF")
+	}
+	for _, d := range devices {
+		heard := "not since this device started"
+		if d.HeardMs != nil {
+			heard = formatAge(*d.HeardMs) + " ago"
+		}
+		fmt.Fprintf(out, "%s\t%s\n", d.Name, heard)
 	}
 }

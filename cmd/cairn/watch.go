@@ -15,8 +15,8 @@ func init() {
 	var since string
 	command := addClientCommand(&cobra.Command{
 		Use:   "watch [PREFIX]",
-		Short: "Print versions and deletions as the device learns of them",
-		Long:  "Prints a line for each version and deletion, until interrupted. It outlasts a restart of the device.",
+		Short: "Print versions, deletions and bodies as they come",
+		Long:  "Prints a line for each version and deletion, and \"arrived\" when a body comes after its news,\nuntil interrupted. It outlasts a restart of the device.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
 		filter.Prefix = strings.Join(args, "")
@@ -45,6 +45,8 @@ func (s *session) printEvent(event client.Event) (err error) {
 		err = json.NewEncoder(s.out).Encode(event)
 	case event.Item == nil:
 		_, err = fmt.Fprintln(s.out, "reset    changes may have been missed: list again")
+	case event.Urgent:
+		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s/%s  (URGENT)\n", event.Kind, event.Version, event.Owner, event.Name)
 	default:
 		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s/%s\n", event.Kind, event.Version, event.Owner, event.Name)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
 )
 
 // writeFlags are shared by put and rm.
@@ -41,7 +42,7 @@ func (s *session) ownName(given string) (string, error) {
 		return given, nil
 	}
 	status, err := s.Status(s.ctx)
-	if err != nil || first == client.Me || first == status.Device {
+	if err != nil || first == client.Me || item.Look(first) == item.Look(status.Device) {
 		return rest, err
 	}
 	isDevice := slices.Contains(status.Group, first) ||
@@ -87,6 +88,9 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 }
 
 func describeWrite(done string, written client.Written) string {
+	if written.Dropped {
+		return fmt.Sprintf("Removed %s/%s from the outbox; it was never published", written.Owner, written.Name)
+	}
 	if written.Queued != nil {
 		return fmt.Sprintf("Queued %s/%s ON THIS DEVICE ONLY, until a neighbour appears", written.Owner, written.Name)
 	}
