@@ -20,7 +20,7 @@ const (
 )
 
 func init() {
-	r := liveRun{showMap: true}
+	r := liveRun{Config: emu.Config{MayStop: true}, showMap: true}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a district of real devices split and rejoin, sized to this machine",

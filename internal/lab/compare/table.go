@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"example.com/cairn/internal/lab/report"
@@ -16,11 +17,13 @@ type Row struct {
 	Policy     string             `json:"policy"`
 	Plain      bool               `json:"plain"`
 	Mean       map[string]float64 `json:"mean"` // by the figure's key in report.json
+	BestMiss   float64            `json:"best_miss"`
 	WorstMiss  float64            `json:"worst_miss"`
 	Violations int                `json:"violations"`
 	Runs       []string           `json:"runs"` // folders, one for each seed
 
-	label string
+	label   string
+	reports []*report.Report
 }
 
 // figures are the table's columns.
@@ -47,11 +50,11 @@ func Tabulate(trials []Trial, reports []*report.Report) (rows []Row) {
 		at := slices.IndexFunc(rows, func(r Row) bool { return r.Setting == t.Setting && r.label == t.Label() })
 		if at < 0 {
 			at = len(rows)
-			rows = append(rows, Row{Setting: t.Setting, Policy: t.Policy, Plain: t.Plain, Mean: map[string]float64{}, label: t.Label()})
+			rows = append(rows, Row{Setting: t.Setting, Policy: t.Policy, Plain: t.Plain, BestMiss: 1, Mean: map[string]float64{}, label: t.Label()})
 		}
 		row, r := &rows[at], reports[i]
 		row.Runs = append(row.Runs, t.Dir)
-		row.WorstMiss = max(row.WorstMiss, r.Miss)
+		row.BestMiss, row.WorstMiss, row.reports = min(row.BestMiss, r.Miss), max(row.WorstMiss, r.Miss), append(row.reports, r)
 		row.Violations += r.Violations
 		for _, f := range figures {
 			row.Mean[f.key] += (f.of(r) - row.Mean[f.key]) / float64(len(row.Runs))
@@ -67,13 +70,33 @@ func WriteTable(w io.Writer, rows []Row) error {
 	for _, f := range figures {
 		fmt.Fprint(table, "\t", f.heading)
 	}
-	fmt.Fprintln(table, "\tworst miss %\tviolations")
+	fmt.Fprintln(table, "\tmiss by seed %\tviolations")
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%d", cmp.Or(row.Setting, "-"), row.label, len(row.Runs))
 		for _, f := range figures {
 			fmt.Fprintf(table, "\t%.1f", f.scale*row.Mean[f.key])
 		}
-		fmt.Fprintf(table, "\t%.1f\t%d\n", 100*row.WorstMiss, row.Violations)
+		fmt.Fprintf(table, "\t%.1f to %.1f\t%d\n", 100*row.BestMiss, 100*row.WorstMiss, row.Violations)
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	return writeOutcomes(w, rows)
+}
+
+// writeOutcomes names the winner at each setting, whose rows follow each other.
+func writeOutcomes(w io.Writer, rows []Row) error {
+	var runs []*report.Report
+	for i, row := range rows {
+		if runs = append(runs, row.reports...); i+1 < len(rows) && rows[i+1].Setting == row.Setting {
+			continue
+		}
+		if outcome := report.Outcome(runs); outcome != "" {
+			if _, err := fmt.Fprintln(w, "\n"+strings.TrimPrefix(row.Setting+": "+outcome, ": ")); err != nil {
+				return err
+			}
+		}
+		runs = nil
+	}
+	return nil
 }

@@ -29,6 +29,7 @@ type Config struct {
 	Program  string // the cairn binary
 	Policy   string
 	Plain    bool
+	MayStop  bool // an early end does not make the run void
 	Idle     bool // send no operations, record nothing, and last until the context ends
 
 	Out      string

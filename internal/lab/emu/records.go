@@ -95,7 +95,8 @@ func (h *hub) finish() (*report.Report, error) {
 		Usage:     summarise(r.usage, r.storedBytes),
 	}
 	ending.Usage.LabCores = (r.cpuAtEnd - r.cpuAtZero).Seconds() / r.end.Seconds()
-	if h.schedule.End < h.district.Duration() {
+	early := h.schedule.End < h.district.Duration()
+	if ending.Stopped = early && h.MayStop; early && !h.MayStop {
 		ending.Void = fmt.Sprintf("interrupted after %d of %d s", h.schedule.End/time.Second, h.district.Seconds)
 	}
 	h.say("checking the records")

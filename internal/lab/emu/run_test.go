@@ -126,8 +126,8 @@ func TestDemoServesItsMapAndReportsWhenStopped(t *testing.T) {
 	if response, body := (Device{URL: url}).call(t, http.MethodPost, "/devices/3/kill", ""); response.StatusCode != http.StatusNoContent {
 		t.Errorf("the map answers %s %s", response.Status, body)
 	}
-	if code := l.stop(t, syscall.SIGINT); code != 0 || !strings.Contains(l.output(), "report.html") {
-		t.Fatalf("exit code %d, or no report", code)
+	if code := l.stop(t, syscall.SIGINT); code != 0 || !strings.Contains(l.output(), "report.html") || strings.Contains(l.output(), "interrupted") {
+		t.Fatalf("exit code %d, or no report, or a void one", code)
 	}
 	if got := faultsOf(must(record.Load(t.Context(), out))(t), 3); got != "kill" {
 		t.Errorf("the device suffered %q", got)

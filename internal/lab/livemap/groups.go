@@ -2,6 +2,7 @@ package livemap
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,9 +12,10 @@ import (
 
 const (
 	// watchedFor is how long after a page's last request somebody counts as looking.
-	watchedFor = 5 * time.Second
-	askEvery   = 4 * time.Second
-	askers     = 4
+	watchedFor   = 5 * time.Second
+	askEvery     = 4 * time.Second
+	noticeWithin = 200 * time.Millisecond // that somebody has begun to look
+	askers       = 4
 )
 
 func (m *Map) watched() bool {
@@ -24,33 +26,30 @@ func (m *Map) watched() bool {
 
 // askGroups asks the devices for their groups, but only while somebody looks.
 func (m *Map) askGroups(ctx context.Context) {
-	for {
+	for wait := noticeWithin; ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(askEvery):
+		case <-time.After(wait):
 		}
-		if m.watched() {
+		if wait = noticeWithin; m.watched() {
 			m.askAll(ctx)
+			wait = askEvery
 		}
 	}
 }
 
 func (m *Map) askAll(ctx context.Context) {
 	m.mu.Lock()
-	devices := m.cluster.Devices
+	devices, district := m.cluster.Devices, m.district
 	m.mu.Unlock()
-	numbers := map[string]int{}
-	for i, d := range devices {
-		numbers[d.Name] = i
-	}
 	var asking errgroup.Group
 	asking.SetLimit(askers)
 	for i, d := range devices {
 		// The others' URLs are on other machines.
 		if d.Part == 0 {
 			asking.Go(func() error {
-				m.setGroup(i, emu.GroupAt(ctx, d.URL), numbers)
+				m.setGroup(i, district.DevicesOf(emu.GroupAt(ctx, d.URL)))
 				return nil
 			})
 		}
@@ -58,13 +57,8 @@ func (m *Map) askAll(ctx context.Context) {
 	_ = asking.Wait()
 }
 
-func (m *Map) setGroup(device int, members []string, numbers map[string]int) {
-	lowest := device
-	for _, name := range members {
-		if number, ok := numbers[name]; ok {
-			lowest = min(lowest, number)
-		}
-	}
+func (m *Map) setGroup(device int, members []int) {
+	lowest := slices.Min(append(members, device))
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.devices[device].group, m.devices[device].members = lowest, len(members)

@@ -12,12 +12,13 @@ import (
 const listedItems = 40
 
 type itemRow struct {
-	Item    int    `json:"item"`
-	Name    string `json:"name"`
-	Bytes   int    `json:"bytes"`
-	Reads   int    `json:"reads"`
-	Missed  int    `json:"missed"`
-	Holders int    `json:"holders"`
+	Item     int    `json:"item"`
+	Name     string `json:"name"`
+	Bytes    int    `json:"bytes"`
+	Reads    int    `json:"reads"`
+	Missed   int    `json:"missed"`
+	Holders  int    `json:"holders"`  // that are up and would serve it
+	Versions int    `json:"versions"` // on the devices that are up
 }
 
 type holderRow struct {
@@ -33,7 +34,18 @@ func (m *Map) fullName(item int) string {
 // row needs mu.
 func (m *Map) row(item int) itemRow {
 	it := m.item(item)
-	return itemRow{item, m.fullName(item), m.district.Items[item].Bytes, it.reads, it.missed, len(it.holders)}
+	row := itemRow{Item: item, Name: m.fullName(item), Bytes: m.district.Items[item].Bytes, Reads: it.reads, Missed: it.missed}
+	versions := map[uint64]bool{}
+	for device, h := range it.holders {
+		if m.devices[device].stopped {
+			continue
+		}
+		if versions[h.version] = true; !h.retired {
+			row.Holders++
+		}
+	}
+	row.Versions = len(versions)
+	return row
 }
 
 // listItems answers with the most read of the items whose name contains q.
@@ -68,12 +80,12 @@ func (m *Map) showItem(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	m.mu.Lock()
-	row, held := m.row(i), maps.Clone(m.item(i).holders)
+	row, held, devices := m.row(i), maps.Clone(m.item(i).holders), slices.Clone(m.devices)
 	m.mu.Unlock()
 	it := m.district.Items[i]
 	holders := []holderRow{}
 	for device, h := range held {
-		holders = append(holders, holderRow{device, h.version, h.role(int(device) == it.Owner)})
+		holders = append(holders, holderRow{device, h.version, h.role(int(device) == it.Owner, devices[device].stopped)})
 	}
 	slices.SortFunc(holders, func(a, b holderRow) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Device, b.Device))
@@ -85,8 +97,10 @@ func (m *Map) showItem(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, answer)
 }
 
-func (h holding) role(owner bool) string {
+func (h holding) role(owner, stopped bool) string {
 	switch {
+	case stopped:
+		return "stopped"
 	case h.retired:
 		return "retired"
 	case owner:

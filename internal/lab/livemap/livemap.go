@@ -35,10 +35,10 @@ type Map struct {
 }
 
 type device struct {
-	stopped, paused, muted bool
-	sentBytes              int // since the last whole second
-	group                  int // its lowest member's number, as the device last told it
-	members                int
+	stopped, paused, muted, deaf bool
+	sentBytes                    int // since the last whole second
+	group                        int // its lowest member's number, as the device last told it
+	members                      int
 }
 
 type itemState struct {
@@ -111,14 +111,21 @@ func (m *Map) Fault(f record.Fault) {
 		d.stopped, d.paused, d.members = true, false, 0
 	case record.Start:
 		d.stopped = false
-		// It will report all that it still has.
-		for i := range m.items {
-			delete(m.items[i].holders, f.Device)
-		}
+		m.forgetHoldings(f.Device) // it will report all that it still has
+	case record.Wipe, record.Rollback:
+		m.forgetHoldings(f.Device)
 	case record.Pause, record.Resume:
 		d.paused = f.Kind == record.Pause
 	case record.Mute, record.Unmute:
 		d.muted = f.Kind == record.Mute
+	case record.Deafen, record.Undeafen:
+		d.deaf = f.Kind == record.Deafen
+	}
+}
+
+func (m *Map) forgetHoldings(device int32) {
+	for i := range m.items {
+		delete(m.items[i].holders, device)
 	}
 }
 

@@ -156,3 +156,19 @@ func TestOtherSitesAndBadNumbersAreRefused(t *testing.T) {
 		t.Error("a refused request killed a device")
 	}
 }
+
+func TestAStoppedDeviceIsNoHolder(t *testing.T) {
+	s := chain(t)
+	s.Holds(1, 1, core.Holding{Version: 7, State: core.Serving})
+	type shown struct {
+		Item    itemRow
+		Holders []holderRow
+	}
+	if got := get[shown](t, s, "items/1").Item; got.Holders != 2 || got.Versions != 2 {
+		t.Errorf("before: %+v", got)
+	}
+	s.ask(t, "POST", "devices/1/kill")
+	if got := get[shown](t, s, "items/1"); got.Item.Holders != 1 || got.Item.Versions != 1 || got.Holders[1].Role != "stopped" {
+		t.Errorf("after: %+v", got)
+	}
+}

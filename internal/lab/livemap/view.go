@@ -11,9 +11,10 @@ import (
 
 // view is the district at one moment. It is replaced whole, and never changed.
 type view struct {
-	Second  int          `json:"second"`
-	Islands int          `json:"islands"`
-	Devices []deviceView `json:"devices"`
+	Second    int          `json:"second"`
+	Islands   int          `json:"islands"`
+	HeldBytes int64        `json:"held_bytes"` // on all disks together
+	Devices   []deviceView `json:"devices"`
 }
 
 type deviceView struct {
@@ -34,6 +35,8 @@ func (d device) state() string {
 		return "paused"
 	case d.muted:
 		return "muted"
+	case d.deaf:
+		return "deaf"
 	}
 	return "running"
 }
@@ -58,13 +61,18 @@ func (m *Map) look() {
 	for i := range m.devices {
 		m.devices[i].sentBytes = 0
 	}
-	m.mu.Unlock()
 	if d == nil {
+		m.mu.Unlock()
 		return
 	}
+	var held int64
+	for i := range m.items {
+		held += int64(len(m.items[i].holders) * d.Items[i].Bytes)
+	}
+	m.mu.Unlock()
 	positions := d.Movement.Cursor().Positions(now)
 	island, count := islands(positions, d.Radio.GoodLinkM(), func(i int) bool { return devices[i].state() == "running" })
-	v := view{Second: int(now / time.Second), Islands: count}
+	v := view{Second: int(now / time.Second), Islands: count, HeldBytes: held}
 	for i, at := range positions {
 		v.Devices = append(v.Devices, deviceView{
 			X: math.Round(at.X*10) / 10, Y: math.Round(at.Y*10) / 10, State: devices[i].state(), Island: island[i],

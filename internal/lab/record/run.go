@@ -32,9 +32,10 @@ type Ending struct {
 	Inspected bool    `json:"inspected"` // the bodies on every disk were recorded
 	// Calm says that the run ended with all devices together and free of faults
 	// for long enough that everything must have converged and be on two devices.
-	Calm  bool   `json:"calm"`
-	Void  string `json:"void_reason,omitempty"` // why the figures do not count, apart from lateness
-	Usage *Usage `json:"usage,omitempty"`
+	Calm    bool   `json:"calm"`
+	Void    string `json:"void_reason,omitempty"`   // why the figures do not count, apart from lateness
+	Stopped bool   `json:"stopped_early,omitempty"` // by its user, in a run that may end at any time
+	Usage   *Usage `json:"usage,omitempty"`
 }
 
 // Usage is what real processes took of the machine. Means and maxima are over devices.

@@ -30,7 +30,17 @@ var partNames = map[string]string{
 	copyIsland:    "further off in the island",
 	copyOutdated:  "only outdated ones",
 	copyNone:      "none in the island",
+
+	"no-holder":    "no holder found",
+	"channel-busy": "air too busy",
+	"only-older":   "only an older version",
+	"unknown-item": "item not known yet",
+	"catching-up":  "still catching up",
+	"down":         "device down",
+	lateReason:     "came too late",
 }
+
+func partName(part string) string { return cmp.Or(partNames[part], part) }
 
 func stacksOf(policies []policy) []stack {
 	misses := func(part func(Cause) string) func(*Report) map[string]float64 {
@@ -44,7 +54,7 @@ func stacksOf(policies []policy) []stack {
 	}
 	seconds := func(s float64) string { return strconv.FormatFloat(s, 'f', 1, 64) + " s" }
 	return []stack{
-		newStack("Misses by answer", "What the device said, as a share of all reads.",
+		newStack("Misses by answer", "What the device said, as a share of all scored reads.",
 			policies, nil, percent, misses(func(c Cause) string { return c.Reason })),
 		newStack("Misses by nearest current copy", "A copy within reach points to a lack of airtime. None points to placement or radio range.",
 			policies, copyPlaces, percent, misses(func(c Cause) string { return c.Copy })),
@@ -80,7 +90,7 @@ func newStack(title, note string, policies []policy, order []string, format func
 		b := bar{Label: p.Label(), Total: format(totals[i])}
 		for colour, part := range order {
 			if value := means[i][part]; value > 0 {
-				b.Segments = append(b.Segments, segment{cmp.Or(partNames[part], part), format(value), colour, 100 * value / slices.Max(totals)})
+				b.Segments = append(b.Segments, segment{partName(part), format(value), colour, 100 * value / slices.Max(totals)})
 			}
 		}
 		s.Bars = append(s.Bars, b)

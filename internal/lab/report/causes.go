@@ -27,6 +27,31 @@ var sizeClasses = []string{"<20KB", "20-100KB", "100KB+"}
 
 type cause struct{ reason, copy, size string }
 
+// causeStepS is how many seconds of a run have their causes counted together.
+const causeStepS = 10
+
+type timedCause struct {
+	cause
+	step int
+}
+
+// causesInTime returns the misses of each step, by heading and then by cause in the page's words.
+func (s Series) causesInTime() map[string]map[string][]int {
+	headings := map[string]map[string][]int{}
+	for c, n := range s.causes {
+		for heading, part := range map[string]string{"The device's answer": c.reason, "Nearest current copy": c.copy} {
+			if headings[heading] == nil {
+				headings[heading] = map[string][]int{}
+			}
+			if headings[heading][partName(part)] == nil {
+				headings[heading][partName(part)] = make([]int, len(s.Reads)/causeStepS+1)
+			}
+			headings[heading][partName(part)][c.step] += n
+		}
+	}
+	return headings
+}
+
 func causeOf(t *timeline.Timeline, it *timeline.Item, op *record.Op) cause {
 	c := cause{op.Outcome.String(), nearestCopy(t, it, op), sizeClasses[0]}
 	if op.Served() {

@@ -35,20 +35,24 @@ func measure(t *timeline.Timeline) *Report {
 	checker, perItem, groups := check.New(t), make([]ratio, len(t.Items)), groupsAtEnd(t)
 	var reads []*readTally
 	var copies []*copyTally
+	var trials []trialTally
 	t.EachItem(func() func(*timeline.Item) {
 		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t, groups: groups}
 		reads, copies = append(reads, readsSeen), append(copies, copiesSeen)
+		trialsSeen := trialTally{}
+		trials = append(trials, trialsSeen)
 		return func(it *timeline.Item) {
 			judge(it)
 			readsSeen.visit(it)
 			copiesSeen.visit(it)
+			trialsSeen.visit(t, it)
 		}
 	})
 	for i := 1; i < len(reads); i++ {
 		reads[0].merge(reads[i])
 		copies[0].merge(copies[i])
 	}
-	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, VoidReason: t.Void, Usage: t.Usage,
+	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, VoidReason: t.Void, StoppedEarly: t.Stopped, Usage: t.Usage,
 		Build: t.Build, Policy: t.Policy, Plain: t.Plain, Seed: t.Seed, Scenario: t.Scenario, ScenarioHash: t.ScenarioHash,
 		Devices: t.Devices, Seconds: int(t.End / 1000), MeasureFromS: t.MeasureFrom.Seconds()}
 	if t.Void == "" && t.LateP99Ms > voidAboveMs {
@@ -58,5 +62,6 @@ func measure(t *timeline.Timeline) *Report {
 	reads[0].fill(r)
 	copies[0].fill(r)
 	r.fillNetwork(t)
+	r.fillTrials(t, trials)
 	return r
 }

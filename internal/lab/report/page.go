@@ -23,6 +23,8 @@ var (
 	chartJS string
 	//go:embed assets/replay.js
 	replayJS string
+	//go:embed assets/causes.js
+	causesJS string
 )
 
 // WriteComparison writes one self-contained page about the runs. It has a
@@ -38,7 +40,7 @@ func WriteComparison(path string, reports []*Report) error {
 		sections = append(sections, newSection(runs, &replays))
 	}
 	var text bytes.Buffer
-	err = page.Execute(&text, map[string]any{"Sections": sections, "Style": template.CSS(pageCSS), "Script": template.JS(replayJS + chartJS)})
+	err = page.Execute(&text, map[string]any{"Sections": sections, "Style": template.CSS(pageCSS), "Script": template.JS(replayJS + causesJS + chartJS)})
 	if err != nil {
 		return err
 	}
@@ -62,6 +64,7 @@ type section struct {
 	First    *Report
 	Runs     []*Report
 	Policies []policy
+	Outcome  string // of a comparison
 	Figures  []row
 	Promises []row
 	Stacks   []stack
@@ -78,9 +81,11 @@ func (p policy) Miss() float64 { return p.mean(func(r *Report) float64 { return 
 
 func (p policy) Failed() bool { return slices.ContainsFunc(p, (*Report).Failed) }
 
-func (p policy) Violations() (total int) {
+func (p policy) Violations() int { return p.total(func(r *Report) int { return r.Violations }) }
+
+func (p policy) total(of func(*Report) int) (total int) {
 	for _, r := range p {
-		total += r.Violations
+		total += of(r)
 	}
 	return total
 }
@@ -94,83 +99,99 @@ func (p policy) mean(of func(*Report) float64) (mean float64) {
 
 // row is a line of a table that has a column for each policy.
 type row struct {
-	Name  string
-	Cells []cell
+	Name, Note string
+	Cells      []cell
 }
 
 type cell struct {
-	Text string
-	Bad  bool
+	Text, Class string
 }
 
 // seed is what the chart and the map draw. Movement differs from seed to seed.
 type seed struct {
 	Seed        int64   `json:"seed"`
 	MeasureFrom float64 `json:"measureFrom"`
+	CauseStep   int     `json:"causeStep"`
 	Islands     []int   `json:"islands"`
 	Lines       []line  `json:"lines"`
 	Scene       *scene  `json:"scene"`
 }
 
 type line struct {
-	Label  string `json:"label"`
-	Colour int    `json:"colour"`
-	Reads  []int  `json:"reads"`
-	Misses []int  `json:"misses"`
+	Label  string                      `json:"label"`
+	Colour int                         `json:"colour"`
+	Reads  []int                       `json:"reads"`
+	Misses []int                       `json:"misses"`
+	Causes map[string]map[string][]int `json:"causes"`
 }
 
-var figureRows = []struct {
+// figureRow is a line of the table of all figures.
+type figureRow struct {
 	name, format string
 	scale        float64
 	of           func(*Report) float64
-}{
-	{"Miss", "%.2f%%", 100, func(r *Report) float64 { return r.Miss }},
-	{"Miss, most-read 5% of items", "%.1f%%", 100, func(r *Report) float64 { return r.MissHot }},
-	{"Miss, items of 100 KB or more", "%.1f%%", 100, func(r *Report) float64 { return r.MissLarge }},
-	{"Miss, a device's first read", "%.1f%%", 100, func(r *Report) float64 { return r.MissFirstRead }},
-	{"Miss, worst tenth of devices", "%.1f%%", 100, func(r *Report) float64 { return r.MissWorstTenth }},
-	{"Reads answered in 100 ms", "%.1f%%", 100, func(r *Report) float64 { return r.Within100Ms }},
-	{"Reads answered in 1 s", "%.1f%%", 100, func(r *Report) float64 { return r.Within1S }},
-	{"Reads that got the newest version", "%.1f%%", 100, func(r *Report) float64 { return r.Fresh }},
-	{"Reads with a copy in the island", "%.1f%%", 100, func(r *Report) float64 { return r.Accessible }},
-	{"Writes saved in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.SavedWithin5S }},
-	{"Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }},
-	{"Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }},
-	{"Group changes a device in 10 min", "%.2f", 1, func(r *Report) float64 { return r.Regroups }},
-	{"Bytes fetched again after eviction", "%.1f%%", 100, func(r *Report) float64 { return r.Refetched }},
+	counted      func(*Report) int // what it is a figure of; with none there is no figure
 }
 
-var promiseNames = map[check.Promise]string{
-	check.Saved:     "Saved means on two devices",
-	check.Whole:     "Reads are whole, with the right age",
-	check.Backwards: "Versions never go backwards",
-	check.Converged: "An island converges in 60 s",
-	check.Survives:  "A version survives a lost disk",
-	check.Budget:    "Copies stay within the budget",
-	check.Holdings:  "Devices hold what they report",
+func reads(r *Report) int   { return r.Reads }
+func devices(r *Report) int { return r.Devices }
+
+var figureRows = []figureRow{
+	{"Miss", "%.2f%%", 100, func(r *Report) float64 { return r.Miss }, reads},
+	{"Miss, most-read 5% of items", "%.1f%%", 100, func(r *Report) float64 { return r.MissHot }, reads},
+	{"Miss, items of 100 KB or more", "%.1f%%", 100, func(r *Report) float64 { return r.MissLarge }, reads},
+	{"Miss, a device's first read", "%.1f%%", 100, func(r *Report) float64 { return r.MissFirstRead }, reads},
+	{"Miss, worst tenth of devices", "%.1f%%", 100, func(r *Report) float64 { return r.MissWorstTenth }, reads},
+	{"Half of the misses are told within", "%.0f ms", 1, func(r *Report) float64 { return float64(r.MissToldP50Ms) }, reads},
+	{"Nine misses in ten are told within", "%.0f ms", 1, func(r *Report) float64 { return float64(r.MissToldP90Ms) }, reads},
+	{"Reads answered in 100 ms", "%.1f%%", 100, func(r *Report) float64 { return r.Within100Ms }, reads},
+	{"Reads answered in 1 s", "%.1f%%", 100, func(r *Report) float64 { return r.Within1S }, reads},
+	{"Reads that got the newest version", "%.1f%%", 100, func(r *Report) float64 { return r.Fresh }, reads},
+	{"Reads with a copy in the island", "%.1f%%", 100, func(r *Report) float64 { return r.Accessible }, reads},
+	{"Writes saved in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.SavedWithin5S }, func(r *Report) int { return r.LinkedWrites }},
+	{"Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }, func(r *Report) int { return r.Trials[check.Saved] }},
+	{"Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }, func(r *Report) int { return r.OutdatedCopies }},
+	{"Versions in only one group after 10 min", "%.1f%%", 100, func(r *Report) float64 { return r.OneGroup }, func(r *Report) int { return r.SettledVersions }},
+	{"Group changes a device in 10 min", "%.2f", 1, func(r *Report) float64 { return r.Regroups }, devices},
+	{"Bytes fetched again after eviction", "%.1f%%", 100, func(r *Report) float64 { return r.Refetched }, devices},
+}
+
+func (f figureRow) cell(p policy) cell {
+	counted := policy(slices.DeleteFunc(slices.Clone(p), func(r *Report) bool { return f.counted(r) == 0 }))
+	if len(counted) == 0 {
+		return cell{"none to count", "note"}
+	}
+	return cell{Text: fmt.Sprintf(f.format, f.scale*counted.mean(f.of))}
+}
+
+func (p policy) promiseCell(promise check.Promise) cell {
+	if broken := p.total(func(r *Report) int { return r.ByPromise[promise] }); broken > 0 {
+		return cell{fmt.Sprintf("%d broken", broken), "bad"}
+	}
+	if trials := p.total(func(r *Report) int { return r.Trials[promise] }); trials > 0 {
+		return cell{fmt.Sprintf("kept, %d times", trials), "good"}
+	}
+	return cell{"not tested", "note"}
+}
+
+func policiesOf(runs []*Report) (policies []policy) {
+	for _, group := range groupBy(runs, (*Report).Label) {
+		policies = append(policies, group)
+	}
+	return policies
 }
 
 func newSection(runs []*Report, replays *int) *section {
-	s := &section{First: runs[0], Runs: runs}
-	for _, group := range groupBy(runs, (*Report).Label) {
-		s.Policies = append(s.Policies, group)
-	}
+	s := &section{First: runs[0], Runs: runs, Policies: policiesOf(runs)}
+	s.Outcome = outcome(s.Policies)
 	for _, f := range figureRows {
-		s.Figures = append(s.Figures, s.row(f.name, func(p policy) cell {
-			return cell{Text: fmt.Sprintf(f.format, f.scale*p.mean(f.of))}
-		}))
+		s.Figures = append(s.Figures, s.row(f.name, f.cell))
 	}
 	for _, promise := range check.Promises {
-		s.Promises = append(s.Promises, s.row(promiseNames[promise], func(p policy) cell {
-			broken := 0
-			for _, r := range p {
-				broken += r.ByPromise[promise]
-			}
-			if broken > 0 {
-				return cell{fmt.Sprintf("%d broken", broken), true}
-			}
-			return cell{Text: "kept"}
-		}))
+		words := promiseWords[promise]
+		checked := s.row(words.name, func(p policy) cell { return p.promiseCell(promise) })
+		checked.Note = "tested by " + words.trials
+		s.Promises = append(s.Promises, checked)
 	}
 	s.Stacks = stacksOf(s.Policies)
 	if scene := s.First.scene; scene != nil {
@@ -192,13 +213,13 @@ func (s *section) row(name string, of func(policy) cell) row {
 
 func (s *section) addSeed(runs []*Report, replays *int) {
 	first := runs[0]
-	drawn := seed{Seed: first.Seed, MeasureFrom: first.MeasureFromS, Islands: first.Series.Islands}
+	drawn := seed{Seed: first.Seed, MeasureFrom: first.MeasureFromS, CauseStep: causeStepS, Islands: first.Series.Islands}
 	if *replays++; *replays <= maxReplays {
 		drawn.Scene = first.scene
 	}
 	for _, r := range runs {
 		colour := slices.IndexFunc(s.Policies, func(p policy) bool { return p.Label() == r.Label() })
-		drawn.Lines = append(drawn.Lines, line{r.Label(), colour, r.Series.Reads, r.Series.Misses})
+		drawn.Lines = append(drawn.Lines, line{r.Label(), colour, r.Series.Reads, r.Series.Misses, r.Series.causesInTime()})
 	}
 	s.Seeds = append(s.Seeds, drawn)
 }

@@ -36,13 +36,14 @@ type readTally struct {
 	perSecond, perDevice []ratio // misses
 	perItem              []ratio // shared, since an item has one visitor
 	causes               map[cause]int
-	told                 []record.Ms  // how long each miss waited
-	firstRead            []*record.Op // by device; all nil between items
+	timedCauses          map[timedCause]int // scored or not
+	told                 []record.Ms        // how long each miss waited
+	firstRead            []*record.Op       // by device; all nil between items
 }
 
 func newReadTally(t *timeline.Timeline, perItem []ratio) *readTally {
 	return &readTally{t: t, perSecond: make([]ratio, t.Seconds()), perDevice: make([]ratio, t.Devices), perItem: perItem,
-		causes: map[cause]int{}, firstRead: make([]*record.Op, t.Devices)}
+		causes: map[cause]int{}, timedCauses: map[timedCause]int{}, firstRead: make([]*record.Op, t.Devices)}
 }
 
 func (r *readTally) missed(op *record.Op) bool { return op.Missed(r.t.ReadDeadline) }
@@ -61,6 +62,9 @@ func (r *readTally) visit(it *timeline.Item) {
 			r.firstRead[op.Device] = op
 		}
 		r.perSecond[r.t.SecondOf(op.Start)].count(r.missed(op))
+		if r.missed(op) {
+			r.countMiss(it, op, scored)
+		}
 		if scored {
 			r.countRead(it, op)
 		}
@@ -87,8 +91,13 @@ func (r *readTally) countRead(it *timeline.Item, op *record.Op) {
 	r.figure[within1S].count(op.Served() && op.End-op.Start <= 1000)
 	r.figure[fresh].count(!missed && !savedAbove(it, op.Version, op.Start))
 	r.figure[accessible].count(islandHasCopy(it, op))
-	if missed {
-		r.causes[causeOf(r.t, it, op)]++
+}
+
+func (r *readTally) countMiss(it *timeline.Item, op *record.Op, scored bool) {
+	c := causeOf(r.t, it, op)
+	r.timedCauses[timedCause{c, r.t.SecondOf(op.Start) / causeStepS}]++
+	if scored {
+		r.causes[c]++
 		r.told = append(r.told, op.End-op.Start)
 	}
 }
@@ -139,6 +148,9 @@ func (r *readTally) merge(other *readTally) {
 	for c, n := range other.causes {
 		r.causes[c] += n
 	}
+	for c, n := range other.timedCauses {
+		r.timedCauses[c] += n
+	}
 }
 
 func (r *readTally) fill(report *Report) {
@@ -156,6 +168,7 @@ func (r *readTally) fill(report *Report) {
 	report.Accessible = r.figure[accessible].share()
 	report.SavedWithin5S, report.LinkedWrites = r.figure[savedInTime].shareOr(1), r.figure[savedInTime].whole
 	report.fillCauses(r.causes)
+	report.Series.causes = r.timedCauses
 
 	seconds := r.perSecond
 	for len(seconds) > 0 && seconds[len(seconds)-1].whole == 0 { // the lab waits for the last answers

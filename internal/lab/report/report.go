@@ -44,8 +44,9 @@ type Report struct {
 	Scenario     string  `json:"scenario"`
 	ScenarioHash string  `json:"scenario_hash"`
 
-	VoidReason string        `json:"void_reason,omitempty"`
-	Usage      *record.Usage `json:"usage,omitempty"`
+	VoidReason   string        `json:"void_reason,omitempty"`
+	StoppedEarly bool          `json:"stopped_early,omitempty"`
+	Usage        *record.Usage `json:"usage,omitempty"`
 
 	Devices      int     `json:"devices"`
 	Seconds      int     `json:"seconds"`
@@ -55,6 +56,8 @@ type Report struct {
 	OutdatedCopies int `json:"outdated_copies"`
 	// SettledVersions is what OneGroup is a share of. With none, the share is 0.
 	SettledVersions int `json:"settled_versions"`
+	// Trials counts the occasions on which each promise could have been broken.
+	Trials map[check.Promise]int `json:"trials_by_promise"`
 	// AirSeconds is the time on the air by kind of frame, summed over all senders.
 	AirSeconds   map[string]float64 `json:"air_seconds"`
 	MissByMinute []float64          `json:"miss_by_minute"` // from time 0
@@ -76,6 +79,7 @@ type Cause struct {
 // Series is the whole run second by second. Reads count at their scheduled time.
 type Series struct {
 	Reads, Misses, Islands []int
+	causes                 map[timedCause]int
 }
 
 // Failed reports whether a promise was broken or the run is void.

@@ -89,6 +89,7 @@ func TestFigures(t *testing.T) {
 		Regroups: 1, Refetched: 1. / 2,
 		Airtime: map[string]float64{"beacon": 0.25, "data": 0.75}, AirSeconds: map[string]float64{"beacon": 1, "data": 3},
 		LateP99Ms: 101, Void: true, Policy: "cairn", Scenario: "row", Devices: 5, Seconds: 130, MeasureFromS: 10,
+		Trials:       map[check.Promise]int{check.Saved: 2, check.Whole: 5, check.Backwards: 1, check.Converged: 2, check.Survives: 0, check.Budget: 1, check.Holdings: 0},
 		MissByMinute: []float64{3. / 7},
 		MissByCause: []Cause{
 			{"channel-busy", copyNeighbour, "100KB+", 1, 1. / 6},
@@ -103,7 +104,7 @@ func TestFigures(t *testing.T) {
 	if got.Violations != 0 || got.Series.Islands[0] != 2 || got.Series.Misses[13] != 1 {
 		t.Errorf("%d islands, %d misses in second 13, %s", got.Series.Islands[0], got.Series.Misses[13], got.Verdict(5))
 	}
-	for _, text := range []string{"50.00%", "VOID", "42.9", "channel-busy  neighbour", "violations: 0"} {
+	for _, text := range []string{"50.00%", "VOID", "42.9", "channel-busy  neighbour", "violations: 0", "not tested by this run: survives, true-holdings"} {
 		if !strings.Contains(got.Summary(), text) {
 			t.Errorf("the summary lacks %q:\n%s", text, got.Summary())
 		}
@@ -186,7 +187,7 @@ func TestTheResultDependsOnTheRecordsAlone(t *testing.T) {
 		t.Errorf("from the files: %s", cmp.Diff(parallel.Result, again))
 	}
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	if diff := cmp.Diff(parallel, busyRun(t, "", 48, 300, 200, 600), cmpopts.IgnoreUnexported(Report{})); diff != "" {
+	if diff := cmp.Diff(parallel, busyRun(t, "", 48, 300, 200, 600), cmpopts.IgnoreUnexported(Report{}), cmp.AllowUnexported(Series{}, timedCause{}, cause{})); diff != "" {
 		t.Errorf("on one core: %s", diff)
 	}
 }

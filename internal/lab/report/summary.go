@@ -38,8 +38,8 @@ func (r *Report) Summary() string {
 	line("told", "half of the misses within %d ms, nine in ten within %d ms", r.MissToldP50Ms, r.MissToldP90Ms)
 	line("reads", "within 100 ms %s, within 1 s %s, fresh %s, accessible %s",
 		percent(r.Within100Ms), percent(r.Within1S), percent(r.Fresh), percent(r.Accessible))
-	line("writes", "saved within 5 s %s, converged in %g s, refreshed %s of %d copies",
-		percent(r.SavedWithin5S), r.ConvergeS, percent(r.Refreshed), r.OutdatedCopies)
+	line("writes", "saved within 5 s %s of %d, converged in %g s, refreshed %s of %d copies",
+		percent(r.SavedWithin5S), r.LinkedWrites, r.ConvergeS, percent(r.Refreshed), r.OutdatedCopies)
 	if r.SettledVersions > 0 {
 		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
 	}
@@ -56,9 +56,15 @@ func (r *Report) Summary() string {
 	if r.Void {
 		line("VOID", "%s", r.VoidReason)
 	}
+	if r.StoppedEarly {
+		line("stopped", "after %d s; the figures cover that time", r.Seconds)
+	}
 	r.writeMinutes(&b)
 	r.writeCauses(&b)
 	b.WriteString("\n" + r.Verdict(findingLines))
+	if untried := (policy{r}).Untried(); len(untried) > 0 {
+		fmt.Fprintf(&b, "not tested by this run: %s\n", strings.Join(untried, ", "))
+	}
 	return b.String()
 }
 

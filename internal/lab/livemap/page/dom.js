@@ -1,5 +1,7 @@
 // @ts-check
 
+const patienceMs = 5000;
+
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
@@ -13,7 +15,7 @@ export function element(tag, ...children) {
 
 /** @param {string} path */
 export async function fetchJSON(path) {
-  const response = await fetch(path);
+  const response = await fetch(path, { signal: AbortSignal.timeout(patienceMs) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -3,6 +3,7 @@
 import { byId, element, fetchJSON, percent } from "./dom.js";
 
 const namedHolders = 12;
+const roleNames = { owner: "owner", backup: "backup", copy: "copies", retired: "know it is outdated", stopped: "on stopped devices, out of reach" };
 
 /** The list of items, and the holders of the chosen one. */
 export class Items {
@@ -40,9 +41,10 @@ export class Items {
   }
 
   /** @param {ItemRow} item */
-  row({ item, name, bytes, reads, missed, holders }) {
+  row({ item, name, bytes, reads, missed, holders, versions }) {
     const cells = [element("button", name), `${Math.ceil(bytes / 1000)}`, reads.toLocaleString(), percent(missed, reads), `${holders}`];
     const row = element("tr", ...cells.map((cell) => element("td", cell)));
+    if (versions > 1) row.firstElementChild?.append(element("mark", `${versions} versions`));
     row.classList.toggle("chosen", item === this.chosen);
     row.onclick = () => this.choose(item === this.chosen ? -1 : item);
     return row;
@@ -58,12 +60,12 @@ export class Items {
     if (!holdings) return;
     byId("item-name").textContent = holdings.item.name;
     const lines = [...Map.groupBy(holdings.holders, (h) => h.version)].map(([version, holders], age) => {
-      const roles = ["owner", "backup", "copy", "retired"].flatMap((role) => {
+      const roles = Object.entries(roleNames).flatMap(([role, called]) => {
         const names = holders.filter((h) => h.role === role).map((h) => this.layout.devices[h.device].name);
         const more = names.length > namedHolders ? ` and ${names.length - namedHolders} more` : "";
-        return names.length ? [element("br"), `${role}: ${names.slice(0, namedHolders).join(", ")}${more}`] : [];
+        return names.length ? [element("br"), `${called}: ${names.slice(0, namedHolders).join(", ")}${more}`] : [];
       });
-      return element("p", element("b", `${age ? "Older" : "Newest"} version, ${version}`), ...roles);
+      return element("p", element("b", `${age ? "Older" : "Newest"} version`), ` (number ${version})`, ...roles);
     });
     byId("item-holders").replaceChildren(...(lines.length ? lines : ["No device holds it."]));
   }

@@ -6,10 +6,12 @@ import { Items } from "./items.js";
 import { DistrictMap } from "./map.js";
 
 const pollMs = 1000;
+/** For this long a run is told to be filling its caches. */
+const coldSeconds = 120;
 /** A read may end this long after its second, so the last seconds are fetched again. */
 const unsettledSeconds = 90;
 const legends = {
-  groups: "Patches are islands, colours are groups, and halos are traffic. × is stopped; ○ is paused or muted. Scroll to zoom.",
+  groups: "Patches are islands, coloured stars are groups, and orange halos are traffic. × is stopped; ○ is paused or off the air. Scroll to zoom.",
   holders: "Green devices hold the newest version and orange ones an older one. Rings mark owner and backup; the red × is the item's place.",
 };
 
@@ -51,7 +53,10 @@ class Page {
     write("time", `${minutes(state.second)} of ${minutes(this.layout.settings.seconds)}`);
     write("up", `${running.length} of ${devices.length}`);
     write("islands", state.islands);
-    write("groups", new Set(running.filter((d) => d.members > 1).map((d) => d.group)).size);
+    const groups = new Set(running.filter((d) => d.members > 1).map((d) => d.group));
+    write("groups", running.some((d) => d.members) ? groups.size : "–");
+    write("held", `${(state.held_bytes / devices.length / 1e6).toFixed(1)} MB`);
+    byId("cold").hidden = state.second > coldSeconds || !this.seconds.some((s) => s.reads);
     write("air", `${Math.round(devices.reduce((sum, d) => sum + d.sent, 0) / 1000).toLocaleString()} KB/s`);
     write("reads", `${Math.round(reads / (settled.length || 1)).toLocaleString()}/s`);
     write("miss", percent(missed, reads));
@@ -97,26 +102,27 @@ class Page {
     const wasStopped = this.map.devices[device].state === "stopped";
     this.switching = { device, wasStopped };
     this.describeDevice();
-    const response = await fetch(`devices/${device}/${wasStopped ? "start" : "kill"}`, { method: "POST" });
-    if (!response.ok) this.switching = undefined;
-    write("device-error", await response.text());
+    const response = await fetch(`devices/${device}/${wasStopped ? "start" : "kill"}`, { method: "POST" }).catch(() => undefined);
+    if (!response?.ok) this.switching = undefined;
+    write("device-error", (await response?.text()) ?? "The lab did not answer.");
   }
 }
 
-async function follow() {
-  /** @type {Page | undefined} */
-  let page;
-  for (; ; await pause()) {
-    /** @type {State} */
-    const state = await fetchJSON(`state?from=${(page?.seconds.length ?? 0) - unsettledSeconds}`);
-    if (state.finished) return location.assign("report");
-    if (!state.devices) continue;
-    page ??= new Page(await fetchJSON("layout"));
-    await page.update(state, state.devices);
-  }
+/** @type {Page | undefined} */
+let page;
+
+async function poll() {
+  /** @type {State} */
+  const state = await fetchJSON(`state?from=${(page?.seconds.length ?? 0) - unsettledSeconds}`);
+  if (state.finished) return location.assign("report");
+  if (!state.devices) return;
+  page ??= new Page(await fetchJSON("layout"));
+  await page.update(state, state.devices);
 }
 
-follow().catch((error) => {
-  console.warn(error);
-  write("status", "The lab has stopped. The terminal says where its report is.");
-});
+for (; ; await pause()) {
+  byId("lost").hidden = await poll().then(
+    () => true,
+    (error) => (console.warn(error), false),
+  );
+}

@@ -1,6 +1,7 @@
 // @ts-check
 /** @import {Device, Holdings, Layout, Point} from "./types.js" */
 import { blankPen } from "./dom.js";
+import { Groups } from "./groups.js";
 
 const ink = "#1b2430";
 const grey = "#b4bbc4";
@@ -8,14 +9,11 @@ const pickPixels = 14;
 const dragPixels = 4;
 const maxZoom = 40;
 
-/** Steps of the golden angle keep the colours of nearby numbers apart.
- * @param {number} n */
-const hue = (n) => (n * 137.508) % 360;
-
 /** The district on a canvas, which can be dragged, zoomed and clicked. */
 export class DistrictMap {
   /** @type {Device[]} */ devices = [];
   /** @type {Holdings | null} */ holdings = null;
+  groups = new Groups();
   chosen = -1;
   zoom = 1;
   /** The point in the middle of the canvas, in metres. */
@@ -96,7 +94,7 @@ export class DistrictMap {
       if (this.holdings.place) drawCross(pen, project(this.holdings.place), 8, "#c2352b");
     } else {
       this.drawTraffic(pen, at, dot);
-      this.devices.forEach((d, i) => drawDevice(pen, at[i], dot, d.state, d.members > 1 ? `hsl(${hue(d.group)} 70% 40%)` : "#6b7480"));
+      this.drawGroups(pen, at, dot, project);
     }
     if (at[this.chosen]) {
       drawRing(pen, at[this.chosen], dot + 4, ink);
@@ -112,6 +110,17 @@ export class DistrictMap {
     const radius = (this.layout.link_m / 2) * this.scale;
     this.devices.forEach((d, i) => d.island >= 0 && drawDisc(pen, at[i], radius + 1, "#a9bbd1"));
     this.devices.forEach((d, i) => d.island >= 0 && drawDisc(pen, at[i], radius, "#e4ecf6"));
+  }
+
+  /** Lines join each group's members to its middle, which tells groups apart where colours run out.
+   * @param {CanvasRenderingContext2D} pen @param {Point[]} at @param {number} dot @param {(metres: Point) => Point} project */
+  drawGroups(pen, at, dot, project) {
+    const groups = this.groups.follow(this.devices);
+    this.devices.forEach((d, i) => {
+      const group = d.members > 1 ? groups.get(d.group) : undefined;
+      if (group) drawLine(pen, at[i], project(group.middle), `${group.colour}66`);
+      drawDevice(pen, at[i], dot, d.state, group?.colour ?? "#6b7480");
+    });
   }
 
   /** A halo's area is the sender's share of the channel.
@@ -164,6 +173,16 @@ function drawRing(pen, at, radius, colour) {
   pen.arc(at.x, at.y, radius, 0, 2 * Math.PI);
   pen.strokeStyle = colour;
   pen.lineWidth = 1.5;
+  pen.stroke();
+}
+
+/** @param {CanvasRenderingContext2D} pen @param {Point} from @param {Point} to @param {string} colour */
+function drawLine(pen, from, to, colour) {
+  pen.beginPath();
+  pen.moveTo(from.x, from.y);
+  pen.lineTo(to.x, to.y);
+  pen.strokeStyle = colour;
+  pen.lineWidth = 1;
   pen.stroke();
 }
 

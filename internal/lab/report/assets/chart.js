@@ -2,8 +2,9 @@
 // The chart of miss and islands, and the controls that it shares with the map.
 
 /**
- * @typedef {{label: string, colour: number, reads: number[], misses: number[]}} Line
- * @typedef {{seed: number, measureFrom: number, islands: number[], lines: Line[], scene: Scene | null}} Seed
+ * @typedef {{label: string, colour: number, reads: number[], misses: number[], causes: Record<string, Record<string, number[]>>}} Line
+ * @typedef {{seed: number, measureFrom: number, causeStep: number, islands: number[], lines: Line[], scene: Scene | null}} Seed
+ * @typedef {{from: number, to: number}} Period
  */
 
 const LEFT = 40, RIGHT = 8;
@@ -34,9 +35,9 @@ function tickStep(span, ticks, steps) {
 
 /**
  * @param {HTMLCanvasElement} canvas @param {Seed} seed @param {number[][]} misses one series for each line
- * @param {{from: number, to: number}} view @param {number} now
+ * @param {Period} view @param {number} now @param {Period} chosen
  */
-function drawChart(canvas, seed, misses, { from, to }, now) {
+function drawChart(canvas, seed, misses, { from, to }, now, chosen) {
   const { pen, width, height } = blank(canvas);
   const x = (/** @type {number} */ second) => LEFT + ((second - from) / (to - from)) * (width - LEFT - RIGHT);
   const top = 20, split = Math.round(height * 0.64), bottom = height - 24;
@@ -75,6 +76,9 @@ function drawChart(canvas, seed, misses, { from, to }, now) {
   for (let second = Math.ceil(from / step) * step; second <= to; second += step) {
     pen.fillText(clock(second), Math.min(x(second), width - 18), height - 5);
   }
+  const left = x(Math.max(chosen.from, from));
+  pen.fillStyle = "#2563b01f";
+  pen.fillRect(left, top, x(Math.min(chosen.to, to)) - left, bottom - top);
   stroke(pen, "#1b2430", [[x(now), top], [x(now), bottom]]);
 }
 
@@ -107,7 +111,10 @@ function attach(player) {
       const from = Math.round(Math.min(Math.max(now - span / 2, 0), end - span));
       view = { from, to: from + span };
     }
-    drawChart(chart, seed, misses, view, now);
+    const period = periodAt(seed, now, Number(find(".window").value));
+    drawChart(chart, seed, misses, view, now, period);
+    find(".period").textContent = `Why reads missed from ${clock(period.from)} to ${clock(Math.min(period.to, end))}`;
+    find(".causes").replaceChildren(...causeTables(seed, period));
     if (seed.scene && frames) drawMap(find(".map"), seed.scene, frames, now);
     const at = Math.round(now);
     find(".readout").replaceChildren(

@@ -1,5 +1,5 @@
 // @ts-check
-// The map. The page runs this file and chart.js as one script.
+// The map. The page runs this file, causes.js and chart.js as one script.
 
 /**
  * @typedef {{second: number, kind: string, device: number}} Fault
@@ -8,6 +8,7 @@
  */
 
 const INK = "#525c6a";
+const GOOD_SHARE = 0.7; // of the range, below which a link is good
 
 /** Steps of the golden angle keep any number of colours apart. @param {number} n */
 function colour(n) {
@@ -33,6 +34,16 @@ function stroke(pen, style, points) {
   pen.stroke();
 }
 
+/** @param {CanvasRenderingContext2D} pen @param {string} style @param {number[][]} points @param {number} radius */
+function discs(pen, style, points, radius) {
+  pen.fillStyle = style;
+  for (const [x, y] of points) {
+    pen.beginPath();
+    pen.arc(x, y, radius, 0, 2 * Math.PI);
+    pen.fill();
+  }
+}
+
 /** Returns, frame after frame, every device's x, then y, then island. @param {Scene} scene */
 async function unpack(scene) {
   const packed = new Blob([Uint8Array.from(atob(scene.frames), (c) => c.charCodeAt(0))]);
@@ -49,22 +60,20 @@ function drawMap(canvas, scene, values, second) {
   const place = Math.min(second / scene.step, last), part = place % 1;
   const before = Math.floor(place) * 3 * n, after = Math.ceil(place) * 3 * n;
   const range = scene.rangeM / scene.unitM;
-  const scale = Math.min((width - 2 * margin) / Math.max(scene.width, range), (height - ruler - 2 * margin) / Math.max(scene.height, range));
+  const scale = Math.min((width - 2 * margin) / (scene.width + range), (height - ruler - 2 * margin) / (scene.height + range));
   const between = (/** @type {number} */ i) => values[before + i] * (1 - part) + values[after + i] * part;
-  const stopped = [], radius = n > 200 ? 2.5 : 4;
+  const stopped = /** @type {number[][]} */ ([]), running = /** @type {number[][]} */ ([]);
   for (let device = 0; device < n; device++) {
     const x = width / 2 + (between(device) - scene.width / 2) * scale;
     const y = (height - ruler) / 2 - (between(n + device) - scene.height / 2) * scale;
     const island = values[(part < 0.5 ? before : after) + 2 * n + device];
-    if (island < 0) {
-      stopped.push([x, y]);
-      continue;
-    }
-    pen.fillStyle = colour(island);
-    pen.beginPath();
-    pen.arc(x, y, radius, 0, 2 * Math.PI);
-    pen.fill();
+    (island < 0 ? stopped : running).push([x, y]);
   }
+  // Discs of half a good link touch when their devices are linked, so each island is one patch.
+  const half = (GOOD_SHARE * range * scale) / 2;
+  discs(pen, "#a9bbd1", running, half + 1);
+  discs(pen, "#e4ecf6", running, half);
+  discs(pen, "#2563b0", running, n > 200 ? 1.5 : 3);
   for (const [x, y] of stopped) {
     stroke(pen, "#000", [[x - 4, y - 4], [x + 4, y + 4]]);
     stroke(pen, "#000", [[x - 4, y + 4], [x + 4, y - 4]]);
