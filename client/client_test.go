@@ -30,7 +30,7 @@ type scripted struct {
 
 func script(t *testing.T, floors client.Floors, answers ...http.HandlerFunc) *scripted {
 	s := &scripted{answers: answers}
-	s.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	s.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set(schema.HeaderIncident, "flood")
 		if r.URL.Path == "/v1/status" {
 			json.NewEncoder(w).Encode(schema.Status{Device: "ada", IncidentID: "flood"})
@@ -41,8 +41,6 @@ func script(t *testing.T, floors client.Floors, answers ...http.HandlerFunc) *sc
 		s.requests, s.bodies = append(s.requests, r), append(s.bodies, string(must(io.ReadAll(r.Body))))
 		s.answers[min(len(s.requests), len(s.answers))-1](w, r)
 	}))
-	s.server.Config.SetKeepAlivesEnabled(false) // or the transport would repeat requests by itself
-	s.server.Start()
 	t.Cleanup(s.server.Close)
 	s.Client = must(client.New(client.Config{URL: s.server.URL, Floors: floors}))
 	return s
@@ -216,5 +214,31 @@ func TestAWatchOutlastsARestart(t *testing.T) {
 	}
 	if !slices.Equal(kinds, []string{client.EventReset, client.EventLost, client.EventReset}) {
 		t.Error(kinds)
+	}
+}
+
+// net/http sends a keyed request again by itself if a connection that it has used before breaks.
+func TestEveryRepeatOnAKeptConnectionIsDated(t *testing.T) {
+	for _, body := range []string{"", "two people"} {
+		device := script(t, nil, hangUp, version(5))
+		must(device.Put(t.Context(), "map", []byte(body), client.WriteOptions{}))
+		dates := device.sent(func(r *http.Request) string { return r.Header.Get(schema.HeaderRepeatAfter) })
+		if len(dates) != 2 || dates[1] == dates[0] {
+			t.Errorf("the requests were dated %q", dates)
+		}
+	}
+}
+
+func TestTheFloorOfANameInAnotherFormIsTheStoredItems(t *testing.T) {
+	const typed, stored = "M\u00fchle", "Mu\u0308hle"
+	floors := new(client.MemoryFloors)
+	must(floors.Raise(client.ItemID{Incident: "flood", Owner: "ada", Name: stored}, 9))
+	device := script(t, floors, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(schema.HeaderStoredAs, schema.ItemPath("ada", stored))
+		version(5)(w, r)
+	}, version(9))
+	got := must(device.Get(t.Context(), "ada", typed, client.ReadOptions{}))
+	if sent := device.sent(floorOf); got.Version != 9 || got.Name != stored || !slices.Equal(sent, []string{"0", "9"}) {
+		t.Errorf("got %+v after sending floors %v", got, sent)
 	}
 }

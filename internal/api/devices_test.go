@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -181,5 +182,46 @@ func TestABodyOfUnstatedLengthIsHeldToTheLimit(t *testing.T) {
 		if response.Body.Close(); response.StatusCode != 413 || response.ProtoMajor != major {
 			t.Error(response.Proto, response.Status)
 		}
+	}
+}
+
+func TestAWatchGivesItsCursorBeforeAnyEvent(t *testing.T) {
+	t.Parallel()
+	unplugged, _ := newCable()
+	ada, url := runDevice(t, "ada", unplugged)
+	response := must(http.Get(url + "/v1/watch"))
+	defer response.Body.Close()
+	cursor := decode[schema.Listing](ada.want(200, "GET /v1/items", "")).Cursor
+	if first := must(bufio.NewReader(response.Body).ReadString('\n')); first != "id: "+cursor+"\n" {
+		t.Errorf("it began with %q, and the cursor is %s", first, cursor)
+	}
+}
+
+func TestAQueuedNoteReadsAsOldAsItIsAndPlansAnswerAsDescribed(t *testing.T) {
+	t.Parallel()
+	adaEnd, boEnd := newCable()
+	ada, _ := runDevice(t, "ada", adaEnd)
+	bo, _ := runDevice(t, "bo", boEnd)
+	const fiveMinutes = 300_000
+	ada.want(202, "PUT /v1/items/me/note?queue=ok&wait=0", "still there", "Idempotency-Key: k", fmt.Sprint("Cairn-Repeat-After-Ms: ", fiveMinutes),
+		"Cairn-Urgent: true", "Content-Type: text/plain", "Cairn-Place: 53.5,9.9")
+	if queued := decode[schema.Outbox](ada.want(200, "GET /v1/outbox", "")).Writes[0]; !queued.Urgent || queued.Type != "text/plain" {
+		t.Errorf("queued %+v", queued)
+	}
+	adaEnd.plugged.Store(true)
+	header := bo.want(200, "GET /v1/items/ada/note?wait=1m&min=1", "").Header()
+	if must(strconv.Atoi(header.Get(schema.HeaderAge))) < fiveMinutes || header.Get(schema.HeaderUrgent) != "true" || header.Get("Content-Type") != "text/plain" {
+		t.Errorf("bo read it with %v", header)
+	}
+	for path, other := range map[string]string{"/v1/keep": "/v1/next", "/v1/next": "/v1/keep"} {
+		given := decode[schema.Plan](bo.want(200, "PUT "+path+"?near=53.5,9.9&owner=ada", ""))
+		if ready := decode[schema.Readiness](bo.want(200, "GET /v1/ready?near=53.5,9.9", "")); given.HeldItems != 1 || ready.GroupBytes != 11 {
+			t.Errorf("%+v, and %+v", given, ready)
+		}
+		if listed := bo.want(200, "GET "+path, "").Body.String(); !strings.Contains(listed, given.ID) {
+			t.Error(listed)
+		}
+		bo.want(404, "DELETE "+other+"?id="+given.ID, "")
+		bo.want(204, "DELETE "+path+"?id="+given.ID, "")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/url"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -158,7 +159,7 @@ func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 		{schema.NodeKeys.New(d.Wall().Add(time.Hour)), "", schema.MaxRepeatAfter},
 	} {
 		r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+c.key, "Cairn-Repeat-After-Ms: "+c.header)
-		if got := d.writes[len(d.writes)-1].RepeatAfter; got < c.want || got > c.want+c.want/100 {
+		if got := d.writes[len(d.writes)-1].RepeatAfter; got != d.writes[len(d.writes)-1].Waited || got < c.want || got > c.want+c.want/100 {
 			t.Errorf("%+v is dated %v", c, got)
 		}
 	}
@@ -177,12 +178,15 @@ func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 			"PUT /v1/items/me/x|Content-Type: " + strings.Repeat("t", 128), "PUT /v1/items/me/x|Idempotency-Key: " + strings.Repeat("k", 256),
 			"PUT /v1/items/me/x|Cairn-Repeat-After-Ms: 5", "PUT /v1/items/me/x|Idempotency-Key: k|Cairn-Repeat-After-Ms: -5",
 			"GET /v1/items?limit=0", "GET /v1/items?limit=5001", "GET /v1/items?page=zz", "GET /v1/items?near=me", "GET /v1/items?within=5",
-			"GET /v1/items?near=1,1&within=NaN", "GET /v1/items?held=maybe", "PUT /v1/keep", "PUT /v1/keep?prefix=%0a", "POST /v1/import",
+			"GET /v1/items?near=1,1&within=NaN", "GET /v1/items?held=maybe", "PUT /v1/keep", "PUT /v1/keep?owner=", "PUT /v1/keep?prefix=a&radius=5", "PUT /v1/keep?prefix=a&prefix=b", "DELETE /v1/keep?id=1&prefix=a",
+			"PUT /v1/next", "PUT /v1/next?prefix=a&for=25h", "GET /v1/items?order=near", "GET /v1/items/ada/x?mim=3", "GET /v1/status?x",
+			`PUT /v1/items/me/x|Idempotency-Key: ""`, "PUT /v1/items/me/x|Cairn-Urgent: very", "PUT /v1/items/me/x|Content-Type: " + item.MarkUrgent("text/plain"),
+			"PUT /v1/keep?prefix=%0a", "POST /v1/import",
 		},
 		403: {"PUT /v1/items/bo/x", "DELETE /v1/items/bo/x"},
 		404: {"GET /v1/", "GET /v1/nothing", "GET /v1/status/", "GET /v1/outbox/x", "DELETE /v1/outbox/1"},
 		405: {"POST /v1/items/me/x", "DELETE /v1/status"},
-		412: {"PUT /v1/items/me/x|If-Match: \"0\""},
+		412: {`PUT /v1/items/me/x|If-Match: "0"`, `PUT /v1/items/me/x|If-Match: W/"7"`, "DELETE /v1/items/me/x|If-Match: "},
 	} {
 		for _, request := range requests {
 			parts := strings.Split(request, "|")
@@ -191,6 +195,7 @@ func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 			}
 		}
 	}
+	r.want(413, "PUT /v1/items/me/x", strings.Repeat("x", item.MaxUrgentBytes+1), "Cairn-Urgent: true")
 	r.want(413, "PUT /v1/items/me/x", strings.Repeat("x", item.MaxBodyBytes+1))
 	if len(d.reads)+len(d.writes)+len(d.queries) > 0 {
 		t.Errorf("the device was asked %v %v %v", d.reads, d.writes, d.queries)
@@ -234,5 +239,28 @@ func TestKeepingTooMuchIsRefused(t *testing.T) {
 	d.keepErr = fmt.Errorf("maps: %w", core.ErrNoRoom)
 	if e := decode[schema.Error](r.want(507, "PUT /v1/keep?prefix=", "")); e.Reason != "no-room" {
 		t.Errorf("%+v", e)
+	}
+}
+
+func TestIfMatchTakesAStarAndListsButNoWeakTag(t *testing.T) {
+	for header, want := range map[string][]item.Version{"*": {4, 5, 6}, `"4", W/"5",, "6"`: {4, 6}, `"0", "5"`: {5}, "5": {5}} {
+		r, d := newScripted(t, Access{})
+		d.write = core.WriteResult{Outcome: custody.Saved, Version: 9}
+		r.want(200, "PUT /v1/items/me/note", "", "If-Match: "+header)
+		allowed := slices.DeleteFunc([]item.Version{4, 5, 6}, func(v item.Version) bool { return !d.writes[0].Allows(true, v) })
+		if !slices.Equal(allowed, want) || d.writes[0].Allows(false, 0) {
+			t.Errorf("If-Match: %s allows %v, and no item: %v", header, allowed, d.writes[0].Allows(false, 0))
+		}
+	}
+}
+
+func TestAQuotedKeyIsTheSameKey(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.write = core.WriteResult{Outcome: custody.Unconfirmed}
+	for at, key := range []string{`a"b`, `"a\"b"`} {
+		got := decode[schema.Error](r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+key))
+		if d.writes[at].IdempotencyKey != `a"b` || got.IdempotencyKey != key {
+			t.Errorf("%s reached the device as %s, and came back as %s", key, d.writes[at].IdempotencyKey, got.IdempotencyKey)
+		}
 	}
 }

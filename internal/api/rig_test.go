@@ -68,6 +68,7 @@ func (d *scripted) Give(plan.Kind, core.Selection, time.Duration) (core.Plan, er
 
 func (d *scripted) StoredName(owner, name string) (string, string) { return owner, name }
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
+func (d *scripted) Plans() []core.Plan                             { return nil }
 func (d *scripted) Time() time.Duration                            { return 0 }
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {

@@ -4,14 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
 	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/store"
 )
 
 var hazards = core.Selection{Prefix: "hazards/"}
@@ -91,5 +95,116 @@ func TestAKeepThatTheDiskRefusesIsNotInForce(t *testing.T) {
 	s.Get(reader, 0)
 	if restart(s, reader); len(plans(s, reader)) > 0 {
 		t.Error("the refused prefix appeared after a restart")
+	}
+}
+
+func TestAGroupsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
+	const late = 4
+	sc := simtest.Row(5, simtest.Together, 30_000, 30_000, 30_000)
+	for n, x := range []float64{1000, 1050, 2000} {
+		sc.Items[n].At, sc.Items[n].Placed = mobility.Point{X: x}, true
+	}
+	s := simtest.Begin(t, sc)
+	s.Play(late, scenario.Kill)
+	area := core.Selection{Near: scenario.Place(1000, 0), WithinM: 100}
+	given, err := s.Node(reader).Give(s.Clock(reader), plan.GroupKeep, area, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hasBoth := func(device int) func() bool {
+		return func() bool {
+			kept := plans(s, device)
+			return len(kept) == 1 && kept[0].All.Items == 2 && kept[0].Held.Items == 2
+		}
+	}
+	s.Within(time.Minute, "a member holds the area", hasBoth(other))
+	s.Play(late, scenario.Start)
+	s.Within(time.Minute, "so does one that was off", hasBoth(late))
+	if restart(s, late); !hasBoth(late)() {
+		t.Errorf("after a restart it follows %+v", plans(s, late))
+	}
+
+	s.Play(late, scenario.Kill)
+	if err := s.Node(other).Withdraw(s.Clock(other), given.ID); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(time.Minute)
+	s.Play(late, scenario.Start)
+	s.Within(time.Minute, "nobody keeps it", func() bool { return len(plans(s, late))+len(plans(s, reader))+len(plans(s, owner)) == 0 })
+	s.End()
+}
+
+func TestAKeepThatOutgrowsTheBudgetIsARisk(t *testing.T) {
+	sc := simtest.Row(3, simtest.Together)
+	sc.CopyBudgetBytes = 1_000_000
+	s := simtest.Begin(t, sc)
+	node := s.Node(reader)
+	if _, err := node.Keep(s.Clock(reader), hazards); err != nil {
+		t.Fatal(err)
+	}
+	outgrown := func() bool { return strings.Contains(fmt.Sprint(s.Status(reader).Risks), "outgrown") }
+	for n := range 6 {
+		if n == 2 && outgrown() {
+			t.Errorf("two items of six are a risk: %q", s.Status(reader).Risks)
+		}
+		sealed := s.Identities[owner].Seal(item.Commit{Name: fmt.Sprint("hazards/", n), Version: 1}, make([]byte, 200_000))
+		_, _ = node.Import(s.Clock(reader), sealed.Bytes, 0) // the last find no room
+	}
+	if !outgrown() {
+		t.Errorf("risks: %q", s.Status(reader).Risks)
+	}
+	if _, err := node.Expect(s.Clock(reader), hazards, time.Minute); err != nil {
+		t.Errorf("a forecast was refused: %v", err)
+	}
+}
+
+func TestAPrefixThatFormatOneKeptStaysKeptUntilItIsEnded(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(3, simtest.Together))
+	s.Play(reader, scenario.Kill)
+	old, err := store.Open(s.Disk(reader), s.Identities[reader], s.Clock(reader).Wall, 0)
+	if err != nil || errors.Join(old.SetNote("keep/hazards/", []byte{1}), old.Close()) != nil {
+		t.Fatal("the folder could not be prepared", err)
+	}
+	s.Play(reader, scenario.Start)
+	kept := plans(s, reader)
+	if len(kept) != 1 || kept[0].Selection != hazards || s.Node(reader).Withdraw(s.Clock(reader), kept[0].ID) != nil {
+		t.Fatalf("keeping %+v", kept)
+	}
+	s.RunFor(time.Second)
+	if restart(s, reader); len(plans(s, reader)) > 0 {
+		t.Error("the prefix came back")
+	}
+}
+
+func TestAWatchTellsOnceOfABodyThatComesAfterItsNews(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(4, simtest.Hop, 200_000))
+	arrivals := func(device int, since core.Cursor) (count int) {
+		changes, _, _, _ := s.Node(device).Changes(s.Clock(device), since, "", "", 0)
+		return len(slices.DeleteFunc(changes, func(l core.Listed) bool { return !l.Arrived || l.Held != l.Version }))
+	}
+	cursor := func(device int) core.Cursor { return s.Node(device).List(s.Clock(device), core.Query{}).Cursor }
+	owners := cursor(owner)
+	s.Expect(s.Await(s.Write(owner, owner, 0, 200_000)), record.Saved)
+	others := cursor(other)
+	s.RunFor(5 * time.Second)
+	s.ReadPatiently(other, 0)
+	if s.RunFor(time.Minute); arrivals(other, others) != 1 || arrivals(owner, owners) != 0 {
+		t.Errorf("%d arrivals at a reader, %d at the owner", arrivals(other, others), arrivals(owner, owners))
+	}
+}
+
+func TestListingsAndReadinessSayWhatTheGroupHas(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(4, simtest.Together, 200_000, 200_000))
+	ready := func() core.Readiness { return s.Node(other).Readiness(s.Clock(other), hazards) }
+	s.Get(reader, 0)
+	s.Within(time.Minute, "the group is known to have both", func() bool { return ready().InGroup.Items == 2 })
+	if listed := s.Node(other).List(s.Clock(other), core.Query{InGroupOnly: true}).Items; len(listed) != 2 || !listed[0].InGroup {
+		t.Errorf("listed %+v", listed)
+	}
+	s.Place(other, simtest.Away)
+	s.Within(2*time.Minute, "only what is here counts", func() bool { return ready().InGroup == ready().Held })
+	devices := s.Node(other).OtherDevices(s.Clock(other))
+	if s.RunFor(time.Minute); len(devices) != 3 || s.Node(other).OtherDevices(s.Clock(other))[0].Ago < time.Minute {
+		t.Errorf("devices %+v", devices)
 	}
 }

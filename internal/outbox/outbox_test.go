@@ -210,3 +210,103 @@ func TestPowerLossKeepsEveryAcceptedWriteWhole(t *testing.T) {
 		}
 	}
 }
+
+// setClock is a device whose wall clock has been set meanwhile.
+type setClock struct{ saver }
+
+func (setClock) Wall() time.Time { return time.Now().AddDate(50, 0, 0) }
+
+func TestAWriteKeepsItsAgeAcrossARestartAndAJumpOfTheWallClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder := fake.NewPool().NewDisk(1)
+		o := open(t, folder)
+		queue(t, o, "before")
+		// A file of an earlier release has only the wall clock's time.
+		if err := o.createFile(1, encode(note("old"), handover{handedOver: moment{wall: setClock{}.Wall().Add(-time.Hour)}})); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(5 * time.Minute)
+		o = open(t, folder)
+		queue(t, o, "after")
+		time.Sleep(time.Minute)
+		var waited []time.Duration
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		o.Drain(ctx, setClock{func(_ context.Context, write custody.Request) (custody.Result, error) {
+			waited = append(waited, write.Waited)
+			return custody.Result{Outcome: custody.Saved}, nil
+		}})
+		if !slices.Equal(waited, []time.Duration{66 * time.Minute, 6 * time.Minute, time.Minute}) {
+			t.Errorf("they waited %v", waited)
+		}
+	})
+}
+
+func deletion(name string) custody.Request {
+	return custody.Request{Name: name, Delete: true, IdempotencyKey: "deletion of " + name}
+}
+
+func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, neighbour := open(t, fake.NewPool().NewDisk(1)), make(chan struct{})
+		var saved []string
+		go o.Drain(t.Context(), saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+			select {
+			case <-ctx.Done():
+				return custody.Result{}, ctx.Err()
+			case <-neighbour:
+			}
+			if write.Delete {
+				return custody.Result{Outcome: custody.NotFound}, nil
+			}
+			saved = append(saved, write.Name)
+			return custody.Result{Outcome: custody.Saved}, nil
+		}))
+		queue(t, o, "deleted", "removed", "stays")
+		synctest.Wait()
+		_, _, err := o.Write(t.Context(), deletion("deleted"), saver(nil))
+		synctest.Wait()
+		if err := errors.Join(err, o.Remove(o.List()[0].ID)); err != nil {
+			t.Fatal(err)
+		}
+		close(neighbour)
+		if synctest.Wait(); !slices.Equal(saved, []string{"stays"}) || names(o) != nil {
+			t.Errorf("saved %v, left %v", saved, names(o))
+		}
+	})
+}
+
+func TestPowerLossNeverLeavesADeletedWriteToBeSavedFirst(t *testing.T) {
+	for seed := range 60 {
+		folder := fake.NewPool().NewDisk(uint64(seed))
+		o := open(t, folder)
+		queue(t, o, "a")
+		folder.CrashAfter(seed % 8)
+		func() {
+			defer func() { _ = recover() }()
+			_, _, _ = o.Write(t.Context(), deletion("a"), saver(nil))
+		}()
+		folder.Crash()
+		var tried []bool
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			open(t, folder).Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+				tried = append(tried, write.Delete)
+				return custody.Result{Outcome: custody.Saved}, nil
+			}))
+		})
+		if len(tried) != 1 {
+			t.Fatalf("seed %d: tried deletions %v", seed, tried)
+		}
+	}
+}
+
+func TestARepeatedDeletionLeavesALaterWrite(t *testing.T) {
+	o, repeat := open(t, fake.NewPool().NewDisk(1)), deletion("a")
+	queue(t, o, "a")
+	repeat.RepeatAfter = time.Hour
+	if _, _, err := o.Write(t.Context(), repeat, saver(nil)); err != nil || len(o.List()) != 2 {
+		t.Errorf("%v, queued %+v", err, o.List())
+	}
+}

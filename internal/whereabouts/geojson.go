@@ -16,7 +16,7 @@ import (
 
 var (
 	// looksLikeGeoJSON also holds for a damaged file, whose writer should hear why it has no place.
-	looksLikeGeoJSON = regexp.MustCompile(`(?s)^\s*\{.*"type"\s*:\s*"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"`)
+	looksLikeGeoJSON = regexp.MustCompile(`"type"\s*:\s*"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"`)
 	// inDegrees matches the systems that agree with WGS 84 to a metre or two.
 	inDegrees = regexp.MustCompile(`(?i)\b(CRS84|CRS83|4326|4979|4258|4269|4283|7844|4167|6668)$`)
 )

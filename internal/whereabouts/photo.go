@@ -30,7 +30,7 @@ func ofPhoto(file []byte, format imagemeta.ImageFormat) (item.Place, error) {
 	tags := map[string]any{}
 	_, err := imagemeta.Decode(imagemeta.Options{
 		R: bytes.NewReader(file), ImageFormat: format, Sources: imagemeta.EXIF,
-		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return strings.HasPrefix(tag.Tag, "GPS") },
+		ShouldHandleTag: func(tag imagemeta.TagInfo) bool { return strings.HasSuffix(tag.Namespace, "GPSInfoIFD") },
 		HandleTag:       func(tag imagemeta.TagInfo) error { tags[tag.Tag] = tag.Value; return nil },
 	})
 	lat, hasLat := tags["GPSLatitude"].(float64)
