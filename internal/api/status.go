@@ -33,7 +33,7 @@ func (s *Server) describeDevice() schema.Status {
 			Items: device.Items, Copies: device.Copies, Backups: device.Backups, Queued: queued.Waiting + queued.Refused,
 			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,
 		},
-		Airtime: map[string]float64{}, Counters: device.Counters, BitsPerSecond: device.BitsPerSecond,
+		Airtime: noAirtime(), Counters: withZeros(device.Counters), BitsPerSecond: device.BitsPerSecond,
 		Risks: append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
 	}
 	for purpose, airtime := range device.Airtime {

@@ -67,3 +67,23 @@ func TestAFolderFromAMacAnswersToTypedNames(t *testing.T) {
 	bob.reads("ada/maps/"+url.PathEscape(typed), "second")
 	bob.reads("ada/maps/"+url.PathEscape(fromMac), "new")
 }
+
+func TestNoMetricAppearsOnlyAfterTheStart(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	ada := f.addDevice("ada", "flood")
+	_, first := ada.call("GET", "/metrics", "")
+	f.connect(0, [2]string{"ada", "bob"})
+	bob := f.addDevice("bob", "flood")
+	ada.saves("map", randomBody(100_000))
+	bob.saves("note", "gas")
+	_, later := ada.call("GET", "/metrics", "")
+	for line := range strings.Lines(later) {
+		if series, _, _ := strings.Cut(line, " "); !strings.Contains(first, series+" ") {
+			t.Errorf("the first scrape lacked %s", series)
+		}
+	}
+	if !strings.Contains(first, "\ncairn_writes_saved_total 0\n") || !strings.Contains(later, "\ncairn_writes_saved_total 1\n") {
+		t.Errorf("before a write:\n%s\nafter it:\n%s", first, later)
+	}
+}
