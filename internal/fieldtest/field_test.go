@@ -128,9 +128,9 @@ func (f *field) enroll(name, incident string) *device {
 	return d
 }
 
-// startNode starts it with every default.
-func (d *device) startNode() {
-	d.node = d.start(d.path("cairn"), "node", "--identity", d.path(d.name+".id"), "--data", d.path(d.name+".data"), "--interface", "radio0")
+// startNode starts it with every default, under another program if one is given.
+func (d *device) startNode(under ...string) {
+	d.node = d.start(append(under, d.path("cairn"), "node", "--identity", d.path(d.name+".id"), "--data", d.path(d.name+".data"), "--interface", "radio0")...)
 	d.eventually(d.name+" answers", func() bool { return d.status().Device == d.name })
 }
 
