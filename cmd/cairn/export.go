@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 )
 
@@ -113,18 +114,29 @@ func (o *exportOptions) produce(s *session, file io.Writer) (left []string, err 
 	return left, nil
 }
 
+// hasPrefix matches as a device does.
+func hasPrefix(name, prefix string) bool {
+	return strings.HasPrefix(item.Look(name), item.Look(prefix))
+}
+
 // fromNode lists first, so that what arrives meanwhile is not taken to be in the file.
+// Items with other prefixes show who might have written one with this.
 func (o *exportOptions) fromNode(s *session, file io.Writer) (queued, displaced int, err error) {
 	status, err := s.Status(s.ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	for page, err := range s.List(s.ctx, client.Query{Filter: o.filter}) {
+	for page, err := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: o.filter.Owner}}) {
 		if err != nil {
 			return 0, 0, err
 		}
 		for _, it := range page.Items {
-			o.gaps.note(it.Owner, it.Held, it.CheckedMs)
+			o.gaps.note(it.Owner, !it.Held && hasPrefix(it.Name, o.filter.Prefix), it.CheckedMs)
+		}
+	}
+	for _, d := range status.Devices {
+		if _, owns := o.gaps[d.Name]; !owns && d.HeardMs != nil && (o.filter.Owner == "" || o.filter.Owner == d.Name) {
+			o.gaps.note(d.Name, false, *d.HeardMs)
 		}
 	}
 	return status.Storage.Queued, len(status.Displaced), s.Export(s.ctx, file, o.filter)
@@ -136,11 +148,11 @@ func (o *exportOptions) fromFolder(_ *session, file io.Writer) (queued, displace
 		if o.filter.Owner == client.Me {
 			o.filter.Owner = self
 		}
-		for l := range archive.Catalog(device, core.Query{Prefix: o.filter.Prefix, Owner: o.filter.Owner}) {
+		for l := range archive.Catalog(device, core.Query{Owner: o.filter.Owner}) {
 			if l.Owner == self {
 				l.Checked = 0 // it has written nothing since it stopped
 			}
-			o.gaps.note(l.Owner, l.Held == l.Version, l.Checked.Milliseconds())
+			o.gaps.note(l.Owner, l.Held != l.Version && hasPrefix(l.Name, o.filter.Prefix), l.Checked.Milliseconds())
 		}
 		displaced = len(device.Status().Displaced)
 		_, err := archive.Export(file, device, o.filter.Prefix, o.filter.Owner)

@@ -28,12 +28,12 @@ func (g exportGap) stale() bool { return g.CheckedMs > newsIsOld.Milliseconds() 
 // exportGaps gathers the gaps by owner.
 type exportGaps map[string]exportGap
 
-func (gaps exportGaps) note(owner string, exported bool, checkedMs int64) {
+func (gaps exportGaps) note(owner string, notHeld bool, checkedMs int64) {
 	gap, seen := gaps[owner]
 	if !seen || checkedMs < gap.CheckedMs {
 		gap.Owner, gap.CheckedMs = owner, checkedMs
 	}
-	if !exported {
+	if notHeld {
 		gap.NotHeld++
 	}
 	gaps[owner] = gap

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -93,7 +92,7 @@ func (o *restoreOptions) readFolder(dir, device string) (items []*restored, _ er
 	}
 	chosen, owners := map[string]archive.Entry{}, map[string]bool{}
 	for _, e := range index {
-		if !e.Deleted && strings.HasPrefix(e.Name, o.Prefix) {
+		if !e.Deleted && hasPrefix(e.Name, o.Prefix) {
 			if owners[e.Owner] = true; e.Owner == o.Owner && e.Version >= chosen[e.Name].Version {
 				chosen[e.Name] = e
 			}

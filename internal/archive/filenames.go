@@ -6,8 +6,7 @@ import (
 	"regexp"
 	"strings"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
+	"example.com/cairn/internal/item"
 )
 
 const (
@@ -53,7 +52,7 @@ func (taken fileNames) choose(owner, name, mediaType string) string {
 func (taken fileNames) claim(folder, safe, user string) string {
 	extension := path.Ext(safe)
 	for candidate, n := safe, 2; ; n++ {
-		folded := norm.NFC.String(cases.Fold().String(strings.ToUpper(folder + "/" + candidate)))
+		folded := folder + "/" + item.Fold(strings.ToUpper(candidate))
 		if other, used := taken[folded]; !used || other == user && user != takenByFile {
 			taken[folded] = user
 			return folder + "/" + candidate

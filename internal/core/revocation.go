@@ -47,6 +47,9 @@ func (n *Node) Revoke(clock Clock, r identity.Revocation) (store.Ticket, error) 
 // RevocationFlushed reports whether the disk has answered for a ticket from Revoke.
 func (n *Node) RevocationFlushed(t store.Ticket) (done bool, err error) { return n.store.Flushed(t) }
 
+// RevocationRisks has a sentence for each way in which a revocation cuts this device off.
+func (n *Node) RevocationRisks(clock Clock) []string { return n.revocations.Risks(n.at(clock)) }
+
 func (n *Node) revoked(c *item.Commit) bool {
 	return n.revocations.List().Revokes(c.Owner, c.PublicKey)
 }

@@ -12,9 +12,6 @@ import (
 	"strings"
 	"unicode"
 
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
-
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 )
@@ -178,8 +175,8 @@ func looksOf(device string) string {
 			return -1
 		}
 		return r
-	}, norm.NFKD.String(device))
-	return norm.NFKC.String(cases.Fold().String(visible))
+	}, item.Fold(device))
+	return item.Fold(visible) // an accent may now have a letter to join
 }
 
 func recordID(device string) string { return fmt.Sprintf("%08x", uint32(item.IDOf(device))) }

@@ -30,7 +30,7 @@ func (d *Device) Status() Status {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
 		if status.WrongKey {
-			status.Risks = append(status.Risks, "Other radios are in range, but this incident's key opens none of their frames: check that every device was enrolled from the same incident folder.")
+			status.Risks = append(status.Risks, "Other radios are in range, but this incident's key opens none of their frames: unless one side is revoked, check that every device was enrolled from the same incident folder.")
 		}
 		return status
 	})

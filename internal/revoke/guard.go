@@ -79,7 +79,7 @@ func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
 	err := g.Store.SetNote(note, w)
 	g.Store.Flush()
 	g.request, g.rivalUntil = request{due: wire.Never}, now
-	g.offers.due, g.offers.neededUntil = now+g.turn(), now+offerFor
+	g.offers.due, g.offers.neededUntil = now, now+offerFor
 	return err
 }
 

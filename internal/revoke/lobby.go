@@ -23,7 +23,7 @@ const (
 
 const (
 	// A turn lets every neighbour send a request and have it granted, on a busy channel.
-	shortestTurn, turnPerNeighbour = 50 * time.Millisecond, 20 * time.Millisecond
+	shortestTurn, turnPerNeighbour = 50 * time.Millisecond, 5 * time.Millisecond
 	// However many hear frames that they cannot open, and for however long, they send one offer in this time between them.
 	offerEvery = 250 * time.Millisecond
 	// offerFor outlasts the gap between the beacons of a device that needs an offer.
@@ -162,6 +162,7 @@ func (g *Guard) hearGrant(now time.Duration, r *wire.Reader) {
 	theirs, masked := r.Bytes(wire.MaxMessageBytes), r.Raw(32)
 	if radioKey, ok := mask(masked, g.request.key, theirs); ok && g.request.list.GoesWith(radioKey) {
 		_ = g.Take(now, identity.Revocation{List: g.request.list, RadioKey: radioKey}) // as above
+		g.offers.due = now + g.turn()                                                  // many may have just done the same
 	}
 }
 
