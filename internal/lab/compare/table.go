@@ -37,10 +37,12 @@ var figures = []struct {
 	{"miss_large", "large %", 100, func(r *report.Report) float64 { return r.MissLarge }},
 	{"miss_first_read", "first %", 100, func(r *report.Report) float64 { return r.MissFirstRead }},
 	{"miss_worst_tenth", "tenth %", 100, func(r *report.Report) float64 { return r.MissWorstTenth }},
+	{"miss_told_p90_ms", "told s", 0.001, func(r *report.Report) float64 { return float64(r.MissToldP90Ms) }},
 	{"within_1s", "in 1 s %", 100, func(r *report.Report) float64 { return r.Within1S }},
 	{"fresh", "fresh %", 100, func(r *report.Report) float64 { return r.Fresh }},
 	{"saved_within_5s", "saved %", 100, func(r *report.Report) float64 { return r.SavedWithin5S }},
 	{"refreshed", "refreshed %", 100, func(r *report.Report) float64 { return r.Refreshed }},
+	{"one_group", "one group %", 100, func(r *report.Report) float64 { return r.OneGroup }},
 	{"converge_s", "converge s", 1, func(r *report.Report) float64 { return r.ConvergeS }},
 }
 

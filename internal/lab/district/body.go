@@ -3,10 +3,20 @@ package district
 import (
 	"encoding/binary"
 	"math/rand/v2"
+
+	"example.com/cairn/internal/item"
 )
 
 // ContentType is the type of every body that the lab writes.
 const ContentType = "application/octet-stream"
+
+// StoredType returns the type that the run's writes give an item.
+func (d *District) StoredType(i int) string {
+	if d.Items[i].Urgent {
+		return item.MarkUrgent(ContentType)
+	}
+	return ContentType
+}
 
 // FirstBody returns an item's body before any write of the run.
 func (d *District) FirstBody(item int) []byte {

@@ -38,7 +38,10 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 		MeasureFrom: record.MsOf(d.MeasureFrom()), ReadDeadline: record.MsOf(d.ReadDeadline()),
 		RangeM: d.Radio.RangeM, BudgetBytes: d.CopyBudgetBytes,
 	}
-	for _, it := range d.Items {
+	for i, it := range d.Items {
+		if it.Urgent {
+			setup.UrgentItems = append(setup.UrgentItems, int32(i))
+		}
 		setup.Items = append(setup.Items, record.Item{Owner: int32(it.Owner), Bytes: int32(it.Bytes)})
 	}
 	var err error

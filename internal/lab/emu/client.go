@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 )
@@ -90,12 +91,19 @@ func (c *client) request(ctx context.Context, d *device, number int, row record.
 	if row.Kind == record.Write {
 		request.Method = http.MethodPut
 		request.Header.Set("Content-Type", district.ContentType)
+		if it.Urgent {
+			request.Header.Set("Cairn-Urgent", "true")
+		}
 		if it.Placed {
-			lat, lon := it.Place().Degrees()
-			request.Header.Set("Cairn-Place", fmt.Sprintf("%.7f,%.7f", lat, lon))
+			request.Header.Set("Cairn-Place", inDegrees(it.Place()))
 		}
 	}
 	return request, nil
+}
+
+func inDegrees(place item.Place) string {
+	lat, lon := place.Degrees()
+	return fmt.Sprintf("%.7f,%.7f", lat, lon)
 }
 
 // oddAnswer is a whole answer that fits no outcome.

@@ -182,6 +182,7 @@ func (p *part) runDevices(ctx context.Context, w welcome) (err error) {
 	}
 	if !p.Idle {
 		players.Go(func() { p.load.play(playing) })
+		players.Go(func() { p.playForecasts(playing) })
 		players.Go(func() { p.measure(playing) })
 	}
 	err = await(ctx, p.over)

@@ -133,3 +133,23 @@ func TestDemoServesItsMapAndReportsWhenStopped(t *testing.T) {
 		t.Errorf("the device suffered %q", got)
 	}
 }
+
+func TestRunGivesForecastsAndMarksUrgentWrites(t *testing.T) {
+	t.Parallel()
+	s, out := inLine(10, 0, 10), t.TempDir()
+	s.Items = append(s.Items, scenario.Item{Name: "gas", Bytes: 45, Urgent: true})
+	s.Source = scenario.OpList(scenario.Op{At: 4 * time.Second, Kind: scenario.Write, Item: len(s.Items) - 1, Changed: 45})
+	s.Forecasts = []scenario.Forecast{{At: time.Second, Lasts: time.Minute, Device: 1, WithinM: 123}}
+	l := startLab(t, "run", written(t, s), "--out", out)
+	cluster := l.cluster(t, out)
+	cluster.sleepUntil(7 * time.Second)
+	if _, plans := cluster.Devices[1].call(t, http.MethodGet, "/v1/next", ""); !strings.Contains(plans, ":123") {
+		t.Errorf("the device expects %s", plans)
+	}
+	if response, _ := cluster.Devices[1].call(t, http.MethodGet, "/v1/items/d000/gas?min=0", ""); response.Header.Get("Cairn-Urgent") != "true" {
+		t.Errorf("the item is read with %s %v", response.Status, response.Header)
+	}
+	if _, r := l.finished(t, out); r.Urgent == nil || r.Urgent.Reached != 1 {
+		t.Errorf("urgent writes: %+v", r.Urgent)
+	}
+}

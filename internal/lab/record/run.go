@@ -22,6 +22,7 @@ type Setup struct {
 	ReadDeadline Ms      `json:"read_deadline_ms"`
 	RangeM       float64 `json:"range_m"`
 	BudgetBytes  int64   `json:"copy_budget_bytes"`
+	UrgentItems  []int32 `json:"urgent_items,omitempty"` // in order
 	Items        []Item  `json:"-"`
 }
 

@@ -36,16 +36,18 @@ func measure(t *timeline.Timeline) *Report {
 	var reads []*readTally
 	var copies []*copyTally
 	var trials []trialTally
+	var urgent []*urgentTally
 	t.EachItem(func() func(*timeline.Item) {
 		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t, groups: groups}
 		reads, copies = append(reads, readsSeen), append(copies, copiesSeen)
-		trialsSeen := trialTally{}
-		trials = append(trials, trialsSeen)
+		trialsSeen, urgentSeen := trialTally{}, &urgentTally{}
+		trials, urgent = append(trials, trialsSeen), append(urgent, urgentSeen)
 		return func(it *timeline.Item) {
 			judge(it)
 			readsSeen.visit(it)
 			copiesSeen.visit(it)
 			trialsSeen.visit(t, it)
+			urgentSeen.visit(t, it)
 		}
 	})
 	for i := 1; i < len(reads); i++ {
@@ -63,5 +65,6 @@ func measure(t *timeline.Timeline) *Report {
 	copies[0].fill(r)
 	r.fillNetwork(t)
 	r.fillTrials(t, trials)
+	r.fillUrgent(urgent)
 	return r
 }

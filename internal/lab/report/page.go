@@ -2,6 +2,7 @@ package report
 
 import (
 	"bytes"
+	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -152,6 +153,7 @@ var figureRows = []figureRow{
 	{"Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }, func(r *Report) int { return r.Trials[check.Saved] }},
 	{"Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }, func(r *Report) int { return r.OutdatedCopies }},
 	{"Versions in only one group after 10 min", "%.1f%%", 100, func(r *Report) float64 { return r.OneGroup }, func(r *Report) int { return r.SettledVersions }},
+	{"Devices within 8 hops that got an urgent item in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.Urgent.Reached }, func(r *Report) int { return cmp.Or(r.Urgent, &Urgent{}).Devices }},
 	{"Group changes a device in 10 min", "%.2f", 1, func(r *Report) float64 { return r.Regroups }, devices},
 	{"Bytes fetched again after eviction", "%.1f%%", 100, func(r *Report) float64 { return r.Refetched }, devices},
 }

@@ -34,6 +34,7 @@ type Report struct {
 	Refetched      float64            `json:"refetched"`
 	Airtime        map[string]float64 `json:"airtime"`
 	OneGroup       float64            `json:"one_group"`
+	Urgent         *Urgent            `json:"urgent,omitempty"`
 	check.Result
 	LateP99Ms    float64 `json:"late_p99_ms"`
 	Void         bool    `json:"void"`

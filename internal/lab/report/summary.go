@@ -43,6 +43,9 @@ func (r *Report) Summary() string {
 	if r.SettledVersions > 0 {
 		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
 	}
+	if u := r.Urgent; u != nil {
+		line("urgent", "%d writes reached %s of the devices within 8 hops in 5 s; by hops %.2f", len(u.Writes), percent(u.Reached), u.ReachedByHops)
+	}
 	line("churn", "%.2f group changes a device in 10 minutes, refetched %s", r.Regroups, percent(r.Refetched))
 	air, total := []string{}, 0.0
 	for _, purpose := range largestFirst(r.Airtime) {

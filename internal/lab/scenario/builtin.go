@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
@@ -19,8 +20,9 @@ type BuiltIn struct {
 	Crews   int    `json:"crews"`
 	Seconds int    `json:"seconds"`
 
-	model        string // of a reference scenario, whose scenario.json names its model and size
-	measureFromS int    // 0 for half way
+	model        string        // of a reference scenario, whose scenario.json names its model and size
+	measureFromS int           // 0 for half way
+	notice       time.Duration // of each crew's next block
 	roam         roamer
 	shape        func(*Settings, *load) // optional, before the overrides
 	finish       func(*Scenario)        // optional
@@ -37,6 +39,7 @@ func BuiltIns() []BuiltIn {
 		{Name: "large", About: "harbor with 63 crews", model: "groups-local", Crews: 63},
 		{Name: "shift", About: "two hours of harbor, so that caches have long been full", model: "groups-local", Seconds: 7200, measureFromS: 5400},
 		{Name: "laptop", About: "one split and rejoin, small enough for 2 cores", Crews: 3, Seconds: 480},
+		{Name: "notice", About: "harbor, in which each crew is told its next block five minutes ahead", notice: 5 * time.Minute},
 
 		{Name: "storms", About: "crews stand at the edge of each other's range, with full caches of 10 MB, and links flap", roam: atRangeEdge,
 			shape: func(s *Settings, _ *load) { s.CopyBudgetBytes, s.Radio.Fade = 10_000_000, 0.25 }},
@@ -93,13 +96,17 @@ func (b BuiltIn) draw(o Overrides) (*Scenario, error) {
 	}
 	source := rand.NewPCG(s.Seed, generatorStream)
 	rng, d := rand.New(source), newDistrict(b.Crews)
-	if err := s.populate(source, d.ground(rng, b.roam(rng, d, s.Seconds)), l); err != nil {
+	g := d.ground(rng, b.roam(rng, d, s.Seconds))
+	if err := s.populate(source, g, l); err != nil {
 		return nil, err
 	}
 	if b.finish != nil {
 		b.finish(s)
 	}
-	return o.addFaults(s)
+	if err := s.addForecasts(g, *cmp.Or(o.Notice, &b.notice)); err != nil {
+		return nil, err
+	}
+	return o.addEvents(s)
 }
 
 // shape applies the overrides to a scenario that is about to be generated.

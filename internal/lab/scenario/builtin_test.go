@@ -72,7 +72,7 @@ func TestReferenceScenariosAreFixed(t *testing.T) {
 
 func TestEveryBuiltInSurvivesItsFolder(t *testing.T) {
 	for _, b := range BuiltIns() {
-		s, dir := mustLoad(t, b.Name, "crews", "2", "seconds", "60", "faults-every", "2s", "seed", "7"), t.TempDir()
+		s, dir := mustLoad(t, b.Name, "crews", "2", "seconds", "60", "faults-every", "2s", "urgent-every", "9s", "seed", "7"), t.TempDir()
 		if err := s.Write(dir); err != nil {
 			t.Fatal(err)
 		}
@@ -168,6 +168,46 @@ func TestRandomFaultsAreValidAndOfEveryKind(t *testing.T) {
 		if len(seen) != len(processKinds)-2 || seen[Deafen] || seen[Undeafen] { // a new kind would change every seed's faults
 			t.Errorf("seed %s has only %v", seed, seen)
 		}
+	}
+}
+
+func TestNoticeComesBeforeACrewReadsOfItsNextBlock(t *testing.T) {
+	s := mustLoad(t, "notice", "crews", "4", "seconds", "1200")
+	ops := allOps(t, s)
+	if !slices.Equal(ops, allOps(t, mustLoad(t, "harbor", "crews", "4", "seconds", "1200"))) || len(s.Forecasts) == 0 {
+		t.Fatalf("the operations are not harbor's, or there are %d forecasts", len(s.Forecasts))
+	}
+	for _, f := range s.Forecasts {
+		shareFrom := func(from time.Duration) float64 {
+			var named, all float64
+			for _, op := range ops {
+				if op.Device/CrewSize == f.Device/CrewSize && op.At >= from && op.At < from+20*time.Second {
+					if all++; s.Items[op.Item].At.Distance(f.Near) <= f.WithinM {
+						named++
+					}
+				}
+			}
+			return named / all
+		}
+		if change := f.At + 5*time.Minute; change < s.Duration() && (shareFrom(change-20*time.Second) > 0.3 || shareFrom(change) < 0.5) {
+			t.Errorf("%+v covers %.2f of the crew's reads, then %.2f", f, shareFrom(change-20*time.Second), shareFrom(change))
+		}
+	}
+	dir := t.TempDir()
+	if err := s.Write(dir); err != nil || !slices.Equal(mustLoad(t, dir).Forecasts, s.Forecasts) {
+		t.Errorf("the forecasts differ after Write and Load: %v", err)
+	}
+}
+
+func TestUrgentWritesLeaveTheRestAlone(t *testing.T) {
+	s := mustLoad(t, "laptop", "urgent-every", "10s", "urgent-bytes", "10KB")
+	ops := allOps(t, s)
+	rest := slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return s.Items[op.Item].Urgent && op.Changed == 10_000 })
+	if added := len(ops) - len(rest); added < 40 || added > 56 || !slices.Equal(rest, allOps(t, mustLoad(t, "laptop"))) {
+		t.Errorf("%d urgent writes, or the other operations have changed", added)
+	}
+	if !slices.IsSortedFunc(ops, func(a, b Op) int { return int(a.At - b.At) }) {
+		t.Error("the operations are out of order")
 	}
 }
 

@@ -50,6 +50,9 @@ func loadFolder(dir string, progress io.Writer) (*Scenario, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	if err := readTable(dir, forecastsFile, progress, s.readForecasts); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	pass := func(progress io.Writer, yield func(Op) bool) error {
 		return readTable(dir, opsFile, progress, func(file *textfile.File) error { return s.readOps(file, yield) })
 	}
@@ -91,14 +94,14 @@ func inRange(t *textfile.Table, names []string, column, count int) int {
 }
 
 func (s *Scenario) readItems(file *textfile.File) error {
-	const number, owner, name, size, x, y, exists = 0, 1, 2, 3, 4, 5, 6
+	const number, owner, name, size, x, y, exists, urgent = 0, 1, 2, 3, 4, 5, 6, 7
 	type fullName struct {
 		owner int
 		name  string
 	}
 	var lines []int // of each item; 0 for one not yet seen
 	named := map[fullName]int{}
-	t := textfile.NewTable(file, itemColumns, "x", "y")
+	t := textfile.NewTable(file, itemColumns, "x", "y", "urgent")
 	for t.Next() {
 		i := inRange(t, itemColumns, number, maxItems)
 		it := Item{
@@ -110,6 +113,9 @@ func (s *Scenario) readItems(file *textfile.File) error {
 		}
 		if max(math.Abs(it.At.X), math.Abs(it.At.Y)) > mobility.MaxMetres {
 			t.Failf("x and y are over %g m from the origin", mobility.MaxMetres)
+		}
+		if it.Urgent = len(t.Cell(urgent)) > 0 && t.Bool(urgent); it.Urgent && it.Bytes > item.MaxUrgentBytes {
+			t.Failf("bytes is %d; an urgent item has at most %d", it.Bytes, item.MaxUrgentBytes)
 		}
 		t.Check(item.CheckName(it.Name))
 		for len(lines) <= i {

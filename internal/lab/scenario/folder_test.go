@@ -38,7 +38,7 @@ func folderWith(t *testing.T, changes files) string {
 func TestLoadFolder(t *testing.T) {
 	s := mustLoad(t, folderWith(t, nil))
 	const ms = time.Millisecond
-	items := []Item{{1, "map", 12000, mobility.Point{X: 1.5, Y: 2}, true, true}, {Name: "a,b", Bytes: 10}}
+	items := []Item{{1, "map", 12000, mobility.Point{X: 1.5, Y: 2}, true, true, false}, {Name: "a,b", Bytes: 10}}
 	ops := []Op{{5 * ms, Read, 7, 0, 0, 0}, {1500 * ms, Write, 0, 0, 1, 10}, {2000 * ms, Delete, 1, 1, 0, 0}}
 	faults := []Fault{{10 * ms, Kill, 1, 0, 0}, {20 * ms, Wipe, 1, 0, 0}, {30 * ms, Start, 1, 0, 0}, {40 * ms, Skew, 0, -1500 * ms, 0}, {50 * ms, Deaf, 0, 0, 1}}
 	if got := allOps(t, s); !slices.Equal(s.Items, items) || !slices.Equal(got, ops) || !slices.Equal(s.Faults, faults) {
@@ -86,6 +86,8 @@ func TestBadFoldersNameFileLineAndCause(t *testing.T) {
 		{opsFile, "write,0,0", "write,0,1", "ops.csv:3: device 1 cannot write item 1"},
 		{opsFile, "60000,read,0,0,0", "60000,read,0,0,2", "ops.csv:5: item is 2; want 0 to 1"},
 		{opsFile + ".gz", "", "", "ops.csv.gz are both there"},
+		{itemsFile, "exists\n0,1,map,12000,1.5,2,true", "exists,urgent\n0,1,map,12000,1.5,2,true,yes", "items.csv:2: bytes is 12000; an urgent item has at most"},
+		{forecastsFile, "", "ms,device,x,y,within_m,for_ms\n0,1,5,5,0,1000", "forecasts.csv:2: want within_m and for_ms above 0"},
 		{faultsFile, "10,kill", "10,pause", "faults.csv:3: wipe of device 1: the device is running"},
 		{faultsFile, "wipe", "rollback", "faults.csv:3: rollback of device 1: there is no snapshot"},
 		{faultsFile, "-1.5", "", `faults.csv:5: arg is ""`},

@@ -23,8 +23,8 @@ func (o Overrides) Load(folderOrName string) (*Scenario, error) {
 	}
 	_, err := os.Stat(filepath.Join(dir, settingsFile))
 	switch {
-	case err == nil && (o.Crews != nil || o.Items != nil || o.ReadsPerS != nil || o.WritesPerS != nil):
-		return nil, errors.New("--crews, --items, --read-rate and --write-rate shape a generated scenario; a folder has its own")
+	case err == nil && (o.Crews != nil || o.Items != nil || o.ReadsPerS != nil || o.WritesPerS != nil || o.Notice != nil):
+		return nil, errors.New("--crews, --items, --read-rate, --write-rate and --notice shape a generated scenario; a folder has its own")
 	case err == nil:
 		s, err := loadFolder(dir, o.progress())
 		if err != nil {
@@ -36,7 +36,7 @@ func (o Overrides) Load(folderOrName string) (*Scenario, error) {
 		if err := o.apply(&s.Settings); err != nil {
 			return nil, err
 		}
-		return o.addFaults(s)
+		return o.addEvents(s)
 	}
 	var names []string
 	for _, b := range BuiltIns() {
@@ -47,7 +47,15 @@ func (o Overrides) Load(folderOrName string) (*Scenario, error) {
 	return nil, fmt.Errorf("%q is neither a folder with a %s nor a built-in scenario (%s)", folderOrName, settingsFile, strings.Join(names, ", "))
 }
 
-func (o Overrides) addFaults(s *Scenario) (*Scenario, error) {
+// addEvents adds the urgent writes and faults that any scenario may be given.
+func (o Overrides) addEvents(s *Scenario) (*Scenario, error) {
+	if o.UrgentEvery != nil {
+		if err := s.addUrgentWrites(*o.UrgentEvery, *cmp.Or(o.UrgentBytes, new(0))); err != nil {
+			return nil, err
+		}
+	} else if o.UrgentBytes != nil {
+		return nil, errors.New("--urgent-bytes needs --urgent-every")
+	}
 	if o.FaultsEvery != nil {
 		if err := s.AddRandomFaults(*o.FaultsEvery); err != nil {
 			return nil, err

@@ -27,11 +27,14 @@ type Overrides struct {
 	PositionErrorM  *float64
 	CopyBudgetBytes *int64
 	SyncMs          *int
+	UrgentEvery     *time.Duration
+	UrgentBytes     *int
 	FaultsEvery     *time.Duration
 
 	// These shape a generated scenario, and are refused for a folder.
 	Crews, Items          *int
 	ReadsPerS, WritesPerS *float64
+	Notice                *time.Duration
 
 	Progress io.Writer // for warnings and the progress of a slow Load; nil for none
 }
@@ -58,6 +61,9 @@ func (o *Overrides) all() []override {
 		{"position-error", "error of a position fix in `METRES`; negative for no fix", into(&o.PositionErrorM, parseFinite)},
 		{"budget", "each device's copy budget in `BYTES`, such as 20MB", into(&o.CopyBudgetBytes, parseScaled[int64]("b"))},
 		{"sync-ms", "time that a disk takes over a sync, in `MILLISECONDS`; for the simulator only", into(&o.SyncMs, parseScaled[int]("ms"))},
+		{"notice", "in a built-in scenario, tell each crew its next block this `DURATION` ahead, such as 5m", into(&o.Notice, time.ParseDuration)},
+		{"urgent-every", "add a new urgent item every `DURATION` on average, such as 30s", into(&o.UrgentEvery, time.ParseDuration)},
+		{"urgent-bytes", "give those items this many `BYTES` (default: 100 to 10,000 at random)", into(&o.UrgentBytes, parseScaled[int]("b"))},
 		{"faults-every", "add a random fault of 5 to 60 s every `DURATION` on average, such as 10s", into(&o.FaultsEvery, time.ParseDuration)},
 	}
 }

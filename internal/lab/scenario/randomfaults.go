@@ -13,6 +13,10 @@ const (
 	minFaultGap                 = 100 * time.Millisecond
 )
 
+func drawBetween(rng *rand.Rand, low, high time.Duration) time.Duration {
+	return (low + time.Duration(rng.Int64N(int64(high-low)+1))).Truncate(time.Millisecond)
+}
+
 // AddRandomFaults adds faults drawn from the seed, one every gap on average,
 // each lasting 5 to 60 s. The kinds come round in turn, in random order, so
 // that a short run sees them all. A device has one fault at a time, and devices
@@ -22,9 +26,7 @@ func (s *Scenario) AddRandomFaults(gap time.Duration) error {
 		return fmt.Errorf("faults every %v: want a gap from %v to the length of the run", gap, minFaultGap)
 	}
 	rng := rand.New(rand.NewPCG(s.Seed, faultStream))
-	between := func(low, high time.Duration) time.Duration {
-		return (low + time.Duration(rng.Int64N(int64(high-low)+1))).Truncate(time.Millisecond)
-	}
+	between := func(low, high time.Duration) time.Duration { return drawBetween(rng, low, high) }
 	freeFrom := make([]time.Duration, s.Devices())
 	for _, f := range s.Faults {
 		freeFrom[f.Device] = s.Duration()

@@ -15,10 +15,11 @@ import (
 // 0 by their place in Movement and Items. Once built it may be shared by goroutines.
 type Scenario struct {
 	Settings
-	Movement mobility.Movement
-	Items    []Item
-	Faults   []Fault  // in time order
-	Source   OpSource // nil for none; read it through Ops
+	Movement  mobility.Movement
+	Items     []Item
+	Faults    []Fault    // in time order
+	Forecasts []Forecast // in time order
+	Source    OpSource   // nil for none; read it through Ops
 
 	idealMiss func(Settings) float64 // nil unless the true demand is known and steady
 }
@@ -97,6 +98,7 @@ type Item struct {
 	At     mobility.Point // what the item is about, if Placed
 	Placed bool
 	Exists bool // saved before the run
+	Urgent bool // the run's writes mark it so
 }
 
 // Place returns the place that the item is about, which may be unknown.

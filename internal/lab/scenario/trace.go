@@ -15,8 +15,8 @@ const itemsPerBlock = 20
 // OnTrace puts the reference workload, scaled to the number of devices, on the
 // movement in the files. It also returns every assumption, in words.
 func (o Overrides) OnTrace(name string, files ...string) (*Scenario, []string, error) {
-	if o.Crews != nil {
-		return nil, nil, errors.New("--crews sizes a built-in scenario; a trace has its own devices")
+	if o.Crews != nil || o.Notice != nil {
+		return nil, nil, errors.New("--crews and --notice need the crews of a built-in scenario; a trace has its own devices")
 	}
 	trace, err := mobility.Read(o.progress(), files...)
 	if err != nil {
@@ -40,7 +40,7 @@ func (o Overrides) OnTrace(name string, files ...string) (*Scenario, []string, e
 	if err := s.populate(rand.NewPCG(s.Seed, generatorStream), g, l); err != nil {
 		return nil, nil, err
 	}
-	s, err = o.addFaults(s)
+	s, err = o.addEvents(s)
 	if err != nil {
 		return nil, nil, err
 	}

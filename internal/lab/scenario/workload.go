@@ -26,7 +26,7 @@ const (
 )
 
 // Streams of random numbers that must not disturb each other.
-const generatorStream, faultStream, variantStream = 0, 1, 2
+const generatorStream, faultStream, variantStream, urgentStream = 0, 1, 2, 3
 
 // ground is where a workload takes place.
 type ground struct {

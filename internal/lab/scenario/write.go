@@ -17,22 +17,23 @@ import (
 
 // The files of a scenario folder.
 const (
-	settingsFile = "scenario.json"
-	movementFile = "mobility.movements"
-	itemsFile    = "items.csv"
-	opsFile      = "ops.csv"
-	faultsFile   = "faults.csv"
+	settingsFile  = "scenario.json"
+	movementFile  = "mobility.movements"
+	itemsFile     = "items.csv"
+	opsFile       = "ops.csv"
+	faultsFile    = "faults.csv"
+	forecastsFile = "forecasts.csv"
 )
 
 var (
-	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists"}
+	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists", "urgent"}
 	opColumns    = []string{"ms", "op", "client", "device", "item", "changed"}
 	faultColumns = []string{"ms", "fault", "device", "arg"}
 )
 
 // CheckVacant returns an error if dir holds any file of a scenario, which may have been edited by hand.
 func CheckVacant(dir string) error {
-	for _, name := range []string{settingsFile, movementFile, itemsFile, opsFile, faultsFile} {
+	for _, name := range []string{settingsFile, movementFile, itemsFile, opsFile, faultsFile, forecastsFile} {
 		for _, path := range []string{filepath.Join(dir, name), filepath.Join(dir, name+".gz")} {
 			if _, err := os.Stat(path); err == nil {
 				return fmt.Errorf("%s is already there; remove it or choose another folder", path)
@@ -54,6 +55,9 @@ func (s *Scenario) Write(dir string) error {
 	files := []file{{movementFile, s.Movement.Write}, {itemsFile, s.writeItems}, {opsFile + ".gz", s.writeOps}}
 	if len(s.Faults) > 0 {
 		files = append(files, file{faultsFile, s.writeFaults})
+	}
+	if len(s.Forecasts) > 0 {
+		files = append(files, file{forecastsFile, s.writeForecasts})
 	}
 	// The settings come last, so that a folder that was cut short does not load.
 	for _, f := range append(files, file{settingsFile, s.writeSettings}) {
@@ -92,15 +96,19 @@ func (s *Scenario) writeSettings(w io.Writer) error {
 }
 
 func (s *Scenario) writeItems(w io.Writer) error {
-	rows := [][]string{itemColumns}
+	columns := len(itemColumns)
+	if !s.hasUrgentItems() { // as in the reference scenarios
+		columns--
+	}
+	rows := [][]string{itemColumns[:columns]}
 	for i, it := range s.Items {
 		var x, y string
 		if it.Placed {
 			x, y = formatFloat(it.At.X), formatFloat(it.At.Y)
 		}
 		rows = append(rows, []string{
-			strconv.Itoa(i), strconv.Itoa(it.Owner), it.Name, strconv.Itoa(it.Bytes), x, y, strconv.FormatBool(it.Exists),
-		})
+			strconv.Itoa(i), strconv.Itoa(it.Owner), it.Name, strconv.Itoa(it.Bytes), x, y, strconv.FormatBool(it.Exists), strconv.FormatBool(it.Urgent),
+		}[:columns])
 	}
 	return csv.NewWriter(w).WriteAll(rows)
 }

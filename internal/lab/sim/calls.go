@@ -76,7 +76,7 @@ func (s *Sim) begin(op scenario.Op) *Call {
 	}
 	it := s.Items[op.Item]
 	return s.dispatch(&Call{Op: row, WriteCall: &WriteCall{WriteRequest: core.WriteRequest{
-		Name: it.Name, Body: body, Type: district.ContentType, Place: it.Place(), Delete: op.Kind == scenario.Delete,
+		Name: it.Name, Body: body, Type: s.StoredType(op.Item), Place: it.Place(), Delete: op.Kind == scenario.Delete,
 		IdempotencyKey: fmt.Sprint("call-", s.calls), Wait: district.WriteWait,
 	}}})
 }

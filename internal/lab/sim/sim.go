@@ -49,24 +49,25 @@ type Sim struct {
 	// OnSend, if set, sees every frame that a node hands to its radio.
 	OnSend func(from int, frame core.Frame)
 
-	options  Options
-	air      *medium.Medium
-	cursor   *mobility.Cursor
-	placed   map[int]mobility.Point // devices that have left their paths
-	ops      *scenario.OpStream
-	closeOps func() error
-	faults   []scenario.Fault // still to come
-	clients  *district.Clients
-	recorder *district.Recorder
-	digests  digests
-	devices  []*device
-	reported []bool // by device: it has something for collect
-	workers  *workers
-	calls    uint64 // made so far
-	open     int    // calls without an outcome
-	tally    Tally
-	counters map[string]uint64 // of nodes that have stopped
-	err      error
+	options   Options
+	air       *medium.Medium
+	cursor    *mobility.Cursor
+	placed    map[int]mobility.Point // devices that have left their paths
+	ops       *scenario.OpStream
+	closeOps  func() error
+	faults    []scenario.Fault    // still to come
+	forecasts []scenario.Forecast // still to come
+	clients   *district.Clients
+	recorder  *district.Recorder
+	digests   digests
+	devices   []*device
+	reported  []bool // by device: it has something for collect
+	workers   *workers
+	calls     uint64 // made so far
+	open      int    // calls without an outcome
+	tally     Tally
+	counters  map[string]uint64 // of nodes that have stopped
+	err       error
 }
 
 // New prepares the devices' disks and starts their nodes, at time 0. The caller must Close the Sim.
@@ -78,7 +79,7 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 	options.Policy = cmp.Or(options.Policy, policy.Default)
 	s := &Sim{
 		District: d, options: options, air: medium.New(sc.Radio, sc.Devices(), d.Draw("air", 0, 0)),
-		cursor: sc.Movement.Cursor(), placed: map[int]mobility.Point{}, faults: sc.Faults, clients: d.NewClients(),
+		cursor: sc.Movement.Cursor(), placed: map[int]mobility.Point{}, faults: sc.Faults, forecasts: sc.Forecasts, clients: d.NewClients(),
 		digests: make(digests, len(sc.Items)), reported: make([]bool, sc.Devices()), counters: map[string]uint64{},
 	}
 	positions := s.move()
@@ -175,6 +176,7 @@ func (s *Sim) Step() {
 		s.probe()
 	}
 	s.stepDevices()
+	s.playForecasts()
 	if positions := s.move(); wholeSecond {
 		s.recorder.Second(s.air, positions)
 	}

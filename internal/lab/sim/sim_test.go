@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -176,5 +177,16 @@ func BenchmarkTinyDistrict(b *testing.B) {
 func TestARunThatCannotFitIsRefused(t *testing.T) {
 	if err := PrepareHeap(1 << 60); err == nil {
 		t.Error("an exabyte was accepted")
+	}
+}
+
+func TestForecastsAndUrgentMarksReachTheNodes(t *testing.T) {
+	sc := line(2)
+	sc.Items[0].Urgent = true
+	sc.Forecasts = []scenario.Forecast{{At: time.Second, Lasts: time.Minute, Device: 1, WithinM: 50}}
+	s := settled(t, sc)
+	expect(t, s, s.Write(0, 0, 0, 10), record.Saved)
+	if read := expect(t, s, s.Read(0, 0, 0), record.OK); !item.IsUrgent(read.ReadResult.Sealed.Type) || s.Counters()["forecasts_given"] != 1 {
+		t.Errorf("type %q, counters %v", read.ReadResult.Sealed.Type, s.Counters())
 	}
 }

@@ -1,0 +1,40 @@
+package emu
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// playForecasts tells the part's devices where their groups are going. One that is down is not told.
+func (p *part) playForecasts(ctx context.Context) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for _, f := range p.district.Forecasts {
+		if d := p.device(f.Device); d != nil && f.At+f.Lasts > p.clock.now() && p.clock.sleepUntil(ctx, f.At) {
+			requests.Go(func() { p.forecast(ctx, d, f) })
+		}
+	}
+}
+
+func (p *part) forecast(ctx context.Context, d *device, f scenario.Forecast) {
+	ctx, cancel := context.WithTimeout(ctx, district.Patience)
+	defer cancel()
+	address := fmt.Sprintf("%s/v1/next?near=%s&within=%f&for=%dms", d.url(), inDegrees(f.Place()), f.WithinM, f.Lasts.Milliseconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, address, nil)
+	if err != nil {
+		p.stop(err)
+		return
+	}
+	response, err := p.client.transport.RoundTrip(request)
+	if err != nil {
+		return
+	}
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		p.outbox.note("%s refused a forecast with %s", d.name, response.Status)
+	}
+}
