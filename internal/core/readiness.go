@@ -1,7 +1,5 @@
 package core
 
-import "example.com/cairn/internal/store"
-
 // Tally counts items and their bytes.
 type Tally struct {
 	Items int
@@ -25,7 +23,7 @@ func (n *Node) Readiness(clock Clock, s Selection) Readiness {
 
 func (n *Node) readiness(s Selection) Readiness {
 	r := Readiness{Behind: n.behind()}
-	for i := range store.Index(n.store.Len()) {
+	for _, i := range n.withPrefix(s.Prefix) {
 		e := n.store.Entry(i)
 		if e.Version == 0 || e.Deleted || !n.selects(s, i) {
 			continue
