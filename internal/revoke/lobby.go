@@ -22,7 +22,7 @@ const (
 )
 
 const (
-	// A turn lets every neighbour send a request and have it granted, on a busy channel.
+	// A turn has room for every neighbour to request the key and be granted it.
 	shortestTurn, turnPerNeighbour = 50 * time.Millisecond, 5 * time.Millisecond
 	// However many hear frames that they cannot open, and for however long, they send one offer in this time between them.
 	offerEvery = 250 * time.Millisecond
