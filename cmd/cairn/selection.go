@@ -38,7 +38,7 @@ func hereAll(r client.Readiness) bool    { return r.HeldItems == r.Items }
 func groupReady(r client.Readiness) bool { return r.Ready }
 
 // await polls a selection's readiness, and has show print the last.
-func (s *session) await(selection client.Selection, wait waitFlag, done func(client.Readiness) bool, show func(client.Readiness) error) error {
+func (s *session) await(selection client.Selection, wait waitFlag, mustBeDone bool, done func(client.Readiness) bool, show func(client.Readiness) error) error {
 	ready, complete, err := pollUntil(s, time.Duration(wait), func() (client.Readiness, bool, error) {
 		ready, err := s.Ready(s.ctx, selection)
 		return ready, done(ready), err
@@ -55,8 +55,8 @@ func (s *session) await(selection client.Selection, wait waitFlag, done func(cli
 	if ready.Items == 0 {
 		fmt.Fprintln(s.log, "This device knows of no such item yet. PREFIX is the start of a name, without the owner.")
 	}
-	if !complete && wait > 0 {
-		return fmt.Errorf("the rest is %w for now", client.ErrUnreachable)
+	if !complete && mustBeDone {
+		return fmt.Errorf("some of it may be %w for now", client.ErrUnreachable)
 	}
 	return nil
 }
@@ -67,7 +67,7 @@ func (s *session) awaitPlan(verb string, p client.Plan, wait waitFlag, done func
 	if p.Near != nil {
 		selection.Near = p.Near.String() // "me" may move meanwhile
 	}
-	return s.await(selection, wait, done, func(ready client.Readiness) error {
+	return s.await(selection, wait, wait > 0, done, func(ready client.Readiness) error {
 		p.Readiness = ready
 		return s.report(p, "%s %s: %s", verb, describePlan(p), describeReadiness(ready))
 	})

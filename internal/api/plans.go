@@ -40,10 +40,15 @@ func (s *Server) plansOf(kinds ...plan.Kind) []core.Plan {
 	return slices.DeleteFunc(s.device.Plans(), func(p core.Plan) bool { return !slices.Contains(kinds, p.Kind) })
 }
 
-// only narrows plans to those of the request's selection.
+// only narrows plans to those of the request's selection. No two fixes are equal, so near=me means any area around the device.
 func (s *Server) only(r request, plans []core.Plan) ([]core.Plan, error) {
 	selection, err := s.planned(r)
-	return slices.DeleteFunc(plans, func(p core.Plan) bool { return p.Selection != selection }), err
+	return slices.DeleteFunc(plans, func(p core.Plan) bool {
+		if r.query.Get("near") == me && p.Near.Known && p.Distance(selection.Near) <= p.WithinM {
+			p.Near = selection.Near
+		}
+		return p.Selection != selection
+	}), err
 }
 
 func (s *Server) keeps(w http.ResponseWriter, r request) (err error) {
