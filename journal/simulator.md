@@ -92,6 +92,26 @@ Whole runs at loads of 24 to 245 took 48 to 68 s, where two of the old code took
 | Interleaved shares | nothing, in the same replay |
 | Not solving a sum whose piece is then refused or a repeat | 2% of sums are; not built |
 
+## When to poll
+
+Polling at every barrier made a run cost 2.7 times the first version's CPU time, which runs side by side paid for. These are single runs of 150 s of `small`
+on 8 pinned cores, at a load of about 8, in seconds.
+
+| Workers | One run: wall | CPU | Four runs on the same cores: wall | CPU |
+| --- | --- | --- | --- | --- |
+| always poll | 4.2 | 30 | 13.3 | 99 |
+| never poll | 5.0 | 21 | 12.2 | 90 |
+| sleep for 1 ms once a yield has given the core away | 4.2 | 27 | 12.6 | 99 |
+| the same for 20 ms | 4.4 | 24 | 13.0 | 99 |
+
+The guess was that a slow `sched_yield` would show a wanted core. It saved no CPU time side by side, so the run now looks at who used its cores:
+it polls while it had four fifths of their busy time in the last 250 ms, and is the only run in its process. Alone it took 6.4, 5.3 and 6.3 s for 200 s of `small`,
+against 6.6, 5.3 and 5.9 before, with the same history.
+
+Sleeping is not always faster. Two runs of 4 workers on 4 cores took 42 and 39 CPU-seconds against 48 and 41, but 6% more wall time, probably because sleepers wake late on a virtual machine.
+
+The lab's own parts offered nothing cheap. In 300 s of `small` on one core, filling the disks was 4% of the time, reception 1.5%, and hashing, checking and the serial part 1% each.
+
 ## What limits it
 
 A worker that loses its core while it holds a device stalls the whole tick. With the machine three times overloaded,
