@@ -25,7 +25,7 @@ Owners and labels have no slash, so the name parses from its end in one way. The
 
 Ages, checked times, holdings, the outbox and kept blocks all change without a watch event, so the page would have to poll anyway. It asks every 2 s while it is visible, and patches the elements in place. With 200,000 items it loaded in 249 ms, searched in 41 to 75 ms and listed what is near in 186 ms; with 1,000 items, 182 ms, 38 to 93 ms and 126 ms.
 
-The device lists by name. "Near me" at first sorted one page of 5,000, and in the large catalog more than that were within 250 m, so the nearest could be missing. It now halves the circle until one page holds all of it, and says where the list ends.
+The device lists by name. "Near me" at first sorted one page of 5,000, and in the large catalog more than that were within 250 m, so the nearest could be missing. It then halved the circle until one page held all of it, which had [a fault of its own](#nearest-first-and-the-map).
 
 ## Floors on disk
 
@@ -51,3 +51,38 @@ Run as a script, `put --place here` failed: the district's devices answer before
 second. A fix at the lab's first tick would only have narrowed the race, and a real device that has just started has the same one,
 so `put` waits up to 3 s. A read from the farthest crew also missed with `channel-busy` on idle air, in three of three
 tries within 4 s of the start and not in one try after 10 s. The cause was not traced; the example now retries.
+
+## Which follow-ups head an item
+
+A new record under a deleted one's name was headed by the old "evacuated". The catalog does not say whether a version is an edit or a fresh start.
+
+| Option, judged on paper | Against |
+| --- | --- |
+| Compare ages | A crew out of reach can follow up the old record after the new one is written. |
+| Put the version in the follow-up's name | It breaks the released form of the name. |
+| Have the catalog count deletions | A wiped owner does not know the count, and every listing would pay for it. |
+| `about=VERSION` in the follow-up's content type, and ages where that is missing (chosen) | Mending a typing slip also moves the follow-ups down, under "About an earlier version". |
+
+A wrong "evacuated" can cost a life, and a demoted one costs a scroll, so doubt demotes. The top of the item still counts them.
+Lists had a second fault of this kind: they ordered follow-ups by name, and a filter or the end of a page could show the stale one alone. Threads now come from all follow-ups.
+
+The same words given twice become `still there (2)`. Writing over the first would have lost its details.
+
+## Captions and drafts
+
+A caption is a parameter of the content type, because the type travels with the catalog: a crew that cannot get a 250 KB photo still reads what it shows.
+The price is a limit of about 100 letters. A JPEG comment has no such limit, but needs the body, and suits no other file. A follow-up would be a second write that can fail alone.
+
+A draft was keyed by the version that it began from, so reopening an item after a conflict found none. It now keeps a fingerprint of that content.
+Version numbers would not do: they change when a queued write is saved, with nothing new to see. The place has the same trap: "where I am" in a draft that is restored 300 m on means where it was typed.
+
+## Nearest first, and the map
+
+Halving the circle until it fitted one page could make 1 km reach less far than 250 m. The device now sorts by distance, and the halving is gone.
+The test for that failed all the same, since a new radius also undid "Show more".
+
+The map is positioned buttons on a CSS grid, with no library: without tiles, a library would add only a pinch gesture, which gloves cannot make.
+Markers within 56 px merge, and an urgent one leads its cluster. A tap on the ground moves the cross, so a spot can be picked without dragging.
+
+Screenshots showed what the tests had passed. The readiness verdict was off the screen while its block was typed, so the choices moved above it, folded.
+The main button looked like a pressed toggle, and is now blue. Anything within 5 m read "0 m N", and now reads "right here".

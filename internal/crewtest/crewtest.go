@@ -110,9 +110,17 @@ func (d *Device) Stop() { check(d.stop()) }
 
 // Learn gives a stopped device the news of a version without its bytes, as a passer-by might.
 func (d *Device) Learn(owner, name string, version uint64, bytes int) {
+	d.LearnAll(store.Listing{Owner: owner, Name: name, Version: item.Version(version), Size: bytes})
+}
+
+// LearnAll is Learn for many versions, which count as saved just now.
+func (d *Device) LearnAll(listings ...store.Listing) {
 	folder := must(disk.Open(d.DataDir))
 	catalog := must(store.Open(folder, d.identity, time.Now(), 0))
-	must(catalog.Learn(store.Listing{Owner: owner, Name: name, Version: item.Version(version), Size: bytes, SavedAt: catalog.Epoch()}))
+	for _, listing := range listings {
+		listing.SavedAt = catalog.Epoch()
+		must(catalog.Learn(listing))
+	}
 	check(errors.Join(catalog.Close(), folder.Close()))
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,11 +108,41 @@ func (b browser) seeNo(text string) {
 	}
 }
 
+func (b browser) seeNoVersionNumber() {
+	b.t.Helper()
+	if b.holds(`/\d{12}/.test(document.body.innerText)`) {
+		b.t.Error("the screen has a version number")
+	}
+}
+
+// seeInOrder waits until the texts stand one above the other.
+func (b browser) seeInOrder(texts ...string) {
+	b.t.Helper()
+	for i, text := range texts {
+		texts[i] = regexp.QuoteMeta(text)
+	}
+	b.await(fmt.Sprintf("new RegExp(%q).test(document.body.innerText)", strings.Join(texts, "[^]*")))
+}
+
+func (b browser) seeValue(field, text string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf("document.querySelector(%q)?.value === %q", field, text))
+}
+
+func (b browser) seePressed(label string) {
+	b.t.Helper()
+	b.await(fmt.Sprintf(`[...document.querySelectorAll("[aria-pressed=true]")].some((e) => e.innerText.startsWith(%q))`, label))
+}
+
+func (b browser) reload() { b.do("reload", chromedp.Reload()) }
+
+func (b browser) back() { b.await("(history.back(), true)") }
+
 // tap clicks the first link or button that starts with label.
 func (b browser) tap(label string) {
 	b.t.Helper()
 	b.await(fmt.Sprintf(`((target) => (target?.click(), target))(
-		[...document.querySelectorAll("a, button")].find((e) => e.innerText.startsWith(%q) && !e.matches(":disabled")))`, label))
+		[...document.querySelectorAll("a, button, summary")].find((e) => e.innerText.startsWith(%q) && !e.matches(":disabled")))`, label))
 }
 
 func (b browser) fill(field, text string) {
@@ -119,11 +151,16 @@ func (b browser) fill(field, text string) {
 	b.do("type in "+field, chromedp.KeyEvent(text))
 }
 
-// look checks that the view fits a phone. With go test -artifacts it keeps screenshots.
+// look checks that the view fits a phone and a gloved finger. With go test -artifacts it keeps screenshots.
 func (b browser) look(name string) {
 	b.t.Helper()
 	if b.holds("document.documentElement.scrollWidth > innerWidth") {
 		b.t.Errorf("%s is wider than a phone", name)
+	}
+	const tooSmall = `[...document.querySelectorAll("button, .button, .row, nav a, input, select")]
+		.filter((e) => e.checkVisibility() && (e.offsetHeight < 48 || e.offsetWidth < 48 && e.type !== "checkbox")).map((e) => e.outerHTML).join()`
+	if small := must(chromedp.Run(b.ctx, chromedp.Evaluate[string](tooSmall))); small != "" {
+		b.t.Errorf("%s has controls under 48 px: %s", name, small)
 	}
 	for _, screen := range [][2]int64{{1280, 800}, {phoneWidth, phoneHeight}} {
 		b.do("resize", chromedp.EmulateViewport(screen[0], screen[1]))

@@ -2,56 +2,15 @@ package page_test
 
 import (
 	"bytes"
-	"image"
-	"image/png"
-	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"example.com/cairn/client"
-	"example.com/cairn/internal/crewtest"
 )
-
-type member struct {
-	*crewtest.Device
-	*client.Client
-	t *testing.T
-}
-
-func newCrew(t *testing.T) func(name string, island int) member {
-	needLong(t)
-	crew := crewtest.New()
-	t.Cleanup(crew.Close)
-	return func(name string, island int) member {
-		device := crew.Add(name, island)
-		return member{device, must(client.New(client.Config{URL: device.URL})), t}
-	}
-}
-
-func (m member) put(name, body string, options client.WriteOptions) {
-	crewtest.AwaitNeighbour(m.Device)
-	must(m.Put(m.t.Context(), name, []byte(body), options))
-}
-
-func (m member) get(name string) client.Version {
-	return must(m.Get(m.t.Context(), client.Me, name, client.ReadOptions{}))
-}
-
-func (b browser) write(name, text string) {
-	b.tap("Write")
-	b.fill("#name", name)
-	b.fill("#text", text)
-	b.tap("Save")
-}
 
 func TestADisplacedVersionCanBeDiscarded(t *testing.T) {
 	add := newCrew(t)
@@ -68,7 +27,9 @@ func TestADisplacedVersionCanBeDiscarded(t *testing.T) {
 	bo.MoveTo(1)
 
 	b := openBrowser(t, bo.URL+"/#/device")
-	b.see("Written over unseen", "ada/victims")
+	b.see("Written over unseen", "ada/victims", "two people")
+	b.tap("ada/victims")
+	b.see("one more", "Written over unseen", "two people")
 	b.look("displaced")
 	b.tap("Discard")
 	b.await("!" + showing("Written over unseen"))
@@ -78,7 +39,7 @@ func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {
 	add := newCrew(t)
 	ada := add("ada", 0)
 	b := openBrowser(t, ada.URL)
-	b.see("Catalog is behind", "does not mean there is nothing")
+	b.see("No other device is in reach", "does not mean there is nothing")
 	b.look("behind")
 
 	b.write("block7/victims", "two people")
@@ -93,12 +54,16 @@ func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {
 	b.write("block7/victims", "would overwrite it")
 	b.see("Not saved", "already have an item")
 	b.look("not-saved")
-	b.do("reload", chromedp.Reload())
-	b.await(`document.querySelector("#text")?.value === "would overwrite it"`)
+	b.reload()
+	b.seeValue("#text", "would overwrite it")
 	b.fill("#name", "mistake")
 	b.tap("Save")
 	b.tap("Discard")
+	b.see("Discarded", "Nobody else saw it")
 	b.await("!" + showing("On this device only"))
+	b.seeNo("Cannot be read")
+	b.seeNo("Fetching")
+	b.look("discarded")
 
 	b.tap("Outbox")
 	b.see("block7/victims")
@@ -133,7 +98,7 @@ func TestSearchingFollowingUpAndKeeping(t *testing.T) {
 	b.look("markup")
 
 	b.tap("Items")
-	b.tap("Near me")
+	b.tap("Near")
 	b.await("/plan[^]*33.m.E[^]*victims[^]*111.m.N/.test(document.body.innerText) && !" + showing("far/"))
 	b.look("near")
 	b.tap("block7/plan")
@@ -146,7 +111,8 @@ func TestSearchingFollowingUpAndKeeping(t *testing.T) {
 	b.fill("#search", "VICT")
 	b.await(`document.querySelectorAll("li").length === 1`)
 	b.tap("block7/victims")
-	b.see("two people, cellar", "Owner", "Version", "Checked")
+	b.see("two people, cellar", "Owner", "Written", "Checked")
+	b.seeNoVersionNumber()
 	b.seeNo("Delete")
 	b.tap("Add a follow-up")
 	b.tap("evacuated")
@@ -158,11 +124,14 @@ func TestSearchingFollowingUpAndKeeping(t *testing.T) {
 		t.Errorf("the follow-up is about %v", got.Place)
 	}
 	b.tap("Device")
-	b.see("1 device in reach", "3 of 3 items here")
+	b.see("1 device in reach")
 	b.look("device")
+	b.tap("What is kept")
+	b.see("3 of 3 items here")
 
 	b = openBrowser(t, bo.URL)
 	b.await(`document.querySelector("li.follow-up")?.previousSibling.innerText.startsWith("block7/victims")`)
+	b.seeNoVersionNumber()
 	b.look("list")
 	b.tap("block7/victims")
 	b.see("Latest follow-up: evacuated, by ada", "to the school")
@@ -186,9 +155,9 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 	cy.Start()
 
 	b := openBrowser(t, cy.URL)
-	b.see("Older one held")
+	b.see("Out of reach", "Older one held")
 	b.tap("map")
-	b.see("Unreachable in this island", "Only an older version")
+	b.see("Cannot be read here yet", "Only an older version")
 	b.seeNo("first draft")
 	b.look("unreachable")
 	b.tap("Show the older version")
@@ -200,12 +169,9 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 }
 
 func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
-	add := newCrew(t)
-	ada := add("ada", 0)
-	crewtest.AwaitNeighbour(ada.Device, add("bo", 0).Device)
+	ada, _ := newPair(t)
 	var losing, dated atomic.Bool
-	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(ada.URL)))
-	lossy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	lossy := ada.behindProxy(func(w http.ResponseWriter, r *http.Request, proxy http.Handler) {
 		if r.Method == http.MethodPut && losing.Load() {
 			proxy.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
@@ -214,10 +180,9 @@ func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
 			dated.Store(r.Header.Get("Cairn-Repeat-After-Ms") != "")
 		}
 		proxy.ServeHTTP(w, r)
-	}))
-	t.Cleanup(lossy.Close)
+	})
 
-	b := openBrowser(t, lossy.URL)
+	b := openBrowser(t, lossy)
 	losing.Store(true)
 	b.write("hazard", "gas")
 	b.see("Unconfirmed")
@@ -233,26 +198,6 @@ func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
 	}
 	ada.Stop()
 	b.see("not answering", "What you see is from")
-}
-
-func TestAPhotoIsShrunkToFit(t *testing.T) {
-	add := newCrew(t)
-	ada := add("ada", 0)
-	crewtest.AwaitNeighbour(ada.Device, add("bo", 0).Device)
-	noise, photo := image.NewGray(image.Rect(0, 0, 1600, 1200)), filepath.Join(t.TempDir(), "photo.png")
-	must(rand.NewChaCha8([32]byte{}).Read(noise.Pix))
-	file := must(os.Create(photo))
-	defer file.Close()
-	if err := png.Encode(file, noise); err != nil {
-		t.Fatal(err)
-	}
-
-	b := openBrowser(t, ada.URL+"/#/write")
-	b.fill("#name", "photo")
-	b.do("choose the photo", chromedp.SetUploadFiles("#file", []string{photo}))
-	b.tap("Save")
-	b.see("Saved on two devices")
-	b.await(`document.querySelector(".picture img")?.naturalWidth > 500`)
 }
 
 func TestAnEditKeepsTheBytesThatNobodyChanged(t *testing.T) {

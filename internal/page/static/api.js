@@ -1,21 +1,26 @@
 // @ts-check
 // The device's HTTP API, which /v1/openapi.yaml describes.
 
+import { reasons } from "./reasons.js";
+
 /** @typedef {{lat: number, lon: number}} Place */
 /**
- * @typedef {{owner: string, name: string, version: number, bytes: number, type: string, place: Place | null,
- *   age_ms: number, checked_ms: number, held: boolean, held_version?: number}} Item
+ * @typedef {{owner: string, name: string, version: number, bytes: number, type: string, place: Place | null, urgent: boolean,
+ *   age_ms: number, checked_ms: number, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
+ *   displaced: boolean, revoked?: boolean}} Item
  */
 /** @typedef {{items: Item[], next?: string, behind: boolean}} Listing */
-/** @typedef {{prefix: string, items: number, held_items: number, bytes: number, held_bytes: number}} Kept */
+/** @typedef {{items: number, bytes: number, held_items: number, held_bytes: number, group_items: number, group_bytes: number}} Readiness */
+/** @typedef {{prefix: string, owner: string, near: Place | null, within_m: number}} Selection */
+/** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**
- * @typedef {{id: number, owner: string, name: string, bytes: number, type: string, place: Place | null, delete: boolean,
+ * @typedef {{id: number, owner: string, name: string, bytes: number, type: string, place: Place | null, urgent: boolean, delete: boolean,
  *   age_ms: number, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
-/** @typedef {{name: string, member: boolean, quality: number, movement: {distance_m: number} | null}} Neighbour */
+/** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
  * @typedef {{device: string, incident: string, incident_id: string, place: Place | null, behind: boolean,
- *   group: string[], neighbours: Neighbour[], risks: string[], displaced: Item[],
+ *   group: string[], neighbours: Neighbour[], devices: {name: string, heard_ms: number | null}[], risks: string[], displaced: Item[],
  *   storage: {items: number, copies: number, backups: number, queued: number, used_bytes: number, budget_bytes: number}}} Status
  */
 
@@ -27,9 +32,8 @@ const graceSeconds = 10;
 export class Refusal extends Error {
   /** @param {Response} response @param {{error: string, reason: string, detail: string}} body */
   constructor(response, body) {
-    super(body.detail);
+    super(reasons.get(body.reason || body.error.replaceAll(" ", "-")) ?? body.detail);
     this.status = response.status;
-    this.reason = body.reason;
     this.retryMs = 1000 * Number(response.headers.get("Retry-After"));
   }
 }
@@ -77,14 +81,26 @@ export const getStatus = async () => (await send("/v1/status")).json();
 /** @param {Record<string, string>} query @returns {Promise<Listing>} */
 export const list = async (query) => (await send("/v1/items", query)).json();
 
+/** Returns the items of every page. @param {Record<string, string>} query @returns {Promise<Item[]>} */
+export async function listAll(query) {
+  const { items, next } = await list(query);
+  return next === undefined ? items : items.concat(await listAll({ ...query, page: next }));
+}
+
 /** Returns an item's entry in the catalog, which has none for a deleted item. @param {string} owner @param {string} name */
-export const lookUp = async (owner, name) => (await list({ owner, prefix: name, limit: "1" })).items.find((item) => item.name === name);
+export const lookUp = async (owner, name) => (await list({ owner, prefix: name, limit: "1" })).items.find((item) => sameName(item.name, name));
+
+/** Keyboards spell some letters in more than one way. @param {string} a @param {string} b */
+export const sameName = (a, b) => a.normalize() === b.normalize();
 
 /** @returns {Promise<QueuedWrite[]>} */
 export const getOutbox = async () => (await send("/v1/outbox")).json().writes;
 
-/** @returns {Promise<Kept[]>} */
+/** @returns {Promise<Plan[]>} */
 export const getKeeps = async () => (await send("/v1/keep")).json().keeps;
+
+/** Returns where the group is going next. @returns {Promise<Plan[]>} */
+export const getNext = async () => (await send("/v1/next")).json().next;
 
 // A header is a string of bytes, which the device reads as UTF-8.
 

@@ -8,8 +8,11 @@ import { byId, el, notice, show } from "./dom.js";
 import { editView, followUpView, writeView } from "./editor.js";
 import { ago, count, nameText } from "./format.js";
 import { itemView } from "./item.js";
-import { keepFresh } from "./live.js";
+import { keepFresh, remember } from "./live.js";
+import { mapView } from "./map.js";
 import { outboxView } from "./outbox.js";
+import { readyView } from "./ready.js";
+import { urgentBanner } from "./urgent.js";
 
 /** @import { Status } from "./api.js" */
 /** @import { View } from "./live.js" */
@@ -17,7 +20,7 @@ import { outboxView } from "./outbox.js";
 /** @type {Map<string, (view: View) => unknown>} */
 const views = new Map(Object.entries({
   "#/items": catalogView, "#/item": itemView, "#/write": writeView, "#/edit": editView,
-  "#/follow-up": followUpView, "#/outbox": outboxView, "#/device": deviceView,
+  "#/follow-up": followUpView, "#/outbox": outboxView, "#/map": mapView, "#/ready": readyView, "#/device": deviceView,
 }));
 
 /** @type {Status} */
@@ -25,15 +28,25 @@ let status;
 let answeredAt = 0;
 let leaving = new AbortController();
 
+/** How far each entry of the browser's history was scrolled when it was left. @type {Map<number, number>} */
+const scrolled = new Map();
+let entry = 0;
+history.scrollRestoration = "manual"; // the browser would try before the view has its content
+
 function openView() {
+  scrolled.set(entry, scrollY);
+  entry = history.state?.entry ?? Math.random();
+  remember(location.href, { entry });
   leaving.abort();
   leaving = new AbortController();
   const [asked, query] = location.hash.split("?");
   const route = views.has(asked) ? asked : "#/items";
   for (const tab of document.querySelectorAll("nav a")) tab.ariaCurrent = tab.getAttribute("href") === route ? "page" : null;
   const root = el("div");
+  const top = scrolled.get(entry) ?? 0;
+  if (top > 0) root.style.minHeight = `${top + innerHeight}px`;
   byId("view").replaceChildren(root);
-  scrollTo(0, 0);
+  scrollTo(0, top);
   views.get(route)?.({ root, parameters: new URLSearchParams(query), status: () => status, signal: leaving.signal });
 }
 
@@ -41,10 +54,11 @@ function showStatus() {
   const { device, neighbours, behind, storage, risks } = status;
   const alone = neighbours.length === 0;
   document.title = `${device} · Cairn`;
-  show(byId("device"), el("strong", {}, nameText(device)), el("span", {}, alone ? "Alone" : `${count(neighbours.length, "device")} in reach`));
-  show(byId("queued"), storage.queued > 0 && String(storage.queued));
+  show(byId("device"), el("strong", {}, nameText(device)),
+    storage.queued > 0 && el("a", { href: "#/outbox" }, `Outbox ${storage.queued}`),
+    el("span", {}, alone ? "Alone" : `${count(neighbours.length, "device")} in reach`));
   show(byId("alerts"),
-    (behind || alone) && notice("warning", behind ? "Catalog is behind" : "No other device is in reach",
+    (behind || alone) && notice("warning", alone ? "No other device is in reach" : "Still catching up on news",
       "Items and changes may be missing."),
     risks.length > 0 && location.hash !== "#/device" && el("p", {}, el("a", { href: "#/device" }, `${count(risks.length, "warning")} about this device`)));
 }
@@ -59,6 +73,7 @@ const refreshStatus = keepFresh(new AbortController().signal, async () => {
   [status, answeredAt] = [answer, Date.now()];
   showStatus();
   if (isNew) openView();
+  show(byId("banner"), ...(await urgentBanner(status)));
 });
 
 addEventListener("hashchange", () => {

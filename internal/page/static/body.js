@@ -1,18 +1,17 @@
 // @ts-check
 // Shows a body as a picture, as text or as a download, and never as markup.
 
+import { parameter, pictureType } from "./contenttype.js";
 import { el } from "./dom.js";
-import { size } from "./format.js";
+import { nameText, size } from "./format.js";
 
 /** @import { Body } from "./reader.js" */
 
-const pictureType = /^image\/(png|jpeg|gif|webp|avif|bmp|svg\+xml)\b/i;
-
 /** Returns undefined unless the body is text. @param {Body} body @param {boolean} exact refuses text with bytes that cannot be shown */
 export function textOf({ bytes, type }, exact = false) {
-  if (pictureType.test(type)) return undefined;
+  if (pictureType(type)) return undefined;
   try {
-    const text = new TextDecoder(/charset="?([\w-]+)/i.exec(type)?.[1], { fatal: exact || !type.startsWith("text/") }).decode(bytes);
+    const text = new TextDecoder(parameter(type, "charset"), { fatal: exact || !type.startsWith("text/") }).decode(bytes);
     return text.includes("\0") ? undefined : text;
   } catch {
     return undefined;
@@ -22,10 +21,19 @@ export function textOf({ bytes, type }, exact = false) {
 /** @type {WeakMap<Body, string>} */
 const encoded = new WeakMap();
 
-/** Unlike a blob's, a data URL's content never has this page's origin. @param {Body} body @param {string} type */
-function dataURL(body, type) {
+/** @param {Body} body */
+export function base64(body) {
   if (!encoded.has(body)) encoded.set(body, btoa(Array.from(body.bytes, (byte) => String.fromCharCode(byte)).join("")));
-  return `data:${type};base64,${encoded.get(body)}`;
+  return encoded.get(body);
+}
+
+/** Unlike a blob's, a data URL's content never has this page's origin. @param {Body} body @param {string} type */
+const dataURL = (body, type) => `data:${type};base64,${base64(body)}`;
+
+/** @param {string} type */
+export function captionElement(type) {
+  const caption = parameter(type, "caption");
+  return caption && el("p", { className: "caption" }, nameText(caption));
 }
 
 /** @type {WeakSet<Body>} */
@@ -35,7 +43,7 @@ const zoomed = new WeakSet();
 export function bodyElement(body, name) {
   const text = textOf(body);
   if (text !== undefined) return text !== "" && el("pre", { className: "text" }, text);
-  const picture = pictureType.exec(body.type)?.[0];
+  const picture = pictureType(body.type);
   if (!picture) {
     const href = dataURL(body, "application/octet-stream");
     return el("p", {}, el("a", { className: "button", href, download: name.split("/").at(-1) }, `Download (${size(body.bytes.length)})`));

@@ -1,21 +1,24 @@
 // @ts-check
 // The list of items, with search.
 
-import { expected, list } from "./api.js";
-import { actions, button, el, notice, show } from "./dom.js";
-import { count, link } from "./format.js";
-import { keepFresh } from "./live.js";
-import { Nearby } from "./nearby.js";
-import { rows } from "./rows.js";
+import { expected, getOutbox, list } from "./api.js";
+import { actions, button, el, notice, show, toggles } from "./dom.js";
+import { count, distance, itemLink, link } from "./format.js";
+import { jitterM, metres, placeText } from "./geo.js";
+import { keepFresh, remember } from "./live.js";
+import { rows, title } from "./rows.js";
+import { allFollowUps } from "./threads.js";
 
-/** @import { Listing, Status } from "./api.js" */
+/** @import { Listing, Place, QueuedWrite, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 const rowsAtOnce = 50;
 /** More than this needs a narrower search. */
 const mostRows = 1000;
-const radiiM = [100, 250, 1000, 5000];
-const scopes = { all: "All", near: "Near me", held: "On device", mine: "Mine" };
+const scopes = { all: "All", near: "Near", urgent: "Urgent", held: "On device", mine: "Mine" };
+
+/** @param {number} chosen @param {(m: number) => void} choose */
+export const radiusToggles = (chosen, choose) => toggles([100, 250, 1000, 5000].map((m) => [m, distance(m)]), chosen, choose);
 
 /** @typedef {{search: string, scope: string, within: string, rows: string}} Choice */
 
@@ -23,68 +26,82 @@ const scopes = { all: "All", near: "Near me", held: "On device", mine: "Mine" };
 export function catalogView({ root, parameters, status, signal }) {
   /** @type {Choice} */
   let choice = { search: "", scope: "all", within: "250", rows: String(rowsAtOnce), ...Object.fromEntries(parameters) };
-  const nearby = new Nearby();
+  /** Stays put until the device has moved, or the jitter of its fix would shuffle rows under a finger. @type {Place | null} */
+  let centre = null;
   const controls = el("div");
   const results = el("div", {}, el("p", {}, "Loading…"));
   const search = el("input", {
-    id: "search", type: "search", value: choice.search, placeholder: "Search names", ariaLabel: "Search names", autocapitalize: "none",
-    oninput: () => choose({ search: search.value.trim() }),
+    id: "search", type: "search", value: choice.search, placeholder: "Search names and owners", ariaLabel: "Search names and owners",
+    autocapitalize: "none", oninput: () => choose({ search: search.value.trim() }),
   });
   root.append(search, controls, results);
 
   /** @param {Partial<Choice>} change */
   function choose(change) {
     choice = { ...choice, rows: String(rowsAtOnce), ...change };
-    history.replaceState(null, "", link("items", choice));
+    remember(link("items", choice));
     refresh();
   }
 
-  /** @param {"scope" | "within"} key @param {[string, string][]} options */
-  const toggles = (key, options) => el("div", { className: "actions scopes" }, ...options.map(([value, label]) =>
-    Object.assign(button(label, () => choose({ [key]: value })), { ariaPressed: String(choice[key] === value) })));
+  /** @param {Choice} asked */
+  async function content(asked) {
+    const here = status().place;
+    if (!here || !centre || metres(centre, here) > jitterM) centre = here;
+    const filter = filterOf(asked, centre);
+    const query = { search: asked.search, limit: asked.rows };
+    // The outbox comes first: a write that has left it by now is in the catalog.
+    const queued = (await getOutbox()).filter((write) => (asked.search || asked.scope === "mine") && matches(write, asked.search));
+    const [listing, unfiltered, followUps] = await Promise.all([
+      filter && list({ ...query, ...filter.query }), asked.search && asked.scope !== "all" ? list(query) : undefined, allFollowUps()]);
+    const items = listing?.items ?? [];
+    const hidden = listing?.next === undefined && unfiltered && (unfiltered.items.length > items.length || unfiltered.next !== undefined);
+    return [
+      !filter && notice("warning", "No list", "This device has no position, so it cannot tell what is near."),
+      queued.length > 0 && notice("queued", "On this device only", ...queued.map((write) => el("a", { href: itemLink(write) }, title(write)))),
+      hidden && notice("plain", `The filter hides ${hiddenCount(unfiltered, items.length)}`, actions(button("Search all items", () => choose({ scope: "all" }), "primary"))),
+      filter && listing && items.length + queued.length === 0 && !hidden && nothing(listing, asked.search ? "such item" : filter.noun, status()),
+      asked.scope === "near" && items.length > 0 && el("p", { className: "facts" }, "Nearest first. Items without a place are not listed here."),
+      rows(items, followUps, here),
+      listing?.next !== undefined && (items.length < mostRows
+        ? actions(button("Show more", () => choose({ rows: String(Math.min(2 * items.length, mostRows)) })))
+        : el("p", {}, `These are the first ${count(items.length, "item")}. Search to find the others.`)),
+    ];
+  }
 
   const refresh = keepFresh(signal, async () => {
     const asked = choice;
-    show(controls, toggles("scope", Object.entries(scopes)),
-      asked.scope === "near" && toggles("within", radiiM.map((m) => [String(m), m < 1000 ? `${m} m` : `${m / 1000} km`])));
-    const listing = await (asked.scope === "near" ? nearby.list(asked, status().place) : list(queryOf(asked))).catch(expected);
-    if (asked !== choice) return;
-    if (listing instanceof Error || !listing) {
-      show(results, notice("warning", "No list", listing?.message ?? "This device has no position, so it cannot tell what is near."));
-      return;
-    }
-    const { items } = listing;
-    const shown = Math.min(items.length, Number(asked.rows));
-    const more = listing.next !== undefined || items.length > shown;
-    show(results,
-      ...caveats(listing, asked, status()),
-      asked.scope === "near" && nearby.explain(listing),
-      el("ul", {}, ...rows(items.slice(0, shown), status().place)),
-      more && (shown < mostRows
-        ? actions(button("Show more", () => choose({ rows: String(Math.min(2 * shown, mostRows)) })))
-        : el("p", {}, `These are the first ${count(shown, "item")}. Search to find the others.`)));
+    show(controls, toggles(Object.entries(scopes), asked.scope, (scope) => choose({ scope })),
+      asked.scope === "near" && radiusToggles(Number(asked.within), (m) => choose({ within: String(m), rows: asked.rows })));
+    const parts = await content(asked).catch((error) => [notice("warning", "No list", expected(error).message)]);
+    if (asked === choice) show(results, ...parts);
   });
 }
 
-/** @param {Choice} choice @returns {Record<string, string>} */
-function queryOf({ search, scope, rows }) {
-  const query = { search, limit: rows };
+/** @param {Choice} choice @param {Place | null} centre @returns {{query: Record<string, string>, noun: string} | null} */
+function filterOf({ scope, within }, centre) {
   switch (scope) {
-    case "held": return { ...query, held: "true" };
-    case "mine": return { ...query, owner: "me" };
-    default: return query;
+    case "near": return centre && { query: { near: placeText(centre), within, order: "near" }, noun: `item within ${distance(Number(within))}` };
+    case "urgent": return { query: { urgent: "true" }, noun: "urgent item" };
+    case "held": return { query: { held: "true" }, noun: "item that it holds" };
+    case "mine": return { query: { owner: "me" }, noun: "item of yours" };
+    default: return { query: {}, noun: "item" };
   }
 }
 
-/** Says what the list may lack. @param {Listing} listing @param {Choice} choice @param {Status} status */
-function caveats(listing, choice, status) {
-  const empty = listing.items.length === 0;
-  const doubtful = listing.behind || status.neighbours.length === 0;
-  const queued = status.storage.queued;
-  return [
-    queued > 0 && choice.scope === "mine" && notice("queued", "On this device only", el("a", { href: "#/outbox" }, `${count(queued, "write")} in the outbox`)),
-    empty && (doubtful
-      ? notice("warning", "Nothing listed, but that does not mean there is nothing", "This device may not have heard the latest news.")
-      : notice("plain", "This device knows of no such item", "Crews out of reach may have written one.")),
-  ];
+/** Searches the outbox as the device searches its catalog. @param {QueuedWrite} write @param {string} search */
+function matches(write, search) {
+  const fold = (/** @type {string} */ text) => text.normalize().toLowerCase();
+  return fold(search).split(/\s+/).every((word) => fold(`${write.name} ${write.owner}`).includes(word));
+}
+
+/** @param {Listing} unfiltered @param {number} shown */
+function hiddenCount({ items, next }, shown) {
+  return next === undefined ? count(items.length - shown, "result") : "more results";
+}
+
+/** @param {Listing} listing @param {string} noun @param {Status} status */
+function nothing(listing, noun, status) {
+  return listing.behind || status.neighbours.length === 0
+    ? notice("warning", "Nothing listed, but that does not mean there is nothing", "This device may not have heard the latest news.")
+    : notice("plain", `This device knows of no ${noun}`, "Crews out of reach may know more.");
 }

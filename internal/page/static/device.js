@@ -1,51 +1,47 @@
 // @ts-check
-// What the device knows of itself and its neighbours.
+// What the device knows of itself and the others.
 
-import { expected, send } from "./api.js";
-import { actions, button, el, notice, show, table } from "./dom.js";
-import { ago, count, degrees, nameText, size } from "./format.js";
-import { keeps } from "./keep.js";
+import { displacedVersions } from "./displaced.js";
+import { actions, el, linkButton, notice, show, table } from "./dom.js";
+import { ago, count, degrees, nameText, size, way } from "./format.js";
 import { keepFresh } from "./live.js";
 
-/** @import { Item, Neighbour } from "./api.js" */
+/** @import { Neighbour, Place, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 /** @param {View} view */
 export function deviceView(view) {
-  const [summary, neighbourList] = [el("div"), el("div")];
-  view.root.append(summary, keeps(view), neighbourList);
+  const displaced = displacedVersions(view);
   keepFresh(view.signal, async () => {
-    const { device, incident, place, group, neighbours, storage, risks, displaced } = view.status();
-    show(summary,
+    const { device, incident, place, group, neighbours, devices, storage, risks } = view.status();
+    const inReach = [...neighbours].sort((a, b) => Number(b.member) - Number(a.member) || a.name.localeCompare(b.name));
+    const beyond = devices.filter(({ name }) => name !== device && !neighbours.some((neighbour) => neighbour.name === name));
+    show(view.root,
       el("h1", {}, nameText(device)),
       ...risks.map((risk) => notice("warning", "At risk", risk)),
-      ...displaced.map(displacedNotice),
+      ...(await displaced.all()),
       table([
         ["Incident", nameText(incident)],
         ["Position", place ? degrees(place) : "None"],
         ["Group", count(group.length, "device")],
-        ["Catalog", count(storage.items, "item")],
-        ["On device", `${count(storage.copies, "item")}, with ${count(storage.backups, "backup")} for others`],
+        ["Knows of", count(storage.items, "item")],
+        ["Holds", `${count(storage.copies, "item")}, with ${count(storage.backups, "backup")} for others`],
         ["Space", `${size(storage.used_bytes)} of ${size(storage.budget_bytes)}`],
-      ]));
-    const byName = [...neighbours].sort((a, b) => Number(b.member) - Number(a.member) || a.name.localeCompare(b.name));
-    show(neighbourList, el("h2", {}, `${count(neighbours.length, "device")} in reach`), el("ul", {}, ...byName.map(neighbourRow)));
+      ]),
+      actions(linkButton("Outbox", "#/outbox"), linkButton("What is kept", "#/ready")),
+      el("h2", {}, `${count(neighbours.length, "device")} in reach`),
+      el("ul", {}, ...inReach.map((neighbour) => neighbourRow(neighbour, place))),
+      beyond.length > 0 && el("h2", {}, `${count(beyond.length, "device")} further off`),
+      el("ul", {}, ...beyond.sort((a, b) => a.name.localeCompare(b.name)).map(heardRow)));
   });
 }
 
-/** @param {Neighbour} neighbour */
-function neighbourRow({ name, member, quality, movement }) {
-  const facts = [member ? "your group" : "another group", `link ${Math.round(100 * quality)}%`, movement && `${Math.round(movement.distance_m)}\u00a0m`];
-  return el("li", {}, el("b", {}, nameText(name)), ` · ${facts.filter(Boolean).join(" · ")}`);
-}
+/** @param {string} name @param {string[]} facts */
+const deviceRow = (name, ...facts) => el("li", {}, el("b", {}, nameText(name)), ` · ${facts.filter(Boolean).join(" · ")}`);
 
-/** @param {Item} item */
-function displacedNotice({ owner, name, version, age_ms }) {
-  const path = `/v1/displaced/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
-  return notice("warning", "Written over unseen", `Its owner replaced this version, saved ${ago(age_ms)}, without having seen it.`,
-    el("a", { href: `${path}?version=${version}` }, nameText(`${owner}/${name}`)),
-    actions(button("Discard", async () => {
-      if (!confirm(`Discard this version of ${name}? It may be on no other device.`)) return;
-      await send(path, { version: String(version) }, { method: "DELETE" }).catch((error) => alert(expected(error).message));
-    }, "danger")));
-}
+/** @param {Neighbour} neighbour @param {Place | null} here */
+const neighbourRow = ({ name, member, one_way, quality, place }, here) =>
+  deviceRow(name, member ? "your group" : "another group", one_way ? "does not hear you" : `link\u00a0${Math.round(100 * quality)}%`, way(here, place));
+
+/** @param {Status["devices"][number]} device */
+const heardRow = ({ name, heard_ms }) => deviceRow(name, heard_ms === null ? "not heard of since this device started" : `last heard of ${ago(heard_ms)}`);

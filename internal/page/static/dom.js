@@ -22,11 +22,21 @@ export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(
 /** @param {string} label @param {() => unknown} onclick */
 export const button = (label, onclick, className = "") => el("button", { type: "button", className, onclick }, label);
 
+/** @param {string} label @param {string} href */
+export const linkButton = (label, href, className = "") => el("a", { className: `button ${className}`, href }, label);
+
+/** Leads to a view that takes this one's place, so that Back skips the way there. @param {string} label @param {string} href */
+export const swapButton = (label, href) => button(label, () => location.replace(href));
+
+/** A row of buttons of which one is pressed. @template T @param {[T, string][]} options @param {T} chosen @param {(value: T) => void} choose */
+export const toggles = (options, chosen, choose) => el("div", { className: "actions toggles" },
+  ...options.map(([value, label]) => Object.assign(button(label, () => choose(value)), { ariaPressed: String(value === chosen) })));
+
 /** @param {Child[]} children */
 export const actions = (...children) => el("div", { className: "actions" }, ...children);
 
 /**
- * @param {"plain" | "warning" | "saved" | "queued" | "not-saved" | "unconfirmed"} kind
+ * @param {"plain" | "warning" | "ready" | "saved" | "queued" | "not-saved" | "unconfirmed"} kind
  * @param {string} headline
  * @param {Child[]} more strings become paragraphs
  */

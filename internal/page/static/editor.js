@@ -1,124 +1,187 @@
 // @ts-check
-// The form for a new item, an edit or a follow-up.
+// The views that write: a new item, an edit and a follow-up.
 
-import { expected, getOutbox, lookUp } from "./api.js";
-import { fitted, maxBodyBytes } from "./attachment.js";
-import { textOf } from "./body.js";
-import { actions, button, el, notice, show } from "./dom.js";
-import { link, nameText, size } from "./format.js";
-import { queuedBody } from "./outbox.js";
-import { Reader, whyUnreachable } from "./reader.js";
-import { followUpPrefix } from "./rows.js";
+import { expected, getOutbox, lookUp, send } from "./api.js";
+import { bodyElement, captionElement } from "./body.js";
+import { parameter } from "./contenttype.js";
+import { actions, button, el, notice, show, swapButton } from "./dom.js";
+import { Draft } from "./draft.js";
+import { Form, utf8 } from "./form.js";
+import { count, itemLink, nameText } from "./format.js";
+import { parsePlace } from "./geo.js";
+import { queuedBody, standing } from "./outbox.js";
+import { Reader } from "./reader.js";
+import { title } from "./rows.js";
+import { followUpPrefix } from "./threads.js";
 import { nameTaken, notSaved, save } from "./writer.js";
 
-/** @import { Place } from "./api.js" */
+/** @import { QueuedWrite } from "./api.js" */
+/** @import { Child } from "./dom.js" */
+/** @import { Content } from "./form.js" */
 /** @import { View } from "./live.js" */
-/** @import { Body } from "./reader.js" */
 /** @import { Write } from "./writer.js" */
 
-/**
- * What the form starts from. original makes it a follow-up, and body an edit. over is as in Write.
- * @typedef {{title: string, name?: string, original?: {owner: string, name: string}, body?: Body, place?: Place | null, over?: number}} Start
- */
+/** An item of one's own as it stands: without a body if there is none. over is as in Write. @typedef {Content & {over?: number}} Own */
 
-const plainText = "text/plain; charset=utf-8";
+const maxNameBytes = 255;
 const commonFollowUps = ["evacuated", "searched", "cleared", "still there"];
 
 /** @param {View} view */
-export const writeView = (view) => form(view, { title: "Write an item", over: 0 });
+export function writeView(view) {
+  const at = view.parameters.get("at");
+  const form = new Form(view, new Draft(view.status().incident_id, `write/${at}`), { place: parsePlace(at) }, "");
+  form.name.placeholder = "block7/victims";
+  form.element.prepend(el("label", {}, "Name", form.name));
+  open(view, form, [el("h1", {}, "Write an item")], {
+    leave: "#/items",
+    async target() {
+      const name = form.name.value.trim();
+      // A queued write's condition is tested only once a neighbour appears, and the person should know now.
+      return nameProblem(name) ?? ((await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
+    },
+  });
+}
 
 /** @param {View} view */
 export async function followUpView(view) {
   const original = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
-  const listed = await lookUp(original.owner, original.name).catch(expected);
-  form(view, { title: "Add a follow-up", original, place: listed instanceof Error ? null : listed?.place, over: 0 });
+  const prefix = followUpPrefix(original);
+  const record = await standing(original).catch((error) => void expected(error));
+  const form = new Form(view, new Draft(view.status().incident_id, `follow-up/${prefix}`), { place: record?.place }, "");
+  form.element.prepend(
+    el("label", {}, "In a few words, which everyone sees in the list", form.name),
+    actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
+  open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner))], {
+    leave: itemLink(original),
+    about: record && "version" in record ? String(record.version) : undefined,
+    async target() {
+      const words = form.name.value.trim();
+      if (words === "") return "It needs a few words.";
+      if (words.includes("/")) return "These few words cannot hold a slash.";
+      // Saying the same again is news, and must not replace the details of the first time.
+      for (let time = 1; ; time++) {
+        const name = prefix + (time === 1 ? words : `${words} (${time})`);
+        const problem = nameProblem(name);
+        if (problem || !(await standing({ owner: view.status().device, name }))) return problem ?? { name, over: 0 };
+      }
+    },
+  });
 }
 
 /** @param {View} view */
 export async function editView(view) {
+  const item = { owner: view.status().device, name: view.parameters.get("name") ?? "" };
   show(view.root, notice("plain", "Fetching…"));
-  const start = await latestOwn(view, view.parameters.get("name") ?? "").catch((error) => expected(error).message);
-  show(view.root, typeof start === "string" && notice("warning", "This item cannot be edited now", start));
-  if (typeof start !== "string") form(view, start);
+  try {
+    const own = await latestOwn(view, item.name);
+    const refused = (await getOutbox()).find((write) => String(write.id) === view.parameters.get("refused"));
+    const start = refused ? await contentOf(refused) : own;
+    show(view.root);
+    edit(view, item, own, start, refused);
+  } catch (error) {
+    show(view.root, notice("warning", "This item cannot be edited now", expected(error).message), actions(swapButton("Cancel", itemLink(item))));
+  }
 }
 
-/** Returns the last thing written under a name, or why it cannot be had. @param {View} view @param {string} name @returns {Promise<Start | string>} */
-async function latestOwn(view, name) {
-  const waiting = await lastWaiting(name);
-  if (waiting) return { title: "Edit", name, body: await queuedBody(waiting), place: waiting.place };
-  const reader = new Reader(view, view.status().device, name);
-  const [listed] = await Promise.all([lookUp(reader.owner, name), reader.read()]);
-  if (reader.failure) return whyUnreachable(reader.failure);
-  return reader.got && !reader.got.deleted ? { title: "Edit", name, body: reader.got, place: listed?.place, over: reader.got.version } : "It is deleted.";
+/**
+ * @param {View} view @param {{owner: string, name: string}} item @param {Own} own @param {Content} start
+ * @param {QueuedWrite} [refused] the write that start is from, which this one replaces
+ */
+function edit(view, item, own, start, refused) {
+  const form = new Form(view, new Draft(view.status().incident_id, `edit/${refused?.id}/${item.name}`), start, fingerprint(start));
+  const conflict = el("div", { id: "conflict" });
+  const showConflict = () => show(conflict, own.body
+    ? notice("warning", "This item changed meanwhile", "It now says:", bodyElement(own.body, item.name), captionElement(own.body.type),
+      "Yours is still below. Save puts it in place of this.")
+    : notice("warning", "This item is deleted", "Save brings it back, with what is below."));
+  if (!own.body || form.fields.base !== fingerprint(own)) showConflict();
+
+  open(view, form, [el("h1", {}, "Edit ", title(item)), conflict], {
+    leave: itemLink(item),
+    about: parameter(start.body?.type ?? "", "about"),
+    async target() {
+      // If the item cannot be read just now, the write's condition guards it.
+      const seen = own;
+      own = await latestOwn(view, item.name, 0).catch((error) => (expected(error), seen));
+      if (fingerprint(own) === fingerprint(seen)) return { name: item.name, over: own.over };
+      showConflict();
+      scrollTo(0, 0);
+      return "Look at what changed, then save again.";
+    },
+    onSaved: () => refused && send(`/v1/outbox/${refused.id}`, {}, { method: "DELETE" }).catch(expected),
+  });
 }
+
+/** @param {QueuedWrite} write @returns {Promise<Content>} */
+const contentOf = async (write) => ({ body: await queuedBody(write), place: write.place, urgent: write.urgent });
+
+/** @param {View} view @param {string} name @param {number} [waitSeconds] @returns {Promise<Own>} */
+async function latestOwn(view, name, waitSeconds) {
+  const reader = new Reader(view, view.status().device, name);
+  const record = await standing(reader);
+  if (!record) return { over: 0 };
+  if ("state" in record) return contentOf(record);
+  await reader.read(waitSeconds);
+  if (reader.failure) throw reader.failure;
+  if (!reader.got || reader.got.deleted) return { over: 0 };
+  const listed = reader.got.version === record.version ? record : await lookUp(reader.owner, name);
+  return { body: reader.got, place: listed?.place, urgent: listed?.urgent, over: reader.got.version };
+}
+
+/** Unlike a version, it stays the same when a queued write is saved. @param {Content} content */
+const fingerprint = ({ body, urgent }) => (body ? `${urgent}/${parameter(body.type, "caption")}/${body.bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 1)}` : "");
 
 /** @param {string} name */
-const lastWaiting = async (name) => (await getOutbox()).filter((write) => write.name === name && write.state === "waiting").at(-1);
-
-/** A queued write's condition is tested only once a neighbour appears, and the person should know now. @param {string} name */
-async function isTaken(name) {
-  const waiting = await lastWaiting(name);
-  return waiting ? !waiting.delete : (await lookUp("me", name)) !== undefined;
+function nameProblem(name) {
+  if (name === "" || name === "." || name === "..") return "It needs a name.";
+  if (/\p{Cc}/u.test(name)) return "The name has a tab or another invisible character. Type it afresh.";
+  const excess = utf8(name).length - maxNameBytes;
+  return excess > 0 ? `The name is too long by up to ${count(excess, "letter")}.` : undefined;
 }
 
-/** @param {View} view @param {Start} start */
-function form(view, start) {
-  const { original } = start;
-  const oldText = start.body && textOf(start.body, true)?.replace(/\r\n?/g, "\n"); // as a text area gives it back
-  // A draft outlasts a reload or a look at another item, but not a newer version.
-  const draftKey = `draft/${view.status().incident_id}/${location.hash}/${start.over}`;
-  const draft = JSON.parse(sessionStorage.getItem(draftKey) ?? "{}");
-  const name = el("input", {
-    id: "name", required: true, value: start.name ?? draft.name ?? "", readOnly: start.name !== undefined,
-    autocapitalize: "none", autocomplete: "off", placeholder: original ? "" : "block7/victims",
-  });
-  const text = el("textarea", { id: "text", rows: 6, dir: "auto", value: draft.text ?? oldText ?? "" });
-  const file = el("input", { id: "file", type: "file" });
-  const here = el("input", { id: "here", type: "checkbox", checked: !start.body && !start.place });
+/**
+ * Shows a form with Save and Cancel.
+ * @param {View} view @param {Form} form @param {Child[]} heading
+ * @param {{leave: string, about?: string, target: () => Promise<Pick<Write, "name" | "over"> | string>, onSaved?: () => unknown}} how
+ *   leave is where Cancel leads, and target gives the name and condition, or why there are none
+ */
+function open(view, form, heading, { leave, about, target, onSaved }) {
   const outcome = el("div", { id: "outcome", role: "status" });
-  function keepDraft() {
-    show(outcome); // it was about the text as it stood
-    sessionStorage.setItem(draftKey, JSON.stringify({ name: name.value, text: text.value }));
-  }
-  const fields = el("fieldset", { oninput: keepDraft },
-    el("label", {}, original ? "In a few words, which everyone sees in the list" : "Name", name),
-    original && actions(...commonFollowUps.map((words) => button(words, () => ((name.value = words), keepDraft())))),
-    (!start.body || oldText !== undefined) && el("label", {}, original ? "Details, if any" : "Text", text),
-    el("label", {}, start.body ? "Replace it with a photo or file" : "Or a photo or file", file),
-    el("label", { className: "choice" }, here, "It is about where I am now", !view.status().place && " (no position yet)"),
-    actions(el("button", { className: "primary" }, "Save")));
-  view.root.append(el("h1", {}, start.title), original ? el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)) : "",
-    el("form", { onsubmit: (event) => (event.preventDefault(), submit()) }, fields), outcome);
+  form.onchange = () => show(outcome); // it was about the text as it stood
+  form.element.append(actions(button("Cancel", cancel), el("button", { className: "primary" }, "Save")));
+  view.root.append(el("div", {}, ...heading), el("form", { onsubmit: (event) => (event.preventDefault(), submit()) }, form.element), outcome);
 
-  /** Returns the write, or why there is none. @returns {Promise<Write | string>} */
+  function cancel() {
+    if (form.isTouched && !confirm("Throw away what you have typed?")) return;
+    form.draft.clear();
+    location.replace(leave);
+  }
+
+  /** @returns {Promise<Write | string>} */
   async function compose() {
-    const typed = start.name ?? name.value.trim();
-    if (typed === "" || typed === "." || typed === "..") return "It needs a name.";
-    if (original && typed.includes("/")) return "These few words cannot hold a slash.";
-    const full = original ? followUpPrefix(original.owner, original.name) + typed : typed;
-    const common = { name: full, over: start.over, place: (here.checked && view.status().place) || start.place };
-    if (start.over === 0 && (await isTaken(full))) return nameTaken;
-    const chosen = file.files?.[0];
-    if (chosen) {
-      if (text.value !== "" && text.value !== oldText) return "An item is either text or a file. Clear the text, and add it as a follow-up afterwards.";
-      const body = await fitted(chosen);
-      return body ? { ...common, body, type: body.type } : `This file has ${size(chosen.size)}, and an item holds up to ${size(maxBodyBytes)}.`;
-    }
-    if (start.body && (oldText === undefined || text.value === oldText)) return { ...common, body: new Blob([start.body.bytes]), type: start.body.type };
-    return { ...common, body: new Blob([text.value]), type: start.body?.type.replace(/charset=[^;]*/i, "charset=utf-8") ?? plainText };
+    const content = form.content(about);
+    if (typeof content === "string") return content;
+    const named = await target().catch((error) => expected(error).message);
+    return typeof named === "string" ? named : { ...content, ...named };
   }
 
   async function submit() {
-    fields.disabled = true;
-    const write = await compose().catch((error) => expected(error).message);
+    form.element.disabled = true;
+    const write = await compose();
     if (typeof write === "string") {
       show(outcome, notSaved(write));
-    } else if (await save(view.status(), write, (state) => show(outcome, state))) {
-      sessionStorage.removeItem(draftKey);
-      if (!view.signal.aborted) location.replace(link("item", { owner: view.status().device, name: write.name }));
-    } else if (view.signal.aborted) {
-      alert(`${write.name}\n${outcome.innerText}`);
+    } else {
+      const ending = await save(view.status(), write, (state) => show(outcome, state));
+      if (ending === "taken") {
+        form.draft.clear();
+        await onSaved?.();
+        if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: write.name }));
+      } else if (view.signal.aborted) {
+        alert(`${write.name}\n${outcome.textContent}`);
+      } else if (ending === "outdated") {
+        await compose(); // shows what changed
+      }
     }
-    fields.disabled = false;
+    form.element.disabled = false;
   }
 }

@@ -2,17 +2,21 @@
 // Numbers, names and places in words.
 
 import { el } from "./dom.js";
+import { metres, offset } from "./geo.js";
 
 /** @import { Place } from "./api.js" */
 
 /** Gives a time in the largest unit that fits it twice. @param {number} ms */
-export function ago(ms) {
+export function duration(ms) {
   const seconds = ms / 1000;
   /** @type {[number, string][]} */
   const units = [[86400, "days"], [3600, "h"], [60, "min"]];
   const [length, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, "s"];
-  return `${Math.floor(seconds / length)}\u00a0${unit}\u00a0ago`;
+  return `${Math.floor(seconds / length)}\u00a0${unit}`;
 }
+
+/** @param {number} ms */
+export const ago = (ms) => `${duration(ms)}\u00a0ago`;
 
 /** @param {number} bytes */
 export function size(bytes) {
@@ -27,27 +31,28 @@ export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? 
 export const nameText = (name) =>
   el("bdi", {}, name.replace(/\p{Bidi_Control}/gu, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`));
 
-const metresPerDegree = 111320;
+/** @param {number} m */
+export const distance = (m) => (m < 1000 ? `${Math.round(m)}\u00a0m` : `${Number((m / 1000).toFixed(1))}\u00a0km`);
 
-/** @param {Place} from @param {Place} to @returns {[number, number]} metres east and north */
-function offset(from, to) {
-  const lon = ((to.lon - from.lon + 540) % 360) - 180;
-  return [lon * metresPerDegree * Math.cos((from.lat * Math.PI) / 180), (to.lat - from.lat) * metresPerDegree];
-}
-
-/** @param {Place} from @param {Place} to */
-export const metres = (from, to) => Math.hypot(...offset(from, to));
+/** A fix cannot tell the direction of anything nearer. */
+const sameSpotM = 5;
 
 /** Such as "120 m NE". @param {Place | null} from @param {Place | null} to */
 export function way(from, to) {
   if (!from || !to) return "";
-  const far = metres(from, to);
+  if (metres(from, to) < sameSpotM) return "right here";
   const point = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"].at(Math.round(Math.atan2(...offset(from, to)) / (Math.PI / 4)));
-  return `${far < 2000 ? `${Math.round(far)}\u00a0m` : `${(far / 1000).toFixed(1)}\u00a0km`}\u00a0${point}`;
+  return `${distance(metres(from, to))}\u00a0${point}`;
 }
 
 /** @param {Place} place */
 export const degrees = (place) => `${place.lat.toFixed(5)}, ${place.lon.toFixed(5)}`;
 
+/** Such as "120 m NE", or the degrees if the device has no position. @param {Place | null} here @param {Place} place */
+export const whereabouts = (here, place) => way(here, place) || degrees(place);
+
 /** The address of one of the page's views. @param {string} view @param {Record<string, string>} parameters */
 export const link = (view, parameters) => `#/${view}?${new URLSearchParams(parameters)}`;
+
+/** @param {{owner: string, name: string}} item */
+export const itemLink = ({ owner, name }) => link("item", { owner, name });

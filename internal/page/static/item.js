@@ -1,16 +1,19 @@
 // @ts-check
 // One item: its body, what is known of it, and what can be done with it.
 
-import { lookUp } from "./api.js";
-import { bodyElement } from "./body.js";
-import { actions, button, el, notice, show, table } from "./dom.js";
+import { lookUp, sameName } from "./api.js";
+import { bodyElement, captionElement } from "./body.js";
+import { displacedVersions } from "./displaced.js";
+import { actions, button, el, linkButton, notice, show, swapButton, table } from "./dom.js";
 import { followUps } from "./followups.js";
-import { ago, degrees, link, nameText, size, way } from "./format.js";
-import { keeps } from "./keep.js";
+import { ago, degrees, itemLink, link, nameText, size, way } from "./format.js";
+import { placeText } from "./geo.js";
 import { keepFresh, sleep } from "./live.js";
-import { QueuedWrites, discardButton, queuedNotice } from "./outbox.js";
-import { Reader, whyUnreachable } from "./reader.js";
-import { parseFollowUp } from "./rows.js";
+import { QueuedWrites, discardedNotice, mayBeSaved, queuedActions, queuedNotice, standing } from "./outbox.js";
+import { blockOffer } from "./plans.js";
+import { Reader } from "./reader.js";
+import { reachWords, tag } from "./rows.js";
+import { isCurrent, parseFollowUp } from "./threads.js";
 import { save } from "./writer.js";
 
 /** @import { Item, Status } from "./api.js" */
@@ -27,25 +30,40 @@ export function itemView(view) {
   const original = parseFollowUp(name);
   const reader = new Reader(view, owner, name);
   const queued = new QueuedWrites();
+  const displaced = displacedVersions(view);
   const [headline, outcome, content] = [el("div"), el("div", { role: "status" }), el("div", { id: "item" })];
+  /** There never was such an item but in the outbox, so nothing is to be fetched. */
+  let onlyQueued = false;
+  let inDoubt = false;
   view.root.append(
     el("h1", {}, nameText(original?.label ?? name)),
-    original ? el("p", {}, "Follow-up to ", el("a", { href: link("item", { owner: original.owner, name: original.name }) }, nameText(original.name))) : "",
-    headline, outcome, content, original ? "" : followUps(view, owner, name, headline), keeps(view, name));
+    original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
+    headline, outcome, content, original ? "" : followUps(view, { owner, name }, headline), blockOffer(view, name));
+
+  /** @param {HTMLElement} state */
+  function tell(state) {
+    show(outcome, state);
+    scrollTo(0, 0);
+    refresh();
+  }
 
   /** @param {number | undefined} over */
   async function remove(over) {
     if (!confirm(`Delete ${name} for everyone?`)) return;
-    if (await save(view.status(), { name, over }, (state) => (show(outcome, state), outcome.scrollIntoView()))) show(outcome);
+    if ((await save(view.status(), { name, over }, tell)) === "taken") show(outcome);
     refresh();
   }
 
   const refresh = keepFresh(view.signal, async () => {
     // The outbox comes first: a write that has left it by now is in the catalog.
-    if (mine) await queued.refresh((write) => write.name === name);
-    const listed = await lookUp(owner, name);
-    const neverSaved = !listed && !reader.got && queued.writes.length > 0;
-    if (!neverSaved && reader.isDue(listed)) {
+    if (mine) await queued.refresh((write) => sameName(write.name, name));
+    const [listed, about] = await Promise.all([lookUp(owner, name), original ? standing(original) : undefined]);
+    onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
+    inDoubt ||= queued.writes.some(mayBeSaved);
+    if (onlyQueued && queued.writes.every((write) => write.delete && write.state === "waiting")) {
+      return show(content, outcome.childNodes.length === 0 && discardedNotice(name, inDoubt));
+    }
+    if (!onlyQueued && reader.isDue(listed)) {
       const reading = reader.read();
       if (listed?.held) await Promise.race([reading, sleep(glimpseMs)]);
       if (reader.busy) reading.then(() => (reader.failure || reader.isCurrent(listed)) && refresh());
@@ -54,15 +72,22 @@ export function itemView(view) {
     const settled = mine && queued.writes.length === 0 && outcome.childNodes.length === 0 && reader.isCurrent(listed);
     const { got } = reader;
     show(content,
-      ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), actions(discardButton(write, refresh)))),
+      (waiting ?? listed)?.urgent && el("p", {}, tag("urgent", "Urgent")),
+      listed?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
+      listed && !isCurrent(listed, about) && notice("warning", "About an earlier version", "Whoever wrote this had not seen the item as it is now."),
+      ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
       settled && notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices"),
-      ...(neverSaved ? [] : availability(reader, listed, refresh)),
+      ...(onlyQueued ? [] : availability(reader, listed, refresh)),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
-      facts(reader, listed, view.status()),
-      mine && (waiting ? !waiting.delete : listed) && actions(
-        el("a", { className: "button", href: link("edit", { name }) }, "Edit"),
-        button("Delete", () => remove(waiting ? undefined : listed?.version), "danger")));
+      captionElement(got?.type ?? listed?.type ?? ""),
+      ...(await displaced.of({ owner, name }, listed?.displaced ?? false)),
+      !onlyQueued && facts(reader, listed, view.status()),
+      actions(
+        listed?.place && linkButton("Map", link("map", { at: placeText(listed.place) })),
+        ...(mine && (waiting ? !waiting.delete : listed)
+          ? [swapButton("Edit", link("edit", { name })), button("Delete", () => remove(waiting ? undefined : listed?.version), "danger")]
+          : [])));
   });
 }
 
@@ -73,24 +98,23 @@ function availability(reader, listed, refresh) {
   const hasOlder = !got && listed && !listed.held && listed.held_version !== undefined && listed.held_version >= reader.floor();
   return [
     failure
-      ? notice("warning", "Unreachable in this island", whyUnreachable(failure), "It appears here by itself once it can be reached.")
+      ? notice("warning", "Cannot be read here yet", failure.message, "It appears by itself once it can be reached.")
       : notice("plain", "Fetching…"),
     hasOlder && actions(button("Show the older version", () => reader.readOlder().then(refresh), "primary")),
-    got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner saved a newer one ${ago(listed.age_ms)}.`),
+    got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner wrote a newer one ${ago(listed.age_ms)}.`),
   ];
 }
 
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
 function facts({ owner, got }, listed, { device, place: here }) {
-  const version = got?.version ?? listed?.version;
   const ageMs = got && got.version !== listed?.version ? Date.now() - got.savedAt : listed?.age_ms;
   const checkedMs = listed?.checked_ms ?? (got && Date.now() - got.checkedAt);
   return table([
     ["Owner", nameText(owner)],
-    ["Saved", ageMs !== undefined && ago(ageMs)],
-    ["Checked", checkedMs !== undefined && `${ago(checkedMs)}${owner === device ? "" : ". Later changes may not have reached this device."}`],
-    ["Version", version !== undefined && String(version)],
+    [got?.deleted && !listed ? "Deleted" : "Written", ageMs !== undefined && ago(ageMs)],
+    ["Checked", owner !== device && checkedMs !== undefined && `${ago(checkedMs)}. Later changes may not have reached this device.`],
     ["Place", listed?.place && `${way(here, listed.place)} (${degrees(listed.place)})`],
+    ["Copy", listed && tag(listed.reach, reachWords[listed.reach])],
     ["Size", got ? !got.deleted && size(got.bytes.length) : listed && size(listed.bytes)],
   ]);
 }

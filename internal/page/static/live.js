@@ -13,6 +13,9 @@ import { expected } from "./api.js";
 
 export const refreshMs = 2000;
 
+/** Puts a view's choices where Back and a reload find them. @param {string} address @param {object} [state] what is too long for an address */
+export const remember = (address, state) => history.replaceState({ ...history.state, ...state }, "", address);
+
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 

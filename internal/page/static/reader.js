@@ -41,9 +41,9 @@ export class Reader {
     return !this.busy && !this.isCurrent(listed) && performance.now() >= this.#triedAt + pauseMs;
   }
 
-  async read() {
+  async read(seconds = waitSeconds) {
     this.busy = true;
-    this.failure = await this.#get({ wait: `${waitSeconds}s` });
+    this.failure = await this.#get({ wait: `${seconds}s` });
     this.#triedAt = performance.now();
     this.busy = false;
   }
@@ -72,15 +72,3 @@ export class Reader {
     }
   }
 }
-
-/** @type {Record<string, string>} */
-const reasons = {
-  "no-holder": "No device in reach has it.",
-  "channel-busy": "The radio is too busy to bring it just now.",
-  "only-older": "Only an older version is in reach.",
-  "unknown-item": "This device has not heard of it. It may exist beyond the devices in reach.",
-  "catching-up": "This device is still comparing its catalog with the others'.",
-};
-
-/** @param {Refusal | Silence} failure */
-export const whyUnreachable = (failure) => (failure instanceof Refusal && reasons[failure.reason]) || failure.message;

@@ -1,51 +1,67 @@
 // @ts-check
-// An item as a row of a list, and the naming rule for follow-ups.
+// Items as the rows of a list.
 
+import { captionElement } from "./body.js";
 import { el } from "./dom.js";
-import { ago, link, nameText, way } from "./format.js";
+import { ago, count, itemLink, nameText, way } from "./format.js";
+import { isCurrent, keyOf, newestFirst, parseFollowUp } from "./threads.js";
 
 /** @import { Item, Place } from "./api.js" */
+/** @import { Child } from "./dom.js" */
 
-/** A follow-up to OWNER/NAME is anybody's item called NAME/@OWNER/LABEL. @param {string} owner @param {string} name */
-export const followUpPrefix = (owner, name) => `${name}/@${owner}/`;
+const mostFollowUps = 3;
 
-/** Returns the original and the label, if this is a follow-up's name. @param {string} name */
-export function parseFollowUp(name) {
-  const parts = /^(.+)\/@([^/]+)\/([^/]+)$/s.exec(name);
-  return parts && { name: parts[1], owner: parts[2], label: parts[3] };
+export const reachWords = { "device": "Held here", "group": "In the group", "out-of-reach": "Out of reach" };
+
+/** @param {string} kind @param {string} text */
+export const tag = (kind, text) => el("span", { className: `tag ${kind}` }, text);
+
+/** @param {{name: string}} item */
+export function title({ name }) {
+  const to = parseFollowUp(name);
+  return to ? el("span", {}, nameText(to.label), ", follow-up to ", nameText(to.name)) : nameText(name);
+}
+
+/** @param {Item} item @param {Place | null} here @param {Child} heading */
+export function rowLink(item, here, heading = title(item)) {
+  const distance = way(here, item.place);
+  return el("a", { className: "row", href: itemLink(item) },
+    el("strong", {}, heading),
+    captionElement(item.type),
+    el("p", { className: "facts" }, el("b", {}, nameText(item.owner)), ` · ${ago(item.age_ms)} · checked\u00a0${ago(item.checked_ms)}`),
+    el("p", { className: "facts tags" },
+      item.urgent && tag("urgent", "Urgent"),
+      item.revoked && tag("doubted", "From a lost device"),
+      item.displaced && tag("doubted", "Has another version"),
+      tag(item.reach, reachWords[item.reach]),
+      !item.held && item.held_version !== undefined && tag("doubted", "Older one held"),
+      distance && el("b", {}, distance)));
 }
 
 /** @param {Item} item */
-function holding(item) {
-  const [kind, text] = item.held ? ["here", "Held here"] : item.held_version ? ["older", "Older one held"] : ["away", "Not held here"];
-  return el("span", { className: `tag ${kind}` }, text);
-}
-
-/** @param {Item} item @param {Place | null} here @param {Node[]} title */
-export function rowLink(item, here, ...title) {
-  const distance = way(here, item.place);
-  return el("a", { className: "row", href: link("item", { owner: item.owner, name: item.name }) },
-    el("strong", {}, ...title),
-    el("p", { className: "facts" }, el("b", {}, nameText(item.owner)), ` · saved ${ago(item.age_ms)} · checked\u00a0${ago(item.checked_ms)}`),
-    el("p", { className: "facts" }, holding(item), distance && el("b", {}, ` ${distance}`), ` v${item.version}`));
-}
+export const followUpRow = (item) => rowLink(item, null, nameText(parseFollowUp(item.name)?.label ?? item.name));
 
 /**
- * Puts each follow-up under its original, if that is in the list.
- * @param {Item[]} items @param {Place | null} here
+ * Puts each item above its newest follow-ups. A follow-up among items stands alone only if its original is not there.
+ * @param {Item[]} items @param {Item[]} followUps @param {Place | null} here
  */
-export function rows(items, here) {
-  /** @type {Map<string, HTMLElement[]>} */
-  const threads = new Map(items.map((item) => [`${item.owner}/${item.name}`, []]));
-  for (const item of items) {
+export function rows(items, followUps, here) {
+  /** @type {Map<string, Item[]>} */
+  const threads = new Map(items.filter((item) => !parseFollowUp(item.name)).map((item) => [keyOf(item), []]));
+  /** @param {Item} item */
+  function threadAbove(item) {
     const to = parseFollowUp(item.name);
-    const thread = to && !parseFollowUp(to.name) && threads.get(`${to.owner}/${to.name}`);
-    if (to && thread) {
-      thread.push(el("li", { className: "follow-up" }, rowLink(item, null, nameText(to.label))));
-    } else {
-      const title = to ? [nameText(to.label), new Text(", follow-up to "), nameText(to.name)] : [nameText(item.name)];
-      threads.get(`${item.owner}/${item.name}`)?.unshift(el("li", {}, rowLink(item, here, ...title)));
-    }
+    return to && threads.get(keyOf(to));
   }
-  return [...threads.values()].flat();
+  for (const followUp of followUps) threadAbove(followUp)?.push(followUp);
+  return el("ul", {}, ...items.filter((item) => !threadAbove(item)).flatMap((item) => {
+    const thread = threads.get(keyOf(item)) ?? [];
+    const shown = thread.filter((followUp) => isCurrent(followUp, item)).sort(newestFirst).slice(0, mostFollowUps);
+    const others = thread.length - shown.length;
+    return [
+      el("li", {}, rowLink(item, here)),
+      ...shown.map((followUp) => el("li", { className: "follow-up" }, followUpRow(followUp))),
+      others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(item) }, count(others, "earlier follow-up"))),
+    ];
+  }));
 }

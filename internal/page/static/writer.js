@@ -4,13 +4,15 @@
 import { Refusal, expected, itemPath, send, toHeader } from "./api.js";
 import { notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
+import { placeText } from "./geo.js";
 import { refreshMs, sleep } from "./live.js";
 
 /** @import { Place, Status } from "./api.js" */
+/** @import { Body } from "./reader.js" */
 
 /**
  * A write without a body is a deletion. over is the version that it replaces, 0 for none, or undefined for any.
- * @typedef {{name: string, body?: Blob, type?: string, place?: Place | null, over?: number}} Write
+ * @typedef {{name: string, body?: Body, place?: Place | null, urgent?: boolean, over?: number}} Write
  */
 
 /** The outbox goes on after this, and the item's view follows it. */
@@ -25,10 +27,10 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
  * @param {Status} status
  * @param {Write} write
  * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
- * @returns {Promise<boolean>} whether it is saved or queued
+ * @returns {Promise<"taken" | "outdated" | "failed">} taken is saved or queued, and outdated means that its condition failed
  */
 export async function save(status, write, tell) {
-  const init = { method: write.body ? "PUT" : "DELETE", body: write.body, headers: headersOf(write) };
+  const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write) };
   tell(notice("plain", "Saving…"));
   const began = { steady: performance.now(), wall: Date.now() };
   unsettled++;
@@ -41,12 +43,12 @@ export async function save(status, write, tell) {
       const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
       if (!(answer instanceof Error)) {
         raiseFloor(answer.headers.get("Cairn-Incident") ?? "", status.device, write.name, Number(answer.headers.get("Cairn-Version")));
-        return true;
+        return "taken";
       }
       if (answer instanceof Refusal && answer.status !== 500) {
         const unknown = inDoubt || answer.status === 504;
-        tell(unknown ? unconfirmed(answer.message, "Open the item to see which version it has.") : notSaved(whyRefused(answer, write)));
-        return false;
+        tell(unknown ? unconfirmed(answer.message, "Open the item to see what it says now.") : notSaved(whyRefused(answer, write)));
+        return !unknown && answer.status === 412 ? "outdated" : "failed";
       }
       tell(unconfirmed(answer.message, "Keep this page open: it asks again until it knows."));
       await sleep(refreshMs);
@@ -57,10 +59,11 @@ export async function save(status, write, tell) {
 }
 
 /** @param {Write} write */
-function headersOf({ type, place, over }) {
+function headersOf({ body, place, urgent, over }) {
   const headers = new Headers({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
-  if (type) headers.set("Content-Type", toHeader(type));
-  if (place) headers.set("Cairn-Place", `${place.lat},${place.lon}`);
+  if (body?.type) headers.set("Content-Type", toHeader(body.type));
+  if (urgent) headers.set("Cairn-Urgent", "true");
+  if (place) headers.set("Cairn-Place", placeText(place));
   if (over === 0) headers.set("If-None-Match", "*");
   if (over) headers.set("If-Match", `"${over}"`);
   return headers;
@@ -69,10 +72,7 @@ function headersOf({ type, place, over }) {
 export const nameTaken = "You already have an item of this name. Choose another name, or open that item and edit it.";
 
 /** @param {Refusal} refusal @param {Write} write */
-function whyRefused(refusal, write) {
-  if (refusal.status !== 412) return refusal.message;
-  return write.over === 0 ? nameTaken : "The item has changed since you opened it. Open it again.";
-}
+const whyRefused = (refusal, write) => (refusal.status === 412 && write.over === 0 ? nameTaken : refusal.message);
 
 /** @param {string} why */
 export const notSaved = (why) => notice("not-saved", "Not saved", why, "Nobody else will see this.");

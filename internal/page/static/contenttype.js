@@ -1,0 +1,24 @@
+// @ts-check
+// Parameters of a content type. The type travels with the catalog, so what it says is known where the body is out of reach.
+
+/** Leaves room for the mark that the device adds to an urgent version's type. */
+export const maxTypeBytes = 124;
+
+const parameters = /;\s*([\w-]+)=(?:"((?:[^"\\]|\\.)*)"|([^;\s]*))/g;
+
+/** @param {string} type @param {"charset" | "caption" | "about"} key */
+export function parameter(type, key) {
+  const found = [...type.matchAll(parameters)].find(([, name]) => name.toLowerCase() === key);
+  return found && (found[2]?.replace(/\\(.)/g, "$1") ?? found[3]);
+}
+
+/** Sets a parameter, or with no value removes it. @param {string} type @param {"charset" | "caption" | "about"} key @param {string} [value] */
+export function withParameter(type, key, value = "") {
+  if (value === (parameter(type, key) ?? "")) return type;
+  const others = type.replace(parameters, (whole, name) => (name.toLowerCase() === key ? "" : whole)) || "application/octet-stream";
+  if (value === "") return others;
+  return `${others}; ${key}=${/^[\w-]+$/.test(value) ? value : `"${value.replace(/["\\]/g, "\\$&")}"`}`;
+}
+
+/** Returns the type without parameters, if a browser can draw it. @param {string} type */
+export const pictureType = (type) => /^image\/(png|jpeg|gif|webp|avif|bmp|svg\+xml)\b/i.exec(type)?.[0];

@@ -1,0 +1,51 @@
+// @ts-check
+// Versions that their owner wrote over without having seen them.
+
+import { expected, fromHeader, send } from "./api.js";
+import { bodyElement, captionElement } from "./body.js";
+import { actions, button, el, notice } from "./dom.js";
+import { ago, itemLink, nameText } from "./format.js";
+import { keyOf } from "./threads.js";
+
+/** @import { Item } from "./api.js" */
+/** @import { View } from "./live.js" */
+/** @import { Body } from "./reader.js" */
+
+const headline = "Written over unseen";
+
+/** @param {Item} item @param {RequestInit} [init] */
+const ask = ({ owner, name, version }, init) =>
+  send(`/v1/displaced/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`, { version: String(version) }, init);
+
+/** @param {View} view */
+export function displacedVersions(view) {
+  /** @type {Map<string, Body>} */
+  const bodies = new Map();
+
+  /** @param {Item} item */
+  async function heldNotice(item) {
+    const key = `${item.version}/${keyOf(item)}`;
+    if (!bodies.has(key)) {
+      await ask(item).then(({ bytes, headers }) => bodies.set(key, { bytes, type: fromHeader(headers.get("Content-Type")) }), expected);
+    }
+    const body = bodies.get(key);
+    return notice("warning", headline, `Its owner replaced this version, written ${ago(item.age_ms)}, without having seen it. Both may matter.`,
+      el("a", { href: itemLink(item) }, nameText(`${item.owner}/${item.name}`)),
+      body && el("div", {}, bodyElement(body, item.name), captionElement(body.type)),
+      actions(button("Discard", async () => {
+        if (!confirm(`Discard this version of ${item.name}? It may be on no other device.`)) return;
+        await ask(item, { method: "DELETE" }).catch((error) => alert(expected(error).message));
+      }, "danger")));
+  }
+
+  return {
+    all: () => Promise.all(view.status().displaced.map(heldNotice)),
+
+    /** @param {{owner: string, name: string}} item @param {boolean} known whether the catalog says that it has one */
+    async of(item, known) {
+      const held = view.status().displaced.filter((other) => keyOf(other) === keyOf(item));
+      if (held.length > 0 || !known) return Promise.all(held.map(heldNotice));
+      return [notice("warning", headline, "Its owner replaced an earlier version without having seen it, so this may not be the whole story. Other devices keep that version.")];
+    },
+  };
+}

@@ -1,0 +1,138 @@
+// @ts-check
+// A map without tiles: a grid in metres, with north up.
+
+import { list } from "./api.js";
+import { actions, button, el, linkButton, notice, show } from "./dom.js";
+import { count, distance, link, whereabouts } from "./format.js";
+import { metres, moved, offset, parsePlace, placeText } from "./geo.js";
+import { keepFresh, remember } from "./live.js";
+import { itemMarkers, legend, peopleMarkers } from "./markers.js";
+import { rows } from "./rows.js";
+import { allFollowUps, keyOf } from "./threads.js";
+
+/** @import { Item, Listing, Place } from "./api.js" */
+/** @import { View } from "./live.js" */
+/** @import { Projection } from "./markers.js" */
+
+/** The side of a square of the grid: on the screen, and on the ground at each zoom. */
+const squarePx = 80;
+const squaresM = [10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10000];
+const defaultSquareM = 100;
+const mostItems = 1000;
+const mostRows = 50;
+/** A gloved tap slides by up to this much. */
+const tapPx = 12;
+
+/** @param {View} view */
+export function mapView({ root, parameters, status, signal }) {
+  let centre = parsePlace(parameters.get("at"));
+  let following = !centre;
+  let squareM = squaresM.find((m) => String(m) === parameters.get("square")) ?? defaultSquareM;
+  /** Where the grid's lines cross, so that they move with the ground. @type {Place | undefined} */
+  let origin;
+  /** @type {Set<string>} */
+  let picked = new Set(history.state?.picked);
+  /** @type {Listing} */
+  let listing = { items: [], behind: false };
+  /** @type {Item[]} */
+  let followUps = [];
+  const [map, below] = [el("div", { id: "map", hidden: true }), el("div")];
+  root.append(map, below);
+
+  /** @type {Projection} */
+  function project(place) {
+    const [east, north] = offset(centre ?? place, place);
+    return [(east * squarePx) / squareM, (-north * squarePx) / squareM];
+  }
+
+  /** Moves the middle of the map by so many pixels. @param {number} right @param {number} down */
+  function pan(right, down) {
+    centre &&= moved(centre, (right * squareM) / squarePx, (-down * squareM) / squarePx);
+    following = false;
+    draw();
+  }
+
+  function settle() {
+    remember(link("map", { square: String(squareM), ...(centre && !following && { at: placeText(centre) }) }), { picked: [...picked] });
+    draw();
+    refresh();
+  }
+
+  /** @param {string} label @param {string} ariaLabel @param {number} step */
+  function zoomButton(label, ariaLabel, step) {
+    const next = squaresM[squaresM.indexOf(squareM) + step];
+    return Object.assign(button(label, () => ((squareM = next), settle()), "zoom"), { ariaLabel, disabled: next === undefined });
+  }
+
+  function draw() {
+    if (!centre) return;
+    const here = status().place;
+    const [x, y] = project((origin ??= centre));
+    map.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
+    map.style.backgroundSize = `${squarePx}px ${squarePx}px`;
+    show(map,
+      el("i", { className: "crosshair", hidden: following }),
+      el("div", {}, ...peopleMarkers(status(), project)),
+      el("div", {}, ...itemMarkers(listing.items, project, picked, (items) => ((picked = new Set(items.map(keyOf))), settle()))),
+      el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`));
+    const chosen = listing.items.filter((item) => picked.has(keyOf(item)));
+    const last = listing.items.at(-1)?.place;
+    show(below,
+      actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
+      listing.next !== undefined && last && notice("warning", "Too many items", `Those beyond ${distance(metres(centre, last))} from the middle are not drawn.`),
+      rows(chosen.slice(0, mostRows), followUps, here),
+      chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
+      legend(),
+      el("p", { className: "facts" }, !here && "This device has no position. ", !following && `The cross: ${whereabouts(here, centre)}. `,
+        "Items without a place are not on the map."),
+      actions(
+        linkButton("Get ready for this area", link("ready", { near: placeText(centre), within: String(Math.round(2.5 * squareM)) }), "primary"),
+        linkButton("Write about this spot", link("write", { at: placeText(centre) }))));
+  }
+
+  onDragOrTap(map, pan, settle);
+
+  const refresh = keepFresh(signal, async () => {
+    const here = status().place;
+    // The map lags behind the device, or the jitter of its fix would move markers under a finger.
+    if (following && here && (!centre || metres(centre, here) > squareM / 2)) centre = here;
+    if (!centre) [centre, following] = await anyPlace().then((place) => [place, !place]);
+    map.hidden = !centre;
+    if (!centre) return show(below, notice("warning", "Nothing to draw yet", "This device has no position, and knows of no item with a place."));
+    const within = (Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM;
+    [listing, followUps] = await Promise.all([
+      list({ near: placeText(centre), within: String(within), order: "near", limit: String(mostItems) }), allFollowUps()]);
+    draw();
+  });
+}
+
+async function anyPlace() {
+  const aroundTheEarthM = "4e7";
+  return (await list({ near: "0,0", within: aroundTheEarthM, limit: "1" })).items.at(0)?.place ?? null;
+}
+
+/**
+ * A drag moves the ground with the finger, and a tap beside the markers brings that spot to the middle.
+ * @param {HTMLElement} map @param {(right: number, down: number) => void} pan @param {() => void} done
+ */
+function onDragOrTap(map, pan, done) {
+  /** @type {PointerEvent | undefined} */
+  let last;
+  map.onpointerdown = (event) => void (event.isPrimary && (last = event));
+  map.onpointermove = (event) => {
+    if (last?.pointerId !== event.pointerId || event.buttons === 0) return;
+    const [right, down] = [last.clientX - event.clientX, last.clientY - event.clientY];
+    if (last.type === "pointerdown" && Math.hypot(right, down) < tapPx) return;
+    map.setPointerCapture(event.pointerId);
+    last = event;
+    pan(right, down);
+  };
+  map.onpointerup = (event) => {
+    if (last?.pointerId !== event.pointerId) return;
+    const { left, top, width, height } = map.getBoundingClientRect();
+    const [tapped, onGround] = [last.type === "pointerdown", event.target === map];
+    last = undefined;
+    if (tapped && onGround) pan(event.clientX - left - width / 2, event.clientY - top - height / 2);
+    if (!tapped || onGround) done();
+  };
+}

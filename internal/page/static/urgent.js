@@ -1,0 +1,26 @@
+// @ts-check
+// The banner that stays above every view until others' urgent items have been read.
+
+import { listAll } from "./api.js";
+import { el } from "./dom.js";
+import { raiseFloor } from "./floors.js";
+import { ago, itemLink, link, nameText, way } from "./format.js";
+import { title } from "./rows.js";
+import { newestFirst } from "./threads.js";
+
+/** @import { Status } from "./api.js" */
+
+/** @param {Status} status */
+export async function urgentBanner({ device, incident_id, place }) {
+  const [newest, ...others] = (await listAll({ urgent: "true" }))
+    .filter((item) => item.owner !== device && !item.revoked && location.hash !== itemLink(item))
+    .filter((item) => raiseFloor(incident_id, item.owner, item.name) < item.version)
+    .sort(newestFirst);
+  if (!newest) return [];
+  const distance = way(place, newest.place);
+  return [
+    el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", title(newest)),
+      el("small", {}, distance && `${distance} · `, nameText(newest.owner), ` · ${ago(newest.age_ms)}`)),
+    others.length > 0 && el("a", { href: link("items", { scope: "urgent" }) }, el("strong", {}, `+${others.length}`)),
+  ];
+}
