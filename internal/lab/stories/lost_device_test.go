@@ -108,8 +108,8 @@ func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
 		}
 	}
 	b.Within(time.Minute, "both items are on two sound devices", func() bool {
-		return !slices.ContainsFunc([]int{0, 1}, func(item int) bool {
-			return len(slices.DeleteFunc(b.Holders(item, b.knows(backup, item)), func(d int) bool { return d == owner })) < 2
+		return !slices.ContainsFunc([]int{0, 1}, func(number int) bool {
+			return len(slices.DeleteFunc(b.Holders(number, b.knows(backup, number)), func(d int) bool { return d == owner })) < 2
 		})
 	})
 	b.Expect(b.Delete(owner, owner, note), record.NotSaved)
@@ -128,13 +128,16 @@ func TestAThiefWhoIgnoresTheRevocationChangesNothing(t *testing.T) {
 	write := b.Save(owner, note)
 	b.Play(owner, scenario.Kill)
 	deletion := b.Identities[owner].Seal(item.Commit{Name: b.Items[note].Name, Version: item.Version(write.Version + 1), Deleted: true}, nil)
+	v := b.newSpeaker()
+	b.OnSend = nil // it will be unable to listen
 	b.revoke(owner, backup)
 	b.awaitRevocation(2*time.Second, backup, colleague, newcomer)
 	b.RunFor(time.Second)
 
-	v := b.newSpeaker()
-	b.OnSend = nil
-	b.spreadRumour(v, deletion.Version)
+	refused := b.Status(colleague).Counters["frames_foreign"]
+	if b.spreadRumour(v, deletion.Version); b.Status(colleague).Counters["frames_foreign"] == refused {
+		t.Error("a frame under the old key was opened")
+	}
 	if _, err := b.Node(colleague).Import(b.Clock(colleague), deletion.Bytes, 0); !errors.Is(err, core.ErrRevoked) {
 		t.Errorf("importing its deletion: %v", err)
 	}
@@ -149,23 +152,23 @@ func TestAThiefWhoIgnoresTheRevocationChangesNothing(t *testing.T) {
 }
 
 func TestAnIslandThatWasAwayCatchesUpAndKeepsWhatItHadAccepted(t *testing.T) {
-	const secondLoss, rival = 4, 5
+	const secondLoss, messenger, laggard = 4, 5, 6
 	b := begin(t, crew(7, 5000, 5000)).withBase()
 	b.walk(harbour, owner, backup, colleague)
 	b.revoke(owner, newcomer)
-	b.awaitRevocation(2*time.Second, rival, 6)
-	b.walk(hill, 6) // it stays on the second key
-	b.revoke(secondLoss, rival)
+	b.awaitRevocation(2*time.Second, messenger, laggard)
+	b.walk(hill, laggard) // it stays on the second key
+	b.revoke(secondLoss, messenger)
 	write := b.Save(owner, note)
 	b.Expect(b.Delete(owner, owner, 1), record.Saved)
 
 	b.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
-	b.walk(camp, owner, backup, colleague, 6)
-	sound := []int{backup, colleague, newcomer, rival, 6}
+	b.walk(camp, owner, backup, colleague, laggard)
+	sound := []int{backup, colleague, newcomer, messenger, laggard}
 	b.awaitRevocation(0, sound...)
 	b.RunFor(30 * time.Second)
 	b.expectToRead(write, sound...)
-	b.Expect(b.Read(rival, rival, 1), record.Deleted)
+	b.Expect(b.Read(messenger, messenger, 1), record.Deleted)
 	b.expectFlag(true, note, sound...)
 	b.expectFlag(true, 1, sound...)
 	b.Expect(b.Edit(owner, note), record.NotSaved)
@@ -198,7 +201,9 @@ func TestAReplacementIsNoTwinAndTakesOverTheItems(t *testing.T) {
 	b.RunFor(30 * time.Second)
 	b.Expect(b.Edit(spare, note), record.NotSaved)
 	b.expectFlag(true, note, colleague)
-	b.expectToRead(b.Save(newcomer, note), colleague)
+	third := b.Save(newcomer, note)
+	b.RunFor(30 * time.Second)
+	b.expectToRead(third, colleague)
 	b.expectFlag(false, note, colleague)
 }
 
