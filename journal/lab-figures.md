@@ -12,6 +12,7 @@ for the whole 5 s, as `saved_within_5s` does for its link. Nobody reads the adde
 
 **Notice.** A forecast comes 300 s before the crew's reads turn to the block, which is what the model that promised half a point assumed. Forecasts and urgent
 writes draw nothing from the generator's random stream, and their file and column are written only where they are used, so the reference scenarios keep their hashes.
+Blocks that begin after the run's end are not drawn, so the last five minutes lack the cost of preparing for them. That slightly favours the notice.
 
 **Trials.** A report once showed "kept" for a lost disk in a run without faults. It now counts the occasions for each promise, and says "not tested" for none.
 

@@ -76,7 +76,11 @@ func WriteTable(w io.Writer, rows []Row) error {
 	for _, row := range rows {
 		fmt.Fprintf(table, "%s\t%s\t%d", cmp.Or(row.Setting, "-"), row.label, len(row.Runs))
 		for _, f := range figures {
-			fmt.Fprintf(table, "\t%.1f", f.scale*row.Mean[f.key])
+			if f.key == "one_group" && row.reports[0].SettledVersions == 0 { // the run was too short
+				fmt.Fprint(table, "\t-")
+			} else {
+				fmt.Fprintf(table, "\t%.1f", f.scale*row.Mean[f.key])
+			}
 		}
 		fmt.Fprintf(table, "\t%.1f to %.1f\t%d\n", 100*row.BestMiss, 100*row.WorstMiss, row.Violations)
 	}
