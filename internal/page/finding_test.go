@@ -2,6 +2,11 @@ package page_test
 
 import (
 	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/cdproto/input"
@@ -160,4 +165,27 @@ func TestTheMapShowsItemsByPlaceAndKindAndTheGroup(t *testing.T) {
 	b.fill("#name", "hole")
 	b.tap("Save")
 	b.see("Saved on two devices", "100\u00a0m\u00a0E")
+}
+
+func TestWithoutAPositionTheMapShowsTheItemsAndMovesToTheFirstFix(t *testing.T) {
+	ada, _ := newPair(t)
+	var hasFix atomic.Bool
+	place := regexp.MustCompile(`"place":\s*{[^}]*}`)
+	b := openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if r.URL.Path != "/v1/status" || hasFix.Load() {
+			device.ServeHTTP(w, r)
+			return
+		}
+		status := httptest.NewRecorder()
+		device.ServeHTTP(status, r)
+		maps.Copy(w.Header(), status.Header())
+		w.Header().Del("Content-Length")
+		w.Write(place.ReplaceAll(status.Body.Bytes(), []byte(`"place":null`)))
+	})+"/#/map")
+	b.see("Nothing to draw yet")
+	ada.put("victims", "two people", at(100, 100))
+	b.awaitAt(".marker", 0, 0)
+	b.see("This device has no position")
+	hasFix.Store(true)
+	b.awaitAt(".marker", 80, -80)
 }

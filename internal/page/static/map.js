@@ -67,11 +67,12 @@ export function mapView({ root, parameters, status, signal }) {
   function draw() {
     if (!centre) return;
     const here = status().place;
+    const onDevice = following && here !== null;
     const [x, y] = project((origin ??= centre));
     map.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
     map.style.backgroundSize = `${squarePx}px ${squarePx}px`;
     show(map,
-      el("i", { className: "crosshair", hidden: following }),
+      el("i", { className: "crosshair", hidden: onDevice }),
       el("div", {}, ...peopleMarkers(status(), project)),
       el("div", {}, ...itemMarkers(listing.items, project, picked, (items) => ((picked = new Set(items.map(keyOf))), settle()))),
       el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`));
@@ -83,7 +84,7 @@ export function mapView({ root, parameters, status, signal }) {
       rows(chosen.slice(0, mostRows), followUps, here),
       chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
       legend(),
-      el("p", { className: "facts" }, !here && "This device has no position. ", !following && `The cross: ${whereabouts(here, centre)}. `,
+      el("p", { className: "facts" }, !here && "This device has no position. ", !onDevice && `The cross: ${whereabouts(here, centre)}. `,
         "Items without a place are not on the map."),
       actions(
         linkButton("Get ready for this area", link("ready", { near: placeText(centre), within: String(Math.round(2.5 * squareM)) }), "primary"),
@@ -96,7 +97,7 @@ export function mapView({ root, parameters, status, signal }) {
     const here = status().place;
     // The map lags behind the device, or the jitter of its fix would move markers under a finger.
     if (following && here && (!centre || metres(centre, here) > squareM / 2)) centre = here;
-    if (!centre) [centre, following] = await anyPlace().then((place) => [place, !place]);
+    centre ??= await anyPlace();
     map.hidden = !centre;
     if (!centre) return show(below, notice("warning", "Nothing to draw yet", "This device has no position, and knows of no item with a place."));
     const within = (Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM;
@@ -118,6 +119,8 @@ async function anyPlace() {
 function onDragOrTap(map, pan, done) {
   /** @type {PointerEvent | undefined} */
   let last;
+  // Left to itself the browser takes a quick drag for a fling, and swallows the next tap to stop it.
+  map.addEventListener("touchstart", (event) => event.preventDefault());
   map.onpointerdown = (event) => void (event.isPrimary && (last = event));
   map.onpointermove = (event) => {
     if (last?.pointerId !== event.pointerId || event.buttons === 0) return;
@@ -130,9 +133,11 @@ function onDragOrTap(map, pan, done) {
   map.onpointerup = (event) => {
     if (last?.pointerId !== event.pointerId) return;
     const { left, top, width, height } = map.getBoundingClientRect();
-    const [tapped, onGround] = [last.type === "pointerdown", event.target === map];
+    const tapped = last.type === "pointerdown";
+    const marker = tapped && document.elementFromPoint(last.clientX, last.clientY)?.closest("button");
     last = undefined;
-    if (tapped && onGround) pan(event.clientX - left - width / 2, event.clientY - top - height / 2);
-    if (!tapped || onGround) done();
+    if (marker) return marker.click();
+    if (tapped) pan(event.clientX - left - width / 2, event.clientY - top - height / 2);
+    done();
   };
 }
