@@ -84,5 +84,11 @@ The test for that failed all the same, since a new radius also undid "Show more"
 The map is positioned buttons on a CSS grid, with no library: without tiles, a library would add only a pinch gesture, which gloves cannot make.
 Markers within 56 px merge, and an urgent one leads its cluster. A tap on the ground moves the cross, so a spot can be picked without dragging.
 
+In a `laptop` district the nearest 1,000 items ended at 320 m, every marker was a cluster of files, and the ground beyond looked empty.
+So the map has a search, greys out what it has not drawn, and always draws urgent items.
+
+A tap just after a drag was lost in 2 of 12 tries, and in none of 4 after a pause: Chromium seems to spend it on stopping a fling.
+The map now takes its touches from the browser, and 32 of 32 arrived.
+
 Screenshots showed what the tests had passed. The readiness verdict was off the screen while its block was typed, so the choices moved above it, folded.
 The main button looked like a pressed toggle, and is now blue. Anything within 5 m read "0 m N", and now reads "right here".

@@ -189,3 +189,20 @@ func TestWithoutAPositionTheMapShowsTheItemsAndMovesToTheFirstFix(t *testing.T) 
 	hasFix.Store(true)
 	b.awaitAt(".marker", 80, -80)
 }
+
+func TestACrowdedMapCanBeSearchedAndAlwaysShowsUrgentItems(t *testing.T) {
+	ada, bo := newPair(t)
+	hazard := at(150, -100)
+	hazard.Urgent = true
+	bo.put("gas", "x", hazard)
+	bo.put("victims", "x", at(-150, -100))
+	ada.learnMany(1500)
+	b := ada.open("map")
+	b.see("Too many items", "×1000")
+	b.awaitAt(`[aria-label="Urgent: gas"]`, 120, 80)
+	b.look("crowded")
+	b.fill("#search", "victim")
+	b.awaitAt(`[aria-label$=": victims"]`, -120, 80)
+	b.awaitAt(`[aria-label="Urgent: gas"]`, 120, 80)
+	b.seeNo("Too many items")
+}

@@ -2,7 +2,7 @@
 // The list of items, with search.
 
 import { expected, getOutbox, list } from "./api.js";
-import { actions, button, el, notice, show, toggles } from "./dom.js";
+import { actions, button, el, notice, searchBox, show, toggles } from "./dom.js";
 import { count, distance, itemLink, link } from "./format.js";
 import { jitterM, metres, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
@@ -30,11 +30,7 @@ export function catalogView({ root, parameters, status, signal }) {
   let centre = null;
   const controls = el("div");
   const results = el("div", {}, el("p", {}, "Loading…"));
-  const search = el("input", {
-    id: "search", type: "search", value: choice.search, placeholder: "Search names and owners", ariaLabel: "Search names and owners",
-    autocapitalize: "none", oninput: () => choose({ search: search.value.trim() }),
-  });
-  root.append(search, controls, results);
+  root.append(searchBox(choice.search, (search) => choose({ search })), controls, results);
 
   /** @param {Partial<Choice>} change */
   function choose(change) {

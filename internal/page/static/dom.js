@@ -32,6 +32,14 @@ export const swapButton = (label, href) => button(label, () => location.replace(
 export const toggles = (options, chosen, choose) => el("div", { className: "actions toggles" },
   ...options.map(([value, label]) => Object.assign(button(label, () => choose(value)), { ariaPressed: String(value === chosen) })));
 
+/** @param {string} value @param {(search: string) => void} change */
+export function searchBox(value, change) {
+  const label = "Search names and owners";
+  const box = el("input", { id: "search", type: "search", value, placeholder: label, ariaLabel: label, autocapitalize: "none" });
+  box.oninput = () => change(box.value.trim());
+  return box;
+}
+
 /** @param {Child[]} children */
 export const actions = (...children) => el("div", { className: "actions" }, ...children);
 

@@ -1,16 +1,16 @@
 // @ts-check
 // A map without tiles: a grid in metres, with north up.
 
-import { list } from "./api.js";
-import { actions, button, el, linkButton, notice, show } from "./dom.js";
+import { list, listAll } from "./api.js";
+import { actions, button, el, linkButton, notice, searchBox, show } from "./dom.js";
 import { count, distance, link, whereabouts } from "./format.js";
 import { metres, moved, offset, parsePlace, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
-import { itemMarkers, legend, peopleMarkers } from "./markers.js";
+import { itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
 import { rows } from "./rows.js";
 import { allFollowUps, keyOf } from "./threads.js";
 
-/** @import { Item, Listing, Place } from "./api.js" */
+/** @import { Item, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
 
@@ -32,12 +32,15 @@ export function mapView({ root, parameters, status, signal }) {
   let origin;
   /** @type {Set<string>} */
   let picked = new Set(history.state?.picked);
-  /** @type {Listing} */
-  let listing = { items: [], behind: false };
+  let search = parameters.get("search") ?? "";
+  /** @type {Item[]} */
+  let items = [];
+  /** If there were too many items, the circle that has those on the map. @type {{centre: Place, radiusM: number} | undefined} */
+  let drawn;
   /** @type {Item[]} */
   let followUps = [];
   const [map, below] = [el("div", { id: "map", hidden: true }), el("div")];
-  root.append(map, below);
+  root.append(searchBox(search, (words) => ((search = words), settle())), map, below);
 
   /** @type {Projection} */
   function project(place) {
@@ -53,7 +56,7 @@ export function mapView({ root, parameters, status, signal }) {
   }
 
   function settle() {
-    remember(link("map", { square: String(squareM), ...(centre && !following && { at: placeText(centre) }) }), { picked: [...picked] });
+    remember(link("map", { search, square: String(squareM), ...(centre && !following && { at: placeText(centre) }) }), { picked: [...picked] });
     draw();
     refresh();
   }
@@ -72,15 +75,15 @@ export function mapView({ root, parameters, status, signal }) {
     map.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
     map.style.backgroundSize = `${squarePx}px ${squarePx}px`;
     show(map,
+      el("div", {}, drawn && shadeBeyond(project(drawn.centre), (drawn.radiusM * squarePx) / squareM)),
       el("i", { className: "crosshair", hidden: onDevice }),
       el("div", {}, ...peopleMarkers(status(), project)),
-      el("div", {}, ...itemMarkers(listing.items, project, picked, (items) => ((picked = new Set(items.map(keyOf))), settle()))),
+      el("div", {}, ...itemMarkers(items, project, picked, (under) => ((picked = new Set(under.map(keyOf))), settle()))),
       el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`));
-    const chosen = listing.items.filter((item) => picked.has(keyOf(item)));
-    const last = listing.items.at(-1)?.place;
+    const chosen = items.filter((item) => picked.has(keyOf(item)));
     show(below,
       actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
-      listing.next !== undefined && last && notice("warning", "Too many items", `Those beyond ${distance(metres(centre, last))} from the middle are not drawn.`),
+      drawn && notice("plain", "Too many items", "The grey area shows only urgent ones. Search, or move the map there."),
       rows(chosen.slice(0, mostRows), followUps, here),
       chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
       legend(),
@@ -100,9 +103,14 @@ export function mapView({ root, parameters, status, signal }) {
     centre ??= await anyPlace();
     map.hidden = !centre;
     if (!centre) return show(below, notice("warning", "Nothing to draw yet", "This device has no position, and knows of no item with a place."));
+    const middle = centre;
     const within = (Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM;
-    [listing, followUps] = await Promise.all([
-      list({ near: placeText(centre), within: String(within), order: "near", limit: String(mostItems) }), allFollowUps()]);
+    const area = { near: placeText(middle), within: String(within) };
+    // Neither a search nor a crowd of other items hides a hazard.
+    const [nearest, urgent, known] = await Promise.all([
+      list({ ...area, search, order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }), allFollowUps()]);
+    [items, followUps] = [[...urgent, ...nearest.items.filter((item) => !item.urgent)], known];
+    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: metres(middle, nearest.items.at(-1)?.place ?? middle) };
     draw();
   });
 }

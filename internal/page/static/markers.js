@@ -55,10 +55,10 @@ export function itemMarkers(items, project, picked, pick) {
   marked.sort((a, b) => Number(b.urgent) - Number(a.urgent) || keyOf(a).localeCompare(keyOf(b)));
   return clusters(marked, project).map(({ at, things }) => {
     const [first] = things;
-    const marker = button("", () => pick(things), `marker ${things.every((item) => item.reach === "out-of-reach") ? "out-of-reach" : ""}`);
+    const marker = button("", () => pick(things), `marker ${things.some((item) => item.reach === "out-of-reach") ? "out-of-reach" : ""}`);
     marker.ariaPressed = String(things.some((item) => picked.has(keyOf(item))));
     marker.ariaLabel = things.length > 1 ? count(things.length, "item") : `${kinds[kindOf(first)]}: ${first.name}`;
-    marker.append(el("i", { className: `sign ${kindOf(first)}` }), el("small", {}, things.length > 1 ? marker.ariaLabel : nameText(first.name.replace(/^.*\/(?=.)/s, ""))));
+    marker.append(el("i", { className: `sign ${kindOf(first)}` }), el("small", {}, things.length > 1 ? `×${things.length}` : nameText(first.name.replace(/^.*\/(?=.)/s, ""))));
     return placed(marker, at);
   });
 }
@@ -69,6 +69,13 @@ export function peopleMarkers({ place, neighbours }, project) {
   const members = neighbours.filter(({ member }) => member).sort((a, b) => a.name.localeCompare(b.name));
   return clusters([me, ...members], project).map(({ at, things: [first, ...others] }) => placed(
     el("div", { className: "person" }, el("i", { className: first === me ? "dot me" : "dot" }), el("small", {}, nameText(first.name), others.length > 0 && ` +${others.length}`)), at));
+}
+
+/** Greys out the ground whose items are not drawn, so that it does not pass for empty. @param {Point} at @param {number} radiusPx */
+export function shadeBeyond(at, radiusPx) {
+  const shade = placed(el("i", { className: "shade" }), at);
+  shade.style.setProperty("--radius", `${Math.round(radiusPx)}px`);
+  return shade;
 }
 
 export const legend = () => el("p", { className: "legend facts" },
