@@ -55,7 +55,8 @@ type ReadResult struct {
 	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
 	Age, Checked time.Duration
 	SupersededBy item.Version
-	Revoked      bool // Sealed is signed by a key that has been revoked since
+	Displaced    item.Version // a saved version that the owner wrote over unseen, and that is kept; else 0
+	Revoked      bool         // Sealed is signed by a key that has been revoked since
 	Reason       string
 	Detail       string // sentences for a person, if there is more to say than the Reason
 	RetryAfter   time.Duration
@@ -87,6 +88,7 @@ type Listed struct {
 	Place             item.Place
 	Version           item.Version
 	Held              item.Version // the version whose bytes are here, or 0
+	Displaced         item.Version // see ReadResult
 	Bytes             int
 	InGroup           bool // another member holds Version
 	Arrived           bool // among changes: its body has come, after the news of it

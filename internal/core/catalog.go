@@ -16,8 +16,8 @@ func (n *Node) listed(i store.Index) Listed {
 	e, revoked := n.store.Entry(i), n.mayBeRevoked(i)
 	held, holds := n.store.Held(i)
 	l := Listed{
-		Revoked: revoked,
-		Owner:   n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: e.Place,
+		Revoked: revoked, Displaced: n.keeper.Displaced(e.Key),
+		Owner: n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: e.Place,
 		Version: e.Version, Bytes: int(e.Size), Deleted: e.Deleted, Age: max(n.now-e.SavedAt, 0), Checked: n.checked(i),
 	}
 	if holds && !e.Deleted {

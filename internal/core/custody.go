@@ -101,12 +101,8 @@ func (n custodyHost) Hurry(i store.Index, deadline time.Duration) {
 	n.fetcher.Hurry(n.now, i, deadline)
 }
 
-func (n custodyHost) Await(i store.Index, deadline time.Duration) {
-	n.fetcher.Await(n.now, i, deadline)
-}
-
-func (n custodyHost) Announce(l store.Listing) {
-	_ = n.news.Announce(n.now, l) // only a full catalog fails it, and custody has already entered the name
+func (n custodyHost) Announce(l store.Listing, guess store.Guess) {
+	_ = n.news.AnnounceGuessed(n.now, l, guess) // only a full catalog fails it, and custody has already entered the name
 }
 
 func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool { return true }
@@ -115,6 +111,16 @@ func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) b
 func (n custodyHost) MakeRoom(bytes int) bool {
 	return n.cache.MakeRoom(int64(bytes), -1) || n.store.UsedBytes()+int64(bytes) <= n.config.BudgetBytes
 }
+
+// Evict takes the cache's lowest copies.
+func (n custodyHost) Evict(bytes int) bool {
+	before := n.store.UsedBytes()
+	n.cache.MakeRoom(n.view.BudgetBytes-before+int64(max(bytes, item.MaxBodyBytes)), -1)
+	return n.store.UsedBytes() < before
+}
+
+// CancelWrite drops a write whose client has gone. It then gets no result, and may be reported never to appear.
+func (n *Node) CancelWrite(id uint64) (neverSigned bool) { return n.keeper.Cancel(id) }
 
 // Handover copies what only this device's group holds to other groups, or to the given devices.
 // It is called repeatedly, until nothing is left.

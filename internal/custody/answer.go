@@ -3,6 +3,8 @@ package custody
 import (
 	"slices"
 	"time"
+
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -17,43 +19,60 @@ type waiter struct {
 	deadline time.Duration
 }
 
-// Results returns the answers since the last call.
-func (k *Keeper) Results() []Result {
-	results := k.results
-	k.results = nil
-	return results
+// idle only answers the requests whose time is up, and returns when to do so again.
+func (wr *writer) idle() (wake time.Duration) {
+	wake = wire.Never
+	for _, w := range wr.writes {
+		if wr.expireWaiters(w); len(w.waiters) > 0 {
+			wake = wr.now + pollEvery
+		}
+	}
+	return wake
 }
 
 // expireWaiters answers the requests whose time is up. That is soon for a lone owner, whatever else their write waits for.
-func (k *Keeper) expireWaiters(now time.Duration, w *write) {
+func (wr *writer) expireWaiters(w *write) {
 	if len(w.waiters) == 0 {
 		return
 	}
-	k.wakeBy(now + pollEvery)
-	if p := k.writing(w.key).placement; !k.host.Alone() || w.sealed != nil || p != nil && p.ticket != 0 {
-		w.hopedAt = now
+	wr.wakeBy(wr.now + pollEvery)
+	if p := wr.writing(w.key).placement; !wr.host.Alone() || w.sealed != nil || p != nil && p.ticket != 0 {
+		w.hopedAt = wr.now
 	}
-	w.waiters = slices.DeleteFunc(w.waiters, func(waiting waiter) bool {
-		k.wakeBy(max(waiting.deadline, now))
-		if now < min(waiting.deadline, w.hopedAt+callOutFor) {
+	wr.dropWaiters(w, func(waiting waiter) bool {
+		wr.wakeBy(max(waiting.deadline, wr.now))
+		if wr.now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		k.report(w, waiting.id, Result{Outcome: NotSaved, Reason: k.obstacle(w)})
+		wr.report(w, waiting.id, Result{Outcome: NotSaved, Reason: wr.obstacle(w)})
 		return true
 	})
-	if len(w.waiters) == 0 && !w.escaped {
-		k.finish(now, w, Result{})
+}
+
+func (wr *writer) dropWaiters(w *write, drops func(waiter) bool) {
+	if w.waiters = slices.DeleteFunc(w.waiters, drops); len(w.waiters) == 0 && !w.escaped {
+		wr.finish(w, Result{})
 	}
 }
 
+func (wr *writer) cancel(id uint64) (neverSigned bool) {
+	cancelled := func(waiting waiter) bool { return waiting.id == id }
+	w := first(wr.writes, func(w *write) bool { return slices.ContainsFunc(w.waiters, cancelled) })
+	if w == nil {
+		return false
+	}
+	wr.dropWaiters(w, cancelled)
+	return len(w.waiters) == 0 && !w.escaped && !wr.listed(w)
+}
+
 // obstacle names what has kept a write from being saved so far.
-func (k *Keeper) obstacle(w *write) string {
-	switch p := k.writing(w.key).placement; {
-	case k.host.Twin():
+func (wr *writer) obstacle(w *write) string {
+	switch p := wr.writing(w.key).placement; {
+	case wr.host.Twin():
 		return Twin
-	case k.host.Alone():
+	case wr.host.Alone():
 		return Alone
-	case !k.host.Level() || p == nil || p.ticket != 0:
+	case !wr.host.Level() || p == nil || p.ticket != 0:
 		return CatchingUp
 	case p.refused:
 		return NoRoom
@@ -63,20 +82,20 @@ func (k *Keeper) obstacle(w *write) string {
 	return Alone
 }
 
-func (k *Keeper) answer(w *write, result Result) {
+func (wr *writer) answer(w *write, result Result) {
 	for _, waiting := range w.waiters {
-		k.report(w, waiting.id, result)
+		wr.report(w, waiting.id, result)
 	}
 	w.waiters = nil
 }
 
 // report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
-func (k *Keeper) report(w *write, id uint64, result Result) {
-	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && (k.toldOf(w) || k.predatesRun(w)) {
-		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp {
+func (wr *writer) report(w *write, id uint64, result Result) {
+	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && (wr.listed(w) || wr.predatesRun(w)) {
+		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp || result.Reason == ChannelBusy {
 			result.Reason = InProgress
 		}
 	}
 	result.ID = id
-	k.results = append(k.results, result)
+	wr.results = append(wr.results, result)
 }

@@ -24,6 +24,7 @@ type Request struct {
 	Wait           time.Duration
 	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
+	First          bool          // it is known not to be a repeat
 	Queued         bool          // it has waited on this disk, in order, so only a version that the disk lacked can be newer
 }
 

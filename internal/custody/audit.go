@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -12,202 +13,196 @@ import (
 const (
 	// auditEvery is how often partners in reach compare and re-read what they share.
 	auditEvery = 5 * time.Minute
-	// auditDelay lets an exchange end, and others join it, before an audit that it calls for.
-	auditDelay = 3 * time.Second
 	// auditGap keeps a device that restarts again and again from filling the air with audits.
 	auditGap = 10 * time.Second
 	// An audit that gets no answer rests, so that a one-way link costs little.
 	auditRetries = 6
 	auditRest    = 5 * time.Second
 
-	// A partner out of direct reach is audited through others, while word of it is no older than this.
-	nearlyInReach = 2 * time.Minute
-
 	claimsPerMessage = 32
-	// maxClaimBytes leaves room in a frame for the longest route.
-	maxClaimBytes = wire.MaxMessageBytes - 32 - 4*(maxRelays+1)
-	// A body takes at most this much of a claim.
-	claimedBytes = 8 + 8 + 4 + 1 + 4*item.MaxWrites + 8
 )
 
-// audit tells one device, a message at a time, what this one holds with it or for it.
+// auditor tells each partner what this device holds with it or for it, and answers the same from others.
+type auditor struct {
+	*device
+	shelf    *shelf
+	lists    *lists
+	partners *partners
+	writer   *writer
+	repairs  *repairs
+	relief   *relief
+	arbiter  *arbiter
+}
+
+// audit is one such telling, a message at a time.
 type audit struct {
 	left, sent    []store.Body
-	unproven      []store.Body // whose commits the owner has asked for
-	proof         []byte       // the one that is being sent, or nil
+	toShow        []store.Body // whose commits the owner has asked for
+	showing       *item.Commit // the one that is being sent, or nil
 	token         uint64
-	message       []byte // nil between messages
+	claim         []byte
 	began, sendAt time.Duration
 	retries       int
 	answerer      incarnation
 	relayed       bool
-	first         bool // of the partner's present run, so it tells the keys of the partner's writes
 }
 
-func (k *Keeper) auditSoon(now time.Duration, id item.DeviceID) {
-	p := k.partner(now, id)
-	p.auditAt = min(p.auditAt, now+auditDelay)
-}
-
-// considerAudit starts one that is due. Where a body is in doubt, it does not wait for the two to meet.
-func (k *Keeper) considerAudit(now time.Duration, p *partner, peers []Peer) {
-	last, _, session, heard := k.host.Word(p.id)
-	if !heard || p.audit != nil {
-		return
-	}
-	if p.audited && session != p.known.session && last >= p.heard {
-		p.audited, p.auditAt = false, now
-	}
-	if !p.audited {
-		p.auditAt = min(p.auditAt, now+auditRest)
-	}
-	if now < max(p.auditAt, p.restUntil, k.startedAt+auditDelay) {
-		return
-	}
-	peer, _ := findPeer(peers, p.id)
-	relayed := peer.Quality < usableLink
-	inDoubt := !p.audited && (k.sharedBytes()[p.id] > 0 || k.holdsOutranked(p.id)) || now < p.prodUntil
-	// The older the word, the less likely is the way that it shows.
-	if relayed && (!inDoubt || now-last > nearlyInReach || now < p.auditAt+(now-last)/4) {
-		return
-	}
-	p.audit, p.auditAt = &audit{began: now, sendAt: now, relayed: relayed, first: !p.audited}, now+k.jittered(auditEvery)
-	for _, b := range k.bodies() {
-		if b.Role == store.Pinned && b.Partner == p.id || k.store.Entry(b.Index).OwnerID == p.id {
-			p.audit.left = append(p.audit.left, b)
-		}
-	}
-}
-
-func (k *Keeper) stepAudits(now time.Duration) {
-	for _, p := range k.partners {
-		a := p.audit
-		if a == nil {
+// review starts the audits that are due. Where a body is in doubt, it does not wait for the two to meet.
+func (au *auditor) review() {
+	var peers []Peer
+	for _, p := range au.partners.list {
+		last, _, session, heard := au.host.Word(p.id)
+		if !heard || p.audit != nil {
 			continue
 		}
-		if a.message == nil {
-			k.composeClaim(now, p)
+		if p.audited && session != p.known.session && last >= p.heard {
+			p.audited, p.auditAt = false, au.now
 		}
-		if now >= a.sendAt {
-			if a.retries == 0 {
-				p.audit, p.auditAt = nil, now+auditRest
-				continue
-			}
-			if a.proof != nil {
-				k.composeProof(now, p) // anew, since it has an age
-			}
-			// A poor link may be all that there is, or may be worse than a way round.
-			if a.relayed || a.retries <= auditRetries/2 {
-				k.relay(route{ahead: []item.DeviceID{p.id}}, a.message)
-			} else {
-				k.host.Send(a.message)
-			}
-			a.retries--
-			a.sendAt = now + k.jittered(calmRetry)
+		if !p.audited {
+			p.auditAt = min(p.auditAt, au.now+auditRest)
 		}
-		k.wakeBy(a.sendAt)
+		if au.now < max(p.auditAt, p.restUntil, au.startedAt+auditDelay) {
+			continue
+		}
+		if peers == nil {
+			peers = au.host.Peers()
+		}
+		relayed := findPeer(peers, p.id).Quality < usableLink
+		// The older the word, the less likely is the way that it shows.
+		if relayed && (au.now-last > nearlyInReach || au.now < p.auditAt+(au.now-last)/4 || !au.inDoubt(p)) {
+			continue
+		}
+		p.audit, p.auditAt = &audit{began: au.now, relayed: relayed}, au.after(auditEvery)
+		for _, b := range au.shelf.bodies() {
+			if au.shelf.bound(b) && (b.Partner == p.id || au.store.Entry(b.Index).OwnerID == p.id) {
+				p.audit.left = append(p.audit.left, b)
+			}
+		}
+		au.next(p)
 	}
 }
 
-// composeClaim reads each body that it names, and so finds damage too.
-func (k *Keeper) composeClaim(now time.Duration, p *partner) {
+func (au *auditor) inDoubt(p *partner) bool {
+	outranked := func(b store.Body) bool {
+		e := au.store.Entry(b.Index)
+		return e.OwnerID == p.id && b.Version < e.Version
+	}
+	return au.partners.asked(p) || !p.audited && (au.shelf.sharedBytes()[p.id] > 0 || slices.ContainsFunc(au.shelf.bodies(), outranked))
+}
+
+// next takes up a commit to show, or else more claims. It reads each body that it names, and so finds damage too.
+func (au *auditor) next(p *partner) {
 	a := p.audit
-	a.token, a.sent, a.sendAt, a.retries = k.newToken(), nil, now, auditRetries
-	if k.nextProof(a) {
-		return
+	a.token, a.sent, a.showing, a.sendAt, a.retries = au.newToken(), nil, nil, au.now, auditRetries
+	for ; a.showing == nil && len(a.toShow) > 0; a.toShow = a.toShow[1:] {
+		if a.showing = au.shelf.commit(a.toShow[0]); a.showing != nil {
+			a.sent = []store.Body{a.toShow[0]}
+		}
 	}
 	w := message(opClaim, p.id, a.token)
-	writeFlag(&w, now < p.prodUntil)
-	for len(a.left) > 0 && len(a.sent) < claimsPerMessage && len(w)+claimedBytes <= maxClaimBytes {
-		b := a.left[0]
-		a.left = a.left[1:]
-		if s := k.read(b); s != nil {
-			w.Fixed(uint64(k.store.Entry(b.Index).Key), 8)
-			writeVersion(&w, b.Version)
-			w.Fixed(uint64(s.Boot), 4)
-			k.writeUnseen(&w, p, b, s)
-			writeVersion(&w, k.savedAfter(b))
-			a.sent = append(a.sent, b)
+	writeFlag(&w, au.partners.asked(p))
+	for ; a.showing == nil && len(a.left) > 0 && len(a.sent) < claimsPerMessage; a.left = a.left[1:] {
+		if s := au.shelf.read(a.left[0]); s != nil {
+			au.idOf(a.left[0]).write(&w)
+			w.Fixed(uint64(s.Line), 4)
+			a.sent = append(a.sent, a.left[0])
 		}
 	}
-	a.message = w
+	a.claim = w
 }
 
-// writeUnseen names the writes behind a body to an owner that may have forgotten them: it has restarted, or has
-// written above it. The body itself may take a minute to get back.
-func (k *Keeper) writeUnseen(w *wire.Writer, p *partner, b store.Body, s *item.Sealed) {
-	var writes wire.Writer
-	if e := k.store.Entry(b.Index); e.OwnerID == p.id && (p.audit.first || b.Version < e.Version) {
-		for _, hash := range marksOf(&s.Commit) {
-			writes.Fixed(uint64(hash), 4)
-		}
-	}
-	w.Bytes(writes)
-}
-
-func (k *Keeper) hearVerdict(now time.Duration, from item.DeviceID, token uint64, r *wire.Reader) {
-	for _, p := range k.partners {
+func (au *auditor) step() {
+	for _, p := range au.partners.list {
 		a := p.audit
-		if p.id != from || a == nil || a.token != token || a.message == nil {
-			continue
-		}
-		answerer, verdicts := readIncarnation(r), r.Raw(len(a.sent))
-		if !r.OK() {
-			return
-		}
-		recorded := true
-		for n, b := range a.sent {
-			if verdict(verdicts[n]) == unproven && from == k.store.Entry(b.Index).OwnerID && a.proof == nil {
-				a.unproven = append(a.unproven, b)
-			}
-			recorded = k.obey(now, from, b, verdict(verdicts[n])) && recorded
-		}
-		restarted := a.answerer != incarnation{} && a.answerer != answerer || answerer != p.known && !a.first
-		// What was placed since the audit began is not in it, and may have gone with the partner's last run.
-		restarted = restarted || answerer != p.known && slices.ContainsFunc(k.bodies(), func(b store.Body) bool {
-			return b.Role == store.Pinned && b.Partner == from && b.Since > a.began
-		})
-		if a.message, a.answerer = nil, answerer; p.prodUntil <= a.began+prodLapse { // a later prod needs an audit of its own
-			p.prodUntil = 0
-		}
 		switch {
-		case restarted:
-			p.audit, p.audited, p.auditAt = nil, false, now
-		case !recorded:
-			p.audit, p.audited, p.restUntil = nil, false, now+auditGap
-		case len(a.left)+len(a.unproven) == 0:
-			p.audit, p.audited, p.known, p.heard = nil, true, answerer, now
-			p.restUntil, p.unmet = now+auditGap, false
-			k.notePartner(p)
-			k.counters["audits"]++
+		case a == nil:
+			continue
+		case au.now < a.sendAt:
+		case a.retries == 0:
+			p.audit, p.auditAt = nil, au.now+auditRest
+			continue
+		default:
+			// A poor link may be all that there is, or may be worse than a way round.
+			au.send(p.id, au.message(p), a.relayed || a.retries <= auditRetries/2)
+			a.retries, a.sendAt = a.retries-1, au.after(calmRetry)
 		}
+		au.wakeBy(a.sendAt)
+	}
+}
+
+func (au *auditor) message(p *partner) []byte {
+	a := p.audit
+	if a.showing == nil {
+		return a.claim
+	}
+	w := message(opShow, p.id, a.token)
+	au.writeTiming(&w, au.shelf.timing(a.sent[0]))
+	return a.showing.Append(w)
+}
+
+func (au *auditor) hearVerdict(m *heard) {
+	p := first(au.partners.list, func(p *partner) bool { return p.id == m.from && p.audit != nil && p.audit.token == m.token })
+	if p == nil {
+		return
+	}
+	a := p.audit
+	answerer, verdicts := readIncarnation(&m.Reader), m.Raw(len(a.sent))
+	if !m.OK() {
+		return
+	}
+	recorded := true
+	for n, b := range a.sent {
+		v := verdict(verdicts[n])
+		if v&show != 0 && m.from == au.store.Entry(b.Index).OwnerID && a.showing == nil {
+			a.toShow = append(a.toShow, b)
+		}
+		recorded = au.obey(p, b, v) == nil && recorded
+	}
+	// What was placed since the audit began is not in it, and may have gone with the partner's last run.
+	restarted := a.answerer != incarnation{} && a.answerer != answerer || answerer != p.known && slices.ContainsFunc(au.shelf.bodies(), func(b store.Body) bool {
+		return b.Partner == m.from && b.Since > a.began
+	})
+	switch a.answerer = answerer; {
+	case restarted:
+		p.audit, p.audited, p.auditAt = nil, false, au.now
+	case !recorded:
+		p.audit, p.audited, p.restUntil = nil, false, au.now+auditGap
+	case len(a.left)+len(a.toShow) > 0:
+		au.next(p)
+	default:
+		if p.askedAt <= a.began { // a later request needs an audit of its own
+			p.askedAt = wire.LongAgo
+		}
+		p.audit, p.audited, p.known, p.heard = nil, true, answerer, au.now
+		p.restUntil, p.noteIsOld, p.unmet = au.now+auditGap, false, false
+		au.partners.note(p)
+		au.counters["audits"]++
 	}
 }
 
 // obey acts on a verdict, unless the body has been placed anew since the claim.
-// It reports false if the disk would not record that the partner lacks the body.
-func (k *Keeper) obey(now time.Duration, from item.DeviceID, b store.Body, v verdict) (recorded bool) {
-	e := *k.store.Entry(b.Index)
-	if still, _ := k.store.Body(b.Index, b.Version); still != b {
-		return true
+func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
+	b, _ := au.store.Body(claimed.Index, claimed.Version)
+	if !au.shelf.bound(b) || b.Partner != claimed.Partner || b.Since != claimed.Since {
+		return nil
 	}
-	if v == released && from == e.OwnerID && k.current(b) {
-		k.partner(now, from).releasedUntil = now + presumedLost
-		if b.Partner != 0 && b.Partner != from {
-			k.prod(now, b.Partner) // it may count on this device
+	if v&lacking != 0 && b.Partner == p.id {
+		if err := au.partners.orphan(b); err != nil {
+			return err
 		}
 	}
-	switch {
-	case v == lacking && b.Role == store.Pinned && b.Partner == from:
-		return k.orphan(now, b)
-	case from != e.OwnerID:
-	case v == displaced && b.Role == store.Pinned && b.Version < e.Version:
-		b.Role = store.Displaced
-		k.update(b)
-	case v == released && (b.Role == store.Displaced || e.Deleted):
-		k.remove(b)
-	case v == released:
-		k.demote(b)
+	switch e := au.store.Entry(b.Index); {
+	case p.id != e.OwnerID:
+	case v == surplus:
+		if p.releasedUntil = au.now + presumedLost; b.Partner != 0 && b.Partner != p.id {
+			au.partners.askToCompare(b.Partner) // it may count on this device
+		}
+		au.shelf.release(b)
+	case b.Version < e.Version:
+		if v.fate() == history.Spent {
+			au.shelf.dropReplacedBy(b)
+		}
+		return au.shelf.apply(b, v.fate())
 	}
-	return true
+	return nil
 }

@@ -10,10 +10,10 @@ import (
 )
 
 func TestALostBackupIsMadeAgain(t *testing.T) {
-	for name, lose := range map[string]func(*device){
-		"wiped":       (*device).wipe,
-		"rolled back": func(d *device) { d.kill(); d.disk.Rollback(); d.start() },
-		"damaged": func(d *device) {
+	for name, lose := range map[string]func(*member){
+		"wiped":       (*member).wipe,
+		"rolled back": func(d *member) { d.kill(); d.disk.Rollback(); d.start() },
+		"damaged": func(d *member) {
 			files, err := store.BodyFiles(d.disk)
 			d.crew.must(err)
 			d.disk.Damage(files[0].Name)
@@ -34,9 +34,9 @@ func TestALostBackupIsMadeAgain(t *testing.T) {
 }
 
 func TestARepairLeavesAPeerThatGetsNowhere(t *testing.T) {
-	for name, fail := range map[string]func(*device){
-		"it never pulls":  func(d *device) { d.mum = true },
-		"it falls silent": func(d *device) { d.crew.lose = func(m sent) bool { return m.from == d } },
+	for name, fail := range map[string]func(*member){
+		"it never pulls":  func(d *member) { d.mum = true },
+		"it falls silent": func(d *member) { d.crew.lose = func(m sent) bool { return m.from == d } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 3)
@@ -52,7 +52,7 @@ func TestARepairLeavesAPeerThatGetsNowhere(t *testing.T) {
 			c.run(time.Second)
 			fail(owner)
 			c.run(14 * time.Second)
-			if held := c.devices[2].bodies(); len(held) != 1 {
+			if held := c.devices[2].shelf.bodies(); len(held) != 1 {
 				t.Errorf("after 15 s, the third device has %d backups", len(held))
 			}
 		})
@@ -63,12 +63,12 @@ func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	c.devices[0].save("note", "one")
 	d := c.devices[1]
-	b, s := d.bodies()[0], d.head(0)
+	b, s := d.shelf.bodies()[0], d.head(0)
 	files, err := store.BodyFiles(d.disk)
 	c.must(err)
 	d.disk.Damage(files[0].Name)
-	c.must(d.install(b, s))
-	d.noticeDamage(d.clock())
+	c.must(d.shelf.install(b, s))
+	d.noticeDamage()
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }
 
@@ -98,7 +98,7 @@ func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "one", 0, 1)
 	surplus := func() bool {
-		return owner.surplus(owner.clock(), owner.heldOf(item.KeyOf(owner.id.Device, "note")), claimant.self)
+		return owner.auditor.isSurplus(owner.heldOf(item.KeyOf(owner.id.Device, "note")), claimant.self)
 	}
 	if !surplus() {
 		t.Error("a third backup would stay beside a partner that is at hand")
@@ -171,7 +171,7 @@ func TestDiscardTakesOnlyADisplacedBodyThatHasBeenReplaced(t *testing.T) {
 	}
 	held, _ := owner.store.Held(0)
 	held.Role = store.Displaced
-	if owner.update(held); discard() {
+	if owner.shelf.update(held); discard() {
 		t.Fatal("the highest version was discarded")
 	}
 	if owner.store.Raise(0, version+1, 3, 0); !discard() || owner.store.UsedBytes() != 0 {

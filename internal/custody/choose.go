@@ -38,22 +38,22 @@ func (p Peer) rank() int {
 	return 3
 }
 
-// choosePeer prefers a device that is likely to hold the item. Of the others that rank alike it takes
+// choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
 // one that shares little with this device, so that no lost disk leaves one survivor with much to send.
-func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id item.DeviceID, found bool) {
+func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bool) {
 	best, leastShared := 0, 0
-	shared := k.sharedBytes()
+	shared := pl.shelf.sharedBytes()
 	for _, peer := range peers {
-		s := k.shunned[peer.ID]
-		unwilling := peer.Quality < usableLink || s.until > now && p.size >= s.bytes || p.relieves && now < k.crowded[peer.ID]
-		if slices.Contains(p.tried, peer.ID) || p.outside && !k.handover.outside(now, peer) || unwilling && !p.awaited() {
+		s := pl.shunned[peer.ID]
+		unwilling := peer.Quality < usableLink || s.until > pl.now && p.size >= s.bytes || p.motive == forRelief && pl.isCrowded(peer.ID)
+		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.awaited {
 			continue
 		}
 		rank := peer.rank()
 		switch place := slices.Index(p.preferred, peer.ID); {
 		case unwilling:
 			rank = 1
-		case place >= 0 && (peer.Quality >= goodLink || p.write == nil):
+		case place >= 0 && (peer.Quality >= goodLink || p.motive != forWrite):
 			rank = bestRank + len(p.preferred) - place
 		}
 		if share := shared[peer.ID] / shareStep; rank > best || rank == best && share < leastShared {
@@ -63,13 +63,10 @@ func (k *Keeper) choosePeer(now time.Duration, p *placement, peers []Peer) (id i
 	return id, best > 0
 }
 
-func (k *Keeper) shun(now time.Duration, id item.DeviceID, bytes int, d time.Duration) {
-	setBounded(k.shunned, id, shun{bytes, now + d})
+func (pl *placer) shun(id item.DeviceID, bytes int, d time.Duration) {
+	setBounded(pl.shunned, id, shun{bytes, pl.now + d})
 }
 
-func findPeer(peers []Peer, id item.DeviceID) (Peer, bool) {
-	if n := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id }); n >= 0 {
-		return peers[n], true
-	}
-	return Peer{}, false
-}
+func (pl *placer) noteCrowded(id item.DeviceID) { setBounded(pl.crowded, id, pl.now+shunFull) }
+
+func (pl *placer) isCrowded(id item.DeviceID) bool { return pl.now < pl.crowded[id] }

@@ -22,7 +22,7 @@ type crew struct {
 	t       testing.TB
 	rand    *rand.Rand
 	now     time.Duration
-	devices []*device
+	devices []*member
 	air     []sent
 	log     []sent
 	lose    func(m sent) bool
@@ -31,7 +31,7 @@ type crew struct {
 }
 
 type sent struct {
-	from    *device
+	from    *member
 	payload []byte
 }
 
@@ -46,7 +46,7 @@ type word struct {
 	incarnation
 }
 
-type device struct {
+type member struct {
 	*Keeper // nil while it is off
 	crew    *crew
 	id      *identity.Identity
@@ -76,7 +76,7 @@ func newCrew(t testing.TB, seed uint64, size int) *crew {
 	for n := range size {
 		id, err := incident.Enroll(fmt.Sprint("device", n), keys)
 		c.must(err)
-		d := &device{crew: c, id: id, disk: pool.NewDisk(c.rand.Uint64()), limit: 1 << 20}
+		d := &member{crew: c, id: id, disk: pool.NewDisk(c.rand.Uint64()), limit: 1 << 20}
 		c.devices = append(c.devices, d)
 		d.start()
 	}
@@ -90,10 +90,10 @@ func (c *crew) must(err error) {
 	}
 }
 
-func (d *device) clock() time.Duration { return d.crew.now + d.offset }
-func (d *device) wall() time.Time      { return time.Unix(1_800_000_000, 0).Add(d.crew.now + d.skew) }
+func (d *member) clock() time.Duration { return d.crew.now + d.offset }
+func (d *member) wall() time.Time      { return time.Unix(1_800_000_000, 0).Add(d.crew.now + d.skew) }
 
-func (d *device) start() {
+func (d *member) start() {
 	c := d.crew
 	d.hiccups = hiccups{FS: d.disk}
 	s, err := store.Open(&d.hiccups, d.id, d.wall(), c.rand.Uint64())
@@ -106,81 +106,82 @@ func (d *device) start() {
 	}, d.clock())
 }
 
-func (d *device) kill() {
+func (d *member) kill() {
 	d.Keeper = nil
 	d.disk.Crash()
 }
 
-func (d *device) restart() {
+func (d *member) restart() {
 	d.kill()
 	d.start()
 }
 
-func (d *device) wipe() {
+func (d *member) wipe() {
 	d.kill()
 	d.disk.Wipe()
 	d.start()
 }
 
-func (d *device) neighbours() []*device {
-	return slices.DeleteFunc(slices.Clone(d.crew.devices), func(o *device) bool {
+func (d *member) neighbours() []*member {
+	return slices.DeleteFunc(slices.Clone(d.crew.devices), func(o *member) bool {
 		return o == d || o.Keeper == nil || o.island != d.island
 	})
 }
 
-func (d *device) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, payload}) }
+func (d *member) Send(payload []byte) { d.crew.air = append(d.crew.air, sent{d, payload}) }
 
-func (d *device) Peers() (peers []Peer) {
+func (d *member) Peers() (peers []Peer) {
 	for _, o := range d.neighbours() {
 		peers = append(peers, Peer{ID: o.self, Quality: 1, Member: o.group == d.group})
 	}
 	return peers
 }
 
-func (d *device) Toward(id item.DeviceID, _ []item.DeviceID) (item.DeviceID, bool) { return id, true }
+func (d *member) Toward(id item.DeviceID, _ []item.DeviceID) (item.DeviceID, bool) { return id, true }
 
-func (d *device) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
+func (d *member) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 	w, ok := d.words[id]
 	return w.at, w.disk, w.session, ok
 }
 
-func (d *device) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
+func (d *member) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
 
-func (d *device) Level() bool { return len(d.words) > 0 }
-func (d *device) Alone() bool { return len(d.neighbours()) == 0 }
-func (d *device) Twin() bool  { return d.twin }
+func (d *member) Level() bool { return len(d.words) > 0 }
+func (d *member) Alone() bool { return len(d.neighbours()) == 0 }
+func (d *member) Twin() bool  { return d.twin }
 
-func (d *device) RevokedAt(item.DeviceID) time.Duration { return wire.LongAgo }
-func (d *device) Stage(s, _ *item.Sealed)               { d.staged[s.Key()] = s }
-func (d *device) Unstage(key item.Key)                  { delete(d.staged, key) }
-func (d *device) Recover(i store.Index)                 { d.wanted = append(without(d.wanted, i), i) }
-func (d *device) MakeRoom(bytes int) bool               { return d.store.UsedBytes()+int64(bytes) <= d.limit }
+func (d *member) RevokedAt(item.DeviceID) time.Duration { return wire.LongAgo }
+func (d *member) Stage(s, _ *item.Sealed)               { d.staged[s.Key()] = s }
+func (d *member) Unstage(key item.Key)                  { delete(d.staged, key) }
+func (d *member) Recover(i store.Index)                 { d.wanted = append(without(d.wanted, i), i) }
+func (d *member) MakeRoom(bytes int) bool               { return d.store.UsedBytes()+int64(bytes) <= d.limit }
 
-func (d *device) Await(i store.Index, _ time.Duration)           { d.Recover(i) }
-func (d *device) Carries(time.Duration, int, time.Duration) bool { return true }
-func (d *device) Hurry(i store.Index, _ time.Duration)           { d.Recover(i) }
+func (d *member) Evict(int) bool                                 { return false }
+func (d *member) Carries(time.Duration, int, time.Duration) bool { return true }
+func (d *member) Hurry(i store.Index, _ time.Duration)           { d.Recover(i) }
 
-func (d *device) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
+func (d *member) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
 	d.pulls = append(d.pulls, pull{key, version, from})
 }
 
-func (d *device) Pulled(key item.Key) bool {
-	return slices.ContainsFunc(d.neighbours(), func(o *device) bool {
+func (d *member) Pulled(key item.Key) bool {
+	return slices.ContainsFunc(d.neighbours(), func(o *member) bool {
 		return !o.mum && slices.ContainsFunc(o.pulls, func(p pull) bool { return p.key == key && p.from == d.self })
 	})
 }
 
-func (d *device) Abandon(key item.Key) {
+func (d *member) Abandon(key item.Key) {
 	d.pulls = slices.DeleteFunc(slices.Clone(d.pulls), func(p pull) bool { return p.key == key })
 }
 
-func (d *device) Announce(l store.Listing) {
+func (d *member) Announce(l store.Listing, guess store.Guess) {
 	i, err := d.store.Learn(l)
 	d.crew.must(err)
+	d.store.SetGuess(i, guess)
 	d.Learned(d.clock(), i)
 }
 
-func (d *device) hearNews(from *device) {
+func (d *member) hearNews(from *member) {
 	d.words[from.self] = word{d.clock(), from.incarnation()}
 	for i := range store.Index(from.store.Len()) {
 		if e, s := from.store.Entry(i), from.store; e.Version > d.highest(e.Key) {
@@ -188,12 +189,16 @@ func (d *device) hearNews(from *device) {
 			d.Announce(store.Listing{
 				Owner: s.Owner(i), Name: s.Name(i), Version: e.Version, Size: int(e.Size),
 				SavedAt: e.SavedAt - from.offset + d.offset, Proof: proof,
-			})
+			}, s.Guess(i))
 		}
 	}
 }
 
-func (d *device) fetchFrom(from *device) {
+func (d *member) headOf(key item.Key) *item.Sealed { return d.shelf.read(d.heldOf(key)) }
+
+func (d *member) head(i store.Index) *item.Sealed { return d.headOf(d.keyOf(i)) }
+
+func (d *member) fetchFrom(from *member) {
 	for _, p := range d.pulls {
 		if s := from.staged[p.key]; from.self == p.from && !d.stalled && s != nil && s.Version == p.version {
 			d.Abandon(p.key)
@@ -250,7 +255,7 @@ func (c *crew) run(d time.Duration) {
 	}
 }
 
-func (d *device) begin(r Request) uint64 {
+func (d *member) begin(r Request) uint64 {
 	d.crew.lastID++
 	r.Wait = 5 * time.Second
 	d.Write(d.clock(), d.crew.lastID, r)
@@ -269,7 +274,7 @@ func (c *crew) await(id uint64) Result {
 }
 
 // expect writes, and fails the test on any other outcome.
-func (d *device) expect(outcome Outcome, r Request) Result {
+func (d *member) expect(outcome Outcome, r Request) Result {
 	d.crew.t.Helper()
 	result := d.crew.await(d.begin(r))
 	if result.Outcome != outcome {
@@ -278,7 +283,7 @@ func (d *device) expect(outcome Outcome, r Request) Result {
 	return result
 }
 
-func (d *device) save(name, body string) item.Version {
+func (d *member) save(name, body string) item.Version {
 	d.crew.t.Helper()
 	return d.expect(Saved, Request{Name: name, Body: []byte(body)}).Version
 }
@@ -290,7 +295,7 @@ func (c *crew) holders(role store.Role, text string) (found []int) {
 			continue
 		}
 		for b := range d.store.Bodies() {
-			if s := d.read(b); b.Role == role && s != nil && string(s.Body) == text {
+			if s := d.shelf.read(b); b.Role == role && !d.shelf.isReplaced(b) && s != nil && string(s.Body) == text {
 				found = append(found, n)
 			}
 		}

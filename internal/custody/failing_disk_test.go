@@ -40,7 +40,8 @@ func TestADiskErrorDoesNotLoseADisplacedBody(t *testing.T) {
 			owner.wipe()
 			owner.save("note", "later")
 			later := owner.head(0)
-			backup.Announce(store.ListingOf(later, backup.clock()))
+			backup.restart()
+			backup.Announce(store.ListingOf(later, backup.clock()), store.Measured)
 
 			backup.hiccups.reads, backup.hiccups.renames = errors.reads, errors.renames
 			if backup.Admit(backup.clock(), 0, later) != nil {
@@ -52,9 +53,9 @@ func TestADiskErrorDoesNotLoseADisplacedBody(t *testing.T) {
 }
 
 func TestALossNoticedWhileTheDiskFailsIsStillMended(t *testing.T) {
-	for name, lose := range map[string]func(*device){
-		"a new disk":  (*device).wipe,
-		"an old disk": func(d *device) { d.kill(); d.disk.Rollback(); d.start() },
+	for name, lose := range map[string]func(*member){
+		"a new disk":  (*member).wipe,
+		"an old disk": func(d *member) { d.kill(); d.disk.Rollback(); d.start() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 2)

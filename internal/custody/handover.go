@@ -25,8 +25,10 @@ type handover struct {
 	outsiders map[item.DeviceID]bool
 }
 
-// needed reports whether no device outside the group is known to hold a body.
-func (h *handover) needed(b store.Body) bool { return !h.outsiders[b.Partner] }
+// needs reports whether a handover can go on, and no device outside the group is known to hold a body.
+func (h *handover) needs(now time.Duration, b store.Body) bool {
+	return now < h.until && len(h.outsiders) > 0 && !h.outsiders[b.Partner]
+}
 
 // outside reports whether a peer stays when this device's group leaves.
 func (h *handover) outside(now time.Duration, peer Peer) bool {
@@ -36,18 +38,17 @@ func (h *handover) outside(now time.Duration, peer Peer) bool {
 	return !peer.Member
 }
 
-// Handover copies what only this device's group may hold to devices outside it,
-// or to those named, for as long as it is called every few seconds.
-func (k *Keeper) Handover(now time.Duration, to ...item.DeviceID) Progress {
-	h := &k.handover
+// renew keeps a handover going, or starts one.
+func (h *handover) renew(s *shelf, to []item.DeviceID) Progress {
+	now := s.now
 	if now >= h.until || !slices.Equal(to, h.to) {
-		*h, k.reviewAt = handover{to: to, outsiders: map[item.DeviceID]bool{}}, now
-		k.wakeBy(now)
+		*h = handover{to: to, outsiders: map[item.DeviceID]bool{}}
+		s.reviewBy(now)
 	}
 	h.until = now + handoverLapse
 	var progress Progress
-	known := len(to) > 0 || now >= k.startedAt+groupsFormIn
-	for _, peer := range k.host.Peers() {
+	known := len(to) > 0 || now >= s.startedAt+groupsFormIn
+	for _, peer := range s.host.Peers() {
 		if !h.outside(now, peer) {
 			delete(h.outsiders, peer.ID)
 		} else if known && peer.Quality >= usableLink && (h.outsiders[peer.ID] || len(h.outsiders) < maxPartners) {
@@ -55,8 +56,8 @@ func (k *Keeper) Handover(now time.Duration, to ...item.DeviceID) Progress {
 			progress.Outsiders++
 		}
 	}
-	for _, b := range k.bodies() {
-		if b.Role == store.Pending || k.current(b) && h.needed(b) {
+	for _, b := range s.bodies() {
+		if b.Role == store.Pending || (s.current(b) || s.isDisplaced(b)) && !h.outsiders[b.Partner] {
 			progress.Left++
 			progress.BytesLeft += int64(b.Bytes)
 		}

@@ -43,16 +43,16 @@ type Host interface {
 	Abandon(key item.Key)
 	// Recover fetches the catalog's version from anywhere, and ends in Keeper.Admit.
 	Recover(i store.Index)
-	// Await does the same until a deadline, as for a read.
-	Await(i store.Index, deadline time.Duration)
-	// Hurry is Await for a write, which comes before all reads and repairs.
+	// Hurry does the same until a deadline, for a write, which comes before all reads and repairs.
 	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
-	Announce(store.Listing)
+	Announce(store.Listing, store.Guess)
 	// Carries reports whether the air can take a new write of this size, whose client waits so long.
 	Carries(now time.Duration, bytes int, wait time.Duration) bool
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool
+	// Evict frees at least so much of a full disk, if it has that in copies. It reports whether it evicted any.
+	Evict(bytes int) bool
 }
 
 // Peer is a device in direct reach.

@@ -1,11 +1,8 @@
 package custody
 
 import (
-	"math/rand/v2"
-	"slices"
 	"time"
 
-	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -14,95 +11,50 @@ import (
 const (
 	// reviewEvery is how often the keeper looks over its partners and backups.
 	reviewEvery = time.Second
-	maxHints    = 4096
+	// recheckEvery is how often it finishes what a crash or a disk error has cut short.
+	recheckEvery = 10 * time.Second
 )
 
-// Keeper is one device's custody. Every body that is not a mere copy enters
-// and leaves the store through it.
+// Keeper is one device's custody. Every body that is not a mere copy enters and leaves the store through it.
 type Keeper struct {
-	store           *store.Store
-	identity        *identity.Identity
-	host            Host
-	rand            *rand.Rand
-	budget, reserve int64
-	bitsPerSecond   int
-	self            item.DeviceID
-	session         uint32
-	boot            uint32    // marks the commits of this run
-	wall            time.Time // at the latest step
+	*device
+	notices  *notices  // tell every device of displaced versions
+	shelf    *shelf    // gives each body its role
+	lists    *lists    // remember each item's writes
+	partners *partners // hold the other copies
+	placer   *placer   // gets a version onto another device
+	intake   *intake   // takes one from another device
+	writer   *writer   // saves new versions
+	repairs  *repairs  // find second holders
+	relief   *relief   // has backups moved off a full device
+	arbiter  *arbiter  // puts an own item's latest write on top
+	auditor  *auditor  // compares holdings with partners
 
-	writes    []*write // in order of arrival
-	results   []Result
-	keys      []string                     // idempotency notes, oldest first
-	reissued  map[store.Index]item.Version // the last reissue of an own item in this run
-	rumours   map[store.Index]rumour
-	witnessed map[store.Index]testimony    // the latest heard of an own item, or given of another's
-	regained  map[store.Index]item.Version // the last version of an own item that this run has had from another device
-	edits     []edit                       // oldest first
-	undos     []*undo
-	repeaters []item.DeviceID // owners whose repeats have displaced a body here since the last review
-	handBacks []handBack      // soonest to lapse first
-
-	backups           []*placement
-	resting           map[item.Key]time.Duration // items whose backup has just failed, and until when
-	shunned           map[item.DeviceID]shun
-	airFree           time.Duration // when backups will have used no more than their share of the air
-	handover          handover
-	beat, patientBeat wire.Beat
-	surveys           []survey // the latest few
-	findings          map[item.Key]finding
-	slack             time.Duration // see Slack
-
-	reservations []*reservation
-	turnedAway   map[item.Key]time.Duration // backups refused for lack of room, and when first
-	fullUntil    time.Duration              // after it has refused a backup for lack of room; then 0
-	diskFailed   time.Duration              // until when this device takes no backups
-
-	pleas       []plea
-	pleadAt     time.Duration
-	crowded     map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
-	crampedAfar map[item.DeviceID]time.Duration // devices out of reach that have no room for a read, and until when
-
-	partners []*partner // by ID
-
-	damaged []damaged
-	mendAt  time.Duration
-
-	kept      []store.Body          // see bodies
-	shared    map[item.DeviceID]int // bytes among them, by partner
-	keptValid bool
 	learned   []store.Index // items whose news awaits the next step
-	postponed []store.Index // own items that could not be got back just now
-
-	startedAt, wake, reviewAt, recheckAt time.Duration
-	counters                             map[string]uint64
+	recheckAt time.Duration
 }
 
 // New takes over what the store holds, and resumes unconfirmed writes.
 func New(c Config, now time.Duration) *Keeper {
-	k := &Keeper{
+	d := &device{
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
 		budget: c.Budget, reserve: c.Reserve, bitsPerSecond: c.BitsPerSecond,
-		self: item.IDOf(c.Identity.Device), session: c.Session, boot: c.Rand.Uint32(),
-		startedAt: now, wake: now, reviewAt: now, diskFailed: now, slack: repairWithin,
-
-		reissued:    map[store.Index]item.Version{},
-		rumours:     map[store.Index]rumour{},
-		witnessed:   map[store.Index]testimony{},
-		regained:    map[store.Index]item.Version{},
-		resting:     map[item.Key]time.Duration{},
-		shunned:     map[item.DeviceID]shun{},
-		findings:    map[item.Key]finding{},
-		turnedAway:  map[item.Key]time.Duration{},
-		crowded:     map[item.DeviceID]time.Duration{},
-		crampedAfar: map[item.DeviceID]time.Duration{},
-		counters:    map[string]uint64{},
+		self: item.IDOf(c.Identity.Device), session: c.Session,
+		now: now, startedAt: now, wake: now, reviewAt: now, counters: map[string]uint64{},
 	}
-	k.resumeWrites()
-	k.loadKeys()
-	k.loadPartners()
+	k := &Keeper{device: d, notices: newNotices(d), lists: newLists(d), recheckAt: now}
+	k.shelf = newShelf(d, k.notices)
+	k.partners = newPartners(k.shelf)
+	k.placer = newPlacer(k.shelf, k.partners)
+	k.intake = newIntake(k.shelf, k.lists)
+	k.writer = newWriter(k.shelf, k.lists, k.partners, k.placer)
+	k.repairs = newRepairs(k.shelf, k.partners, k.placer, k.writer)
+	k.relief = newRelief(k.shelf, k.partners, k.repairs)
+	k.arbiter = newArbiter(k.shelf, k.lists, k.partners, k.writer)
+	k.auditor = &auditor{device: d, shelf: k.shelf, lists: k.lists, partners: k.partners, writer: k.writer, repairs: k.repairs, relief: k.relief, arbiter: k.arbiter}
+	k.writer.beforeStaging, k.writer.onSaved, k.intake.onKept = k.repairs.endAll, k.arbiter.written, k.kept
 	for i := range store.Index(k.store.Len()) {
-		if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self {
+		if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self || k.shelf.hasDisplaced(i) {
 			k.learned = append(k.learned, i)
 		}
 	}
@@ -111,85 +63,97 @@ func New(c Config, now time.Duration) *Keeper {
 
 // Step does what is due, and returns when to step again.
 func (k *Keeper) Step(now time.Duration, wall time.Time) (wake time.Duration) {
-	if k.wall = wall; now < k.wake {
+	k.now, k.wall = now, wall
+	if k.endFlushes(); now < k.wake {
 		return k.wake
 	}
-	k.wake = now + reviewEvery
-	k.reconcileLearned(now)
+	k.wake = wire.Never
+	k.followNews()
 	if now >= k.reviewAt {
 		k.reviewAt = now + reviewEvery
-		k.review(now)
+		k.review()
 	}
+	k.arbiter.step()
+	for k.writer.step(); k.endFlushes(); {
+		k.writer.step()
+	}
+	k.repairs.step()
+	k.auditor.step()
+	k.lists.step()
+	k.notices.step()
+	k.intake.step()
 	k.wakeBy(k.reviewAt)
-	k.stepUndos(now)
-	k.stepWrites(now, wall)
-	k.stepBackups(now)
-	k.stepMending(now)
-	k.stepAudits(now)
-	k.expireReservations(now)
 	return k.wake
 }
 
 // Idle takes the place of Step while the device must keep off the air: it acts on
 // news, and answers the writes whose time is up. It returns when it is due again.
 func (k *Keeper) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
-	k.wall, wake = wall, wire.Never
-	k.reconcileLearned(now)
-	for _, w := range k.writes {
-		if k.expireWaiters(now, w); len(w.waiters) > 0 {
-			wake = now + pollEvery
-		}
+	k.now, k.wall = now, wall
+	k.endFlushes()
+	k.followNews()
+	return k.writer.idle()
+}
+
+func (k *Keeper) review() {
+	k.noticeDamage()
+	if k.shelf.wasUndone() {
+		k.partners.doubtAll()
+		k.recheckAt = k.now
 	}
-	return wake
-}
-
-func (k *Keeper) reconcileLearned(now time.Duration) {
-	for len(k.learned) > 0 {
-		learned := k.learned
-		k.learned = nil
-		for _, i := range learned {
-			k.reconcile(now, i)
-		}
+	if k.now >= k.recheckAt {
+		k.recheckAt = k.now + recheckEvery
+		k.recheck()
 	}
+	k.shelf.review()
+	k.partners.review()
+	k.auditor.review()
+	k.repairs.review()
+	k.relief.review()
 }
 
-func (k *Keeper) wakeBy(t time.Duration) { k.wake = min(k.wake, t) }
+// Write starts a write, which ends in one Result with the same id. The caller
+// has checked the request against the limits of package item.
+func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
+	k.now = now
+	k.writer.begin(id, r)
+}
 
-func (k *Keeper) review(now time.Duration) {
-	if now >= k.fullUntil {
-		k.fullUntil = 0
+// Cancel drops a request, which then gets no Result. It reports whether its write will never appear.
+func (k *Keeper) Cancel(id uint64) (neverSigned bool) { return k.writer.cancel(id) }
+
+// Results returns the answers since the last call.
+func (k *Keeper) Results() (results []Result) {
+	results, k.writer.results = k.writer.results, nil
+	return results
+}
+
+// Collected takes a verified version that Host.Collect has pulled.
+func (k *Keeper) Collected(now time.Duration, s *item.Sealed) {
+	k.now = now
+	k.intake.collected(s)
+	k.endFlushes()
+}
+
+// Slack is how much longer this device's repairs could wait, and still end in time with the channel to themselves.
+func (k *Keeper) Slack() time.Duration { return k.repairs.slack }
+
+// Handover copies what only this device's group may hold to devices outside it,
+// or to those named, for as long as it is called every few seconds.
+func (k *Keeper) Handover(now time.Duration, to ...item.DeviceID) Progress {
+	k.now = now
+	return k.repairs.handover.renew(k.shelf, to)
+}
+
+// Displaced returns the highest version of an item that its owner wrote over unseen, and that nobody has discarded, or 0.
+func (k *Keeper) Displaced(key item.Key) item.Version { return k.notices.highestKept(key) }
+
+// Discard has every device forget a displaced version, at a person's word, and reports whether there was one.
+func (k *Keeper) Discard(i store.Index, version item.Version) (found bool, err error) {
+	id := versionID{k.keyOf(i), version}
+	if b, _ := k.store.Body(i, version); version >= k.highest(id.key) || !k.shelf.listed(b) && k.notices.states[id] != kept {
+		return false, nil
 	}
-	k.noticeDamage(now)
-	k.noticeStrandedBodies(now)
-	k.testify(now)
-	k.tellRepeaters(now)
-	k.expireHandBacks(now)
-	k.watchPartners(now)
-	k.startBackups(now)
-	k.pleadForRoom(now)
-}
-
-// airtime is how long the radio needs for this many bytes, with the air to itself.
-func (k *Keeper) airtime(bytes int) time.Duration {
-	return time.Duration(bytes) * 8 * time.Second / time.Duration(k.bitsPerSecond)
-}
-
-// jittered spreads retries, so that devices that collided once do not again.
-func (k *Keeper) jittered(d time.Duration) time.Duration {
-	return wire.Between(k.rand, d*3/4, d*5/4)
-}
-
-func (k *Keeper) newToken() uint64 { return max(k.rand.Uint64(), 1) }
-
-// without returns a new slice, so that a loop over the old one can go on.
-func without[T comparable](list []T, gone T) []T {
-	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return v == gone })
-}
-
-// setBounded sets an entry of a table of hints, which is forgotten whole once it is full.
-func setBounded[K comparable, V any](table map[K]V, key K, value V) {
-	if len(table) >= maxHints {
-		clear(table)
-	}
-	table[key] = value
+	k.notices.set(id, discarded)
+	return true, k.shelf.discard(id)
 }

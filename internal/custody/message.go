@@ -3,93 +3,106 @@ package custody
 import (
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
-// op says what a message is. Every message starts with its op, its addressee
-// and the random token of the exchange. Whatever changes a device's mind echoes
-// a token or ticket that it drew itself, so duplicates and replays do no harm.
+// op says what a message is. Every message starts with its op, its addressee and the random token of
+// the exchange. Whatever changes a device's mind echoes a token or ticket that it drew itself, or
+// stays true for good, so duplicates and replays do no harm.
 type op byte
 
 const (
-	opAsk      op = iota + 1 // key, version (0 if not yet signed), size, motive: is there room?
-	opAccept                 // ticket, highest version known: room is reserved
-	opRefuse                 // refusal
-	opOffer                  // ticket, version, whether it is saved, age: come and get it
-	opWorking                // the body is being collected
-	opStored                 // version, session, disk: it is synced here
-	opClaim                  // whether to claim back, then of each body held: key, version, boot, writes, a higher version that it came after
-	opVerdict                // session, disk, then a verdict for each
-	opCrowded                // key: this device holds too many backups, so move this one
-	opSurvey                 // key and version of each body: who has a copy?
-	opCopies                 // a bit for each that is here, and for each that is pinned
-	opRelay                  // a route, and a claim, a proof, their verdicts or a plea
-	opProof                  // age and commit of a claimed body, for one more verdict
-	opHandBack               // version of a displaced body, and an envelope: stage the one in the other
+	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, motive: is there room?
+	opAccept                // ticket, highest version known, wall clock: room is reserved
+	opRefuse                // refusal
+	opOffer                 // ticket, version, timing, and for a parcel its key and the commit: come and get it
+	opWorking               // the body is being collected
+	opStored                // version, session, disk: it is synced here
+	opClaim                 // whether to claim back, then the key, version and line of each body held
+	opVerdict               // session, disk, then a verdict for each
+	opMove                  // key: this device holds too many backups, so move this one
+	opSurvey                // key and version of each body: who has a copy?
+	opCopies                // a bit for each that is here, and for each that is pinned
+	opRelay                 // a route, and a message for a device out of direct reach
+	opShow                  // timing and commit of a claimed body, for one more verdict
+	opWanted                // key, version: its owner needs this displaced body
+	opAskList               // key, missing version and next lower known one of each gap in a list of writes
+	opList                  // the entries between them, for each
+	opSummary               // a checksum of each share of the notices
+	opNotices               // one share: its number, then each key, version and state
 )
 
 // anyone addresses a message to all who hear it.
 const anyone item.DeviceID = 0
 
-// motive says why a version is to be taken.
-type motive byte
+// heard is a message whose head has been read.
+type heard struct {
+	wire.Reader
+	op       op
+	from, to item.DeviceID
+	token    uint64
+	via      item.DeviceID // the neighbour that sent it here
+	reply    func([]byte)
+}
 
-const (
-	forSafety motive = iota // it needs a second holder
-	forRelief               // its backup is crowded
-)
-
-type refusal byte
-
-const (
-	refuseNoRoom refusal = iota + 1
-	refuseSuperseded
-	refuseUnknownTicket
-)
-
-// maxAge keeps a received age from overflowing device time.
-const maxAge = 50 * 365 * 24 * time.Hour
+func readHead(from item.DeviceID, payload []byte) heard {
+	m := heard{Reader: wire.NewReader(payload), from: from, via: from}
+	m.op, m.to, m.token = op(m.Byte()), item.DeviceID(m.Fixed(4)), m.Fixed(8)
+	return m
+}
 
 // Hear takes one wire.Custody message. It does not keep the payload. It reports whether
 // the sender holds room for this device, which lapses unless the next Step comes soon.
 func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
-	r := wire.NewReader(payload)
-	kind, to, token := readHead(&r)
-	forAll := kind == opCrowded || to == anyone && (kind == opAsk || kind == opSurvey)
-	if !r.OK() || from == k.self || to != k.self && !forAll {
+	head := readHead(from, payload)
+	if !head.OK() || from == k.self || head.to != k.self && head.to != anyone && head.op != opMove {
 		return false
 	}
-	switch kind {
-	case opAsk:
-		k.hearAsk(now, from, token, to == anyone, &r)
-	case opOffer:
-		k.hearOffer(now, from, token, &r)
-	case opAccept, opRefuse, opWorking, opStored:
-		k.hearReply(now, from, token, kind, &r)
-	case opClaim:
-		if verdicts, ok := k.hearClaim(now, from, token, false, &r); ok {
-			k.host.Send(verdicts)
-		}
-	case opProof:
-		if verdicts, ok := k.hearProof(now, from, token, &r); ok {
-			k.host.Send(verdicts)
-		}
-	case opHandBack:
-		k.hearHandBack(now, &r)
-	case opRelay:
-		k.hearRelay(now, &r)
-	case opVerdict:
-		k.hearVerdict(now, from, token, &r)
-	case opCrowded:
-		k.hearCrowded(now, from, &r)
-	case opSurvey:
-		k.hearSurvey(from, token, &r)
-	case opCopies:
-		k.hearCopies(from, token, &r)
-	}
+	m := head
+	k.now, m.reply = now, k.host.Send
 	k.wakeBy(now)
-	return kind == opAccept
+	switch m.op {
+	case opAsk:
+		k.intake.hearAsk(&m)
+	case opOffer:
+		k.intake.hearOffer(&m)
+	case opAccept, opRefuse, opWorking, opStored:
+		k.placer.hear(&m)
+	case opSurvey:
+		k.repairs.surveys.hearSurvey(&m)
+	case opCopies:
+		k.repairs.surveys.hearCopies(&m)
+	case opSummary:
+		k.notices.hearSummary(&m)
+	case opNotices:
+		k.notices.hearShare(&m)
+	case opRelay:
+		k.hearRelay(&m)
+	default:
+		k.hearFromAnyDistance(&m)
+	}
+	return m.op == opAccept
+}
+
+func (k *Keeper) hearFromAnyDistance(m *heard) {
+	switch m.op {
+	case opClaim:
+		k.auditor.hearClaim(m)
+	case opShow:
+		k.auditor.hearShow(m)
+	case opVerdict:
+		k.auditor.hearVerdict(m)
+	case opMove:
+		k.relief.hearMove(m)
+	case opWanted:
+		k.repairs.hearWanted(m)
+	case opAskList:
+		k.lists.hearAsk(m)
+	case opList:
+		k.lists.hearList(m)
+	}
 }
 
 func message(kind op, to item.DeviceID, token uint64) wire.Writer {
@@ -100,22 +113,35 @@ func message(kind op, to item.DeviceID, token uint64) wire.Writer {
 	return w
 }
 
-func readHead(r *wire.Reader) (kind op, to item.DeviceID, token uint64) {
-	return op(r.Byte()), item.DeviceID(r.Fixed(4)), r.Fixed(8)
-}
-
 func writeVersion(w *wire.Writer, v item.Version) { w.Uint(uint64(v)) }
 
 func readVersion(r *wire.Reader) item.Version {
 	return item.Version(r.Uint(uint64(item.MaxVersion)))
 }
 
-func writeAge(w *wire.Writer, age time.Duration) {
-	w.Uint(uint64(min(max(age, 0), maxAge) / time.Millisecond))
+func (id versionID) write(w *wire.Writer) {
+	w.Fixed(uint64(id.key), 8)
+	writeVersion(w, id.version)
 }
 
-func readAge(r *wire.Reader) time.Duration {
-	return time.Duration(r.Uint(uint64(maxAge/time.Millisecond))) * time.Millisecond
+func readVersionID(r *wire.Reader) versionID { return versionID{item.Key(r.Fixed(8)), readVersion(r)} }
+
+func (d *device) writeTiming(w *wire.Writer, t history.Timing) {
+	w.Age(d.now-t.At, time.Millisecond)
+	w.Byte(byte(t.Trust))
+}
+
+func (d *device) readTiming(r *wire.Reader) history.Timing {
+	return history.Timing{At: d.now - r.Age(time.Millisecond), Trust: history.Trust(r.Uint(uint64(history.Measured)))}
+}
+
+// readCommit takes the rest of a message, and returns nil unless that is a commit with a good signature.
+func (d *device) readCommit(r *wire.Reader) *item.Commit {
+	c, _, err := item.ParseHead(r.Rest())
+	if !r.OK() || err != nil || d.identity.VerifyCommit(c) != nil {
+		return nil
+	}
+	return c
 }
 
 func writeFlag(w *wire.Writer, set bool) {
@@ -131,7 +157,7 @@ func readFlag(r *wire.Reader) bool { return r.Byte() != 0 }
 // incarnation tells one run of a device, and the disk that it ran on, from any other.
 type incarnation struct{ session, disk uint32 }
 
-func (k *Keeper) incarnation() incarnation { return incarnation{k.session, k.store.DiskID()} }
+func (d *device) incarnation() incarnation { return incarnation{d.session, d.store.DiskID()} }
 
 func (in incarnation) write(w *wire.Writer) {
 	w.Fixed(uint64(in.session), 4)

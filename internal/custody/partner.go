@@ -17,152 +17,207 @@ const (
 	presumedLost = 30 * time.Minute
 	// wordNotedEvery bounds how much word of a partner a restart can forget.
 	wordNotedEvery = 2 * time.Minute
-	// prodLapse is how long a prod waits for its device to come into reach.
-	prodLapse = 10 * time.Minute
+	// A device out of direct reach is sought through others, while word of it is no older than this.
+	nearlyInReach = 2 * time.Minute
+	// auditDelay lets an exchange end, and others join it, before an audit that it calls for.
+	auditDelay = 3 * time.Second
 
 	maxPartners  = 4096
 	partnerNotes = "partner/"
+	emptyNote    = "started-empty"
 )
 
-// partner is a device that holds the other copy of something pinned here, or owns it.
+// partners watches the devices that hold the other copy of something here, or own it.
+type partners struct {
+	*device
+	shelf *shelf
+	list  []*partner // by ID
+}
+
 type partner struct {
-	id            item.DeviceID
-	known         incarnation   // the one whose holdings are believed
-	heard, noted  time.Duration // the last word of that one, and the last on disk
-	audited       bool          // it has answered for all of them since this device started
-	unmet         bool          // it is known only from this device's disk, which may be old
-	restUntil     time.Duration // after its last audit
-	auditAt       time.Duration
-	prodUntil     time.Duration // it is to be asked for its claims
-	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
+	id           item.DeviceID
+	known        incarnation   // the one whose holdings are believed
+	heard, noted time.Duration // the last word of that one, and the last on disk
+	runs         []run         // its latest few, oldest first
+	noteIsOld    bool          // it is known only from this device's disk, which may be old
+	unmet        bool          // this device had it at its start, and they have not compared since
+
 	audit         *audit
-	runs          []run // its latest few, oldest first
-	needed        bool
+	audited       bool // it has answered for all that they share, in its present run
+	auditAt       time.Duration
+	restUntil     time.Duration // after its last audit
+	askedAt       time.Duration // when this device last came to need its claims, or wire.LongAgo
+	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
 }
 
 func partnerNote(id item.DeviceID) string { return partnerNotes + strconv.FormatUint(uint64(id), 10) }
 
-func (k *Keeper) loadPartners() {
-	for note, value := range k.store.Notes(partnerNotes) {
+func newPartners(s *shelf) *partners {
+	ps := &partners{device: s.device, shelf: s}
+	for note, value := range ps.store.Notes(partnerNotes) {
 		id, err := strconv.ParseUint(strings.TrimPrefix(note, partnerNotes), 10, 32)
 		r := wire.NewReader(value)
-		if known, heard := readIncarnation(&r), time.Duration(r.Int()); err == nil && r.OK() {
-			k.partners = append(k.partners, &partner{id: item.DeviceID(id), known: known, unmet: true, heard: heard, noted: heard, runs: readRuns(&r)})
+		if known, heard := readIncarnation(&r), min(time.Duration(r.Int()), ps.now); err == nil && r.OK() {
+			p := &partner{id: item.DeviceID(id), known: known, noteIsOld: true, heard: heard, noted: heard, runs: readRuns(&r), askedAt: wire.LongAgo}
+			ps.list = append(ps.list, p)
 		}
 	}
-	slices.SortFunc(k.partners, func(a, b *partner) int { return cmp.Compare(a.id, b.id) })
+	slices.SortFunc(ps.list, func(a, b *partner) int { return cmp.Compare(a.id, b.id) })
+	for p := range ps.needed() {
+		p.unmet = true
+	}
+	if ps.store.Len() == 0 {
+		var w wire.Writer
+		w.Int(int64(ps.now))
+		ps.store.SetNote(emptyNote, w)
+	}
+	return ps
 }
 
-func (k *Keeper) notePartner(p *partner) {
+// mayHaveForgotten reports whether this device has cause to think that its disk lacks some of its writes:
+// it was empty within a day, or may be an old one, as a partner that it has yet to meet could show.
+func (ps *partners) mayHaveForgotten() bool {
+	r := wire.NewReader(ps.store.Note(emptyNote))
+	if emptyAt := time.Duration(r.Int()); r.OK() && !ps.aDayHasPassed(emptyAt) {
+		return true
+	}
+	return slices.ContainsFunc(ps.list, func(p *partner) bool { return p.unmet })
+}
+
+func (ps *partners) note(p *partner) {
 	var w wire.Writer
 	p.known.write(&w)
 	w.Int(int64(p.heard))
 	writeRuns(&w, p.runs)
-	k.store.SetNote(partnerNote(p.id), w)
+	ps.store.SetNote(partnerNote(p.id), w)
 	p.noted = p.heard
 }
 
-// partner finds a device's record, or starts one. Beyond the limit, the record is not kept.
-func (k *Keeper) partner(now time.Duration, id item.DeviceID) *partner {
-	n, found := slices.BinarySearchFunc(k.partners, id, func(p *partner, id item.DeviceID) int { return cmp.Compare(p.id, id) })
+// get finds a device's record, or starts one. Beyond the limit, the record is not kept.
+func (ps *partners) get(id item.DeviceID) *partner {
+	n, found := slices.BinarySearchFunc(ps.list, id, func(p *partner, id item.DeviceID) int { return cmp.Compare(p.id, id) })
 	if found {
-		return k.partners[n]
+		return ps.list[n]
 	}
-	p := &partner{id: id, heard: now}
-	if len(k.partners) < maxPartners {
-		k.partners = slices.Insert(slices.Clone(k.partners), n, p)
-		k.notePartner(p)
+	p := &partner{id: id, heard: ps.now, askedAt: wire.LongAgo}
+	if len(ps.list) < maxPartners && id != ps.self {
+		ps.list = slices.Insert(slices.Clone(ps.list), n, p)
+		ps.note(p)
 	}
 	return p
 }
 
+func (ps *partners) heardOfLately(id item.DeviceID) bool {
+	last, _, _, heard := ps.host.Word(id)
+	return heard && id != ps.self && ps.now-last <= nearlyInReach
+}
+
 // met takes note of a device that has just stored a version.
-func (k *Keeper) met(now time.Duration, id item.DeviceID, in incarnation) {
-	if p := k.partner(now, id); p.known != in {
-		p.audited, p.auditAt = false, now
+func (ps *partners) met(id item.DeviceID, in incarnation) {
+	if p := ps.get(id); p.known != in {
+		p.audited, p.auditAt = false, ps.now
 	}
 }
 
-// prod asks a device, when it is next in reach, to claim what it shares with this one.
-func (k *Keeper) prod(now time.Duration, id item.DeviceID) {
-	k.partner(now, id).prodUntil = now + prodLapse
-	k.auditSoon(now, id)
+// compareSoon has this device claim what it shares with another, when that is next in direct reach.
+func (ps *partners) compareSoon(id item.DeviceID) *partner {
+	p := ps.get(id)
+	p.auditAt = min(p.auditAt, ps.now+auditDelay)
+	return p
 }
 
-// watchPartners gives up the partners that are known or presumed to have lost a
+// askToCompare has both claim, from any distance.
+func (ps *partners) askToCompare(id item.DeviceID) { ps.compareSoon(id).askedAt = ps.now }
+
+// asked reports whether that has yet to happen. A partner that is not heard of for long gives this device up by itself.
+func (ps *partners) asked(p *partner) bool {
+	return p.askedAt != wire.LongAgo && ps.now < max(p.askedAt, p.heard)+presumedLost
+}
+
+// needed returns the partners that the bodies here call for.
+func (ps *partners) needed() map[*partner]bool {
+	needed := map[*partner]bool{}
+	for _, b := range ps.shelf.bodies() {
+		if owner := ps.store.Entry(b.Index).OwnerID; owner != ps.self {
+			needed[ps.get(owner)] = true
+		}
+		if ps.shelf.bound(b) && b.Partner != 0 {
+			needed[ps.get(b.Partner)] = true
+		}
+	}
+	return needed
+}
+
+// review gives up the partners that are known or presumed to have lost a
 // body. Being out of reach is not enough, or every split would start a storm.
-func (k *Keeper) watchPartners(now time.Duration) {
-	for _, p := range k.partners {
-		p.needed = now < max(p.prodUntil, p.releasedUntil)
+func (ps *partners) review() {
+	for _, owner := range ps.shelf.newlyDisplaced {
+		ps.askToCompare(owner)
 	}
-	for _, b := range k.bodies() {
-		if owner := k.store.Entry(b.Index).OwnerID; owner != k.self {
-			k.partner(now, owner).needed = true
-		}
-		if b.Role == store.Pinned && b.Partner != 0 {
-			k.partner(now, b.Partner).needed = true
-		}
-	}
-	var peers []Peer
-	if len(k.partners) > 0 {
-		peers = k.host.Peers()
-	}
-	for _, p := range k.partners {
-		if !p.needed {
-			k.partners = without(k.partners, p)
-			k.store.SetNote(partnerNote(p.id), nil)
+	ps.shelf.newlyDisplaced = nil
+	needed := ps.needed()
+	for _, p := range ps.list {
+		if p.unmet = p.unmet && !ps.aDayHasPassed(ps.startedAt); !needed[p] && !p.unmet && !ps.asked(p) && ps.now >= p.releasedUntil {
+			ps.list = without(ps.list, p)
+			ps.store.SetNote(partnerNote(p.id), nil)
 			continue
 		}
-		if revokedAt := k.host.RevokedAt(p.id); revokedAt > wire.LongAgo {
-			k.giveUp(now, p, func(b store.Body) bool { return b.Since <= revokedAt })
+		if revokedAt := ps.host.RevokedAt(p.id); revokedAt > wire.LongAgo {
+			ps.giveUp(p, func(b store.Body) bool { return b.Since <= revokedAt })
 		}
-		k.takeWord(now, p)
-		k.watchForRollback(now, p)
-		k.considerAudit(now, p, peers)
+		ps.takeWord(p)
+		ps.watchForRollback(p)
 	}
 }
 
-func (k *Keeper) takeWord(now time.Duration, p *partner) {
-	last, disk, session, ok := k.host.Word(p.id)
+func (ps *partners) takeWord(p *partner) {
+	last, disk, session, ok := ps.host.Word(p.id)
 	wentWithOldDisk := func(b store.Body) bool { return b.PartnerDisk != disk && b.Since <= last }
 	if ok && p.known == (incarnation{}) {
-		if !k.giveUp(now, p, func(b store.Body) bool { return b.PartnerDisk != 0 && wentWithOldDisk(b) }) {
+		if !ps.giveUp(p, func(b store.Body) bool { return b.PartnerDisk != 0 && wentWithOldDisk(b) }) {
 			return
 		}
 		p.known = incarnation{session, disk}
-		k.notePartner(p)
+		ps.note(p)
 	}
 	switch {
 	case ok && disk != p.known.disk && last >= p.heard:
-		if now < p.releasedUntil {
-			k.prod(now, p.id) // this disk may still count on the backup
+		if ps.now < p.releasedUntil {
+			ps.askToCompare(p.id) // this disk may still count on the backup
 		}
-		if p.audited = false; k.giveUp(now, p, wentWithOldDisk) {
+		if p.audited = false; ps.giveUp(p, wentWithOldDisk) {
 			p.known = incarnation{session, disk}
-			k.notePartner(p)
+			ps.note(p)
 		}
-	case ok && session == p.known.session && last > p.heard && !p.unmet:
+	case ok && session == p.known.session && last > p.heard && !p.noteIsOld:
 		if p.heard = last; last-p.noted >= wordNotedEvery {
-			k.notePartner(p)
+			ps.note(p)
 		}
-	case now-p.heard > presumedLost:
+	case ps.now-p.heard > presumedLost:
 		// Word of a later session does not count: that may be running on an old disk.
-		k.giveUp(now, p, func(b store.Body) bool { return now-b.Since > presumedLost })
+		ps.giveUp(p, func(b store.Body) bool { return (ps.now - b.Since).Abs() > presumedLost })
+	}
+}
+
+// doubtAll has every partner compare again, since the disk may have failed to record a loss.
+func (ps *partners) doubtAll() {
+	for _, p := range ps.list {
+		p.audit, p.audited = nil, false
 	}
 }
 
 // giveUp reports false if the disk refused, so that the loss must be noticed again.
-func (k *Keeper) giveUp(now time.Duration, p *partner, lost func(store.Body) bool) (recorded bool) {
-	for _, b := range k.bodies() {
-		if b.Role == store.Pinned && b.Partner == p.id && lost(b) && !k.orphan(now, b) {
+func (ps *partners) giveUp(p *partner, lost func(store.Body) bool) (recorded bool) {
+	for _, b := range ps.shelf.bodies() {
+		if ps.shelf.bound(b) && b.Partner == p.id && lost(b) && ps.orphan(b) != nil {
 			return false
 		}
 	}
 	return true
 }
 
-// orphan records that a pinned body has no second holder.
-func (k *Keeper) orphan(now time.Duration, b store.Body) (recorded bool) {
-	b.Partner, b.PartnerDisk, b.Since = 0, 0, now
-	return k.update(b)
+// orphan records that a body has no second holder.
+func (ps *partners) orphan(b store.Body) error {
+	b.Partner, b.PartnerDisk, b.Since = 0, 0, ps.now
+	return ps.shelf.update(b)
 }

@@ -1,9 +1,11 @@
 package custody
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -28,140 +30,155 @@ const (
 	callOutAfter = 2
 )
 
-// placement gets one version onto one other device. It asks a peer for room,
-// offers the version once the peer accepts, and ends when any peer has stored it.
+// motive says why a version is to be taken.
+type motive byte
+
+const (
+	forWrite     motive = iota // it is not saved until then
+	forSafety                  // it needs a second holder
+	forRelief                  // its backup is crowded
+	forDisplaced               // it needs a second holder, or its owner needs it, though a higher version exists
+)
+
+type refusal byte
+
+const (
+	refuseNoRoom refusal = iota + 1
+	refuseSuperseded
+	refuseUnknownTicket
+)
+
+// placer gets versions onto other devices.
+type placer struct {
+	*device
+	shelf             *shelf
+	partners          *partners
+	active            map[uint64]*placement // by token
+	shunned           map[item.DeviceID]shun
+	crowded           map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
+	beat, patientBeat wire.Beat
+}
+
+// placement asks a peer for room, offers a version once the peer accepts, and ends when any peer has stored it.
 type placement struct {
-	token     uint64
 	key       item.Key
 	size      int
-	began     time.Duration
-	sealed    *item.Sealed  // nil while a write is unsigned
-	index     store.Index   // set with sealed
-	savedAt   time.Duration // likewise
-	write     *write        // nil for a backup
-	preferred []item.DeviceID
-	outside   bool // only devices of other groups will do
-	relieves  bool // a crowded holder, so it must not crowd another
+	motive    motive
+	awaited   bool                        // a client waits for it
+	preferred []item.DeviceID             // best first
+	suits     func(Peer) bool             // nil if any peer will do
+	stored    func(item.DeviceID, uint32) // is told the peer and its disk
 
-	// The peer of the moment.
-	peer      item.DeviceID
-	engaged   bool
-	ticket    uint64       // 0 until it accepts
-	working   bool         // it has said that it is collecting
-	highest   item.Version // that it knows of
-	sendAt    time.Duration
-	retries   int           // left before it counts as silent
-	collectBy time.Duration // when it counts as too slow
-	pulledAt  time.Duration // when it accepted, or was last found to have a request here
+	token  uint64
+	began  time.Duration
+	body   store.Body   // set with staged
+	staged *item.Sealed // nil while a write is unsigned
+	head   []byte       // the real commit, if a parcel is staged
+
+	turn // the peer of the moment
 
 	// A round asks each peer once.
 	tried              []item.DeviceID
 	refusals, silences int
 
+	sendAt  time.Duration
 	refused bool            // for lack of room, in any round
 	offered []item.DeviceID // peers that may have stored it
-	charged bool            // to the backups' share of the air
 }
 
-func (k *Keeper) beginPlacement(now time.Duration, p *placement) {
-	p.token, p.began, p.sendAt = k.newToken(), now, now
+// turn is a placement's exchange with one peer.
+type turn struct {
+	peer      item.DeviceID
+	engaged   bool
+	ticket    uint64       // 0 until it accepts
+	working   bool         // it has said that it is collecting
+	highest   item.Version // that it knows of
+	clock     int64        // its wall clock, in Unix seconds
+	retries   int          // left before it counts as silent
+	collectBy time.Duration
+	pulledAt  time.Duration // when it accepted, or was last found to have a request here
 }
 
-func (p *placement) awaited() bool { return p.write != nil && len(p.write.waiters) > 0 }
-
-func (p *placement) motive() motive {
-	if p.relieves {
-		return forRelief
+func newPlacer(s *shelf, partners *partners) *placer {
+	return &placer{
+		device: s.device, shelf: s, partners: partners,
+		active: map[uint64]*placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
 	}
-	return forSafety
 }
 
-func (k *Keeper) stage(p *placement, i store.Index, s *item.Sealed, savedAt time.Duration) {
-	p.sealed, p.index, p.savedAt, p.size = s, i, savedAt, len(s.Bytes)
-	var previous *item.Sealed
-	if p.write != nil {
-		previous = k.head(i)
+func (pl *placer) begin(p *placement) {
+	p.token, p.began, p.sendAt = pl.newToken(), pl.now, pl.now
+	pl.active[p.token] = p
+	pl.wakeBy(pl.now)
+}
+
+// stage lets the peer pull a body, as a delta from previous if it can. Previous may be nil.
+// No device sends a version that it knows is superseded, so a displaced one travels in a parcel:
+// its bytes under a commit of this device's own, which is never saved.
+func (pl *placer) stage(p *placement, b store.Body, s, previous *item.Sealed) {
+	p.body, p.staged, p.size = b, s, len(s.Bytes)
+	if p.motive == forDisplaced {
+		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
+		p.staged, p.head = pl.identity.Seal(parcel, s.Body), s.Head()
 	}
-	k.host.Stage(s, previous)
+	pl.host.Stage(p.staged, previous)
+	pl.startClock(p)
 }
 
-// endPlacement also invites the peers that lost the race to claim, so that they can be released.
-func (k *Keeper) endPlacement(now time.Duration, p *placement) {
-	if p.sealed == nil {
+// end also has the peers that lost the race compare, so that they can be released.
+func (pl *placer) end(p *placement) {
+	if delete(pl.active, p.token); p.staged == nil {
 		return
 	}
-	k.host.Unstage(p.key)
-	held, _ := k.store.Held(p.index)
+	pl.host.Unstage(p.staged.Key())
+	b, _ := pl.store.Body(p.body.Index, p.body.Version)
 	for _, id := range p.offered {
-		if id != held.Partner {
-			k.prod(now, id)
+		if id != b.Partner {
+			pl.partners.askToCompare(id)
 		}
 	}
 }
 
 // advance sends what is due. It reports false when a round has ended without success.
-func (k *Keeper) advance(now time.Duration, p *placement) bool {
-	if now < p.sendAt {
-		k.wakeBy(p.sendAt)
+func (pl *placer) advance(p *placement) bool {
+	if pl.now < p.sendAt {
+		pl.wakeBy(p.sendAt)
 		return true
 	}
-	if p.engaged && (p.retries == 0 || p.ticket != 0 && now >= p.collectBy) {
-		if p.peer != anyone {
+	if p.engaged && (p.retries == 0 || p.ticket != 0 && pl.now >= p.collectBy) {
+		if p.engaged = false; p.peer != anyone {
 			p.silences++
-			k.shun(now, p.peer, 0, shunSilent)
+			pl.shun(p.peer, 0, shunSilent)
 		}
-		p.engaged = false
 	}
-	if !p.engaged && !k.engageNext(now, p) {
+	if !p.engaged && !pl.engageNext(p) {
 		return false
 	}
-	k.host.Send(k.request(now, p))
+	pl.host.Send(pl.request(p))
 	p.retries--
-	p.sendAt = k.repeatAt(now, p)
-	k.wakeBy(p.sendAt)
+	p.sendAt = pl.repeatAt(p)
+	pl.wakeBy(p.sendAt)
 	return true
 }
 
 // repeatAt returns when a placement sends its request again.
-func (k *Keeper) repeatAt(now time.Duration, p *placement) time.Duration {
+func (pl *placer) repeatAt(p *placement) time.Duration {
 	retry := calmRetry
-	if p.write != nil {
+	if p.motive == forWrite {
 		retry = urgentRetry
 	}
-	if retry = min(max(retry, (now-p.began)/retriesPerAge), slowestRetry); retry < calmRetry {
-		return now + k.jittered(retry)
+	if retry = min(max(retry, (pl.now-p.began)/retriesPerAge), slowestRetry); retry < calmRetry {
+		return pl.after(retry)
 	}
-	return k.beat.After(now, retry, k.rand)
+	return pl.beat.After(pl.now, retry, pl.rand)
 }
 
-// hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
-func (k *Keeper) hearWorking(now time.Duration, p *placement) {
-	k.charge(now, p)
-	if p.working, p.retries = true, offerRetries; p.awaited() {
-		return
-	}
-	p.retries = patientRetries
-	if p.write == nil || now > p.began+retriesPerAge*calmRetry {
-		p.sendAt = k.patientBeat.After(now, patientRetry, k.rand)
-	}
-	if k.host.Pulled(p.key) {
-		p.pulledAt = now
-	} else if p.write == nil && now > p.pulledAt+unpulledFor {
-		p.collectBy, p.sendAt = now, now
-	}
-}
-
-func (k *Keeper) request(now time.Duration, p *placement) []byte {
-	var version item.Version
-	if p.sealed != nil {
-		version = p.sealed.Version
-	}
+func (pl *placer) request(p *placement) []byte {
 	if p.ticket == 0 {
 		w := message(opAsk, p.peer, p.token)
-		w.Fixed(uint64(p.key), 8)
-		writeVersion(&w, version)
+		versionID{p.key, p.body.Version}.write(&w)
 		w.Uint(uint64(p.size))
-		w.Byte(byte(p.motive()))
+		w.Byte(byte(p.motive))
 		return w
 	}
 	if !slices.Contains(p.offered, p.peer) {
@@ -169,106 +186,96 @@ func (k *Keeper) request(now time.Duration, p *placement) []byte {
 	}
 	w := message(opOffer, p.peer, p.token)
 	w.Fixed(p.ticket, 8)
-	writeVersion(&w, version)
-	writeFlag(&w, p.write == nil)
-	writeAge(&w, now-p.savedAt)
+	writeVersion(&w, p.body.Version)
+	pl.writeTiming(&w, pl.shelf.timing(p.body))
+	if p.head != nil {
+		w.Fixed(uint64(p.staged.Key()), 8)
+		w.Raw(p.head)
+	}
 	return w
 }
 
-func (k *Keeper) engageNext(now time.Duration, p *placement) bool {
-	p.ticket, p.working = 0, false
-	id, found := k.choosePeer(now, p, k.host.Peers())
-	if p.awaited() && k.host.Alone() {
+func (pl *placer) engageNext(p *placement) bool {
+	id, found := pl.choose(p, pl.host.Peers())
+	if p.awaited && pl.host.Alone() {
 		found = false // links outlast a silence, and asking each in turn would take seconds
 	}
-	if p.awaited() && !slices.Contains(p.tried, anyone) && (!found || p.silences >= callOutAfter) {
+	if p.awaited && !slices.Contains(p.tried, anyone) && (!found || p.silences >= callOutAfter) {
 		id, found = anyone, true
 	}
-	if found {
-		p.peer, p.engaged, p.retries = id, true, askRetries
-		p.tried = append(p.tried, id)
+	if p.ticket, p.working = 0, false; found {
+		p.turn, p.tried = turn{peer: id, engaged: true, retries: askRetries}, append(p.tried, id)
 	}
 	return found
 }
 
-func (k *Keeper) nextRound(now time.Duration, p *placement) {
-	p.tried, p.refusals, p.silences = nil, 0, 0
-	p.sendAt = now + k.jittered(calmRetry)
-	k.wakeBy(p.sendAt)
+func (pl *placer) nextRound(p *placement) {
+	p.tried, p.refusals, p.silences, p.sendAt = nil, 0, 0, pl.after(calmRetry)
+	pl.wakeBy(p.sendAt)
 }
 
-func (k *Keeper) placementOf(token uint64) *placement {
-	for _, w := range k.writes {
-		if p := w.placement; p != nil && p.token == token {
-			return p
-		}
-	}
-	for _, p := range k.backups {
-		if p.token == token {
-			return p
-		}
-	}
-	return nil
-}
-
-func (k *Keeper) hearReply(now time.Duration, from item.DeviceID, token uint64, kind op, r *wire.Reader) {
-	p := k.placementOf(token)
+func (pl *placer) hear(m *heard) {
+	p := pl.active[m.token]
 	if p == nil {
 		return
 	}
-	switch fromPeer := p.engaged && from == p.peer; {
-	case kind == opAccept && p.ticket == 0:
-		if ticket, highest := r.Fixed(8), readVersion(r); r.OK() {
-			k.accepted(now, p, from, ticket, highest)
+	switch fromPeer := p.engaged && m.from == p.peer; {
+	case m.op == opAccept && p.ticket == 0:
+		if ticket, highest, clock := m.Fixed(8), readVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
+			p.turn = turn{peer: m.from, engaged: true, ticket: ticket, highest: highest, clock: int64(clock), retries: offerRetries}
+			pl.startClock(p)
 		}
-	case kind == opRefuse && fromPeer:
-		k.refused(now, p, refusal(r.Byte()))
-	case kind == opWorking && fromPeer:
-		k.hearWorking(now, p)
-	case kind == opStored && p.sealed != nil:
-		if version, in := readVersion(r), readIncarnation(r); r.OK() && version == p.sealed.Version {
-			k.stored(now, p, from, in)
+	case m.op == opRefuse && fromPeer:
+		pl.hearRefusal(p, refusal(m.Byte()))
+	case m.op == opWorking && fromPeer && p.staged != nil:
+		pl.hearWorking(p)
+	case m.op == opStored && p.staged != nil:
+		if version, in := readVersion(&m.Reader), readIncarnation(&m.Reader); m.OK() && version == p.body.Version {
+			pl.partners.met(m.from, in)
+			p.stored(m.from, in.disk)
 		}
 	}
 }
 
-func (k *Keeper) accepted(now time.Duration, p *placement, from item.DeviceID, ticket uint64, highest item.Version) {
-	p.peer, p.engaged, p.ticket, p.highest = from, true, ticket, highest
-	p.sendAt, p.pulledAt, p.retries, p.working = now, now, offerRetries, false
-	if p.write != nil {
-		p.collectBy = now + 3*time.Second + 4*k.airtime(p.size)
-	} else {
-		p.collectBy = now + 40*time.Second + 20*k.airtime(p.size) // smaller repairs go first
+// startClock sets when the peer of the moment counts as too slow.
+func (pl *placer) startClock(p *placement) {
+	allowed := 40*time.Second + 20*pl.airtime(p.size) // smaller repairs go first
+	if p.motive == forWrite {
+		allowed = 3*time.Second + 4*pl.airtime(p.size)
 	}
-	p.collectBy += min(now-p.began, time.Minute) // another peer would only start again on the same busy air
+	p.sendAt, p.pulledAt = pl.now, pl.now
+	p.collectBy = pl.now + allowed + min(pl.now-p.began, time.Minute) // another peer would only start again on the same busy air
 }
 
-func (k *Keeper) refused(now time.Duration, p *placement, why refusal) {
-	switch why {
+// hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
+func (pl *placer) hearWorking(p *placement) {
+	if p.working, p.retries = true, offerRetries; p.awaited {
+		return
+	}
+	p.retries = patientRetries
+	if p.motive != forWrite || pl.now > p.began+retriesPerAge*calmRetry {
+		p.sendAt = pl.patientBeat.After(pl.now, patientRetry, pl.rand)
+	}
+	if pl.host.Pulled(p.staged.Key()) {
+		p.pulledAt = pl.now
+	} else if p.motive != forWrite && pl.now > p.pulledAt+unpulledFor {
+		p.collectBy, p.sendAt = pl.now, pl.now
+	}
+}
+
+func (pl *placer) hearRefusal(p *placement, why refusal) {
+	switch p.ticket, p.working = 0, false; why {
 	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
-		p.ticket, p.working = 0, false
 		return
 	case refuseNoRoom:
-		p.refusals++
-		p.refused = true
-		if p.motive() != forSafety { // it may still have room for what must go somewhere
-			k.noteCrowded(now, p.peer)
+		p.refusals, p.refused, p.sendAt = p.refusals+1, true, pl.now
+		if p.motive == forRelief { // it may still have room for what must go somewhere
+			pl.noteCrowded(p.peer)
 		} else {
-			k.shun(now, p.peer, p.size, shunFull)
+			pl.shun(p.peer, p.size, shunFull)
 		}
-		p.sendAt = now
 	default:
-		// The news of the newer version is on its way, and will end this placement.
-		p.sendAt = now + calmRetry
+		p.sendAt = pl.now + calmRetry // the news of the newer version is on its way, and will end this placement
 	}
-	p.engaged, p.ticket = false, 0
-}
-
-func (k *Keeper) stored(now time.Duration, p *placement, by item.DeviceID, in incarnation) {
-	k.met(now, by, in)
-	if p.write != nil {
-		k.settle(now, p.write, by, in.disk)
-	} else {
-		k.backedUp(now, p, by, in.disk)
-	}
+	p.engaged = false
 }

@@ -2,16 +2,19 @@ package custody
 
 import (
 	"slices"
-	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
-const maxRelays = 16
+const (
+	maxRelays = 16
+	// maxRoutedBytes leaves room in a frame for the longest route.
+	maxRoutedBytes = wire.MaxMessageBytes - 32 - 4*(maxRelays+1)
+)
 
-// route carries an audit or a plea between devices that are not in direct reach. A claim
-// finds its way hop by hop, and its verdicts go back the way that it came.
+// route carries a message between devices that are not in direct reach. It finds
+// its way hop by hop, and the reply goes back the way that it came.
 type route struct {
 	behind []item.DeviceID // that have sent it, the first first
 	ahead  []item.DeviceID // that it must pass, ending with its addressee
@@ -37,45 +40,41 @@ func readDevices(r *wire.Reader) (ids []item.DeviceID) {
 	return ids
 }
 
+func (d *device) send(to item.DeviceID, payload []byte, relayed bool) {
+	if relayed {
+		d.relay(route{ahead: []item.DeviceID{to}}, payload)
+	} else {
+		d.host.Send(payload)
+	}
+}
+
 // relay sends a message one hop further, if this device knows a way.
-func (k *Keeper) relay(rt route, payload []byte) {
-	next, found := k.host.Toward(rt.ahead[0], rt.behind)
+func (d *device) relay(rt route, payload []byte) {
+	next, found := d.host.Toward(rt.ahead[0], rt.behind)
 	if !found || len(rt.behind) >= maxRelays {
 		return
 	}
 	w := message(opRelay, next, 0)
-	writeDevices(&w, append(rt.behind, k.self))
+	writeDevices(&w, append(rt.behind, d.self))
 	writeDevices(&w, rt.ahead)
 	w.Bytes(payload)
-	k.host.Send(w)
-	k.counters["audits_relayed"]++
+	d.host.Send(w)
+	d.counters["audits_relayed"]++
 }
 
-func (k *Keeper) hearRelay(now time.Duration, r *wire.Reader) {
-	rt := route{behind: readDevices(r), ahead: readDevices(r)}
-	payload := r.Bytes(maxClaimBytes)
-	if !r.OK() || len(rt.behind) == 0 {
+func (k *Keeper) hearRelay(outer *heard) {
+	rt := route{behind: readDevices(&outer.Reader), ahead: readDevices(&outer.Reader)}
+	payload := outer.Bytes(maxRoutedBytes)
+	if !outer.OK() || len(rt.behind) == 0 || outer.to == anyone {
 		return
 	}
-	if rt.ahead = rt.ahead[slices.Index(rt.ahead, k.self)+1:]; len(rt.ahead) > 0 {
+	m := readHead(rt.behind[0], payload)
+	m.via, m.reply = outer.from, func(reply []byte) { k.relay(rt.back(), reply) }
+	switch rt.ahead = rt.ahead[slices.Index(rt.ahead, k.self)+1:]; {
+	case len(rt.ahead) == 0 && m.to == k.self && m.from != k.self:
+		k.hearFromAnyDistance(&m)
+	case len(rt.ahead) == 0:
+	case m.op != opWanted || !k.repairs.hearWanted(&m): // so a wanted body comes one hop nearer with each request
 		k.relay(rt, payload)
-		return
-	}
-	inner, from := wire.NewReader(payload), rt.behind[0]
-	switch kind, to, token := readHead(&inner); {
-	case to != k.self || from == k.self:
-	case kind == opClaim:
-		if verdicts, ok := k.hearClaim(now, from, token, true, &inner); ok {
-			k.relay(rt.back(), verdicts)
-		}
-	case kind == opProof:
-		if verdicts, ok := k.hearProof(now, from, token, &inner); ok {
-			k.relay(rt.back(), verdicts)
-		}
-	case kind == opVerdict:
-		k.hearVerdict(now, from, token, &inner)
-	case kind == opCrowded:
-		setBounded(k.crampedAfar, from, now+shunFull)
-		k.hearCrowded(now, from, &inner)
 	}
 }

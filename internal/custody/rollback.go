@@ -37,10 +37,10 @@ func readRuns(r *wire.Reader) (runs []run) {
 }
 
 // watchForRollback gives up what was placed with a partner in the runs that its disk has forgotten.
-// An audit would find the same, but needs the partner in direct reach.
-func (k *Keeper) watchForRollback(now time.Duration, p *partner) {
-	_, _, session, _ := k.host.Word(p.id)
-	starts, lostAt := k.host.Starts(p.id)
+// An audit would find the same, but needs a way there and back.
+func (ps *partners) watchForRollback(p *partner) {
+	_, _, session, _ := ps.host.Word(p.id)
+	starts, lostAt := ps.host.Starts(p.id)
 	if starts == 0 || slices.ContainsFunc(p.runs, func(r run) bool { return r.session == session }) {
 		return
 	}
@@ -50,7 +50,7 @@ func (k *Keeper) watchForRollback(now time.Duration, p *partner) {
 	}
 	if forgotten >= 0 {
 		since := p.runs[forgotten].since - runSlop
-		if !k.giveUp(now, p, func(b store.Body) bool { return b.Since >= since }) {
+		if !ps.giveUp(p, func(b store.Body) bool { return b.Since >= since }) {
 			return
 		}
 		p.runs = p.runs[:forgotten]
@@ -59,6 +59,6 @@ func (k *Keeper) watchForRollback(now time.Duration, p *partner) {
 		p.runs[1].since = p.runs[0].since // a loss of either then counts for both
 		p.runs = p.runs[1:]
 	}
-	p.runs = append(p.runs, run{starts, session, now})
-	k.notePartner(p)
+	p.runs = append(p.runs, run{starts, session, ps.now})
+	ps.note(p)
 }

@@ -1,104 +1,87 @@
 package custody
 
 import (
-	"cmp"
-	"fmt"
-	"time"
+	"errors"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// nextVersion returns a version above highest, or 0 if there is none. Its
-// random bits keep an owner that has forgotten a version from using it again.
-func nextVersion(highest item.Version, wall time.Time, random uint64) item.Version {
-	clock := item.Version(min(max(wall.Unix(), 0), item.LatestClockSecond))
-	count := max(highest>>item.VersionRandomBits+1, clock)
-	version := count<<item.VersionRandomBits | item.Version(random&(1<<item.VersionRandomBits-1))
-	if version > item.MaxVersion {
-		return 0
-	}
-	return version
-}
+// A wall clock before this second, in 2020, has not been set.
+const earliestClockSecond = 1_600_000_000
 
-// sign makes a write's commit and syncs it as pending. If it cannot, it ends the write.
-// The version's age counts from here: it may be stored more than once, by devices
-// that do not know of each other, and all must agree.
-func (k *Keeper) sign(now time.Duration, wall time.Time, w *write) bool {
-	i, err := k.index(&item.Commit{Owner: k.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
-	if err != nil {
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
-		return false
-	}
-	e := *k.store.Entry(i)
-	c := item.Commit{
-		Name: w.Name, Type: w.Type, Place: w.Place, Deleted: w.Delete, Boot: k.boot,
-		Version: nextVersion(max(e.Version, min(w.placement.highest, item.MaxUnsignedVersion)), wall, k.rand.Uint64()),
+// sign makes a write's commit, and offers it once it is synced as pending.
+func (wr *writer) sign(w *write) {
+	i, err := wr.index(&item.Commit{Owner: wr.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
+	var c item.Commit
+	if err == nil {
+		c = wr.compose(w, i)
 	}
 	if c.Version == 0 {
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
-		return false
+		wr.finish(w, Result{Outcome: NotSaved, Reason: NoRoom})
+		return
 	}
-	if w.note != "" {
-		c.Writes = []uint32{shortHash(w.note)}
-	}
-	if r := w.undoes; r != nil && r.Boot != c.Boot {
-		c.Ancestry = []item.Ancestor{{Boot: r.Boot, Last: r.Version}}
-	}
-	w.base = nil
-	if parent := cmp.Or(w.reissues, k.head(i)); parent != nil {
-		k.descend(now, w.key, &c, &parent.Commit)
-		if parent.Boot != c.Boot {
-			w.base = &item.Commit{Boot: parent.Boot, Version: parent.Version}
-		}
-	}
-	if w.reissues != nil {
-		c.Writes = w.reissues.Writes
-	}
-	s := k.identity.Seal(c, w.Body)
+	e, s := *wr.store.Entry(i), wr.identity.Seal(c, w.Body)
+	b := store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: wr.self, SavedAt: w.timing.At}
+	wasEscaped, wasReceipt := w.escaped, wr.store.Note(w.receipt)
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
-	k.noteSigned(now, w, s.Version, e.Version)
-	if w.reissues == nil {
-		k.store.SetNote(yieldNote(w.key), nil) // a client has had the last word
-	}
-	if err := k.put(store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: k.self, SavedAt: now}, s); err != nil {
-		if disk.IsFull(err) && !w.escaped {
-			k.forgetKey(w.note)
-		} else {
-			w.escaped = true // after a failed sync, a restart may find the commit on disk
+	wr.receipts.put(w.receipt, receipt{at: wr.now, request: w.request, version: s.Version, over: e.Version, created: w.created})
+	err = wr.shelf.put(b, s)
+	wr.shelf.date(b, w.timing)
+	wr.signed[i] = item.Ancestor{Line: c.Line, Last: c.Version}
+	w.sealed, w.body, w.escaped, w.flushing = s, b, true, true
+	wr.afterFlush(func(flushErr error) {
+		if err == nil && flushErr == nil {
+			w.flushing = false
+			wr.stage(w)
+			return
 		}
-		k.finish(now, w, Result{Outcome: DiskFull})
-		return false
-	}
-	w.sealed, w.index, w.signedAt, w.escaped = s, i, now, true
-	return true
+		err = errors.Join(err, flushErr)
+		if neverOnDisk := disk.IsFull(err) || errors.Is(err, store.ErrBusy); neverOnDisk && wasReceipt == nil {
+			wr.receipts.forget(w.receipt)
+		} else if !neverOnDisk {
+			wasEscaped = true // after a failed sync, a restart may find the commit
+		}
+		wr.unsign(w, err, wasEscaped)
+	})
 }
 
-// descend records in c that it replaces parent, and all that parent replaced. A run for which c has no room goes into a note.
-func (k *Keeper) descend(now time.Duration, key item.Key, c, parent *item.Commit) {
-	if parent.Boot != c.Boot {
-		c.Ancestry = append(c.Ancestry, item.Ancestor{Boot: parent.Boot, Last: parent.Version})
-	}
-	c.Ancestry = append(c.Ancestry, parent.Ancestry...)
-	for len(c.Ancestry) > item.MaxAncestors {
-		oldest := c.Ancestry[len(c.Ancestry)-1]
-		k.remember(ancestorNote(key, oldest.Boot), attempt{at: now, version: oldest.Last})
-		c.Ancestry = c.Ancestry[:len(c.Ancestry)-1]
-	}
-	c.Writes = append(c.Writes, marksOf(parent)...)
-	c.Writes = c.Writes[:min(len(c.Writes), item.MaxWrites)]
+// unsign takes back a commit that the disk did not take, and that no other device has seen.
+func (wr *writer) unsign(w *write, err error, escaped bool) {
+	_ = wr.shelf.remove(w.body) // it is gone even so
+	again := wr.shelf.freeDisk(err, len(w.sealed.Bytes))
+	wr.afterFlush(func(error) {
+		w.sealed, w.escaped, w.flushing = nil, escaped, false
+		if !again && !errors.Is(err, store.ErrBusy) || len(w.waiters) == 0 {
+			wr.finish(w, Result{Outcome: DiskFull})
+		}
+	})
 }
 
-// ancestorNote is kept and forgotten with the idempotency keys.
-func ancestorNote(key item.Key, boot uint32) string {
-	return fmt.Sprintf("%s%x/run/%x", keyNotes, key, boot)
-}
-
-// longReplaced reports whether a version is from a run that an own item's commits no longer name, and was seen.
-func (k *Keeper) longReplaced(key item.Key, c *item.Commit) bool {
-	run, noted := parseAttempt(k.store.Note(ancestorNote(key, c.Boot)))
-	return noted && c.Version <= run.version
+// compose returns a write's commit, whose version is 0 if no number is left.
+func (wr *writer) compose(w *write, i store.Index) item.Commit {
+	last, clock := wr.signed[i], wr.wall.Unix()
+	if clock < earliestClockSecond {
+		clock = max(clock, w.placement.clock)
+	}
+	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
+	c := item.Commit{
+		Name: w.Name, Type: w.Type, Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),
+		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),
+	}
+	if w.again != nil {
+		history.SignAgain(&c, *w.again)
+	} else if parent := wr.head(w.key); parent != nil {
+		if parent.Version == last.Last {
+			c.Line = last.Line
+		}
+		// A deletion is to erase, so it keeps what it replaces only if there is cause.
+		history.Replace(&c, parent, wr.mayRepeat(w) && (!w.Delete || wr.partners.mayHaveForgotten()))
+		wr.lists.addCommit(parent)
+	}
+	return c
 }

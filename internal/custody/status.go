@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"example.com/cairn/internal/store"
 )
@@ -10,22 +11,26 @@ import (
 // Status describes what is in this device's custody.
 func (k *Keeper) Status() Status {
 	status := Status{Counters: maps.Clone(k.counters)}
-	var pending, single, missing int
-	for _, b := range k.bodies() {
-		switch {
-		case b.Role == store.Displaced:
+	var pending, single, missing, displaced int
+	for _, b := range slices.Concat(k.shelf.bodies(), k.shelf.replaced) {
+		if k.shelf.listed(b) {
 			status.Displaced = append(status.Displaced, b)
-		case b.Role == store.Pending:
-			pending++
-		case k.current(b) && b.Partner == 0:
-			single++
 		}
-		if b.Role == store.Pinned && !k.owns(b.Index) {
+		if k.shelf.isDisplaced(b) {
+			displaced++
+		}
+		switch own := k.owns(b.Index); {
+		case b.Role == store.Pending && own:
+			pending++
+		case b.Role == store.Pinned && !own:
 			status.Backups++
+		}
+		if k.repairs.needsTwo(b) && b.Partner == 0 {
+			single++
 		}
 	}
 	for i := range store.Index(k.store.Len()) {
-		if e := k.store.Entry(i); e.OwnerID == k.self && k.lacksHighest(e.Key) {
+		if k.owns(i) && k.lacksHighest(k.keyOf(i)) {
 			missing++
 		}
 	}
@@ -37,9 +42,8 @@ func (k *Keeper) Status() Status {
 	risk(pending, "Writes that no other device has confirmed yet")
 	risk(single, "Saved versions with no second holder known")
 	risk(missing, "Items of this device's own whose latest version it has yet to get back")
-	risk(len(status.Displaced), "Saved versions that their owner wrote over without having seen them, and that are kept here")
-	risk(len(k.damaged), "Backups that were damaged here, and that this device has yet to get again")
-	if k.fullUntil != 0 || k.backupBytes() > k.backupAllowance() {
+	risk(displaced, "Saved versions that their owner wrote over without having seen them, and that are kept here")
+	if k.now < k.intake.fullUntil || k.shelf.backupBytes() > k.shelf.backupAllowance() {
 		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}
 	return status

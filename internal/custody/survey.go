@@ -7,11 +7,10 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 )
 
 const (
-	// surveyWait is how long a new backup waits for the first answers.
+	// surveyWait is how long a repair waits for the first answers.
 	surveyWait = 200 * time.Millisecond
 	// A survey is repeated at doubling intervals, since frames are lost and neighbours change.
 	soonestSurvey = time.Second
@@ -23,10 +22,17 @@ const (
 	maxFindings = 4096
 )
 
-// survey asks the neighbours which of some bodies they have. Such a copy becomes a backup without a transfer.
+// surveys ask the neighbours which of some bodies they have. Such a copy becomes a backup without a transfer.
+type surveys struct {
+	*device
+	shelf    *shelf
+	latest   []*survey
+	findings map[versionID]finding
+}
+
 type survey struct {
 	token uint64
-	keys  []item.Key
+	ids   []versionID
 }
 
 // finding is the best neighbour that has said that it has a body, if any.
@@ -36,60 +42,56 @@ type finding struct {
 	waitUntil, expires time.Duration
 }
 
-// surveyFor asks about the bodies that have not been asked about lately.
-func (k *Keeper) surveyFor(now time.Duration, bodies []store.Body) {
-	maps.DeleteFunc(k.findings, func(_ item.Key, f finding) bool { return now > f.expires+latestSurvey })
+// ask asks about the bodies that have not been asked about lately.
+func (ss *surveys) ask(bodies []store.Body) {
+	maps.DeleteFunc(ss.findings, func(_ versionID, f finding) bool { return ss.now > f.expires+latestSurvey })
 	due := slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool {
-		f, asked := k.findings[k.store.Entry(b.Index).Key]
-		return asked && now < f.expires || !asked && len(k.findings) >= maxFindings
+		f, asked := ss.findings[ss.idOf(b)]
+		return asked && ss.now < f.expires || !asked && len(ss.findings) >= maxFindings
 	})
 	for batch := range slices.Chunk(due[:min(len(due), maxSurveys*bodiesPerSurvey)], bodiesPerSurvey) {
-		s := survey{token: k.newToken()}
+		s := &survey{token: ss.newToken()}
 		w := message(opSurvey, anyone, s.token)
 		for _, b := range batch {
-			key := k.store.Entry(b.Index).Key
-			w.Fixed(uint64(key), 8)
-			writeVersion(&w, b.Version)
-			s.keys = append(s.keys, key)
-			k.findings[key] = finding{waitUntil: now + surveyWait, expires: now + min(max(now-b.Since, soonestSurvey), latestSurvey)}
+			ss.idOf(b).write(&w)
+			s.ids = append(s.ids, ss.idOf(b))
+			ss.findings[ss.idOf(b)] = finding{waitUntil: ss.now + surveyWait, expires: ss.now + min(max(ss.now-b.Since, soonestSurvey), latestSurvey)}
 		}
-		k.host.Send(w)
-		k.surveys = append(k.surveys[max(len(k.surveys)+1-maxSurveys, 0):], s)
-		k.reviewAt = min(k.reviewAt, now+surveyWait)
+		ss.host.Send(w)
+		ss.latest = append(ss.latest[max(len(ss.latest)+1-maxSurveys, 0):], s)
+		ss.reviewBy(ss.now + surveyWait)
 	}
 }
 
-func (k *Keeper) hearSurvey(from item.DeviceID, token uint64, r *wire.Reader) {
-	var held, pinned uint64
-	for n := 0; r.More() && n < bodiesPerSurvey; n++ {
-		key, version := item.Key(r.Fixed(8)), readVersion(r)
-		if b := k.heldOf(key); b.Version == version && version != 0 {
-			if held |= 1 << n; b.Role == store.Pinned {
-				pinned |= 1 << n
-			}
+func (ss *surveys) hearSurvey(m *heard) {
+	var here, bound uint64
+	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
+		if b := ss.shelf.find(readVersionID(&m.Reader)); ss.shelf.bound(b) {
+			here, bound = here|1<<n, bound|1<<n
+		} else if b.Version != 0 && b.Role == store.Copy {
+			here |= 1 << n
 		}
 	}
-	if r.OK() && held != 0 {
-		w := message(opCopies, from, token)
-		w.Fixed(held, 8)
-		w.Fixed(pinned, 8)
-		k.host.Send(w)
+	if m.OK() && here != 0 {
+		w := message(opCopies, m.from, m.token)
+		w.Fixed(here, 8)
+		w.Fixed(bound, 8)
+		m.reply(w)
 	}
 }
 
 // hearCopies prefers a device that has the body pinned already, which is the owner or a backup that was forgotten.
-func (k *Keeper) hearCopies(from item.DeviceID, token uint64, r *wire.Reader) {
-	held, pinned := r.Fixed(8), r.Fixed(8)
-	at := slices.IndexFunc(k.surveys, func(s survey) bool { return s.token == token })
-	peer, _ := findPeer(k.host.Peers(), from)
-	if !r.OK() || at < 0 || peer.Quality < usableLink {
+func (ss *surveys) hearCopies(m *heard) {
+	here, bound := m.Fixed(8), m.Fixed(8)
+	s, peer := first(ss.latest, func(s *survey) bool { return s.token == m.token }), ss.peer(m.from)
+	if !m.OK() || s == nil || peer.Quality < usableLink {
 		return
 	}
-	for n, key := range k.surveys[at].keys {
-		rank := peer.rank() + int(pinned>>n&1)*bestRank
-		if f, asked := k.findings[key]; asked && held>>n&1 != 0 && rank > f.rank {
-			f.holder, f.rank = from, rank
-			k.findings[key] = f
+	for n, id := range s.ids {
+		rank := peer.rank() + int(bound>>n&1)*bestRank
+		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank {
+			f.holder, f.rank = m.from, rank
+			ss.findings[id] = f
 		}
 	}
 }

@@ -3,9 +3,9 @@ package custody
 import (
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -15,97 +15,105 @@ const (
 	settledAfter = 4 * time.Second
 )
 
+// verdict answers the claim to hold one body. It is a history.Fate, or 0, and any of these. All but lacking are the owner's word.
 type verdict byte
 
 const (
-	holding   verdict = iota + 1
-	lacking           // the claimant has no second holder here
-	released          // the owner's word: a later version follows it, or another device has it
-	displaced         // the owner's word: a higher version was signed without knowledge of it
-	unproven          // the owner's word: that version may be a mere repeat, so show the commit
+	holding verdict = 0
+	lacking verdict = 1 << (2 + iota) // the claimant has no second holder here
+	surplus                           // another device has it
+	show                              // the owner needs the commit and its time
 )
 
-func (k *Keeper) hearClaim(now time.Duration, from item.DeviceID, token uint64, relayed bool, r *wire.Reader) (verdicts []byte, ok bool) {
-	if readFlag(r) {
-		if k.auditSoon(now, from); relayed {
-			k.partner(now, from).audited = false
+func (v verdict) fate() history.Fate { return history.Fate(v % lacking) }
+
+func (au *auditor) hearClaim(m *heard) {
+	if readFlag(&m.Reader) {
+		if p := au.partners.compareSoon(m.from); m.via != m.from {
+			p.audited = false
 		}
 	}
-	w := k.verdicts(from, token)
-	for n := 0; r.More() && n < claimsPerMessage; n++ {
-		key, claimed := item.Key(r.Fixed(8)), item.Commit{Version: readVersion(r), Boot: uint32(r.Fixed(4))}
-		for writes := wire.NewReader(r.Bytes(4 * item.MaxWrites)); writes.More(); {
-			claimed.Writes = append(claimed.Writes, uint32(writes.Fixed(4)))
-		}
-		if earlier := readVersion(r); earlier != 0 && r.OK() {
-			k.hearWitness(now, key, testimony{earlier, claimed.Version})
-		}
-		if r.OK() {
-			w.Byte(byte(k.judge(now, from, key, &claimed)))
+	var verdicts []byte
+	for m.More() && len(verdicts) < claimsPerMessage {
+		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
+			verdicts = append(verdicts, byte(au.judge(m.from, id, line)))
 		}
 	}
-	return w, r.OK()
+	au.answer(m, verdicts)
 }
 
-func (k *Keeper) verdicts(to item.DeviceID, token uint64) wire.Writer {
-	w := message(opVerdict, to, token)
-	k.incarnation().write(&w)
-	return w
+// hearShow takes a whole commit. A claim is unsigned, and must not be able to change which version is on top.
+func (au *auditor) hearShow(m *heard) {
+	timing, c := au.readTiming(&m.Reader), au.readCommit(&m.Reader)
+	if c == nil {
+		return
+	}
+	if i, known := au.store.Find(c.Key()); known && au.owns(i) {
+		au.arbiter.show(i, m.from, c, timing)
+	}
+	au.answer(m, []byte{byte(au.judge(m.from, versionID{c.Key(), c.Version}, c.Line))})
 }
 
-// judge answers one claim, whose Writes are all marks. A claim may be a replay, so all that it leaves behind
-// is notes of writes that are over.
-func (k *Keeper) judge(now time.Duration, from item.DeviceID, key item.Key, claimed *item.Commit) verdict {
-	if w := k.writing(key); w != nil && w.sealed != nil && w.sealed.Version == claimed.Version {
+func (au *auditor) answer(m *heard, verdicts []byte) {
+	if w := message(opVerdict, m.from, m.token); m.OK() {
+		au.incarnation().write(&w)
+		m.reply(append(w, verdicts...))
+	}
+}
+
+// judge answers one claim, which may be a replay. It reads the body, and so finds damage too.
+func (au *auditor) judge(claimant item.DeviceID, id versionID, line uint32) verdict {
+	b, v := au.shelf.find(id), lacking
+	if b.Role == store.Pending {
 		return holding
 	}
-	i, known := k.store.Find(key)
-	held := k.heldOf(key)
-	var mine *item.Sealed
-	if held.Role == store.Pinned {
-		mine = k.read(held)
-	}
-	switch owner := known && k.owns(i) && !k.host.Twin(); {
-	case mine == nil || mine.Version < claimed.Version:
-		k.noteUnseen(now, key, claimed)
-		return lacking
-	case mine.Version == claimed.Version:
-		if owner && k.surplus(now, held, from) {
-			return released
+	if au.shelf.bound(b) {
+		if s := au.shelf.read(b); s != nil {
+			v = holding
+			au.lists.fill(claimant, versionID{id.key, s.Parent}, nil)
 		}
-		return holding
-	case !owner:
-		return lacking
-	case mine.Follows(claimed) || k.longReplaced(key, claimed):
-		return released
 	}
-	if k.noteUnseen(now, key, claimed); repeatedIn(&mine.Commit, claimed.Writes) {
-		return unproven
+	i, known := au.store.Find(id.key)
+	if !known || !au.owns(i) || au.host.Twin() {
+		return v
 	}
-	return displaced
+	head := au.writer.head(id.key)
+	if head != nil && head.Follows(&item.Commit{Line: line, Version: id.version}) {
+		return verdict(history.FateUnder(head, id.version))
+	}
+	if v == lacking {
+		au.lists.fill(claimant, id, nil)
+	}
+	if id.version < au.highest(id.key) {
+		v |= au.arbiter.verdictOn(i, id.version, claimant)
+	} else if v == lacking && head != nil || v == holding && au.arbiter.forked(i) {
+		v |= show
+	}
+	if v&^show == holding && au.shelf.current(b) && au.isSurplus(b, claimant) {
+		return surplus
+	}
+	return v
 }
 
-// surplus reports whether the owner can do without a claimant's backup of its held body.
-func (k *Keeper) surplus(now time.Duration, held store.Body, claimant item.DeviceID) bool {
-	key := k.store.Entry(held.Index).Key
-	peers := k.host.Peers()
-	outsider, inReach := findPeer(peers, claimant)
+// isSurplus reports whether the owner can do without a claimant's backup of a body.
+func (au *auditor) isSurplus(b store.Body, claimant item.DeviceID) bool {
+	outsider, needsRoom := au.peer(claimant), au.relief.needsRoom(claimant)
 	// A distant backup serves another place, so it stays unless its holder needs the room.
-	if !inReach && now >= k.crampedAfar[claimant] || held.Partner == 0 || held.Partner == claimant || k.backingUp(key) != nil {
+	if outsider.ID == 0 && !au.relief.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.repairs.of(au.idOf(b)) != nil {
 		return false
 	}
-	p := k.partner(now, held.Partner)
-	last, disk, session, ok := k.host.Word(p.id)
-	recent := now-last <= confirmedFor || now-last <= confirmedInNeedFor && now < max(k.crowded[claimant], k.crampedAfar[claimant])
-	if !ok || !p.audited || p.known != (incarnation{session, disk}) || !recent || last < held.Since+settledAfter {
-		if now < held.Since+2*auditGap {
-			k.prod(now, claimant) // the new partner will soon have been heard again
+	p := au.partners.get(b.Partner)
+	last, disk, session, ok := au.host.Word(p.id)
+	recent := au.now-last <= confirmedFor || au.now-last <= confirmedInNeedFor && needsRoom
+	if !ok || !p.audited || p.known != (incarnation{session, disk}) || !recent || last < b.Since+settledAfter {
+		if au.now < b.Since+2*auditGap {
+			au.partners.askToCompare(claimant) // the new partner will soon have been heard again
 		}
 		return false
 	}
 	// A backup outside the group is worth more than one within, so the member's goes instead.
-	if partner, _ := findPeer(peers, held.Partner); partner.Member && !outsider.Member && now >= k.crowded[claimant] {
-		k.swap(now, held, claimant)
+	if au.peer(b.Partner).Member && !outsider.Member && !needsRoom {
+		au.repairs.placeOn(claimant, b)
 		return false
 	}
 	return true

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -16,79 +17,75 @@ const (
 	maxWaiters      = 16 // requests that repeat one write
 	maxPlacedAtOnce = 16 // more would share the air so thinly that none ends in time
 
-	// recoverFirst is how long a write waits for the version that it will replace.
+	// recoverFirst is how long a write waits for the version that it will replace, and for that one's list of writes.
 	recoverFirst = 3 * time.Second
 )
+
+// writer saves new versions of this device's items.
+type writer struct {
+	*device
+	shelf    *shelf
+	lists    *lists
+	partners *partners
+	placer   *placer
+	receipts *receipts
+
+	beforeStaging func(item.Key)
+	onSaved       func(store.Index, *item.Commit)
+
+	writes  []*write // in order of arrival
+	results []Result
+	signed  map[store.Index]item.Ancestor // the last version that this run has signed
+	started map[store.Index]item.Version  // the last that this disk had at the start, or that it knows to be from its queue
+}
 
 // write is one new version on its way to two devices. Until it is signed it can
 // be dropped without trace. Afterwards it outlives its waiters, and restarts.
 type write struct {
 	Request
-	key         item.Key
-	note        string // names its idempotency note, or is empty
-	fingerprint uint64
-	mark        uint32        // how later commits name it
-	firstSent   time.Duration // by its client's word, if it is a dated repeat
-	waiters     []waiter
-	recoverBy   time.Duration // until when it waits for the version that it will replace
-	hurriedTo   time.Duration // until when that has been asked for
-	hopedAt     time.Duration // when it last had a prospect of a neighbour
-	over        *item.Version // if set, the highest version that it may replace
-	reissues    *item.Sealed  // the body that it writes again, above a higher version
-	overrules   bool          // that version is a rumour, and the body is one that a client wrote in this run
-	undoes      *item.Commit  // that version, if it is a mere repeat
+	key     item.Key
+	mark    item.Mark
+	timing  history.Timing
+	receipt string // names the receipt of its idempotency key, or is empty
+	request uint64 // tells it from another under the same key
+	waiters []waiter
+	again   *history.Decision // set if it puts an earlier write back on top
+	over    *item.Version     // if set, the highest version that it may replace
 
-	sealed    *item.Sealed  // nil until signed
-	index     store.Index   // set with sealed
-	signedAt  time.Duration // likewise
-	base      *item.Commit  // the version that it replaces, if another run signed that
+	recoverBy time.Duration // until when it waits for the version that it will replace
+	hurriedTo time.Duration // until when that has been asked for
+	hopedAt   time.Duration // when it last had a prospect of a neighbour
+
+	placement *placement
+	sealed    *item.Sealed // nil until signed
+	body      store.Body   // set with sealed
 	created   bool
 	escaped   bool // a commit was signed for it, so it can never be called not saved
-	placement *placement
+	flushing  bool
 	notBefore time.Duration // after a disk error
 }
 
-// Write starts a write, which ends in one Result with the same id. The caller
-// has checked the request against the limits of package item.
-func (k *Keeper) Write(now time.Duration, id uint64, r Request) {
-	w := &write{
-		Request:   r,
-		key:       item.KeyOf(k.identity.Device, r.Name),
-		waiters:   []waiter{{id, now + r.Wait}},
-		recoverBy: now + min(recoverFirst, r.Wait*3/5),
-		hopedAt:   now,
-		firstSent: now - r.RepeatAfter,
+func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
+	wr := &writer{
+		device: s.device, shelf: s, lists: l, partners: partners, placer: placer,
+		signed: map[store.Index]item.Ancestor{}, started: map[store.Index]item.Version{},
 	}
-	if r.Delete {
-		w.Body = nil
-	}
-	k.wakeBy(now)
-	if r.IdempotencyKey != "" && k.repeats(w) {
-		return
-	}
-	bytes := len(w.Body)
-	for _, other := range k.writes {
-		bytes += len(other.Body)
-	}
-	if len(k.writes) >= maxWrites || bytes > maxWriteBytes {
-		k.answer(w, Result{Outcome: Busy})
-		return
-	}
-	k.writes = append(k.writes, w)
-}
-
-func (k *Keeper) resumeWrites() {
-	for _, b := range k.bodies() {
-		if b.Role != store.Pending {
+	for _, b := range s.bodies() {
+		if !wr.owns(b.Index) || b.Role == store.Displaced {
 			continue
 		}
-		if b.Partner != k.self { // its Put never returned, or failed: the client may have been told so
-			k.remove(b)
-		} else if s := k.read(b); s != nil {
-			k.writes = append(k.writes, &write{Request: requestFor(s), key: s.Key(), sealed: s, index: b.Index, signedAt: b.SavedAt, escaped: true})
+		if wr.started[b.Index] = max(wr.started[b.Index], b.Version); b.Role != store.Pending {
+			continue
+		}
+		if b.Partner != wr.self { // it was never synced, and its client may have been told so
+			_ = s.remove(b)
+		} else if sealed := s.read(b); sealed != nil {
+			wr.writes = append(wr.writes, &write{Request: requestFor(sealed), key: sealed.Key(), mark: sealed.Mark, sealed: sealed, body: b, escaped: true})
 		}
 	}
-	slices.SortStableFunc(k.writes, func(a, b *write) int { return cmp.Compare(a.sealed.Version, b.sealed.Version) })
+	slices.SortStableFunc(wr.writes, func(a, b *write) int { return cmp.Compare(a.sealed.Version, b.sealed.Version) })
+	wr.receipts = loadReceipts(s.device, wr.writes)
+	return wr
 }
 
 // requestFor returns the request that would write s again.
@@ -96,203 +93,253 @@ func requestFor(s *item.Sealed) Request {
 	return Request{Name: s.Name, Body: s.Body, Type: s.Type, Place: s.Place, Delete: s.Deleted}
 }
 
-// writing returns the first write to an item, for which any others wait.
-func (k *Keeper) writing(key item.Key) *write {
-	for _, w := range k.writes {
-		if w.key == key {
-			return w
-		}
+func (wr *writer) begin(id uint64, r Request) {
+	if r.Delete {
+		r.Body = nil
 	}
-	return nil
+	w := &write{
+		Request:   r,
+		key:       item.KeyOf(wr.identity.Device, r.Name),
+		timing:    history.Timing{At: wr.now - max(r.Waited, r.RepeatAfter), Trust: history.Measured},
+		waiters:   []waiter{{id, wr.now + r.Wait}},
+		recoverBy: wr.now + min(recoverFirst, r.Wait*3/5),
+		hopedAt:   wr.now,
+	}
+	wr.wakeBy(wr.now)
+	if wr.identify(w); w.receipt != "" && wr.answerRepeat(w) {
+		return
+	}
+	bytes := len(w.Body)
+	for _, other := range wr.writes {
+		bytes += len(other.Body)
+	}
+	if len(wr.writes) >= maxWrites || bytes > maxWriteBytes {
+		wr.answer(w, Result{Outcome: Busy})
+		return
+	}
+	wr.writes = append(wr.writes, w)
 }
 
-func (k *Keeper) stepWrites(now time.Duration, wall time.Time) {
+// signAgain puts the write that a decision names back on top, unless a yet higher version turns up first.
+func (wr *writer) signAgain(d history.Decision, s *item.Sealed) {
+	over := wr.highest(s.Key())
+	wr.writes = append(wr.writes, &write{Request: requestFor(s), key: s.Key(), timing: d.Top.Timing, again: &d, over: &over})
+	wr.counters["reissues"]++
+	wr.wakeBy(wr.now)
+}
+
+// writing returns the first write to an item, for which any others wait.
+func (wr *writer) writing(key item.Key) *write {
+	return first(wr.writes, func(w *write) bool { return w.key == key })
+}
+
+func (wr *writer) step() {
 	placing := 0
-	for _, w := range k.writes {
+	for _, w := range wr.writes {
 		if p := w.placement; p != nil && (p.ticket != 0 || len(w.waiters) > 0) {
 			placing++
 		}
 	}
-	for _, w := range k.writes {
-		if k.writing(w.key) == w && k.prepare(now, w) {
-			if w.placement == nil && placing < maxPlacedAtOnce {
+	for _, w := range wr.writes {
+		if wr.writing(w.key) == w && !w.flushing && wr.now >= w.notBefore && wr.prepare(w) {
+			if w.placement == nil && placing < maxPlacedAtOnce && wr.startPlacing(w) {
 				placing++
-				k.startPlacing(now, w)
 			}
 			if w.placement != nil {
-				k.stepPlacing(now, wall, w)
+				wr.stepPlacing(w)
 			}
 		}
-		k.expireWaiters(now, w)
+		wr.expireWaiters(w)
 	}
 }
 
 // prepare ends a write whose fate is already decided, and reports whether it can go on.
-func (k *Keeper) prepare(now time.Duration, w *write) bool {
-	if w.sealed != nil {
-		switch highest := k.highest(w.key); {
-		case now < w.notBefore:
-			return false
-		case highest == w.sealed.Version: // only a device that stored it can have told
-			k.settle(now, w, 0, 0)
-			return false
-		case highest > w.sealed.Version:
-			k.supersede(now, w)
-			return false
+func (wr *writer) prepare(w *write) bool {
+	switch highest := wr.highest(w.key); {
+	case w.sealed != nil && highest == w.sealed.Version: // only a device that stored it can have told
+		wr.settle(w)
+	case w.sealed != nil && highest > w.sealed.Version:
+		wr.overtake(w)
+	case w.sealed != nil:
+		return wr.host.Level() && !wr.host.Twin()
+	case wr.host.Twin():
+		wr.finish(w, Result{Outcome: NotSaved, Reason: Twin})
+	case !wr.host.Level():
+		return wr.host.Alone() // then it calls out, in case somebody has just arrived
+	case wr.awaitHistory(w):
+	default:
+		result, decided := wr.precondition(w)
+		if decided {
+			wr.finish(w, result)
 		}
-		return k.host.Level() && !k.host.Twin()
+		return !decided
 	}
-	switch {
-	case k.host.Twin():
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: Twin})
-		return false
-	case !k.host.Level():
-		return k.host.Alone() // then it calls out, in case somebody has just arrived
-	case k.awaitHighest(now, w):
-		return false
-	}
-	if result, decided := k.precondition(w); decided {
-		k.finish(now, w, result)
-		return false
-	}
-	if w.placement == nil && len(w.waiters) > 0 && !w.escaped && !k.host.Carries(now, len(w.Body), w.waiters[0].deadline-now) {
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: ChannelBusy})
-		return false
-	}
-	return true
+	return false
 }
 
-// awaitHighest holds an unsigned write back for a while, to fetch the version that it will replace. A repeat waits
-// for as long as its client does, since only that version can settle it.
-func (k *Keeper) awaitHighest(now time.Duration, w *write) (waits bool) {
-	if !k.lacksHighest(w.key) || k.host.Alone() {
+// awaitHistory holds an unsigned write back for a while, to fetch the version that it will replace, and the writes
+// that it may repeat. A known repeat waits for as long as its client does, since only that version can settle it.
+func (wr *writer) awaitHistory(w *write) (waits bool) {
+	i, known := wr.store.Find(w.key)
+	if !known || w.again != nil || wr.host.Alone() {
 		return false
 	}
-	if k.outdated(w) {
+	highest, lacks := versionID{w.key, wr.highest(w.key)}, wr.lacksHighest(w.key)
+	if head := wr.head(w.key); head != nil {
+		wr.lists.addCommit(head)
+	}
+	unlisted := wr.mayRepeat(w) && wr.signed[i].Last != highest.version && !wr.lists.whole(highest)
+	if lacks && wr.outdated(w) {
 		for _, waiting := range w.waiters {
 			w.recoverBy = max(w.recoverBy, waiting.deadline)
 		}
 	}
-	if now >= w.recoverBy {
+	if !lacks && !unlisted || wr.now >= w.recoverBy {
 		return false
 	}
-	k.stopPlacing(now, w)
-	if i, _ := k.store.Find(w.key); w.hurriedTo < w.recoverBy {
+	if wr.stopPlacing(w); unlisted {
+		wr.lists.fill(anyone, highest, nil)
+	}
+	if lacks && w.hurriedTo < w.recoverBy {
 		w.hurriedTo = w.recoverBy
-		k.host.Hurry(i, w.recoverBy)
+		wr.host.Hurry(i, w.recoverBy)
 	}
 	return true
 }
 
+// head returns the commit of an item's held body, or nil.
+func (wr *writer) head(key item.Key) *item.Commit {
+	if held := wr.heldOf(key); held.Version != 0 {
+		return wr.shelf.commit(held)
+	}
+	return nil
+}
+
 // precondition decides an unsigned write that must not go ahead.
-func (k *Keeper) precondition(w *write) (result Result, decided bool) {
+func (wr *writer) precondition(w *write) (result Result, decided bool) {
 	var e store.Entry
-	if i, ok := k.store.Find(w.key); ok {
-		e = *k.store.Entry(i)
+	if i, ok := wr.store.Find(w.key); ok {
+		e = *wr.store.Entry(i)
 	}
-	exists := e.Version != 0 && !e.Deleted
 	switch {
-	case w.reissues != nil && w.over != nil:
-		return Result{Outcome: NotSaved}, e.Version > *w.over
-	case w.reissues != nil:
-		return Result{Outcome: NotSaved}, !k.lacksHighest(w.key)
-	case w.escaped && w.over != nil: // its conditions held when it was first signed
+	case w.over != nil: // its conditions held when it was first signed
 		return Result{Outcome: Unconfirmed, Reason: Superseded}, e.Version > *w.over
-	case w.escaped: // the version that has overtaken it may show that it was a repeat
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, k.headRecalls(w) || k.editedSince(w)
-	}
-	if result, ok := k.repeatInCommit(w); ok {
-		return result, true
-	}
-	switch {
+	case wr.outdated(w):
+		return wr.settleRepeat(w), true
+	case w.escaped:
 	case w.Delete && e.Version == 0:
 		return Result{Outcome: NotFound}, true
-	case !w.Allows(exists, e.Version):
+	case !w.Allows(e.Version != 0 && !e.Deleted, e.Version):
 		return Result{Outcome: ConditionFailed, Version: e.Version}, true
 	}
 	return Result{}, false
 }
 
-func (k *Keeper) startPlacing(now time.Duration, w *write) {
-	if p := k.backingUp(w.key); p != nil {
-		k.endBackup(now, p)
+// startPlacing refuses a new write that the air could not carry in time.
+func (wr *writer) startPlacing(w *write) (started bool) {
+	if len(w.waiters) > 0 && !w.escaped && !wr.host.Carries(wr.now, len(w.Body), w.waiters[0].deadline-wr.now) {
+		wr.finish(w, Result{Outcome: NotSaved, Reason: ChannelBusy})
+		return false
 	}
-	w.placement = &placement{key: w.key, size: item.MaxHeadBytes + len(w.Body), write: w, preferred: []item.DeviceID{k.heldOf(w.key).Partner}}
-	k.beginPlacement(now, w.placement)
-	if w.sealed != nil {
-		k.stage(w.placement, w.index, w.sealed, w.signedAt)
+	last := wr.heldOf(w.key)
+	if w.again != nil {
+		last = wr.shelf.find(versionID{w.key, w.again.Top.Version})
+	}
+	w.placement = &placement{
+		key: w.key, size: item.MaxHeadBytes + len(w.Body), motive: forWrite, preferred: []item.DeviceID{last.Partner, wr.heldOf(w.key).Partner},
+		stored: func(by item.DeviceID, disk uint32) {
+			w.body.Partner, w.body.PartnerDisk = by, disk
+			wr.settle(w)
+		},
+	}
+	if wr.placer.begin(w.placement); w.sealed != nil {
+		wr.stage(w)
+	}
+	return true
+}
+
+func (wr *writer) stage(w *write) {
+	wr.beforeStaging(w.key)
+	var previous *item.Sealed
+	if held := wr.heldOf(w.key); held.Version != 0 {
+		previous = wr.shelf.read(held)
+	}
+	wr.placer.stage(w.placement, w.body, w.sealed, previous)
+}
+
+func (wr *writer) stepPlacing(w *write) {
+	p := w.placement
+	if p.awaited = len(w.waiters) > 0; w.sealed == nil && p.ticket != 0 {
+		// A dated repeat waits for the news of a version that only its peer knows of, since that has the age.
+		if wr.host.Level() && (w.RepeatAfter == 0 || w.escaped || p.highest <= wr.highest(w.key)) {
+			wr.sign(w)
+		}
+		return
+	}
+	if wr.placer.advance(p) {
+		return
+	}
+	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && !w.escaped && w.again == nil {
+		wr.finish(w, Result{Outcome: NotSaved, Reason: NoRoom})
+	} else {
+		wr.placer.nextRound(p)
 	}
 }
 
-func (k *Keeper) stepPlacing(now time.Duration, wall time.Time, w *write) {
-	p := w.placement
-	if w.sealed == nil && p.ticket != 0 {
-		// A dated repeat waits for the news of a version that only its peer knows of, since that has the age.
-		if !k.host.Level() || w.RepeatAfter > 0 && !w.escaped && p.highest > k.highest(w.key) || !k.sign(now, wall, w) {
+// settle ends a write that is on two devices. If only the news has told so, the search for a backup finds the other.
+func (wr *writer) settle(w *write) {
+	b := w.body
+	if b.Role, b.Since = store.Pinned, wr.now; b.Partner == wr.self {
+		b.Partner = 0
+	}
+	err := wr.shelf.install(b, w.sealed)
+	wr.shelf.announce(w.sealed, wr.shelf.timing(w.body))
+	wr.lists.addCommit(&w.sealed.Commit)
+	wr.receipts.markSaved(w.receipt)
+	wr.stopPlacing(w)
+	w.flushing = true
+	wr.afterFlush(func(flushErr error) {
+		if w.flushing = false; cmp.Or(err, flushErr) != nil { // it stays unconfirmed until the disk takes the new role
+			wr.shelf.freeDisk(cmp.Or(err, flushErr), 0)
+			w.notBefore = wr.now + reviewEvery
 			return
 		}
-		k.stage(p, w.index, w.sealed, w.signedAt)
-	}
-	if k.advance(now, p) {
-		return
-	}
-	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && !w.escaped && w.reissues == nil {
-		k.finish(now, w, Result{Outcome: NotSaved, Reason: NoRoom})
-		return
-	}
-	k.nextRound(now, p)
+		wr.counters["writes_saved"]++
+		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
+		wr.onSaved(b.Index, &w.sealed.Commit)
+	})
 }
 
-// settle ends a write that is on two devices. The partner is 0 if only the news
-// told so; the ordinary search for a backup then finds it.
-func (k *Keeper) settle(now time.Duration, w *write, partner item.DeviceID, disk uint32) {
-	if w.reissues != nil && !w.overrules {
-		k.reissued[w.index] = w.sealed.Version
+// overtake deals with a signed write that a higher version has overtaken. A client's that was signed in this run is later than
+// any that an earlier run made, and is signed again. A version saved since this run began is a twin's, and is not to be outbid.
+func (wr *writer) overtake(w *write) {
+	i := w.body.Index
+	if b, _ := wr.store.Body(i, w.body.Version); b.Role == store.Pending {
+		_ = wr.shelf.remove(b) // it is gone even so
 	}
-	err := k.install(store.Body{Index: w.index, Role: store.Pinned, Partner: partner, PartnerDisk: disk, Since: now, SavedAt: w.signedAt}, w.sealed)
-	k.announce(w.sealed, w.signedAt)
-	if err != nil { // it stays pending, and unconfirmed, until the disk takes the new role
-		k.stopPlacing(now, w)
-		w.notBefore = now + reviewEvery
-		return
-	}
-	k.noteSaved(w)
-	k.noteEdit(w)
-	if partner != 0 && k.toldOf(w) { // too late, so that device may just have displaced a newer edit
-		k.prod(now, partner)
-	}
-	k.counters["writes_saved"]++
-	k.finish(now, w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
-}
-
-// supersede deals with a signed write that a higher version has overtaken. One
-// signed in this run is later than any that an earlier run made, and is signed again.
-// A version saved since this run began is a twin's, though, which is not to be outbid.
-func (k *Keeper) supersede(now time.Duration, w *write) {
-	k.remove(store.Body{Index: w.index, Version: w.sealed.Version})
-	if w.sealed.Boot != k.boot || k.host.Twin() || k.store.Entry(w.index).SavedAt > k.startedAt {
-		k.finish(now, w, Result{Outcome: Unconfirmed, Reason: Superseded})
+	if w.again != nil || wr.signed[i].Last != w.sealed.Version || wr.host.Twin() || wr.store.Entry(i).SavedAt > wr.startedAt {
+		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}
 	// Others may have read it under its first number, which a plain "saved" with the second would deny.
 	if w.placement == nil || len(w.placement.offered) > 0 {
-		k.answer(w, Result{Outcome: Unconfirmed})
+		wr.answer(w, Result{Outcome: Unconfirmed})
 	}
-	k.stopPlacing(now, w)
-	w.sealed = nil
-	k.wakeBy(now)
+	wr.stopPlacing(w)
+	w.sealed, w.recoverBy = nil, wr.now+recoverFirst
+	wr.wakeBy(wr.now)
 }
 
-func (k *Keeper) stopPlacing(now time.Duration, w *write) {
+func (wr *writer) stopPlacing(w *write) {
 	if w.placement != nil {
-		k.endPlacement(now, w.placement)
+		wr.placer.end(w.placement)
 		w.placement = nil
 	}
 }
 
-func (k *Keeper) finish(now time.Duration, w *write, result Result) {
-	k.answer(w, result)
-	k.stopPlacing(now, w)
-	k.writes = without(k.writes, w)
-	k.wakeBy(now)
+func (wr *writer) finish(w *write, result Result) {
+	wr.answer(w, result)
+	wr.stopPlacing(w)
+	wr.writes = without(wr.writes, w)
+	wr.wakeBy(wr.now)
 }

@@ -42,10 +42,10 @@ func TestSavedMeansSyncedOnTwoDevices(t *testing.T) {
 }
 
 func TestNotSavedLeavesNoTrace(t *testing.T) {
-	for reason, arrange := range map[string]func(owner, peer *device){
-		Alone:  func(_, peer *device) { peer.island = 1 },
-		Twin:   func(owner, _ *device) { owner.twin = true },
-		NoRoom: func(_, peer *device) { peer.limit = 100; peer.restart() },
+	for reason, arrange := range map[string]func(owner, peer *member){
+		Alone:  func(_, peer *member) { peer.island = 1 },
+		Twin:   func(owner, _ *member) { owner.twin = true },
+		NoRoom: func(_, peer *member) { peer.limit = 100; peer.restart() },
 	} {
 		c := newCrew(t, 1, 2)
 		arrange(c.devices[0], c.devices[1])
@@ -221,18 +221,6 @@ func TestWritesOnAChannelThatLosesAThird(t *testing.T) {
 	}
 }
 
-func TestNextVersion(t *testing.T) {
-	for _, wall := range []time.Time{{}, time.Unix(-5, 0), time.Unix(1_800_000_000, 0), time.Unix(1<<40, 0)} {
-		first := nextVersion(0, wall, 0)
-		if second := nextVersion(first, wall, 0); first == 0 || second <= first {
-			t.Errorf("at %v the versions are %d and %d", wall, first, second)
-		}
-	}
-	if v := nextVersion(item.MaxVersion, time.Time{}, 0); v != 0 {
-		t.Errorf("above the highest version comes %d", v)
-	}
-}
-
 func TestAWriteIsAnsweredInTimeWhileTheDeviceKeepsOffTheAir(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	c.run(time.Second)
@@ -260,7 +248,7 @@ func TestAWriteThatMustBeSignedAgainOutlastsALackOfRoom(t *testing.T) {
 
 	c.devices[1].island = 1
 	for _, d := range c.devices[1:] {
-		d.diskFailed = d.clock() + 10*time.Second
+		d.intake.restUntil = d.clock() + 10*time.Second
 	}
 	c.run(5 * time.Second)
 	c.lose = nil

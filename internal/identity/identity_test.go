@@ -19,7 +19,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var note = item.Commit{Name: "note", Type: "text/plain", Version: 7, Ancestry: []item.Ancestor{{Boot: 1, Last: 2}}, Writes: []uint32{3}}
+var note = item.Commit{Name: "note", Type: "text/plain", Version: 7, Ancestry: []item.Ancestor{{Line: 1, Last: 2}}, Mark: 3}
 
 func TestNoByteOfAVersionCanChange(t *testing.T) {
 	incident := must(NewIncident("flood", rand.Reader))

@@ -9,31 +9,35 @@ import (
 
 // Limits on a commit.
 const (
-	MaxAncestors = 8
-	MaxWrites    = 4
+	MaxAncestors     = 8
+	maxFormat1Writes = 4
 
 	// SignatureBytes is the size of the signature that ends an encoded commit.
 	SignatureBytes = 64
 	// MaxHeadBytes bounds the size of an encoded commit.
-	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + 8 + MaxAncestors*12 + MaxWrites*4
+	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + 8 + MaxAncestors*12 + lineageBytes
 	// MaxSealedBytes bounds a commit and its body together.
 	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes
 
 	fixedHeadBytes = 2 + 8 + 4 + 4 + 3 + 1 + 32 + 32 + 64 + SignatureBytes
-	commitFormat   = 1
+	lineageBytes   = 3 * 8
 )
 
 const (
 	flagDeleted = 1 << iota
 	flagPlace
+	flagAgain
 )
 
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
 var ErrMalformed = errors.New("malformed commit")
 
-// Ancestor is the last version from one earlier run of the owner that a commit descends from.
+// Mark names a write, however often it is sent or signed.
+type Mark uint64
+
+// Ancestor is the last version of another line that a commit descends from.
 type Ancestor struct {
-	Boot uint32
+	Line uint32
 	Last Version
 }
 
@@ -47,9 +51,16 @@ type Commit struct {
 	Size              int      // of the body
 	Digest            [32]byte // SHA-256 of the body
 
-	Boot     uint32     // names the run of the owner that signed
+	Line     uint32     // shared by versions that one run of the owner signed, each over the last
 	Ancestry []Ancestor // newest first, at most MaxAncestors
-	Writes   []uint32   // hashes of this write's idempotency key, then of earlier ones' keys and bodies, at most MaxWrites
+
+	// A commit with no Mark is of format 1, and has none of these four.
+	Mark     Mark
+	Parent   Version // that it replaces, or 0
+	KeepFrom Version // unless 0, its write may be a mere repeat, so its ancestors from this one up may be needed again
+	Again    bool    // it is its parent's write, signed again
+
+	format1Writes []uint32 // only there for the signature
 
 	PublicKey   [32]byte // the owner's
 	Certificate [64]byte // the incident's signature on Owner and PublicKey
@@ -61,11 +72,11 @@ func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
 
 // Follows reports whether the owner had seen old when it signed c.
 func (c *Commit) Follows(old *Commit) bool {
-	if c.Boot == old.Boot && c.Version > old.Version {
+	if c.Line == old.Line && c.Version > old.Version {
 		return true
 	}
 	return slices.ContainsFunc(c.Ancestry, func(a Ancestor) bool {
-		return a.Boot == old.Boot && a.Last >= old.Version
+		return a.Line == old.Line && a.Last >= old.Version
 	})
 }
 
@@ -78,10 +89,21 @@ func (c *Commit) Check() error {
 		return fmt.Errorf("the body has %d bytes, and the limit is %d", c.Size, MaxBodyBytes)
 	case c.Deleted && c.Size > 0:
 		return errors.New("a deletion has a body")
-	case len(c.Ancestry) > MaxAncestors || len(c.Writes) > MaxWrites:
+	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes:
 		return errors.New("the commit's history is too long")
+	case max(c.Parent, c.KeepFrom) >= c.Version:
+		return errors.New("the commit replaces a version that is not below it")
+	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again), c.Mark != 0 && c.format1Writes != nil:
+		return errors.New("the commit mixes two formats")
 	}
 	return errors.Join(CheckOwner(c.Owner), CheckName(c.Name), CheckType(c.Type))
+}
+
+func (c *Commit) format() byte {
+	if c.Mark == 0 {
+		return 1
+	}
+	return 2
 }
 
 // Append appends the commit's one and only encoding, which ends with the signature.
@@ -93,10 +115,13 @@ func (c *Commit) Append(b []byte) []byte {
 	if c.Place.Known {
 		flags |= flagPlace
 	}
-	b = append(b, commitFormat, flags)
+	if c.Again {
+		flags |= flagAgain
+	}
+	b = append(b, c.format(), flags)
 	b = binary.BigEndian.AppendUint64(b, uint64(c.Version))
 	b = binary.BigEndian.AppendUint32(b, uint32(c.Size))
-	b = binary.BigEndian.AppendUint32(b, c.Boot)
+	b = binary.BigEndian.AppendUint32(b, c.Line)
 	for _, text := range [...]string{c.Owner, c.Name, c.Type} {
 		b = append(append(b, byte(len(text))), text...)
 	}
@@ -104,13 +129,18 @@ func (c *Commit) Append(b []byte) []byte {
 		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lat))
 		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lon))
 	}
-	b = append(b, byte(len(c.Ancestry)<<4|len(c.Writes)))
+	b = append(b, byte(len(c.Ancestry)<<4|len(c.format1Writes)))
 	for _, a := range c.Ancestry {
-		b = binary.BigEndian.AppendUint32(b, a.Boot)
+		b = binary.BigEndian.AppendUint32(b, a.Line)
 		b = binary.BigEndian.AppendUint64(b, uint64(a.Last))
 	}
-	for _, w := range c.Writes {
+	for _, w := range c.format1Writes {
 		b = binary.BigEndian.AppendUint32(b, w)
+	}
+	if c.format() == 2 {
+		for _, field := range [...]uint64{uint64(c.Mark), uint64(c.Parent), uint64(c.KeepFrom)} {
+			b = binary.BigEndian.AppendUint64(b, field)
+		}
 	}
 	b = append(b, c.Digest[:]...)
 	b = append(b, c.PublicKey[:]...)
@@ -130,8 +160,8 @@ func ParseHead(b []byte) (c *Commit, rest []byte, err error) {
 func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	f := fields{rest: b}
 	format, flags := f.number(1), f.number(1)
-	c.Deleted = flags&flagDeleted != 0
-	c.Version, c.Size, c.Boot = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
+	c.Deleted, c.Again = flags&flagDeleted != 0, flags&flagAgain != 0
+	c.Version, c.Size, c.Line = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
 	c.Owner, c.Name, c.Type = f.text(), f.text(), f.text()
 	if flags&flagPlace != 0 {
 		c.Place = Place{int32(f.number(4)), int32(f.number(4)), true}
@@ -141,12 +171,15 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 		c.Ancestry = append(c.Ancestry, Ancestor{uint32(f.number(4)), Version(f.number(8))})
 	}
 	for range counts & 15 {
-		c.Writes = append(c.Writes, uint32(f.number(4)))
+		c.format1Writes = append(c.format1Writes, uint32(f.number(4)))
+	}
+	if format == 2 {
+		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
 	}
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))
 	}
-	if f.short || format != commitFormat || flags&^(flagDeleted|flagPlace) != 0 {
+	if f.short || format != uint64(c.format()) || flags&^(flagDeleted|flagPlace|flagAgain) != 0 {
 		return nil, ErrMalformed
 	}
 	if err := c.Check(); err != nil {

@@ -10,8 +10,8 @@ import (
 func largestCommit() Commit {
 	return Commit{
 		Owner: strings.Repeat("o", MaxOwnerBytes), Name: strings.Repeat("n", MaxNameBytes), Type: strings.Repeat("t", MaxTypeBytes),
-		Place: PlaceAt(-33.9, -70.6), Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Boot: 2,
-		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Writes: []uint32{MaxWrites - 1: 5},
+		Place: PlaceAt(-33.9, -70.6), Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Line: 2,
+		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Mark: 5, Parent: 9, KeepFrom: 8, Again: true,
 		PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
 	}
 }
@@ -20,6 +20,7 @@ func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
 	for headBytes, c := range map[int]Commit{
 		MaxHeadBytes:       largestCommit(),
 		fixedHeadBytes + 2: {Owner: "o", Name: "n", Version: 1, Deleted: true},
+		fixedHeadBytes + 6: {Owner: "o", Name: "n", Version: 1, format1Writes: []uint32{5}},
 	} {
 		b := append(c.Append(nil), "body"[:c.Size]...)
 		s, err := Parse(b)
@@ -38,9 +39,9 @@ func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestFollows(t *testing.T) {
-	c := Commit{Boot: 3, Version: 30, Ancestry: []Ancestor{{2, 20}}}
+	c := Commit{Line: 3, Version: 30, Ancestry: []Ancestor{{2, 20}}}
 	for old, want := range map[Ancestor]bool{{3, 29}: true, {3, 30}: false, {2, 20}: true, {2, 21}: false, {1, 1}: false} {
-		if c.Follows(&Commit{Boot: old.Boot, Version: old.Last}) != want {
+		if c.Follows(&Commit{Line: old.Line, Version: old.Last}) != want {
 			t.Errorf("follows %+v: want %v", old, want)
 		}
 	}

@@ -15,8 +15,8 @@ import (
 // HeadStart is how long before time 0 the data folders are dated, so that nodes can start before it.
 const HeadStart = 10 * time.Minute
 
-// firstBoot names the owners' run in which the existing items were saved.
-const firstBoot = 1
+// firstLine is that of the versions which were saved before the run.
+const firstLine = 1
 
 // Wall returns the true wall clock at a time of the scenario. It is the same in every run.
 func Wall(t time.Duration) time.Time { return time.Unix(1_800_000_000, 0).Add(t) }
@@ -85,7 +85,7 @@ func (d *District) Provision(device int, folder disk.FS) (err error) {
 		if partner >= 0 {
 			body.Partner, body.PartnerDisk = d.Identities[partner].DeviceID, d.diskIDs[partner]
 		}
-		commit := item.Commit{Name: listing.Name, Type: listing.Type, Place: listing.Place, Version: listing.Version, Boot: firstBoot}
+		commit := item.Commit{Name: listing.Name, Type: listing.Type, Place: listing.Place, Version: listing.Version, Line: firstLine}
 		if err := s.Put(body, d.Identities[owner].Seal(commit, d.FirstBody(i))); err != nil {
 			return err
 		}

@@ -39,6 +39,7 @@ type Plan struct {
 type Write struct {
 	scenario.Op
 	RepeatAfter time.Duration // 0 for never
+	Dated       bool          // its client says whether each sending is a repeat, and how late
 }
 
 // planner draws a Plan.
@@ -65,6 +66,7 @@ func NewPlan(seed uint64) *Plan {
 	p.drawItems()
 	p.drawLoad()
 	p.drawFaults()
+	p.drawDating()
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &p.Plan
@@ -163,6 +165,19 @@ func (p *planner) write(at time.Duration, device, n int) {
 	}
 	if at+w.RepeatAfter < p.Storm {
 		p.Writes = append(p.Writes, w)
+	}
+}
+
+// drawDating leaves a deletion undated only where its owner may forget, since the records
+// do not show which others were let keep what they deleted.
+func (p *planner) drawDating() {
+	share := pick(p, 0, 0, 0.5, 1)
+	for n := range p.Writes {
+		w := &p.Writes[n]
+		forgets := slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
+			return f.Device == w.Device && (f.Kind == scenario.Wipe || f.Kind == scenario.Rollback)
+		})
+		w.Dated = p.Float64() < share || w.Kind == scenario.Delete && !forgets
 	}
 }
 

@@ -47,14 +47,19 @@ func (p *Plan) playWrites(s *sim.Sim) {
 	calls := make([]*sim.Call, len(p.Writes))
 	for _, next := range sendings {
 		s.RunFor(next.at - s.Now())
-		switch w := p.Writes[next.write]; {
+		w := p.Writes[next.write]
+		switch {
 		case calls[next.write] != nil:
-			s.Repeat(calls[next.write])
+			if repeat := s.Repeat(calls[next.write]); w.Dated {
+				repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, w.RepeatAfter
+			}
+			continue
 		case w.Kind == scenario.Delete:
 			calls[next.write] = s.Delete(w.Client, w.Device, w.Item)
 		default:
 			calls[next.write] = s.Write(w.Client, w.Device, w.Item, w.Changed)
 		}
+		calls[next.write].WriteRequest.First = w.Dated
 	}
 }
 

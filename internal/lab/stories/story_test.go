@@ -34,6 +34,7 @@ type story struct{ simtest.Script }
 // crew returns so many devices in a row at the camp, 10 m apart, with one item of each size.
 func crew(devices int, sizes ...int) *scenario.Scenario {
 	sc := &scenario.Scenario{Settings: scenario.DefaultSettings("story", 3600)}
+	sc.Seed = seed
 	for device := range devices {
 		sc.Movement = append(sc.Movement, mobility.Still(beside(camp, device))...)
 	}

@@ -63,6 +63,12 @@ func (s story) expectNothingDisplaced() {
 	s.Within(time.Minute, "nothing is reported as displaced", func() bool { return s.displaced() == 0 })
 }
 
+// firstSending has a write say that it is no repeat, as Cairn's clients do.
+func firstSending(c *sim.Call) *sim.Call {
+	c.WriteRequest.First = true
+	return c
+}
+
 // datedRepeat is a repeat that says when it was first sent, as Cairn's clients do.
 func (s story) datedRepeat(first *sim.Call) *sim.Call {
 	repeat := s.Repeat(first)

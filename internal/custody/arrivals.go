@@ -1,0 +1,129 @@
+package custody
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// Learned takes the news that an item has a higher version, or was deleted.
+// News is unsigned, so by itself it never releases a pinned body.
+func (k *Keeper) Learned(now time.Duration, i store.Index) {
+	if e := k.store.Entry(i); e.OwnerID == k.self || k.shelf.keepsAny(i) || e.Deleted {
+		k.learned = append(k.learned, i)
+		k.wakeBy(now)
+	}
+}
+
+// Arrived takes note of a verified body of the catalog's version, whether or not there
+// is room for it. It frees the backups that it descends from, and displaces the others.
+func (k *Keeper) Arrived(i store.Index, s *item.Sealed) {
+	if !k.owns(i) && k.shelf.keepsAny(i) {
+		k.shelf.supersede(i, &s.Commit)
+	}
+}
+
+// Admit stores a verified body of the catalog's version in the role that it deserves.
+// The caller has called Arrived and made room.
+func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
+	k.now = now
+	if v := k.intake.collecting(s.Key()); v != nil && v.version == s.Version {
+		k.host.Abandon(s.Key())
+		k.Collected(now, s)
+	}
+	if held, _ := k.store.Held(i); held.Version >= s.Version {
+		return nil
+	}
+	b := store.Body{Index: i, Role: store.Copy, Since: now}
+	if k.owns(i) {
+		b.Role = store.Pinned
+		k.counters["items_recovered"]++
+		k.Learned(now, i)
+	}
+	return k.shelf.install(b, s)
+}
+
+// kept follows up a version that another device has placed here.
+func (k *Keeper) kept(i store.Index) {
+	if k.repairs.endNeedless(i); k.owns(i) {
+		k.Learned(k.now, i)
+	}
+}
+
+func (k *Keeper) followNews() {
+	for len(k.learned) > 0 {
+		i := k.learned[0]
+		k.learned = k.learned[1:]
+		k.reconcile(i)
+	}
+}
+
+// reconcile acts on an item whose catalog entry may be ahead of its bodies.
+func (k *Keeper) reconcile(i store.Index) {
+	e := *k.store.Entry(i)
+	held, _ := k.store.Held(i)
+	k.shelf.dateOutranked(i)
+	switch {
+	case e.OwnerID == k.self:
+		if held.Version < e.Version {
+			k.regain(i)
+		}
+		k.arbiter.reconsider(i)
+	case e.Deleted:
+		k.shelf.supersede(i, &k.store.Tombstone(i).Commit)
+	case held.Role == store.Pinned && held.Version < e.Version:
+		k.partners.compareSoon(e.OwnerID).restUntil = k.now // the owner may have forgotten this body
+	case k.shelf.hasDisplaced(i):
+		_ = k.shelf.sortOut(i, nil) // if it fails, the owner's word does the same
+	}
+}
+
+// regain gets the highest version of an own item back.
+func (k *Keeper) regain(i store.Index) {
+	e := *k.store.Entry(i)
+	if w := k.writer.writing(e.Key); w != nil && w.sealed != nil {
+		return // the news settles or overtakes that write first
+	}
+	if s := k.shelf.bodyOf(versionID{e.Key, e.Version}); s == nil {
+		k.host.Recover(i)
+	} else if k.shelf.install(store.Body{Index: i, Role: store.Pinned, Since: k.now}, s) == nil {
+		k.counters["items_recovered"]++
+	}
+}
+
+// noticeDamage has the pinned bodies brought again that the store has found missing or damaged.
+func (k *Keeper) noticeDamage() {
+	for _, b := range k.store.Lost() {
+		k.shelf.changed()
+		k.counters["bodies_lost"]++
+		if b.Partner != 0 {
+			k.partners.askToCompare(b.Partner)
+		}
+		if _, back := k.store.Body(b.Index, b.Version); k.owns(b.Index) {
+			k.Learned(k.now, b.Index)
+		} else if !back {
+			_ = k.shelf.remove(b) // or every start would find it lost again
+		}
+	}
+}
+
+// recheck finishes the steps that a crash or a disk error has cut short.
+func (k *Keeper) recheck() {
+	k.shelf.changed()
+	for _, b := range k.shelf.bodies() {
+		e := *k.store.Entry(b.Index)
+		switch {
+		case b.Role == store.Pending && e.OwnerID != k.self:
+			k.intake.resume(b)
+		case b.Role == store.Pending && b.Version < e.Version && k.writer.writing(e.Key) == nil:
+			_ = k.shelf.remove(b) // it is gone even so
+		case b.Role == store.Pinned && b.Version < e.Version && e.Deleted:
+			k.Learned(k.now, b.Index)
+		}
+	}
+	k.shelf.restore()
+	for _, i := range k.arbiter.unheld() {
+		k.Learned(k.now, i)
+	}
+}

@@ -1,0 +1,361 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const (
+	// maxOpenPerSender is more than one device places at once. No sender's burst takes another's turn.
+	maxOpenPerSender = 64
+	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
+	volunteers = 8
+	// A reservation lapses when its placement has been silent this long.
+	askLapse   = 2 * time.Second
+	offerLapse = 10 * time.Second
+	// diskRest is how long a device takes no backups after its disk refused one.
+	diskRest      = 10 * time.Second
+	turnedAwayFor = 5 * time.Minute
+)
+
+// intake is the receiving end of placements.
+type intake struct {
+	*device
+	shelf        *shelf
+	lists        *lists
+	onKept       func(store.Index)
+	reservations []*reservation
+	turnedAway   map[item.Key]time.Duration // backups refused for lack of room, and when first
+	fullUntil    time.Duration              // after it has refused one
+	restUntil    time.Duration              // after a disk error
+}
+
+type stage byte
+
+const (
+	reserved stage = iota
+	collecting
+	storing
+	stored // it lingers to answer repeats of the offer
+)
+
+type reservation struct {
+	from          item.DeviceID
+	token, ticket uint64
+	key           item.Key
+	size          int
+	motive        motive
+	stage         stage
+	lapses        time.Duration
+
+	// From the offer.
+	version item.Version
+	timing  history.Timing
+	pulled  item.Key     // the item's key, or its parcel's
+	commit  *item.Commit // of what is in the parcel
+}
+
+func newIntake(s *shelf, l *lists) *intake {
+	return &intake{device: s.device, shelf: s, lists: l, turnedAway: map[item.Key]time.Duration{}, fullUntil: s.now, restUntil: s.now}
+}
+
+func (in *intake) reservationOf(m *heard) *reservation {
+	return first(in.reservations, func(v *reservation) bool { return v.from == m.from && v.token == m.token })
+}
+
+func (in *intake) hearAsk(m *heard) {
+	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
+	v := in.reservationOf(m)
+	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && in.rand.IntN(len(in.host.Peers())+1) >= volunteers) {
+		return
+	}
+	if v == nil {
+		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive}
+		if why := in.refusalOf(v, id.version); why != 0 {
+			if m.to != anyone {
+				in.refuse(v, why)
+			}
+			return
+		}
+		in.reservations = append(in.reservations, v)
+	}
+	v.lapses = max(v.lapses, in.now+askLapse)
+	w := message(opAccept, v.from, v.token)
+	w.Fixed(v.ticket, 8)
+	writeVersion(&w, in.highest(v.key))
+	w.Uint(uint64(min(max(in.wall.Unix(), 0), item.LatestClockSecond)))
+	in.host.Send(w)
+}
+
+func (in *intake) openFor(from item.DeviceID) (count int) {
+	for _, v := range in.reservations {
+		if v.from == from && v.stage != stored {
+			count++
+		}
+	}
+	return count
+}
+
+// refusalOf says why a version cannot be taken, or makes room for it and returns 0. The version is 0 while it is unsigned.
+func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
+	i, known := in.store.Find(v.key)
+	switch {
+	case v.superseded(version, in.highest(v.key)):
+		return refuseSuperseded
+	case in.now < in.restUntil || in.host.Twin():
+		return refuseNoRoom
+	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
+		return 0
+	}
+	total := in.shelf.backupBytes() + int64(v.size)
+	if held := in.heldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced {
+		total -= int64(held.Bytes) // which the new version replaces
+	}
+	for _, other := range in.reservations {
+		if other.key != v.key && other.stage < storing {
+			total += int64(other.size)
+		}
+	}
+	limit := in.budget - in.reserve
+	if version != 0 {
+		limit = in.shelf.uncrowdedBytes()
+	}
+	roomy := total <= min(in.shelf.backupAllowance(), limit)
+	if !roomy && (version == 0 || v.motive == forRelief || total > in.budget || !in.lastResort(v.key)) || !in.shelf.makeRoom(v.size) {
+		if v.motive != forRelief {
+			in.fullUntil = in.now + turnedAwayFor
+		}
+		return refuseNoRoom
+	}
+	return 0
+}
+
+func (v *reservation) superseded(version, highest item.Version) bool {
+	return version != 0 && version < highest && v.motive != forDisplaced
+}
+
+// lastResort reports whether an item was refused here a while ago, so that the others must have refused it too.
+func (in *intake) lastResort(key item.Key) bool {
+	since, refused := in.turnedAway[key]
+	if !refused || in.now > since+turnedAwayFor {
+		since = in.now
+		setBounded(in.turnedAway, key, since)
+	}
+	return in.now >= since+shunFull/2
+}
+
+func (in *intake) refuse(v *reservation, why refusal) {
+	if in.release(v); why == refuseNoRoom {
+		in.counters["backups_refused"]++
+	}
+	in.host.Send(append(message(opRefuse, v.from, v.token), byte(why)))
+}
+
+func (in *intake) release(v *reservation) {
+	if in.reservations = without(in.reservations, v); v.stage == collecting {
+		in.host.Abandon(v.pulled)
+	}
+}
+
+func (in *intake) step() {
+	in.reservations = slices.DeleteFunc(in.reservations, func(v *reservation) bool {
+		if in.now >= v.lapses && v.stage == collecting {
+			in.host.Abandon(v.pulled)
+		}
+		return in.now >= v.lapses
+	})
+}
+
+func (in *intake) hearOffer(m *heard) {
+	ticket, version, timing := m.Fixed(8), readVersion(&m.Reader), in.readTiming(&m.Reader)
+	v := in.reservationOf(m)
+	if !m.OK() || version == 0 {
+		return
+	}
+	if v == nil || v.ticket != ticket {
+		in.refuse(&reservation{from: m.from, token: m.token}, refuseUnknownTicket)
+		return
+	}
+	if v.lapses = in.now + offerLapse; v.stage == reserved {
+		if v.version, v.timing, v.pulled = version, timing, v.key; v.motive == forDisplaced {
+			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
+		}
+	}
+	if !in.wants(v) {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	if v.stage == reserved {
+		in.collect(v)
+	}
+	if v.stage == stored {
+		in.confirm(v)
+	} else {
+		in.host.Send(message(opWorking, v.from, v.token))
+	}
+}
+
+// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it.
+func (in *intake) wants(v *reservation) bool {
+	if v.motive != forDisplaced {
+		return !v.superseded(v.version, in.highest(v.key))
+	}
+	if v.commit == nil || v.commit.Key() != v.key || v.commit.Version != v.version || in.shelf.notices.states[versionID{v.key, v.version}] == discarded {
+		return false
+	}
+	i, known := in.store.Find(v.key)
+	return !known || in.owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.of(i), nil), func(c *item.Commit) bool { return c.Follows(v.commit) })
+}
+
+// collecting returns the reservation for which an item or a parcel is being pulled, if any.
+func (in *intake) collecting(key item.Key) *reservation {
+	return first(in.reservations, func(v *reservation) bool { return v.stage == collecting && v.pulled == key })
+}
+
+// collect pulls a version, unless it is here. An item has one transfer at a time: a higher
+// version takes it over, and any other offer is repeated until it has ended.
+func (in *intake) collect(v *reservation) {
+	if s := in.shelf.bodyOf(versionID{v.key, v.version}); s != nil {
+		in.take(v, s)
+		return
+	}
+	if other := in.collecting(v.pulled); other != nil {
+		if other.version >= v.version {
+			return
+		}
+		in.release(other)
+	}
+	v.stage = collecting
+	in.host.Collect(v.pulled, v.version, v.from, v.motive == forWrite)
+}
+
+func (in *intake) collected(s *item.Sealed) {
+	v := in.collecting(s.Key())
+	if v == nil || v.version != s.Version {
+		return
+	}
+	if v.stage = reserved; v.commit != nil {
+		if s = withBody(v.commit, s); s == nil {
+			in.refuse(v, refuseSuperseded)
+			return
+		}
+	}
+	in.take(v, s)
+}
+
+// withBody joins a verified commit to the body of another version, or returns nil if that has other bytes.
+func withBody(c *item.Commit, other *item.Sealed) *item.Sealed {
+	if other == nil || other.Digest != c.Digest {
+		return nil
+	}
+	s, _ := item.Parse(append(c.Append(nil), other.Body...)) // nil if the size is another
+	return s
+}
+
+// take stores a version along with the list of the writes before it.
+func (in *intake) take(v *reservation, s *item.Sealed) {
+	if v.motive == forWrite && item.IDOf(s.Owner) != v.from {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	if parent := in.shelf.find(versionID{v.key, s.Parent}); parent.Role == store.Pinned && in.shelf.commit(parent) != nil {
+		in.lists.addCommit(in.shelf.commit(parent))
+	}
+	v.stage = storing
+	in.lists.fill(v.from, versionID{v.key, s.Parent}, func() { in.save(v, s) })
+}
+
+// save puts a version on the disk, and says so once it is synced. A new one is pending until
+// then, since nobody may learn of it, and its forerunner may not go, before two disks have it.
+func (in *intake) save(v *reservation, s *item.Sealed) {
+	if v.superseded(s.Version, in.highest(v.key)) {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	i, err := in.index(&s.Commit)
+	b := store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: v.from, Since: in.now, SavedAt: v.timing.At}
+	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.shelf.makeRoom(len(s.Bytes)) {
+		in.refuse(v, refuseNoRoom)
+		return
+	}
+	if _, disk, _, ok := in.host.Word(v.from); ok {
+		b.PartnerDisk = disk
+	}
+	if s.Mark != 0 {
+		in.lists.addCommit(&s.Commit)
+	}
+	isNew := v.motive == forWrite && s.Version > in.highest(v.key)
+	if isNew {
+		err = in.shelf.put(b, s)
+		in.shelf.date(b, v.timing)
+	} else {
+		err = in.keep(b, s, v.timing)
+	}
+	in.afterFlush(func(flushErr error) {
+		if err = cmp.Or(err, flushErr); err == nil && isNew {
+			err = in.keep(b, s, v.timing)
+		}
+		in.saved(v, s, err)
+	})
+}
+
+func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
+	switch b := in.shelf.find(versionID{v.key, s.Version}); {
+	case err == nil && (b.Role == store.Copy || in.shelf.isReplaced(b)):
+		in.refuse(v, refuseSuperseded)
+	case err == nil:
+		v.stage = stored
+		in.counters["backups_taken"]++
+		in.confirm(v)
+	case in.shelf.freeDisk(err, len(s.Bytes)):
+		in.save(v, s)
+	default:
+		in.restUntil = in.now + diskRest
+		in.refuse(v, refuseNoRoom)
+	}
+}
+
+// keep pins a saved version, or sets it aside if a higher one is known.
+func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err error) {
+	if b.Role = store.Pinned; s.Version >= in.highest(s.Key()) {
+		err = in.shelf.install(b, s)
+	} else {
+		b.Role = store.Displaced
+		err = cmp.Or(in.shelf.put(b, s), in.shelf.sortOut(b.Index, nil))
+		in.shelf.newlyDisplaced = append(in.shelf.newlyDisplaced, item.IDOf(s.Owner))
+	}
+	if err == nil {
+		in.shelf.date(b, t)
+		in.shelf.announce(s, t)
+		in.onKept(b.Index)
+	}
+	return err
+}
+
+// resume keeps another owner's write that a crash or a disk error has left pending here. The owner may have been told that it is stored.
+func (in *intake) resume(b store.Body) {
+	keep := func(err error) {
+		if b, _ := in.store.Body(b.Index, b.Version); err == nil && b.Role == store.Pending {
+			if s := in.shelf.read(b); s != nil {
+				_ = in.keep(b, s, in.shelf.timing(b)) // the next recheck tries again
+			}
+		}
+	}
+	if in.shelf.record(b).atStart {
+		keep(nil)
+	} else {
+		in.afterFlush(keep)
+	}
+}
+
+func (in *intake) confirm(v *reservation) {
+	w := message(opStored, v.from, v.token)
+	writeVersion(&w, v.version)
+	in.incarnation().write(&w)
+	in.host.Send(w)
+}

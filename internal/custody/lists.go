@@ -1,0 +1,208 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	listNotes = "list/"
+	// maxEntries is how many writes a device remembers, of its own items and those that it backs up. The oldest goes first.
+	maxEntries = 65_536
+
+	gapsPerMessage = 32
+	// An entry, or the count before an item's entries, takes at most this much of a message.
+	entryBytes = 8 + 8 + 8
+
+	listRetry, listRetries = 250 * time.Millisecond, 8
+	maxGaps                = 4096
+)
+
+// lists keeps each item's writes, and fills the gaps in them from other devices.
+type lists struct {
+	*device
+	of      map[item.Key]history.List
+	order   []versionID // oldest first
+	added   uint64      // entries so far, on this disk
+	queries []*query
+}
+
+// query asks one device, or anyone in reach, for entries.
+type query struct {
+	peer    item.DeviceID
+	gaps    []gap
+	asked   []versionID // in the last message: the missing entry of each of the first gaps
+	token   uint64
+	sendAt  time.Duration
+	retries int
+}
+
+// gap is a version whose ancestors are to be listed.
+type gap struct {
+	versionID
+	then func() // may be nil
+}
+
+func newLists(d *device) *lists {
+	l := &lists{device: d, of: map[item.Key]history.List{}}
+	numbers := map[versionID]uint64{}
+	for note, value := range d.store.Notes(listNotes) {
+		id, ok := parseNoteName(listNotes, note)
+		r := wire.NewReader(value)
+		if number, e := r.Uint(1<<62), readEntry(&r, id.version); ok && r.OK() {
+			l.of[id.key], _ = l.of[id.key].With(e)
+			l.order, numbers[id], l.added = append(l.order, id), number, max(l.added, number)
+		}
+	}
+	slices.SortStableFunc(l.order, func(a, b versionID) int { return cmp.Compare(numbers[a], numbers[b]) })
+	return l
+}
+
+func writeEntry(w *wire.Writer, e history.Entry) {
+	writeVersion(w, (e.Version-e.Parent)%e.Version) // a small number, and 0 for no parent
+	w.Fixed(uint64(e.Mark), 8)
+}
+
+func readEntry(r *wire.Reader, version item.Version) history.Entry {
+	e := history.Entry{Version: version}
+	if below := item.Version(r.Uint(uint64(version))); below != 0 {
+		e.Parent = version - below
+	}
+	e.Mark = item.Mark(r.Fixed(8))
+	return e
+}
+
+func (l *lists) addCommit(c *item.Commit) { l.add(c.Key(), history.EntryOf(c)) }
+
+func (l *lists) add(key item.Key, e history.Entry) {
+	list, added := l.of[key].With(e)
+	if !added {
+		return
+	}
+	var w wire.Writer
+	l.added++
+	w.Uint(l.added)
+	writeEntry(&w, e)
+	l.of[key], l.order = list, append(l.order, versionID{key, e.Version})
+	l.store.SetNote(noteName(listNotes, versionID{key, e.Version}), w)
+	if oldest := l.order[0]; len(l.order) > maxEntries {
+		at, _ := l.of[oldest.key].Search(oldest.version)
+		if l.of[oldest.key], l.order = slices.Delete(l.of[oldest.key], at, at+1), l.order[1:]; len(l.of[oldest.key]) == 0 {
+			delete(l.of, oldest.key)
+		}
+		l.store.SetNote(noteName(listNotes, oldest), nil)
+	}
+}
+
+func (l *lists) whole(id versionID) bool { return l.of[id.key].Gap(id.version) == 0 }
+
+// fill lists a version and its ancestors, as far as a peer can tell them, and then calls then, unless that is nil.
+func (l *lists) fill(peer item.DeviceID, id versionID, then func()) {
+	q := first(l.queries, func(q *query) bool { return q.peer == peer })
+	if l.whole(id) || q != nil && (len(q.gaps) >= maxGaps || then == nil && slices.ContainsFunc(q.gaps, func(g gap) bool { return g.versionID == id })) {
+		gap{then: then}.end()
+		return
+	}
+	if q == nil {
+		q = &query{peer: peer, sendAt: l.now, retries: listRetries}
+		l.queries = append(l.queries, q)
+	}
+	q.gaps = append(q.gaps, gap{id, then})
+	l.wakeBy(q.sendAt)
+}
+
+func (g gap) end() {
+	if g.then != nil {
+		g.then()
+	}
+}
+
+func (l *lists) step() {
+	for _, q := range l.queries {
+		if l.now >= q.sendAt && (len(q.gaps) == 0 || q.retries == 0) {
+			l.queries = without(l.queries, q)
+			for _, g := range q.gaps {
+				g.end()
+			}
+			continue
+		}
+		if l.now >= q.sendAt {
+			l.ask(q)
+		}
+		l.wakeBy(q.sendAt)
+	}
+}
+
+// ask names, for each gap, the missing entry and the next lower one that is here.
+func (l *lists) ask(q *query) {
+	if q.asked == nil {
+		q.token = l.newToken()
+		for _, g := range q.gaps[:min(len(q.gaps), gapsPerMessage)] {
+			q.asked = append(q.asked, versionID{g.key, l.of[g.key].Gap(g.version)})
+		}
+	}
+	w := message(opAskList, q.peer, q.token)
+	for _, missing := range q.asked {
+		var known item.Version
+		if at, _ := l.of[missing.key].Search(missing.version); at > 0 {
+			known = l.of[missing.key][at-1].Version
+		}
+		missing.write(&w)
+		writeVersion(&w, known)
+	}
+	l.send(q.peer, w, q.peer != anyone && l.peer(q.peer).Quality < usableLink)
+	q.sendAt = l.after(listRetry << ((listRetries - q.retries) / 4))
+	q.retries--
+}
+
+// hearAsk answers as many of the gaps as one message has room for.
+func (l *lists) hearAsk(m *heard) {
+	w, told := message(opList, m.from, m.token), 0
+	for room := maxRoutedBytes - len(w); m.More() && room >= 2*entryBytes; room = maxRoutedBytes - len(w) {
+		missing, known := readVersionID(&m.Reader), readVersion(&m.Reader)
+		list := l.of[missing.key]
+		from, _ := list.Search(known + 1)
+		to, _ := list.Search(missing.version + 1)
+		from = min(max(from, to-(room/entryBytes-1)), to)
+		w.Uint(uint64(to - from))
+		for _, e := range list[from:to] {
+			writeVersion(&w, missing.version-e.Version)
+			writeEntry(&w, e)
+		}
+		told += to - from
+	}
+	if m.OK() && (told > 0 || m.to != anyone) {
+		m.reply(w)
+	}
+}
+
+func (l *lists) hearList(m *heard) {
+	q := first(l.queries, func(q *query) bool { return q.token == m.token && q.asked != nil })
+	if q == nil {
+		return
+	}
+	var open, ended []gap
+	answered := 0
+	for ; m.More() && answered < len(q.asked); answered++ {
+		g, missing := q.gaps[answered], q.asked[answered]
+		for range m.Uint(maxRoutedBytes) {
+			if e := readEntry(&m.Reader, missing.version-item.Version(m.Uint(uint64(missing.version)))); m.OK() {
+				l.add(g.key, e)
+			}
+		}
+		if next := l.of[g.key].Gap(g.version); next != 0 && next != missing.version {
+			open = append(open, g)
+		} else {
+			ended = append(ended, g)
+		}
+	}
+	q.gaps, q.asked, q.sendAt, q.retries = slices.Concat(q.gaps[answered:], open), nil, l.now, listRetries
+	for _, g := range ended {
+		g.end()
+	}
+}

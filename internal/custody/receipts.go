@@ -1,0 +1,84 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	receiptNotes = "write/"
+	// maxReceipts is how many idempotency keys a device remembers. The oldest goes first.
+	maxReceipts = 16_384
+)
+
+// receipts are the durable notes of what this disk has signed for each idempotency key.
+type receipts struct {
+	*device
+	names []string // oldest first
+}
+
+type receipt struct {
+	at             time.Duration
+	request        uint64
+	version, over  item.Version // the one signed, and the highest known at the time
+	created, saved bool
+}
+
+// loadReceipts also gives resumed writes their keys back.
+func loadReceipts(d *device, resumed []*write) *receipts {
+	rs, at := &receipts{device: d}, map[string]time.Duration{}
+	for name := range d.store.Notes(receiptNotes) {
+		r, _ := rs.get(name)
+		rs.names, at[name] = append(rs.names, name), r.at
+		for _, w := range resumed {
+			if w.sealed.Version == r.version && r.request == requestOf(w) {
+				w.receipt, w.request, w.created = name, r.request, r.created
+			}
+		}
+	}
+	slices.SortStableFunc(rs.names, func(a, b string) int { return cmp.Compare(at[a], at[b]) })
+	return rs
+}
+
+func (rs *receipts) get(name string) (_ receipt, found bool) {
+	r := wire.NewReader(rs.store.Note(name))
+	got := receipt{time.Duration(r.Int()), r.Fixed(8), readVersion(&r), readVersion(&r), readFlag(&r), readFlag(&r)}
+	return got, r.OK()
+}
+
+// put does nothing for the empty name of a write without a key.
+func (rs *receipts) put(name string, r receipt) {
+	if name == "" {
+		return
+	}
+	if rs.store.Note(name) == nil {
+		if rs.names = append(rs.names, name); len(rs.names) > maxReceipts {
+			rs.store.SetNote(rs.names[0], nil)
+			rs.names = rs.names[1:]
+		}
+	}
+	var w wire.Writer
+	w.Int(int64(r.at))
+	w.Fixed(r.request, 8)
+	writeVersion(&w, r.version)
+	writeVersion(&w, r.over)
+	writeFlag(&w, r.created)
+	writeFlag(&w, r.saved)
+	rs.store.SetNote(name, w)
+}
+
+func (rs *receipts) markSaved(name string) {
+	if r, found := rs.get(name); found {
+		r.saved = true
+		rs.put(name, r)
+	}
+}
+
+func (rs *receipts) forget(name string) {
+	rs.store.SetNote(name, nil)
+	rs.names = without(rs.names, name)
+}

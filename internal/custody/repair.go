@@ -1,0 +1,237 @@
+package custody
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// repairWithin is how soon a version that has lost a holder must have another.
+	repairWithin = time.Minute
+	// headStart is that of a device with next to nothing to repair.
+	headStart = 15 * time.Second
+	// Losses this close together count as one.
+	sameLoss = 4 * time.Second
+
+	// Enough repairs are under way at once that the air never waits for the next handshake.
+	maxRepairsAtOnce  = 12
+	repairBytesAtOnce = 400_000
+	// repairRest keeps a body that nobody would take from holding up the others.
+	repairRest = 5 * time.Second
+	// redirectAfter lets a transfer end that the neighbours have only just overheard.
+	redirectAfter = 5 * time.Second
+)
+
+// repairs gets saved versions another holder.
+type repairs struct {
+	*device
+	shelf    *shelf
+	partners *partners
+	placer   *placer
+	writer   *writer
+	surveys  surveys
+	handover handover
+
+	underWay []*placement
+	resting  map[versionID]time.Duration // bodies whose repair has just failed, and until when
+	slack    time.Duration
+}
+
+func newRepairs(s *shelf, partners *partners, placer *placer, w *writer) *repairs {
+	return &repairs{
+		device: s.device, shelf: s, partners: partners, placer: placer, writer: w,
+		surveys: surveys{device: s.device, shelf: s, findings: map[versionID]finding{}},
+		resting: map[versionID]time.Duration{}, slack: repairWithin,
+	}
+}
+
+func (r *repairs) of(id versionID) *placement {
+	return first(r.underWay, func(p *placement) bool { return r.idOf(p.body) == id })
+}
+
+// needsTwo reports whether b is the highest version, or a displaced one.
+func (r *repairs) needsTwo(b store.Body) bool { return r.shelf.current(b) || r.shelf.isDisplaced(b) }
+
+// unsafe lists the bodies that have no second holder, and during a handover those that only the group holds.
+// The oldest loss comes first, and then the smallest body.
+func (r *repairs) unsafe() (unsafe []store.Body) {
+	for _, b := range r.shelf.bodies() {
+		if (b.Partner == 0 || r.handover.needs(r.now, b)) && r.needsTwo(b) {
+			unsafe = append(unsafe, b)
+		}
+	}
+	lostAt := func(b store.Body) time.Duration {
+		if b.Partner != 0 {
+			return wire.Never
+		}
+		return b.Since / sameLoss
+	}
+	slices.SortStableFunc(unsafe, func(a, b store.Body) int { return cmp.Compare(lostAt(a), lostAt(b)) })
+	return unsafe
+}
+
+func (r *repairs) measureSlack(unsafe []store.Body) {
+	r.slack = repairWithin
+	doneAt := r.now
+	for _, b := range unsafe {
+		id := r.idOf(b)
+		if p := r.of(id); b.Partner == 0 && (r.surveys.findings[id].holder == 0 || p != nil && p.working || r.writer.writing(id.key) != nil) {
+			doneAt += r.airtime(b.Bytes)
+			r.slack = min(r.slack, b.Since+repairWithin-doneAt)
+		}
+	}
+	// Where the air is too short for all, what delays the others little should not be late for their sake.
+	r.slack -= max(headStart-3*(doneAt-r.now), 0)
+}
+
+// review finds second holders for the unsafe bodies. Those that a neighbour has a copy of cost no air, and go first.
+func (r *repairs) review() {
+	unsafe := r.unsafe()
+	if r.measureSlack(unsafe); len(unsafe) == 0 || !r.host.Level() {
+		return
+	}
+	peers := r.host.Peers()
+	if len(peers) == 0 {
+		return
+	}
+	maps.DeleteFunc(r.resting, func(_ versionID, until time.Duration) bool { return r.now >= until })
+	r.surveys.ask(unsafe)
+	r.redirect(peers)
+	for _, copied := range []bool{true, false} {
+		for _, b := range unsafe {
+			if count, bytes := r.load(); count >= maxRepairsAtOnce || !copied && bytes >= repairBytesAtOnce {
+				break
+			}
+			found := r.surveys.findings[r.idOf(b)]
+			if _, resting := r.resting[r.idOf(b)]; copied == (found.holder != 0) && !resting && r.now >= found.waitUntil {
+				r.try(b, found.holder, peers)
+			}
+		}
+	}
+}
+
+// load leaves out the moves, so that they never take a repair's place.
+func (r *repairs) load() (count, bytes int) {
+	for _, p := range r.underWay {
+		if p.motive != forRelief {
+			count, bytes = count+1, bytes+p.size
+		}
+	}
+	return count, bytes
+}
+
+// try starts a repair if some peer will do. In a handover, a body with no second holder settles for one within the group.
+func (r *repairs) try(b store.Body, holder item.DeviceID, peers []Peer) {
+	p := &placement{size: b.Bytes, motive: forSafety, preferred: []item.DeviceID{holder, r.store.Entry(b.Index).OwnerID}}
+	if r.handover.needs(r.now, b) {
+		p.suits = func(peer Peer) bool { return r.handover.outside(r.now, peer) }
+	}
+	_, chosen := r.placer.choose(p, peers)
+	if !chosen && p.suits != nil && b.Partner == 0 {
+		p.suits = nil
+		_, chosen = r.placer.choose(p, peers)
+	}
+	if chosen {
+		r.start(b, p)
+	}
+}
+
+// redirect turns a repair that drags on to a neighbour who has got a copy since it began.
+func (r *repairs) redirect(peers []Peer) {
+	for _, p := range r.underWay {
+		holder := r.surveys.findings[r.idOf(p.body)].holder
+		if holder == 0 || p.motive == forRelief || r.now < p.began+redirectAfter || slices.Contains(p.tried, holder) {
+			continue
+		}
+		p.preferred = []item.DeviceID{holder, r.store.Entry(p.body.Index).OwnerID}
+		if id, _ := r.placer.choose(p, peers); id == holder {
+			p.engaged, p.sendAt = false, r.now
+		}
+	}
+}
+
+// placeOn makes one neighbour a body's partner.
+func (r *repairs) placeOn(id item.DeviceID, b store.Body) {
+	if len(r.underWay) < maxRepairsAtOnce+claimsPerMessage {
+		r.start(b, &placement{motive: forSafety, suits: func(peer Peer) bool { return peer.ID == id }})
+	}
+}
+
+// hearWanted sends a displaced body one hop towards its owner, and reports whether it is here.
+func (r *repairs) hearWanted(m *heard) bool {
+	b := r.shelf.find(readVersionID(&m.Reader))
+	if !m.OK() || !r.shelf.bound(b) || r.shelf.current(b) {
+		return false
+	}
+	r.placeOn(m.via, b)
+	return true
+}
+
+func (r *repairs) start(b store.Body, p *placement) {
+	if p.key = r.keyOf(b.Index); !r.shelf.current(b) {
+		p.motive = forDisplaced
+	}
+	if r.of(r.idOf(b)) != nil || p.motive != forDisplaced && r.writer.writing(p.key) != nil {
+		return
+	}
+	if s := r.shelf.read(b); s != nil {
+		p.stored = func(by item.DeviceID, disk uint32) { r.stored(p, by, disk) }
+		r.placer.begin(p)
+		r.placer.stage(p, b, s, nil)
+		r.underWay = append(r.underWay, p)
+	}
+}
+
+func (r *repairs) step() {
+	for _, p := range r.underWay {
+		if b := r.shelf.find(r.idOf(p.body)); !r.shelf.bound(b) || r.shelf.current(b) == (p.motive == forDisplaced) {
+			r.end(p)
+		} else if !r.placer.advance(p) {
+			r.resting[r.idOf(b)] = r.now + repairRest
+			r.end(p)
+		}
+	}
+}
+
+func (r *repairs) stored(p *placement, by item.DeviceID, disk uint32) {
+	if b := r.shelf.find(r.idOf(p.body)); r.shelf.bound(b) {
+		if b.Partner != 0 && b.Partner != by && r.owns(b.Index) {
+			r.partners.askToCompare(b.Partner)
+		}
+		b.Partner, b.PartnerDisk, b.Since = by, disk, r.now
+		_ = r.shelf.update(b) // after an error the next review finds it unsafe, and the same peer has it
+		r.counters["backups_made"]++
+	}
+	delete(r.surveys.findings, r.idOf(p.body))
+	r.end(p)
+	r.reviewBy(r.now) // the next may start
+}
+
+// endNeedless ends an item's repairs whose bodies have been given a partner meanwhile.
+func (r *repairs) endNeedless(i store.Index) {
+	for _, p := range r.underWay {
+		if p.body.Index == i && p.suits == nil && r.shelf.find(r.idOf(p.body)).Partner != p.body.Partner {
+			r.end(p)
+		}
+	}
+}
+
+// endAll makes way for a write, since an item has one version staged at a time.
+func (r *repairs) endAll(key item.Key) {
+	for _, p := range r.underWay {
+		if p.staged.Key() == key {
+			r.end(p)
+		}
+	}
+}
+
+func (r *repairs) end(p *placement) {
+	r.underWay = without(r.underWay, p)
+	r.placer.end(p)
+}

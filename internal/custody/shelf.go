@@ -1,0 +1,275 @@
+package custody
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// A guess of years stands for a start at which the wall clock told nothing.
+var blindGuess = store.GuessFor(10 * 365 * 24 * time.Hour)
+
+// shelf is the bodies that are not mere copies. In the store, a body that history has found
+// Replaced is a displaced one whose partner is this device: it needs no other.
+type shelf struct {
+	*device
+	notices *notices
+	records map[store.Index][]*record // may name bodies that have gone
+	undone  uint64                    // the store's count, when the records were made
+
+	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
+	fresh          bool
+	kept, replaced []store.Body
+	shared         map[item.DeviceID]int // bytes among the kept, by partner
+
+	newlyDisplaced []item.DeviceID // owners that have yet to be told
+}
+
+// record is what this run knows of a body, beyond what the store does.
+type record struct {
+	version item.Version
+	commit  *item.Commit // nil until it has been read
+	timing  history.Timing
+	atStart bool // it was on the disk when this run began
+}
+
+func newShelf(d *device, notices *notices) *shelf {
+	s := &shelf{device: d, notices: notices, records: map[store.Index][]*record{}, undone: d.store.Undone()}
+	for _, b := range slices.Concat(s.bodies(), s.replaced) {
+		s.record(b).atStart = true
+	}
+	return s
+}
+
+func (s *shelf) changed() { s.fresh = false }
+
+// wasUndone reports whether a disk error has taken changes back since the last call.
+func (s *shelf) wasUndone() bool {
+	was := s.undone
+	s.undone = s.store.Undone()
+	return was != s.undone
+}
+
+// bodies lists all but the replaced, smallest first, which is the order that makes most of them safe soonest.
+func (s *shelf) bodies() []store.Body {
+	if s.fresh {
+		return s.kept
+	}
+	s.fresh, s.kept, s.replaced, s.shared = true, nil, nil, map[item.DeviceID]int{}
+	for b := range s.store.Bodies() {
+		if b.Role == store.Copy {
+			continue
+		}
+		if s.record(b); s.isReplaced(b) {
+			s.replaced = append(s.replaced, b)
+		} else {
+			s.kept, s.shared[b.Partner] = append(s.kept, b), s.shared[b.Partner]+b.Bytes
+		}
+	}
+	slices.SortStableFunc(s.kept, func(a, b store.Body) int { return cmp.Compare(a.Bytes, b.Bytes) })
+	return s.kept
+}
+
+func (s *shelf) sharedBytes() map[item.DeviceID]int {
+	s.bodies()
+	return s.shared
+}
+
+func (s *shelf) record(b store.Body) *record {
+	records := s.records[b.Index]
+	at, found := slices.BinarySearchFunc(records, b.Version, func(r *record, v item.Version) int { return cmp.Compare(r.version, v) })
+	if !found {
+		records = slices.Insert(records, at, &record{version: b.Version})
+		s.records[b.Index] = records
+	}
+	return records[at]
+}
+
+// of returns an item's saved bodies, other than a copy, lowest version first.
+func (s *shelf) of(i store.Index) (saved []store.Body) {
+	s.records[i] = slices.DeleteFunc(s.records[i], func(r *record) bool {
+		b, _ := s.store.Body(i, r.version)
+		if b.Role == store.Pinned || b.Role == store.Displaced {
+			saved = append(saved, b)
+		}
+		return b.Role == store.Copy
+	})
+	if len(s.records[i]) == 0 {
+		delete(s.records, i)
+	}
+	return saved
+}
+
+func (s *shelf) keepsAny(i store.Index) bool { return len(s.records[i]) > 0 }
+
+func (s *shelf) isReplaced(b store.Body) bool {
+	return b.Role == store.Displaced && b.Partner == s.self
+}
+
+func (s *shelf) isDisplaced(b store.Body) bool {
+	return b.Role == store.Displaced && b.Partner != s.self
+}
+
+func (s *shelf) hasDisplaced(i store.Index) bool { return slices.ContainsFunc(s.of(i), s.isDisplaced) }
+
+// listed reports whether people are shown a body as displaced. So is any that a deletion has not erased.
+func (s *shelf) listed(b store.Body) bool {
+	return s.isDisplaced(b) || s.isReplaced(b) && s.store.Entry(b.Index).Deleted && b.Version < s.store.Entry(b.Index).Version
+}
+
+// current reports whether b is pinned and the highest version known.
+func (s *shelf) current(b store.Body) bool {
+	return b.Role == store.Pinned && b.Version == s.store.Entry(b.Index).Version
+}
+
+// bound reports whether b is one of the two holdings of its version.
+func (s *shelf) bound(b store.Body) bool { return b.Role == store.Pinned || s.isDisplaced(b) }
+
+// find returns a version in whatever role it is here, or the zero Body.
+func (s *shelf) find(id versionID) (b store.Body) {
+	if i, known := s.store.Find(id.key); known {
+		b, _ = s.store.Body(i, id.version)
+	}
+	return b
+}
+
+// read returns a body, or nil if it is gone or damaged.
+func (s *shelf) read(b store.Body) *item.Sealed {
+	sealed, err := s.store.Get(b.Index, b.Version)
+	if err != nil && b.Role != store.Copy {
+		s.changed()
+	}
+	return sealed
+}
+
+// bodyOf returns a version if this device has it in any role, or as the news of a deletion.
+func (s *shelf) bodyOf(id versionID) *item.Sealed {
+	i, known := s.store.Find(id.key)
+	if !known {
+		return nil
+	}
+	if tombstone := s.store.Tombstone(i); tombstone != nil && tombstone.Version == id.version {
+		return tombstone
+	}
+	return s.read(s.find(id))
+}
+
+// commit returns a body's commit, or nil if it cannot be read.
+func (s *shelf) commit(b store.Body) *item.Commit {
+	r := &record{}
+	if b.Role != store.Copy {
+		r = s.record(b)
+	}
+	if r.commit == nil {
+		if sealed := s.read(b); sealed != nil {
+			r.commit = commitOf(sealed)
+		}
+	}
+	return r.commit
+}
+
+// commitOf returns a commit that does not keep its body in memory.
+func commitOf(s *item.Sealed) *item.Commit {
+	c := s.Commit
+	return &c
+}
+
+// put stores a version as b, writing its bytes only if they are not here already.
+func (s *shelf) put(b store.Body, sealed *item.Sealed) error {
+	b.Version = sealed.Version
+	if held, _ := s.store.Held(b.Index); b.Role != store.Copy || held.Role == store.Pinned {
+		s.changed()
+	}
+	if b.Role != store.Copy {
+		s.record(b).commit = commitOf(sealed)
+	}
+	if old, ok := s.store.Body(b.Index, b.Version); ok && old.Role != store.Copy && s.read(old) != nil {
+		return s.update(b)
+	}
+	return s.counted(s.store.Put(b, sealed))
+}
+
+func (s *shelf) update(b store.Body) error {
+	s.changed()
+	return s.counted(s.store.Update(b))
+}
+
+func (s *shelf) remove(b store.Body) error {
+	s.changed()
+	return s.counted(s.store.Remove(b.Index, b.Version))
+}
+
+// timing returns the best that this device knows of when a body's write was handed over.
+func (s *shelf) timing(b store.Body) history.Timing {
+	r, e := s.record(b), s.store.Entry(b.Index)
+	t, setBack := history.Timing{At: b.SavedAt, Trust: history.WallClock}, r.atStart && b.SavedAt <= s.store.SetBackAt()
+	if b.Version == e.Version {
+		t.At, setBack = e.SavedAt, s.store.Guess(b.Index) >= blindGuess
+	} else if r.timing.Trust != 0 {
+		return r.timing
+	}
+	switch {
+	case b.Version == e.Version && s.store.Guess(b.Index) == store.Measured:
+		t.Trust = history.Measured
+	case setBack:
+		t.Trust = history.SetBack
+	case r.atStart && s.owns(b.Index):
+		t.Trust = history.OwnClock
+	}
+	if r.timing.Trust >= t.Trust {
+		return r.timing
+	}
+	return t
+}
+
+// date takes a time for a body, if that is better than the one that it has.
+func (s *shelf) date(b store.Body, t history.Timing) {
+	if r := s.record(b); t.Trust > r.timing.Trust {
+		r.timing = t
+	}
+}
+
+// dateOutranked fixes the times of an item's older bodies, which a correction of the highest version's age would move.
+func (s *shelf) dateOutranked(i store.Index) {
+	for _, b := range s.of(i) {
+		if b.Version < s.store.Entry(i).Version {
+			s.date(b, s.timing(b))
+		}
+	}
+}
+
+// announce makes a saved version known, unless it already is.
+func (s *shelf) announce(sealed *item.Sealed, t history.Timing) {
+	if i, ok := s.store.Find(sealed.Key()); ok {
+		if e := s.store.Entry(i); e.Version > sealed.Version || e.Version == sealed.Version && e.Deleted == sealed.Deleted {
+			return
+		}
+	}
+	guess := store.GuessFor(s.now - t.At)
+	switch t.Trust {
+	case history.Measured:
+		guess = store.Measured
+	case history.SetBack:
+		guess = blindGuess + store.Guess(s.rand.Uint32()) // wrong by an amount of its own
+	}
+	s.host.Announce(store.ListingOf(sealed, t.At), guess)
+}
+
+// restore pins the bodies that were set aside for a version which the disk then failed to take.
+func (s *shelf) restore() {
+	for _, i := range slices.Sorted(maps.Keys(s.records)) {
+		for _, b := range s.of(i) {
+			if _, holds := s.store.Held(i); !holds && b.Version == s.store.Entry(i).Version {
+				if b.Role = store.Pinned; b.Partner == s.self {
+					b.Partner = 0
+				}
+				_ = s.update(b) // the next recheck tries again
+			}
+		}
+	}
+}

@@ -1,0 +1,210 @@
+package history
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+// Trust says how good a time is. The better has the higher value.
+type Trust uint8
+
+// What a time rests on.
+const (
+	SetBack   Trust = iota + 1 // a wall clock that is known to have changed
+	OwnClock                   // the owner's wall clock, which may be why the history has forked
+	WallClock                  // another device's
+	Measured                   // running clocks only
+)
+
+// Timing is when a version's write was handed over, in the device time of whoever decides.
+type Timing struct {
+	At    time.Duration
+	Trust Trust
+}
+
+// Saved is a version whose commit is at hand.
+type Saved struct {
+	*item.Commit
+	Timing
+	Revoked bool // signed with a key that the owner's has replaced
+}
+
+// Order says that one version's write came before another's.
+type Order struct{ Earlier, Later item.Version }
+
+// Rulings gives the orders that have been decided by times, and how good those were. Only
+// better ones reopen the question, so a clock that changes later cannot turn it round.
+type Rulings map[Order]Trust
+
+// certain is better than any two times.
+const certain Trust = math.MaxUint8
+
+// Close rules that a client's write came after a version, since the owner knew of that one by then.
+func (r Rulings) Close(known, written item.Version) {
+	maps.DeleteFunc(r, func(o Order, trust Trust) bool { return o.Earlier == known && trust == certain })
+	r[Order{known, written}] = certain
+}
+
+// Facts is what an owner knows of one item.
+type Facts struct {
+	Saved   []Saved // at least the highest version
+	List    List
+	Rulings Rulings
+}
+
+// Fate is what becomes of a version below the top.
+type Fate uint8
+
+// The fates.
+const (
+	Displaced Fate = iota + 1 // written over unseen: it keeps two holders, and readers are told
+	Replaced                  // written over by what may be a mere repeat: it is kept for a while
+	Spent                     // it may go, along with its ancestors
+	Repeat                    // it may go, but what it replaced may not
+)
+
+// Decision says what belongs on top. If that is not the highest version, nothing may go until the
+// owner has signed it again, and the decision has neither fates nor rulings.
+type Decision struct {
+	Top     Saved
+	Again   bool           // the owner must sign Top again, above the highest version
+	Undone  []*item.Commit // repeats that the new commit replaces too
+	Fates   map[item.Version]Fate
+	Rulings Rulings // to be kept in place of the facts'
+}
+
+// Decide puts the latest real write on top. A repeat is not a real write. Among the others descent
+// decides first, then their times. Where nothing does, the higher number stays.
+func Decide(f Facts) Decision {
+	t := newTree(f.Saved, f.List)
+	repeats, heads := versions{}, []Saved(nil)
+	for _, s := range t.saved {
+		if repeats[s.Version] = t.isRepeat(s); !repeats[s.Version] && !t.anyFollows(heads, s) {
+			heads = append(heads, s)
+		}
+	}
+	highest, latest := t.saved[0], heads[0] // the oldest of all is no repeat
+	for _, s := range heads[1:] {
+		if t.outranks(s, latest, f.Rulings) {
+			latest = s
+		}
+	}
+	d := Decision{Top: latest}
+	if latest.Version != highest.Version {
+		d.Again = true
+		for _, s := range t.saved {
+			if repeats[s.Version] && t.ledToAny(s, heads) && t.addsNothing(s, latest, repeats) {
+				d.Undone = append(d.Undone, s.Commit)
+			}
+		}
+		return d
+	}
+	d.Fates, d.Rulings = t.fates(repeats, heads), Rulings{}
+	maps.Copy(d.Rulings, f.Rulings)
+	for _, s := range heads {
+		if o := t.order(s, latest); o.Earlier != o.Later {
+			d.Rulings[o] = max(d.Rulings[o], s.Trust+latest.Trust)
+			delete(d.Rulings, t.order(latest, s))
+		}
+	}
+	return d
+}
+
+// Fates is the part of a decision that any device may act on, since it rests on signatures alone.
+// It never finds a repeat: only the owner can put one right, and needs the evidence for that.
+func Fates(commits []*item.Commit) map[item.Version]Fate {
+	saved := make([]Saved, len(commits))
+	for n, c := range commits {
+		saved[n].Commit = c
+	}
+	return newTree(saved, nil).fates(nil, nil)
+}
+
+// FateUnder returns what becomes of a version that c descends from.
+func FateUnder(c *item.Commit, ancestor item.Version) Fate {
+	if c.KeepFrom != 0 && ancestor >= c.KeepFrom {
+		return Replaced
+	}
+	return Spent
+}
+
+// closed reports whether a write that led to the higher version is ruled to have come after the lower.
+func (t *tree) closed(lower, higher Saved, rulings Rulings) bool {
+	for o, trust := range rulings {
+		if o.Earlier == lower.Version && trust == certain && t.writes(higher)[t.entries[o.Later].Mark] == o.Later {
+			return true
+		}
+	}
+	return false
+}
+
+// order names two versions by the numbers under which they were first signed.
+func (t *tree) order(earlier, later Saved) Order {
+	return Order{t.firstNumber(earlier.Version), t.firstNumber(later.Version)}
+}
+
+func (t *tree) anyFollows(heads []Saved, s Saved) bool {
+	return slices.ContainsFunc(heads, func(head Saved) bool { return t.past(head)[s.Version] })
+}
+
+// outranks reports whether a version belongs above one with a higher number that does not descend from it.
+func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
+	upheld, reversed := rulings[t.order(lower, higher)], rulings[t.order(higher, lower)]
+	switch {
+	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
+		return false
+	case lower.Revoked != higher.Revoked:
+		return higher.Revoked
+	case t.closed(lower, higher, rulings):
+		return false
+	case lower.Trust+higher.Trust <= max(upheld, reversed):
+		return reversed > upheld
+	case higher.Again && t.past(lower)[higher.Parent]:
+		return true
+	case lower.Again && t.past(higher)[lower.Parent]:
+		return false
+	}
+	return lower.At > higher.At
+}
+
+// ledToAny reports whether a repeat's write lives on in one of the heads. With wrong times it may not, and is then kept.
+func (t *tree) ledToAny(repeat Saved, heads []Saved) bool {
+	return slices.ContainsFunc(heads, func(head Saved) bool { return t.writes(head)[repeat.Mark] != 0 })
+}
+
+// addsNothing reports whether every real write that led to s has led to other too.
+func (t *tree) addsNothing(s, other Saved, repeats versions) bool {
+	writes := t.writes(other)
+	for v := range t.past(s) {
+		if !repeats[v] && !t.past(other)[v] && writes[t.entries[v].Mark] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// fates is given the repeats, and the real writes that no other follows, only by an owner.
+func (t *tree) fates(repeats versions, real []Saved) map[item.Version]Fate {
+	top, fates := t.saved[0], map[item.Version]Fate{}
+	heads := []Saved{top}
+	for _, s := range t.saved[1:] {
+		at := slices.IndexFunc(heads, func(head Saved) bool { return t.past(head)[s.Version] })
+		switch {
+		case at >= 0 && fates[heads[at].Version] == Spent:
+			fates[s.Version] = Spent
+		case at >= 0:
+			fates[s.Version] = FateUnder(heads[at].Commit, s.Version)
+		case repeats[s.Version] && t.ledToAny(s, real):
+			fates[s.Version] = Repeat
+		case real != nil && (top.KeepFrom == 0 || s.Mark == top.Mark) && t.addsNothing(s, top, nil): // the owner saw it after all, as a repeat
+			fates[s.Version], heads = Spent, append(heads, s)
+		default:
+			fates[s.Version], heads = Displaced, append(heads, s)
+		}
+	}
+	return fates
+}
