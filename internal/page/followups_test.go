@@ -2,8 +2,10 @@ package page_test
 
 import (
 	"testing"
+	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/crewtest"
 )
 
 func (b browser) followUp(words, details string) {
@@ -57,6 +59,31 @@ func TestARecordInTheOutboxIsNotHeadedByOlderFollowUps(t *testing.T) {
 	b.write("victims", "a child, attic")
 	b.see("a child, attic", "1 follow-up to an earlier version")
 	b.seeNo("Latest follow-up")
+}
+
+func TestAFollowUpThatWaitedInTheOutboxStaysBelowANewerOne(t *testing.T) {
+	add := newCrew(t)
+	ada, bo, cy := add("ada", 0), add("bo", 0), add("cy", 0)
+	crewtest.AwaitNeighbour(bo.Device)
+	ada.put("victims", "two people", client.WriteOptions{})
+	b := cy.open("item?owner=ada&name=victims")
+	b.see("two people")
+	cy.MoveTo(1)
+	b.followUp("still there", "behind the door")
+	b.tap("victims")
+	b.see("Latest follow-up: still there", "(on this device only)")
+
+	time.Sleep(5 * time.Second) // more than ages may be wrong by
+	bo.put("victims/@ada/taken out", "", client.WriteOptions{})
+	cy.MoveTo(0)
+
+	for _, b := range []browser{b, ada.open("item?owner=ada&name=victims")} {
+		b.await("!" + showing("On this device only"))
+		b.seeInOrder("Latest follow-up: taken out", "Follow-ups", "taken out", "still there")
+		b.tap("Items")
+		b.await(`!document.querySelector("h1")`)
+		b.seeInOrder("victims", "taken out", "still there")
+	}
 }
 
 func TestTheSameFollowUpCanBeGivenTwiceAndItsOwnerSeesBoth(t *testing.T) {
