@@ -62,9 +62,10 @@ func catalogOf(items int) (listings []store.Listing) {
 // device is the news with only what it needs around it: a catalog, links and beacons.
 type device struct {
 	*News
-	counter uint64
-	queue   [][]byte
-	learned int
+	counter  uint64
+	queue    [][]byte
+	learned  int
+	beaconAt time.Duration
 }
 
 // air carries frames between devices a tick later, with loss but no contention.
@@ -74,12 +75,13 @@ type air struct {
 	rand    *rand.Rand
 	devices []*device
 	loss    float64
+	frames  int                                     // allowed in each step
 	blocked func(from, to int, kind wire.Kind) bool // blocking beacons cuts the link
 	bytes   map[wire.Kind]int                       // sent
 }
 
 func newAir(t testing.TB, seed uint64, catalogs ...[]store.Listing) *air {
-	a := &air{t: t, rand: rand.New(rand.NewPCG(seed, 0)), bytes: map[wire.Kind]int{}}
+	a := &air{t: t, frames: 3, rand: rand.New(rand.NewPCG(seed, 0)), bytes: map[wire.Kind]int{}}
 	a.blocked = func(int, int, wire.Kind) bool { return false }
 	for _, listings := range catalogs {
 		a.start(listings)
@@ -127,7 +129,7 @@ func (a *air) step() {
 			d.Out.Add(wire.Beacon, w)
 			d.SendLevel(a.now)
 		}
-		d.Step(a.now, 3, true)
+		d.Step(a.now, a.frames, true)
 		d.Out.Flush()
 	}
 }
@@ -190,14 +192,16 @@ func (a *air) announce(device int, l store.Listing) {
 func (a *air) converge(limit time.Duration, listings []store.Listing) {
 	a.t.Helper()
 	want := newest(listings)
-	a.within(limit, "the catalogs are the same", func() bool {
-		return !slices.ContainsFunc(a.devices, func(d *device) bool { return !d.order.sums(a.devices[0].order) })
-	})
+	a.within(limit, "the catalogs are the same", a.level)
 	for i, d := range a.devices {
 		if got := newest(d.listings()); !maps.Equal(got, want) {
 			a.t.Fatalf("device %d ended with other versions, of %d items where %d were saved", i, len(got), len(want))
 		}
 	}
+}
+
+func (a *air) level() bool {
+	return !slices.ContainsFunc(a.devices, func(d *device) bool { return !d.order.sums(a.devices[0].order) })
 }
 
 // sums reports whether two catalogs have the same digest, mass and sketches.

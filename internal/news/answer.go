@@ -32,8 +32,8 @@ func readQuestion(from item.DeviceID, r *wire.Reader) question {
 // takeQuestion reports whether this device is to answer. Either way, it puts off asking those who are at it already.
 func (n *News) takeQuestion(now time.Duration, q question) bool {
 	for _, id := range []item.DeviceID{q.from, q.to} {
-		if c := n.gaps.byPeer[id]; c != nil && n.start.level && now < c.since+2*overdueAfter && (id == q.to || !c.richer) {
-			c.askAt = max(c.askAt, now+wire.Between(n.Rand, answerTimeout/2, 2*answerTimeout))
+		if g := n.gaps.byPeer[id]; g != nil && (id == q.to || !g.richer) {
+			n.postpone(now, g, now+wire.Between(n.Rand, n.patience(), 4*n.patience()))
 		}
 	}
 	return q.to == n.self
@@ -78,7 +78,7 @@ func (n *News) hearAsk(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		n.answer(now, q, nil, aboveAll)
 		return
 	}
-	n.sendSketches(now, d, parts)
+	n.orderSketches(d, parts)
 }
 
 func (n *News) hearWant(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -133,12 +133,12 @@ func (n *News) answer(now time.Duration, q question, items []store.Index, low it
 }
 
 // endAnswers tells the askers whose notices have all left.
-func (n *News) endAnswers(now time.Duration) {
+func (n *News) endAnswers() {
 	n.answers = slices.DeleteFunc(n.answers, func(a answer) bool {
 		if n.flood.owes(a.to, a.backlog) {
 			return false
 		}
-		n.send(now, wire.Answered, &a.message)
+		n.Out.Add(wire.Answered, a.message)
 		return true
 	})
 }
@@ -151,5 +151,5 @@ func (n *News) AnswersInBulk() bool {
 // Mending reports whether this device owes an answer, or is asking for what it is sure to lack.
 func (n *News) Mending() bool {
 	c := &n.compare
-	return len(n.answers) > 0 || n.flood.wanted || c.due != wire.Never && (c.step == byHashes || c.step == byFilter)
+	return len(n.answers)+len(n.sketches) > 0 || n.flood.wanted || c.due != wire.Never && (c.step == byHashes || c.step == byFilter)
 }

@@ -9,20 +9,15 @@ import (
 )
 
 const (
-	answerTimeout = 1200 * time.Millisecond
-	// A question is repeated if its answer has not begun within questionTimeout.
-	questionTimeout = 500 * time.Millisecond
-	maxTries        = 4
+	maxTries = 4
 	// After a filter that brings fewer notices than this, a sketch may show the rest.
 	fruitfulAnswer = 32
 	// manyDifferences is more differences than are ever just in flight, or than a sketch finds cheaply.
 	manyDifferences = 200
 	// busyChanges within a digest's span mean that too many are in flight for a narrow sketch.
-	busyChanges = 160
+	busyChanges = 80
 	// resumeWithin is how long the place where the last filter ended is of use.
 	resumeWithin = 10 * time.Second
-	// holesFor is how long after a backlog its holes are the likeliest difference.
-	holesFor = 30 * time.Second
 	// askDigestBytes lets a peer find about 450 missed changes from a question alone.
 	askDigestBytes = 64
 	maxWanted      = 300
@@ -32,8 +27,7 @@ const (
 type step int
 
 const (
-	byAge    step = iota // a filter of the youngest versions, which comes first while many are in flight
-	byDigest             // the peer sends what the digest shows to be missing, or else its sketch
+	byDigest step = iota // the peer sends what the digest shows to be missing, or else its sketch
 	byHashes             // what a sketch has shown
 	byFilter             // a range of versions at a time, from the top
 )
@@ -46,16 +40,18 @@ type comparison struct {
 	tries int           // since the last answer that led anywhere
 	count uint64        // of this device's changes at the last question
 
+	askedAt, pause time.Duration // the last question, and what its comparison has cost
+
 	detail     detail   // of the sketches to ask for
 	unsketched partMask // the parts whose sketches have yet to be read
 	blurred    bool     // a sketch has had too many differences
 	lacked     []lacked
+	unnamed    []lacked // notices of the answer that were of no use without their names
 	sketchMass uint64
 
 	high     item.Version // where the next filter begins; 0 is the top
 	filtered bool         // the filters of this comparison have reached the bottom
 	highAt   time.Duration
-	youngAt  time.Duration // when the last filter by age was sent
 	fedAt    time.Duration // when a backlog last brought something
 }
 
@@ -65,21 +61,14 @@ type lacked struct {
 	unnamed bool
 }
 
-func (n *News) busy(now time.Duration) bool { return n.changesSince(now-digestSpan) > busyChanges }
-
 func (n *News) beginComparison(now time.Duration, with *gap) {
 	c := &n.compare
-	c.peer, c.due, c.tries, c.filtered = with.peer, now, 0, false
+	c.peer, c.due, c.tries, c.filtered, c.pause = with.peer, now, 0, false, 0
 	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
-	if !n.overdue() {
+	if !n.late() {
 		c.detail = 0
 	}
-	c.turnToDigest(detail(b2i(!n.start.level || n.overdue()) + 2*b2i(n.busy(now))))
-	// What a backlog has left out is not young.
-	afterBacklog := n.order.copied || now < c.highAt+resumeWithin || now < c.fedAt+holesFor
-	if n.busy(now) && !afterBacklog && (now < with.since+overdueAfter || now > c.youngAt+overdueAfter) {
-		c.step = byAge
-	}
+	c.turnToDigest(detail(b2i(!n.start.level || n.late()) + 2*b2i(n.busy(now))))
 	if now > c.highAt+resumeWithin {
 		c.high = 0
 	}
@@ -89,29 +78,27 @@ func (n *News) beginComparison(now time.Duration, with *gap) {
 func (n *News) endComparison(now time.Duration) {
 	c := &n.compare
 	if open := n.gaps.byPeer[c.peer]; open != nil {
-		open.rest = min(2*open.rest+questionTimeout, maxRest)
+		open.rest = min(2*open.rest+n.patience(), maxRest)
 		open.askAt = now + open.rest
 		n.gaps.due = min(n.gaps.due, open.askAt)
 	}
 	c.due, c.lacked = wire.Never, nil
 }
 
-// stepComparison asks the next question if it is due. Stuck says that the last may still be in the radio.
-func (n *News) stepComparison(now time.Duration, stuck bool) {
+// stepComparison asks the next question if it is due.
+func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
-	if now < c.due {
-		return
+	if len(c.unnamed) > 0 && c.due != wire.Never {
+		n.sendWant(now, c.unnamed)
 	}
-	if stuck && c.tries > 0 {
-		c.due = now + questionTimeout
+	c.unnamed = nil
+	if now < c.due {
 		return
 	}
 	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	// A first filter is what the questions before it were paid for.
-	spent := n.start.level && now < n.mayAskAt()-n.costOfAsking(questionBurst) && (c.step != byFilter || c.tries > 1)
-	if c.tries++; c.tries > maxTries || spent {
+	if c.tries++; c.tries > maxTries {
 		n.endComparison(now)
 		return
 	}
@@ -125,16 +112,13 @@ func (n *News) stepComparison(now time.Duration, stuck bool) {
 			return
 		}
 	}
-	switch c.due, c.count = now+n.turn(questionTimeout, questionTimeout), n.count; c.step {
-	case byAge:
-		c.youngAt = now
-		n.sendYoungest(now)
+	switch c.due, c.count = now+n.patience(), n.count; c.step {
 	case byDigest:
 		n.sendAsk(now)
 	case byHashes:
 		n.sendWant(now, c.lacked)
 	case byFilter:
-		n.sendRange(now)
+		n.sendFilter(now)
 	}
 }
 
@@ -195,7 +179,6 @@ func (n *News) askBack(now time.Duration, peer item.DeviceID) {
 	if c := &n.compare; c.due == wire.Never || c.step != byFilter {
 		c.peer, c.high, c.lacked = peer, 0, nil
 		c.beginFilters(now)
-		n.refundQuestions(now)
 	}
 }
 
@@ -213,15 +196,13 @@ func (n *News) afterNotices(now time.Duration, from item.DeviceID, fed bool, unn
 	switch {
 	case c.due == wire.Never:
 	case c.step == byHashes && len(c.lacked) == 0:
-		n.settle(now, c.peer, c.sketchMass)
+		n.closeGap(now, c.peer, c.sketchMass)
 	case from == c.peer:
 		if c.tries > 0 && fed {
-			c.due = max(c.due, now+answerTimeout) // the answer is still coming
+			c.due = max(c.due, now+2*n.patience()) // the answer is still coming
 		}
 		// Only the asker wants the names. Any other who stays without them gets them in its own comparison.
-		if len(unnamed) > 0 {
-			n.sendWant(now, unnamed)
-		}
+		c.unnamed = append(c.unnamed, unnamed...)
 	}
 }
 
@@ -235,7 +216,7 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 	}
 	learned := n.count - c.count
 	if min(sent, learned) >= fruitfulAnswer {
-		n.refundQuestions(now)
+		c.pause = 0 // questions that bring much are no waste
 	}
 	if n.heardState(now, from, &theirs); c.due == wire.Never || n.gaps.byPeer[from] == nil {
 		return
@@ -243,19 +224,11 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 	switch {
 	case low == aboveAll:
 		n.turnToFilters(now, theirs.mass)
-	case c.step == byAge && learned >= manyDifferences && sent >= manyDifferences:
-		c.beginFilters(now)
 	case sent > learned+fruitfulAnswer && learned > 0 && n.Store.Refusal() == nil:
 		c.due, c.tries, c.highAt = now, 0, now // much of the answer was lost
-	case c.step == byAge && far:
-		n.turnToFilters(now, theirs.mass)
-	case c.step == byAge && n.start.level && now < n.gaps.byPeer[from].since+overdueAfter:
-		n.endComparison(now) // the flood may bring the last few
-	case c.step == byAge:
-		c.step, c.due, c.tries = byDigest, now, 0
 	case c.step != byFilter:
 		// Some of the answer was lost, or names are on their way.
-		if c.due = now + wire.Between(n.Rand, answerTimeout/6, answerTimeout/2); n.count > c.count {
+		if c.due = now + wire.Between(n.Rand, n.patience()/3, n.patience()); n.count > c.count {
 			c.tries = 0
 		}
 	case low == 0 && n.Store.Refusal() != nil:

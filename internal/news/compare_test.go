@@ -134,14 +134,19 @@ func TestASplitsNewsIsSentAboutOnce(t *testing.T) {
 	}
 }
 
-func TestCatalogsForManyEmptyDevicesKeepToTheirShareOfTheAir(t *testing.T) {
-	const span = 10 * time.Second
+func TestNewsSendsNoMoreThanItIsAllowed(t *testing.T) {
 	catalog := catalogOf(60_000)
 	a := newAir(t, 1, catalog, catalog, nil, nil, nil)
-	a.runFor(span)
-	aired := wire.Airtime(a.bytes[wire.Notices]+a.questionBytes(), a.devices[0].BitsPerSecond)
-	if allowed := time.Duration(sparseShare * float64(span+burst)); aired > allowed || aired < allowed/2 {
-		t.Errorf("news took %v of the first %v, where it may take %v", aired, span, allowed)
+	for _, a.frames = range []int{1, 0, 3} {
+		for range 3 * time.Second / tick {
+			a.step()
+			for i, d := range a.devices {
+				// A beacon, or the end of an answer, may open one more.
+				if bytes := len(slices.Concat(d.queue...)); bytes > a.frames*wire.MaxMessageBytes+wire.MaxMessageBytes/2 {
+					t.Fatalf("device %d sent %d bytes where %d frames were allowed", i, bytes, a.frames)
+				}
+			}
+		}
 	}
 	a.converge(time.Minute, catalog)
 }

@@ -1,8 +1,6 @@
 package news
 
 import (
-	"math/bits"
-
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
@@ -37,21 +35,11 @@ func (d *digest) toggle(key item.Key, version item.Version) {
 	}
 }
 
-// xor adds another digest between two bits. Around them it may or may not.
-func (d *digest) xor(other *digest, from, to int) {
-	for word := from / 64; word < (to+63)/64; word++ {
-		d[word] ^= other[word]
+// xor adds another digest's first words.
+func xor(d, other []uint64) {
+	for word, bits := range other {
+		d[word] ^= bits
 	}
-}
-
-// firstBit returns the position of the first bit that is set, or the number of bits if none is. None before from is.
-func (d *digest) firstBit(from int) int {
-	for word := from / 64; word < digestWords; word++ {
-		if d[word] != 0 {
-			return 64*word + bits.TrailingZeros64(d[word])
-		}
-	}
-	return 8 * maxDigestBytes
 }
 
 // state sums up a catalog. Merging only raises the mass, so a device with less
@@ -89,38 +77,6 @@ func readState(r *wire.Reader) state {
 	return s
 }
 
-// basis spans the effects of the latest changes on the digest, in echelon form. Newer changes
-// take the places of older ones, so the rows from any change on span all the changes since.
-type basis [8 * maxDigestBytes]struct {
-	effect digest
-	change uint64 // the oldest that went into the row, counted from 1; 0 if the row is empty
-}
-
-func (b *basis) add(effect digest, change uint64) {
-	for bit := effect.firstBit(0); bit < len(b) && change != 0; bit = effect.firstBit(bit) {
-		row := &b[bit]
-		if row.change < change {
-			row.effect, row.change, effect, change = effect, change, row.effect, row.change
-		}
-		effect.xor(&row.effect, bit, len(b))
-	}
-}
-
-// oldest returns the oldest of the changes that add up to a difference, or 0 if there is none.
-// It fails unless changes above floor are enough.
-func (b *basis) oldest(difference digest, bytes int, floor uint64) (change uint64, ok bool) {
-	for bit := difference.firstBit(0); bit < 8*bytes; bit = difference.firstBit(bit) {
-		row := &b[bit]
-		if row.change <= floor {
-			return 0, false
-		}
-		if difference.xor(&row.effect, bit, 8*bytes); change == 0 || row.change < change {
-			change = row.change
-		}
-	}
-	return change, true
-}
-
 // includes reports whether this catalog is known to have all of a neighbour's.
 func (n *News) includes(theirs *state) bool {
 	_, ok := n.oldestMissed(theirs)
@@ -133,8 +89,12 @@ func (n *News) oldestMissed(theirs *state) (change uint64, ok bool) {
 		return 0, false
 	}
 	difference := n.order.digest
-	difference.xor(&theirs.digest, 0, 8*theirs.bytes)
-	return n.basis.oldest(difference, theirs.bytes, n.count-min(n.count, theirs.reach()))
+	words := difference[:(theirs.bytes+7)/8]
+	if xor(words, theirs.digest[:len(words)]); firstBit(words, 0) >= 8*theirs.bytes {
+		return 0, true
+	}
+	b := n.basisOf(len(words))
+	return b.explain(difference[:b.words], 8*theirs.bytes, n.count-min(n.count, theirs.reach()))
 }
 
 // missedBy returns the changes that a neighbour lacks, if its catalog is this one without some of the latest.
@@ -146,7 +106,7 @@ func (n *News) missedBy(theirs state) (missed []change, ok bool) {
 		}
 		c := n.changes[(number-1)%rememberedChanges]
 		effect := c.effect(n.Store.Entry(c.index).Key)
-		theirs.digest.xor(&effect, 0, 8*theirs.bytes)
+		xor(theirs.digest[:], effect[:])
 		missed = append(missed, c)
 	}
 }

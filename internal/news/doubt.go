@@ -30,8 +30,7 @@ type evidence struct {
 	from       time.Duration // since when it has been, without a break
 	credibleAt time.Duration
 	// A credible gap counts unless a nearer neighbour stands for it. Who is nearer keeps changing, so that must not reset its age.
-	counts  bool
-	delayed time.Duration // how long the neighbour had itself been waiting for news
+	counts bool
 }
 
 // alarm says that news exists which has not reached the devices that raise or pass it on.
@@ -72,7 +71,7 @@ func readAlarm(now time.Duration, r *wire.Reader) (a alarm) {
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
 func (n *News) Behind() bool { return n.behindFor > behindAfter }
 
-func (n *News) overdue() bool { return n.behindFor > overdueAfter }
+func (n *News) late() bool { return n.behindFor > overdueAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
 func (n *News) InDoubt() bool { return n.inDoubt || len(n.unasked) > 0 }
@@ -105,9 +104,6 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 			continue
 		}
 		age := n.openUntil(now, g, l) - g.from
-		if age > overdueAfter {
-			age += g.delayed
-		}
 		if g.richer || age > doubtAfter {
 			behindFor = max(behindFor, age)
 		}
@@ -146,7 +142,7 @@ func (n *News) raise(now time.Duration, raised alarm) {
 		a.since, a.until, a.raisedAt = raised.since, raised.until, now
 	}
 	if a.until >= a.airedUntil+alarmStep {
-		n.levelDue = min(n.levelDue, now+n.turn(minFloodDelay, maxFloodDelay))
+		n.levelDue = min(n.levelDue, now+n.turn(0, 1))
 	}
 }
 
@@ -154,9 +150,6 @@ func (n *News) raise(now time.Duration, raised alarm) {
 func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised alarm, theirs *state) {
 	if raised.age(now) == 0 || !n.Proven(from) {
 		return
-	}
-	if g := n.gaps.byPeer[from]; g != nil && g.since == now {
-		g.delayed = raised.age(now)
 	}
 	missed, includes := n.missedBy(*theirs)
 	if !includes || slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor }) {
@@ -166,9 +159,4 @@ func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised alarm, th
 	if a := &n.alarm; n.Links.Good().Without(n.Links.Covered(from)).Empty() && len(n.start.echoes) == 0 {
 		a.airedUntil, n.levelDue = max(a.airedUntil, raised.until), wire.Never
 	}
-}
-
-// Waiting returns how long news has been waiting to be sent or received here, or 0 if none is.
-func (n *News) Waiting(now time.Duration) time.Duration {
-	return max(now-min(n.flood.freshDue, n.flood.backlogDue, now), n.behindFor)
 }

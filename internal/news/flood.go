@@ -11,27 +11,13 @@ import (
 )
 
 const (
-	// A notice waits so that neighbours can repeat it instead, and others can share its frame.
-	minFloodDelay, maxFloodDelay = 60 * time.Millisecond, 1500 * time.Millisecond
-	// While much news is moving, a device that has repeated some within relayFor goes first again, after a delay in which a batch gathers.
-	relayFor                     = 3 * time.Second
-	minRelayDelay, maxRelayDelay = 400 * time.Millisecond, 700 * time.Millisecond
+	// While much news is moving, a device that has repeated some within relayFor goes first again.
+	relayFor = 3 * time.Second
 	// freshFor is how long after its saving a version may still be on its first way round.
 	freshFor = 10 * time.Second
 
-	// Among many neighbours some always seem uncovered, so there a notice counts as spread once it has been heard
-	// enoughRepeats times, or once a repeat leaves out less than 1 in negligibleShare. Comparisons mend the rest.
-	manyNeighbours  = 12
-	enoughRepeats   = 2
-	negligibleShare = 8
-	fewNeighbours   = 8
-	// crowdSize is the number of neighbours beyond which turns stretch.
-	crowdSize = 64
-
 	// More than backlogNotices at once are a backlog, which waits behind fresh news and small answers.
 	backlogNotices = 64
-	// In a crowd, a backlog or what has been repeated once is sent for no fewer than leastAudience neighbours.
-	leastAudience = 3
 
 	// Notices beyond this limit are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
@@ -44,8 +30,8 @@ type queued struct {
 	asker     item.DeviceID // if there is one
 	asked     bool          // send it whoever is covered, unless somebody else does
 	describe  bool
-	backlog   bool  // which queue it is in
-	repeats   uint8 // heard from others
+	backlog   bool // which queue it is in
+	repeats   int  // heard from others
 }
 
 // flood queues notices. A device repeats one only for a good neighbour that no earlier sender reached.
@@ -53,11 +39,14 @@ type flood struct {
 	fresh, backlog []store.Index
 	waiting        map[store.Index]*queued
 	wanted         bool // a neighbour has asked for fresh notices that have yet to leave
-	pace
+
+	freshDue, backlogDue time.Duration
+	quietUntil           time.Duration // for repeats of a backlog
+	repeatedAt           time.Duration // when this device last repeated fresh news
 }
 
 func newFlood() flood {
-	return flood{waiting: map[store.Index]*queued{}, pace: pace{freshDue: wire.Never, backlogDue: wire.Never}}
+	return flood{waiting: map[store.Index]*queued{}, freshDue: wire.Never, backlogDue: wire.Never}
 }
 
 // add returns the item's place in a queue, for the caller to say whom it is for.
@@ -108,19 +97,22 @@ func (f *flood) owes(asker item.DeviceID, backlog bool) bool {
 
 func (q *queued) needed(good link.Mask) bool { return q.asked || !q.uncovered.And(good).Empty() }
 
-// floodDelay lets the device that would reach the most go first.
+// floodDelay lets the device that would reach the most go first. Meanwhile other notices gather to share its frame.
 func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration {
-	if n.busy(now) && len(n.Links.Neighbours()) > manyNeighbours {
-		if now < n.flood.repeatedAt+relayFor {
-			return wire.Between(n.Rand, minRelayDelay, maxRelayDelay)
-		}
-		return time.Second + n.turn(0, 2*maxFloodDelay/time.Duration(1+min(uncovered.Count(), 16)/8))
+	longest := 1 / (1 + float64(min(uncovered.Count(), 16))/4)
+	switch {
+	case !n.busy(now):
+		return n.hop() + n.turn(0, longest)
+	case now < n.flood.repeatedAt+relayFor:
+		return n.turn(0.12, 0.22)
 	}
-	longest := maxFloodDelay / time.Duration(1+min(uncovered.Count(), 16)/4)
-	if len(n.Links.Neighbours()) < fewNeighbours {
-		longest /= 4 // there is hardly anybody to wait for
-	}
-	return n.turn(minFloodDelay, longest)
+	return n.turn(0.33, 0.33+longest)
+}
+
+// negligible reports whether a notice that so many have repeated is not worth another frame for those who are left.
+// Among many neighbours some always seem uncovered, and comparisons mend the rest.
+func (n *News) negligible(audience link.Mask, repeats int) bool {
+	return 6*audience.Count() <= n.Links.Good().Count()*repeats*repeats
 }
 
 // hearing is what the notices of one message have in common.
@@ -130,13 +122,11 @@ type hearing struct {
 	lagging            link.Mask // the uncovered, less those who seem to be ahead
 	due                time.Duration
 	full               bool
-	crowded            bool
 }
 
 // HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
 func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
-	n.spend(now, r.Len())
-	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len()), crowded: len(n.Links.Neighbours()) > manyNeighbours}
+	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len())}
 	h.uncovered = n.Links.Good().Without(h.covered)
 	h.lagging, h.due = h.uncovered.Without(n.ahead(now)), now+n.floodDelay(now, h.uncovered)
 	var unnamed []lacked
@@ -159,13 +149,13 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 			n.flood.announce(i, h.due)
 		case n.betterAge(now, i, &v) > 0:
 			n.takeAge(now, i, &v)
-			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
+			n.hearRepeat(&h, n.flood.waiting[i], v.form)
 		default:
-			n.hearRepeat(now, &h, n.flood.waiting[i], v.form)
+			n.hearRepeat(&h, n.flood.waiting[i], v.form)
 		}
 	}
 	if h.full {
-		n.flood.giveTurn(now, n.Rand)
+		n.flood.quietUntil = now + wire.Between(n.Rand, n.hop(), 5*n.hop()) // those who have a backlog take turns
 	}
 	n.afterNotices(now, from, h.full && n.count > before, unnamed)
 }
@@ -173,13 +163,12 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 func (v *notice) old(now time.Duration) bool { return now > v.SavedAt+freshFor }
 
 // hearRepeat takes out of a waiting notice's audience those whom another device has just told.
-func (n *News) hearRepeat(now time.Duration, h *hearing, q *queued, told form) {
+func (n *News) hearRepeat(h *hearing, q *queued, told form) {
 	if q == nil {
 		return
 	}
 	q.uncovered = q.uncovered.Without(h.covered)
-	negligible := q.uncovered.Count() < max(leastAudience, n.Links.Good().Count()/negligibleShare)
-	if q.repeats++; h.crowded && (q.repeats >= enoughRepeats || negligible || now < n.share.freeAt()) {
+	if q.repeats++; n.negligible(q.uncovered, q.repeats) {
 		q.uncovered = link.Mask{}
 	}
 	q.asked = q.asked && (q.describe && !told.hasName() || q.asker != 0 && h.from != q.asker && !n.Links.Linked(h.from, q.asker))
@@ -191,7 +180,7 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 	if v.old(now) {
 		audience = h.lagging
 	}
-	worthwhile := !audience.Empty() && (!h.full || !h.crowded || audience.Count() >= leastAudience)
+	worthwhile := !n.negligible(audience, b2i(h.full))
 	if i, ok := n.merge(now, i, v); ok && worthwhile && n.start.level {
 		q := n.flood.add(i, h.due, backlog)
 		q.uncovered, q.repeats = q.uncovered.With(audience), 0

@@ -11,15 +11,13 @@ import (
 
 const (
 	usableLink = 0.2
-	// Mostly the flood brings what a beacon has shown, so a device waits this long before it asks.
-	minAskDelay, maxAskDelay = time.Second, 3 * time.Second
-	// poorerDelay is added for a neighbour with less mass, which surely lacks something and so asks first.
-	poorerDelay = 6 * time.Second
-	// busyDelay is added while the flood moves in batches.
-	busyDelay = 5 * time.Second
-	// overdueAfter is when a gap is pressed even though the air is full of news.
+	// overdueAfter is when a gap that bears on the promise goes before all others.
 	overdueAfter = 12 * time.Second
-	maxRest      = 8 * time.Second
+	// An overdue gap waits only this part of the pause between comparisons, since few devices have one at a time.
+	overduePause = 8
+	// busyDelay is how much longer the flood takes while it moves in batches.
+	busyDelay = 5 * time.Second
+	maxRest   = 8 * time.Second
 	// A neighbour that has been silent for this long may have left.
 	silentAfter = 8 * time.Second
 )
@@ -43,12 +41,12 @@ type gaps struct {
 	list   []*gap
 	byPeer map[item.DeviceID]*gap
 	due    time.Duration
-	// settled has the start of each neighbour's last digest that was included, so that one which stands still needs no new proof.
-	settled map[item.DeviceID]uint64
+	// included has the start of each neighbour's last digest that was included, so that one which stands still needs no new proof.
+	included map[item.DeviceID]uint64
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, settled: map[item.DeviceID]uint64{}, due: wire.Never}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]uint64{}, due: wire.Never}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -57,9 +55,9 @@ func (s *state) fingerprint() uint64 { return s.digest[0]<<(64-8*minDigestBytes)
 // account takes a neighbour's state, and reports whether this catalog includes it.
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
-	if theirs.mass == 0 || gs.settled[from] == theirs.fingerprint() || n.includes(theirs) {
-		gs.settled[from] = theirs.fingerprint()
-		n.settle(now, from, theirs.mass)
+	if theirs.mass == 0 || gs.included[from] == theirs.fingerprint() || n.includes(theirs) {
+		gs.included[from] = theirs.fingerprint()
+		n.closeGap(now, from, theirs.mass)
 		return true
 	}
 	if g := gs.byPeer[from]; g != nil {
@@ -74,25 +72,28 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	g.theirs, g.heardAt, g.count, g.richer = *theirs, now, n.count, theirs.mass >= n.order.mass
-	delay := n.turn(minAskDelay, maxAskDelay)
-	if n.busy(now) {
-		delay += busyDelay
-	} else if len(n.Links.Neighbours()) < fewNeighbours {
-		delay /= 4 // no second repeat is on its way
-	}
-	switch {
-	case !n.start.level:
-		delay = wire.Between(n.Rand, 0, 100*time.Millisecond)
-	case !g.richer:
-		delay += poorerDelay
-	}
-	g.askAt = min(g.askAt, now+max(delay, g.rest))
+	g.askAt = min(g.askAt, now+max(n.askDelay(now, g), g.rest))
 	gs.due = min(gs.due, g.askAt)
 	return false
 }
 
-// settle notes that this catalog includes all that a neighbour had when it was last heard.
-func (n *News) settle(now time.Duration, peer item.DeviceID, mass uint64) {
+// askDelay leaves time for the flood, which mostly brings what a beacon has shown.
+func (n *News) askDelay(now time.Duration, g *gap) time.Duration {
+	if !n.start.level {
+		return wire.Between(n.Rand, 0, 2*n.hop())
+	}
+	delay := n.turn(0.6, 1.6)
+	if n.busy(now) {
+		delay += busyDelay
+	}
+	if !g.richer {
+		delay += overdueAfter / 2 // that neighbour surely lacks something, and so asks first
+	}
+	return delay
+}
+
+// closeGap notes that this catalog includes all that a neighbour had when it was last heard.
+func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
 	n.start.match(peer, mass)
 	n.dropGap(now, peer)
 }
@@ -108,13 +109,13 @@ func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
 	}
 }
 
-// review settles a gap if the news that has come since is enough, and reports whether it was.
+// review closes a gap if the news that has come since is enough, and reports whether it was.
 func (n *News) review(now time.Duration, g *gap) bool {
 	if n.count == g.count || !n.includes(&g.theirs) {
 		return false
 	}
-	n.gaps.settled[g.peer] = g.theirs.fingerprint()
-	n.settle(now, g.peer, g.theirs.mass)
+	n.gaps.included[g.peer] = g.theirs.fingerprint()
+	n.closeGap(now, g.peer, g.theirs.mass)
 	return true
 }
 
@@ -124,8 +125,8 @@ func (n *News) reviewGaps(now time.Duration) {
 			n.dropGap(now, g.peer)
 		}
 	}
-	if len(n.gaps.settled) > link.MaxLinks {
-		clear(n.gaps.settled)
+	if len(n.gaps.included) > link.MaxLinks {
+		clear(n.gaps.included)
 	}
 }
 
@@ -135,22 +136,22 @@ func (n *News) stepGaps(now time.Duration) {
 	if now < gs.due || n.compare.due != wire.Never {
 		return
 	}
-	if at := n.mayAskAt(); now < at && n.start.level {
-		gs.due = min(at, now+time.Second)
-		return
-	}
 	var best *gap
 	for _, g := range slices.Clone(gs.list) {
 		switch {
-		case now < g.askAt || n.review(now, g):
+		case now < g.askAt:
 		case !n.worthAsking(now, g):
-			g.askAt = now + wire.Between(n.Rand, minAskDelay/4, minAskDelay)
-		case best == nil || n.promise(now, g) > n.promise(now, best):
+			g.askAt = now + n.turn(0.2, 0.6)
+		case n.review(now, g):
+		case best == nil || n.priority(now, g) > n.priority(now, best):
 			best = g
 		}
 	}
 	if best != nil {
-		n.beginComparison(now, n.standIn(best))
+		if !n.overdue(now, best) {
+			best = n.standIn(best)
+		}
+		n.beginComparison(now, best)
 		n.postponeGaps(now)
 	}
 	gs.due = wire.Never
@@ -159,8 +160,13 @@ func (n *News) stepGaps(now time.Duration) {
 	}
 }
 
+// overdue reports whether a gap will put the device in doubt unless it is closed soon.
+func (n *News) overdue(now time.Duration, g *gap) bool {
+	return g.counts && n.start.level && now > g.since+overdueAfter*time.Duration(2-b2i(g.richer))
+}
+
 func (n *News) worthAsking(now time.Duration, g *gap) bool {
-	l := n.Links.Link(g.peer)
+	l, c := n.Links.Link(g.peer), &n.compare
 	switch {
 	case g.peer == n.self:
 		return true // a twin has no link
@@ -170,15 +176,13 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 		return true
 	case l.Quality() < usableLink:
 		return false
-	}
-	switch age := n.openUntil(now, g, l) - g.since; {
-	case g.counts && (age > overdueAfter && g.richer || age > 2*overdueAfter):
-		return true
-	case !g.richer && n.bypassed(now, l):
+	case n.overdue(now, g):
+		return now >= c.askedAt+c.pause/overduePause
+	case now < c.askedAt+c.pause || now < c.fedAt+n.patience():
 		return false
 	}
 	// After more changes than a digest reaches, the next beacon tells more than the last.
-	return n.count-g.count < g.theirs.reach() && now >= n.share.freeAt() && now > n.compare.fedAt+minAskDelay/2
+	return n.count-g.count < g.theirs.reach() && (g.richer || !n.bypassed(now, l))
 }
 
 // reachable is higher for a neighbour that is likely to answer.
@@ -186,14 +190,11 @@ func (n *News) reachable(g *gap) float64 {
 	return n.Links.Quality(g.peer) - g.rest.Seconds()/maxRest.Seconds()
 }
 
-// promise ranks the gaps that are due.
-func (n *News) promise(now time.Duration, g *gap) float64 {
-	rank := n.reachable(g)
-	if g.richer {
-		rank++
-	}
-	if g.counts && now > g.since+overdueAfter && n.start.level {
-		rank++
+// priority ranks the gaps that are due.
+func (n *News) priority(now time.Duration, g *gap) float64 {
+	rank := n.reachable(g) + float64(b2i(g.richer))
+	if n.overdue(now, g) {
+		rank += float64(now-g.since) / float64(overdueAfter)
 	}
 	return rank
 }
@@ -214,20 +215,24 @@ func (n *News) standIn(due *gap) *gap {
 	return best
 }
 
-// postponeGaps leaves time for an answer that may settle them too.
+// postponeGaps leaves time for an answer that may close them too.
 func (n *News) postponeGaps(now time.Duration) {
-	until := now + wire.Between(n.Rand, answerTimeout/3, answerTimeout)
+	until := now + wire.Between(n.Rand, n.patience(), 2*n.patience())
 	for _, g := range n.gaps.list {
-		if n.start.level && now < g.since+2*overdueAfter {
-			g.askAt = max(g.askAt, until)
-		}
+		n.postpone(now, g, until)
+	}
+}
+
+func (n *News) postpone(now time.Duration, g *gap, until time.Duration) {
+	if n.start.level && now < g.since+2*overdueAfter {
+		g.askAt = max(g.askAt, until)
 	}
 }
 
 // ahead returns the good neighbours that have had more for a while. Old news is probably old to them too.
 func (n *News) ahead(now time.Duration) (m link.Mask) {
 	for _, g := range n.gaps.list {
-		if g.richer && now > g.since+minAskDelay || now > g.since+overdueAfter {
+		if g.richer && now > g.since+time.Second || now > g.since+overdueAfter {
 			m = m.With(n.Links.MaskOf(g.peer))
 		}
 	}

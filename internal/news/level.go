@@ -21,8 +21,8 @@ const (
 	// deafAfter is when neighbours that never answer are taken not to hear this device.
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
-	// digestSpan is about how long after a beacon its digest must still be of use.
-	digestSpan = 20 * time.Second
+	// digestSpan is how far back the changes that a beacon's digest can explain should reach.
+	digestSpan = 10 * time.Second
 )
 
 // start is the levelling that follows every start, since the disk may be old.
@@ -78,7 +78,7 @@ func (n *News) stepStart(now time.Duration) {
 	if s.level {
 		return
 	}
-	n.share.askedAt = 0
+	n.compare.pause = 0
 	if s.matched > s.target && now-gatherFor >= s.firstEcho && !n.awaitsOthers(now) {
 		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
 		for _, c := range n.gaps.list {
@@ -89,7 +89,7 @@ func (n *News) stepStart(now time.Duration) {
 	if now < s.helloDue {
 		return
 	}
-	s.helloDue = now + n.turn(helloInterval, helloInterval)
+	s.helloDue = now + max(helloInterval, n.turn(0, 0.3))
 	if s.firstEcho != wire.Never && (s.matched > s.target || now < s.echoAt+ListenFor && now > s.firstEcho+gatherFor) {
 		return
 	}
@@ -125,8 +125,7 @@ func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if len(s.echoes) < maxEchoes && !slices.Contains(s.echoes, token) {
 		s.echoes = append(s.echoes, token)
 	}
-	crowd := time.Duration(min(len(n.Links.Neighbours()), 25))
-	n.levelDue = min(n.levelDue, now+n.turn(0, (crowd+5)*10*time.Millisecond))
+	n.levelDue = min(n.levelDue, now+n.turn(0, 0.125))
 }
 
 // digestBytes is as much of the digest as the pace of changes calls for.

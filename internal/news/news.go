@@ -49,20 +49,20 @@ func (c change) effect(key item.Key) (d digest) {
 // News is one device's part in spreading the catalog.
 type News struct {
 	Config
-	self    item.DeviceID
-	order   *order
-	changes []change // a ring
-	count   uint64   // of all changes since the start
-	basis   basis
-	share   share
-	gaps    gaps
-	alarm   alarm
-	ages    ages
-	answers []answer
-	flood   flood
-	compare comparison
-	start   start
-	scratch wire.Writer
+	self     item.DeviceID
+	order    *order
+	changes  []change       // a ring
+	count    uint64         // of all changes since the start
+	bases    map[int]*basis // by their words
+	gaps     gaps
+	alarm    alarm
+	ages     ages
+	answers  []answer
+	sketches []sketchOrder // that neighbours have asked for
+	flood    flood
+	compare  comparison
+	start    start
+	scratch  wire.Writer
 
 	histories []history // by item
 
@@ -76,7 +76,7 @@ type News struct {
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
-	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store)}
+	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
 	n.flood, n.gaps = newFlood(), newGaps()
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
@@ -132,9 +132,6 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with hi
 		n.changes[n.count%rememberedChanges] = c
 	}
 	n.count++
-	if !n.order.copied {
-		n.basis.add(c.effect(e.Key), n.count)
-	}
 	if now > e.SavedAt+alarmAfter {
 		n.mendedAt = now
 	}
@@ -160,7 +157,6 @@ func (n *News) changesSince(at time.Duration) int {
 
 // Hear takes one of the messages that this package sends, other than notices and levels.
 func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
-	n.spend(now, r.Len())
 	switch kind {
 	case wire.Ask:
 		n.hearAsk(now, from, r)
@@ -177,18 +173,35 @@ func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 	}
 }
 
-// Step sends what is due, in at most the given number of full frames, and returns when more will be.
-// Idle says that the radio's queue is empty.
+// Step sends what is due, in about so many full frames at most, and returns when more will be.
+// Idle says that the radio's queue is empty. Nothing else in this package sends, but for SendLevel.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
-	n.stepStart(now)
-	n.stepGaps(now)
-	n.stepComparison(now, !idle && len(n.Links.Neighbours()) > 2*crowdSize)
-	due := n.sendNotices(now, frames, idle)
-	n.endAnswers(now)
-	if now >= n.levelDue {
+	if n.stepStart(now); now >= n.levelDue {
 		n.SendLevel(now)
 	}
-	return min(due, n.start.helloDue, n.compare.due, n.gaps.due, n.levelDue)
+	due := min(n.start.helloDue, n.levelDue)
+	if frames <= 0 {
+		return due // the radio brings the next step
+	}
+	n.stepGaps(now)
+	// A question is not repeated while it may still be in the radio.
+	if idle || n.compare.tries == 0 || len(n.compare.unnamed) > 0 || now >= n.compare.due+n.patience() {
+		n.stepComparison(now)
+	}
+	frames -= n.sendSketches(frames)
+	due = min(due, n.sendNotices(now, frames, idle))
+	n.endAnswers()
+	if c := &n.compare; c.due == wire.Never {
+		return min(due, n.gaps.due)
+	} else if c.due <= now {
+		return min(due, c.due+n.patience())
+	}
+	return min(due, n.compare.due)
+}
+
+// Waiting returns how long news has been waiting to be sent or received here, or 0 if none is.
+func (n *News) Waiting(now time.Duration) time.Duration {
+	return max(now-min(n.flood.freshDue, n.flood.backlogDue, n.compare.due, now), n.behindFor)
 }
 
 // Tick brings the slow measures up to date. It is called about once a second.
@@ -196,20 +209,8 @@ func (n *News) Tick(now time.Duration) {
 	n.reviewGaps(now)
 	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighGaps(now))
 	// Gaps come and go with their links, so a doubt lasts until none is overdue.
-	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.overdue()
+	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.late()
 	n.recite(now)
-}
-
-// send adds a message that counts against the news's share of the air.
-func (n *News) send(now time.Duration, kind wire.Kind, w *wire.Writer) {
-	n.spend(now, len(*w))
-	n.Out.Add(kind, *w)
-}
-
-// turn draws a delay for what any neighbour could send instead. In a crowd the
-// range stretches, so that the first to send is heard before the next begins.
-func (n *News) turn(low, high time.Duration) time.Duration {
-	return wire.Between(n.Rand, low, high*time.Duration(max(len(n.Links.Neighbours()), crowdSize))/crowdSize)
 }
 
 func (n *News) writer() *wire.Writer {

@@ -50,16 +50,32 @@ func (o *order) sketchOf(parts partMask, width int) sketch {
 	return sum
 }
 
-func (n *News) sendSketches(now time.Duration, d detail, wanted partMask) {
+// sketchOrder is one frame's sketch that has yet to be sent.
+type sketchOrder struct {
+	parts partMask
+	width int
+}
+
+func (n *News) orderSketches(d detail, wanted partMask) {
 	for parts := range d.parts {
-		if parts&wanted != 0 {
-			w := n.writer()
-			w.Fixed(n.order.mass, massBytes)
-			w.Byte(byte(parts))
-			n.order.sketchOf(parts, d.width()).write(w)
-			n.send(now, wire.Sketch, w)
+		if order := (sketchOrder{parts, d.width()}); parts&wanted != 0 && !slices.Contains(n.sketches, order) {
+			n.sketches = append(n.sketches, order)
 		}
 	}
+}
+
+// sendSketches returns how many of the frames it has used.
+func (n *News) sendSketches(frames int) int {
+	frames = min(frames, len(n.sketches))
+	for _, order := range n.sketches[:frames] {
+		w := n.writer()
+		w.Fixed(n.order.mass, massBytes)
+		w.Byte(byte(order.parts))
+		n.order.sketchOf(order.parts, order.width).write(w)
+		n.Out.Add(wire.Sketch, *w)
+	}
+	n.sketches = slices.Delete(n.sketches, 0, frames)
+	return frames
 }
 
 func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -79,14 +95,14 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	if !asked {
 		switch {
 		case ok && len(missing) == 0:
-			n.settle(now, from, mass)
-		case ok && n.overdue() && (c.due == wire.Never || c.step == byDigest):
+			n.closeGap(now, from, mass)
+		case ok && n.late() && (c.due == wire.Never || c.step == byDigest):
 			// In a jam, somebody else's answer may come long before this device's own.
 			c.peer, c.step, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
 		}
 		return
 	}
-	// Ever finer sketches would use up the share of questions, where one filter may do.
+	// Ever finer sketches would take many frames, where one filter may do.
 	if own.swamps(&theirs) && !c.filtered {
 		c.beginFilters(now)
 		return
@@ -102,13 +118,13 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	}
 	switch {
 	case c.unsketched == 0 && len(c.lacked) == 0:
-		n.settle(now, from, c.sketchMass)
+		n.closeGap(now, from, c.sketchMass)
 	case c.unsketched == 0:
 		c.step, c.due = byHashes, now
 	case bits.Len8(uint8(c.unsketched)) <= bits.Len8(uint8(parts)):
 		c.due = now
 	default:
-		c.due = now + questionTimeout // more parts are on their way
+		c.due = now + n.patience() // more parts are on their way
 	}
 }
 

@@ -1,7 +1,6 @@
 package news
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,29 +9,11 @@ import (
 )
 
 const (
-	// Those who have a backlog to repeat take turns: each is quiet for a while after hearing another.
-	minQuiet, maxQuiet = 40 * time.Millisecond, 200 * time.Millisecond
-	// Once the share is used up, an answer gets a frame every answerEvery, or every slowestAnswer if it must take turns.
-	answerEvery, slowestAnswer = 20 * time.Millisecond, answerTimeout / 2
-	// A repeat of fresh news waits at most this long for room in the share.
-	longestWait = 2 * time.Second
 	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
 	earlyBytes = 300
 	// noticeRoom leaves some of a frame for what rides along.
 	noticeRoom = wire.MaxMessageBytes - 32
 )
-
-// pace is when a device may next send notices.
-type pace struct {
-	freshDue, backlogDue time.Duration
-	quietUntil           time.Duration // for repeats of a backlog
-	repeatedAt           time.Duration // when it last repeated fresh news
-	backlogSentAt        time.Duration
-}
-
-func (p *pace) giveTurn(now time.Duration, random *rand.Rand) {
-	p.quietUntil = now + wire.Between(random, minQuiet, maxQuiet)
-}
 
 // sendNotices sends what is due, fresh news first, and returns when more will be.
 func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Duration {
@@ -49,19 +30,13 @@ func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Durati
 }
 
 func (n *News) sendFresh(now time.Duration) {
-	f, spent := &n.flood, now < n.share.freeAt()
-	dueOf := func(q *queued) time.Duration {
-		if spent && !q.asked {
-			return q.due + longestWait
-		}
-		return q.due
-	}
+	f, dueOf := &n.flood, func(q *queued) time.Duration { return q.due }
 	if f.freshDue = n.prune(&f.fresh, false, now, dueOf); now < f.freshDue && !n.Out.Open() {
 		return
 	}
 	repeating := slices.ContainsFunc(f.fresh, func(i store.Index) bool {
 		q := f.waiting[i]
-		return q != nil && !q.asked && dueOf(q) <= now && q.needed(n.Links.Good())
+		return q != nil && !q.asked && q.due <= now && q.needed(n.Links.Good())
 	})
 	if repeating {
 		f.repeatedAt = now
@@ -77,22 +52,18 @@ func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
 	f := &n.flood
 	dueOf := func(q *queued) time.Duration {
 		if q.asker != 0 && q.asked {
-			turn := min(max(f.quietUntil, f.backlogSentAt+answerEvery), f.backlogSentAt+slowestAnswer)
-			return min(n.share.freeAt(), turn)
+			return q.due
 		} else if !idle {
-			return now + minQuiet // a frame in the radio cannot be taken back, so repeats go only into an empty one
+			return now + n.hop() // a frame in the radio cannot be taken back, so repeats go only into an empty one
 		}
-		return max(q.due, f.quietUntil, n.share.freeAt())
+		return max(q.due, f.quietUntil)
 	}
 	for ; frames > 0 && now >= f.backlogDue; frames-- {
 		if f.backlogDue = n.prune(&f.backlog, true, now, dueOf); now < f.backlogDue {
-			if f.backlogDue != wire.Never {
-				f.backlogDue += wire.Between(n.Rand, 0, minQuiet) // all who wait for the share would start together
-			}
 			return
 		}
 		n.sendFrame(now, &f.backlog, true, func(q *queued, _ int) bool { return dueOf(q) <= now })
-		f.backlogSentAt, idle = now, false
+		idle = false
 	}
 }
 
@@ -145,7 +116,7 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 		return true
 	})
 	if len(*w) > 0 {
-		n.send(now, wire.Notices, w)
+		n.Out.Add(wire.Notices, *w)
 	}
 }
 
