@@ -15,9 +15,19 @@ const vouchedFor = 55 * time.Second
 
 // doubts reports whether a newer version of an item may have been in the island for a minute, unknown to this device.
 func (n *Node) doubts(i store.Index) bool {
-	if !n.news.InDoubt() {
+	if n.doubted == nil {
 		return false
 	}
+	// The answer stands until the next tick, so that a device serves just what it has reported.
+	doubted, asked := n.doubted[i]
+	if !asked {
+		doubted = n.lacksNewsOf(i)
+		n.doubted[i] = doubted
+	}
+	return doubted
+}
+
+func (n *Node) lacksNewsOf(i store.Index) bool {
 	e := n.store.Entry(i)
 	vouchedAt := n.presence.CheckedAt(e.OwnerID)
 	if n.store.Guess(i) == store.Measured {
@@ -38,8 +48,10 @@ func (n *Node) withholds(i store.Index) bool {
 
 // followDoubt withdraws the copies that come into doubt, and offers them again afterwards.
 func (n *Node) followDoubt() {
-	was := n.inDoubt
-	if n.inDoubt = n.news.InDoubt(); !was && !n.inDoubt {
+	was, is := n.doubted != nil, n.news.InDoubt()
+	if n.doubted = nil; is {
+		n.doubted = map[store.Index]bool{}
+	} else if !was {
 		return
 	}
 	if !was {

@@ -76,7 +76,7 @@ type Node struct {
 	view      *policy.View
 	observer  policy.Observer // nil for most policies
 	ungrouped bool
-	inDoubt   bool // as of the last tick
+	doubted   map[store.Index]bool // nil while the news raises no doubt
 
 	radio    radio
 	beacons  beacons

@@ -6,4 +6,5 @@ const MinBitsPerSecond = 250_000
 // SetRate gives the channel's rate as the radio has measured it.
 func (n *Node) SetRate(bitsPerSecond int) {
 	n.config.BitsPerSecond, n.view.BitsPerSecond = bitsPerSecond, bitsPerSecond
+	n.news.BitsPerSecond = bitsPerSecond
 }
