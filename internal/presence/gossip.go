@@ -14,8 +14,9 @@ const (
 	worthAiring = 12 * time.Second
 	// Word of devices that have lost data has places of its own, so that in a large island it never waits its turn.
 	lossesPerBeacon = 4
-	// lossAirings is how many beacons carry the first word of a loss, since one may itself be lost.
-	lossAirings = 3
+	// airings is how many beacons carry the first word of a loss, and of any start if there is room. One may be lost,
+	// and what another teller is thought to have reached is out of date just when devices have moved.
+	airings = 3
 	// Times of a loss this close together are taken for one, heard of by different ways.
 	sameLoss  = 10 * time.Second
 	nameEvery = 8 // beacons
@@ -37,8 +38,8 @@ func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 	losses, others := make([]*device, 0, lossesPerBeacon), make([]*device, 0, wordsPerBeacon)
 	for _, d := range t.list {
 		switch {
-		case d.disk == 0 || d.unaired() <= worthAiring:
-		case d.lostLately(now):
+		case d.disk == 0 || d.unaired() < worthAiring && d.sessionAirings >= airings:
+		case d.lostLately(now) && d.unaired() >= worthAiring:
 			losses = keepLeastAired(losses, d, lossesPerBeacon)
 		default:
 			others = keepLeastAired(others, d, words)
@@ -73,8 +74,9 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 
 // air writes word of a device.
 func (d *device) air(now time.Duration, w *wire.Writer) {
-	if d.airings++; !d.lossUnaired() || d.airings >= lossAirings {
-		d.airedLoss, d.airings = d.lostAt, 0
+	d.sessionAirings++
+	if d.lossAirings++; !d.lossUnaired() || d.lossAirings >= airings {
+		d.airedLoss, d.lossAirings = d.lostAt, 0
 	}
 	d.airedAt = d.heardAt
 	w.Fixed(uint64(d.id), 4)

@@ -136,3 +136,18 @@ func TestWordReachesANeighbourThatAnotherTellerMisses(t *testing.T) {
 		t.Errorf("at %v the last word is %v (%v)", now, last, ok)
 	}
 }
+
+func TestWordOfAStartIsRepeatedThoughAllSeemToHaveHeardIt(t *testing.T) {
+	far, teller, between := newTable("ada", 1), newTable("ben", 1), newTable("cleo", 1)
+	tell(far, teller, time.Minute, true)
+	meet(between, time.Minute, &sender{ben, 1 << 32})
+	r := wire.NewReader(beacon(teller, time.Minute))
+	between.ReadBeacon(time.Minute, ben, &r, true, true)
+	for n := range airings + 1 {
+		end := newTable("dan", 1)
+		tell(between, end, time.Minute+time.Duration(n)*time.Second, true)
+		if _, _, _, ok := end.Word(ada); ok != (n < airings) {
+			t.Errorf("beacon %d had word of the start: %v", n+1, ok)
+		}
+	}
+}

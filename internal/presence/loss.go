@@ -33,6 +33,9 @@ func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
 	if replaced || rewound {
 		d.lostAt = max(d.lostAt, at)
 	}
+	if session != d.countedIn && disk.Starts != 0 {
+		d.sessionAirings = 0
+	}
 	if d.disk = disk.ID; replaced || disk.Starts != 0 {
 		d.starts, d.countedIn = disk.Starts, session
 	}

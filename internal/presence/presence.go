@@ -20,17 +20,18 @@ type device struct {
 	proposed    stream        // frames that disagree with live, and may replace it
 	contestedAt time.Duration // when live last took its place back from a recording
 
-	name          string
-	session, disk uint32
-	starts        uint16 // see Disk
-	countedIn     uint32 // the session that had that count
-	lostAt        time.Duration
-	airedLoss     time.Duration // the lostAt that the neighbours have been told
-	heardAt       time.Duration // by anybody
-	checkedAt     time.Duration // when this device last had all of its news
-	airings       int           // of a later loss than that
-	airedAt       time.Duration // the heardAt that the neighbours have been told
-	tellers       []teller
+	name           string
+	session, disk  uint32
+	starts         uint16 // see Disk
+	countedIn      uint32 // the session that had that count
+	lostAt         time.Duration
+	airedLoss      time.Duration // the lostAt that the neighbours have been told
+	lossAirings    int           // of a later loss than that
+	sessionAirings int           // since the session was first counted
+	heardAt        time.Duration // by anybody
+	checkedAt      time.Duration // when this device last had all of its news
+	airedAt        time.Duration // the heardAt that the neighbours have been told
+	tellers        []teller
 }
 
 // Table is one device's knowledge of the others.
