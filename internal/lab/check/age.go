@@ -47,7 +47,8 @@ func (j *judge) checkAges() {
 	}
 }
 
-// savedWithin returns the earliest and latest time that a version can count its age from.
+// savedWithin returns the earliest and latest time that a version can count its age from: a sending
+// of its write, even if it was signed again long after.
 func (j *judge) savedWithin(version uint64) (timeline.Period, bool) {
 	body, known := j.bodyOf[version]
 	if !known {
@@ -57,7 +58,7 @@ func (j *judge) savedWithin(version uint64) (timeline.Period, bool) {
 	if a.acked <= 0 && a.lowest == version {
 		return timeline.Period{From: a.acked, To: a.acked}, true
 	}
-	latest := v.Acked
+	latest := min(v.Acked, a.lastEnd)
 	for _, s := range j.it.SpansOf(a.device) {
 		if s.Version == version {
 			latest = min(latest, s.From)

@@ -102,20 +102,33 @@ func (j *judge) checkTop(top timeline.Version) {
 	}
 	const detail = "its write saved as version %d came after the one that ends on top, as version %d"
 	winner := j.attempts[body]
-	op, forgot := j.savedAfter(winner.lastEnd), false
+	op, repeated := j.savedAfter(winner.lastEnd), false
 	if op == nil && body != deletion { // the records do not tell a deletion's repeat from another deletion
-		op = j.savedAfter(winner.acked)
-		forgot = !j.t.Device[winner.device].Intact(j.it.Number, winner.firstSent, winner.lastEnd) || !j.soleOwner(winner.device, winner.firstSent)
+		op, repeated = j.savedAfter(winner.acked), true
+	}
+	if op == nil {
+		return
+	}
+	// An owner whose disk is whole knows the order. Otherwise it takes the holders' disks, and clocks that have not changed.
+	since := op.Sent
+	if repeated {
+		since = winner.firstSent
 	}
 	switch {
-	case op == nil:
-	case forgot:
-		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; that was repeated to an owner that may have forgotten its key", op.Version, top.Number)
-	case j.t.Device[op.Device].Intact(j.it.Number, op.Sent, j.t.End) && j.soleOwner(op.Device, op.Sent):
+	case !j.soleOwner(op.Device, since):
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it had a twin or was lost for good, so nobody knows their order", op.Version, top.Number)
+	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End), j.backupsIntact(winner.firstSent) && j.clockError(winner.firstSent, j.t.End) == 0:
 		j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
 	default:
-		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it lost its disk again or had a twin, so nobody knows their order", op.Version, top.Number)
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it lost its disk, and a backup did too or a clock changed, so nobody may know their order", op.Version, top.Number)
 	}
+}
+
+// backupsIntact reports whether no device that has backed the item up since a time has had harm done to its disk.
+func (j *judge) backupsIntact(from record.Ms) bool {
+	return !slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		return s.Pinned && s.To >= from && !j.it.Owns(s.Device, s.From) && !j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End)
+	})
 }
 
 // savedAfter returns the last saved write that was first sent after a time, or nil.

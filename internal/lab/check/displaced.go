@@ -7,23 +7,50 @@ import (
 	"example.com/cairn/internal/lab/timeline"
 )
 
-var displacedLost = rule{Survives, "displaced-lost"}
+var (
+	displacedLost  = rule{Survives, "displaced-lost"}
+	displacedAlone = rule{Survives, "displaced-on-one-disk"}
+)
 
 // checkDisplaced looks on the disks for each saved body that its owner wrote over without having seen it.
+// After a calm it is on two.
 func (j *judge) checkDisplaced() {
 	if !j.t.Inspected || len(j.it.Versions) < 2 {
 		return
 	}
 	for _, v := range j.it.Versions[:len(j.it.Versions)-1] {
-		if v.Acked == timeline.Never || j.mayBeDeletion(v.Number) || j.onAnyDisk(v.Number) {
+		if v.Acked == timeline.Never || j.mayBeDeletion(v.Number) || j.wasSavedAgain(v.Number) {
 			continue
 		}
-		if at, forgotten := j.forgottenAt(v.Number); forgotten && j.allWrittenAfter(j.it.Above(v.Number), at) {
-			if backup := j.intactBackup(v.Number, at); backup != nil {
-				j.judgeDisplaced(backup, at)
+		at, forgotten := j.forgottenAt(v.Number)
+		if !forgotten || !j.allWrittenAfter(j.it.Above(v.Number), at) {
+			continue
+		}
+		var holders []int32
+		for _, b := range j.it.Bodies {
+			if b.Version == v.Number {
+				holders = append(holders, b.Device)
 			}
 		}
+		switch backup := j.intactBackup(v.Number, at); {
+		case backup == nil:
+		case len(holders) == 0:
+			j.judgeDisplaced(backup, at)
+		case len(holders) == 1 && j.t.Calm && j.t.RunsAtEnd(holders[0]) && j.t.RunsAtEnd(j.it.Owner):
+			finding := j.finding(displacedAlone, j.t.End, holders[0], "has the only body of version %d, which its owner wrote over without having seen it", v.Number)
+			lone := j.placed(v.Number, holders)
+			if links := j.t.Links(j.t.SecondOf(j.t.End) - 1); !links.Good(holders[0], lone.owner) {
+				lone.owner = -1 // only a neighbour can take it
+			}
+			j.lone = append(j.lone, loneVersion{finding, lone})
+		}
 	}
+}
+
+// wasSavedAgain reports whether a higher version has the same body, so that the owner has seen it after all.
+func (j *judge) wasSavedAgain(version uint64) bool {
+	body, known := j.bodyOf[version]
+	return known && slices.ContainsFunc(j.it.Above(version), func(v timeline.Version) bool { return j.bodyOf[v.Number] == body })
 }
 
 // judgeDisplaced excuses a backup that was released in the millisecond of its owner's loss, and

@@ -375,7 +375,18 @@ func TestCalmEnding(t *testing.T) {
 			s.save(9000, 13).Digest = 11
 			s.onDisks(13, 11, owner, backup)
 		}},
-		{name: "its owner had lost the key", excused: breaks(latestNotOnTop), play: func(s *script) {
+		{name: "its owner had lost the key, and the backup its list of writes", excused: breaks(latestNotOnTop), play: func(s *script) {
+			s.run.Calm = true
+			s.save(1000, 11)
+			s.save(2000, 12)
+			s.wipe(3000, owner)
+			s.wipe(3000, backup)
+			s.hold(2500, reader, 12)
+			s.save(9000, 13).Digest = 11
+			s.report(9500, reader, 12, record.Evicted)
+			s.onDisks(13, 11, owner, backup)
+		}},
+		{name: "only its owner had lost the key", broken: breaks(latestNotOnTop), play: func(s *script) {
 			s.run.Calm = true
 			s.save(1000, 11)
 			s.save(2000, 12)
@@ -390,6 +401,13 @@ func TestCalmEnding(t *testing.T) {
 			s.pin(9500, backup, 11)
 			s.read(20_000, backup, 11, 5100).Digest = 5
 			s.onDisks(11, 5, owner, backup, spare)
+			s.onDisks(10, 10, owner, backup)
+		}},
+		{name: "what the owner wrote over unseen ends on one disk", broken: breaks(displacedAlone), play: func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, owner)
+			s.save(5000, 11)
+			s.onDisks(11, 11, owner, backup)
 			s.onDisks(10, 10, backup)
 		}},
 		{name: "what the owner wrote over unseen is gone", broken: breaks(displacedLost), play: func(s *script) {

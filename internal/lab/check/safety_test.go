@@ -59,6 +59,12 @@ func TestSaved(t *testing.T) {
 			s.write(1000, 11, record.Unconfirmed)
 			s.pin(9000, backup, 11)
 			s.pin(9040, owner, 11)
+			s.read(10_000, backup, 11, 1000)
+		}},
+		{name: "its age counts from then, not from its sending", broken: breaks(wrongAge), play: func(s *script) {
+			s.write(1000, 11, record.Unconfirmed)
+			s.pin(9000, backup, 11)
+			s.pin(9040, owner, 11)
 			s.read(10_000, backup, 11, 9040)
 		}},
 		{name: "a refused write is read", broken: breaks(notSavedAppeared), play: func(s *script) {

@@ -3,6 +3,7 @@ package search
 import (
 	"time"
 
+	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -13,13 +14,16 @@ var episodes = []episode{
 	lasting(scenario.Kill, scenario.Start),
 	lasting(scenario.Pause, scenario.Resume),
 	lasting(scenario.Mute, scenario.Unmute),
+	lasting(scenario.Deafen, scenario.Undeafen),
 	lasting(scenario.DiskFull, scenario.DiskOK),
 	lasting(scenario.FailSync, scenario.DiskOK),
+	(*planner).slowDisk,
 	(*planner).powerLoss,
 	(*planner).restartLoop,
 	(*planner).wipe,
 	(*planner).rollback,
 	(*planner).wrongClock,
+	(*planner).startsIn1970,
 	(*planner).spoilFile,
 	(*planner).badAir,
 }
@@ -47,7 +51,7 @@ func (p *planner) drawFaults() {
 	}
 	for device := range p.devices {
 		// The second start sets off a power failure that was waiting for a stopped device to run.
-		p.play(p.Storm, device, scenario.DiskOK, scenario.AirOK, scenario.Unmute, scenario.Resume, scenario.Start, scenario.Start)
+		p.play(p.Storm, device, scenario.DiskOK, scenario.AirOK, scenario.Unmute, scenario.Undeafen, scenario.Resume, scenario.Start, scenario.Start)
 	}
 	if p.oneIn(50) {
 		p.play(p.Storm, pick(p, 0, p.devices-1), scenario.Kill, scenario.Wipe) // an end of the chain is lost for good
@@ -75,6 +79,11 @@ func lasting(begin, end scenario.FaultKind) episode {
 	}
 }
 
+func (p *planner) slowDisk(at time.Duration, device int) {
+	p.fault(at, device, scenario.SlowDisk, int(p.logUniform(20, 5000)))
+	p.play(at+p.awhile(), device, scenario.DiskOK)
+}
+
 func (p *planner) powerLoss(at time.Duration, device int) {
 	p.fault(at, device, scenario.Crash, p.IntN(20))
 	p.play(at+p.between(time.Second, 30*time.Second), device, scenario.Start)
@@ -99,6 +108,7 @@ func (p *planner) rollback(at time.Duration, device int) {
 }
 
 // comeBack starts a device that has lost its disk, perhaps with a wrong clock, and has it write soon.
+// Its clients may send earlier writes again, however many came after them.
 func (p *planner) comeBack(at time.Duration, device int) {
 	if p.oneIn(3) {
 		p.wrongClock(at, device)
@@ -108,11 +118,40 @@ func (p *planner) comeBack(at time.Duration, device int) {
 	for range p.IntN(3) {
 		p.writeOwn(at+p.between(10*time.Millisecond, 10*time.Second), device, device)
 	}
+	var earlier []int
+	for n, w := range p.Writes {
+		if w.Device == device && w.At < at {
+			earlier = append(earlier, n)
+		}
+	}
+	for range min(p.IntN(4), len(earlier)) {
+		n, when := pick(p, earlier...), at+p.between(time.Second, 40*time.Second)
+		if p.repeat(n, when); p.oneIn(2) { // over an edit that was made since the loss
+			p.write(max(at, when-p.between(time.Second, 10*time.Second)), device, p.Writes[n].Item)
+		}
+	}
 }
 
 func (p *planner) wrongClock(at time.Duration, device int) {
-	skew := pick[time.Duration](p, 0, -1, -1, 1) * p.between(time.Second, 1000*time.Hour)
-	p.Faults = append(p.Faults, scenario.Fault{At: at, Kind: scenario.Skew, Device: device, Skew: skew})
+	p.setClock(at, device, pick[time.Duration](p, 0, -1, -1, 1)*p.between(time.Second, 1000*time.Hour))
+}
+
+func (p *planner) setClock(at time.Duration, device int, skew time.Duration) {
+	p.Faults = append(p.Faults, scenario.Fault{At: min(at, p.Storm), Kind: scenario.Skew, Device: device, Skew: skew})
+}
+
+// startsIn1970 restarts a board that has no real-time clock. It may be told the time while it runs.
+func (p *planner) startsIn1970(at time.Duration, device int) {
+	for range int(p.logUniform(1, 9)) {
+		p.play(at, device, scenario.Kill)
+		p.setClock(at, device, time.Unix(0, 0).Sub(district.Wall(at)))
+		p.play(at, device, scenario.Start)
+		if at += p.between(time.Second, 20*time.Second); !p.oneIn(3) {
+			p.setClock(at, device, 0)
+		}
+		p.writeOwn(at, device, device)
+		at += p.between(100*time.Millisecond, 10*time.Second)
+	}
 }
 
 func (p *planner) spoilFile(at time.Duration, device int) {

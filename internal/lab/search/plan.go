@@ -38,8 +38,8 @@ type Plan struct {
 // Write is a write or a deletion, which its client may send again with the same key.
 type Write struct {
 	scenario.Op
-	RepeatAfter time.Duration // 0 for never
-	Dated       bool          // its client says whether each sending is a repeat, and how late
+	RepeatsAfter []time.Duration
+	Dated        bool // its client says whether each sending is a repeat, and how late
 }
 
 // planner draws a Plan.
@@ -124,17 +124,25 @@ func (p *planner) drawMovement() {
 // drawItems also sets a budget that may be tight, or too small for every backup.
 func (p *planner) drawItems() {
 	biggest := pick(p, 2_000.0, 2_000, 20_000, 20_000, 60_000, item.MaxBodyBytes)
+	count, owners := 1+p.IntN(10), p.devices
+	if p.oneIn(12) { // a flood of notes, mostly of one owner
+		count, owners, biggest = int(p.logUniform(65, 400)), pick(p, 1, 1, 2), 3000
+	}
 	total, largest := 0, 0
-	for n := range 1 + p.IntN(10) {
+	for n := range count {
 		it := scenario.Item{
-			Owner: p.IntN(p.devices), Name: fmt.Sprint("item/", n),
+			Owner: p.IntN(owners), Name: fmt.Sprint("item/", n),
 			Bytes: int(p.logUniform(32, biggest)), Exists: !p.oneIn(4),
 		}
 		p.Items = append(p.Items, it)
 		total, largest = total+it.Bytes+item.MaxHeadBytes, max(largest, it.Bytes+item.MaxHeadBytes)
 	}
 	if p.CopyBudgetBytes = roomyBudget; p.oneIn(2) {
-		p.CopyBudgetBytes = int64(p.logUniform(float64(3*largest), float64(4*largest+2*total)))
+		least := 3 * largest
+		if owners < p.devices { // the backups that a device starts with must fit
+			least += total
+		}
+		p.CopyBudgetBytes = int64(p.logUniform(float64(least), float64(4*largest+2*total)))
 	}
 }
 
@@ -152,19 +160,42 @@ func (p *planner) drawLoad() {
 			p.write(at+p.between(time.Millisecond, 300*time.Millisecond), p.Items[n].Owner, n)
 		}
 	}
+	if p.oneIn(4) {
+		p.drawBurst()
+	}
 }
 
-func (p *planner) write(at time.Duration, device, n int) {
+// drawBurst has a program write fast: one item again and again, or one item after another.
+func (p *planner) drawBurst() {
+	at, n, stride := p.moment(), p.IntN(len(p.Items)), pick(p, 0, 0, 1)
+	gap := p.between(100*time.Millisecond, time.Second)
+	for range int(p.logUniform(5, 200)) {
+		if p.write(at, p.Items[n].Owner, n) && p.Items[n].Bytes > 3000 {
+			p.Writes[len(p.Writes)-1].Changed = 16 // or the air could not carry it
+		}
+		at, n = at+gap, (n+stride)%len(p.Items)
+	}
+}
+
+// write reports whether there was time for it before the calm.
+func (p *planner) write(at time.Duration, device, n int) bool {
+	if at >= p.Storm {
+		return false
+	}
 	w := Write{Op: scenario.Op{At: at, Kind: scenario.Write, Client: p.IntN(4), Device: device, Item: n}}
 	w.Changed = pick(p, 16, 200, item.MaxBodyBytes)
 	if p.oneIn(12) {
 		w.Kind = scenario.Delete
 	}
-	if p.oneIn(5) {
-		w.RepeatAfter = p.between(100*time.Millisecond, time.Minute)
+	if p.Writes = append(p.Writes, w); p.oneIn(5) {
+		p.repeat(len(p.Writes)-1, at+p.between(100*time.Millisecond, time.Minute))
 	}
-	if at+w.RepeatAfter < p.Storm {
-		p.Writes = append(p.Writes, w)
+	return true
+}
+
+func (p *planner) repeat(write int, at time.Duration) {
+	if w := &p.Writes[write]; w.At < at && at < p.Storm {
+		w.RepeatsAfter = append(w.RepeatsAfter, at-w.At)
 	}
 }
 

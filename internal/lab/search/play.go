@@ -25,7 +25,7 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	defer s.Close()
 	p.playWrites(s)
 	s.RunFor(p.Duration() - s.Now())
-	for n := range p.Items {
+	for n := 0; n < len(p.Items); n += 1 + len(p.Items)/maxAudited {
 		p.readEverywhere(s, n)
 	}
 	return s.Finish(true)
@@ -39,8 +39,8 @@ func (p *Plan) playWrites(s *sim.Sim) {
 	var sendings []sending
 	for n, w := range p.Writes {
 		sendings = append(sendings, sending{w.At, n})
-		if w.RepeatAfter > 0 {
-			sendings = append(sendings, sending{w.At + w.RepeatAfter, n})
+		for _, after := range w.RepeatsAfter {
+			sendings = append(sendings, sending{w.At + after, n})
 		}
 	}
 	slices.SortStableFunc(sendings, func(a, b sending) int { return cmp.Compare(a.at, b.at) })
@@ -51,7 +51,7 @@ func (p *Plan) playWrites(s *sim.Sim) {
 		switch {
 		case calls[next.write] != nil:
 			if repeat := s.Repeat(calls[next.write]); w.Dated {
-				repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, w.RepeatAfter
+				repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, next.at-w.At
 			}
 			continue
 		case w.Kind == scenario.Delete:
@@ -74,8 +74,12 @@ func (p *Plan) readEverywhere(s *sim.Sim, item int) {
 	}
 }
 
-// auditWait is long enough for the largest item to cross the longest chain.
-const auditWait = 20 * time.Second
+const (
+	// auditWait is long enough for the largest item to cross the longest chain.
+	auditWait = 20 * time.Second
+	// Of more items than this, the final reads take a sample. The disks are inspected for all.
+	maxAudited = 20
+)
 
 // Failure is a seed that broke a promise, or that could not be played to its end.
 type Failure struct {
