@@ -85,6 +85,13 @@ func (a *arbiter) reconsider(i store.Index) {
 	}
 }
 
+// listed follows new entries in an item's list of writes, which may show that an own write was a repeat.
+func (a *arbiter) listed(key item.Key) {
+	if i, known := a.store.Find(key); known && a.owns(i) && len(a.shelf.of(i)) > 1 {
+		a.open(i)
+	}
+}
+
 // forked reports whether an item has a version, here or shown, that is not known to be an ancestor of the held one.
 func (a *arbiter) forked(i store.Index) bool {
 	return a.disputes[i] != nil && len(a.disputes[i].shown) > 0 || a.shelf.hasDisplaced(i)

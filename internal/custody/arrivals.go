@@ -123,6 +123,7 @@ func (k *Keeper) recheck() {
 		}
 	}
 	k.shelf.restore()
+	k.shelf.scrub()
 	for _, i := range k.arbiter.unheld() {
 		k.Learned(k.now, i)
 	}

@@ -37,6 +37,7 @@ type auditor struct {
 // audit is one such telling, a message at a time.
 type audit struct {
 	left, sent    []store.Body
+	named         int          // of the partner's toName
 	toShow        []store.Body // whose commits the owner has asked for
 	showing       *item.Commit // the one that is being sent, or nil
 	token         uint64
@@ -103,12 +104,21 @@ func (au *auditor) next(p *partner) {
 	writeFlag(&w, au.partners.asked(p))
 	for ; a.showing == nil && len(a.left) > 0 && len(a.sent) < claimsPerMessage; a.left = a.left[1:] {
 		if s := au.shelf.read(a.left[0]); s != nil {
-			au.idOf(a.left[0]).write(&w)
-			w.Fixed(uint64(s.Line), 4)
+			writeClaim(&w, &s.Commit)
 			a.sent = append(a.sent, a.left[0])
 		}
 	}
+	for ; a.showing == nil && a.named < len(p.toName) && len(a.sent) < claimsPerMessage; a.named++ {
+		c := p.toName[a.named]
+		writeClaim(&w, c)
+		a.sent = append(a.sent, store.Body{}) // it is no longer held, so the verdict does not matter
+	}
 	a.claim = w
+}
+
+func writeClaim(w *wire.Writer, c *item.Commit) {
+	versionID{c.Key(), c.Version}.write(w)
+	w.Fixed(uint64(c.Line), 4)
 }
 
 func (au *auditor) step() {
@@ -153,6 +163,9 @@ func (au *auditor) hearVerdict(m *heard) {
 	recorded := true
 	for n, b := range a.sent {
 		v := verdict(verdicts[n])
+		if b.Version == 0 {
+			continue
+		}
 		if v&show != 0 && m.from == au.store.Entry(b.Index).OwnerID && a.showing == nil {
 			a.toShow = append(a.toShow, b)
 		}
@@ -167,14 +180,14 @@ func (au *auditor) hearVerdict(m *heard) {
 		p.audit, p.audited, p.auditAt = nil, false, au.now
 	case !recorded:
 		p.audit, p.audited, p.restUntil = nil, false, au.now+auditGap
-	case len(a.left)+len(a.toShow) > 0:
+	case len(a.left)+len(a.toShow) > 0 || a.named < len(p.toName):
 		au.next(p)
 	default:
 		if p.askedAt <= a.began { // a later request needs an audit of its own
 			p.askedAt = wire.LongAgo
 		}
 		p.audit, p.audited, p.known, p.heard = nil, true, answerer, au.now
-		p.restUntil, p.noteIsOld, p.unmet = au.now+auditGap, false, false
+		p.restUntil, p.noteIsOld, p.unmet, p.toName = au.now+auditGap, false, false, nil
 		au.partners.note(p)
 		au.counters["audits"]++
 	}

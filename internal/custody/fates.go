@@ -58,6 +58,9 @@ func (s *shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 		if !judged && b.Role == store.Pinned && other != nil && b.Version < other.Version {
 			fate = history.Displaced // it cannot be read just now
 		}
+		if c := s.commit(b); judged && b.Role == store.Pinned && other != nil && c.Line != other.Line && c.Mark != 0 && !s.owns(i) {
+			s.toName = append(s.toName, c)
+		}
 		if fate != history.Spent || b.Role != store.Pinned {
 			err = errors.Join(err, s.apply(b, fate))
 		} else {
@@ -94,7 +97,7 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 		if s.isReplaced(b) {
 			b.Partner, b.Since = 0, s.now
 		}
-		b.Role, s.newlyDisplaced = store.Displaced, append(s.newlyDisplaced, s.store.Entry(b.Index).OwnerID)
+		b.Role, s.toCompare = store.Displaced, append(s.toCompare, s.store.Entry(b.Index).OwnerID)
 	case history.Replaced:
 		s.date(b, s.timing(b))
 		b.Role, b.Partner, b.PartnerDisk, b.Since = store.Displaced, s.self, 0, s.now

@@ -190,7 +190,8 @@ func (in *intake) hearOffer(m *heard) {
 		in.refuse(v, refuseSuperseded)
 		return
 	}
-	if v.stage == reserved {
+	if v.stage == reserved || v.stage == stored && !in.shelf.bound(in.shelf.find(versionID{v.key, v.version})) {
+		v.stage = reserved
 		in.collect(v)
 	}
 	if v.stage == stored {
@@ -327,7 +328,7 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	} else {
 		b.Role = store.Displaced
 		err = cmp.Or(in.shelf.put(b, s), in.shelf.sortOut(b.Index, nil))
-		in.shelf.newlyDisplaced = append(in.shelf.newlyDisplaced, item.IDOf(s.Owner))
+		in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
 	}
 	if err == nil {
 		in.shelf.date(b, t)

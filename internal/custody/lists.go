@@ -26,10 +26,11 @@ const (
 // lists keeps each item's writes, and fills the gaps in them from other devices.
 type lists struct {
 	*device
-	of      map[item.Key]history.List
-	order   []versionID // oldest first
-	added   uint64      // entries so far, on this disk
-	queries []*query
+	of       map[item.Key]history.List
+	order    []versionID // oldest first
+	added    uint64      // entries so far, on this disk
+	queries  []*query
+	onFilled func(item.Key)
 }
 
 // query asks one device, or anyone in reach, for entries.
@@ -195,6 +196,7 @@ func (l *lists) hearList(m *heard) {
 				l.add(g.key, e)
 			}
 		}
+		l.onFilled(g.key)
 		if next := l.of[g.key].Gap(g.version); next != 0 && next != missing.version {
 			open = append(open, g)
 		} else {

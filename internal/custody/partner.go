@@ -43,7 +43,8 @@ type partner struct {
 	unmet        bool          // this device had it at its start, and they have not compared since
 
 	audit         *audit
-	audited       bool // it has answered for all that they share, in its present run
+	toName        []*item.Commit // see shelf
+	audited       bool           // it has answered for all that they share, in its present run
 	auditAt       time.Duration
 	restUntil     time.Duration // after its last audit
 	askedAt       time.Duration // when this device last came to need its claims, or wire.LongAgo
@@ -151,10 +152,16 @@ func (ps *partners) needed() map[*partner]bool {
 // review gives up the partners that are known or presumed to have lost a
 // body. Being out of reach is not enough, or every split would start a storm.
 func (ps *partners) review() {
-	for _, owner := range ps.shelf.newlyDisplaced {
-		ps.askToCompare(owner)
+	for _, id := range ps.shelf.toCompare {
+		ps.askToCompare(id)
 	}
-	ps.shelf.newlyDisplaced = nil
+	for _, c := range ps.shelf.toName {
+		if p := ps.get(item.IDOf(c.Owner)); len(p.toName) < maxHints {
+			p.toName = append(p.toName, c)
+			ps.askToCompare(p.id)
+		}
+	}
+	ps.shelf.toCompare, ps.shelf.toName = nil, nil
 	needed := ps.needed()
 	for _, p := range ps.list {
 		if p.unmet = p.unmet && !ps.aDayHasPassed(ps.startedAt); !needed[p] && !p.unmet && !ps.asked(p) && ps.now >= p.releasedUntil {

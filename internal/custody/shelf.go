@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -18,16 +19,19 @@ var blindGuess = store.GuessFor(10 * 365 * 24 * time.Hour)
 // Replaced is a displaced one whose partner is this device: it needs no other.
 type shelf struct {
 	*device
-	notices *notices
-	records map[store.Index][]*record // may name bodies that have gone
-	undone  uint64                    // the store's count, when the records were made
+	notices  *notices
+	records  map[store.Index][]*record // may name bodies that have gone
+	scrubbed int
+	undone   uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
 	kept, replaced []store.Body
 	shared         map[item.DeviceID]int // bytes among the kept, by partner
 
-	newlyDisplaced []item.DeviceID // owners that have yet to be told
+	// For the next review of partners.
+	toCompare []item.DeviceID
+	toName    []*item.Commit // of backups that another run of their owner has replaced: it may lack the writes before them
 }
 
 // record is what this run knows of a body, beyond what the store does.
@@ -144,6 +148,9 @@ func (s *shelf) read(b store.Body) *item.Sealed {
 	if err != nil && b.Role != store.Copy {
 		s.changed()
 	}
+	if errors.Is(err, store.ErrDamaged) && s.isDisplaced(b) && b.Partner != 0 {
+		s.toCompare = append(s.toCompare, b.Partner)
+	}
 	return sealed
 }
 
@@ -258,6 +265,14 @@ func (s *shelf) announce(sealed *item.Sealed, t history.Timing) {
 		guess = blindGuess + store.Guess(s.rand.Uint32()) // wrong by an amount of its own
 	}
 	s.host.Announce(store.ListingOf(sealed, t.At), guess)
+}
+
+// scrub reads a displaced body, as the store does the pinned ones, so that damage is found.
+func (s *shelf) scrub() {
+	if displaced := slices.DeleteFunc(slices.Clone(s.bodies()), func(b store.Body) bool { return b.Role != store.Displaced }); len(displaced) > 0 {
+		s.scrubbed++
+		s.read(displaced[s.scrubbed%len(displaced)])
+	}
 }
 
 // restore pins the bodies that were set aside for a version which the disk then failed to take.

@@ -80,7 +80,7 @@ func (wr *writer) compose(w *write, i store.Index) item.Commit {
 			c.Line = last.Line
 		}
 		// A deletion is to erase, so it keeps what it replaces only if there is cause.
-		history.Replace(&c, parent, wr.mayRepeat(w) && (!w.Delete || wr.partners.mayHaveForgotten()))
+		history.Replace(&c, parent, wr.mayRepeat(w) && (!w.Delete || w.RepeatAfter == 0 && wr.partners.mayHaveForgotten()))
 		wr.lists.addCommit(parent)
 	}
 	return c

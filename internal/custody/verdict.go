@@ -77,12 +77,12 @@ func (au *auditor) judge(claimant item.DeviceID, id versionID, line uint32) verd
 	if !known || !au.owns(i) || au.host.Twin() {
 		return v
 	}
+	if v == lacking {
+		au.lists.fill(claimant, id, nil)
+	}
 	head := au.writer.head(id.key)
 	if head != nil && head.Follows(&item.Commit{Line: line, Version: id.version}) {
 		return verdict(history.FateUnder(head, id.version))
-	}
-	if v == lacking {
-		au.lists.fill(claimant, id, nil)
 	}
 	if id.version < au.highest(id.key) {
 		v |= au.arbiter.verdictOn(i, id.version, claimant)

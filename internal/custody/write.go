@@ -188,7 +188,12 @@ func (wr *writer) awaitHistory(w *write) (waits bool) {
 	if head := wr.head(w.key); head != nil {
 		wr.lists.addCommit(head)
 	}
-	unlisted := wr.mayRepeat(w) && wr.signed[i].Last != highest.version && !wr.lists.whole(highest)
+	// Each write asks for a list that has gaps, but only a run's first waits for it.
+	unlisted := w.placement == nil && !wr.lists.whole(highest)
+	if unlisted {
+		wr.lists.fill(anyone, highest, nil)
+	}
+	unlisted = unlisted && wr.mayRepeat(w) && wr.signed[i].Last != highest.version
 	if lacks && wr.outdated(w) {
 		for _, waiting := range w.waiters {
 			w.recoverBy = max(w.recoverBy, waiting.deadline)
@@ -197,9 +202,7 @@ func (wr *writer) awaitHistory(w *write) (waits bool) {
 	if !lacks && !unlisted || wr.now >= w.recoverBy {
 		return false
 	}
-	if wr.stopPlacing(w); unlisted {
-		wr.lists.fill(anyone, highest, nil)
-	}
+	wr.stopPlacing(w)
 	if lacks && w.hurriedTo < w.recoverBy {
 		w.hurriedTo = w.recoverBy
 		wr.host.Hurry(i, w.recoverBy)

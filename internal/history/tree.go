@@ -81,10 +81,13 @@ func (t *tree) writes(c Saved) map[item.Mark]item.Version {
 	return t.chains[c.Version]
 }
 
-// isRepeat reports whether c's write had been saved before, on a branch that c's signer had forgotten.
+// isRepeat reports whether c's write had been saved before, which c's signer had forgotten.
 func (t *tree) isRepeat(c Saved) bool {
 	mark := MarkOf(c.Commit)
-	return t.signings[mark] > 1 && slices.ContainsFunc(t.saved, func(s Saved) bool {
+	if t.signings[mark] < 2 {
+		return false
+	}
+	return t.writes(c)[mark] != t.firstNumber(c.Version) || slices.ContainsFunc(t.saved, func(s Saved) bool {
 		first := t.writes(s)[mark]
 		return older(s, c) && first != 0 && !t.past(c)[first]
 	})

@@ -200,6 +200,9 @@ func (w *world) events() []event {
 			event{"lose the disk", func(w *world) { w.loseDisk(w.snapshot, false) }},
 			event{"lose the disk and the clock", func(w *world) { w.loseDisk(w.snapshot, true) }})
 	}
+	if w.losses > 0 && len(w.owner.saved) == 0 && len(w.holder().saved) > 0 {
+		events = append(events, event{"fetch a copy", func(w *world) { w.owner.add(w.holder().top(), nil) }})
+	}
 	if w.losses > 0 && !w.wrongAges {
 		events = append(events, event{"reverse the holder's times", (*world).reverseTimes})
 	}

@@ -36,7 +36,7 @@ func (j *judge) checkDisplaced() {
 		case backup == nil:
 		case len(holders) == 0:
 			j.judgeDisplaced(backup, at)
-		case len(holders) == 1 && j.t.Calm && j.t.RunsAtEnd(holders[0]) && j.t.RunsAtEnd(j.it.Owner):
+		case len(holders) == 1 && j.t.Calm && j.survived(j.it.Versions[len(j.it.Versions)-1].Number) && j.t.RunsAtEnd(holders[0]) && j.t.RunsAtEnd(j.it.Owner):
 			finding := j.finding(displacedAlone, j.t.End, holders[0], "has the only body of version %d, which its owner wrote over without having seen it", v.Number)
 			lone := j.placed(v.Number, holders)
 			if links := j.t.Links(j.t.SecondOf(j.t.End) - 1); !links.Good(holders[0], lone.owner) {
