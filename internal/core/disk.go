@@ -27,9 +27,9 @@ type diskHold struct {
 	passing *item.Sealed // which may not be stored by then
 }
 
-// DriveDisk leaves all writing to the driver from now on. After every Step it
-// asks NextDiskWork, runs that, and reports back with DiskDone.
-func (n *Node) DriveDisk() { n.store.Drive() }
+// DriveDisk says whether all writing is left to the driver, who after every Step asks NextDiskWork,
+// runs that, and reports back with DiskDone. Otherwise, as after Start, each call waits for the disk.
+func (n *Node) DriveDisk(driven bool) { n.store.Drive(driven) }
 
 // NextDiskWork returns nil if there is none, or the last is not done.
 func (n *Node) NextDiskWork() *DiskWork { return n.store.Work() }

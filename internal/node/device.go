@@ -107,7 +107,10 @@ func (d *Device) Run(ctx context.Context, r radio.Radio) error {
 	closeRadio := sync.OnceFunc(func() { r.Close() })
 	defer closeRadio()
 	defer context.AfterFunc(ctx, closeRadio)()
-	d.do(func(core.Clock) { d.radio, d.timer = r, time.AfterFunc(longestSleep, d.wake) })
+	d.do(func(core.Clock) {
+		d.radio, d.timer = r, time.AfterFunc(longestSleep, d.wake)
+		d.core.DriveDisk(true)
+	})
 	defer d.do(func(core.Clock) { d.radio = nil; d.timer.Stop() })
 	for {
 		in, err := r.Receive()

@@ -113,7 +113,7 @@ func (p *play) run() {
 
 func (p *play) start() {
 	if p.store, p.waits = open(p.t, p.disk), nil; p.driven {
-		p.store.Drive()
+		p.store.Drive(true)
 	}
 }
 

@@ -12,9 +12,9 @@ const (
 	maxBatchWriteBytes = 1 << 20
 )
 
-// Drive leaves all writing to the caller from now on, who takes each batch from
-// Work, runs it and gives it to Finish. Until then every call does its own.
-func (s *Store) Drive() { s.driven = true }
+// Drive says whether all writing is left to a driver, who takes each batch from
+// Work, runs it and gives it to Finish. Otherwise, as after Open, every call does its own.
+func (s *Store) Drive(driven bool) { s.driven = driven }
 
 // catchUp does the work at once if there is no driver, and returns the first error.
 func (s *Store) catchUp() (err error) {

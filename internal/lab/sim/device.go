@@ -102,6 +102,7 @@ func (d *device) tick() {
 	if !due && !fixDue {
 		return
 	}
+	d.node.DriveDisk(true)
 	d.sendCalls(now)
 	clock := d.clock(now)
 	if fixDue {
@@ -110,6 +111,8 @@ func (d *device) tick() {
 	if due {
 		d.step(clock)
 	}
+	// Between ticks a script may call the node directly, and an instant disk has then done its part on return.
+	d.node.DriveDisk(d.card.syncTime > 0 || d.card.work != nil)
 }
 
 func (d *device) step(clock core.Clock) {
