@@ -249,6 +249,7 @@ func BenchmarkSlowCard(b *testing.B) {
 		began := time.Now()
 		bob.savesAtOnce(numbered(fmt.Sprint("burst", len(bursts), "/"), 16))
 		bursts = append(bursts, time.Since(began))
+		time.Sleep(time.Second)
 	}
 	reader.Wait()
 	slices.Sort(reads)
