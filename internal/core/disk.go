@@ -125,3 +125,27 @@ func (n *Node) heldByDisk(w *waiter, i store.Index, passing *item.Sealed) bool {
 	}
 	return true
 }
+
+// asOnDisk has a holding say "pinned" exactly while no crash can take the version from this device. Another's
+// version that is pending here counts, since every start pins it again; an own one must be placed anew.
+func (n *Node) asOnDisk(i store.Index, was, is Holding) Holding {
+	e := n.store.Entry(i)
+	secure := func(version item.Version) bool {
+		b, _ := n.store.OnDisk(i, version)
+		return b.Role == store.Pinned || b.Role == store.Pending && e.OwnerID != n.self
+	}
+	switch {
+	case is.Pinned && !secure(is.Version):
+		is.Pinned, n.holdings.unwritten = false, append(n.holdings.unwritten, i)
+	case was.Pinned && is.Version < was.Version && secure(was.Version) && n.isPending(i, was.Version): // the disk refused its new role
+		if is = was; e.Version > is.Version {
+			is.State = Retired
+		}
+	}
+	return is
+}
+
+func (n *Node) isPending(i store.Index, version item.Version) bool {
+	b, _ := n.store.Body(i, version)
+	return b.Role == store.Pending
+}

@@ -8,11 +8,12 @@ import (
 
 // holdings turns changes of the store and the catalog into one report for each item and step.
 type holdings struct {
-	reported map[store.Index]Holding
-	touched  []store.Index
-	fetched  []store.Index
-	evicted  []store.Index
-	listed   bool // the first report of this run has been made
+	reported  map[store.Index]Holding
+	touched   []store.Index
+	fetched   []store.Index
+	evicted   []store.Index
+	unwritten []store.Index // to be looked at again in the next step
+	listed    bool          // the first report of this run has been made
 }
 
 func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }
@@ -54,7 +55,7 @@ func (n *Node) reportHoldings() {
 	h := &n.holdings
 	for _, i := range h.touched {
 		n.inventory.Update(i)
-		was, is := h.reported[i], n.holding(i)
+		was, is := h.reported[i], n.asOnDisk(i, h.reported[i], n.holding(i))
 		switch {
 		case is == was:
 			continue
@@ -74,5 +75,7 @@ func (n *Node) reportHoldings() {
 		n.output.Holdings = append(n.output.Holdings, Holding{Key: n.store.Entry(0).Key, State: Dropped})
 	}
 	h.listed = true
-	h.touched, h.fetched, h.evicted = h.touched[:0], h.fetched[:0], h.evicted[:0]
+	slices.Sort(h.unwritten)
+	h.touched = append(h.touched[:0], slices.Compact(h.unwritten)...)
+	h.unwritten, h.fetched, h.evicted = h.unwritten[:0], h.fetched[:0], h.evicted[:0]
 }

@@ -92,20 +92,9 @@ func (s *Store) encodeAll() frameWriter {
 	return f
 }
 
-// expected returns what the log should say of a body, before the queued changes
-// add their own records. A removal's is due as soon as it has started.
+// expected returns what the log should say of a body, before the queued changes add their own records.
 func (s *Store) expected(id bodyID) Body {
-	b, held := s.Body(id.index, id.version)
-	for _, c := range s.queue {
-		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 {
-			b, held = c.was[at].Body, !c.removes() || !c.started
-			break
-		} else if c.is.id() == id {
-			held = false
-			break
-		}
-	}
-	if held {
+	if b, ok := s.OnDisk(id.index, id.version); ok {
 		return b
 	}
 	if at := slices.IndexFunc(s.missing, func(b Body) bool { return b.id() == id }); at >= 0 {
