@@ -92,6 +92,15 @@ func (k *Keeper) regain(i store.Index) {
 	}
 }
 
+// relearnUnheld starts again on the own items that seemed to be back until the disk refused them.
+func (k *Keeper) relearnUnheld() {
+	for i := range store.Index(k.store.Len()) {
+		if held, _ := k.store.Held(i); k.owns(i) && held.Version < k.store.Entry(i).Version {
+			k.Learned(k.now, i)
+		}
+	}
+}
+
 // noticeDamage has the pinned bodies brought again that the store has found missing or damaged.
 func (k *Keeper) noticeDamage() {
 	for _, b := range k.store.Lost() {
