@@ -78,7 +78,7 @@ func (n *News) hearAsk(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		n.answer(now, q, nil, aboveAll)
 		return
 	}
-	n.orderSketches(d, parts)
+	n.queueSketches(d, parts)
 }
 
 func (n *News) hearWant(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -151,5 +151,5 @@ func (n *News) AnswersInBulk() bool {
 // Mending reports whether this device owes an answer, or is asking for what it is sure to lack.
 func (n *News) Mending() bool {
 	c := &n.compare
-	return len(n.answers)+len(n.sketches) > 0 || n.flood.wanted || c.due != wire.Never && (c.step == byHashes || c.step == byFilter)
+	return len(n.answers)+len(n.sketches) > 0 || n.flood.wanted || c.due != wire.Never && (c.method == byHashes || c.method == byFilter)
 }

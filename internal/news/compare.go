@@ -23,22 +23,22 @@ const (
 	maxWanted      = 300
 )
 
-// step is the next question of a comparison. Each is dearer than the one before, and finds more differences.
-type step int
+// method is how the next question of a comparison asks. Each is dearer than the one before, and finds more differences.
+type method int
 
 const (
-	byDigest step = iota // the peer sends what the digest shows to be missing, or else its sketch
-	byHashes             // what a sketch has shown
-	byFilter             // a range of versions at a time, from the top
+	byDigest method = iota // the peer sends what the digest shows to be missing, or else its sketch
+	byHashes               // what a sketch has shown
+	byFilter               // a range of versions at a time, from the top
 )
 
 // comparison is this device's pursuit of one neighbour's catalog.
 type comparison struct {
-	peer  item.DeviceID
-	step  step
-	due   time.Duration // wire.Never between comparisons
-	tries int           // since the last answer that led anywhere
-	count uint64        // of this device's changes at the last question
+	peer   item.DeviceID
+	method method
+	due    time.Duration // wire.Never between comparisons
+	tries  int           // since the last answer that led anywhere
+	count  uint64        // of this device's changes at the last question
 
 	askedAt, pause time.Duration // the last question, and what its comparison has cost
 
@@ -102,17 +102,17 @@ func (n *News) stepComparison(now time.Duration) {
 		n.endComparison(now)
 		return
 	}
-	if c.step == byHashes && c.tries == maxTries {
+	if c.method == byHashes && c.tries == maxTries {
 		c.turnToDigest(0) // they may have been superseded meanwhile
 	}
-	if c.step == byDigest && c.blurred {
+	if c.method == byDigest && c.blurred {
 		if c.blurred, c.tries = false, 1; c.detail < maxDetail {
 			c.detail++
 		} else if n.turnToFilters(now, c.sketchMass); c.due == wire.Never {
 			return
 		}
 	}
-	switch c.due, c.count = now+n.patience(), n.count; c.step {
+	switch c.due, c.count = now+n.patience(), n.count; c.method {
 	case byDigest:
 		n.sendAsk(now)
 	case byHashes:
@@ -144,7 +144,7 @@ func (n *News) sendAsk(now time.Duration) {
 
 // turnToDigest goes on with a digest, and sketches of at least the given detail.
 func (c *comparison) turnToDigest(least detail) {
-	c.step, c.unsketched, c.lacked, c.blurred, c.detail = byDigest, allParts, nil, false, max(c.detail, least)
+	c.method, c.unsketched, c.lacked, c.blurred, c.detail = byDigest, allParts, nil, false, max(c.detail, least)
 }
 
 func (n *News) sendWant(now time.Duration, wanted []lacked) {
@@ -171,12 +171,12 @@ func (n *News) turnToFilters(now time.Duration, mass uint64) {
 }
 
 func (c *comparison) beginFilters(now time.Duration) {
-	c.step, c.due, c.tries, c.detail = byFilter, now, 0, 0
+	c.method, c.due, c.tries, c.detail = byFilter, now, 0, 0
 }
 
 // askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
 func (n *News) askBack(now time.Duration, peer item.DeviceID) {
-	if c := &n.compare; c.due == wire.Never || c.step != byFilter {
+	if c := &n.compare; c.due == wire.Never || c.method != byFilter {
 		c.peer, c.high, c.lacked = peer, 0, nil
 		c.beginFilters(now)
 	}
@@ -195,7 +195,7 @@ func (n *News) afterNotices(now time.Duration, from item.DeviceID, fed bool, unn
 	c := &n.compare
 	switch {
 	case c.due == wire.Never:
-	case c.step == byHashes && len(c.lacked) == 0:
+	case c.method == byHashes && len(c.lacked) == 0:
 		n.closeGap(now, c.peer, c.sketchMass)
 	case from == c.peer:
 		if c.tries > 0 && fed {
@@ -226,7 +226,7 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 		n.turnToFilters(now, theirs.mass)
 	case sent > learned+fruitfulAnswer && learned > 0 && n.Store.Refusal() == nil:
 		c.due, c.tries, c.highAt = now, 0, now // much of the answer was lost
-	case c.step != byFilter:
+	case c.method != byFilter:
 		// Some of the answer was lost, or names are on their way.
 		if c.due = now + wire.Between(n.Rand, n.patience()/3, n.patience()); n.count > c.count {
 			c.tries = 0

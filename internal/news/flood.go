@@ -28,7 +28,7 @@ type queued struct {
 	uncovered link.Mask // good neighbours that no sender of it has reached
 	due       time.Duration
 	asker     item.DeviceID // if there is one
-	asked     bool          // send it whoever is covered, unless somebody else does
+	forced    bool          // send it whoever is covered, unless somebody else does
 	describe  bool
 	backlog   bool // which queue it is in
 	repeats   int  // heard from others
@@ -73,12 +73,12 @@ func (f *flood) add(i store.Index, due time.Duration, backlog bool) *queued {
 }
 
 // announce queues a notice for all neighbours.
-func (f *flood) announce(i store.Index, due time.Duration) { f.add(i, due, false).asked = true }
+func (f *flood) announce(i store.Index, due time.Duration) { f.add(i, due, false).forced = true }
 
 func (f *flood) addAsked(i store.Index, due time.Duration, asker item.DeviceID, backlog, describe bool) {
 	q := f.add(i, due, backlog)
 	f.wanted = f.wanted || asker != 0
-	q.asked, q.asker, q.describe = true, asker, q.describe || describe
+	q.forced, q.asker, q.describe = true, asker, q.describe || describe
 }
 
 // owes reports whether notices for an asker have yet to leave.
@@ -88,14 +88,14 @@ func (f *flood) owes(asker item.DeviceID, backlog bool) bool {
 		queue = f.backlog
 	}
 	for _, i := range slices.Backward(queue) {
-		if q := f.waiting[i]; q != nil && q.asked && q.asker == asker {
+		if q := f.waiting[i]; q != nil && q.forced && q.asker == asker {
 			return true
 		}
 	}
 	return false
 }
 
-func (q *queued) needed(good link.Mask) bool { return q.asked || !q.uncovered.And(good).Empty() }
+func (q *queued) needed(good link.Mask) bool { return q.forced || !q.uncovered.And(good).Empty() }
 
 // floodDelay lets the device that would reach the most go first. Meanwhile other notices gather to share its frame.
 func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration {
@@ -147,10 +147,10 @@ func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wi
 			n.hearNewer(now, &h, i, v)
 		case v.Version < mine || n.betterAge(now, i, &v) < 0:
 			n.flood.announce(i, h.due)
-		case n.betterAge(now, i, &v) > 0:
-			n.takeAge(now, i, &v)
-			n.hearRepeat(&h, n.flood.waiting[i], v.form)
 		default:
+			if n.betterAge(now, i, &v) > 0 {
+				n.takeAge(now, i, &v)
+			}
 			n.hearRepeat(&h, n.flood.waiting[i], v.form)
 		}
 	}
@@ -171,7 +171,7 @@ func (n *News) hearRepeat(h *hearing, q *queued, told form) {
 	if q.repeats++; n.negligible(q.uncovered, q.repeats) {
 		q.uncovered = link.Mask{}
 	}
-	q.asked = q.asked && (q.describe && !told.hasName() || q.asker != 0 && h.from != q.asker && !n.Links.Linked(h.from, q.asker))
+	q.forced = q.forced && (q.describe && !told.hasName() || q.asker != 0 && h.from != q.asker && !n.Links.Linked(h.from, q.asker))
 }
 
 // hearNewer learns a version, and queues it for the neighbours that may lack it.

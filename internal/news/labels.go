@@ -12,28 +12,28 @@ import (
 // unfamiliarFor is how long after its saving others may not know a new name.
 const unfamiliarFor = 15 * time.Minute
 
-// history is what this run has seen of an item's name, type and place. It tells how much the item's notices must say.
-type history uint8
+// labelHistory is what this run has seen of an item's name, type and place. It tells how much the item's notices must say.
+type labelHistory uint8
 
 const (
-	seen       history = 1 << iota // a version of it has come
-	named                          // the present version brought its name
-	relabelled                     // its type or place has changed, here or on the way here
+	seen       labelHistory = 1 << iota // a version of it has come
+	named                               // the present version brought its name
+	relabelled                          // its type or place has changed, here or on the way here
 )
 
-// noteHistory is called for each new version of an item, with what came with it.
-func (n *News) noteHistory(i store.Index, with history) {
-	for len(n.histories) <= int(i) {
-		n.histories = append(n.histories, 0)
+// noteLabels is called for each new version of an item, with what came with it.
+func (n *News) noteLabels(i store.Index, with labelHistory) {
+	for len(n.labels) <= int(i) {
+		n.labels = append(n.labels, 0)
 	}
-	n.histories[i] = n.histories[i]&^named | seen | with
+	n.labels[i] = n.labels[i]&^named | seen | with
 }
 
 // formOf returns the shortest form of notice that should do for an item. Whoever lacks more after all asks for it.
 func (n *News) formOf(now time.Duration, i store.Index) form {
-	var h history
-	if int(i) < len(n.histories) {
-		h = n.histories[i]
+	var h labelHistory
+	if int(i) < len(n.labels) {
+		h = n.labels[i]
 	}
 	switch {
 	case h&named != 0 && now < n.Store.Entry(i).SavedAt+unfamiliarFor:

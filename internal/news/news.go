@@ -58,20 +58,20 @@ type News struct {
 	alarm    alarm
 	ages     ages
 	answers  []answer
-	sketches []sketchOrder // that neighbours have asked for
+	sketches []sketchRequest // that neighbours have asked for
 	flood    flood
 	compare  comparison
 	start    start
 	scratch  wire.Writer
 
-	histories []history // by item
+	labels []labelHistory // by item
 
 	levelDue  time.Duration // when the state is told ahead of the next beacon
 	mendedAt  time.Duration // when a version last came that was long overdue
 	reciteAt  time.Duration
 	behindFor time.Duration // as of the last Tick
 	inDoubt   bool
-	unasked   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
+	deafAhead []item.DeviceID // neighbours that have more, and have long been unable to hear a question
 }
 
 // New starts with the catalog in the store.
@@ -103,7 +103,7 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 }
 
 // learn merges a full listing into the catalog.
-func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with history) (i store.Index, fresh bool, err error) {
+func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with labelHistory) (i store.Index, fresh bool, err error) {
 	i, known := n.Store.Find(item.KeyOf(l.Owner, l.Name))
 	if known && l.Version <= n.order.version(i) {
 		return i, false, nil
@@ -120,9 +120,9 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 	return i, true, nil
 }
 
-func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with history) {
+func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with labelHistory) {
 	n.Store.SetGuess(i, guess)
-	n.noteHistory(i, with)
+	n.noteLabels(i, with)
 	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
 	c := change{now, n.order.version(i), e.Version, i}

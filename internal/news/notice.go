@@ -174,7 +174,7 @@ func (n *News) Brings(notices []byte) bool {
 
 // merge takes a notice of a version above the catalog's.
 func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, bool) {
-	l, with := v.Listing, history(0)
+	l, with := v.Listing, labelHistory(0)
 	switch v.form {
 	case bare:
 		n.Store.Raise(i, l.Version, l.Size, l.SavedAt)

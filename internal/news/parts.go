@@ -50,16 +50,16 @@ func (o *order) sketchOf(parts partMask, width int) sketch {
 	return sum
 }
 
-// sketchOrder is one frame's sketch that has yet to be sent.
-type sketchOrder struct {
+// sketchRequest is one frame's sketch that has yet to be sent.
+type sketchRequest struct {
 	parts partMask
 	width int
 }
 
-func (n *News) orderSketches(d detail, wanted partMask) {
+func (n *News) queueSketches(d detail, wanted partMask) {
 	for parts := range d.parts {
-		if order := (sketchOrder{parts, d.width()}); parts&wanted != 0 && !slices.Contains(n.sketches, order) {
-			n.sketches = append(n.sketches, order)
+		if request := (sketchRequest{parts, d.width()}); parts&wanted != 0 && !slices.Contains(n.sketches, request) {
+			n.sketches = append(n.sketches, request)
 		}
 	}
 }
@@ -67,11 +67,11 @@ func (n *News) orderSketches(d detail, wanted partMask) {
 // sendSketches returns how many of the frames it has used.
 func (n *News) sendSketches(frames int) int {
 	frames = min(frames, len(n.sketches))
-	for _, order := range n.sketches[:frames] {
+	for _, request := range n.sketches[:frames] {
 		w := n.writer()
 		w.Fixed(n.order.mass, massBytes)
-		w.Byte(byte(order.parts))
-		n.order.sketchOf(order.parts, order.width).write(w)
+		w.Byte(byte(request.parts))
+		n.order.sketchOf(request.parts, request.width).write(w)
 		n.Out.Add(wire.Sketch, *w)
 	}
 	n.sketches = slices.Delete(n.sketches, 0, frames)
@@ -81,7 +81,7 @@ func (n *News) sendSketches(frames int) int {
 func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	mass, parts, theirs := r.Fixed(massBytes), partMask(r.Byte()), readSketch(r)
 	c := &n.compare
-	asked := c.peer == from && c.due != wire.Never && c.step == byDigest && parts&c.unsketched != 0
+	asked := c.peer == from && c.due != wire.Never && c.method == byDigest && parts&c.unsketched != 0
 	if !r.OK() || !asked && (parts != allParts || n.gaps.byPeer[from] == nil) {
 		return
 	}
@@ -96,9 +96,9 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 		switch {
 		case ok && len(missing) == 0:
 			n.closeGap(now, from, mass)
-		case ok && n.late() && (c.due == wire.Never || c.step == byDigest):
+		case ok && n.late() && (c.due == wire.Never || c.method == byDigest):
 			// In a jam, somebody else's answer may come long before this device's own.
-			c.peer, c.step, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
+			c.peer, c.method, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
 		}
 		return
 	}
@@ -120,7 +120,7 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	case c.unsketched == 0 && len(c.lacked) == 0:
 		n.closeGap(now, from, c.sketchMass)
 	case c.unsketched == 0:
-		c.step, c.due = byHashes, now
+		c.method, c.due = byHashes, now
 	case bits.Len8(uint8(c.unsketched)) <= bits.Len8(uint8(parts)):
 		c.due = now
 	default:

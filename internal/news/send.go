@@ -36,7 +36,7 @@ func (n *News) sendFresh(now time.Duration) {
 	}
 	repeating := slices.ContainsFunc(f.fresh, func(i store.Index) bool {
 		q := f.waiting[i]
-		return q != nil && !q.asked && q.due <= now && q.needed(n.Links.Good())
+		return q != nil && !q.forced && q.due <= now && q.needed(n.Links.Good())
 	})
 	if repeating {
 		f.repeatedAt = now
@@ -44,14 +44,14 @@ func (n *News) sendFresh(now time.Duration) {
 	// A device whose turn it is takes all along. Any other would send them before a neighbour could make that needless.
 	busy := n.busy(now)
 	n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
-		return repeating || q.asked && q.due <= now || !busy && written < earlyBytes
+		return repeating || q.forced && q.due <= now || !busy && written < earlyBytes
 	})
 }
 
 func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
 	f := &n.flood
 	dueOf := func(q *queued) time.Duration {
-		if q.asker != 0 && q.asked {
+		if q.asker != 0 && q.forced {
 			return q.due
 		} else if !idle {
 			return now + n.hop() // a frame in the radio cannot be taken back, so repeats go only into an empty one
