@@ -158,7 +158,7 @@ func TestARepeatSaysWhenItWasFirstSent(t *testing.T) {
 		t.Errorf("the later call ended in %v", err)
 	}
 	ages := device.sent(func(r *http.Request) string { return r.Header.Get(schema.HeaderRepeatAfter) })
-	if len(ages) != 3 || ages[0] != "" {
+	if len(ages) != 3 || ages[0] != "0" {
 		t.Fatalf("sent the ages %q", ages)
 	}
 	for _, text := range ages[1:] {

@@ -32,6 +32,7 @@ type Version struct {
 	Body         []byte
 	Type         string
 	Place        *Place
+	Displaced    uint64 // a saved version that the owner wrote over unseen, so this may not be the whole story
 	Urgent       bool
 	Age          time.Duration // since it was saved
 	Checked      time.Duration // since the device was known to be level with the owner
@@ -149,6 +150,9 @@ func (a answer) version(name string) (v Version, err error) {
 	}
 	if a.status == http.StatusOK {
 		v.Body, v.Type = a.body, a.header.Get("Content-Type")
+	}
+	if a.header.Get(schema.HeaderDisplaced) != "" {
+		v.Displaced = number(schema.HeaderDisplaced)
 	}
 	if a.header.Get(schema.HeaderSupersededBy) != "" {
 		v.SupersededBy = number(schema.HeaderSupersededBy)

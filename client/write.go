@@ -63,10 +63,15 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 		return Written{}, err
 	}
 	keyAge := schema.ClientKeys.Age(options.IdempotencyKey, time.Now())
+	first := options.IdempotencyKey == ""
 	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, schema.ClientKeys.New(time.Now()))
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
-	a, err := c.settle(ctx, options.request(method, schema.ItemPath(device.name, name)), body, options, keyAge)
+	r := options.request(method, schema.ItemPath(device.name, name))
+	if first {
+		r.header.Set(schema.HeaderRepeatAfter, "0")
+	}
+	a, err := c.settle(ctx, r, body, options, keyAge)
 	switch {
 	case err != nil:
 		c.known.Store(nil)

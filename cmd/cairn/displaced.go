@@ -25,13 +25,13 @@ func init() {
 		Use:   "displaced [OWNER/NAME VERSION]",
 		Short: "List, print, save or clear bodies that their owner wrote over unseen",
 		Long: `An owner that has lost its disk may write an item before it has got the earlier
-version back. That version is then displaced: its holder keeps it, within its
-copy budget, until somebody discards it. With an item this prints the body.`,
+version back. That version is then displaced: two devices keep it, within their
+copy budgets, until somebody discards it. With an item this prints the body.`,
 		Example: "  cairn displaced ada/block7/victims 1886402511823451\n  cairn displaced --out displaced.jsonl --discard",
 		Args:    cobra.MaximumNArgs(2),
 	}, o.run)
 	command.Flags().StringVarP(&o.file, "out", "o", "", "save them in this new `file`, as one JSON object a line")
-	command.Flags().BoolVar(&o.discard, "discard", false, "remove them from the device, which may be their last holder")
+	command.Flags().BoolVar(&o.discard, "discard", false, "remove them from every device")
 }
 
 func (o *displacedOptions) run(s *session, args []string) error {
@@ -57,23 +57,37 @@ func (o *displacedOptions) run(s *session, args []string) error {
 	return printBody(s.rawOut, body)
 }
 
-// chooseDisplaced returns the one that args name, or else all.
+// chooseDisplaced returns the one that args name, or else all on this device.
 func (s *session) chooseDisplaced(args []string) ([]client.Item, error) {
 	status, err := s.Status(s.ctx)
 	if err != nil || len(args) == 0 {
 		return status.Displaced, err
 	}
+	named := func(it client.Item) bool {
+		return strings.Join(args, " ") == it.Owner+"/"+it.Name+" "+strconv.FormatUint(it.Version, 10)
+	}
 	for _, it := range status.Displaced {
-		if strings.Join(args, " ") == it.Owner+"/"+it.Name+" "+strconv.FormatUint(it.Version, 10) {
+		if named(it) {
 			return []client.Item{it}, nil
 		}
 	}
-	return nil, badInput(errors.New(`give an item and its version, as "cairn displaced" lists them`))
+	owner, name, _ := strings.Cut(args[0], "/")
+	for page, err := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: owner, Prefix: name}, Limit: 1}) {
+		if err != nil {
+			return nil, err
+		}
+		for _, it := range page.Items {
+			if it.Version = it.DisplacedVersion; it.Displaced && named(it) {
+				return []client.Item{it}, nil // other devices keep it, and this one can still discard it
+			}
+		}
+	}
+	return nil, badInput(errors.New(`give an item and its displaced version, as "cairn displaced" or "cairn get" shows them`))
 }
 
 func (s *session) listDisplaced(items []client.Item) error {
 	if s.asJSON || len(items) == 0 {
-		return s.report(map[string]any{"displaced": items}, "Nothing is displaced.")
+		return s.report(map[string]any{"displaced": items}, "Nothing is displaced on this device.")
 	}
 	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BYTES\tAGE\tITEM\tVERSION")

@@ -100,6 +100,9 @@ func describeVersion(v client.Version) string {
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
+	if v.Displaced != 0 {
+		text += fmt.Sprintf(`; its owner wrote over version %d UNSEEN: see "cairn displaced"`, v.Displaced)
+	}
 	if v.Urgent {
 		text += "; URGENT"
 	}
@@ -115,7 +118,7 @@ func describeVersion(v client.Version) string {
 func versionJSON(v client.Version, deleted bool) map[string]any {
 	fields := map[string]any{
 		"owner": v.Owner, "name": v.Name, "version": v.Version, "age_ms": v.Age.Milliseconds(), "checked_ms": v.Checked.Milliseconds(),
-		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent,
+		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced,
 	}
 	if !deleted && !v.Unchanged {
 		addBodyJSON(fields, v.Type, v.Body)

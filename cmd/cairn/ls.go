@@ -113,6 +113,9 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 		} else if it.HeldVersion != 0 {
 			here = "older"
 		}
+		if it.Displaced {
+			it.Name += "  (has a DISPLACED version)"
+		}
 		if it.Urgent {
 			it.Name += "  (URGENT)"
 		}

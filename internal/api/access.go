@@ -23,7 +23,7 @@ type Access struct {
 
 var exposedHeaders = strings.Join([]string{
 	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderChecked,
-	schema.HeaderPlace, schema.HeaderUrgent, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
+	schema.HeaderPlace, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
 }, ", ")
 
 // ParseOrigin returns a site in the form that a browser sends it in.

@@ -102,6 +102,7 @@ func itemJSON(l core.Listed) schema.Item {
 	return schema.Item{
 		Owner: l.Owner, Name: l.Name, Version: uint64(l.Version), Bytes: l.Bytes, Type: item.MediaType(l.Type), Place: placeJSON(l.Place),
 		AgeMs: l.Age.Milliseconds(), CheckedMs: l.Checked.Milliseconds(),
+		Displaced: l.Displaced != 0, DisplacedVersion: uint64(l.Displaced),
 		Urgent: item.IsUrgent(l.Type), Reach: reach, Held: held, HeldVersion: uint64(l.Held), Deleted: l.Deleted, Revoked: l.Revoked,
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -209,7 +210,7 @@ func TestAQueuedNoteReadsAsOldAsItIsAndPlansAnswerAsDescribed(t *testing.T) {
 	}
 	adaEnd.plugged.Store(true)
 	header := bo.want(200, "GET /v1/items/ada/note?wait=1m&min=1", "").Header()
-	if header.Get(schema.HeaderUrgent) != "true" || header.Get("Content-Type") != "text/plain" {
+	if must(strconv.Atoi(header.Get(schema.HeaderAge))) < fiveMinutes || header.Get(schema.HeaderUrgent) != "true" || header.Get("Content-Type") != "text/plain" {
 		t.Errorf("bo read it with %v", header)
 	}
 	for path, other := range map[string]string{"/v1/keep": "/v1/next", "/v1/next": "/v1/keep"} {
@@ -222,5 +223,24 @@ func TestAQueuedNoteReadsAsOldAsItIsAndPlansAnswerAsDescribed(t *testing.T) {
 		}
 		bo.want(404, "DELETE "+other+"?id="+given.ID, "")
 		bo.want(204, "DELETE "+path+"?id="+given.ID, "")
+	}
+}
+
+func TestANoteDiscardedDuringATryIsNeverPublished(t *testing.T) {
+	t.Parallel()
+	adaEnd, boEnd := newCable()
+	ada, _ := runDevice(t, "ada", adaEnd)
+	bo, _ := runDevice(t, "bo", boEnd)
+	// A device that has just started holds a try open while it listens for neighbours.
+	ada.want(204, "DELETE "+ada.want(202, "PUT /v1/items/me/discarded?queue=ok&wait=100ms", "rumour").Header().Get("Location"), "")
+	ada.want(202, "PUT /v1/items/me/deleted?queue=ok&wait=100ms", "rumour")
+	ada.want(202, "DELETE /v1/items/me/deleted?queue=ok&wait=0", "")
+	ada.want(202, "PUT /v1/items/me/last?queue=ok&wait=0", "fact")
+	adaEnd.plugged.Store(true)
+	bo.want(200, "GET /v1/items/ada/last?wait=1m&min=1", "")
+	for _, name := range []string{"discarded", "deleted"} {
+		if e := decode[schema.Error](ada.want(503, "GET /v1/items/me/"+name+"?wait=0&min=0", "")); e.Reason != core.UnknownItem {
+			t.Errorf("%s: %+v", name, e)
+		}
 	}
 }

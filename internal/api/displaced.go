@@ -20,7 +20,7 @@ func (s *Server) readDisplaced(w http.ResponseWriter, r request) error {
 	}
 	sealed, ok := s.device.Displaced(owner, name, version)
 	if !ok {
-		return notFound("This device has no such displaced body; /v1/status lists those that it has.")
+		return notFound("This device has no such displaced body. Two devices keep each one, and their status lists it.")
 	}
 	describeCommit(w.Header(), &sealed.Commit)
 	writeBody(w, sealed.Type, sealed.Body)
@@ -36,7 +36,7 @@ func (s *Server) discardDisplaced(w http.ResponseWriter, r request) error {
 	case err != nil:
 		return diskFull(err)
 	case !found:
-		return notFound("This device has no such displaced body, or the version that replaces it is not saved yet.")
+		return notFound("This device knows of no such displaced version, or the version that replaces it is not saved yet.")
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil

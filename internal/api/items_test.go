@@ -142,7 +142,7 @@ func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	d.write = core.WriteResult{Outcome: custody.Unconfirmed}
 	made := r.want(504, "PUT /v1/items/me/note", "").Header().Get("Idempotency-Key")
-	if first := d.writes[0].RepeatAfter; first != 0 || schema.NodeKeys.Age(made, d.Wall()) == 0 {
+	if first := d.writes[0].RepeatAfter; first != 0 || !d.writes[0].First || schema.NodeKeys.Age(made, d.Wall()) == 0 {
 		t.Errorf("the first request is dated %v, and got the key %q", first, made)
 	}
 	for _, c := range []struct {
@@ -150,7 +150,7 @@ func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 		want        time.Duration
 	}{
 		{"k", "", 0},
-		{"k", "0", time.Millisecond},
+		{"k", "0", 0},
 		{"k", "2500", 2500 * time.Millisecond},
 		{"k", "18446744073709551615", schema.MaxRepeatAfter},
 		{"edit.node7", "", 0},
@@ -161,6 +161,9 @@ func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 		r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+c.key, "Cairn-Repeat-After-Ms: "+c.header)
 		if got := d.writes[len(d.writes)-1].RepeatAfter; got != d.writes[len(d.writes)-1].Waited || got < c.want || got > c.want+c.want/100 {
 			t.Errorf("%+v is dated %v", c, got)
+		}
+		if first := d.writes[len(d.writes)-1].First; first != (c.header == "0") {
+			t.Errorf("%+v counts as a first try: %v", c, first)
 		}
 	}
 }
@@ -262,5 +265,14 @@ func TestAQuotedKeyIsTheSameKey(t *testing.T) {
 		if d.writes[at].IdempotencyKey != `a"b` || got.IdempotencyKey != key {
 			t.Errorf("%s reached the device as %s, and came back as %s", key, d.writes[at].IdempotencyKey, got.IdempotencyKey)
 		}
+	}
+}
+
+func TestReadersAreToldOfADisplacedVersion(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.read.Displaced, d.page.Items = 5, []core.Listed{{Owner: "ada", Name: "map", Version: 7, Displaced: 5}}
+	header, listed := r.want(200, "GET /v1/items/ada/map", "").Header(), decode[schema.Listing](r.want(200, "GET /v1/items", "")).Items[0]
+	if header.Get(schema.HeaderDisplaced) != "5" || !listed.Displaced || listed.DisplacedVersion != 5 {
+		t.Errorf("read with %v, and listed as %+v", header, listed)
 	}
 }

@@ -41,6 +41,7 @@ paths:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
             ETag: {required: true, schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
+            Cairn-Displaced: {description: "A saved version that the owner wrote over unseen, and that is kept.", schema: {type: integer, format: int64}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
@@ -73,7 +74,7 @@ paths:
         - &repeat
           name: Cairn-Repeat-After-Ms
           in: header
-          description: On a repeat, the time since the write was first sent. It is then never saved above a later version.
+          description: The time since the write was first sent, or 0 on the first try. A repeat is then never saved above a later version.
           schema: {type: integer, minimum: 0}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
@@ -296,10 +297,10 @@ paths:
         "404": {description: This device has no such body., content: *error}
         4XX: *refused
     delete:
-      summary: Discard such a body, which frees its room
+      summary: Discard such a body everywhere, from any device
       responses:
-        "204": {description: It is gone from this device.}
-        "404": {description: "This device has no such body, or the version that replaces it is not saved yet.", content: *error}
+        "204": {description: Its holders drop it as they hear of this.}
+        "404": {description: "This device knows of no such version, or the version that replaces it is not saved yet.", content: *error}
         "507": {description: The disk failed., content: *error}
         4XX: *refused
   /v1/status:
@@ -354,7 +355,7 @@ components:
       properties: {owner: *text, name: *text, version: &v {$ref: "#/components/schemas/Version"}}
     Item:
       type: object
-      required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held, reach, urgent]
+      required: [owner, name, version, bytes, type, place, age_ms, checked_ms, held, reach, displaced, urgent]
       properties:
         owner: *text
         name: *text
@@ -366,6 +367,8 @@ components:
         checked_ms: *count
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
+        displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
+        displaced_version: *v
         reach: {type: string, enum: [device, group, out-of-reach], description: Where this version's bytes are.}
         urgent: &flag {type: boolean}
         deleted: *flag

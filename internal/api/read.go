@@ -56,6 +56,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.Revoked {
 		header.Set(schema.HeaderRevoked, "true")
 	}
+	if result.Displaced != 0 {
+		header.Set(schema.HeaderDisplaced, formatVersion(result.Displaced))
+	}
 	if result.SupersededBy != 0 {
 		header.Set(schema.HeaderSupersededBy, formatVersion(result.SupersededBy))
 	}

@@ -36,8 +36,9 @@ var openAPI []byte
 // Device is what the API asks of a node.Device.
 type Device interface {
 	archive.Device
-	outbox.Device
+	outbox.Clock
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
+	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
 	StoredName(owner, name string) (storedOwner, storedName string)
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
 	Copies() (usedBytes int64, copies []core.Listed)

@@ -95,11 +95,12 @@ func parseKey(header http.Header, wall time.Time, write *core.WriteRequest) erro
 		if err != nil || key == "" {
 			return badRequest("%s must be a whole number, and come with the first request's Idempotency-Key.", schema.HeaderRepeatAfter)
 		}
-		ms = min(max(ms, 1), uint64(schema.MaxRepeatAfter.Milliseconds()))
+		ms = min(ms, uint64(schema.MaxRepeatAfter.Milliseconds()))
 		write.RepeatAfter = max(write.RepeatAfter, time.Duration(ms)*time.Millisecond)
+		write.First = write.RepeatAfter == 0
 	}
 	if key == "" {
-		write.IdempotencyKey = schema.NodeKeys.New(wall)
+		write.IdempotencyKey, write.First = schema.NodeKeys.New(wall), true
 	}
 	write.Waited = write.RepeatAfter
 	return nil

@@ -11,8 +11,8 @@ import (
 // Device saves writes.
 type Device interface {
 	Clock
-	// Write fails only if ctx ends first. A write that is not yet signed then never will be.
-	Write(context.Context, custody.Request) (custody.Result, error)
+	// TryWrite fails only if ctx ends first. A write that is not yet signed then never will be.
+	TryWrite(context.Context, custody.Request) (custody.Result, error)
 }
 
 // try is an attempt to save a write.
@@ -63,7 +63,7 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 	}
 	result := custody.Result{Outcome: custody.DiskFull}
 	if err == nil {
-		result, err = device.Write(ctx, write)
+		result, err = device.TryWrite(ctx, write)
 	}
 	close(t.ended)
 	if err != nil && ctx.Err() != nil {
@@ -85,7 +85,7 @@ func (o *Outbox) begin(t *try, clock Clock) (write custody.Request, err error) {
 		return write, err
 	}
 	write, _, err = o.readFile(q)
-	if write.Wait, write.Waited = tryFor, q.Waited(clock); q.repeat {
+	if write.Wait, write.Waited, write.First = tryFor, q.Waited(clock), q.Write.First; q.repeat {
 		write.RepeatAfter, write.Queued = max(write.Waited, time.Millisecond), q.inOrder
 	}
 	return write, err

@@ -19,7 +19,7 @@ type saver func(context.Context, custody.Request) (custody.Result, error)
 func (saver) Wall() time.Time     { return time.Now() }
 func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
 
-func (s saver) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
+func (s saver) TryWrite(ctx context.Context, write custody.Request) (custody.Result, error) {
 	return s(ctx, write)
 }
 
@@ -140,16 +140,20 @@ func TestWritesThatAnotherDiskMayHaveSavedAreDated(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		queue(t, o, "new")
+		fresh := note("new")
+		fresh.First = true
+		if _, _, err := o.Write(t.Context(), fresh, saver(nil)); err != nil {
+			t.Fatal(err)
+		}
 		time.Sleep(time.Second)
 		var tries []string
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
-			tries = append(tries, fmt.Sprint(write.Name, " ", write.RepeatAfter, " ", write.Queued))
+			tries = append(tries, fmt.Sprint(write.Name, " ", write.RepeatAfter, " ", write.Queued, " ", write.First))
 			return custody.Result{Outcome: custody.Saved}, nil
 		}))
-		if want := []string{"inherited 1h0m1s true", "repeat 1m1s false", "inherited 1m1s true", "new 0s false"}; !slices.Equal(tries, want) {
+		if want := []string{"inherited 1h0m1s true false", "repeat 1m1s false false", "inherited 1m1s true false", "new 0s false true"}; !slices.Equal(tries, want) {
 			t.Errorf("tried %q", tries)
 		}
 	})

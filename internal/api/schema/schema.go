@@ -15,6 +15,7 @@ const (
 	HeaderAge          = "Cairn-Age-Ms"
 	HeaderChecked      = "Cairn-Checked-Ms"
 	HeaderPlace        = "Cairn-Place"
+	HeaderDisplaced    = "Cairn-Displaced"
 	HeaderUrgent       = "Cairn-Urgent"
 	HeaderStoredAs     = "Content-Location" // the item's path, if it is spelled otherwise than the request's
 	HeaderSupersededBy = "Cairn-Superseded-By"
@@ -78,20 +79,22 @@ type Saved struct {
 
 // Item is one entry of the catalog, and the data of a watch event.
 type Item struct {
-	Owner       string `json:"owner"`
-	Name        string `json:"name"`
-	Version     uint64 `json:"version"`
-	Bytes       int    `json:"bytes"`
-	Type        string `json:"type"`
-	Place       *Place `json:"place"`
-	AgeMs       int64  `json:"age_ms"`
-	CheckedMs   int64  `json:"checked_ms"`
-	Held        bool   `json:"held"`                   // this version's bytes are here
-	HeldVersion uint64 `json:"held_version,omitempty"` // may be an older one, for older=ok
-	Reach       string `json:"reach"`
-	Urgent      bool   `json:"urgent"`
-	Deleted     bool   `json:"deleted,omitempty"`
-	Revoked     bool   `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
+	Owner            string `json:"owner"`
+	Name             string `json:"name"`
+	Version          uint64 `json:"version"`
+	Bytes            int    `json:"bytes"`
+	Type             string `json:"type"`
+	Place            *Place `json:"place"`
+	AgeMs            int64  `json:"age_ms"`
+	CheckedMs        int64  `json:"checked_ms"`
+	Held             bool   `json:"held"`                   // this version's bytes are here
+	HeldVersion      uint64 `json:"held_version,omitempty"` // may be an older one, for older=ok
+	Displaced        bool   `json:"displaced"`              // its owner wrote over a saved version unseen, which is kept
+	DisplacedVersion uint64 `json:"displaced_version,omitempty"`
+	Reach            string `json:"reach"`
+	Urgent           bool   `json:"urgent"`
+	Deleted          bool   `json:"deleted,omitempty"`
+	Revoked          bool   `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
 }
 
 // Values of Item.Reach: where the version's bytes are.
