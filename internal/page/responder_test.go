@@ -177,7 +177,7 @@ func TestAWriteWhoseAnswerIsLostIsUnconfirmedAndSavedOnce(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 		if r.Method == http.MethodPut {
-			dated.Store(r.Header.Get("Cairn-Repeat-After-Ms") != "")
+			dated.Store(strings.Trim(r.Header.Get("Cairn-Repeat-After-Ms"), "0") != "")
 		}
 		proxy.ServeHTTP(w, r)
 	})

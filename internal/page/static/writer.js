@@ -61,6 +61,7 @@ export async function save(status, write, tell) {
 /** @param {Write} write */
 function headersOf({ body, place, urgent, over }) {
   const headers = new Headers({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
+  headers.set("Cairn-Repeat-After-Ms", "0"); // a first try
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
   if (urgent) headers.set("Cairn-Urgent", "true");
   if (place) headers.set("Cairn-Place", placeText(place));
