@@ -27,9 +27,12 @@ func (c *client) eachDevice(do func(device int)) {
 	all.Wait()
 }
 
-// insist reads until a version comes, or the item is plainly unknown.
+// insist reads until a version comes, or the item is plainly unknown. A miss that is told early does not use up its try's time.
 func (c *client) insist(kind string, device, item int) (x *Exchange, body []byte) {
 	for range auditTries {
+		if x != nil {
+			c.sleepUntil(x.Sent + x.Wait)
+		}
 		x = &Exchange{Kind: kind, Method: http.MethodGet, Client: auditor, Device: device, Item: item, Wait: defaultWait}
 		if c.now() > c.record.AuditAt+auditTime {
 			x.Wait = 0

@@ -21,9 +21,10 @@ type Outcome struct {
 type checker struct {
 	*Record
 	*world
-	stories []*story
-	polls   [][]*Exchange // by device
-	verdict Verdict
+	stories  []*story
+	polls    [][]*Exchange // by device
+	catalogs []*Exchange   // the audit's
+	verdict  Verdict
 }
 
 // Check holds a record, with its exchanges in order of sending, against every promise.
@@ -36,11 +37,12 @@ func Check(r *Record) Verdict {
 		c.checkDoubt(x)
 		c.checkHeldReads(x)
 		c.checkLevelling(x)
+		c.checkEarlyMiss(x)
 	}
 	for _, s := range c.stories {
 		for _, check := range []func(*story){
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
-			c.checkDatedRepeats, c.checkSuperseded, c.checkUndoing,
+			c.checkDatedRepeats, c.checkSuperseded, c.checkRestoring, c.checkUndoing, c.checkDisplaced,
 			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
 			c.checkReleases, c.checkRepairs, c.checkEnding,
 		} {
@@ -48,6 +50,7 @@ func Check(r *Record) Verdict {
 		}
 	}
 	c.checkDeviceMemory()
+	c.checkDoubtedItems()
 	c.checkAnnouncements()
 	c.checkOffers()
 	c.checkDescriptions()

@@ -102,10 +102,12 @@ func newSample() *sample {
 	s.poll("cy's last", end, cy, nil, Entry{Item: later, Version: 90})
 	s.poll("dee's last", end, dee, nil, Entry{Item: forked, Version: 80})
 	s.get("final", end, ada, hazard, Exchange{Client: auditor, Version: 20, Age: 290 * second, Content: sampleBody(1)})
-	s.get("delivered", end, cy, later, Exchange{Client: auditor, Version: 90, Age: 169 * second, Content: sampleBody(8)})
+	s.get("delivered", end, cy, later, Exchange{Client: auditor, Version: 90, Age: 183 * second, Content: sampleBody(8)})
 	s.get("displaced", end, bob, forked, Exchange{Kind: kindDisplaced, Version: 70, Content: sampleBody(5)})
+	s.get("displaced too", end, dee, forked, Exchange{Kind: kindDisplaced, Version: 70, Content: sampleBody(5)})
+	s.get("told", end, dee, forked, Exchange{Version: 80, Displaced: 70, Age: 240 * second, Content: sampleBody(6)})
 	s.get("catalog", end, bob, noItem, Exchange{Kind: kindCatalog,
-		Entries: []Entry{{Item: hazard, Version: 20}, {Item: forked, Version: 80}, {Item: later, Version: 90}}})
+		Entries: []Entry{{Item: hazard, Version: 20}, {Item: forked, Version: 80, Displaced: 70}, {Item: later, Version: 90}}})
 	s.get("reset", end, bob, noItem, Exchange{Kind: kindReset, Reason: "reset"})
 	s.get("keep", end, bob, noItem, Exchange{Kind: kindKeep})
 	s.describe(s.Watches[0].Events)
@@ -129,6 +131,23 @@ func (s *sample) leaveUnconfirmed(at Millis, item int) {
 func (s *sample) miss(name, reason string) {
 	x := s.named[name]
 	x.Status, x.Error, x.Reason, x.Version = http.StatusServiceUnavailable, "unreachable in this island", reason, 0
+}
+
+func (s *sample) dropDisplaced() {
+	s.named["displaced"].Status, s.named["displaced too"].Status = http.StatusNotFound, http.StatusNotFound
+}
+
+func (s *sample) doubt(at Millis, device, item int) *Exchange {
+	s.get("", at, device, item, Exchange{})
+	s.miss("", "catching-up")
+	return s.named[""]
+}
+
+// missEarly has dee miss the hazard at once, when it has stood beside its holders for 95 s.
+func (s *sample) missEarly(reason string) *Exchange {
+	s.get("", 150, dee, hazard, Exchange{Wait: defaultWait})
+	s.miss("", reason)
+	return s.named[""]
 }
 
 func (s *sample) check() Verdict {
@@ -211,6 +230,16 @@ var doctorings = map[string]func(s *sample){
 	"edit-not-restored":     func(s *sample) { s.repeatOverEdit() },
 	"repeat-left-displaced": (*sample).repeatNewest,
 
+	"slow-restore": func(s *sample) { s.restoreAt(130) },
+
+	"displaced-one-holder": func(s *sample) { s.named["displaced too"].Status = http.StatusNotFound },
+	"displaced-untold":     func(s *sample) { s.named["told"].Displaced = 0 },
+	"falsely-displaced":    func(s *sample) { s.named["final"].Displaced = 10 },
+
+	"falsely-busy":   func(s *sample) { s.named["lone"].Reason = "channel-busy" },
+	"needless-doubt": func(s *sample) { s.doubt(150, ada, hazard) },
+	"hasty-miss":     func(s *sample) { s.missEarly("no-holder") },
+
 	"served-unsaved":       func(s *sample) { s.named["bob's last"].Entries = nil },
 	"slow-refusal":         func(s *sample) { x := s.named["lone"]; x.Wait, x.End = defaultWait, x.Sent+defaultWait },
 	"unconfirmed-dropped":  func(s *sample) { s.leaveUnconfirmed(150, hazard) },
@@ -249,8 +278,8 @@ var doctorings = map[string]func(s *sample){
 	"backup-dropped":    func(s *sample) { s.poll("", 150, bob, nil, Entry{Item: hazard, Version: 20}) },
 	"slow-repair":       (*sample).loseBackup,
 	"owner-lacks-item":  func(s *sample) { s.named["dee's last"].Entries = nil },
-	"latest-not-on-top": func(s *sample) { s.named["overwrite"].Version = 65 },
-	"displaced-lost":    func(s *sample) { s.named["displaced"].Status = http.StatusNotFound },
+	"latest-not-on-top": func(s *sample) { s.named["overwrite"].Version, s.named["told"].Version = 65, 65 },
+	"displaced-lost":    (*sample).dropDisplaced,
 	"over-budget":       func(s *sample) { s.named["backup"].UsedBytes = 101 },
 
 	"malformed": func(s *sample) { s.named["floored"].Reason = "tired" },
@@ -314,7 +343,8 @@ func TestEdgesOfRules(t *testing.T) {
 			s.poll("", 140, bob, []int{hazard})
 		}},
 
-		{"a repeat before the backup has told its keys", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(63) }},
+		{"a repeat to an owner that started beside the backup", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(58) }},
+		{"a repeat as they first meet", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(73); s.wakeAway() }},
 		{"a repeat far from the backup", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(70); s.leave(52, dee) }},
 
 		{"an unconfirmed write may be overtaken", "unconfirmed-dropped", kept, func(s *sample) { s.leaveUnconfirmed(5, hazard) }},
@@ -335,7 +365,10 @@ func TestEdgesOfRules(t *testing.T) {
 
 		{"a save after the last polls", "served-unsaved", kept, func(s *sample) { s.named["bob's last"].Entries, s.named["cy's last"].Entries = nil, nil }},
 		{"a displaced body explains a number that no answer gave", "phantom-version", kept, (*sample).loseAnswer},
-		{"another body does not", "phantom-version", broken, func(s *sample) { s.loseAnswer(); s.named["displaced"].Content = sampleBody(6) }},
+		{"another body does not", "phantom-version", broken, func(s *sample) {
+			s.loseAnswer()
+			s.named["displaced"].Content, s.named["displaced too"].Content = sampleBody(6), sampleBody(6)
+		}},
 
 		{"a deletion has 60 s", "still-undeleted", kept, func(s *sample) { s.serveClosed(90, cy) }},
 		{"from an owner in the island", "still-undeleted", kept, func(s *sample) { s.serveClosed(95, cy); s.leave(70, ada) }},
@@ -350,6 +383,26 @@ func TestEdgesOfRules(t *testing.T) {
 			s.get("early", 5, dee, hazard, Exchange{})
 			s.miss("early", "unknown-item")
 		}},
+
+		{"time in the outbox counts", "wrong-age", broken, func(s *sample) { s.named["delivered"].Age = 169 * second }},
+		{"so does time before a second signing", "wrong-age", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"which leaves the age as it was", "wrong-age", kept, func(s *sample) { s.restore(6).Age = 30 * second }},
+		{"a dated repeat is as old as its first sending", "wrong-age", broken, func(s *sample) { s.repeatRefused(20*second, 10*second) }},
+		{"even if that was refused", "wrong-age", kept, func(s *sample) { s.repeatRefused(20*second, 30*second) }},
+		{"an undated one is then a new write", "wrong-age", broken, func(s *sample) { s.repeatRefused(0, 30*second) }},
+
+		{"catalogs tell of a displaced body too", "displaced-untold", broken, func(s *sample) { s.named["catalog"].Entries[1].Displaced = 0 }},
+		{"a displaced body is its version's", "two-bodies", broken, func(s *sample) { s.named["displaced"].Content = sampleBody(6) }},
+		{"it outlives its backup's disk", "displaced-lost", broken, func(s *sample) { s.dropDisplaced(); s.wipe(150, bob) }},
+		{"but for a second loss within 60 s", "displaced-lost", excused, func(s *sample) { s.dropDisplaced(); s.wipe(100, bob) }},
+
+		{"busy air may refuse a write", "malformed", kept, func(s *sample) { s.named["lone"].Reason = "channel-busy" }},
+		{"another's item may be in doubt", "needless-doubt", kept, func(s *sample) { s.doubt(150, ada, forked) }},
+		{"but not with older=ok", "needless-doubt", broken, func(s *sample) { s.doubt(150, ada, forked).OlderOK = true }},
+		{"nor soon after the owner's news", "needless-doubt", broken, func(s *sample) { s.named["fresh"].NoFloor = true; s.doubt(40, bob, closed) }},
+		{"a device that is not level doubts all", "needless-doubt", kept, func(s *sample) { s.doubt(56, dee, forked) }},
+		{"busy air may be told early", "hasty-miss", kept, func(s *sample) { s.missEarly("channel-busy") }},
+		{"so may a far holder", "hasty-miss", kept, func(s *sample) { s.missEarly("no-holder"); s.leave(120, dee) }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100

@@ -86,6 +86,9 @@ func (c *client) read(x *Exchange) []byte {
 		if answer.Get("Cairn-Superseded-By") != "" {
 			x.SupersededBy = headerNumber(x, answer, "Cairn-Superseded-By")
 		}
+		if answer.Get("Cairn-Displaced") != "" {
+			x.Displaced = headerNumber(x, answer, "Cairn-Displaced")
+		}
 		x.expect(answer.Get("ETag") == etag(x.Version), "ETag is not the version")
 		x.expect(answer.Get("Cairn-Owner") == c.record.Devices[c.record.Items[x.Item].Owner], "wrong Cairn-Owner")
 	}
@@ -207,6 +210,7 @@ type line struct {
 	Type            string
 	Place           *place
 	Version         int64
+	Displaced       int64
 	Bytes           int
 	Backup, Deleted bool
 }
@@ -225,7 +229,7 @@ func (c *client) entries(x *Exchange, lines []line) []Entry {
 	entries := make([]Entry, 0, len(lines))
 	for _, l := range lines {
 		if item, known := c.numbers[[2]string{l.Owner, l.Name}]; x.expect(known, "lists an unknown name") {
-			entries = append(entries, Entry{Item: item, Version: l.Version, Bytes: l.Bytes, Type: l.Type, Place: l.Place.String(), Backup: l.Backup, Deleted: l.Deleted})
+			entries = append(entries, Entry{Item: item, Version: l.Version, Bytes: l.Bytes, Type: l.Type, Place: l.Place.String(), Backup: l.Backup, Deleted: l.Deleted, Displaced: l.Displaced})
 		}
 	}
 	return entries

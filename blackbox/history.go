@@ -64,6 +64,9 @@ func (c *checker) gatherStories() {
 	}
 	writes := map[int]*write{}
 	for _, x := range c.Exchanges {
+		if x.Kind == kindCatalog {
+			c.catalogs = append(c.catalogs, x)
+		}
 		if x.Item == noItem {
 			continue
 		}

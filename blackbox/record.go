@@ -108,6 +108,7 @@ type Exchange struct {
 	Version      int64  `json:",omitempty"`
 	Age, Checked Millis `json:",omitempty"`
 	SupersededBy int64  `json:",omitempty"`
+	Displaced    int64  `json:",omitempty"`
 	Malformed    string `json:",omitempty"` // how the answer departs from the documented form
 
 	// Entries has what is new since the device's last answer for copies, and what differs from the
@@ -135,6 +136,8 @@ type Entry struct {
 	Backup  bool   `json:",omitempty"`
 	Deleted bool   `json:",omitempty"`
 	At      Millis `json:",omitempty"` // when an event arrived
+
+	Displaced int64 `json:",omitempty"` // the version that a catalog says was written over unseen
 }
 
 // Watch is a listing, the events from its cursor on, and a second listing well before the stream's end.
@@ -191,6 +194,7 @@ func (x *Exchange) String() string {
 		{x.Version != 0, fmt.Sprintf("v%d", x.Version)},
 		{x.servedVersion(), fmt.Sprintf("age=%d checked=%d", x.Age, x.Checked)},
 		{x.SupersededBy != 0, fmt.Sprintf("superseded-by=%d", x.SupersededBy)},
+		{x.Displaced != 0, fmt.Sprintf("displaced=%d", x.Displaced)},
 		{x.Content.Digest != "", fmt.Sprintf("body=%s/%dB", x.Content.Digest, x.Content.Bytes)},
 	} {
 		if part.shown {

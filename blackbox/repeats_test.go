@@ -20,8 +20,28 @@ func (s *sample) repeatNewest() {
 }
 
 // restore has dee serve a write's body under a new number.
-func (s *sample) restore(write int) {
+func (s *sample) restore(write int) *Exchange {
 	s.get("", 90, dee, forked, Exchange{Version: 88, Content: sampleBody(write)})
+	return s.named[""]
+}
+
+// restoreAt has dee serve the repeat, beside bob, until just before it serves write 6 again.
+func (s *sample) restoreAt(at Millis) {
+	s.repeatOverEdit()
+	s.get("", at-1, dee, forked, Exchange{Version: 85, Content: sampleBody(5)})
+	s.get("", at, dee, forked, Exchange{Version: 88, Content: sampleBody(6)})
+}
+
+// wakeAway has dee start far from everybody, and come back at 70 s.
+func (s *sample) wakeAway() {
+	s.Tracks[dee] = []Waypoint{{51, 30, 0}, {52, 30, 4000}, {69, 30, 4000}, {70, 30, 0}}
+}
+
+// repeatRefused has ada refuse a write, save its repeat 20 s later, and give it an age 10 s after that.
+func (s *sample) repeatRefused(after, age Millis) {
+	s.put("", 150, closed, 9, Exchange{Status: http.StatusServiceUnavailable})
+	s.put("", 170, closed, 9, Exchange{Version: 61, RepeatAfter: after})
+	s.get("", 180, ada, closed, Exchange{Version: 61, Age: age, Content: sampleBody(9)})
 }
 
 // refuseRepeat has dee answer "not saved" to a repeat of write 5.
@@ -52,6 +72,12 @@ func (s *sample) succeed(writes int) {
 	s.poll("", 48, bob, nil, backup(forked, 70+int64(writes)))
 }
 
+// leaveUnseen has write 5 end unconfirmed, so that it may have gone with dee's disk.
+func (s *sample) leaveUnseen() {
+	s.named["unseen"].Status, s.named["unseen"].Version = http.StatusGatewayTimeout, 0
+	s.dropDisplaced()
+}
+
 func (s *sample) restart(at Millis, device int) {
 	s.Faults = append(s.Faults, Fault{at * second, "kill", device, 0}, Fault{(at + 3) * second, "start", device, 0})
 }
@@ -62,8 +88,9 @@ func (s *sample) slowClock() { s.Faults = append(s.Faults, Fault{51 * second, "s
 
 func TestEdgesOfDatedRepeats(t *testing.T) {
 	checkEdges(t, []edge{
-		{"an undated repeat may be refused", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0) }},
-		{"a dated one may not", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(18 * second) }},
+		{"an undated repeat may be refused", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0); s.wakeAway() }},
+		{"but not beside a holder", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0); s.poll("", 56, bob, nil) }},
+		{"a dated one may not", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(18 * second); s.wakeAway() }},
 		{"nor one with the node's key", "dated-not-saved", broken, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)) }},
 		{"unless the clock has gone back", "dated-not-saved", kept, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)); s.slowClock() }},
 		{"which does not bend the header", "dated-not-saved", broken, func(s *sample) { s.refuseRepeat(18 * second); s.slowClock() }},
@@ -102,7 +129,10 @@ func TestEdgesOfDatedRepeats(t *testing.T) {
 func TestEdgesOfUndoneRepeats(t *testing.T) {
 	checkEdges(t, []edge{
 		{"the edit is written again", "edit-not-restored", kept, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
-		{"which is no second save", "saved-twice", excused, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"which is no second save", "saved-twice", excused, func(s *sample) { s.repeatOverEdit(); s.restore(6); s.wakeAway() }},
+		{"beside a holder, the repeat is", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"the owner has 60 s", "slow-restore", kept, func(s *sample) { s.restoreAt(120) }},
+		{"from their meeting", "slow-restore", kept, func(s *sample) { s.restoreAt(130); s.wakeAway() }},
 		{"unless nothing was above it", "saved-twice", broken, func(s *sample) { s.restore(6) }},
 		{"a repeat is no excuse in itself", "latest-not-on-top", broken, func(s *sample) { s.repeatOverEdit() }},
 		{"nor is one whose first answer was lost", "edit-not-restored", broken, func(s *sample) {
@@ -110,26 +140,27 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 			s.get("", 43, bob, forked, Exchange{Version: 70, Content: sampleBody(5)})
 			s.repeatOverEdit()
 		}},
-		{"three successors still name the write", "edit-not-restored", broken, func(s *sample) { s.succeed(3); s.repeatOverEdit() }},
-		{"four do not", "edit-not-restored", excused, func(s *sample) { s.succeed(4); s.repeatOverEdit() }},
-		{"a restart before they meet", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.restart(66, dee) }},
-		{"a restart after they have met", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.restart(90, dee) }},
-		{"a deletion after the edit", "edit-not-restored", excused, func(s *sample) {
+		{"nor are many successors", "edit-not-restored", broken, func(s *sample) { s.succeed(4); s.repeatOverEdit() }},
+		{"nor a restart", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.restart(66, dee) }},
+		{"nor the owner's second lost disk", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.wipe(150, dee) }},
+		{"nor a deletion after the edit", "edit-not-restored", broken, func(s *sample) {
 			s.put("", 61, forked, 9, Exchange{Method: http.MethodDelete, Status: http.StatusGatewayTimeout})
 			s.repeatOverEdit()
 		}},
-		{"4 MB of further writes", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit().Content.Bytes = rememberedBytes }},
-		{"a repeat long after the start", "edit-not-restored", excused, func(s *sample) { s.repeatForked(660) }},
-		{"a backup that has lost its disk", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.wipe(56, bob) }},
+		{"nor 4 MB of further writes", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit().Content.Bytes = 4_000_000 }},
+		{"nor a repeat long after the start", "edit-not-restored", broken, func(s *sample) { s.repeatForked(660) }},
+		{"a first save that nobody saw", "edit-not-restored", excused, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit() }},
+		{"unless the repeat is dated", "edit-not-restored", broken, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit().RepeatAfter = 23 * second }},
+		{"a backup that has lost its disk", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.dropDisplaced(); s.wipe(56, bob) }},
 
 		{"the forgotten version is released", "repeat-left-displaced", kept, func(s *sample) {
 			s.repeatNewest()
-			s.named["displaced"].Status = http.StatusNotFound
+			s.dropDisplaced()
 		}},
-		{"unless the owner restarts first", "repeat-left-displaced", excused, func(s *sample) { s.repeatNewest(); s.restart(66, dee) }},
+		{"even if the owner restarts first", "repeat-left-displaced", broken, func(s *sample) { s.repeatNewest(); s.restart(66, dee) }},
 
 		{"a backup tells the keys of earlier writes", "repeat-forgotten", broken, func(s *sample) { s.succeed(3); s.repeatForked(70) }},
-		{"of three", "repeat-forgotten", kept, func(s *sample) { s.succeed(4); s.repeatForked(70) }},
+		{"however many", "repeat-forgotten", broken, func(s *sample) { s.succeed(4); s.repeatForked(70) }},
 		{"a key that was told is never not saved", "repeat-forgotten", broken, func(s *sample) {
 			s.repeatForked(70)
 			s.named[""].Status, s.named[""].Version = http.StatusServiceUnavailable, 0

@@ -63,8 +63,8 @@ func (c *checker) checkTop(s *story) {
 	candidates := s.topWrites()
 	for _, saved := range s.savedWrites() {
 		kept := slices.ContainsFunc(candidates, func(w *write) bool { return w.placed >= saved.began })
-		// The owner that would have put it back on top has lost its disk again, or cannot undo a repeat that it took for a new write.
-		excused := !kept && (c.lostDisk(s.Owner, 0, saved.began) && c.lostDisk(s.Owner, saved.began, never) ||
+		lost := func(v *version) bool { return c.mayBeLost(s, v) }
+		excused := !kept && (slices.ContainsFunc(saved.versions, lost) ||
 			slices.ContainsFunc(candidates, func(w *write) bool { return c.mayStayOnTop(s, w, saved) }))
 		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
 		for _, w := range s.writes {
@@ -77,10 +77,7 @@ func (c *checker) checkTop(s *story) {
 
 // checkCatalogs: after the calm, every device lists the highest version of every item, and no deleted one.
 func (c *checker) checkCatalogs() {
-	for _, x := range c.Exchanges {
-		if x.Kind != kindCatalog {
-			continue
-		}
+	for _, x := range c.catalogs {
 		differs := map[int]int64{}
 		for _, item := range x.Gone {
 			differs[item] = 0
@@ -103,31 +100,6 @@ func (c *checker) checkCatalogs() {
 				c.holdUnless("catalog-behind", false, s.top != nil && c.mayBeLost(s, s.top), x, "lists item", s.number, "as", listed, "not", want)
 			}
 		}
-	}
-}
-
-// checkForks: the save that a wiped owner wrote over unseen is reported and readable.
-func (c *checker) checkForks() {
-	for _, f := range c.Forks {
-		s := c.stories[f.Item]
-		var unseen *version
-		overwritten := false
-		for _, v := range s.versions {
-			if w := v.write; w != nil && w.began > f.CutAt+faultLag && v.first.End < f.WipeAt && (unseen == nil || v.number > unseen.number) {
-				unseen = v
-			}
-		}
-		for _, w := range s.savedWrites() {
-			overwritten = overwritten || w.began > f.WipeAt && w.ack.End < f.BackAt
-		}
-		if unseen == nil || !overwritten {
-			continue
-		}
-		// A later write that was cut short by the wipe may be the one that stands.
-		kept := slices.ContainsFunc(c.Exchanges, func(x *Exchange) bool {
-			return x.Kind == kindDisplaced && x.Item == f.Item && x.Status == http.StatusOK && x.Version >= unseen.number && s.writeOf(x.Content) != nil
-		})
-		c.holdUnless("displaced-lost", kept, c.mayBeLost(s, unseen), unseen)
 	}
 }
 

@@ -6,9 +6,6 @@ import (
 	"slices"
 )
 
-// ageTolerance is the promised 2 s + 1%.
-func ageTolerance(age Millis) Millis { return 2*second + age/100 }
-
 // checkBodies: each answer is exactly what one write had sent by then, and a version is only ever one thing.
 func (c *checker) checkBodies(s *story) {
 	for _, x := range s.reads {
@@ -29,30 +26,6 @@ func (c *checker) checkBodies(s *story) {
 		for _, x := range w.tries {
 			if x.saved() {
 				c.hold("two-bodies", s.versions[x.Version].write == w, x, "and", s.versions[x.Version])
-			}
-		}
-	}
-}
-
-// checkAges allows a version's saving to be anywhere from the write's sending to the first sight of it.
-// No clock changes while a device with a disk is off, so no wrong age is excused.
-func (c *checker) checkAges(s *story) {
-	saved := s.savedWrites()
-	for _, x := range s.reads {
-		if v := s.versions[x.Version]; v.write != nil && v.write.began != never {
-			savedBy := v.first.End
-			if first := v.write.tries[0]; first.Kind == kindSurvey {
-				savedBy = first.End - first.Age
-			}
-			least, most := x.Sent-savedBy, x.End-v.write.began
-			c.hold("wrong-age", least-ageTolerance(least) <= x.Age && x.Age <= most+ageTolerance(most), x, "is", least, "to", most, "ms old")
-		}
-		// A device that was level with the owner knew all that the owner's disk had by then.
-		levelAt, known := x.Sent-x.Checked-ageTolerance(x.Checked), max(x.Version, x.SupersededBy)
-		for _, w := range saved {
-			if w.ack.Version > known && w.ack.End < x.Sent && !c.lostDisk(s.Owner, w.began, x.End) {
-				c.hold("checked-too-lately", w.ack.End >= levelAt, x, "knows nothing of", w.ack)
-				break
 			}
 		}
 	}
@@ -283,13 +256,6 @@ func (c *checker) beside(starter, other int, s span) bool {
 		near = c.near(placeAt(c.Tracks[starter], at), placeAt(c.Tracks[other], at))
 	}
 	return near
-}
-
-// checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
-func (c *checker) checkDoubt(x *Exchange) {
-	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
-		c.hold("still-catching-up", x.Reason != "catching-up", x)
-	}
 }
 
 // checkHeldReads: a process serves an own item or a backup that it lists before and after the read, unless it is catching up.

@@ -5,14 +5,8 @@ import (
 	"slices"
 )
 
-const (
-	keysMeeting = 10 * second // ample for a backup to tell its neighbour a version's keys
-	namedWrites = 4           // by each version, its own included
-
-	// How long after its start, and through how many further bytes, an owner remembers what it has saved.
-	rememberedTime  = 600 * second
-	rememberedBytes = 4_000_000
-)
+// keysMeeting is ample for an owner to learn a neighbour's list of an item's writes.
+const keysMeeting = 10 * second
 
 // checkRepeats: a write becomes one version, however often it is sent, and an owner that knows its key does not refuse it.
 func (c *checker) checkRepeats(s *story) {
@@ -21,6 +15,7 @@ func (c *checker) checkRepeats(s *story) {
 			unexplained := slices.DeleteFunc(slices.Clone(w.versions), func(v *version) bool { return c.mayBeReissue(s, v) })
 			// With a slow clock, a repeat that passes for a new write is reissued like one.
 			forgot := c.disksTried(w) > 1 && (len(unexplained) <= c.disksTried(w) || c.clockError(s.Owner, span{0, w.replaced}) != span{})
+			forgot = forgot && slices.ContainsFunc(w.tries, func(x *Exchange) bool { return c.mayHaveSigned(x) && c.mayPassForNew(s, w, x) })
 			c.holdUnless("saved-twice", len(unexplained) == 1, forgot, w, "appeared as", w.versions)
 		}
 		for _, x := range w.tries {
@@ -73,39 +68,51 @@ func (c *checker) checkToldKeys(s *story) {
 			if x.Status == noAnswer || !c.lostDisk(s.Owner, w.placed, x.Sent) || w.placed > x.Sent {
 				continue
 			}
-			loss := c.lastLoss(s.Owner, x.Sent)
-			told := slices.IndexFunc(s.pins, func(h *holding) bool {
-				return h.device != s.Owner && h.from <= loss.to && loss.to <= h.to && c.names(s, h.Version, w) &&
-					!c.lostDisk(h.device, loss.to, x.End) && c.neighboured(s.Owner, h.device, span{loss.to, x.Sent})
-			})
-			if told >= 0 {
+			if told := c.holderInReach(s, w, x); told != nil {
 				// A reissue, or an earlier repeat, may already have given the write a second number.
 				v := s.versions[x.Version]
 				anew := x.saved() && v.first.End >= x.Sent && !c.mayBeReissue(s, v)
-				c.hold("repeat-forgotten", !anew && !x.notSaved(), w, "though", s.pins[told])
+				c.hold("repeat-forgotten", !anew && !x.notSaved(), w, "though", told)
 			}
 		}
 	}
 }
 
-// names reports whether a version surely names a saved write: it is that write, or one of its next three on the same disk.
+// mayPassForNew is the one impossibility: x repeats a write to an owner that has since lost its disk, and can reach no holder.
+func (c *checker) mayPassForNew(s *story, w *write, x *Exchange) bool {
+	return w.began <= x.End && c.lostDisk(s.Owner, w.began, x.End) && c.holderInReach(s, w, x) == nil
+}
+
+// holderInReach finds a backup of w, or of a successor, that an owner with another disk has met by x: on a good link,
+// or for the promised time in one island.
+func (c *checker) holderInReach(s *story, w *write, x *Exchange) *holding {
+	loss := c.lastLoss(s.Owner, x.End)
+	for _, h := range c.outlasting(s, w, loss, x.End) {
+		since := span{loss.to, x.Sent}
+		fromStart := h.from+settledNews <= loss.to && c.beside(s.Owner, h.device, span{loss.to, x.End})
+		if fromStart || c.neighboured(s.Owner, h.device, since) || c.together(s.Owner, h.device, since) {
+			return h
+		}
+	}
+	return nil
+}
+
+// outlasting finds the backups that named w when its owner lost a disk, and whose own disks last until a time.
+func (c *checker) outlasting(s *story, w *write, loss span, until Millis) []*holding {
+	return slices.DeleteFunc(slices.Clone(s.pins), func(h *holding) bool {
+		return h.device == s.Owner || h.from > loss.to || h.to < loss.to || !c.names(s, h.Version, w) || c.lostDisk(h.device, loss.to, until)
+	})
+}
+
+// names reports whether a version's list surely has a saved write: it is that write, or a later one on the same disk.
+// Lists last a day, which is longer than any run.
 func (c *checker) names(s *story, number int64, w *write) bool {
 	v := s.versions[number]
 	if v == nil || v.write == nil || v.write == w {
 		return v != nil && v.write == w
 	}
 	saved := slices.ContainsFunc(w.versions, func(own *version) bool { return own.first.End < v.write.began })
-	return saved && !c.lostDisk(s.Owner, w.began, v.first.End) && s.successors(w, v.first.End) < namedWrites
-}
-
-// successors is the most versions that can have followed a write by a time.
-func (s *story) successors(w *write, by Millis) (n int) {
-	for _, o := range s.writes {
-		if o != w && o.began <= by && o.replaced >= w.began {
-			n += max(1, len(o.versions))
-		}
-	}
-	return n
+	return saved && !c.lostDisk(s.Owner, w.began, v.first.End)
 }
 
 // neighboured reports whether two devices had a good link for keysMeeting without a break, within s.
@@ -225,25 +232,13 @@ func (c *checker) lateRepeat(w *write) *Exchange {
 	return nil
 }
 
-// mayStayOnTop reports whether the promises let a repeat of w stay above a newer edit for good.
+// mayStayOnTop reports whether no device can know that an undated repeat of w, which passed an edit, is one:
+// nobody saw its first save, or that went in an excused double loss.
 func (c *checker) mayStayOnTop(s *story, w, edit *write) bool {
 	repeat := c.lateRepeat(w)
-	if repeat == nil || repeat.End < edit.began {
+	if repeat == nil || repeat.End < edit.began || c.trulyDated(w, repeat) {
 		return false
 	}
-	loss := c.lastLoss(s.Owner, repeat.End)
-	if s.successors(w, loss.to) >= namedWrites {
-		return true
-	}
-	if edit.ack.End < loss.to {
-		return c.mayNotLearn(s, w, repeat, repeat.Sent)
-	}
-	erased := slices.ContainsFunc(s.writes, func(d *write) bool { return d != edit && d.deletes() && d.began != never && d.replaced >= edit.began })
-	return erased || c.mayNotLearn(s, w, repeat, min(edit.ack.Sent, repeat.Sent))
-}
-
-// mayNotLearn reports whether no backup can show the owner that it has saved a write twice, while it still remembers its saves since a time.
-func (c *checker) mayNotLearn(s *story, w *write, repeat *Exchange, since Millis) bool {
 	loss := c.lastLoss(s.Owner, repeat.End)
 	var forgotten *version // the last that names w
 	for _, v := range s.versions {
@@ -251,60 +246,64 @@ func (c *checker) mayNotLearn(s *story, w *write, repeat *Exchange, since Millis
 			forgotten = v
 		}
 	}
-	if forgotten == nil { // as far as anyone saw, the repeat was the write's first save
-		return true
+	return forgotten == nil || len(c.outlasting(s, w, loss, never)) == 0 && c.mayBeLost(s, forgotten)
+}
+
+// trulyDated reports whether a repeat tells its owner when it was first sent. A node's key does not once the clock is wrong.
+func (c *checker) trulyDated(w *write, x *Exchange) bool {
+	_, dated := c.datedAt(w, x)
+	return dated && (x.RepeatAfter > 0 || c.clockError(x.Device, span{w.tries[0].Sent, x.End}) == span{})
+}
+
+// checkRestoring: a repeat that has passed a newer edit is off the top within 60 s of its owner's meeting a holder.
+func (c *checker) checkRestoring(s *story) {
+	for _, w := range s.writes {
+		repeat := c.lateRepeat(w)
+		if repeat == nil {
+			continue
+		}
+		loss := c.lastLoss(s.Owner, repeat.End)
+		for _, v := range w.versions {
+			if v.first.End < repeat.Sent {
+				continue
+			}
+			onTop := span{v.first.End, c.lastOnOwner(s, v)}
+			for _, h := range c.outlasting(s, w, loss, onTop.to) {
+				// The edit's body must be at hand too: on that holder, or on the owner's present disk.
+				passed := slices.ContainsFunc(s.savedWrites(), func(edit *write) bool {
+					return edit.began > w.placed && edit.ack.End < repeat.End && edit.ack.Version < v.number &&
+						(edit.ack.Version == h.Version || edit.began > loss.to)
+				})
+				if passed && !c.lostDisk(s.Owner, loss.to, onTop.to) {
+					c.hold("slow-restore", !c.together(s.Owner, h.device, onTop), w, "is still on top at", onTop.to, "ms as", v, "though", h)
+				}
+			}
+		}
 	}
-	l, session := c.lives[s.Owner], c.session(s.Owner, since)
-	if session == 0 || repeat.End > l.starts[session-1]+rememberedTime {
-		return true
+}
+
+// lastOnOwner is the last time at which an owner served or listed a version.
+func (c *checker) lastOnOwner(s *story, v *version) (last Millis) {
+	for _, x := range s.reads {
+		if x.Device == s.Owner && x.Version == v.number && x.SupersededBy == 0 {
+			last = max(last, x.Sent)
+		}
 	}
-	remembered := span{repeat.End, c.writtenOver(s.Owner, since)}
-	if session < len(l.off) {
-		remembered.to = min(remembered.to, l.off[session].from)
-	}
-	intact := false
 	for _, h := range s.pins {
-		if h.device != s.Owner && h.maybeTo >= loss.from && h.maybeFrom < loss.to && c.names(s, h.Version, w) {
-			if !c.lostDisk(h.device, h.from, remembered.to) && remembered.to != never && c.neighboured(s.Owner, h.device, remembered) {
-				return false
-			}
-			intact = intact || !c.lostDisk(h.device, h.from, never)
+		if h.device == s.Owner && h.Version == v.number {
+			last = max(last, h.to)
 		}
 	}
-	// The calm brings the owner to every backup that is left.
-	return remembered.to != never || !intact && c.mayLoseBackup(s, forgotten)
-}
-
-// writtenOver is the time by which an owner may have written more than it remembers, counted from since.
-func (c *checker) writtenOver(owner int, since Millis) Millis {
-	bytes := 0
-	for _, x := range c.Exchanges {
-		if x.Kind == kindWrite && x.Device == owner && x.End >= since && !x.refused() {
-			if bytes += x.Content.Bytes; bytes > rememberedBytes {
-				return x.Sent
-			}
-		}
-	}
-	return never
-}
-
-func (c *checker) mayLoseBackup(s *story, v *version) bool {
-	for device, l := range c.lives {
-		if device != s.Owner && slices.ContainsFunc(l.losses, func(loss span) bool { return c.mayHaveBackedUp(s, v, v.write.began, device, loss) }) {
-			return true
-		}
-	}
-	return false
+	return last
 }
 
 // checkUndoing: if a write that was saved twice is the newest real edit, its forgotten version is not left as displaced.
 func (c *checker) checkUndoing(s *story) {
 	for _, w := range s.writes {
-		repeat := c.lateRepeat(w)
-		if repeat == nil || s.top == nil || s.top.write != w || len(w.versions) < 2 {
+		if c.lateRepeat(w) == nil || s.top == nil || s.top.write != w || len(w.versions) < 2 {
 			continue
 		}
 		left := slices.ContainsFunc(s.displaced, func(d *Exchange) bool { return d.Content.Digest == w.tries[0].Content.Digest })
-		c.holdUnless("repeat-left-displaced", !left, left && c.mayNotLearn(s, w, repeat, repeat.Sent), w, "is on top, and also displaced")
+		c.hold("repeat-left-displaced", !left, w, "is on top, and also displaced")
 	}
 }

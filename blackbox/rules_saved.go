@@ -12,7 +12,7 @@ func (c *checker) checkRefusals(s *story) {
 		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
 		if w.began == never || last.Status == http.StatusServiceUnavailable {
 			dated, _ := c.datedBeforeStart(w, last)
-			forgot := w.began != never && c.lostDisk(s.Owner, w.began, last.End) && !dated
+			forgot := !dated && c.mayPassForNew(s, w, last)
 			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
 		}
 		if first.WantRefusal != 0 && first.Status != noAnswer {
@@ -26,11 +26,14 @@ func (c *checker) checkRefusals(s *story) {
 	}
 }
 
-// checkLoneWrites: an owner that nobody hears says "not saved".
+// checkLoneWrites: an owner that nobody hears says "not saved", and does not blame the air.
 func (c *checker) checkLoneWrites(s *story) {
 	for _, w := range s.writes {
 		if x := w.tries[0]; x.Kind == kindWrite && x.Status != noAnswer && c.alone(x.Device, span{x.Sent, x.End}) {
 			c.hold("lone-write", x.refused() || x.Queue && x.Status == http.StatusAccepted, x)
+			if c.knownAlone(x) {
+				c.hold("falsely-busy", x.Reason != "channel-busy", x)
+			}
 			if !x.Queue && c.knownAlone(x) && !s.mayWaitForAnother(w) {
 				c.hold("slow-refusal", x.End-x.Sent < quickRefusal+answerLag, x)
 			}
@@ -187,7 +190,9 @@ func (c *checker) checkOrder(s *story) {
 				above := slices.ContainsFunc(later.versions, func(o *version) bool { return o.number > v.number })
 				// A disk that has forgotten the later write may take a repeat of the earlier one, or reissue it. checkTop holds the end of that.
 				forgot := v.first.End > later.began && c.lostDisk(s.Owner, later.began, v.first.End) &&
-					(earlier.replaced > later.began || len(earlier.versions) > 1)
+					(c.mayBeReissue(s, v) || slices.ContainsFunc(earlier.tries, func(x *Exchange) bool {
+						return x.End > later.began && c.mayHaveSigned(x) && c.mayPassForNew(s, earlier, x)
+					}))
 				c.holdUnless("order", above, forgot, earlier, "as", v, "is above the later", later)
 			}
 		}

@@ -17,6 +17,7 @@ var (
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`")
+	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
@@ -34,6 +35,7 @@ func TestPromises(t *testing.T) {
 	rare := []string{
 		"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal",
 		"dated-not-saved", "dated-overwrote", "falsely-superseded", "edit-not-restored", "repeat-left-displaced",
+		"slow-restore", "displaced-one-holder", "displaced-untold", "falsely-displaced", "falsely-busy",
 	}
 	for rule := range doctorings {
 		if verdict[rule] == nil && !slices.Contains(rare, rule) {
@@ -50,12 +52,15 @@ func record(t *testing.T) *Record {
 		}
 		return r
 	}
-	c := Config{Binary: filepath.Join(t.TempDir(), "cairn"), Folder: *out, Crews: *crews, Seed: *seed, Load: *load, BudgetBytes: *budget, District: *district}
+	c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: *seed, Load: *load, BudgetBytes: *budget, District: *district}
 	if c.Folder == "" {
 		c.Folder = t.TempDir()
 	}
-	if said, err := exec.Command("go", "build", "-o", c.Binary, "../cmd/cairn").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, said)
+	if c.Binary == "" {
+		c.Binary = filepath.Join(t.TempDir(), "cairn")
+		if said, err := exec.Command("go", "build", "-o", c.Binary, "../cmd/cairn").CombinedOutput(); err != nil {
+			t.Fatalf("go build: %v\n%s", err, said)
+		}
 	}
 	r, err := Run(c)
 	if err != nil {

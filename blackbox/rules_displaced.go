@@ -1,0 +1,64 @@
+package blackbox
+
+import (
+	"net/http"
+	"slices"
+)
+
+// checkForks: the save that a wiped owner wrote over unseen is reported and readable.
+func (c *checker) checkForks() {
+	for _, f := range c.Forks {
+		s := c.stories[f.Item]
+		var unseen *version
+		overwritten := false
+		for _, v := range s.versions {
+			if w := v.write; w != nil && w.began > f.CutAt+faultLag && v.first.End < f.WipeAt && (unseen == nil || v.number > unseen.number) {
+				unseen = v
+			}
+		}
+		for _, w := range s.savedWrites() {
+			overwritten = overwritten || w.began > f.WipeAt && w.ack.End < f.BackAt
+		}
+		if unseen == nil || !overwritten {
+			continue
+		}
+		// A later write that was cut short by the wipe may be the one that stands.
+		kept := slices.ContainsFunc(c.Exchanges, func(x *Exchange) bool {
+			return x.Kind == kindDisplaced && x.Item == f.Item && x.Status == http.StatusOK && x.Version >= unseen.number && s.writeOf(x.Content) != nil
+		})
+		c.holdUnless("displaced-lost", kept, c.mayBeLost(s, unseen), unseen)
+	}
+}
+
+// checkDisplaced: after the calm, a body that was written over unseen is on two devices, and every reader of its item is told.
+// None is told so of an owner that has never lost a disk.
+func (c *checker) checkDisplaced(s *story) {
+	holders, highest := map[int64][]int{}, int64(0)
+	for _, x := range s.displaced {
+		holders[x.Version], highest = append(holders[x.Version], x.Device), max(highest, x.Version)
+		w := s.writeOf(x.Content)
+		c.hold("never-written", w != nil, x)
+		if v := s.versions[x.Version]; v != nil && v.write != nil {
+			c.hold("two-bodies", v.write == w, x, "and", v)
+		}
+	}
+	for number, on := range holders {
+		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
+	}
+	for _, x := range s.reads {
+		if x.Displaced != 0 {
+			c.hold("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), x)
+		}
+		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
+			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
+		}
+	}
+	if highest == 0 {
+		return
+	}
+	for _, x := range c.catalogs {
+		if i := slices.IndexFunc(x.Entries, func(e Entry) bool { return e.Item == s.number }); i >= 0 {
+			c.hold("displaced-untold", x.Entries[i].Displaced == highest, x, "lists", x.Entries[i], "though", highest, "is displaced on", holders[highest])
+		}
+	}
+}

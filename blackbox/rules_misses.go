@@ -1,0 +1,64 @@
+package blackbox
+
+import "slices"
+
+// trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
+const trustedNews = 50 * second
+
+// checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
+func (c *checker) checkDoubt(x *Exchange) {
+	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
+		c.hold("still-catching-up", x.Reason != "catching-up", x)
+	}
+}
+
+// checkDoubtedItems: a process that has got level doubts only what it must. That is never its own items, a read with
+// older=ok, or the items of an owner that it has lately been level with.
+func (c *checker) checkDoubtedItems() {
+	type process struct{ device, session int }
+	type source struct {
+		process
+		owner int
+	}
+	level, checked := map[process]*Exchange{}, map[source]*Exchange{}
+	levelAt := func(x *Exchange) Millis { return x.Sent - x.Checked }
+	for _, x := range c.Exchanges {
+		if x.Item == noItem || x.Status == noAnswer {
+			continue
+		}
+		from := source{process{x.Device, c.session(x.Device, x.Sent)}, c.Items[x.Item].Owner}
+		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
+			if last := checked[from]; x.Device == from.owner || x.OlderOK {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
+			} else if last != nil && last.End < x.Sent && x.End < levelAt(last)+trustedNews {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
+			}
+		}
+		if level[from.process] == nil && (x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)) {
+			level[from.process] = x
+		}
+		if x.servedVersion() && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
+			checked[from] = x
+		}
+	}
+}
+
+// checkEarlyMiss: a miss may be told at once, but "no holder" must then be true of the device's lasting neighbours.
+func (c *checker) checkEarlyMiss(x *Exchange) {
+	if x.Kind != kindRead || x.Wait < defaultWait || x.Status == noAnswer {
+		return
+	}
+	s, lately := c.stories[x.Item], span{x.Sent - promisedTime, x.End}
+	holder := -1
+	if x.Reason == "no-holder" && x.End-x.Sent < x.Wait/2 && c.running(x.Device, lately) {
+		holder = slices.IndexFunc(s.holdings, func(h *holding) bool {
+			return h.device != x.Device && h.from <= lately.from && lately.to <= h.to && h.Version >= x.Floor &&
+				c.beside(x.Device, h.device, lately) && !s.mayBeOutranked(h.Version, x.End)
+		})
+	}
+	if holder < 0 {
+		c.hold("hasty-miss", true)
+	} else {
+		c.hold("hasty-miss", false, x, "though", s.holdings[holder])
+	}
+}
