@@ -401,6 +401,10 @@ func TestEdgesOfRules(t *testing.T) {
 		{"but not with older=ok", "needless-doubt", broken, func(s *sample) { s.doubt(150, ada, forked).OlderOK = true }},
 		{"nor soon after the owner's news", "needless-doubt", broken, func(s *sample) { s.named["fresh"].NoFloor = true; s.doubt(40, bob, closed) }},
 		{"a device that is not level doubts all", "needless-doubt", kept, func(s *sample) { s.doubt(56, dee, forked) }},
+		{"as after a pause", "needless-doubt", kept, func(s *sample) {
+			s.Faults = append(s.Faults, Fault{140 * second, "pause", ada, 0}, Fault{145 * second, "resume", ada, 0})
+			s.doubt(150, ada, hazard)
+		}},
 		{"busy air may be told early", "hasty-miss", kept, func(s *sample) { s.missEarly("channel-busy") }},
 		{"so may a far holder", "hasty-miss", kept, func(s *sample) { s.missEarly("no-holder"); s.leave(120, dee) }},
 

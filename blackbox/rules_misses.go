@@ -1,6 +1,9 @@
 package blackbox
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
@@ -13,9 +16,9 @@ func (c *checker) checkDoubt(x *Exchange) {
 }
 
 // checkDoubtedItems: a process that has got level doubts only what it must. That is never its own items, a read with
-// older=ok, or the items of an owner that it has lately been level with.
+// older=ok, or the items of an owner that it has lately been level with. After a pause it has to get level again.
 func (c *checker) checkDoubtedItems() {
-	type process struct{ device, session int }
+	type process struct{ device, session, pauses int }
 	type source struct {
 		process
 		owner int
@@ -23,10 +26,11 @@ func (c *checker) checkDoubtedItems() {
 	level, checked := map[process]*Exchange{}, map[source]*Exchange{}
 	levelAt := func(x *Exchange) Millis { return x.Sent - x.Checked }
 	for _, x := range c.Exchanges {
-		if x.Item == noItem || x.Status == noAnswer {
+		if x.Item == noItem || x.Status == noAnswer || overlaps(c.lives[x.Device].paused, span{x.Sent, x.End}) {
 			continue
 		}
-		from := source{process{x.Device, c.session(x.Device, x.Sent)}, c.Items[x.Item].Owner}
+		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
+		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
 			if last := checked[from]; x.Device == from.owner || x.OlderOK {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
