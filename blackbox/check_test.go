@@ -137,6 +137,13 @@ func (s *sample) dropDisplaced() {
 	s.named["displaced"].Status, s.named["displaced too"].Status = http.StatusNotFound, http.StatusNotFound
 }
 
+// keepDeleted has bob keep and report the body that was deleted with a key.
+func (s *sample) keepDeleted(key string) *Exchange {
+	s.named["delete"].Key, s.Files = key, append(s.Files, File{bob, closed, 50, 1, "displaced"})
+	s.get("", sampleAudit/second, bob, closed, Exchange{Kind: kindDisplaced, Version: 50, Content: sampleBody(3)})
+	return s.named[""]
+}
+
 func (s *sample) doubt(at Millis, device, item int) *Exchange {
 	s.get("", at, device, item, Exchange{})
 	s.miss("", "catching-up")
@@ -395,6 +402,10 @@ func TestEdgesOfRules(t *testing.T) {
 		{"a displaced body is its version's", "two-bodies", broken, func(s *sample) { s.named["displaced"].Content = sampleBody(6) }},
 		{"it outlives its backup's disk", "displaced-lost", broken, func(s *sample) { s.dropDisplaced(); s.wipe(150, bob) }},
 		{"but for a second loss within 60 s", "displaced-lost", excused, func(s *sample) { s.dropDisplaced(); s.wipe(100, bob) }},
+
+		{"an undated deletion may leave a displaced body", "not-erased", kept, func(s *sample) { s.keepDeleted("w4") }},
+		{"if it is reported", "not-erased", broken, func(s *sample) { s.keepDeleted("w4").Status = http.StatusNotFound }},
+		{"one without a key may not", "not-erased", broken, func(s *sample) { s.keepDeleted("") }},
 
 		{"busy air may refuse a write", "malformed", kept, func(s *sample) { s.named["lone"].Reason = "channel-busy" }},
 		{"another's item may be in doubt", "needless-doubt", kept, func(s *sample) { s.doubt(150, ada, forked) }},

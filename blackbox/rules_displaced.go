@@ -45,6 +45,9 @@ func (c *checker) checkDisplaced(s *story) {
 	for number, on := range holders {
 		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
 	}
+	if s.top != nil && s.top.deleted { // the body may be one that its owner saw, and keeps in case the deletion was a repeat
+		highest = 0
+	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
 			c.hold("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), x)

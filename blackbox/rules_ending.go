@@ -103,6 +103,13 @@ func (c *checker) checkCatalogs() {
 	}
 }
 
+// mayKeepDeleted reports whether an owner can have written over a body unseen, or taken a repeat for a new write.
+func (c *checker) mayKeepDeleted(s *story) bool {
+	return c.lostDisk(s.Owner, 0, never) || slices.ContainsFunc(s.writes, func(w *write) bool {
+		return w.began != never && slices.ContainsFunc(w.tries, func(x *Exchange) bool { return x.Key != "" && !x.NodeKey && x.RepeatAfter == 0 })
+	})
+}
+
 // checkFiles: the disks bear out the answers about backups, deletions and the budget.
 func (c *checker) checkFiles() {
 	used, pinned := make([]int64, len(c.Devices)), make([][]int, len(c.Items))
@@ -114,8 +121,9 @@ func (c *checker) checkFiles() {
 		if s.Owner != f.Device {
 			used[f.Device] += int64(min(int(f.Bytes), s.Bytes)) // without the commit
 		}
-		if s.top != nil && s.top.deleted && f.Role != "displaced" {
-			c.hold("not-erased", f.Version >= s.top.number, f, "is left after", s.top)
+		if s.top != nil && s.top.deleted {
+			reported := f.Role == "displaced" && slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Device == f.Device && x.Version == f.Version })
+			c.hold("not-erased", f.Version >= s.top.number || reported && c.mayKeepDeleted(s), f, "is left after", s.top)
 		}
 	}
 	for _, s := range c.stories {
