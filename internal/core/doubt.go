@@ -73,8 +73,8 @@ func (n *Node) dropTornCopies() {
 	}
 }
 
-// newsRisks says what keeps news from this device, or its own from others.
-func (n *Node) newsRisks() (risks []string) {
+// OneWayRisks names the neighbours that are heard well, but do not hear this device.
+func (n *Node) OneWayRisks() (risks []string) {
 	var deaf []string
 	for _, l := range n.links.Neighbours() {
 		if l.OneWay() && n.links.HeardWell(l) {
@@ -85,6 +85,11 @@ func (n *Node) newsRisks() (risks []string) {
 		risks = append(risks, fmt.Sprintf("The radio works one way only: this device hears %s, but is not heard in return. "+
 			"Check the firewall there, and the antennas and transmit power at both ends.", strings.Join(deaf, ", ")))
 	}
+	return risks
+}
+
+func (n *Node) newsRisks() []string {
+	risks := n.OneWayRisks()
 	if n.news.InDoubt() {
 		risks = append(risks, "A neighbour has news that has not arrived here. Until it has, items that it may be about are served only with older=ok.")
 	}

@@ -119,7 +119,7 @@ func (g *Group) review(now time.Duration) bool {
 			p.nearAt = now
 		}
 		was := p.member && g.Contains(l.ID)
-		p.member = p.size > 0 && p.label == g.label && len(members) < MaxMembers &&
+		p.member = p.size > 0 && p.label == g.label && len(members) < MaxMembers && !l.OneWay() &&
 			(l.Near >= admitNear || was && now-p.nearAt < dropHold)
 		if p.member {
 			members = append(members, l.ID)

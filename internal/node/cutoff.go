@@ -12,6 +12,6 @@ func (d *Device) CutOff() []string {
 		if d.radio == nil {
 			return nil
 		}
-		return slices.Concat(d.radio.Problems(), d.core.RevocationRisks(clock))
+		return slices.Concat(d.radio.Problems(), d.core.RevocationRisks(clock), d.core.OneWayRisks())
 	})
 }
