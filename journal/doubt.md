@@ -1,0 +1,52 @@
+# What a device doubts, and how news is paced
+
+## One radio stopped an island
+
+A device that has lacked a neighbour's news for 40 s stops serving, and its alarm stops all who have the same catalog. A radio that sends but cannot hear, and
+knows one edit more, is such a neighbour for ever. Six devices in a row refused every read, of their own items too.
+
+| Option | Verdict |
+| --- | --- |
+| Spare the owners whose news is known to be whole | kept, but not enough: items of absent owners stay refused, and among 640 devices word of each takes minutes to go round |
+| Have a device that hears nobody recite its latest changes, or a sketch | the island's own writes soon take the difference beyond what either can show. Not built |
+| Ignore a neighbour whose filter of good links leaves this device out | a jammed holder's does that too, and there the promise applies |
+| Have beacons say whom their sender hears at all | chosen. It takes 4 bytes beside a filter, and only if there are poor links |
+
+A Bloom filter never leaves out a member, so being absent for 15 s is proof. Such a link joins no island and raises no alarm. If that neighbour surely has more,
+its own items alone are doubted. The price: a holder that hears nothing at all for a minute is taken for deaf, so the quiet window must see to it that a sound radio does hear.
+
+The same radio could keep a starting device from ever getting level, by setting a target that nobody could be asked for. Only neighbours that have echoed its greeting now keep a target up.
+
+**A wrong guess.** We first worked doubt out afresh at each read. In 4 seeds of 25 a device then served a copy that it had reported as withdrawn. It now changes once a second.
+
+## Needless doubt
+
+[Earlier](news.md#doubt-without-cause-in-a-calm-crowd) we asked why a poor link counted. The fault was elsewhere: a gap went on ageing with any stray frame, on the
+belief that the digest would have shown it closed. It cannot, if the neighbour then lacked old news. A gap now ages only with fresh digests, unless that neighbour's mass is still the greater.
+
+A second cause showed on the bench below, among 130 neighbours. No device lacked anything for over 25 s, yet nearly all 400 fell into doubt within five seconds.
+A gap to a neighbour that was itself in alarm took on the alarm's age, and at 55 writes a second there is always such a gap, so ages added up from hop to hop. That rule is gone.
+
+## Pacing
+
+News had two token buckets and five thresholds on the number of neighbours. Delays are now multiples of one *round*, which grows with the time of a frame and the square root of
+the neighbours. The pause after a comparison is the time that all neighbours would take to ask as much, in a tenth of the channel.
+
+The bench is `TestNewsKeepsUpBesideBulkSenders`: news and links alone on the lab's radio, in a strip, with one device in 16 sending bulk outside a window of 60 ms in 500.
+Each row is one run at 55 writes a second. *Late* is the share of notices that took over 15 s, and air is in channels, summed over the strip.
+
+| | Among 60: late, % | air | Among 130: late, % | air |
+| --- | --- | --- | --- | --- |
+| Buckets; news only in the window, unless it has waited 1 s | not counted | 0.34 | not counted | 0.46 |
+| Formulas | 0.75 | 0.33 | 0.74 | 0.33 |
+| (and last time's relay does not go first) | 1.10 | 0.45 | 1.52 | 0.65 |
+| (and a repeat for half as few neighbours) | 1.18 | 0.41 | 0.60 | 0.34 |
+| (and no filter of the youngest versions) | 0.84 | 0.35 | 0.60 | 0.30 |
+| Formulas; news at any time | 0.02 | 0.20 | 0.03 | 0.24 |
+| And no filter of the youngest versions | 0.04 | 0.19 | 0.12 | 0.20 |
+| And digests that reach back 10 s, not 20 (kept) | 0.03 | 0.19 | 0.21 | 0.20 |
+
+We expected the window to be the best place for news. But there all repeats start at once and collide, before any can make another needless.
+The shorter digests cut the bytes of that part of beacons by 40%. With 400 devices all in range, some still doubt for a few seconds while the slowest notice takes 30.
+
+Solving for a digest took a fifth of the bench's time, and 139 KB on each device, at any pace of writes. It is now kept only as wide as the digests that are heard: 3 KB at 2 writes a second, and 36 KB more once a question has been overheard.
