@@ -193,20 +193,21 @@ func (au *auditor) hearVerdict(m *heard) {
 	}
 }
 
-// obey acts on a verdict, unless the body has been placed anew since the claim.
+// obey acts on a verdict. What that says of holders is void if the body has been placed anew since the claim.
 func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
 	b, _ := au.store.Body(claimed.Index, claimed.Version)
-	if !au.shelf.bound(b) || b.Partner != claimed.Partner || b.Since != claimed.Since {
+	if !au.shelf.bound(b) {
 		return nil
 	}
-	if v&lacking != 0 && b.Partner == p.id {
+	unmoved := b.Partner == claimed.Partner && b.Since == claimed.Since
+	if v&lacking != 0 && unmoved && b.Partner == p.id {
 		if err := au.partners.orphan(b); err != nil {
 			return err
 		}
 	}
 	switch e := au.store.Entry(b.Index); {
 	case p.id != e.OwnerID:
-	case v == surplus:
+	case v == surplus && unmoved:
 		if p.releasedUntil = au.now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.askToCompare(b.Partner) // it may count on this device
 		}

@@ -90,7 +90,9 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 		return nil
 	}
 	if fate != history.Displaced {
-		s.notices.clear(s.idOf(b))
+		if s.notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
+			s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
+		}
 	}
 	switch fate {
 	case history.Displaced:

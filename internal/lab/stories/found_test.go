@@ -240,6 +240,16 @@ func TestAnOwnersDiskIsFullJustAsItsDeletionComesBack(t *testing.T) {
 	s.EndTogether()
 }
 
+// releaseTheFirstBackup lets it compare, but not become the spare's partner, which would make the colleague's the surplus one.
+func (s story) releaseTheFirstBackup() {
+	s.T.Helper()
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (frame.From == backup || to == backup) && s.carries(frame.Bytes, opAsk)
+	}
+	s.Within(7*time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
+	s.Drop = nil
+}
+
 func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 	const spare, relay = 3, 4
 	s := begin(t, crew(5, 3000))
@@ -254,8 +264,7 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 	s.become(spare, owner)
 	s.Within(2*time.Minute, "the colleague has a backup", func() bool { return s.Status(colleague).Backups == 1 })
 	s.RunFor(2 * time.Minute)
-	s.Drop = nil
-	s.Within(7*time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
+	s.releaseTheFirstBackup()
 
 	// The original returns two hops from the first, and all that the spare did is lost.
 	s.Play(spare, scenario.Kill, scenario.Wipe)
@@ -373,8 +382,7 @@ func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
 	s.become(spare, owner)
 	s.Within(time.Minute, "the colleague has a backup", func() bool { return s.Status(colleague).Backups == 1 })
 	s.RunFor(20 * time.Second)
-	s.Drop = nil
-	s.Within(time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
+	s.releaseTheFirstBackup()
 
 	s.Play(spare, scenario.Kill, scenario.Wipe)
 	s.Play(colleague, scenario.Kill, scenario.Wipe)

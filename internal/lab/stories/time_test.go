@@ -98,6 +98,8 @@ func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
 			t.Errorf("the restarts caused %d %s", more, counter)
 		}
 	}
-	s.expectToRead(s.Save(owner, note), backup)
+	saved := s.Save(owner, note)
+	s.Within(10*time.Second, "the news has come", func() bool { return s.knows(backup, note) == saved.Version })
+	s.expectToRead(saved, backup)
 	s.EndTogether()
 }
