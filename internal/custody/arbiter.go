@@ -122,16 +122,6 @@ func (d *dispute) await(holder item.DeviceID) {
 	}
 }
 
-// unheld lists the own items whose highest version has yet to come back.
-func (a *arbiter) unheld() (items []store.Index) {
-	for _, i := range slices.Sorted(maps.Keys(a.disputes)) {
-		if a.lacksHighest(a.keyOf(i)) {
-			items = append(items, i)
-		}
-	}
-	return items
-}
-
 // show takes a commit that a holder has, with its time by that holder, and decides what it can.
 func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing) {
 	d := a.open(i)

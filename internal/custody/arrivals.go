@@ -92,15 +92,6 @@ func (k *Keeper) regain(i store.Index) {
 	}
 }
 
-// relearnUnheld starts again on the own items that seemed to be back until the disk refused them.
-func (k *Keeper) relearnUnheld() {
-	for i := range store.Index(k.store.Len()) {
-		if held, _ := k.store.Held(i); k.owns(i) && held.Version < k.store.Entry(i).Version {
-			k.Learned(k.now, i)
-		}
-	}
-}
-
 // noticeDamage has the pinned bodies brought again that the store has found missing or damaged.
 func (k *Keeper) noticeDamage() {
 	for _, b := range k.store.Lost() {
@@ -133,7 +124,9 @@ func (k *Keeper) recheck() {
 	}
 	k.shelf.restore()
 	k.shelf.scrub()
-	for _, i := range k.arbiter.unheld() {
-		k.Learned(k.now, i)
+	for i := range store.Index(k.store.Len()) {
+		if k.owns(i) && k.lacksHighest(k.keyOf(i)) {
+			k.Learned(k.now, i)
+		}
 	}
 }

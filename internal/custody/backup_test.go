@@ -191,7 +191,7 @@ func TestAnOldDiskDoesNotBringAnOldBodyBack(t *testing.T) {
 	owner.start()
 	c.run(20 * time.Second)
 	c.expectHolders(store.Pinned, "two", 0, 1)
-	c.expectHolders(store.Displaced, "one")
+	c.expectAnyRole("one")
 }
 
 func TestHandoverToNamedDevicesIgnoresGroups(t *testing.T) {

@@ -28,6 +28,10 @@ type crew struct {
 	lose    func(m sent) bool
 	results map[uint64]Result
 	lastID  uint64
+
+	keys     *rand.ChaCha8
+	incident *identity.Incident
+	pool     *fake.Pool
 }
 
 type sent struct {
@@ -47,40 +51,45 @@ type word struct {
 }
 
 type member struct {
-	*Keeper // nil while it is off
-	crew    *crew
-	id      *identity.Identity
-	disk    *fake.Disk
-	hiccups hiccups
-	island  int
-	group   int
-	skew    time.Duration
-	limit   int64
-	twin    bool
-	stalled bool          // what it collects never arrives
-	mum     bool          // nor do its pulls
-	offset  time.Duration // device time less the crew's
-	staged  map[item.Key]*item.Sealed
-	pulls   []pull
-	wanted  []store.Index
-	words   map[item.DeviceID]word
-	pulled  int // bodies that came over the air
+	*Keeper   // nil while it is off
+	crew      *crew
+	id        *identity.Identity
+	disk      *fake.Disk
+	hiccups   hiccups
+	island    int
+	group     int
+	skew      time.Duration
+	limit     int64
+	twin      bool
+	stalled   bool          // what it collects never arrives
+	mum       bool          // nor do its pulls
+	offset    time.Duration // device time less the crew's
+	staged    map[item.Key]*item.Sealed
+	pulls     []pull
+	wanted    []store.Index
+	words     map[item.DeviceID]word
+	airIsFull bool
+	pulled    int // bodies that came over the air
 }
 
 func newCrew(t testing.TB, seed uint64, size int) *crew {
 	c := &crew{t: t, rand: rand.New(rand.NewPCG(seed, 0)), results: map[uint64]Result{}}
-	keys := rand.NewChaCha8([32]byte{})
-	incident, err := identity.NewIncident("test", keys)
+	var err error
+	c.keys, c.pool = rand.NewChaCha8([32]byte{}), fake.NewPool()
+	c.incident, err = identity.NewIncident("test", c.keys)
 	c.must(err)
-	pool := fake.NewPool()
 	for n := range size {
-		id, err := incident.Enroll(fmt.Sprint("device", n), keys)
-		c.must(err)
-		d := &member{crew: c, id: id, disk: pool.NewDisk(c.rand.Uint64()), limit: 1 << 20}
-		c.devices = append(c.devices, d)
-		d.start()
+		c.join(fmt.Sprint("device", n))
 	}
 	return c
+}
+
+func (c *crew) join(name string) {
+	id, err := c.incident.Enroll(name, c.keys)
+	c.must(err)
+	d := &member{crew: c, id: id, disk: c.pool.NewDisk(c.rand.Uint64()), limit: 1 << 20}
+	c.devices = append(c.devices, d)
+	d.start()
 }
 
 func (c *crew) must(err error) {
@@ -156,9 +165,17 @@ func (d *member) Unstage(key item.Key)                  { delete(d.staged, key) 
 func (d *member) Recover(i store.Index)                 { d.wanted = append(without(d.wanted, i), i) }
 func (d *member) MakeRoom(bytes int) bool               { return d.store.UsedBytes()+int64(bytes) <= d.limit }
 
-func (d *member) Evict(int) bool                                 { return false }
-func (d *member) Carries(time.Duration, int, time.Duration) bool { return true }
+func (d *member) Carries(time.Duration, int, time.Duration) bool { return !d.airIsFull }
 func (d *member) Hurry(i store.Index, _ time.Duration)           { d.Recover(i) }
+
+func (d *member) Evict(int) (evicted bool) {
+	for b := range d.store.Bodies() {
+		if b.Role == store.Copy {
+			evicted = d.store.Remove(b.Index, b.Version) == nil
+		}
+	}
+	return evicted
+}
 
 func (d *member) Collect(key item.Key, version item.Version, from item.DeviceID, _ bool) {
 	d.pulls = append(d.pulls, pull{key, version, from})
@@ -288,19 +305,31 @@ func (d *member) save(name, body string) item.Version {
 	return d.expect(Saved, Request{Name: name, Body: []byte(body)}).Version
 }
 
-// holders returns the running devices that have a body with this text in a role.
-func (c *crew) holders(role store.Role, text string) (found []int) {
+// holders returns the running devices that have a body with this text in a role. A replaced one does not count as displaced.
+func (c *crew) holders(role store.Role, text string) []int {
+	return c.find(text, func(d *member, b store.Body) bool { return b.Role == role && !d.shelf.isReplaced(b) })
+}
+
+func (c *crew) find(text string, suits func(*member, store.Body) bool) (found []int) {
 	for n, d := range c.devices {
 		if d.Keeper == nil {
 			continue
 		}
 		for b := range d.store.Bodies() {
-			if s := d.shelf.read(b); b.Role == role && !d.shelf.isReplaced(b) && s != nil && string(s.Body) == text {
+			if s := d.shelf.read(b); suits(d, b) && s != nil && string(s.Body) == text {
 				found = append(found, n)
 			}
 		}
 	}
 	return found
+}
+
+// expectAnyRole checks on which devices a text lies at all.
+func (c *crew) expectAnyRole(text string, want ...int) {
+	c.t.Helper()
+	if got := c.find(text, func(*member, store.Body) bool { return true }); !slices.Equal(got, want) {
+		c.t.Fatalf("%q is on devices %v, want %v", text, got, want)
+	}
 }
 
 func (c *crew) expectHolders(role store.Role, text string, want ...int) {

@@ -13,6 +13,14 @@ import (
 type hiccups struct {
 	disk.FS
 	reads, renames int
+	bodies         int // unless 0, how many the disk has room for
+}
+
+func (h *hiccups) WriteFile(name string, data []byte) error {
+	if files, _ := store.BodyFiles(h.FS); h.bodies != 0 && len(files) >= h.bodies {
+		return syscall.ENOSPC
+	}
+	return h.FS.WriteFile(name, data)
 }
 
 func (h *hiccups) ReadFile(name string) ([]byte, error) {
@@ -49,6 +57,21 @@ func TestADiskErrorDoesNotLoseADisplacedBody(t *testing.T) {
 			}
 			c.expectHolders(store.Displaced, "forgotten", 1)
 		})
+	}
+}
+
+func TestAFullDiskEvictsCopiesBeforeItRefusesAWrite(t *testing.T) {
+	for full := range 2 {
+		c := newCrew(t, 1, 4)
+		d, other := c.devices[full], c.devices[2]
+		other.island, c.devices[3].island = 1, 1
+		other.save("map", "a copy")
+		d.Announce(store.ListingOf(other.head(0), d.clock()), store.Measured)
+		c.must(d.Admit(d.clock(), 0, other.head(0)))
+		d.hiccups.bodies = 1
+		c.devices[0].save("note", "one")
+		c.expectHolders(store.Pinned, "one", 0, 1)
+		c.expectHolders(store.Copy, "a copy")
 	}
 }
 

@@ -96,10 +96,11 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 	}
 	switch fate {
 	case history.Displaced:
-		if s.isReplaced(b) {
-			b.Partner, b.Since = 0, s.now
+		owner := s.store.Entry(b.Index).OwnerID
+		if b.Partner == s.self || b.Partner == owner { // an owner that writes over a version unseen has lost it
+			b.Partner, b.PartnerDisk, b.Since = 0, 0, s.now
 		}
-		b.Role, s.toCompare = store.Displaced, append(s.toCompare, s.store.Entry(b.Index).OwnerID)
+		b.Role, s.toCompare = store.Displaced, append(s.toCompare, owner)
 	case history.Replaced:
 		s.date(b, s.timing(b))
 		b.Role, b.Partner, b.PartnerDisk, b.Since = store.Displaced, s.self, 0, s.now

@@ -100,7 +100,6 @@ func (k *Keeper) review() {
 	k.noticeDamage()
 	if k.shelf.wasUndone() {
 		k.partners.doubtAll()
-		k.relearnUnheld()
 		k.recheckAt = k.now
 	}
 	if k.now >= k.recheckAt {

@@ -54,6 +54,8 @@ func (wr *writer) answerRepeat(w *write) bool {
 		return false
 	case r.request != w.request:
 		wr.answer(w, Result{Outcome: KeyReused})
+	case !r.saved && wr.isUnsynced(w.key):
+		wr.answer(w, Result{Outcome: Unconfirmed, Reason: InProgress})
 	case r.saved || listed && wr.heldOf(w.key).Version >= r.version:
 		wr.answer(w, Result{Outcome: Saved, Version: r.version, Created: r.created})
 	case wr.highest(w.key) == r.version && wr.lacksHighest(w.key): // another device has it, and this one has yet to get it back
@@ -78,6 +80,12 @@ func (wr *writer) join(earlier, repeat *write) {
 	default:
 		earlier.waiters = append(earlier.waiters, repeat.waiters...)
 	}
+}
+
+// isUnsynced reports whether the disk has yet to take what this device holds of an item.
+func (wr *writer) isUnsynced(key item.Key) bool {
+	i, known := wr.store.Find(key)
+	return known && wr.store.Writing(i)
 }
 
 // isOnTop reports whether w made the item's highest version, which is here.

@@ -167,6 +167,8 @@ func (wr *writer) prepare(w *write) bool {
 	case !wr.host.Level():
 		return wr.host.Alone() // then it calls out, in case somebody has just arrived
 	case wr.awaitHistory(w):
+	case wr.listed(w) && wr.isUnsynced(w.key): // it is not saved until it is synced here too
+		wr.store.Flush()
 	default:
 		result, decided := wr.precondition(w)
 		if decided {

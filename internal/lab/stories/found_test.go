@@ -243,11 +243,13 @@ func TestAnOwnersDiskIsFullJustAsItsDeletionComesBack(t *testing.T) {
 // releaseTheFirstBackup lets it compare, but not become the spare's partner, which would make the colleague's the surplus one.
 func (s story) releaseTheFirstBackup() {
 	s.T.Helper()
+	s.Place(colleague, mobility.Point{X: 20, Y: 95}) // out of the group, since a member's backup would go first
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		return (frame.From == backup || to == backup) && s.carries(frame.Bytes, opAsk)
 	}
 	s.Within(7*time.Minute, "the first backup is released", func() bool { return s.Status(backup).Backups == 0 })
 	s.Drop = nil
+	s.Place(colleague, beside(camp, colleague))
 }
 
 func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
@@ -259,7 +261,7 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 
 	// The spare backs the item up on the colleague while it cannot confer with the first backup, and then finds that one surplus.
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		return (frame.From == backup || to == backup) && frame.Purpose == "custody"
+		return (frame.From == backup || to == backup) && s.carries(frame.Bytes, opAsk, opClaim, opRelay)
 	}
 	s.become(spare, owner)
 	s.Within(2*time.Minute, "the colleague has a backup", func() bool { return s.Status(colleague).Backups == 1 })

@@ -216,6 +216,7 @@ func TestAReplacementsWriteEndsAboveAThiefsLaterOne(t *testing.T) {
 	b.RunFor(30 * time.Second)
 	write := b.Save(spare, note)
 	b.RunFor(30 * time.Second)
+	b.Play(spare, scenario.Kill, scenario.Start)
 	b.Expect(b.Delete(owner, owner, note), record.Saved)
 	b.walk(camp, colleague)
 	b.RunFor(time.Minute)

@@ -145,7 +145,8 @@ func (f *follower) outlive(session int, h *record.Holding) {
 		if lost := sessions[s-1].DiskLost; lost != Never {
 			f.close(lost, Lost)
 		} else if s < len(sessions) && sessions[s].Reported != Never {
-			again := s == session && !h.Fetched && h.At <= sessions[s].Reported+f.it.t.Lag && h.Version >= f.open.Version
+			carriedOver := h.Version == f.open.Version && !h.Fetched || h.Version > f.open.Version
+			again := s == session && carriedOver && h.At <= sessions[s].Reported+f.it.t.Lag
 			if !again {
 				f.close(sessions[s].From, Vanished)
 			}

@@ -1,0 +1,178 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+func TestARetryAfterAWipeErasesNoneOfManyLaterEdits(t *testing.T) {
+	for _, edits := range []int{4, 300} {
+		s := begin(t, crew(3, 300))
+		first := s.Save(owner, note)
+		var newest *sim.Call
+		for range edits {
+			newest = s.Save(owner, note)
+		}
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.Expect(s.Repeat(first), record.Unconfirmed)
+		s.expectToRead(newest, owner, backup, colleague)
+		s.EndTogether()
+	}
+}
+
+func TestARepeatHidesAnEditForLongAndThroughARestart(t *testing.T) {
+	forEachForgetting(t, func(s story, f forgetting) {
+		first := s.Save(owner, note)
+		for range 10 {
+			s.Save(owner, note)
+		}
+		s.wakeAtTheHarbour(f)
+		s.RunFor(15 * time.Minute)
+		newer := s.Save(owner, note)
+		s.Expect(s.Repeat(first), record.Saved)
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.meetAtTheCamp()
+		s.expectToRead(newer, owner, backup, colleague, newcomer)
+		s.EndTogether()
+	})
+}
+
+func TestARepeatedDeletionHidesAnEditThatOutlivesASecondWipe(t *testing.T) {
+	forEachForgetting(t, func(s story, f forgetting) {
+		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
+		s.wakeAtTheHarbour(f)
+		newer := s.Save(owner, note)
+		s.Expect(s.Repeat(deletion), record.Saved)
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(time.Minute)
+		s.meetAtTheCamp()
+		s.expectToRead(newer, owner, backup, colleague, newcomer)
+		s.EndTogether()
+	})
+}
+
+func TestAForgottenEditComesBackOverThreeHopsWithItsAge(t *testing.T) {
+	s := begin(t, crew(4, 50_000))
+	s.walk(harbour, colleague, newcomer)
+	first := s.Save(owner, note)
+	newer := s.Save(owner, note)
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	s.Expect(s.Repeat(first), record.Saved)
+	s.RunFor(10 * time.Minute)
+	s.chain(owner, colleague, newcomer, backup)
+	s.RunFor(time.Minute)
+	s.expectToRead(newer, owner, colleague)
+	s.expectAge(note, time.Duration(newer.Sent)*time.Millisecond, colleague)
+	s.EndTogether()
+}
+
+func TestAnAgeCountsFromWhenTheWriteWasHandedOver(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	write := s.Edit(owner, note)
+	write.WriteRequest.Waited = 5 * time.Minute
+	s.Expect(write, record.Saved)
+	s.RunFor(5 * time.Second)
+	s.expectAge(note, time.Duration(write.Sent)*time.Millisecond-5*time.Minute, owner, backup, colleague)
+}
+
+// keepers returns the devices that list a version as displaced.
+func (s story) keepers(version uint64) (devices []int) {
+	for device := range s.Devices() {
+		if s.Node(device) != nil && slices.ContainsFunc(s.Status(device).Displaced, func(l core.Listed) bool { return uint64(l.Version) == version }) {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+func (s story) expectReadersToBeTold(version uint64, devices ...int) {
+	s.T.Helper()
+	for _, device := range devices {
+		if told := s.Get(device, note).ReadResult.Displaced; uint64(told) != version {
+			s.T.Errorf("a reader on device %d is told of displaced version %d, want %d", device, told, version)
+		}
+	}
+}
+
+func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
+	const latecomer = 4
+	s := begin(t, crew(5, 5000))
+	s.Play(latecomer, scenario.Kill)
+	s.walk(harbour, colleague, newcomer)
+	forgotten := s.Save(owner, note)
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	s.Save(owner, note)
+
+	// The owner stays away.
+	s.walk(camp, colleague, newcomer)
+	s.Within(45*time.Second, "it has two holders", func() bool { return len(s.keepers(forgotten.Version)) >= 2 })
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "it has two holders again", func() bool { return len(s.keepers(forgotten.Version)) >= 2 })
+	s.Place(latecomer, mobility.Point{X: 125})
+	s.Play(latecomer, scenario.Start)
+	s.RunFor(40 * time.Second)
+	s.expectReadersToBeTold(forgotten.Version, backup, colleague, newcomer, latecomer)
+
+	// A person on any device can have it forgotten everywhere.
+	if found, err := s.Node(latecomer).DiscardDisplaced(s.Owner(note), s.Items[note].Name, item.Version(forgotten.Version)); !found || err != nil {
+		t.Fatalf("discarding gave %v, %v", found, err)
+	}
+	s.Within(40*time.Second, "it is gone", func() bool { return len(s.Holders(note, forgotten.Version)) == 0 })
+	s.RunFor(20 * time.Second)
+	s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer)
+}
+
+func TestQuickEditsDoNotKeepAnEarlierSaveOnTop(t *testing.T) {
+	s := begin(t, crew(4, 300))
+	s.walk(harbour, colleague, newcomer)
+	for range 200 {
+		s.Save(owner, note)
+	}
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	later := s.Save(owner, note)
+	s.walk(hill, owner)
+	s.walk(camp, colleague, newcomer)
+	s.RunFor(30 * time.Second)
+	s.expectToRead(later, backup, colleague, newcomer)
+	s.End()
+}
+
+func TestAWipedOwnerThatStartsIn1970NumbersItsWritesByItsNeighboursClock(t *testing.T) {
+	s := begin(t, crew(4, 300))
+	s.walk(harbour, colleague, newcomer)
+	forgotten := s.Save(owner, note)
+	s.wakeAtTheHarbour(forgetting{scenario.Wipe, time.Unix(0, 0).Sub(district.Wall(s.Now()))})
+	for range 20 {
+		if saved := s.Save(owner, note); saved.Version <= forgotten.Version {
+			t.Fatalf("version %d came after %d", saved.Version, forgotten.Version)
+		}
+		s.Play(owner, scenario.Kill)
+		s.setClock(owner, time.Unix(0, 0).Sub(district.Wall(s.Now())))
+		s.Play(owner, scenario.Start, scenario.Kill)
+		s.setClock(owner, 0)
+		s.Play(owner, scenario.Start)
+	}
+	s.End()
+}
+
+func TestOneWipeDoesNotStallAnotherOwnersWrites(t *testing.T) {
+	const notes, theirs = 600, 600
+	sc := withNotes(3, notes+1)
+	sc.Items[theirs].Owner = colleague
+	s := begin(t, sc)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	for range 30 {
+		s.Save(colleague, theirs)
+		s.RunFor(time.Second)
+	}
+	s.EndTogether()
+}
