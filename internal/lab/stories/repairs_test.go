@@ -87,6 +87,30 @@ func TestANoteIsSavedDuringALongRepair(t *testing.T) {
 	s.EndTogether()
 }
 
+func TestADeviceWithEverybodysBackupsIsWiped(t *testing.T) {
+	const hub, mapsEach = backup, 22
+	sc := crew(0)
+	for _, x := range []float64{-10, 0, 10, 60, 65} {
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
+	}
+	addMaps(sc, owner, mapsEach)
+	addMaps(sc, colleague, mapsEach)
+	s := begin(t, sc)
+	if backups := s.Status(hub).Backups; backups != 2*mapsEach {
+		t.Fatalf("the story needs a crowded device, and this one has %d backups", backups)
+	}
+	s.RunFor(2 * time.Minute)
+	s.Play(hub, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "every map has a backup again", func() bool {
+		backups := 0
+		for device := range s.Devices() {
+			backups += s.Status(device).Backups
+		}
+		return backups >= 2*mapsEach
+	})
+	s.EndTogether()
+}
+
 // Its owner is out of range when it happens, and never again comes closer than three hops.
 // Of two items, only the one that was saved after the snapshot needs a new backup.
 func TestABackupIsRolledBackFarAway(t *testing.T) {

@@ -145,8 +145,7 @@ func (f *follower) outlive(session int, h *record.Holding) {
 		if lost := sessions[s-1].DiskLost; lost != Never {
 			f.close(lost, Lost)
 		} else if s < len(sessions) && sessions[s].Reported != Never {
-			carriedOver := h.Version == f.open.Version && !h.Fetched || h.Version > f.open.Version
-			again := s == session && carriedOver && h.At <= sessions[s].Reported+f.it.t.Lag
+			again := s == session && h.At <= sessions[s].Reported+f.it.t.Lag && (h.Version > f.open.Version || h.Version == f.open.Version && !h.Fetched)
 			if !again {
 				f.close(sessions[s].From, Vanished)
 			}
