@@ -86,6 +86,7 @@ func TestKeepingByAreaAndOwnerAndForTheGroup(t *testing.T) {
 	bo.put("far", "x", at(0, 600))
 	ada.put("own", "x", at(0, 60))
 	b, mate := ada.open("map"), bo.open("device")
+	b.awaitAt(".dot.me", 0, 0) // until the first fix, the map is on an item
 	b.tap("Get ready for this area")
 	b.see("Everything within 250\u00a0m of here", "of 2 items")
 	b.tap("Change block")

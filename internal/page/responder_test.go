@@ -12,7 +12,7 @@ import (
 	"example.com/cairn/client"
 )
 
-func TestADisplacedVersionCanBeDiscarded(t *testing.T) {
+func TestEveryReaderIsToldOfADisplacedVersionUntilItIsDiscarded(t *testing.T) {
 	add := newCrew(t)
 	ada, bo := add("ada", 0), add("bo", 0)
 	ada.put("victims", "two people", client.WriteOptions{Wait: patience})
@@ -31,8 +31,16 @@ func TestADisplacedVersionCanBeDiscarded(t *testing.T) {
 	b.tap("ada/victims")
 	b.see("one more", "Written over unseen", "two people")
 	b.look("displaced")
+
+	newcomer := add("dee", 1).open("items")
+	newcomer.see("Has another version")
+	newcomer.tap("victims")
+	newcomer.see("one more", "Written over unseen")
+	newcomer.look("displaced-elsewhere")
+
 	b.tap("Discard")
 	b.await("!" + showing("Written over unseen"))
+	newcomer.await("!" + showing("Written over unseen"))
 }
 
 func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {

@@ -45,7 +45,7 @@ export function displacedVersions(view) {
     async of(item, known) {
       const held = view.status().displaced.filter((other) => keyOf(other) === keyOf(item));
       if (held.length > 0 || !known) return Promise.all(held.map(heldNotice));
-      return [notice("warning", headline, "Its owner replaced an earlier version without having seen it, so this may not be the whole story. Other devices keep that version.")];
+      return [notice("warning", headline, "Its owner replaced an earlier version without having seen it, so this may not be the whole story. Two devices keep that version, and their pages show it.")];
     },
   };
 }
