@@ -36,6 +36,8 @@ nine years at every other start is believed each time it recovers. So beyond 50 
 
 - **Drift.** Two running clocks may differ by 1 in 1,000, which over a day is more than a fresh note's age may be off. A sample therefore vouches only for ages of at least a quarter of its own.
 - **Guesses that agree are left alone.** Otherwise a district that is switched on together would settle on its lowest guess, and every device rewrite its catalog several times for nothing.
+- **Clocks that stand still.** Many boards resume from the time of their shutdown. After a night off, their guess of a few seconds would have beaten a laptop's true eight hours.
+  No exchange of ages can tell that from a laptop whose clock jumped, so a machine without a real-time clock adds five years to its guess.
 
 ## What is left
 

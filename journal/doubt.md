@@ -23,9 +23,10 @@ The same radio could keep a starting device from ever getting level, by setting 
 
 [Earlier](news.md#doubt-without-cause-in-a-calm-crowd) we asked why a poor link counted. The fault was elsewhere: a gap went on ageing with any stray frame, on the
 belief that the digest would have shown it closed. It cannot, if the neighbour then lacked old news. A gap now ages only with fresh digests, unless that neighbour's mass is still the greater.
+On the bench below, with 320 devices, 220 neighbours and a merge, the old rule caused doubt in 7 seeds of 12 and the new in none. No notice took over 32 s.
 
-A second cause showed on the bench below, among 130 neighbours. No device lacked anything for over 25 s, yet nearly all 400 fell into doubt within five seconds.
-A gap to a neighbour that was itself in alarm took on the alarm's age, and at 55 writes a second there is always such a gap, so ages added up from hop to hop. That rule is gone.
+A second cause showed among 130 neighbours. No device lacked anything for over 25 s, yet one false alarm put nearly all 400 in doubt within five seconds.
+In those that we traced, a gap to a neighbour that was itself in alarm had taken on the alarm's age. On busy air there is always such a gap, so ages added up from hop to hop. That rule is gone.
 
 ## Pacing
 

@@ -35,7 +35,7 @@ type nodeOptions struct {
 }
 
 func init() {
-	o := nodeOptions{config: node.Config{BudgetBytes: core.DefaultBudgetBytes}}
+	o := nodeOptions{config: node.Config{ClockStops: clockStopsWhenOff(), BudgetBytes: core.DefaultBudgetBytes}}
 	command := &cobra.Command{
 		Use:   "node --identity FILE --data DIR --interface IF",
 		Short: "Run a device on a network interface",

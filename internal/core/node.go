@@ -51,6 +51,7 @@ type Config struct {
 	BitsPerSecond int
 	Policy        string
 	Plain         bool // only the asker keeps a transfer, and nobody yields
+	ClockStops    bool // the wall clock may not run while the device is off
 }
 
 // Node is one device.
@@ -104,6 +105,9 @@ func Start(c Config, clock Clock) (*Node, error) {
 	var err error
 	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
 		return nil, err
+	}
+	if c.ClockStops {
+		n.store.DistrustTimeOff()
 	}
 	n.offset = n.store.Epoch() - clock.Running
 	n.now, n.wall = n.store.Epoch(), clock.Wall

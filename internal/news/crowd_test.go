@@ -190,6 +190,7 @@ var loads = []load{
 	{name: "a calm district", devices: 160, neighbours: 40, writesPerSecond: 2},
 	{name: "a long chain", devices: 96, neighbours: 14, writesPerSecond: 20, forked: 500},
 	{name: "a merge", devices: 240, neighbours: 60, writesPerSecond: 20, forked: 1400},
+	{name: "a gathering", devices: 320, neighbours: 220, writesPerSecond: 1, forked: 400},
 	{name: "among 60", devices: 240, neighbours: 60, writesPerSecond: 55},
 	{name: "among 130", devices: 400, neighbours: 130, writesPerSecond: 55},
 }

@@ -37,6 +37,7 @@ type Config struct {
 	BitsPerSecond int
 	Policy        string
 	Plain         bool
+	ClockStops    bool          // see core.Config
 	Skew          time.Duration // of the wall clock, until the radio says otherwise
 }
 
@@ -75,7 +76,7 @@ func Open(config Config) (*Device, error) {
 	}
 	start := core.Config{
 		Identity: config.Identity, Disk: dir, BudgetBytes: config.BudgetBytes,
-		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain,
+		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

@@ -34,6 +34,13 @@ func (c *catalog) SetGuess(i Index, g Guess) {
 	c.markUnlogged(i)
 }
 
+// DistrustTimeOff says that the wall clock may have stood still before this Open, so that
+// the ages from before lose to those of any device whose clock runs while it is off.
+func (s *Store) DistrustTimeOff() {
+	s.guessed += blindGuess / 2
+	s.setNumberNote(guessedNote, int64(s.guessed))
+}
+
 // Redate moves the times at which the chosen items were saved, and gives them another Guess.
 func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	is := make([]bool, s.count) // the choice may depend on what changes here

@@ -72,3 +72,20 @@ func TestAGuessGrowsWithEachStartUntilTheAgeIsMeasured(t *testing.T) {
 		t.Errorf("a clock that was set back leaves the guess at %d", s.Guess(first))
 	}
 }
+
+func TestAClockThatMayHaveStoodStillLosesToOneThatRan(t *testing.T) {
+	guessAfter := func(off time.Duration, stops bool) Guess {
+		d := newDisk(1)
+		s := open(t, d)
+		i := learnNote(s, "note")
+		s.Close()
+		if s = must(Open(d, self, noon.Add(off), 1)); stops {
+			s.DistrustTimeOff()
+		}
+		s.Close()
+		return must(Open(d, self, noon.Add(off), 1)).Guess(i)
+	}
+	if stood, ran := guessAfter(time.Second, true), guessAfter(30*24*time.Hour, false); stood <= ran {
+		t.Errorf("the guesses are %d and %d", stood, ran)
+	}
+}
