@@ -147,28 +147,21 @@ func (a *arbiter) fillList(d *dispute, holder item.DeviceID, c *item.Commit) {
 	})
 }
 
-// written follows a saved write. If it is a client's, it has the last word against every version known by then.
+// written follows a saved write.
 func (a *arbiter) written(i store.Index, c *item.Commit) {
-	d := a.disputes[i]
-	if d == nil {
-		return
+	if rulings := a.rulings(c.Key()); len(rulings) > 0 && !c.Again {
+		rulings.Close(c.Version)
+		a.setRulings(c.Key(), rulings)
 	}
-	if d.fates = nil; c.Again || !a.forked(i) && d.rumour == 0 {
-		a.reconsider(i)
-		return
-	}
-	a.open(i).signPause = 0
-	rulings := a.rulings(c.Key())
-	for _, s := range a.atHand(d) {
-		if s.Version < c.Version && !c.Follows(s.Commit) {
-			rulings.Close(s.Version, c.Version)
+	if d := a.disputes[i]; d != nil {
+		if d.fates = nil; !c.Again {
+			d.signPause = 0
+		}
+		if c.Parent < d.rumour && d.rumour < c.Version && !c.Again { // its holders may be away for long
+			a.shelf.notices.set(versionID{c.Key(), d.rumour}, kept)
 		}
 	}
-	if d.rumour > c.Parent && d.rumour < c.Version {
-		rulings.Close(d.rumour, c.Version)
-		a.shelf.notices.set(versionID{c.Key(), d.rumour}, kept)
-	}
-	a.setRulings(c.Key(), rulings)
+	a.reconsider(i)
 }
 
 func (a *arbiter) step() {

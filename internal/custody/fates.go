@@ -89,6 +89,9 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 	if !here || fate == 0 || fate == history.Displaced && s.isDisplaced(b) || fate == history.Replaced && s.isReplaced(b) {
 		return nil
 	}
+	if b.Role == store.Pinned && s.read(b) == nil && s.find(s.idOf(b)).Version == 0 {
+		return nil // it has turned out to be damaged
+	}
 	if fate != history.Displaced {
 		if s.notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
 			s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
@@ -110,7 +113,8 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 				return err
 			}
 		}
-		fallthrough
+		s.release(b)
+		return s.sortOut(b.Index, nil) // another body may have replaced that one too
 	default:
 		s.release(b)
 		return nil

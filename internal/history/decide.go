@@ -43,10 +43,14 @@ type Rulings map[Order]Trust
 // certain is better than any two times.
 const certain Trust = math.MaxUint8
 
-// Close rules that a client's write came after a version, since the owner knew of that one by then.
-func (r Rulings) Close(known, written item.Version) {
-	maps.DeleteFunc(r, func(o Order, trust Trust) bool { return o.Earlier == known && trust == certain })
-	r[Order{known, written}] = certain
+// Close makes the rulings so far final, since a client has written again on the strength of them.
+func (r Rulings) Close(written item.Version) {
+	for _, o := range slices.Collect(maps.Keys(r)) {
+		if r[o] == certain && o.Later != written {
+			delete(r, o)
+		}
+		r[Order{o.Earlier, written}] = certain
+	}
 }
 
 // Facts is what an owner knows of one item.
@@ -87,7 +91,11 @@ func Decide(f Facts) Decision {
 			heads = append(heads, s)
 		}
 	}
-	highest, latest := t.saved[0], heads[0] // the oldest of all is no repeat
+	highest := t.saved[0]
+	if heads == nil { // the list shows that all are repeats, and nothing better is at hand
+		heads, repeats = []Saved{highest}, nil
+	}
+	latest := heads[0]
 	for _, s := range heads[1:] {
 		if t.outranks(s, latest, f.Rulings) {
 			latest = s
@@ -135,7 +143,7 @@ func FateUnder(c *item.Commit, ancestor item.Version) Fate {
 // closed reports whether a write that led to the higher version is ruled to have come after the lower.
 func (t *tree) closed(lower, higher Saved, rulings Rulings) bool {
 	for o, trust := range rulings {
-		if o.Earlier == lower.Version && trust == certain && t.writes(higher)[t.entries[o.Later].Mark] == o.Later {
+		if o.Earlier == t.firstNumber(lower.Version) && trust == certain && t.writes(higher)[t.entries[o.Later].Mark] == o.Later {
 			return true
 		}
 	}

@@ -115,7 +115,7 @@ func TestOnlyBetterTimesReopenARuling(t *testing.T) {
 		}
 	}
 	lower, higher = fork(Measured)
-	if rulings.Close(lower.Version, higher.Version); Decide(Facts{Saved: []Saved{lower, higher}, Rulings: rulings}).Again {
+	if rulings.Close(higher.Version); Decide(Facts{Saved: []Saved{lower, higher}, Rulings: rulings}).Again {
 		t.Error("a write came back on top of one that a client made in the knowledge of it")
 	}
 }

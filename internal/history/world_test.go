@@ -125,11 +125,7 @@ func (w *world) save(n int, mayRepeat bool) {
 		if c.Mark = mark; parent.Version != 0 {
 			w.replace(c, parent.Commit, mayRepeat)
 		}
-		for _, v := range w.owner.saved {
-			if w.owner.rulings != nil && !c.Follows(v.Commit) {
-				w.owner.rulings.Close(v.Version, c.Version)
-			}
-		}
+		w.owner.rulings.Close(c.Version)
 	})
 }
 

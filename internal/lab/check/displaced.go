@@ -47,10 +47,12 @@ func (j *judge) checkDisplaced() {
 	}
 }
 
-// wasSavedAgain reports whether a higher version has the same body, so that the owner has seen it after all.
+// wasSavedAgain reports whether another version has the same body, and is higher or still on a disk.
 func (j *judge) wasSavedAgain(version uint64) bool {
 	body, known := j.bodyOf[version]
-	return known && slices.ContainsFunc(j.it.Above(version), func(v timeline.Version) bool { return j.bodyOf[v.Number] == body })
+	return known && slices.ContainsFunc(j.it.Versions, func(v timeline.Version) bool {
+		return j.bodyOf[v.Number] == body && (v.Number > version || v.Number < version && j.onAnyDisk(v.Number))
+	})
 }
 
 // judgeDisplaced excuses a backup that was released in the millisecond of its owner's loss, and

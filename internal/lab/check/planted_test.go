@@ -18,6 +18,7 @@ import (
 
 const (
 	search      = "lab search --seeds 200 --jobs 2"
+	longSearch  = "lab search --seeds 2000 --jobs 2"
 	tightBudget = "lab sim small --crews 2 --seconds 90 --measure-from 0 --budget 8000000 --out run" // the search's budgets hold every item
 )
 
@@ -29,8 +30,8 @@ var plantedBugs = []struct {
 	want                rule
 	run                 string
 }{
-	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { k.settle(now, w, 0, 0); return }`, ackedEarly, search},
-	{"skip an fsync", "store", "syncNamesThenLog", `return nil`, letGoEarly, search},
+	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { wr.settle(w); return }`, ackedEarly, search},
+	{"skip an fsync", "store", "syncDir", `return nil`, letGoEarly, search},
 	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return fs.WriteFile(name, data) }`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
 	{"mix two versions' pieces", "transfer", "deliver", `
@@ -42,9 +43,12 @@ var plantedBugs = []struct {
 			}
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
-	{"never replace a lost backup", "custody", "startBackups", `return`, aloneAtEnd, search},
-	{"drop a displaced body", "custody", "displace", `return false`, displacedLost, search},
-	{"take a repeat for a new write", "custody", "repeats", `return false`, latestNotOnTop, search},
+	{"never replace a lost backup", "custody", "needsTwo", `return false`, aloneAtEnd, search},
+	{"drop a displaced body", "custody", "apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
+	{"leave a displaced body on one disk", "custody", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
+	{"let go of what a repeat has replaced", "history", "FateUnder", `return Spent`, latestNotOnTop, longSearch},
+	{"date a write from its second signing", "custody", "signAgain", `d.Top.At = wr.now`, wrongAge, longSearch},
+	{"take a repeat for a new write", "custody", "identify", `w.IdempotencyKey = ""`, latestNotOnTop, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
 	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},
 }

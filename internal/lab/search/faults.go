@@ -22,6 +22,7 @@ var episodes = []episode{
 	(*planner).restartLoop,
 	(*planner).wipe,
 	(*planner).rollback,
+	(*planner).forgetAmongStrangers,
 	(*planner).wrongClock,
 	(*planner).startsIn1970,
 	(*planner).spoilFile,
@@ -128,6 +129,47 @@ func (p *planner) comeBack(at time.Duration, device int) {
 		n, when := pick(p, earlier...), at+p.between(time.Second, 40*time.Second)
 		if p.repeat(n, when); p.oneIn(2) { // over an edit that was made since the loss
 			p.write(max(at, when-p.between(time.Second, 10*time.Second)), device, p.Writes[n].Item)
+		}
+	}
+}
+
+// forgetAmongStrangers has an owner lose its disk, and go on where only a device that missed its last writes
+// can hear it. New writes and repeats of the forgotten ones then come in any order.
+func (p *planner) forgetAmongStrangers(at time.Duration, _ int) {
+	n := p.IntN(len(p.Items))
+	owner := p.Items[n].Owner
+	stranger := (owner + 1 + p.IntN(p.devices-1)) % p.devices
+	if owner == p.spare {
+		return
+	}
+	loss := pick(p, scenario.Wipe, scenario.Rollback)
+	p.play(at, owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	p.play(at, stranger, scenario.Mute)
+	var forgotten []int
+	for range int(p.logUniform(1, 8)) {
+		if at += time.Second; p.write(at, owner, n) {
+			forgotten = append(forgotten, len(p.Writes)-1)
+		}
+	}
+	at += time.Second
+	apart := p.between(5*time.Second, time.Minute)
+	for device := range p.devices {
+		if device != owner && device != stranger {
+			p.play(at, device, scenario.Mute)
+			p.play(at+apart, device, scenario.Unmute)
+		}
+	}
+	p.play(at, stranger, scenario.Unmute)
+	p.play(at, owner, scenario.Kill, loss)
+	if p.oneIn(3) {
+		p.wrongClock(at, owner)
+	}
+	p.play(at, owner, scenario.Start)
+	for range 1 + p.IntN(5) {
+		if at += p.between(500*time.Millisecond, 5*time.Second); len(forgotten) > 0 && p.oneIn(2) {
+			p.repeat(pick(p, forgotten...), at)
+		} else {
+			p.write(at, owner, n)
 		}
 	}
 }
