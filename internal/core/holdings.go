@@ -74,7 +74,7 @@ func (n *Node) reportHoldings() {
 	if !h.listed && len(n.output.Holdings) == 0 && n.store.Len() > 0 {
 		n.output.Holdings = append(n.output.Holdings, Holding{Key: n.store.Entry(0).Key, State: Dropped})
 	}
-	h.listed = true
+	h.listed = h.listed || len(n.output.Holdings) > 0
 	slices.Sort(h.unwritten)
 	h.touched = append(h.touched[:0], slices.Compact(h.unwritten)...)
 	h.unwritten, h.fetched, h.evicted = h.unwritten[:0], h.fetched[:0], h.evicted[:0]

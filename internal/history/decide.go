@@ -125,6 +125,9 @@ func Decide(f Facts) Decision {
 // Fates is the part of a decision that any device may act on, since it rests on signatures alone.
 // It never finds a repeat: only the owner can put one right, and needs the evidence for that.
 func Fates(commits []*item.Commit) map[item.Version]Fate {
+	if len(commits) == 0 {
+		return nil
+	}
 	saved := make([]Saved, len(commits))
 	for n, c := range commits {
 		saved[n].Commit = c
