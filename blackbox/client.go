@@ -210,7 +210,7 @@ type line struct {
 	Type            string
 	Place           *place
 	Version         int64
-	Displaced       int64
+	Displaced       int64 `json:"displaced_version"`
 	Bytes           int
 	Backup, Deleted bool
 }

@@ -35,18 +35,15 @@ func (c *checker) checkForks() {
 func (c *checker) checkDisplaced(s *story) {
 	holders, highest := map[int64][]int{}, int64(0)
 	for _, x := range s.displaced {
-		holders[x.Version], highest = append(holders[x.Version], x.Device), max(highest, x.Version)
-		w := s.writeOf(x.Content)
-		c.hold("never-written", w != nil, x)
-		if v := s.versions[x.Version]; v != nil && v.write != nil {
-			c.hold("two-bodies", v.write == w, x, "and", v)
+		c.checkDisplacedBytes(s, x)
+		// Under a deletion, it may be a body that its owner saw, and keeps in case the deletion was a repeat.
+		told := slices.ContainsFunc(s.reads, func(read *Exchange) bool { return read.Sent >= c.AuditAt && read.Displaced == x.Version })
+		if s.top == nil || !s.top.deleted || told {
+			holders[x.Version], highest = append(holders[x.Version], x.Device), max(highest, x.Version)
 		}
 	}
 	for number, on := range holders {
 		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
-	}
-	if s.top != nil && s.top.deleted { // the body may be one that its owner saw, and keeps in case the deletion was a repeat
-		highest = 0
 	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
@@ -63,5 +60,15 @@ func (c *checker) checkDisplaced(s *story) {
 		if i := slices.IndexFunc(x.Entries, func(e Entry) bool { return e.Item == s.number }); i >= 0 {
 			c.hold("displaced-untold", x.Entries[i].Displaced == highest, x, "lists", x.Entries[i], "though", highest, "is displaced on", holders[highest])
 		}
+	}
+}
+
+// checkDisplacedBytes: a displaced version is as whole as any other. A deletion has no bytes.
+func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
+	w := s.writeOf(x.Content)
+	deletion := w == nil && x.Content.Bytes == 0 && slices.ContainsFunc(s.writes, (*write).deletes)
+	c.hold("never-written", w != nil || deletion, x)
+	if v := s.versions[x.Version]; v != nil && v.write != nil {
+		c.hold("two-bodies", v.write == w || v.deleted && deletion, x, "and", v)
 	}
 }
