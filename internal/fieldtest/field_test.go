@@ -128,9 +128,13 @@ func (f *field) enroll(name, incident string) *device {
 	return d
 }
 
+func (d *device) nodeCommand() []string {
+	return []string{d.path("cairn"), "node", "--identity", d.path(d.name + ".id"), "--data", d.path(d.name + ".data"), "--interface", "radio0"}
+}
+
 // startNode starts it with every default, under another program if one is given.
 func (d *device) startNode(under ...string) {
-	d.node = d.start(append(under, d.path("cairn"), "node", "--identity", d.path(d.name+".id"), "--data", d.path(d.name+".data"), "--interface", "radio0")...)
+	d.node = d.start(append(under, d.nodeCommand()...)...)
 	d.eventually(d.name+" answers", func() bool { return d.status().Device == d.name })
 }
 

@@ -3,6 +3,7 @@ package fieldtest
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
@@ -17,24 +18,77 @@ func nmea(sentence string) string {
 	return fmt.Sprintf("$%s*%02X\r\n", sentence, sum)
 }
 
-func TestThePositionComesFromGpsd(t *testing.T) {
+// fix is what a receiver says, in NMEA's terms.
+type fix struct {
+	position      string
+	quality, mode string // in the sentences GGA and RMC
+}
+
+const quay, bridge = "5332.4000,N,00958.8000,W", "5333.0000,N,00958.8000,W"
+
+// addReceivers starts a real gpsd, and returns a function that has each of two receivers report one fix, or nothing.
+func (d *device) addReceivers() (report func(first, second fix)) {
+	addresses := []string{"127.0.0.1:5000", "127.0.0.1:5001"}
+	// gpsd keeps its shared memory away from the machine's.
+	d.start("unshare", "--ipc", "gpsd", "--foreground", "--nowait", "--readonly", "udp://"+addresses[0], "udp://"+addresses[1])
+	return func(first, second fix) {
+		for i, f := range []fix{first, second} {
+			if f.position == "" {
+				continue
+			}
+			receiver, err := d.dial(d.Context(), "udp", addresses[i])
+			d.check(err)
+			now := time.Now().UTC()
+			fmt.Fprint(receiver, nmea("GPGGA,"+now.Format("150405.00,")+f.position+","+f.quality+",08,0.9,5.0,M,45.0,M,,"))
+			fmt.Fprint(receiver, nmea("GPRMC,"+now.Format("150405.00,A,")+f.position+",0.0,0.0,"+now.Format("020106,,,")+f.mode))
+			receiver.Close()
+			time.Sleep(rand.N(100 * time.Millisecond)) // so that either may be the next to be due
+		}
+	}
+}
+
+func (d *device) isAt(lat float64) bool {
+	place := d.status().Place
+	return place != nil && math.Hypot(place.Lat-lat, place.Lon+9.98) < 1e-6
+}
+
+func TestThePositionComesFromOneReceiverAtATime(t *testing.T) {
 	t.Parallel()
-	const receiverAddress = "127.0.0.1:5000"
 	f := newField(t, "gpsd", "unshare")
 	ada := f.addDevice("ada", "flood")
-	// gpsd starts after the node, and keeps its shared memory away from the machine's.
-	ada.start("unshare", "--ipc", "gpsd", "--foreground", "--nowait", "--readonly", "udp://"+receiverAddress)
-	receiver, err := ada.dial(t.Context(), "udp", receiverAddress)
-	f.check(err)
-	defer receiver.Close()
-	f.eventually("ada has the receiver's position", func() bool {
-		now := time.Now().UTC()
-		fmt.Fprint(receiver, nmea("GPGGA,"+now.Format("150405.00")+",5332.4000,N,00958.8000,W,1,08,0.9,5.0,M,45.0,M,,"))
-		fmt.Fprint(receiver, nmea("GPRMC,"+now.Format("150405.00")+",A,5332.4000,N,00958.8000,W,0.0,0.0,"+now.Format("020106")+",,"))
-		place := ada.status().Place
-		return place != nil && math.Hypot(place.Lat-53.54, place.Lon+9.98) < 1e-6
-	})
+	report, first, second := ada.addReceivers(), fix{quay, "1", "A"}, fix{bridge, "1", "A"}
+	f.eventually("ada has the first receiver's position", func() bool { report(first, fix{}); return ada.isAt(53.54) })
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); {
+		if report(first, second); !ada.isAt(53.54) {
+			t.Fatalf("ada has jumped to %v", ada.status().Place)
+		}
+	}
+	f.eventually("the second takes over", func() bool { report(fix{}, second); return ada.isAt(53.55) })
 	f.eventually("the fix is lost", func() bool { return ada.status().Place == nil })
+}
+
+func TestOnlyAMeasuredFixIsAPosition(t *testing.T) {
+	t.Parallel()
+	for name, unreal := range map[string]fix{
+		"dead-reckoned": {bridge, "6", "E"}, "entered by hand": {bridge, "7", "M"}, "simulated": {bridge, "8", "S"},
+		"zero": {"0000.0000,N,00000.0000,E", "1", "A"}, "pole": {"8960.0000,N,00000.0000,E", "1", "A"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newField(t, "gpsd", "unshare")
+			ada := f.addDevice("ada", "flood")
+			report := ada.addReceivers()
+			f.eventually("ada has a position", func() bool { report(fix{quay, "1", "A"}, fix{}); return ada.isAt(53.54) })
+			f.eventually("ada has none", func() bool {
+				report(unreal, fix{})
+				place := ada.status().Place
+				if place != nil && math.Abs(place.Lat-53.54) > 1e-6 {
+					t.Fatalf("ada believes %v", place)
+				}
+				return place == nil
+			})
+		})
+	}
 }
 
 func TestPrometheusScrapesANode(t *testing.T) {

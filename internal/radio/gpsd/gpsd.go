@@ -4,9 +4,7 @@ package gpsd
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"io"
-	"math"
 	"net"
 	"time"
 
@@ -21,7 +19,6 @@ const (
 	redialAfter  = 5 * time.Second
 	staleAfter   = 5 * time.Second        // a receiver that is silent this long has lost its fix
 	minGap       = 900 * time.Millisecond // thins receivers that report ten times a second
-	twoDimension = 2                      // gpsd's lowest mode with a position
 )
 
 // Follow reports the position about once a second until ctx ends, and the
@@ -52,25 +49,14 @@ func watch(ctx context.Context, conn net.Conn, report func(item.Place)) {
 	stale := time.AfterFunc(staleAfter, lose)
 	defer stale.Stop()
 	var last time.Time
+	var chosen string
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
-		if place := parse(lines.Bytes()); place.Known && time.Since(last) >= minGap {
-			last = time.Now()
+		place, receiver := parse(lines.Bytes())
+		// Two receivers disagree by metres, and to alternate between them would look like movement.
+		if gap := time.Since(last); place.Known && (gap >= staleAfter || gap >= minGap && receiver == chosen) {
+			last, chosen = time.Now(), receiver
 			stale.Reset(staleAfter)
 			report(place)
 		}
 	}
-}
-
-// parse returns the position in one line from gpsd, if it has one.
-func parse(line []byte) item.Place {
-	var r struct {
-		Class    string
-		Mode     int
-		Lat, Lon *float64
-	}
-	if json.Unmarshal(line, &r) != nil || r.Class != "TPV" || r.Mode < twoDimension ||
-		r.Lat == nil || r.Lon == nil || math.Abs(*r.Lat) > 90 || math.Abs(*r.Lon) > 180 {
-		return item.Place{}
-	}
-	return item.PlaceAt(*r.Lat, *r.Lon)
 }

@@ -26,7 +26,7 @@ func TestFixesAreThinnedAndLost(t *testing.T) {
 		}
 		for _, useless := range []string{
 			`{"class":"TPV","mode":1,"lat":1,"lon":1}`, `{"class":"TPV","mode":2}`, `{"class":"TPV","mode":3,"lat":91,"lon":1}`,
-			`{"class":"GST","mode":3,"lat":1,"lon":1}`, `$GPGGA`, ``,
+			`{"class":"TPV","device":"another","mode":3,"lat":1,"lon":1}`, `{"class":"GST","mode":3,"lat":1,"lon":1}`, `{"class":"TPV","mode":3,"lat":1,"lon":1,"eph":17000000}`, `$GPGGA`, ``,
 		} {
 			time.Sleep(time.Second)
 			fmt.Fprintln(daemon, useless)

@@ -19,16 +19,19 @@ const (
 	fewestFrames = 2
 	// A driver's drops are named once they are one packet in droppedShare.
 	droppedShare = 5
+	// Large frames are named when so many are missed for each that is heard, in more gaps than an outage or a restart leaves.
+	missedPerLarge, fewestGaps = 20, 3
 	// stalledAfter is a wait for the air that no fair channel explains.
 	stalledAfter = 3 * time.Second
 )
 
 // traffic is what the radio has seen of its own frames since it was opened.
 type traffic struct {
-	heard, accepted, refused uint64
-	refusal                  error     // the latest
-	heldSince                time.Time // when the kernel took the frame that it still has, or zero
-	rate                     int
+	heard, accepted, refused      uint64
+	largeHeard, largeMissed, gaps uint64    // gaps are the frames that told of missed ones
+	refusal                       error     // the latest
+	heldSince                     time.Time // when the kernel took the frame that it still has, or zero
+	rate                          int
 }
 
 func (t *traffic) noteSend(err error) {
@@ -36,6 +39,15 @@ func (t *traffic) noteSend(err error) {
 		t.accepted++
 	} else {
 		t.refused, t.refusal = t.refused+1, err
+	}
+}
+
+func (t *traffic) noteArrival(frameBytes, largeMissed int) {
+	if t.heard++; frameBytes > largeAbove {
+		t.largeHeard++
+	}
+	if largeMissed > 0 {
+		t.largeMissed, t.gaps = t.largeMissed+uint64(largeMissed), t.gaps+1
 	}
 }
 
@@ -74,15 +86,19 @@ func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (proble
 	switch {
 	case !t.heldSince.IsZero() && now.Sub(t.heldSince) > stalledAfter:
 		say("has held one frame for %.0f s without sending it: the channel is never free, or the driver has stalled.", now.Sub(t.heldSince).Seconds())
-	case refused >= fewestFrames:
-		say("dropped %d of the last %d frames: %s.", refused, refused+accepted, explain(t.refusal))
 	case dropped >= fewestFrames && dropped*droppedShare >= sent+dropped:
 		say("dropped %d of the last %d packets in its driver.", dropped, sent+dropped)
+	case refused >= fewestFrames:
+		say("dropped %d of the last %d frames: %s.", refused, refused+accepted, explain(t.refusal))
 	case len(d.looks) > looksKept && accepted >= fewestFrames && sent == 0 && state.sent > 0:
 		say("dropped the last %d frames: it took them, but counts none as sent. See \"tc -s qdisc\".", accepted)
 	}
 	if heard == 0 && d.looksWithStoppedFrames() >= fewestFrames {
 		say("receives frames, but a firewall drops them. Let UDP port %d in.", Port)
+	}
+	if large, missed := t.largeHeard-then.largeHeard, t.largeMissed-then.largeMissed; state.MTU >= neededMTU &&
+		t.gaps-then.gaps >= fewestGaps && missed >= (large+1)*missedPerLarge {
+		say("hears small frames, but missed %d of its neighbours' last %d large frames. Check for a small MTU on the way, or a weak signal.", missed, missed+large)
 	}
 	if t.rate < core.MinBitsPerSecond {
 		say("sends at a measured rate of %d kbit/s. Below %d kbit/s, outdated copies may be served for over a minute.", t.rate/1000, core.MinBitsPerSecond/1000)

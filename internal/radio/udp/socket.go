@@ -10,6 +10,7 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/radio"
@@ -19,7 +20,8 @@ import (
 const Port = 7440
 
 const (
-	neededMTU = radio.MaxFrameBytes + 48 // with the headers of IPv6 and UDP
+	headerBytes = 48 // IPv6 and UDP
+	neededMTU   = radio.MaxFrameBytes + headerBytes
 	// Frames carry the rare ECN mark ECT(1), as the kernel counts such packets before any firewall sees them.
 	trafficClass = 1
 )
@@ -32,13 +34,19 @@ var everyone = netip.AddrPortFrom(netip.IPv6LinkLocalAllNodes(), Port)
 type socket struct {
 	in, out        *net.UDPConn
 	interfaceIndex int
+	large          largeCount
 }
 
 func openSocket(iface *net.Interface) (*socket, error) {
 	if iface.Flags&net.FlagMulticast == 0 {
 		return nil, fmt.Errorf("%w: %s does not carry multicast", ErrUnfit, iface.Name)
 	}
-	in, err := bind(iface, Port, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+	in, err := bind(iface, Port, func(fd int) error {
+		return errors.Join(
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1),
+			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVHOPLIMIT, 1),
+		)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +61,7 @@ func openSocket(iface *net.Interface) (*socket, error) {
 	if err != nil {
 		return nil, errors.Join(err, in.Close())
 	}
-	return &socket{in, out, iface.Index}, nil
+	return &socket{in: in, out: out, interfaceIndex: iface.Index}, nil
 }
 
 func bind(iface *net.Interface, port int, configure func(fd int) error) (*net.UDPConn, error) {
@@ -79,7 +87,8 @@ func (s *socket) broadcast(frame []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err := s.out.WriteToUDPAddrPort(frame, everyone); err != nil {
+	control := ipv6.ControlMessage{HopLimit: s.large.hopLimit(len(frame))}
+	if _, _, err := s.out.WriteMsgUDPAddrPort(frame, control.Marshal(), everyone); err != nil {
 		return err
 	}
 	// Each release signals that the socket is writable, and Go's poller reports every such signal.
@@ -91,19 +100,28 @@ func (s *socket) broadcast(frame []byte) error {
 	return errors.Join(closed, err)
 }
 
-// hear calls heard with each frame and the time that it waited in the kernel,
-// until the socket is closed.
-func (s *socket) hear(heard func(frame []byte, waited time.Duration)) {
+// arrival is a frame that was heard. Its bytes are reused for the next.
+type arrival struct {
+	frame    []byte
+	waited   time.Duration // in the kernel
+	from     netip.Addr
+	hopLimit int
+}
+
+// hear calls heard with each frame until the socket is closed.
+func (s *socket) hear(heard func(arrival)) {
 	buffer := make([]byte, radio.MaxFrameBytes)
-	control := make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{}))))
-	arrival := (*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
+	// The kernel puts the time of arrival first.
+	control := append(make([]byte, unix.CmsgSpace(int(unsafe.Sizeof(unix.Timespec{})))), ipv6.NewControlMessage(ipv6.FlagHopLimit)...)
+	stamp := (*unix.Timespec)(unsafe.Pointer(&control[unix.CmsgLen(0)]))
 	for {
-		n, _, flags, _, err := s.in.ReadMsgUDPAddrPort(buffer, control)
+		n, controlBytes, flags, from, err := s.in.ReadMsgUDPAddrPort(buffer, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err == nil && flags&unix.MSG_TRUNC == 0 {
-			heard(buffer[:n], time.Since(time.Unix(arrival.Unix())))
+		var header ipv6.ControlMessage
+		if err == nil && flags&unix.MSG_TRUNC == 0 && header.Parse(control[:controlBytes]) == nil {
+			heard(arrival{buffer[:n], time.Since(time.Unix(stamp.Unix())), from.Addr(), header.HopLimit})
 		}
 	}
 }

@@ -33,10 +33,11 @@ type Radio struct {
 	workers       sync.WaitGroup
 	socket        atomic.Pointer[socket]
 
-	mu       sync.Mutex
-	pending  radio.Input
-	traffic  traffic
-	problems []string
+	mu        sync.Mutex
+	pending   radio.Input
+	traffic   traffic
+	hopLimits hopLimitsHeard
+	problems  []string
 }
 
 // Open starts to hear on the named interface, which may be down for now. It never sends faster than bitsPerSecond.
@@ -59,7 +60,7 @@ func Open(name string, bitsPerSecond int) (*Radio, error) {
 
 func newRadio(name string, bitsPerSecond int) *Radio {
 	return &Radio{
-		name: name, bitsPerSecond: bitsPerSecond, traffic: traffic{rate: bitsPerSecond},
+		name: name, bitsPerSecond: bitsPerSecond, traffic: traffic{rate: bitsPerSecond}, hopLimits: hopLimitsHeard{},
 		queue: make(chan []byte, radio.QueueFrames-1), ready: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 }
@@ -152,17 +153,18 @@ func (r *Radio) update(change func()) {
 	}
 }
 
-func (r *Radio) heard(frame []byte, waited time.Duration) {
-	if waited > radio.MaxFrameWait {
-		r.update(func() { r.traffic.heard++; r.pending.Late++ })
-		return
-	}
+func (r *Radio) heard(a arrival) {
 	r.update(func() {
-		if r.traffic.heard++; len(r.pending.Frames) == 0 {
-			r.pending.At = radio.Uptime() - max(waited, 0)
+		r.traffic.noteArrival(len(a.frame), r.hopLimits.missed(a))
+		if a.waited > radio.MaxFrameWait {
+			r.pending.Late++
+			return
+		}
+		if len(r.pending.Frames) == 0 {
+			r.pending.At = radio.Uptime() - max(a.waited, 0)
 		}
 		if len(r.pending.Frames) < maxHeardFrames {
-			r.pending.Frames = append(r.pending.Frames, slices.Clone(frame))
+			r.pending.Frames = append(r.pending.Frames, slices.Clone(a.frame))
 		}
 	})
 }
