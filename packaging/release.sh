@@ -30,28 +30,39 @@ licences() {
 
 manual() {
 	mkdir -p "$1"
-	git ls-files -z README.md docs blackbox/README.md journal | xargs -0 cp --parents --no-preserve=mode -t "$1"
+	git ls-files -z README.md CHANGELOG.md docs blackbox/README.md journal | xargs -0 cp --parents --no-preserve=mode -t "$1"
 	GOARCH=$arch licences >"$1/third-party-licences.txt"
 }
 
 archive() {
 	name=cairn_${version}_linux_$arch
 	install -D "$program" "$work/$name/cairn"
-	install -D -m 644 packaging/cairn@.service "$work/$name/packaging/cairn@.service"
+	install -D -m 644 -t "$work/$name/packaging" packaging/*.service packaging/cairn.1
+	install -t "$work/$name/packaging" packaging/stay-joined
 	manual "$work/$name"
 	tar -C "$work" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
+}
+
+debian_changelog() {
+	printf 'cairn (%s) unstable; urgency=medium\n\n  * CHANGELOG.md has the changes and the upgrade steps.\n\n -- %s  %s\n' \
+		"$debian_version" "$(sed -n 's/^Maintainer: //p' packaging/deb/control)" "$(date -Rud "@$SOURCE_DATE_EPOCH")"
 }
 
 deb() {
 	tree=$work/deb-$arch
 	install -D "$program" "$tree/usr/bin/cairn"
-	install -D -m 644 packaging/cairn@.service "$tree/usr/lib/systemd/system/cairn@.service"
+	install -D -t "$tree/usr/libexec/cairn" packaging/stay-joined
+	install -D -m 644 -t "$tree/usr/lib/systemd/system" packaging/*.service
+	install -D -m 644 packaging/deb/lintian-overrides "$tree/usr/share/lintian/overrides/cairn"
+	gzip -9n <packaging/cairn.1 | install -D -m 644 /dev/stdin "$tree/usr/share/man/man1/cairn.1.gz"
 	manual "$tree/usr/share/doc/cairn"
+	install -m 644 -t "$tree/usr/share/doc/cairn" packaging/deb/copyright
+	debian_changelog | gzip -9n >"$tree/usr/share/doc/cairn/changelog.gz"
 	install -D -t "$tree/DEBIAN" packaging/deb/postinst packaging/deb/prerm
+	(cd "$tree" && find usr -type f -print0 | LC_ALL=C sort -z | xargs -0 md5sum >DEBIAN/md5sums)
 	{
 		cat packaging/deb/control
-		# With a tilde, a build between two tags sorts before the later one.
-		echo "Version: $(echo "$version" | tr - '~')"
+		echo "Version: $debian_version"
 		echo "Architecture: $arch"
 		echo "Installed-Size: $(du -sk --apparent-size "$tree/usr" | cut -f 1)"
 	} >"$tree/DEBIAN/control"
@@ -63,6 +74,8 @@ for arch in amd64 arm64; do
 	program=$work/cairn-$arch
 	GOARCH=$arch go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$program" ./cmd/cairn
 	version=$(go version -m "$program" | awk '$1 == "mod" { print substr($3, 2) }')
+	# With a tilde, a build between two tags sorts before the later one.
+	debian_version=$(echo "$version" | tr - '~')
 	archive
 	deb
 done

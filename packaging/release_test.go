@@ -44,7 +44,7 @@ func onlyFile(t *testing.T, dir, pattern string) string {
 }
 
 func TestReleaseRunsTheDemo(t *testing.T) {
-	longtest.Only(t, "needs dpkg-deb, systemd-analyze and qemu-user-static")
+	longtest.Only(t, "needs dpkg-deb, lintian, systemd-analyze and qemu-user-static")
 	dist := t.TempDir()
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")
@@ -57,7 +57,10 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 			output(t, root, "dpkg-deb", "--extract", onlyFile(t, dist, "*_"+arch+".deb"), root)
 			program := onlyFile(t, root, "usr/bin/cairn")
 			output(t, root, "cmp", program, onlyFile(t, root, "cairn_*/cairn"))
-			output(t, root, "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "cairn@wlan0.service")
+			output(t, root, "systemd-analyze", "verify", "--root", root, "--recursive-errors=no", "--man=no", "cairn@wlan0.service", "cairn-radio@wlan0.service")
+			if complaints, err := run(t, root, "lintian", "--fail-on", "error,warning", onlyFile(t, dist, "*_"+arch+".deb")); err != nil {
+				t.Error(complaints, err)
+			}
 			file, err := elf.Open(program)
 			if err != nil || file.Machine != machines[arch] || file.Section(".interp") != nil {
 				t.Fatalf("%s is no static program for %s: %v", program, arch, err)

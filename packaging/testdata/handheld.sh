@@ -1,0 +1,114 @@
+#!/bin/bash
+# Runs at each boot of a virtual machine with two simulated Wi-Fi radios. It sets ada up on wlan0 as the manual says,
+# and gives the other radio to bob, in a namespace. It reboots once, and switches off after "ALL PASSED" or a failure.
+set -eEu
+export HOME=/root
+cd
+trap 'echo "FAILED at line $LINENO"; cairn status; journalctl -b -n 60 -u "cairn*" --no-pager; systemctl poweroff -ff' ERR
+
+eventually() {
+	local began=$SECONDS
+	until "$@" >/dev/null 2>&1; do
+		((SECONDS < began + 120)) || return
+		sleep 0.5
+	done
+	echo "  after $((SECONDS - began)) s: $*"
+}
+bob() { ip netns exec bob "$@"; }
+says() { "${@:2}" | grep -F "$1"; }
+is() { [[ $(systemctl show --value -p "$2" "$1") == "$3" ]]; }
+joined() { says 'Joined IBSS 02:63:61:69:72:6e' iw dev wlan0 link; }
+saves() { echo "$1" | cairn put "$1"; }
+works() {
+	eventually joined
+	eventually saves "$1"
+	eventually says "$1" bob cairn get "ada/$1"
+	echo "PASSED: $1"
+}
+
+plug_in() {
+	modprobe mac80211_hwsim radios=2
+	udevadm settle
+	iw phy "$(cat /sys/class/net/wlan1/phy80211/name)" set netns name bob
+}
+start_bob() {
+	ip netns add bob
+	bob ip link set lo up
+	plug_in
+	bob /usr/libexec/cairn/stay-joined wlan1 &
+	bob cairn node --identity bob.id --data bob --interface wlan1 &
+}
+
+# A failed service must stay failed for several times its RestartSec.
+stays_failed() {
+	systemctl restart "$1" || :
+	eventually is "$1" ActiveState failed
+	sleep 6
+	is "$1" ActiveState failed
+	is "$1" ExecMainStatus "$2"
+}
+
+first_boot() {
+	dpkg --install cairn.deb
+	cairn incident new flood --out incident
+	cairn enroll ada --incident incident --out ada.id
+	cairn enroll bob --incident incident --out bob.id
+	start_bob
+
+	stays_failed cairn@wlan0 243
+	install -D -m 600 ada.id /etc/cairn/identity
+	printf 'CAIRN_FLAGS=--no-such-flag\nCAIRN_MHZ=6\n' >/etc/default/cairn
+	stays_failed cairn@wlan0 2
+	stays_failed cairn-radio@wlan0 2
+	echo "PASSED: wrong usage"
+
+	echo 'CAIRN_FLAGS=--copy-budget 200MB' >/etc/default/cairn
+	systemctl enable --now cairn-radio@wlan0 cairn@wlan0
+	works set-up
+	says unmanaged nmcli device show wlan0
+
+	ip link set wlan0 down
+	works link-down
+
+	systemctl stop cairn-radio@wlan0
+	rtcwake --mode freeze --seconds 3
+	eventually says 'in no ad hoc network' cairn status
+	systemctl start cairn-radio@wlan0
+	eventually joined
+	rtcwake --mode freeze --seconds 3
+	works suspend
+
+	rfkill block wlan
+	eventually says 'flight mode' cairn status
+	rfkill unblock wlan
+	works flight-mode
+
+	systemctl kill --signal KILL cairn@wlan0
+	works crash
+
+	# The service is restarted while its adapter is away, and fails.
+	modprobe -r mac80211_hwsim
+	eventually says 'is gone' cairn status
+	mkdir -p /run/systemd/system/sys-subsystem-net-devices-wlan0.device.d
+	printf '[Unit]\nJobRunningTimeoutSec=1\n' >/run/systemd/system/sys-subsystem-net-devices-wlan0.device.d/impatient.conf
+	systemctl daemon-reload
+	stays_failed cairn@wlan0 2
+	plug_in
+	works late-adapter
+
+	dpkg --install cairn.deb
+	works upgrade
+	systemctl reboot
+}
+
+second_boot() {
+	start_bob
+	works reboot
+	dpkg --remove cairn
+	is cairn@wlan0 ActiveState inactive
+	is cairn-radio@wlan0 ActiveState inactive
+	echo "ALL PASSED"
+	systemctl poweroff -ff
+}
+
+if [[ -d incident ]]; then second_boot; else first_boot; fi
