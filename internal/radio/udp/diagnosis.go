@@ -150,7 +150,7 @@ func (s *interfaceState) outage() string {
 	case s.ipv6Off:
 		return "has IPv6 switched off (disable_ipv6)."
 	case len(s.addressFlags) == 0:
-		return "has no link-local IPv6 address. Keep network managers off it, and take it down and up again."
+		return "has no link-local IPv6 address. Keep network managers off it, set its addrgenmode to eui64, and take it down and up."
 	case slices.ContainsFunc(s.addressFlags, lacks(unix.IFA_F_TENTATIVE)):
 		return ""
 	case slices.ContainsFunc(s.addressFlags, has(unix.IFA_F_DADFAILED)):
