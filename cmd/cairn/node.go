@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -40,14 +41,22 @@ func init() {
 		Use:   "node --identity FILE --data DIR --interface IF",
 		Short: "Run a device on a network interface",
 		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.ErrOrStderr()) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			// The service that joins the network reads the same variable.
+			if rate := os.Getenv("CAIRN_BIT_RATE"); rate != "" && !cmd.Flags().Changed("bit-rate") {
+				if err := cmd.Flags().Set("bit-rate", rate); err != nil {
+					return badInput(fmt.Errorf("CAIRN_BIT_RATE: %w", err))
+				}
+			}
+			return o.run(cmd.Context(), cmd.ErrOrStderr())
+		},
 	}
 	flags := command.Flags()
 	flags.SortFlags = false
 	flags.StringVar(&o.identityFile, "identity", "", "the device's identity `file`, from \"cairn enroll\"")
 	flags.StringVar(&o.config.DataDir, "data", "", "the device's data `folder`")
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
-	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second; a lower real one is measured")
+	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second; CAIRN_BIT_RATE sets it too")
 	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
 	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
 	flags.StringVar(&o.listen, "listen", schema.DefaultAddress, "the API's `address`; beyond loopback it needs a token and TLS")

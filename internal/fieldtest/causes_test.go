@@ -34,6 +34,7 @@ func TestStatusAndRequestsNameWhatCutsADeviceOff(t *testing.T) {
 	for name, fault := range map[string]struct{ begin, end, cause string }{
 		"down":       {down, up, "is down"},
 		"carrier":    {"ip -n $AIR link set dev ada down", "ip -n $AIR link set dev ada up", "has no carrier"},
+		"dormant":    {down + "ip link set radio0 mode dormant;" + up, down + "ip link set radio0 mode default;" + up, "is dormant"},
 		"IPv6 off":   {"echo 1 >" + settings + "disable_ipv6", "echo 0 >" + settings + "disable_ipv6", "IPv6 switched off"},
 		"no address": {"ip -6 address flush dev radio0", down + up, "no link-local IPv6 address"},
 		"twin address": {

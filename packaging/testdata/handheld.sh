@@ -4,7 +4,7 @@
 set -eEu
 export HOME=/root
 cd
-trap 'echo "FAILED at line $LINENO"; cairn status; journalctl -b -n 60 -u "cairn*" --no-pager; systemctl poweroff -ff' ERR
+trap 'echo "FAILED at line $LINENO"; cairn status; bob cairn status; journalctl -b -n 60 -u "cairn*" --no-pager; systemctl poweroff -ff' ERR
 
 eventually() {
 	local began=$SECONDS
@@ -62,9 +62,10 @@ first_boot() {
 	stays_failed cairn-radio@wlan0 2
 	echo "PASSED: wrong usage"
 
-	echo 'CAIRN_FLAGS=--copy-budget 200MB' >/etc/default/cairn
+	printf 'CAIRN_FLAGS=--copy-budget 200MB\r\nCAIRN_BIT_RATE=5500000\r\n' >/etc/default/cairn
 	systemctl enable --now cairn-radio@wlan0 cairn@wlan0
 	works set-up
+	says '5.5 Mbit/s' cairn status
 	says unmanaged nmcli device show wlan0
 
 	ip link set wlan0 down
@@ -82,6 +83,11 @@ first_boot() {
 	eventually says 'flight mode' cairn status
 	rfkill unblock wlan
 	works flight-mode
+
+	tc qdisc add dev wlan0 root netem loss 100%
+	eventually says 'counts none as sent' cairn status
+	tc qdisc delete dev wlan0 root
+	works silent-drops
 
 	systemctl kill --signal KILL cairn@wlan0
 	works crash

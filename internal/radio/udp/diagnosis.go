@@ -143,6 +143,8 @@ func (s *interfaceState) outage() string {
 		return "is switched off, as in flight mode. Run \"rfkill unblock wlan\"."
 	case s.Flags&net.FlagUp == 0:
 		return "is down."
+	case s.Flags&net.FlagRunning == 0 && s.dormant:
+		return "is dormant, as a network manager left it. Set its mode to default, and take it down and up."
 	case s.Flags&net.FlagRunning == 0 && s.wireless:
 		return "has no carrier: it is in no ad hoc network. See \"systemctl status cairn-radio@*\"."
 	case s.Flags&net.FlagRunning == 0:

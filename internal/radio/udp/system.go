@@ -14,7 +14,7 @@ type interfaceState struct {
 	unusable       error // why it cannot be found or opened
 
 	wireless, hardBlocked, softBlocked bool
-	ipv6Off                            bool
+	dormant, ipv6Off                   bool
 	addressFlags                       []uint64 // of each link-local address
 
 	sent, dropped   uint64 // packets of all programs, on their way out
@@ -29,6 +29,7 @@ func readInterface(name string) (s interfaceState) {
 	for _, path := range switches {
 		s.wireless, s.hardBlocked, s.softBlocked = true, isSet(path+"/hard"), isSet(path+"/soft")
 	}
+	s.dormant = isSet("/sys/class/net/"+name+"/link_mode") && isSet("/sys/class/net/"+name+"/carrier")
 	s.ipv6Off = isSet("/proc/sys/net/ipv6/conf/" + name + "/disable_ipv6")
 	for _, row := range readRows("/proc/net/if_inet6") {
 		if len(row) == 6 && row[5] == name && strings.HasPrefix(row[0], "fe80") {
