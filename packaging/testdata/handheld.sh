@@ -26,6 +26,12 @@ works() {
 	echo "PASSED: $1"
 }
 
+# The kernel suspends every program and driver, and resumes them after 5 s. The emulated processor stays awake.
+sleep_and_wake() {
+	echo devices >/sys/power/pm_test
+	echo mem >/sys/power/state
+}
+
 plug_in() {
 	modprobe mac80211_hwsim radios=2
 	udevadm settle
@@ -72,11 +78,11 @@ first_boot() {
 	works link-down
 
 	systemctl stop cairn-radio@wlan0
-	rtcwake --mode freeze --seconds 3
+	sleep_and_wake
 	eventually says 'in no ad hoc network' cairn status
 	systemctl start cairn-radio@wlan0
 	eventually joined
-	rtcwake --mode freeze --seconds 3
+	sleep_and_wake
 	works suspend
 
 	rfkill block wlan

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// looksKept spans several beacons, which are all that an idle device sends or hears.
-	looksKept = 12
+	// lately spans several beacons, which are all that an idle device sends or hears.
+	lately = 12 * time.Second
 	// fewestFrames is how many must have met a fate before it is taken for a pattern.
 	fewestFrames = 2
 	// A driver's drops are named once they are one packet in droppedShare.
@@ -52,6 +52,7 @@ func (t *traffic) noteArrival(frameBytes, largeMissed int) {
 }
 
 type look struct {
+	at time.Time
 	interfaceState
 	traffic
 }
@@ -78,7 +79,10 @@ func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (proble
 	if len(d.looks) > 0 && d.looks[0].Index != state.Index {
 		d.looks = nil
 	}
-	d.looks = append(d.looks[max(len(d.looks)-looksKept, 0):], look{state, t})
+	d.looks = append(d.looks, look{now, state, t})
+	for len(d.looks) > 1 && now.Sub(d.looks[1].at) >= lately {
+		d.looks = d.looks[1:]
+	}
 	then := d.looks[0]
 	accepted, refused, heard := t.accepted-then.accepted, t.refused-then.refused, t.heard-then.heard
 	sent, dropped := state.sent-then.sent, state.dropped-then.dropped
@@ -90,7 +94,7 @@ func (d *diagnosis) look(now time.Time, state interfaceState, t traffic) (proble
 		say("dropped %d of the last %d packets in its driver.", dropped, sent+dropped)
 	case refused >= fewestFrames:
 		say("dropped %d of the last %d frames: %s.", refused, refused+accepted, explain(t.refusal))
-	case len(d.looks) > looksKept && accepted >= fewestFrames && sent == 0 && state.sent > 0:
+	case now.Sub(then.at) >= lately && accepted >= fewestFrames && sent == 0 && state.sent > 0:
 		say("dropped the last %d frames: it took them, but counts none as sent. See \"tc -s qdisc\".", accepted)
 	}
 	if heard == 0 && d.looksWithStoppedFrames() >= fewestFrames {

@@ -1,11 +1,14 @@
 package udp
 
 import (
+	"errors"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // interfaceState is what Linux says of an interface. What cannot be read is zero, and is blamed for nothing.
@@ -47,6 +50,18 @@ func readInterface(name string) (s interfaceState) {
 	}
 	s.marked, s.stopped = counts["Ip6InECT1Pkts"], counts["Ip6InReceives"]-min(counts["Ip6InDelivers"], counts["Ip6InReceives"])
 	return s
+}
+
+// subscribe returns a file that gets a message whenever an interface or an address changes.
+func subscribe() (*os.File, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: unix.RTMGRP_LINK | unix.RTMGRP_IPV6_IFADDR}); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	return os.NewFile(uintptr(fd), "netlink"), nil
 }
 
 // readRows returns the words of each line that has any.

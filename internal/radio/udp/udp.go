@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,7 @@ type Radio struct {
 	closed        chan struct{}
 	workers       sync.WaitGroup
 	socket        atomic.Pointer[socket]
+	changes       *os.File // of any interface
 
 	mu        sync.Mutex
 	pending   radio.Input
@@ -50,8 +52,11 @@ func Open(name string, bitsPerSecond int) (*Radio, error) {
 		return nil, fmt.Errorf("%w: %s has an MTU of %d, and a frame needs %d", ErrUnfit, name, iface.MTU, neededMTU)
 	}
 	r := newRadio(name, bitsPerSecond)
-	if err := r.attach(iface); err != nil {
+	if r.changes, err = subscribe(); err != nil {
 		return nil, err
+	}
+	if err := r.attach(iface); err != nil {
+		return nil, errors.Join(err, r.changes.Close())
 	}
 	r.workers.Go(r.watch)
 	r.workers.Go(func() { r.transmit(func(frame []byte) error { return r.socket.Load().broadcast(frame) }) })
@@ -77,11 +82,10 @@ func (r *Radio) attach(iface *net.Interface) error {
 	return nil
 }
 
-// watch looks at the interface until Close. That can block while a driver is busy, so Problems only reads what it found.
+// watch looks at the interface after each change and each second, until Close. That can block while a driver
+// is busy, so Problems only reads what it found.
 func (r *Radio) watch() {
 	defer func() { r.socket.Load().close() }()
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
 	for d := (diagnosis{name: r.name}); ; {
 		state := readInterface(r.name)
 		if state.Interface != nil && state.Index != r.socket.Load().interfaceIndex {
@@ -91,11 +95,11 @@ func (r *Radio) watch() {
 		r.mu.Lock()
 		r.problems = d.look(time.Now(), state, r.traffic)
 		r.mu.Unlock()
-		select {
-		case <-r.closed:
+		closed := r.changes.SetReadDeadline(time.Now().Add(lookEvery))
+		if closed != nil {
 			return
-		case <-ticker.C:
 		}
+		r.changes.Read(make([]byte, 1)) // any message or error is a reason to look
 	}
 }
 
@@ -213,6 +217,7 @@ func (r *Radio) Problems() []string {
 // Close stops the radio. It must be called once.
 func (r *Radio) Close() error {
 	close(r.closed)
+	r.changes.Close()
 	r.workers.Wait()
 	return nil
 }
