@@ -16,8 +16,8 @@ func (d *device) inside(script string) {
 	d.run("ip", "netns", "exec", d.namespace, "env", "AIR="+d.air, "sh", "-ec", script)
 }
 
-// blames returns the risks that name the device's interface.
-func (d *device) blames() []string {
+// interfaceRisks returns the risks that name the device's interface.
+func (d *device) interfaceRisks() []string {
 	return slices.DeleteFunc(d.status().Risks, func(risk string) bool { return !strings.Contains(risk, "radio0") })
 }
 
@@ -57,21 +57,21 @@ func TestStatusAndRequestsNameWhatCutsADeviceOff(t *testing.T) {
 			ada.inside(fault.begin)
 			began := time.Now()
 			f.eventually("ada names this cause and no other", func() bool {
-				blames := ada.blames()
+				blames := ada.interfaceRisks()
 				return len(blames) == 1 && strings.Contains(blames[0], fault.cause)
 			})
-			t.Logf("after %.0f s: %s", time.Since(began).Seconds(), ada.blames())
+			t.Logf("after %.0f s: %s", time.Since(began).Seconds(), ada.interfaceRisks())
 			if status, answer := ada.call("GET", "/v1/items/bob/unknown?min=0&wait=0", ""); status != http.StatusServiceUnavailable || !strings.Contains(answer, fault.cause) {
 				t.Errorf("a read: %d %s", status, answer)
 			}
-			if blames := bob.blames(); len(blames) > 0 {
+			if blames := bob.interfaceRisks(); len(blames) > 0 {
 				t.Errorf("bob's interface is sound, but: %s", blames)
 			}
 			ada.inside(fault.end)
 			photo := randomBody(50_000)
 			bob.saves("photo", photo)
 			ada.reads("bob/photo", photo)
-			f.eventually("ada clears the interface", func() bool { return len(ada.blames()) == 0 })
+			f.eventually("ada clears the interface", func() bool { return len(ada.interfaceRisks()) == 0 })
 		})
 	}
 }
@@ -86,11 +86,11 @@ func TestLargeFramesThatAreLostOnTheWayAreNamed(t *testing.T) {
 	if status, answer := ada.call("PUT", "/v1/items/me/photo", randomBody(50_000)); status != http.StatusGatewayTimeout {
 		t.Fatalf("%d %s", status, answer)
 	}
-	f.eventually("bob names the cause", func() bool { return strings.Contains(fmt.Sprint(bob.blames()), "large frames") })
-	t.Log(bob.blames())
+	f.eventually("bob names the cause", func() bool { return strings.Contains(fmt.Sprint(bob.interfaceRisks()), "large frames") })
+	t.Log(bob.interfaceRisks())
 	f.connect(0, [2]string{"ada", "bob"})
 	ada.saves("photo", randomBody(50_000))
-	f.eventually("bob clears it", func() bool { return len(bob.blames()) == 0 })
+	f.eventually("bob clears it", func() bool { return len(bob.interfaceRisks()) == 0 })
 }
 
 func TestAWriteIsToldThatTheInterfaceIsDown(t *testing.T) {
@@ -118,7 +118,7 @@ func TestTheChannelsRealRateIsMeasured(t *testing.T) {
 			return rate > step.want*9/10 && rate < step.want*11/10
 		})
 		f.eventually("only a rate under 250 kbit/s is a risk", func() bool {
-			return strings.Contains(fmt.Sprint(ada.blames()), "measured rate") == (step.want < 250_000)
+			return strings.Contains(fmt.Sprint(ada.interfaceRisks()), "measured rate") == (step.want < 250_000)
 		})
 	}
 }

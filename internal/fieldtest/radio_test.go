@@ -26,7 +26,7 @@ func TestThreeHopsWithLossAndASplit(t *testing.T) {
 	first, second := randomBody(100_000), randomBody(100_000)
 	ada.saves("map", first)
 	dee.reads("ada/map", first)
-	if blames := dee.blames(); len(blames) > 0 {
+	if blames := dee.interfaceRisks(); len(blames) > 0 {
 		t.Errorf("ordinary loss is no fault of the interface, but: %s", blames)
 	}
 	if neighbours := dee.status().Neighbours; len(neighbours) != 1 || neighbours[0].Name != "cyd" {
@@ -56,7 +56,7 @@ func TestTheInterfaceGoesAwayAndComesBack(t *testing.T) {
 		"down":      {func() { ada.link("set", "dev", "radio0", "down") }, func() { ada.link("set", "dev", "radio0", "up") }},
 		"unplugged": {func() { ada.link("delete", "dev", "radio0") }, ada.plugIn},
 	} {
-		blamed := func() bool { return len(ada.blames()) > 0 }
+		blamed := func() bool { return len(ada.interfaceRisks()) > 0 }
 		outage.begin()
 		f.eventually("status blames the interface", blamed)
 		if status, answer := ada.call("PUT", "/v1/items/me/"+name+"?queue=ok&wait=0", name); status != http.StatusAccepted {
