@@ -95,7 +95,7 @@ func (n *Node) passingFor(w *waiter, i store.Index, s *item.Sealed) *item.Sealed
 		s = w.disk.passing
 	}
 	held, holds := n.store.Held(i)
-	if s == nil || s.Version != n.store.Entry(i).Version {
+	if s == nil || s.Version != n.store.Entry(i).Version || w.Wait == 0 { // which asks only what this device holds
 		return nil
 	}
 	// Older bytes must not be served after these have been.
@@ -137,7 +137,7 @@ func (n *Node) asOnDisk(i store.Index, was, is Holding) Holding {
 	switch {
 	case is.Pinned && !secure(is.Version):
 		is.Pinned, n.holdings.unwritten = false, append(n.holdings.unwritten, i)
-	case was.Pinned && is.Version < was.Version && secure(was.Version) && n.isPending(i, was.Version): // the disk refused its new role
+	case was.Pinned && is.Version <= was.Version && secure(was.Version) && n.isPending(i, was.Version): // the disk refused its new role
 		if is = was; e.Version > is.Version {
 			is.State = Retired
 		}

@@ -40,6 +40,9 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 		b.Role = store.Pinned
 		k.counters["items_recovered"]++
 		k.Learned(now, i)
+	} else if pending, _ := k.store.Body(i, s.Version); pending.Role == store.Pending { // the owner may count on it
+		k.intake.resume(pending)
+		return nil
 	}
 	return k.shelf.install(b, s)
 }

@@ -300,6 +300,10 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	in.afterFlush(func(flushErr error) {
 		if err = cmp.Or(err, flushErr); err == nil && isNew {
 			err = in.keep(b, s, v.timing)
+			if _, synced := in.store.OnDisk(i, s.Version); err == nil && !synced { // it was damaged, and is written again
+				in.afterFlush(func(err error) { in.saved(v, s, err) })
+				return
+			}
 		}
 		in.saved(v, s, err)
 	})

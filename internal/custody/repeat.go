@@ -97,7 +97,7 @@ func (wr *writer) isOnTop(w *write) bool {
 // settleRepeat answers an outdated write whose receipt was lost with a disk.
 func (wr *writer) settleRepeat(w *write) Result {
 	switch i, _ := wr.store.Find(w.key); {
-	case wr.lacksHighest(w.key):
+	case wr.lacksHighest(w.key) || wr.isUnsynced(w.key):
 		return Result{Outcome: Unconfirmed, Reason: InProgress}
 	case !wr.isOnTop(w):
 		return Result{Outcome: Unconfirmed, Reason: Superseded}

@@ -90,11 +90,11 @@ func (s *Store) lastChange(i Index) *change {
 	return nil
 }
 
-// OnDisk returns a body as the disk has it before it follows the queued changes. A removal counts once it has started.
+// OnDisk returns a body as the disk has it before it follows the queued changes. One that is being removed no longer counts.
 func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 	id := bodyID{i, version}
 	for _, c := range s.queue {
-		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && (!c.removes() || !c.started) {
+		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && !c.removes() {
 			return c.was[at].Body, true
 		} else if at >= 0 || c.is.id() == id {
 			return Body{}, false

@@ -94,3 +94,13 @@ func (d *device) workDisk(now time.Duration) (step bool) {
 		step = d.node.DiskDone(d.clock(now), c.work) || step
 	}
 }
+
+// completeDiskWork lets the disk catch up at the end of a run, as it would if the node were stopped in good order.
+func (d *device) completeDiskWork() {
+	if d.node == nil {
+		return
+	}
+	d.disk.CrashAfter(-1)
+	d.card.setSyncTime(d.sim.Now(), 0)
+	d.workDisk(d.sim.Now())
+}

@@ -247,6 +247,7 @@ func (s *Sim) inspectDisks() error {
 	group.SetLimit(len(s.workers.shares))
 	for i := range s.devices {
 		group.Go(func() (err error) {
+			s.devices[i].completeDiskWork()
 			found[i], err = s.InspectWith(i, s.Disk(i), s.digests.of)
 			return err
 		})
