@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -53,7 +54,9 @@ func (d *stoppedDevice) open(use func(*node.Device) error) error {
 
 func (d *stoppedDevice) countQueued() (int, error) {
 	queued, folder, err := openOutbox(d.dataDir)
-	if err != nil {
+	if errors.Is(err, syscall.EROFS) { // there is no outbox, and none can be made
+		return 0, nil
+	} else if err != nil {
 		return 0, err
 	}
 	return len(queued.List()), folder.Close()
