@@ -113,8 +113,8 @@ func Decide(f Facts) Decision {
 	}
 	d.Fates, d.Rulings = t.fates(repeats, heads), Rulings{}
 	maps.Copy(d.Rulings, f.Rulings)
-	for _, s := range heads {
-		if o := t.order(s, latest); o.Earlier != o.Later {
+	for _, s := range t.saved {
+		if o := t.order(s, latest); d.Fates[s.Version] == Displaced && o.Earlier != o.Later {
 			d.Rulings[o] = max(d.Rulings[o], s.Trust+latest.Trust)
 			delete(d.Rulings, t.order(latest, s))
 		}

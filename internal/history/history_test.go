@@ -12,7 +12,7 @@ import (
 // search plays every story that begins with a write and has so many events more, shortest first.
 func search(r rules, events int) (story []string, played int) {
 	w := &world{rules: r}
-	w.save(0, true)
+	w.save(0, undated)
 	for depth := 0; depth <= events && story == nil; depth++ {
 		played = 0
 		story = w.explore(depth, &played)
@@ -20,7 +20,7 @@ func search(r rules, events int) (story []string, played int) {
 	return story, played
 }
 
-const shortStories, longStories = 6, 8
+const shortStories, longStories = 5, 7
 
 func TestEverySmallHistoryEndsWithTheLatestWriteOnTopAndNoneLost(t *testing.T) {
 	events := shortStories

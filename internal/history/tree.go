@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/item"
 )
@@ -89,8 +90,17 @@ func (t *tree) isRepeat(c Saved) bool {
 	}
 	return t.writes(c)[mark] != t.firstNumber(c.Version) || slices.ContainsFunc(t.saved, func(s Saved) bool {
 		first := t.writes(s)[mark]
-		return older(s, c) && first != 0 && !t.past(c)[first]
+		return t.older(s, c) && first != 0 && !t.past(c)[first]
 	})
 }
 
-func older(a, b Saved) bool { return a.At < b.At || a.At == b.At && a.Version < b.Version }
+// sameSending is how far apart two devices may date one sending of a write.
+const sameSending = 2 * time.Second
+
+// older goes by the numbers where times cannot tell, as for a write and its dated repeat.
+func (t *tree) older(a, b Saved) bool {
+	if a.At == b.At || a.Mark == b.Mark && (a.At-b.At).Abs() < sameSending {
+		return t.firstNumber(a.Version) < t.firstNumber(b.Version)
+	}
+	return a.At < b.At
+}

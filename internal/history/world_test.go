@@ -55,6 +55,7 @@ func (s *shelf) drop(fates map[item.Version]Fate) {
 // write is what a client did, and what the truth about it is.
 type write struct {
 	mark item.Mark
+	at   time.Duration
 	saw  []item.Mark // the writes that were on top when it, or a repeat of it, was saved
 }
 
@@ -111,17 +112,23 @@ func (w *world) tidy(s *shelf) {
 	s.drop(w.fates(commits))
 }
 
+const undated, dated = false, true
+
 // save takes the nth write, which is new if there have been n so far.
-func (w *world) save(n int, mayRepeat bool) {
+func (w *world) save(n int, dated bool) {
+	mayRepeat, at := !dated || n < len(w.writes), w.now
 	if n == len(w.writes) {
-		w.writes = append(w.writes, write{mark: item.Mark(n + 1)})
+		w.writes = append(w.writes, write{mark: item.Mark(n + 1), at: w.now})
 	}
 	mark, parent := w.writes[n].mark, w.owner.top()
-	if w.owner.list.Names(mark) {
+	if dated {
+		at = w.writes[n].at
+	}
+	if w.owner.list.Names(mark) || at < w.now && parent.Version != 0 && parent.At >= at {
 		return
 	}
 	w.writes[n].saw = append(slices.Clip(w.writes[n].saw), parent.Mark)
-	w.sign(Timing{w.now, Measured}, parent.Version, func(c *item.Commit) {
+	w.sign(Timing{at, Measured}, parent.Version, func(c *item.Commit) {
 		if c.Mark = mark; parent.Version != 0 {
 			w.replace(c, parent.Commit, mayRepeat)
 		}
@@ -176,16 +183,18 @@ type event struct {
 // events lists what can happen next. A message that is lost is a comparison that does not happen.
 func (w *world) events() []event {
 	events := []event{
-		{"write", func(w *world) { w.save(len(w.writes), true) }},
+		{"write", func(w *world) { w.save(len(w.writes), undated) }},
 		{"move", func(w *world) { w.island = 1 - w.island }},
 		{"compare", (*world).compare},
 	}
 	if w.losses > 0 {
-		events = append(events, event{"write with a date", func(w *world) { w.save(len(w.writes), false) }})
+		events = append(events, event{"write with a date", func(w *world) { w.save(len(w.writes), dated) }})
 	}
 	for n := range w.writes {
 		if !w.owner.list.Names(w.writes[n].mark) {
-			events = append(events, event{fmt.Sprint("repeat ", n+1), func(w *world) { w.save(n, true) }})
+			events = append(events,
+				event{fmt.Sprint("repeat ", n+1), func(w *world) { w.save(n, undated) }},
+				event{fmt.Sprint("repeat ", n+1, " with a date"), func(w *world) { w.save(n, dated) }})
 		}
 	}
 	if len(w.owner.saved) > 0 && w.snapshot.saved == nil {

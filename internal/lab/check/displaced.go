@@ -47,11 +47,11 @@ func (j *judge) checkDisplaced() {
 	}
 }
 
-// wasSavedAgain reports whether another version has the same body, and is higher or still on a disk.
+// wasSavedAgain reports whether another version has the same body, so that one of them may be a mere repeat.
 func (j *judge) wasSavedAgain(version uint64) bool {
 	body, known := j.bodyOf[version]
 	return known && slices.ContainsFunc(j.it.Versions, func(v timeline.Version) bool {
-		return j.bodyOf[v.Number] == body && (v.Number > version || v.Number < version && j.onAnyDisk(v.Number))
+		return v.Number != version && j.bodyOf[v.Number] == body
 	})
 }
 
