@@ -92,7 +92,11 @@ func (s *session) listDisplaced(items []client.Item) error {
 	table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BYTES\tAGE\tITEM\tVERSION")
 	for _, it := range items {
-		fmt.Fprintf(table, "%d\t%s\t%s/%s\t%d\n", it.Bytes, formatAge(it.AgeMs), it.Owner, it.Name, it.Version)
+		size := strconv.Itoa(int(it.Bytes))
+		if it.Deleted {
+			size = "deleted"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatAge(it.AgeMs), it.Owner, it.Name, it.Version)
 	}
 	return table.Flush()
 }
@@ -104,7 +108,9 @@ func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {
 			return err
 		}
 		fields := map[string]any{"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs}
-		addBodyJSON(fields, contentType, body)
+		if addBodyJSON(fields, contentType, body); it.Deleted {
+			fields["deleted"] = true
+		}
 		if err := json.NewEncoder(out).Encode(fields); err != nil {
 			return err
 		}

@@ -59,7 +59,8 @@ func (n *Node) Status(clock Clock) Status {
 	}
 	for _, b := range custody.Displaced {
 		l := n.listed(b.Index)
-		l.Version, l.Held, l.Bytes, l.Deleted, l.Age = b.Version, b.Version, b.Bytes, false, max(now-b.SavedAt, 0)
+		l.Version, l.Held, l.Age = b.Version, b.Version, max(now-b.At, 0)
+		l.Bytes, l.Deleted, l.Type, l.Place = b.Size, b.Deleted, b.Type, b.Place
 		s.Displaced = append(s.Displaced, l)
 	}
 	return s

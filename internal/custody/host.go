@@ -74,10 +74,17 @@ type Config struct {
 	BitsPerSecond int        // the radio's
 }
 
+// Displaced is a saved version that its owner wrote over without having seen it, or that a deletion has yet to erase.
+type Displaced struct {
+	Index store.Index
+	*item.Commit
+	At time.Duration // when it was handed over
+}
+
 // Status describes what is in this device's custody.
 type Status struct {
-	Backups   int          // of other owners' items
-	Displaced []store.Body // saved bodies that their owner wrote over without having seen them
-	Risks     []string     // sentences, one for each thing that puts a promise at risk
+	Backups   int // of other owners' items
+	Displaced []Displaced
+	Risks     []string // sentences, one for each thing that puts a promise at risk
 	Counters  map[string]uint64
 }

@@ -13,8 +13,8 @@ func (k *Keeper) Status() Status {
 	status := Status{Counters: maps.Clone(k.counters)}
 	var pending, single, missing, displaced int
 	for _, b := range slices.Concat(k.shelf.bodies(), k.shelf.replaced) {
-		if k.shelf.listed(b) {
-			status.Displaced = append(status.Displaced, b)
+		if k.shelf.listed(b) && k.shelf.commit(b) != nil {
+			status.Displaced = append(status.Displaced, Displaced{b.Index, k.shelf.commit(b), k.shelf.timing(b).At})
 		}
 		if k.shelf.isDisplaced(b) {
 			displaced++

@@ -297,7 +297,10 @@ func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
 func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
 	s := beginUnder(t, "lru", crew(3, 3000))
 	s.Get(colleague, note)
-	s.Play(colleague, scenario.Kill, scenario.Start)
+	if s.Play(colleague, scenario.Kill); len(s.Holds(colleague, note)) > 0 { // what was never synced may survive by chance
+		s.Inject(scenario.Fault{Kind: scenario.Lose, Device: colleague, Arg: note})
+	}
+	s.Play(colleague, scenario.Start)
 	if held := s.Holds(colleague, note); len(held) > 0 {
 		t.Fatalf("the story needs the copy gone, and the disk has versions %v", held)
 	}

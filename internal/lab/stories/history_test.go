@@ -131,6 +131,19 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 	s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer)
 }
 
+func TestADisplacedDeletionIsListedAsOne(t *testing.T) {
+	s := begin(t, crew(4, 5000))
+	s.walk(harbour, colleague, newcomer)
+	deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+	s.Save(owner, note)
+	s.meetAtTheCamp()
+	if listed := s.Status(backup).Displaced; len(listed) != 1 || uint64(listed[0].Version) != deletion.Version || !listed[0].Deleted || listed[0].Bytes != 0 {
+		t.Errorf("the backup lists %+v", listed)
+	}
+	s.EndTogether()
+}
+
 func TestQuickEditsDoNotKeepAnEarlierSaveOnTop(t *testing.T) {
 	s := begin(t, crew(4, 300))
 	s.walk(harbour, colleague, newcomer)
