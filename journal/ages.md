@@ -25,7 +25,7 @@ That sum, the *guess*, does two jobs. The lower is the better, so a crew in whic
 And equal sums have come through the same starts, so one corrected sample corrects them all. The store keeps it relative to a running total, and a start rewrites no entry.
 
 A sample is an ordinary notice, and so is the correction. Beacons say how many ages are guessed, in 1 to 3 bytes. A device that has more than a neighbour
-samples each guess every 4 s. Otherwise it sends one notice every 20 s.
+samples each guess every 4 s. Otherwise one notice rides in a beacon, ever more seldom as the device runs: at a fixed 20 s, those samples were half of all the bytes of news.
 
 ## Device time
 

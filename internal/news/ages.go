@@ -5,15 +5,17 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // After a start, every age in the catalog rests on the wall clock. Ages with the same guess are wrong by the
 // same amount, so a device announces a few of them again, and a neighbour's better age for one corrects them all.
 const (
-	// sampleEvery is how often one guessed age is announced unprompted, and surveyEvery
-	// how often some of each guess are, while a neighbour has fewer guessed ages.
-	sampleEvery, surveyEvery = 20 * time.Second, 4 * time.Second
-	maxSurveyed              = 64 // guesses
+	// One guessed age is announced unprompted at pauses of half the time since the start, within these limits.
+	minSamplePause, maxSamplePause = 15 * time.Second, 5 * time.Minute
+	// surveyEvery is how often some of each guess are, while a neighbour has fewer guessed ages.
+	surveyEvery = 4 * time.Second
+	maxSurveyed = 64 // guesses
 )
 
 // ages is the part of the catalog's ages that running clocks have not measured.
@@ -41,11 +43,13 @@ func (n *News) sampleAge(now time.Duration) {
 	if n.ages.count == 0 || now < n.ages.sampleAt || !n.start.level {
 		return
 	}
-	n.ages.sampleAt = now + sampleEvery
+	n.ages.sampleAt = now + min(max((now-n.start.at)/2, minSamplePause), maxSamplePause)
 	items := n.Store.Len()
 	for first, tried := n.Rand.IntN(items), 0; tried < items; tried++ {
 		if i := store.Index((first + tried) % items); n.isGuessed(i) {
-			n.flood.announce(i, now)
+			w := n.writer()
+			n.writeNotice(w, &notice{}, now, i, bare)
+			n.Out.Add(wire.Notices, *w)
 			return
 		}
 	}

@@ -37,7 +37,6 @@ type crowd struct {
 	load
 	channel *medium.Medium
 	queued  []int
-	writes  int
 	saved   map[store.Index][]time.Duration // when each of an item's versions was written
 	// The longest that a device lacked a version, and the device-seconds spent in doubt.
 	slowest time.Duration
