@@ -112,7 +112,7 @@ func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration 
 // negligible reports whether a notice that so many have repeated is not worth another frame for those who are left.
 // Among many neighbours some always seem uncovered, and comparisons mend the rest.
 func (n *News) negligible(audience link.Mask, repeats int) bool {
-	return 6*audience.Count() <= n.Links.Good().Count()*repeats*repeats
+	return 4*audience.Count() <= n.Links.Good().Count()*repeats*repeats
 }
 
 // hearing is what the notices of one message have in common.
