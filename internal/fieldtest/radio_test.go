@@ -2,12 +2,15 @@ package fieldtest
 
 import (
 	"crypto/rand"
+	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
 )
 
 func randomBody(bytes int) string {
@@ -29,9 +32,15 @@ func TestThreeHopsWithLossAndASplit(t *testing.T) {
 	if blames := dee.interfaceRisks(); len(blames) > 0 {
 		t.Errorf("ordinary loss is no fault of the interface, but: %s", blames)
 	}
-	if neighbours := dee.status().Neighbours; len(neighbours) != 1 || neighbours[0].Name != "cyd" {
+	// Few beacons carry a name, so a neighbour may go by its ID for a while.
+	known := []string{"cyd", fmt.Sprintf("#%08x", uint32(item.IDOf("cyd")))}
+	if neighbours := dee.status().Neighbours; len(neighbours) != 1 || !slices.Contains(known, neighbours[0].Name) {
 		t.Errorf("dee hears %+v", neighbours)
 	}
+	f.eventually("dee learns cyd's name", func() bool {
+		neighbours := dee.status().Neighbours
+		return len(neighbours) == 1 && neighbours[0].Name == "cyd"
+	})
 
 	f.connect(lossPercent, west, east)
 	ada.saves("map", second)
