@@ -77,7 +77,7 @@ const (
 
 // Judge places a frame from another device among those heard from it before.
 func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
-	d := t.device(h.From)
+	d := t.sender(h.From)
 	if !d.live.continues(now, h) {
 		if d.live.hasPassed(h) || d.proposed.proven && d.proposed.hasPassed(h) {
 			return Stale
@@ -111,7 +111,7 @@ func (t *Table) Judge(now time.Duration, h wire.Header) Verdict {
 
 // Lag returns about how much longer a live frame took than its sender's quickest. Less than a stamp can show counts as none.
 func (t *Table) Lag(now time.Duration, h wire.Header) time.Duration {
-	if lag := t.device(h.From).live.lag(now, h); lag > wire.StampUnit {
+	if lag := t.sender(h.From).live.lag(now, h); lag > wire.StampUnit {
 		return lag - wire.StampUnit/2
 	}
 	return 0

@@ -74,7 +74,7 @@ func keepLeastAired(kept []*device, d *device, limit int) []*device {
 
 // air writes word of a device.
 func (d *device) air(now time.Duration, w *wire.Writer) {
-	d.sessionAirings++
+	d.sessionAirings = min(d.sessionAirings+1, airings)
 	if d.lossAirings++; !d.lossUnaired() || d.lossAirings >= airings {
 		d.airedLoss, d.lossAirings = d.lostAt, 0
 	}
@@ -112,7 +112,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	if !r.OK() {
 		return
 	}
-	sender := t.device(from)
+	sender := t.sender(from)
 	if sender.countedIn != sender.session {
 		t.repeatLosses(now)
 	}
@@ -130,7 +130,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			continue
 		}
 		d := t.device(id)
-		d.noteTeller(teller{from, heardAt})
+		d.noteTeller(teller{from, int32(heardAt / wordUnit)})
 		if told {
 			d.airedAt = max(d.airedAt, heardAt)
 		} else if heardAt < d.heardAt+worthAiring {

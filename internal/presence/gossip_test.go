@@ -2,6 +2,7 @@ package presence
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -149,5 +150,15 @@ func TestWordOfAStartIsRepeatedThoughAllSeemToHaveHeardIt(t *testing.T) {
 		if _, _, _, ok := end.Word(ada); ok != (n < airings) {
 			t.Errorf("beacon %d had word of the start: %v", n+1, ok)
 		}
+	}
+}
+
+func TestTellersAreTheThreeWithTheFreshestWord(t *testing.T) {
+	table := newTable("ben", 1)
+	for _, told := range []teller{{1, -5}, {2, 30}, {3, 20}, {4, -9}, {5, 25}, {3, 40}} {
+		table.device(ada).noteTeller(told)
+	}
+	if got := table.Tellers(ada); !slices.Equal(got, []item.DeviceID{3, 2, 5}) {
+		t.Errorf("the tellers are %v", got)
 	}
 }

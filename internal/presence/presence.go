@@ -13,25 +13,32 @@ import (
 // MaxDevices bounds the table. Beyond it, the device unheard of for longest is forgotten.
 const MaxDevices = 8192
 
-// device is what is known of one other device.
+// device is what is known of one other device. There is one for everybody in the incident, so it is kept small.
 type device struct {
-	id          item.DeviceID
+	id            item.DeviceID
+	session, disk uint32
+	countedIn     uint32 // the session that had the count of starts
+	starts        uint16 // see Disk
+
+	lossAirings    uint8 // of a later loss than airedLoss
+	sessionAirings uint8 // since the session was first counted
+	tellers        [maxTellers]teller
+
+	lostAt    time.Duration
+	airedLoss time.Duration // the lostAt that the neighbours have been told
+	heardAt   time.Duration // by anybody
+	checkedAt time.Duration // when this device last had all of its news
+	airedAt   time.Duration // the heardAt that the neighbours have been told
+
+	*direct // nil unless its own frames have been heard
+}
+
+// direct is what only a device's own frames tell.
+type direct struct {
+	name        string
 	live        stream
 	proposed    stream        // frames that disagree with live, and may replace it
 	contestedAt time.Duration // when live last took its place back from a recording
-
-	name           string
-	session, disk  uint32
-	starts         uint16 // see Disk
-	countedIn      uint32 // the session that had that count
-	lostAt         time.Duration
-	airedLoss      time.Duration // the lostAt that the neighbours have been told
-	lossAirings    int           // of a later loss than that
-	sessionAirings int           // since the session was first counted
-	heardAt        time.Duration // by anybody
-	checkedAt      time.Duration // when this device last had all of its news
-	airedAt        time.Duration // the heardAt that the neighbours have been told
-	tellers        []teller
 }
 
 // Table is one device's knowledge of the others.
@@ -74,8 +81,17 @@ func (t *Table) device(id item.DeviceID) *device {
 		delete(t.byID, d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, live: stream{at: ago}, proposed: stream{at: ago}, contestedAt: ago, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago, airedLoss: ago}
+	*d = device{id: id, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago, airedLoss: ago}
 	t.byID[id] = d
+	return d
+}
+
+// sender is device for one whose frame has been heard.
+func (t *Table) sender(id item.DeviceID) *device {
+	d := t.device(id)
+	if d.direct == nil {
+		d.direct = &direct{live: stream{at: wire.LongAgo}, proposed: stream{at: wire.LongAgo}, contestedAt: wire.LongAgo}
+	}
 	return d
 }
 
@@ -97,7 +113,7 @@ func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 
 // Name returns a device's name, or "" if it has not been heard yet.
 func (t *Table) Name(id item.DeviceID) string {
-	if d := t.byID[id]; d != nil {
+	if d := t.byID[id]; d != nil && d.direct != nil {
 		return d.name
 	}
 	return ""

@@ -68,14 +68,14 @@ func (p *proofs) fresh(now time.Duration, mark uint32) bool {
 }
 
 // Proven reports whether a device's live frames are known not to be a recording.
-func (t *Table) Proven(id item.DeviceID) bool { return t.device(id).live.proven }
+func (t *Table) Proven(id item.DeviceID) bool { return t.sender(id).live.proven }
 
 // Prove names the latest frame heard. It rides in a frame that is leaving anyway.
 func (t *Table) Prove(out *wire.Outbox) { sendProof(out, t.proofs.latest, 0) }
 
 // Hold keeps a copy of a message whose ages would be wrong if it were a recording, until its sender is proven.
 func (t *Table) Hold(now time.Duration, h wire.Header, payload []byte) {
-	p, stream := &t.proofs, &t.device(h.From).live
+	p, stream := &t.proofs, &t.sender(h.From).live
 	if stream.serial == 0 {
 		p.serials++
 		stream.serial = p.serials
@@ -114,7 +114,7 @@ func (t *Table) HearProof(now time.Duration, h wire.Header, live bool, r *wire.R
 	if !live || !r.OK() {
 		return nil
 	}
-	stream := &t.device(h.From).live
+	stream := &t.sender(h.From).live
 	if !stream.proven {
 		if !p.fresh(now, named) {
 			return nil

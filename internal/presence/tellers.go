@@ -2,37 +2,38 @@ package presence
 
 import (
 	"slices"
-	"time"
 
 	"example.com/cairn/internal/item"
 )
 
 const maxTellers = 3
 
-// teller is a neighbour that has passed on word of a device.
+// teller is a neighbour that has passed on word of a device. The zero value is nobody.
 type teller struct {
 	id      item.DeviceID
-	heardAt time.Duration
+	heardAt int32 // in units of a word's age
 }
 
 // noteTeller keeps the tellers of the freshest word, in that order.
 func (d *device) noteTeller(t teller) {
-	others := slices.DeleteFunc(d.tellers, func(old teller) bool { return old.id == t.id })
+	others := slices.DeleteFunc(d.tellers[:], func(old teller) bool { return old.id == t.id || old.id == 0 })
 	at := 0
 	for at < len(others) && others[at].heardAt > t.heardAt {
 		at++
 	}
 	if at < maxTellers {
-		others = slices.Insert(others[:min(len(others), maxTellers-1)], at, t)
+		copy(d.tellers[at+1:], d.tellers[at:])
+		d.tellers[at] = t
 	}
-	d.tellers = others
 }
 
 // Tellers lists who has had the freshest word of a device, the best first. Word ages at every hop, so they lie on the way to it.
 func (t *Table) Tellers(id item.DeviceID) (ids []item.DeviceID) {
 	if d := t.byID[id]; d != nil {
 		for _, teller := range d.tellers {
-			ids = append(ids, teller.id)
+			if teller.id != 0 {
+				ids = append(ids, teller.id)
+			}
 		}
 	}
 	return ids

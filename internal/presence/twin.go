@@ -31,7 +31,7 @@ func (t *Table) HasTwin(now time.Duration) bool { return now < t.twin.provedAt+t
 // HearStale looks for a proof in a frame that Judge has taken for a recording, because a proven stream of the
 // same name goes on beside it. With a proof it is a twin's, who needs news like any other neighbour.
 func (t *Table) HearStale(now time.Duration, h wire.Header, messages []byte) {
-	d := t.device(h.From)
+	d := t.sender(h.From)
 	if now >= d.contestedAt+quietFor || d.proposed.proven || h.Counter>>32 == d.live.counter>>32 {
 		return
 	}
