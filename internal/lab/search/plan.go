@@ -67,6 +67,9 @@ func NewPlan(seed uint64) *Plan {
 	p.drawLoad()
 	p.drawFaults()
 	p.drawDating()
+	if p.oneIn(4) { // every device has a slow card
+		p.SyncMs = int(p.logUniform(10, 300))
+	}
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &p.Plan

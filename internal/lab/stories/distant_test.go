@@ -106,7 +106,7 @@ func TestADamagedBackupIsForgottenOutOfReach(t *testing.T) {
 
 // Nobody on the way knew the old disk, so to them the word is nothing special.
 func TestTheFirstWordOfAWipedBackupIsLost(t *testing.T) {
-	s := begin(t, crew(4, 3000))
+	s := begin(t, lossless(crew(4, 3000)))
 	s.Play(colleague, scenario.Kill)
 	s.Play(newcomer, scenario.Kill)
 	s.Play(backup, scenario.Kill, scenario.Wipe)

@@ -280,7 +280,7 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 }
 
 func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
-	s := begin(t, crew(4, 3000))
+	s := begin(t, lossless(crew(4, 3000)))
 	for place, device := range []int{owner, colleague, newcomer, backup} {
 		s.Place(device, mobility.Point{X: 95 * float64(place)})
 	}

@@ -44,6 +44,12 @@ func crew(devices int, sizes ...int) *scenario.Scenario {
 	return sc
 }
 
+// lossless is for a story whose time limit leaves room only for the frames that it drops itself.
+func lossless(sc *scenario.Scenario) *scenario.Scenario {
+	sc.Radio.Loss, sc.Radio.Fade = 0, 0
+	return sc
+}
+
 func beside(place mobility.Point, device int) mobility.Point {
 	return place.Add(mobility.Point{X: 10 * float64(device)})
 }
