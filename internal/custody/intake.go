@@ -298,12 +298,11 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		err = in.keep(b, s, v.timing)
 	}
 	in.afterFlush(func(flushErr error) {
-		if err = cmp.Or(err, flushErr); err == nil && isNew {
+		if err = cmp.Or(err, flushErr); err == nil && isNew && in.shelf.read(b) == nil && in.shelf.find(in.idOf(b)).Version == 0 {
+			in.save(v, s) // it has been damaged already
+			return
+		} else if err == nil && isNew {
 			err = in.keep(b, s, v.timing)
-			if _, synced := in.store.OnDisk(i, s.Version); err == nil && !synced { // it was damaged, and is written again
-				in.afterFlush(func(err error) { in.saved(v, s, err) })
-				return
-			}
 		}
 		in.saved(v, s, err)
 	})

@@ -304,8 +304,9 @@ func (wr *writer) settle(w *write) {
 	wr.stopPlacing(w)
 	w.flushing = true
 	wr.afterFlush(func(flushErr error) {
-		if w.flushing = false; cmp.Or(err, flushErr) != nil { // it stays unconfirmed until the disk takes the new role
-			wr.shelf.freeDisk(cmp.Or(err, flushErr), 0)
+		w.flushing, err = false, cmp.Or(err, flushErr)
+		if err != nil || wr.heldOf(w.key).Version != w.sealed.Version { // it stays unconfirmed until the disk has it pinned
+			wr.shelf.freeDisk(err, 0)
 			w.notBefore = wr.now + reviewEvery
 			return
 		}
@@ -319,10 +320,11 @@ func (wr *writer) settle(w *write) {
 // any that an earlier run made, and is signed again. A version saved since this run began is a twin's, and is not to be outbid.
 func (wr *writer) overtake(w *write) {
 	i := w.body.Index
-	if b, _ := wr.store.Body(i, w.body.Version); b.Role == store.Pending {
+	b, _ := wr.store.Body(i, w.body.Version)
+	if b.Role == store.Pending {
 		_ = wr.shelf.remove(b) // it is gone even so
 	}
-	if w.again != nil || wr.signed[i].Last != w.sealed.Version || wr.host.Twin() || wr.store.Entry(i).SavedAt > wr.startedAt {
+	if b.Role == store.Displaced || w.again != nil || wr.signed[i].Last != w.sealed.Version || wr.host.Twin() || wr.store.Entry(i).SavedAt > wr.startedAt {
 		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}
