@@ -31,6 +31,13 @@ func (c *change) durable() bool {
 	return c.is.Role != Copy || slices.ContainsFunc(c.was, func(old slot) bool { return old.Role != Copy })
 }
 
+// withdraws reports whether a version that could be served no longer can.
+func (c *change) withdraws() bool {
+	return slices.ContainsFunc(c.was, func(old slot) bool {
+		return old.Role.servable() && (old.Version != c.is.Version || !c.is.Role.servable())
+	})
+}
+
 // recasts reports whether a file takes another role.
 func (c *change) recasts() bool { return c.from != "" && c.was[0].Role != c.is.Role }
 
@@ -61,10 +68,8 @@ func (s *Store) Undone() uint64 { return s.undone }
 // enqueue hands the disk a change that has been made to the shelf.
 func (s *Store) enqueue(c *change) {
 	c.key, c.after = s.Entry(c.index).Key, s.flushes.issued
-	for _, old := range c.was {
-		if old.Role.servable() && (old.Version != c.is.Version || !c.is.Role.servable()) {
-			s.markUnlinked(c.index)
-		}
+	if c.withdraws() {
+		s.markUnlinked(c.index)
 	}
 	s.queue = append(s.queue, c)
 	s.backlogBytes += changeBytes + len(c.data)

@@ -152,7 +152,7 @@ func (s *Store) finishRemoval(c *change) {
 func (s *Store) forgetUnlinked() {
 	s.unlinked = slices.DeleteFunc(s.unlinked, func(i Index) bool {
 		e := s.Entry(i)
-		e.unlinked, e.exposed = s.Writing(i), false
+		e.unlinked, e.exposed = slices.ContainsFunc(s.queue, func(c *change) bool { return c.index == i && c.withdraws() }), false
 		return !e.unlinked
 	})
 }

@@ -186,3 +186,17 @@ func TestAStashIsScratch(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextWriteDoesNotHoldUpAReadOfTheLast(t *testing.T) {
+	s, d := driven(t)
+	put(t, s, version(0, 1), Pinned)
+	drain(s)
+	b := put(t, s, version(0, 2), Pinned)
+	s.BeforeServing(b.Index)
+	running := s.Work()
+	put(t, s, version(0, 3), Pending)
+	running.Run(d)
+	if s.Finish(running); s.BeforeServing(b.Index) != 0 {
+		t.Error("version 2 waits for its pending successor")
+	}
+}
