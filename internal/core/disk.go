@@ -24,6 +24,7 @@ type undo struct {
 // diskHold is what a read keeps while it waits for the disk.
 type diskHold struct {
 	ticket  store.Ticket
+	since   time.Duration
 	passing *item.Sealed // which may not be stored by then
 }
 
@@ -116,12 +117,19 @@ func (n *Node) heldByDisk(w *waiter, i store.Index, passing *item.Sealed) bool {
 	if t == 0 {
 		return false
 	}
-	w.disk, w.due = diskHold{t, passing}, max(w.deadline, w.deadline-w.Wait+diskWait)
-	if failure != nil || n.flushEnded(t) || n.now >= w.due {
+	if w.disk.ticket == 0 {
+		w.disk.since = n.now
+	}
+	w.disk.ticket, w.disk.passing, w.due = t, passing, max(w.deadline, w.deadline-w.Wait+diskWait)
+	switch trouble := n.store.Trouble(); {
+	case failure == nil && !n.flushEnded(t) && n.now < w.due:
+	case trouble == "" && w.disk.since > w.deadline-w.Wait && n.now < w.disk.since+diskWait:
+		n.refuse(w, ChannelBusy) // the radio took the time
+	default:
 		n.count("reads_refused_for_disk", 1)
 		n.refuse(w, CatchingUp)
 		n.output.Reads[len(n.output.Reads)-1].Detail = "This device has the version, but must note that on its disk before it serves it. " +
-			cmp.Or(n.store.Trouble(), "The disk is slow.")
+			cmp.Or(trouble, "The disk is slow.")
 	}
 	return true
 }

@@ -63,3 +63,21 @@ func TestOnSlowDisksAPowerLossTakesNothingBack(t *testing.T) {
 		s.End()
 	}
 }
+
+func TestABodyThatComesTooLateForItsSyncIsNotBlamedOnTheDisk(t *testing.T) {
+	read := func(wait time.Duration) (core.ReadResult, time.Duration) {
+		sc := simtest.Row(3, simtest.Together, 50_000)
+		sc.SyncMs = 100
+		s := simtest.Begin(t, sc)
+		old := s.Get(reader, 0).ReadResult.Sealed
+		s.Write(owner, owner, 0, 50_000)
+		return ask(s, reader, func(r *core.ReadRequest) { r.Min, r.Wait = old.Version+1, wait })
+	}
+	got, took := read(time.Minute)
+	if got.Sealed == nil {
+		t.Fatalf("with time enough: %+v", got)
+	}
+	if got, _ := read(took - 40*time.Millisecond); got.Reason != core.ChannelBusy {
+		t.Errorf("with 40 ms too few: %+v", got)
+	}
+}
