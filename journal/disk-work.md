@@ -52,5 +52,6 @@ With instant disks the same run took 61 to 63 s of CPU and 1.01 to 1.04 GB, both
   meanwhile made the announcement look early. Now the new version is reported at once, and as pinned when it is durable.
 - Callers took a call's success for the disk's. The search with every disk at 100 ms failed 27 of 4,000 seeds, where its usual mix failed 1.
   A backup whose promotion was undone came back as a mere copy; a repeat was called saved before the regained body was synced; a pending body that was
-  found damaged was confirmed before it was written again. With those mended 3 fail. In two the owner's body is damaged or outranked during its last sync,
-  so that it is never reported as pinned. One gives a wrong age after rollbacks under a wrong clock.
+  found damaged was confirmed before it was written again. An owner released a surplus backup while its own body still waited in the queue.
+- An item that was edited without pause kept readers waiting: any queued change counted as a reason to wait, where only one that withdraws a servable version is.
+- A body that came just before a read's deadline left no time for its sync, and the refusal blamed the disk. It now blames the radio.

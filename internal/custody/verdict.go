@@ -97,6 +97,9 @@ func (au *auditor) judge(claimant item.DeviceID, id versionID, line uint32) verd
 
 // isSurplus reports whether the owner can do without a claimant's backup of a body.
 func (au *auditor) isSurplus(b store.Body, claimant item.DeviceID) bool {
+	if au.store.Writing(b.Index) {
+		return false // the owner's own body may not be durable yet
+	}
 	outsider, needsRoom := au.peer(claimant), au.relief.needsRoom(claimant)
 	// A distant backup serves another place, so it stays unless its holder needs the room.
 	if outsider.ID == 0 && !au.relief.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.repairs.of(au.idOf(b)) != nil {
