@@ -41,10 +41,11 @@ func (wr *writer) sign(w *write) {
 			return
 		}
 		err = errors.Join(err, flushErr)
-		if neverOnDisk := disk.IsFull(err) || errors.Is(err, store.ErrBusy); neverOnDisk && wasReceipt == nil {
+		_, taken := wr.store.Body(i, s.Version) // so the flush failed for another change's sake
+		if neverOnDisk := !taken && (disk.IsFull(err) || errors.Is(err, store.ErrBusy)); neverOnDisk && wasReceipt == nil {
 			wr.receipts.forget(w.receipt)
 		} else if !neverOnDisk {
-			wasEscaped = true // after a failed sync, a restart may find the commit
+			wasEscaped = true // a restart may find the commit
 		}
 		wr.unsign(w, err, wasEscaped)
 	})

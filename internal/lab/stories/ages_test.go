@@ -91,6 +91,7 @@ func TestAGuessedAgeNeverReplacesAMeasuredOne(t *testing.T) {
 	s := begin(t, crew(4, 3000))
 	s.Save(owner, note)
 	savedAt := s.Now()
+	s.Within(10*time.Second, "the colleague has the news", func() bool { return s.knows(colleague, note) == s.knows(owner, note) })
 	s.walk(hill, colleague)
 	s.restartWithClock(time.Hour, owner, backup, newcomer)
 	s.RunFor(time.Minute)

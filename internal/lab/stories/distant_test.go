@@ -72,7 +72,7 @@ func TestADistantPartnerThatHasOnlyRestartedKeepsItsBackup(t *testing.T) {
 // The twins answer each other's challenges, so the neighbour never hears one of them twice in a row.
 func TestTheSecondOfTwoTwinsGetsNewsToo(t *testing.T) {
 	const spare = colleague
-	s := begin(t, crew(3, 3000))
+	s := begin(t, lossless(crew(3, 3000)))
 	s.Play(owner, scenario.Kill)
 	s.become(spare, owner)
 	s.RunFor(10 * time.Second)
@@ -157,7 +157,7 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 // The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
 func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
 	const spare, opStored = colleague, 6
-	s := begin(t, crew(3, 3000))
+	s := begin(t, lossless(crew(3, 3000)))
 	s.chain(owner, backup, spare)
 	s.become(spare, owner)
 	s.RunFor(20 * time.Second)
