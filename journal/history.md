@@ -44,7 +44,7 @@ The function failed it eleven times before it held.
 | a ruling could stop two twins from outbidding each other | it then also stopped a rightful second signing. Rulings have a direction, and each signing waits twice as long |
 | equal times could go by the numbers | signing again changed the number, and two versions took turns for ever |
 
-It catches each of eight planted bugs within seven events.
+At eight events it plays 10.6 million stories in five minutes. It catches each of eight planted bugs within seven events.
 
 ## What the wider search found
 
@@ -56,6 +56,7 @@ It now draws floods of notes, bursts of edits, late repeats, starts in 1970, dea
 | A cached commit hid that its file was gone, so setting it aside failed for ever | the body is read first |
 | A displaced body was damaged unnoticed | they are scrubbed |
 | "Saved" for a repeat, before the regained body was synced | it waits |
+| A flush failed for another change's sake, and the write was called refused though it was on the disk | it is unconfirmed |
 | A pending repeat counted as a client's last word on a version that arrived after it was signed | only earlier rulings are closed |
 
 Taking away the keeping of replaced bodies at first went unnoticed in 2,000 seeds. That is why owners now forget among strangers on purpose.

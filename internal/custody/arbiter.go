@@ -37,6 +37,7 @@ type dispute struct {
 	fates    map[item.Version]history.Fate // nil while it is undecided
 	waiting  []item.DeviceID               // holders that have been told so
 	listing  int                           // lists of writes that are on their way
+	due      bool
 	decideAt time.Duration
 
 	// Twins whose times disagree would outbid each other for ever, so each signing waits twice as long as the last.
@@ -63,8 +64,8 @@ func (a *arbiter) open(i store.Index) *dispute {
 		d = &dispute{index: i}
 		a.disputes[i] = d
 	}
-	if d.fates, d.decideAt = nil, a.now; !slices.Contains(a.due, d) {
-		a.due = append(a.due, d)
+	if d.fates, d.decideAt = nil, a.now; !d.due {
+		a.due, d.due = append(a.due, d), true
 	}
 	a.wakeBy(a.now)
 	return d
@@ -170,7 +171,10 @@ func (a *arbiter) step() {
 			a.decide(d)
 		}
 	}
-	a.due = slices.DeleteFunc(a.due, func(d *dispute) bool { return d.decideAt == wire.Never })
+	a.due = slices.DeleteFunc(a.due, func(d *dispute) bool {
+		d.due = d.decideAt != wire.Never
+		return !d.due
+	})
 }
 
 // decide leaves a dispute open, to be tried again, while a fact is missing or a write is under way.
