@@ -55,3 +55,6 @@ With instant disks the same run took 61 to 63 s of CPU and 1.01 to 1.04 GB, both
   found damaged was confirmed before it was written again. An owner released a surplus backup while its own body still waited in the queue.
 - An item that was edited without pause kept readers waiting: any queued change counted as a reason to wait, where only one that withdraws a servable version is.
 - A body that came just before a read's deadline left no time for its sync, and the refusal blamed the disk. It now blames the radio.
+
+With those mended, 1 of 8,000 seeds still fails at 100 ms: an owner answers "saved" without ever having reported the version as pinned.
+That seed was not traced. In two earlier ones of its kind the owner's body was damaged or outranked during its last sync.
