@@ -52,7 +52,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 			continue
 		}
 		// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
-		if n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
+		if n.drowned(g) || n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
 			if g.credibleAt = now; !g.credible {
 				g.from, g.credible = now, true
 			}

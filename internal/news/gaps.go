@@ -170,11 +170,11 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 	switch {
 	case g.peer == n.self:
 		return true // a twin has no link
-	case l == nil || now > l.HeardAt()+silentAfter:
+	case l == nil || now > l.HeardAt()+silentAfter && !n.drowned(g):
 		return false
 	case !n.start.level:
 		return true
-	case l.Quality() < usableLink:
+	case l.Quality() < usableLink && !n.drowned(g):
 		return false
 	case n.overdue(now, g):
 		return now >= c.askedAt+c.pause/overduePause
@@ -183,6 +183,27 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 	}
 	// After more changes than a digest reaches, the next beacon tells more than the last.
 	return n.count-g.count < g.theirs.reach() && (g.richer || !n.bypassed(now, l))
+}
+
+// drowned reports whether a neighbour that surely has more says that it hears this device well. However seldom
+// it is heard itself, it is then within reach, and senders that it cannot sense are in the way.
+func (n *News) drowned(g *gap) bool {
+	return g.theirs.mass > n.order.mass && n.Links.Linked(g.peer, n.self)
+}
+
+// remind sends a neighbour what it has lacked for too long to be waiting for the flood. It may not hear
+// this device's beacons, which keep to one moment of the period, and so not know that it should ask.
+func (n *News) remind(now time.Duration, peer item.DeviceID, theirs *state) {
+	oldest, _ := n.oldestMissed(theirs)
+	l := n.Links.Link(peer)
+	if oldest == 0 || l == nil || !n.Links.HeardWell(l) || now < n.changes[(oldest-1)%rememberedChanges].at+overdueAfter {
+		return
+	}
+	missed, _ := n.missedBy(*theirs)
+	due := now + n.turn(0, 1)
+	for _, c := range missed[:min(len(missed), backlogNotices)] {
+		n.flood.announce(c.index, due)
+	}
 }
 
 // reachable is higher for a neighbour that is likely to answer.

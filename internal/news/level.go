@@ -171,6 +171,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
 		n.surveyAges(now)
 	}
+	if includes {
+		n.remind(now, from, &theirs)
+	}
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes
 }
