@@ -88,10 +88,6 @@ func (n *News) endComparison(now time.Duration) {
 // stepComparison asks the next question if it is due.
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
-	if len(c.unnamed) > 0 && c.due != wire.Never {
-		n.sendWant(now, c.unnamed)
-	}
-	c.unnamed = nil
 	if now < c.due {
 		return
 	}
@@ -119,6 +115,14 @@ func (n *News) stepComparison(now time.Duration) {
 		n.sendWant(now, c.lacked)
 	case byFilter:
 		n.sendFilter(now)
+	}
+}
+
+// askForNames follows up an answer, even one whose end has ended the comparison.
+func (n *News) askForNames(now time.Duration) {
+	if c := &n.compare; len(c.unnamed) > 0 {
+		n.sendWant(now, c.unnamed)
+		c.unnamed = nil
 	}
 }
 

@@ -183,9 +183,10 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if frames <= 0 {
 		return due // the radio brings the next step
 	}
+	n.askForNames(now)
 	n.stepGaps(now)
 	// A question is not repeated while it may still be in the radio.
-	if idle || n.compare.tries == 0 || len(n.compare.unnamed) > 0 || now >= n.compare.due+n.patience() {
+	if idle || n.compare.tries == 0 || now >= n.compare.due+n.patience() {
 		n.stepComparison(now)
 	}
 	frames -= n.sendSketches(frames)
