@@ -262,9 +262,14 @@ func TestReplaysChangeNothing(t *testing.T) {
 
 func FuzzHear(f *testing.F) {
 	prepare := func(t testing.TB) *crew {
-		c := newCrew(t, 1, 2)
+		c := newCrew(t, 1, 3)
+		c.devices[2].island = 1
+		c.devices[0].save("note", "forgotten")
+		c.devices[0].island = 1
+		c.devices[0].wipe()
 		c.devices[0].save("note", "one")
-		c.run(2 * time.Second)
+		c.devices[1].island = 1
+		c.run(6 * time.Second)
 		return c
 	}
 	for _, m := range prepare(f).log {
@@ -274,7 +279,7 @@ func FuzzHear(f *testing.F) {
 		c := prepare(t)
 		c.air = append(c.air, sent{c.devices[0], payload}, sent{c.devices[1], payload})
 		c.run(time.Second)
-		c.expectHolders(store.Pinned, "one", 0, 1)
+		c.expectHolders(store.Pinned, "one", 0, 2)
 	})
 }
 
