@@ -307,7 +307,7 @@ func (wr *writer) settle(w *write) {
 		w.flushing, err = false, cmp.Or(err, flushErr)
 		if err != nil || wr.heldOf(w.key).Version != w.sealed.Version { // it stays unconfirmed until the disk has it pinned
 			wr.shelf.freeDisk(err, 0)
-			w.notBefore = wr.now + reviewEvery
+			w.notBefore, w.body.Partner, w.body.PartnerDisk = wr.now+reviewEvery, wr.self, 0 // nobody watches that partner meanwhile
 			return
 		}
 		wr.counters["writes_saved"]++

@@ -47,11 +47,16 @@ func (j *judge) checkDisplaced() {
 	}
 }
 
-// wasSavedAgain reports whether another version has the same body, so that one of them may be a mere repeat.
+// wasSavedAgain reports whether another version with the same body accounts for this one: it is
+// higher, and so judged itself, or is on a disk, or is one that its owner never forgot.
 func (j *judge) wasSavedAgain(version uint64) bool {
 	body, known := j.bodyOf[version]
 	return known && slices.ContainsFunc(j.it.Versions, func(v timeline.Version) bool {
-		return v.Number != version && j.bodyOf[v.Number] == body
+		if v.Number == version || j.bodyOf[v.Number] != body {
+			return false
+		}
+		_, forgotten := j.forgottenAt(v.Number)
+		return v.Number > version || j.onAnyDisk(v.Number) || !forgotten
 	})
 }
 

@@ -8,10 +8,10 @@ import (
 )
 
 // pendingLoss finds an owner whose disk was wiped before it could confirm a version. A pending
-// body is not reported, but a backup can have had the version only from the disk that it was signed on.
+// body is not reported as pinned, but a backup can have had the version only from the disk that it was signed on.
 func (j *judge) pendingLoss(version uint64) (loss, bool) {
 	v := j.it.Version(version)
-	reported := func(s timeline.Span) bool { return s.Version == version && j.it.Owns(s.Device, s.From) }
+	reported := func(s timeline.Span) bool { return s.Version == version && s.Pinned && j.it.Owns(s.Device, s.From) }
 	if v.Acked != timeline.Never || slices.ContainsFunc(j.it.Spans, reported) {
 		return loss{}, false
 	}

@@ -72,18 +72,19 @@ func TestADistantPartnerThatHasOnlyRestartedKeepsItsBackup(t *testing.T) {
 // The twins answer each other's challenges, so the neighbour never hears one of them twice in a row.
 func TestTheSecondOfTwoTwinsGetsNewsToo(t *testing.T) {
 	const spare = colleague
-	s := begin(t, lossless(crew(3, 3000)))
-	s.Play(owner, scenario.Kill)
-	s.become(spare, owner)
-	s.RunFor(10 * time.Second)
-	saved := s.Save(spare, note)
-	s.RunFor(15 * time.Second)
-	s.Drop = func(frame medium.Delivery, to int) bool { return frame.From == backup && to == owner }
-	s.Play(owner, scenario.Start)
-	s.RunFor(2 * time.Second)
-	s.Drop = nil
-	s.Within(15*time.Second, "the original has the spare's save", func() bool { return len(s.Holders(note, saved.Version)) == 3 })
-	s.End()
+	onBothRadios(t, 3, 15*time.Second, func(s story, limit time.Duration) {
+		s.Play(owner, scenario.Kill)
+		s.become(spare, owner)
+		s.RunFor(10 * time.Second)
+		saved := s.Save(spare, note)
+		s.RunFor(15 * time.Second)
+		s.Drop = func(frame medium.Delivery, to int) bool { return frame.From == backup && to == owner }
+		s.Play(owner, scenario.Start)
+		s.RunFor(2 * time.Second)
+		s.Drop = nil
+		s.Within(limit, "the original has the spare's save", func() bool { return len(s.Holders(note, saved.Version)) == 3 })
+		s.End()
+	})
 }
 
 // The log is damaged too, which may leave the backup no trace of what it had.
@@ -106,19 +107,20 @@ func TestADamagedBackupIsForgottenOutOfReach(t *testing.T) {
 
 // Nobody on the way knew the old disk, so to them the word is nothing special.
 func TestTheFirstWordOfAWipedBackupIsLost(t *testing.T) {
-	s := begin(t, lossless(crew(4, 3000)))
-	s.Play(colleague, scenario.Kill)
-	s.Play(newcomer, scenario.Kill)
-	s.Play(backup, scenario.Kill, scenario.Wipe)
-	s.chain(owner, colleague, newcomer, backup)
-	s.Drop = func(_ medium.Delivery, to int) bool { return to == owner }
-	for _, device := range []int{colleague, newcomer, backup} {
-		s.Play(device, scenario.Start)
-	}
-	s.RunFor(15 * time.Second)
-	s.Drop = nil
-	s.Within(25*time.Second, "the owner has made a new backup", func() bool { return s.Status(colleague).Backups == 1 })
-	s.EndTogether()
+	onBothRadios(t, 4, 25*time.Second, func(s story, limit time.Duration) {
+		s.Play(colleague, scenario.Kill)
+		s.Play(newcomer, scenario.Kill)
+		s.Play(backup, scenario.Kill, scenario.Wipe)
+		s.chain(owner, colleague, newcomer, backup)
+		s.Drop = func(_ medium.Delivery, to int) bool { return to == owner }
+		for _, device := range []int{colleague, newcomer, backup} {
+			s.Play(device, scenario.Start)
+		}
+		s.RunFor(15 * time.Second)
+		s.Drop = nil
+		s.Within(limit, "the owner has made a new backup", func() bool { return s.Status(colleague).Backups == 1 })
+		s.EndTogether()
+	})
 }
 
 // The only holder of the forgotten version has lost the time that it was off, so that version seems the younger.
@@ -157,20 +159,25 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 // The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
 func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
 	const spare, opStored = colleague, 6
-	s := begin(t, lossless(crew(3, 3000)))
-	s.chain(owner, backup, spare)
-	s.become(spare, owner)
-	s.RunFor(20 * time.Second)
-	stored := false
-	s.Drop = func(frame medium.Delivery, to int) bool {
-		stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
-		return to == spare && stored
-	}
-	write := s.Edit(spare, note)
-	s.RunFor(time.Second / 2)
-	s.Get(backup, note)
-	s.Save(owner, note)
-	s.Drop = nil
-	s.Expect(write, record.Unconfirmed)
-	s.End()
+	onBothRadios(t, 3, 5*time.Second, func(s story, _ time.Duration) {
+		s.chain(owner, backup, spare)
+		s.become(spare, owner)
+		s.RunFor(20 * time.Second)
+		stored := false
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
+			return to == spare && stored
+		}
+		write := s.Edit(spare, note)
+		s.RunFor(time.Second / 2)
+		s.Get(backup, note)
+		other := s.Await(s.Edit(owner, note))
+		s.Drop = nil
+		// On the usual radio, a frame lost by chance may upset the script. The checker judges either way.
+		if s.Await(write); s.Radio.Loss == 0 {
+			s.Expect(other, record.Saved)
+			s.Expect(write, record.Unconfirmed)
+		}
+		s.End()
+	})
 }

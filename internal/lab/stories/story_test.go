@@ -44,10 +44,14 @@ func crew(devices int, sizes ...int) *scenario.Scenario {
 	return sc
 }
 
-// lossless is for a story whose time limit leaves room only for the frames that it drops itself.
-func lossless(sc *scenario.Scenario) *scenario.Scenario {
-	sc.Radio.Loss, sc.Radio.Fade = 0, 0
-	return sc
+// onBothRadios tells a story twice. A radio that loses only what the story drops must keep a tight time limit, and the usual one the promised minute.
+func onBothRadios(t *testing.T, devices int, tight time.Duration, tell func(s story, limit time.Duration)) {
+	t.Run("lossless", func(t *testing.T) {
+		sc := crew(devices, 3000)
+		sc.Radio.Loss, sc.Radio.Fade = 0, 0
+		tell(begin(t, sc), tight)
+	})
+	t.Run("usual", func(t *testing.T) { tell(begin(t, crew(devices, 3000)), time.Minute) })
 }
 
 func beside(place mobility.Point, device int) mobility.Point {
