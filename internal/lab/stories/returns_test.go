@@ -86,8 +86,6 @@ func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
 	}
 	s.Expect(firstSending(s.Delete(owner, owner, note)), record.Saved)
 	s.walk(camp, backup)
-	if displaced := s.Status(backup).Displaced; len(displaced) > 0 {
-		t.Errorf("%v is kept, though its owner had seen it", displaced)
-	}
+	s.expectNothingDisplaced()
 	s.EndTogether()
 }
