@@ -51,3 +51,12 @@ We expected the window to be the best place for news. But there all repeats star
 The shorter digests cut the bytes of that part of beacons by 40%. With 400 devices all in range, some still doubt for a few seconds while the slowest notice takes 30.
 
 Solving for a digest took a fifth of the bench's time, and 139 KB on each device, at any pace of writes. It is now kept only as wide as the digests that are heard: 3 KB at 2 writes a second, and 36 KB more once a question has been overheard.
+
+## A reader beside hidden senders
+
+A crew writes flat out 148 m from a reader, and too far from the holder to be sensed there. The holder hears the reader well, and the reader hears about one frame
+from the holder in ten seconds. With the quiet window alone, the reader still served the old version after a minute in 4 seeds of 30. The link looked too poor to ask over or to count,
+so nobody called for room, and nobody doubted. In one seed the reader never heard the holder at all, whose window was out of step with the crew's.
+
+A neighbour that has more and says that it hears this device well is now asked, and counts, however seldom it is heard. And a device sends a neighbour what that has lacked
+for 12 s, unasked and at a random moment. That left 1 seed in 60.
