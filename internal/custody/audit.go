@@ -207,7 +207,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
 	}
 	switch e := au.store.Entry(b.Index); {
 	case p.id != e.OwnerID:
-	case v == surplus && unmoved && au.repairs.of(au.idOf(b)) == nil: // or whoever takes that would count on this device
+	case v == surplus && unmoved && !au.repairs.onOffer(b): // or whoever takes it would count on this device
 		if p.releasedUntil = au.now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.askToCompare(b.Partner) // it may count on this device
 		}

@@ -55,6 +55,11 @@ func (r *repairs) of(id versionID) *placement {
 	return first(r.underWay, func(p *placement) bool { return r.idOf(p.body) == id })
 }
 
+func (r *repairs) onOffer(b store.Body) bool {
+	p := r.of(r.idOf(b))
+	return p != nil && len(p.offered) > 0
+}
+
 // needsTwo reports whether b is the highest version, or a displaced one.
 func (r *repairs) needsTwo(b store.Body) bool { return r.shelf.current(b) || r.shelf.isDisplaced(b) }
 
