@@ -230,13 +230,14 @@ func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
 // bounded corrects the times that cannot be right, or that say nothing.
 func (a *arbiter) bounded(i store.Index, saved []history.Saved) []history.Saved {
 	saved = slices.Clone(saved)
+	own := slices.IndexFunc(saved, func(s history.Saved) bool { return s.Version == a.writer.signed[i].Last })
 	for n := range saved {
 		s := &saved[n]
-		b, here := a.store.Body(i, s.Version)
-		switch fromThisDisk := here && a.shelf.record(b).atStart || s.Version == a.writer.signed[i].Last; {
-		case s.Trust == history.SetBack && !fromThisDisk: // it is too late by any amount, and what a disk lacks is mostly what it has forgotten
-			s.At = wire.LongAgo
-		case s.Trust != history.Measured: // only a twin can have saved anything since this run began
+		switch b, here := a.store.Body(i, s.Version); {
+		case s.Trust == history.Measured || n == own:
+		case s.Trust == history.SetBack && (own >= 0 || !here || !a.shelf.record(b).atStart):
+			s.At = wire.LongAgo // it is too late by any amount, so it counts only against what this disk had forgotten
+		default: // only a twin can have saved anything since this run began
 			s.At = min(s.At, a.startedAt)
 		}
 	}
