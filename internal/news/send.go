@@ -44,7 +44,10 @@ func (n *News) sendFresh(now time.Duration) {
 	// A device whose turn it is takes all along. Any other would send them before a neighbour could make that needless.
 	busy := n.busy(now)
 	n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
-		return repeating || q.forced && q.due <= now || !busy && written < earlyBytes
+		if q.forced {
+			return q.due <= now // a reminder is for one who may not hear the beacon that it would ride in
+		}
+		return repeating || !busy && written < earlyBytes
 	})
 }
 
