@@ -29,7 +29,7 @@ func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
 
 			// The newcomer hears that the owner has more, but never what.
 			s.Drop = func(frame medium.Delivery, to int) bool {
-				return frame.From == owner && (to == colleague || frame.Purpose == "news")
+				return frame.From == owner && (to == colleague || frame.Purpose == "news" || s.bringsNews(frame))
 			}
 			s.walk(hill, owner)
 			s.Play(newcomer, scenario.Start)
