@@ -131,6 +131,8 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 		{"the edit is written again", "edit-not-restored", kept, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
 		{"which is no second save", "saved-twice", excused, func(s *sample) { s.repeatOverEdit(); s.restore(6); s.wakeAway() }},
 		{"beside a holder, the repeat is", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"the first save may be signed again above its repeat", "saved-twice", excused, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 50 * second }},
+		{"with its own age only", "saved-twice", broken, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 27 * second }},
 		{"the owner has 60 s", "slow-restore", kept, func(s *sample) { s.restoreAt(120) }},
 		{"from their meeting", "slow-restore", kept, func(s *sample) { s.restoreAt(130); s.wakeAway() }},
 		{"unless nothing was above it", "saved-twice", broken, func(s *sample) { s.restore(6) }},

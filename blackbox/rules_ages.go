@@ -3,6 +3,12 @@ package blackbox
 // ageTolerance is the promised 2 s + 1%.
 func ageTolerance(age Millis) Millis { return 2*second + age/100 }
 
+// ageFits reports whether a read's age counts from some time within since.
+func ageFits(x *Exchange, since span) bool {
+	least, most := x.Sent-since.to, x.End-since.from
+	return least-ageTolerance(least) <= x.Age && x.Age <= most+ageTolerance(most)
+}
+
 // checkAges counts from when the client handed the write over.
 // No clock changes while a device with a disk is off, so no wrong age is excused.
 func (c *checker) checkAges(s *story) {
@@ -10,8 +16,7 @@ func (c *checker) checkAges(s *story) {
 	for _, x := range s.reads {
 		if v := s.versions[x.Version]; v.write != nil && v.write.began != never {
 			at := c.handedOver(s, v)
-			least, most := x.Sent-at.to, x.End-at.from
-			c.hold("wrong-age", least-ageTolerance(least) <= x.Age && x.Age <= most+ageTolerance(most), x, "is", least, "to", most, "ms old")
+			c.hold("wrong-age", ageFits(x, at), x, "is", x.Sent-at.to, "to", x.End-at.from, "ms old")
 		}
 		// A device that was level with the owner knew all that the owner's disk had by then.
 		levelAt, known := x.Sent-x.Checked-ageTolerance(x.Checked), max(x.Version, x.SupersededBy)

@@ -1,6 +1,7 @@
 package blackbox
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 )
@@ -45,7 +46,7 @@ func (c *checker) mayHaveSigned(x *Exchange) bool {
 	return !x.refused() && (x.Status != noAnswer || !c.dead(x.Device, span{x.Sent, x.End}))
 }
 
-// mayBeReissue reports whether the owner had cause to write a body again as v: a lost disk had let an earlier write get above it.
+// mayBeReissue reports whether the owner had cause to write a body again as v: a lost disk had let an earlier write, or a repeat, get above it.
 func (c *checker) mayBeReissue(s *story, v *version) bool {
 	w, below := v.write, int64(0)
 	for _, own := range w.versions {
@@ -53,12 +54,26 @@ func (c *checker) mayBeReissue(s *story, v *version) bool {
 			below = max(below, own.number)
 		}
 	}
+	if c.undoesOwnRepeat(s, v) {
+		return true
+	}
 	between := func(number int64) bool { return below < number && number < v.number }
 	unread := slices.ContainsFunc(s.holdings, func(h *holding) bool { return between(h.Version) && s.versions[h.Version] == nil })
 	return below > 0 && slices.ContainsFunc(s.writes, func(o *write) bool {
 		return o != w && o.began <= w.placed && c.lostDisk(s.Owner, o.began, v.first.End) &&
 			(unread || c.disksTried(o) > len(o.versions) || slices.ContainsFunc(o.versions, func(its *version) bool { return between(its.number) }))
 	})
+}
+
+// undoesOwnRepeat reports whether v puts a write's first save back above its own repeat. Its reads must then show the first save's age.
+func (c *checker) undoesOwnRepeat(s *story, v *version) bool {
+	w := v.write
+	below := slices.DeleteFunc(slices.Clone(w.versions), func(own *version) bool { return own.number >= v.number })
+	if len(below) != c.disksTried(w) || len(below) < 2 {
+		return false
+	}
+	first := c.handedOver(s, slices.MinFunc(below, func(a, b *version) int { return cmp.Compare(a.first.End, b.first.End) }))
+	return slices.ContainsFunc(s.reads, func(x *Exchange) bool { return x.Version == v.number && ageFits(x, first) })
 }
 
 // checkToldKeys: an owner that has lost its disk knows a repeat again once it has met a backup that names the write.
