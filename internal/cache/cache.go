@@ -46,12 +46,10 @@ type Cache struct {
 	Prospect func(store.Index) float32
 
 	kept          []bool // by index
-	archived      []bool
-	spared        []bool
-	spares        []spare  // the oldest first
+	duties        []Duty
+	dutyBytes     [duties]int64
 	victims       []ranked // copies, the lowest rank last
 	wishes        []store.Index
-	round         int
 	wished        []bool
 	declined      []bool
 	evicted       [2][]bool // since evictedSince, and in the period before
@@ -89,11 +87,6 @@ func (c *Cache) SetKept(i store.Index, kept bool) {
 // Kept reports whether the user has asked for an item to be held.
 func (c *Cache) Kept(i store.Index) bool { return flag(c.kept, i) }
 
-// Archive makes an item worth free room and spare air, even if nobody reads it.
-func (c *Cache) Archive(i store.Index) { setFlag(&c.archived, i, true) }
-
-func (c *Cache) toArchive(i store.Index) bool { return flag(c.archived, i) && c.need(i) <= c.free() }
-
 func (c *Cache) own(i store.Index) bool { return c.store.Entry(i).OwnerID == c.view.Self }
 
 func (c *Cache) free() int64 { return c.view.BudgetBytes - c.store.UsedBytes() }
@@ -105,11 +98,19 @@ func (c *Cache) need(i store.Index) int64 {
 }
 
 // fits reports whether the backups leave room for an item. One that does not would be fetched and dropped for ever.
-func (c *Cache) fits(i store.Index) bool { return c.need(i) <= c.view.BudgetBytes-c.backupBytes }
+func (c *Cache) fits(i store.Index) bool {
+	return c.need(i) <= min(c.view.BudgetBytes-c.backupBytes, c.store.Room())
+}
+
+// Expects reports whether an item is stored whatever its rank.
+func (c *Cache) Expects(i store.Index) bool {
+	_, held := c.store.Held(i)
+	return held || c.own(i) || c.Kept(i) || c.dutiful(i)
+}
 
 // Welcomes reports whether an item's current version would be stored if it came by.
 func (c *Cache) Welcomes(i store.Index) bool {
-	if _, held := c.store.Held(i); held || c.own(i) || c.Kept(i) || c.toArchive(i) {
+	if c.Expects(i) {
 		return true
 	}
 	margin, edge := float32(clearGain), c.edge()
@@ -118,10 +119,14 @@ func (c *Cache) Welcomes(i store.Index) bool {
 	} else if need > c.roomy() {
 		edge = c.bestDisplaced(need)
 	}
-	if flag(c.evicted[0], i) || flag(c.evicted[1], i) {
+	if c.evictedLately(i) {
 		margin = returnGain
 	}
 	return c.fits(i) && c.policy.Hold(i) > margin*edge
+}
+
+func (c *Cache) evictedLately(i store.Index) bool {
+	return flag(c.evicted[0], i) || flag(c.evicted[1], i)
 }
 
 // Floor returns the rank that a new copy of the usual size must exceed.
@@ -147,14 +152,6 @@ func (c *Cache) bestDisplaced(bytes int64) (rank float32) {
 		}
 	}
 	return rank
-}
-
-// RankElsewhere estimates how a member's cache, or another neighbour's, would rank an item.
-func (c *Cache) RankElsewhere(i store.Index, member bool) float32 {
-	if c.sharer != nil {
-		return c.sharer.HoldElsewhere(i, member)
-	}
-	return c.policy.Hold(i)
 }
 
 func (c *Cache) evictable(i store.Index) bool {
@@ -189,7 +186,8 @@ func (c *Cache) Stored(i store.Index) {
 	if stocker, ok := c.policy.(policy.Stocker); ok {
 		stocker.Stored(i)
 	}
-	r := ranked{i, c.rank(i)}
+	r := ranked{i, c.policy.Hold(i)}
+	c.protect(&r)
 	at, _ := slices.BinarySearchFunc(c.victims, r, byFallingRank)
 	c.victims = slices.Insert(c.victims, at, r)
 }
@@ -215,7 +213,6 @@ func (c *Cache) Tick(now time.Duration) {
 	if now > c.evictedSince+evictedFor {
 		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
 	}
-	c.trimSpares()
 	c.rankedAt, c.backupBytes = now, 0
 	for b := range c.store.Bodies() {
 		if b.Role != store.Copy && !c.own(b.Index) {
@@ -239,8 +236,9 @@ func (c *Cache) rankCopies() {
 	c.victims, c.edgeFree = c.victims[:0], math.MaxInt64
 	for b := range c.store.Bodies() {
 		if b.Role == store.Copy {
-			c.victims = append(c.victims, ranked{b.Index, c.rank(b.Index)})
+			c.victims = append(c.victims, ranked{b.Index, c.policy.Hold(b.Index)})
 		}
 	}
 	slices.SortFunc(c.victims, byFallingRank)
+	c.protectVictims()
 }

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// minGain keeps the radio quiet when nothing is likely to be read.
-	minGain   = 0.05
-	maxWishes = 400
+	maxWishes = 600
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
 	refreshReads = 5
+	// What would save fewer than idleReads only fills free room, and is not fetched again for the room that it has just left.
+	idleReads = 0.05
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
 
@@ -22,30 +22,44 @@ const (
 	ownReads = 30_000
 )
 
-// Gain returns the future reads that fetching an item's current version would save.
-func (c *Cache) Gain(i store.Index, near bool) float32 {
-	expected := c.policy.Gain(i, near)
-	// Reads that were expected and have stopped coming should not keep the air from what somebody is waiting for.
-	gain := expected * c.view.Demand.Liveliness()
+// Worth returns the future reads that an item's current version would save: on each member once the group has it,
+// in the whole group if it has not, and for this device's own reasons.
+func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 	_, held := c.store.Held(i)
+	welcome := c.Welcomes(i)
 	switch {
-	case c.own(i):
-		return ownReads
-	case !c.fits(i), !held && flag(c.declined, i) && !c.Welcomes(i):
-		return 0
+	case c.own(i) && c.store.Room() >= c.need(i):
+		return 0, 0, ownReads
+	case !c.fits(i), !welcome && flag(c.declined, i), !c.Expects(i) && c.evictedLately(i) && c.policy.Gain(i, true) < idleReads:
+		return 0, 0, 0
 	case c.Kept(i):
-		return gain + keptReads
-	case held, c.toArchive(i):
-		return gain + refreshReads
-	case expected < minGain:
-		return 0
-	case !c.Welcomes(i):
-		if near {
-			return 0
-		}
-		return gain * passingShare
+		own = keptReads
+	case c.Duty(i) == Urgent && welcome:
+		return dutyReads[Urgent], dutyReads[Urgent] * float32(len(c.view.Members)), 0
+	case held:
+		own = refreshReads
+	case c.dutiful(i):
+		own = dutyReads[c.Duty(i)]
 	}
-	return gain
+	// Reads that were expected and have stopped coming should not keep the air from what somebody is waiting for.
+	liveliness := c.view.Demand.Liveliness()
+	switch group = c.policy.Gain(i, false) * liveliness; {
+	case c.view.Plain && welcome:
+		return 0, 0, own + group
+	case c.view.Plain:
+		return 0, 0, own
+	case !welcome:
+		return 0, group * passingShare, own
+	}
+	return c.policy.Gain(i, true) * liveliness / float32(len(c.view.Members)), group, own
+}
+
+// WorthElsewhere guesses the reads that an item would save on a member or another neighbour, and its rank there.
+func (c *Cache) WorthElsewhere(i store.Index, member bool) (reads, rank float32) {
+	if reads = c.view.ReadsElsewhere(i, member); c.sharer != nil {
+		return reads, c.sharer.HoldElsewhere(i, member)
+	}
+	return reads, c.policy.Hold(i)
 }
 
 // Declined notes that an item came by and was not stored. Any member that wanted
@@ -53,7 +67,7 @@ func (c *Cache) Gain(i store.Index, near bool) float32 {
 func (c *Cache) Declined(i store.Index) { setFlag(&c.declined, i, true) }
 
 // Wishes lists the items that are most worth fetching, best first.
-func (c *Cache) Wishes() (wishes []store.Index, round int) { return c.wishes, c.round }
+func (c *Cache) Wishes() []store.Index { return c.wishes }
 
 // Wished reports whether an item is among the Wishes.
 func (c *Cache) Wished(i store.Index) bool { return flag(c.wished, i) }
@@ -63,13 +77,18 @@ func (c *Cache) rankWishes() {
 	for i := range store.Index(c.store.Len()) {
 		e := c.store.Entry(i)
 		bytes := float32(transfer.WholeBytes(e.Size))
-		if c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && e.OwnerID != c.view.Self || e.Deleted {
+		if c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self || e.Deleted {
 			continue
 		}
 		if held, _ := c.store.Held(i); held.Version >= e.Version {
 			continue
 		}
-		if rank := c.Gain(i, false) / bytes * c.Prospect(i); rank > c.cutoff {
+		prospect := c.Prospect(i)
+		if prospect == 0 {
+			continue
+		}
+		if _, group, own := c.Worth(i); (group+own)/bytes*prospect > c.cutoff {
+			rank := (group + own) / bytes * prospect
 			best = append(best, ranked{i, rank})
 		}
 	}
@@ -83,7 +102,7 @@ func (c *Cache) rankWishes() {
 	for _, i := range c.wishes {
 		c.wished[i] = false
 	}
-	c.wishes, c.round = c.wishes[:0], c.round+1
+	c.wishes = c.wishes[:0]
 	for _, r := range best {
 		c.wishes = append(c.wishes, r.index)
 		setFlag(&c.wished, r.index, true)

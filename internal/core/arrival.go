@@ -3,6 +3,7 @@ package core
 import (
 	"time"
 
+	"example.com/cairn/internal/cache"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -11,34 +12,28 @@ import (
 // transferHost decides what becomes of the versions on the air.
 type transferHost struct{ *Node }
 
-func (n transferHost) Wants(ref transfer.Ref, from, to item.DeviceID) bool {
-	if n.fetcher.Collecting(ref) {
+func (n transferHost) Aired(now time.Duration, a transfer.Airing) { n.exchange.Aired(now, a) }
+
+func (n transferHost) Unsolved(rider store.Index) { n.inventory.Disown(rider) }
+
+func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
+	if n.exchange.Collecting(ref) {
 		return true
 	}
 	i, known := n.store.Find(ref.Key)
 	if !known || int(i) >= n.items {
-		return n.archives()
+		return !n.config.Plain // its notice is about to come
 	}
 	if held, _ := n.store.Held(i); held.Version >= ref.Version {
 		return false
 	}
-	if n.config.Plain {
-		return to == n.self
-	}
-	n.fetcher.Overheard(i, n.member(from), n.member(to))
-	return to == n.self || n.fetcher.Wanted(i) || n.cache.Welcomes(i)
+	return forMe || n.exchange.Wanted(n.now, i) || n.cache.Welcomes(i)
 }
 
-func (transferHost) WantsSpare(store.Index, int, item.DeviceID, item.DeviceID) bool { return false }
-
-func (transferHost) KeepSpare(*item.Sealed) {}
-
-func (transferHost) Precaution(item.Key) time.Duration { return 0 }
-
-func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.DeviceID) bool {
+func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	key := s.Key()
-	if n.fetcher.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
-		n.fetcher.Abandon(key)
+	if n.exchange.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
+		n.exchange.Abandon(key)
 		n.keeper.Collected(now, s)
 	}
 	i, known := n.store.Find(key)
@@ -48,26 +43,24 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed, from item.Devic
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
 		n.holdings.fetched = append(n.holdings.fetched, i)
-		if !n.config.Plain || !n.fetcher.OnlyRelays(i) {
-			// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
-			n.admit(i, s, (len(n.reads.waiting[key]) > 0 || n.fetcher.RelaysForRead(now, i)) && n.cache.Floor() == 0)
+		if n.provident && n.isNew(i) && n.cache.Duty(i) == cache.NoDuty && n.exchange.SentHere(i) {
+			n.cache.SetDuty(i, cache.Scarce) // this may be its second group
 		}
-		n.fetcher.Arrived(now, i, from)
+		// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
+		if waited := len(n.reads.waiting[key]) > 0; !n.config.Plain || waited || n.cache.Wished(i) || n.cache.Expects(i) {
+			n.admit(i, s, waited && n.cache.Floor() == 0)
+		}
+		n.inventory.Update(i)
+		n.exchange.Arrived(now, i)
 	}
 	return true
 }
 
 func (n transferHost) DeltaArrived(now time.Duration, ref transfer.Ref) {
 	if i, known := n.store.Find(ref.Key); known && n.store.Entry(i).Version == ref.Version {
-		n.fetcher.Arrived(now, i, 0)
+		n.exchange.Arrived(now, i)
 	}
 }
-
-func (n transferHost) Stalled(now time.Duration, ref transfer.Ref, from item.DeviceID) {
-	n.fetcher.Stalled(now, ref, from)
-}
-
-func (n transferHost) RepairSlack() time.Duration { return n.keeper.Slack() }
 
 // admit stores a verified body of the catalog's version, if it is needed or the cache welcomes it.
 func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
@@ -84,7 +77,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if old.Role == store.Copy {
 		grows -= int64(old.Bytes)
 	}
-	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.cache.MakeRoom(grows, i)) {
+	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.store.Room() >= grows && n.cache.MakeRoom(grows, i)) {
 		if n.keeper.Admit(n.now, i, s) == nil && n.holdsCurrent(i) {
 			n.cache.Stored(i)
 			n.serveWaiting(s) // now, since the next arrival may evict it
@@ -104,13 +97,14 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 func (n *Node) learned(now time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
-	archived := n.archive(now, i)
 	n.output.News = true
-	n.fetcher.Changed(i)
+	n.exchange.Learned(now, i)
 	n.inventory.Superseded(i)
 	n.keeper.Learned(now, i)
+	wanted := n.takeDuty(i)
 	n.transfers.Learned(now, transfer.Ref{Key: e.Key, Version: e.Version}, e.Deleted)
-	n.pursue(i, archived)
+	n.exchange.Arrived(now, i)
+	n.pursue(i, wanted)
 	n.holdings.touch(i)
 	n.stir(e.Key)
 }
@@ -119,14 +113,14 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 func (n *Node) pursue(i store.Index, wanted bool) {
 	e := n.store.Entry(i)
 	if held, holds := n.store.Held(i); !e.Deleted && held.Version < e.Version && (wanted || holds || n.cache.Kept(i)) {
-		n.fetcher.Pursue(n.now, i)
+		n.exchange.Pursue(n.now, i)
 	}
 }
 
 // keepWithinBudget evicts copies for the transfers that were asked for, or drops transfers if backups leave no room.
 func (n *Node) keepWithinBudget() {
 	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
-		n.cache.MakeRoom(int64(n.transfers.SpareUsed())-(budget-n.view.BudgetBytes), -1)
+		n.cache.MakeRoom(int64(n.transfers.ScratchUsed())-(budget-n.view.BudgetBytes), -1)
 		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
 	}
 }

@@ -19,18 +19,16 @@ const (
 	settledAfter        = 16 * time.Second
 	// denseNeighbours is where the interval goes on growing beyond its usual maximum.
 	denseNeighbours = 128
-	// inventoryFor is how long after a transfer nearby a device goes on telling what it holds.
-	inventoryFor = time.Minute
 )
 
 // beacons tell the neighbours where this device is, what it knows and what it has read.
 type beacons struct {
-	due, early time.Duration // from early on, a beacon rides with any other frame
-	interval   time.Duration
-	place      item.Place
-	reads      []store.Index
-	readCount  int
-	scratch    wire.Writer
+	due       time.Duration // in a quiet window
+	interval  time.Duration
+	place     item.Place
+	reads     []store.Index
+	readCount int
+	scratch   wire.Writer
 }
 
 func (n *Node) beaconInterval() time.Duration {
@@ -47,19 +45,12 @@ func (n *Node) stepBeacon() {
 	}
 }
 
-// rideAlong adds a beacon that is nearly due to a frame that is leaving anyway.
-func (n *Node) rideAlong() {
-	if n.now >= n.beacons.early {
-		n.sendBeacon()
-	}
-}
-
 func (n *Node) sendBeacon() {
 	b := &n.beacons
 	// A neighbour that misses this beacon expects the next as soon as before, so the pace changes gently.
 	interval := min(n.beaconInterval(), 2*max(b.interval, firstBeaconInterval))
 	b.interval = interval
-	b.early, b.due = n.now+interval*2/3, n.now+interval-n.within(interval/8)
+	b.due = n.air.NextWindow(max(n.now+interval-n.air.Period()-n.within(interval/4), n.now))
 	add := func(kind wire.Kind, write func(w *wire.Writer)) {
 		b.scratch = b.scratch[:0]
 		if write(&b.scratch); len(b.scratch) > 0 {
@@ -69,16 +60,12 @@ func (n *Node) sendBeacon() {
 	add(wire.Beacon, func(w *wire.Writer) {
 		n.links.AppendBeacon(n.now, w, interval)
 		n.group.AppendBeacon(w)
+		n.air.AppendBeacon(n.now, w)
 	})
 	n.news.SendLevel(n.now)
 	add(wire.Presence, func(w *wire.Writer) { n.presence.AppendBeacon(n.now, w, len(n.links.Neighbours()) > 24) })
 	add(wire.Reads, n.writeReads)
-	if n.sharesInventory() {
+	if !n.config.Plain {
 		n.inventory.SendPages(n.cache.Floor())
 	}
-}
-
-// sharesInventory reports whether there are transfers about, on which this device's inventory could bring it riders.
-func (n *Node) sharesInventory() bool {
-	return !n.config.Plain && n.now < n.transfers.AiredAt()+inventoryFor
 }

@@ -85,4 +85,4 @@ func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 	return n.usedBytes(), copies
 }
 
-func (n *Node) usedBytes() int64 { return n.store.UsedBytes() + int64(n.transfers.SpareUsed()) }
+func (n *Node) usedBytes() int64 { return n.store.UsedBytes() + int64(n.transfers.ScratchUsed()) }

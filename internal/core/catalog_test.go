@@ -83,7 +83,7 @@ func TestListingsSayWhatIsHereAndNearby(t *testing.T) {
 	sc := simtest.Row(3, simtest.Hop, 100, 200, 300)
 	sc.Items[0].At, sc.Items[0].Placed = mobility.Point{X: 90}, true
 	sc.Items[1].At, sc.Items[1].Placed = mobility.Point{X: 110}, true
-	s := simtest.Begin(t, sc)
+	s := simtest.BeginOnDemand(t, sc)
 	list := func(device int, q core.Query) []core.Listed { return s.Node(device).List(s.Clock(device), q).Items }
 
 	if near := list(reader, core.Query{Near: scenario.Place(0, 0), WithinM: 100}); len(near) != 1 || near[0].Bytes != 100 {
@@ -147,7 +147,7 @@ func TestACursorThatIsTooOldIsReset(t *testing.T) {
 }
 
 func TestAnExportCarriesAVersionAcrossASplit(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(4, simtest.Together, 5000))
+	s := simtest.BeginOnDemand(t, simtest.Row(4, simtest.Together, 5000))
 	s.Place(reader, simtest.Away)
 	s.Place(other, simtest.Away.Add(mobility.Point{X: 10}))
 	export := func(device int) (*item.Sealed, time.Duration, bool) {

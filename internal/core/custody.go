@@ -31,7 +31,6 @@ func (n *Node) countStart() presence.Disk {
 type custodyHost struct{ *Node }
 
 func (n custodyHost) Send(payload []byte) {
-	n.radio.pace.exemptUntil = n.now + custodyFor
 	n.radio.out.Add(wire.Custody, payload)
 }
 
@@ -87,25 +86,27 @@ func (n custodyHost) Stage(s, previous *item.Sealed) { n.transfers.Stage(s, prev
 
 func (n custodyHost) Unstage(key item.Key) { n.transfers.Unstage(key) }
 
-func (n custodyHost) Pulled(key item.Key) bool { return n.transfers.AskedToKeep(n.now, key) }
+func (n custodyHost) Pulled(key item.Key) bool { return n.exchange.Pulled(n.now, key) }
 
 func (n custodyHost) Collect(key item.Key, version item.Version, from item.DeviceID, urgent bool) {
-	n.fetcher.Collect(n.now, transfer.Ref{Key: key, Version: version}, from, urgent)
+	n.exchange.Collect(n.now, transfer.Ref{Key: key, Version: version}, from, urgent)
 }
 
-func (n custodyHost) Abandon(key item.Key) { n.fetcher.Abandon(key) }
+func (n custodyHost) Abandon(key item.Key) { n.exchange.Abandon(key) }
 
-func (n custodyHost) Recover(i store.Index) { n.fetcher.Pursue(n.now, i) }
+func (n custodyHost) Recover(i store.Index) { n.exchange.Pursue(n.now, i) }
 
 func (n custodyHost) Hurry(i store.Index, deadline time.Duration) {
-	n.fetcher.Hurry(n.now, i, deadline)
+	n.exchange.Hurry(n.now, i, deadline)
 }
 
 func (n custodyHost) Announce(l store.Listing, guess store.Guess) {
 	_ = n.news.AnnounceGuessed(n.now, l, guess) // only a full catalog fails it, and custody has already entered the name
 }
 
-func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool { return true }
+func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool {
+	return n.exchange.Carries(now, bytes, wait)
+}
 
 // MakeRoom lets a backup, unlike a copy, also have the room of partial transfers and deltas.
 func (n custodyHost) MakeRoom(bytes int) bool {

@@ -27,7 +27,7 @@ func (n *Node) noteRead(i store.Index) {
 
 func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who, held bool) {
 	n.noteNewItems()
-	if !held && who != demand.Stranger {
+	if !held {
 		n.demand.Missed(int(i))
 	}
 	if n.demand.Observe(int(i), who); n.observer != nil {
@@ -35,7 +35,7 @@ func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who, held
 	}
 }
 
-// writeReads lists the tops of the keys read, those held here first, which tells the neighbours of a holder for free.
+// writeReads lists the tops of the keys read, those held here first.
 func (n *Node) writeReads(w *wire.Writer) {
 	b := &n.beacons
 	if len(b.reads) == 0 {
@@ -69,9 +69,6 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 		if !known || !r.OK() {
 			continue
 		}
-		n.fetcher.Read(i, who == demand.Member, at < held)
-		if n.observe(i, from, who, at < held); at < held && n.cache.Wished(i) && !n.holdsCurrent(i) {
-			n.fetcher.Holds(n.now, i, from)
-		}
+		n.observe(i, from, who, at < held)
 	}
 }

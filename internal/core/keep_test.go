@@ -25,7 +25,7 @@ func plans(s simtest.Script, device int) []core.Plan { return s.Node(device).Pla
 func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
 	sc := simtest.Row(4, simtest.Hop, 30_000, 30_000, 30_000, 30_000)
 	sc.Items[2].Exists, sc.Items[3].Name = false, "maps/quay"
-	s := simtest.Begin(t, sc)
+	s := simtest.BeginOnDemand(t, sc)
 	keeps := func(items int) func() bool {
 		want := core.Tally{Items: items, Bytes: int64(items) * 30_000}
 		return func() bool {
@@ -104,7 +104,7 @@ func TestAGroupsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 	for n, x := range []float64{1000, 1050, 2000} {
 		sc.Items[n].At, sc.Items[n].Placed = mobility.Point{X: x}, true
 	}
-	s := simtest.Begin(t, sc)
+	s := simtest.BeginOnDemand(t, sc)
 	s.Play(late, scenario.Kill)
 	area := core.Selection{Near: scenario.Place(1000, 0), WithinM: 100}
 	given, err := s.Node(reader).Give(s.Clock(reader), plan.GroupKeep, area, 0)
@@ -196,7 +196,6 @@ func TestAWatchTellsOnceOfABodyThatComesAfterItsNews(t *testing.T) {
 func TestListingsAndReadinessSayWhatTheGroupHas(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(4, simtest.Together, 200_000, 200_000))
 	ready := func() core.Readiness { return s.Node(other).Readiness(s.Clock(other), hazards) }
-	s.Get(reader, 0)
 	s.Within(time.Minute, "the group is known to have both", func() bool { return ready().InGroup.Items == 2 })
 	if listed := s.Node(other).List(s.Clock(other), core.Query{InGroupOnly: true}).Items; len(listed) != 2 || !listed[0].InGroup {
 		t.Errorf("listed %+v", listed)

@@ -8,11 +8,12 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/cache"
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/demand"
 	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/fetch"
+	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/group"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/inventory"
@@ -23,6 +24,7 @@ import (
 	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -32,15 +34,14 @@ const (
 	DefaultBitsPerSecond = 2_000_000
 
 	tickEvery = time.Second
-	// wishesLast is about how long the cache's wishes stand before it ranks them again.
-	wishesLast = 5 * time.Second
 	// pausedAfter is a gap between calls that only a pause of the process explains.
 	pausedAfter = 3 * tickEvery
-	// Partial transfers and deltas get about 4% of the budget, within these limits.
-	spareShare    = 28
-	minSpareBytes = 400_000
-	maxSpareBytes = 4_000_000
+	// Unfinished transfers and deltas get a share of the budget, within these limits.
+	minScratchBytes = 400_000
+	maxScratchBytes = 4_000_000
 )
+
+var scratchShare = int64(tune.F("scratch", 20))
 
 // Config is what a device starts with.
 type Config struct {
@@ -63,21 +64,22 @@ type Node struct {
 	now    time.Duration // device time, which goes on across restarts
 	wall   time.Time
 
-	store     *store.Store
-	links     *link.Table
-	group     *group.Group
-	presence  *presence.Table
-	demand    *demand.Model
-	news      *news.News
-	keeper    *custody.Keeper
-	transfers *transfer.Transfers
-	fetcher   *fetch.Fetcher
-	cache     *cache.Cache
-	inventory *inventory.Table
-	view      *policy.View
-	observer  policy.Observer // nil for most policies
-	ungrouped bool
-	doubted   map[store.Index]bool // nil while the news raises no doubt
+	store                *store.Store
+	links                *link.Table
+	group                *group.Group
+	presence             *presence.Table
+	demand               *demand.Model
+	news                 *news.News
+	keeper               *custody.Keeper
+	transfers            *transfer.Transfers
+	air                  *air.Scheduler
+	exchange             *exchange.Exchange
+	cache                *cache.Cache
+	inventory            *inventory.Table
+	view                 *policy.View
+	observer             policy.Observer // nil for most policies
+	ungrouped, provident bool
+	doubted              map[store.Index]bool // nil while the news raises no doubt
 
 	radio    radio
 	beacons  beacons
@@ -90,11 +92,11 @@ type Node struct {
 
 	revocations revocations
 
-	startedAt, tickDue time.Duration
-	items              int // that demand and keeps have been told of
-	regroups           int
-	counters           map[string]uint64
-	output, delivered  Output
+	startedAt, tickDue, dutiesDue time.Duration
+	items                         int // that demand and keeps have been told of
+	regroups                      int
+	counters                      map[string]uint64
+	output, delivered             Output
 }
 
 // Start opens the device's disk and begins to look for neighbours.
@@ -124,7 +126,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 // assemble joins the mechanisms to one another.
 func (n *Node) assemble() error {
 	c := n.config
-	spare := min(max(c.BudgetBytes/spareShare, minSpareBytes), maxSpareBytes, c.BudgetBytes/2)
+	scratch := min(max(c.BudgetBytes/scratchShare, minScratchBytes), maxScratchBytes, c.BudgetBytes/2)
 	n.startRadio()
 	n.links = link.New(n.self, n.rand)
 	n.startRevocations()
@@ -132,7 +134,7 @@ func (n *Node) assemble() error {
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.demand = demand.New()
 	n.view = &policy.View{
-		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - spare, BitsPerSecond: c.BitsPerSecond, Plain: c.Plain,
+		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - scratch, BitsPerSecond: c.BitsPerSecond, Plain: c.Plain,
 		Catalog: n.store, Demand: n.demand, Links: n.links, Members: []item.DeviceID{n.self},
 	}
 	chosen, err := policy.New(c.Policy, n.view)
@@ -141,25 +143,17 @@ func (n *Node) assemble() error {
 	}
 	n.observer, _ = chosen.(policy.Observer)
 	_, n.ungrouped = chosen.(policy.Loner)
+	_, n.provident = chosen.(policy.Provident)
+	n.provident = n.provident && !c.Plain
 	n.cache = cache.New(n.view, chosen)
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven,
 	}, n.now)
-	n.inventory = inventory.New(inventory.Config{Store: n.store, Links: n.links, Out: &n.radio.out, Member: n.member, Rank: n.cache.RankElsewhere})
-	n.transfers = transfer.New(transfer.Config{
-		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: &n.radio.out, Host: transferHost{n}, Inventory: n.inventory,
-		SpareBytes: int(spare), PieceTime: n.airtime(wire.MaxFrameBytes), Plain: c.Plain, Count: n.count,
-	})
-	n.transfers.Doubts = n.doubts
-	n.fetcher = fetch.New(fetch.Config{
-		Self: n.self, Store: n.store, Links: n.links, Member: n.member, Members: func() int { return len(n.view.Members) }, Transfers: n.transfers,
-		Inventory: n.inventory, Valuer: n.cache, Rand: n.rand, Out: &n.radio.out, Count: n.count,
-	})
-	n.cache.Prospect = func(i store.Index) float32 { return n.fetcher.Prospect(n.now+wishesLast, i) }
+	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Reserve: spare, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
+		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
 	}, n.now)
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}
@@ -171,7 +165,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	now := max(n.now, clock.Running+n.offset)
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
-		n.radio.movedAt += now - n.now // nor have its frames waited for the air
+		n.air.Paused(now - n.now)
 		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall
@@ -213,20 +207,7 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := min(n.revocations.Step(now), n.stepTalk())
-	n.plans.book.Send(now, &n.radio.out)
-	if n.radio.out.Open() {
-		n.rideAlong()
-		n.presence.Prove(&n.radio.out)
-		n.transfers.ReportRival(now)
-		n.radio.backoff.report(&n.radio.out)
-		if n.sharesInventory() {
-			n.inventory.SendChanges()
-		}
-	}
-	wake = min(wake, n.stepTransfers(), n.stepReads(), n.tickDue, n.beacons.due)
-	n.radio.out.Flush()
-	n.radio.left = 0
+	wake := min(n.revocations.Step(now), n.stepRadio(), n.stepReads(), n.tickDue)
 	n.keepWithinBudget()
 	n.followChanges(n.holdings.touched)
 	n.reportHoldings()
@@ -248,8 +229,7 @@ func (n *Node) tick() {
 		n.tickDue = now + tickEvery
 	}
 	n.links.Tick(now)
-	n.radio.backoff.tick(now, n.harm(), n.transfers.HeardPrice(now))
-	n.transfers.SetJammed(n.radio.backoff.jammed(), n.radio.backoff.worst.price)
+	n.air.Measure(n.config.BitsPerSecond, len(n.links.Neighbours()))
 	n.inventory.Tick()
 	if n.group.Tick(now); !n.ungrouped {
 		n.view.Members = n.group.Members()
@@ -264,12 +244,11 @@ func (n *Node) tick() {
 	n.followDoubt()
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
+		n.reviewDuties()
 		n.cache.Tick(now)
-		// A device that keeps restarting would fetch ahead only to lose it again.
-		if now > n.startedAt+settledAfter || !n.plans.book.Empty() {
-			n.fetcher.Tick(now)
-		}
 	}
+	n.exchange.Tick(now)
+	n.radio.listDue = true
 }
 
 // noteNewItems tells the tables that run parallel to the catalog of its new names.

@@ -6,14 +6,7 @@ import (
 )
 
 // inGroup reports whether some other member holds an item's current version.
-func (n *Node) inGroup(i store.Index) bool {
-	for holder := range n.inventory.Holders(i) {
-		if n.member(holder) {
-			return true
-		}
-	}
-	return false
-}
+func (n *Node) inGroup(i store.Index) bool { return n.exchange.InGroup(i) }
 
 // setKept is called when an item starts or stops being kept, and again when a kept one's version or body has changed.
 func (n *Node) setKept(i store.Index, kept bool) {
@@ -24,11 +17,7 @@ func (n *Node) setKept(i store.Index, kept bool) {
 }
 
 // setExpected is called, on every member, when a forecast starts or stops covering an item.
-func (n *Node) setExpected(i store.Index, expected bool) {
-	if expected {
-		n.count("items_expected", 1)
-	}
-}
+func (n *Node) setExpected(i store.Index, expected bool) { n.demand.Expect(int(i), expected) }
 
 // roomFor returns how much of the budget a copy of an item's current version takes.
 func (n *Node) roomFor(i store.Index) int64 { return int64(transfer.WholeBytes(n.store.Entry(i).Size)) }

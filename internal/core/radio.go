@@ -3,16 +3,16 @@ package core
 import (
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/news"
 	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/wire"
 )
 
 const (
-	// newsFrames is how much of the radio's queue a backlog of news may fill.
-	newsFrames = 5
-	// stuckAfter is when frames that the radio never reported are taken to have gone.
-	stuckAfter = 5 * time.Second
+	// lateNews is how long news may wait before bulk must make room for it.
+	lateNews   = 8 * time.Second
+	listsAfter = 6 * time.Second
 )
 
 // radio is the node's side of the channel.
@@ -21,14 +21,9 @@ type radio struct {
 	out     wire.Outbox
 	plain   [wire.MaxFrameBytes]byte
 	reader  wire.Reader
-	queued  int // frames in the radio
-	left    int // since the last step
-	untimed int // of those, since the last call with a clock
-	movedAt time.Duration
+	left    int // frames that have left the radio since the last call with a clock
 	heardAt time.Duration
-	pace    pace
-	backoff backoff
-	awaited bool // a neighbour holds room for a version, and waits for its offer
+	listDue bool
 	airtime map[string]time.Duration
 
 	mismatch      wire.Mismatch // the latest
@@ -38,7 +33,7 @@ type radio struct {
 func (n *Node) startRadio() {
 	n.radio.cipher = wire.NewCipher(n.config.Identity.RadioKey, n.self, n.rand.Uint64())
 	n.radio.out.Emit, n.radio.heardAt = n.emit, wire.LongAgo
-	n.radio.backoff.plain = n.config.Plain
+	n.air = air.New(n.now, n.self, n.config.BitsPerSecond, n.config.Plain, n.rand)
 	n.radio.airtime = map[string]time.Duration{}
 }
 
@@ -48,19 +43,10 @@ func (n *Node) airtime(frameBytes int) time.Duration {
 
 func (n *Node) emit(messages []byte, main wire.Kind) {
 	r := &n.radio
-	if r.queued == 0 || n.now > r.movedAt+stuckAfter {
-		r.queued, r.movedAt = 0, n.now
-	}
-	if r.queued >= wire.QueueFrames {
+	if !n.air.Queue(n.now) {
 		n.count("frames_dropped", 1)
 		return
 	}
-	if main == wire.Piece || main == wire.Sum || main == wire.Notices && n.news.AnswersInBulk() {
-		r.backoff.queueBulk(r.queued)
-	} else {
-		r.backoff.queueTalk(n.now, r.queued, n.airtime(len(messages)), len(n.links.Neighbours()))
-	}
-	r.queued++
 	frame := Frame{r.cipher.Seal(n.now, messages), main.Purpose()}
 	n.presence.Witness(n.now, r.cipher.Sealed())
 	r.airtime[frame.Purpose] += n.airtime(len(frame.Bytes))
@@ -69,14 +55,45 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 }
 
 // Left says that so many frames have left the radio's queue, or were refused by it. The next call tells when.
-func (n *Node) Left(frames int) { n.radio.untimed += frames }
+func (n *Node) Left(frames int) { n.radio.left += frames }
 
 func (n *Node) timeDepartures() {
-	if r, frames := &n.radio, n.radio.untimed; frames > 0 {
-		r.untimed = 0
-		r.backoff.left(n.now, n.now-r.movedAt, frames, n.airtime(wire.MaxFrameBytes))
-		r.queued, r.left, r.movedAt = max(r.queued-frames, 0), r.left+frames, n.now
+	if n.radio.left > 0 {
+		n.air.Left(n.now, n.radio.left)
+		n.radio.left = 0
 	}
+}
+
+// stepRadio sends what is due, control before bulk, and returns when more will be.
+func (n *Node) stepRadio() time.Duration {
+	now, out := n.now, &n.radio.out
+	wake := n.keeper.Step(now, n.wall)
+	n.noteNewItems()
+	n.stepBeacon()
+	wake = min(wake, n.stepNews(), n.stepChallenges(), n.beacons.due)
+	if out.Open() {
+		n.presence.Prove(out)
+	}
+	wake = min(wake, n.exchange.Ask(now), n.air.Report(now, out))
+	n.plans.book.Send(now, out)
+	// A device that keeps restarting would fetch ahead only to lose it again.
+	if (n.radio.listDue || out.Open()) && n.news.Level() && (now > n.startedAt+listsAfter || !n.plans.book.Empty()) {
+		n.exchange.List(now)
+	}
+	if n.radio.listDue = false; out.Open() && !n.config.Plain {
+		n.inventory.SendChanges()
+	}
+	wake = min(wake, n.exchange.Send(now), n.air.Report(now, out))
+	out.Flush()
+	return wake
+}
+
+// stepNews lets news go at any time, and has bulk make room for any that is late.
+func (n *Node) stepNews() time.Duration {
+	if n.news.Waiting(n.now) > lateNews {
+		n.air.Short(n.now, air.News)
+	}
+	return n.news.Step(n.now, n.air.NewsRoom(), n.air.Queued() == 0)
 }
 
 // Hear takes a frame from the air. It neither keeps nor changes it.
@@ -113,17 +130,20 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.inventory.HearPages(h.From, r)
 		case wire.Holds:
 			n.inventory.HearChanges(h.From, r)
-		case wire.Rival:
-			n.transfers.HearRival(now, r)
-		case wire.Jam:
-			n.radio.backoff.hear(r)
-		case wire.Hush:
-			n.transfers.HearHush(now, r)
-		case wire.Seek, wire.Have, wire.Pull:
-			n.fetcher.Hear(now, h.From, kind, r)
+		case wire.Shortage:
+			n.air.HearReport(now, r)
+		case wire.Bid:
+			n.air.HearBid(now, h.From, r, n.exchange.Overlap(h.From))
+		case wire.Pool:
+			n.exchange.HearPool(now, h.From, r)
+		case wire.Wants:
+			n.exchange.HearWants(now, h.From, r)
+		case wire.Pull:
+			n.exchange.HearPulls(now, h.From, r)
 		case wire.Beacon:
 			n.links.ReadBeacon(now, h.From, r)
 			n.group.ReadBeacon(h.From, r)
+			n.air.ReadBeacon(now, r)
 		case wire.Proof:
 			for _, held := range n.presence.HearProof(now, h, live, r, &n.radio.out) {
 				*r = wire.NewReader(held.Payload)
@@ -142,7 +162,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		switch kind {
 		case wire.Notices:
 			if news.IsBacklog(len(payload)) {
-				n.transfers.YieldToNews(now, h.From)
+				n.air.Heard(now, h.From, air.Label{Grade: air.News, Next: air.News, Ending: true}, 1)
 			}
 			if n.presence.Proven(h.From) || !n.news.Brings(payload) {
 				// Ages would shrink by the wait in each radio's queue, which adds up over the hops of a busy flood.
@@ -155,7 +175,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Plans:
 			n.plans.book.Hear(now, h.From, r)
 		case wire.Custody:
-			n.radio.awaited = n.keeper.Hear(now, h.From, payload) || n.radio.awaited
+			n.keeper.Hear(now, h.From, payload)
 		}
 	}
 }

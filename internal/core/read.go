@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
 
@@ -18,6 +18,9 @@ const (
 	// aloneAfter is the silence after which a read does not wait for the radio.
 	// It spans six beacons: a lossy link loses three in a row too often.
 	aloneAfter = 18 * time.Second
+	// A read that waits for usualWait or less is told at once if its item cannot come, and after lookFor if no holder has turned up.
+	usualWait, lookFor = 5 * time.Second, 900 * time.Millisecond
+	outlookPoll        = 300 * time.Millisecond
 	// levelPoll is how often reads that wait for the catalog are looked at.
 	levelPoll = 100 * time.Millisecond
 )
@@ -29,7 +32,8 @@ type waiter struct {
 	deadline time.Duration
 	due      time.Duration
 	counted  bool         // as demand
-	awaited  item.Version // that the fetcher has been asked for
+	awaited  item.Version // that the exchange has been asked for
+	askedAt  time.Duration
 	done     bool
 	disk     diskHold
 }
@@ -125,22 +129,24 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 	if known && n.serve(w, i, passing, false) {
 		return
 	}
-	if w.due = n.hopeUntil(w, i, known); now < w.due && now < n.radio.heardAt+aloneAfter {
-		if !known {
-			return
-		}
+	hopeful := now < w.deadline && now < n.radio.heardAt+aloneAfter
+	if hopeful && known {
 		if e := n.store.Entry(i); w.awaited != e.Version && e.Version >= w.Min && !e.Deleted {
-			w.awaited = e.Version
-			n.fetcher.Await(now, i, w.deadline)
-		}
-		if !w.OlderOK {
-			return
+			w.awaited, w.askedAt = e.Version, now
+			n.exchange.Await(now, i, w.deadline)
 		}
 	}
-	if known && w.OlderOK && n.serve(w, i, nil, true) || now < w.due && now < n.radio.heardAt+aloneAfter {
+	if known && w.OlderOK && n.serve(w, i, nil, true) {
 		return
 	}
-	n.refuse(w, n.reason(w, i, known))
+	if until := n.hopeUntil(w, i, known); hopeful && now < until {
+		w.due = min(until, now+outlookPoll)
+	} else {
+		n.refuse(w, n.reason(w, i, known))
+		if known && !slices.ContainsFunc(n.reads.waiting[w.key], func(other *waiter) bool { return !other.done }) {
+			n.exchange.GiveUp(now, i)
+		}
+	}
 }
 
 // hopeUntil returns the last moment at which a read could still be on course for its deadline.
@@ -151,18 +157,14 @@ func (n *Node) hopeUntil(w *waiter, i store.Index, known bool) time.Duration {
 	if !known || n.store.Entry(i).Version < w.Min {
 		return w.deadline
 	}
-	e := n.store.Entry(i)
-	bytes := transfer.WholeBytes(e.Size)
-	if progress, ok := n.transfers.Progress(transfer.Ref{Key: e.Key, Version: e.Version}); ok {
-		bytes = progress.MissingBytes
-	} else if _, hasBase := n.store.Held(i); hasBase || w.awaited == 0 {
-		bytes = 0
+	until := w.deadline - time.Duration(n.exchange.Missing(i))*n.air.FrameTime()*3/4
+	switch outlook := n.exchange.Outlook(n.now, i); {
+	case w.Wait > usualWait || outlook > exchange.Looking:
+		return until
+	case outlook == exchange.Looking:
+		return min(until, w.askedAt+lookFor)
 	}
-	until := w.deadline - time.Duration(bytes/transfer.PieceBytes)*n.transfers.PieceTime*3/4
-	if w.awaited == 0 {
-		until = min(until, n.now+w.Wait/2)
-	}
-	return until
+	return n.now
 }
 
 func (n *Node) reason(w *waiter, i store.Index, known bool) string {
@@ -170,14 +172,14 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 		return UnknownItem
 	}
 	_, held := n.store.Held(i)
-	switch {
+	switch outlook := n.exchange.Outlook(n.now, i); {
 	case n.store.Entry(i).Version < w.Min:
 		return OnlyOlder
-	case n.fetcher.Sourced(n.now, i):
+	case outlook >= exchange.Queued || n.exchange.InReach(i):
 		return ChannelBusy
 	case held:
 		return OnlyOlder
-	case n.transfers.Price(n.now) > 0 && !n.fetcher.Sought(n.now, i) || len(n.reads.list) >= MaxWaitingReads:
+	case outlook == exchange.TooBusy || len(n.reads.list) >= MaxWaitingReads:
 		return ChannelBusy
 	}
 	return NoHolder

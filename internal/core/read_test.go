@@ -45,7 +45,7 @@ func TestARefusalGivesItsReasonInTime(t *testing.T) {
 }
 
 func TestAReadThatMayNotWaitIsAnsweredFromThisDevice(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(3, simtest.Hop, 50_000))
+	s := simtest.BeginOnDemand(t, simtest.Row(3, simtest.Hop, 50_000))
 	noWait := func(r *core.ReadRequest) { r.Wait = 0 }
 	if got, took := ask(s, reader, noWait); got.Sealed != nil || took > 50*time.Millisecond {
 		t.Errorf("with no copy: %+v after %v", got, took)
@@ -107,7 +107,7 @@ func TestCheckedTellsNoChangeFromNoNews(t *testing.T) {
 }
 
 func TestReadsBeyondTheLimitAreRefusedAtOnce(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(3, simtest.Hop, 50_000))
+	s := simtest.BeginOnDemand(t, simtest.Row(3, simtest.Hop, 50_000))
 	var calls []*sim.Call
 	for range core.MaxWaitingReads + 1 {
 		calls = append(calls, s.Read(reader, reader, 0))

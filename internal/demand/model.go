@@ -32,15 +32,14 @@ const (
 	own
 	pooled // own and members' reads
 	burst  // all reads, briefly: demand that has just jumped
-	missed // own and members' reads that found no copy on the device, very briefly
-	abroad // strangers' reads, very briefly
+	missed // all reads that found no copy on the reader's device, very briefly
 	tallies
 
 	foretelling = missed // the kinds before this one are predictors
 )
 
 // tallyMemory is the time constant of each kind of count, in seconds.
-var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory, missed: 20, abroad: 30}
+var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst: burstMemory, missed: 20}
 
 const (
 	// priorReads is how many reads every item is credited with before any is seen.
@@ -63,8 +62,9 @@ const (
 
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.
-	count   [tallies]float32
-	cluster [views]uint16
+	count    [tallies]float32
+	cluster  [views]uint16
+	expected bool
 }
 
 // Model holds the estimates of one device. It is not safe for concurrent use.
@@ -78,6 +78,7 @@ type Model struct {
 	course course
 
 	members    int
+	expected   int // items that a forecast covers
 	unrest     float64
 	liveliness float32
 	started    bool
@@ -85,9 +86,9 @@ type Model struct {
 	unfolded   [circles]int  // reads since then, by Who
 
 	// These turn an item's counts into a rate.
-	perRead, perBurst float32 // reads for each unit of the long and the brief count of everyone's
-	perCount          [foretelling]float32
-	perPopular        float32
+	perRead, perBurst       float32 // reads for each unit of the long and the brief count of everyone's
+	perCount                [foretelling]float32
+	perPopular, perExpected float32
 }
 
 // New returns a model that knows no items.
@@ -119,9 +120,7 @@ func (m *Model) Observe(i int, who Who) {
 		m.learn(e)
 		e.count[own] += m.unit[own]
 	}
-	if who == Stranger {
-		e.count[abroad] += m.unit[abroad]
-	} else {
+	if who != Stranger {
 		e.count[pooled] += m.unit[pooled]
 	}
 	e.count[everyone] += m.unit[everyone]
@@ -148,6 +147,7 @@ func (m *Model) Tick(now time.Duration) {
 	m.unrest += (float64(m.blend.weight[burst]) - m.unrest) * min(seconds/unrestMemory, 1)
 	m.decay(seconds)
 	m.refresh(seconds)
+	m.weighForecast()
 	m.liveliness, m.unfolded = m.findLiveliness(), [circles]int{}
 }
 
@@ -164,7 +164,7 @@ func (m *Model) decay(seconds float64) {
 	ownReads := float64(m.unfolded[Own])
 	pooledReads := ownReads + float64(m.unfolded[Member])
 	all := pooledReads + float64(m.unfolded[Stranger])
-	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all, missed: pooledReads, abroad: all - pooledReads} {
+	for k, reads := range [tallies]float64{everyone: all, own: ownReads, pooled: pooledReads, burst: all, missed: pooledReads} {
 		keep := math.Exp(-seconds / m.memory(k))
 		m.total[k] = (m.total[k] + reads) * keep
 		m.span[k] = (m.span[k] + seconds) * keep
@@ -208,7 +208,11 @@ func (m *Model) findLiveliness() float32 {
 
 // LongRate is Rate for the next half hour or more.
 func (m *Model) LongRate(i int) float32 {
-	return (1-popularShare)*m.Rate(i) + popularShare*m.popularity(&m.items[i])*m.perPopular
+	e, perPopular := &m.items[i], popularShare*m.perPopular
+	if e.expected {
+		perPopular += m.perExpected
+	}
+	return (1-popularShare)*m.Rate(i) + m.popularity(e)*perPopular
 }
 
 // CommonRate is the rate to expect of a device of which nothing is known.

@@ -1,12 +1,17 @@
-// Package erasure cuts a blob into numbered pieces, so that any Count of them
-// give it back. The first Count are the blob's own slices and the rest are
-// Cauchy Reed-Solomon parity, which every holder computes alike and on demand.
+// Package erasure cuts a blob into numbered pieces, so that nearly any Count of them give it back. The first
+// Count are the blob's own slices. The rest are random sums of those, which every holder computes alike and on
+// demand. There are so many that senders need not agree on who sends which.
 package erasure
 
-import "github.com/klauspost/reedsolomon"
+import (
+	"iter"
+	"slices"
+
+	"github.com/klauspost/reedsolomon"
+)
 
 // MaxPieces bounds a blob's own pieces and its parity together.
-const MaxPieces = 256
+const MaxPieces = 1 << 16
 
 var field reedsolomon.LowLevel
 
@@ -53,14 +58,16 @@ func slice(blob []byte, pieceBytes, index int) []byte {
 }
 
 // weight is the share of one of the blob's own pieces in a parity piece.
-func weight(parity, own int) byte { return reedsolomon.Inv(byte(parity ^ own)) }
+func weight(parity, own int) byte {
+	h := uint64(parity<<16|own) * 0x9e3779b97f4a7c15
+	return 1 + byte(((h^h>>32)*0xd6e8feb86659fd93>>32)*255>>32)
+}
 
 // Decoder collects the pieces of one blob. Its memory grows with what it has
 // been given, since most overheard transfers are never finished.
 type Decoder struct {
 	blobBytes, pieceBytes int
 	pieces                []piece
-	have                  [MaxPieces / 8]byte
 }
 
 type piece struct {
@@ -79,7 +86,6 @@ func (d *Decoder) Add(index int, data []byte) (fresh bool) {
 	if index < 0 || index >= MaxPieces || d.Has(index) || d.Missing() == 0 || len(data) != Size(d.blobBytes, d.pieceBytes, index) {
 		return false
 	}
-	d.have[index/8] |= 1 << (index % 8)
 	d.pieces = append(d.pieces, piece{index, append([]byte(nil), data...)})
 	return true
 }
@@ -88,10 +94,23 @@ func (d *Decoder) Add(index int, data []byte) (fresh bool) {
 func (d *Decoder) Missing() int { return Count(d.blobBytes, d.pieceBytes) - len(d.pieces) }
 
 // Has reports whether the piece with this index was added.
-func (d *Decoder) Has(index int) bool { return d.have[index/8]&(1<<(index%8)) != 0 }
+func (d *Decoder) Has(index int) bool {
+	return slices.ContainsFunc(d.pieces, func(p piece) bool { return p.index == index })
+}
 
-// Blob returns the blob in a new slice, or nil while pieces are missing. Wrong
-// pieces give a wrong blob, so the caller must check it.
+// Pieces yields what has been added. The caller must not change it.
+func (d *Decoder) Pieces() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for _, p := range d.pieces {
+			if !yield(p.index, p.data) {
+				return
+			}
+		}
+	}
+}
+
+// Blob returns the blob in a new slice, or nil while pieces are missing. One time in 255 it finds that a piece
+// adds nothing to the others, and then one more is missing. Wrong pieces give a wrong blob, so the caller must check it.
 func (d *Decoder) Blob() []byte {
 	if d.Missing() > 0 {
 		return nil
@@ -108,15 +127,19 @@ func (d *Decoder) Blob() []byte {
 			copy(slice(blob, d.pieceBytes, p.index), p.data)
 		}
 	}
-	equations := make([][]byte, 0, len(erased))
-	for _, p := range d.pieces {
+	equations, sources := make([][]byte, 0, len(erased)), make([]int, 0, len(erased))
+	for at, p := range d.pieces {
 		if p.index >= len(d.pieces) {
-			equations = append(equations, d.equation(p, blob, erased))
+			equations, sources = append(equations, d.equation(p, blob, erased)), append(sources, at)
 		}
 	}
-	solve(equations)
-	for n, own := range erased {
-		copy(slice(blob, d.pieceBytes, own), equations[n][len(erased):])
+	solved, needless := solve(equations)
+	if needless >= 0 {
+		d.pieces = slices.Delete(d.pieces, sources[needless], sources[needless]+1)
+		return nil
+	}
+	for n, unknown := range solved {
+		copy(slice(blob, d.pieceBytes, erased[unknown]), equations[n][len(erased):])
 	}
 	return blob
 }
@@ -138,15 +161,21 @@ func (d *Decoder) equation(parity piece, blob []byte, erased []int) []byte {
 	return row
 }
 
-// solve is Gauss-Jordan elimination. Every square part of a Cauchy matrix is
-// invertible, so no pivot is ever zero.
-func solve(equations [][]byte) {
+// solve is Gauss-Jordan elimination. It returns the unknown that each equation now gives, and -1,
+// or else an equation that follows from the others.
+func solve(equations [][]byte) (unknowns []int, needless int) {
 	for n, pivot := range equations {
-		field.GalMulSlice(reedsolomon.Inv(pivot[n]), pivot, pivot)
+		unknown := slices.IndexFunc(pivot[:len(equations)], func(weight byte) bool { return weight != 0 })
+		if unknown < 0 {
+			return nil, n
+		}
+		field.GalMulSlice(reedsolomon.Inv(pivot[unknown]), pivot, pivot)
 		for m, other := range equations {
 			if m != n {
-				field.GalMulSliceXor(other[n], pivot, other)
+				field.GalMulSliceXor(other[unknown], pivot, other)
 			}
 		}
+		unknowns = append(unknowns, unknown)
 	}
+	return unknowns, -1
 }

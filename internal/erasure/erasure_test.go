@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/klauspost/reedsolomon"
 )
 
 func randomBlob(size int) []byte {
@@ -14,43 +12,34 @@ func randomBlob(size int) []byte {
 	return blob
 }
 
-func TestAnyCountPiecesGiveTheBlob(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 0))
-	for trial := range 300 {
+func TestNearlyAnyCountPiecesGiveTheBlob(t *testing.T) {
+	const trials = 1000
+	rng, extra := rand.New(rand.NewPCG(1, 0)), 0
+	for trial := range trials {
 		pieceBytes := 1 + rng.IntN(1300>>rng.IntN(8))
-		blob := randomBlob(1 + rng.IntN(pieceBytes*(MaxPieces>>rng.IntN(9))))
-		d := NewDecoder(len(blob), pieceBytes)
-		for _, index := range rng.Perm(MaxPieces)[:Count(len(blob), pieceBytes)] {
-			if d.Blob() != nil {
-				t.Fatalf("trial %d: a blob with %d pieces missing", trial, d.Missing())
+		blob := randomBlob(1 + rng.IntN(pieceBytes*(200>>rng.IntN(8))))
+		count, d := Count(len(blob), pieceBytes), NewDecoder(len(blob), pieceBytes)
+		var got []byte
+		added := 0
+		for _, index := range rng.Perm(2*count + 8) {
+			if trial%2 == 0 {
+				index = MaxPieces - 1 - index - trial // none of the blob's own
 			}
 			piece := Piece([]byte("xx"), blob, pieceBytes, index)[2:]
-			if !d.Add(index, piece) || d.Add(index, piece) || !d.Has(index) {
+			if added++; !d.Add(index, piece) || d.Add(index, piece) || !d.Has(index) {
 				t.Fatalf("trial %d: piece %d did not count exactly once", trial, index)
 			}
 			clear(piece)
+			if got = d.Blob(); got != nil {
+				break
+			}
 		}
-		if !bytes.Equal(d.Blob(), blob) {
+		if extra += added - count; added < count || !bytes.Equal(got, blob) {
 			t.Fatalf("trial %d: %d bytes in pieces of %d came back wrong", trial, len(blob), pieceBytes)
 		}
 	}
-}
-
-func TestParityMatchesTheLibrarysEncoder(t *testing.T) {
-	const count, parity, pieceBytes = 20, 10, 100
-	blob := randomBlob(count*pieceBytes - 7)
-	encoder, err := reedsolomon.New(count, parity, reedsolomon.WithCauchyMatrix())
-	if err != nil {
-		t.Fatal(err)
-	}
-	shards, err := encoder.Split(bytes.Clone(blob))
-	if err != nil || encoder.Encode(shards) != nil {
-		t.Fatal("the library refused the blob")
-	}
-	for index := count; index < count+parity; index++ {
-		if !bytes.Equal(Piece(nil, blob, pieceBytes, index), shards[index]) {
-			t.Errorf("piece %d differs", index)
-		}
+	if extra == 0 || extra > trials/100 {
+		t.Errorf("%d needless pieces in %d trials, where one in 255 is expected", extra, trials)
 	}
 }
 
@@ -67,7 +56,7 @@ func TestImpossiblePiecesAreRefused(t *testing.T) {
 func BenchmarkDecode(b *testing.B) {
 	const pieceBytes = 1340 // as on the air, no whole number of vectors
 	blob := randomBlob(100_000)
-	var pieces [MaxPieces][]byte
+	var pieces [256][]byte
 	for index := range pieces {
 		pieces[index] = Piece(nil, blob, pieceBytes, index)
 	}

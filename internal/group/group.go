@@ -64,6 +64,20 @@ func (g *Group) Contains(id item.DeviceID) bool {
 	return found
 }
 
+// Of names a device's group. Those who wear this one's label without being members count as another.
+func (g *Group) Of(id item.DeviceID) uint32 {
+	l := g.links.Link(id)
+	switch {
+	case g.Contains(id):
+		return g.label
+	case l == nil || g.peer(l).size == 0:
+		return ^uint32(id)
+	case g.peer(l).label == g.label:
+		return g.label + 1
+	}
+	return g.peer(l).label
+}
+
 // Changes counts the times that this device has changed group: it took another
 // label, or lost more than half of the members that it had had since the last change.
 func (g *Group) Changes() int { return g.changes }

@@ -1,45 +1,48 @@
 // Package inventory tells the neighbours which current versions a device holds,
-// keeps what they tell it, and chooses from that what can ride on a transfer.
-// It is only ever a hint: a wrong one costs air.
+// and keeps what they tell it. It is only ever a hint: a wrong one costs air.
 package inventory
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 const (
-	// beaconBytes is how much of the inventory goes in a beacon, on average.
-	beaconBytes = 200
+	// Once every neighbour has had the pages, they only make up for lost changes, and take this part of their usual room.
+	calmPart = 4
 	// maxChanges bounds those that wait to be told. The pages bring the rest.
 	maxChanges = 32
 	// The neighbours' inventories are limited in number, and for a large catalog in bytes.
 	maxNeighbours, maxBytes = 96, 1 << 20
 	// worstLink is the poorest link over which a neighbour counts as a listener.
-	worstLink = 0.3
+	worstLink = 0.2
 )
+
+// beaconBytes is how much of the inventory goes in a beacon, on average.
+var beaconBytes = int(tune.F("inv", 400))
 
 // Config joins inventories to the rest of a device.
 type Config struct {
+	Self   item.DeviceID
 	Store  *store.Store
 	Links  *link.Table
 	Out    *wire.Outbox
 	Member func(item.DeviceID) bool
-	// Rank estimates how a member's cache, or another neighbour's, would rank an item.
-	Rank func(i store.Index, member bool) float32
 }
 
-type neighbour struct {
-	id     item.DeviceID
-	member bool
-	holds  bitset
-	known  uint16  // the pages that it has sent
-	floor  float32 // the rank below which its cache takes nothing
+// Neighbour is what one device has said that it holds.
+type Neighbour struct {
+	id    item.DeviceID
+	holds bitset
+	known uint16  // the pages that it has sent
+	Floor float32 // the rank below which its cache takes nothing
 }
 
 // Table holds one device's inventory and its neighbours'.
@@ -52,17 +55,16 @@ type Table struct {
 	told       int           // how many of them have been sent once
 	nextPage   int
 	credit     int // bytes of pages that may be sent
-	neighbours []*neighbour
-	listeners  []listener
-	candidates bitset
-	nextWord   int // of candidates
+	neighbours []*Neighbour
+	complete   bool
+	fresh      int // pages that are still to go at the full rate, for the latest newcomer
 
 	scratch, message wire.Writer
 }
 
 // New returns the table for what is in the store now.
 func New(c Config) *Table {
-	t := &Table{Config: c}
+	t := &Table{Config: c, fresh: pages, nextPage: int(c.Self % pages)}
 	for i := range store.Index(c.Store.Len()) {
 		t.Update(i)
 	}
@@ -120,11 +122,13 @@ func (t *Table) SendPages(floor float32) {
 	t.told = 0
 	t.SendChanges()
 	t.changes, t.told = t.changes[:0], 0
-	t.message, t.credit = t.message[:0], min(t.credit, 0)+beaconBytes
+	if t.message, t.credit = t.message[:0], min(t.credit, 0)+beaconBytes/calmPart; t.fresh > 0 {
+		t.credit += beaconBytes - beaconBytes/calmPart
+	}
 	t.message.Fixed(uint64(math.Float32bits(floor)>>16), 2)
 	for sent := 0; sent < pages && len(t.message) < t.credit; sent++ {
 		t.writePage(&t.message, t.nextPage)
-		t.nextPage = (t.nextPage + 1) % pages
+		t.nextPage, t.fresh = (t.nextPage+1)%pages, max(t.fresh-1, 0)
 	}
 	t.credit -= len(t.message)
 	t.Out.Add(wire.Inventory, t.message)
@@ -132,7 +136,7 @@ func (t *Table) SendPages(floor float32) {
 
 // HearChanges takes a neighbour's SendChanges.
 func (t *Table) HearChanges(from item.DeviceID, r *wire.Reader) {
-	for n := t.neighbour(from); n != nil && r.More(); {
+	for n := t.Of(from); n != nil && r.More(); {
 		change := r.Fixed(4)
 		if i, known := t.Store.FindPrefix(uint32(change>>1), 31); known && r.OK() {
 			if n.holds.set(i, change&1 != 0); change&1 != 0 {
@@ -144,19 +148,20 @@ func (t *Table) HearChanges(from item.DeviceID, r *wire.Reader) {
 
 // HearPages takes a neighbour's SendPages.
 func (t *Table) HearPages(from item.DeviceID, r *wire.Reader) {
-	n := t.neighbour(from)
+	n := t.Of(from)
 	if n == nil {
 		if n = t.admit(from); n == nil {
 			return
 		}
 	}
-	n.floor = math.Float32frombits(uint32(r.Fixed(2)) << 16)
+	n.Floor = math.Float32frombits(uint32(r.Fixed(2)) << 16)
 	for r.More() {
 		t.readPage(r, n)
 	}
 }
 
-func (t *Table) neighbour(id item.DeviceID) *neighbour {
+// Of returns a neighbour's inventory, or nil if it has told none.
+func (t *Table) Of(id item.DeviceID) *Neighbour {
 	for _, n := range t.neighbours {
 		if n.id == id {
 			return n
@@ -165,35 +170,40 @@ func (t *Table) neighbour(id item.DeviceID) *neighbour {
 	return nil
 }
 
-// words is the length of a bitset of the whole catalog.
-func (t *Table) words() int { return t.Store.Len()/64 + 1 }
+// Words is the length of a bitset of the whole catalog.
+func (t *Table) Words() int { return t.Store.Len()/64 + 1 }
 
 // room is how many neighbours' inventories can be kept.
-func (t *Table) room() int { return min(maxNeighbours, maxBytes/(8*t.words())) }
+func (t *Table) room() int { return min(maxNeighbours, maxBytes/(8*t.Words())) }
 
-func (t *Table) admit(id item.DeviceID) *neighbour {
+func (t *Table) admit(id item.DeviceID) *Neighbour {
 	if len(t.neighbours) >= t.room() {
 		return nil
 	}
-	n := &neighbour{id: id, holds: make(bitset, t.words())}
-	t.neighbours = append(t.neighbours, n)
+	n := &Neighbour{id: id, holds: make(bitset, t.Words())}
+	t.neighbours, t.fresh = append(t.neighbours, n), 2*pages
 	return n
 }
 
 // Tick forgets the neighbours who have left, and those with poor links if room is short. It is called about once a second.
 func (t *Table) Tick() {
 	crowded := len(t.neighbours) >= t.room()
-	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *neighbour) bool {
+	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *Neighbour) bool {
 		l := t.Links.Link(n.id)
 		return l == nil || crowded && l.Quality() < worstLink
 	})
 	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.room()), len(t.neighbours)) // the catalog may have grown
-	t.near = append(t.near[:0], make(bitset, t.words())...)
+	t.complete = !slices.ContainsFunc(t.Links.Neighbours(), func(l *link.Link) bool {
+		if !t.Member(l.ID) {
+			return false
+		}
+		n := t.Of(l.ID)
+		return n == nil || bits.OnesCount16(n.known) < pages*3/4
+	})
+	t.near = append(t.near[:0], make(bitset, t.Words())...)
 	for _, n := range t.neighbours {
-		if n.member = t.Member(n.id); t.Links.Link(n.id).Quality() >= worstLink {
-			for w, word := range n.holds {
-				t.near[w] |= word
-			}
+		for w, word := range n.holds {
+			t.near[w] |= word
 		}
 	}
 }

@@ -37,7 +37,6 @@ func newDevice(id item.DeviceID, items int) *device {
 		Store: must(store.Open(fake.NewPool().NewDisk(1), self, time.Unix(1_900_000_000, 0), 1)), Links: link.New(id, random),
 		Out:    &wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { d.frames = append(d.frames, slices.Clone(messages)) }},
 		Member: func(item.DeviceID) bool { return false },
-		Rank:   func(store.Index, bool) float32 { return 1 },
 	})
 	for _, n := range random.Perm(items) {
 		d.learn(n)
@@ -94,7 +93,7 @@ func TestANeighbourLearnsExactlyWhatIsHeld(t *testing.T) {
 		}
 		a.tell(b, 0)
 		for n := range items {
-			if b.neighbour(a.id).holds.has(b.index(n)) != a.held.has(a.index(n)) {
+			if b.Of(a.id).holds.has(b.index(n)) != a.held.has(a.index(n)) {
 				t.Fatalf("with a share of %v held, item %d is wrong", share, n)
 			}
 		}
@@ -110,7 +109,7 @@ func TestOnlyThePageOnWhichCatalogsDifferIsPassedOver(t *testing.T) {
 	a.tell(b, 0)
 	page := func(n int) int { return pageOf(a.Store.Entry(a.index(n)).Key) }
 	for n := range items {
-		if b.neighbour(a.id).holds.has(b.index(n)) != (n%2 == 0 && page(n) != page(items)) {
+		if b.Of(a.id).holds.has(b.index(n)) != (n%2 == 0 && page(n) != page(items)) {
 			t.Fatalf("item %d is wrong", n)
 		}
 	}
@@ -126,40 +125,8 @@ func TestALossIsToldAtOnceAndAgainInTheBeacon(t *testing.T) {
 			a.frames, a.credit = nil, -10*beaconBytes // so that no page follows
 			a.SendPages(0)
 		}
-		if a.deliver(b); b.neighbour(a.id).holds.has(b.index(7)) {
+		if a.deliver(b); b.Of(a.id).holds.has(b.index(7)) {
 			t.Errorf("with the first word lost (%v), the item is still listed", firstLost)
-		}
-	}
-}
-
-func TestRidersAreHeldByTheAskerAndDoMoreGoodThanHarm(t *testing.T) {
-	const main, a, b = 0, 1, 2
-	for name, c := range map[string]struct {
-		asker     []int
-		listeners [][]int
-		floor     float32
-		want      []int
-	}{
-		"a listener lacks it":        {[]int{a, b}, [][]int{{main, b}}, 0, []int{a}},
-		"two lack one each":          {[]int{a, b}, [][]int{{main, b}, {main, b}, {main, a}}, 0, []int{a, b}},
-		"one lacks both":             {[]int{a, b}, [][]int{{main, b}, {main}}, 0, []int{a}},
-		"the asker lacks it too":     {[]int{b}, [][]int{{main, b}}, 0, nil},
-		"nobody lacks it":            {[]int{a, b}, [][]int{{main, a, b}}, 0, nil},
-		"more would lose the main":   {[]int{a, b}, [][]int{{main, b}, {b}, {b}}, 0, nil},
-		"the listener would drop it": {[]int{a, b}, [][]int{{main, b}}, 2, nil},
-	} {
-		sender, asker := newDevice(1, 3).hold(main, a, b), newDevice(2, 3).hold(c.asker...)
-		asker.tell(sender, 0)
-		for n, holds := range c.listeners {
-			newDevice(item.DeviceID(3+n), 3).hold(holds...).tell(sender, c.floor)
-		}
-		var want []store.Index
-		for _, n := range c.want {
-			want = append(want, sender.index(n))
-		}
-		got := sender.Riders(make([]store.Index, 0, 2), sender.index(main), []item.DeviceID{asker.id}, func(store.Index) float32 { return 1 })
-		if !slices.Equal(got, want) {
-			t.Errorf("%s: riders %v, want %v", name, got, want)
 		}
 	}
 }

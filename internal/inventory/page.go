@@ -72,7 +72,7 @@ func (t *Table) writePage(w *wire.Writer, number int) {
 }
 
 // readPage takes what writePage appended, unless the two catalogs differ on that page.
-func (t *Table) readPage(r *wire.Reader, n *neighbour) {
+func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
 	head, check, list := r.Byte(), uint16(r.Fixed(2)), r.Bytes(maxPageBytes)
 	number := int(head % pages)
 	if !r.OK() || check != t.pages[number].check {

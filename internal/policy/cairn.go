@@ -3,13 +3,10 @@ package policy
 import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
 )
 
 const (
-	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
-	farHorizon = 160
-	// nearHorizon is the same from a member, who will still be there when the air is quieter.
-	nearHorizon = 120
 	// fullShare is what remains of either in a full cache, whose next choices are close calls that are often undone.
 	fullShare = 0.5
 	// A read that a member answers is worth a local hit less its air, and nothing if that takes this many seconds.
@@ -17,16 +14,19 @@ const (
 	// stewardTrust is the chance that an item's steward has it and answers in time.
 	stewardTrust = 0.5
 
-	// An item with wideShare of the reads, here and in other groups, spreads onwards from each
-	// group that gets it, so its misses count spreadWorth times. Few items can have such a share.
-	wideShare, spreadWorth = 0.005, 10
-	// Beside its owner less will do, and it counts for more: this may be the only way out, and the owner may leave.
-	originShare, originWorth = 0.003, 50
-	// mostMisses, a second, keeps those claims far below a repair's.
-	mostMisses = 1
-
 	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
 	strangerLikeness = 0.3
+)
+
+var (
+	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
+	farHorizon = float32(tune.F("far", 160))
+	// nearHorizon is the same from a member, who will still be there when the air is quieter.
+	nearHorizon = float32(tune.F("near", 80))
+	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
+	unreadRate  = float32(tune.F("unread", 2e-7))
+	commonShare = float32(tune.F("common", 0))
+	missHorizon = float32(tune.F("miss", 1500))
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
@@ -36,9 +36,15 @@ type cairn struct{ *View }
 
 func newCairn(v *View) Policy { return cairn{v} }
 
+func (cairn) Provident() {}
+
+func (c cairn) rate(i store.Index) float32 {
+	return c.Demand.LongRate(int(i)) + commonShare*c.Demand.CommonRate(int(i)) + unreadRate
+}
+
 func (c cairn) Hold(i store.Index) float32 {
 	bytes := c.Bytes(i)
-	rank := c.Demand.LongRate(int(i)) / bytes
+	rank := c.rate(i) / bytes
 	byAir := max(1-8*bytes/(dearSeconds*float32(c.BitsPerSecond)), 0)
 	if !c.steward(c.Catalog.Entry(i).Key) {
 		return rank * (1 - byAir*stewardTrust)
@@ -49,7 +55,7 @@ func (c cairn) Hold(i store.Index) float32 {
 }
 
 func (c cairn) Gain(i store.Index, near bool) float32 {
-	rate, horizon := c.Demand.LongRate(int(i)), float32(farHorizon)
+	rate, horizon := c.rate(i), float32(farHorizon)
 	if near {
 		horizon = nearHorizon
 	}
@@ -58,34 +64,25 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 			rate, horizon = rate-c.Displaced*c.Bytes(i), horizon*fullShare
 		}
 	}
-	return max(rate*float32(len(c.Members))*horizon, c.spreading(i, near))
-}
-
-// spreading returns the claim of an item that several groups are missing at once, or 0.
-func (c cairn) spreading(i store.Index, near bool) float32 {
-	misses, share := c.Demand.Clamour(int(i))
-	if share < originShare {
-		return 0
+	reads := max(rate*float32(len(c.Members))*horizon, 0)
+	if near {
+		return reads
 	}
-	if _, held := c.Catalog.Held(i); held {
-		return 0 // an outdated copy is brought up to date anyway
-	}
-	reads := min(misses, mostMisses) * farHorizon
-	switch {
-	case !near && c.Links.Link(c.Catalog.Entry(i).OwnerID) != nil:
-		return reads * originWorth
-	case share >= wideShare:
-		return reads * spreadWorth
-	}
-	return 0
+	// The first copy also serves all who are missing it around here, and those who will come after them.
+	return max(reads, c.Demand.MissRate(int(i))*missHorizon)
 }
 
 func (c cairn) HoldElsewhere(i store.Index, member bool) float32 {
-	rate := c.Demand.LongRate(int(i))
+	return c.ReadsElsewhere(i, member) / nearHorizon / c.Bytes(i)
+}
+
+// ReadsElsewhere guesses the reads that a copy would save on a member, or on another neighbour.
+func (v *View) ReadsElsewhere(i store.Index, member bool) float32 {
+	rate := cairn{v}.rate(i)
 	if !member {
-		rate = strangerLikeness*rate + (1-strangerLikeness)*c.Demand.CommonRate(int(i))
+		rate = strangerLikeness*rate + (1-strangerLikeness)*v.Demand.CommonRate(int(i))
 	}
-	return rate / c.Bytes(i)
+	return rate * nearHorizon
 }
 
 // steward reports whether this device wins the item by rendezvous hashing.
@@ -100,6 +97,6 @@ func (c cairn) steward(key item.Key) bool {
 }
 
 // ungrouped is cairn without its groups, to show what they are worth.
-type ungrouped struct{ Policy }
+type ungrouped struct{ cairn }
 
 func (ungrouped) Ungrouped() {}

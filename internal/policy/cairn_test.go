@@ -39,7 +39,7 @@ func TestOneMemberHoldsAnItemForAllButIsReliedOnOnlyForASmallOne(t *testing.T) {
 	above := [2]int{}
 	for _, c.Self = range c.Members {
 		for i := range store.Index(2) {
-			switch alone := c.Demand.LongRate(int(i)) / c.Bytes(i); {
+			switch alone := c.rate(i) / c.Bytes(i); {
 			case c.Hold(i) > alone:
 				above[i]++
 			case (c.Hold(i) < alone) != (i == small):
@@ -65,30 +65,16 @@ func TestAFetchIsWorthOnlyWhatItAddsToAFullCache(t *testing.T) {
 	}
 }
 
-func TestWhatSeveralGroupsMissGoesFirstAndMostOfAllBesideItsOwner(t *testing.T) {
-	const wide, ours, quiet = 0, 1, 2
-	c := crewOfFour(200_000, 200_000, 200_000)
-	c.Demand = demand.New()
-	for i := range 3 {
-		c.Demand.Add(i, "", item.Place{})
+func TestAFirstCopyCountsForAllWhoAreMissingItInEarshot(t *testing.T) {
+	const missed, held = 0, 1
+	c := crewOfFour(200_000, 200_000)
+	for range 400 {
+		c.Demand.Missed(missed)
 	}
-	for range 10 {
-		for _, i := range []int{wide, ours} {
-			c.Demand.Observe(i, demand.Member)
-			c.Demand.Missed(i)
-		}
-		c.Demand.Observe(wide, demand.Stranger)
-		c.Demand.Observe(quiet, demand.Stranger)
+	if c.Gain(missed, false) <= c.Gain(held, false) || c.Gain(missed, true) != c.Gain(held, true) {
+		t.Errorf("from outside: %g against %g; from a member: %g against %g", c.Gain(missed, false), c.Gain(held, false), c.Gain(missed, true), c.Gain(held, true))
 	}
-	onwards := c.spreading(wide, false)
-	if onwards == 0 || c.spreading(ours, false) != 0 || c.spreading(quiet, false) != 0 {
-		t.Errorf("claims: %g, %g, %g", onwards, c.spreading(ours, false), c.spreading(quiet, false))
-	}
-	c.Links.Heard(c.Now, owner.DeviceID, 1)
-	if c.spreading(wide, false) <= onwards || c.spreading(wide, true) != onwards {
-		t.Errorf("beside the owner: %g, and %g once a member has it", c.spreading(wide, false), c.spreading(wide, true))
-	}
-	if c.pass(60); c.spreading(wide, false) != 0 {
-		t.Error("the claim outlasts the misses")
+	if c.pass(120); c.Gain(missed, false) != c.Gain(held, false) {
+		t.Error("the gain outlasts the misses")
 	}
 }

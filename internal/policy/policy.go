@@ -44,6 +44,9 @@ type Sharer interface {
 	HoldElsewhere(i store.Index, member bool) float32
 }
 
+// Provident is a Policy under which idle air also buys safety: third holders, a second group, and small bodies with their notices.
+type Provident interface{ Provident() }
+
 // Loner is a Policy under which every device is a group of its own.
 type Loner interface{ Ungrouped() }
 
@@ -76,7 +79,7 @@ var policies = map[string]func(*View) Policy{
 	"lru":        newLRU,
 	"lfu":        newLFU,
 	"epidemic":   newEpidemic,
-	"ungrouped":  func(v *View) Policy { return ungrouped{newCairn(v)} },
+	"ungrouped":  func(v *View) Policy { return ungrouped{cairn{v}} },
 }
 
 // Names lists the policies.

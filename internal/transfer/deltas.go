@@ -24,6 +24,9 @@ type chain struct {
 }
 
 func (c *chain) from(base Base) []step {
+	if base == Previous {
+		return c.steps[len(c.steps)-1:]
+	}
 	at := slices.IndexFunc(c.steps, func(s step) bool { return s.base == base })
 	if at < 0 {
 		return nil
@@ -34,7 +37,7 @@ func (c *chain) from(base Base) []step {
 func (c *chain) size(steps []step) int {
 	bytes := len(c.head)
 	for _, s := range steps {
-		bytes += len(s.patch) + 7
+		bytes += len(s.patch) + 5
 	}
 	return bytes
 }
@@ -43,7 +46,7 @@ func (c *chain) encode(steps []step) []byte {
 	w := make(wire.Writer, 0, c.size(steps))
 	w.Raw(c.head)
 	for _, s := range steps {
-		w.Fixed(uint64(s.base), 4)
+		w.Fixed(uint64(s.base), 2)
 		w.Bytes(s.patch)
 	}
 	return w
@@ -57,7 +60,7 @@ func parseChain(ref Ref, data []byte) *chain {
 	c := &chain{version: ref.Version, head: data[:len(data)-len(rest)]}
 	r := wire.NewReader(rest)
 	for r.More() && len(c.steps) < maxChainSteps {
-		c.steps = append(c.steps, step{Base(r.Fixed(4)), r.Bytes(maxBlobBytes)})
+		c.steps = append(c.steps, step{Base(r.Fixed(2)), r.Bytes(maxBlobBytes)})
 	}
 	if !r.OK() || r.More() || len(c.steps) == 0 {
 		return nil
@@ -146,12 +149,4 @@ func (d *deltas) drop(key item.Key) {
 		d.bytes -= c.size(c.steps)
 		delete(d.chains, key)
 	}
-}
-
-// LatestBase returns the version before ref, if this device has the delta between them.
-func (t *Transfers) LatestBase(ref Ref) Base {
-	if c := t.deltas.find(ref); c != nil {
-		return c.steps[len(c.steps)-1].base
-	}
-	return 0
 }

@@ -5,27 +5,29 @@ import (
 	"time"
 
 	"example.com/cairn/internal/erasure"
-	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 const (
-	maxPartials    = 128
-	keepPartialFor = time.Minute
+	maxPartials = 256
+	// askedFor is how long after a piece that was meant for this device the rest is still expected.
+	askedFor = 8 * time.Second
+	// misfitFor is how long a version that did not fit is not asked for again.
+	misfitFor = time.Minute
 	// What is only overheard takes its room in steps, since most of it is never finished.
 	roomStep = 4 * PieceBytes
 	// askedBytes lets several large versions that were asked for arrive by turns, on a small budget too.
 	askedBytes = 4 * maxBlobBytes
 )
 
+var fadeAfter = time.Duration(tune.F("fade", 2) * 1e9)
+
 // partial is a version of which some pieces have been heard.
 type partial struct {
 	shape
 	decoder *erasure.Decoder
-	room    int  // the bytes that it may hold so far
-	spare   bool // it is gathered for Host.KeepSpare
-	pieces  Pieces
-	from    item.DeviceID
+	room    int // the bytes that it may hold so far
 	at      time.Duration
 	askedAt time.Duration // when a piece was last meant for this device
 }
@@ -47,10 +49,13 @@ type misfit struct {
 
 // Progress is how far a version has arrived.
 type Progress struct {
-	Pieces       Pieces
-	MissingBytes int
-	Delta        bool
-	At           time.Duration // of the latest piece
+	Missing, Pieces int
+	Delta           bool
+	At              time.Duration // of the latest piece
+}
+
+func (p *partial) progress() Progress {
+	return Progress{p.decoder.Missing(), p.count(), p.encoding == deltaChain, p.at}
 }
 
 // Progress returns the state of the partial transfer of a version that lacks least, if there is one.
@@ -59,8 +64,8 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 		if p.Ref != ref {
 			continue
 		}
-		if missing := min(p.decoder.Missing()*PieceBytes, p.bytes); !ok || missing < best.MissingBytes {
-			best, ok = Progress{p.pieces, missing, p.encoding == deltaChain, p.at}, true
+		if !ok || p.decoder.Missing() < best.Missing {
+			best, ok = p.progress(), true
 		}
 	}
 	return best, ok
@@ -68,7 +73,7 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 
 // Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for and can fit.
 func (t *Transfers) Confine(bytes int) {
-	if t.SpareUsed() <= bytes {
+	if t.ScratchUsed() <= bytes {
 		return
 	}
 	ps := &t.partials
@@ -87,7 +92,7 @@ func (t *Transfers) Confine(bytes int) {
 // TooLarge reports that a version has lately not fitted the budget, and that no room has been made since.
 func (t *Transfers) TooLarge(now time.Duration, ref Ref) bool {
 	return slices.ContainsFunc(t.partials.misfits, func(m misfit) bool {
-		return m.Ref == ref && now < m.at+keepPartialFor && t.Store.UsedBytes() >= m.stored
+		return m.Ref == ref && now < m.at+misfitFor && t.Store.UsedBytes() >= m.stored
 	})
 }
 
@@ -114,7 +119,6 @@ func (ps *partials) enlarge(now time.Duration, p *partial, asked bool) bool {
 // makeRoom drops the partial transfers that are least likely to be finished. What
 // is only overheard never displaces what this device has asked for, or what is still flowing.
 func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
-	ps.remove(func(p *partial) bool { return now > p.at+keepPartialFor })
 	limit := ps.limit
 	if asked {
 		limit = max(limit, askedBytes)
@@ -124,15 +128,15 @@ func (ps *partials) makeRoom(now time.Duration, bytes int, asked bool) bool {
 		least := 0.0
 		for _, p := range ps.list {
 			share := 1 - float64(p.decoder.Missing())/float64(p.count())
-			promise := (share + 0.1) / (now - p.at + time.Second/4).Seconds()
-			if now < p.askedAt+RequestLife {
+			promise := (share + 0.1) / (now - p.at + fadeAfter).Seconds()
+			if now < p.askedAt+askedFor {
 				promise += 10
 			}
 			if worst == nil || promise < least {
 				worst, least = p, promise
 			}
 		}
-		if !asked && (now < worst.askedAt+RequestLife || now < worst.at+refusalLife) {
+		if !asked && (now < worst.askedAt+askedFor || now < worst.at+refusalLife) {
 			return false
 		}
 		ps.remove(func(p *partial) bool { return p == worst })

@@ -2,8 +2,8 @@ package transfer
 
 import (
 	"hash/crc32"
-	"math/bits"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
@@ -20,10 +20,10 @@ const (
 )
 
 const (
-	pieceHeaderBytes = 8 + 7 + 3 + 3 + 4 + 4
+	// pieceHeaderBytes is that of a sum with every rider, which is the longest.
+	pieceHeaderBytes = 4 + 2 + 6 + 6*(1+MaxRiders)
 	// PieceBytes is how much of a version one frame carries.
 	PieceBytes = wire.MaxMessageBytes - pieceHeaderBytes
-	maxPieces  = erasure.MaxPieces
 	// maxBlobBytes allows for the largest commit.
 	maxBlobBytes = item.MaxBodyBytes + 2048
 )
@@ -36,7 +36,10 @@ type shape struct {
 	encoding byte
 }
 
-func (s shape) count() int { return erasure.Count(s.bytes, PieceBytes) }
+func (s shape) count() int { return Pieces(s.bytes) }
+
+// Pieces returns how many pieces so many bytes take.
+func Pieces(bytes int) int { return erasure.Count(bytes, PieceBytes) }
 
 // blob is an encoded version, ready to be sent.
 type blob struct {
@@ -58,14 +61,22 @@ func (t *Transfers) wholeBlob(s *item.Sealed) blob {
 	return newBlob(ref, whole, s.Bytes)
 }
 
+// address names a device among the few that hear one piece.
+type address uint16
+
+func addressOf(id item.DeviceID) address { return address(id) }
+
 // pieceHeader precedes each piece.
 type pieceHeader struct {
 	shape
-	from           item.DeviceID // not sent: the frame says it
-	to             item.DeviceID // one of those who asked
-	index          int
-	last           bool
-	grade, carries Grade
+	air.Label
+	from  item.DeviceID // not sent: the frame says it
+	to    address       // who gains most
+	index int
+}
+
+func (h pieceHeader) airing() Airing {
+	return Airing{Ref: h.Ref, Label: h.Label, From: h.from, Delta: h.encoding == deltaChain, Index: h.index, to: h.to}
 }
 
 func (h pieceHeader) write(w *wire.Writer) {
@@ -74,65 +85,23 @@ func (h pieceHeader) write(w *wire.Writer) {
 	w.Fixed(uint64(h.tag), 3)
 	w.Fixed(uint64(h.bytes), 3)
 	flags := h.encoding
-	if h.last {
+	if h.Ending {
 		flags |= lastFlag
 	}
-	w.Raw([]byte{flags, byte(h.index), byte(h.grade), byte(h.carries)})
-	w.Fixed(uint64(h.to), 4)
+	w.Raw([]byte{flags, byte(h.Grade), byte(h.Next)})
+	w.Fixed(uint64(h.index), 2)
+	w.Fixed(uint64(h.to), 2)
 }
 
 func readPieceHeader(r *wire.Reader) (h pieceHeader) {
 	h.Key, h.Version = item.Key(r.Fixed(8)), item.Version(r.Version())
 	h.tag, h.bytes = uint32(r.Fixed(3)), int(r.Fixed(3))
 	flags := r.Byte()
-	h.encoding, h.last = flags&encodingMask, flags&lastFlag != 0
-	h.index, h.grade, h.carries = int(r.Byte()), Grade(r.Byte()), Grade(r.Byte())
-	h.to = item.DeviceID(r.Fixed(4))
+	h.encoding, h.Ending = flags&encodingMask, flags&lastFlag != 0
+	h.Grade, h.Next = air.Grade(r.Byte()), air.Grade(r.Byte())
+	h.index, h.to = int(r.Fixed(2)), address(r.Fixed(2))
 	if h.bytes == 0 || h.bytes > maxBlobBytes || h.encoding > deltaChain {
 		r.Fail()
 	}
 	return h
-}
-
-// Pieces says which pieces of which encoding a device already has.
-type Pieces struct {
-	tag  uint32
-	have [maxPieces / 8]byte
-}
-
-func (p *Pieces) has(index int) bool { return p.have[index/8]>>(index%8)&1 != 0 }
-
-func (p *Pieces) add(index int) { p.have[index/8] |= 1 << (index % 8) }
-
-func (p *Pieces) count() (pieces int) {
-	for _, b := range p.have {
-		pieces += bits.OnesCount8(b)
-	}
-	return pieces
-}
-
-// end returns the index after the highest piece, or 0 if there is none.
-func (p *Pieces) end() int {
-	for at := len(p.have) - 1; at >= 0; at-- {
-		if p.have[at] != 0 {
-			return 8*at + bits.Len8(p.have[at])
-		}
-	}
-	return 0
-}
-
-// Write appends p.
-func (p *Pieces) Write(w *wire.Writer) {
-	used := (p.end() + 7) / 8
-	if w.Bytes(p.have[:used]); used > 0 {
-		w.Fixed(uint64(p.tag), 3)
-	}
-}
-
-// ReadPieces takes what Write appended.
-func ReadPieces(r *wire.Reader) (p Pieces) {
-	if copy(p.have[:], r.Bytes(len(p.have))) > 0 {
-		p.tag = uint32(r.Fixed(3))
-	}
-	return p
 }

@@ -7,22 +7,12 @@ import (
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
-const (
-	// A version that is heard on its way to its backup waits this long for the news that it is saved.
-	keepEarlyFor = 10 * time.Second
-	maxEarly     = 4
-	// refusalLife spares the further pieces of an unwanted version a second look.
-	refusalLife = 200 * time.Millisecond
-)
-
-type early struct {
-	sealed *item.Sealed
-	from   item.DeviceID
-	at     time.Duration
-}
+// refusalLife spares the further pieces of an unwanted version a second look.
+const refusalLife = 200 * time.Millisecond
 
 // Hear takes one piece.
 func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -32,39 +22,29 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if !r.OK() {
 		return
 	}
-	t.noteSender(now, h)
 	t.gather(now, h, piece)
-}
-
-// noteSender takes in who has the air, and with what.
-func (t *Transfers) noteSender(now time.Duration, h pieceHeader) {
-	t.air.heard(now, h.from, h.grade, h.carries)
-	t.riding.heard(now, h.Key)
-	if h.to != t.self {
-		t.sending.overheard(now, t.self, h)
-	}
+	t.Host.Aired(now, h.airing())
 }
 
 func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 	p := t.partialFor(now, h)
 	if p == nil {
+		tune.Add("rx_refused", 1)
 		return
 	}
-	if h.to == t.self {
+	if p.at = now; h.to == t.self {
 		p.askedAt = now
 	}
-	if p.from, p.at = h.from, now; p.decoder.Add(h.index, piece) {
-		p.pieces.add(h.index)
+	if !p.decoder.Add(h.index, piece) {
+		tune.Add("rx_dup", 1)
 	}
-	if p.decoder.Missing() > 0 {
-		if h.last {
-			t.Host.Stalled(now, h.Ref, h.from)
-		}
-		return
+	tune.Add("rx_gathered", 1)
+	if data := p.decoder.Blob(); data != nil {
+		tune.Add("rx_finished", p.count())
+		t.partials.remove(func(other *partial) bool { return other == p })
+		t.partials.refused, t.partials.refusedAt = h.shape, now
+		t.complete(now, p.shape, data)
 	}
-	t.partials.remove(func(other *partial) bool { return other == p })
-	t.partials.refused, t.partials.refusedAt = h.shape, now
-	t.complete(now, p)
 }
 
 func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
@@ -79,10 +59,8 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 			break
 		}
 	}
-	if p == nil {
-		if spare := t.wantsSpare(h); spare || t.wants(h) {
-			p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), spare: spare, pieces: Pieces{tag: h.tag}, askedAt: wire.LongAgo}
-		}
+	if p == nil && t.wants(h) {
+		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), askedAt: wire.LongAgo}
 	}
 	if p == nil || !ps.enlarge(now, p, h.to == t.self) {
 		ps.refused, ps.refusedAt = h.shape, now
@@ -92,48 +70,36 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 }
 
 func (t *Transfers) wants(h pieceHeader) bool {
-	if _, version := t.known(h.Key); h.Version < version {
+	forMe := h.to == t.self
+	if _, version := t.known(h.Key); h.Version < version || t.Plain && !forMe {
 		return false
 	}
-	if h.encoding == deltaChain && (!t.Plain || h.to == t.self) {
+	if h.encoding == deltaChain {
 		c := t.deltas.find(h.Ref)
-		return c == nil || c.size(c.steps) < h.bytes || h.to == t.self
+		return c == nil || c.size(c.steps) < h.bytes || forMe
 	}
-	return t.Host.Wants(h.Ref, h.from, h.to)
+	return (forMe || !t.Passing(h.Ref)) && t.Host.Wants(h.Ref, forMe)
 }
 
-func (t *Transfers) wantsSpare(h pieceHeader) bool {
-	if !h.grade.ofRepair() || h.grade.ofPrecaution() || h.encoding == deltaChain || h.to == t.self {
-		return false
-	}
-	i, version := t.known(h.Key)
-	return version != 0 && version == h.Version && t.Host.WantsSpare(i, h.bytes, h.from, h.to)
-}
-
-func (t *Transfers) complete(now time.Duration, p *partial) {
-	data := p.decoder.Blob()
-	if p.encoding == deltaChain {
-		if c := parseChain(p.Ref, data); c != nil {
-			t.deltas.add(p.Key, c)
-			t.applyDeltas(now, p.Ref, c, p.from)
-			t.sending.supply(now, p.Ref, nil)
-			t.Host.DeltaArrived(now, p.Ref)
+func (t *Transfers) complete(now time.Duration, whole shape, data []byte) {
+	if whole.encoding == deltaChain {
+		if c := parseChain(whole.Ref, data); c != nil {
+			t.deltas.add(whole.Key, c)
+			t.applyDeltas(now, whole.Ref, c)
+			t.Host.DeltaArrived(now, whole.Ref)
 		}
 		return
 	}
-	if p.encoding == compressed {
+	if whole.encoding == compressed {
 		data, _ = delta.Expand(data, maxBlobBytes)
 	}
-	if s, _ := item.Parse(data); t.verify(p.Ref, s) {
-		if p.spare {
-			t.Host.KeepSpare(s)
-		}
-		t.deliver(now, s, p.from)
+	if s, _ := item.Parse(data); t.verify(whole.Ref, s) {
+		t.deliver(now, s)
 	}
 }
 
 // applyDeltas brings this device's older body up to date, if the chain starts at or before it.
-func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain, from item.DeviceID) {
+func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
 	i, version := t.known(ref.Key)
 	if version == 0 {
 		return
@@ -147,7 +113,7 @@ func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain, from item.
 		return
 	}
 	if s := c.apply(old); t.verify(ref, s) {
-		t.deliver(now, s, from)
+		t.deliver(now, s)
 	} else {
 		t.deltas.drop(ref.Key)
 	}
@@ -161,23 +127,23 @@ func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
 	return true
 }
 
-func (t *Transfers) deliver(now time.Duration, s *item.Sealed, from item.DeviceID) {
-	ref := Ref{s.Key(), s.Version}
-	t.partials.remove(func(p *partial) bool { return p.Key == ref.Key && p.Version <= ref.Version })
-	if t.Host.Arrived(now, s, from) {
-		t.sending.supply(now, ref, s)
-		return
+func (t *Transfers) deliver(now time.Duration, s *item.Sealed) {
+	t.partials.remove(func(p *partial) bool { return p.Key == s.Key() && p.Version <= s.Version })
+	t.passing.add(now, s)
+	i, version := t.known(s.Key())
+	if t.Host.Arrived(now, s) && version != 0 {
+		if held, _ := t.Store.Held(i); held.Version == s.Version {
+			t.passing.remove(s.Key())
+		}
 	}
-	t.early = slices.DeleteFunc(t.early, func(e early) bool { return now > e.at+keepEarlyFor })
-	t.early = append(t.early[max(len(t.early)+1-maxEarly, 0):], early{s, from, now})
 }
 
-// Learned takes the news that a version is saved: older ones are no longer sent, and it may be here already.
+// Learned takes the news that a version is saved: older ones are no longer gathered, and it may be here already.
 func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
-	t.sending.jobs = slices.DeleteFunc(t.sending.jobs, func(j *job) bool { return j.Key == ref.Key && j.Version < ref.Version })
 	t.partials.remove(func(p *partial) bool { return p.Key == ref.Key && p.Version < ref.Version })
 	if deleted {
 		t.deltas.drop(ref.Key)
+		t.passing.remove(ref.Key)
 		return
 	}
 	t.Retry(now, ref)
@@ -185,12 +151,9 @@ func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
 
 // Retry hands over a version that was heard before it was wanted, if it is still here.
 func (t *Transfers) Retry(now time.Duration, ref Ref) {
-	at := slices.IndexFunc(t.early, func(e early) bool { return e.sealed.Version == ref.Version && e.sealed.Key() == ref.Key })
-	if at >= 0 {
-		e := t.early[at]
-		t.early = slices.Delete(t.early, at, at+1)
-		t.deliver(now, e.sealed, e.from)
+	if s := t.passing.find(ref); s != nil {
+		t.deliver(now, s)
 	} else if c := t.deltas.find(ref); c != nil {
-		t.applyDeltas(now, ref, c, 0)
+		t.applyDeltas(now, ref, c)
 	}
 }

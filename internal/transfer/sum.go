@@ -6,22 +6,26 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 // A sum is the XOR of one piece each of several current versions: the one that
-// was asked for, and its riders. Whoever holds all but one gets a piece of that one.
+// is being sent, and its riders. Whoever holds all but one gets a piece of that one.
 // Their tags and lengths are summed too, so that the header is no longer than a piece's.
 
 const (
+	// MaxRiders is how many versions can be added to the one that is being sent.
+	MaxRiders = 2
 	// A sum's flags have two bits for each version, compressed and last, and then the number of riders.
-	ridersShift = 2 * (1 + maxRiders)
+	ridersShift = 2 * (1 + MaxRiders)
 	// The blobs that sums are made or solved with are kept for loadedFor, up to this many and this much.
-	maxLoaded, maxLoadedBytes = 8, (1 + maxRiders) * maxBlobBytes
+	maxLoaded, maxLoadedBytes = 8, (1 + MaxRiders) * maxBlobBytes
 	loadedFor                 = time.Second
 )
 
@@ -48,65 +52,64 @@ func (s *sum) add(b blob, index int) {
 
 func shortKey(key item.Key) uint32 { return uint32(key >> 32) }
 
-// writeSum appends the sum of a job's piece and the next of each rider.
-func (t *Transfers) writeSum(now time.Duration, w *wire.Writer, h pieceHeader, main blob, riders []store.Index) {
-	s, terms := &t.sum, append(make([]pieceHeader, 0, 1+maxRiders), h)
+// Summable reports whether the short key in a sum can only mean this item.
+func (t *Transfers) Summable(key item.Key) bool {
+	_, unique := t.Store.FindPrefix(shortKey(key), 32)
+	return unique
+}
+
+// writeSum appends the sum of a stream's piece and the next of each rider.
+func (t *Transfers) writeSum(w *wire.Writer, h pieceHeader, main blob, riders []*Stream) {
+	s, terms := &t.sum, append(make([]pieceHeader, 0, 1+MaxRiders), h)
 	s.shape, s.data = 0, s.data[:0]
 	s.add(main, h.index)
-	for _, i := range riders {
-		if b, ok := t.loadBlob(now, i, true); ok {
-			terms = append(terms, t.advanceRide(now, i, b))
-			s.add(b, terms[len(terms)-1].index)
-		} else {
-			t.riding.job = nil
-		}
+	for _, rider := range riders {
+		terms = append(terms, rider.advance())
+		s.add(rider.blob, terms[len(terms)-1].index)
 	}
 	flags := byte(len(terms)-1) << ridersShift
 	for at, m := range terms {
-		if flags |= m.encoding << (2 * at); m.last {
+		if flags |= m.encoding << (2 * at); m.Ending {
 			flags |= 2 << (2 * at)
 		}
 	}
-	w.Raw([]byte{flags, byte(h.grade), byte(h.carries), byte(h.tag)})
-	w.Fixed(uint64(h.to), 4)
+	w.Raw([]byte{flags, byte(h.Grade), byte(h.Next), byte(h.tag)})
+	w.Fixed(uint64(h.to), 2)
 	w.Fixed(s.shape, 6)
 	for _, m := range terms {
 		w.Fixed(uint64(shortKey(m.Key)), 4)
-		w.Byte(byte(m.index))
+		w.Fixed(uint64(m.index), 2)
 	}
 	w.Raw(s.data)
 }
 
 // HearSum takes one sum. It takes each version to be the catalog's: if the sender meant another, the tag or the signature shows it.
 func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	flags, grade, carries, check := r.Byte(), Grade(r.Byte()), Grade(r.Byte()), r.Byte()
-	to, shapes := item.DeviceID(r.Fixed(4)), r.Fixed(6)
-	if flags>>ridersShift > maxRiders {
+	flags, label, check := r.Byte(), air.Label{Grade: air.Grade(r.Byte()), Next: air.Grade(r.Byte())}, r.Byte()
+	to, shapes := address(r.Fixed(2)), r.Fixed(6)
+	if flags>>ridersShift > MaxRiders {
 		return
 	}
-	var all [1 + maxRiders]term
+	var all [1 + MaxRiders]term
 	terms := all[:1+flags>>ridersShift]
 	for at := range terms {
 		m := &terms[at]
 		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
 			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
 		}
-		m.from, m.index, m.encoding, m.last = from, int(r.Byte()), flags>>(2*at)&compressed, flags>>(2*at)&2 != 0
+		m.from, m.index, m.encoding, m.Ending = from, int(r.Fixed(2)), flags>>(2*at)&compressed, flags>>(2*at)&2 != 0
 	}
 	data := r.Rest()
 	if !r.OK() {
 		return
 	}
-	terms[0].to, terms[0].grade, terms[0].carries = to, grade, carries
-	t.noteSender(now, terms[0].pieceHeader)
-	for _, m := range terms[1:] {
-		t.riding.heard(now, m.Key)
-	}
-	if !t.solve(now, terms, shapes, check, data) && to == t.self {
-		for _, m := range terms[1:] {
-			if m.known {
-				t.Inventory.Disown(m.item)
-			}
+	terms[0].to, terms[0].Grade, terms[0].Next = to, label.Grade, label.Next
+	solved := t.solve(now, terms, shapes, check, data)
+	for at, m := range terms {
+		a := m.airing()
+		a.Rider = at > 0
+		if t.Host.Aired(now, a); !solved && to == t.self && a.Rider && m.known {
+			t.Host.Unsolved(m.item)
 		}
 	}
 }
@@ -119,17 +122,20 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 			return true
 		}
 		body, held := t.Store.Held(m.item)
-		return !held || body.Version != m.Version
+		return (!held || body.Version != m.Version) && !t.Passing(m.Ref)
 	}
 	lacked := slices.IndexFunc(terms, lacks)
 	if lacked < 0 {
+		tune.Add("rx_had", 1)
 		return true
 	}
 	if !terms[lacked].known || slices.ContainsFunc(terms[lacked+1:], lacks) {
+		tune.Add("rx_lacks_two", 1)
 		return false
 	}
 	h, s := terms[lacked].pieceHeader, &t.sum
 	if !t.wants(h) {
+		tune.Add("rx_unwanted", 1)
 		return true
 	}
 	s.shape, s.data = shapes, append(s.data[:0], data...)
@@ -137,7 +143,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 		if at == lacked {
 			continue
 		}
-		b, ok := t.loadBlob(now, m.item, m.encoding == compressed)
+		b, ok := t.loadBlob(now, m.Ref, m.encoding == compressed)
 		if !ok || at == 0 && byte(b.tag) != check {
 			return false
 		}
@@ -164,10 +170,8 @@ func (t *Transfers) unload(now time.Duration) {
 	}
 }
 
-// loadBlob returns an item's current version as it goes on the air, if it is held.
-func (t *Transfers) loadBlob(now time.Duration, i store.Index, mayCompress bool) (blob, bool) {
-	e := t.Store.Entry(i)
-	ref := Ref{e.Key, e.Version}
+// loadBlob returns a version as it goes on the air, if it is here.
+func (t *Transfers) loadBlob(now time.Duration, ref Ref, mayCompress bool) (blob, bool) {
 	for at := range t.loaded {
 		if l := &t.loaded[at]; l.Ref == ref {
 			l.at = now

@@ -2,12 +2,9 @@ package transfer_test
 
 import (
 	"bytes"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"pgregory.net/rapid"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
@@ -39,7 +36,7 @@ func TestBodiesArriveWholeAtEveryBoundaryOfAPiece(t *testing.T) {
 	for size := transfer.PieceBytes - 400; size <= transfer.PieceBytes; size++ { // a commit goes with the body
 		sizes = append(sizes, size)
 	}
-	s := simtest.Begin(t, simtest.Row(3, simtest.Together, sizes...))
+	s := simtest.BeginOnDemand(t, simtest.Row(3, simtest.Together, sizes...))
 	for n := range sizes {
 		if got := s.Get(reader, n).ReadResult.Sealed.Body; !bytes.Equal(got, s.FirstBody(n)) {
 			t.Errorf("a body of %d bytes arrived changed", sizes[n])
@@ -49,7 +46,7 @@ func TestBodiesArriveWholeAtEveryBoundaryOfAPiece(t *testing.T) {
 }
 
 func TestOneBroadcastServesEveryoneWhoWaits(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(10, simtest.Together/2, mapBytes))
+	s := simtest.BeginOnDemand(t, simtest.Row(10, simtest.Together/2, mapBytes))
 	sent := meter(s)
 	var reads []*sim.Call
 	for device := reader; device < s.Devices(); device++ {
@@ -79,7 +76,7 @@ func TestNeighboursKeepWhatTheyOverhearUnlessPlain(t *testing.T) {
 
 func TestLostPiecesAreMadeUpForWithoutStartingAgain(t *testing.T) {
 	for seed := range uint64(10) {
-		s, random := simtest.Begin(t, simtest.Row(3, simtest.Together, mapBytes)), rand.New(rand.NewPCG(seed, 0))
+		s, random := simtest.BeginOnDemand(t, simtest.Row(3, simtest.Together, mapBytes)), rand.New(rand.NewPCG(seed, 0))
 		s.Drop = func(frame medium.Delivery, to int) bool {
 			return to == reader && len(frame.Bytes) > transfer.PieceBytes && random.IntN(10) < 3
 		}
@@ -124,7 +121,7 @@ func TestAWriteGoesBeforeOtherTransfers(t *testing.T) {
 	for range maps {
 		sizes = append(sizes, item.MaxBodyBytes)
 	}
-	s := simtest.Begin(t, simtest.Row(2+maps, simtest.Together, sizes...))
+	s := simtest.BeginOnDemand(t, simtest.Row(2+maps, simtest.Together, sizes...))
 	for n := range maps {
 		s.Read(reader+n, reader+n, 1+n).ReadRequest.Wait = time.Minute
 	}
@@ -132,20 +129,4 @@ func TestAWriteGoesBeforeOtherTransfers(t *testing.T) {
 	if write := s.Expect(s.Write(owner, owner, 0, mapBytes), record.Saved); write.End-write.Start > 2500 {
 		t.Errorf("behind 9 s of maps, a write of half a second took %d ms", write.End-write.Start)
 	}
-}
-
-func TestGradesKeepTheOrderOfWorth(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		reads, size := rapid.Float32Range(1e-3, 1e6).Draw(t, "reads"), rapid.IntRange(0, item.MaxBodyBytes).Draw(t, "bytes")
-		grade := transfer.GradeOf(reads, size)
-		if grade == 0 || grade > transfer.Scale(math.MaxFloat32) || transfer.GradeOf(0, size) != 0 {
-			t.Fatalf("grade %d claims nothing, or is off the scale", grade)
-		}
-		if transfer.GradeOf(2*reads, size) != grade+transfer.Octave || transfer.GradeOf(reads, 2*size) > grade {
-			t.Fatalf("grade %d does not rise with reads, or rises with size", grade)
-		}
-		if back := transfer.Scale(reads).Amount(); back > reads || back < reads*0.75 {
-			t.Fatalf("%v came back as %v", reads, back)
-		}
-	})
 }

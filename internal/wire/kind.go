@@ -23,21 +23,20 @@ const (
 	Notices
 	Ask
 	Want
-	Seek
-	Have
+	Wants
 	Pull
 	Piece
 	Custody
 	Answered
 	Twin
-	Rival
-	Hush
+	Shortage
+	Bid
+	Pool
 	Sum
 	Inventory
 	Holds
 	Sketch
 	Filter
-	Jam
 	Revocation
 	Plans
 )
@@ -49,7 +48,7 @@ func (k Kind) Purpose() string {
 		return "beacon"
 	case Notices, Ask, Sketch, Want, Filter, Answered, Revocation:
 		return "news"
-	case Seek, Have, Pull, Rival, Hush, Jam:
+	case Wants, Pull, Shortage, Bid, Pool:
 		return "request"
 	case Custody:
 		return "custody"

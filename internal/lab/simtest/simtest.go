@@ -60,6 +60,14 @@ func Begin(t testing.TB, sc *scenario.Scenario) Script {
 	return s
 }
 
+// BeginOnDemand is Begin for devices that fetch only what they read or keep, so that all transfers are the test's.
+func BeginOnDemand(t testing.TB, sc *scenario.Scenario) Script {
+	t.Helper()
+	s := Start(t, sc, sim.Options{Policy: "lru"})
+	s.RunFor(10 * time.Second)
+	return s
+}
+
 // Status returns what a running device says of itself.
 func (s Script) Status(device int) core.Status { return s.Node(device).Status(s.Clock(device)) }
 

@@ -37,7 +37,7 @@ func timeToRead(t *testing.T, seed uint64, hops int) time.Duration {
 	for hop := range hops {
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: -80 * float64(hop+1)})...)
 	}
-	s := begin(t, sc)
+	s := beginUnder(t, "lru", sc)
 	defer s.End()
 	s.Play(backup, scenario.Kill)
 	s.RunFor(time.Minute)

@@ -10,7 +10,7 @@ import (
 
 func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
 	const size = 200_000
-	s := begin(t, crew(3, size))
+	s := beginUnder(t, "lru", crew(3, size))
 	var sent [3]int
 	s.OnSend = func(from int, frame core.Frame) {
 		if frame.Purpose == "data" {

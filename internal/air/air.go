@@ -1,0 +1,64 @@
+// Package air decides when a device may use the channel. It holds all of the rules:
+//
+//   - Time is cut into periods that neighbours share. Each begins with a quiet window, in which no bulk is sent (clock.go).
+//   - Of those who would be heard by the same devices, only the one with the highest grade sends bulk (turn.go).
+//   - A device that does not get the air that it needs says so, and lower grades within two hops sit out (shortage.go).
+//   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
+package air
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// tick is the slowest that a radio may be to pass on frames and say that they have left.
+const tick = 20 * time.Millisecond
+
+// Scheduler is one device's view of the channel. It is pure: the time comes with each call.
+type Scheduler struct {
+	self  item.DeviceID
+	rand  *rand.Rand
+	plain bool // copies yield to no other copies
+
+	frameTime  time.Duration // of a full frame on an idle channel
+	rate       int
+	neighbours int
+
+	clock     clock
+	queue     queue
+	load      load
+	turn      turn
+	shortages shortages
+	allowance float64 // bytes of lists that may be sent
+	allowedAt time.Duration
+}
+
+// New returns a scheduler that has heard nothing yet.
+func New(now time.Duration, self item.DeviceID, bitsPerSecond int, plain bool, random *rand.Rand) *Scheduler {
+	s := &Scheduler{self: self, rand: random, plain: plain, allowedAt: now}
+	s.clock.ahead = wire.Between(random, 0, shortestPeriod) - now
+	s.queue.fastest = tick
+	s.load.activeAt, s.turn.sentAt, s.turn.silenced.at = wire.LongAgo, wire.LongAgo, wire.LongAgo
+	s.Measure(bitsPerSecond, 0)
+	return s
+}
+
+// Measure gives the two figures from which every setting follows.
+func (s *Scheduler) Measure(bitsPerSecond, neighbours int) {
+	s.rate, s.neighbours, s.frameTime = bitsPerSecond, neighbours, wire.Airtime(wire.MaxFrameBytes, bitsPerSecond)
+	s.clock.fit(s.frameTime)
+}
+
+// FrameTime is how long a full frame takes on an idle channel.
+func (s *Scheduler) FrameTime() time.Duration { return s.frameTime }
+
+// Describe gives the state for a person.
+func (s *Scheduler) Describe(now time.Duration) string {
+	return fmt.Sprintf("period %d of %v, quiet %t; %d frames queued, %v each; price %d; speaking %t at %d, against %v; sitting out below %d",
+		s.clock.number(now), s.clock.period, s.Quiet(now), s.queue.frames, s.queue.pace, s.Price(now),
+		s.Speaking(now), s.turn.grade, s.turn.speakers, s.shortages.heard.at(now))
+}

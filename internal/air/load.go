@@ -1,0 +1,81 @@
+package air
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// loadPeriods is how far back the load is judged.
+	loadPeriods = 8
+	// priceRank picks the price from the periods' grades, lowest first, so that one lull does not make the air free.
+	priceRank = 2
+	// Urgent items get one part in urgentPart of the channel, which they can save up for urgentSavings.
+	urgentPart, urgentSavings = 10, 10 * time.Second
+)
+
+// load is how busy the channel has lately been.
+type load struct {
+	activeAt, activeSince time.Duration
+	number                int64
+	periods               [loadPeriods]struct{ pieces, waited, grades int }
+	price                 Grade
+	urgentPaid            time.Duration // when the share of urgent items will have made up for those sent
+}
+
+func (l *load) active(now, period time.Duration) {
+	if now > l.activeAt+2*period {
+		l.activeSince = now
+	}
+	l.activeAt = now
+}
+
+func (s *Scheduler) carried(now time.Duration, label Label) {
+	s.rollLoad(now)
+	s.load.active(now, s.clock.period)
+	if label.Grade == Urgent {
+		s.load.urgentPaid = max(s.load.urgentPaid, now) + urgentPart*s.frameTime
+	}
+	p := &s.load.periods[s.load.number%loadPeriods]
+	if label.Next > 0 {
+		p.waited++
+	}
+	p.pieces, p.grades = p.pieces+1, p.grades+int(min(label.Grade, label.Next, Urgent))
+}
+
+func (s *Scheduler) rollLoad(now time.Duration) {
+	l, number := &s.load, s.clock.number(now)
+	if number == l.number {
+		return
+	}
+	var means [loadPeriods]Grade
+	for at := range int64(loadPeriods) {
+		p := &l.periods[(number+at)%loadPeriods]
+		if at <= loadPeriods-(number-l.number) && p.waited > p.pieces/2 {
+			means[at] = Grade(p.grades / p.waited)
+		}
+		if at == 0 || at > loadPeriods-(number-l.number) {
+			p.pieces, p.waited, p.grades = 0, 0, 0
+		}
+	}
+	slices.Sort(means[:])
+	l.number, l.price = number, means[priceRank]
+}
+
+// Price is about the grade of what has lately had to wait for the air here, or 0 if nothing has.
+func (s *Scheduler) Price(now time.Duration) Grade {
+	s.rollLoad(now)
+	return s.load.price
+}
+
+// UrgentRoom reports whether urgent items are within their share here.
+func (s *Scheduler) UrgentRoom(now time.Duration) bool { return s.load.urgentPaid < now+urgentSavings }
+
+// Spare reports whether nothing of much worth has lately needed the channel.
+func (s *Scheduler) Spare(now time.Duration) bool { return s.Price(now) < Idle }
+
+// Busy reports whether the channel has been in use for several periods on end. Until then nobody needs a window.
+func (s *Scheduler) Busy(now time.Duration) bool {
+	l := &s.load
+	return now <= l.activeAt+2*s.clock.period && now > l.activeSince+loadPeriods*s.clock.period
+}

@@ -1,0 +1,255 @@
+package air
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	maxSpeakers = 24
+	// Writes come first in one period of WritesEvery, and copies in one of copiesEvery.
+	WritesEvery, copiesEvery = 4, 16
+)
+
+var (
+	// Handover is how many pieces before its end a transfer lets the next speaker begin, so that the air is never empty.
+	Handover = int(tune.F("handover", 3))
+	// interruptMargin is how much worthier a copy must be to break into another.
+	interruptMargin = int(tune.F("interrupt", 8))
+	// handoverMargin is how much worthier it must be than what the speaker would send next.
+	handoverMargin = int(tune.F("hmargin", 0))
+	trust          = tune.F("trust", 0.6)
+	luckPer        = tune.F("luck", 1)
+	bidLuck        = tune.F("bidluck", 1)
+	silenceFrames  = time.Duration(tune.F("silence", 6))
+)
+
+// Label is what each piece says of its sender's turn.
+type Label struct {
+	Grade  Grade
+	Next   Grade // of what the sender would send after this; 0 if nothing
+	Ending bool
+}
+
+// speaker is another device that was heard sending pieces, or bidding for the next turn.
+type speaker struct {
+	id item.DeviceID
+	Label
+	bid      bool
+	overlap  float32
+	at, pace time.Duration
+}
+
+type turn struct {
+	speakers []speaker
+	sentAt   time.Duration
+	grade    Grade // of the latest piece sent
+	begun    bool  // only one piece of this turn has been sent
+	silenced speaker
+	bid      lasting       // this device's
+	waitFrom time.Duration // since when it could have begun or bid, or 0
+	luck     float64
+}
+
+// Heard takes the label of a neighbour's piece. overlap says how far the two reach the same listeners:
+// this device is silent while worthier speakers' overlaps add up to 1.
+func (s *Scheduler) Heard(now time.Duration, from item.DeviceID, label Label, overlap float32) {
+	s.carried(now, label)
+	s.note(speaker{id: from, Label: label, overlap: overlap, at: now})
+}
+
+// HearBid takes a neighbour's word that it will speak next.
+func (s *Scheduler) HearBid(now time.Duration, from item.DeviceID, r *wire.Reader, overlap float32) {
+	if grade := Grade(r.Byte()); r.OK() && overlap >= 1 {
+		s.note(speaker{id: from, Label: Label{Grade: grade, Next: grade, Ending: true}, bid: true, overlap: overlap, at: now})
+	}
+}
+
+func (s *Scheduler) note(heard speaker) {
+	t := &s.turn
+	heard.pace = max(t.silenced.pace, s.frameTime)
+	at := slices.IndexFunc(t.speakers, func(sp speaker) bool { return sp.id == heard.id })
+	if at >= 0 {
+		if last := t.speakers[at]; !last.bid && !heard.bid && heard.at < last.at+s.clock.period {
+			heard.pace = last.pace + (heard.at-last.at-last.pace)/4
+		}
+		t.speakers[at] = heard
+		return
+	}
+	t.speakers = slices.DeleteFunc(t.speakers, func(sp speaker) bool { return heard.at > sp.at+8*s.clock.period })
+	if len(t.speakers) == maxSpeakers {
+		t.speakers = slices.Delete(t.speakers, 0, 1)
+	}
+	t.speakers = append(t.speakers, heard)
+}
+
+// Rank orders grades in the present period. Mostly it is the grade, but each class has periods in which it comes first.
+func (s *Scheduler) Rank(now time.Duration, g Grade) int {
+	switch number := s.clock.number(now); {
+	case g >= Note:
+		return int(g) + 512
+	case number%WritesEvery == 1 && g.Class() == Write, number%copiesEvery == 0 && g >= Idle && g < Repair:
+		return int(g) + 256
+	}
+	return int(g)
+}
+
+// Interrupts reports whether a transfer of one grade should break into that of another.
+func Interrupts(grade, other Grade) bool {
+	return int(grade) > int(other)+interruptMargin || grade >= Urgent && grade > other
+}
+
+// Speaking reports whether this device has the turn.
+func (s *Scheduler) Speaking(now time.Duration) bool {
+	return now < s.resumed(s.turn.sentAt, now)+2*tick+s.Pace(now)*time.Duration(s.queue.frames+1)
+}
+
+// resumed returns when a speaker that was last active at some time could go on, given the windows.
+func (s *Scheduler) resumed(active, now time.Duration) time.Duration {
+	if began := s.clock.began(now); active > began-3*tick && s.Busy(now) {
+		return max(active, began+s.clock.window)
+	}
+	return active
+}
+
+// Room returns how many pieces of this grade may be queued now. If none, it says when to ask again, unless a frame
+// is heard or leaves before. rivals is about how many others could send the same. A transfer that is ending is not broken off.
+func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool, out *wire.Outbox) (frames int, again time.Duration) {
+	t, busy := &s.turn, s.Busy(now)
+	nextPeriod := s.clock.began(now) + s.clock.period
+	speaking := s.Speaking(now)
+	if until, next := s.outranked(now, grade, speaking); until > now && !(speaking && ending) {
+		t.sentAt = wire.LongAgo
+		if !next || t.bid.at(now) > 0 {
+			t.waitFrom = 0
+		} else if at := s.myMoment(now, grade, bidLuck*float64(s.neighbours)/2); at > now {
+			until = min(until, at)
+		} else {
+			tune.Add("bids", 1)
+			out.Add(wire.Bid, []byte{byte(grade)})
+			t.bid, t.waitFrom = lasting{grade, now + 4*s.clock.period}, 0
+		}
+		return 0, min(until, nextPeriod)
+	}
+	if busy && s.Quiet(now) {
+		return 0, s.clock.began(now) + s.clock.window
+	}
+	if s.sitsOut(now, grade) {
+		if speaking {
+			t.sentAt = now
+		}
+		return 0, min(nextPeriod, now+2*tick)
+	}
+	if !speaking {
+		if t.bid.at(now) == 0 {
+			if now < t.silenced.at+2*s.clock.period && grade < Urgent {
+				rivals = max(rivals, s.neighbours/2)
+			}
+			if at := s.myMoment(now, grade, luckPer*float64(rivals)); at > now {
+				return 0, at
+			}
+		}
+		t.begun = t.bid.at(now) == 0
+		return max(min(2-s.queue.frames, 1), 0), wire.Never // one piece, so that two who begin together find out cheaply
+	}
+	if t.begun && s.queue.frames > 0 {
+		return 0, wire.Never
+	}
+	t.begun = false
+	return max(s.depth(now, busy)-s.queue.frames, 0), wire.Never
+}
+
+// outranked returns until when other speakers keep this device silent, and whether it should speak after them.
+func (s *Scheduler) outranked(now time.Duration, grade Grade, speaking bool) (until time.Duration, next bool) {
+	t, rank := &s.turn, s.Rank(now, grade)
+	// The voice that this device shares is with whoever was heard last.
+	var voice *speaker
+	for at := range t.speakers {
+		if sp := &t.speakers[at]; !sp.bid && sp.overlap >= 1 && (voice == nil || sp.at > voice.at || sp.at == voice.at && sp.Grade > voice.Grade) {
+			voice = sp
+		}
+	}
+	until, next = wire.Never, grade < Urgent
+	var overlap float32
+	for at := range t.speakers {
+		sp := &t.speakers[at]
+		gone := s.gone(now, sp, voice)
+		if now >= gone || s.plain && sp.Grade < Repair {
+			continue
+		}
+		other, follows := s.Rank(now, sp.Grade), s.Rank(now, sp.Next)
+		if sp.Next < Urgent && !sp.bid && t.bid.at(now) == 0 {
+			follows += handoverMargin
+		}
+		switch {
+		case sp.bid && speaking && t.grade == grade:
+			continue // it waits for the end of this transfer
+		case sp.Ending:
+			other = follows
+		case !speaking && other < rank && sp.Grade < Urgent && !Interrupts(grade, sp.Grade):
+			other = rank + 1
+		}
+		if next = next && (follows < rank || sp.overlap < 1); other < rank || other == rank && sp.id > s.self && (speaking || sp.bid) {
+			continue
+		}
+		if sp.Grade >= Urgent || grade >= Urgent {
+			overlap++
+		} else {
+			overlap += sp.overlap
+		}
+		if until = min(until, gone); !sp.bid && sp.overlap >= 1 {
+			t.silenced = *sp
+		}
+	}
+	if overlap < 1 {
+		return now, false
+	}
+	return until, next && voice != nil && !voice.Ending && now < s.gone(now, voice, voice) && voice.Grade < Urgent
+}
+
+// gone returns when a speaker that is not heard again is taken to have stopped.
+func (s *Scheduler) gone(now time.Duration, sp, voice *speaker) time.Duration {
+	switch {
+	case sp.bid && voice != nil:
+		// A bid stands until a little after the transfer in which it was made.
+		if !voice.Ending && now < s.gone(now, voice, voice) {
+			return sp.at + 4*s.clock.period
+		}
+		return min(sp.at+4*s.clock.period, s.resumed(max(sp.at, voice.at), now)+3*tick+2*voice.pace)
+	case sp == voice && !sp.Ending && s.Busy(now) && sp.Grade < Urgent:
+		return s.resumed(sp.at, now) + time.Duration(trust*float64(s.clock.period)) // it may be starved, or sitting out
+	case sp == voice:
+		return s.resumed(sp.at, now) + 2*tick + silenceFrames*sp.pace
+	}
+	return s.resumed(sp.at, now) + 2*tick + 2*sp.pace
+}
+
+// myMoment spreads out those who could begin or bid at the same time, the worthiest first.
+func (s *Scheduler) myMoment(now time.Duration, grade Grade, rivals float64) time.Duration {
+	t := &s.turn
+	if t.waitFrom == 0 || now > t.waitFrom+4*s.clock.period {
+		t.waitFrom, t.luck = now, s.rand.Float64()
+	}
+	wait, pace := time.Duration(0), s.frameTime
+	if last := &t.silenced; now < last.at+2*s.clock.period && grade < Urgent {
+		pace = max(pace, last.pace)
+		wait = max(tick, 2*pace) * time.Duration(min(max(int(last.Grade)+Octave-int(grade), 0), 4*Octave)) / Octave
+	}
+	return t.waitFrom + wait + time.Duration(t.luck*rivals*float64(pace)/3)
+}
+
+// Sent counts a piece that this device has queued.
+func (s *Scheduler) Sent(now time.Duration, label Label) {
+	s.carried(now, label)
+	t := &s.turn
+	if t.sentAt, t.grade, t.waitFrom = now, label.Grade, 0; !t.begun {
+		t.bid.until = 0
+	}
+	if label.Ending {
+		t.grade = 0
+	}
+}

@@ -1,0 +1,74 @@
+package cache
+
+import (
+	"math"
+	"slices"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+)
+
+// Duty is a reason to hold an item that no policy knows of.
+type Duty byte
+
+// The duties.
+const (
+	NoDuty Duty = iota
+	Small       // a new version that costs about as little as its notice
+	Scarce      // few others hold it, so it may save a repair, or outlast the crew that wrote it
+	Urgent
+	duties
+)
+
+// dutyPart is the part of the budget that Scarce copies, and Urgent ones, can each keep from eviction.
+const dutyPart = 10
+
+// dutyReads is what each duty is worth on the air.
+var dutyReads = [duties]float32{Small: 1, Scarce: 0.05, Urgent: 50}
+
+// SetDuty gives an item a duty, or ends it.
+func (c *Cache) SetDuty(i store.Index, d Duty) {
+	if missing := int(i) + 1 - len(c.duties); missing > 0 && d != NoDuty {
+		c.duties = append(c.duties, make([]Duty, missing)...)
+	}
+	if int(i) < len(c.duties) {
+		c.duties[i] = d
+	}
+}
+
+// Duty returns what SetDuty gave.
+func (c *Cache) Duty(i store.Index) Duty {
+	if int(i) < len(c.duties) {
+		return c.duties[i]
+	}
+	return NoDuty
+}
+
+// dutiful reports whether a duty would get an item into the cache.
+func (c *Cache) dutiful(i store.Index) bool {
+	d := c.Duty(i)
+	if d == NoDuty || d != Urgent && (flag(c.declined, i) || c.evictedLately(i)) {
+		return false // it would come and go for ever
+	}
+	return (c.need(i) <= c.free() || d >= Scarce && c.dutyBytes[d]+c.need(i) <= c.view.BudgetBytes/dutyPart)
+}
+
+// protect lifts a copy above all ranks, if it has a duty that still has room.
+func (c *Cache) protect(r *ranked) {
+	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
+	if d >= Scarce && c.dutyBytes[d]+bytes <= c.view.BudgetBytes/dutyPart {
+		c.dutyBytes[d] += bytes
+		r.rank = math.MaxFloat32 / float32(2*(duties-d))
+	}
+}
+
+// protectVictims does so for the copies in order of rank.
+func (c *Cache) protectVictims() {
+	c.dutyBytes = [duties]int64{}
+	for at := range c.victims {
+		c.protect(&c.victims[at])
+	}
+	if c.dutyBytes != [duties]int64{} {
+		slices.SortFunc(c.victims, byFallingRank)
+	}
+}

@@ -1,0 +1,80 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+)
+
+const (
+	// urgentFor is how long after it was written an urgent version goes first and is not evicted.
+	urgentFor = 10 * time.Minute
+	// newFor is how long a version counts as new, and so is taken to a second group without waiting for idle air.
+	newFor = time.Hour
+	// safeHolders is how many devices should have a body, so that the loss of one is repaired without a transfer.
+	safeHolders = 3
+	dutiesEvery = 10 * time.Second
+)
+
+func (n *Node) urgent(i store.Index) bool {
+	e := n.store.Entry(i)
+	return n.now < e.SavedAt+urgentFor && e.Size <= item.MaxUrgentBytes && item.IsUrgent(n.store.Type(i))
+}
+
+// isNew leaves out what was saved before this start, or every start would set off a round of copying.
+func (n *Node) isNew(i store.Index) bool {
+	savedAt := n.store.Entry(i).SavedAt
+	return n.now < savedAt+newFor && savedAt > n.startedAt+tickEvery
+}
+
+// duty says why this device should hold an item that it may never read.
+func (n *Node) duty(i store.Index) cache.Duty {
+	e, holds := n.store.Entry(i), n.holdsCurrent(i)
+	switch {
+	case e.Deleted || e.Version == 0:
+		return cache.NoDuty
+	case n.urgent(i):
+		return cache.Urgent
+	case !n.provident:
+		return cache.NoDuty
+	case n.group.Contains(e.OwnerID) && n.inventory.Complete():
+		// A holder stays while the group needs it. One more comes forward if there are too few.
+		if holders, next := n.exchange.Holders(i); holders > 0 && holders < safeHolders && (holds || next == n.self) {
+			return cache.Scarce
+		}
+	case holds && n.isNew(i):
+		if holders, _ := n.exchange.Holders(i); holders < safeHolders {
+			return cache.Scarce
+		}
+	}
+	if !holds && n.isNew(i) && transfer.WholeBytes(e.Size) <= transfer.PieceBytes {
+		return cache.Small
+	}
+	return cache.NoDuty
+}
+
+// takeDuty follows up a new version.
+func (n *Node) takeDuty(i store.Index) (wanted bool) {
+	d := n.duty(i)
+	n.cache.SetDuty(i, d)
+	if n.store.Entry(i).OwnerID == n.self && n.isNew(i) && n.provident {
+		n.exchange.Export(i)
+	}
+	return d == cache.Urgent || d == cache.Small
+}
+
+// reviewDuties looks again at the items that have a duty, are held, or are the group's own.
+func (n *Node) reviewDuties() {
+	if n.now < n.dutiesDue {
+		return
+	}
+	n.dutiesDue = n.now + max(dutiesEvery, time.Duration(n.store.Len())*time.Second/2000)
+	for i := range store.Index(n.store.Len()) {
+		if n.cache.Duty(i) != cache.NoDuty || n.inventory.Holds(i) || n.inventory.Near(i) && n.group.Contains(n.store.Entry(i).OwnerID) {
+			n.cache.SetDuty(i, n.duty(i))
+		}
+	}
+}

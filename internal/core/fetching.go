@@ -1,0 +1,56 @@
+package core
+
+import (
+	"time"
+
+	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/exchange"
+	"example.com/cairn/internal/inventory"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+)
+
+func (n *Node) assembleExchange(scratchBytes int) {
+	c, out := n.config, &n.radio.out
+	n.inventory = inventory.New(inventory.Config{Self: n.self, Store: n.store, Links: n.links, Out: out, Member: n.member})
+	n.transfers = transfer.New(transfer.Config{
+		Store: n.store, Identity: c.Identity, Rand: n.rand, Out: out, Host: transferHost{n}, ScratchBytes: scratchBytes, Plain: c.Plain, Count: n.count,
+	})
+	n.exchange = exchange.New(exchange.Config{
+		Self: n.self, Store: n.store, Links: n.links, Air: n.air, Transfers: n.transfers, Inventory: n.inventory,
+		Host: exchangeHost{n}, Rand: n.rand, Out: out, Plain: c.Plain, Count: n.count,
+	})
+	n.cache.Prospect = n.exchange.Prospect
+}
+
+// exchangeHost tells the exchange what items are worth.
+type exchangeHost struct{ *Node }
+
+func (n exchangeHost) Worth(i store.Index) (w exchange.Worth) {
+	n.noteNewItems()
+	w.Each, w.Group, w.Own = n.cache.Worth(i)
+	return w
+}
+
+func (n exchangeHost) WorthElsewhere(i store.Index, member bool) (reads, rank float32) {
+	n.noteNewItems()
+	return n.cache.WorthElsewhere(i, member)
+}
+
+func (n exchangeHost) Wishes() []store.Index { return n.cache.Wishes() }
+
+func (n exchangeHost) Wished(i store.Index) bool { return n.cache.Wished(i) }
+
+func (n exchangeHost) GroupOf(id item.DeviceID) uint32 {
+	if n.ungrouped {
+		return uint32(id)
+	}
+	return n.group.Of(id)
+}
+
+func (n exchangeHost) Withholds(i store.Index) bool { return n.doubts(i) }
+
+func (n exchangeHost) Urgent(i store.Index) bool { return n.cache.Duty(i) == cache.Urgent }
+
+func (n exchangeHost) RepairSlack() time.Duration { return n.keeper.Slack() }

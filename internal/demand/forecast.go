@@ -1,0 +1,29 @@
+package demand
+
+// forecastShare is the share of its reads that a group is credited with for the place that it expects to go to.
+const forecastShare = 0.3
+
+// leastReadRate stands in for the reads of a group that has made none yet.
+const leastReadRate = 0.01
+
+// Expect says whether a forecast covers an item.
+func (m *Model) Expect(i int, expected bool) {
+	if e := &m.items[i]; e.expected != expected {
+		if e.expected = expected; expected {
+			m.expected++
+		} else {
+			m.expected--
+		}
+	}
+}
+
+// weighForecast shares out the forecast's reads among its items, by their popularity.
+func (m *Model) weighForecast() {
+	var sum float32
+	for i := 0; m.expected > 0 && i < len(m.items); i++ {
+		if e := &m.items[i]; e.expected {
+			sum += m.popularity(e)
+		}
+	}
+	m.perExpected = forecastShare * max(m.readRate(), leastReadRate) / max(sum, priorReads)
+}

@@ -1,0 +1,14 @@
+package demand
+
+import "example.com/cairn/internal/tune"
+
+// chanceMisses is how many of an item's latest misses may be chance.
+var chanceMisses = float32(tune.F("chance", 3))
+
+// Missed notes that a read in earshot found no copy on the reader's device.
+func (m *Model) Missed(i int) { m.items[i].count[missed] += m.unit[missed] }
+
+// MissRate returns how often a second an item is being missed in earshot, which shows in seconds where Rate takes a minute.
+func (m *Model) MissRate(i int) float32 {
+	return max(m.items[i].count[missed]/m.unit[missed]-chanceMisses, 0) / float32(tallyMemory[missed])
+}

@@ -1,0 +1,176 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// errandLife is how long a pull stands unless it is repeated.
+	errandLife = 8 * time.Second
+	maxErrands = 256
+	// writeMemory is the time over which an owner's writes count against its next.
+	writeMemory = 5 * time.Second
+	// A write makes others give way if at the present pace it would take longer than this.
+	writeTime = 3500 * time.Millisecond
+	// A repair does so with less than this to spare.
+	shortSlack = 40 * time.Second
+)
+
+// errand is the sending of a version to the device that is to become its second holder.
+type errand struct {
+	transfer.Ref
+	to      item.DeviceID
+	base    transfer.Base
+	write   bool
+	missing int // as the device has said, or 0 for all
+	since   time.Duration
+	until   time.Duration
+	pieces  int              // to send, until there is a stream
+	stream  *transfer.Stream // nil until it is begun
+}
+
+func (e *errand) left() int {
+	if e.stream != nil {
+		return e.stream.Left
+	}
+	return e.pieces
+}
+
+type errands struct {
+	list    []*errand
+	written float64 // pieces of writes, fading over writeMemory
+	at      time.Duration
+}
+
+func (es *errands) superseded(ref transfer.Ref) {
+	es.list = slices.DeleteFunc(es.list, func(e *errand) bool { return e.Key == ref.Key && e.Version < ref.Version })
+}
+
+func (es *errands) lately(now time.Duration) float64 {
+	if now != es.at {
+		es.written, es.at = es.written*math.Exp(-float64(now-es.at)/float64(writeMemory)), now
+	}
+	return es.written
+}
+
+// HearPulls takes a neighbour's requests for the versions that it is to keep.
+func (x *Exchange) HearPulls(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	es := &x.errands
+	for r.More() {
+		asked, e := readPull(r)
+		bytes := x.Transfers.DeltaBytes(e.Ref, e.base)
+		if !r.OK() || asked != x.Self || bytes == 0 && !x.Transfers.Has(e.Ref) {
+			continue
+		}
+		if bytes == 0 {
+			e.base, bytes = 0, x.Transfers.Size(e.Ref)
+		}
+		e.to, e.since, e.until, e.pieces = from, now, now+errandLife, transfer.Pieces(bytes)
+		at := slices.IndexFunc(es.list, func(old *errand) bool { return old.Ref == e.Ref && old.to == from })
+		switch {
+		case at >= 0 && es.list[at].base == e.base && es.list[at].left() > 0:
+			es.list[at].until, es.list[at].write = e.until, e.write
+			continue
+		case at >= 0:
+			e.since = es.list[at].since
+			es.list[at] = &e
+		case len(es.list) < maxErrands:
+			es.list = append(es.list, &e)
+		}
+		if e.missing > 0 {
+			e.pieces = min(e.pieces, e.missing)
+		}
+	}
+}
+
+// Pulled reports whether a device that is to keep an item has asked for it here.
+func (x *Exchange) Pulled(now time.Duration, key item.Key) bool {
+	return slices.ContainsFunc(x.errands.list, func(e *errand) bool { return e.Key == key && now <= e.until && e.left() > 0 })
+}
+
+// single reports whether this device knows of no other holder of the item that it has pinned.
+func (x *Exchange) single(key item.Key) bool {
+	i, known := x.Store.Find(key)
+	if !known {
+		return false
+	}
+	held, _ := x.Store.Held(i)
+	return held.Role == store.Pinned && held.Partner == 0
+}
+
+func (x *Exchange) errandGrade(now time.Duration, e *errand) (grade air.Grade) {
+	if e.write {
+		grade = air.WriteGrade(e.left() + int(x.errands.lately(now)))
+	}
+	if x.single(e.Key) { // a write stands in for the repair of what it replaces
+		return max(grade, air.RepairGrade(x.Host.RepairSlack()))
+	}
+	return max(grade, air.Repair)
+}
+
+// nextErrand returns the errand that goes first, its grade, and the best grade among the others.
+func (x *Exchange) nextErrand(now time.Duration) (first *errand, grade, after air.Grade) {
+	es := &x.errands
+	es.list = slices.DeleteFunc(es.list, func(e *errand) bool { return now > e.until })
+	for _, e := range es.list {
+		if e.left() <= 0 {
+			continue
+		}
+		g := x.errandGrade(now, e)
+		if e.write && now+time.Duration(e.left())*x.Air.Pace(now) > e.since+writeTime && (x.Air.Pace(now) > x.Air.FrameTime()*3/2 || now > e.since+writeTime) ||
+			g.Class() == air.Pressed && x.Host.RepairSlack() < shortSlack {
+			x.Air.Short(now, g)
+		}
+		if rank, best := x.Air.Rank(now, g), x.Air.Rank(now, grade); first == nil || rank > best || rank == best && e.left() < first.left() {
+			first, grade, after = e, g, max(after, grade)
+		} else {
+			after = max(after, g)
+		}
+	}
+	return first, grade, after
+}
+
+func (x *Exchange) sendErrand(now time.Duration, e *errand, grade, next air.Grade) {
+	if e.stream == nil {
+		if e.stream = x.Transfers.Open(now, e.Ref, e.base, e.missing == 0 && e.since+errandLife == e.until); e.stream == nil {
+			e.pieces = 0
+			return
+		}
+		needed := transfer.Pieces(e.stream.Bytes())
+		if e.missing > 0 {
+			needed = min(needed, e.missing)
+		}
+		// Little air is spent on loss that may not happen: the device will say what it lacks.
+		e.stream.Left = piecesFor(needed, max(float32(x.Links.Quality(e.to)), 0.5)/2+0.49)
+	}
+	tune.Add("tx_errand", 1)
+	x.Air.Sent(now, x.Transfers.Send(e.stream, grade, next, e.to, nil).Label)
+	if x.sending.airedAt = now; e.write {
+		x.errands.written = x.errands.lately(now) + 1
+	}
+	if e.stream.Left <= 0 {
+		e.stream, e.pieces = nil, 0
+		x.noteSent(now, e.Ref)
+	}
+}
+
+// noteSent remembers that the neighbours have had the chance to overhear a version.
+func (x *Exchange) noteSent(now time.Duration, ref transfer.Ref) {
+	x.airings = append(x.airings, airing{Airing: transfer.Airing{Ref: ref, From: x.Self}, at: now, ended: true})
+}
+
+// Carries reports whether a write of so many bytes has a fair chance of getting the air within its wait.
+func (x *Exchange) Carries(now time.Duration, bytes int, wait time.Duration) bool {
+	pieces := transfer.Pieces(bytes)
+	return air.WriteGrade(pieces) >= air.Note || x.Air.Shortage(now).Class() != air.Pressed ||
+		time.Duration(pieces)*x.Air.FrameTime()*air.WritesEvery < wait/2
+}

@@ -1,0 +1,110 @@
+package exchange
+
+import (
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+// The member that lacks least of an item that no member has whole asks the others for the pieces that they have heard.
+
+const (
+	// poolBytes is the size of such a request.
+	poolBytes = 52
+	// poolPause is how long a member waits for each share of the item that it lacks, so that the best placed asks first.
+	poolPause = 10 * time.Second
+)
+
+var (
+	// Beyond this share missing, the others seldom have the rest.
+	poolUpTo = float32(tune.F("pool", 0.7))
+	// poolChance is how often they have it.
+	poolChance = float32(tune.F("poolchance", 0.6))
+)
+
+// pool is a member's request.
+type pool struct {
+	from    item.DeviceID
+	has     transfer.PieceSet
+	missing int
+	grade   air.Grade
+	until   time.Duration
+}
+
+// askMembers makes the request that is worth most, and reports whether there was one.
+func (x *Exchange) askMembers(now time.Duration, least int) bool {
+	var best *entry
+	var asked pool
+	for ref, progress := range x.Transfers.Unfinished() {
+		share := float32(progress.Missing) / float32(progress.Pieces)
+		if share > poolUpTo || now < progress.At+x.Air.Period()+time.Duration(share*float32(poolPause)) {
+			continue
+		}
+		i, known := x.Store.Find(ref.Key)
+		if !known || x.ref(i) != ref {
+			continue
+		}
+		if e := x.table.find(i); e != nil && (e.onAir > 0 || e.pool != nil && now < e.pool.until || e.pooledAt > progress.At) || x.source(now, i).inGroup {
+			continue
+		}
+		grade := air.CopyGrade(x.Host.Worth(i).Group*poolChance, max(progress.Missing, progress.Pieces/8)*transfer.PieceBytes)
+		if int(grade) >= least && grade > asked.grade {
+			best, asked = x.table.entry(i), pool{missing: progress.Missing, grade: grade}
+		}
+	}
+	if best == nil {
+		return false
+	}
+	ref, w := x.ref(best.index), wire.Writer{}
+	w.Fixed(uint64(ref.Key), 8)
+	w.Raw([]byte{byte(asked.missing), byte(asked.grade)})
+	has := x.Transfers.Gathered(ref)
+	has.Write(&w)
+	x.Out.Add(wire.Pool, w)
+	x.Air.Spend(poolBytes)
+	tune.Add("pool_asked", 1)
+	best.pooledAt = now
+	return true
+}
+
+// HearPool takes a member's request for pieces.
+func (x *Exchange) HearPool(now time.Duration, from item.DeviceID, r *wire.Reader) {
+	i, known := x.Store.Find(item.Key(r.Fixed(8)))
+	p := pool{from: from, missing: int(r.Byte()), grade: min(air.Grade(r.Byte()), air.Urgent-1), has: transfer.ReadPieceSet(r), until: now + wantLife}
+	if known && r.OK() && x.audience.member(from) {
+		e := x.table.entry(i)
+		e.pool, e.pooledAt = &p, now
+		x.offer(e)
+	}
+}
+
+// share returns the pieces that this device could add to a member's, or nil.
+func (x *Exchange) share(now time.Duration, e *entry) *transfer.Stream {
+	if p := e.pool; p != nil && now < p.until && p.missing > 0 && now > e.inGroupAt+spreadFor {
+		return x.Transfers.Beyond(x.ref(e.index), &p.has, p.missing+p.missing/16+1)
+	}
+	return nil
+}
+
+// planShare lets the member who can add most go first.
+func (x *Exchange) planShare(now time.Duration, e *entry) plan {
+	s := x.share(now, e)
+	if s == nil {
+		return plan{}
+	}
+	p := e.pool
+	lower := min(air.Octave*max(p.missing-s.Left, 0)/p.missing, int(p.grade)-1)
+	return plan{grade: p.grade - air.Grade(lower), pieces: s.Left, to: p.from, pooled: true}
+}
+
+// added counts a piece that the member has probably heard.
+func (p *pool) added(index int) {
+	if p != nil && !p.has.Has(index) {
+		p.has.Add(index)
+		p.missing--
+	}
+}

@@ -1,0 +1,117 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// slowestPull bounds the pause between two requests, which grows while nothing comes.
+const slowestPull = 3 * time.Second
+
+// pull asks one neighbour for a version of which this device is to become the second holder.
+type pull struct {
+	transfer.Ref
+	from  item.DeviceID
+	write bool
+	due   time.Duration
+	since time.Duration
+	began time.Duration // of the present wait for pieces
+}
+
+// Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
+func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
+	if p := x.pull(ref); p != nil {
+		p.from, p.write = from, write
+	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
+		x.pulls = append(x.pulls, &pull{ref, from, write, now, now, now})
+	}
+}
+
+// Abandon ends Collect.
+func (x *Exchange) Abandon(key item.Key) {
+	x.pulls = slices.DeleteFunc(x.pulls, func(p *pull) bool { return p.Key == key })
+}
+
+// Collecting reports whether Collect is pulling this version.
+func (x *Exchange) Collecting(ref transfer.Ref) bool { return x.pull(ref) != nil }
+
+func (x *Exchange) pull(ref transfer.Ref) *pull {
+	for _, p := range x.pulls {
+		if p.Ref == ref {
+			return p
+		}
+	}
+	return nil
+}
+
+// pullAgain asks for the rest of a version whose sender has stopped.
+func (x *Exchange) pullAgain(now time.Duration, ref transfer.Ref) {
+	if p := x.pull(ref); p != nil {
+		p.due, p.began = now, now
+	}
+}
+
+func (x *Exchange) stepPulls(now time.Duration) time.Duration {
+	due, batch := wire.Never, wire.NewBatch(wire.Pull)
+	for _, p := range x.pulls {
+		if now >= p.due {
+			x.stepPull(now, p, &batch)
+		}
+		due = min(due, p.due)
+	}
+	batch.Flush(x.Out)
+	return due
+}
+
+func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
+	pause := x.Air.Period() / 2
+	if !p.write {
+		pause = 2 * x.Air.Period()
+	}
+	progress, _ := x.Transfers.Progress(p.Ref)
+	// Its sender cannot know if senders that it does not sense drown its pieces here.
+	if p.write && now > p.since+writeTime {
+		x.Air.Short(now, air.Write)
+	} else if now > p.began+errandLife || now > p.since+2*errandLife {
+		x.Air.Short(now, air.Repair)
+	}
+	if progress.Missing > 0 && now < progress.At+pause && p.began < now {
+		p.due, p.began = progress.At+pause, progress.At
+		return
+	}
+	e := errand{Ref: p.Ref, write: p.write, missing: progress.Missing}
+	if i, known := x.Store.Find(p.Key); known && (progress.Missing == 0 || progress.Delta) && !x.Transfers.HasDeltas(p.Ref) {
+		e.base = x.base(i, p.Version)
+	}
+	if !x.Transfers.TooLarge(now, p.Ref) {
+		writePull(&batch.Writer, p.from, e)
+		batch.End(x.Out)
+	}
+	if p.due = now + min(max(pause, (now-p.began)/2), slowestPull); p.due > now+x.Air.Period() {
+		p.due = x.pullBeat.After(now, p.due-now, x.Rand)
+	}
+}
+
+func writePull(w *wire.Writer, to item.DeviceID, e errand) {
+	w.Fixed(uint64(to), 4)
+	w.Fixed(uint64(e.Key), 8)
+	w.Version(uint64(e.Version))
+	w.Fixed(uint64(e.base), 2)
+	if e.write {
+		w.Uint(uint64(e.missing)<<1 | 1)
+	} else {
+		w.Uint(uint64(e.missing) << 1)
+	}
+}
+
+func readPull(r *wire.Reader) (to item.DeviceID, e errand) {
+	to, e.Key, e.Version, e.base = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version()), transfer.Base(r.Fixed(2))
+	rest := r.Uint(1 << 10)
+	e.missing, e.write = int(rest>>1), rest&1 != 0
+	return to, e
+}

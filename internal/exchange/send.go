@@ -1,0 +1,232 @@
+package exchange
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+// sending is what this device could send, and is sending.
+type sending struct {
+	offers  []*entry // wanted, and here
+	best    *entry   // of those, when they were last compared
+	chosen  bool     // best is up to date
+	checked time.Duration
+	job     *job
+	airedAt time.Duration
+}
+
+// job is a plan that has been begun.
+type job struct {
+	plan
+	entry  *entry
+	stream *transfer.Stream
+	sent   int
+	last   transfer.Airing
+	sentAt time.Duration
+}
+
+// offer has an entry's plan worked out again, and reports whether this device holds the item.
+func (x *Exchange) offer(e *entry) (has bool) {
+	s, ref := &x.sending, x.ref(e.index)
+	has = x.Inventory.Holds(e.index) || x.Transfers.Passing(ref) || x.upToDate(e.index)
+	if len(e.wants) > 0 && (has || x.Transfers.HasDeltas(ref)) || e.pool != nil && !has {
+		if e.stale, s.chosen = true, false; !e.offered {
+			e.offered, s.offers = true, append(s.offers, e)
+		}
+	}
+	return has
+}
+
+// next returns the offer with the highest grade, other than the one being sent, or nil.
+func (x *Exchange) next(now time.Duration) *entry {
+	s := &x.sending
+	if now > s.checked+x.Air.Period() { // links change, and wants lapse
+		s.chosen = false
+	}
+	for fresh := (*entry)(nil); !s.chosen; {
+		s.best = nil
+		s.offers = slices.DeleteFunc(s.offers, func(e *entry) bool {
+			if e.stale {
+				e.stale, e.grade = false, x.plan(now, e).grade
+			}
+			if e.onAir == 0 && (s.job == nil || e != s.job.entry) && e.grade > 0 && (s.best == nil || e.grade > s.best.grade) {
+				s.best = e
+			}
+			e.offered = e.grade > 0
+			return !e.offered
+		})
+		if s.chosen, s.checked = s.best == nil || s.best == fresh, now; !s.chosen {
+			fresh = s.best
+			was := fresh.grade
+			fresh.grade = x.plan(now, fresh).grade
+			s.chosen = fresh.grade >= was
+		}
+	}
+	if s.best != nil && s.best.onAir > 0 {
+		s.chosen = false
+		return x.next(now)
+	}
+	return s.best
+}
+
+// Send queues pieces for as long as this device has the turn, and returns when to call it again.
+func (x *Exchange) Send(now time.Duration) time.Duration {
+	s := &x.sending
+	for {
+		var next air.Grade
+		e := x.next(now)
+		if e != nil {
+			next = e.grade
+		}
+		x.reviewJob(now, next)
+		grade, rivals, ending := next, 0, false
+		if s.job != nil {
+			grade, ending = s.job.grade, s.job.stream.Left <= air.Handover
+		} else if e != nil {
+			rivals = x.source(now, e.index).holders
+		}
+		errand, errandGrade, afterErrand := x.nextErrand(now)
+		if errand != nil && x.Air.Rank(now, errandGrade) >= x.Air.Rank(now, grade) {
+			next, grade, rivals, ending = max(grade, afterErrand), errandGrade, 0, errand.left() <= air.Handover
+		} else {
+			errand, next = nil, max(next, errandGrade)
+		}
+		if grade == 0 {
+			return wire.Never
+		}
+		room, again := x.Air.Room(now, grade, rivals, ending, x.Out)
+		switch {
+		case room == 0:
+			if s.job != nil && s.job.sent <= 2 && !x.Air.Speaking(now) {
+				x.endJob(now) // another began at the same moment, and by its end there may be a better choice
+			}
+			return again
+		case errand != nil:
+			x.sendErrand(now, errand, grade, next)
+		case s.job == nil:
+			x.begin(now, e)
+		default:
+			x.sendPiece(now, next)
+		}
+	}
+}
+
+// reviewJob gives up the job if nobody wants it any more, or something far worthier waits.
+func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
+	j := x.sending.job
+	if j == nil {
+		return
+	}
+	wanted := j.pooled || j.stream.Ending() || slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.stands(now) })
+	if !wanted || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.grade) && !j.stream.Ending() {
+		tune.Add("job_broken", 1)
+		x.endJob(now)
+	}
+}
+
+// reweigh ends the job if what has been heard of its item leaves it much less to gain.
+func (x *Exchange) reweigh(now time.Duration, e *entry) {
+	if j := x.sending.job; j != nil && j.entry == e && !j.pooled && j.stream.Left > air.Handover {
+		if x.weigh(now, e, j.base, j.stream.Bytes()).grade+air.Octave < j.grade {
+			tune.Add("job_objected", 1)
+			j.stream.Left = 1 // the last piece hands over the turn
+		}
+	}
+}
+
+func (x *Exchange) begin(now time.Duration, e *entry) {
+	s := &x.sending
+	p := x.plan(now, e)
+	var stream *transfer.Stream
+	if p.pooled {
+		stream = x.share(now, e)
+		x.gains = x.gains[:0]
+	} else if p.grade > 0 {
+		stream = x.Transfers.Open(now, x.ref(e.index), p.base, !p.begun && now > e.airedAt+wantLife && !x.Air.Busy(now))
+	}
+	if stream != nil && !p.pooled {
+		p = x.weigh(now, e, p.base, stream.Bytes()) // it may have been compressed
+	}
+	if s.chosen = false; stream == nil || p.grade == 0 {
+		e.grade = 0
+		return
+	}
+	stream.Left, s.job = p.pieces, &job{plan: p, entry: e, stream: stream, sentAt: now}
+	x.riding.begin(x.gains, p.pieces)
+	tune.Add("jobs", 1)
+	if tune.Trace {
+		d := ""
+		for _, g := range x.gains {
+			d += fmt.Sprintf(" %x/%04x:q%.2f:%d:%.2g", g.listener.group>>24, uint32(g.listener.id)>>16, g.listener.quality, g.pieces, g.reads)
+		}
+		fmt.Printf("T %.2f %x/%04x BEGIN %x n=%d grade=%d pieces=%d base=%d pace=%v%s\n", (now - x.t0).Seconds(), x.audience.group>>24, uint32(x.Self)>>16, uint64(stream.Key)>>40, transfer.Pieces(stream.Bytes()), p.grade, p.pieces, p.base, x.Air.Pace(now)/1e6*1e6, d)
+	}
+}
+
+func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
+	j := x.sending.job
+	riders := x.riders(now, j)
+	if tune.On {
+		kind := "far"
+		if j.pooled {
+			kind = "pool"
+		} else if j.base != 0 {
+			kind = "delta"
+		} else if x.audience.member(j.to) {
+			kind = "near"
+		}
+		if j.begun {
+			kind += "_rest"
+		}
+		tune.Add("tx_"+kind, 1)
+		tune.Add("tx_riders", len(riders))
+		tune.Add(fmt.Sprintf("g%03d", j.grade/8*8), 1)
+	}
+	j.last = x.Transfers.Send(j.stream, j.grade, next, j.to, riders)
+	x.Air.Sent(now, j.last.Label)
+	j.entry.pool.added(j.last.Index)
+	j.sent, j.sentAt, x.sending.airedAt = j.sent+1, now, now
+	if x.endRides(now); j.stream.Left <= 0 {
+		x.endJob(now)
+	}
+}
+
+func (x *Exchange) endJob(now time.Duration) {
+	j := x.sending.job
+	x.dropJob(j.entry)
+	if tune.Trace {
+		fmt.Printf("T %.2f %x/%04x END %x sent=%d left=%d\n", (now - x.t0).Seconds(), x.audience.group>>24, uint32(x.Self)>>16, uint64(j.stream.Key)>>40, j.sent, j.stream.Left)
+	}
+	if j.sent > 0 {
+		j.entry.airedAt = now
+		j.last.From, j.last.Ending = x.Self, j.stream.Left <= 0
+		x.served(now, j.entry, j.last, j.sent)
+	}
+	x.offer(j.entry)
+}
+
+// dropJob stops sending an item.
+func (x *Exchange) dropJob(e *entry) {
+	if s := &x.sending; s.job != nil && s.job.entry == e {
+		s.job, s.chosen = nil, false
+	}
+	x.riding.drop(e.index)
+}
+
+// giveWay leaves an item to another holder who is heard sending it. The one that has the turn goes on.
+func (x *Exchange) giveWay(now time.Duration, a *airing) {
+	j := x.sending.job
+	if j == nil || j.entry != a.entry || a.Rider || a.Delta && j.base == 0 {
+		return
+	}
+	if j.stream.Touched(); x.covers(a.Airing, j.to) && (a.Grade > j.grade || a.Grade == j.grade && a.From < x.Self) {
+		tune.Add("job_gaveway", 1)
+		x.endJob(now)
+	}
+}

@@ -1,0 +1,102 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	maxEntries = 6000
+	maxWants   = 12
+)
+
+// entry is what the exchange knows of one item's current version.
+type entry struct {
+	index    store.Index
+	grade    air.Grade // of this device's plan to send it, when that was last worked out
+	offered  bool      // it is among the offers
+	stale    bool      // its grade must be worked out again
+	pursued  bool      // this device wants it whatever its wishes
+	exported bool      // it is among the exports
+	abroad   bool      // another group has said that it has it
+	inVain   uint8     // times that it has been asked for since anything came of that
+	onAir    uint8     // airings under way
+
+	wants     []want // the neighbours'
+	told      want   // this device's own latest
+	toldAt    time.Duration
+	promptAt  time.Duration // when to tell again without waiting for the next list, or 0
+	airedAt   time.Duration
+	pool      *pool
+	pooledAt  time.Duration // when a member last asked for its pieces
+	inGroupAt time.Duration // when a member last said that the group has it
+	spreadAt  time.Duration // when a member last sent it
+	waiting   float32       // reads on this device,
+	deadline  time.Duration // until then
+}
+
+// table holds the entries of the items that anybody nearby wants.
+type table struct {
+	slots   []*entry // by item
+	entries []*entry
+}
+
+func (t *table) find(i store.Index) *entry {
+	if int(i) < len(t.slots) {
+		return t.slots[i]
+	}
+	return nil
+}
+
+// entry finds or makes an item's entry.
+func (t *table) entry(i store.Index) *entry {
+	if missing := int(i) + 1 - len(t.slots); missing > 0 {
+		t.slots = append(t.slots, make([]*entry, missing)...)
+	}
+	if t.slots[i] == nil {
+		t.slots[i] = &entry{index: i, toldAt: wire.LongAgo, airedAt: wire.LongAgo, spreadAt: wire.LongAgo, inGroupAt: wire.LongAgo, pooledAt: wire.LongAgo, deadline: wire.LongAgo}
+		t.entries = append(t.entries, t.slots[i])
+	}
+	return t.slots[i]
+}
+
+// put replaces a device's want. If there are too many, the one that is worth least goes.
+func (e *entry) put(now time.Duration, w want) {
+	at := slices.IndexFunc(e.wants, func(old want) bool { return old.from == w.from })
+	if at < 0 && len(e.wants) < maxWants {
+		e.wants = append(e.wants, w)
+		return
+	}
+	if at < 0 {
+		size := func(w *want) air.Grade {
+			if !w.stands(now) {
+				return 0
+			}
+			return max(w.each, w.once, w.waiting)
+		}
+		at = 0
+		for other := range e.wants {
+			if size(&e.wants[other]) < size(&e.wants[at]) {
+				at = other
+			}
+		}
+	}
+	e.wants[at] = w
+}
+
+// sweep drops the wants that have lapsed, and the entries that are left with nothing.
+func (x *Exchange) sweep(now time.Duration) {
+	t := &x.table
+	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
+		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
+		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
+			return false
+		}
+		t.slots[e.index] = nil
+		return true
+	})
+}
