@@ -195,10 +195,8 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	news := !e.told.stands(now) || e.told.waits(now) != w.waits(now) || e.told.flags&sourced != w.flags&sourced
 	next := e.toldAt + pause*time.Duration(1+min(e.inVain, 30))/2
 	switch {
-	case e.onAir > 0:
-		return 0 // its end brings another look
-	case !news && !x.Air.Spare(now) && grade < air.Urgent && repeats == 0:
-		return 0
+	case e.onAir > 0: // it may end without a piece having been of use here
+	case !news && !x.Air.Spare(now) && grade < air.Urgent && repeats == 0: // the air may be free again before its deadline
 	case !news && now < next:
 		return next
 	case !allowed || !x.affordable(now, e, &w, from):
