@@ -57,7 +57,7 @@ type Cache struct {
 	evictedSince  time.Duration
 	scratch       []ranked
 	rankedAt      time.Duration
-	backupBytes   int64 // at the last ranking
+	fixedBytes    int64 // of backups and kept copies, at the last ranking
 	edgeRank      float32
 	edgeFree      int64   // the free bytes for which edgeRank was found
 	cutoff        float32 // gain per byte below which an item was no wish at the last ranking
@@ -97,9 +97,9 @@ func (c *Cache) need(i store.Index) int64 {
 	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
 }
 
-// fits reports whether the backups leave room for an item. One that does not would be fetched and dropped for ever.
+// fits reports whether the backups and kept copies leave room for an item. One that does not would be fetched and dropped for ever.
 func (c *Cache) fits(i store.Index) bool {
-	return c.need(i) <= min(c.view.BudgetBytes-c.backupBytes, c.store.Room())
+	return c.need(i) <= min(c.view.BudgetBytes-c.fixedBytes, c.store.Room())
 }
 
 // Expects reports whether an item is stored whatever its rank.
@@ -213,10 +213,10 @@ func (c *Cache) Tick(now time.Duration) {
 	if now > c.evictedSince+evictedFor {
 		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
 	}
-	c.rankedAt, c.backupBytes = now, 0
+	c.rankedAt, c.fixedBytes = now, 0
 	for b := range c.store.Bodies() {
-		if b.Role != store.Copy && !c.own(b.Index) {
-			c.backupBytes += int64(b.Bytes)
+		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
+			c.fixedBytes += int64(b.Bytes)
 		}
 	}
 	if planner, ok := c.policy.(policy.Planner); ok {
