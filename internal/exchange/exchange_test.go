@@ -81,7 +81,7 @@ func TestAnotherWayIsFoundWhenARelayLeaves(t *testing.T) {
 	s.End()
 }
 
-func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
+func TestAskingForWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
 	// A plain device gives up with the read. Otherwise lru wishes for the item for a minute more.
 	for plain, wish := range map[bool]time.Duration{true: 0, false: time.Minute} {
 		sc := simtest.Row(20, simtest.Hop/3, 10_000)
@@ -105,7 +105,7 @@ func TestSeekingWhatNobodyHasCostsLittleAndEnds(t *testing.T) {
 	}
 }
 
-func TestACrewThatKeepsMissingDoesNotFillTheAirWithSeeks(t *testing.T) {
+func TestACrewThatKeepsMissingDoesNotFillTheAirWithWants(t *testing.T) {
 	const seconds, readsASecond = 30, 40
 	sc := simtest.Row(18, 2, slices.Repeat([]int{100}, seconds*readsASecond)...)
 	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
@@ -162,7 +162,7 @@ func TestMorePursuitsThanFitTakeTurnsAndLeaveRoomForReads(t *testing.T) {
 	})
 }
 
-func TestAHopelessWishIsSoughtSeldomOnIdleAir(t *testing.T) {
+func TestAHopelessWishIsToldSeldomOnIdleAir(t *testing.T) {
 	const reader = 2
 	sc := simtest.Row(4, simtest.Together, 10_000)
 	sc.Faults = []scenario.Fault{{Kind: scenario.Mute, Device: owner}, {Kind: scenario.Mute, Device: backup}}
@@ -177,26 +177,33 @@ func TestAHopelessWishIsSoughtSeldomOnIdleAir(t *testing.T) {
 	s.End()
 }
 
+// The link loses four frames in five, so no time is promised for the notice.
 func TestAnEditThatIsMuchReadFollowsItsNoticeOverAPoorLink(t *testing.T) {
 	const reader, edge = 2, 141
-	sc := simtest.Row(4, simtest.Together, 100_000)
-	sc.Radio.Fade = 0
-	s := simtest.Begin(t, sc)
-	s.Get(reader, 0)
-	s.Place(backup, mobility.Point{X: -simtest.Together})
-	s.Place(reader, mobility.Point{X: edge})
-	s.Place(reader+1, mobility.Point{X: edge + simtest.Together})
-	readAWhile := func(seconds int) {
-		for range seconds {
-			s.Read(reader, reader, 0)
-			s.RunFor(time.Second)
+	for seed := range uint64(10) {
+		sc := simtest.Row(4, simtest.Together, 100_000)
+		sc.Seed, sc.Radio.Fade = seed, 0
+		s := simtest.Begin(t, sc)
+		s.Get(reader, 0)
+		s.Place(backup, mobility.Point{X: -simtest.Together})
+		s.Place(reader, mobility.Point{X: edge})
+		s.Place(reader+1, mobility.Point{X: edge + simtest.Together})
+		readUntil := func(seconds int, done func() bool) bool {
+			for ; seconds > 0 && !done(); seconds-- {
+				s.Read(reader, reader, 0)
+				s.RunFor(time.Second)
+			}
+			return done()
 		}
+		readUntil(90, func() bool { return false })
+		saved := s.Save(owner, 0).Version
+		listed := func() core.Listed { return s.Node(reader).List(s.Clock(reader), core.Query{Limit: 1}).Items[0] }
+		if !readUntil(600, func() bool { return uint64(listed().Version) == saved }) {
+			t.Fatalf("on seed %d, the notice never came", seed)
+		}
+		if !readUntil(20, func() bool { return uint64(listed().Held) == saved }) {
+			t.Errorf("on seed %d, the edit had not come 20 s after its notice", seed)
+		}
+		s.End()
 	}
-	readAWhile(90)
-	saved := s.Save(owner, 0)
-	readAWhile(90)
-	if got := s.Get(reader, 0); got.Version != saved.Version {
-		t.Errorf("the reader has version %d of %d", got.Version, saved.Version)
-	}
-	s.End()
 }

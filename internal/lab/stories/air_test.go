@@ -1,0 +1,177 @@
+package stories
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
+)
+
+// addCrew stands so many more devices in a ring of 10 m around a place, and returns their numbers.
+func addCrew(sc *scenario.Scenario, devices int, place mobility.Point) (members []int) {
+	for n := range devices {
+		sin, cos := math.Sincos(2 * math.Pi * float64(n) / float64(devices))
+		members = append(members, len(sc.Movement))
+		sc.Movement = append(sc.Movement, mobility.Still(place.Add(mobility.Point{X: 10 * cos, Y: 10 * sin}))...)
+	}
+	return members
+}
+
+// addItems gives a device so many more items of one size in a folder, and returns their numbers.
+func addItems(sc *scenario.Scenario, device int, folder string, count, bytes int) (items []int) {
+	for range count {
+		items = append(items, len(sc.Items))
+		sc.Items = append(sc.Items, scenario.Item{Owner: device, Name: fmt.Sprint(folder, len(sc.Items)), Bytes: bytes, Exists: true})
+	}
+	return items
+}
+
+// airOver returns the bytes that all devices send in the next so long, by purpose.
+func (s story) airOver(length time.Duration) map[string]int {
+	sent := map[string]int{}
+	s.OnSend = func(_ int, frame core.Frame) { sent[frame.Purpose] += len(frame.Bytes) }
+	s.RunFor(length)
+	s.OnSend = nil
+	return sent
+}
+
+// timed is Within, and logs how long it took.
+func (s story) timed(limit time.Duration, what string, happened func() bool) {
+	s.T.Helper()
+	began := s.Now()
+	s.Within(limit, what, happened)
+	s.T.Logf("after %v %s", s.Now()-began, what)
+}
+
+func took(c *sim.Call) time.Duration { return time.Duration(c.End-c.Start) * time.Millisecond }
+
+func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
+	longtest.Only(t, "plays a district for seven minutes")
+	sc, err := scenario.Overrides{Seed: new(seed + 2), BitsPerS: new(core.MinBitsPerSecond), Seconds: new(420), MeasureFromS: new(120)}.Load("small")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r, err := sim.Run(t.Context(), sc, sim.Options{Workers: 2}, func(time.Duration, sim.Tally) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if t.Logf("news took %.0f s, and %.0f%% of writes were saved in 5 s", r.ConvergeS, 100*r.SavedWithin5S); r.Failed() {
+		t.Error(r.Verdict(10))
+	}
+}
+
+func TestOneOwnersFolderDoesNotDelayACrewmatesSave(t *testing.T) {
+	const crewmate, files, atOnce = 5, 200, 16
+	sc := crew(0)
+	addCrew(sc, scenario.CrewSize, camp)
+	folder, theirs := addItems(sc, owner, "photos/", files, 60_000), addItems(sc, crewmate, "notes/", 1, 20_000)[0]
+	for _, file := range folder {
+		sc.Items[file].Exists = false
+	}
+	s := begin(t, sc)
+	var puts, saves []*sim.Call
+	open := func(calls []*sim.Call) int {
+		return len(slices.DeleteFunc(slices.Clone(calls), func(c *sim.Call) bool { return c.Done }))
+	}
+	for len(puts) < files || open(puts) > 0 {
+		for len(puts) < files && open(puts) < atOnce {
+			puts = append(puts, s.Write(100+len(puts), owner, folder[len(puts)], 60_000))
+			puts[len(puts)-1].WriteRequest.Wait = time.Minute
+		}
+		if open(saves) == 0 && s.Now()%(3*time.Second) == 0 {
+			saves = append(saves, s.Write(crewmate, crewmate, theirs, 20_000))
+		}
+		s.RunFor(100 * time.Millisecond)
+	}
+	var slowest time.Duration
+	for _, save := range saves {
+		slowest = max(slowest, took(s.Expect(save, record.Saved)))
+	}
+	for _, put := range puts {
+		s.Expect(put, record.Saved)
+	}
+	if t.Logf("the folder was in by %v, and the slowest of %d saves took %v", s.Now(), len(saves), slowest); slowest > 5*time.Second || len(saves) < 10 {
+		t.Fail()
+	}
+	s.End()
+}
+
+// The first few reads look further, on air that is still quiet.
+func TestAMissIsToldWithinASecondIfNobodyNearHasTheItem(t *testing.T) {
+	for name, crews := range map[string]int{"one crew": 1, "two crews": 2} {
+		t.Run(name, func(t *testing.T) {
+			const reads = 40
+			sc := crew(2)
+			addItems(sc, owner, "maps/", reads, 20_000)
+			sc.Movement[owner], sc.Movement[backup] = mobility.Still(hill)[0], mobility.Still(beside(hill, backup))[0]
+			var readers []int
+			for n := range crews {
+				readers = append(readers, addCrew(sc, 8, mobility.Point{X: 100 * float64(n)})...)
+			}
+			s := begin(t, sc)
+			s.RunFor(time.Minute)
+			var calls []*sim.Call
+			for n := range reads {
+				calls = append(calls, s.Read(n, readers[0], n))
+				s.RunFor(time.Second)
+			}
+			var times []time.Duration
+			for _, read := range calls {
+				times = append(times, took(s.Expect(read, record.NoHolder)))
+			}
+			slices.Sort(times)
+			if t.Logf("half are told in %v, nine in ten in %v, and all in %v", times[reads/2], times[reads*9/10-1], times[reads-1]); times[reads*9/10-1] > time.Second {
+				t.Fail()
+			}
+			s.End()
+		})
+	}
+}
+
+func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
+	sc := crew(4)
+	addItems(sc, owner, "maps/", 10, 100_000)
+	sc.Faults = []scenario.Fault{{At: time.Second, Kind: scenario.DiskFull, Device: newcomer}}
+	s := begin(t, sc)
+	s.Read(newcomer, newcomer, theMap)
+	s.RunFor(time.Minute)
+	if sent := s.airOver(5 * time.Minute); sent["data"] > 0 {
+		t.Errorf("%d bytes were sent to a device that cannot store them", sent["data"])
+	}
+	s.Play(newcomer, scenario.DiskOK)
+	s.timed(3*time.Minute, "the mended device has everything", func() bool { return s.Status(newcomer).Copies == 10 })
+	s.End()
+}
+
+func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
+	const keeper = 6
+	sc := crew(0)
+	sc.CopyBudgetBytes = 1_000_000
+	for _, x := range []float64{0, 2, 20, 22, 40, 42, 70} { // each owner has a backup beside it
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
+	}
+	for _, device := range []int{0, 2, 4} {
+		addItems(sc, device, "maps/", 6, 100_000)
+	}
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	s := beginUnder(t, "lru", sc)
+	lacks := s.keep(keeper, "maps/")
+	for n, it := range sc.Items {
+		s.Expect(s.Write(it.Owner, it.Owner, n, it.Bytes), record.Saved)
+	}
+	s.RunFor(time.Minute)
+	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || lacks() > 11 {
+		t.Errorf("with %d of the kept maps lacking, %d more bytes were sent", lacks(), sent["data"])
+	}
+	s.End()
+}
