@@ -41,14 +41,15 @@ func (s *Store) DistrustTimeOff() {
 	s.setNumberNote(guessedNote, int64(s.guessed))
 }
 
-// Redate moves the times at which the chosen items were saved, and gives them another Guess.
+// Redate moves the times at which the chosen items were saved, and gives them another Guess. A body
+// above the catalog's version keeps its time, since it may have been written after whatever bent the item's.
 func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	is := make([]bool, s.count) // the choice may depend on what changes here
 	for i := range Index(s.count) {
 		is[i] = chosen(i)
 	}
 	if by != 0 {
-		s.shiftTimes(func(i Index) bool { return is[i] }, by)
+		s.shiftTimes(func(i Index, v item.Version) bool { return is[i] && v <= s.Entry(i).Version }, by)
 	}
 	for i := range Index(s.count) {
 		if is[i] {
@@ -57,14 +58,14 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	}
 }
 
-func (s *Store) shiftTimes(chosen func(Index) bool, by time.Duration) {
+func (s *Store) shiftTimes(chosen func(Index, item.Version) bool, by time.Duration) {
 	for i := range Index(s.count) {
-		if chosen(i) {
+		if chosen(i, s.Entry(i).Version) {
 			s.Entry(i).SavedAt += by
 		}
 	}
 	for n := range s.slots {
-		if body := &s.slots[n]; body.file != "" && chosen(body.Index) {
+		if body := &s.slots[n]; body.file != "" && chosen(body.Index, body.Version) {
 			s.retime(body, body.SavedAt+by)
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
@@ -64,7 +65,7 @@ func (s *Store) rewindClock() {
 	if s.epoch >= 0 && s.epoch <= latestEpoch {
 		return
 	}
-	s.shiftTimes(func(Index) bool { return true }, -s.epoch)
+	s.shiftTimes(func(Index, item.Version) bool { return true }, -s.epoch)
 	for n := range s.slots {
 		s.slots[n].Since = 0
 	}
