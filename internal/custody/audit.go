@@ -186,7 +186,7 @@ func (au *auditor) hearVerdict(m *heard) {
 		if p.askedAt <= a.began { // a later request needs an audit of its own
 			p.askedAt = wire.LongAgo
 		}
-		p.audit, p.audited, p.known, p.heard = nil, true, answerer, au.now
+		p.audit, p.audited, p.known, p.heard = nil, p.calledAt <= a.began, answerer, au.now
 		p.restUntil, p.noteIsOld, p.unmet, p.toName = au.now+auditGap, false, false, nil
 		au.partners.note(p)
 		au.counters["audits"]++

@@ -48,6 +48,7 @@ type partner struct {
 	auditAt       time.Duration
 	restUntil     time.Duration // after its last audit
 	askedAt       time.Duration // when this device last came to need its claims, or wire.LongAgo
+	calledAt      time.Duration // when it last asked for this device's
 	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
 }
 

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -64,6 +65,7 @@ type placement struct {
 	key       item.Key
 	size      int
 	motive    motive
+	standsFor item.Version                // a saved version whose claim to room an unsigned write has
 	awaited   bool                        // a client waits for it
 	preferred []item.DeviceID             // best first
 	suits     func(Peer) bool             // nil if any peer will do
@@ -176,7 +178,7 @@ func (pl *placer) repeatAt(p *placement) time.Duration {
 func (pl *placer) request(p *placement) []byte {
 	if p.ticket == 0 {
 		w := message(opAsk, p.peer, p.token)
-		versionID{p.key, p.body.Version}.write(&w)
+		versionID{p.key, cmp.Or(p.body.Version, p.standsFor)}.write(&w)
 		w.Uint(uint64(p.size))
 		w.Byte(byte(p.motive))
 		return w

@@ -29,9 +29,8 @@ func (v verdict) fate() history.Fate { return history.Fate(v % lacking) }
 
 func (au *auditor) hearClaim(m *heard) {
 	if readFlag(&m.Reader) {
-		if p := au.partners.compareSoon(m.from); m.via != m.from {
-			p.audited = false
-		}
+		p := au.partners.compareSoon(m.from)
+		p.audited, p.calledAt = false, au.now // so the claims go back even if the two part first
 	}
 	var verdicts []byte
 	for m.More() && len(verdicts) < claimsPerMessage {

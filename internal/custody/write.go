@@ -246,12 +246,13 @@ func (wr *writer) startPlacing(w *write) (started bool) {
 		wr.finish(w, Result{Outcome: NotSaved, Reason: ChannelBusy})
 		return false
 	}
-	last := wr.heldOf(w.key)
-	if w.again != nil {
-		last = wr.shelf.find(versionID{w.key, w.again.Top.Version})
+	last, standsFor := wr.heldOf(w.key), item.Version(0)
+	if w.again != nil { // it cannot be refused like a new write, so it gets room as a repair does
+		last, standsFor = wr.shelf.find(versionID{w.key, w.again.Top.Version}), *w.over
 	}
 	w.placement = &placement{
-		key: w.key, size: item.MaxHeadBytes + len(w.Body), motive: forWrite, preferred: []item.DeviceID{last.Partner, wr.heldOf(w.key).Partner},
+		key: w.key, size: item.MaxHeadBytes + len(w.Body), motive: forWrite, standsFor: standsFor,
+		preferred: []item.DeviceID{last.Partner, wr.heldOf(w.key).Partner},
 		stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk
 			wr.settle(w)
