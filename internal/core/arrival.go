@@ -42,7 +42,9 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	}
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
-		n.holdings.fetched = append(n.holdings.fetched, i)
+		if n.holdings.listed || !n.holdsCurrent(i) { // or what a start finds on the disk would pass for fetched
+			n.holdings.fetched = append(n.holdings.fetched, i)
+		}
 		if n.provident && n.isNew(i) && n.cache.Duty(i) == cache.NoDuty && n.exchange.SentHere(i) {
 			n.cache.SetDuty(i, cache.Scarce) // this may be its second group
 		}

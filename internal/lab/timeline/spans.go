@@ -154,12 +154,12 @@ func (f *follower) outlive(session int, h *record.Holding) {
 }
 
 // forgetFetch allows for two ways in which damaged bytes return after a fetch
-// has replaced them: a rollback to a snapshot that has them, and a crash after
-// failed syncs, before the new bytes were safe.
+// has replaced them: a rollback to a snapshot that has them, and a crash before
+// the new bytes were synced.
 func (f *follower) forgetFetch(ended []Session) {
 	fetchedAt := f.fetched.At
 	for _, s := range ended {
-		unsynced := !f.synced && s.From <= fetchedAt && f.device.BadDisk.Touch(s.From, s.To)
+		unsynced := !f.synced && s.From <= fetchedAt
 		if unsynced || s.snapshot < fetchedAt && f.device.damagedAt(f.it.Number, Always, s.snapshot) != Never {
 			f.fetched = record.Holding{}
 		}
