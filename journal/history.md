@@ -26,7 +26,7 @@ Holders use only the part that rests on signatures. The one action is to sign a 
 | How does a displaced body travel, when no device sends a superseded version? | An envelope from the owner, as before. An item of the holder's own | A parcel: the bytes under a commit of the sender's, never saved. It needs no owner, and the transport knows nothing of it |
 | How is every reader told? | A new version that says so: it needs the owner, and breaks `If-Match`. A set that devices agree on | The set, in 32 shares with checksums. It takes no air while empty, and carries a discard to the other holder |
 | When can an owner tell that it has forgotten nothing? | Once it has met its backup. Once it has heard all known devices | Never: a wiped owner among strangers passes both tests. So undated keyed writes always keep what they replace. Only deletions, which must erase, go by signs of a loss |
-| What if there is no room for that? | Refuse the write | Drop the body under most writes. A program that saves 20 KB every 10 s would otherwise be refused after five hours |
+| What if there is no room for that? | Refuse the write | Drop the body under most writes. A program that saves 20 KB every 10 s would otherwise be refused after five hours. But refuse while the item's list has a gap: with one wipe, 60 repeats of 100 KB pushed the last real edit off its owner |
 
 Replaced bodies are not repaired. That would add to every repair, to guard against a second and a third lost disk before one meeting.
 

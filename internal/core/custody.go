@@ -104,6 +104,8 @@ func (n custodyHost) Announce(l store.Listing, guess store.Guess) {
 	_ = n.news.AnnounceGuessed(n.now, l, guess) // only a full catalog fails it, and custody has already entered the name
 }
 
+func (n custodyHost) BitsPerSecond() int { return n.config.BitsPerSecond }
+
 func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool {
 	return n.exchange.Carries(now, bytes, wait)
 }

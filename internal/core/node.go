@@ -153,7 +153,7 @@ func (n *Node) assemble() error {
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(custody.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), BitsPerSecond: c.BitsPerSecond,
+		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(),
 	}, n.now)
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}

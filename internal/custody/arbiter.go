@@ -98,6 +98,12 @@ func (a *arbiter) forked(i store.Index) bool {
 	return a.disputes[i] != nil && len(a.disputes[i].shown) > 0 || a.shelf.hasDisplaced(i)
 }
 
+// mayHideRepeat reports whether an item's list lacks writes, or has yet to be judged for repeats.
+func (a *arbiter) mayHideRepeat(i store.Index) bool {
+	held, _ := a.store.Held(i)
+	return a.lists.hasLost(versionID{a.keyOf(i), held.Version}) || a.disputes[i] != nil && a.disputes[i].due
+}
+
 // verdictOn answers a claim of a version below the highest, whose descent the held commit does not show.
 func (a *arbiter) verdictOn(i store.Index, version item.Version, claimant item.DeviceID) verdict {
 	d := a.disputes[i]

@@ -111,7 +111,7 @@ func (d *member) start() {
 	d.staged, d.words, d.pulls, d.wanted = map[item.Key]*item.Sealed{}, map[item.DeviceID]word{}, nil, nil
 	d.Keeper = New(Config{
 		Store: s, Identity: d.id, Host: d, Rand: rand.New(rand.NewPCG(c.rand.Uint64(), 0)),
-		Budget: d.limit, Session: c.rand.Uint32(), BitsPerSecond: 2_000_000,
+		Budget: d.limit, Session: c.rand.Uint32(),
 	}, d.clock())
 }
 
@@ -155,9 +155,10 @@ func (d *member) Word(id item.DeviceID) (time.Duration, uint32, uint32, bool) {
 
 func (d *member) Starts(item.DeviceID) (uint16, time.Duration) { return 0, wire.LongAgo }
 
-func (d *member) Level() bool { return len(d.words) > 0 }
-func (d *member) Alone() bool { return len(d.neighbours()) == 0 }
-func (d *member) Twin() bool  { return d.twin }
+func (d *member) Level() bool        { return len(d.words) > 0 }
+func (d *member) Alone() bool        { return len(d.neighbours()) == 0 }
+func (d *member) BitsPerSecond() int { return 2_000_000 }
+func (d *member) Twin() bool         { return d.twin }
 
 func (d *member) RevokedAt(item.DeviceID) time.Duration { return wire.LongAgo }
 func (d *member) Stage(s, _ *item.Sealed)               { d.staged[s.Key()] = s }

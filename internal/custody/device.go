@@ -18,7 +18,6 @@ type device struct {
 	host            Host
 	rand            *rand.Rand
 	budget, reserve int64
-	bitsPerSecond   int
 	self            item.DeviceID
 	session         uint32
 
@@ -79,7 +78,7 @@ func (d *device) aDayHasPassed(since time.Duration) bool {
 
 // airtime is how long the radio needs for this many bytes, with the air to itself.
 func (d *device) airtime(bytes int) time.Duration {
-	return time.Duration(bytes) * 8 * time.Second / time.Duration(d.bitsPerSecond)
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(d.host.BitsPerSecond())
 }
 
 // after spreads retries, so that devices that collided once do not again.

@@ -1,21 +1,12 @@
 package custody
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-)
-
-const (
-	// Replaced bodies of other owners take at most this part of the budget. A device's own take as
-	// much again, or minOwnReplacedBytes.
-	replacedPart        = 4
-	minOwnReplacedBytes = 4_000_000
-	maxReplaced         = 4096
 )
 
 // install makes a version the held body of its item.
@@ -167,38 +158,6 @@ func (s *shelf) review() {
 			_ = s.remove(b)
 		}
 	}
-	s.trimReplaced(true, max(s.budget/replacedPart, minOwnReplacedBytes))
+	s.trimReplaced(true, s.roomForOwnReplaced())
 	s.trimReplaced(false, s.roomForReplaced(0))
-}
-
-// roomForReplaced is what the backups leave for other owners' replaced bodies, once so many more bytes have come.
-func (s *shelf) roomForReplaced(coming int) int64 {
-	return min(s.budget/replacedPart, min(s.backupAllowance(), s.uncrowdedBytes())-s.backupBytes()-int64(coming))
-}
-
-// trimReplaced drops own or other owners' replaced bodies until they fit, and reports whether it dropped any.
-// Those under the most writes go first: each is needed only if all of those turn out to be repeats.
-func (s *shelf) trimReplaced(own bool, room int64) (dropped bool) {
-	s.bodies()
-	var bodies []store.Body
-	for _, b := range s.replaced {
-		if s.owns(b.Index) == own {
-			bodies, room = append(bodies, b), room-int64(b.Bytes)
-		}
-	}
-	if room >= 0 && len(bodies) <= maxReplaced {
-		return false
-	}
-	depths, seen := map[store.Body]int{}, map[store.Index]int{}
-	slices.SortStableFunc(bodies, func(a, b store.Body) int { return cmp.Compare(b.Version, a.Version) })
-	for _, b := range bodies {
-		seen[b.Index]++
-		depths[b] = seen[b.Index]
-	}
-	slices.SortStableFunc(bodies, func(a, b store.Body) int { return cmp.Or(depths[b]-depths[a], cmp.Compare(a.Since, b.Since)) })
-	for ; len(bodies) > maxReplaced || room < 0 && len(bodies) > 0; bodies = bodies[1:] {
-		room, dropped = room+int64(bodies[0].Bytes), true
-		_ = s.remove(bodies[0]) // it is gone even so
-	}
-	return dropped
 }

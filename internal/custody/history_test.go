@@ -109,6 +109,44 @@ func TestReplacedBodiesGiveWayToWritesAndTheDeepestGoFirst(t *testing.T) {
 	c.expectAnyRole(fmt.Sprint(0, strings.Repeat("x", 100_000)))
 }
 
+// The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.
+func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
+	const writes = 60
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	edit := func(n int) Request { return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n)) }
+	for n := range writes {
+		owner.expect(Saved, edit(n))
+	}
+	owner.expect(Saved, keyed("latest", "latest"))
+	c.join("reader")
+	reader := c.devices[2]
+	c.run(time.Second)
+	reader.Recover(0)
+	c.run(time.Second)
+	backup.island = 1
+	owner.wipe()
+	c.run(2 * time.Second)
+
+	refused := 0
+	for n := range writes {
+		if c.await(owner.begin(edit(n))).Reason == NoRoom {
+			refused++
+		}
+	}
+	if refused == 0 || refused > writes/2 {
+		t.Errorf("%d of %d repeats were refused", refused, writes)
+	}
+	c.run(2 * time.Second)
+	c.expectAnyRole("latest", 0, 1)
+	backup.island = 0
+	c.run(time.Minute)
+	if holders := c.holders(store.Pinned, "latest"); len(holders) != 2 {
+		t.Fatalf("the latest edit is pinned on %v", holders)
+	}
+	owner.expect(Saved, keyed("next", "next"))
+}
+
 func TestANewBackupGetsTheWholeListOfWrites(t *testing.T) {
 	const writes = 500
 	c := newCrew(t, 1, 3)

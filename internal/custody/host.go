@@ -47,6 +47,8 @@ type Host interface {
 	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Keeper.Learned and spreads the news.
 	Announce(store.Listing, store.Guess)
+	// BitsPerSecond is the channel's present rate.
+	BitsPerSecond() int
 	// Carries reports whether the air can take a new write of this size, whose client waits so long.
 	Carries(now time.Duration, bytes int, wait time.Duration) bool
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
@@ -64,14 +66,13 @@ type Peer struct {
 
 // Config is what a Keeper works with.
 type Config struct {
-	Store         *store.Store
-	Identity      *identity.Identity
-	Host          Host
-	Rand          *rand.Rand // seeded afresh at every start
-	Budget        int64      // bytes for copies and backups together
-	Reserve       int64      // of those, for transfers: backups take it only as a last resort
-	Session       uint32     // this device's, as its peers see it
-	BitsPerSecond int        // the radio's
+	Store    *store.Store
+	Identity *identity.Identity
+	Host     Host
+	Rand     *rand.Rand // seeded afresh at every start
+	Budget   int64      // bytes for copies and backups together
+	Reserve  int64      // of those, for transfers: backups take it only as a last resort
+	Session  uint32     // this device's, as its peers see it
 }
 
 // Displaced is a saved version that its owner wrote over without having seen it, or that a deletion has yet to erase.

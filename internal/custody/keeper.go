@@ -38,7 +38,7 @@ type Keeper struct {
 func New(c Config, now time.Duration) *Keeper {
 	d := &device{
 		store: c.Store, identity: c.Identity, host: c.Host, rand: c.Rand,
-		budget: c.Budget, reserve: c.Reserve, bitsPerSecond: c.BitsPerSecond,
+		budget: c.Budget, reserve: c.Reserve,
 		self: item.IDOf(c.Identity.Device), session: c.Session,
 		now: now, startedAt: now, wake: now, reviewAt: now, counters: map[string]uint64{},
 	}
@@ -53,6 +53,7 @@ func New(c Config, now time.Duration) *Keeper {
 	k.arbiter = newArbiter(k.shelf, k.lists, k.partners, k.writer)
 	k.auditor = &auditor{device: d, shelf: k.shelf, lists: k.lists, partners: k.partners, writer: k.writer, repairs: k.repairs, relief: k.relief, arbiter: k.arbiter}
 	k.writer.beforeStaging, k.writer.onSaved = k.repairs.endAll, k.arbiter.written
+	k.shelf.mayHideRepeat = k.arbiter.mayHideRepeat
 	k.intake.onKept, k.lists.onFilled = k.kept, k.arbiter.listed
 	for i := range store.Index(k.store.Len()) {
 		if e := k.store.Entry(i); e.Deleted || e.OwnerID == k.self || k.shelf.hasDisplaced(i) {

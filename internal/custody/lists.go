@@ -102,6 +102,9 @@ func (l *lists) add(key item.Key, e history.Entry) {
 
 func (l *lists) whole(id versionID) bool { return l.of[id.key].Gap(id.version) == 0 }
 
+// hasLost reports whether a version's ancestors have a gap that the limit on entries cannot explain.
+func (l *lists) hasLost(id versionID) bool { return len(l.order) < maxEntries && !l.whole(id) }
+
 // fill lists a version and its ancestors, as far as a peer can tell them, and then calls then, unless that is nil.
 func (l *lists) fill(peer item.DeviceID, id versionID, then func()) {
 	q := first(l.queries, func(q *query) bool { return q.peer == peer })

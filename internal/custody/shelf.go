@@ -24,6 +24,8 @@ type shelf struct {
 	scrubbed int
 	undone   uint64 // the store's count, when the records were made
 
+	mayHideRepeat func(store.Index) bool // of an own item
+
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
 	kept, replaced []store.Body

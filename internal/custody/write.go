@@ -236,6 +236,8 @@ func (wr *writer) precondition(w *write) (result Result, decided bool) {
 		return Result{Outcome: NotFound}, true
 	case !w.Allows(e.Version != 0 && !e.Deleted, e.Version):
 		return Result{Outcome: ConditionFailed, Version: e.Version}, true
+	case !w.Delete && wr.mayRepeat(w) && !wr.shelf.canKeepReplaced(wr.heldOf(w.key)):
+		return Result{Outcome: NotSaved, Reason: NoRoom}, true
 	}
 	return Result{}, false
 }
