@@ -142,14 +142,3 @@ func (n *News) endAnswers() {
 		return true
 	})
 }
-
-// AnswersInBulk reports whether a backlog that was asked for is on its way out.
-func (n *News) AnswersInBulk() bool {
-	return slices.ContainsFunc(n.answers, func(a answer) bool { return a.backlog })
-}
-
-// Mending reports whether this device owes an answer, or is asking for what it is sure to lack.
-func (n *News) Mending() bool {
-	c := &n.compare
-	return len(n.answers)+len(n.sketches) > 0 || n.flood.wanted || c.due != wire.Never && (c.method == byHashes || c.method == byFilter)
-}

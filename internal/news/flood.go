@@ -38,7 +38,6 @@ type queued struct {
 type flood struct {
 	fresh, backlog []store.Index
 	waiting        map[store.Index]*queued
-	wanted         bool // a neighbour has asked for fresh notices that have yet to leave
 
 	freshDue, backlogDue time.Duration
 	quietUntil           time.Duration // for repeats of a backlog
@@ -77,7 +76,6 @@ func (f *flood) announce(i store.Index, due time.Duration) { f.add(i, due, false
 
 func (f *flood) addAsked(i store.Index, due time.Duration, asker item.DeviceID, backlog, describe bool) {
 	q := f.add(i, due, backlog)
-	f.wanted = f.wanted || asker != 0
 	q.forced, q.asker, q.describe = true, asker, q.describe || describe
 }
 

@@ -170,11 +170,11 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 	switch {
 	case g.peer == n.self:
 		return true // a twin has no link
-	case l == nil || now > l.HeardAt()+silentAfter && !n.drowned(g):
+	case l == nil || now > l.HeardAt()+silentAfter && !n.onlyHope(now, g, l):
 		return false
 	case !n.start.level:
 		return true
-	case l.Quality() < usableLink && !n.drowned(g):
+	case l.Quality() < usableLink && !n.onlyHope(now, g, l):
 		return false
 	case n.overdue(now, g):
 		return now >= c.askedAt+c.pause/overduePause
@@ -191,12 +191,16 @@ func (n *News) drowned(g *gap) bool {
 	return g.theirs.mass > n.order.mass && n.Links.Linked(g.peer, n.self)
 }
 
+// onlyHope reports whether a poor link is worth asking over, since no better one has brought what the neighbour surely has.
+func (n *News) onlyHope(now time.Duration, g *gap, l *link.Link) bool {
+	return n.drowned(g) || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
+}
+
 // remind sends a neighbour what it has lacked for too long to be waiting for the flood. It may not hear
 // this device's beacons, which keep to one moment of the period, and so not know that it should ask.
-func (n *News) remind(now time.Duration, peer item.DeviceID, theirs *state) {
+func (n *News) remind(now time.Duration, theirs *state) {
 	oldest, _ := n.oldestMissed(theirs)
-	l := n.Links.Link(peer)
-	if oldest == 0 || l == nil || !n.Links.HeardWell(l) || now < n.changes[(oldest-1)%rememberedChanges].at+overdueAfter {
+	if oldest == 0 || now < n.changes[(oldest-1)%rememberedChanges].at+overdueAfter {
 		return
 	}
 	missed, _ := n.missedBy(*theirs)

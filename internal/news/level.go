@@ -172,7 +172,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.surveyAges(now)
 	}
 	if includes {
-		n.remind(now, from, &theirs)
+		n.remind(now, &theirs)
 	}
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes

@@ -25,7 +25,6 @@ func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Durati
 		n.sendFresh(now)
 	}
 	n.sendBacklog(now, frames, idle)
-	f.wanted = f.wanted && f.freshDue <= now
 	return min(f.freshDue, f.backlogDue)
 }
 
