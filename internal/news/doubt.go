@@ -52,7 +52,8 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 			continue
 		}
 		// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
-		if n.drowned(g) || n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
+		drowned := n.drowned(l) && (g.richer || n.Proven(g.peer))
+		if drowned || n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
 			if g.credibleAt = now; !g.credible {
 				g.from, g.credible = now, true
 			}
@@ -62,7 +63,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 			continue
 		}
 		age := n.openUntil(now, g, l) - g.from
-		if g.richer || age > doubtAfter {
+		if g.richer || drowned || age > doubtAfter {
 			behindFor = max(behindFor, age)
 		}
 		unanswered := g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt

@@ -185,15 +185,15 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 	return n.count-g.count < g.theirs.reach() && (g.richer || !n.bypassed(now, l))
 }
 
-// drowned reports whether a neighbour that surely has more says that it hears this device well. However seldom
-// it is heard itself, it is then within reach, and senders that it cannot sense are in the way.
-func (n *News) drowned(g *gap) bool {
-	return g.theirs.mass > n.order.mass && n.Links.Linked(g.peer, n.self)
+// drowned reports whether a neighbour that is hardly heard says that it hears this device well.
+// It is then within reach, and senders that it cannot sense are in the way.
+func (n *News) drowned(l *link.Link) bool {
+	return !n.Links.Steady(l) && n.Links.Linked(l.ID, n.self)
 }
 
 // onlyHope reports whether a poor link is worth asking over, since no better one has brought what the neighbour surely has.
 func (n *News) onlyHope(now time.Duration, g *gap, l *link.Link) bool {
-	return n.drowned(g) || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
+	return n.drowned(l) || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
 }
 
 // remind sends a neighbour what it has lacked for too long to be waiting for the flood. It may not hear
