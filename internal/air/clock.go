@@ -11,6 +11,7 @@ const (
 	// A period is the shortest of these doublings that holds periodFrames, so that those of unequal radios nest.
 	shortestPeriod, longestPeriod = 500 * time.Millisecond, 2 * time.Second
 	periodFrames                  = 40
+	lagFor                        = 15 * time.Second
 	clockUnit                     = 4 * time.Millisecond
 )
 
@@ -21,6 +22,8 @@ var windowShare = tune.F("window", 0.08)
 type clock struct {
 	ahead          time.Duration // of device time
 	period, window time.Duration
+	lag            time.Duration // of the last neighbour that was heard out of step
+	lagUntil       time.Duration
 }
 
 func (c *clock) fit(frameTime time.Duration) {
@@ -43,6 +46,15 @@ func (s *Scheduler) NextWindow(now time.Duration) time.Duration {
 	return s.clock.began(now) + s.clock.period + wire.Between(s.rand, 0, s.clock.window*2/3)
 }
 
+// BeaconWindow is NextWindow, but every other time it is that of a neighbour who is behind.
+// Beside senders that this device does not sense, that neighbour can hear at no other time.
+func (s *Scheduler) BeaconWindow(after time.Duration) time.Duration {
+	if c := &s.clock; after < c.lagUntil && s.rand.IntN(2) == 0 {
+		return s.NextWindow(after-c.lag) + c.lag
+	}
+	return s.NextWindow(after)
+}
+
 // Period is the time from one window to the next.
 func (s *Scheduler) Period() time.Duration { return s.clock.period }
 
@@ -55,6 +67,9 @@ func (s *Scheduler) AppendBeacon(now time.Duration, w *wire.Writer) {
 func (s *Scheduler) ReadBeacon(now time.Duration, r *wire.Reader) {
 	// Counting a little less than the least delay keeps two clocks from pushing each other on.
 	if theirs := r.Age(clockUnit) + s.queue.fastest - clockUnit; r.OK() {
-		s.clock.ahead = max(s.clock.ahead, theirs-now)
+		c := &s.clock
+		if c.ahead = max(c.ahead, theirs-now); now+c.ahead-theirs > c.period {
+			c.lag, c.lagUntil = (now+c.ahead-theirs)%c.period, now+lagFor
+		}
 	}
 }

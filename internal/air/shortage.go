@@ -11,7 +11,8 @@ const (
 	// A report makes room for this many periods, since the next may be lost.
 	shortageLasts = 3
 	// enoughEchoes of a report make another needless.
-	enoughEchoes = 3
+	enoughEchoes   = 3
+	drawnReporters = 16
 )
 
 var (
@@ -79,11 +80,14 @@ func (s *Scheduler) Report(now time.Duration, out *wire.Outbox) time.Duration {
 	sh := &s.shortages
 	if now >= sh.due {
 		own, passed := sh.own.at(now), sh.pass
-		if own == 0 && !s.plain && s.turn.grade < Urgent && s.Speaking(now) && s.Pace(now) > starvedPace*s.frameTime {
+		if own == 0 && !s.plain && s.Shortage(now) == 0 && s.turn.grade < Urgent && s.Speaking(now) && s.Pace(now) > starvedPace*s.frameTime {
 			own = s.weight(now, s.turn.grade)
 		}
-		if sh.echoes >= enoughEchoes {
-			passed = 0
+		// What many could say, a few are drawn to say.
+		if sh.echoes >= enoughEchoes || s.rand.IntN(s.neighbours+1) >= drawnReporters {
+			if passed = 0; own == News && s.shortages.heard.at(now) >= News {
+				own = 0
+			}
 		}
 		if own|passed != 0 {
 			tune.Add("short_"+string(rune('A'+own.Class()/10)), 1)

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Beacons slow down in a crowd, so that their share of the air stays the same.
-	beaconPerNeighbour = 240 * time.Millisecond
+	framesPerNeighbour = 40
 	minBeaconInterval  = 3 * time.Second
 	maxBeaconInterval  = 8 * time.Second
 
@@ -23,12 +23,14 @@ const (
 
 // beacons tell the neighbours where this device is, what it knows and what it has read.
 type beacons struct {
-	due       time.Duration // in a quiet window
-	interval  time.Duration
-	place     item.Place
-	reads     []store.Index
-	readCount int
-	scratch   wire.Writer
+	due        time.Duration // in a quiet window
+	interval   time.Duration
+	place      item.Place
+	reads      []store.Index
+	readCount  int
+	usualReads float32 // the median number in the neighbours' beacons
+	heardReads int     // in the latest
+	scratch    wire.Writer
 }
 
 func (n *Node) beaconInterval() time.Duration {
@@ -36,7 +38,7 @@ func (n *Node) beaconInterval() time.Duration {
 	if n.now < n.startedAt+settledAfter && neighbours < denseNeighbours {
 		return firstBeaconInterval
 	}
-	return min(max(neighbours*beaconPerNeighbour, minBeaconInterval), maxBeaconInterval*max(neighbours, denseNeighbours)/denseNeighbours)
+	return min(max(neighbours*framesPerNeighbour*n.air.FrameTime(), minBeaconInterval), maxBeaconInterval*max(neighbours, denseNeighbours)/denseNeighbours)
 }
 
 func (n *Node) stepBeacon() {
@@ -50,7 +52,7 @@ func (n *Node) sendBeacon() {
 	// A neighbour that misses this beacon expects the next as soon as before, so the pace changes gently.
 	interval := min(n.beaconInterval(), 2*max(b.interval, firstBeaconInterval))
 	b.interval = interval
-	b.due = n.air.NextWindow(max(n.now+interval-n.air.Period()-n.within(interval/4), n.now))
+	b.due = n.air.BeaconWindow(max(n.now+interval-n.air.Period()-n.within(interval/4), n.now))
 	add := func(kind wire.Kind, write func(w *wire.Writer)) {
 		b.scratch = b.scratch[:0]
 		if write(&b.scratch); len(b.scratch) > 0 {

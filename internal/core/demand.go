@@ -10,14 +10,29 @@ import (
 const (
 	// maxSharedReads bounds the reads in a beacon. Beyond it they are sampled.
 	maxSharedReads = 96
+	// One reader counts for at most fairFactor times the usual one, and a read, or it would decide what everybody fetches.
+	fairFactor = 4
 	// shortKeyItems is the largest catalog in which three bytes of a key are seldom ambiguous.
 	shortKeyItems = 50_000
 )
 
+// fairReads is how many reads a device counts for from one beacon to the next.
+func (b *beacons) fairReads() int { return int(fairFactor*b.usualReads) + 1 }
+
+// followReads moves the median towards the reads in a neighbour's beacon.
+func (b *beacons) followReads(reads int) {
+	const step = 0.1
+	if float32(reads) > b.usualReads {
+		b.usualReads += step * (b.usualReads + 1)
+	} else {
+		b.usualReads -= step * b.usualReads
+	}
+}
+
 // noteRead counts a read as demand, here and in the next beacon.
 func (n *Node) noteRead(i store.Index) {
-	n.observe(i, n.self, demand.Own, n.holdsCurrent(i))
 	b := &n.beacons
+	n.observe(i, n.self, demand.Own, n.holdsCurrent(i) || b.readCount >= b.fairReads())
 	if b.readCount++; len(b.reads) < maxSharedReads {
 		b.reads = append(b.reads, i)
 	} else if at := n.rand.IntN(b.readCount); at < maxSharedReads {
@@ -38,7 +53,7 @@ func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who, held
 // writeReads lists the tops of the keys read, those held here first.
 func (n *Node) writeReads(w *wire.Writer) {
 	b := &n.beacons
-	if len(b.reads) == 0 {
+	if n.demand.SetWeight(float32(b.fairReads()) / float32(max(b.readCount, b.fairReads()))); len(b.reads) == 0 {
 		return
 	}
 	width, held := 3, 0
@@ -64,9 +79,11 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 	if n.member(from) {
 		who = demand.Member
 	}
+	n.beacons.heardReads = r.Len() / width
+	counts := float32(n.beacons.fairReads()) / float32(n.beacons.heardReads)
 	for at := 0; at < maxSharedReads && r.More(); at++ {
 		i, known := n.store.FindPrefix(uint32(r.Fixed(width)), 8*width)
-		if !known || !r.OK() {
+		if !known || !r.OK() || counts < 1 && n.rand.Float32() > counts {
 			continue
 		}
 		n.observe(i, from, who, at < held)

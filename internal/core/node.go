@@ -189,7 +189,7 @@ func (n *Node) member(id item.DeviceID) bool { return !n.ungrouped && n.group.Co
 
 // Fix gives the device's position, about once a second. An unknown place means that there is no fix.
 func (n *Node) Fix(clock Clock, place item.Place) {
-	n.beacons.place = place
+	n.beacons.place, n.view.Place = place, place
 	n.links.Fix(n.at(clock), place)
 	n.demand.Fix(n.now, place)
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/tune"
 )
 
 // Who says whose read was observed.
@@ -43,22 +44,24 @@ var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst:
 
 const (
 	// priorReads is how many reads every item is credited with before any is seen.
-	priorReads float32 = 0.3
 	// When the latest reads predict better than popularity does, demand is moving,
 	// and popularity is forgotten faster: by this much a second for each unit of
 	// their weight above calmUnrest, averaged over unrestMemory seconds.
 	unrestDecay, calmUnrest, unrestMemory = 0.04, 0.05, 200.0
 	// LongRate gives this share to popularity, since interest moves on.
-	popularShare = 0.15
 	// A longer pause counts as this long: nothing was heard in it that is newer than what is known.
 	maxPause = time.Minute
 	// burstMemory is the time constant, in seconds, of an item's latest reads. They show
 	// a jump only beyond jumpReads, and beyond jumpMargin times what popularity explains.
 	burstMemory           = 80
 	jumpReads, jumpMargin = 3, 1.3
+	// recovery is the time constant, in seconds, with which a device's weight returns after a flood.
+	recovery = 30
 	// refreshEvery is how often clusters and weights catch up with the counts.
 	refreshEvery = 4 * time.Second
 )
+
+var popularShare, priorReads = float32(tune.F("popular", 0.15)), float32(tune.F("prior", 0.3))
 
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.
@@ -77,13 +80,14 @@ type Model struct {
 	blend  blend
 	course course
 
-	members    int
-	expected   int // items that a forecast covers
-	unrest     float64
-	liveliness float32
-	started    bool
-	last       time.Duration // of the latest refresh
-	unfolded   [circles]int  // reads since then, by Who
+	members            int
+	expected           int // items that a forecast covers
+	unrest             float64
+	liveliness, weight float32
+	leastWeight        float32 // lately: a flood stays in the counts for minutes
+	started            bool
+	last               time.Duration // of the latest refresh
+	unfolded           [circles]int  // reads since then, by Who
 
 	// These turn an item's counts into a rate.
 	perRead, perBurst       float32 // reads for each unit of the long and the brief count of everyone's
@@ -93,7 +97,7 @@ type Model struct {
 
 // New returns a model that knows no items.
 func New() *Model {
-	m := &Model{blend: newBlend(), members: 1, liveliness: 1, perRead: 1}
+	m := &Model{blend: newBlend(), members: 1, liveliness: 1, weight: 1, leastWeight: 1, perRead: 1}
 	for k := range m.unit {
 		m.unit[k] = 1
 	}
@@ -133,6 +137,9 @@ func (m *Model) Observe(i int, who Who) {
 // SetMembers says how many devices the group has, this one included.
 func (m *Model) SetMembers(members int) { m.members = max(members, 1) }
 
+// SetWeight says for what share of its reads this device may ask the air, beside its neighbours'.
+func (m *Model) SetWeight(weight float32) { m.weight += (weight - m.weight) / 2 }
+
 // Tick lets time pass. Call it about once a second.
 func (m *Model) Tick(now time.Duration) {
 	if !m.started {
@@ -148,6 +155,7 @@ func (m *Model) Tick(now time.Duration) {
 	m.decay(seconds)
 	m.refresh(seconds)
 	m.weighForecast()
+	m.leastWeight = min(m.weight, m.leastWeight*float32(math.Exp(seconds/recovery)))
 	m.liveliness, m.unfolded = m.findLiveliness(), [circles]int{}
 }
 
@@ -194,8 +202,8 @@ func (m *Model) Rate(i int) float32 {
 	return m.popularity(e)*lift + e.count[own]*m.perCount[own] + e.count[pooled]*m.perCount[pooled] + e.count[burst]*m.perCount[burst]
 }
 
-// Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading.
-func (m *Model) Liveliness() float32 { return m.liveliness }
+// Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading, or as this device reads far more than its neighbours.
+func (m *Model) Liveliness() float32 { return m.liveliness * min(m.weight, m.leastWeight) }
 
 func (m *Model) findLiveliness() float32 {
 	const least = 1.0 / 256

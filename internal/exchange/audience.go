@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/group"
 	"example.com/cairn/internal/inventory"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
@@ -63,6 +64,8 @@ type audience struct {
 	frontier       float32 // the best link to another group
 	bestFrontier   float32 // that a member has lately told
 	bestFrontierAt time.Duration
+	oneVoice       bool // there are so many neighbours that no two groups can speak at once
+	surveyedAt     time.Duration
 	arrivals       uint32
 	changedAt      time.Duration // when a link last became good
 }
@@ -87,6 +90,7 @@ func (x *Exchange) survey(now time.Duration) {
 		a.byID = map[item.DeviceID]*listener{}
 	}
 	first := 0
+	a.oneVoice, a.surveyedAt = len(a.listeners) > group.MaxMembers*2, now
 	for at := range a.listeners {
 		l := &a.listeners[at]
 		if a.byID[l.id] = l; at+1 == len(a.listeners) || a.listeners[at+1].group != l.group {
@@ -125,7 +129,9 @@ func (a *audience) member(id item.DeviceID) bool {
 // Overlap says how far a neighbour's listeners are this device's. At 1 the two speak in turn.
 func (x *Exchange) Overlap(id item.DeviceID) float32 {
 	l := x.audience.byID[id]
-	if l == nil {
+	if x.audience.oneVoice {
+		return 1
+	} else if l == nil {
 		return strangerOverlap
 	}
 	if l.overlap < 0 {

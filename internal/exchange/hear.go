@@ -28,7 +28,7 @@ var impliedReads = float32(tune.F("implied", 1))
 // HearWants takes a neighbour's list.
 func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	x.t0 = x.Store.Epoch()
-	if x.audience.byID[from] == nil {
+	if x.audience.byID[from] == nil && now > x.audience.surveyedAt+time.Duration(len(x.audience.listeners))*time.Millisecond {
 		x.survey(now)
 	}
 	if frontier := float32(r.Byte()) / math.MaxUint8; x.audience.member(from) {
@@ -139,7 +139,7 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.
 func (x *Exchange) owesWord(now time.Duration, e *entry) bool {
-	return now > e.inGroupAt+wantLife && x.audience.frontier >= worstLink && (e.told.is(forGroup) && now < e.told.until ||
+	return now > e.inGroupAt+wantLife && !x.audience.oneVoice && x.audience.frontier >= worstLink && (e.told.is(forGroup) && now < e.told.until ||
 		slices.ContainsFunc(e.wants, func(w want) bool { return w.is(forGroup) && now < w.until && x.audience.member(w.from) }))
 }
 

@@ -307,7 +307,7 @@ func (x *Exchange) List(now time.Duration) {
 		tune.Add("want_listed", 1)
 	}
 	x.flush()
-	for asked := 0; asked < 4 && !x.Plain && x.audience.members > 1 && x.askMembers(now, least); {
+	for asked := 0; asked < 4 && !x.Plain && x.audience.members > 1 && x.Air.Allowance(now) > -wire.MaxFrameBytes && x.askMembers(now, least); {
 		asked++
 	}
 }

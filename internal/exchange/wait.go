@@ -182,7 +182,7 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return 0
 	}
 	if w.empty() || !w.waits(now) && grade < air.Urgent {
-		if w.met() && x.owesWord(now, e) || (w.empty() || w.met() && retract) && e.told.stands(now) && allowed && (e.told.is(forGroup) && x.audience.frontier >= worstLink || e.told.waits(now)) {
+		if w.met() && x.owesWord(now, e) && x.Air.Allowance(now) > -wire.MaxFrameBytes || (w.empty() || w.met() && retract) && e.told.stands(now) && allowed && (e.told.is(forGroup) && x.audience.frontier >= worstLink || e.told.waits(now)) {
 			tune.Add("want_word", 1)
 			x.tell(now, e, w)
 		}

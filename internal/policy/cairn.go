@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/tune"
@@ -8,11 +10,12 @@ import (
 
 const (
 	// fullShare is what remains of either in a full cache, whose next choices are close calls that are often undone.
-	fullShare = 0.5
 	// A read that a member answers is worth a local hit less its air, and nothing if that takes this many seconds.
 	dearSeconds = 0.2
 	// stewardTrust is the chance that an item's steward has it and answers in time.
 	stewardTrust = 0.5
+
+	newFor, nearM = time.Hour, 300
 
 	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
 	strangerLikeness = 0.3
@@ -24,9 +27,9 @@ var (
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
 	nearHorizon = float32(tune.F("near", 80))
 	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
-	unreadRate  = float32(tune.F("unread", 2e-7))
-	commonShare = float32(tune.F("common", 0))
-	missHorizon = float32(tune.F("miss", 1500))
+	unreadRate  = float32(tune.F("unread", 5e-8))
+	fullShare   = float32(tune.F("full", 0.5))
+	missHorizon = float32(tune.F("miss", 250))
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
@@ -38,8 +41,21 @@ func newCairn(v *View) Policy { return cairn{v} }
 
 func (cairn) Provident() {}
 
+// rate credits an item that nobody reads with a little, and more if it is new or about a place nearby.
 func (c cairn) rate(i store.Index) float32 {
-	return c.Demand.LongRate(int(i)) + commonShare*c.Demand.CommonRate(int(i)) + unreadRate
+	rate := c.Demand.LongRate(int(i))
+	if rate > 16*unreadRate {
+		return rate
+	}
+	e, appeal := c.Catalog.Entry(i), float32(1)
+	if c.Now < e.SavedAt+newFor {
+		appeal *= 4
+	}
+	if e.Place.Known && c.Place.Known {
+		east, north := e.Place.From(c.Place)
+		appeal *= 1 + 3/float32(1+(east*east+north*north)/(nearM*nearM))
+	}
+	return max(rate, unreadRate*appeal)
 }
 
 func (c cairn) Hold(i store.Index) float32 {

@@ -61,6 +61,7 @@ type View struct {
 	Demand        *demand.Model
 	Links         *link.Table
 	Members       []item.DeviceID // of the group, in order, this device included
+	Place         item.Place      // of this device
 	Displaced     float32         // the rank of the copy that a new one would evict; 0 while there is room
 }
 
