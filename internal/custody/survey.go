@@ -33,6 +33,9 @@ type surveys struct {
 type survey struct {
 	token uint64
 	ids   []versionID
+	// It is sent twice within the wait, since one lost frame would turn all of its pins into transfers.
+	message []byte
+	againAt time.Duration
 }
 
 // finding is the best neighbour that has said that it has a body, if any.
@@ -45,6 +48,15 @@ type finding struct {
 // ask asks about the bodies that have not been asked about lately.
 func (ss *surveys) ask(bodies []store.Body) {
 	maps.DeleteFunc(ss.findings, func(_ versionID, f finding) bool { return ss.now > f.expires+latestSurvey })
+	for _, s := range ss.latest {
+		if s.message != nil && ss.now >= s.againAt {
+			ss.host.Send(s.message)
+			s.message = nil
+			ss.reviewBy(ss.now + surveyWait/2)
+		} else if s.message != nil {
+			ss.reviewBy(s.againAt)
+		}
+	}
 	due := slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool {
 		f, asked := ss.findings[ss.idOf(b)]
 		return asked && ss.now < f.expires || !asked && len(ss.findings) >= maxFindings
@@ -59,7 +71,8 @@ func (ss *surveys) ask(bodies []store.Body) {
 		}
 		ss.host.Send(w)
 		ss.latest = append(ss.latest[max(len(ss.latest)+1-maxSurveys, 0):], s)
-		ss.reviewBy(ss.now + surveyWait)
+		s.message, s.againAt = w, ss.now+surveyWait/2
+		ss.reviewBy(s.againAt)
 	}
 }
 
