@@ -53,6 +53,57 @@ func (s story) timed(limit time.Duration, what string, happened func() bool) {
 
 func took(c *sim.Call) time.Duration { return time.Duration(c.End-c.Start) * time.Millisecond }
 
+// The reader returns to 104 m from the owner. Beyond it five devices, which the owner cannot sense, read each other's maps flat out.
+// At the greater distances the reader seldom or never understands them, but they still drown the owner.
+func TestAReaderBesideHiddenReadersLearnsOfAnEditWithinAMinute(t *testing.T) {
+	const reader, readerX, mapsEach, lanes = colleague, 104, 80, 4
+	for _, beyond := range []float64{120, 148, 160} {
+		t.Run(fmt.Sprint(beyond, "m"), func(t *testing.T) {
+			sc := crew(3, 3000)
+			var senders, maps []int
+			for range 5 {
+				senders = append(senders, len(sc.Movement))
+				sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: readerX + beyond})...)
+				maps = append(maps, addItems(sc, senders[len(senders)-1], "maps/", mapsEach, mapBytes)...)
+			}
+			s := begin(t, sc)
+			s.Get(reader, note)
+			s.walk(hill, reader)
+			saved := s.Save(owner, note)
+
+			calls, started, data := make([]*sim.Call, lanes*len(senders)), 0, 0
+			s.OnSend = func(from int, frame core.Frame) {
+				if from > reader && frame.Purpose == "data" {
+					data += len(frame.Bytes)
+				}
+			}
+			jam := func() {
+				for client, last := range calls {
+					if last == nil || last.Done {
+						calls[client], started = s.Read(100+client, senders[client/lanes], maps[started*83%len(maps)]), started+1
+					}
+				}
+				s.RunFor(time.Second / 2)
+			}
+			for range 40 {
+				jam()
+			}
+			s.Place(reader, mobility.Point{X: readerX})
+			joined := s.Now()
+			for data = 0; s.knows(reader, note) != saved.Version; jam() {
+				if s.Now() > joined+time.Minute {
+					t.Fatal("a minute after its return the reader has not heard of the edit")
+				}
+			}
+			share := float64(8*data) / (s.Now() - joined).Seconds() / float64(sc.Radio.BitsPerS)
+			if t.Logf("it heard after %v, while the others' data was %.0f%% of the rate", s.Now()-joined, 100*share); share < 0.4 {
+				t.Error("the story needs a jam")
+			}
+			s.End()
+		})
+	}
+}
+
 func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
 	longtest.Only(t, "plays a district for seven minutes")
 	sc, err := scenario.Overrides{Seed: new(seed + 2), BitsPerS: new(core.MinBitsPerSecond), Seconds: new(420), MeasureFromS: new(120)}.Load("small")
