@@ -102,7 +102,7 @@ func (x *Exchange) ownWant(now time.Duration, i store.Index, e *entry, from sour
 				passedWaiting = best.waiting.Amount() * min(share, waitOnward)
 			}
 			if reads := best.once.Amount() * share; reads+passedWaiting > once+waiting {
-				if once+waiting+worth.Each == 0 || best.base == 0 {
+				if once+waiting+worth.Each == 0 && best.base != 0 { // otherwise deltas to its own base let it send the whole
 					w.base = best.base
 				}
 				if w.flags = passed; !from.inGroup {
