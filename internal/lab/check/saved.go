@@ -54,7 +54,7 @@ func (j *judge) checkAck(op *record.Op) {
 	// fails, the version stays pending, which is not reported.
 	stuckPending := d.BadDisk.Touch(j.attempts[bodyOf(op)].firstSent, op.End)
 	// A pin is not reported either if its file is damaged during the write, or under the news of a higher deletion.
-	hidden := d.DamagedWithin(j.it.Number, op.Sent, op.End)
+	hidden := d.DamagedWithin(j.it.Number, j.attempts[bodyOf(op)].firstSent, op.End)
 	holds := func(s *timeline.Span) bool {
 		return s.Device == op.Device && (s.Pinned || s.Version > op.Version && j.mayBeDeletion(s.Version))
 	}

@@ -52,7 +52,9 @@ func TestABoardStartsIn1970AgainAndAgain(t *testing.T) {
 	s.Play(newcomer, scenario.Start)
 	s.RunFor(time.Minute)
 	s.expectAge(note, savedAt, owner, backup, colleague, newcomer)
-	s.expectToRead(s.Save(owner, note), newcomer)
+	last := s.Save(owner, note)
+	s.RunFor(10 * time.Second) // its notice may be lost
+	s.expectToRead(last, newcomer)
 	s.EndTogether()
 }
 

@@ -206,6 +206,7 @@ func TestADatedRepeatOverwritesNothing(t *testing.T) {
 		if reason := s.Expect(s.datedRepeat(first), record.Unconfirmed).WriteResult.Reason; reason != custody.Superseded {
 			s.T.Errorf("the repeat is unconfirmed as %q", reason)
 		}
+		s.RunFor(10 * time.Second) // its notice may be lost
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.EndTogether()
