@@ -200,7 +200,8 @@ func (x *Exchange) endAirings(now time.Duration) time.Duration {
 			continue
 		}
 		end := a.at + x.Air.Period()/2
-		if a.Ending {
+		// A sender that fell silent before another finished the same version has given way, and will not go on.
+		if slices.ContainsFunc(x.airings, func(b airing) bool { return b.Ending && b.Ref == a.Ref && b.Delta == a.Delta && b.at >= a.at }) {
 			end = a.at + 2*x.Air.Pace(now)
 		} else if x.Air.Busy(now) {
 			end = a.at + x.Air.Period()*3/2
