@@ -30,7 +30,7 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 	switch {
 	case c.own(i) && c.store.Room() >= c.need(i):
 		return 0, 0, ownReads
-	case !c.fits(i), !welcome && flag(c.declined, i), !c.Expects(i) && c.evictedLately(i) && c.policy.Gain(i, true) < idleReads:
+	case !c.fits(i), !welcome && flag(c.declined, i), !c.Expects(i) && c.evictedLately(i) && c.policy.Gain(i, true) < idleReads && !c.view.Demand.Expected(int(i)):
 		return 0, 0, 0
 	case c.Kept(i):
 		own = keptReads

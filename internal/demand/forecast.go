@@ -17,6 +17,9 @@ func (m *Model) Expect(i int, expected bool) {
 	}
 }
 
+// Expected reports whether a forecast covers an item.
+func (m *Model) Expected(i int) bool { return m.items[i].expected }
+
 // weighForecast shares out the forecast's reads among its items, by their popularity.
 func (m *Model) weighForecast() {
 	var sum float32
