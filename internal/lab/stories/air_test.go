@@ -205,7 +205,7 @@ func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
 func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
 	const keeper = 6
 	sc := crew(0)
-	sc.CopyBudgetBytes = 1_000_000
+	sc.CopyBudgetBytes = 1_000_000 // five maps, beside the room for transfers
 	for _, x := range []float64{0, 2, 20, 22, 40, 42, 70} { // each owner has a backup beside it
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
 	}
@@ -221,7 +221,7 @@ func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
 		s.Expect(s.Write(it.Owner, it.Owner, n, it.Bytes), record.Saved)
 	}
 	s.RunFor(time.Minute)
-	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || lacks() > 11 {
+	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || len(sc.Items)-lacks() < 5 {
 		t.Errorf("with %d of the kept maps lacking, %d more bytes were sent", lacks(), sent["data"])
 	}
 	s.End()

@@ -121,9 +121,11 @@ func TestAnUrgentItemOutlastsWhatIsReadForTenMinutes(t *testing.T) {
 		}
 		notes, hazard := append(addItems(sc, owner, "notes/", 20, 9000), addItems(sc, colleague, "notes/", 20, 9000)...), addHazard(sc)
 		s := beginUnder(t, name, sc)
+		s.walk(hill, reader) // or it might get the backup
 		s.Expect(s.Write(owner, owner, hazard, 10_000), record.Saved)
 		began, held := s.Now(), func() bool { return s.holding([]int{reader}, hazard) == 1 }
-		s.Within(5*time.Second, "the reader has the hazard", held)
+		s.Place(reader, beside(camp, reader))
+		s.Within(20*time.Second, "the reader has the hazard", held)
 		for n := 0; held() && s.Now() < began+11*time.Minute; n++ {
 			s.Read(reader, reader, notes[n%len(notes)])
 			s.RunFor(time.Second / 2)
