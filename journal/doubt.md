@@ -60,3 +60,9 @@ so nobody called for room, and nobody doubted. In one seed the reader never hear
 
 A neighbour that has more and says that it hears this device well is now asked, and counts, however seldom it is heard. And a device sends a neighbour what that has lacked
 for 12 s, unasked and at a random moment. That left 1 seed in 60.
+
+## Requests in a crowd
+
+With the old backing off gone, 112 devices in one place at 55 writes a second broke *converged* 8 times (`lab sim crowd --crews 7 --seconds 150 --write-rate 55 --items 20000`).
+Requests for writes made 220,000 frames, and their collisions left nothing for news. We first suspected the laggards' announcements of their backups: bounding those gave 17 violations.
+A device whose frames wait now gathers its requests, for as long as all neighbours' would take in a third of the channel. That gave none, and took `converge_s` from 87 to about 30.
