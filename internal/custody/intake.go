@@ -54,6 +54,7 @@ type reservation struct {
 	lapses        time.Duration
 
 	// From the offer.
+	session uint32 // of its sender, as far as this device had word
 	version item.Version
 	timing  history.Timing
 	pulled  item.Key     // the item's key, or its parcel's
@@ -182,6 +183,7 @@ func (in *intake) hearOffer(m *heard) {
 		return
 	}
 	if v.lapses = in.now + offerLapse; v.stage == reserved {
+		_, _, v.session, _ = in.host.Word(v.from)
 		if v.version, v.timing, v.pulled = version, timing, v.key; v.motive == forDisplaced {
 			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
 		}
@@ -313,6 +315,9 @@ func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 	case err == nil && (b.Role == store.Copy || in.shelf.isReplaced(b)):
 		in.refuse(v, refuseSuperseded)
 	case err == nil:
+		if _, _, session, _ := in.host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
+			in.shelf.toCompare = append(in.shelf.toCompare, v.from)
+		}
 		v.stage = stored
 		in.counters["backups_taken"]++
 		in.confirm(v)

@@ -303,7 +303,6 @@ func (wr *writer) settle(w *write) {
 	err := wr.shelf.install(b, w.sealed)
 	wr.shelf.announce(w.sealed, wr.shelf.timing(w.body))
 	wr.lists.addCommit(&w.sealed.Commit)
-	wr.receipts.markSaved(w.receipt)
 	wr.stopPlacing(w)
 	w.flushing = true
 	wr.afterFlush(func(flushErr error) {
@@ -314,6 +313,7 @@ func (wr *writer) settle(w *write) {
 			return
 		}
 		wr.counters["writes_saved"]++
+		wr.receipts.markSaved(w.receipt)
 		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
 		wr.onSaved(b.Index, &w.sealed.Commit)
 	})
