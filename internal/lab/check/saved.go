@@ -53,12 +53,12 @@ func (j *judge) checkAck(op *record.Op) {
 	// The owner syncs a version before it looks for a backup. If its disk then
 	// fails, the version stays pending, which is not reported.
 	stuckPending := d.BadDisk.Touch(j.attempts[bodyOf(op)].firstSent, op.End)
-	// A pin is not reported either if its file is damaged during the write, or under the news of a higher deletion.
-	hidden := d.DamagedWithin(j.it.Number, j.attempts[bodyOf(op)].firstSent, op.End)
+	// A pin is not reported either under the news of a higher deletion, or if the step that answers finds its file damaged.
 	holds := func(s *timeline.Span) bool {
-		return s.Device == op.Device && (s.Pinned || s.Version > op.Version && j.mayBeDeletion(s.Version))
+		lostJustThen := s.Version == op.Version && s.End == timeline.Lost && s.To == op.End
+		return s.Device == op.Device && (s.Pinned || lostJustThen || s.Version > op.Version && j.mayBeDeletion(s.Version))
 	}
-	if !reportLost && !stuckPending && !hidden && !j.hadBy(op.Version, op.End, holds) {
+	if !reportLost && !stuckPending && !j.hadBy(op.Version, op.End, holds) {
 		j.flag(ackedEarly, op.End, op.Device, "answered \"saved\" for version %d without holding it", op.Version)
 	}
 }

@@ -182,12 +182,6 @@ func (d *Device) Intact(item int32, from, to record.Ms) bool {
 	return !d.LostDisk(from, to) && d.damagedAt(item, Always, to) == Never
 }
 
-// DamagedWithin reports whether damage from `from` to `to` may have hit an item.
-func (d *Device) DamagedWithin(item int32, from, to record.Ms) bool {
-	at := d.damagedAt(item, from, to)
-	return at != Never && at >= from
-}
-
 // LostDisk reports whether the disk was wiped or rolled back from `from` to `to`, inclusive.
 func (d *Device) LostDisk(from, to record.Ms) bool {
 	return slices.ContainsFunc(d.Sessions, func(s Session) bool { return s.DiskLost != Never && s.DiskLost >= from && s.DiskLost <= to })
