@@ -65,4 +65,4 @@ for 12 s, unasked and at a random moment. That left 1 seed in 60.
 
 With the old backing off gone, 112 devices in one place at 55 writes a second broke *converged* 8 times (`lab sim crowd --crews 7 --seconds 150 --write-rate 55 --items 20000`).
 Requests for writes made 220,000 frames, and their collisions left nothing for news. We first suspected the laggards' announcements of their backups: bounding those gave 17 violations.
-A device whose frames wait now gathers its requests, for as long as all neighbours' would take in a third of the channel. That gave none, and took `converge_s` from 87 to about 30.
+Having a device whose frames wait gather its requests gave none, and took `converge_s` from 87 to about 30. The scheduler's share for requests does that job.

@@ -26,8 +26,6 @@ type radio struct {
 	listDue bool
 	airtime map[string]time.Duration
 
-	gatherUntil time.Duration
-
 	mismatch      wire.Mismatch // the latest
 	mismatchUntil time.Duration // when it is no longer reported
 }
@@ -69,14 +67,14 @@ func (n *Node) timeDepartures() {
 // stepRadio sends what is due, control before bulk, and returns when more will be.
 func (n *Node) stepRadio() time.Duration {
 	now, out := n.now, &n.radio.out
-	wake := n.stepKeeper()
+	wake := n.keeper.Step(now, n.wall)
 	n.noteNewItems()
 	n.stepBeacon()
 	wake = min(wake, n.stepNews(), n.stepChallenges(), n.beacons.due)
 	if out.Open() {
 		n.presence.Prove(out)
 	}
-	wake = min(wake, n.stepRequests(), n.air.Report(now, out))
+	wake = min(wake, n.exchange.Ask(now), n.air.Report(now, out))
 	n.plans.book.Send(now, out)
 	// A device that keeps restarting would fetch ahead only to lose it again.
 	if (n.radio.listDue || out.Open()) && n.news.Level() && (now > n.startedAt+listsAfter || !n.plans.book.Empty()) {
