@@ -35,6 +35,7 @@ type Scheduler struct {
 	shortages shortages
 	allowance float64 // bytes of lists that may be sent
 	allowedAt time.Duration
+	talkPaid  time.Duration // when the share of talk will have made up for what was sent
 }
 
 // New returns a scheduler that has heard nothing yet.

@@ -19,8 +19,11 @@ const (
 )
 
 var (
-	listShare = tune.F("lists", 0.1)
-	idleShare = tune.F("idlelists", 0.1)
+	talkShare      = tune.F("talk", 0.15)
+	talkSavings    = time.Duration(tune.F("tsave", 4) * 1e9)
+	longestSilence = time.Duration(tune.F("tsil", 3) * 1e9)
+	listShare      = tune.F("lists", 0.1)
+	idleShare      = tune.F("idlelists", 0.1)
 )
 
 // Allowance returns how many bytes of lists may be sent now. It is negative after too many.
@@ -36,6 +39,17 @@ func (s *Scheduler) Allowance(now time.Duration) int {
 
 // Spend takes bytes from the allowance.
 func (s *Scheduler) Spend(bytes int) { s.allowance -= float64(bytes) }
+
+// Talked counts a frame of custody's or a pull. Each is repeated until it is answered, so together they could jam the channel.
+func (s *Scheduler) Talked(now time.Duration, airtime time.Duration) {
+	// Its cost is nothing while frames leave at once, and else its sender's part of talkShare.
+	crowding := min(max(float64(s.Pace(now))/float64(tick+2*s.frameTime)-0.5, 0), 1)
+	cost := time.Duration(crowding * float64(airtime) * float64(s.neighbours) / talkShare)
+	s.talkPaid = min(max(s.talkPaid, now)+cost, now+talkSavings+longestSilence)
+}
+
+// TalkAt returns when such frames may next be sent unasked.
+func (s *Scheduler) TalkAt() time.Duration { return s.talkPaid - talkSavings }
 
 // NewsRoom returns how many frames of news may be queued now.
 func (s *Scheduler) NewsRoom() int { return max(newsFrames-s.queue.frames, 0) }

@@ -11,7 +11,6 @@ const (
 	// A period is the shortest of these doublings that holds periodFrames, so that those of unequal radios nest.
 	shortestPeriod, longestPeriod = 500 * time.Millisecond, 2 * time.Second
 	periodFrames                  = 40
-	lagFor                        = 15 * time.Second
 	clockUnit                     = 4 * time.Millisecond
 )
 
@@ -22,8 +21,8 @@ var windowShare = tune.F("window", 0.08)
 type clock struct {
 	ahead          time.Duration // of device time
 	period, window time.Duration
-	lag            time.Duration // of the last neighbour that was heard out of step
-	lagUntil       time.Duration
+	lag            time.Duration // of a neighbour's window that was heard out of step, or 0
+	aimed          bool          // the last beacon went in such a window
 }
 
 func (c *clock) fit(frameTime time.Duration) {
@@ -49,10 +48,13 @@ func (s *Scheduler) NextWindow(now time.Duration) time.Duration {
 // BeaconWindow is NextWindow, but every other time it is that of a neighbour who is behind.
 // Beside senders that this device does not sense, that neighbour can hear at no other time.
 func (s *Scheduler) BeaconWindow(after time.Duration) time.Duration {
-	if c := &s.clock; after < c.lagUntil && s.rand.IntN(2) == 0 {
-		return s.NextWindow(after-c.lag) + c.lag
+	c := &s.clock
+	if c.aimed = c.lag > 0 && !c.aimed; !c.aimed {
+		return s.NextWindow(after)
 	}
-	return s.NextWindow(after)
+	lag := c.lag
+	c.lag = 0
+	return s.NextWindow(after-lag) + lag
 }
 
 // Period is the time from one window to the next.
@@ -68,8 +70,11 @@ func (s *Scheduler) ReadBeacon(now time.Duration, r *wire.Reader) {
 	// Counting a little less than the least delay keeps two clocks from pushing each other on.
 	if theirs := r.Age(clockUnit) + s.queue.fastest - clockUnit; r.OK() {
 		c := &s.clock
-		if c.ahead = max(c.ahead, theirs-now); now+c.ahead-theirs > c.period {
-			c.lag, c.lagUntil = (now+c.ahead-theirs)%c.period, now+lagFor
+		if theirs-now > c.ahead+c.window/2 {
+			c.lag = (theirs - now - c.ahead) % c.period // the others have yet to follow
+		} else if lag := (now + c.ahead - theirs) % c.period; lag > c.window*3/4 {
+			c.lag = lag
 		}
+		c.ahead = max(c.ahead, theirs-now)
 	}
 }

@@ -90,7 +90,6 @@ func (s *Scheduler) Report(now time.Duration, out *wire.Outbox) time.Duration {
 			}
 		}
 		if own|passed != 0 {
-			tune.Add("short_"+string(rune('A'+own.Class()/10)), 1)
 			out.Add(wire.Shortage, []byte{byte(own), byte(passed)})
 		}
 		sh.pass, sh.echoes, sh.due = 0, 0, s.NextWindow(now)

@@ -129,7 +129,6 @@ func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool
 		} else if at := s.myMoment(now, grade, bidLuck*float64(s.neighbours)/2); at > now {
 			until = min(until, at)
 		} else {
-			tune.Add("bids", 1)
 			out.Add(wire.Bid, []byte{byte(grade)})
 			t.bid, t.waitFrom = lasting{grade, now + 4*s.clock.period}, 0
 		}

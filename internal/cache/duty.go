@@ -62,10 +62,10 @@ func (c *Cache) protect(r *ranked) {
 	}
 }
 
-// protectVictims does so for the copies in order of rank.
+// protectVictims does so for the copies, beginning with those that would go first.
 func (c *Cache) protectVictims() {
 	c.dutyBytes = [duties]int64{}
-	for at := range c.victims {
+	for at := range slices.Backward(c.victims) {
 		c.protect(&c.victims[at])
 	}
 	if c.dutyBytes != [duties]int64{} {

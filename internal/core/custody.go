@@ -46,7 +46,7 @@ func (n custodyHost) Peers() []custody.Peer {
 }
 
 func (n custodyHost) Toward(id item.DeviceID, passed []item.DeviceID) (item.DeviceID, bool) {
-	if l := n.links.Link(id); l != nil && l.Good() {
+	if l := n.links.Link(id); l != nil && (l.Good() || n.links.Steady(l) && n.rand.IntN(2) == 0) {
 		return id, true
 	}
 	var ways []item.DeviceID

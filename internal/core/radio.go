@@ -24,6 +24,7 @@ type radio struct {
 	left    int // frames that have left the radio since the last call with a clock
 	heardAt time.Duration
 	listDue bool
+	awaited bool // a neighbour holds room for a version, and waits for its offer
 	airtime map[string]time.Duration
 
 	mismatch      wire.Mismatch // the latest
@@ -47,6 +48,9 @@ func (n *Node) emit(messages []byte, main wire.Kind) {
 		n.count("frames_dropped", 1)
 		return
 	}
+	if main == wire.Custody || main == wire.Pull {
+		n.air.Talked(n.now, n.airtime(len(messages)))
+	}
 	frame := Frame{r.cipher.Seal(n.now, messages), main.Purpose()}
 	n.presence.Witness(n.now, r.cipher.Sealed())
 	r.airtime[frame.Purpose] += n.airtime(len(frame.Bytes))
@@ -67,7 +71,7 @@ func (n *Node) timeDepartures() {
 // stepRadio sends what is due, control before bulk, and returns when more will be.
 func (n *Node) stepRadio() time.Duration {
 	now, out := n.now, &n.radio.out
-	wake := n.keeper.Step(now, n.wall)
+	wake := n.stepCustody()
 	n.noteNewItems()
 	n.stepBeacon()
 	wake = min(wake, n.stepNews(), n.stepChallenges(), n.beacons.due)
@@ -86,6 +90,15 @@ func (n *Node) stepRadio() time.Duration {
 	wake = min(wake, n.exchange.Send(now), n.air.Report(now, out))
 	out.Flush()
 	return wake
+}
+
+// stepCustody holds back what custody would say unasked while the device is over its share. Answers always go.
+func (n *Node) stepCustody() time.Duration {
+	awaited := n.radio.awaited
+	if n.radio.awaited = false; n.now < n.air.TalkAt() && !awaited {
+		return min(n.keeper.Idle(n.now, n.wall), n.air.TalkAt())
+	}
+	return min(n.keeper.Step(n.now, n.wall), n.exchange.Pull(n.now))
 }
 
 // stepNews lets news go at any time, and has bulk make room for any that is late.
@@ -177,7 +190,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 		case wire.Plans:
 			n.plans.book.Hear(now, h.From, r)
 		case wire.Custody:
-			n.keeper.Hear(now, h.From, payload)
+			n.radio.awaited = n.keeper.Hear(now, h.From, payload) || n.radio.awaited
 		}
 	}
 }

@@ -170,18 +170,6 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 	return s
 }
 
-// nextDoor returns the best link to another group that holds an item, or 0.
-func (x *Exchange) nextDoor(i store.Index, from source) float32 {
-	holder := from.best
-	if holder == nil {
-		holder = x.audience.byID[x.Store.Entry(i).OwnerID]
-	}
-	if holder == nil || holder.group == x.audience.group {
-		return 0
-	}
-	return x.audience.crew(holder.group).listeners[0].quality
-}
-
 // Holders returns how many other members have said that they hold an item, and which of the rest comes next to hold it.
 func (x *Exchange) Holders(i store.Index) (holders int, next item.DeviceID) {
 	key, next := x.Store.Entry(i).Key, x.Self

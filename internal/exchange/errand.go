@@ -9,7 +9,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -152,20 +151,14 @@ func (x *Exchange) sendErrand(now time.Duration, e *errand, grade, next air.Grad
 		// Little air is spent on loss that may not happen: the device will say what it lacks.
 		e.stream.Left = piecesFor(needed, max(float32(x.Links.Quality(e.to)), 0.5)/2+0.49)
 	}
-	tune.Add("tx_errand", 1)
 	x.Air.Sent(now, x.Transfers.Send(e.stream, grade, next, e.to, nil).Label)
 	if x.sending.airedAt = now; e.write {
 		x.errands.written = x.errands.lately(now) + 1
 	}
 	if e.stream.Left <= 0 {
 		e.stream, e.pieces = nil, 0
-		x.noteSent(now, e.Ref)
+		x.noteEdit(now, transfer.Airing{Ref: e.Ref, From: x.Self})
 	}
-}
-
-// noteSent remembers that the neighbours have had the chance to overhear a version.
-func (x *Exchange) noteSent(now time.Duration, ref transfer.Ref) {
-	x.airings = append(x.airings, airing{Airing: transfer.Airing{Ref: ref, From: x.Self}, at: now, ended: true})
 }
 
 // Carries reports whether a write of so many bytes has a fair chance of getting the air within its wait.

@@ -1,9 +1,10 @@
 // Package exchange decides what a device asks for and what it sends.
 //
-// Devices tell their neighbours what they want, and what each item would be worth to them, to their group and to those
-// beyond it (tell.go, hear.go). Whoever holds a wanted item works out what sending it would gain per byte, summed over
-// all who would hear (plan.go). The best of those plans gets the device's turns on the air (send.go), with riders for the
-// listeners who have that item already (riders.go). Writes and backups are asked of one device by name (errand.go).
+// A device works out what each item would be worth to it, to its group and to those beyond (own.go), and tells its
+// neighbours the most promising of those wants (list.go, prompt.go). Whoever holds a wanted item works out what sending
+// it would gain per byte, summed over all who would hear (plan.go). The best plan gets the device's turns on the air
+// (send.go), with riders for the listeners who have that item already (riders.go). Members put together the pieces that
+// each has overheard (pool.go). Writes and backups are asked of one device by name (pull.go, errand.go).
 package exchange
 
 import (
@@ -68,7 +69,8 @@ type Exchange struct {
 	audience audience
 	telling  telling
 	waits    waits
-	airings  []airing
+	airings  []airing // under way
+	early    []airing // of versions that are not in the catalog yet
 	sending  sending
 	riding   riding
 	errands  errands
@@ -76,7 +78,6 @@ type Exchange struct {
 	pullBeat wire.Beat
 	exports  []*entry
 	gains    []gain
-	t0       time.Duration
 }
 
 // New returns an exchange that wants nothing yet.
@@ -86,19 +87,21 @@ func New(c Config) *Exchange {
 
 // Tick forgets what has lapsed, and tells the neighbours what has changed. It is called about once a second.
 func (x *Exchange) Tick(now time.Duration) {
-	if x.t0 == 0 {
-		x.t0 = x.Store.Epoch()
-	}
 	x.survey(now)
 	x.offerExports(now)
-	x.sweep(now)
+	if now >= x.table.sweepAt {
+		x.sweep(now)
+	}
 	x.Transfers.Tick(now)
 }
 
 // Ask sends the requests that are due, and returns when more will be.
 func (x *Exchange) Ask(now time.Duration) time.Duration {
 	due := x.endAirings(now)
-	return min(due, x.stepPulls(now), x.tellPrompt(now))
+	for _, p := range x.pulls {
+		due = min(due, max(p.due, x.Air.TalkAt()))
+	}
+	return min(due, x.stepPrompts(now))
 }
 
 func (x *Exchange) ref(i store.Index) transfer.Ref {

@@ -25,6 +25,9 @@ var (
 // strangerShare is what a stranger's own copy counts for, since its group can bring it one on quieter air.
 const strangerShare = 0.1
 
+// Passed wants within nearlyAsGood of the best may all be on a way to their origin.
+const nearlyAsGood = 0.8
+
 // plan is a way to send an item.
 type plan struct {
 	grade  air.Grade
@@ -173,7 +176,7 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 		switch {
 		case w.is(passed):
 			// Several may pass on one want, and a weaker one than has been heard already leads away from its origin.
-			if once.reads += own.reads; w.alone(now) >= top*withinGroup && once.reads*float32(relayed.pieces+1) > relayed.reads*float32(once.pieces+1) {
+			if once.reads += own.reads; w.alone(now) >= top*nearlyAsGood && once.reads*float32(relayed.pieces+1) > relayed.reads*float32(once.pieces+1) {
 				relayed = once
 			}
 			continue

@@ -13,8 +13,7 @@ import (
 // The member that lacks least of an item that no member has whole asks the others for the pieces that they have heard.
 
 const (
-	// poolBytes is the size of such a request.
-	poolBytes = 52
+	poolsAtOnce = 4
 	// poolPause is how long a member waits for each share of the item that it lacks, so that the best placed asks first.
 	poolPause = 10 * time.Second
 )
@@ -35,8 +34,16 @@ type pool struct {
 	until   time.Duration
 }
 
-// askMembers makes the request that is worth most, and reports whether there was one.
-func (x *Exchange) askMembers(now time.Duration, least int) bool {
+// askMembers makes the requests that are worth most.
+func (x *Exchange) askMembers(now time.Duration, least int) {
+	for range poolsAtOnce {
+		if x.Plain || x.audience.members == 1 || !x.mayBorrow(now) || !x.askForBest(now, least) {
+			return
+		}
+	}
+}
+
+func (x *Exchange) askForBest(now time.Duration, least int) bool {
 	var best *entry
 	var asked pool
 	for ref, progress := range x.Transfers.Unfinished() {
@@ -65,8 +72,7 @@ func (x *Exchange) askMembers(now time.Duration, least int) bool {
 	has := x.Transfers.Gathered(ref)
 	has.Write(&w)
 	x.Out.Add(wire.Pool, w)
-	x.Air.Spend(poolBytes)
-	tune.Add("pool_asked", 1)
+	x.Air.Spend(len(w))
 	best.pooledAt = now
 	return true
 }

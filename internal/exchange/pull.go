@@ -56,7 +56,8 @@ func (x *Exchange) pullAgain(now time.Duration, ref transfer.Ref) {
 	}
 }
 
-func (x *Exchange) stepPulls(now time.Duration) time.Duration {
+// Pull sends the pulls that are due, and returns when more will be.
+func (x *Exchange) Pull(now time.Duration) time.Duration {
 	due, batch := wire.Never, wire.NewBatch(wire.Pull)
 	for _, p := range x.pulls {
 		if now >= p.due {

@@ -1,19 +1,18 @@
 package exchange
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 // sending is what this device could send, and is sending.
 type sending struct {
 	offers  []*entry // wanted, and here
+	stale   []*entry // whose plans must be worked out again
 	best    *entry   // of those, when they were last compared
 	chosen  bool     // best is up to date
 	checked time.Duration
@@ -36,7 +35,10 @@ func (x *Exchange) offer(e *entry) (has bool) {
 	s, ref := &x.sending, x.ref(e.index)
 	has = x.Inventory.Holds(e.index) || x.Transfers.Passing(ref) || x.upToDate(e.index)
 	if len(e.wants) > 0 && (has || x.Transfers.HasDeltas(ref)) || e.pool != nil && !has {
-		if e.stale, s.chosen = true, false; !e.offered {
+		if !e.stale {
+			e.stale, s.stale = true, append(s.stale, e)
+		}
+		if !e.offered {
 			e.offered, s.offers = true, append(s.offers, e)
 		}
 	}
@@ -46,31 +48,28 @@ func (x *Exchange) offer(e *entry) (has bool) {
 // next returns the offer with the highest grade, other than the one being sent, or nil.
 func (x *Exchange) next(now time.Duration) *entry {
 	s := &x.sending
-	if now > s.checked+x.Air.Period() { // links change, and wants lapse
-		s.chosen = false
+	free := func(e *entry) bool { return e.grade > 0 && e.onAir == 0 && (s.job == nil || e != s.job.entry) }
+	// Links change and wants lapse, so a choice stands for a period at most.
+	s.chosen = s.chosen && now < s.checked+x.Air.Period() && (s.best == nil || !s.best.stale && free(s.best))
+	for _, e := range s.stale {
+		if e.stale, e.grade = false, x.plan(now, e).grade; free(e) && (s.best == nil || e.grade > s.best.grade) {
+			s.best = e
+		}
 	}
-	for fresh := (*entry)(nil); !s.chosen; {
+	for s.stale = s.stale[:0]; !s.chosen; {
 		s.best = nil
 		s.offers = slices.DeleteFunc(s.offers, func(e *entry) bool {
-			if e.stale {
-				e.stale, e.grade = false, x.plan(now, e).grade
-			}
-			if e.onAir == 0 && (s.job == nil || e != s.job.entry) && e.grade > 0 && (s.best == nil || e.grade > s.best.grade) {
+			if free(e) && (s.best == nil || e.grade > s.best.grade) {
 				s.best = e
 			}
 			e.offered = e.grade > 0
 			return !e.offered
 		})
-		if s.chosen, s.checked = s.best == nil || s.best == fresh, now; !s.chosen {
-			fresh = s.best
-			was := fresh.grade
-			fresh.grade = x.plan(now, fresh).grade
-			s.chosen = fresh.grade >= was
+		if s.chosen, s.checked = true, now; s.best != nil {
+			was := s.best.grade
+			s.best.grade = x.plan(now, s.best).grade
+			s.chosen = s.best.grade >= was
 		}
-	}
-	if s.best != nil && s.best.onAir > 0 {
-		s.chosen = false
-		return x.next(now)
 	}
 	return s.best
 }
@@ -125,7 +124,6 @@ func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 	}
 	wanted := j.pooled || j.stream.Ending() || slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.stands(now) })
 	if !wanted || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.grade) && !j.stream.Ending() {
-		tune.Add("job_broken", 1)
 		x.endJob(now)
 	}
 }
@@ -134,7 +132,6 @@ func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 func (x *Exchange) reweigh(now time.Duration, e *entry) {
 	if j := x.sending.job; j != nil && j.entry == e && !j.pooled && j.stream.Left > air.Handover {
 		if x.weigh(now, e, j.base, j.stream.Bytes()).grade+air.Octave < j.grade {
-			tune.Add("job_objected", 1)
 			j.stream.Left = 1 // the last piece hands over the turn
 		}
 	}
@@ -159,35 +156,11 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 	}
 	stream.Left, s.job = p.pieces, &job{plan: p, entry: e, stream: stream, sentAt: now}
 	x.riding.begin(x.gains, p.pieces)
-	tune.Add("jobs", 1)
-	if tune.Trace {
-		d := ""
-		for _, g := range x.gains {
-			d += fmt.Sprintf(" %x/%04x:q%.2f:%d:%.2g", g.listener.group>>24, uint32(g.listener.id)>>16, g.listener.quality, g.pieces, g.reads)
-		}
-		fmt.Printf("T %.2f %x/%04x BEGIN %x n=%d grade=%d pieces=%d base=%d pace=%v%s\n", (now - x.t0).Seconds(), x.audience.group>>24, uint32(x.Self)>>16, uint64(stream.Key)>>40, transfer.Pieces(stream.Bytes()), p.grade, p.pieces, p.base, x.Air.Pace(now)/1e6*1e6, d)
-	}
 }
 
 func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
 	j := x.sending.job
 	riders := x.riders(now, j)
-	if tune.On {
-		kind := "far"
-		if j.pooled {
-			kind = "pool"
-		} else if j.base != 0 {
-			kind = "delta"
-		} else if x.audience.member(j.to) {
-			kind = "near"
-		}
-		if j.begun {
-			kind += "_rest"
-		}
-		tune.Add("tx_"+kind, 1)
-		tune.Add("tx_riders", len(riders))
-		tune.Add(fmt.Sprintf("g%03d", j.grade/8*8), 1)
-	}
 	j.last = x.Transfers.Send(j.stream, j.grade, next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
 	j.entry.pool.added(j.last.Index)
@@ -200,9 +173,6 @@ func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
 func (x *Exchange) endJob(now time.Duration) {
 	j := x.sending.job
 	x.dropJob(j.entry)
-	if tune.Trace {
-		fmt.Printf("T %.2f %x/%04x END %x sent=%d left=%d\n", (now - x.t0).Seconds(), x.audience.group>>24, uint32(x.Self)>>16, uint64(j.stream.Key)>>40, j.sent, j.stream.Left)
-	}
 	if j.sent > 0 {
 		j.entry.airedAt = now
 		j.last.From, j.last.Ending = x.Self, j.stream.Left <= 0
@@ -226,7 +196,6 @@ func (x *Exchange) giveWay(now time.Duration, a *airing) {
 		return
 	}
 	if j.stream.Touched(); x.covers(a.Airing, j.to) && (a.Grade > j.grade || a.Grade == j.grade && a.From < x.Self) {
-		tune.Add("job_gaveway", 1)
 		x.endJob(now)
 	}
 }

@@ -43,6 +43,8 @@ type entry struct {
 type table struct {
 	slots   []*entry // by item
 	entries []*entry
+	scratch entry
+	sweepAt time.Duration
 }
 
 func (t *table) find(i store.Index) *entry {
@@ -52,13 +54,21 @@ func (t *table) find(i store.Index) *entry {
 	return nil
 }
 
+// blank returns an entry that is not in the table, and lasts until the next call.
+func (t *table) blank(i store.Index) *entry {
+	const never = wire.LongAgo
+	t.scratch = entry{index: i, toldAt: never, airedAt: never, spreadAt: never, inGroupAt: never, pooledAt: never, deadline: never}
+	return &t.scratch
+}
+
 // entry finds or makes an item's entry.
 func (t *table) entry(i store.Index) *entry {
 	if missing := int(i) + 1 - len(t.slots); missing > 0 {
 		t.slots = append(t.slots, make([]*entry, missing)...)
 	}
 	if t.slots[i] == nil {
-		t.slots[i] = &entry{index: i, toldAt: wire.LongAgo, airedAt: wire.LongAgo, spreadAt: wire.LongAgo, inGroupAt: wire.LongAgo, pooledAt: wire.LongAgo, deadline: wire.LongAgo}
+		made := *t.blank(i)
+		t.slots[i] = &made
 		t.entries = append(t.entries, t.slots[i])
 	}
 	return t.slots[i]
@@ -76,7 +86,7 @@ func (e *entry) put(now time.Duration, w want) {
 			if !w.stands(now) {
 				return 0
 			}
-			return max(w.each, w.once, w.waiting)
+			return max(w.size(), w.waiting)
 		}
 		at = 0
 		for other := range e.wants {
@@ -91,6 +101,7 @@ func (e *entry) put(now time.Duration, w want) {
 // sweep drops the wants that have lapsed, and the entries that are left with nothing.
 func (x *Exchange) sweep(now time.Duration) {
 	t := &x.table
+	t.sweepAt = now + wantLife/5
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
 		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {

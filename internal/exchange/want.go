@@ -18,6 +18,7 @@ const (
 	waitUnit, lifeUnit = 50 * time.Millisecond, 250 * time.Millisecond
 	// A key is cut to three bytes, unless that could mean another item too.
 	shortKeyBytes = 3
+	maxPieces     = 255
 )
 
 // The flags of a want. The first five say which fields it has.
@@ -52,6 +53,17 @@ func (w *want) empty() bool { return w.each|w.once|w.waiting == 0 }
 
 // met reports whether the device's group has the item, and so no longer needs one from outside.
 func (w *want) met() bool { return w.is(sourced) && !w.is(forGroup) && w.once == 0 }
+
+// size orders wants roughly by worth.
+func (w *want) size() air.Grade { return max(w.once, w.each) }
+
+// needs returns how many of so many pieces the device still lacks.
+func (w *want) needs(pieces int) int {
+	if w.missing == 0 {
+		return pieces
+	}
+	return min(int(w.missing), pieces)
+}
 
 func (w *want) stands(now time.Duration) bool {
 	return now < w.until && !w.spent && (w.each|w.once != 0 || now < w.deadline)

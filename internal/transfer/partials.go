@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/erasure"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
@@ -34,6 +35,7 @@ type partial struct {
 
 type partials struct {
 	list         []*partial
+	keys         map[item.Key]int // how many of the list are of each item
 	bytes, limit int
 	refused      shape
 	refusedAt    time.Duration
@@ -60,6 +62,9 @@ func (p *partial) progress() Progress {
 
 // Progress returns the state of the partial transfer of a version that lacks least, if there is one.
 func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
+	if t.partials.keys[ref.Key] == 0 {
+		return best, false
+	}
 	for _, p := range t.partials.list {
 		if p.Ref != ref {
 			continue
@@ -112,6 +117,7 @@ func (ps *partials) enlarge(now time.Duration, p *partial, asked bool) bool {
 	}
 	if p.room > 0 {
 		ps.list, ps.bytes = append(ps.list, p), ps.bytes+p.room
+		ps.keys[p.Key]++
 	}
 	return made
 }
@@ -150,6 +156,9 @@ func (ps *partials) remove(gone func(*partial) bool) {
 			return false
 		}
 		ps.bytes -= p.room
+		if ps.keys[p.Key]--; ps.keys[p.Key] == 0 {
+			delete(ps.keys, p.Key)
+		}
 		return true
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -29,18 +28,13 @@ func (t *Transfers) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) 
 func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 	p := t.partialFor(now, h)
 	if p == nil {
-		tune.Add("rx_refused", 1)
 		return
 	}
 	if p.at = now; h.to == t.self {
 		p.askedAt = now
 	}
-	if !p.decoder.Add(h.index, piece) {
-		tune.Add("rx_dup", 1)
-	}
-	tune.Add("rx_gathered", 1)
+	p.decoder.Add(h.index, piece)
 	if data := p.decoder.Blob(); data != nil {
-		tune.Add("rx_finished", p.count())
 		t.partials.remove(func(other *partial) bool { return other == p })
 		t.partials.refused, t.partials.refusedAt = h.shape, now
 		t.complete(now, p.shape, data)

@@ -11,7 +11,6 @@ import (
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -126,16 +125,13 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 	}
 	lacked := slices.IndexFunc(terms, lacks)
 	if lacked < 0 {
-		tune.Add("rx_had", 1)
 		return true
 	}
 	if !terms[lacked].known || slices.ContainsFunc(terms[lacked+1:], lacks) {
-		tune.Add("rx_lacks_two", 1)
 		return false
 	}
 	h, s := terms[lacked].pieceHeader, &t.sum
 	if !t.wants(h) {
-		tune.Add("rx_unwanted", 1)
 		return true
 	}
 	s.shape, s.data = shapes, append(s.data[:0], data...)

@@ -1,0 +1,158 @@
+package exchange
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/tune"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// worthAFrame is the allowance from which a list goes without waiting for another frame.
+	worthAFrame = 1000
+	// longestPause is the most time between two tellings of a want that has come to nothing.
+	longestPause = 10 * time.Minute
+	// priceMargin is how far under the price a want is still told: others may add theirs, and the price may fall.
+	priceMargin = 2 * air.Octave
+
+	usualWantBytes, maxWantBytes = 7, 19
+)
+
+var listPeriods = time.Duration(tune.F("every", 3))
+
+// telling is the state of this device's own lists.
+type telling struct {
+	list     wire.Writer
+	lines    []line
+	listedAt time.Duration
+	prompts  []*entry
+	due      time.Duration // of the next prompt
+}
+
+// line is a want that may go in the next list.
+type line struct {
+	index    store.Index
+	priority int
+	want     want
+}
+
+// List tells the wants that are most likely to bring something worth having, as far as the allowance goes.
+// It is called about once a second, and when a frame is leaving anyway.
+func (x *Exchange) List(now time.Duration) {
+	t, allowance := &x.telling, x.Air.Allowance(now)
+	if len(x.audience.listeners) == 0 || now < t.listedAt+listPeriods*x.Air.Period() || allowance < worthAFrame && (!x.Out.Open() || allowance < worthAFrame/4) {
+		return
+	}
+	t.listedAt, t.lines = now, t.lines[:0]
+	least := math.MinInt
+	if price := x.Air.Price(now); price > 0 {
+		least = int(price) - priceMargin
+	}
+	for _, i := range x.Host.Wishes() {
+		if x.table.find(i) == nil {
+			x.consider(now, x.table.blank(i), least)
+		}
+	}
+	for _, e := range x.table.entries {
+		if e.onAir == 0 && (e.pursued || now < e.told.until || x.Host.Wished(e.index) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
+			x.consider(now, e, least)
+		}
+	}
+	slices.SortFunc(t.lines, func(a, b line) int { return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.index, b.index)) })
+	for _, l := range t.lines[:min(len(t.lines), allowance/usualWantBytes)] {
+		x.tell(now, x.table.entry(l.index), l.want)
+	}
+	x.flush()
+	x.askMembers(now, least)
+}
+
+func (e *entry) needsHelp(now time.Duration) bool {
+	return slices.ContainsFunc(e.wants, func(w want) bool { return w.once != 0 && !w.is(sourced) && w.stands(now) })
+}
+
+func (x *Exchange) halfHere(i store.Index) bool {
+	progress, ok := x.Transfers.Progress(x.ref(i))
+	return ok && 2*progress.Missing < progress.Pieces
+}
+
+// consider adds an item to the lines if there is something to say of it.
+func (x *Exchange) consider(now time.Duration, e *entry, least int) {
+	if x.upToDate(e.index) && !e.told.stands(now) {
+		e.pursued = false
+		return
+	}
+	from := x.source(now, e.index)
+	w := x.ownWant(now, e, from)
+	if w.empty() {
+		e.pursued = false // it is among the wishes again once there is room
+	}
+	if !x.due(now, e, &w) {
+		return
+	}
+	// Taking a want back saves as much air as it would have been given.
+	priority := int(x.grade(now, e, &e.told, from))
+	if !w.empty() && (!e.told.stands(now) || w.size()+sameWorth >= e.told.size()) {
+		if priority = int(x.grade(now, e, &w, from)); priority < least {
+			return
+		}
+		chance := x.prospect(now, e, &w, from)
+		if priority += int(air.Scale(chance)) - int(air.Scale(1)); chance == 0 || priority < least {
+			return
+		}
+	}
+	x.telling.lines = append(x.telling.lines, line{e.index, priority, w})
+}
+
+// due reports whether a want differs enough from what was last told, or must be told again.
+func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
+	told, spare, again := &e.told, x.Air.Spare(now), e.toldAt+wantLife*5/6
+	if w.empty() {
+		return told.stands(now)
+	}
+	if spare && e.toldAt > x.audience.changedAt {
+		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
+		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
+	}
+	switch {
+	case now >= again || told.spent || told.empty() || told.is(passed) && now >= told.until:
+		return w.until > now+wantLife/6 && (w.until > told.until || told.spent || spare)
+	case !told.stands(now):
+		return w.is(sourced) && !told.is(sourced) || w.size() > told.size()+2*sameWorth
+	}
+	return max(w.size(), told.size())-min(w.size(), told.size()) > sameWorth || w.base != told.base || w.missing != told.missing && w.missing != 0
+}
+
+func (x *Exchange) tell(now time.Duration, e *entry, w want) {
+	list := &x.telling.list
+	if len(*list) > wire.MaxMessageBytes-maxWantBytes {
+		x.flush()
+	}
+	if len(*list) == 0 {
+		list.Byte(byte(x.audience.frontier * math.MaxUint8))
+	}
+	x.writeWant(now, list, e.index, w)
+	x.Count("wants_told", 1)
+	if !w.empty() && (!w.is(sourced) || x.sending.airedAt < e.toldAt) && e.inVain < math.MaxUint8 {
+		e.inVain++
+	}
+	if e.told, e.toldAt = w, now; w.met() {
+		e.inGroupAt = now
+	}
+}
+
+func (x *Exchange) flush() {
+	t := &x.telling
+	if len(t.list) == 0 {
+		return
+	}
+	if x.Air.Spend(len(t.list)); !x.Out.Open() {
+		x.Air.Spend(air.FrameCost)
+	}
+	x.Out.Add(wire.Wants, t.list)
+	t.list = t.list[:0]
+}

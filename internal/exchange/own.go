@@ -1,0 +1,166 @@
+package exchange
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
+)
+
+const (
+	// guessedDeltaBytes is what an outdated copy is expected to need.
+	guessedDeltaBytes = 2 * transfer.PieceBytes
+	// A want's way is counted in these: a good hop between groups, and one within a group, which the members gain by too.
+	goodHop, memberHop = 4, 2
+	// vitalReads is the worth of a version that a write waits for. Passed on a dozen times, it still outranks any reads.
+	vitalReads, leastVital = 1e10, 1e6
+)
+
+var steep = tune.F("steep", 1)
+
+// Pursue wants an item's current version until it is here.
+func (x *Exchange) Pursue(now time.Duration, i store.Index) {
+	e := x.table.entry(i)
+	if e.pursued = true; x.pressing(e) {
+		x.prompt(e, now+x.turnToSpeak())
+	}
+}
+
+// pressing reports whether an item is asked for at once though no read waits: a hazard, or a body that costs no more than its notice.
+func (x *Exchange) pressing(e *entry) bool {
+	return x.Host.Urgent(e.index) || e.pursued && x.wholeBytes(e.index) <= transfer.PieceBytes
+}
+
+// Wanted reports whether this device has a use for an item beyond its cache.
+func (x *Exchange) Wanted(now time.Duration, i store.Index) bool {
+	e := x.table.find(i)
+	return e != nil && (e.pursued || now < e.deadline || !e.told.empty() && now < e.told.until ||
+		slices.ContainsFunc(e.wants, func(w want) bool { return w.stands(now) && w.once|w.waiting != 0 }))
+}
+
+// ownWant works out what this device would say of an item now.
+func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
+	ref, w := x.ref(e.index), want{until: now + wantLife}
+	if x.Transfers.Passing(ref) || x.upToDate(e.index) {
+		w.flags = sourced
+		return w
+	} else if x.Transfers.TooLarge(now, ref) {
+		return w
+	}
+	worth := x.Host.Worth(e.index)
+	once := worth.Own
+	if !from.inGroup && worth.Group > once {
+		once, w.flags = once+worth.Group, forGroup
+	}
+	w.each, w.once, w.base = air.Scale(worth.Each), air.Scale(once), x.base(e.index, ref.Version)
+	if now < e.deadline {
+		w.waiting, w.deadline = air.Scale(e.waiting), e.deadline
+	}
+	x.passOn(now, e, &w, from)
+	if w.empty() {
+		w = want{until: now + wantLife}
+	}
+	if from.usable() && e.inVain < 2 || x.wayFound(now, e, &w) {
+		if from.inGroup {
+			w.flags |= sourced
+		} else if !w.empty() {
+			w.flags, w.once = w.flags|sourced, max(w.once, 1) // or it would seem met
+		}
+	}
+	if progress, ok := x.Transfers.Progress(ref); ok && !w.empty() {
+		if w.missing = uint8(progress.Missing); !progress.Delta {
+			w.base = 0
+		}
+	}
+	return w
+}
+
+// passOn raises this device's want to what it could do for a neighbour.
+func (x *Exchange) passOn(now time.Duration, e *entry, w *want, from source) {
+	theirs, way := x.neediest(now, e)
+	if theirs == nil {
+		return
+	}
+	share := remains(theirs.way, way)
+	if theirs.alone(now)*share > w.alone(now) {
+		if w.empty() && theirs.base != 0 { // otherwise deltas to its own base let it send the whole
+			w.base = theirs.base
+		}
+		if w.flags = passed; !from.inGroup {
+			w.flags |= forGroup
+		}
+		w.once, w.until, w.way = max(w.once, air.Scale(theirs.once.Amount()*share)), theirs.until, way
+	}
+	// It must be lower than theirs, since that tells which of the two is nearer to the read.
+	if waiting := min(air.Scale(theirs.waiting.Amount()*share), theirs.waiting-1); theirs.waits(now) && waiting > w.waiting {
+		w.waiting, w.deadline = waiting, theirs.deadline
+	}
+}
+
+// neediest returns the neighbour's want that most needs this device's help, and the way from here to its origin.
+func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay uint8) {
+	var most, echo float32
+	for at := range e.wants {
+		if w := &e.wants[at]; w.spent && now < w.until {
+			echo = max(echo, w.alone(now))
+		}
+	}
+	// A neighbour that has found a way may have found it through this device.
+	onTheWay := e.told.is(passed) && e.told.is(sourced) && now < e.told.until
+	for at := range e.wants {
+		w := &e.wants[at]
+		if w.once|w.waiting == 0 || !w.stands(now) || w.is(passed) && w.alone(now) < echo || w.is(sourced) && !(onTheWay && w.waits(now)) {
+			continue
+		}
+		l := x.audience.byID[w.from]
+		if l == nil || l.quality < worstLink || l.holds(e.index) || w.base != 0 && x.Transfers.DeltaBytes(x.ref(e.index), w.base) > 0 {
+			continue
+		}
+		hop := float32(memberHop)
+		if l.group != x.audience.group {
+			hop = goodHop / min(l.quality*l.quality/(sureLink*sureLink), 1)
+		} else if w.is(forGroup) && !w.is(passed) && !w.waits(now) && w.base == 0 {
+			continue // this device has its own opinion of what its group needs
+		}
+		way := uint8(min(float32(w.way)+hop, math.MaxUint8))
+		if reads := w.alone(now) * remains(w.way, way); reads > most && way < math.MaxUint8 {
+			best, bestWay, most = w, way, reads
+		}
+	}
+	return best, bestWay
+}
+
+// remains returns the share of a want's worth that is left as its way grows: each hop on the way earns an equal part.
+func remains(before, after uint8) float32 {
+	return float32(math.Pow(float64((goodHop+float32(before))/(goodHop+float32(after))), steep))
+}
+
+// wayFound reports whether a neighbour that is further from the waiting read knows where the item will come from.
+func (x *Exchange) wayFound(now time.Duration, e *entry, own *want) bool {
+	return own.waits(now) && slices.ContainsFunc(e.wants, func(w want) bool {
+		return w.waits(now) && !w.spent && w.is(sourced) && w.is(passed) && w.waiting < own.waiting
+	})
+}
+
+// grade guesses how a sender would grade a want.
+func (x *Exchange) grade(now time.Duration, e *entry, w *want, from source) air.Grade {
+	reads, bytes, lacking := w.alone(now), x.wholeBytes(e.index), 1
+	if reads > leastVital {
+		return air.Write
+	} else if x.Host.Urgent(e.index) {
+		return air.Urgent
+	}
+	if from.inGroup && now > e.spreadAt+spreadFor {
+		lacking = max(x.audience.members-from.holders, 1)
+	}
+	if w.base != 0 {
+		bytes = min(bytes, guessedDeltaBytes)
+	} else if w.missing > 0 {
+		bytes = min(bytes, max(int(w.missing)*transfer.PieceBytes, bytes/4))
+	}
+	return air.CopyGrade(reads+w.each.Amount()*float32(lacking), bytes)
+}

@@ -1,0 +1,111 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/wire"
+)
+
+// Some wants cannot wait for the next list: those of waiting reads and hazards, and the word that an item has arrived.
+
+// prompt has an entry looked at by some time.
+func (x *Exchange) prompt(e *entry, at time.Duration) {
+	t := &x.telling
+	if e.promptAt == 0 {
+		e.promptAt, t.prompts = wire.Never, append(t.prompts, e)
+	}
+	e.promptAt = max(min(e.promptAt, at), 1)
+	t.due = min(t.due, e.promptAt)
+}
+
+// turnToSpeak spreads out the neighbours who have heard the same frame.
+func (x *Exchange) turnToSpeak() time.Duration {
+	return wire.Between(x.Rand, 0, 2*time.Duration(len(x.audience.listeners))*x.Air.FrameTime())
+}
+
+func (x *Exchange) stepPrompts(now time.Duration) time.Duration {
+	t := &x.telling
+	if now < t.due {
+		return t.due
+	}
+	t.due = wire.Never
+	prompts := t.prompts
+	t.prompts = nil // looking at one may prompt another
+	prompts = slices.DeleteFunc(prompts, func(e *entry) bool {
+		if now >= e.promptAt {
+			e.promptAt = x.tellNow(now, e)
+		}
+		if e.promptAt != 0 {
+			t.due = min(t.due, e.promptAt)
+		}
+		return e.promptAt == 0
+	})
+	t.prompts = append(prompts, t.prompts...)
+	x.flush()
+	return t.due
+}
+
+// mayBorrow reports whether the allowance is not yet a frame in debt.
+func (x *Exchange) mayBorrow(now time.Duration) bool {
+	return x.Air.Allowance(now) > -wire.MaxFrameBytes
+}
+
+// tellNow tells an entry's want if that is of use, and returns when to look at it again, or 0.
+func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
+	if now < e.deadline && x.Transfers.Passing(x.ref(e.index)) {
+		x.Transfers.Retry(now, x.ref(e.index))
+	}
+	from := x.source(now, e.index)
+	w, spare := x.ownWant(now, e, from), x.Air.Spare(now)
+	if w.empty() || !w.waits(now) && !x.pressing(e) {
+		stillAsked := e.told.stands(now) && (e.told.waits(now) || e.told.is(forGroup) && x.audience.frontier >= worstLink)
+		if (w.met() && x.owesWord(now, e) || w.empty() && stillAsked && (spare || x.Air.Allowance(now) > 0)) && x.mayBorrow(now) {
+			x.tell(now, e, w)
+		}
+		return 0
+	}
+	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
+	if !spare {
+		pause = 2 * x.Air.Period()
+	}
+	// On busy air only a want with a known holder is worth a frame of its own, and only once.
+	allowed := grade >= air.Urgent || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
+	same := e.told.stands(now) && e.told.waits(now) == w.waits(now) && e.told.is(sourced) == w.is(sourced)
+	switch again := e.toldAt + pause*(1+time.Duration(e.inVain))/2; {
+	case e.onAir > 0, same && !spare && grade < air.Urgent:
+	case same && now < again:
+		return again
+	case allowed && x.affordable(now, e, &w, from) && (x.prospect(now, e, &w, from) > 0 || x.worthRetrying(now, e, &w)):
+		if x.tell(now, e, w); grade == air.Write {
+			x.Air.Short(now, air.Write)
+		}
+	}
+	if !w.waits(now) && (e.inVain > 3 || grade < air.Urgent && (!spare || e.toldAt != now)) {
+		return 0 // the lists take over
+	}
+	return now + pause
+}
+
+// worthRetrying reports whether to tell a want that others seem to have told already. On idle air it costs
+// nothing, and the neighbours' lists of their links can be wrong.
+func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
+	const relays = 3
+	switch {
+	case !w.waits(now) || !x.Air.Spare(now) && w.alone(now) < leastVital:
+		return false
+	case !w.is(passed) || w.is(sourced):
+		return true
+	}
+	return e.inVain < 2 && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && x.Rand.IntN(len(x.audience.listeners)+1) < relays
+}
+
+// owesWord reports whether members are still asking other groups for an item that has arrived here.
+func (x *Exchange) owesWord(now time.Duration, e *entry) bool {
+	if now < e.inGroupAt+wantLife || x.audience.oneVoice || x.audience.frontier < worstLink {
+		return false
+	}
+	asks := func(w want) bool { return w.is(forGroup) && now < w.until }
+	return asks(e.told) || slices.ContainsFunc(e.wants, func(w want) bool { return asks(w) && x.audience.member(w.from) })
+}
