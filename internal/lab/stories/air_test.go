@@ -205,7 +205,7 @@ func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
 func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
 	const keeper = 6
 	sc := crew(0)
-	sc.CopyBudgetBytes = 1_000_000 // five maps, beside the room for transfers
+	sc.CopyBudgetBytes = 1_000_000                          // five maps, beside the room for transfers
 	for _, x := range []float64{0, 2, 20, 22, 40, 42, 70} { // each owner has a backup beside it
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
 	}
