@@ -118,9 +118,9 @@ func (x *Exchange) upToDate(i store.Index) bool {
 	return held.Version >= e.Version || e.Deleted
 }
 
-// base returns the older version of an item that is here, or 0.
+// base returns the older version of an item that is here and can take deltas, or 0.
 func (x *Exchange) base(i store.Index, version item.Version) transfer.Base {
-	if held, ok := x.Store.Held(i); ok && held.Version < version {
+	if held, ok := x.Store.Held(i); ok && held.Version < version && !x.Transfers.NeedsWhole(transfer.Ref{Key: x.Store.Entry(i).Key, Version: version}) {
 		return transfer.BaseOf(held.Version)
 	}
 	return 0

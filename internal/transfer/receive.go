@@ -110,8 +110,12 @@ func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
 		t.deliver(now, s)
 	} else {
 		t.deltas.drop(ref.Key)
+		t.misapplied = append(t.misapplied[max(len(t.misapplied)+1-maxPartials, 0):], ref)
 	}
 }
+
+// NeedsWhole reports that deltas have failed to make a version here, as when two older ones have the same Base.
+func (t *Transfers) NeedsWhole(ref Ref) bool { return slices.Contains(t.misapplied, ref) }
 
 func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
 	if s == nil || s.Version != ref.Version || s.Key() != ref.Key || t.Identity.Verify(s) != nil {

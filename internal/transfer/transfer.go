@@ -80,6 +80,7 @@ type Transfers struct {
 	self            address
 	partials        partials
 	deltas          deltas
+	misapplied      []Ref
 	staged          map[item.Key]*item.Sealed
 	passing         passing
 	compressor      delta.Compressor
