@@ -93,7 +93,11 @@ func (s *Store) listBody(body *slot, key item.Key) (Index, error) {
 	if body.Role == Pending {
 		return s.Learn(Listing{Owner: sealed.Owner, Name: sealed.Name, Type: sealed.Type, Place: sealed.Place})
 	}
-	return s.Learn(ListingOf(sealed, min(body.SavedAt, s.epoch)))
+	i, err := s.Learn(ListingOf(sealed, min(body.SavedAt, s.epoch)))
+	if err == nil && body.SavedAt > s.epoch+clockJump { // its age is wrong by another amount than the rest
+		s.SetGuess(i, blindGuess+Guess(uint32(key)))
+	}
+	return i, err
 }
 
 // accountFor deals with a body that is in the log but not on the shelf.
