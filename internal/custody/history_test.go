@@ -147,6 +147,22 @@ func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
 	owner.expect(Saved, keyed("next", "next"))
 }
 
+func TestAnOwnerAsksAgainForAListThatNeverCame(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	for _, text := range []string{"one", "two", "three"} {
+		owner.expect(Saved, keyed(text, text))
+	}
+	c.lose = losing(opList, opRelay)
+	owner.wipe()
+	c.run(5 * time.Second)
+	owner.expect(Saved, keyed("one", "one"))
+	c.run(time.Minute)
+	c.lose = nil
+	c.run(30 * time.Second)
+	c.expectHolders(store.Pinned, "three", 0, 1)
+}
+
 func TestANewBackupGetsTheWholeListOfWrites(t *testing.T) {
 	const writes = 500
 	c := newCrew(t, 1, 3)

@@ -110,6 +110,7 @@ func (k *Keeper) review() {
 	k.shelf.review()
 	k.partners.review()
 	k.auditor.review()
+	k.lists.review()
 	k.repairs.review()
 	k.relief.review()
 }

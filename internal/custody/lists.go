@@ -20,7 +20,9 @@ const (
 	entryBytes = 8 + 8 + 8
 
 	listRetry, listRetries = 250 * time.Millisecond, 8
-	maxGaps                = 4096
+	// An own item's gap that a holder has left unanswered is asked for again this often, while there is word of that holder.
+	listRest = 15 * time.Second
+	maxGaps  = 4096
 )
 
 // lists keeps each item's writes, and fills the gaps in them from other devices.
@@ -30,7 +32,15 @@ type lists struct {
 	order    []versionID // oldest first
 	added    uint64      // entries so far, on this disk
 	queries  []*query
+	owed     []owedList
 	onFilled func(item.Key)
+}
+
+// owedList is a gap of an own item that a silent holder may be alone in being able to fill.
+type owedList struct {
+	versionID
+	peer  item.DeviceID
+	askAt time.Duration
 }
 
 // query asks one device, or anyone in reach, for entries.
@@ -131,6 +141,7 @@ func (l *lists) step() {
 		if l.now >= q.sendAt && (len(q.gaps) == 0 || q.retries == 0) {
 			l.queries = without(l.queries, q)
 			for _, g := range q.gaps {
+				l.noteOwed(q.peer, g.versionID)
 				g.end()
 			}
 			continue
@@ -140,6 +151,25 @@ func (l *lists) step() {
 		}
 		l.wakeBy(q.sendAt)
 	}
+}
+
+func (l *lists) noteOwed(peer item.DeviceID, id versionID) {
+	i, known := l.store.Find(id.key)
+	noted := slices.ContainsFunc(l.owed, func(o owedList) bool { return o.versionID == id && o.peer == peer })
+	if known && l.owns(i) && peer != anyone && !noted && len(l.owed) < maxGaps {
+		l.owed = append(l.owed, owedList{id, peer, l.now + listRest})
+	}
+}
+
+func (l *lists) review() {
+	l.owed = slices.DeleteFunc(l.owed, func(o owedList) bool {
+		last, _, _, heard := l.host.Word(o.peer)
+		due := l.now >= o.askAt && heard && l.now < last+listRest
+		if due {
+			l.fill(o.peer, o.versionID, nil)
+		}
+		return due
+	})
 }
 
 // ask names, for each gap, the missing entry and the next lower one that is here.
@@ -159,7 +189,8 @@ func (l *lists) ask(q *query) {
 		missing.write(&w)
 		writeVersion(&w, known)
 	}
-	l.send(q.peer, w, q.peer != anyone && l.peer(q.peer).Quality < usableLink)
+	// A poor link may be worse than a way round.
+	l.send(q.peer, w, q.peer != anyone && (l.peer(q.peer).Quality < usableLink || q.retries <= listRetries/2))
 	q.sendAt = l.after(listRetry << ((listRetries - q.retries) / 4))
 	q.retries--
 }
