@@ -357,6 +357,14 @@ func TestCalmEnding(t *testing.T) {
 			s.run.Calm = true
 			s.op(record.Op{Kind: record.Audit, Sent: 299_000, End: 299_500, Device: reader, Outcome: record.NoHolder})
 		}},
+		{name: "lost with two disks, and pieced together too late", excused: breaks(versionLost), play: func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, owner)
+			s.wipe(2000, backup)
+			s.op(record.Op{Kind: record.Audit, Sent: 290_000, End: 295_000, Device: reader, Outcome: record.NoHolder})
+			s.pin(299_000, owner, 10)
+			s.onDisks(10, 10, owner)
+		}},
 		{name: "outdated", broken: breaks(outdatedAtEnd), play: func(s *script) {
 			s.run.Calm = true
 			s.hold(500, reader, 10)

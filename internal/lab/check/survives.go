@@ -63,11 +63,26 @@ func (j *judge) takenOver(backup *timeline.Span) bool {
 // It reports whether the highest one survived.
 func (j *judge) checkSurvival() (survived bool) {
 	for _, v := range j.it.Versions {
-		if survived = j.survived(v.Number); !survived {
+		if survived = j.survived(v.Number) && !j.lostUntilTheEnd(v.Number); !survived {
 			j.judgeLoss(v.Number)
 		}
 	}
 	return survived
+}
+
+// lostUntilTheEnd reports whether two quick losses had left the highest version on no device during a final
+// read. It may still come back by luck, from pieces that several devices had overheard.
+func (j *judge) lostUntilTheEnd(version uint64) bool {
+	onNoDevice := func(op record.Op) bool {
+		return op.Kind == record.Audit && !slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+			return s.Version == version && s.From <= op.End && s.To >= op.Sent
+		})
+	}
+	if len(j.it.Above(version)) > 0 || !slices.ContainsFunc(j.it.Ops, onNoDevice) {
+		return false
+	}
+	losses, _ := j.losses(version)
+	return j.lostBothTooSoon(losses)
 }
 
 func (j *judge) survived(version uint64) bool {
