@@ -58,6 +58,10 @@ It now draws floods of notes, bursts of edits, late repeats, starts in 1970, dea
 | "Saved" for a repeat, before the regained body was synced | it waits |
 | A flush failed for another change's sake, and the write was called refused though it was on the disk | it is unconfirmed |
 | A pending repeat counted as a client's last word on a version that arrived after it was signed | only earlier rulings are closed |
+| A time from a clock that was set back passed for the owner's own after a restart, and turned a ruling round | the doubt is stored with the body |
+| Eight requests over a poor link were an owner's only chance to get a list, and so to find out a repeat | it asks again while it has word of that holder |
+| A backup told of a damaged body just before the two parted, and the owner waited for direct reach | it answers from any distance |
+| Two versions of an item had the same 16-bit base, so a device asked for the wrong deltas for ever | it asks for the whole once they fail |
 
 Taking away the keeping of replaced bodies at first went unnoticed in 2,000 seeds. That is why owners now forget among strangers on purpose.
 

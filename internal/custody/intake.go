@@ -292,6 +292,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if s.Mark != 0 {
 		in.lists.addCommit(&s.Commit)
 	}
+	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	isNew := v.motive == forWrite && s.Version > in.highest(v.key)
 	if isNew {
 		err = in.shelf.put(b, s)

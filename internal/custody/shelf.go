@@ -15,6 +15,8 @@ import (
 // A guess of years stands for a start at which the wall clock told nothing.
 var blindGuess = store.GuessFor(10 * 365 * 24 * time.Hour)
 
+const setBackNotes = "set-back/"
+
 // shelf is the bodies that are not mere copies. In the store, a body that history has found
 // Replaced is a displaced one whose partner is this device: it needs no other.
 type shelf struct {
@@ -48,6 +50,11 @@ func newShelf(d *device, notices *notices) *shelf {
 	s := &shelf{device: d, notices: notices, records: map[store.Index][]*record{}, undone: d.store.Undone()}
 	for _, b := range slices.Concat(s.bodies(), s.replaced) {
 		s.record(b).atStart = true
+	}
+	for _, note := range slices.Sorted(maps.Keys(maps.Collect(s.store.Notes(setBackNotes)))) {
+		if id, _ := parseNoteName(setBackNotes, note); s.find(id).Version == 0 {
+			s.store.SetNote(note, nil)
+		}
 	}
 	return s
 }
@@ -210,6 +217,7 @@ func (s *shelf) update(b store.Body) error {
 
 func (s *shelf) remove(b store.Body) error {
 	s.changed()
+	s.noteSetBack(b, false)
 	return s.counted(s.store.Remove(b.Index, b.Version))
 }
 
@@ -221,6 +229,8 @@ func (s *shelf) timing(b store.Body) history.Timing {
 		t.At, setBack = e.SavedAt, s.store.Guess(b.Index) >= blindGuess
 	} else if r.timing.Trust != 0 {
 		return r.timing
+	} else if s.store.Note(noteName(setBackNotes, s.idOf(b))) != nil {
+		setBack = true
 	}
 	switch {
 	case b.Version == e.Version && s.store.Guess(b.Index) == store.Measured:
@@ -241,6 +251,15 @@ func (s *shelf) date(b store.Body, t history.Timing) {
 	if r := s.record(b); t.Trust > r.timing.Trust {
 		r.timing = t
 	}
+}
+
+// noteSetBack records whether a body's time is from a clock that was set back, or a restart would make it pass for sound.
+func (s *shelf) noteSetBack(b store.Body, setBack bool) {
+	var note []byte
+	if setBack {
+		note = []byte{1}
+	}
+	s.store.SetNote(noteName(setBackNotes, s.idOf(b)), note)
 }
 
 // dateOutranked fixes the times of an item's older bodies, which a correction of the highest version's age would move.
