@@ -44,6 +44,9 @@ func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	if entry.Result.Outcome != 0 && !entry.Done() {
 		last := writeFailure(entry.Result).body
 		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
+		if delayed := last.Reason == custody.CatchingUp || last.Reason == custody.ChannelBusy; delayed && entry.Result.Outcome == custody.Unconfirmed {
+			queued.Reason = custody.InProgress // the outbox repeats it
+		}
 		if entry.Refused() {
 			queued.State, queued.Detail = schema.StateRefused, "On this device only, and no longer tried. "+last.Detail
 		}

@@ -92,7 +92,9 @@ func (wr *writer) answer(w *write, result Result) {
 // report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
 func (wr *writer) report(w *write, id uint64, result Result) {
 	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && (wr.listed(w) || wr.predatesRun(w)) {
-		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || result.Reason == CatchingUp || result.Reason == ChannelBusy {
+		// Only a write that exists is in progress. Any other needs its client to repeat it.
+		delayed := (result.Reason == CatchingUp || result.Reason == ChannelBusy) && (w.escaped || wr.listed(w))
+		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || delayed {
 			result.Reason = InProgress
 		}
 	}

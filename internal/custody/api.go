@@ -52,7 +52,7 @@ const (
 	ChannelBusy = "channel-busy"
 )
 
-// Why a write is unconfirmed, beside Alone, NoRoom and Twin.
+// Why a write is unconfirmed, beside those reasons.
 const (
 	InProgress = "in-progress"
 	// Superseded is for good: a newer version exists, and a repeat must not overwrite it.

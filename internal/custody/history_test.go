@@ -190,6 +190,15 @@ func TestAWriteIsRefusedUnsignedIfTheAirCannotCarryIt(t *testing.T) {
 	}
 }
 
+func TestARepeatThatIsRefusedUnsignedIsNotCalledInProgress(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, repeat := c.devices[0], keyed("one", "a")
+	owner.airIsFull, repeat.RepeatAfter = true, time.Minute
+	if r := owner.expect(Unconfirmed, repeat); r.Reason != ChannelBusy {
+		t.Errorf("the reason is %q", r.Reason)
+	}
+}
+
 func TestACancelledWriteNeverAppearsUnlessItWasSigned(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
