@@ -3,6 +3,7 @@
 //   - Time is cut into periods that neighbours share. Each begins with a quiet window, in which no bulk is sent (clock.go).
 //   - Of those who would be heard by the same devices, only the one with the highest grade sends bulk (turn.go).
 //   - A device that does not get the air that it needs says so, and lower grades within two hops sit out (shortage.go).
+//   - A write is refused if those that have been begun within earshot leave no time for it (booking.go).
 //   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
 package air
 
@@ -33,6 +34,7 @@ type Scheduler struct {
 	load      load
 	turn      turn
 	shortages shortages
+	bookings  bookings
 	allowance float64 // bytes of lists that may be sent
 	allowedAt time.Duration
 	talkPaid  time.Duration // when the share of talk will have made up for what was sent

@@ -51,5 +51,12 @@ func (s *Scheduler) Talked(now time.Duration, airtime time.Duration) {
 // TalkAt returns when such frames may next be sent unasked.
 func (s *Scheduler) TalkAt() time.Duration { return s.talkPaid - talkSavings }
 
+// Patience is the least time between repeats of a message. It grows with the square of the number
+// who wait for the channel, so that a jam drains instead of feeding itself.
+func (s *Scheduler) Patience(now time.Duration) time.Duration {
+	pace := s.Pace(now)
+	return 2 * pace * (pace / s.frameTime)
+}
+
 // NewsRoom returns how many frames of news may be queued now.
 func (s *Scheduler) NewsRoom() int { return max(newsFrames-s.queue.frames, 0) }

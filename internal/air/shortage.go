@@ -85,7 +85,7 @@ func (s *Scheduler) Report(now time.Duration, out *wire.Outbox) time.Duration {
 		}
 		// What many could say, a few are drawn to say.
 		if sh.echoes >= enoughEchoes || s.rand.IntN(s.neighbours+1) >= drawnReporters {
-			if passed = 0; own == News && s.shortages.heard.at(now) >= News {
+			if passed = 0; own >= Repair && own.Class() != Pressed && sh.heard.at(now) >= own.Class() {
 				own = 0
 			}
 		}

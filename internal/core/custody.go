@@ -107,8 +107,10 @@ func (n custodyHost) Announce(l store.Listing, guess store.Guess) {
 func (n custodyHost) BitsPerSecond() int { return n.config.BitsPerSecond }
 
 func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool {
-	return n.exchange.Carries(now, bytes, wait)
+	return n.air.Book(now, transfer.Pieces(bytes), wait, &n.radio.out)
 }
+
+func (n custodyHost) Patience() time.Duration { return n.air.Patience(n.now) }
 
 // MakeRoom lets a backup, unlike a copy, also have the room of partial transfers and deltas.
 func (n custodyHost) MakeRoom(bytes int) bool {

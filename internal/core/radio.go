@@ -145,6 +145,8 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.inventory.HearChanges(h.From, r)
 		case wire.Shortage:
 			n.air.HearReport(now, r)
+		case wire.Booking:
+			n.air.HearBooking(now, h.From, r)
 		case wire.Bid:
 			n.air.HearBid(now, h.From, r, n.exchange.Overlap(h.From))
 		case wire.Pool:

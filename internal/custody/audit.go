@@ -134,7 +134,7 @@ func (au *auditor) step() {
 		default:
 			// A poor link may be all that there is, or may be worse than a way round.
 			au.send(p.id, au.message(p), a.relayed || a.retries <= auditRetries/2)
-			a.retries, a.sendAt = a.retries-1, au.after(calmRetry)
+			a.retries, a.sendAt = a.retries-1, au.after(max(calmRetry, au.host.Patience()))
 		}
 		au.wakeBy(a.sendAt)
 	}

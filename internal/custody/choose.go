@@ -11,6 +11,9 @@ const (
 	// shareStep keeps placements with one peer for a while, so that their messages share frames.
 	shareStep = 500_000
 
+	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
+	volunteers = 8
+
 	goodLink   = 0.7
 	usableLink = 0.3
 
@@ -62,6 +65,9 @@ func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bo
 	}
 	return id, best > 0
 }
+
+// drawn reports whether this device is among the volunteers.
+func (d *device) drawn() bool { return d.rand.IntN(len(d.host.Peers())+1) < volunteers }
 
 func (pl *placer) shun(id item.DeviceID, bytes int, d time.Duration) {
 	setBounded(pl.shunned, id, shun{bytes, pl.now + d})

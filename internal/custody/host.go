@@ -49,7 +49,9 @@ type Host interface {
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.
 	BitsPerSecond() int
-	// Carries reports whether the air can take a new write of this size, whose client waits so long.
+	// Patience is the least time between repeats of a message that the channel can bear at present.
+	Patience() time.Duration
+	// Carries books the air for a new write that sends so many bytes, unless it could not end while its client waits.
 	Carries(now time.Duration, bytes int, wait time.Duration) bool
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool

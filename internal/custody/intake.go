@@ -13,8 +13,6 @@ import (
 const (
 	// maxOpenPerSender is more than one device places at once. No sender's burst takes another's turn.
 	maxOpenPerSender = 64
-	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
-	volunteers = 8
 	// A reservation lapses when its placement has been silent this long.
 	askLapse   = 2 * time.Second
 	offerLapse = 10 * time.Second
@@ -72,7 +70,7 @@ func (in *intake) reservationOf(m *heard) *reservation {
 func (in *intake) hearAsk(m *heard) {
 	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
 	v := in.reservationOf(m)
-	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && in.rand.IntN(len(in.host.Peers())+1) >= volunteers) {
+	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && !in.drawn()) {
 		return
 	}
 	if v == nil {
@@ -195,6 +193,8 @@ func (in *intake) hearOffer(m *heard) {
 	if v.stage == reserved || v.stage == stored && !in.shelf.bound(in.shelf.find(versionID{v.key, v.version})) {
 		v.stage = reserved
 		in.collect(v)
+	} else if v.stage == collecting { // its request may have been lost
+		in.host.Collect(v.pulled, v.version, v.from, v.motive == forWrite)
 	}
 	if v.stage == stored {
 		in.confirm(v)

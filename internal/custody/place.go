@@ -90,15 +90,16 @@ type placement struct {
 
 // turn is a placement's exchange with one peer.
 type turn struct {
-	peer      item.DeviceID
-	engaged   bool
-	ticket    uint64       // 0 until it accepts
-	working   bool         // it has said that it is collecting
-	highest   item.Version // that it knows of
-	clock     int64        // its wall clock, in Unix seconds
-	retries   int          // left before it counts as silent
-	collectBy time.Duration
-	pulledAt  time.Duration // when it accepted, or was last found to have a request here
+	peer       item.DeviceID
+	engaged    bool
+	ticket     uint64       // 0 until it accepts
+	working    bool         // it has said that it is collecting
+	highest    item.Version // that it knows of
+	clock      int64        // its wall clock, in Unix seconds
+	retries    int          // left before it counts as silent
+	collectBy  time.Duration
+	answeredAt time.Duration // when it last said that it is collecting
+	pulledAt   time.Duration // when it accepted, or was last found to have a request here
 }
 
 func newPlacer(s *shelf, partners *partners) *placer {
@@ -147,6 +148,14 @@ func (pl *placer) advance(p *placement) bool {
 		pl.wakeBy(p.sendAt)
 		return true
 	}
+	if pl.waitsForAir(p) {
+		p.collectBy = max(p.collectBy, pl.now+slowestRetry)
+		if pl.now < p.answeredAt+patientRetry {
+			p.sendAt = pl.after(urgentRetry)
+			pl.wakeBy(p.sendAt)
+			return true
+		}
+	}
 	if p.engaged && (p.retries == 0 || p.ticket != 0 && pl.now >= p.collectBy) {
 		if p.engaged = false; p.peer != anyone {
 			p.silences++
@@ -163,13 +172,22 @@ func (pl *placer) advance(p *placement) bool {
 	return true
 }
 
+// waitsForAir reports whether a write only needs its turn to be sent, which neither a repeat nor another peer would hasten.
+func (pl *placer) waitsForAir(p *placement) bool {
+	if p.motive != forWrite || !p.engaged || !p.working || !pl.host.Pulled(p.staged.Key()) {
+		return false
+	}
+	peers := pl.host.Peers()
+	return len(peers) > 0 && findPeer(peers, p.peer).Quality >= goodLink*peers[0].Quality
+}
+
 // repeatAt returns when a placement sends its request again.
 func (pl *placer) repeatAt(p *placement) time.Duration {
 	retry := calmRetry
 	if p.motive == forWrite {
 		retry = urgentRetry
 	}
-	if retry = min(max(retry, (pl.now-p.began)/retriesPerAge), slowestRetry); retry < calmRetry {
+	if retry = min(max(retry, (pl.now-p.began)/retriesPerAge, pl.host.Patience()), slowestRetry); retry < calmRetry {
 		return pl.after(retry)
 	}
 	return pl.beat.After(pl.now, retry, pl.rand)
@@ -251,7 +269,7 @@ func (pl *placer) startClock(p *placement) {
 
 // hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
 func (pl *placer) hearWorking(p *placement) {
-	if p.working, p.retries = true, offerRetries; p.awaited {
+	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.now; p.awaited {
 		return
 	}
 	p.retries = patientRetries

@@ -51,7 +51,7 @@ func (d *device) send(to item.DeviceID, payload []byte, relayed bool) {
 // relay sends a message one hop further, if this device knows a way.
 func (d *device) relay(rt route, payload []byte) {
 	next, found := d.host.Toward(rt.ahead[0], rt.behind)
-	if !found || len(rt.behind) >= maxRelays {
+	if !found || len(rt.behind) >= maxRelays || d.host.Patience() > calmRetry { // it is repeated, and would only add to a jam
 		return
 	}
 	w := message(opRelay, next, 0)

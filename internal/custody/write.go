@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -244,7 +245,7 @@ func (wr *writer) precondition(w *write) (result Result, decided bool) {
 
 // startPlacing refuses a new write that the air could not carry in time.
 func (wr *writer) startPlacing(w *write) (started bool) {
-	if len(w.waiters) > 0 && !w.escaped && !wr.host.Carries(wr.now, len(w.Body), w.waiters[0].deadline-wr.now) {
+	if len(w.waiters) > 0 && !w.escaped && !wr.host.Carries(wr.now, wr.bytesToSend(w), w.waiters[0].deadline-wr.now) {
 		wr.finish(w, Result{Outcome: NotSaved, Reason: ChannelBusy})
 		return false
 	}
@@ -264,6 +265,18 @@ func (wr *writer) startPlacing(w *write) (started bool) {
 		wr.stage(w)
 	}
 	return true
+}
+
+// bytesToSend is about what a write takes of the air. An edit goes as a delta if its backup is in reach.
+func (wr *writer) bytesToSend(w *write) int {
+	if held := wr.heldOf(w.key); held.Version != 0 && wr.peer(held.Partner).Quality >= usableLink {
+		if previous := wr.shelf.read(held); previous != nil {
+			if patch := delta.Make(previous.Body, w.Body); patch != nil {
+				return item.MaxHeadBytes + len(patch)
+			}
+		}
+	}
+	return item.MaxHeadBytes + len(w.Body)
 }
 
 func (wr *writer) stage(w *write) {

@@ -116,6 +116,20 @@ func (x *Exchange) errandGrade(now time.Duration, e *errand) (grade air.Grade) {
 	return max(grade, air.Repair)
 }
 
+// late reports whether others must make room for an errand.
+func (x *Exchange) late(now time.Duration, e *errand, grade air.Grade) bool {
+	if grade.Class() == air.Pressed && x.Host.RepairSlack() < shortSlack {
+		return true
+	}
+	pace, due := x.Air.Pace(now), e.since+writeTime
+	return (e.write || x.single(e.Key)) && (now > due || pace > x.Air.FrameTime()*3/2 && now+time.Duration(e.left())*pace > due)
+}
+
+// fairEnd is when an errand would end on a share of the channel. By it short ones go first, and none waits for ever.
+func (x *Exchange) fairEnd(e *errand) time.Duration {
+	return e.since + time.Duration(e.left())*x.Air.FrameTime()*air.WritesEvery
+}
+
 // nextErrand returns the errand that goes first, its grade, and the best grade among the others.
 func (x *Exchange) nextErrand(now time.Duration) (first *errand, grade, after air.Grade) {
 	es := &x.errands
@@ -125,11 +139,12 @@ func (x *Exchange) nextErrand(now time.Duration) (first *errand, grade, after ai
 			continue
 		}
 		g := x.errandGrade(now, e)
-		if e.write && now+time.Duration(e.left())*x.Air.Pace(now) > e.since+writeTime && (x.Air.Pace(now) > x.Air.FrameTime()*3/2 || now > e.since+writeTime) ||
-			g.Class() == air.Pressed && x.Host.RepairSlack() < shortSlack {
+		if late := x.late(now, e, g); late && g >= air.Note {
+			x.Air.Short(now, air.Pressed-1) // a note goes first because it delays nothing, which a report would not
+		} else if late {
 			x.Air.Short(now, g)
 		}
-		if rank, best := x.Air.Rank(now, g), x.Air.Rank(now, grade); first == nil || rank > best || rank == best && e.left() < first.left() {
+		if rank, best := x.Air.Rank(now, g.Class()), x.Air.Rank(now, grade.Class()); first == nil || rank > best || rank == best && x.fairEnd(e) < x.fairEnd(first) {
 			first, grade, after = e, g, max(after, grade)
 		} else {
 			after = max(after, g)
@@ -159,11 +174,4 @@ func (x *Exchange) sendErrand(now time.Duration, e *errand, grade, next air.Grad
 		e.stream, e.pieces = nil, 0
 		x.noteEdit(now, transfer.Airing{Ref: e.Ref, From: x.Self})
 	}
-}
-
-// Carries reports whether a write of so many bytes has a fair chance of getting the air within its wait.
-func (x *Exchange) Carries(now time.Duration, bytes int, wait time.Duration) bool {
-	pieces := transfer.Pieces(bytes)
-	return air.WriteGrade(pieces) >= air.Note || x.Air.Shortage(now).Class() != air.Pressed ||
-		time.Duration(pieces)*x.Air.FrameTime()*air.WritesEvery < wait/2
 }

@@ -24,9 +24,10 @@ type pull struct {
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
+// Each call sends the request again, unless pieces are coming.
 func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
 	if p := x.pull(ref); p != nil {
-		p.from, p.write = from, write
+		p.from, p.write, p.due = from, write, now
 	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
 		x.pulls = append(x.pulls, &pull{ref, from, write, now, now, now})
 	}
@@ -70,18 +71,15 @@ func (x *Exchange) Pull(now time.Duration) time.Duration {
 }
 
 func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
-	pause := x.Air.Period() / 2
-	if !p.write {
-		pause = 2 * x.Air.Period()
-	}
+	pause := min(max(2*x.Air.Period(), x.Air.Patience(now)), slowestPull)
 	progress, _ := x.Transfers.Progress(p.Ref)
 	// Its sender cannot know if senders that it does not sense drown its pieces here.
 	if p.write && now > p.since+writeTime {
 		x.Air.Short(now, air.Write)
-	} else if now > p.began+errandLife || now > p.since+2*errandLife {
+	} else if now > p.since+writeTime {
 		x.Air.Short(now, air.Repair)
 	}
-	if progress.Missing > 0 && now < progress.At+pause && p.began < now {
+	if progress.Missing > 0 && now < progress.At+x.Air.Period()/2 && p.began < now {
 		p.due, p.began = progress.At+pause, progress.At
 		return
 	}

@@ -31,6 +31,7 @@ type partial struct {
 	room    int // the bytes that it may hold so far
 	at      time.Duration
 	askedAt time.Duration // when a piece was last meant for this device
+	own     bool          // the item is this device's, so that every piece of it is as good as meant for it
 }
 
 type partials struct {

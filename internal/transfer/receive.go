@@ -30,7 +30,7 @@ func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 	if p == nil {
 		return
 	}
-	if p.at = now; h.to == t.self {
+	if p.at = now; h.to == t.self || p.own {
 		p.askedAt = now
 	}
 	p.decoder.Add(h.index, piece)
@@ -55,8 +55,10 @@ func (t *Transfers) partialFor(now time.Duration, h pieceHeader) *partial {
 	}
 	if p == nil && t.wants(h) {
 		p = &partial{shape: h.shape, decoder: erasure.NewDecoder(h.bytes, PieceBytes), askedAt: wire.LongAgo}
+		i, known := t.Store.Find(h.Key)
+		p.own = known && t.Store.Entry(i).OwnerID == item.IDOf(t.Identity.Device)
 	}
-	if p == nil || !ps.enlarge(now, p, h.to == t.self) {
+	if p == nil || !ps.enlarge(now, p, h.to == t.self || p.own) {
 		ps.refused, ps.refusedAt = h.shape, now
 		return nil
 	}

@@ -39,6 +39,7 @@ const (
 	Filter
 	Revocation
 	Plans
+	Booking
 )
 
 // Purpose is what a frame's airtime is booked to.
@@ -48,7 +49,7 @@ func (k Kind) Purpose() string {
 		return "beacon"
 	case Notices, Ask, Sketch, Want, Filter, Answered, Revocation:
 		return "news"
-	case Wants, Pull, Shortage, Bid, Pool:
+	case Wants, Pull, Shortage, Bid, Pool, Booking:
 		return "request"
 	case Custody:
 		return "custody"

@@ -1,0 +1,62 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+// Each second the crowd writes four times what the channel carries.
+func TestWritesBeyondTheAirAreRefusedSoThatTheRestAreSaved(t *testing.T) {
+	const devices, perSecond, seconds, bytes = 60, 20, 30, 40_000
+	sc := crew(0)
+	for _, device := range addCrew(sc, devices, camp) {
+		for _, photo := range addItems(sc, device, "photos/", perSecond*seconds/devices, bytes) {
+			sc.Items[photo].Exists = false
+		}
+	}
+	s := begin(t, sc)
+	s.RunFor(10 * time.Second)
+	var writes []*sim.Call
+	for n := range len(sc.Items) {
+		photo := n%devices*len(sc.Items)/devices + n/devices
+		writes = append(writes, s.Write(1000+n, sc.Items[photo].Owner, photo, bytes))
+		s.RunFor(time.Second / perSecond)
+	}
+	s.RunFor(10 * time.Second)
+	outcomes := map[record.Outcome]int{}
+	for _, write := range writes {
+		outcomes[write.Outcome]++
+	}
+	if t.Log(outcomes); outcomes[record.Saved] < 2*seconds || outcomes[record.Unconfirmed] > outcomes[record.Saved]/10 {
+		t.Errorf("the air has room for %d, and few should be left unconfirmed", 4*seconds)
+	}
+	s.EndTogether()
+}
+
+func TestAFewOfACrowdSayThatTheyHaveACopy(t *testing.T) {
+	const devices = 150
+	sc := crew(2, 3000)
+	readers := addCrew(sc, devices, beside(camp, 6))
+	s := beginUnder(t, "lru", sc)
+	s.RunFor(30 * time.Second)
+	for _, reader := range readers {
+		s.Get(reader, note)
+	}
+	frames := 0
+	s.OnSend = func(_ int, frame core.Frame) {
+		if frame.Purpose == "custody" {
+			frames++
+		}
+	}
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "the note has a backup again", func() bool { return s.Status(owner).Counters["backups_made"] > 0 })
+	if t.Log(frames, "frames"); frames > devices {
+		t.Errorf("one repair took %d frames", frames)
+	}
+	s.EndTogether()
+}
