@@ -185,7 +185,7 @@ func (s *Scheduler) outranked(now time.Duration, grade Grade, speaking bool) (un
 			follows += handoverMargin
 		}
 		switch {
-		case sp.bid && speaking && t.grade == grade:
+		case sp.bid && speaking && t.grade != 0:
 			continue // it waits for the end of this transfer
 		case sp.Ending:
 			other = follows

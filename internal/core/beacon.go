@@ -28,8 +28,7 @@ type beacons struct {
 	place      item.Place
 	reads      []store.Index
 	readCount  int
-	usualReads float32 // the median number in the neighbours' beacons
-	heardReads int     // in the latest
+	readers readers
 	scratch    wire.Writer
 }
 

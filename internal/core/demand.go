@@ -12,27 +12,44 @@ const (
 	maxSharedReads = 96
 	// One reader counts for at most fairFactor times the usual one, and a read, or it would decide what everybody fetches.
 	fairFactor = 4
+	enoughBeacons = 8
 	// shortKeyItems is the largest catalog in which three bytes of a key are seldom ambiguous.
 	shortKeyItems = 50_000
 )
 
-// fairReads is how many reads a device counts for from one beacon to the next.
-func (b *beacons) fairReads() int { return int(fairFactor*b.usualReads) + 1 }
+// readers follows how much the neighbours read from one beacon to the next.
+type readers struct {
+	usual   float32 // the median
+	beacons int
+	latest  int
+}
 
-// followReads moves the median towards the reads in a neighbour's beacon.
-func (b *beacons) followReads(reads int) {
-	const step = 0.1
-	if float32(reads) > b.usualReads {
-		b.usualReads += step * (b.usualReads + 1)
-	} else {
-		b.usualReads -= step * b.usualReads
+// fair is how many reads a device counts for in that time.
+func (r *readers) fair() int {
+	if r.beacons < enoughBeacons {
+		return maxSharedReads
 	}
+	return int(fairFactor*r.usual) + 1
+}
+
+// follow takes in the reads of the last beacon, as the next begins.
+func (r *readers) follow() {
+	const step = 0.1
+	switch reads := float32(r.latest); {
+	case r.beacons < enoughBeacons:
+		r.usual += reads / enoughBeacons
+	case reads > r.usual:
+		r.usual += step * (r.usual + 1)
+	default:
+		r.usual -= step * r.usual
+	}
+	r.beacons, r.latest = r.beacons+1, 0
 }
 
 // noteRead counts a read as demand, here and in the next beacon.
 func (n *Node) noteRead(i store.Index) {
 	b := &n.beacons
-	n.observe(i, n.self, demand.Own, n.holdsCurrent(i) || b.readCount >= b.fairReads())
+	n.observe(i, n.self, demand.Own, n.holdsCurrent(i) || b.readCount >= b.readers.fair())
 	if b.readCount++; len(b.reads) < maxSharedReads {
 		b.reads = append(b.reads, i)
 	} else if at := n.rand.IntN(b.readCount); at < maxSharedReads {
@@ -53,7 +70,7 @@ func (n *Node) observe(i store.Index, reader item.DeviceID, who demand.Who, held
 // writeReads lists the tops of the keys read, those held here first.
 func (n *Node) writeReads(w *wire.Writer) {
 	b := &n.beacons
-	if n.demand.SetWeight(float32(b.fairReads()) / float32(max(b.readCount, b.fairReads()))); len(b.reads) == 0 {
+	if n.demand.Limit(float32(b.readers.fair()) / float32(max(b.readCount, b.readers.fair()))); len(b.reads) == 0 {
 		return
 	}
 	width, held := 3, 0
@@ -79,8 +96,8 @@ func (n *Node) hearReads(from item.DeviceID, r *wire.Reader) {
 	if n.member(from) {
 		who = demand.Member
 	}
-	n.beacons.heardReads = r.Len() / width
-	counts := float32(n.beacons.fairReads()) / float32(n.beacons.heardReads)
+	n.beacons.readers.latest = r.Len() / width
+	counts := float32(n.beacons.readers.fair()) / float32(n.beacons.readers.latest)
 	for at := 0; at < maxSharedReads && r.More(); at++ {
 		i, known := n.store.FindPrefix(uint32(r.Fixed(width)), 8*width)
 		if !known || !r.OK() || counts < 1 && n.rand.Float32() > counts {

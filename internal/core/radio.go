@@ -159,8 +159,7 @@ func (n *Node) Hear(clock Clock, frame []byte) {
 			n.links.ReadBeacon(now, h.From, r)
 			n.group.ReadBeacon(h.From, r)
 			n.air.ReadBeacon(now, r)
-			n.beacons.followReads(n.beacons.heardReads) // those of the beacon before
-			n.beacons.heardReads = 0
+			n.beacons.readers.follow()
 		case wire.Proof:
 			for _, held := range n.presence.HearProof(now, h, live, r, &n.radio.out) {
 				*r = wire.NewReader(held.Payload)

@@ -55,7 +55,7 @@ const (
 	// a jump only beyond jumpReads, and beyond jumpMargin times what popularity explains.
 	burstMemory           = 80
 	jumpReads, jumpMargin = 3, 1.3
-	// recovery is the time constant, in seconds, with which a device's weight returns after a flood.
+	// recovery is the time constant, in seconds, with which a device's weight returns: a flood stays in the counts for minutes.
 	recovery = 30
 	// refreshEvery is how often clusters and weights catch up with the counts.
 	refreshEvery = 4 * time.Second
@@ -84,7 +84,6 @@ type Model struct {
 	expected           int // items that a forecast covers
 	unrest             float64
 	liveliness, weight float32
-	leastWeight        float32 // lately: a flood stays in the counts for minutes
 	started            bool
 	last               time.Duration // of the latest refresh
 	unfolded           [circles]int  // reads since then, by Who
@@ -97,7 +96,7 @@ type Model struct {
 
 // New returns a model that knows no items.
 func New() *Model {
-	m := &Model{blend: newBlend(), members: 1, liveliness: 1, weight: 1, leastWeight: 1, perRead: 1}
+	m := &Model{blend: newBlend(), members: 1, liveliness: 1, weight: 1, perRead: 1}
 	for k := range m.unit {
 		m.unit[k] = 1
 	}
@@ -137,8 +136,8 @@ func (m *Model) Observe(i int, who Who) {
 // SetMembers says how many devices the group has, this one included.
 func (m *Model) SetMembers(members int) { m.members = max(members, 1) }
 
-// SetWeight says for what share of its reads this device may ask the air, beside its neighbours'.
-func (m *Model) SetWeight(weight float32) { m.weight += (weight - m.weight) / 2 }
+// Limit says for what share of its reads this device may ask the air, beside its neighbours'.
+func (m *Model) Limit(weight float32) { m.weight = min(m.weight, weight) }
 
 // Tick lets time pass. Call it about once a second.
 func (m *Model) Tick(now time.Duration) {
@@ -155,7 +154,7 @@ func (m *Model) Tick(now time.Duration) {
 	m.decay(seconds)
 	m.refresh(seconds)
 	m.weighForecast()
-	m.leastWeight = min(m.weight, m.leastWeight*float32(math.Exp(seconds/recovery)))
+	m.weight = min(m.weight*float32(math.Exp(seconds/recovery)), 1)
 	m.liveliness, m.unfolded = m.findLiveliness(), [circles]int{}
 }
 
@@ -203,7 +202,7 @@ func (m *Model) Rate(i int) float32 {
 }
 
 // Liveliness is 1 while the group reads at half its usual pace or more, and falls as it stops reading, or as this device reads far more than its neighbours.
-func (m *Model) Liveliness() float32 { return m.liveliness * min(m.weight, m.leastWeight) }
+func (m *Model) Liveliness() float32 { return m.liveliness * m.weight }
 
 func (m *Model) findLiveliness() float32 {
 	const least = 1.0 / 256

@@ -146,7 +146,7 @@ func (x *Exchange) served(now time.Duration, e *entry, a transfer.Airing, pieces
 		if !w.stands(now) || a.Delta && w.base == 0 || !x.covers(a, w.from) {
 			continue
 		}
-		if a.Ending && (a.From == x.Self && a.Rider || !a.Rider && x.enough(e, w, a, pieces)) {
+		if a.Ending && !a.Rider && x.enough(e, w, a, pieces) {
 			w.spend(now)
 		} else if !a.Delta && !a.Rider && pieces > 1 {
 			w.missing = uint8(max(w.needs(transfer.Pieces(x.wholeBytes(e.index)))-pieces*3/4, 1))

@@ -17,7 +17,7 @@ const (
 	exportRises = 30 * time.Second
 )
 
-var exportMargin = int(tune.F("export", -100))
+var exportMargin = int(tune.F("export", 2))
 
 // Export has an item's current version sent to another group at the next contact, unless one is seen to have it.
 func (x *Exchange) Export(i store.Index) {

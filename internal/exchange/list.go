@@ -23,6 +23,8 @@ const (
 	usualWantBytes, maxWantBytes = 7, 19
 )
 
+var foundTell = tune.F("found", 1)
+
 var listPeriods = time.Duration(tune.F("every", 3))
 
 // telling is the state of this device's own lists.
@@ -114,6 +116,9 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	if w.empty() {
 		return told.stands(now)
 	}
+	if w.is(sourced) && !e.found && !told.is(sourced) && foundTell > 0 {
+		return true
+	}
 	if spare && e.toldAt > x.audience.changedAt {
 		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
 		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
@@ -137,6 +142,11 @@ func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	}
 	x.writeWant(now, list, e.index, w)
 	x.Count("wants_told", 1)
+	if found := x.source(now, e.index).usable(); found != e.found {
+		e.found, e.inVain = found, 0
+	} else if x.audience.changedAt > e.toldAt {
+		e.inVain /= 2
+	}
 	if !w.empty() && (!w.is(sourced) || x.sending.airedAt < e.toldAt) && e.inVain < math.MaxUint8 {
 		e.inVain++
 	}

@@ -17,9 +17,8 @@ var (
 	slackDeviations = tune.F("z", 0.3)
 	// More pieces are added for as long as they gain this share of what the first do.
 	marginalShare = float32(tune.F("marginal", 0.5))
+	// sureLink is a link whose quality is taken at its word.
 	sureLink      = float32(tune.F("sure", 0.8))
-	surePow       = tune.F("surepow", 2.5)
-	qualityBoost  = float32(tune.F("qboost", 0))
 )
 
 // strangerShare is what a stranger's own copy counts for, since its group can bring it one on quieter air.
@@ -48,7 +47,7 @@ type gain struct {
 
 // piecesFor returns how many pieces to send for so many to cross a link.
 func piecesFor(needed int, quality float32) int {
-	q := float64(min(quality+qualityBoost*(1-quality)*quality, 0.98))
+	q := float64(min(max(quality, worstLink/2), 0.98))
 	return max(int((float64(needed)+slackDeviations*math.Sqrt(float64(needed)*(1-q)))/q+0.4), needed)
 }
 
@@ -115,33 +114,30 @@ func (x *Exchange) weigh(now time.Duration, e *entry, base transfer.Base, bytes 
 	return p
 }
 
+// asked is what the members of one group have asked for between them.
+type asked struct {
+	*crew
+	once  gain // from the first copy
+	each  float32
+	needs int
+}
+
+// better reports whether a gain is more for each piece than another.
+func (g gain) better(other gain) bool {
+	return g.reads*float32(other.pieces+1) > other.reads*float32(g.pieces+1)
+}
+
 // listGains fills x.gains from the wants that an encoding of so many pieces would meet.
 func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pieces int) (p plan) {
 	x.gains, p.base = x.gains[:0], base
-	var top float32
-	for at := range e.wants {
-		if l := x.audience.byID[e.wants[at].from]; l != nil && now < e.wants[at].until {
-			top = max(top, e.wants[at].alone(now)*l.quality)
-		}
-	}
-	// What each group has asked for between its members.
-	type asked struct {
-		crew    *crew
-		once    gain
-		each    float32
-		missing int
-	}
-	var groups [maxWants]asked
-	var named [maxWants]*want
+	var groupRoom [maxWants]asked
+	var wantRoom [maxWants]*want
 	var relayed gain
-	count, wants := 0, named[:0]
+	groups, wants, strongest := groupRoom[:0], wantRoom[:0], x.strongest(now, e)
 	for at := range e.wants {
 		w := &e.wants[at]
-		if !w.stands(now) || base == 0 && w.base == transfer.Previous || base != 0 && (w.base == 0 || x.Transfers.DeltaBytes(x.ref(e.index), w.base) == 0) {
-			continue
-		}
 		l := x.audience.byID[w.from]
-		if l == nil || l.holds(e.index) {
+		if l == nil || !w.stands(now) || l.holds(e.index) || !x.suits(e, w, base) {
 			continue
 		}
 		needs := pieces
@@ -149,70 +145,94 @@ func (x *Exchange) listGains(now time.Duration, e *entry, base transfer.Base, pi
 			needs = w.needs(pieces)
 		}
 		p.begun, wants = p.begun || needs < pieces, append(wants, w)
-		own := gain{piecesFor(needs, max(l.quality, worstLink/2)), 0, l}
+		at := slices.IndexFunc(groups, func(g asked) bool { return g.group == l.group })
+		if at < 0 {
+			at, groups = len(groups), append(groups, asked{crew: x.audience.crew(l.group)})
+		}
+		g := &groups[at]
+		g.each, g.needs = max(g.each, w.each.Amount()), max(g.needs, needs)
+
+		own := gain{piecesFor(needs, l.quality), 0, l}
 		if w.waits(now) && now+time.Duration(own.pieces)*x.Air.Pace(now)*3/4 < w.deadline {
 			own.reads, p.waited = w.waiting.Amount(), true
 		}
 		if l.group != x.audience.group {
 			own.reads += w.each.Amount() * strangerShare
 		}
-		at := slices.IndexFunc(groups[:count], func(g asked) bool { return g.crew.group == l.group })
-		if at < 0 {
-			at, count = count, count+1
-			groups[at].crew = x.audience.crew(l.group)
-		}
-		g := &groups[at]
-		g.each, g.missing = max(g.each, w.each.Amount()), max(g.missing, needs)
-		once := gain{own.pieces, w.once.Amount(), l}
-		if member := l.group == x.audience.group; w.is(forGroup) && !member {
-			if nearest := &g.crew.listeners[0]; g.crew.holds(e.index) {
-				once.reads = 0
-			} else if piecesFor(pieces, nearest.quality) < once.pieces {
-				once.pieces, once.listener = piecesFor(pieces, nearest.quality), nearest
-			}
-		} else if w.is(forGroup) && !w.is(passed) {
-			once.reads = 0 // the group has it after all
-		}
+		once := x.firstCopy(e, w, g.crew, own, pieces)
 		switch {
 		case w.is(passed):
 			// Several may pass on one want, and a weaker one than has been heard already leads away from its origin.
-			if once.reads += own.reads; w.alone(now) >= top*nearlyAsGood && once.reads*float32(relayed.pieces+1) > relayed.reads*float32(once.pieces+1) {
+			if once.reads += own.reads; w.alone(now) >= strongest*nearlyAsGood && once.better(relayed) {
 				relayed = once
 			}
 			continue
 		case !w.is(forGroup):
 			own.reads += once.reads
-		case once.reads*float32(g.once.pieces+1) > g.once.reads*float32(once.pieces+1):
+		case once.better(g.once):
 			g.once = once
 		}
 		x.add(own)
 	}
 	x.add(relayed)
-	for _, g := range groups[:count] {
-		x.add(g.once)
-		each, member := g.each, g.crew.group == x.audience.group
-		if !member {
-			continue
-		}
-		for at := 0; each > 0 && at < len(g.crew.listeners); at++ {
-			l, needs := &g.crew.listeners[at], g.missing
-			if spoke := slices.IndexFunc(wants, func(w *want) bool { return w.from == l.id }); spoke >= 0 {
-				needs = min(needs, wants[spoke].needs(pieces))
-			} else if l.holds(e.index) || now < e.spreadAt+spreadFor {
-				continue
-			}
-			if l.quality >= worstLink {
-				x.add(gain{piecesFor(needs, l.quality), each, l})
-			}
+	for _, g := range groups {
+		if x.add(g.once); g.group == x.audience.group && g.each > 0 {
+			x.addMembers(now, e, g, wants, pieces)
 		}
 	}
 	return p
 }
 
+// strongest returns the most that any want of an item, met or not, is worth over its link.
+func (x *Exchange) strongest(now time.Duration, e *entry) (reads float32) {
+	for at := range e.wants {
+		if l := x.audience.byID[e.wants[at].from]; l != nil && now < e.wants[at].until {
+			reads = max(reads, e.wants[at].alone(now)*l.quality)
+		}
+	}
+	return reads
+}
+
+// suits reports whether a want can be met by deltas from a base, or by the whole version if that is 0.
+func (x *Exchange) suits(e *entry, w *want, base transfer.Base) bool {
+	if base == 0 {
+		return w.base != transfer.Previous
+	}
+	return w.base != 0 && x.Transfers.DeltaBytes(x.ref(e.index), w.base) > 0
+}
+
+// firstCopy returns what a want gains once, by the cheapest listener that would do.
+func (x *Exchange) firstCopy(e *entry, w *want, c *crew, own gain, pieces int) gain {
+	once, nearest := gain{own.pieces, w.once.Amount(), own.listener}, &c.listeners[0]
+	switch member := c.group == x.audience.group; {
+	case !w.is(forGroup), member && w.is(passed):
+	case member, c.holds(e.index):
+		once.reads = 0 // the group has it after all
+	case piecesFor(pieces, nearest.quality) < once.pieces:
+		once.pieces, once.listener = piecesFor(pieces, nearest.quality), nearest
+	}
+	return once
+}
+
+// addMembers counts every member that lacks an item as wanting it like those who have said so.
+func (x *Exchange) addMembers(now time.Duration, e *entry, g asked, wants []*want, pieces int) {
+	for at := range g.listeners {
+		l, needs := &g.listeners[at], g.needs
+		if spoke := slices.IndexFunc(wants, func(w *want) bool { return w.from == l.id }); spoke >= 0 {
+			needs = min(needs, wants[spoke].needs(pieces))
+		} else if l.holds(e.index) || now < e.spreadAt+spreadFor {
+			continue
+		}
+		if l.quality >= worstLink {
+			x.add(gain{piecesFor(needs, l.quality), g.each, l})
+		}
+	}
+}
+
+// add counts a gain, less for a poor link. That is also an uncertain one, and the best of many estimates is likely to be too good.
 func (x *Exchange) add(g gain) {
-	if g.reads > 0 {
-		// A poor link is also an uncertain one, and the best of many estimates is likely to be too good.
-		g.reads *= float32(math.Pow(float64(min(g.listener.quality/sureLink, 1)), surePow))
+	if sure := min(g.listener.quality/sureLink, 1); g.reads > 0 && sure > 0 {
+		g.reads *= sure * sure * float32(math.Sqrt(float64(sure)))
 		x.gains = append(x.gains, g)
 	}
 }

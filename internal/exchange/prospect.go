@@ -16,13 +16,13 @@ const (
 
 // Prospect discounts an item that is unlikely to come, so that it does not crowd the wishes.
 func (x *Exchange) Prospect(i store.Index) float32 {
-	chance := float32(blindChance)
-	if x.Inventory.Near(i) {
+	chance, near := float32(blindChance), x.Inventory.Near(i)
+	if near {
 		chance = 1
 	} else if x.audience.frontier < worstLink && x.Inventory.Complete() {
 		return 0
 	}
-	if e := x.table.find(i); e != nil && e.inVain > 1 {
+	if e := x.table.find(i); e != nil && e.inVain > 1 && (e.found || !near && x.audience.changedAt < e.toldAt) {
 		chance /= float32(int(1) << min(e.inVain-1, 8))
 	}
 	return chance

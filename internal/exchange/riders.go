@@ -27,7 +27,7 @@ var (
 	solverLink   = float32(tune.F("solver", 0.35))
 	bystander    = float32(tune.F("bystander", 1))
 	maxRiders    = int(tune.F("riders", 2))
-	guessShare   = float32(tune.F("guess", 1))
+	guessShare   = float32(tune.F("guess", 0.3))
 )
 
 // ride is the sending of a version that is added to another's pieces.
@@ -112,13 +112,19 @@ func (x *Exchange) riders(now time.Duration, j *job) []*transfer.Stream {
 }
 
 // endRides follows up the riders that have had all their pieces.
-func (x *Exchange) endRides(now time.Duration) {
+func (x *Exchange) endRides(now time.Duration, main store.Index) {
 	for at := len(x.riding.rides) - 1; at >= 0; at-- {
 		if r := x.riding.rides[at]; r.stream.Left <= 0 {
 			x.riding.drop(r.index)
 			e := x.table.entry(r.index)
 			e.airedAt = now
-			x.served(now, e, transfer.Airing{Ref: r.stream.Ref, From: x.Self, Rider: true, Label: air.Label{Ending: true}}, 0)
+			for at := range e.wants {
+				if l := x.audience.byID[e.wants[at].from]; l != nil && l.holds(main) && l.quality >= usableLink {
+					e.wants[at].spend(now)
+				}
+			}
+			e.spreadAt = now
+			x.offer(e)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -29,6 +30,21 @@ type job struct {
 	last   transfer.Airing
 	sentAt time.Duration
 }
+
+// headStart is how much a job's grade has risen because less of it remains.
+func (j *job) headStart() air.Grade {
+	return min(air.Scale(float32(j.pieces))-air.Scale(float32(min(max(j.stream.Left, 1), j.pieces))), mostHead)
+}
+
+// current is the grade of what remains of a job.
+func (j *job) current() air.Grade {
+	if j.grade >= air.Urgent || j.grade < air.Idle {
+		return j.grade
+	}
+	return min(j.grade+j.headStart(), air.Urgent-1)
+}
+
+var mostHead = air.Grade(tune.F("head", 8))
 
 // offer has an entry's plan worked out again, and reports whether this device holds the item.
 func (x *Exchange) offer(e *entry) (has bool) {
@@ -86,7 +102,7 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		x.reviewJob(now, next)
 		grade, rivals, ending := next, 0, false
 		if s.job != nil {
-			grade, ending = s.job.grade, s.job.stream.Left <= air.Handover
+			grade, ending = s.job.current(), s.job.stream.Left <= air.Handover
 		} else if e != nil {
 			rivals = x.source(now, e.index).holders
 		}
@@ -123,7 +139,7 @@ func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 		return
 	}
 	wanted := j.pooled || j.stream.Ending() || slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.stands(now) })
-	if !wanted || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.grade) && !j.stream.Ending() {
+	if !wanted || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.current()) && !j.stream.Ending() {
 		x.endJob(now)
 	}
 }
@@ -131,7 +147,7 @@ func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 // reweigh ends the job if what has been heard of its item leaves it much less to gain.
 func (x *Exchange) reweigh(now time.Duration, e *entry) {
 	if j := x.sending.job; j != nil && j.entry == e && !j.pooled && j.stream.Left > air.Handover {
-		if x.weigh(now, e, j.base, j.stream.Bytes()).grade+air.Octave < j.grade {
+		if x.weigh(now, e, j.base, j.stream.Bytes()).grade+air.Octave+j.headStart() < j.grade {
 			j.stream.Left = 1 // the last piece hands over the turn
 		}
 	}
@@ -161,11 +177,11 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 func (x *Exchange) sendPiece(now time.Duration, next air.Grade) {
 	j := x.sending.job
 	riders := x.riders(now, j)
-	j.last = x.Transfers.Send(j.stream, j.grade, next, j.to, riders)
+	j.last = x.Transfers.Send(j.stream, j.current(), next, j.to, riders)
 	x.Air.Sent(now, j.last.Label)
 	j.entry.pool.added(j.last.Index)
 	j.sent, j.sentAt, x.sending.airedAt = j.sent+1, now, now
-	if x.endRides(now); j.stream.Left <= 0 {
+	if x.endRides(now, j.entry.index); j.stream.Left <= 0 {
 		x.endJob(now)
 	}
 }
@@ -195,7 +211,7 @@ func (x *Exchange) giveWay(now time.Duration, a *airing) {
 	if j == nil || j.entry != a.entry || a.Rider || a.Delta && j.base == 0 {
 		return
 	}
-	if j.stream.Touched(); x.covers(a.Airing, j.to) && (a.Grade > j.grade || a.Grade == j.grade && a.From < x.Self) {
+	if j.stream.Touched(); x.covers(a.Airing, j.to) && (a.Grade > j.current() || a.Grade == j.current() && a.From < x.Self) {
 		x.endJob(now)
 	}
 }

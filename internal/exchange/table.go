@@ -23,6 +23,7 @@ type entry struct {
 	pursued  bool      // this device wants it whatever its wishes
 	exported bool      // it is among the exports
 	abroad   bool      // another group has said that it has it
+	found    bool      // a holder was in reach when it was last asked for
 	inVain   uint8     // times that it has been asked for since anything came of that
 	onAir    uint8     // airings under way
 

@@ -28,7 +28,7 @@ var (
 	nearHorizon = float32(tune.F("near", 80))
 	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
 	unreadRate  = float32(tune.F("unread", 5e-8))
-	fullShare   = float32(tune.F("full", 0.5))
+	fullShare   = float32(tune.F("full", 1))
 	missHorizon = float32(tune.F("miss", 250))
 )
 
