@@ -3,7 +3,6 @@ package air
 import (
 	"time"
 
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -16,23 +15,18 @@ const (
 	savings = 2 * wire.MaxFrameBytes
 	// newsFrames is how much of the radio's queue a backlog of news may fill.
 	newsFrames = 5
-)
 
-var (
-	talkShare      = tune.F("talk", 0.15)
-	talkSavings    = time.Duration(tune.F("tsave", 4) * 1e9)
-	longestSilence = time.Duration(tune.F("tsil", 3) * 1e9)
-	listShare      = tune.F("lists", 0.1)
-	idleShare      = tune.F("idlelists", 0.1)
+	// A device can save up its part of talkShare for talkSavings, and is never silenced for longer than longestSilence.
+	talkShare      = 0.15
+	talkSavings    = 4 * time.Second
+	longestSilence = 3 * time.Second
+	// listShare is the part of the channel for the lists of a device and its neighbours.
+	listShare = 0.1
 )
 
 // Allowance returns how many bytes of lists may be sent now. It is negative after too many.
 func (s *Scheduler) Allowance(now time.Duration) int {
-	share := listShare
-	if !s.Busy(now) {
-		share = idleShare
-	}
-	perSecond := share * float64(s.rate) / 8 / float64(s.neighbours+unheard)
+	perSecond := listShare * float64(s.rate) / 8 / float64(s.neighbours+unheard)
 	s.allowance, s.allowedAt = min(s.allowance+perSecond*(now-s.allowedAt).Seconds(), savings), now
 	return int(s.allowance)
 }

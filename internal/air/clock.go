@@ -3,7 +3,6 @@ package air
 import (
 	"time"
 
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -14,7 +13,8 @@ const (
 	clockUnit                     = 4 * time.Millisecond
 )
 
-var windowShare = tune.F("window", 0.08)
+// windowShare is the part of a period that is quiet.
+const windowShare = 0.08
 
 // clock is the time that neighbours share. Whoever is ahead is right, so islands that meet agree at once,
 // and a beacon that has waited in a queue misleads nobody.

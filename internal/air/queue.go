@@ -3,14 +3,11 @@ package air
 import (
 	"time"
 
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 // stuckAfter is when frames that the radio never reported are taken to have gone.
 const stuckAfter = 5 * time.Second
-
-var depthPer, drain = int(tune.F("depth", 4)), tune.F("drain", 0)
 
 // queue follows the frames in the radio, which cannot be taken back.
 type queue struct {
@@ -66,11 +63,8 @@ func (s *Scheduler) Pace(now time.Duration) time.Duration {
 	return max(q.pace, (now-q.movedAt)/2, s.frameTime)
 }
 
-// depth is how many frames keep the air full until the next report, without outlasting the period.
-func (s *Scheduler) depth(now time.Duration, keepsWindow bool) int {
-	frames := min(depthPer*max(s.queue.left, 1), int(tick/s.frameTime)+2, wire.QueueFrames-2)
-	if keepsWindow && drain > 0 {
-		frames = min(frames, 1+int((s.clock.began(now)+s.clock.period-now)/s.Pace(now)))
-	}
-	return frames
+// depth is how many frames keep the air full until the next report. A device that seldom gets the air queues few.
+func (s *Scheduler) depth() int {
+	const perFrameLeft = 4
+	return min(perFrameLeft*max(s.queue.left, 1), int(tick/s.frameTime)+2, wire.QueueFrames-2)
 }

@@ -3,7 +3,6 @@ package air
 import (
 	"time"
 
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -13,14 +12,11 @@ const (
 	// enoughEchoes of a report make another needless.
 	enoughEchoes   = 3
 	drawnReporters = 16
-)
 
-var (
-	starvedPace = time.Duration(tune.F("starved", 3))
-	shortOn     = tune.F("short", 1)
-	idleAt      = Grade(tune.F("idle", 60))
-	sitChance   = tune.F("sit", 0.9)
-	sitMargin   = int(tune.F("sitmargin", 6))
+	// A speaker whose frames take starvedPace times their length says so. Those whose weight is sitMargin lower then mostly sit out.
+	starvedPace = 3
+	sitChance   = 0.9
+	sitMargin   = 6
 )
 
 // lasting is a grade that holds for a while.
@@ -57,9 +53,6 @@ type shortages struct {
 
 // Short says that something of this grade will be late at the present pace. It is called for as long as that holds.
 func (s *Scheduler) Short(now time.Duration, grade Grade) {
-	if shortOn == 0 {
-		return
-	}
 	s.shortages.own.raise(now, grade, now+s.clock.period*3/2)
 }
 
@@ -136,7 +129,7 @@ func (s *Scheduler) sitsOut(now time.Duration, grade Grade) bool {
 	}
 	if number := s.clock.number(now); number != sh.drawnIn {
 		sh.drawnIn, sh.draw = number, s.rand.Float64()
-		if s.plain || grade < idleAt { // these take only what others leave
+		if s.plain || grade < Idle { // these take only what others leave
 			if sh.draw += 2; s.Pace(now) > s.frameTime*3/2 && s.rand.Float64() > 0.1 {
 				sh.draw = -1
 			}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -13,19 +12,13 @@ const (
 	maxSpeakers = 24
 	// Writes come first in one period of WritesEvery, and copies in one of copiesEvery.
 	WritesEvery, copiesEvery = 4, 16
-)
 
-var (
 	// Handover is how many pieces before its end a transfer lets the next speaker begin, so that the air is never empty.
-	Handover = int(tune.F("handover", 3))
+	Handover = 3
 	// interruptMargin is how much worthier a copy must be to break into another.
-	interruptMargin = int(tune.F("interrupt", 8))
-	// handoverMargin is how much worthier it must be than what the speaker would send next.
-	handoverMargin = int(tune.F("hmargin", 0))
-	trust          = tune.F("trust", 0.6)
-	luckPer        = tune.F("luck", 1)
-	bidLuck        = tune.F("bidluck", 1)
-	silenceFrames  = time.Duration(tune.F("silence", 6))
+	interruptMargin = 2 * Octave
+	// A speaker has stopped once it is silent for so many of its frames, or on busy air for this share of a period.
+	silenceFrames, silenceShare = 6, 0.6
 )
 
 // Label is what each piece says of its sender's turn.
@@ -126,7 +119,7 @@ func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool
 		t.sentAt = wire.LongAgo
 		if !next || t.bid.at(now) > 0 {
 			t.waitFrom = 0
-		} else if at := s.myMoment(now, grade, bidLuck*float64(s.neighbours)/2); at > now {
+		} else if at := s.myMoment(now, grade, float64(s.neighbours)/2); at > now {
 			until = min(until, at)
 		} else {
 			out.Add(wire.Bid, []byte{byte(grade)})
@@ -148,7 +141,7 @@ func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool
 			if now < t.silenced.at+2*s.clock.period && grade < Urgent {
 				rivals = max(rivals, s.neighbours/2)
 			}
-			if at := s.myMoment(now, grade, luckPer*float64(rivals)); at > now {
+			if at := s.myMoment(now, grade, float64(rivals)); at > now {
 				return 0, at
 			}
 		}
@@ -159,7 +152,7 @@ func (s *Scheduler) Room(now time.Duration, grade Grade, rivals int, ending bool
 		return 0, wire.Never
 	}
 	t.begun = false
-	return max(s.depth(now, busy)-s.queue.frames, 0), wire.Never
+	return max(s.depth()-s.queue.frames, 0), wire.Never
 }
 
 // outranked returns until when other speakers keep this device silent, and whether it should speak after them.
@@ -181,9 +174,6 @@ func (s *Scheduler) outranked(now time.Duration, grade Grade, speaking bool) (un
 			continue
 		}
 		other, follows := s.Rank(now, sp.Grade), s.Rank(now, sp.Next)
-		if sp.Next < Urgent && !sp.bid && t.bid.at(now) == 0 {
-			follows += handoverMargin
-		}
 		switch {
 		case sp.bid && speaking && t.grade != 0:
 			continue // it waits for the end of this transfer
@@ -220,7 +210,7 @@ func (s *Scheduler) gone(now time.Duration, sp, voice *speaker) time.Duration {
 		}
 		return min(sp.at+4*s.clock.period, s.resumed(max(sp.at, voice.at), now)+3*tick+2*voice.pace)
 	case sp == voice && !sp.Ending && s.Busy(now) && sp.Grade < Urgent:
-		return s.resumed(sp.at, now) + time.Duration(trust*float64(s.clock.period)) // it may be starved, or sitting out
+		return s.resumed(sp.at, now) + time.Duration(silenceShare*float64(s.clock.period)) // it may be starved, or sitting out
 	case sp == voice:
 		return s.resumed(sp.at, now) + 2*tick + silenceFrames*sp.pace
 	}

@@ -23,13 +23,13 @@ const (
 
 // beacons tell the neighbours where this device is, what it knows and what it has read.
 type beacons struct {
-	due        time.Duration // in a quiet window
-	interval   time.Duration
-	place      item.Place
-	reads      []store.Index
-	readCount  int
-	readers readers
-	scratch    wire.Writer
+	due       time.Duration // in a quiet window
+	interval  time.Duration
+	place     item.Place
+	reads     []store.Index
+	readCount int
+	readers   readers
+	scratch   wire.Writer
 }
 
 func (n *Node) beaconInterval() time.Duration {

@@ -11,7 +11,7 @@ const (
 	// maxSharedReads bounds the reads in a beacon. Beyond it they are sampled.
 	maxSharedReads = 96
 	// One reader counts for at most fairFactor times the usual one, and a read, or it would decide what everybody fetches.
-	fairFactor = 4
+	fairFactor    = 4
 	enoughBeacons = 8
 	// shortKeyItems is the largest catalog in which three bytes of a key are seldom ambiguous.
 	shortKeyItems = 50_000

@@ -24,7 +24,6 @@ import (
 	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -37,11 +36,10 @@ const (
 	// pausedAfter is a gap between calls that only a pause of the process explains.
 	pausedAfter = 3 * tickEvery
 	// Unfinished transfers and deltas get a share of the budget, within these limits.
+	scratchShare    = 20
 	minScratchBytes = 400_000
 	maxScratchBytes = 4_000_000
 )
-
-var scratchShare = int64(tune.F("scratch", 20))
 
 // Config is what a device starts with.
 type Config struct {

@@ -1,9 +1,7 @@
 package demand
 
-import "example.com/cairn/internal/tune"
-
 // chanceMisses is how many of an item's latest misses may be chance.
-var chanceMisses = float32(tune.F("chance", 2))
+const chanceMisses = 2
 
 // Missed notes that a read in earshot found no copy on the reader's device.
 func (m *Model) Missed(i int) { m.items[i].count[missed] += m.unit[missed] }

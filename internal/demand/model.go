@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 )
 
 // Who says whose read was observed.
@@ -44,11 +43,13 @@ var tallyMemory = [tallies]float64{everyone: 3600, own: 900, pooled: 300, burst:
 
 const (
 	// priorReads is how many reads every item is credited with before any is seen.
+	priorReads float32 = 0.3
 	// When the latest reads predict better than popularity does, demand is moving,
 	// and popularity is forgotten faster: by this much a second for each unit of
 	// their weight above calmUnrest, averaged over unrestMemory seconds.
 	unrestDecay, calmUnrest, unrestMemory = 0.04, 0.05, 200.0
 	// LongRate gives this share to popularity, since interest moves on.
+	popularShare = 0.15
 	// A longer pause counts as this long: nothing was heard in it that is newer than what is known.
 	maxPause = time.Minute
 	// burstMemory is the time constant, in seconds, of an item's latest reads. They show
@@ -60,8 +61,6 @@ const (
 	// refreshEvery is how often clusters and weights catch up with the counts.
 	refreshEvery = 4 * time.Second
 )
-
-var popularShare, priorReads = float32(tune.F("popular", 0.15)), float32(tune.F("prior", 0.3))
 
 type entry struct {
 	// Counts are kept in units that shrink over time, which decays all without touching any.

@@ -8,14 +8,14 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 // objectEvery is the pieces after which an objection is taken to be lost.
 const objectEvery = 8
 
-var spendShare = tune.F("spend", 0.6)
+// spendShare is the part of a run that a bystander hears, at the least.
+const spendShare = 0.6
 
 // airing is a run of pieces from one sender.
 type airing struct {

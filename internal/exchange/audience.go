@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -19,12 +18,12 @@ const (
 	worstLink = 0.12
 	// usableLink is one over which an item is fetched rather than looked for further.
 	usableLink = 0.55
-)
 
-var (
-	strangerOverlap = float32(tune.F("overlap", 0.3))
-	frontierShare   = float32(tune.F("front", 0.75))
-	sameListeners   = float32(tune.F("same", 0.75))
+	// A neighbour that reaches sameListeners of this device's shares its voice. Any other overlaps with it by strangerOverlap.
+	strangerOverlap = 0.3
+	// frontierShare is how near a member's best link to another group must come to the best of all.
+	frontierShare = 0.75
+	sameListeners = 0.75
 )
 
 // listener is a neighbour as a sender sees it.

@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
 const (
@@ -17,7 +16,8 @@ const (
 	exportRises = 30 * time.Second
 )
 
-var exportMargin = int(tune.F("export", 2))
+// exportMargin is how far over the price it ends.
+const exportMargin = 2
 
 // Export has an item's current version sent to another group at the next contact, unless one is seen to have it.
 func (x *Exchange) Export(i store.Index) {
@@ -40,7 +40,7 @@ func (x *Exchange) offerExports(now time.Duration) {
 		if e.exported = !abroad && !e.abroad && !entry.Deleted; !e.exported {
 			return true
 		}
-		if nearest != nil && nearest.quality >= usableLink && exportMargin > -50 && now > max(entry.SavedAt, e.airedAt)+exportAfter && x.Inventory.Holds(e.index) {
+		if nearest != nil && nearest.quality >= usableLink && now > max(entry.SavedAt, e.airedAt)+exportAfter && x.Inventory.Holds(e.index) {
 			grade := air.Grade(int(max(x.Air.Price(now), air.Idle+3*air.Octave)) + min(int((now-entry.SavedAt)/exportRises)-3*air.Octave, exportMargin))
 			reads := grade.Amount() * float32(x.wholeBytes(e.index)) / 1000 / nearest.quality
 			e.put(now, want{from: nearest.id, once: air.Scale(reads), flags: forGroup | sourced, until: now + 2*time.Second})

@@ -9,7 +9,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -21,8 +20,6 @@ const (
 	// An edit is worth impliedReads to each holder of the version before, beyond the reads that it expects.
 	impliedReads = 1
 )
-
-var impliedFar = float32(tune.F("ifar", 1))
 
 // HearWants takes a neighbour's list.
 func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Reader) {
@@ -104,8 +101,8 @@ func (x *Exchange) Learned(now time.Duration, i store.Index) {
 		if at := slices.IndexFunc(c.listeners, func(l listener) bool { return l.holds(i) }); at >= 0 {
 			reads, _ := x.Host.WorthElsewhere(i, c.group == x.audience.group)
 			w := want{from: c.listeners[at].id, base: transfer.Previous, each: air.Scale(reads + impliedReads), flags: sourced, until: now + spreadFor}
-			if c.group != x.audience.group && impliedFar > 0 {
-				w.once, w.flags = air.Scale(impliedFar*w.each.Amount()*float32(len(c.listeners))), sourced|forGroup
+			if c.group != x.audience.group {
+				w.once, w.flags = air.Scale(w.each.Amount()*float32(len(c.listeners))), sourced|forGroup
 			}
 			heard := func(a airing) bool { return a.Ref == ref && x.reaches(a.From, w.from) }
 			if !slices.ContainsFunc(x.airings, heard) && !slices.ContainsFunc(x.early, heard) {

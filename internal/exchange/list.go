@@ -8,7 +8,6 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -23,9 +22,8 @@ const (
 	usualWantBytes, maxWantBytes = 7, 19
 )
 
-var foundTell = tune.F("found", 1)
-
-var listPeriods = time.Duration(tune.F("every", 3))
+// listPeriods is the least time between two lists.
+const listPeriods = 3
 
 // telling is the state of this device's own lists.
 type telling struct {
@@ -116,7 +114,7 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	if w.empty() {
 		return told.stands(now)
 	}
-	if w.is(sourced) && !e.found && !told.is(sourced) && foundTell > 0 {
+	if w.is(sourced) && !e.found && !told.is(sourced) {
 		return true
 	}
 	if spare && e.toldAt > x.audience.changedAt {

@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 )
 
 const (
@@ -19,8 +18,6 @@ const (
 	// vitalReads is the worth of a version that a write waits for. Passed on a dozen times, it still outranks any reads.
 	vitalReads, leastVital = 1e10, 1e6
 )
-
-var steep = tune.F("steep", 1)
 
 // Pursue wants an item's current version until it is here.
 func (x *Exchange) Pursue(now time.Duration, i store.Index) {
@@ -136,7 +133,7 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 
 // remains returns the share of a want's worth that is left as its way grows: each hop on the way earns an equal part.
 func remains(before, after uint8) float32 {
-	return float32(math.Pow(float64((goodHop+float32(before))/(goodHop+float32(after))), steep))
+	return (goodHop + float32(before)) / (goodHop + float32(after))
 }
 
 // wayFound reports whether a neighbour that is further from the waiting read knows where the item will come from.

@@ -9,16 +9,15 @@ import (
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 )
 
-var (
+const (
 	// slackDeviations is how far beyond the expected loss pieces are sent.
-	slackDeviations = tune.F("z", 0.3)
+	slackDeviations = 0.3
 	// More pieces are added for as long as they gain this share of what the first do.
-	marginalShare = float32(tune.F("marginal", 0.5))
+	marginalShare = 0.5
 	// sureLink is a link whose quality is taken at its word.
-	sureLink      = float32(tune.F("sure", 0.8))
+	sureLink = 0.8
 )
 
 // strangerShare is what a stranger's own copy counts for, since its group can bring it one on quieter air.
@@ -231,7 +230,8 @@ func (x *Exchange) addMembers(now time.Duration, e *entry, g asked, wants []*wan
 
 // add counts a gain, less for a poor link. That is also an uncertain one, and the best of many estimates is likely to be too good.
 func (x *Exchange) add(g gain) {
-	if sure := min(g.listener.quality/sureLink, 1); g.reads > 0 && sure > 0 {
+	if g.reads > 0 && g.listener.quality > 0 {
+		sure := min(g.listener.quality/sureLink, 1)
 		g.reads *= sure * sure * float32(math.Sqrt(float64(sure)))
 		x.gains = append(x.gains, g)
 	}

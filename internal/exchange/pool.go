@@ -6,7 +6,6 @@ import (
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -16,13 +15,11 @@ const (
 	poolsAtOnce = 4
 	// poolPause is how long a member waits for each share of the item that it lacks, so that the best placed asks first.
 	poolPause = 10 * time.Second
-)
 
-var (
 	// Beyond this share missing, the others seldom have the rest.
-	poolUpTo = float32(tune.F("pool", 0.7))
+	poolUpTo = 0.7
 	// poolChance is how often they have it.
-	poolChance = float32(tune.F("poolchance", 0.6))
+	poolChance = 0.6
 )
 
 // pool is a member's request.

@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 )
 
 const (
@@ -16,18 +15,13 @@ const (
 	maxRides = 6
 	// maxLooks bounds the items that are weighed for one rider. The next choice goes on from there.
 	maxLooks = 400
-	// unknownShare is the chance that a neighbour lacks an item of which its inventory has not told.
-	unknownShare = 0.5
 	// unfinishedShare is what pieces are worth that do not complete an item.
 	unfinishedShare = 0.5
-)
 
-var (
-	riderQuality = float32(tune.F("rq", 0.85))
-	solverLink   = float32(tune.F("solver", 0.35))
-	bystander    = float32(tune.F("bystander", 1))
-	maxRiders    = int(tune.F("riders", 2))
-	guessShare   = float32(tune.F("guess", 0.3))
+	// A rider gets enough pieces for a link of riderQuality. A neighbour counts as a solver from solverLink up.
+	riderQuality, solverLink = 0.85, 0.35
+	// guessShare is what an item counts for that a neighbour has not asked for.
+	guessShare = 0.3
 )
 
 // ride is the sending of a version that is added to another's pieces.
@@ -91,7 +85,7 @@ func (x *Exchange) riders(now time.Duration, j *job) []*transfer.Stream {
 		return nil
 	}
 	x.findSolvers(now, j.entry)
-	for taken := []store.Index{j.entry.index}; len(r.chosen) < maxRiders; {
+	for taken := []store.Index{j.entry.index}; len(r.chosen) < transfer.MaxRiders; {
 		i, found := x.bestRider(now, taken, j.stream.Left)
 		if !found {
 			break
@@ -145,7 +139,7 @@ func (x *Exchange) findSolvers(now time.Duration, e *entry) {
 		} else if l.quality < solverLink || l.inventory == nil && !s.lacks {
 			continue
 		} else if s.lacks {
-			s.gains = x.perPiece(now, main, e, &s, guess) * bystander
+			s.gains = x.perPiece(now, main, e, &s, guess)
 		}
 		r.solvers = append(r.solvers, s)
 	}

@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -33,7 +32,7 @@ type job struct {
 
 // headStart is how much a job's grade has risen because less of it remains.
 func (j *job) headStart() air.Grade {
-	return min(air.Scale(float32(j.pieces))-air.Scale(float32(min(max(j.stream.Left, 1), j.pieces))), mostHead)
+	return min(air.Scale(float32(j.pieces))-air.Scale(float32(min(max(j.stream.Left, 1), j.pieces))), 2*air.Octave)
 }
 
 // current is the grade of what remains of a job.
@@ -43,8 +42,6 @@ func (j *job) current() air.Grade {
 	}
 	return min(j.grade+j.headStart(), air.Urgent-1)
 }
-
-var mostHead = air.Grade(tune.F("head", 8))
 
 // offer has an entry's plan worked out again, and reports whether this device holds the item.
 func (x *Exchange) offer(e *entry) (has bool) {

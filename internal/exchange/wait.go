@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 )
 
 const (
@@ -22,7 +21,7 @@ const (
 )
 
 // waitReads is what a waiting read counts for. It is certain, where the reads to come are only expected.
-var waitReads = float32(tune.F("waitreads", 4))
+const waitReads = 4
 
 // waits counts this device's latest reads that could not be answered at once.
 type waits struct {

@@ -7,12 +7,11 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
 // wantLife is how long a want stands unless it is told again.
-var wantLife = time.Duration(tune.F("life", 20) * 1e9)
+const wantLife = 20 * time.Second
 
 const (
 	waitUnit, lifeUnit = 50 * time.Millisecond, 250 * time.Millisecond

@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -26,7 +25,7 @@ const (
 )
 
 // beaconBytes is how much of the inventory goes in a beacon, on average.
-var beaconBytes = int(tune.F("inv", 400))
+const beaconBytes = 400
 
 // Config joins inventories to the rest of a device.
 type Config struct {

@@ -5,11 +5,9 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/tune"
 )
 
 const (
-	// fullShare is what remains of either in a full cache, whose next choices are close calls that are often undone.
 	// A read that a member answers is worth a local hit less its air, and nothing if that takes this many seconds.
 	dearSeconds = 0.2
 	// stewardTrust is the chance that an item's steward has it and answers in time.
@@ -19,17 +17,15 @@ const (
 
 	// strangerLikeness is the share of its reads in which a neighbour outside the group is taken to be like this device.
 	strangerLikeness = 0.3
-)
 
-var (
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
-	farHorizon = float32(tune.F("far", 160))
+	farHorizon = 160
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
-	nearHorizon = float32(tune.F("near", 80))
+	nearHorizon = 80
 	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
-	unreadRate  = float32(tune.F("unread", 5e-8))
-	fullShare   = float32(tune.F("full", 1))
-	missHorizon = float32(tune.F("miss", 250))
+	unreadRate = 5e-8
+	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
+	missHorizon = 250
 )
 
 // cairn values a copy by the reads that it saves per byte. What every member
@@ -77,7 +73,7 @@ func (c cairn) Gain(i store.Index, near bool) float32 {
 	}
 	if c.Displaced > 0 {
 		if _, held := c.Catalog.Held(i); !held {
-			rate, horizon = rate-c.Displaced*c.Bytes(i), horizon*fullShare
+			rate -= c.Displaced * c.Bytes(i)
 		}
 	}
 	reads := max(rate*float32(len(c.Members))*horizon, 0)

@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/tune"
 	"example.com/cairn/internal/wire"
 )
 
@@ -22,7 +21,8 @@ const (
 	askedBytes = 4 * maxBlobBytes
 )
 
-var fadeAfter = time.Duration(tune.F("fade", 2) * 1e9)
+// fadeAfter is the pause after which an unfinished transfer is half as likely to be finished.
+const fadeAfter = 2 * time.Second
 
 // partial is a version of which some pieces have been heard.
 type partial struct {
