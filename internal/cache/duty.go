@@ -23,6 +23,9 @@ const (
 // dutyPart is the part of the budget that Scarce copies, and Urgent ones, can each keep from eviction.
 const dutyPart = 10
 
+// dangerPart is the part of the budget that may be evicted before the next ranking.
+const dangerPart = 8
+
 // dutyReads is what each duty is worth on the air.
 var dutyReads = [duties]float32{Small: 1, Scarce: 0.05, Urgent: 50}
 
@@ -62,11 +65,16 @@ func (c *Cache) protect(r *ranked) {
 	}
 }
 
-// protectVictims does so for the copies, beginning with those that would go first.
+// protectVictims does so for the copies in order of rank.
 func (c *Cache) protectVictims() {
 	c.dutyBytes = [duties]int64{}
-	for at := range slices.Backward(c.victims) {
-		c.protect(&c.victims[at])
+	// Only those near the end are in danger. The others would use up the part to no purpose.
+	for at, bytes := len(c.victims)-1, c.free(); at >= 0; at-- {
+		r := &c.victims[at]
+		if bytes < c.view.BudgetBytes/dangerPart || c.Duty(r.index) == Urgent {
+			c.protect(r)
+		}
+		bytes += int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
 	}
 	if c.dutyBytes != [duties]int64{} {
 		slices.SortFunc(c.victims, byFallingRank)

@@ -16,7 +16,9 @@ const (
 	newFor = time.Hour
 	// safeHolders is how many devices should have a body, so that the loss of one is repaired without a transfer.
 	safeHolders = 3
-	dutiesEvery = 10 * time.Second
+	// noticeBodyBytes is the largest body that shares its notice's frame.
+	noticeBodyBytes = 500
+	dutiesEvery     = 10 * time.Second
 )
 
 func (n *Node) urgent(i store.Index) bool {
@@ -76,5 +78,12 @@ func (n *Node) reviewDuties() {
 		if n.cache.Duty(i) != cache.NoDuty || n.inventory.Holds(i) || n.inventory.Near(i) && n.group.Contains(n.store.Entry(i).OwnerID) {
 			n.cache.SetDuty(i, n.duty(i))
 		}
+	}
+}
+
+// telling sends a new small body ahead of its notice: whoever brings the news may be gone before it can be asked.
+func (n *Node) telling(i store.Index) {
+	if e := n.store.Entry(i); n.provident && n.isNew(i) && e.Size <= noticeBodyBytes && n.holdsCurrent(i) && !e.Deleted && !n.doubts(i) {
+		n.exchange.Accompany(n.now, i)
 	}
 }

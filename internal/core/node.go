@@ -146,7 +146,7 @@ func (n *Node) assemble() error {
 	n.cache = cache.New(n.view, chosen)
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
-		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven,
+		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven, Telling: n.telling,
 	}, n.now)
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(custody.Config{

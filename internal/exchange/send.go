@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
@@ -210,5 +211,17 @@ func (x *Exchange) giveWay(now time.Duration, a *airing) {
 	}
 	if j.stream.Touched(); x.covers(a.Airing, j.to) && (a.Grade > j.current() || a.Grade == j.current() && a.From < x.Self) {
 		x.endJob(now)
+	}
+}
+
+// Accompany puts a body of one piece into the frame that is being filled, out of turn, if the allowance has room.
+func (x *Exchange) Accompany(now time.Duration, i store.Index) {
+	if x.Plain || x.Air.Allowance(now) <= 0 {
+		return
+	}
+	if stream := x.Transfers.Open(now, x.ref(i), 0, true); stream != nil && stream.Bytes() <= transfer.PieceBytes {
+		stream.Left = 1
+		x.Air.Spend(stream.Bytes())
+		x.Transfers.Send(stream, 0, 0, 0, nil)
 	}
 }

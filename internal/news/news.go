@@ -31,6 +31,8 @@ type Config struct {
 	Proven func(item.DeviceID) bool
 	// Learned is called after the catalog's version of an item has risen.
 	Learned func(now time.Duration, i store.Index)
+	// Telling is called for each notice that this device is about to send first, or in answer, unless it is part of a backlog.
+	Telling func(i store.Index)
 }
 
 // change is one rise of the catalog.

@@ -113,6 +113,9 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 				*w, full = (*w)[:before], true
 				return false
 			}
+			if q.forced && !backlog && n.Telling != nil {
+				n.Telling(i)
+			}
 		}
 		delete(n.flood.waiting, i)
 		return true
