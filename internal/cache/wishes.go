@@ -48,6 +48,8 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 		return 0, 0, own + group
 	case c.view.Plain:
 		return 0, 0, own
+	case !welcome && group < idleReads && !c.view.Demand.Expected(int(i)):
+		return 0, 0, own // what only fills free room is for those who have some to ask for
 	case !welcome:
 		return 0, group * passingShare, own
 	}
