@@ -220,15 +220,15 @@ func (in *intake) collecting(key item.Key) *reservation {
 	return first(in.reservations, func(v *reservation) bool { return v.stage == collecting && v.pulled == key })
 }
 
-// collect pulls a version, unless it is here. An item has one transfer at a time: a higher
-// version takes it over, and any other offer is repeated until it has ended.
+// collect pulls a version, unless it is here. An item has one transfer at a time: a higher version takes it
+// over, as does a sender that has begun again. Any other offer is repeated until it has ended.
 func (in *intake) collect(v *reservation) {
 	if s := in.shelf.bodyOf(versionID{v.key, v.version}); s != nil {
 		in.take(v, s)
 		return
 	}
 	if other := in.collecting(v.pulled); other != nil {
-		if other.version >= v.version {
+		if other.version > v.version || other.version == v.version && other.from != v.from {
 			return
 		}
 		in.release(other)
