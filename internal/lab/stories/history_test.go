@@ -121,6 +121,11 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 	s.Play(latecomer, scenario.Start)
 	s.RunFor(40 * time.Second)
 	s.expectReadersToBeTold(forgotten.Version, backup, colleague, newcomer, latecomer)
+	for device := range s.Devices() {
+		if items := s.Node(device).List(s.Clock(device), core.Query{WithDeleted: true}).Items; len(items) != 1 {
+			t.Errorf("the parcel that carried it has got into device %d's catalog: %+v", device, items)
+		}
+	}
 
 	// A person on any device can have it forgotten everywhere.
 	if found, err := s.Node(latecomer).DiscardDisplaced(s.Owner(note), s.Items[note].Name, item.Version(forgotten.Version)); !found || err != nil {
