@@ -1,0 +1,82 @@
+# The exchange
+
+Figures are miss in percent from single `lab sim` runs on seed 1. Two runs of nearly the same code differ by about 0.25. The code changed
+between batches, so compare only within a row. "Short harbor" is the whole district for 560 s, scored from 400 s, where e72f011 misses 28.7.
+
+## The problem
+
+Nine misses in ten were of items that no neighbour had, and a model with free knowledge said that one busy sender a crew, choosing for
+all who hear, would miss 1.8 points less. Seeks, trails and pulls moved one item at a time, and a miss was told after 4.8 s.
+
+## The design
+
+Devices tell what they want, and holders choose. A want has three worths: to each member, once (to the group, or to those beyond), and to a
+waiting read. Each holder plans for itself, from its own links and its neighbours' inventories, and the best plan in a group gets the voice.
+
+We rejected a speaker who plans for the whole group: it does not know the other members' links to other groups, which decide most plans.
+
+Pieces are now random sums with a 16-bit number, where they were 256 Reed-Solomon pieces. Several senders then add up without agreeing on
+numbers, and a want need only say how many it lacks. One set in 255 needs one piece more.
+
+## From 4.7 points worse to a little better
+
+The first whole version missed 27.1 where e72f011 missed 22.4 (`small`, 600 s). Each step came from a log of every want and transfer.
+
+| What the log showed | Change | Effect |
+| --- | --- | --- |
+| The old boosts for items that several groups miss, passed from hop to hop, reached 7,000 reads | dropped them | `small`, 240 s: 35.8 to 33.1 |
+| 45% of the pieces between groups went to a group that had the item by then | the first to get it says so, and the addressee objects | 45% to 36%; later 12%, with shorter lives for wants |
+| Plans chose links of 20 to 40%, whose estimates were the luckiest of many | gains count less under a quality of 0.8 | harbor, 760 s: 34.3 to 33.3; a power of 2.5 gained 0.85 more at 130 s |
+| Two holders began one item, and each gave way to the other: one by grade, one by ID | one order for both | not measured alone |
+| Neighbours kept a passed want alive between them for minutes | it lapses with the want that it stems from | not measured alone |
+| Over a poor link, members resent what another had just sent | a run also meets the wants of the group that it is addressed to | with pooling, short harbor: 29.8 to 29.5 |
+| Seven wants in eight named items that nobody near had | those with a known holder go first | short harbor: 29.9 to 29.2 |
+| In `waypoint` devices stored 22% more and missed more: hot maps four hops away never came | each hop earns an equal part of the worth, and a first copy counts the misses heard around it | 12 crews, 500 s: 34.7 to 33.3 to 31.7; e72f011 has 32.0 |
+| A run of three pieces, which finished one listener's copy, was taken to meet everybody's want | only a run of nearly the needed length does | `small`, 900 s: 16.4 to 15.7; e72f011 has 17.1 |
+| An item wanted in vain at work stayed out of the wishes at the next rally; nearly finished transfers were broken off | both put right | short harbor: 28.3, against 28.4 and 28.5 without either |
+
+## Each part's worth
+
+| Part | Model | Product | Measured on |
+| --- | --- | --- | --- |
+| riders | 0.7 | 2.5 | `small`, 240 s, early code |
+| waiting reads | 1.0 | 0.2 to 0.4 | short harbor |
+| pooling | 0.4 | 0.2; 0.4 | short harbor; harbor from 900 to 1,080 s |
+| sitting out | 0.3 | 0 to 0.5 | short harbor, two batches |
+| passing wants on | 0.3 | 0.2 | short harbor |
+| not yielding to other groups | 0.3 | 0.1 | harbor, 760 s |
+| counting groups that did not ask | 0.3 | -0.3, so dropped | harbor, 760 s |
+| the quiet window | 0 | -0.2 for halving it | short harbor |
+
+## What lost
+
+| Option | Result |
+| --- | --- |
+| Serve a stranger whose group has the item already | 33.3 against 32.8. It now counts a tenth, for the asker alone |
+| Lists with 4%, 7%, 11%, 14% of the channel | 30.6, 29.5, 29.3; and 28.7 against 28.3 for 10% |
+| Wants that last 8, 16, 40 s | 30.5, 29.9; 29.6 against 29.3 for 20 s |
+| Pass a dear want on at once, in a frame of its own | 29.3 against 29.0; `waypoint` 35.2 against 31.7 |
+| Misses in earshot count for 1,500 s, 400 s, not at all | short harbor 29.8, 28.7, 28.5; `waypoint` 31.0, 30.8, 33.3. We chose 250 s |
+| Reading again counts 16 times, as it used to | 30.4 against 29.9. Dropped; it also let one client take the air |
+| Pool what is up to 85% missing | 28.9 against 28.3 |
+| Five-thirds of the room for unfinished items | 29.3 against 29.5. They stay in memory, and the store's scratch area was not needed |
+| Export every new version at over the price, from both holders | cost 1.1. From the owner alone, and under the price for six minutes: 0.1 to 0.2 |
+| More weight on district-wide popularity; another horizon for members' copies; 700 bytes of inventory a beacon | within the noise |
+
+f65b672 has most of these as settings, in `internal/tune`.
+
+## What limits the miss
+
+The model's gain is air, not choice. By 560 s its crews take in 27 MB on 12.6 channels, which is 2.1 MB a channel; ours took in about 2.05 a channel,
+and e72f011 2.3. But the model keeps 8.7 channels busy at a rally where we kept about 7, as e72f011 did. Switching off every way in which a sender
+holds back gave only a tenth more airtime, and more misses. The model's speaker always has a worthy item and hands over for free. Ours knows only the wants
+that have reached it, its transfers average ten pieces, and each handover costs a frame or a gap.
+
+At a rally a quarter of the pieces that are gathered never become an item, and four receptions in ten are of no use to the listener.
+
+## Wrong guesses
+
+- That `small` would show the gain. Its air is full under either design, so it shows only efficiency.
+- That wants alone would do, since a holder knows what it holds. Most wants name items that are nowhere near, and without inventories they crowd out the rest.
+- That halving the worth at each hop, as in the model, would do. It suits crews, for whom little comes from afar, and starves a lone walker.
+- That stale wants could be withdrawn in time. Most transfers are over before an objection gets the air.
