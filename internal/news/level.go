@@ -143,6 +143,10 @@ func (n *News) SendLevel(now time.Duration) {
 		w.Fixed(uint64(token), 4)
 	}
 	n.Out.Add(wire.Level, *w)
+	if len(n.start.echoes) == 0 { // a device that is starting will ask for itself
+		n.sendReminders(now)
+	}
+	n.reminders = nil
 	n.start.echoes, n.levelDue = n.start.echoes[:0], wire.Never
 	n.sampleAge(now)
 }

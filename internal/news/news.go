@@ -51,20 +51,21 @@ func (c change) effect(key item.Key) (d digest) {
 // News is one device's part in spreading the catalog.
 type News struct {
 	Config
-	self     item.DeviceID
-	order    *order
-	changes  []change       // a ring
-	count    uint64         // of all changes since the start
-	bases    map[int]*basis // by their words
-	gaps     gaps
-	alarm    alarm
-	ages     ages
-	answers  []answer
-	sketches []sketchRequest // that neighbours have asked for
-	flood    flood
-	compare  comparison
-	start    start
-	scratch  wire.Writer
+	self      item.DeviceID
+	order     *order
+	changes   []change       // a ring
+	count     uint64         // of all changes since the start
+	bases     map[int]*basis // by their words
+	gaps      gaps
+	alarm     alarm
+	ages      ages
+	answers   []answer
+	sketches  []sketchRequest // that neighbours have asked for
+	flood     flood
+	reminders []change // to be repeated with the next beacon
+	compare   comparison
+	start     start
+	scratch   wire.Writer
 
 	labels []labelHistory // by item
 

@@ -27,9 +27,10 @@ func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
 			s.Play(newcomer, scenario.Kill)
 			s.Save(owner, note)
 
-			// The newcomer hears that the owner has more, but never what.
+			// The newcomer hears that the owner has more, but never what. An owner that heard
+			// the colleague would put reminders in every beacon, and none of those would be let through.
 			s.Drop = func(frame medium.Delivery, to int) bool {
-				return frame.From == owner && (to == colleague || frame.Purpose == "news" || s.bringsNews(frame))
+				return frame.From == colleague && to == owner || frame.From == owner && (to == colleague || frame.Purpose == "news" || s.bringsNews(frame))
 			}
 			s.walk(hill, owner)
 			s.Play(newcomer, scenario.Start)
