@@ -14,7 +14,6 @@ import (
 // item, so that an item's changes reach the disk in order.
 type Batch struct {
 	changes  []*change
-	stashes  []stashed
 	litter   []string
 	misnamed []renaming
 	logWork  *logWork // nil if the log is left alone
@@ -107,7 +106,6 @@ func (b *Batch) settle(folder disk.FS) error {
 // names a file that a crash can undo, and a crash leaves the old body or the new.
 func (b *Batch) write(folder disk.FS) error {
 	b.drop(folder, func(c *change) bool { return c.removes() && !c.durable() })
-	b.writeStashes(folder)
 	if b.barrier && b.looseNames {
 		if err := b.syncDir(folder); err != nil {
 			return err

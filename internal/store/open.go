@@ -21,7 +21,6 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s := &Store{
 		fs: folder, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
 		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
-		stashes:  stashes{stashSums: map[uint64]uint32{}, unstashed: map[uint64][]byte{}},
 	}
 	files, err := folder.List()
 	if err != nil {

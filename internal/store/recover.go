@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -21,8 +20,6 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 			bodies = append(bodies, body)
 		} else if ok {
 			s.setAside(body.Name, body.Role)
-		} else if strings.HasSuffix(file.Name, stashSuffix) {
-			_ = s.fs.Remove(file.Name) // it is never read again
 		}
 	}
 	// The first file of an item wins: the highest version, and a durable role over a copy.

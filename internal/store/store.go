@@ -34,7 +34,6 @@ type Store struct {
 	catalog
 	shelf
 	notebook
-	stashes
 	backlog
 	health
 	flushes flushes

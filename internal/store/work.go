@@ -35,7 +35,7 @@ func (s *Store) Writing(i Index) bool { return s.lastChange(i) != nil }
 // Work returns the next batch, or nil if there is nothing to do or the last is unfinished.
 func (s *Store) Work() *Batch {
 	waited := s.flushes.issued > s.flushes.ended
-	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.queue)+len(s.unstashed) == 0 {
+	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.queue) == 0 {
 		return nil
 	}
 	b := &Batch{
@@ -48,7 +48,6 @@ func (s *Store) Work() *Batch {
 		return b
 	}
 	durable := s.takeChanges(b)
-	b.stashes = s.takeStashes()
 	b.flush = b.upTo > s.flushes.ended || durable && !s.settled
 	if durable || b.flush && s.logIsBehind() {
 		b.logWork = s.takeLogWork(s.log.mustRewrite)
@@ -98,14 +97,13 @@ func (s *Store) finish(b *Batch) error {
 	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
 	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
 	s.finishLog(b)
-	stashErr := s.finishStashes(b)
 	if b.again {
 		for _, c := range b.changes {
 			c.started = false
 		}
 		return nil
 	}
-	err := cmp.Or(s.finishChanges(b), stashErr)
+	err := s.finishChanges(b)
 	if b.err != nil && b.flush {
 		s.flushes.fail(b.err)
 	}

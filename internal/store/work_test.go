@@ -1,10 +1,8 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -46,7 +44,7 @@ func TestWithADriverNoCallWrites(t *testing.T) {
 	d.CrashAfter(0) // any write would panic
 	b := put(t, s, version(0, 1), Pending)
 	b.Role = Pinned
-	ok(t, errors.Join(s.Update(b), s.Stash(1, []byte("piece")), s.Remove(put(t, s, version(1, 1), Copy).Index, 1)))
+	ok(t, errors.Join(s.Update(b), s.Remove(put(t, s, version(1, 1), Copy).Index, 1)))
 	s.Tick(time.Hour, noon.Add(time.Hour))
 	ticket := s.Flush()
 	wantRole(t, s, version(0, 1), Pinned)
@@ -120,7 +118,7 @@ func TestAStalledDiskDeclinesCopiesFirst(t *testing.T) {
 			taken[role]++
 		}
 	}
-	if taken[Copy] != 8 || taken[Pinned] != 26 || s.Room() != 0 || !errors.Is(s.Stash(1, []byte{1}), ErrBusy) {
+	if taken[Copy] != 8 || taken[Pinned] != 26 || s.Room() != 0 {
 		t.Errorf("it took %v, and has room for %d bytes", taken, s.Room())
 	}
 	s.Tick(stalledAfter, noon.Add(stalledAfter))
@@ -147,42 +145,6 @@ func TestRoomFollowsTheDiskUnasked(t *testing.T) {
 		fail(d, false)
 		if s.Tick(flushEvery+inspectEvery, noon.Add(flushEvery+inspectEvery)); s.Room() == 0 || len(s.Problems()) > 0 {
 			t.Errorf("a disk that was %s has no room, or the problems %q", cause, s.Problems())
-		}
-	}
-}
-
-func TestAStashIsScratch(t *testing.T) {
-	s, d := driven(t)
-	want := func(id uint64, data string, wantErr error) {
-		t.Helper()
-		if got, err := s.Stashed(id); !bytes.Equal(got, []byte(data)) || !errors.Is(err, wantErr) {
-			t.Errorf("stash %d has %q, %v", id, got, err)
-		}
-	}
-	ok(t, errors.Join(s.Stash(1, []byte("old")), s.Stash(2, []byte("two")), s.Stash(3, []byte("three"))))
-	running := s.Work()
-	ok(t, s.Stash(1, []byte("new")))
-	want(1, "new", nil)
-	want(2, "two", nil)
-	running.Run(d)
-	s.Finish(running)
-	s.Unstash(2)
-	if syncs := drain(s); syncs > 0 || s.UsedBytes() > 0 || d.Lose(stashName(2)) {
-		t.Errorf("%d syncs, %d bytes used, or a file was left", syncs, s.UsedBytes())
-	}
-	d.Damage(stashName(3))
-	want(1, "new", nil)
-	want(2, "", ErrNotHeld)
-	want(3, "", ErrDamaged)
-
-	d.SetFull(true)
-	ok(t, s.Stash(1, []byte("refused")))
-	drain(s)
-	want(1, "", ErrNotHeld)
-	s = open(t, d)
-	for _, file := range must(d.List()) {
-		if strings.HasSuffix(file.Name, stashSuffix) {
-			t.Errorf("%s outlived a start", file.Name)
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// What waits in memory for the disk is bounded. Copies and stashes give way long before writes and backups.
+// What waits in memory for the disk is bounded. Copies give way long before writes and backups.
 const (
 	maxCopyBacklogBytes = 2 << 20
 	maxBacklogBytes     = 8 << 20
