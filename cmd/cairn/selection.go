@@ -35,7 +35,8 @@ func (p *planFlags) selects(args []string) bool {
 }
 
 func hereAll(r client.Readiness) bool    { return r.HeldItems == r.Items }
-func groupReady(r client.Readiness) bool { return r.Ready }
+// groupReady is false for an empty selection, so that a mistyped prefix does not send a crew off.
+func groupReady(r client.Readiness) bool { return r.Ready && r.Items > 0 }
 
 // await polls a selection's readiness, and has show print the last.
 func (s *session) await(selection client.Selection, wait waitFlag, mustBeDone bool, done func(client.Readiness) bool, show func(client.Readiness) error) error {
