@@ -56,7 +56,7 @@ func TestAFetchIsWorthOnlyWhatItAddsToAFullCache(t *testing.T) {
 	c := crewOfFour(100_000)
 	roomy := c.Gain(0, false)
 	c.Displaced = c.Hold(0) / 2
-	if gain := c.Gain(0, false); gain <= 0 || gain > roomy/2 {
+	if gain := c.Gain(0, false); gain < 0.49*roomy || gain > 0.51*roomy {
 		t.Errorf("in place of a copy half as good: %g, and %g with room", gain, roomy)
 	}
 	c.Displaced = 2 * c.Hold(0)
