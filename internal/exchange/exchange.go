@@ -65,19 +65,20 @@ type Config struct {
 // Exchange is one device's asking and sending.
 type Exchange struct {
 	Config
-	table    table
-	audience audience
-	telling  telling
-	waits    waits
-	airings  []airing // under way
-	early    []airing // of versions that are not in the catalog yet
-	sending  sending
-	riding   riding
-	errands  errands
-	pulls    []*pull
-	pullBeat wire.Beat
-	exports  []*entry
-	gains    []gain
+	table        table
+	audience     audience
+	telling      telling
+	waits        waits
+	patientUntil time.Duration // while a read that may wait long is passing through
+	airings      []airing      // under way
+	early        []airing      // of versions that are not in the catalog yet
+	sending      sending
+	riding       riding
+	errands      errands
+	pulls        []*pull
+	pullBeat     wire.Beat
+	exports      []*entry
+	gains        []gain
 }
 
 // New returns an exchange that wants nothing yet.

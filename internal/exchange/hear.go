@@ -35,7 +35,7 @@ func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Read
 			continue
 		}
 		e := x.table.entry(i)
-		if w.met() {
+		if x.heedPatient(now, &w); w.met() {
 			x.groupHas(now, e, from)
 		}
 		if w.from = from; w.empty() {

@@ -112,6 +112,11 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		}
 		if grade == 0 {
 			return wire.Never
+		} else if s.job != nil {
+			e = s.job.entry
+		}
+		if errand == nil && x.heldBack(now, e, grade) {
+			return now + x.Air.Period()
 		}
 		room, again := x.Air.Room(now, grade, rivals, ending, x.Out)
 		switch {

@@ -226,3 +226,18 @@ func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
 	}
 	s.End()
 }
+
+// It takes 14 s on empty air.
+func TestIdleFillingGivesWayToAPatientReadFromADozenHops(t *testing.T) {
+	sc := crew(0)
+	var reader int
+	for hop := range 13 {
+		members := addCrew(sc, 4, mobility.Point{X: 90 * float64(hop)})
+		addMaps(sc, members[0], 30)
+		reader = members[1]
+	}
+	s := begin(t, sc)
+	s.RunFor(20 * time.Second)
+	t.Log("it took", took(s.Expect(s.ReadPatiently(reader, theMap), record.OK)))
+	s.End()
+}

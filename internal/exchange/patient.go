@@ -1,0 +1,29 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/air"
+)
+
+// Grades order only the senders who hear each other. Over many hops, idle filling by those who do not would drown
+// a waiting read at each one, so it pauses wherever the want of a read that can wait for such a way is heard.
+
+const (
+	// patientWait is longer than a usual read waits.
+	patientWait = 6 * time.Second
+	// Below unhurried are idle filling and the third holders of large bodies.
+	unhurried = air.Idle + 2*air.Octave
+)
+
+func (x *Exchange) heedPatient(now time.Duration, w *want) {
+	if w.waits(now) && w.deadline > now+patientWait {
+		x.patientUntil = max(x.patientUntil, w.deadline)
+	}
+}
+
+// heldBack reports whether sending an item at this grade must wait for such a read.
+func (x *Exchange) heldBack(now time.Duration, e *entry, grade air.Grade) bool {
+	return grade < unhurried && now < x.patientUntil && !slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) })
+}
