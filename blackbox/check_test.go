@@ -366,7 +366,7 @@ func TestEdgesOfRules(t *testing.T) {
 		}},
 		{"a holder may be in doubt", "held-unserved", kept, func(s *sample) { s.miss("fresh", "catching-up") }},
 		{"an unconfirmed write has its own reasons", "malformed", broken, func(s *sample) {
-			s.put("", 5, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "catching-up"})
+			s.put("", 5, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "no-holder"})
 		}},
 		{"an event gives the place", "listed-type-or-place", broken, func(s *sample) { s.Watches[0].Events[0].Place = "2,1" }},
 
