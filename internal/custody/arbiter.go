@@ -241,7 +241,7 @@ func (a *arbiter) bounded(i store.Index, saved []history.Saved) []history.Saved 
 		s := &saved[n]
 		switch b, here := a.store.Body(i, s.Version); {
 		case s.Trust == history.Measured || n == own:
-		case s.Trust == history.SetBack && (own >= 0 || !here || !a.shelf.record(b).atStart):
+		case s.Trust == history.SetBack && (own >= 0 || !here || !a.shelf.record(b).atStart || a.shelf.cameSetBack(b)):
 			s.At = wire.LongAgo // it is too late by any amount, so it counts only against what this disk had forgotten
 		default: // only a twin can have saved anything since this run began
 			s.At = min(s.At, a.startedAt)

@@ -229,7 +229,7 @@ func (s *shelf) timing(b store.Body) history.Timing {
 		t.At, setBack = e.SavedAt, s.store.Guess(b.Index) >= blindGuess
 	} else if r.timing.Trust != 0 {
 		return r.timing
-	} else if s.store.Note(noteName(setBackNotes, s.idOf(b))) != nil {
+	} else if s.cameSetBack(b) {
 		setBack = true
 	}
 	switch {
@@ -260,6 +260,10 @@ func (s *shelf) noteSetBack(b store.Body, setBack bool) {
 		note = []byte{1}
 	}
 	s.store.SetNote(noteName(setBackNotes, s.idOf(b)), note)
+}
+
+func (s *shelf) cameSetBack(b store.Body) bool {
+	return s.store.Note(noteName(setBackNotes, s.idOf(b))) != nil
 }
 
 // dateOutranked fixes the times of an item's older bodies, which a correction of the highest version's age would move.
