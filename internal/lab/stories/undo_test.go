@@ -255,6 +255,8 @@ func TestADatedRepeatOfAWriteThatNeverArrivedIsSaved(t *testing.T) {
 	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.Expect(s.datedRepeat(lost), record.Saved)
+	s.expectToRead(lost, owner)
+	s.RunFor(10 * time.Second) // the colleague may have taken it, and its notice may be lost
 	s.expectToRead(lost, owner, backup)
 	s.EndTogether()
 }
