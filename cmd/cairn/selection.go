@@ -34,7 +34,8 @@ func (p *planFlags) selects(args []string) bool {
 	return len(args) > 0 || p.Selection != client.Selection{}
 }
 
-func hereAll(r client.Readiness) bool    { return r.HeldItems == r.Items }
+func hereAll(r client.Readiness) bool { return r.HeldItems == r.Items }
+
 // groupReady is false for an empty selection, so that a mistyped prefix does not send a crew off.
 func groupReady(r client.Readiness) bool { return r.Ready && r.Items > 0 }
 
