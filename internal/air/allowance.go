@@ -15,6 +15,8 @@ const (
 	savings = 2 * wire.MaxFrameBytes
 	// newsFrames is how much of the radio's queue a backlog of news may fill.
 	newsFrames = 5
+	// While repairs are pressed, lists get one part in pressedPart of their share, since few copies can go.
+	pressedPart = 4
 
 	// A device can save up its part of talkShare for talkSavings, and is never silenced for longer than longestSilence.
 	talkShare      = 0.15
@@ -27,6 +29,9 @@ const (
 // Allowance returns how many bytes of lists may be sent now. It is negative after too many.
 func (s *Scheduler) Allowance(now time.Duration) int {
 	perSecond := listShare * float64(s.rate) / 8 / float64(s.neighbours+unheard)
+	if s.Shortage(now) >= Pressed {
+		perSecond /= pressedPart
+	}
 	s.allowance, s.allowedAt = min(s.allowance+perSecond*(now-s.allowedAt).Seconds(), savings), now
 	return int(s.allowance)
 }

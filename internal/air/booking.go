@@ -16,6 +16,8 @@ const (
 	// ownerFrames is as much of one owner's backlog as delays another's write, since owners take turns.
 	ownerFrames = 100
 	maxBookings = 128
+	// With less than this to spare, repairs need the writes' share too, and only notes are begun.
+	leastSlack = 15 * time.Second
 )
 
 // booking is the air that one owner's writes have yet to take.
@@ -65,8 +67,9 @@ func (s *Scheduler) Book(now time.Duration, pieces int, wait time.Duration, out 
 		ahead += b.air
 	}
 	own := time.Duration(pieces) * s.frameTime
-	if WriteGrade(pieces) < Note && s.Shortage(now).Class() == Pressed && own*WritesEvery >= wait/2 ||
-		ahead > ownerFrames*s.frameTime && (ahead+own)*bookedPart > wait/2 {
+	short := s.Shortage(now)
+	repairsFirst := short >= RepairGrade(leastSlack) || short >= Pressed && own*WritesEvery >= wait*3/4
+	if repairsFirst && WriteGrade(pieces) < Note || ahead > ownerFrames*s.frameTime && (ahead+own)*bookedPart > wait/2 {
 		return false
 	}
 	out.Add(wire.Booking, []byte{byte(min(pieces, ownerFrames))})

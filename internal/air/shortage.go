@@ -10,7 +10,9 @@ const (
 	// A report makes room for this many periods, since the next may be lost.
 	shortageLasts = 3
 	// enoughEchoes of a report make another needless.
-	enoughEchoes   = 3
+	enoughEchoes = 3
+	// A writer is starved if it gets fewer than one frame in so many.
+	starvedWriter  = 15
 	drawnReporters = 16
 
 	// A speaker whose frames take starvedPace times their length says so. Those whose weight is sitMargin lower then mostly sit out.
@@ -54,6 +56,13 @@ type shortages struct {
 // Short says that something of this grade will be late at the present pace. It is called for as long as that holds.
 func (s *Scheduler) Short(now time.Duration, grade Grade) {
 	s.shortages.own.raise(now, grade, now+s.clock.period*3/2)
+}
+
+// Writing says that a client waits for a write here. A starved device must ask for room at once, or the handshake alone takes seconds.
+func (s *Scheduler) Writing(now time.Duration) {
+	if s.Pace(now) > starvedWriter*s.frameTime || s.shortages.own.at(now).Class() == Write { // until the end, or the others would be back
+		s.Short(now, Write)
+	}
 }
 
 // Shortage returns the highest grade that is short of air within two hops, or 0.
@@ -125,7 +134,7 @@ func (s *Scheduler) sitsOut(now time.Duration, grade Grade) bool {
 	if short := s.Shortage(now); short.Class() != grade.Class() && s.Rank(now, short) > s.Rank(now, grade) {
 		return true
 	} else if grade >= Urgent {
-		return grade.Class() == Pressed && short.Class() == Pressed && short > grade+Octave
+		return false
 	}
 	if number := s.clock.number(now); number != sh.drawnIn {
 		sh.drawnIn, sh.draw = number, s.rand.Float64()

@@ -10,6 +10,8 @@ import (
 
 const (
 	maxSpeakers = 24
+	// So many pressed repairs go at once, since each takes a turn from senders who are sensed but cannot hear a report.
+	pressedVoices = 4
 	// Writes come first in one period of WritesEvery, and copies in one of copiesEvery.
 	WritesEvery, copiesEvery = 4, 16
 
@@ -185,7 +187,9 @@ func (s *Scheduler) outranked(now time.Duration, grade Grade, speaking bool) (un
 		if next = next && (follows < rank || sp.overlap < 1); other < rank || other == rank && sp.id > s.self && (speaking || sp.bid) {
 			continue
 		}
-		if sp.Grade >= Urgent || grade >= Urgent {
+		if sp.Grade.Class() == Pressed && grade.Class() == Pressed {
+			overlap += 1.0 / pressedVoices
+		} else if sp.Grade >= Urgent || grade >= Urgent {
 			overlap++
 		} else {
 			overlap += sp.overlap

@@ -38,7 +38,7 @@ func (n custodyHost) Peers() []custody.Peer {
 	peers := make([]custody.Peer, 0, len(n.links.Neighbours()))
 	for _, l := range n.links.Neighbours() {
 		if _, _, _, known := n.Word(l.ID); known {
-			peers = append(peers, custody.Peer{ID: l.ID, Quality: l.Quality(), Member: n.group.Contains(l.ID)})
+			peers = append(peers, custody.Peer{ID: l.ID, Quality: l.Quality() / n.links.Par(), Member: n.group.Contains(l.ID)})
 		}
 	}
 	slices.SortStableFunc(peers, func(a, b custody.Peer) int { return cmp.Compare(b.Quality, a.Quality) })
@@ -109,6 +109,8 @@ func (n custodyHost) BitsPerSecond() int { return n.config.BitsPerSecond }
 func (n custodyHost) Carries(now time.Duration, bytes int, wait time.Duration) bool {
 	return n.air.Book(now, transfer.Pieces(bytes), wait, &n.radio.out)
 }
+
+func (n custodyHost) Writing() { n.air.Writing(n.now) }
 
 func (n custodyHost) Patience() time.Duration { return n.air.Patience(n.now) }
 

@@ -166,6 +166,8 @@ func (d *member) Unstage(key item.Key)                  { delete(d.staged, key) 
 func (d *member) Recover(i store.Index)                 { d.wanted = append(without(d.wanted, i), i) }
 func (d *member) MakeRoom(bytes int) bool               { return d.store.UsedBytes()+int64(bytes) <= d.limit }
 
+func (d *member) Writing() {}
+
 func (d *member) Patience() time.Duration { return 0 }
 
 func (d *member) Carries(time.Duration, int, time.Duration) bool { return !d.airIsFull }

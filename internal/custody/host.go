@@ -51,6 +51,8 @@ type Host interface {
 	BitsPerSecond() int
 	// Patience is the least time between repeats of a message that the channel can bear at present.
 	Patience() time.Duration
+	// Writing is called for as long as a client waits for a write that needs the air.
+	Writing()
 	// Carries books the air for a new write that sends so many bytes, unless it could not end while its client waits.
 	Carries(now time.Duration, bytes int, wait time.Duration) bool
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
@@ -62,7 +64,7 @@ type Host interface {
 // Peer is a device in direct reach.
 type Peer struct {
 	ID      item.DeviceID
-	Quality float64 // the chance that a frame gets across
+	Quality float64 // the chance that a frame gets across, as a share of that on the closest links
 	Member  bool    // of this device's group
 }
 

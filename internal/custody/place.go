@@ -174,11 +174,7 @@ func (pl *placer) advance(p *placement) bool {
 
 // waitsForAir reports whether a write only needs its turn to be sent, which neither a repeat nor another peer would hasten.
 func (pl *placer) waitsForAir(p *placement) bool {
-	if p.motive != forWrite || !p.engaged || !p.working || !pl.host.Pulled(p.staged.Key()) {
-		return false
-	}
-	peers := pl.host.Peers()
-	return len(peers) > 0 && findPeer(peers, p.peer).Quality >= goodLink*peers[0].Quality
+	return p.motive == forWrite && p.engaged && p.working && pl.host.Pulled(p.staged.Key()) && pl.peer(p.peer).Quality >= goodLink
 }
 
 // repeatAt returns when a placement sends its request again.
@@ -187,7 +183,11 @@ func (pl *placer) repeatAt(p *placement) time.Duration {
 	if p.motive == forWrite {
 		retry = urgentRetry
 	}
-	if retry = min(max(retry, (pl.now-p.began)/retriesPerAge, pl.host.Patience()), slowestRetry); retry < calmRetry {
+	slowest := slowestRetry
+	if p.awaited && pl.now < p.began+retriesPerAge*slowestRetry {
+		slowest /= 2 // its few seconds must hold several tries
+	}
+	if retry = min(max(retry, (pl.now-p.began)/retriesPerAge, pl.host.Patience()), slowest); retry < calmRetry {
 		return pl.after(retry)
 	}
 	return pl.beat.After(pl.now, retry, pl.rand)
@@ -225,6 +225,9 @@ func (pl *placer) engageNext(p *placement) bool {
 	}
 	if p.ticket, p.working = 0, false; found {
 		p.turn, p.tried = turn{peer: id, engaged: true, retries: askRetries}, append(p.tried, id)
+		if p.motive == forWrite && id != anyone && slices.Contains(p.preferred, id) {
+			p.retries *= 2 // any other would need the whole body instead of a delta
+		}
 	}
 	return found
 }

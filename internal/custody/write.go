@@ -269,7 +269,7 @@ func (wr *writer) startPlacing(w *write) (started bool) {
 
 // bytesToSend is about what a write takes of the air. An edit goes as a delta if its backup is in reach.
 func (wr *writer) bytesToSend(w *write) int {
-	if held := wr.heldOf(w.key); held.Version != 0 && wr.peer(held.Partner).Quality >= usableLink {
+	if held := wr.heldOf(w.key); held.Version != 0 && wr.peer(held.Partner).Quality >= goodLink {
 		if previous := wr.shelf.read(held); previous != nil {
 			if patch := delta.Make(previous.Body, w.Body); patch != nil {
 				return item.MaxHeadBytes + len(patch)
@@ -290,7 +290,10 @@ func (wr *writer) stage(w *write) {
 
 func (wr *writer) stepPlacing(w *write) {
 	p := w.placement
-	if p.awaited = len(w.waiters) > 0; w.sealed == nil && p.ticket != 0 {
+	if p.awaited = len(w.waiters) > 0; p.awaited {
+		wr.host.Writing()
+	}
+	if w.sealed == nil && p.ticket != 0 {
 		// A dated repeat waits for the news of a version that only its peer knows of, since that has the age.
 		if wr.host.Level() && (w.RepeatAfter == 0 || w.escaped || p.highest <= wr.highest(w.key)) {
 			wr.sign(w)

@@ -90,6 +90,7 @@ func New(c Config) *Exchange {
 func (x *Exchange) Tick(now time.Duration) {
 	x.survey(now)
 	x.offerExports(now)
+	x.regain(now)
 	if now >= x.table.sweepAt {
 		x.sweep(now)
 	}

@@ -16,20 +16,21 @@ const slowestPull = 3 * time.Second
 // pull asks one neighbour for a version of which this device is to become the second holder.
 type pull struct {
 	transfer.Ref
-	from  item.DeviceID
-	write bool
-	due   time.Duration
-	since time.Duration
-	began time.Duration // of the present wait for pieces
+	from   item.DeviceID
+	write  bool
+	regain bool // it is this device's own, and safe without it
+	due    time.Duration
+	since  time.Duration
+	began  time.Duration // of the present wait for pieces
 }
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
 // Each call sends the request again, unless pieces are coming.
 func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
 	if p := x.pull(ref); p != nil {
-		p.from, p.write, p.due = from, write, now
+		p.from, p.write, p.regain, p.due = from, write, false, now
 	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
-		x.pulls = append(x.pulls, &pull{ref, from, write, now, now, now})
+		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, write: write, due: now, since: now, began: now})
 	}
 }
 
@@ -76,7 +77,7 @@ func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 	// Its sender cannot know if senders that it does not sense drown its pieces here.
 	if p.write && now > p.since+writeTime {
 		x.Air.Short(now, air.Write)
-	} else if now > p.since+writeTime {
+	} else if !p.regain && now > p.since+writeTime {
 		x.Air.Short(now, air.Repair)
 	}
 	if progress.Missing > 0 && now < progress.At+x.Air.Period()/2 && p.began < now {

@@ -61,6 +61,9 @@ func (l *Link) Quality() float64 {
 	return float64(l.delivery.quality)
 }
 
+// Par is what interference leaves of the best links.
+func (t *Table) Par() float64 { return t.par }
+
 // Steady reports whether the neighbour is still heard, and either stands well within reach or has, over the
 // last 20 s or so, got across at least half of what interference leaves of the best link.
 func (t *Table) Steady(l *Link) bool {

@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,33 @@ func TestAFewOfACrowdSayThatTheyHaveACopy(t *testing.T) {
 	s.Within(time.Minute, "the note has a backup again", func() bool { return s.Status(owner).Counters["backups_made"] > 0 })
 	if t.Log(frames, "frames"); frames > devices {
 		t.Errorf("one repair took %d frames", frames)
+	}
+	s.EndTogether()
+}
+
+// The owner is off while its maps get new backups, and comes back to a crowd that reads keenly.
+func TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies(t *testing.T) {
+	sc := crew(2)
+	maps, readers := addItems(sc, owner, "maps/", 10, mapBytes), addCrew(sc, 40, beside(camp, 6))
+	var photos []int
+	for _, reader := range readers {
+		photos = append(photos, addItems(sc, reader, "photos/", 100, 2000)...)
+	}
+	s := begin(t, sc)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(2 * time.Second)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(40 * time.Second)
+	s.Play(owner, scenario.Start)
+	lacked := func(item int) bool { return len(s.Holds(owner, item)) == 0 }
+	for second := 0; slices.ContainsFunc(maps, lacked); second++ {
+		if second == 17 {
+			t.Fatal("after 17 s, the owner lacks maps that need 10 s of the channel")
+		}
+		for n := range 20 * len(readers) {
+			s.Read(1000+n, readers[n%len(readers)], photos[(second*997+n/8*83)%len(photos)])
+		}
+		s.RunFor(time.Second)
 	}
 	s.EndTogether()
 }

@@ -1,0 +1,34 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+)
+
+// regainsAtOnce keeps the air full, and leaves out a device to which repairs are coming anyway.
+const regainsAtOnce = 2
+
+// regain pulls this device's own items from the neighbours that hold them, so that they go after repairs but before all copies.
+// Each pull lasts while pieces come, and is then made anew to the best holder of the moment.
+func (x *Exchange) regain(now time.Duration) {
+	x.pulls = slices.DeleteFunc(x.pulls, func(p *pull) bool {
+		if !p.regain {
+			return false
+		}
+		i, _ := x.Store.Find(p.Key)
+		progress, _ := x.Transfers.Progress(p.Ref)
+		return x.upToDate(i) || x.ref(i) != p.Ref || now > max(p.since, progress.At)+errandLife
+	})
+	for _, e := range x.table.entries {
+		if len(x.pulls) >= regainsAtOnce {
+			return
+		} else if !e.pursued || x.Store.Entry(e.index).OwnerID != x.Self || x.upToDate(e.index) {
+			continue
+		}
+		ref, holder := x.ref(e.index), x.source(now, e.index).best
+		pulled := slices.ContainsFunc(x.pulls, func(p *pull) bool { return p.Key == ref.Key })
+		if !pulled && holder != nil && holder.quality >= usableLink && x.Host.Worth(e.index).Own > 0 {
+			x.pulls = append(x.pulls, &pull{Ref: ref, from: holder.id, regain: true, due: now, since: now, began: now})
+		}
+	}
+}
