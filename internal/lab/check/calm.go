@@ -110,7 +110,7 @@ func (j *judge) checkTop(top timeline.Version) {
 		return
 	}
 	// An owner whose disk is whole knows the order. Otherwise it takes the holders' disks, and clocks that have not changed.
-	since := op.Sent
+	since := min(op.Sent, j.it.Version(op.Version).Acked) // a repeat may be answered for a version that was only got back
 	if repeated {
 		since = winner.firstSent
 	}
