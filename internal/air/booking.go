@@ -68,7 +68,7 @@ func (s *Scheduler) Book(now time.Duration, pieces int, wait time.Duration, out 
 	}
 	own := time.Duration(pieces) * s.frameTime
 	short := s.Shortage(now)
-	repairsFirst := short >= RepairGrade(leastSlack) || short >= Pressed && own*WritesEvery >= wait*3/4
+	repairsFirst := short >= RepairGrade(leastSlack) || short >= Pressed && own*WritesEvery >= wait/2
 	if repairsFirst && WriteGrade(pieces) < Note || ahead > ownerFrames*s.frameTime && (ahead+own)*bookedPart > wait/2 {
 		return false
 	}

@@ -1,11 +1,13 @@
 package stories
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -83,6 +85,44 @@ func TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies(t *testing.T) {
 		}
 		for n := range 20 * len(readers) {
 			s.Read(1000+n, readers[n%len(readers)], photos[(second*997+n/8*83)%len(photos)])
+		}
+		s.RunFor(time.Second)
+	}
+	s.EndTogether()
+}
+
+// Three pairs read flat out where the crew senses them but cannot be understood by them, so no report makes room.
+func TestACrewsRepairsTakeTheirTurnsFromStrangersOutOfEarshot(t *testing.T) {
+	const survivors, mapsEach, mapsPerPair = 4, 7, 60
+	sc := crew(0)
+	for device := range survivors + 1 { // the first has every backup
+		sin, cos := math.Sincos(2 * math.Pi * float64(device) / survivors)
+		radius := 10 * float64(min(device, 1))
+		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: radius * cos, Y: radius * sin})...)
+		addItems(sc, device, "maps/", mapsEach*min(device, 1), mapBytes)
+	}
+	var readers, firsts []int
+	for n := range 3 {
+		holder := len(sc.Movement)
+		for _, metres := range []float64{200, 203, 210} { // a holder, its backup and a reader
+			sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: metres, Y: 15 * float64(n)})...)
+		}
+		readers, firsts = append(readers, holder+2), append(firsts, addMaps(sc, holder, mapsPerPair))
+	}
+	s := beginUnder(t, "lru", sc)
+	s.Play(0, scenario.Kill, scenario.Wipe, scenario.Start)
+	repaired := func() (count uint64) {
+		for device := range survivors + 1 {
+			count += s.Status(device).Counters["backups_made"]
+		}
+		return count
+	}
+	for second := 0; repaired() < survivors*mapsEach; second++ {
+		if second == 52 {
+			t.Fatal("after 52 s, repairs that need 28 s of the channel have not ended")
+		}
+		for n, reader := range readers {
+			s.ReadPatiently(reader, firsts[n]+second%mapsPerPair)
 		}
 		s.RunFor(time.Second)
 	}
