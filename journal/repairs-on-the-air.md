@@ -68,3 +68,10 @@ shortage until pieces were late, and by then the handshake had taken the 5 s. A 
 | never | 24.4, 24.3 |
 | one frame in 6 | 25.3, 25.0 |
 | **one frame in 15** | 24.5, 24.3 |
+
+## Where it ended
+
+The crowd saves 98% of its writes in 5 s, the overload 15%, and harbor 99.5%, or 98.6% with a fault every 10 s.
+
+The outside check still fails on that plan: 18 late repairs, the longest 88 s, where there were 23 and 94 s. One crew has
+10 MB to repair beside senders that no report can reach, and its owners' pulls wait behind those repairs until the run ends.
