@@ -63,6 +63,9 @@ It now draws floods of notes, bursts of edits, late repeats, starts in 1970, dea
 | A backup told of a damaged body just before the two parted, and the owner waited for direct reach | it answers from any distance |
 | Two versions of an item had the same 16-bit base, so a device asked for the wrong deltas for ever | it asks for the whole once they fail |
 
+One case is open, at about one seed in 100,000. A wiped owner saves an edit and then a repeat over it, and is wiped again before it meets the holder of
+its first list. It gets the repeat back, but not the edit that this replaced, so the repeat stays on top.
+
 Taking away the keeping of replaced bodies at first went unnoticed in 2,000 seeds. That is why owners now forget among strangers on purpose.
 
 ## What it cost
