@@ -12,12 +12,9 @@ const (
 	maxExports = 1024
 	// exportAfter leaves time for the other groups that hold an item to fetch its new version, and to say so.
 	exportAfter = 20 * time.Second
-	// An export first takes only cheap air. It rises by a grade in each exportRises, to a little over the price.
-	exportRises = 30 * time.Second
+	// exportReads is what a second group is worth. It must not follow the price of the air, which a backlog of exports would drive up without end.
+	exportReads = 0.3
 )
-
-// exportMargin is how far over the price it ends.
-const exportMargin = 2
 
 // Export has an item's current version sent to another group at the next contact, unless one is seen to have it.
 func (x *Exchange) Export(i store.Index) {
@@ -26,7 +23,7 @@ func (x *Exchange) Export(i store.Index) {
 	}
 }
 
-// offerExports acts as if the nearest other group had asked for the exports, at a little over the price of the air.
+// offerExports acts as if the nearest other group had asked for the exports.
 func (x *Exchange) offerExports(now time.Duration) {
 	var nearest *listener
 	for at := range x.audience.crews {
@@ -41,9 +38,7 @@ func (x *Exchange) offerExports(now time.Duration) {
 			return true
 		}
 		if nearest != nil && nearest.quality >= usableLink && now > max(entry.SavedAt, e.airedAt)+exportAfter && x.Inventory.Holds(e.index) {
-			grade := air.Grade(int(max(x.Air.Price(now), air.Idle+3*air.Octave)) + min(int((now-entry.SavedAt)/exportRises)-3*air.Octave, exportMargin))
-			reads := grade.Amount() * float32(x.wholeBytes(e.index)) / 1000 / nearest.quality
-			e.put(now, want{from: nearest.id, once: air.Scale(reads), flags: forGroup | sourced, until: now + 2*time.Second})
+			e.put(now, want{from: nearest.id, once: air.Scale(exportReads), flags: forGroup | sourced, until: now + 2*time.Second})
 			x.offer(e)
 		}
 		return false

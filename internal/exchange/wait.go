@@ -16,8 +16,8 @@ const (
 	waitMemory = 10 * time.Second
 	// Where more than fewWaits miss in that time, the air only seems free: their searches would fill it.
 	fewWaits = 3
-	// waitMargin is how far above the price a want must be to get the air in time. One with no known holder needs more.
-	waitMargin, blindMargin = air.Octave, 2 * air.Octave
+	// blindMargin is how far above the price a want with no known holder must be to get the air in time.
+	blindMargin = 2 * air.Octave
 )
 
 // waitReads is what a waiting read counts for. It is certain, where the reads to come are only expected.
@@ -106,7 +106,7 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 
 // affordable reports whether a want stands a chance of getting the air soon.
 func (x *Exchange) affordable(now time.Duration, e *entry, w *want, from source) bool {
-	grade := int(x.grade(now, e, w, from)) - waitMargin
+	grade := int(x.grade(now, e, w, from))
 	if !w.is(sourced) && grade < int(air.Urgent) {
 		grade -= blindMargin
 	}
