@@ -196,25 +196,6 @@ func (n *News) onlyHope(now time.Duration, g *gap, l *link.Link) bool {
 	return n.drowned(l) || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
 }
 
-// remind sends a neighbour what it has lacked for too long to be waiting for the flood. It may not hear
-// this device's beacons, which keep to one moment of the period, and so not know that it should ask.
-// Or it may hear nothing else, so the reminders also go with the next beacon.
-func (n *News) remind(now time.Duration, theirs *state) {
-	oldest, _ := n.oldestMissed(theirs)
-	if oldest == 0 || now < n.changes[(oldest-1)%rememberedChanges].at+overdueAfter {
-		return
-	}
-	missed, _ := n.missedBy(*theirs)
-	n.reminders = slices.Clone(missed[:min(len(missed), backlogNotices)])
-	n.sendReminders(now + n.turn(0, 1))
-}
-
-func (n *News) sendReminders(due time.Duration) {
-	for _, c := range n.reminders {
-		n.flood.announce(c.index, due)
-	}
-}
-
 // reachable is higher for a neighbour that is likely to answer.
 func (n *News) reachable(g *gap) float64 {
 	return n.Links.Quality(g.peer) - g.rest.Seconds()/maxRest.Seconds()

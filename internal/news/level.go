@@ -146,7 +146,9 @@ func (n *News) SendLevel(now time.Duration) {
 	if len(n.start.echoes) == 0 { // a device that is starting will ask for itself
 		n.sendReminders(now)
 	}
-	n.reminders = nil
+	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
+		n.reminders = reminders{}
+	}
 	n.start.echoes, n.levelDue = n.start.echoes[:0], wire.Never
 	n.sampleAge(now)
 }
@@ -176,7 +178,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.surveyAges(now)
 	}
 	if includes {
-		n.remind(now, &theirs)
+		n.remind(now, from, &theirs)
 	}
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes

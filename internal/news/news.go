@@ -62,7 +62,7 @@ type News struct {
 	answers   []answer
 	sketches  []sketchRequest // that neighbours have asked for
 	flood     flood
-	reminders []change // to be repeated with the next beacon
+	reminders reminders
 	compare   comparison
 	start     start
 	scratch   wire.Writer
@@ -186,6 +186,7 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if frames <= 0 {
 		return due // the radio brings the next step
 	}
+	due = min(due, n.stepReminders(now))
 	n.askForNames(now)
 	n.stepGaps(now)
 	// A question is not repeated while it may still be in the radio.
