@@ -10,7 +10,7 @@ import (
 const (
 	maxWishes = 600
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
-	refreshReads = 5
+	refreshReads = 1
 	// What would save fewer than idleReads only fills free room, and is not fetched again for the room that it has just left.
 	idleReads = 0.05
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.

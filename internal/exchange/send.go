@@ -138,7 +138,7 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 // reviewJob gives up the job if nobody wants it any more, or something far worthier waits.
 func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 	j := x.sending.job
-	if j == nil {
+	if j == nil || j.sent == 0 && j.sentAt == now { // one that ended before its first piece could be chosen again without end
 		return
 	}
 	wanted := j.pooled || j.stream.Ending() || slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.stands(now) })
