@@ -13,7 +13,7 @@ const (
 	// exportAfter leaves time for the other groups that hold an item to fetch its new version, and to say so.
 	exportAfter = 20 * time.Second
 	// exportReads is what a second group is worth. It must not follow the price of the air, which a backlog of exports would drive up without end.
-	exportReads = 2
+	exportReads = 5
 )
 
 // Export has an item's current version sent to another group at the next contact, unless one is seen to have it.

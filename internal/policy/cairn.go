@@ -21,7 +21,7 @@ const (
 	// farHorizon is how many seconds of reads a fetch from outside the group is credited with.
 	farHorizon = 160
 	// nearHorizon is the same from a member, who will still be there when the air is quieter.
-	nearHorizon = 80
+	nearHorizon = 120
 	// unreadRate is the reads a second that any item is credited with, so that idle air fills free room.
 	unreadRate = 5e-8
 	// missHorizon is how many seconds of the misses in earshot a first copy is credited with.
