@@ -134,3 +134,5 @@ func (n *Node) CancelWrite(id uint64) (neverSigned bool) { return n.keeper.Cance
 func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
 	return n.keeper.Handover(n.at(clock), to...)
 }
+
+func (n custodyHost) Holder(i store.Index) item.DeviceID { return n.exchange.Holder(i) }

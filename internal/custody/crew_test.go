@@ -343,3 +343,5 @@ func (c *crew) expectHolders(role store.Role, text string, want ...int) {
 		c.t.Fatalf("%q is %s on devices %v, want %v", text, role, got, want)
 	}
 }
+
+func (d *member) Holder(store.Index) item.DeviceID { return 0 }

@@ -19,6 +19,8 @@ type Host interface {
 	Peers() []Peer
 	// Toward returns the neighbour that is most likely the next hop to a device, other than those passed.
 	Toward(id item.DeviceID, passed []item.DeviceID) (next item.DeviceID, found bool)
+	// Holder returns a neighbour that has lately listed the catalog's version among its copies, or 0.
+	Holder(i store.Index) item.DeviceID
 	// Word gives the latest news of any device, direct or passed on.
 	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
 	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that

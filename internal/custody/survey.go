@@ -67,7 +67,11 @@ func (ss *surveys) ask(bodies []store.Body) {
 		for _, b := range batch {
 			ss.idOf(b).write(&w)
 			s.ids = append(s.ids, ss.idOf(b))
-			ss.findings[ss.idOf(b)] = finding{waitUntil: ss.now + surveyWait, expires: ss.now + min(max(ss.now-b.Since, soonestSurvey), latestSurvey)}
+			f := finding{waitUntil: ss.now + surveyWait, expires: ss.now + min(max(ss.now-b.Since, soonestSurvey), latestSurvey)}
+			if ss.shelf.current(b) {
+				f.holder = ss.host.Holder(b.Index) // in case its answers are lost
+			}
+			ss.findings[ss.idOf(b)] = f
 		}
 		ss.host.Send(w)
 		ss.latest = append(ss.latest[max(len(ss.latest)+1-maxSurveys, 0):], s)

@@ -186,5 +186,13 @@ func (x *Exchange) Holders(i store.Index) (holders int, next item.DeviceID) {
 // InReach reports whether a neighbour with a usable link has said that it holds an item's current version.
 func (x *Exchange) InReach(i store.Index) bool { return x.source(wire.Never, i).usable() }
 
+// Holder returns the best of those, or 0.
+func (x *Exchange) Holder(i store.Index) item.DeviceID {
+	if best := x.source(wire.Never, i).best; best != nil && best.quality >= usableLink {
+		return best.id
+	}
+	return 0
+}
+
 // InGroup reports whether another member has said that it holds an item's current version.
 func (x *Exchange) InGroup(i store.Index) bool { return x.source(wire.Never, i).inGroup }
