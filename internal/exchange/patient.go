@@ -17,8 +17,11 @@ const (
 	unhurried = air.Idle + 2*air.Octave
 )
 
+// patient reports whether a read waits long enough for a far way. One lost frame on it would end the search, so such a want is repeated at every hop.
+func (w *want) patient(now time.Duration) bool { return w.waits(now) && w.deadline > now+patientWait }
+
 func (x *Exchange) heedPatient(now time.Duration, w *want) {
-	if w.waits(now) && w.deadline > now+patientWait {
+	if w.patient(now) {
 		x.patientUntil = max(x.patientUntil, w.deadline)
 	}
 }

@@ -58,7 +58,8 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		x.Transfers.Retry(now, x.ref(e.index))
 	}
 	from := x.source(now, e.index)
-	w, spare := x.ownWant(now, e, from), x.Air.Spare(now)
+	w := x.ownWant(now, e, from)
+	spare := x.Air.Spare(now) || w.patient(now)
 	if w.empty() || !w.waits(now) && !x.pressing(e) {
 		stillAsked := e.told.stands(now) && (e.told.waits(now) || e.told.is(forGroup) && x.audience.frontier >= worstLink)
 		if (w.met() && x.owesWord(now, e) || w.empty() && stillAsked && (spare || x.Air.Allowance(now) > 0)) && x.mayBorrow(now) {
@@ -93,12 +94,12 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
 	const relays = 3
 	switch {
-	case !w.waits(now) || !x.Air.Spare(now) && w.alone(now) < leastVital:
+	case !w.waits(now) || !x.Air.Spare(now) && w.alone(now) < leastVital && !w.patient(now):
 		return false
 	case !w.is(passed) || w.is(sourced):
 		return true
 	}
-	return e.inVain < 2 && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && x.Rand.IntN(len(x.audience.listeners)+1) < relays
+	return (e.inVain < 2 || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && x.Rand.IntN(len(x.audience.listeners)+1) < relays
 }
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.
