@@ -68,7 +68,7 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return 0
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
-	if !spare {
+	if !spare && grade != air.Urgent {
 		pause = 2 * x.Air.Period()
 	}
 	// On busy air only a want with a known holder is worth a frame of its own, and only once.
@@ -93,13 +93,16 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 // nothing, and the neighbours' lists of their links can be wrong.
 func (x *Exchange) worthRetrying(now time.Duration, e *entry, w *want) bool {
 	const relays = 3
+	drawn := func() bool { return x.Rand.IntN(len(x.audience.listeners)+1) < relays }
 	switch {
+	case x.Host.Urgent(e.index) && !w.waits(now):
+		return x.mayBorrow(now) && drawn()
 	case !w.waits(now) || !x.Air.Spare(now) && w.alone(now) < leastVital && !w.patient(now):
 		return false
 	case !w.is(passed) || w.is(sourced):
 		return true
 	}
-	return (e.inVain < 2 || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && x.Rand.IntN(len(x.audience.listeners)+1) < relays
+	return (e.inVain < 2 || w.patient(now)) && x.Air.Allowance(now) > 0 && x.audience.frontier >= worstLink && drawn()
 }
 
 // owesWord reports whether members are still asking other groups for an item that has arrived here.
