@@ -84,7 +84,7 @@ func (x *Exchange) passOn(now time.Duration, e *entry, w *want, from source) {
 	}
 	share := remains(theirs.way, way)
 	if theirs.alone(now)*share > w.alone(now) {
-		if w.empty() && theirs.base != 0 { // otherwise deltas to its own base let it send the whole
+		if (w.empty() || w.base == 0) && theirs.base != 0 { // otherwise deltas to its own base let it send the whole
 			w.base = theirs.base
 		}
 		if w.flags = passed; !from.inGroup {
