@@ -36,7 +36,7 @@ const (
 	// notePieces is the most that a Note and its owner's latest writes take together.
 	notePieces = 16
 	// pressedSlack is the time to spare below which a repair is Pressed.
-	pressedSlack  = 45 * time.Second
+	pressedSlack  = 54 * time.Second
 	slackPerGrade = 3 * time.Second
 )
 
