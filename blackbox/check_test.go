@@ -411,6 +411,10 @@ func TestEdgesOfRules(t *testing.T) {
 		{"another's item may be in doubt", "needless-doubt", kept, func(s *sample) { s.doubt(150, ada, forked) }},
 		{"but not with older=ok", "needless-doubt", broken, func(s *sample) { s.doubt(150, ada, forked).OlderOK = true }},
 		{"nor soon after the owner's news", "needless-doubt", broken, func(s *sample) { s.named["fresh"].NoFloor = true; s.doubt(40, bob, closed) }},
+		{"a young version is no news of the rest", "needless-doubt", kept, func(s *sample) {
+			s.named["fresh"].NoFloor, s.named["fresh"].Checked = true, s.named["fresh"].Age
+			s.doubt(40, bob, closed)
+		}},
 		{"a device that is not level doubts all", "needless-doubt", kept, func(s *sample) { s.doubt(56, dee, forked) }},
 		{"as after a pause", "needless-doubt", kept, func(s *sample) {
 			s.Faults = append(s.Faults, Fault{140 * second, "pause", ada, 0}, Fault{145 * second, "resume", ada, 0})

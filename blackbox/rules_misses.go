@@ -41,7 +41,8 @@ func (c *checker) checkDoubtedItems() {
 		if level[from.process] == nil && (x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)) {
 			level[from.process] = x
 		}
-		if x.servedVersion() && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
+		// A time that is only the version's age says nothing of the owner's other items.
+		if x.servedVersion() && x.Checked < x.Age && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
 			checked[from] = x
 		}
 	}
