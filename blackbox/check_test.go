@@ -412,7 +412,10 @@ func TestEdgesOfRules(t *testing.T) {
 		{"but not with older=ok", "needless-doubt", broken, func(s *sample) { s.doubt(150, ada, forked).OlderOK = true }},
 		{"nor soon after the owner's news", "needless-doubt", broken, func(s *sample) { s.named["fresh"].NoFloor = true; s.doubt(40, bob, closed) }},
 		{"a young version is no news of the rest", "needless-doubt", kept, func(s *sample) {
-			s.named["fresh"].NoFloor, s.named["fresh"].Checked = true, s.named["fresh"].Age
+			s.named["fresh"].NoFloor = true
+			for _, x := range s.named {
+				x.Checked = x.Age
+			}
 			s.doubt(40, bob, closed)
 		}},
 		{"a device that is not level doubts all", "needless-doubt", kept, func(s *sample) { s.doubt(56, dee, forked) }},
