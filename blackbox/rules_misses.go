@@ -42,7 +42,7 @@ func (c *checker) checkDoubtedItems() {
 			level[from.process] = x
 		}
 		// A time that is only the version's age says nothing of the owner's other items.
-		if x.servedVersion() && x.Checked < x.Age && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
+		if x.servedVersion() && x.Checked < x.Age && x.SupersededBy == 0 && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
 			checked[from] = x
 		}
 	}

@@ -65,6 +65,36 @@ The first whole version missed 27.1 where e72f011 missed 22.4 (`small`, 600 s). 
 
 f65b672 has most of these as settings, in `internal/tune`.
 
+## What the short runs hid
+
+Nearly all of the above was judged on runs of under 1,100 s. The first whole runs, on seed 101, were worse than e72f011 once caches were warm:
+`harbor` 19.7 against 19.4, `small` 8.5 against 7.9, `edits` 19.8 against 18.0, `jumps` 22.0 against 20.0, `forks` 44.2 against 40.7. The exchange
+fills caches faster for ten minutes, and then holds a little less. We tried about 60 settings on seed 1, mostly with 8 crews.
+
+| Option | Result |
+| --- | --- |
+| Never refuse a read early | `shift` 15.5 against 16.0, where e72f011 has 15.0; whole `harbor` no gain. A read now waits if its want meets the price, where it needed twice the price |
+| No third holders, second groups or protected copies | `shift` 15.5 against 16.0 |
+| An export's grade follows the price | It can raise the price that it follows. `edits` missed 18 to 19.5 with it, and 16.5 to 17.3 with a fixed worth; but two runs with no exports gave 16.4 and 18.2 |
+| An export is worth 0.3, 1.5, 6 reads | `harbor` 20.2, 20.0, 20.2, with `one_group` 15.9, 11.6, 5.5. We chose 5 |
+| A refresh is worth 1 read, not 5, and an unasked delta 0.3, not 1 | `harbor` 19.8 against 20.2, `edits` 15.8 against 16.8. Kept, though `refreshed` fell from 99 to 97 |
+| Other horizons, waiting worths, slack, link powers, steward trust, scratch room, rider guesses | within the noise, or worse |
+
+Whole runs also found a device that chose a job, broke it off before its first piece, and chose it again for ever.
+
+| `harbor`, whole | Seed 101 | 102 | 103 |
+| --- | --- | --- | --- |
+| e72f011 | 19.4, from its own figures | 19.3 | 18.2 |
+| ad729c4 | 20.1 | 19.4 | 18.7 |
+
+So the exchange lost about half a point on `harbor`, where the model promised a gain of 1.8. It gained on `crowd` (59 against 72 to 84), `waypoint`, `flat` and `notes`, and tells a miss in 0.9 s.
+
+## Far reads
+
+A read over twelve hops failed on 2 seeds in 10. The log showed its want stopping for 15 s at one hop: one frame was lost, and every neighbour took it as told.
+A patient read's want is now repeated at each hop, which gave 10 in 10, and 14 to 17 s for 19 to 23. Urgent wants had the same fault.
+Idle filling also made every relay want the whole item, which hid the reader's base, so a small edit could travel as a whole body.
+
 ## What limits the miss
 
 The model's gain is air, not choice. By 560 s its crews take in 27 MB on 12.6 channels, which is 2.1 MB a channel; ours took in about 2.05 a channel,
@@ -76,6 +106,7 @@ At a rally a quarter of the pieces that are gathered never become an item, and f
 
 ## Wrong guesses
 
+- That a short run ranks designs as a whole one does. It rewards filling fast.
 - That `small` would show the gain. Its air is full under either design, so it shows only efficiency.
 - That wants alone would do, since a holder knows what it holds. Most wants name items that are nowhere near, and without inventories they crowd out the rest.
 - That halving the worth at each hop, as in the model, would do. It suits crews, for whom little comes from afar, and starves a lone walker.

@@ -75,3 +75,13 @@ The crowd saves 98% of its writes in 5 s, the overload 15%, and harbor 99.5%, or
 
 The outside check still fails on that plan: 18 late repairs, the longest 88 s, where there were 23 and 94 s. One crew has
 10 MB to repair beside senders that no report can reach, and its owners' pulls wait behind those repairs until the run ends.
+
+## More third holders did not help
+
+We guessed that the release repaired sooner because a third member kept each write that it overheard. The outside check was run on 64 devices with eight variants:
+two members keeping overheard writes or none, a tenth or a quarter of the budget for such copies, and a worth from 0.05 to 30 reads.
+The longest repair stayed at 56 to 59 s on seed 1, 78 to 84 s on seed 2, 92 to 102 s on seed 3 and 17 to 21 s on seed 5. None was kept.
+Each of the three slowest bodies that we looked at had been there since the start of the run.
+
+Repairs now count as pressed with 54 s to spare, not 45 s. Beside senders out of earshot they took 40 to 47 s on 16 seeds, where they had taken 45 to 56 s.
+Not sitting out for each other changed nothing, so that rule went.
