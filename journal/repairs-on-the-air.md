@@ -85,3 +85,18 @@ Each of the three slowest bodies that we looked at had been there since the star
 
 Repairs now count as pressed with 54 s to spare, not 45 s. Beside senders out of earshot they took 40 to 47 s on 16 seeds, where they had taken 45 to 56 s.
 Not sitting out for each other changed nothing, so that rule went.
+
+## The others' shares
+
+| Longest repair in the outside check, 64 devices, s | Seed 1, twice | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| shortages reported from 54 s to spare, as in all rows | 65, 61 | 88 | 93 |
+| two pressed repairs at once; eight | 55, 59; 68, 56 | 81; 78 | 76; 96 |
+| three times the bytes under way | 59, 59 | 87 | 90 |
+| writes first in one period of 8, not 4 | 59, 59 | 83 | 99 |
+| **and copies in one of 64, not 16** | 56, 56 | 78 | 81 |
+| the same with eight at once | 56, 56 | 80 | 85 |
+| writes in one of 16, copies in one of 64, two at once | 56, 56 | 78 | 73 |
+
+The last row is no clear gain, and would stall writes beside a repair. Bookings still count on a quarter of the channel, as they did in these runs.
+No row keeps the promise on seeds 2 and 3.

@@ -36,7 +36,7 @@ type bookings struct {
 func (s *Scheduler) serveBookings(now time.Duration) {
 	b, served := &s.bookings, (now-s.bookings.at)/bookedPart
 	if s.Shortage(now) >= Write {
-		served = (now - b.at) / WritesEvery
+		served = (now - b.at) / WriteShares
 	}
 	for b.at = now; len(b.list) > 0 && served >= b.list[0].air; b.list = b.list[1:] {
 		served -= b.list[0].air
@@ -68,7 +68,7 @@ func (s *Scheduler) Book(now time.Duration, pieces int, wait time.Duration, out 
 	}
 	own := time.Duration(pieces) * s.frameTime
 	short := s.Shortage(now)
-	repairsFirst := short >= RepairGrade(leastSlack) || short >= Pressed && own*WritesEvery >= wait/2
+	repairsFirst := short >= RepairGrade(leastSlack) || short >= Pressed && own*WriteShares >= wait/2
 	if repairsFirst && WriteGrade(pieces) < Note || ahead > ownerFrames*s.frameTime && (ahead+own)*bookedPart > wait/2 {
 		return false
 	}

@@ -40,7 +40,7 @@ func TestOnlyLowerClassesSitOutForAShortageTwoHopsAway(t *testing.T) {
 	}{
 		{Repair, worthy, 0.5 / copiesEvery, 1.5 / copiesEvery},
 		{Write, worthy, 0.5 / copiesEvery, 1.5 / copiesEvery},
-		{Pressed, Write, 0.7 / WritesEvery, 1.2 / WritesEvery},
+		{Pressed, Write, 0.7 / writesEvery, 1.2 / writesEvery},
 		{Repair, Write, 0.85, 1},
 		{Pressed, Note, 0.85, 1},
 	} {

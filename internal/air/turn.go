@@ -12,8 +12,10 @@ const (
 	maxSpeakers = 24
 	// So many pressed repairs go at once, since each takes a turn from senders who are sensed but cannot hear a report.
 	pressedVoices = 4
-	// Writes come first in one period of WritesEvery, and copies in one of copiesEvery.
-	WritesEvery, copiesEvery = 4, 16
+	// Writes come first in one period of writesEvery, and copies in one of copiesEvery. More would make repairs late.
+	writesEvery, copiesEvery = 8, 64
+	// WriteShares is among how many a write is taken to share the channel.
+	WriteShares = 4
 
 	// Handover is how many pieces before its end a transfer lets the next speaker begin, so that the air is never empty.
 	Handover = 3
@@ -87,7 +89,7 @@ func (s *Scheduler) Rank(now time.Duration, g Grade) int {
 	switch number := s.clock.number(now); {
 	case g >= Note:
 		return int(g) + 512
-	case number%WritesEvery == 1 && g.Class() == Write, number%copiesEvery == 0 && g >= Idle && g < Repair:
+	case number%writesEvery == 1 && g.Class() == Write, number%copiesEvery == 0 && g >= Idle && g < Repair:
 		return int(g) + 256
 	}
 	return int(g)

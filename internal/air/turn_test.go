@@ -32,7 +32,7 @@ func TestEachClassGetsItsShare(t *testing.T) {
 		"a copy beside writes":               {[]Grade{worthy, write}, []float64{0.5 / copiesEvery, 0.7}},
 		"an urgent item goes before copies":  {[]Grade{worthy, Urgent}, []float64{0, 0.75}},
 		"a repair goes before an urgent one": {[]Grade{Urgent, Repair}, []float64{0, 0.8}},
-		"all beside a pressed repair":        {[]Grade{worthy, write, pressed}, []float64{0.5 / copiesEvery, 0.7 / WritesEvery, 0.55}},
+		"all beside a pressed repair":        {[]Grade{worthy, write, pressed}, []float64{0.5 / copiesEvery, 0.7 / writesEvery, 0.55}},
 		"a note waits for nothing":           {[]Grade{pressed, write, worthy, Note}, []float64{0, 0, 0, 0.85}},
 		"idle filling takes what is left":    {[]Grade{Idle / 2}, []float64{0.8}},
 	} {

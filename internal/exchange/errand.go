@@ -21,7 +21,7 @@ const (
 	// A write makes others give way if at the present pace it would take longer than this.
 	writeTime = 3500 * time.Millisecond
 	// A repair does so with less than this to spare.
-	shortSlack = 40 * time.Second
+	shortSlack = 54 * time.Second
 )
 
 // errand is the sending of a version to the device that is to become its second holder.
@@ -127,7 +127,7 @@ func (x *Exchange) late(now time.Duration, e *errand, grade air.Grade) bool {
 
 // fairEnd is when an errand would end on a share of the channel. By it short ones go first, and none waits for ever.
 func (x *Exchange) fairEnd(e *errand) time.Duration {
-	return e.since + time.Duration(e.left())*x.Air.FrameTime()*air.WritesEvery
+	return e.since + time.Duration(e.left())*x.Air.FrameTime()*air.WriteShares
 }
 
 // nextErrand returns the errand that goes first, its grade, and the best grade among the others.
