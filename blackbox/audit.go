@@ -93,6 +93,9 @@ func (c *client) audit(p *plan, first map[int]Entry) {
 	for _, device := range p.keepers {
 		c.keep(device, http.MethodGet)
 	}
+	if p.crew != nil {
+		c.askCrew(p.crew)
+	}
 }
 
 func (c *client) askDisplaced(device int) {

@@ -19,9 +19,10 @@ type author struct {
 	*client
 	stop Millis // no write is sent from here on
 
-	drafts   sync.Mutex
-	bodies   map[int][]byte // the last body sent of each item that the plan writes
-	savedKey map[int]string // the key of each item's last saved write
+	drafts     sync.Mutex
+	bodies     map[int][]byte // the last body sent of each item that the plan writes
+	savedKey   map[int]string // the key of each item's last saved write
+	savedPlace map[int]string // and its place
 }
 
 func (a *author) play(s step) {
@@ -35,7 +36,7 @@ func (a *author) play(s step) {
 		first, s.request.Wait = cmp.Or(first, &x), defaultWait
 		if x.saved() {
 			a.drafts.Lock()
-			a.savedKey[x.Item] = x.Key
+			a.savedKey[x.Item], a.savedPlace[x.Item] = x.Key, x.Content.Place
 			a.drafts.Unlock()
 		}
 		return &x
@@ -48,7 +49,11 @@ func (a *author) play(s step) {
 		return at < a.stop
 	}
 	x := try()
-	if s.request.WantRefusal != 0 || s.request.Queue {
+	for _, at := range s.repeats {
+		a.sleepUntil(at)
+		try()
+	}
+	if s.scripted || s.request.WantRefusal != 0 || s.request.Queue {
 		return
 	}
 	for range maxRepeats {
@@ -111,6 +116,7 @@ func (a *author) draft(s *step, random *rand.Rand) []byte {
 	if len(body) != size {
 		body, changed = make([]byte, size), size
 	}
+	x.Patch = changed < size/2
 	from := random.IntN(size - changed + 1)
 	for i := range changed {
 		body[from+i] = byte(random.Uint32())
@@ -119,5 +125,10 @@ func (a *author) draft(s *step, random *rand.Rand) []byte {
 		a.bodies[x.Item] = body
 	}
 	x.Content = contentOf(body, pick(random, "text/plain", "image/jpeg", "application/geo+json"), pick(random, "53.5,9.9", "-33.25,151.125"))
+	if x.KeepsPlace {
+		x.Content.Place = a.savedPlace[x.Item]
+	} else if x.DropsPlace {
+		x.Content.Place = ""
+	}
 	return body
 }

@@ -16,6 +16,7 @@ type Outcome struct {
 	Broken, Excused []string
 	Longest         Millis // of a rule with a time limit, the case that came closest to it or went furthest over
 	LongestCase     string
+	Shares          []string // of a rule with a floor, what each class reached
 }
 
 type checker struct {
@@ -44,11 +45,12 @@ func Check(r *Record) Verdict {
 			c.checkRefusals, c.checkLoneWrites, c.checkBackups, c.checkRepeats, c.checkToldKeys, c.checkOrder, c.checkConditions,
 			c.checkDatedRepeats, c.checkSuperseded, c.checkRestoring, c.checkUndoing, c.checkDisplaced,
 			c.checkStatuses, c.checkBodies, c.checkAges, c.checkFloors, c.checkConvergence, c.checkDeletions,
-			c.checkReleases, c.checkRepairs, c.checkEnding,
+			c.checkReleases, c.checkRepairs, c.checkEnding, c.checkHaste,
 		} {
 			check(s)
 		}
 	}
+	c.checkSavedShares()
 	c.checkDeviceMemory()
 	c.checkDoubtedItems()
 	c.checkAnnouncements()
@@ -106,6 +108,9 @@ func (v Verdict) String() string {
 		fmt.Fprintf(&text, "%-22s %8d cases %5d broken %4d excused\n", rule, o.Cases, len(o.Broken), len(o.Excused))
 		if o.Longest > 0 {
 			fmt.Fprintf(&text, "    longest: %d s: %s\n", o.Longest/second, o.LongestCase)
+		}
+		for _, share := range o.Shares {
+			fmt.Fprintf(&text, "    %s\n", share)
 		}
 		for _, evidence := range o.Broken[:min(shown, len(o.Broken))] {
 			fmt.Fprintf(&text, "    broken: %s\n", evidence)

@@ -237,6 +237,18 @@ var doctorings = map[string]func(s *sample){
 	"edit-not-restored":     func(s *sample) { s.repeatOverEdit() },
 	"repeat-left-displaced": (*sample).repeatNewest,
 
+	"few-saved":       func(s *sample) { s.writeMany(100, 5, 15) },
+	"class-starved":   func(s *sample) { s.writeMany(100, 90, 0); s.writeMany(maxBodyBytes, 0, 10) },
+	"falsely-behind":  func(s *sample) { s.refuseEdit("catching-up", 20) },
+	"falsely-hurried": func(s *sample) { s.refuseEdit("no-time", defaultWait) },
+	"needless-bound":  func(s *sample) { s.boundAge(110, 100*second) },
+	"bound-too-high":  func(s *sample) { s.unsetClock(); s.boundAge(110, 104*second) },
+	"edit-erased":     (*sample).eraseEdit,
+
+	"keep-astray":    func(s *sample) { s.named["keep"].Kind = kindStranger },
+	"empty-success":  func(s *sample) { s.named["keep"].Kind = kindNoMatch },
+	"place-not-kept": func(s *sample) { s.named["edit"].KeepsPlace, s.named["fresh"].Content.Place = true, "" },
+
 	"slow-restore": func(s *sample) { s.restoreAt(130) },
 
 	"displaced-one-holder": func(s *sample) { s.named["displaced too"].Status = http.StatusNotFound },
@@ -351,7 +363,7 @@ func TestEdgesOfRules(t *testing.T) {
 		}},
 
 		{"a repeat to an owner that started beside the backup", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(58) }},
-		{"a repeat as they first meet", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(73); s.wakeAway() }},
+		{"a repeat as they first meet", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(69); s.wakeAway() }},
 		{"a repeat far from the backup", "repeat-forgotten", kept, func(s *sample) { s.repeatForked(70); s.leave(52, dee) }},
 
 		{"an unconfirmed write may be overtaken", "unconfirmed-dropped", kept, func(s *sample) { s.leaveUnconfirmed(5, hazard) }},
@@ -425,6 +437,9 @@ func TestEdgesOfRules(t *testing.T) {
 		}},
 		{"busy air may be told early", "hasty-miss", kept, func(s *sample) { s.missEarly("channel-busy") }},
 		{"so may a far holder", "hasty-miss", kept, func(s *sample) { s.missEarly("no-holder"); s.leave(120, dee) }},
+
+		{"nothing is never ready", "empty-success", broken, func(s *sample) { s.named["keep"].Kind, s.named["keep"].Ready = kindReady, true }},
+		{"a member has its crew's keep", "not-kept", broken, func(s *sample) { s.named["keep"].Unheld = noKeep }},
 
 		{"displaced bodies count", "over-budget", broken, func(s *sample) {
 			s.Items[forked].Bytes = 100

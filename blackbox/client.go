@@ -83,6 +83,7 @@ func (c *client) read(x *Exchange) []byte {
 	if x.servedVersion() {
 		x.Version = headerNumber(x, answer, "Cairn-Version")
 		x.Age, x.Checked = headerNumber(x, answer, "Cairn-Age-Ms"), headerNumber(x, answer, "Cairn-Checked-Ms")
+		x.AgeAtLeast, x.CheckedAtLeast = headerFlag(x, answer, "Cairn-Age-At-Least"), headerFlag(x, answer, "Cairn-Checked-At-Least")
 		if answer.Get("Cairn-Superseded-By") != "" {
 			x.SupersededBy = headerNumber(x, answer, "Cairn-Superseded-By")
 		}
@@ -110,7 +111,9 @@ func (c *client) write(x *Exchange, body []byte) {
 	}
 	if x.Method == http.MethodPut {
 		header.Set("Content-Type", x.Content.Type)
-		header.Set("Cairn-Place", x.Content.Place)
+		if !x.KeepsPlace {
+			header.Set("Cairn-Place", cmp.Or(x.Content.Place, "none"))
+		}
 	}
 	if x.IfMatch != 0 {
 		header.Set("If-Match", etag(x.IfMatch))
@@ -195,6 +198,12 @@ func headerNumber(x *Exchange, header http.Header, name string) int64 {
 	n, err := strconv.ParseInt(header.Get(name), 10, 64)
 	x.expect(err == nil && n >= 0 && n < 1<<53, "bad "+name)
 	return n
+}
+
+func headerFlag(x *Exchange, header http.Header, name string) bool {
+	value := header.Get(name)
+	x.expect(value == "" || value == "true", "bad "+name)
+	return value == "true"
 }
 
 func etag(version int64) string { return fmt.Sprintf(`"%d"`, version) }

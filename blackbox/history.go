@@ -111,7 +111,7 @@ func (c *checker) place(w *write) {
 	w.began, w.placed, w.replaced = never, never, never
 	for _, x := range w.tries {
 		// A superseded repeat does nothing, though an owner that has lost a disk may find that out only after signing.
-		if x.refused() || x != w.tries[0] && x.superseded() && !c.lostDisk(x.Device, 0, x.End) {
+		if x.refused() || c.cannotRefuseYet(x) || x != w.tries[0] && x.superseded() && !c.lostDisk(x.Device, 0, x.End) {
 			continue
 		}
 		w.began = min(w.began, x.Sent)

@@ -119,7 +119,7 @@ func (c *client) watch(stream context.Context, device int, cursor string, hear f
 }
 
 // keep asks a device to keep the notes (PUT), or how far it is (GET).
-func (c *client) keep(device int, method string) {
+func (c *client) keep(device int, method string) *Exchange {
 	type kept struct {
 		Items     int
 		HeldItems int `json:"held_items"`
@@ -128,9 +128,10 @@ func (c *client) keep(device int, method string) {
 	x := inquiry(kindKeep, device)
 	x.Method = method
 	if c.ask(x, "/v1/keep?prefix="+notesPrefix, &reply) && method == http.MethodGet {
-		x.Unheld = -1 // the request is forgotten
+		x.Unheld = noKeep
 		for _, k := range reply.Keeps {
 			x.Unheld = k.Items - k.HeldItems
 		}
 	}
+	return x
 }

@@ -40,6 +40,7 @@ type plan struct {
 	notes        [][]int  // each device's small, often written items
 	written      []step   // the writes
 	keepers      []int    // devices that are asked to keep the notes, and later killed
+	crew         []int    // devices that go together, and keep the notes
 	booked       [][]span // each device's episodes
 }
 
@@ -70,7 +71,11 @@ func makePlan(c Config, folder string) (*plan, error) {
 		return nil, err
 	}
 	p.addNotes()
-	p.addEpisodes()
+	if c.drill {
+		p.addDrill()
+	} else {
+		p.addEpisodes()
+	}
 	p.addChasers()
 	slices.SortStableFunc(p.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })

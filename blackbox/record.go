@@ -70,11 +70,16 @@ const (
 	kindStatus    = "status"
 	kindDisplaced = "displaced"
 	kindKeep      = "keep"
-	kindReset     = "reset" // a watch from another device's cursor
+	kindReset     = "reset"    // a watch from another device's cursor
+	kindCrew      = "crew"     // names a crew, or gives it a keep
+	kindStranger  = "stranger" // asks a device outside the crew for that keep
+	kindReady     = "ready"    // of a selection that has no item
+	kindNoMatch   = "no-match" // any other request with such a selection
 )
 
 const (
 	noItem   = -1
+	noKeep   = -1
 	noAnswer = 0 // as a status
 )
 
@@ -99,24 +104,30 @@ type Exchange struct {
 	IfAbsent    bool   `json:",omitempty"`
 	Queue       bool   `json:",omitempty"`
 	WantRefusal int    `json:",omitempty"` // the status that a deliberately bad write deserves
+	Patch       bool   `json:",omitempty"` // it leaves most of the last body as it was
+	KeepsPlace  bool   `json:",omitempty"` // it has no Cairn-Place, and Content has the earlier one
+	DropsPlace  bool   `json:",omitempty"`
 
 	Content Content `json:",omitzero"` // sent by a write, received by a read
 
-	Status       int
-	Error        string `json:",omitempty"`
-	Reason       string `json:",omitempty"`
-	Version      int64  `json:",omitempty"`
-	Age, Checked Millis `json:",omitempty"`
-	SupersededBy int64  `json:",omitempty"`
-	Displaced    int64  `json:",omitempty"`
-	Malformed    string `json:",omitempty"` // how the answer departs from the documented form
+	Status         int
+	Error          string `json:",omitempty"`
+	Reason         string `json:",omitempty"`
+	Version        int64  `json:",omitempty"`
+	Age, Checked   Millis `json:",omitempty"`
+	AgeAtLeast     bool   `json:",omitempty"`
+	CheckedAtLeast bool   `json:",omitempty"`
+	SupersededBy   int64  `json:",omitempty"`
+	Displaced      int64  `json:",omitempty"`
+	Malformed      string `json:",omitempty"` // how the answer departs from the documented form
 
 	// Entries has what is new since the device's last answer for copies, and what differs from the
 	// survey for a listing. Gone has the items that are no longer there.
 	Entries   []Entry `json:",omitempty"`
 	Gone      []int   `json:",omitempty"`
 	UsedBytes int64   `json:",omitempty"`
-	Unheld    int     `json:",omitempty"` // kept items that are not held yet
+	Unheld    int     `json:",omitempty"` // kept items that are not held yet, or noKeep
+	Ready     bool    `json:",omitempty"`
 }
 
 // Content is what a version consists of. A deletion has none.
@@ -193,6 +204,7 @@ func (x *Exchange) String() string {
 		{x.Error != "", x.Error + "/" + x.Reason},
 		{x.Version != 0, fmt.Sprintf("v%d", x.Version)},
 		{x.servedVersion(), fmt.Sprintf("age=%d checked=%d", x.Age, x.Checked)},
+		{x.AgeAtLeast, "at-least"},
 		{x.SupersededBy != 0, fmt.Sprintf("superseded-by=%d", x.SupersededBy)},
 		{x.Displaced != 0, fmt.Sprintf("displaced=%d", x.Displaced)},
 		{x.Content.Digest != "", fmt.Sprintf("body=%s/%dB", x.Content.Digest, x.Content.Bytes)},

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 )
 
@@ -35,6 +36,28 @@ func (s *sample) restoreAt(at Millis) {
 // wakeAway has dee start far from everybody, and come back at 70 s.
 func (s *sample) wakeAway() {
 	s.Tracks[dee] = []Waypoint{{51, 30, 0}, {52, 30, 4000}, {69, 30, 4000}, {70, 30, 0}}
+}
+
+// wakeBehindRelay has dee start two good hops from bob, with only cy in between.
+func (s *sample) wakeBehindRelay() {
+	s.Tracks[cy], s.Tracks[dee] = []Waypoint{{0, 110, 0}}, []Waypoint{{51, 30, 0}, {52, 210, 0}}
+}
+
+// eraseEdit has dee's repeat stay on top, as no device can know better, and no disk keep the edit under it.
+func (s *sample) eraseEdit() {
+	s.leaveUnseen()
+	s.repeatOverEdit()
+	s.Files = slices.DeleteFunc(s.Files, func(f File) bool { return f.Item == forked })
+}
+
+// repeatOverLostEdit has dee, far from every holder, save a repeat above an edit that went with its disk.
+func (s *sample) repeatOverLostEdit(after Millis) {
+	s.named["overwrite"].Status, s.named["overwrite"].Version = http.StatusServiceUnavailable, 0
+	s.succeed(1)
+	s.poll("", 56, bob, nil)
+	s.poll("", 56, dee, nil)
+	s.leave(52, dee)
+	s.put("", 58, forked, 5, Exchange{Version: 75, RepeatAfter: after})
 }
 
 // repeatRefused has ada refuse a write, save its repeat 20 s later, and give it an age 10 s after that.
@@ -126,6 +149,42 @@ func TestEdgesOfDatedRepeats(t *testing.T) {
 	})
 }
 
+func TestEdgesOfTheImpossibility(t *testing.T) {
+	refuseFar := func(s *sample, reason string, after Millis) {
+		s.poll("", 56, bob, nil)
+		s.poll("", 56, dee, nil)
+		s.refuseRepeat(after).Reason = reason
+		s.wakeBehindRelay()
+	}
+	checkEdges(t, []edge{
+		{"an undated repeat may pass a lost edit", "order", excused, func(s *sample) { s.repeatOverLostEdit(0) }},
+		{"and so be saved again", "saved-twice", excused, func(s *sample) { s.repeatOverLostEdit(0) }},
+		{"a dated one may not pass it", "order", broken, func(s *sample) { s.repeatOverLostEdit(18 * second) }},
+		{"nor be saved again above it", "saved-twice", broken, func(s *sample) { s.repeatOverLostEdit(18 * second) }},
+		{"which a further repeat does not mend", "saved-twice", broken, func(s *sample) {
+			s.repeatOverLostEdit(18 * second)
+			s.put("", 68, forked, 5, Exchange{Version: 75, RepeatAfter: 28 * second})
+		}},
+		{"only where it passes nothing", "saved-twice", excused, func(s *sample) { s.repeatNewest(); s.named[""].RepeatAfter = 23 * second; s.wakeAway() }},
+
+		{"a holder two hops away is in reach", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.wakeBehindRelay() }},
+		{"so the order holds", "order", broken, func(s *sample) { s.repeatOverLostEdit(0); s.wakeBehindRelay() }},
+		{"from the owner's start", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(56); s.wakeBehindRelay() }},
+		{"however lately the islands have joined", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(73); s.wakeAway() }},
+		{"unless the relay is off", "saved-twice", excused, func(s *sample) {
+			s.repeatOverEdit()
+			s.wakeBehindRelay()
+			s.Faults = append([]Fault{{45 * second, "mute", cy, 0}}, s.Faults...)
+		}},
+		{"an owner that is still looking may refuse", "refused-appeared", excused, func(s *sample) { refuseFar(s, "catching-up", 0) }},
+		{"for no other reason", "repeat-forgotten", broken, func(s *sample) { refuseFar(s, "channel-busy", 0) }},
+		{"no dated repeat", "repeat-forgotten", broken, func(s *sample) { refuseFar(s, "catching-up", 18*second) }},
+		{"and not beside a holder", "repeat-forgotten", broken, func(s *sample) { s.refuseRepeat(0).Reason = "catching-up"; s.poll("", 56, bob, nil) }},
+
+		{"an edit under a repeat may stay there unread", "edit-erased", kept, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit() }},
+	})
+}
+
 func TestEdgesOfUndoneRepeats(t *testing.T) {
 	checkEdges(t, []edge{
 		{"the edit is written again", "edit-not-restored", kept, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
@@ -134,6 +193,7 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 		{"the first save may be signed again above its repeat", "saved-twice", excused, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 50 * second }},
 		{"with its own age only", "saved-twice", broken, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 27 * second }},
 		{"the owner has 60 s", "slow-restore", kept, func(s *sample) { s.restoreAt(120) }},
+		{"however often it is repeated", "slow-restore", broken, func(s *sample) { s.restoreAt(130); s.put("", 75, forked, 5, Exchange{Version: 85}) }},
 		{"from their meeting", "slow-restore", kept, func(s *sample) { s.restoreAt(130); s.wakeAway() }},
 		{"unless nothing was above it", "saved-twice", broken, func(s *sample) { s.restore(6) }},
 		{"a repeat is no excuse in itself", "latest-not-on-top", broken, func(s *sample) { s.repeatOverEdit() }},
@@ -143,6 +203,7 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 			s.repeatOverEdit()
 		}},
 		{"nor are many successors", "edit-not-restored", broken, func(s *sample) { s.succeed(4); s.repeatOverEdit() }},
+		{"nor a further repeat", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.put("", 75, forked, 5, Exchange{Version: 85}) }},
 		{"nor a restart", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.restart(66, dee) }},
 		{"nor the owner's second lost disk", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.wipe(150, dee) }},
 		{"nor a deletion after the edit", "edit-not-restored", broken, func(s *sample) {

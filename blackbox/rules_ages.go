@@ -1,5 +1,7 @@
 package blackbox
 
+import "slices"
+
 // ageTolerance is the promised 2 s + 1%.
 func ageTolerance(age Millis) Millis { return 2*second + age/100 }
 
@@ -10,13 +12,23 @@ func ageFits(x *Exchange, since span) bool {
 }
 
 // checkAges counts from when the client handed the write over.
-// No clock changes while a device with a disk is off, so no wrong age is excused.
+// A clock that changes while a disk is off only ever goes back, which its device can tell, so no wrong age is excused.
 func (c *checker) checkAges(s *story) {
 	saved := s.savedWrites()
 	for _, x := range s.reads {
 		if v := s.versions[x.Version]; v.write != nil && v.write.began != never {
 			at := c.handedOver(s, v)
-			c.hold("wrong-age", ageFits(x, at), x, "is", x.Sent-at.to, "to", x.End-at.from, "ms old")
+			evidence := []any{x, "is", x.Sent - at.to, "to", x.End - at.from, "ms old"}
+			c.hold("needless-bound", !x.AgeAtLeast || c.mayNotKnowAge(s, v, x), evidence...)
+			if most := x.End - at.from; x.AgeAtLeast {
+				// The mark excuses only the time that is left out. What is counted has the error of any age.
+				c.hold("bound-too-high", x.Age <= most+ageTolerance(most), evidence...)
+			} else {
+				c.hold("wrong-age", ageFits(x, at), evidence...)
+			}
+		}
+		if c.checkedIsBound(x) {
+			continue
 		}
 		// A device that was level with the owner knew all that the owner's disk had by then.
 		levelAt, known := x.Sent-x.Checked-ageTolerance(x.Checked), max(x.Version, x.SupersededBy)
@@ -27,6 +39,33 @@ func (c *checker) checkAges(s *story) {
 			}
 		}
 	}
+}
+
+// checkedIsBound reports whether a read's time since the check is marked as a lower bound, and has cause to be.
+// The cause ends with that of the age's mark, which needless-bound judges. An older body does not show the newest version's age.
+func (c *checker) checkedIsBound(x *Exchange) bool {
+	return x.CheckedAtLeast && (x.AgeAtLeast || x.SupersededBy != 0) &&
+		slices.ContainsFunc(c.lives, func(l life) bool { return overlaps(l.clockChanges(), span{0, x.End}) })
+}
+
+// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off. It no longer
+// does once that device has been for 60 s with a holder that ran throughout. Until then, others may take their copy from it.
+func (c *checker) mayNotKnowAge(s *story, v *version, x *Exchange) bool {
+	for device := range c.lives {
+		for _, off := range c.lives[device].clockChanges() {
+			if v.write.began > off.from+faultLag || x.End < off.to {
+				continue
+			}
+			told := slices.ContainsFunc(s.holdings, func(h *holding) bool {
+				return h.Version == v.number && h.from <= off.from && c.running(h.device, span{off.from, x.Sent}) &&
+					c.together(device, h.device, span{off.to, min(h.to, x.Sent)})
+			})
+			if !told {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // handedOver gives the times from which a version's age may count: when a try that can have made it reached the owner,

@@ -12,8 +12,8 @@ const (
 
 var (
 	readReasons  = []string{"no-holder", "channel-busy", "only-older", "unknown-item", "catching-up"}
-	writeReasons = []string{"alone", "no-room", "channel-busy", "catching-up"} // and "twin", but no run has twins
-	openReasons  = []string{"alone", "no-room", "channel-busy", "catching-up", "in-progress", "superseded"}
+	writeReasons = []string{"alone", "no-room", "channel-busy", "catching-up", "no-time"} // and "twin", but no run has twins
+	openReasons  = []string{"alone", "no-room", "channel-busy", "catching-up", "no-time", "in-progress", "superseded"}
 	writeStatus  = []int{200, 201, 202, 403, 404, 409, 412, 413, 422, 429, 504}
 )
 
@@ -34,7 +34,7 @@ func (c *checker) checkForm(x *Exchange) {
 		documented = x.servedVersion() && x.Version > 0 ||
 			unavailable && (x.Method == http.MethodHead || x.Error == "unreachable in this island" && slices.Contains(readReasons, x.Reason))
 	default:
-		documented = x.Status == http.StatusOK
+		documented = x.Status == http.StatusOK || x.Kind == kindNoMatch && x.Status == http.StatusNotFound
 	}
 	c.hold("malformed", documented && x.Malformed == "", x, x.Malformed)
 
@@ -45,6 +45,12 @@ func (c *checker) checkForm(x *Exchange) {
 		c.hold("no-reset", x.Reason == "reset", x)
 	case x.Kind == kindKeep && x.Method == http.MethodGet && !c.lostDisk(x.Device, 0, x.End):
 		c.hold("not-kept", x.Unheld == 0, x, "lacks", x.Unheld)
+	case x.Kind == kindStranger:
+		c.hold("keep-astray", x.Unheld == noKeep, x, "follows a crew that it is not in")
+	case x.Kind == kindReady:
+		c.hold("empty-success", !x.Ready, x)
+	case x.Kind == kindNoMatch:
+		c.hold("empty-success", x.Reason == "no-match", x)
 	}
 }
 

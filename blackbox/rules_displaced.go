@@ -10,16 +10,19 @@ func (c *checker) checkForks() {
 	for _, f := range c.Forks {
 		s := c.stories[f.Item]
 		var unseen *version
-		overwritten := false
 		for _, v := range s.versions {
 			if w := v.write; w != nil && w.began > f.CutAt+faultLag && v.first.End < f.WipeAt && (unseen == nil || v.number > unseen.number) {
 				unseen = v
 			}
 		}
+		var last int64
 		for _, w := range s.savedWrites() {
-			overwritten = overwritten || w.began > f.WipeAt && w.ack.End < f.BackAt
+			if w.began > f.WipeAt && w.ack.End < f.BackAt {
+				last = max(last, w.ack.Version)
+			}
 		}
-		if unseen == nil || !overwritten {
+		// An owner that saved the same write again, as a repeat, had seen the body when it wrote over that.
+		if unseen == nil || last == 0 || slices.ContainsFunc(unseen.write.versions, func(v *version) bool { return unseen.number < v.number && v.number < last && v.first.End > f.WipeAt }) {
 			continue
 		}
 		// A later write that was cut short by the wipe may be the one that stands.

@@ -58,7 +58,7 @@ func (c *checker) checkUnconfirmed(s *story) {
 	}
 }
 
-// checkTop: the highest version is not from a write that came before a saved one.
+// checkTop: the highest version is not from a write that came before a saved one. If it is, that one's body is still there.
 func (c *checker) checkTop(s *story) {
 	candidates := s.topWrites()
 	for _, saved := range s.savedWrites() {
@@ -67,8 +67,19 @@ func (c *checker) checkTop(s *story) {
 		excused := !kept && (slices.ContainsFunc(saved.versions, lost) ||
 			slices.ContainsFunc(candidates, func(w *write) bool { return c.mayStayOnTop(s, w, saved) }))
 		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
+		if !kept && !saved.deletes() && !slices.ContainsFunc(s.savedWrites(), func(o *write) bool { return o != saved && o.placed >= saved.began }) {
+			// The last real edit is under a write that cannot descend from it, so that even an excused order may not erase it.
+			onDisk := slices.ContainsFunc(c.Files, func(f File) bool {
+				return f.Item == s.number && slices.ContainsFunc(saved.versions, func(v *version) bool { return v.number == f.Version })
+			})
+			c.holdUnless("edit-erased", onDisk, slices.ContainsFunc(saved.versions, lost), saved, "is on no disk, under", s.top)
+		}
 		for _, w := range s.writes {
-			if repeat := c.lateRepeat(w); repeat != nil && w.placed < saved.began && saved.ack.End < repeat.End && w.isAbove(saved.ack.Version, repeat.Sent) {
+			passed := slices.ContainsFunc(w.versions, func(v *version) bool {
+				repeat := c.lateRepeat(w, v.first.End)
+				return repeat != nil && saved.ack.End < repeat.End && v.number > saved.ack.Version
+			})
+			if passed && w.placed < saved.began {
 				c.holdUnless("edit-not-restored", kept, excused, saved, "stays under", s.top, "after", w)
 			}
 		}

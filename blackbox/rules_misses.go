@@ -15,8 +15,14 @@ func (c *checker) checkDoubt(x *Exchange) {
 	}
 }
 
+// showsLevel reports whether only a process that has got level can have given an answer.
+func (c *checker) showsLevel(x *Exchange) bool {
+	return x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)
+}
+
 // checkDoubtedItems: a process that has got level doubts only what it must. That is never its own items, a read with
 // older=ok, or the items of an owner that it has lately been level with. After a pause it has to get level again.
+// Nor does it refuse a write as catching up, unless it has lost a disk.
 func (c *checker) checkDoubtedItems() {
 	type process struct{ device, session, pauses int }
 	type source struct {
@@ -38,11 +44,14 @@ func (c *checker) checkDoubtedItems() {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
 			}
 		}
-		if level[from.process] == nil && (x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)) {
+		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {
+			c.hold("falsely-behind", x.Reason != "catching-up", x, "after", proof)
+		}
+		if level[from.process] == nil && c.showsLevel(x) {
 			level[from.process] = x
 		}
 		// A time that is only the version's age says nothing of the owner's other items.
-		if x.servedVersion() && x.Checked < x.Age && x.SupersededBy == 0 && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
+		if x.servedVersion() && x.Checked < x.Age && !c.checkedIsBound(x) && x.SupersededBy == 0 && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
 			checked[from] = x
 		}
 	}

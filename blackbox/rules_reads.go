@@ -19,6 +19,9 @@ func (c *checker) checkBodies(s *story) {
 			w := s.writeOf(x.Content)
 			c.hold("never-written", w != nil && w.tries[0].Content == x.Content && w.tries[0].Sent <= x.End &&
 				(x.Kind != kindSurvey || x.Content.Bytes == s.Bytes), x, x.Content)
+			if w != nil && w.tries[0].KeepsPlace {
+				c.hold("place-not-kept", x.Content.Place == w.tries[0].Content.Place, x, x.Content, "though the earlier place was", w.tries[0].Content.Place)
+			}
 			c.hold("two-bodies", !v.deleted && (w == nil || v.write == w), x, "and", v)
 		}
 	}

@@ -16,7 +16,9 @@ func (c *checker) checkRepeats(s *story) {
 			unexplained := slices.DeleteFunc(slices.Clone(w.versions), func(v *version) bool { return c.mayBeReissue(s, v) })
 			// With a slow clock, a repeat that passes for a new write is reissued like one.
 			forgot := c.disksTried(w) > 1 && (len(unexplained) <= c.disksTried(w) || c.clockError(s.Owner, span{0, w.replaced}) != span{})
-			forgot = forgot && slices.ContainsFunc(w.tries, func(x *Exchange) bool { return c.mayHaveSigned(x) && c.mayPassForNew(s, w, x) })
+			forgot = forgot && slices.ContainsFunc(w.tries, func(x *Exchange) bool {
+				return c.mayHaveSigned(x) && (c.mayPassForNew(s, w, x) || c.maySignAgain(s, w, x))
+			})
 			c.holdUnless("saved-twice", len(unexplained) == 1, forgot, w, "appeared as", w.versions)
 		}
 		for _, x := range w.tries {
@@ -83,24 +85,61 @@ func (c *checker) checkToldKeys(s *story) {
 			if x.Status == noAnswer || !c.lostDisk(s.Owner, w.placed, x.Sent) || w.placed > x.Sent {
 				continue
 			}
-			if told := c.holderInReach(s, w, x); told != nil {
+			if told := c.holderInIsland(s, w, x); told != nil {
 				// A reissue, or an earlier repeat, may already have given the write a second number.
 				v := s.versions[x.Version]
-				anew := x.saved() && v.first.End >= x.Sent && !c.mayBeReissue(s, v)
-				c.hold("repeat-forgotten", !anew && !x.notSaved(), w, "though", told)
+				// A number that was listed before the loss is the first save's, even if nobody read it.
+				listed := slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == x.Version && c.lostDisk(s.Owner, h.from, x.Sent) })
+				anew := x.saved() && v.first.End >= x.Sent && !listed && !c.mayBeReissue(s, v)
+				c.hold("repeat-forgotten", !anew && (!x.notSaved() || c.mayStillLook(s, w, x)), w, "though", told)
 			}
 		}
 	}
 }
 
-// mayPassForNew is the one impossibility: x repeats a write to an owner that has since lost its disk, and can reach no holder.
-func (c *checker) mayPassForNew(s *story, w *write, x *Exchange) bool {
-	return w.began <= x.End && c.lostDisk(s.Owner, w.began, x.End) && c.holderInReach(s, w, x) == nil
+// forgot reports whether x repeats a write to an owner that has since lost its disk.
+func (c *checker) forgot(w *write, x *Exchange) bool {
+	return w.began <= x.End && c.lostDisk(x.Device, w.began, x.End)
 }
 
-// holderInReach finds a backup of w, or of a successor, that an owner with another disk has met by x: on a good link,
-// or for the promised time in one island.
-func (c *checker) holderInReach(s *story, w *write, x *Exchange) *holding {
+// mayPassForNew is the one impossibility: x is an undated repeat, and its owner has lost its disk and has no holder in its island.
+func (c *checker) mayPassForNew(s *story, w *write, x *Exchange) bool {
+	return c.forgot(w, x) && !c.trulyDated(w, x) && c.holderInIsland(s, w, x) == nil
+}
+
+// maySignAgain reports whether a dated repeat changed nothing but its write's number: no holder was in the island, and it got
+// above no later save, known to the owner or not. checkAges holds it to its first age.
+func (c *checker) maySignAgain(s *story, w *write, x *Exchange) bool {
+	return c.forgot(w, x) && c.trulyDated(w, x) && c.holderInIsland(s, w, x) == nil &&
+		!slices.ContainsFunc(s.savedWrites(), func(edit *write) bool {
+			return edit.began > w.placed && edit.ack.End < x.End && w.isAbove(edit.ack.Version, edit.ack.End)
+		})
+}
+
+// mayStillLook reports whether an owner refused an undated repeat because it had not finished looking for holders that it had not met.
+func (c *checker) mayStillLook(s *story, w *write, x *Exchange) bool {
+	return x.Reason == "catching-up" && c.forgot(w, x) && !c.trulyDated(w, x) && c.holderMet(s, w, x) == nil
+}
+
+// holderInIsland finds a backup of w, or of a successor, that an owner with another disk has met, or that is in its island
+// throughout x, however many hops away. An owner that has only just started is in no island until its next second.
+func (c *checker) holderInIsland(s *story, w *write, x *Exchange) *holding {
+	if h := c.holderMet(s, w, x); h != nil {
+		return h
+	}
+	loss := c.lastLoss(s.Owner, x.End)
+	up := c.lives[s.Owner].off[c.session(s.Owner, x.End)-1].to + second
+	asking := span{max(x.Sent, up), max(x.End, up)}
+	for _, h := range c.outlasting(s, w, loss, x.End) {
+		if c.throughout(asking, func(island []int16) bool { return island[s.Owner] >= 0 && island[s.Owner] == island[h.device] }) {
+			return h
+		}
+	}
+	return nil
+}
+
+// holderMet finds such a backup that the owner has met by x: on a good link, or for the promised time in one island.
+func (c *checker) holderMet(s *story, w *write, x *Exchange) *holding {
 	loss := c.lastLoss(s.Owner, x.End)
 	for _, h := range c.outlasting(s, w, loss, x.End) {
 		since := span{loss.to, x.Sent}
@@ -237,10 +276,10 @@ func (c *checker) checkSuperseded(s *story) {
 	}
 }
 
-// lateRepeat finds the last try that an owner with another disk than the write's first may have saved as a new write.
-func (c *checker) lateRepeat(w *write) *Exchange {
+// lateRepeat finds the last try, sent by a time, that an owner with another disk than the write's first may have saved as a new write.
+func (c *checker) lateRepeat(w *write, by Millis) *Exchange {
 	for _, x := range slices.Backward(w.tries) {
-		if x.Sent > w.placed && c.mayHaveSigned(x) && c.lostDisk(x.Device, w.began, x.End) {
+		if w.placed < x.Sent && x.Sent <= by && c.mayHaveSigned(x) && c.lostDisk(x.Device, w.began, x.End) {
 			return x
 		}
 	}
@@ -250,7 +289,7 @@ func (c *checker) lateRepeat(w *write) *Exchange {
 // mayStayOnTop reports whether no device can know that an undated repeat of w, which passed an edit, is one:
 // nobody saw its first save, or that went in an excused double loss.
 func (c *checker) mayStayOnTop(s *story, w, edit *write) bool {
-	repeat := c.lateRepeat(w)
+	repeat := c.lateRepeat(w, never)
 	if repeat == nil || repeat.End < edit.began || c.trulyDated(w, repeat) {
 		return false
 	}
@@ -273,15 +312,12 @@ func (c *checker) trulyDated(w *write, x *Exchange) bool {
 // checkRestoring: a repeat that has passed a newer edit is off the top within 60 s of its owner's meeting a holder.
 func (c *checker) checkRestoring(s *story) {
 	for _, w := range s.writes {
-		repeat := c.lateRepeat(w)
-		if repeat == nil {
-			continue
-		}
-		loss := c.lastLoss(s.Owner, repeat.End)
 		for _, v := range w.versions {
-			if v.first.End < repeat.Sent {
+			repeat := c.lateRepeat(w, v.first.End)
+			if repeat == nil {
 				continue
 			}
+			loss := c.lastLoss(s.Owner, repeat.End)
 			onTop := span{v.first.End, c.lastOnOwner(s, v)}
 			for _, h := range c.outlasting(s, w, loss, onTop.to) {
 				// The edit's body must be at hand too: on that holder, or on the owner's present disk.
@@ -315,7 +351,7 @@ func (c *checker) lastOnOwner(s *story, v *version) (last Millis) {
 // checkUndoing: if a write that was saved twice is the newest real edit, its forgotten version is not left as displaced.
 func (c *checker) checkUndoing(s *story) {
 	for _, w := range s.writes {
-		if c.lateRepeat(w) == nil || s.top == nil || s.top.write != w || len(w.versions) < 2 {
+		if c.lateRepeat(w, never) == nil || s.top == nil || s.top.write != w || len(w.versions) < 2 {
 			continue
 		}
 		left := slices.ContainsFunc(s.displaced, func(d *Exchange) bool { return d.Content.Digest == w.tries[0].Content.Digest })

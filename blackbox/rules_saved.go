@@ -12,18 +12,30 @@ func (c *checker) checkRefusals(s *story) {
 		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
 		if w.began == never || last.Status == http.StatusServiceUnavailable {
 			dated, _ := c.datedBeforeStart(w, last)
-			forgot := !dated && c.mayPassForNew(s, w, last)
+			forgot := !dated && (c.mayPassForNew(s, w, last) || c.mayStillLook(s, w, last))
 			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
 		}
 		if first.WantRefusal != 0 && first.Status != noAnswer {
 			// A device that is not ready may say so first.
-			kept := slices.Contains([]int{first.WantRefusal, http.StatusServiceUnavailable, http.StatusTooManyRequests}, first.Status)
+			kept := slices.Contains([]int{first.WantRefusal, http.StatusServiceUnavailable, http.StatusTooManyRequests}, first.Status) || c.cannotRefuseYet(first)
 			forgot := first.WantRefusal == http.StatusUnprocessableEntity && slices.ContainsFunc(s.savedWrites(), func(o *write) bool {
 				return o.ack.Key == first.Key && c.lostDisk(s.Owner, o.began, first.End)
 			})
 			c.holdUnless("bad-write-taken", kept, forgot, first, "deserves", first.WantRefusal)
 		}
 	}
+}
+
+// cannotRefuseYet reports whether a false condition got "unconfirmed" from an owner that was catching up after a start.
+// For all that it knows, the write is a repeat that a lost disk has saved. It must still never appear.
+func (c *checker) cannotRefuseYet(x *Exchange) bool {
+	session := c.session(x.Device, x.End)
+	if x.WantRefusal != http.StatusPreconditionFailed || !x.unconfirmed() || x.Reason != "catching-up" || session == 0 {
+		return false
+	}
+	return c.lostDisk(x.Device, 0, x.End) || !slices.ContainsFunc(c.Exchanges, func(proof *Exchange) bool {
+		return proof.Device == x.Device && proof.End < x.Sent && c.session(x.Device, proof.Sent) == session && c.showsLevel(proof)
+	})
 }
 
 // checkLoneWrites: an owner that nobody hears says "not saved", and does not blame the air.
@@ -34,7 +46,7 @@ func (c *checker) checkLoneWrites(s *story) {
 			if c.knownAlone(x) {
 				c.hold("falsely-busy", x.Reason != "channel-busy", x)
 			}
-			if !x.Queue && c.knownAlone(x) && !s.mayWaitForAnother(w) {
+			if !x.Queue && c.knownAlone(x) && !s.mayWaitForAnother(w, x) {
 				c.hold("slow-refusal", x.End-x.Sent < quickRefusal+answerLag, x)
 			}
 		}
@@ -58,9 +70,8 @@ func (c *checker) knownAlone(x *Exchange) bool {
 	return c.alone(x.Device, span{since, x.End})
 }
 
-// mayWaitForAnother reports whether another write of the item can have been signed, and not yet saved, when w was sent.
-func (s *story) mayWaitForAnother(w *write) bool {
-	x := w.tries[0]
+// mayWaitForAnother reports whether another write of the item can have been signed, and not yet saved, when w was sent as x.
+func (s *story) mayWaitForAnother(w *write, x *Exchange) bool {
 	return slices.ContainsFunc(s.writes, func(o *write) bool {
 		return o != w && o.began < x.Sent+quickRefusal && !slices.ContainsFunc(s.writes, func(since *write) bool {
 			return since.ack != nil && since.ack.End < x.Sent && (since == o || since.began > o.replaced)

@@ -26,6 +26,8 @@ type Config struct {
 	Load        time.Duration // of requests and faults, before the calm
 	BudgetBytes int64
 	District    bool // the whole district has the writes and faults of 64 devices, instead of every 64 having them
+
+	drill bool
 }
 
 // cluster is the lab's cluster.json.
@@ -94,7 +96,7 @@ func (p *plan) play(lab cluster) error {
 	}
 	c := newClient(p.Record, urls, lab.StartedUnixMs)
 	defer c.http.CloseIdleConnections()
-	a := &author{client: c, stop: p.stop, bodies: map[int][]byte{}, savedKey: map[int]string{}}
+	a := &author{client: c, stop: p.stop, bodies: map[int][]byte{}, savedKey: map[int]string{}, savedPlace: map[int]string{}}
 	for _, w := range p.written {
 		a.bodies[w.request.Item] = nil
 	}
@@ -115,9 +117,12 @@ func (p *plan) play(lab cluster) error {
 	for _, s := range p.steps {
 		c.sleepUntil(s.at)
 		open.Go(func() {
-			if s.request.Kind == kindWrite {
+			switch {
+			case s.act != nil:
+				s.act(c)
+			case s.request.Kind == kindWrite:
 				a.play(s)
-			} else {
+			default:
 				c.read(&s.request)
 			}
 		})

@@ -2,10 +2,13 @@ package blackbox
 
 import (
 	"flag"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 )
@@ -13,46 +16,82 @@ import (
 var (
 	crews    = flag.Int("crews", 4, "crews of 16 devices; harbor has 40")
 	load     = flag.Duration("load", 160*time.Second, "how long requests and faults last, before the calm")
-	seed     = flag.Uint64("seed", 1, "seed of the scenario, the faults and the requests")
+	seeds    = flag.String("seed", "1", "`seeds` of the scenario, the faults and the requests, played one after another")
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
-	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`")
+	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several seeds, in one below it for each")
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
+// rare rules need a race that a run may not have. Any other idle rule means that the run proved too little.
+var rare = []string{
+	"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal",
+	"dated-not-saved", "dated-overwrote", "falsely-superseded", "edit-not-restored", "repeat-left-displaced",
+	"slow-restore", "displaced-one-holder", "displaced-untold", "falsely-displaced", "falsely-busy",
+	"edit-erased", "falsely-behind", "falsely-hurried",
+}
+
+// drilled rules apply only in the drill.
+var drilled = []string{"bound-too-high", "place-not-kept", "keep-astray", "empty-success"}
+
 func TestPromises(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
-		t.Skip("takes over 4 minutes; set CAIRN_LONG=1")
+		t.Skip("takes 14 minutes; set CAIRN_LONG=1")
 	}
-	r := record(t)
+	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(rare, rule) || slices.Contains(drilled, rule) })
+	if *replay != "" {
+		judge(t, replayed(t), required)
+		return
+	}
+	list := strings.Split(*seeds, ",")
+	for _, text := range list {
+		seed, err := strconv.ParseUint(text, 10, 64)
+		if err != nil {
+			t.Fatalf("-seed: %v", err)
+		}
+		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: seed, Load: *load, BudgetBytes: *budget, District: *district}
+		if *out != "" && len(list) > 1 {
+			c.Folder = filepath.Join(*out, text)
+		}
+		t.Run("seed-"+text, func(t *testing.T) { judge(t, record(t, c), required) })
+	}
+}
+
+func TestDrill(t *testing.T) {
+	if os.Getenv("CAIRN_LONG") != "1" {
+		t.Skip("takes 4 minutes; set CAIRN_LONG=1")
+	}
+	required := append([]string{"repeat-forgotten", "not-kept"}, drilled...)
+	if *replay != "" {
+		judge(t, replayed(t), required)
+		return
+	}
+	judge(t, record(t, Drill(*binary, *out)), required)
+}
+
+func judge(t *testing.T, r *Record, required []string) {
 	verdict := Check(r)
 	t.Logf("%s\n%s", r.Summary(), verdict)
 	if broken := verdict.Broken(); len(broken) > 0 {
 		t.Errorf("broken: %v", broken)
 	}
-	// These need a race that a run may not have. Any other idle rule means that the run proved too little.
-	rare := []string{
-		"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal",
-		"dated-not-saved", "dated-overwrote", "falsely-superseded", "edit-not-restored", "repeat-left-displaced",
-		"slow-restore", "displaced-one-holder", "displaced-untold", "falsely-displaced", "falsely-busy",
-	}
-	for rule := range doctorings {
-		if verdict[rule] == nil && !slices.Contains(rare, rule) {
+	for _, rule := range required {
+		if verdict[rule] == nil {
 			t.Errorf("the run never put %s to the test", rule)
 		}
 	}
 }
 
-func record(t *testing.T) *Record {
-	if *replay != "" {
-		r, err := Load(*replay)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return r
+func replayed(t *testing.T) *Record {
+	r, err := Load(*replay)
+	if err != nil {
+		t.Fatal(err)
 	}
-	c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: *seed, Load: *load, BudgetBytes: *budget, District: *district}
+	return r
+}
+
+func record(t *testing.T, c Config) *Record {
 	if c.Folder == "" {
 		c.Folder = t.TempDir()
 	}

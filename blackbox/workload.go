@@ -24,6 +24,10 @@ type step struct {
 	seed    uint64 // for a write's bytes and its repeats
 	changed int    // bytes that a write replaces
 	guarded bool   // a write sends If-Match with the last version that its author saw
+
+	scripted bool // a write is repeated at the times in repeats, whatever its answers
+	repeats  []Millis
+	act      func(*client) // instead of a read or a write
 }
 
 // read plans a read, mostly a plain one with the client's floor.

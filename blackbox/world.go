@@ -28,7 +28,8 @@ type life struct {
 	muted  []span // as scheduled
 	starts []Millis
 	skews  []Fault
-	losses []span // from the kill to the start with a wiped or older disk
+	losses []span   // from the kill to the start with a wiped or older disk
+	wipes  []Millis // the kills after which the disk was empty
 }
 
 // world knows who ran and who could reach whom, from the scenario and from the first answers after each start.
@@ -71,6 +72,9 @@ func (l *life) play(f Fault) {
 		l.off = append(l.off, begun)
 	case "wipe", "rollback":
 		l.losses = append(l.losses, span{l.off[len(l.off)-1].from, never})
+		if f.Kind == "wipe" {
+			l.wipes = append(l.wipes, l.off[len(l.off)-1].from)
+		}
 	case "start":
 		l.starts = append(l.starts, f.At)
 		l.off[len(l.off)-1].to = f.At + startLimit
@@ -88,6 +92,17 @@ func (l *life) play(f Fault) {
 	case "unmute":
 		l.muted[len(l.muted)-1].to = f.At
 	}
+}
+
+// clockChanges finds the times, from a kill to its start, in which a wall clock changed beside a disk that kept its data.
+func (l *life) clockChanges() (changes []span) {
+	for i, start := range l.starts {
+		off := span{l.off[i].from, start}
+		if !slices.Contains(l.wipes, off.from) && slices.ContainsFunc(l.skews, func(f Fault) bool { return off.from <= f.At && f.At <= off.to }) {
+			changes = append(changes, off)
+		}
+	}
+	return changes
 }
 
 func (w *world) running(device int, s span) bool {
@@ -200,7 +215,7 @@ func (w *world) timeToRepair(survivor, lost int, s span) (had Millis) {
 		here := island[survivor]
 		switch {
 		case knows:
-			if here >= 0 && (slices.Contains(island[:survivor], here) || slices.Contains(island[survivor+1:], here)) {
+			if hasCompany(island, survivor) {
 				had += second
 			}
 		case here >= 0 && here == island[lost]:
@@ -211,6 +226,17 @@ func (w *world) timeToRepair(survivor, lost int, s span) (had Millis) {
 		}
 	}
 	return had
+}
+
+func hasCompany(island []int16, device int) bool {
+	here := island[device]
+	return here >= 0 && (slices.Contains(island[:device], here) || slices.Contains(island[device+1:], here))
+}
+
+// throughout reports whether something holds of the islands of every second that s touches.
+func (w *world) throughout(s span, holds func(island []int16) bool) bool {
+	seconds := w.during(span{s.from - s.from%second, s.to + second})
+	return len(seconds) > 0 && !slices.ContainsFunc(seconds, func(island []int16) bool { return !holds(island) })
 }
 
 // during returns the islands of the whole seconds within s.

@@ -40,6 +40,7 @@ const (
 // The API's answers. A device describes their fields at /v1/openapi.yaml.
 type (
 	Place       = schema.Place
+	Extent      = schema.Extent
 	Item        = schema.Item
 	Listing     = schema.Listing
 	Plan        = schema.Plan
@@ -122,6 +123,7 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if r.header != nil {
 		out.Header = r.header.Clone()
 	}
+	out.Header.Set("User-Agent", "cairn-client") // under Go's own, a device takes held=false as the first release meant it
 	if c.config.Token != "" {
 		out.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}

@@ -31,7 +31,7 @@ const (
 // Error is a refusal by the device.
 type Error struct {
 	Kind           Kind          `json:"error"`
-	Reason         string        `json:"reason"`
+	Reason         string        `json:"reason"`                    // such as "alone", or "no-time" if only the wait was too short
 	Detail         string        `json:"detail"`                    // a sentence for a person
 	IdempotencyKey string        `json:"idempotency_key,omitempty"` // repeats an unconfirmed write
 	Status         int           `json:"-"`                         // of HTTP

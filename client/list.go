@@ -23,20 +23,24 @@ type Query struct {
 	Filter
 	Search       string  // words that must all occur in the name or the owner, in any case
 	HeldOnly     bool    // items whose bytes are on the device
+	NotHeld      bool    // items whose bytes are not
 	Near         string  // "LAT,LON", or Me for the device's position
 	WithinM      float64 // of Near; 250 if 0
-	InGroupOnly  bool    // items whose bytes are on the device or a member
+	InGroupOnly  bool    // items whose bytes are on the device or in the radio's group
 	UrgentOnly   bool
+	NotUrgent    bool
 	NearestFirst bool // instead of by name; needs Near
 	Limit        int  // of items in all; none if 0
 }
 
 func (q Query) query() url.Values {
-	query := Selection{q.Filter, q.Near, q.WithinM}.query()
+	query := Selection{Filter: q.Filter, Near: q.Near, WithinM: q.WithinM}.query()
 	query.Set("search", q.Search)
-	query.Set("held", strconv.FormatBool(q.HeldOnly))
-	if q.UrgentOnly {
-		query.Set("urgent", "true")
+	if q.HeldOnly || q.NotHeld {
+		query.Set("held", strconv.FormatBool(q.HeldOnly))
+	}
+	if q.UrgentOnly || q.NotUrgent {
+		query.Set("urgent", strconv.FormatBool(q.UrgentOnly))
 	}
 	if q.InGroupOnly {
 		query.Set("reach", schema.ReachGroup)

@@ -6,9 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+
+	"example.com/cairn/internal/api/schema"
 )
 
 // Export writes the signed versions and deletions that the device holds, as a file for Import.
+// It fails with ErrNotFound if the filter is set and matches nothing.
 func (c *Client) Export(ctx context.Context, file io.Writer, filter Filter) error {
 	stream, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/export", query: filter.query()})
 	if err != nil {
@@ -21,13 +24,27 @@ func (c *Client) Export(ctx context.Context, file io.Writer, filter Filter) erro
 
 // Import gives the device a file from Export. It checks every signature, and importing twice is harmless.
 func (c *Client) Import(ctx context.Context, file io.Reader) (imported Imported, err error) {
-	stream, err := c.open(ctx, request{method: http.MethodPost, path: "/v1/import", body: io.NopCloser(file)})
+	err = c.postFile(ctx, "/v1/import", file, &imported)
+	return imported, err
+}
+
+// Restored is Imported, with a count of the device's own versions that have yet to get a second holder.
+type Restored = schema.Restored
+
+// Restore is Import for a file that a person trusts. The device also takes back its own
+// versions from before it was replaced, if its catalog has them and it lacks their bytes.
+func (c *Client) Restore(ctx context.Context, file io.Reader) (restored Restored, err error) {
+	err = c.postFile(ctx, "/v1/restore", file, &restored)
+	return restored, err
+}
+
+func (c *Client) postFile(ctx context.Context, path string, file io.Reader, result any) error {
+	stream, err := c.open(ctx, request{method: http.MethodPost, path: path, body: io.NopCloser(file)})
 	if err != nil {
-		return imported, err
+		return err
 	}
 	defer stream.Close()
-	err = json.NewDecoder(stream).Decode(&imported)
-	return imported, err
+	return json.NewDecoder(stream).Decode(result)
 }
 
 // Handover has the device copy what only its group holds to other groups, or to the devices named.

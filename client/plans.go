@@ -15,6 +15,9 @@ type Selection struct {
 	Filter
 	Near    string  // "LAT,LON", or Me for the device's position now
 	WithinM float64 // of Near; 250 if 0
+	// EmptyOK lets KeepItems and Expect take a selection that has no item yet. Otherwise they
+	// fail with ErrNotFound, except for a keep of a bare prefix.
+	EmptyOK bool
 }
 
 func (s Selection) query() url.Values {
@@ -28,7 +31,16 @@ func (s Selection) query() url.Values {
 	return query
 }
 
-// Ready says how much of the selection the device and its group hold.
+// give starts a plan.
+func (c *Client) give(ctx context.Context, path string, query url.Values, emptyOK bool) (given Plan, err error) {
+	if emptyOK {
+		query.Set("empty", "ok")
+	}
+	err = c.call(ctx, http.MethodPut, path, query, &given)
+	return given, err
+}
+
+// Ready says how much of the selection the device and its crew hold. See NameCrew.
 func (c *Client) Ready(ctx context.Context, s Selection) (ready Readiness, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/ready", s.query(), &ready)
 	return ready, err
@@ -37,7 +49,7 @@ func (c *Client) Ready(ctx context.Context, s Selection) (ready Readiness, err e
 // KeepOptions say what to keep, and where.
 type KeepOptions struct {
 	Selection
-	Group bool // on every member of the device's group
+	Group bool // on every member of the device's crew
 }
 
 func (o KeepOptions) query() url.Values {
@@ -46,11 +58,10 @@ func (o KeepOptions) query() url.Values {
 	return query
 }
 
-// KeepItems has the device, or its group, fetch and hold the selected items, now and later, across restarts.
+// KeepItems has the device, or its crew, fetch and hold the selected items, now and later, across restarts.
 // It returns their progress at once, and may be called again to learn more.
-func (c *Client) KeepItems(ctx context.Context, options KeepOptions) (kept Plan, err error) {
-	err = c.call(ctx, http.MethodPut, "/v1/keep", options.query(), &kept)
-	return kept, err
+func (c *Client) KeepItems(ctx context.Context, options KeepOptions) (Plan, error) {
+	return c.give(ctx, "/v1/keep", options.query(), options.EmptyOK)
 }
 
 // UnkeepItems undoes KeepItems. The copies stay until their room is needed.
@@ -85,15 +96,14 @@ func (c *Client) Keeps(ctx context.Context) ([]Plan, error) {
 	return keeps.Keeps, err
 }
 
-// Expect tells the device's whole group that it will soon read the selected items, so that it prepares
-// as far as room and air allow. The forecast ends after lasts, or after 30 minutes if that is 0.
-func (c *Client) Expect(ctx context.Context, s Selection, lasts time.Duration) (forecast Plan, err error) {
+// Expect tells the device's whole crew that it will soon read the selected items, so that it holds
+// them as far as its room allows. The forecast ends after lasts, or after 30 minutes if that is 0.
+func (c *Client) Expect(ctx context.Context, s Selection, lasts time.Duration) (Plan, error) {
 	query := s.query()
 	if lasts != 0 {
 		query.Set("for", lasts.String())
 	}
-	err = c.call(ctx, http.MethodPut, "/v1/next", query, &forecast)
-	return forecast, err
+	return c.give(ctx, "/v1/next", query, s.EmptyOK)
 }
 
 // Unexpect ends the forecast of exactly this selection.

@@ -27,18 +27,21 @@ type ReadOptions struct {
 
 // Version is one whole version of an item.
 type Version struct {
-	Owner, Name  string // as stored, which may be in another Unicode form than was asked for
-	Version      uint64
-	Body         []byte
-	Type         string
-	Place        *Place
-	Displaced    uint64 // a saved version that the owner wrote over unseen, so this may not be the whole story
-	Urgent       bool
-	Age          time.Duration // since it was saved
-	Checked      time.Duration // since the device was known to be level with the owner
-	SupersededBy uint64        // the newer version, after OlderOK
-	Revoked      bool          // it is signed by a device that has been reported lost since
-	Unchanged    bool          // it is ReadOptions.Have, and comes without Body and Type
+	Owner, Name    string // as stored, which may be in another Unicode form than was asked for
+	Version        uint64
+	Body           []byte
+	Type           string
+	Place          *Place
+	Extent         *Extent
+	Displaced      uint64 // a saved version that the owner wrote over unseen, so this may not be the whole story
+	Urgent         bool
+	Age            time.Duration // since it was saved
+	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
+	Checked        time.Duration // since the device was known to be level with the owner
+	CheckedAtLeast bool          // so is Checked, which then rests on that age
+	SupersededBy   uint64        // the newer version, after OlderOK
+	Revoked        bool          // it is signed by a device that has been reported lost since
+	Unchanged      bool          // it is ReadOptions.Have, and comes without Body and Type
 }
 
 // Get reads an item. It never returns a version below one that the client's Floors have seen.
@@ -142,11 +145,13 @@ func (a answer) version(name string) (v Version, err error) {
 	}
 	v = Version{
 		Owner: a.header.Get(schema.HeaderOwner), Name: name, Version: number(schema.HeaderVersion),
-		Age:       time.Duration(number(schema.HeaderAge)) * time.Millisecond,
-		Checked:   time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
-		Urgent:    a.header.Get(schema.HeaderUrgent) != "",
-		Revoked:   a.header.Get(schema.HeaderRevoked) != "",
-		Unchanged: a.status == http.StatusNotModified,
+		Age:            time.Duration(number(schema.HeaderAge)) * time.Millisecond,
+		Checked:        time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
+		AgeAtLeast:     a.header.Get(schema.HeaderAgeAtLeast) != "",
+		CheckedAtLeast: a.header.Get(schema.HeaderCheckedAtLeast) != "",
+		Urgent:         a.header.Get(schema.HeaderUrgent) != "",
+		Revoked:        a.header.Get(schema.HeaderRevoked) != "",
+		Unchanged:      a.status == http.StatusNotModified,
 	}
 	if a.status == http.StatusOK {
 		v.Body, v.Type = a.body, a.header.Get("Content-Type")
@@ -159,6 +164,9 @@ func (a answer) version(name string) (v Version, err error) {
 	}
 	if place, bad := schema.ParsePlace(a.header.Get(schema.HeaderPlace)); bad == nil {
 		v.Place = &place
+	}
+	if extent, bad := schema.ParseExtent(a.header.Get(schema.HeaderExtent)); bad == nil {
+		v.Extent = &extent
 	}
 	return v, err
 }

@@ -20,10 +20,12 @@ import (
 // DefaultSettle is how long an unconfirmed write is repeated unless WriteOptions say otherwise.
 const DefaultSettle = 20 * time.Second
 
+// SameAs names the version that another only repeats.
+type SameAs = schema.SameAs
+
 // WriteOptions adjust Put and Delete.
 type WriteOptions struct {
 	Type           string        // the body's content type
-	Place          *Place        // that the item is about
 	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
 	IfVersion      uint64        // writes only over this version
 	IfAbsent       bool          // writes only if the item does not exist
@@ -31,6 +33,17 @@ type WriteOptions struct {
 	Wait           time.Duration // for a second device, on each try; 5 s if 0
 	Settle         time.Duration // how long an unconfirmed write is repeated; DefaultSettle if 0, not at all if NoWait
 	IdempotencyKey string        // of an unconfirmed write, to go on settling it; a new one if empty
+
+	// What these leave open comes from the body if that is a photo or a map layer, or else from the earlier version.
+	Place    *Place  // that the item is about
+	Extent   *Extent // the ground that it covers
+	NoPlace  bool    // it has neither
+	NoExtent bool    // it is only a point
+
+	// These are for a write that only repeats an earlier version.
+	SameAs     *SameAs       // that version, whose follow-ups it keeps
+	Age        time.Duration // which it keeps too; not with Queue
+	AgeAtLeast bool          // Age is only a lower bound
 }
 
 // Written is the outcome of a write that did not fail.
@@ -38,7 +51,7 @@ type Written struct {
 	Owner   string       `json:"owner"`
 	Name    string       `json:"name"`
 	Version uint64       `json:"version,omitempty"` // set if it is saved on two devices
-	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it is on this device only
+	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it waits in the outbox
 	// Dropped says that a queued deletion found only queued writes, which will never be published.
 	Dropped bool `json:"dropped,omitempty"`
 }
@@ -101,6 +114,20 @@ func (o WriteOptions) request(method, path string) request {
 	}
 	if o.Place != nil {
 		r.header.Set(schema.HeaderPlace, o.Place.String())
+	} else if o.NoPlace {
+		r.header.Set(schema.HeaderPlace, schema.None)
+	}
+	if o.Extent != nil {
+		r.header.Set(schema.HeaderExtent, o.Extent.String())
+	} else if o.NoExtent {
+		r.header.Set(schema.HeaderExtent, schema.None)
+	}
+	if o.SameAs != nil {
+		r.header.Set(schema.HeaderSameAs, o.SameAs.String())
+	}
+	if o.Age > 0 || o.AgeAtLeast {
+		r.header.Set(schema.HeaderAge, strconv.FormatInt(o.Age.Milliseconds(), 10))
+		r.header.Set(schema.HeaderAgeAtLeast, strconv.FormatBool(o.AgeAtLeast))
 	}
 	if o.IfVersion != 0 {
 		r.header.Set("If-Match", entityTag(o.IfVersion))
@@ -153,7 +180,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 	}
 }
 
-// Outbox lists the writes that are on this device only, oldest first.
+// Outbox lists the writes that are not known to be saved, oldest first.
 func (c *Client) Outbox(ctx context.Context) ([]QueuedWrite, error) {
 	var outbox schema.Outbox
 	err := c.call(ctx, http.MethodGet, "/v1/outbox", nil, &outbox)
@@ -169,9 +196,19 @@ func (c *Client) QueuedBody(ctx context.Context, id uint64) ([]byte, error) {
 	return a.body, nil
 }
 
-// Discard removes a write from the outbox. If it was already signed for a neighbour, it may still be saved.
+// Discard is Withdraw for a caller that needs no account of the write.
 func (c *Client) Discard(ctx context.Context, id uint64) error {
-	return c.call(ctx, http.MethodDelete, queuedPath(id), nil, nil)
+	_, err := c.Withdraw(ctx, id)
+	return err
+}
+
+// Withdraw removes a write from the outbox, and returns it. If it MayBeSaved, others may read it even so.
+func (c *Client) Withdraw(ctx context.Context, id uint64) (dropped QueuedWrite, err error) {
+	a, err := c.exchange(ctx, request{method: http.MethodDelete, path: queuedPath(id), header: http.Header{"Prefer": {schema.PreferBody}}}, 0)
+	if err == nil {
+		err = a.decode(&dropped)
+	}
+	return dropped, err
 }
 
 func queuedPath(id uint64) string { return fmt.Sprintf("/v1/outbox/%d", id) }

@@ -60,7 +60,7 @@ so nobody called for room, and nobody doubted. In one seed the reader never hear
 
 A neighbour that has more and says that it hears this device well is now asked, and counts, however seldom it is heard. And a device sends a neighbour what that has lacked
 for 12 s, unasked and at a random moment. That left 4 seeds in 100.
-Sending every other beacon in the window of a neighbour that is out of step left 1. In the one that we traced, the reader heard no beacon of the holder's in the whole minute, so nothing could put it in doubt. **That is not mended.**
+Sending every other beacon in the window of a neighbour that is out of step left 1. In the one that we traced, the reader heard no beacon of the holder's in the whole minute, so nothing could put it in doubt. [Calls](silence.md) came of that.
 
 ## Requests in a crowd
 

@@ -17,7 +17,7 @@ Blocks that begin after the run's end are not drawn, so the last five minutes la
 **Trials.** A report once showed "kept" for a lost disk in a run without faults. It now counts the occasions for each promise, and says "not tested" for none.
 
 **A winner.** On `laptop` one policy's miss ranged over 2.7 points between two seeds, while its gap to another ranged over 0.8. So gaps are taken seed by seed.
-Three seeds are too few for a confidence interval that a newcomer could trust, and "least on every seed" needs no explaining.
+"Least on every seed" then named a winner by chance, which [the interval](paired-gains.md) has replaced.
 
 **Stray points.** Refusing the file would make people edit a recording by hand for one bad fix, and a median filter would move good points without a word.
 So a recording is cut at every impossible step, and what cannot be joined to its longest stretch is left out and named. None of four recorded GPX files loses a point.

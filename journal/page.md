@@ -63,7 +63,7 @@ A new record under a deleted one's name was headed by the old "evacuated". The c
 | Have the catalog count deletions | A wiped owner does not know the count, and every listing would pay for it. |
 | `about=VERSION` in the follow-up's content type, and ages where that is missing (chosen) | Mending a typing slip also moves the follow-ups down, under "About an earlier version". |
 
-A wrong "evacuated" can cost a life, and a demoted one costs a scroll, so doubt demotes. The top of the item still counts them.
+[Doubt demotes](follow-ups.md). The top of the item still counts them.
 Lists had a second fault of this kind: they ordered follow-ups by name, and a filter or the end of a page could show the stale one alone. Threads now come from all follow-ups.
 
 The same words given twice become `still there (2)`. Writing over the first would have lost its details.
@@ -92,3 +92,19 @@ The map now takes its touches from the browser, and 32 of 32 arrived.
 
 Screenshots showed what the tests had passed. The readiness verdict was off the screen while its block was typed, so the choices moved above it, folded.
 The main button looked like a pressed toggle, and is now blue. Anything within 5 m read "0 m N", and now reads "right here".
+
+## Drafts that outlast their tab
+
+Drafts were in the tab's own storage. In the browser's, two tabs would share one, and saving in either would clear what the other had typed.
+So each draft has its own key, and a tab holds a Web Lock on it while the form is open; the browser frees that even after a crash. A draft about a spot on the map could never
+have been found again, so the list of items leads to all that no tab holds. Keeping drafts on the device was rejected: they matter most when it does not answer.
+
+## What only the device can say
+
+"Nobody else saw it" was worded from a listing up to 2 s old, and the question "Discard?" can stay open for longer. It now comes from the answer to the removal itself.
+The page also refused a correction whose name the discarded write had meanwhile taken. Unless the write must wait, the device now decides that.
+
+A photo is sent whole to the device for its place before it is shrunk, which strips the EXIF. A reader in JavaScript would have been a second one to keep right.
+A layer that names no place gets none, or `ready` could not count it as unplaced. A photo without one stays where the device is, and the form says so.
+
+Screenshots again showed what the tests had passed. The draft of an edit looked like its item, and two queued edits of one item looked alike.

@@ -1,6 +1,6 @@
 # Plans: telling one device for the whole group
 
-In a trial on 24 nodes, safety depended on somebody running `keep` on every device. A keep or a forecast had to spread from one device to its group. The options below were judged on paper; only the last was built.
+In a trial on 24 nodes, safety depended on somebody running `keep` on every device. A keep or a forecast had to spread from one device to its group. The options below were judged on paper; only the last was built. It failed at staging, where one group takes in every crew, and [named crews](crew.md) replaced it.
 
 ## Whose plan is it?
 

@@ -4,6 +4,16 @@ Figures are miss in percent, from single `lab sim small` runs on seed 1, cut to 
 section says otherwise. Cairn's transport changed between batches, so compare only within a row. Differences under half
 a point may be noise.
 
+## How they differ from their sources
+
+| The methods assume | Here |
+| --- | --- |
+| items of one size, which never change | ranks are per byte, and outdated copies are refreshed |
+| known, constant frequencies | reads made or heard of, fading over five minutes |
+| everyone knows the whole network | every 20 s a device plans for its direct neighbours, and follows its own part |
+| link lives follow from positions | they come from [the link table](../docs/groups.md#links) |
+| relocation is instant and free | it competes for the air |
+
 ## The plain transport collapsed
 
 As first built, `lru --plain` missed 61% (1,200 s, scored from 600 s) and broke the convergence promise 227 times. Every

@@ -96,7 +96,7 @@ func (s *session) listDisplaced(items []client.Item) error {
 		if it.Deleted {
 			size = "deleted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatAge(it.AgeMs), it.Owner, it.Name, it.Version)
+		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatBound(it.AgeMs, it.AgeAtLeast), it.Owner, it.Name, it.Version)
 	}
 	return table.Flush()
 }
@@ -110,6 +110,9 @@ func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {
 		fields := map[string]any{"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs}
 		if addBodyJSON(fields, contentType, body); it.Deleted {
 			fields["deleted"] = true
+		}
+		if it.AgeAtLeast {
+			fields["age_at_least"] = true
 		}
 		if err := json.NewEncoder(out).Encode(fields); err != nil {
 			return err

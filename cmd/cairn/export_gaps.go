@@ -1,75 +1,69 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
-	"time"
+
+	"example.com/cairn/internal/archive"
 )
 
-const (
-	// newsIsOld is far beyond the time in which news crosses an island.
-	newsIsOld = 2 * time.Minute
-	// namedGaps is how many owners a sentence names. --json has them all.
-	namedGaps = 10
-)
+// namedInSentence is how many owners or items a sentence names. --json has them all.
+const namedInSentence = 10
 
-// exportGap is what an export may lack of one owner's items.
-type exportGap struct {
-	Owner     string `json:"owner"`
-	NotHeld   int    `json:"not_held"`   // items that are in the catalog, but not in the file
-	CheckedMs int64  `json:"checked_ms"` // whatever the owner has written in this time may be in neither
-}
+const untoldGaps = "An earlier release wrote this export, and did not note what it may lack."
 
-func (g exportGap) stale() bool { return g.CheckedMs > newsIsOld.Milliseconds() }
-
-// exportGaps gathers the gaps by owner.
-type exportGaps map[string]exportGap
-
-func (gaps exportGaps) note(owner string, notHeld bool, checkedMs int64) {
-	gap, seen := gaps[owner]
-	if !seen || checkedMs < gap.CheckedMs {
-		gap.Owner, gap.CheckedMs = owner, checkedMs
+func ownersIn(exports []archive.Gaps) []archive.Gap {
+	owners := []archive.Gap{}
+	for _, gaps := range exports {
+		owners = append(owners, gaps.Owners...)
 	}
-	if notHeld {
-		gap.NotHeld++
-	}
-	gaps[owner] = gap
+	return owners
 }
 
-// list leaves out the owners of whom nothing is missing, and puts the worst first.
-func (gaps exportGaps) list() []exportGap {
-	list := slices.AppendSeq([]exportGap{}, maps.Values(gaps))
-	slices.SortFunc(list, func(a, b exportGap) int {
-		return cmp.Or(cmp.Compare(b.NotHeld, a.NotHeld), cmp.Compare(b.CheckedMs, a.CheckedMs), strings.Compare(a.Owner, b.Owner))
-	})
-	return slices.DeleteFunc(list, func(g exportGap) bool { return g.NotHeld == 0 && !g.stale() })
-}
-
-func (gaps exportGaps) sentences() (sentences []string) {
-	var notHeld, stale []string
-	for _, gap := range gaps.list() {
-		if gap.NotHeld > 0 {
-			notHeld = append(notHeld, fmt.Sprintf("%d of %s", gap.NotHeld, gap.Owner))
+// gapSentences has one for each thing that a file lacks. The file may be several exports, joined.
+func gapSentences(exports ...archive.Gaps) (sentences []string) {
+	for _, gaps := range exports {
+		said := describeGaps(gaps)
+		if len(exports) > 1 && len(said) > 0 {
+			sentences = append(sentences, fmt.Sprintf("Of the part that %s exported, though another part may make up for it:", gaps.Device))
 		}
-		if gap.stale() {
-			stale = append(stale, fmt.Sprintf("%s (%s)", gap.Owner, formatAge(gap.CheckedMs)))
-		}
-	}
-	if len(notHeld) > 0 {
-		sentences = append(sentences, fmt.Sprintf(`NOT in the file: items that this device does not hold, %s; "cairn keep" fetches them.`, firstFew(notHeld)))
-	}
-	if len(stale) > 0 {
-		sentences = append(sentences, fmt.Sprintf("It may lack later items of owners of whom there has been no news for a while: %s.", firstFew(stale)))
+		sentences = append(sentences, said...)
 	}
 	return sentences
 }
 
-func firstFew(owners []string) string {
-	if len(owners) > namedGaps {
-		return fmt.Sprintf("%s and %d more (--json names all)", strings.Join(owners[:namedGaps], ", "), len(owners)-namedGaps)
+func describeGaps(gaps archive.Gaps) (sentences []string) {
+	say := func(holds bool, format string, args ...any) {
+		if holds {
+			sentences = append(sentences, fmt.Sprintf(format, args...))
+		}
 	}
-	return strings.Join(owners, ", ")
+	var notHeld, names, silent []string
+	for _, gap := range gaps.Owners {
+		if gap.NotHeld > 0 {
+			notHeld = append(notHeld, fmt.Sprintf("%d of %s", gap.NotHeld, gap.Owner))
+		}
+		for _, name := range gap.Names {
+			names = append(names, gap.Owner+"/"+name)
+		}
+		if gap.Silent {
+			silent = append(silent, fmt.Sprintf("%s (%s)", gap.Owner, formatBound(gap.CheckedMs, gap.CheckedAtLeast)))
+		}
+	}
+	say(gaps.Prefix != "", "It has only items whose names start with %q.", gaps.Prefix)
+	say(gaps.Owner != "", "It has only items of %s.", gaps.Owner)
+	say(len(notHeld) > 0, `NOT in the file: items that its device does not hold, %s; "cairn keep" fetches them.`, firstFew(notHeld))
+	say(len(names) > 0, "Among them: %s.", strings.Join(names[:min(len(names), namedInSentence)], ", "))
+	say(len(silent) > 0, "It may lack later items of owners of whom there has been no news for a while: %s.", firstFew(silent))
+	say(gaps.Behind, "It may lack later items of any owner, since its device's catalog was not level with another's.")
+	say(gaps.Queued > 0, "NOT in the file: %s in the outbox, still unsaved.", formatCount(gaps.Queued, "write"))
+	say(gaps.Displaced > 0, `NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(gaps.Displaced, "displaced version"))
+	return sentences
+}
+
+func firstFew(names []string) string {
+	if len(names) > namedInSentence {
+		return fmt.Sprintf("%s and %d more (--json names all)", strings.Join(names[:namedInSentence], ", "), len(names)-namedInSentence)
+	}
+	return strings.Join(names, ", ")
 }

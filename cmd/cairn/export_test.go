@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/cairn/internal/crewtest"
 )
@@ -26,14 +25,4 @@ func TestAnExportNamesTheOwnersOfWhatIsNotHeld(t *testing.T) {
 	expect("--identity", ada.IdentityFile, "--data", ada.DataDir)
 	ada.Start()
 	expect("--node", ada.URL)
-}
-
-func TestAnExportNamesTheOwnersNotHeardOfLately(t *testing.T) {
-	gaps := exportGaps{}
-	gaps.note("bo", false, time.Hour.Milliseconds())
-	gaps.note("bo", false, 5000) // a later item shows that there has been news
-	gaps.note("cy", false, 3*time.Hour.Milliseconds())
-	if said := gaps.sentences(); len(said) != 1 || !strings.HasSuffix(said[0], ": cy (3 h).") {
-		t.Errorf("it says %q", said)
-	}
 }

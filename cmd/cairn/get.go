@@ -81,7 +81,11 @@ func (s *session) advise(asked string, err error) error {
 		queued, _ := s.Outbox(s.ctx) // the advice can do without it
 		for _, write := range slices.Backward(queued) {
 			if !write.Delete && (asked == write.Owner+"/"+write.Name || asked == client.Me+"/"+write.Name) {
-				return fmt.Errorf("%w\nA write of it is on this device only: \"cairn outbox %d\" prints it", err, write.ID)
+				where := "is on this device only"
+				if write.MayBeSaved {
+					where = "waits in the outbox"
+				}
+				return fmt.Errorf("%w\nA write of it %s: \"cairn outbox %d\" prints it", err, where, write.ID)
 			}
 		}
 	}
@@ -96,7 +100,8 @@ func (s *session) advise(asked string, err error) error {
 }
 
 func describeVersion(v client.Version) string {
-	text := fmt.Sprintf("version %d, age %s, checked %s ago", v.Version, formatAge(v.Age.Milliseconds()), formatAge(v.Checked.Milliseconds()))
+	text := fmt.Sprintf("version %d, age %s, checked %s ago", v.Version,
+		formatBound(v.Age.Milliseconds(), v.AgeAtLeast), formatBound(v.Checked.Milliseconds(), v.CheckedAtLeast))
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
@@ -117,8 +122,9 @@ func describeVersion(v client.Version) string {
 
 func versionJSON(v client.Version, deleted bool) map[string]any {
 	fields := map[string]any{
-		"owner": v.Owner, "name": v.Name, "version": v.Version, "age_ms": v.Age.Milliseconds(), "checked_ms": v.Checked.Milliseconds(),
-		"place": v.Place, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced,
+		"owner": v.Owner, "name": v.Name, "version": v.Version,
+		"age_ms": v.Age.Milliseconds(), "age_at_least": v.AgeAtLeast, "checked_ms": v.Checked.Milliseconds(), "checked_at_least": v.CheckedAtLeast,
+		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced,
 	}
 	if !deleted && !v.Unchanged {
 		addBodyJSON(fields, v.Type, v.Body)

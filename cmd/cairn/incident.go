@@ -64,7 +64,7 @@ func loadIncident(dir string) (*identity.Incident, error) {
 
 // explainRefusal tells a wrong name or path from a failure.
 func explainRefusal(err error) error {
-	for _, refusal := range []error{identity.ErrTaken, identity.ErrUnknownName, identity.ErrNotRevoked, fs.ErrExist, fs.ErrNotExist} {
+	for _, refusal := range []error{identity.ErrTaken, identity.ErrUnknownName, identity.ErrNotRevoked, identity.ErrReplaced, fs.ErrExist, fs.ErrNotExist} {
 		if errors.Is(err, refusal) {
 			return badInput(err)
 		}

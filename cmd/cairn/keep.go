@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,21 +20,22 @@ func init() {
 	var o keepOptions
 	command := addClientCommand(&cobra.Command{
 		Use:   "keep [PREFIX]",
-		Short: "Have the device or its group fetch and hold items ahead of need",
+		Short: "Have the device or its crew fetch and hold items ahead of need",
 		Long: `Has the device fetch and hold the items that PREFIX, --owner and --near select, now
 and later, across restarts. With none of them it shows the progress of all that is kept.`,
 		Example: "  cairn keep block7/ --wait 2m\n  cairn keep --near 53.54,9.98 --within 400 --group\n  cairn keep block7/ --stop",
 		Args:    cobra.MaximumNArgs(1),
 	}, o.run)
-	o.add(command.Flags(), "all are on this device")
+	o.add(command.Flags(), "all are on this device, or with --group on every member")
+	o.addEmptyOK(command.Flags())
 	o.addTo(command)
-	command.Flags().BoolVar(&o.group, "group", false, "on every member of this device's group, and any that joins")
+	command.Flags().BoolVar(&o.group, "group", false, "on every member of this device's crew, and any that joins")
 }
 
 func (o *keepOptions) run(s *session, args []string) error {
 	selects := o.selects(args)
-	options := client.KeepOptions{Selection: o.Selection, Group: o.group}
-	switch err := o.check(selects, o.group || o.wait > 0); {
+	options := client.KeepOptions{Selection: o.toGive(), Group: o.group}
+	switch err := o.check(selects, o.group || o.wait > 0 || o.emptyOK); {
 	case err != nil:
 		return err
 	case o.id != "":
@@ -49,9 +51,16 @@ func (o *keepOptions) run(s *session, args []string) error {
 	}
 	kept, err := s.KeepItems(s.ctx, options)
 	if err != nil {
-		return err
+		return explainNoMatch(err)
 	}
-	return s.awaitPlan("Keeping", kept, o.wait, hereAll)
+	return s.awaitPlan("Keeping", kept, o.planFlags, s.Keeps, eachHasAll)
+}
+
+func explainNoMatch(err error) error {
+	if errors.Is(err, client.ErrNotFound) {
+		return exitError{exitUnreachable, fmt.Errorf("%w\nIf it is meant for items to come, add --empty-ok", err)}
+	}
+	return err
 }
 
 // stopFlags end a keep or a forecast.

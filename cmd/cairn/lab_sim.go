@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/cairn/internal/lab/report"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/policy"
@@ -97,8 +98,8 @@ func (c *simCommand) progress(w io.Writer, sc *scenario.Scenario, began time.Tim
 	return func(now time.Duration, t sim.Tally) {
 		last := now >= sc.Duration()
 		if last || time.Since(shown) >= simProgressEvery {
-			miss := float64(t.Misses-before.Misses) / float64(max(t.Reads-before.Reads, 1))
-			fmt.Fprintf(w, "%5.0f of %d s played in %.0f s; miss lately %.1f%%\n", now.Seconds(), sc.Seconds, time.Since(began).Seconds(), 100*miss)
+			miss := report.Share(t.Misses-before.Misses, t.Reads-before.Reads)
+			fmt.Fprintf(w, "%5.0f of %d s played in %.0f s; miss lately %s\n", now.Seconds(), sc.Seconds, time.Since(began).Seconds(), miss)
 			before, shown = t, time.Now()
 		}
 		if last && c.heapProfile != "" {

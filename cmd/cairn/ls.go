@@ -18,30 +18,33 @@ import (
 const behindWarning = "This device's catalog is behind, so there may be items and versions that it has not heard of."
 
 // The name goes last, so that rows line up without waiting for the last page.
-const listRow = "%16v  %6v  %8s  %8s  %-5s  %s\n"
+const listRow = "%16v  %6v  %16s  %16s  %-5s  %s\n"
 
 func init() {
 	var query client.Query
-	command := addClientCommand(&cobra.Command{
+	var command *cobra.Command
+	command = addClientCommand(&cobra.Command{
 		Use:   "ls [PREFIX]",
 		Short: "List the catalog",
 		Long: `Lists the items whose names start with PREFIX, whoever owns them. CHECKED is how
-long ago this device was known to be level with the owner. HERE is yes, group
-(another member has it), older (only an older version is here) or no (out of reach).`,
+long ago this device was known to be level with the owner. HERE is yes, group (a
+device of the radio's group has it), older (only an older version is here) or no.`,
 		Example: "  cairn ls block7/\n  cairn ls --near me --search hazard\n  cairn ls --owner me",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
 		if query.Prefix = strings.Join(args, ""); query.Limit < 0 {
 			return badInput(errors.New("--limit cannot be negative"))
 		}
+		query.NotHeld = command.Flags().Changed("held") && !query.HeldOnly
+		query.NotUrgent = command.Flags().Changed("urgent") && !query.UrgentOnly
 		return s.list(query)
 	})
 	flags := command.Flags()
 	addSelectionFlags(flags, &query.Owner, &query.Near, &query.WithinM)
 	flags.StringVar(&query.Search, "search", "", "only items with all these `words` in their name or owner, in any case")
-	flags.BoolVar(&query.HeldOnly, "held", false, "only items whose bytes are on this device")
-	flags.BoolVar(&query.InGroupOnly, "in-group", false, "only items whose bytes are on this device or another member")
-	flags.BoolVar(&query.UrgentOnly, "urgent", false, "only urgent items")
+	flags.BoolVar(&query.HeldOnly, "held", false, "only items whose bytes are on this device; =false for the others")
+	flags.BoolVar(&query.InGroupOnly, "in-group", false, "only items whose bytes are on this device or in the radio's group")
+	flags.BoolVar(&query.UrgentOnly, "urgent", false, "only urgent items; =false for the others")
 	flags.BoolVar(&query.NearestFirst, "nearest", false, "with --near, the nearest first")
 	flags.IntVar(&query.Limit, "limit", 0, "list at most this many")
 }
@@ -72,14 +75,32 @@ func (s *session) list(query client.Query) error {
 	if stop(); last.Behind {
 		fmt.Fprintln(s.log, behindWarning)
 	}
-	if s.asJSON {
-		_, err := fmt.Fprintf(s.out, "\n], \"behind\": %t, \"more\": %t, \"cursor\": %q}\n", last.Behind, last.Next != "", last.Cursor)
-		return err
+	if last.Unplaced > 0 {
+		fmt.Fprintln(s.log, describeUnplaced(last.Unplaced))
 	}
-	if count.Load() == 0 {
+	if s.asJSON {
+		unplaced := ""
+		if query.Near != "" {
+			unplaced = fmt.Sprintf(`"unplaced": %d, `, last.Unplaced)
+		}
+		if _, err := fmt.Fprintf(s.out, "\n], %s\"behind\": %t, \"more\": %t, \"cursor\": %q}\n", unplaced, last.Behind, last.Next != "", last.Cursor); err != nil {
+			return err
+		}
+	}
+	if count.Load() > 0 {
+		return nil
+	}
+	if !s.asJSON {
 		s.explainEmptyList(query)
 	}
+	if last.UnknownOwner {
+		return exitError{exitUnreachable, errors.New(describeUnknown(query.Owner))}
+	}
 	return nil
+}
+
+func describeUnknown(owner string) string {
+	return fmt.Sprintf(`this device has never heard of %q; "cairn status" lists the devices that it has`, owner)
 }
 
 // printJSONRows prints an item a line, so that a large catalog is never all in memory.
@@ -113,18 +134,27 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 		} else if it.HeldVersion != 0 {
 			here = "older"
 		}
-		if it.Displaced {
-			it.Name += "  (has a DISPLACED version)"
-		}
-		if it.Urgent {
-			it.Name += "  (URGENT)"
-		}
-		if it.Revoked {
-			it.Name += "  (may be from a REVOKED device)"
-		}
-		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatAge(it.AgeMs), formatAge(it.CheckedMs), here, asText(it.Owner+"/"+it.Name))
+		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatBound(it.AgeMs, it.AgeAtLeast), formatBound(it.CheckedMs, it.CheckedAtLeast), here, asText(describeItem(it)))
 	}
 	return out.Flush()
+}
+
+// describeItem gives an item's full name, and whatever its reader must not overlook.
+func describeItem(it client.Item) string {
+	text := it.Owner + "/" + it.Name
+	if it.Displaced {
+		text += "  (has a DISPLACED version)"
+	}
+	if it.Urgent {
+		text += "  (URGENT)"
+	}
+	if it.Revoked {
+		text += "  (may be from a REVOKED device)"
+	}
+	if it.Extent != nil {
+		text += fmt.Sprintf("  (covers %s)", it.Extent)
+	}
+	return text
 }
 
 // explainEmptyList catches a prefix that starts with an owner, as get's argument does.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -49,7 +50,11 @@ var (
 	}
 )
 
-func main() { os.Exit(run()) }
+func main() {
+	// Go would end a panic with exitUsage, after which no service manager should restart a node. This makes it SIGABRT.
+	debug.SetTraceback("crash")
+	os.Exit(run())
+}
 
 func run() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"path/filepath"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -85,7 +84,8 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	}
 	var air radio.Radio
 	if o.labRadio != "" {
-		// The lab sets the clock that the store opens with.
+		// The lab sets the clock that the store opens with, and that one runs while the device is off.
+		o.config.ClockStops = false
 		if air, o.config.Skew, err = stream.Dial(o.labRadio, o.config.Identity.Device); err != nil {
 			return err
 		}
@@ -133,11 +133,11 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 }
 
 func openOutbox(dataDir string) (*outbox.Outbox, io.Closer, error) {
-	folder, err := disk.Open(filepath.Join(dataDir, outbox.Folder))
+	folder, err := disk.OpenInside(dataDir, outbox.Folder)
 	if err != nil {
 		return nil, nil, err
 	}
-	queued, err := outbox.Open(folder)
+	queued, err := outbox.Open(disk.LoadNames(folder).Watch(folder))
 	if err != nil {
 		return nil, nil, errors.Join(err, folder.Close())
 	}

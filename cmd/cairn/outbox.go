@@ -17,7 +17,7 @@ func init() {
 	var discard bool
 	command := addClientCommand(&cobra.Command{
 		Use:   "outbox [ID]",
-		Short: "Show the queued writes, which are on this device only",
+		Short: "Show the queued writes, which no other device has confirmed",
 		Long:  "Lists the writes made with --queue that are not yet saved. With ID it prints that write's body.",
 		Args:  cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -29,10 +29,7 @@ func init() {
 			return badInput(errors.New("give the ID of a write, as \"cairn outbox\" lists them"))
 		}
 		if discard {
-			if err := s.Discard(s.ctx, id); err != nil {
-				return err
-			}
-			return s.report(map[string]uint64{"discarded": id}, "Discarded %d. If a try was under way, it may still be saved.", id)
+			return s.discard(id)
 		}
 		body, err := s.QueuedBody(s.ctx, id)
 		if err != nil {
@@ -44,6 +41,18 @@ func init() {
 		return printBody(s.rawOut, body)
 	})
 	command.Flags().BoolVar(&discard, "discard", false, "remove the write from the outbox")
+}
+
+func (s *session) discard(id uint64) error {
+	w, err := s.Withdraw(s.ctx, id)
+	if err != nil {
+		return err
+	}
+	what := fmt.Sprintf("the write of %s to", formatBytes(int64(w.Bytes)))
+	if w.Delete {
+		what = "the deletion of"
+	}
+	return s.report(map[string]any{"discarded": id, "write": w}, "Discarded %d: %s %s/%s, queued %s ago. %s", id, what, w.Owner, w.Name, formatBound(w.AgeMs, w.AgeAtLeast), w.Detail)
 }
 
 func (s *session) listOutbox() error {
@@ -61,7 +70,10 @@ func (s *session) listOutbox() error {
 		if w.Delete {
 			what = "deletion"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s/%s\n", w.ID, formatAge(w.AgeMs), what, w.State, cmp.Or(w.Reason, "-"), w.Owner, w.Name)
+		if w.MayBeSaved {
+			w.State += ", may be saved"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s/%s\n", w.ID, formatBound(w.AgeMs, w.AgeAtLeast), what, w.State, cmp.Or(w.Reason, "-"), w.Owner, w.Name)
 	}
 	return table.Flush()
 }

@@ -2,29 +2,24 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
-	"mime"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/whereabouts"
 )
-
-// firstFixWait lets a device that has just started get its position, which comes once a second.
-const firstFixWait = 3 * time.Second
 
 type putOptions struct {
 	writeFlags
-	place string
+	place, extent string
+	urgencyGiven  func() bool
+	unplaced      unplaced
 }
 
 func init() {
@@ -40,10 +35,12 @@ devices have it. A FOLDER's files become NAME/PATH; unchanged ones are skipped.`
 	}, o.run)
 	flags := command.Flags()
 	o.add(flags)
-	flags.StringVar(&o.Type, "type", "", "the content `type` (default: by the file's extension or first bytes)")
-	flags.StringVar(&o.place, "place", "", "the place that it is about: `LAT,LON`, \"here\" or \"none\" (default: from a photo or GeoJSON)")
+	flags.StringVar(&o.Type, "type", "", "the content `type` (default: as before, or by the file's extension or first bytes)")
+	flags.StringVar(&o.place, "place", "", "the place that it is about: `LAT,LON`, \"here\", \"file\" or \"none\" (default: a photo's or map layer's own, or as before)")
+	flags.StringVar(&o.extent, "extent", "", "the ground that it covers: `SOUTH,WEST,NORTH,EAST` or \"none\" (default: a map layer's own, or as before)")
 	flags.BoolVar(&o.Urgent, "urgent", false, "a hazard: send it to every device ahead of other items (up to 10 KB)")
 	flags.BoolVar(&o.IfAbsent, "if-absent", false, "write only if there is no such item")
+	o.urgencyGiven = func() bool { return flags.Changed("urgent") }
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-version")
 }
 
@@ -52,7 +49,10 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := o.settleContent(s); err != nil {
+	if err := item.CheckGivenType(o.Type); err != nil {
+		return badInput(err)
+	}
+	if err := o.parsePlace(s); err != nil {
 		return err
 	}
 	file := "-"
@@ -70,68 +70,33 @@ func (o *putOptions) run(s *session, args []string) error {
 	}
 	body, err := readBodyArgument(s, args[0], file)
 	if err != nil {
-		return badInput(err)
+		return cmp.Or(s.ctx.Err(), badInput(err))
 	}
+	o.awaitCatalog(s, name)
 	if name, err = s.StoredName(s.ctx, client.Me, name); err != nil {
 		return err
 	}
-	options := o.optionsFor(s, name, file, body)
-	if options.Place != o.Place {
-		fmt.Fprintf(s.log, "Its place is %s, as the file says.\n", options.Place)
+	queued, err := s.Outbox(s.ctx)
+	if err != nil {
+		return err
 	}
+	d := draft{name: name, file: file, body: body, earlier: o.earlier(s, name, queued)}
+	o.complete(&d, o.place != "" || o.extent != "" || o.Type != "")
+	if err := o.nameSubject(s, &d, queued); err != nil {
+		return err
+	}
+	fmt.Fprint(s.log, o.describePlace(&d))
+	o.warn(s, &d)
+	o.unplaced.report(s)
 	stop := s.waiting("Saving " + name)
-	written, err := s.Put(s.ctx, name, body, options)
+	written, err := s.Put(s.ctx, name, body, d.options)
 	stop()
 	return s.reportWrite("Saved", written, err)
 }
 
-// settleContent checks --type and turns --place into degrees.
-func (o *putOptions) settleContent(s *session) error {
-	if err := item.CheckType(o.Type); err != nil {
-		return badInput(err)
-	}
-	switch o.place {
-	case "", "none":
-		return nil
-	case "here":
-		status, known, err := pollUntil(s, firstFixWait, func() (client.Status, bool, error) {
-			status, err := s.Status(s.ctx)
-			return status, status.Place != nil, err
-		}, func(client.Status) string { return "Waiting for a position" })
-		if o.Place = status.Place; err == nil && !known {
-			return fmt.Errorf("%s has no position; give --place LAT,LON", status.Device)
-		}
-		return err
-	}
-	place, err := schema.ParsePlace(o.place)
-	if err != nil {
-		return badInput(fmt.Errorf("--place %w", err))
-	}
-	o.Place = &place
-	return nil
-}
-
-func (o *putOptions) optionsFor(s *session, name, file string, body []byte) client.WriteOptions {
-	options := o.options()
-	byContent, byName := http.DetectContentType(body), cmp.Or(mime.TypeByExtension(filepath.Ext(file)), mime.TypeByExtension(filepath.Ext(name)))
-	if strings.Contains(byContent, "utf-16") {
-		byName = "" // which would claim UTF-8
-	}
-	options.Type = cmp.Or(o.Type, byName, byContent)
-	if o.place != "" {
-		return options
-	}
-	if place, err := whereabouts.Of(body); err != nil {
-		fmt.Fprintf(s.log, "%s gets no place: %v. --place LAT,LON gives it one.\n", name, err)
-	} else if lat, lon := place.Degrees(); place.Known {
-		options.Place = &client.Place{Lat: lat, Lon: lon}
-	}
-	return options
-}
-
 func readBodyArgument(s *session, name, file string) ([]byte, error) {
 	if file != "-" {
-		return readBodyFile(file)
+		return readBodyFile(s.ctx, file)
 	}
 	// "cairn put map.png" is an easy slip, and must not blank the item.
 	_, missing := os.Stat(name)
@@ -149,13 +114,24 @@ func readBodyArgument(s *session, name, file string) ([]byte, error) {
 	return body, err
 }
 
-func readBodyFile(path string) ([]byte, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
+// readBodyFile gives way to an interrupt, even if the file is a pipe or on a card that has stalled.
+func readBodyFile(ctx context.Context, path string) ([]byte, error) {
+	var body []byte
+	done := make(chan error, 1)
+	go func() {
+		file, err := os.Open(path)
+		if err == nil {
+			defer file.Close()
+			body, err = readBody(file, path)
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return body, err
+	case <-ctx.Done():
+		return nil, errInterrupted
 	}
-	defer file.Close()
-	return readBody(file, path)
 }
 
 func readBody(r io.Reader, what string) ([]byte, error) {

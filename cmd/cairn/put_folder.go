@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -47,9 +46,11 @@ func (o *putOptions) putFolder(s *session, prefix, folder string) error {
 	}
 	files, err := o.listFolder(s, prefix, folder)
 	if err != nil {
-		return badInput(fmt.Errorf("nothing was saved:\n%w", err))
+		return cmp.Or(s.ctx.Err(), badInput(fmt.Errorf("nothing was saved:\n%w", err)))
 	}
+	o.awaitCatalog(s, files[0].Name)
 	failure := o.saveFiles(s, files)
+	o.unplaced.report(s)
 	counts := map[string]int{}
 	for _, f := range files {
 		counts[f.Outcome]++
@@ -90,7 +91,7 @@ func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*fol
 			fmt.Fprintf(s.log, "Skipped %s, which is neither a file nor a link to one.\n", file)
 			return nil
 		}
-		body, err := readBodyFile(file)
+		body, err := readBodyFile(s.ctx, file)
 		if bad := item.CheckName(prefix + path); bad != nil {
 			err = fmt.Errorf("%q: %w", file, bad)
 		}
@@ -139,23 +140,20 @@ func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 }
 
 func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedWrite) error {
-	body, err := readBodyFile(f.File)
+	body, err := readBodyFile(s.ctx, f.File)
 	if err != nil {
 		return err
 	}
 	if f.Name, err = s.StoredName(s.ctx, client.Me, f.Name); err != nil {
 		return err
 	}
-	options := o.optionsFor(s, f.Name, f.File, body)
-	// A write in the outbox would replace the saved version, however equal that is.
-	if !slices.ContainsFunc(queued, func(q client.QueuedWrite) bool { return q.Name == f.Name }) {
-		old, err := s.Get(s.ctx, client.Me, f.Name, client.ReadOptions{Wait: client.NoWait})
-		if err == nil && bytes.Equal(old.Body, body) && old.Type == options.Type && old.Urgent == options.Urgent && samePlace(old.Place, options.Place) {
-			f.Owner, f.Version, f.Outcome = old.Owner, old.Version, "unchanged"
-			return nil
-		}
+	d := draft{name: f.Name, file: f.File, body: body, earlier: o.earlier(s, f.Name, queued)}
+	o.complete(&d, true)
+	if o.warn(s, &d); d.changesNothing() {
+		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
+		return nil
 	}
-	written, err := s.Put(s.ctx, f.Name, body, options)
+	written, err := s.Put(s.ctx, f.Name, body, d.options)
 	if err != nil {
 		return err
 	}
@@ -163,11 +161,4 @@ func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedW
 		f.Outcome = "queued"
 	}
 	return nil
-}
-
-func samePlace(a, b *client.Place) bool {
-	if a == nil || b == nil {
-		return a == b
-	}
-	return item.PlaceAt(a.Lat, a.Lon) == item.PlaceAt(b.Lat, b.Lon)
 }

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
@@ -10,21 +12,40 @@ func init() {
 	var o planFlags
 	command := addClientCommand(&cobra.Command{
 		Use:   "ready [PREFIX]",
-		Short: "Say how much of a place or prefix the group could read if it left now",
-		Long: `Counts the selected items that are on this device, on another member, and out of
-reach, and exits 3 unless there are some and the group has all. It fetches nothing:
-"cairn next" and "cairn keep" do.`,
+		Short: "Say how much of a place or prefix the crew could read if it left now",
+		Long: `Counts the selected items that are on this device or on a member of its crew that
+answers now, and exits 3 unless there are some and the crew has all. "cairn crew" says
+who the crew is; without one only this device counts. It fetches nothing: "cairn next"
+and "cairn keep" do.`,
 		Example: "  cairn ready block7/\n  cairn ready --near 53.54,9.98 --wait 2m",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
 		o.selects(args)
-		return s.await(o.Selection, o.wait, true, groupReady, func(ready client.Readiness) error {
-			verdict := "NOT READY"
-			if groupReady(ready) {
-				verdict = "Ready"
-			}
-			return s.report(ready, "%s: %s", verdict, describeReadiness(ready))
-		})
+		return s.ready(o.Selection, time.Duration(o.wait))
 	})
-	o.add(command.Flags(), "the group has them all")
+	o.add(command.Flags(), "the crew has them all")
+}
+
+func (s *session) ready(selection client.Selection, wait time.Duration) error {
+	r, ready, err := pollUntil(s, wait, func() (client.Readiness, bool, error) {
+		r, err := s.Ready(s.ctx, selection)
+		return r, r.Ready, err
+	}, describeReadiness)
+	verdict := "NOT READY"
+	if ready {
+		verdict = "Ready"
+	}
+	if err == nil {
+		err = s.report(r, "%s: %s", verdict, describeReadiness(r))
+	}
+	if err != nil {
+		return err
+	}
+	switch s.qualify(r, true); {
+	case r.Items == 0:
+		return exitError{exitUnreachable, errNoMatch}
+	case !ready:
+		return s.nameMissing(r)
+	}
+	return nil
 }

@@ -1,34 +1,45 @@
 package main
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"os"
-	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/archive"
 )
 
 type restoreOptions struct {
 	client.Filter
-	overwrite bool
-	wait      waitFlag
+	overwrite, vouch bool
+	wait             waitFlag
 }
+
+// What became of an item.
+const (
+	restoreSaved = "saved"
+	oneHolder    = "unconfirmed" // it is back, but perhaps on this device only
+	unchanged    = "unchanged"
+	exists       = "exists"      // it has another version, which can be read
+	unreachable  = "unreachable" // it has another version, which cannot
+	noFile       = "no-file"
+	restoreFails = "failed"
+	notTried     = "not-tried"
+)
 
 // restored is one item of an index, and what became of it.
 type restored struct {
 	client.Written
-	Outcome string `json:"outcome"` // saved, exists, unchanged, no-file, failed or not-tried
-	entry   archive.Entry
-	body    []byte
+	Outcome string `json:"outcome"`
+	Changed bool   `json:"file_changed,omitempty"` // since it was unpacked
+	Vouched bool   `json:"vouched,omitempty"`      // a revoked key had signed it, and its new version is not flagged
+
+	exported  uint64 // its version in the index
+	indexAt   int
+	givenBack bool // as its owner signed it
 }
 
 func init() {
@@ -36,9 +47,12 @@ func init() {
 	command := addClientCommand(&cobra.Command{
 		Use:   "restore DIR",
 		Short: "Save the files of an unpacked export again",
-		Long: `Saves files that "cairn unpack" wrote as new versions of this device's items, with
-their names, types and places. It brings back items that are deleted or unknown,
-and leaves those that exist alone. To leave an item out, delete its file.`,
+		Long: `Brings back this device's items from the files that "cairn unpack" wrote, if they
+are deleted, unknown, or lost with all their holders. They keep their types, places,
+ages, urgency and follow-ups. To leave an item out, delete its file.
+
+It leaves alone, and names, the items that have another version. It exits 3 if
+such a version is out of reach, since the item then cannot be read.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -46,6 +60,7 @@ and leaves those that exist alone. To leave an item out, delete its file.`,
 	flags.StringVar(&o.Owner, "owner", client.Me, "whose items to save as this `device`'s own")
 	flags.StringVar(&o.Prefix, "prefix", "", "only items whose names start so")
 	flags.BoolVar(&o.overwrite, "overwrite", false, "also write over items that exist, even if they are newer")
+	flags.BoolVar(&o.vouch, "vouch", false, "also sign unchanged items again that are flagged as revoked, which clears the flag")
 	flags.Var(&o.wait, "wait", "how long each try waits for a second device")
 }
 
@@ -57,102 +72,63 @@ func (o *restoreOptions) run(s *session, args []string) error {
 	if o.Owner == client.Me {
 		o.Owner = status.Device
 	}
-	items, err := o.readFolder(args[0], status.Device)
+	root, err := os.OpenRoot(args[0])
 	if err != nil {
-		return badInput(fmt.Errorf("nothing was saved: %w", err))
+		return badInput(fmt.Errorf("nothing was saved: %w; name a folder that \"cairn unpack\" wrote", err))
 	}
-	failure := o.saveAll(s, items)
-	counts := map[string]int{}
-	for _, it := range items {
-		if counts[it.Outcome]++; it.Outcome == "saved" && !s.asJSON {
-			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
-		}
+	defer root.Close()
+	stop := s.waiting("Reading the folder")
+	folder, err := openUnpacked(s.ctx, root, o.Filter)
+	if stop(); err != nil {
+		return cmp.Or(s.ctx.Err(), badInput(fmt.Errorf("nothing was saved: %w", err)))
 	}
-	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n",
-		formatCount(len(items), "item"), counts["saved"], counts["unchanged"], counts["no-file"], counts["failed"]+counts["not-tried"])
-	if counts["exists"] > 0 {
-		fmt.Fprintf(s.log, "NOT restored: %s with another version in the catalog; --overwrite writes over those.\n", formatCount(counts["exists"], "item"))
+	for _, it := range folder.items {
+		it.Owner = status.Device
 	}
+	failure := (&restorer{restoreOptions: o, session: s, folder: folder, device: status}).restore()
+	failure = cmp.Or(failure, reportRestored(s, folder))
 	if s.asJSON {
-		return errors.Join(failure, printJSON(s.out, map[string]any{"items": items}))
+		return errors.Join(failure, printJSON(s.out, map[string]any{"items": folder.items, "other_owners": folder.others}))
 	}
 	return failure
 }
 
-// readFolder reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
-func (o *restoreOptions) readFolder(dir, device string) (items []*restored, _ error) {
-	folder, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil, fmt.Errorf("%w; name a folder that \"cairn unpack\" wrote", err)
-	}
-	defer folder.Close()
-	index, err := archive.ReadIndex(folder)
-	if err != nil {
-		return nil, fmt.Errorf("%s is no folder as \"cairn unpack\" wrote it: %w", dir, err)
-	}
-	chosen, owners := map[string]archive.Entry{}, map[string]bool{}
-	for _, e := range index {
-		if !e.Deleted && hasPrefix(e.Name, o.Prefix) {
-			if owners[e.Owner] = true; e.Owner == o.Owner && e.Version >= chosen[e.Name].Version {
-				chosen[e.Name] = e
-			}
+// reportRestored accounts for all that is in the folder. It fails if an item is left that cannot be read.
+func reportRestored(s *session, folder *unpacked) error {
+	names := map[string][]string{}
+	var changed, vouched []string
+	for _, it := range folder.items {
+		if names[it.Outcome] = append(names[it.Outcome], it.Name); it.Outcome == restoreSaved && !s.asJSON {
+			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
+		}
+		if it.Outcome == restoreSaved && it.Changed {
+			changed = append(changed, it.Name)
+		}
+		if it.Vouched {
+			vouched = append(vouched, it.Name)
 		}
 	}
-	if len(chosen) == 0 {
-		return nil, fmt.Errorf("%s has no such item of %s; --owner can be one of %q", dir, o.Owner, slices.Sorted(maps.Keys(owners)))
-	}
-	for _, name := range slices.Sorted(maps.Keys(chosen)) {
-		it := &restored{Written: client.Written{Owner: device, Name: name}, Outcome: "not-tried", entry: chosen[name]}
-		if err := it.read(folder); err != nil {
-			return nil, err
+	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
+		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists]))
+	say := func(names []string, format string) {
+		if len(names) > 0 {
+			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
 		}
-		items = append(items, it)
 	}
-	return items, nil
-}
-
-func (it *restored) read(folder *os.Root) error {
-	file, err := folder.Open(it.entry.File)
-	if errors.Is(err, fs.ErrNotExist) {
-		it.Outcome = "no-file"
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("the file of %s: %w", it.Name, err)
+	say(names[oneHolder], "Back, but perhaps on this device only: %s, %s.")
+	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
+	say(names[noFile], "NOT restored: %s without a file: %s.")
+	say(changed, "Saved with the export's age, though the file has changed since: %s, %s.")
+	say(vouched, "Signed by a revoked key in the export, and now by this device, so no longer flagged: %s, %s. Check that the finder wrote none.")
+	if len(folder.others) > 0 {
+		fmt.Fprintf(s.log, "NOT restored: the items of %s. Restore those on their own devices, or here with --owner.\n", firstFew(folder.otherOwners()))
 	}
-	defer file.Close()
-	it.body, err = readBody(file, it.entry.File)
-	return err
-}
-
-func (o *restoreOptions) saveAll(s *session, items []*restored) (err error) {
-	var done atomic.Int64
-	defer showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d of %d items", done.Load(), len(items)) })()
-	for _, it := range items {
-		if done.Add(1); it.Outcome == "no-file" {
-			continue
-		}
-		if it.Outcome, err = o.save(s, it); err != nil {
-			return fmt.Errorf("%s: %w\nRepeat the command to go on from there", it.Name, err)
-		}
+	if folder.unsigned && len(names[restoreSaved]) > 0 {
+		fmt.Fprintln(s.log, "An earlier release unpacked this folder, and did not note which items are urgent. Unpacking the export again keeps that.")
+	}
+	if lost := names[unreachable]; len(lost) > 0 {
+		return exitError{exitUnreachable, fmt.Errorf("NOT restored: %s with another version, which is out of reach: %s\n"+
+			"If it is lost for good, --overwrite puts the export's in its place", formatCount(len(lost), "item"), firstFew(lost))}
 	}
 	return nil
-}
-
-func (o *restoreOptions) save(s *session, it *restored) (outcome string, _ error) {
-	options := client.WriteOptions{Type: it.entry.Type, Place: it.entry.Place, IfAbsent: !o.overwrite, Wait: o.wait.option()}
-	old, err := s.Get(s.ctx, client.Me, it.Name, client.ReadOptions{Wait: client.NoWait})
-	if err == nil && old.Name == it.Name && bytes.Equal(old.Body, it.body) && old.Type == options.Type && samePlace(old.Place, options.Place) {
-		if !old.Revoked {
-			return "unchanged", nil
-		}
-		options.IfAbsent, options.IfVersion = false, old.Version // signing it again loses nothing, and clears its flag
-	}
-	written, err := s.Put(s.ctx, it.Name, it.body, options)
-	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Kind == schema.ConditionFailed {
-		return "exists", nil
-	} else if err != nil {
-		return "failed", err
-	}
-	it.Written = written
-	return "saved", nil
 }

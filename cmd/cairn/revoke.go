@@ -13,9 +13,12 @@ func init() {
 	command := &cobra.Command{
 		Use:   "revoke [DEVICE...] --incident DIR --out FILE",
 		Short: "Shut out lost devices",
-		Long: `Revokes the present key of each DEVICE, for good, and writes all that has been
-revoked so far to FILE. This works offline. Give FILE to "cairn import" on any
-one device, which tells the others. With no DEVICE it only writes FILE again.
+		Long: `Revokes each DEVICE, for good, and writes all that has been revoked so far to
+FILE. This works offline. Give FILE to "cairn import" on any one device, which
+tells the others. With no DEVICE it only writes FILE again.
+
+A replacement has the lost device's name, so name it with its generation, as
+in crew1-ada/2.
 
 FILE holds the new radio key, so keep it as secret as an identity file.`,
 		Example: "  cairn revoke crew1-ada --incident incident --out lost.revocation",

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -9,18 +13,22 @@ import (
 	"github.com/spf13/pflag"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 )
+
+var errNoMatch = errors.New("this device knows of no such item; PREFIX is the start of a name, without the owner")
 
 func addSelectionFlags(flags *pflag.FlagSet, owner, near *string, withinM *float64) {
 	flags.StringVar(owner, "owner", "", "only this `device`'s items; \"me\" is the one asked")
-	flags.StringVar(near, "near", "", "only items about places near `LAT,LON`, or \"me\"")
+	flags.StringVar(near, "near", "", "only items whose place or extent is near `LAT,LON`, or \"me\"")
 	flags.Float64Var(withinM, "within", 0, "how near, in `metres` (default 250)")
 }
 
 // planFlags are shared by keep, next and ready.
 type planFlags struct {
 	client.Selection
-	wait waitFlag
+	wait    waitFlag
+	emptyOK bool
 }
 
 func (p *planFlags) add(flags *pflag.FlagSet, waitsFor string) {
@@ -34,56 +42,108 @@ func (p *planFlags) selects(args []string) bool {
 	return len(args) > 0 || p.Selection != client.Selection{}
 }
 
-func hereAll(r client.Readiness) bool { return r.HeldItems == r.Items }
+// addEmptyOK is for the commands that give a plan.
+func (p *planFlags) addEmptyOK(flags *pflag.FlagSet) {
+	flags.BoolVar(&p.emptyOK, "empty-ok", false, "succeed although no item matches yet, for the sake of those to come")
+}
 
-// groupReady is false for an empty selection, so that a mistyped prefix does not send a crew off.
-func groupReady(r client.Readiness) bool { return r.Ready && r.Items > 0 }
+// toGive returns the selection for a new plan. One that is waited for may match only once its news has come.
+func (p *planFlags) toGive() client.Selection {
+	selection := p.Selection
+	selection.EmptyOK = p.emptyOK || p.wait > 0
+	return selection
+}
 
-// await polls a selection's readiness, and has show print the last.
-func (s *session) await(selection client.Selection, wait waitFlag, mustBeDone bool, done func(client.Readiness) bool, show func(client.Readiness) error) error {
-	ready, complete, err := pollUntil(s, time.Duration(wait), func() (client.Readiness, bool, error) {
-		ready, err := s.Ready(s.ctx, selection)
-		return ready, done(ready), err
-	}, describeReadiness)
+func hereAll(r client.Readiness) bool { return r.Items > 0 && r.HeldItems == r.Items }
+
+func crewReady(r client.Readiness) bool { return r.Ready }
+
+func eachHasAll(r client.Readiness) bool {
+	return hereAll(r) && !slices.ContainsFunc(r.Crew, func(h client.Holder) bool { return h.HeldItems < r.Items })
+}
+
+// awaitPlan shows how far a plan that has just been given has come, once it is done or the wait is over.
+func (s *session) awaitPlan(verb string, given client.Plan, o planFlags, list func(context.Context) ([]client.Plan, error), done func(client.Readiness) bool) error {
+	p, complete, err := given, false, error(nil)
+	if o.wait > 0 {
+		p, complete, err = pollUntil(s, time.Duration(o.wait), func() (client.Plan, bool, error) {
+			plans, err := list(s.ctx)
+			for _, p := range plans {
+				if p.Group == given.Group && describeSelection(p) == describeSelection(given) { // its ID changes with the crew
+					return p, done(p.Readiness) && !(p.Behind && s.hearsOthers()), nil
+				}
+			}
+			return given, false, cmp.Or[error](err, exitError{exitUnreachable, errors.New("it has ended, or somebody has stopped it")})
+		}, func(p client.Plan) string { return describeReadiness(p.Readiness) })
+	}
 	if err == nil {
-		err = show(ready)
+		err = s.report(p, "%s %s: %s", verb, describePlan(p), describeReadiness(p.Readiness))
 	}
 	if err != nil {
 		return err
 	}
-	if ready.Behind {
-		fmt.Fprintln(s.log, behindWarning)
-	}
-	if ready.Items == 0 {
-		fmt.Fprintln(s.log, "This device knows of no such item yet. PREFIX is the start of a name, without the owner.")
-	}
-	if !complete && mustBeDone {
-		return fmt.Errorf("some of it may be %w for now", client.ErrUnreachable)
+	s.qualify(p.Readiness, p.Group)
+	switch {
+	case p.Items == 0 && (o.wait > 0 || !o.emptyOK && s.knowsItems()):
+		return exitError{exitUnreachable, fmt.Errorf("%w\nIt stands for items to come: --stop ends it, and --empty-ok says that this is meant", errNoMatch)}
+	case o.wait > 0 && !complete:
+		return s.nameMissing(p.Readiness)
 	}
 	return nil
 }
 
-// awaitPlan is await for a plan that has just been given.
-func (s *session) awaitPlan(verb string, p client.Plan, wait waitFlag, done func(client.Readiness) bool) error {
-	selection := client.Selection{Filter: client.Filter{Prefix: p.Prefix, Owner: p.Owner}, WithinM: p.WithinM}
-	if p.Near != nil {
-		selection.Near = p.Near.String() // "me" may move meanwhile
+// knowsItems is false for a device that is yet to be loaded, where no selection can be told from a mistyped one.
+func (s *session) knowsItems() bool {
+	status, err := s.Status(s.ctx)
+	return err != nil || status.Storage.Items > 0
+}
+
+// hearsOthers tells a device that is catching up from a lone one, which has no more news to wait for.
+func (s *session) hearsOthers() bool {
+	status, err := s.Status(s.ctx)
+	return err != nil || status.Hearing == schema.HearingNeighbours || status.Hearing == schema.HearingOneWay
+}
+
+// qualify says what a count leaves out, and whose copies it takes in.
+func (s *session) qualify(r client.Readiness, ofCrew bool) {
+	if ofCrew && !s.asJSON {
+		fmt.Fprintln(s.out, describeHolders(r.Crew))
 	}
-	return s.await(selection, wait, wait > 0, done, func(ready client.Readiness) error {
-		p.Readiness = ready
-		return s.report(p, "%s %s: %s", verb, describePlan(p), describeReadiness(ready))
-	})
+	if r.Behind {
+		fmt.Fprintln(s.log, behindWarning)
+	}
+}
+
+// nameMissing returns the error for a selection that is not all held.
+func (s *session) nameMissing(r client.Readiness) error {
+	for _, it := range r.Missing {
+		fmt.Fprintln(s.log, "Missing:", describeItem(it))
+	}
+	if more := r.Items - r.GroupItems - len(r.Missing); more > 0 {
+		fmt.Fprintf(s.log, "Missing: %d more\n", more)
+	}
+	return fmt.Errorf("some of it may be %w for now", client.ErrUnreachable)
 }
 
 func describeReadiness(r client.Readiness) string {
 	text := fmt.Sprintf("%d of %s here, %s of %s", r.HeldItems, formatCount(r.Items, "item"), formatBytes(r.HeldBytes), formatBytes(r.Bytes))
-	if r.HeldItems < r.Items {
-		text += fmt.Sprintf("; %d more in the group, %d out of reach", r.GroupItems-r.HeldItems, r.Items-r.GroupItems)
+	if r.Items == 0 {
+		text = "NO ITEM MATCHES"
+	}
+	if r.HeldItems < r.Items && len(r.Crew) > 1 {
+		text += fmt.Sprintf("; %d more with the crew, %d missing", r.GroupItems-r.HeldItems, r.Items-r.GroupItems)
+	}
+	if r.Unplaced > 0 {
+		text += "; " + describeUnplaced(r.Unplaced)
 	}
 	return text
 }
 
-func describePlan(p client.Plan) string {
+func describeUnplaced(count int) string {
+	return fmt.Sprintf("NOT COUNTED: %s with no place", formatCount(count, "item"))
+}
+
+func describeSelection(p client.Plan) string {
 	text := "all"
 	if p.Prefix != "" || p.Owner == "" && p.Near == nil {
 		text = fmt.Sprintf("%q", p.Prefix)
@@ -92,12 +152,17 @@ func describePlan(p client.Plan) string {
 		text += " of " + p.Owner
 	}
 	if p.Near != nil {
-		text += fmt.Sprintf(" within %.0f m of %s", p.WithinM, p.Near)
+		text += fmt.Sprintf(" within %g m of %s", p.WithinM, p.Near)
 	}
+	return text
+}
+
+func describePlan(p client.Plan) string {
+	text := describeSelection(p)
 	if p.ExpiresMs > 0 {
 		return text + " for " + formatAge(p.ExpiresMs)
 	}
-	if p.Group {
+	if p.Group && len(p.Crew) > 0 {
 		text += " on every member"
 	}
 	return text

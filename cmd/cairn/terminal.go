@@ -88,6 +88,14 @@ func formatAge(ms int64) string {
 	}
 }
 
+// formatBound is formatAge for a time that may be only a lower bound.
+func formatBound(ms int64, atLeast bool) string {
+	if atLeast {
+		return "at least " + formatAge(ms)
+	}
+	return formatAge(ms)
+}
+
 func formatCount(n int, noun string) string {
 	if n != 1 {
 		noun += "s"

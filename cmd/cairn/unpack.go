@@ -1,9 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,6 +20,12 @@ type unpackOptions struct {
 	asJSON        bool
 }
 
+type unpackResult struct {
+	archive.Unpacked
+	MayLack      []archive.Gap `json:"may_lack"`
+	NeverHeardOf []string      `json:"never_heard_of,omitempty"` // known only with --incident
+}
+
 func init() {
 	var o unpackOptions
 	command := &cobra.Command{
@@ -24,13 +33,14 @@ func init() {
 		Short: "Turn an export into ordinary files, with an index",
 		Long: `Writes each item of an export as a file under DIR/items, and lists them all in
 DIR/index.csv and DIR/index.json. DIR must be new. It needs no device and no key.
-It exits 1 if any version is damaged. "cairn restore" saves such files again.`,
+It says what the export may lack, and notes that in DIR/lacks.txt. It exits 1 if
+any version is damaged. "cairn restore" saves such files again.`,
 		Example: "  cairn unpack shift1.cairn --out shift1 --incident incident",
 		Args:    cobra.ExactArgs(1),
 		RunE:    o.run,
 	}
 	command.Flags().StringVar(&o.out, "out", "", "the `folder` to make")
-	command.Flags().StringVar(&o.incident, "incident", "", "the incident's `folder`, to check signatures and mark revoked devices' versions")
+	command.Flags().StringVar(&o.incident, "incident", "", "the incident's `folder`, to check signatures, mark revoked devices' versions and name devices never heard of")
 	command.Flags().BoolVar(&o.asJSON, "json", false, "print JSON")
 	cobra.CheckErr(command.MarkFlagRequired("out"))
 	rootCommand.AddCommand(command)
@@ -44,7 +54,11 @@ func (o *unpackOptions) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 	}
+	s.log = textWriter{s.rawLog}
 	unpacked, err := o.unpack(&s, args[0], incident)
+	if err != nil && unpacked.Files+unpacked.Deletions > 0 {
+		err = errors.Join(err, o.writeLacks(fmt.Sprintf("This is only part of the export. Unpacking stopped: %v.", err)))
+	}
 	if errors.Is(err, archive.ErrBadFile) {
 		return badInput(err)
 	} else if err != nil {
@@ -53,11 +67,46 @@ func (o *unpackOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if incident == nil {
 		fmt.Fprintln(s.rawLog, "Signatures were not checked; --incident does that.")
 	}
-	err = s.report(unpacked, "Unpacked %s and %s into %s", formatCount(unpacked.Files, "file"), formatCount(unpacked.Deletions, "deletion"), o.out)
+	result := unpackResult{Unpacked: unpacked, MayLack: ownersIn(unpacked.Exports)}
+	err = o.noteGaps(&s, &result)
+	err = cmp.Or(err, s.report(result, "Unpacked %s and %s into %s", formatCount(unpacked.Files, "file"), formatCount(unpacked.Deletions, "deletion"), o.out))
 	if unpacked.Refused > 0 {
 		return refusedVersions(unpacked.Refused, unpacked.Reasons)
 	}
 	return err
+}
+
+// noteGaps leaves what it says in the folder too, for whoever opens that later.
+func (o *unpackOptions) noteGaps(s *session, result *unpackResult) error {
+	sentences := gapSentences(result.Exports...)
+	if result.Untold > 0 {
+		sentences = append(sentences, untoldGaps)
+	} else if o.incident != "" {
+		enrolled, err := identity.Enrolled(o.incident)
+		if err != nil {
+			return err
+		}
+		result.NeverHeardOf = slices.DeleteFunc(enrolled, func(device string) bool {
+			return slices.ContainsFunc(result.Exports, func(gaps archive.Gaps) bool { return gaps.AccountsFor(device) })
+		})
+	}
+	if len(result.NeverHeardOf) > 0 {
+		sentences = append(sentences, fmt.Sprintf("It has nothing of enrolled devices that its device never heard of: %s.", firstFew(result.NeverHeardOf)))
+	}
+	for _, sentence := range sentences {
+		fmt.Fprintln(s.log, sentence)
+	}
+	if result.Refused > 0 && result.Files+result.Deletions > 0 { // the command's error says it too
+		sentences = append(sentences, fmt.Sprintf("NOT in this folder: %s. %s", formatCount(result.Refused, "damaged version"), strings.Join(result.Reasons, "; ")))
+	}
+	if len(sentences) == 0 {
+		return nil
+	}
+	return o.writeLacks(sentences...)
+}
+
+func (o *unpackOptions) writeLacks(sentences ...string) error {
+	return os.WriteFile(filepath.Join(o.out, "lacks.txt"), []byte(asText(strings.Join(sentences, "\n"))+"\n"), 0o600)
 }
 
 func (o *unpackOptions) unpack(s *session, path string, incident *identity.Incident) (none archive.Unpacked, _ error) {

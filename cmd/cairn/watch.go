@@ -20,6 +20,11 @@ func init() {
 		Args:  cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
 		filter.Prefix = strings.Join(args, "")
+		for page := range s.List(s.ctx, client.Query{Filter: filter, Limit: 1}) { // Watch reports any error
+			if page.UnknownOwner {
+				fmt.Fprintln(s.log, "Nothing may come:", describeUnknown(filter.Owner))
+			}
+		}
 		if isTerminal(s.rawLog) {
 			fmt.Fprintln(s.log, "Watching; Ctrl-C ends it.")
 		}
@@ -45,10 +50,10 @@ func (s *session) printEvent(event client.Event) (err error) {
 		err = json.NewEncoder(s.out).Encode(event)
 	case event.Item == nil:
 		_, err = fmt.Fprintln(s.out, "reset    changes may have been missed: list again")
-	case event.Urgent:
-		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s/%s  (URGENT)\n", event.Kind, event.Version, event.Owner, event.Name)
+	case event.AgeAtLeast:
+		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s  (%s old)\n", event.Kind, event.Version, describeItem(*event.Item), formatBound(event.AgeMs, true))
 	default:
-		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s/%s\n", event.Kind, event.Version, event.Owner, event.Name)
+		_, err = fmt.Fprintf(s.out, "%-7s  %d  %s\n", event.Kind, event.Version, describeItem(*event.Item))
 	}
 	return err
 }

@@ -68,7 +68,7 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 		return errors.Join(s.report(written, "%s", describeWrite(done, written)), err)
 	case written.Queued != nil && written.Queued.State == schema.StateRefused:
 		kind := client.ErrNotSaved
-		if written.Queued.Reason == "superseded" {
+		if written.Queued.MayBeSaved {
 			kind = client.ErrUnconfirmed
 		}
 		return s.failedOn(written.Owner, written.Name, &client.Error{Kind: kind, Reason: written.Queued.Reason, Detail: written.Queued.Detail})
@@ -90,6 +90,9 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 func describeWrite(done string, written client.Written) string {
 	if written.Dropped {
 		return fmt.Sprintf("Removed %s/%s from the outbox; it was never published", written.Owner, written.Name)
+	}
+	if written.Queued != nil && written.Queued.MayBeSaved {
+		return fmt.Sprintf("Queued %s/%s UNCONFIRMED: another device may have it, and this one keeps trying", written.Owner, written.Name)
 	}
 	if written.Queued != nil {
 		return fmt.Sprintf("Queued %s/%s ON THIS DEVICE ONLY, until a neighbour appears", written.Owner, written.Name)

@@ -1,9 +1,9 @@
 // Package air decides when a device may use the channel. It holds all of the rules:
 //
-//   - Time is cut into periods that neighbours share. Each begins with a quiet window, in which no bulk is sent (clock.go).
+//   - Time is cut into periods that neighbours share. Each begins with a window in which bulk pauses (clock.go, hush.go).
 //   - Of those who would be heard by the same devices, only the one with the highest grade sends bulk (turn.go).
-//   - A device that does not get the air that it needs says so, and lower grades within two hops sit out (shortage.go).
-//   - A write is refused if those that have been begun within earshot leave no time for it (booking.go).
+//   - Writes, repairs and news state their needs: so many frames by such a time. A write that cannot be met is refused (need.go).
+//   - Copies nearby leave a need that is behind as many frames as it asks for (tell.go).
 //   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
 package air
 
@@ -28,13 +28,15 @@ type Scheduler struct {
 	frameTime  time.Duration // of a full frame on an idle channel
 	rate       int
 	neighbours int
+	apart      bool // all neighbours are members
 
 	clock     clock
 	queue     queue
 	load      load
 	turn      turn
-	shortages shortages
-	bookings  bookings
+	own       []Need
+	writing   int // the frames that all of this device's writes need
+	told      told
 	allowance float64 // bytes of lists that may be sent
 	allowedAt time.Duration
 	talkPaid  time.Duration // when the share of talk will have made up for what was sent
@@ -44,8 +46,9 @@ type Scheduler struct {
 func New(now time.Duration, self item.DeviceID, bitsPerSecond int, plain bool, random *rand.Rand) *Scheduler {
 	s := &Scheduler{self: self, rand: random, plain: plain, allowedAt: now}
 	s.clock.ahead = wire.Between(random, 0, shortestPeriod) - now
-	s.queue.fastest = tick
+	s.queue.fastest, s.told.passAt = tick, wire.Never
 	s.load.activeAt, s.turn.sentAt, s.turn.silenced.at = wire.LongAgo, wire.LongAgo, wire.LongAgo
+	s.clock.intrudedAt = wire.LongAgo
 	s.Measure(bitsPerSecond, 0)
 	return s
 }
@@ -56,12 +59,15 @@ func (s *Scheduler) Measure(bitsPerSecond, neighbours int) {
 	s.clock.fit(s.frameTime)
 }
 
+// SetApart says whether the group is on its own.
+func (s *Scheduler) SetApart(apart bool) { s.apart = apart }
+
 // FrameTime is how long a full frame takes on an idle channel.
 func (s *Scheduler) FrameTime() time.Duration { return s.frameTime }
 
 // Describe gives the state for a person.
 func (s *Scheduler) Describe(now time.Duration) string {
-	return fmt.Sprintf("period %d of %v, quiet %t; %d frames queued, %v each; price %d; speaking %t at %d, against %v; sitting out below %d",
+	return fmt.Sprintf("period %d of %v, quiet %t; %d frames queued, %v each; price %d; speaking %t at %d, against %v; needs %v, and copies make room for %v",
 		s.clock.number(now), s.clock.period, s.Quiet(now), s.queue.frames, s.queue.pace, s.Price(now),
-		s.Speaking(now), s.turn.grade, s.turn.speakers, s.shortages.heard.at(now))
+		s.Speaking(now), s.turn.grade, s.turn.speakers, s.own, max(s.reserved(now, Copy)-now, 0))
 }

@@ -15,8 +15,8 @@ const (
 	savings = 2 * wire.MaxFrameBytes
 	// newsFrames is how much of the radio's queue a backlog of news may fill.
 	newsFrames = 5
-	// While repairs are pressed, lists get one part in pressedPart of their share, since few copies can go.
-	pressedPart = 4
+	// While needs fill the channel, lists get one part in pressedPart of their share, since few copies can go.
+	pressedPart = 16
 
 	// A device can save up its part of talkShare for talkSavings, and is never silenced for longer than longestSilence.
 	talkShare      = 0.15
@@ -29,7 +29,7 @@ const (
 // Allowance returns how many bytes of lists may be sent now. It is negative after too many.
 func (s *Scheduler) Allowance(now time.Duration) int {
 	perSecond := listShare * float64(s.rate) / 8 / float64(s.neighbours+unheard)
-	if s.Shortage(now) >= Pressed {
+	if s.Full(now) {
 		perSecond /= pressedPart
 	}
 	s.allowance, s.allowedAt = min(s.allowance+perSecond*(now-s.allowedAt).Seconds(), savings), now
@@ -57,5 +57,10 @@ func (s *Scheduler) Patience(now time.Duration) time.Duration {
 	return 2 * pace * (pace / s.frameTime)
 }
 
-// NewsRoom returns how many frames of news may be queued now.
-func (s *Scheduler) NewsRoom() int { return max(newsFrames-s.queue.frames, 0) }
+// NewsRoom returns how many frames of news may be queued now, and when more may. A backlog is bulk, and waits out the window.
+func (s *Scheduler) NewsRoom(now time.Duration) (frames int, again time.Duration) {
+	if s.Quiet(now) {
+		return max(1-s.queue.frames, 0), s.clock.began(now) + s.clock.window
+	}
+	return max(newsFrames-s.queue.frames, 0), wire.Never
+}

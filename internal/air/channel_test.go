@@ -9,13 +9,14 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-const rate = 2_000_000
+const rate, piecesEach = 2_000_000, 60
 
 // station is a device with endless transfers of one grade to send, or none.
 type station struct {
 	*Scheduler
 	grade Grade
-	left  int // pieces of the present transfer
+	left  int  // pieces of the present transfer
+	once  bool // it stops after that
 	queue []frame
 	out   wire.Outbox
 	sent  int
@@ -65,7 +66,7 @@ func (c *channel) beacon(from int, wait time.Duration) {
 	c.now += wait
 	for to, s := range c.stations {
 		if r := wire.NewReader(w); to != from && c.inRange(from, to) {
-			s.ReadBeacon(c.now, &r)
+			s.ReadBeacon(c.now, c.stations[from].self, &r)
 		}
 	}
 }
@@ -96,20 +97,25 @@ func (c *channel) run(length time.Duration) {
 }
 
 func (c *channel) fill(s *station) {
-	const piecesEach = 60
-	for s.grade != 0 {
+	for s.grade != 0 && (s.left > 0 || !s.once) {
 		if s.left == 0 {
+			if s.grade >= Write && s.Yields(c.now, s.grade) {
+				break
+			}
 			s.left = piecesEach
 		}
 		label := Label{Grade: s.grade, Next: s.grade, Ending: s.left <= Handover}
 		if room, _ := s.Room(c.now, s.grade, 0, label.Ending, &s.out); room == 0 {
 			break
 		}
+		if s.once {
+			label.Next = 0
+		}
 		c.enqueue(s, frame{label: label})
 		s.Sent(c.now, label)
 		s.left--
 	}
-	s.Report(c.now, &s.out)
+	s.Tell(c.now, &s.out)
 	s.out.Flush()
 }
 
@@ -131,10 +137,14 @@ func (c *channel) transmit(from int) {
 			if r := wire.NewReader(payload); kind == wire.Bid {
 				s.HearBid(c.now, sender.self, &r, 1)
 			} else {
-				s.HearReport(c.now, &r)
+				s.HearNeeds(c.now, &r)
 			}
 		}
 	}
+}
+
+func (s *station) share(length time.Duration) float64 {
+	return float64(time.Duration(s.sent)*s.frameTime) / float64(length)
 }
 
 // shares runs the channel, and returns the part of it that each station's pieces took.
@@ -144,7 +154,7 @@ func (c *channel) shares(length time.Duration) (each []float64) {
 	}
 	c.run(length)
 	for _, s := range c.stations {
-		each = append(each, float64(time.Duration(s.sent)*s.frameTime)/float64(length))
+		each = append(each, s.share(length))
 	}
 	return each
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
@@ -62,5 +63,51 @@ func TestTheWindowsOfUnequalRadiosNest(t *testing.T) {
 	}
 	if slow.clock.window < 2*slow.FrameTime() {
 		t.Errorf("a window of %v has no room for frames of %v", slow.clock.window, slow.FrameTime())
+	}
+}
+
+func TestOnlyASenderThatMayBeOutOfStepVoidsAHush(t *testing.T) {
+	c := newChannel(1, 0, 0, 0).meet()
+	listener, neighbour := c.stations[0], c.stations[1].self
+	voids := func(from item.DeviceID) bool {
+		c.now = listener.NextHush(c.now+2*listener.HushEvery()) + tick*3/2
+		listener.Heard(c.now, from, Label{Grade: Write}, 1)
+		return !listener.Hushed(c.now)
+	}
+	if c.beacon(1, tick); voids(neighbour) {
+		t.Error("a late piece from a neighbour with the same time voided it")
+	}
+	if !voids(99) {
+		t.Error("a piece from a stranger did not")
+	}
+	if c.now += inStepFor; !voids(neighbour) {
+		t.Error("nor one from a neighbour whose time has long not been heard")
+	}
+	c.beacon(1, tick)
+	c.stations[2].clock.ahead += time.Second
+	if c.beacon(2, tick); !voids(neighbour) {
+		t.Error("nor one from a neighbour that has yet to follow a jump")
+	}
+}
+
+func TestBeaconsOfBulkSendersKeepClearOfCalls(t *testing.T) {
+	c := newChannel(1, Write, 0).meet()
+	c.run(10 * time.Second)
+	sender, listener, hushes := c.stations[0], c.stations[1], 0
+	into := func(at time.Duration) time.Duration { return at - sender.clock.hushBegan(at) }
+	sender.clock.lag = 0 // the listener has caught up
+	for range 100 {
+		c.run(wire.Between(c.random, 0, time.Second))
+		if due := into(sender.BeaconWindow(c.now)); due < sender.Period() {
+			if hushes++; due > 0 {
+				t.Fatalf("the sender's beacon is due %v into a hush", due)
+			}
+		}
+		if call := into(listener.NextHush(c.now)); call < tick || call+tick > hushParts*sender.clock.part() {
+			t.Fatalf("a call is due %v into a hush, in a tick in which the sender may talk", call)
+		}
+	}
+	if hushes < 10 {
+		t.Errorf("only %d of its beacons were in a hush", hushes)
 	}
 }

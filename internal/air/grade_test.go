@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/wire"
 )
 
 func seeded(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 0)) }
@@ -41,28 +43,31 @@ func TestACopyRanksByItsWorthPerByteAndStaysInItsClass(t *testing.T) {
 	}
 }
 
-func TestARepairRisesAsItsTimeRunsOutUntilItOutranksLargeWrites(t *testing.T) {
-	var last Grade
-	for slack := time.Hour; slack > -time.Hour; slack -= time.Second / 2 {
-		grade, class := RepairGrade(slack), Repair
-		if slack <= pressedSlack {
-			class = Pressed
+func TestARepairRisesAsItsTimeRunsOutAndNeverPassesAnEarlierOne(t *testing.T) {
+	random := seeded(1)
+	s := New(0, 1, rate, false, random)
+	for range 100 {
+		by := time.Hour + wire.Between(random, 0, time.Minute)
+		later := by + wire.Between(random, 0, 3*time.Second)
+		var last Grade
+		for now := by - 2*time.Minute; now < by+2*time.Minute; now += time.Second / 3 {
+			grade := s.RepairGrade(now, by)
+			if grade < last || grade < dueRepair || grade.Class() != Repair || s.RepairGrade(now, later) > grade {
+				t.Fatalf("with %v to spare the grade goes from %d to %d", by-now, last, grade)
+			}
+			last = grade
 		}
-		if grade < last || grade.Class() != class {
-			t.Fatalf("with %v to spare the grade goes from %d to %d", slack, last, grade)
+		if s.RepairGrade(by, by) <= s.RepairGrade(by, by+5*time.Second) {
+			t.Fatal("a repair that is due ranks no higher than one with 5 s to spare")
 		}
-		last = grade
 	}
 }
 
 func TestAWriteSinksWithWhatItsOwnerHasSentButStaysAWrite(t *testing.T) {
 	last := Grade(math.MaxUint8)
 	for pieces := range 100_000 {
-		grade, class := WriteGrade(pieces), Write
-		if pieces <= notePieces {
-			class = Note
-		}
-		if grade > last || grade.Class() != class {
+		grade := WriteGrade(pieces)
+		if grade > last || grade.Class() != Write || pieces <= 16 && grade < Note || pieces >= 24 && grade >= Note {
 			t.Fatalf("at %d pieces the grade goes from %d to %d", pieces, last, grade)
 		}
 		last = grade

@@ -22,8 +22,8 @@ type Access struct {
 }
 
 var exposedHeaders = strings.Join([]string{
-	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderChecked,
-	schema.HeaderPlace, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
+	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
+	schema.HeaderPlace, schema.HeaderExtent, schema.HeaderSameAs, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
 }, ", ")
 
 // ParseOrigin returns a site in the form that a browser sends it in.
@@ -97,7 +97,8 @@ func allowOrigin(w http.ResponseWriter, r *http.Request, origin string) (preflig
 		return false
 	}
 	header.Set("Access-Control-Allow-Methods", "GET, HEAD, PUT, POST, DELETE")
-	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Place, Cairn-Repeat-After-Ms, Cairn-Urgent, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, Cairn-Age-At-Least, Cairn-Age-Ms, Cairn-Extent, Cairn-Place, "+
+		"Cairn-Repeat-After-Ms, Cairn-Same-As, Cairn-Urgent, Idempotency-Key, If-Match, If-None-Match, Last-Event-ID, Prefer")
 	header.Set("Access-Control-Max-Age", "600")
 	w.WriteHeader(http.StatusNoContent)
 	return true

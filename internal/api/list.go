@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -27,7 +28,8 @@ func (s *Server) list(w http.ResponseWriter, r request) error {
 		return err
 	}
 	page := s.device.List(query)
-	listing := schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
+	listing := schema.Listing{Items: each(page.Items, itemJSON), Unplaced: page.Unplaced, Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
+	listing.UnknownOwner = len(page.Items) == 0 && query.Owner != "" && query.Owner != s.device.Identity().Device && !s.device.HasHeardOf(query.Owner)
 	if page.More {
 		last := page.Items[len(page.Items)-1]
 		token, _ := json.Marshal(bookmark{listing.Cursor, last.Owner, last.Name, query.Near, core.Selection{Near: query.Near}.Distance(last.Place)})
@@ -54,6 +56,7 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 	if err := cmp.Or(errs[:]...); err != nil {
 		return query, "", err
 	}
+	query.NotHeld, query.NotUrgent = r.query.Has("held") && !query.HeldOnly && !r.isFromFirstClient(), r.query.Has("urgent") && !query.UrgentOnly
 	if query.NearestFirst && !query.Near.Known {
 		return query, "", badRequest("order=near needs near=.")
 	}
@@ -72,6 +75,12 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 		query.Near, query.AfterM = after.Near, after.Metres
 	}
 	return query, after.Cursor, nil
+}
+
+// isFromFirstClient recognises a listing by the Go client of the first release, which sent held=false to mean "any".
+// Its programs would silently miss every held item. It named itself only as Go does, and sent each filter even if blank.
+func (r request) isFromFirstClient() bool {
+	return strings.HasPrefix(r.UserAgent(), "Go-http-client/") && r.query.Has("prefix") && r.query.Has("owner") && r.query.Has("search") && r.query.Has("limit")
 }
 
 func formatCursor(cursor core.Cursor) string {

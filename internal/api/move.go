@@ -1,21 +1,35 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/outbox"
 )
 
 const maxHandoverTo = 64
 
+// recordDevice is what the outbox, exports and restoring ask of a device.
+type recordDevice interface {
+	archive.Device
+	outbox.Host
+	WithoutBackup() int
+}
+
 func (s *Server) export(w http.ResponseWriter, r request) error {
-	prefix, owner := s.filter(r)
+	queued := s.outbox.Count()
+	order := archive.Order{Queued: queued.Waiting + queued.Refused, Displaced: len(s.device.Status().Displaced)}
+	order.Prefix, order.Owner = s.filter(r)
 	w.Header().Set("Content-Type", archive.MediaType)
 	w.Header().Set("Content-Disposition", `attachment; filename="items.cairn"`)
-	// It fails only if the client has gone, and the file then lacks its end.
-	_, _ = archive.Export(stream{w, r.Request}, s.device, prefix, owner)
+	// Otherwise it fails only if the client has gone, and the file then lacks its end.
+	if err := archive.Export(stream{w, r.Request}, s.device, order); errors.Is(err, archive.ErrNoMatch) {
+		w.Header().Del("Content-Disposition")
+		return refuse(http.StatusNotFound, schema.NotFound, "This device knows of no item or deletion with that prefix and owner.").because("no-match")
+	}
 	return nil
 }
 

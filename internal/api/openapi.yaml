@@ -39,8 +39,12 @@ paths:
             Cairn-Age-Ms: {required: true, description: Since it was saved., schema: {type: integer, format: int64}}
             Cairn-Checked-Ms:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
+            Cairn-Age-At-Least: {description: The age is only a lower bound., schema: {type: string, enum: ["true"]}}
+            Cairn-Checked-At-Least: {description: So is the time since the check., schema: {type: string, enum: ["true"]}}
             ETag: {required: true, schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
+            Cairn-Extent: {description: "SOUTH,WEST,NORTH,EAST in degrees.", schema: {type: string}}
+            Cairn-Same-As: {description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
             Cairn-Displaced: {description: "A saved version that the owner wrote over unseen, and that is kept.", schema: {type: integer, format: int64}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
@@ -78,7 +82,16 @@ paths:
           schema: {type: integer, minimum: 0}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
-        - {name: Cairn-Place, in: header, description: "LAT,LON in degrees.", schema: {type: string}}
+        - name: Cairn-Place
+          in: header
+          description: >-
+            LAT,LON in degrees, or none for neither a place nor an extent. Without it, the place that a photo or a GeoJSON, KML, KMZ or GPX
+            body names, unless the earlier version corrected its own body's; or else the earlier version's.
+          schema: {type: string}
+        - {name: Cairn-Extent, in: header, description: "SOUTH,WEST,NORTH,EAST in degrees, or none. Without it, as for Cairn-Place.", schema: {type: string}}
+        - {name: Cairn-Same-As, in: header, description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
+        - {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
+        - {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
         - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
       requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}
       responses: &written
@@ -102,7 +115,7 @@ paths:
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
         "422": {description: The key was used for another body., content: *error}
-        "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, catching-up or twin.", content: *error}
+        "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, no-time, catching-up or twin.", content: *error}
         "504":
           description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it.
           headers:
@@ -121,12 +134,12 @@ paths:
         - &prefix {name: prefix, in: query, description: "The start of the name, in any Unicode form.", schema: {type: string}}
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
-        - {name: held, in: query, description: Only items whose bytes are here., schema: {type: boolean}}
-        - {name: reach, in: query, description: Only items that are here or on a member., schema: {type: string, enum: [group]}}
-        - {name: urgent, in: query, description: Only urgent items., schema: {type: boolean}}
+        - {name: held, in: query, description: "Only items whose held is this. For the first release's Go client, false means any: that is Go's own User-Agent, with all of prefix, owner, search and limit.", schema: {type: boolean}}
+        - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
+        - {name: urgent, in: query, description: "Only items whose urgent is this, true or false.", schema: {type: boolean}}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
-        - &within {name: within, in: query, description: Metres from near., schema: {type: number, default: 250}}
+        - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
         - {name: page, in: query, description: The next of the page before., schema: {type: string}}
       responses:
@@ -152,9 +165,37 @@ paths:
           content:
             text/event-stream: {}
         4XX: *refused
+  /v1/crew:
+    get:
+      summary: Show who is going with this device, after calling them for up to 1.5 s
+      responses:
+        "200": &crew
+          description: The crew.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Crew"}}
+        4XX: *refused
+    put:
+      summary: Say who is going. Those named are told when in reach, and leave their former crews
+      parameters:
+        - name: member
+          in: query
+          required: true
+          description: Each device that goes. This one must be among them, by its name or as me.
+          schema: {type: array, maxItems: 64, items: {type: string}}
+      responses:
+        "200": *crew
+        "507": &failed {description: The disk failed., content: *error}
+        4XX: *refused
+    delete:
+      summary: End the crew, with its keeps and forecasts, for all its members
+      responses:
+        "204": {description: "It has ended, and will on every member."}
+        "404": {description: There is no crew., content: *error}
+        "507": *failed
+        4XX: *refused
   /v1/ready:
     get:
-      summary: Sum up how much of these items this device and its group hold
+      summary: Sum up how much of these items this device and its crew hold, after calling them for up to 1.5 s
       parameters: &selection [*prefix, *owner, *near, *within]
       responses:
         "200":
@@ -166,6 +207,11 @@ paths:
     parameters: *selection
     get:
       summary: Show the progress of every keep, or of those with exactly this selection
+      parameters:
+        - name: wait
+          in: query
+          description: With 0 the crew is not called, so members may show as silent and their copies not count.
+          schema: {type: string, enum: ["0"]}
       responses:
         "200":
           description: The keeps.
@@ -175,12 +221,18 @@ paths:
     put:
       summary: Fetch and hold these items ahead of need, across restarts. Send prefix (which may be empty), owner or near
       parameters:
-        - &group {name: group, in: query, description: The keep is for every member of the group., schema: {type: boolean}}
+        - &group {name: group, in: query, description: The keep is for every member of the crew., schema: {type: boolean}}
+        - &empty
+          name: empty
+          in: query
+          description: Accept a selection that has no item yet. A keep of a bare prefix always does.
+          schema: {type: string, enum: [ok]}
       responses:
         "200": &planned
           description: The progress so far.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Plan"}}
+        "404": &nomatch {description: "The selection has no item (no-match).", content: *error}
         "507": {description: "They cannot fit (no-room), or the disk failed.", content: *error}
         4XX: *refused
     delete:
@@ -191,11 +243,11 @@ paths:
       responses: &withdrawn
         "204": {description: "It has ended, and will on every member that follows it."}
         "404": {description: There is no such plan., content: *error}
-        "507": &failed {description: The disk failed., content: *error}
+        "507": *failed
         4XX: *refused
   /v1/next:
     get:
-      summary: Show the group's forecasts
+      summary: Show the crew's forecasts
       responses:
         "200":
           description: The forecasts.
@@ -203,14 +255,15 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Forecasts"}}
         4XX: *refused
     put:
-      summary: Tell the whole group that it will soon read these items. Send prefix, owner or near
+      summary: Tell the whole crew that it will soon read these items. Send prefix, owner or near
       parameters:
         - *prefix
         - *owner
         - *near
         - *within
         - {name: for, in: query, description: "How long the forecast lasts, from 1s to 24h.", schema: {type: string, default: 30m}}
-      responses: {"200": *planned, "507": *failed, 4XX: *refused}
+        - *empty
+      responses: {"200": *planned, "404": *nomatch, "507": *failed, 4XX: *refused}
     delete:
       summary: End a forecast, given by its id or as it was put
       parameters: [*prefix, *owner, *near, *within, *id]
@@ -226,7 +279,7 @@ paths:
         4XX: *refused
   /v1/outbox:
     get:
-      summary: List the writes that are on this device only, oldest first
+      summary: List the writes that no other device has confirmed, oldest first
       responses:
         "200":
           description: The queued writes.
@@ -245,8 +298,14 @@ paths:
         4XX: *refused
     delete:
       summary: Remove a queued write
+      parameters:
+        - {name: Prefer, in: header, description: "return=representation asks for 200.", schema: {type: string}}
       responses:
-        "204": {description: "It will not be tried again. A try that ended unconfirmed may still be saved."}
+        "200":
+          description: The write that was removed. Its may_be_saved is final.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
+        "204": {description: "It will not be tried again. One that may_be_saved may appear even so."}
         "404": *gone
         "507": {description: The disk failed., content: *error}
         4XX: *refused
@@ -259,6 +318,7 @@ paths:
           description: An export file.
           content: &export
             application/vnd.cairn.export: {}
+        "404": {description: "No item or deletion has that prefix and owner (no-match).", content: *error}
         4XX: *refused
   /v1/import:
     post:
@@ -270,6 +330,34 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Imported"}}
         "400": {description: "Not this incident's export or revocation, or cut short. Versions before the cut stay imported.", content: *error}
+        4XX: *refused
+  /v1/restore:
+    post:
+      summary: Import an export file that a person trusts
+      description: Unlike import, it also takes this device's own versions under a revoked key, if they are those in its catalog.
+      requestBody: {required: true, content: *export}
+      responses:
+        "200":
+          description: The whole file was read.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Restored"}}
+        4XX: *refused
+  /v1/whereabouts:
+    post:
+      summary: Say which place and extent a photo or a map layer names, and store nothing
+      requestBody: {description: "The file, such as a photo before it is shrunk. Its first 32 MB are read.", required: true, content: *bytes}
+      responses:
+        "200":
+          description: What the file says.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [place, extent, detail]
+                properties:
+                  place: {$ref: "#/components/schemas/Place"}
+                  extent: {$ref: "#/components/schemas/Extent"}
+                  detail: {type: string, description: "For a person: why it has no place, or what was left out. May be empty."}
         4XX: *refused
   /v1/handover:
     post:
@@ -349,6 +437,12 @@ components:
       nullable: true
       required: [lat, lon]
       properties: {lat: &number {type: number}, lon: *number}
+    Extent:
+      type: object
+      nullable: true
+      description: The ground that an item covers, in degrees. West is above east if it crosses the 180th meridian.
+      required: [south, west, north, east]
+      properties: {south: *number, west: *number, north: *number, east: *number}
     Saved:
       type: object
       required: [owner, name, version]
@@ -363,39 +457,74 @@ components:
         bytes: &count {type: integer, format: int64, minimum: 0}
         type: *text
         place: &place {$ref: "#/components/schemas/Place"}
+        extent: &extent {$ref: "#/components/schemas/Extent"}
         age_ms: *count
+        age_at_least: {type: boolean, description: The age is only a lower bound.}
         checked_ms: *count
+        checked_at_least: {type: boolean, description: So is the time since the check.}
+        same_as: &same_as
+          type: object
+          description: >-
+            The version that this one only repeats, because it was signed again, restored or only changed in urgency.
+            It keeps the follow-ups of that version, which is earlier_ms older.
+          required: [version, earlier_ms]
+          properties: {version: *v, earlier_ms: *count}
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
         displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
         displaced_version: *v
-        reach: {type: string, enum: [device, group, out-of-reach], description: Where this version's bytes are.}
+        reach: {type: string, enum: [device, group, out-of-reach], description: "Where this version's bytes are. The group is the radio's, not the crew."}
         urgent: &flag {type: boolean}
         deleted: *flag
         revoked: {type: boolean, description: "Its key has been revoked since, or it is not here and its owner has had one revoked."}
     Listing:
       type: object
-      required: [items, behind, cursor]
+      required: [items, unplaced, behind, cursor]
       properties:
         items: &items {type: array, items: {$ref: "#/components/schemas/Item"}}
+        unplaced: &unplaced {type: integer, description: "With near, the items that were left out only for having no place."}
+        unknown_owner: {type: boolean, description: "No device of the owner's name has been heard of, so it may be mistyped."}
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
+    Crew:
+      type: object
+      required: [members, by]
+      properties:
+        members:
+          type: array
+          description: Empty until somebody has said who is going.
+          items:
+            type: object
+            required: [name, state]
+            properties: &member
+              name: *text
+              state:
+                type: string
+                enum: [here, silent, unknown]
+                description: It has answered within 3 s; it has not; or no such device has been heard of.
+        by: {type: string, description: The device that was told.}
     Readiness:
       type: object
-      required: [items, bytes, held_items, held_bytes, group_items, group_bytes, behind, ready]
+      required: [items, bytes, held_items, held_bytes, group_items, group_bytes, unplaced, behind, ready, crew, missing]
       properties: &readiness
         items: *count
         bytes: *count
         held_items: {type: integer, description: On this device.}
         held_bytes: *count
-        group_items: {type: integer, description: On this device or another member.}
+        group_items: {type: integer, description: On this device or a member of its crew that is here.}
         group_bytes: *count
         behind: {type: boolean, description: The catalog may lack some.}
-        ready: {type: boolean, description: "It is not behind, and the group has all."}
+        unplaced: *unplaced
+        ready: {type: boolean, description: "There are items, the crew has all, and it is not behind."}
+        crew:
+          type: array
+          description: Empty without a crew, and for a keep of this device alone.
+          items: {type: object, required: [name, state, held_items], properties: {<<: *member, held_items: *count}}
+        missing: {<<: *items, maxItems: 10, description: "Some that the crew lacks, the nearest first."}
     Plan:
       type: object
-      required: [id, prefix, owner, near, within_m, group, by, items, bytes, held_items, held_bytes, group_items, group_bytes, behind, ready]
+      required: [id, prefix, owner, near, within_m, group, by, items, bytes, held_items, held_bytes, group_items, group_bytes, unplaced, behind, ready, crew, missing]
       properties:
         <<: *readiness
         id: *text
@@ -403,7 +532,7 @@ components:
         owner: *text
         near: *place
         within_m: *number
-        group: {type: boolean, description: Every member follows it.}
+        group: {type: boolean, description: The whole crew follows it.}
         by: {type: string, description: The device that was told.}
         expires_ms: {type: integer, format: int64, description: The time that a forecast has left.}
     Keeps:
@@ -440,7 +569,12 @@ components:
         delete: *flag
         idempotency_key: *text
         age_ms: *count
-        state: {type: string, enum: [waiting, refused]}
+        age_at_least: *flag
+        extent: *extent
+        same_as: *same_as
+        may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}
+        dropped_may_be_saved: {type: boolean, description: The same of a waiting write that this deletion undoes.}
+        state: {type: string, enum: [waiting, refused, discarded]}
         reason: {type: string, description: How its last try ended.}
         detail: *text
     Outbox:
@@ -452,6 +586,15 @@ components:
       type: object
       required: [fresh, known, refused, reasons]
       properties: {fresh: *count, known: *count, refused: *count, reasons: &texts {type: array, items: *text}, revoked: *texts}
+    Restored:
+      type: object
+      required: [fresh, known, refused, reasons, without_backup]
+      properties:
+        fresh: *count
+        known: *count
+        refused: *count
+        reasons: *texts
+        without_backup: {type: integer, description: This device's own current versions that no second device holds yet. Send an export without versions to ask again.}
     Handover:
       type: object
       required: [safe, items, left, bytes_left, outsiders]

@@ -15,7 +15,9 @@ import (
 func readinessJSON(r core.Readiness) schema.Readiness {
 	return schema.Readiness{
 		Items: r.All.Items, Bytes: r.All.Bytes, HeldItems: r.Held.Items, HeldBytes: r.Held.Bytes,
-		GroupItems: r.InGroup.Items, GroupBytes: r.InGroup.Bytes, Behind: r.Behind, Ready: !r.Behind && r.InGroup == r.All,
+		GroupItems: r.InCrew.Items, GroupBytes: r.InCrew.Bytes, Unplaced: r.Unplaced, Behind: r.Behind, Ready: r.Ready(),
+		Crew:    each(r.Crew, func(m core.Member) schema.Holder { return schema.Holder{Member: memberJSON(m), HeldItems: m.Held} }),
+		Missing: each(r.Missing, itemJSON),
 	}
 }
 
@@ -29,15 +31,27 @@ func planJSON(p core.Plan) schema.Plan {
 }
 
 func (s *Server) ready(w http.ResponseWriter, r request) error {
-	selection, err := s.selection(r)
+	selection, err := s.checkedSelection(r)
 	if err != nil {
 		return err
 	}
+	s.device.CallRoll(r.Context(), selection)
 	return writeJSON(w, http.StatusOK, readinessJSON(s.device.Readiness(selection)))
 }
 
 func (s *Server) plansOf(kinds ...plan.Kind) []core.Plan {
 	return slices.DeleteFunc(s.device.Plans(), func(p core.Plan) bool { return !slices.Contains(kinds, p.Kind) })
+}
+
+// progressOf is plansOf after the crew has had a moment to say what it holds.
+func (s *Server) progressOf(r request, kinds ...plan.Kind) []core.Plan {
+	plans := s.plansOf(kinds...)
+	shared := slices.DeleteFunc(slices.Clone(plans), func(p core.Plan) bool { return p.Kind == plan.Keep })
+	if len(shared) == 0 {
+		return plans
+	}
+	s.device.CallRoll(r.Context(), each(shared, func(p core.Plan) core.Selection { return p.Selection })...)
+	return s.plansOf(kinds...)
 }
 
 // only narrows plans to those of the request's selection. No two fixes are equal, so near=me means any area around the device.
@@ -51,9 +65,18 @@ func (s *Server) only(r request, plans []core.Plan) ([]core.Plan, error) {
 	}), err
 }
 
-func (s *Server) keeps(w http.ResponseWriter, r request) (err error) {
-	keeps := s.plansOf(plan.Keep, plan.GroupKeep)
-	if len(r.query) > 0 {
+func (s *Server) keeps(w http.ResponseWriter, r request) error {
+	alone, err := r.option("wait", "0")
+	if err != nil {
+		return err
+	}
+	var keeps []core.Plan
+	if alone {
+		keeps = s.plansOf(plan.Keep, plan.CrewKeep)
+	} else {
+		keeps = s.progressOf(r, plan.Keep, plan.CrewKeep)
+	}
+	if r.query.Del("wait"); len(r.query) > 0 {
 		if keeps, err = s.only(r, keeps); err != nil {
 			return err
 		}
@@ -61,14 +84,14 @@ func (s *Server) keeps(w http.ResponseWriter, r request) (err error) {
 	return writeJSON(w, http.StatusOK, schema.Keeps{Keeps: each(keeps, planJSON)})
 }
 
-func (s *Server) forecasts(w http.ResponseWriter, _ request) error {
-	return writeJSON(w, http.StatusOK, schema.Forecasts{Next: each(s.plansOf(plan.Forecast), planJSON)})
+func (s *Server) forecasts(w http.ResponseWriter, r request) error {
+	return writeJSON(w, http.StatusOK, schema.Forecasts{Next: each(s.progressOf(r, plan.Forecast), planJSON)})
 }
 
 func (r request) keepKind() (plan.Kind, error) {
 	group, err := r.flag("group")
 	if group {
-		return plan.GroupKeep, nil
+		return plan.CrewKeep, nil
 	}
 	return plan.Keep, err
 }
@@ -96,6 +119,12 @@ func (s *Server) give(w http.ResponseWriter, r request, kind plan.Kind, lasts ti
 	if err != nil {
 		return err
 	}
+	if err := s.checkMatch(r, kind, selection); err != nil {
+		return err
+	}
+	if kind != plan.Keep {
+		s.device.CallRoll(r.Context(), selection)
+	}
 	given, err := s.device.Give(kind, selection, lasts)
 	if errors.Is(err, core.ErrNoRoom) {
 		return refuse(http.StatusInsufficientStorage, schema.DiskFull, "These items cannot be kept: %v.", err).because("no-room")
@@ -106,13 +135,30 @@ func (s *Server) give(w http.ResponseWriter, r request, kind plan.Kind, lasts ti
 	return writeJSON(w, http.StatusOK, planJSON(given))
 }
 
+// checkMatch refuses a plan for nothing, unless it is meant for items that are still to come. A keep of a bare prefix always may be.
+func (s *Server) checkMatch(r request, kind plan.Kind, selection core.Selection) error {
+	emptyOK, err := r.option("empty", "ok")
+	if err != nil || emptyOK || kind != plan.Forecast && selection == (core.Selection{Prefix: selection.Prefix}) {
+		return err
+	}
+	found := s.device.Readiness(selection)
+	if found.All.Items > 0 {
+		return nil
+	}
+	detail := "This device knows of no such item."
+	if found.Unplaced > 0 {
+		detail = fmt.Sprintf("This device knows of no such item in that area, and of %d with no place.", found.Unplaced)
+	}
+	return refuse(http.StatusNotFound, schema.NotFound, "%s Nothing changed.", detail).because(schema.NoMatch)
+}
+
 func (s *Server) unkeep(w http.ResponseWriter, r request) error {
 	kind, err := r.keepKind()
 	switch {
 	case err != nil:
 		return err
 	case r.query.Has("id"):
-		return s.withdraw(w, r, plan.Keep, plan.GroupKeep)
+		return s.withdraw(w, r, plan.Keep, plan.CrewKeep)
 	}
 	return s.withdraw(w, r, kind)
 }
@@ -121,7 +167,7 @@ func (s *Server) unexpect(w http.ResponseWriter, r request) error {
 	return s.withdraw(w, r, plan.Forecast)
 }
 
-// withdraw ends the plan with an ID, or all with a selection: two members may have given the same at once.
+// withdraw ends the plan with an ID, or all with a selection: near=me may mean several.
 func (s *Server) withdraw(w http.ResponseWriter, r request, kinds ...plan.Kind) (err error) {
 	plans := s.plansOf(kinds...)
 	switch {

@@ -35,20 +35,27 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 
 func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	write := entry.Write
+	waited, atLeast := entry.Waited(s.device)
 	queued := schema.QueuedWrite{
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
-		Place: placeJSON(write.Place), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
-		AgeMs: entry.Waited(s.device).Milliseconds(), State: schema.StateWaiting,
-		Detail: "On this device only, until a neighbour takes the second copy.",
+		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
+		AgeMs: waited.Milliseconds(), AgeAtLeast: atLeast, MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent,
+		State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
+	}
+	if queued.MayBeSaved {
+		queued.Detail = "It may have reached another device, but none has confirmed it. This device keeps trying."
 	}
 	if entry.Result.Outcome != 0 && !entry.Done() {
 		last := writeFailure(entry.Result).body
 		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
-		if delayed := last.Reason == custody.CatchingUp || last.Reason == custody.ChannelBusy; delayed && entry.Result.Outcome == custody.Unconfirmed {
+		if custody.Delayed(last.Reason) && entry.Result.Outcome == custody.Unconfirmed {
 			queued.Reason = custody.InProgress // the outbox repeats it
 		}
 		if entry.Refused() {
 			queued.State, queued.Detail = schema.StateRefused, "On this device only, and no longer tried. "+last.Detail
+			if queued.MayBeSaved {
+				queued.Detail = "No longer tried. " + last.Detail
+			}
 		}
 	}
 	if entry.Damaged {
@@ -82,13 +89,21 @@ func (s *Server) readQueued(w http.ResponseWriter, r request) error {
 	return err
 }
 
+// removeQueued says what it dropped only on request (RFC 7240), since programs expect 204.
 func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
-	switch err := s.outbox.Remove(r.queuedID()); {
+	entry, err := s.outbox.Discard(r.queuedID(), s.device)
+	switch {
 	case errors.Is(err, outbox.ErrNotQueued):
 		return notQueued()
 	case err != nil:
 		return diskFull(err)
+	case !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody):
+		w.WriteHeader(http.StatusNoContent)
+		return nil
 	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	dropped := s.queuedJSON(entry)
+	if dropped.State, dropped.Detail = schema.StateDiscarded, "It never left this device."; dropped.MayBeSaved {
+		dropped.Detail = "It may have left this device, so others may read it even so."
+	}
+	return writeJSON(w, http.StatusOK, dropped)
 }

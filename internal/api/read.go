@@ -53,6 +53,12 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	describeCommit(header, &sealed.Commit)
 	header.Set(schema.HeaderAge, strconv.FormatInt(result.Age.Milliseconds(), 10))
 	header.Set(schema.HeaderChecked, strconv.FormatInt(result.Checked.Milliseconds(), 10))
+	if result.AgeAtLeast {
+		header.Set(schema.HeaderAgeAtLeast, "true")
+	}
+	if result.CheckedAtLeast {
+		header.Set(schema.HeaderCheckedAtLeast, "true")
+	}
 	if result.Revoked {
 		header.Set(schema.HeaderRevoked, "true")
 	}
@@ -135,7 +141,6 @@ func describeCommit(header http.Header, commit *item.Commit) {
 	if item.IsUrgent(commit.Type) {
 		header.Set(schema.HeaderUrgent, "true")
 	}
-	if commit.Place.Known {
-		header.Set(schema.HeaderPlace, placeJSON(commit.Place).String())
-	}
+	describePlace(header, commit.Place)
+	describeSameAs(header, commit.Type)
 }

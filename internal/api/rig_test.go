@@ -19,12 +19,14 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/store"
 )
 
 // scripted is a device that answers as a test tells it to, and notes what it was asked.
@@ -37,6 +39,7 @@ type scripted struct {
 	page    core.Page
 	status  node.Status
 	keepErr error
+	signed  custody.Signing
 
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
@@ -70,6 +73,8 @@ func (d *scripted) StoredName(owner, name string) (string, string) { return owne
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
 func (d *scripted) Plans() []core.Plan                             { return nil }
 func (d *scripted) Time() time.Duration                            { return 0 }
+func (d *scripted) Guessed() store.Guess                           { return 0 }
+func (d *scripted) Signed(string) custody.Signing                  { return d.signed }
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {
 	return d.read.Sealed, d.read.Sealed.Version == version

@@ -32,14 +32,11 @@ func (s *Server) selection(r request) (selection core.Selection, err error) {
 	return selection, nil
 }
 
-// planned wants a selection to be spelled out, so that nobody asks for everything by a slip.
-func (s *Server) planned(r request) (core.Selection, error) {
+// checkedSelection refuses a prefix or an owner that no item can have, and that might not fit a frame.
+func (s *Server) checkedSelection(r request) (core.Selection, error) {
 	selection, err := s.selection(r)
 	if err != nil {
 		return selection, err
-	}
-	if selection == (core.Selection{}) && !r.query.Has("prefix") {
-		return selection, badRequest("Say which items with prefix=, owner= or near=; an empty prefix= means all.")
 	}
 	if err := item.CheckName(selection.Prefix); selection.Prefix != "" && err != nil {
 		return selection, badRequest("No name has this prefix: %v.", err)
@@ -48,4 +45,13 @@ func (s *Server) planned(r request) (core.Selection, error) {
 		return selection, badRequest("No device has this name: %v.", err)
 	}
 	return selection.Canonical(), nil
+}
+
+// planned wants a selection to be spelled out, so that nobody asks for everything by a slip.
+func (s *Server) planned(r request) (core.Selection, error) {
+	selection, err := s.checkedSelection(r)
+	if err == nil && selection == (core.Selection{}) && !r.query.Has("prefix") {
+		return selection, badRequest("Say which items with prefix=, owner= or near=; an empty prefix= means all.")
+	}
+	return selection, err
 }

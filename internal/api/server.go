@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
@@ -35,8 +34,7 @@ var openAPI []byte
 
 // Device is what the API asks of a node.Device.
 type Device interface {
-	archive.Device
-	outbox.Clock
+	recordDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
 	StoredName(owner, name string) (storedOwner, storedName string)
@@ -48,6 +46,11 @@ type Device interface {
 	Withdraw(plan.ID) error
 	Plans() []core.Plan
 	Readiness(core.Selection) core.Readiness
+	NameCrew(names []string) error
+	EndCrew() (found bool, err error)
+	Crew() core.Crew
+	CallRoll(context.Context, ...core.Selection)
+	HasHeardOf(device string) bool
 	OtherDevices() []core.OtherDevice
 	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
@@ -88,18 +91,21 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/items/": {"GET": read, "HEAD": read, "PUT": write, "DELETE": write},
 		"/v1/items":  {"GET": other(selectionParams+" search held urgent reach order limit page", s.list)},
 		"/v1/watch":  {"GET": takes("prefix owner since", make(slots, maxWatches).limit(s.watch))},
+		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},
 		"/v1/keep": {
-			"GET": other(selectionParams, s.keeps), "PUT": other(selectionParams+" group", s.keep), "DELETE": other(selectionParams+" group id", s.unkeep),
+			"GET": other(selectionParams+" wait", s.keeps), "PUT": other(selectionParams+" group empty", s.keep), "DELETE": other(selectionParams+" group id", s.unkeep),
 		},
 		"/v1/next": {
-			"GET": other("", s.forecasts), "PUT": other(selectionParams+" for", s.expect), "DELETE": other(selectionParams+" id", s.unexpect),
+			"GET": other("", s.forecasts), "PUT": other(selectionParams+" for empty", s.expect), "DELETE": other(selectionParams+" id", s.unexpect),
 		},
 		"/v1/copies":       {"GET": other("", s.copies)},
 		"/v1/outbox":       {"GET": other("", s.listQueued)},
 		"/v1/outbox/":      {"GET": other("", s.readQueued), "DELETE": other("", s.removeQueued)},
 		"/v1/export":       {"GET": other("prefix owner", s.export)},
 		"/v1/import":       {"POST": other("", s.importFile)},
+		"/v1/restore":      {"POST": other("", s.restore)},
+		"/v1/whereabouts":  {"POST": takes("", make(slots, maxLocatings).limit(locate))},
 		"/v1/handover":     {"POST": other("to", s.handover)},
 		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
 		"/v1/status":       {"GET": other("", s.status)},

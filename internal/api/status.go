@@ -47,7 +47,7 @@ func (s *Server) describeDevice() schema.Status {
 		status.Hearing = schema.HearingWrongKey
 	}
 	if queued.Waiting > 0 {
-		status.Risks = append(status.Risks, fmt.Sprintf("Writes that wait in the outbox, on this device only: %d.", queued.Waiting))
+		status.Risks = append(status.Risks, fmt.Sprintf("Writes that wait in the outbox, and may be on this device only: %d.", queued.Waiting))
 	}
 	if queued.Refused > 0 {
 		status.Risks = append(status.Risks, fmt.Sprintf("Writes in the outbox that cannot be saved and need a person's look: %d.", queued.Refused))

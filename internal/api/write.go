@@ -19,7 +19,8 @@ import (
 var notSavedDetails = map[string]string{
 	custody.Alone:       "No other device is in reach to hold the second copy.",
 	custody.NoRoom:      "No device in reach has room for the second copy.",
-	custody.CatchingUp:  "The wait ended before this device was level with its neighbours and one had offered room; try again, or wait longer.",
+	custody.CatchingUp:  "The wait ended before this device had caught up with its neighbours; try again, or wait longer.",
+	custody.NoTime:      "The wait ended before a neighbour could take the second copy; wait longer, or send queue=ok.",
 	custody.ChannelBusy: "The radio cannot carry it within the wait; try again, wait longer, or send queue=ok.",
 	custody.Twin:        "Another running device has this one's name; switch one of them off.",
 }
@@ -41,6 +42,7 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		return refuse(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
 	}
+	write.Withdrawn = s.outbox.Withdrawn(write, s.device)
 	result, err := s.device.Write(r.Context(), write)
 	if err != nil {
 		result.Outcome = custody.Unconfirmed
@@ -80,7 +82,10 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if err := parseContent(w, r, &write); err != nil {
 		return write, err
 	}
-	return write, parseUrgency(r.Header, &write)
+	if err := s.choosePlace(r.Header, &write); err != nil {
+		return write, err
+	}
+	return write, cmp.Or(parseUrgency(r.Header, &write), parseSameAs(r.Header, &write), parseAge(r, &write))
 }
 
 // parseKey takes a write's key or makes one, and dates a repeat.
@@ -116,16 +121,11 @@ func unquoteKey(text string) string {
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
 	write.Type = r.Header.Get("Content-Type")
-	if err := item.CheckType(write.Type); err != nil {
+	if err := item.CheckGivenType(write.Type); err != nil {
 		return badRequest("Nothing changed: %v.", err)
 	}
 	if r.Header.Get("Content-Range") != "" || r.Header.Get("Content-Encoding") != "" {
 		return badRequest("A write is a whole body, without Content-Range or Content-Encoding.")
-	}
-	if text := r.Header.Get(schema.HeaderPlace); text != "" {
-		if write.Place, err = parsePlace(schema.HeaderPlace, text); err != nil {
-			return err
-		}
 	}
 	if r.ContentLength <= item.MaxBodyBytes {
 		write.Body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, item.MaxBodyBytes))
@@ -144,16 +144,14 @@ func parseUrgency(header http.Header, write *core.WriteRequest) error {
 	switch {
 	case err != nil:
 		return badRequest("%s must be true or false.", schema.HeaderUrgent)
-	case item.IsUrgent(write.Type):
-		return badRequest("%q is not a content type.", write.Type)
 	case !urgent:
 		return nil
 	case len(write.Body) > item.MaxUrgentBytes:
 		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge,
 			"An urgent item may have up to %d bytes; write a short urgent note that names the large item.", item.MaxUrgentBytes)
 	}
-	if write.Type = item.MarkUrgent(write.Type); item.CheckType(write.Type) != nil {
-		return badRequest("An urgent item's content type may have up to %d bytes.", item.MaxTypeBytes-len(item.MarkUrgent("")))
+	if write.Type = item.MarkUrgent(write.Type); len(write.Type) > item.MaxGivenTypeBytes {
+		return badRequest("An urgent item's content type may have up to %d bytes.", item.MaxGivenTypeBytes-len(item.MarkUrgent("")))
 	}
 	return nil
 }
@@ -186,7 +184,7 @@ func writeFailure(result core.WriteResult) *refusal {
 	}
 	switch result.Outcome {
 	case custody.NotSaved:
-		return failure(http.StatusServiceUnavailable, schema.NotSaved, notSavedDetails[result.Reason])
+		return failure(http.StatusServiceUnavailable, schema.NotSaved, cmp.Or(result.Cause, notSavedDetails[result.Reason]))
 	case custody.NotFound:
 		return failure(http.StatusNotFound, schema.NotFound, "This device has no item of that name to delete.")
 	case custody.ConditionFailed:

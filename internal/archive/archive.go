@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
@@ -24,28 +25,44 @@ type Device interface {
 	Identity() *identity.Identity
 	Wall() time.Time
 	List(core.Query) core.Page
+	OtherDevices() []core.OtherDevice
 	Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool)
-	Import(sealed []byte, age time.Duration) (fresh bool, err error)
+	Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error)
 	Revoke(identity.Revocation) error
 }
 
-// Export writes the current versions and deletions that d holds, of the items
-// with this prefix and owner, and counts them. Either filter may be empty.
-func Export(w io.Writer, d Device, prefix, owner string) (versions int, err error) {
-	if _, err := io.WriteString(w, magic+d.Identity().IncidentID+"\n"); err != nil {
-		return 0, err
+// ErrNoMatch means that an export's filters select nothing, which is most likely a slip.
+var ErrNoMatch = errors.New("this device knows of no item or deletion with that prefix and owner")
+
+// Order asks for an export.
+type Order struct {
+	Prefix, Owner string // either may be empty
+	Queued        int    // writes in the device's outbox
+	Displaced     int    // versions that it keeps
+	Stopped       bool   // the device is not running
+}
+
+// Export writes the current versions and deletions that d holds, and what it lacks. After ErrNoMatch it has written nothing.
+func Export(w io.Writer, d Device, order Order) error {
+	query := core.Query{Prefix: order.Prefix, Owner: order.Owner, WithDeleted: true, Limit: 1}
+	if order.Prefix+order.Owner != "" && len(d.List(query).Items) == 0 {
+		return ErrNoMatch
 	}
-	for listed := range Catalog(d, core.Query{Prefix: prefix, Owner: owner, WithDeleted: true}) {
-		sealed, age, ok := d.Export(listed.Owner, listed.Name)
-		if !ok {
-			continue
-		}
-		if err := writeRecord(w, sealed.Bytes, age, d.Wall()); err != nil {
-			return versions, err
-		}
-		versions++
+	gaps := surveyGaps(d, order) // first, so that news which comes meanwhile is not taken to be in the file
+	if err := writeFirstLine(w, d.Identity().IncidentID); err != nil {
+		return err
 	}
-	return versions, writeRecord(w, nil, 0, d.Wall())
+	for listed := range Catalog(d, query) {
+		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
+			gaps.lack(listed)
+		} else if err := writeRecord(w, headOf(Age{age, listed.AgeAtLeast}, d.Wall()), sealed.Bytes); err != nil {
+			return err
+		}
+	}
+	if err := writeGaps(w, gaps.sorted()); err != nil {
+		return err
+	}
+	return writeEnd(w)
 }
 
 // Catalog yields all that a query selects. It asks for a page at a time, so that the device goes on working meanwhile.
@@ -66,15 +83,29 @@ func Catalog(d Device, query core.Query) iter.Seq[core.Listed] {
 
 // Import gives d a revocation, or each version in an export file. A version that d refuses
 // is counted and skipped. If the file turns out bad, the versions before the fault stay.
-func Import(r io.Reader, d Device) (result schema.Imported, err error) {
-	result.Reasons = []string{}
+func Import(r io.Reader, d Device) (schema.Imported, error) {
 	file := bufio.NewReader(r)
 	if start, _ := file.Peek(len(magic)); string(start) != magic {
-		result.Revoked, err = importRevocation(file, d)
-		return result, err
+		revoked, err := importRevocation(file, d)
+		return schema.Imported{Reasons: []string{}, Revoked: revoked}, err
 	}
-	err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte) error {
-		switch fresh, err := d.Import(sealed, head.ageAt(d.Wall())); {
+	return importVersions(file, d)
+}
+
+// Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has
+// been revoked, if that is the one in the catalog. So an item outlives the loss of all its holders unchanged.
+func Restore(r io.Reader, d Device) (schema.Imported, error) {
+	return importVersions(bufio.NewReader(r), d, core.Vouched)
+}
+
+func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
+	result.Reasons = []string{}
+	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte) error {
+		age, flags := head.ageAt(d.Wall()), flags
+		if age.AtLeast {
+			flags = append(slices.Clip(flags), core.AgeAtLeast)
+		}
+		switch fresh, err := d.Import(sealed, age.Duration, flags...); {
 		case err != nil:
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, total(result), sealed, err)

@@ -41,14 +41,14 @@ func stopped(t testing.TB, id *identity.Identity, dir string, use func(*node.Dev
 
 // exportOf returns a file with a map and a deletion, each an hour old, that was exported at the given time.
 func exportOf(owner *identity.Identity, at time.Time) []byte {
-	file := bytes.NewBufferString(magic + owner.IncidentID + "\n")
+	file := bytes.NewBufferString(magic + format + owner.IncidentID + "\n")
 	for _, sealed := range [][]byte{
 		owner.Seal(item.Commit{Name: "map", Version: 5}, []byte("streets")).Bytes,
 		owner.Seal(item.Commit{Name: "hazard", Version: 6, Deleted: true}, nil).Bytes,
-		nil,
 	} {
-		_ = writeRecord(file, sealed, time.Hour, at) // a buffer takes everything
+		_ = writeRecord(file, headOf(Age{Duration: time.Hour}, at), sealed) // a buffer takes everything
 	}
+	_, _ = writeGaps(file, Gaps{Device: owner.Device}), writeEnd(file)
 	return file.Bytes()
 }
 
@@ -61,8 +61,9 @@ func TestVersionsAndDeletionsMoveBetweenStoppedDevices(t *testing.T) {
 	})
 	var file bytes.Buffer
 	stopped(t, ids[1], dir, func(bo *node.Device) {
-		if versions, err := Export(&file, bo, "", ""); versions != 2 || err != nil {
-			t.Errorf("bo exported %d, %v", versions, err)
+		err := Export(&file, bo, Order{})
+		if got, readErr := Read(bytes.NewReader(file.Bytes())); got.Versions != 2 || err != nil || readErr != nil {
+			t.Errorf("bo exported %+v, %v, %v", got, err, readErr)
 		}
 	})
 	stopped(t, ids[2], t.TempDir(), func(cy *node.Device) {
@@ -77,8 +78,30 @@ func TestVersionsAndDeletionsMoveBetweenStoppedDevices(t *testing.T) {
 
 func TestAClockThatIsBehindNeverLowersAnAge(t *testing.T) {
 	now := time.Now()
-	if age := (recordHead{AgeMs: 1000, WallMs: now.Add(time.Hour).UnixMilli()}).ageAt(now); age != time.Second {
+	if age := (recordHead{AgeMs: 1000, WallMs: now.Add(time.Hour).UnixMilli()}).ageAt(now); age != (Age{time.Second, true}) {
 		t.Error(age)
+	}
+}
+
+func TestALowerBoundKeepsItsMarkThroughExportAndUnpack(t *testing.T) {
+	ids := enroll(t, "ada", "bo")
+	for exported, atLeast := range map[time.Time]bool{time.Now(): false, time.Unix(100, 0): true, time.Now().Add(time.Hour): true} {
+		var file bytes.Buffer
+		stopped(t, ids[1], t.TempDir(), func(bo *node.Device) {
+			_, err := Import(bytes.NewReader(exportOf(ids[0], exported)), bo)
+			if err := errors.Join(err, Export(&file, bo, Order{Prefix: "map"})); err != nil {
+				t.Fatal(err)
+			}
+		})
+		folder := newFolder(t)
+		if _, err := Unpack(&file, folder, nil); err != nil {
+			t.Fatal(err)
+		}
+		index, err := readIndex(folder)
+		sheet, _ := folder.ReadFile(sheetName)
+		if age := index[0].AgeAt(time.Now()); err != nil || age.AtLeast != atLeast || age.Round(time.Minute) != time.Hour || bytes.Contains(sheet, []byte("or earlier")) != atLeast {
+			t.Errorf("exported at %v: %+v, %v\n%s", exported, age, err, sheet)
+		}
 	}
 }
 
@@ -124,10 +147,10 @@ func TestFilesThatWereJoinedOrMangled(t *testing.T) {
 
 func FuzzRecords(f *testing.F) {
 	var record bytes.Buffer
-	_ = writeRecord(&record, []byte("version"), time.Hour, time.Unix(0, 0))
+	_ = writeRecord(&record, headOf(Age{Duration: time.Hour}, time.Unix(0, 0)), []byte("version"))
 	f.Add(record.Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if head, sealed, err := readRecord(bytes.NewReader(b)); err == nil && (len(sealed) > len(b) || head.ageAt(time.Now()) < 0) {
+		if head, sealed, err := readRecord(bytes.NewReader(b)); err == nil && (len(sealed) > len(b) || head.ageAt(time.Now()).Duration < 0) {
 			t.Errorf("%+v with %d bytes", head, len(sealed))
 		}
 	})

@@ -1,18 +1,22 @@
 // Package archive moves signed versions between devices by file.
 //
-// A file is the line "cairn export 1 INCIDENT-ID", then a record for each version,
-// then an empty record, so that a cut is noticed. A record is big-endian:
+// A file is the line "cairn export 2 INCIDENT-ID", then a record for each version, one that
+// says what the file may lack, and an empty one, so that a cut is noticed. A record is big-endian:
 //
-//	4 bytes  length of the version
-//	8 bytes  its age at export, in milliseconds
+//	1 byte   its kind: 0 a version, 1 a version whose age is only a lower bound, 2 Gaps
+//	3 bytes  length of the content
+//	8 bytes  a version's age at export, in milliseconds
 //	8 bytes  the exporter's wall clock then, in Unix milliseconds
 //	4 bytes  CRC-32 of the above, which no signature covers
-//	         the version: its signed commit and its body
+//	         the content: a version's signed commit and its body, or Gaps as JSON and their CRC-32
+//
+// A file of format 1 has only records of kind 0.
 package archive
 
 import (
 	"bufio"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -27,18 +31,30 @@ import (
 const MediaType = "application/vnd.cairn.export"
 
 const (
-	magic = "cairn export 1 "
+	magic, format = "cairn export ", "2 "
+	maxGapsBytes  = 1<<24 - 1
 	// maxAge is far beyond any incident, and keeps sums of ages from overflowing.
 	maxAge = 100 * 365 * 24 * time.Hour
+	// A longer time in a file means that one of the two wall clocks was unset.
+	longestInFile = 5 * 365 * 24 * time.Hour
+)
+
+// The kinds of record, as they stand above its length.
+const (
+	kindVersion = iota << 24
+	kindAgeAtLeast
+	kindGaps
 )
 
 // ErrBadFile means that the input is not a whole export of this incident.
 var ErrBadFile = errors.New("the file cannot be imported")
 
+var errDamaged = fmt.Errorf("%w: it is damaged", ErrBadFile)
+
 var errNoExport = fmt.Errorf("%w: it has something else where %q should be, so it is no export or revocation, or was compressed or changed", ErrBadFile, strings.TrimSpace(magic))
 
 type recordHead struct {
-	Length        uint32
+	KindAndLength uint32
 	AgeMs, WallMs int64
 	Sum           uint32
 }
@@ -53,75 +69,146 @@ func (h recordHead) encode() []byte {
 	return b
 }
 
-// ageAt adds the time that the record spent in the file, which never counts below zero.
-func (h recordHead) ageAt(wall time.Time) time.Duration {
-	atExport := time.Duration(min(max(h.AgeMs, 0), maxAge.Milliseconds())) * time.Millisecond
-	return atExport + min(max(wall.Sub(time.UnixMilli(h.WallMs)), 0), maxAge)
+func (h recordHead) kind() uint32   { return h.KindAndLength &^ maxGapsBytes }
+func (h recordHead) length() uint32 { return h.KindAndLength & maxGapsBytes }
+
+// Age is how long ago a version was written.
+type Age struct {
+	time.Duration
+	AtLeast bool // it is only a lower bound
 }
 
-func writeRecord(w io.Writer, sealed []byte, age time.Duration, wall time.Time) error {
-	head := recordHead{Length: uint32(len(sealed)), AgeMs: age.Milliseconds(), WallMs: wall.UnixMilli()}
+// ageAt adds the time that the record spent in the file, unless the clocks cannot tell it.
+func (h recordHead) ageAt(wall time.Time) Age {
+	const clocksDiffer = 2 * time.Second // at their best
+	atExport := time.Duration(min(max(h.AgeMs, 0), maxAge.Milliseconds())) * time.Millisecond
+	inFile := wall.Sub(time.UnixMilli(h.WallMs))
+	if inFile < -clocksDiffer || inFile >= longestInFile {
+		return Age{atExport, true}
+	}
+	return Age{atExport + max(inFile, 0), h.kind() == kindAgeAtLeast}
+}
+
+func headOf(age Age, wall time.Time) recordHead {
+	head := recordHead{AgeMs: age.Milliseconds(), WallMs: wall.UnixMilli()}
+	if age.AtLeast {
+		head.KindAndLength = kindAgeAtLeast
+	}
+	return head
+}
+
+func writeFirstLine(w io.Writer, incidentID string) error {
+	_, err := io.WriteString(w, magic+format+incidentID+"\n")
+	return err
+}
+
+func writeRecord(w io.Writer, head recordHead, content []byte) error {
+	head.KindAndLength = head.kind() | uint32(len(content))
 	head.Sum = head.checksum()
 	if _, err := w.Write(head.encode()); err != nil {
 		return err
 	}
-	_, err := w.Write(sealed)
+	_, err := w.Write(content)
 	return err
 }
 
+func writeEnd(w io.Writer) error { return writeRecord(w, recordHead{}, nil) }
+
+func writeGaps(w io.Writer, gaps Gaps) error {
+	text, err := json.Marshal(gaps)
+	if err != nil || len(text)+crc32.Size > maxGapsBytes {
+		return errors.Join(errors.New("what the file lacks cannot be noted in it"), err)
+	}
+	return writeRecord(w, recordHead{KindAndLength: kindGaps}, binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text)))
+}
+
+func parseGaps(content []byte) (gaps Gaps, err error) {
+	end := len(content) - crc32.Size
+	if end < 0 || crc32.ChecksumIEEE(content[:end]) != binary.BigEndian.Uint32(content[end:]) || json.Unmarshal(content[:end], &gaps) != nil {
+		return gaps, errDamaged
+	}
+	return gaps, nil
+}
+
 // readRecord returns no bytes for the record that ends a file.
-func readRecord(r io.Reader) (head recordHead, sealed []byte, err error) {
+func readRecord(r io.Reader) (head recordHead, content []byte, err error) {
 	if err := binary.Read(r, binary.BigEndian, &head); err != nil {
 		return head, nil, cutShort(err)
 	}
-	if head.Sum != head.checksum() || head.Length > item.MaxSealedBytes {
-		return head, nil, fmt.Errorf("%w: it is damaged", ErrBadFile)
+	if head.Sum != head.checksum() || head.kind() > kindGaps || head.kind() != kindGaps && head.length() > item.MaxSealedBytes {
+		return head, nil, errDamaged
 	}
-	sealed = make([]byte, head.Length)
-	if _, err := io.ReadFull(r, sealed); err != nil {
+	content = make([]byte, head.length())
+	if _, err := io.ReadFull(r, content); err != nil {
 		return head, nil, cutShort(err)
 	}
-	return head, sealed, nil
+	return head, content, nil
 }
 
 func cutShort(err error) error { return fmt.Errorf("%w: it is cut short (%w)", ErrBadFile, err) }
 
-// readVersions gives take each record of an export file, or of several that were joined end to end.
-// With no incidentID, the file may be any incident's.
-func readVersions(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) (err error) {
-	versions := 0
-	defer func() {
-		if err != nil && versions > 0 {
-			err = fmt.Errorf("%w; versions read before that: %d", err, versions)
+// Contents describes an export file, or several that were joined end to end.
+type Contents struct {
+	Versions int
+	Files    int
+	Gaps     []Gaps // of the files that say what they may lack
+}
+
+// Read reads a file of any incident to its end. It checks no signature.
+func Read(r io.Reader) (Contents, error) {
+	return readVersions(bufio.NewReader(r), "", func(recordHead, []byte) error { return nil })
+}
+
+// readVersions gives take each version. With no incidentID, the file may be any incident's.
+func readVersions(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) (c Contents, err error) {
+	for err == nil {
+		if err = c.readFile(file, incidentID, take); err == nil {
+			if _, err = file.Peek(1); err == io.EOF {
+				return c, nil
+			}
 		}
-	}()
-	for {
-		if err := readFirstLine(file, incidentID); err != nil {
+	}
+	if c.Versions > 0 {
+		err = fmt.Errorf("%w; versions read before that: %d", err, c.Versions)
+	}
+	return c, err
+}
+
+func (c *Contents) readFile(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) error {
+	if err := readFirstLine(file, incidentID); err != nil {
+		return err
+	}
+	for c.Files++; ; {
+		head, content, err := readRecord(file)
+		switch {
+		case err != nil || len(content) == 0:
 			return err
-		}
-		for ; ; versions++ {
-			head, sealed, err := readRecord(file)
+		case head.kind() == kindGaps:
+			gaps, err := parseGaps(content)
 			if err != nil {
 				return err
-			} else if len(sealed) == 0 {
-				break
 			}
-			if err := take(head, sealed); err != nil {
+			c.Gaps = append(c.Gaps, gaps)
+		default:
+			if err := take(head, content); err != nil {
 				return err
 			}
-		}
-		if _, err := file.Peek(1); err == io.EOF {
-			return nil
+			c.Versions++
 		}
 	}
 }
 
 func readFirstLine(r *bufio.Reader, incidentID string) error {
 	line, err := r.ReadSlice('\n')
-	id, isExport := strings.CutPrefix(string(line), magic)
+	rest, isExport := strings.CutPrefix(string(line), magic)
+	number, id, _ := strings.Cut(rest, " ")
 	switch {
+	case err != nil && err != io.EOF && err != bufio.ErrBufferFull:
+		return cutShort(err)
 	case err != nil || !isExport:
 		return errNoExport
+	case number != "1" && number+" " != format:
+		return fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
 	case strings.HasSuffix(id, "\r\n"):
 		return fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
 	case incidentID != "" && id != incidentID+"\n":

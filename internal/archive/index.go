@@ -2,19 +2,19 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"regexp"
 	"strconv"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
-
-	"example.com/cairn/internal/api/schema"
 )
 
 // An unpacked export has its index twice: exactly, and in a form that a spreadsheet may open and save again without harm.
@@ -23,36 +23,57 @@ const (
 	sheetName = "index.csv"
 )
 
-// Entry is one version in the index of an unpacked export.
-type Entry struct {
-	Owner   string        `json:"owner"`
-	Name    string        `json:"name"`
-	File    string        `json:"file,omitempty"` // within the folder; a deletion has none
-	Version uint64        `json:"version"`
-	Written string        `json:"written"` // in UTC, by the exporter's clock
-	Type    string        `json:"type"`
-	Place   *schema.Place `json:"place"`
-	Bytes   int           `json:"bytes"`
-	SHA256  string        `json:"sha256"`
-	Deleted bool          `json:"deleted"`
-	Revoked *bool         `json:"revoked"` // nil if signatures were not checked
+// maxEntryBytes is several times what an entry can need. An index is read an entry at a time, however large it is.
+const maxEntryBytes = 64 << 10
+
+// ReadIndex yields the entries of the index that Unpack wrote. It ends with the first error.
+func ReadIndex(folder *os.Root) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		file, err := OpenFile(folder, IndexName)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		defer file.Close()
+		if n, err := decodeIndex(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), yield); err != nil {
+			yield(Entry{}, fmt.Errorf("%s is damaged at entry %d: %w", IndexName, n+1, err))
+		}
+	}
 }
 
-// ReadIndex reads the index that Unpack wrote.
-func ReadIndex(folder *os.Root) (index []Entry, err error) {
-	file, err := folder.Open(IndexName)
-	if err != nil {
-		return nil, err
+func decodeIndex(text io.Reader, yield func(Entry, error) bool) (n int, err error) {
+	limited := &io.LimitedReader{R: text, N: maxEntryBytes}
+	defer func() {
+		if err != nil && limited.N == 0 {
+			err = fmt.Errorf("it has more than %d bytes", maxEntryBytes)
+		}
+	}()
+	decoder := json.NewDecoder(limited)
+	if start, err := decoder.Token(); start != json.Delim('[') {
+		return n, cmp.Or(err, errors.New("it is no list"))
 	}
-	defer file.Close()
-	text, err := io.ReadAll(transform.NewReader(file, unicode.BOMOverride(transform.Nop)))
-	if err == nil {
-		err = json.Unmarshal(text, &index)
+	for ; decoder.More(); n++ {
+		var e Entry
+		if err := cmp.Or(decoder.Decode(&e), e.check()); err != nil || !yield(e, nil) {
+			return n, err
+		}
+		limited.N = maxEntryBytes
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", IndexName, err)
+	if _, err := decoder.Token(); err != nil {
+		return n, fmt.Errorf("it is cut short (%w)", err)
 	}
-	return index, nil
+	if _, err := decoder.Token(); err != io.EOF || limited.N == 0 {
+		return n, errors.New("something follows the list")
+	}
+	return n, nil
+}
+
+// OpenFile opens a file of an unpacked export. It refuses a pipe or the like, which might never end.
+func OpenFile(folder *os.Root, name string) (*os.File, error) {
+	if info, err := folder.Stat(name); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is no ordinary file", name)
+	}
+	return folder.Open(name)
 }
 
 func writeIndex(folder *os.Root, index []Entry) error {
@@ -75,6 +96,9 @@ func (e Entry) row() []string {
 	}
 	if e.Revoked != nil {
 		revoked = strconv.FormatBool(*e.Revoked)
+	}
+	if e.AgeAtLeast {
+		e.Written += " or earlier"
 	}
 	// A version has more digits than a spreadsheet keeps.
 	return []string{

@@ -3,14 +3,11 @@ package archive
 import (
 	"bufio"
 	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"os"
 	"path"
-	"time"
 
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 )
@@ -21,6 +18,8 @@ type Unpacked struct {
 	Deletions int      `json:"deletions"`
 	Refused   int      `json:"refused"`
 	Reasons   []string `json:"reasons"` // for the first few refusals
+	Exports   []Gaps   `json:"exports"` // what each file that was joined into it may lack, if it says
+	Untold    int      `json:"untold"`  // files that do not say so, as those of format 1
 }
 
 // Unpack writes each body of an export as a file in folder, and an index of all versions, even if the export turns out bad.
@@ -31,7 +30,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 	if incident != nil {
 		verify, incidentID = incident.Verify, incident.ID
 	}
-	err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte) error {
+	contents, err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte) error {
 		s, err := item.Parse(sealed)
 		if err == nil {
 			err = verify(s)
@@ -57,6 +56,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		index = append(index, entry)
 		return nil
 	})
+	result.Exports, result.Untold = append([]Gaps{}, contents.Gaps...), contents.Files-len(contents.Gaps)
 	if err != nil && len(index) == 0 {
 		return result, err
 	}
@@ -68,19 +68,6 @@ func verifyDigest(s *item.Sealed) error {
 		return identity.ErrBadDigest
 	}
 	return nil
-}
-
-func entryOf(s *item.Sealed, head recordHead) Entry {
-	exported := time.UnixMilli(head.WallMs)
-	entry := Entry{
-		Owner: s.Owner, Name: s.Name, Version: uint64(s.Version), Type: item.MediaType(s.Type), Bytes: s.Size, Deleted: s.Deleted,
-		Written: exported.Add(-head.ageAt(exported)).UTC().Format(time.RFC3339), SHA256: hex.EncodeToString(s.Digest[:]),
-	}
-	if s.Place.Known {
-		lat, lon := s.Place.Degrees()
-		entry.Place = &schema.Place{Lat: lat, Lon: lon}
-	}
-	return entry
 }
 
 func writeBody(folder *os.Root, entry Entry, body []byte) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,12 +20,12 @@ import (
 
 // exportNamed returns a file in which each item's body is its number.
 func exportNamed(owner *identity.Identity, names []string) []byte {
-	file := bytes.NewBufferString(magic + owner.IncidentID + "\n")
+	file := bytes.NewBufferString(magic + format + owner.IncidentID + "\n")
 	for n, name := range names {
 		sealed := owner.Seal(item.Commit{Name: name, Type: "text/plain", Version: 5}, fmt.Append(nil, "body ", n))
-		_ = writeRecord(file, sealed.Bytes, 0, time.Now()) // a buffer takes everything
+		_ = writeRecord(file, headOf(Age{}, time.Now()), sealed.Bytes) // a buffer takes everything
 	}
-	_ = writeRecord(file, nil, 0, time.Now())
+	_ = writeEnd(file)
 	return file.Bytes()
 }
 
@@ -37,6 +38,47 @@ func newFolder(t *testing.T) *os.Root {
 	return folder
 }
 
+func readIndex(folder *os.Root) (index []Entry, _ error) {
+	for e, err := range ReadIndex(folder) {
+		if err != nil {
+			return index, err
+		}
+		index = append(index, e)
+	}
+	return index, nil
+}
+
+// endless repeats a text, and counts how much of it has been read.
+type endless struct {
+	text string
+	read int
+}
+
+func (r *endless) Read(p []byte) (int, error) {
+	for at := range p {
+		p[at] = r.text[(r.read+at)%len(r.text)]
+	}
+	r.read += len(p)
+	return len(p), nil
+}
+
+func TestABadIndexIsRefusedWithoutBeingReadWhole(t *testing.T) {
+	const entry = `{"owner": "ada", "name": "a"}`
+	for start, rest := range map[string]string{
+		"": " ", "[": "{},", "[ ": "[", `[{"name": "`: "x", `[{"more": [`: "0,", "[" + entry: " ", "[" + entry + "]": " ", "[" + entry + ",": "\x00", "{": `"a": 1,`,
+	} {
+		tail := &endless{text: rest}
+		if _, err := decodeIndex(io.MultiReader(strings.NewReader(start), tail), func(Entry, error) bool { return true }); err == nil || tail.read > 2*maxEntryBytes {
+			t.Errorf("%q and then %q: %v after %d bytes", start, rest, err, tail.read)
+		}
+	}
+	for cut := range len(entry) + 2 {
+		if _, err := decodeIndex(strings.NewReader(("[" + entry + "]")[:cut]), func(Entry, error) bool { return true }); err == nil {
+			t.Errorf("a cut at byte %d was not noticed", cut)
+		}
+	}
+}
+
 func TestEveryNameGetsASafeFileOfItsOwn(t *testing.T) {
 	owner := enroll(t, "-ada:")[0]
 	awkward := rapid.SampledFrom([]string{
@@ -47,7 +89,7 @@ func TestEveryNameGetsASafeFileOfItsOwn(t *testing.T) {
 		names := rapid.SliceOfN(rapid.OneOf(name, rapid.String()).Filter(func(name string) bool { return item.CheckName(name) == nil }), 1, 12).Draw(r, "names")
 		folder := newFolder(t)
 		_, err := Unpack(bytes.NewReader(exportNamed(owner, names)), folder, nil)
-		index, indexErr := ReadIndex(folder)
+		index, indexErr := readIndex(folder)
 		if err != nil || indexErr != nil || len(index) != len(names) {
 			r.Fatal(err, indexErr, index)
 		}
@@ -99,7 +141,7 @@ func TestADamagedExportUnpacksAsFarAsItIsWhole(t *testing.T) {
 	export = bytes.Replace(export[:len(export)-40], []byte("body 1"), []byte("body ?"), 1)
 	folder := newFolder(t)
 	got, err := Unpack(bytes.NewReader(export), folder, nil)
-	if index, _ := ReadIndex(folder); !errors.Is(err, ErrBadFile) || got.Files != 2 || got.Refused != 1 || len(index) != 2 || index[1].Name != "c" {
+	if index, _ := readIndex(folder); !errors.Is(err, ErrBadFile) || got.Files != 2 || got.Refused != 1 || len(index) != 2 || index[1].Name != "c" {
 		t.Errorf("unpacked %+v as %+v: %v", got, index, err)
 	}
 }

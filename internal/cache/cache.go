@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -44,6 +45,11 @@ type Cache struct {
 
 	// Prospect discounts an item that has been sought in vain, so that it does not crowd the wishes.
 	Prospect func(store.Index) float32
+	// Unhurried reports whether a kept item is for later, and nobody is waiting for it.
+	Unhurried func(store.Index) bool
+
+	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
+	Loan int64
 
 	kept          []bool // by index
 	duties        []Duty
@@ -66,7 +72,7 @@ type Cache struct {
 // New returns a cache for the store and budget in view.
 func New(view *policy.View, p policy.Policy) *Cache {
 	sharer, _ := p.(policy.Sharer)
-	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo}
+	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: func(store.Index) bool { return false }}
 }
 
 func flag(flags []bool, i store.Index) bool { return int(i) < len(flags) && flags[i] }
@@ -97,9 +103,31 @@ func (c *Cache) need(i store.Index) int64 {
 	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
 }
 
+// FixedBytes adds up the backups and kept copies, which make room for nothing.
+func (c *Cache) FixedBytes() (bytes int64) {
+	for b := range c.store.Bodies() {
+		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
+			bytes += int64(b.Bytes)
+		}
+	}
+	return bytes
+}
+
 // fits reports whether the backups and kept copies leave room for an item. One that does not would be fetched and dropped for ever.
 func (c *Cache) fits(i store.Index) bool {
-	return c.need(i) <= min(c.view.BudgetBytes-c.fixedBytes, c.store.Room())
+	return c.need(i) <= min(c.view.BudgetBytes+c.loanFor(i)-c.fixedBytes, c.store.Room())
+}
+
+func (c *Cache) loanFor(i store.Index) int64 {
+	if c.Kept(i) {
+		return c.Loan
+	}
+	return 0
+}
+
+// RoomFor evicts copies so that an item may grow by so many bytes, and reports whether it may.
+func (c *Cache) RoomFor(i store.Index, bytes int64) bool {
+	return c.MakeRoom(bytes, i) || bytes <= c.free()+c.loanFor(i)
 }
 
 // Expects reports whether an item is stored whatever its rank.
@@ -110,10 +138,12 @@ func (c *Cache) Expects(i store.Index) bool {
 
 // Welcomes reports whether an item's current version would be stored if it came by.
 func (c *Cache) Welcomes(i store.Index) bool {
-	if c.Expects(i) {
-		return true
-	}
-	margin, edge := float32(clearGain), c.edge()
+	return c.Expects(i) || c.outranks(i, clearGain)
+}
+
+// outranks reports whether an item fits, and ranks so many times as high as any copy that it would evict.
+func (c *Cache) outranks(i store.Index, margin float32) bool {
+	edge := c.edge()
 	if need := c.need(i); need <= c.free() {
 		margin = 1
 	} else if need > c.roomy() {
@@ -213,17 +243,12 @@ func (c *Cache) Tick(now time.Duration) {
 	if now > c.evictedSince+evictedFor {
 		c.evicted, c.evictedSince = [2][]bool{nil, c.evicted[0]}, now
 	}
-	c.rankedAt, c.fixedBytes = now, 0
-	for b := range c.store.Bodies() {
-		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
-			c.fixedBytes += int64(b.Bytes)
-		}
-	}
+	c.rankedAt, c.fixedBytes = now, c.FixedBytes()
 	if planner, ok := c.policy.(policy.Planner); ok {
 		planner.Plan()
 	}
-	// A cache with room needs no order yet, but each version that it has stored has added a victim.
-	if c.free() < c.view.BudgetBytes/8 || len(c.victims) > c.store.Len() {
+	// A cache with room for any item needs no order yet, but each version that it has stored has added a victim.
+	if c.free() < max(c.view.BudgetBytes/8, int64(transfer.WholeBytes(item.MaxBodyBytes))) || len(c.victims) > c.store.Len() {
 		c.rankCopies()
 	}
 	c.view.Displaced = c.edge()

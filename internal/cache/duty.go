@@ -34,6 +34,11 @@ func (c *Cache) SetDuty(i store.Index, d Duty) {
 	if missing := int(i) + 1 - len(c.duties); missing > 0 && d != NoDuty {
 		c.duties = append(c.duties, make([]Duty, missing)...)
 	}
+	if d > c.Duty(i) { // that it had no place without this duty says nothing of its place with it
+		setFlag(&c.declined, i, false)
+		setFlag(&c.evicted[0], i, false)
+		setFlag(&c.evicted[1], i, false)
+	}
 	if int(i) < len(c.duties) {
 		c.duties[i] = d
 	}
@@ -53,13 +58,20 @@ func (c *Cache) dutiful(i store.Index) bool {
 	if d == NoDuty || d != Urgent && (flag(c.declined, i) || c.evictedLately(i)) {
 		return false // it would come and go for ever
 	}
-	return (c.need(i) <= c.free() || d >= Scarce && c.dutyBytes[d]+c.need(i) <= c.view.BudgetBytes/dutyPart)
+	return c.need(i) <= c.free() || d >= Scarce && c.need(i) <= c.dutyRoom(d)
+}
+
+func (c *Cache) dutyRoom(d Duty) int64 { return c.view.BudgetBytes/dutyPart - c.dutyBytes[d] }
+
+// ScarceRoom returns the size of the largest Scarce item that would be stored.
+func (c *Cache) ScarceRoom() int64 {
+	return min(max(c.free(), c.dutyRoom(Scarce)), c.view.BudgetBytes-c.fixedBytes, c.store.Room())
 }
 
 // protect lifts a copy above all ranks, if it has a duty that still has room.
 func (c *Cache) protect(r *ranked) {
 	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
-	if d >= Scarce && c.dutyBytes[d]+bytes <= c.view.BudgetBytes/dutyPart {
+	if d >= Scarce && bytes <= c.dutyRoom(d) {
 		c.dutyBytes[d] += bytes
 		r.rank = math.MaxFloat32 / float32(2*(duties-d))
 	}

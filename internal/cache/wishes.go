@@ -11,13 +11,15 @@ const (
 	maxWishes = 600
 	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
 	refreshReads = 1
-	// What would save fewer than idleReads only fills free room, and is not fetched again for the room that it has just left.
+	// What would save fewer than idleReads is fetched only for free room, or for that of a far worse copy.
 	idleReads = 0.05
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
 	passingShare = 0.2
 
 	// keptReads is the claim on the air of what the user asked to keep. A note then outranks most fetching ahead from a few hops away.
 	keptReads = 800
+	// unhurriedReads is that claim while nobody waits. At keptReads a forecast cost as many reads as it saved (journal/crew.md).
+	unhurriedReads = 30
 	// ownReads is that of an item of this device's own. It is less than a repair's, since others see to its safety.
 	ownReads = 30_000
 )
@@ -30,8 +32,10 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 	switch {
 	case c.own(i) && c.store.Room() >= c.need(i):
 		return 0, 0, ownReads
-	case !c.fits(i), !welcome && flag(c.declined, i), !c.Expects(i) && c.evictedLately(i) && c.policy.Gain(i, true) < idleReads && !c.view.Demand.Expected(int(i)):
+	case !c.fits(i), !welcome && flag(c.declined, i), c.idleSwap(i, welcome):
 		return 0, 0, 0
+	case c.Kept(i) && c.Unhurried(i):
+		own = unhurriedReads
 	case c.Kept(i):
 		own = keptReads
 	case c.Duty(i) == Urgent && welcome:
@@ -54,6 +58,12 @@ func (c *Cache) Worth(i store.Index) (each, group, own float32) {
 		return 0, group * passingShare, own
 	}
 	return c.policy.Gain(i, true) * liveliness / float32(len(c.view.Members)), group, own
+}
+
+// idleSwap reports whether an item would save next to nothing, and only take back the room that it has just left or that of a like copy.
+func (c *Cache) idleSwap(i store.Index, welcome bool) bool {
+	swap := c.evictedLately(i) || welcome && c.need(i) > c.free() && !c.outranks(i, returnGain)
+	return swap && !c.Expects(i) && c.policy.Gain(i, true) < idleReads && !c.view.Demand.Expected(int(i))
 }
 
 // WorthElsewhere guesses the reads that an item would save on a member or another neighbour, and its rank there.

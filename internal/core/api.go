@@ -49,11 +49,15 @@ const (
 	CatchingUp  = "catching-up"
 )
 
+// LowerBounds says which of a version's Age and Checked may be longer than given, since they leave out a time that no clock could tell.
+type LowerBounds struct{ AgeAtLeast, CheckedAtLeast bool }
+
 // ReadResult answers the read with the same ID.
 type ReadResult struct {
 	ID           uint64
 	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
 	Age, Checked time.Duration
+	LowerBounds
 	SupersededBy item.Version
 	Displaced    item.Version // a saved version that the owner wrote over unseen, and that is kept; else 0
 	Revoked      bool         // Sealed is signed by a key that has been revoked since
@@ -95,6 +99,7 @@ type Listed struct {
 	Deleted, Backup   bool
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration
+	LowerBounds
 }
 
 // Query selects a page of the catalog, in order of name and then owner.
@@ -105,6 +110,7 @@ type Query struct {
 	Near                    item.Place // with WithinM, only items about places this close
 	WithinM                 float64
 	InGroupOnly, UrgentOnly bool
+	NotHeld, NotUrgent      bool
 	NearestFirst            bool // with Near; a later page also needs AfterM
 	AfterM                  float64
 	AfterName, AfterOwner   string
@@ -120,10 +126,11 @@ type Cursor struct {
 
 // Page is a part of the catalog.
 type Page struct {
-	Items  []Listed
-	More   bool
-	Behind bool // the catalog is known to lack news, or has not been compared with any other
-	Cursor Cursor
+	Items    []Listed
+	More     bool
+	Behind   bool // the catalog is known to lack news, or has not been compared with any other
+	Cursor   Cursor
+	Unplaced int // with Near: the items that were left out only for having no place
 }
 
 // Neighbour is what the device has measured of one link.

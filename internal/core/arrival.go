@@ -30,6 +30,13 @@ func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
 	return forMe || n.exchange.Wanted(n.now, i) || n.cache.Welcomes(i)
 }
 
+func (n transferHost) Welcomes(ref transfer.Ref) bool {
+	i, known := n.store.Find(ref.Key)
+	return known && n.store.Entry(i).Version == ref.Version && !n.holdsCurrent(i) && n.cache.Wished(i) && n.cache.Welcomes(i)
+}
+
+func (n transferHost) FixedBytes() int64 { return n.cache.FixedBytes() }
+
 func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	key := s.Key()
 	if n.exchange.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
@@ -42,10 +49,10 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	}
 	if n.store.Entry(i).Version == s.Version && !s.Deleted {
 		n.noteNewItems()
-		if n.holdings.listed || !n.holdsCurrent(i) { // or what a start finds on the disk would pass for fetched
+		if _, here := n.store.Body(i, s.Version); n.holdings.listed || !here { // or what a start finds on the disk would pass for fetched
 			n.holdings.fetched = append(n.holdings.fetched, i)
 		}
-		if n.provident && n.isNew(i) && n.cache.Duty(i) == cache.NoDuty && n.exchange.SentHere(i) {
+		if n.provident && n.isNew(i) && n.cache.Duty(i) == cache.NoDuty && n.exchange.Imported(i) {
 			n.cache.SetDuty(i, cache.Scarce) // this may be its second group
 		}
 		// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
@@ -70,7 +77,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 		return true
 	}
 	e := n.store.Entry(i)
-	if e.Place != s.Place || n.store.Type(i) != s.Type {
+	if n.store.Place(i) != s.Place || n.store.Type(i) != s.Type {
 		_, _ = n.store.Learn(store.ListingOf(s, e.SavedAt)) // the item is known, so the catalog cannot be too full
 	}
 	n.keeper.Arrived(i, s)
@@ -79,7 +86,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if old.Role == store.Copy {
 		grows -= int64(old.Bytes)
 	}
-	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.store.Room() >= grows && n.cache.MakeRoom(grows, i)) {
+	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.store.Room() >= grows && n.cache.RoomFor(i, grows)) {
 		if n.keeper.Admit(n.now, i, s) == nil && n.holdsCurrent(i) {
 			n.cache.Stored(i)
 			n.serveWaiting(s) // now, since the next arrival may evict it
@@ -122,6 +129,7 @@ func (n *Node) pursue(i store.Index, wanted bool) {
 // keepWithinBudget evicts copies for the transfers that were asked for, or drops transfers if backups leave no room.
 func (n *Node) keepWithinBudget() {
 	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
+		n.transfers.Shed(n.now)
 		n.cache.MakeRoom(int64(n.transfers.ScratchUsed())-(budget-n.view.BudgetBytes), -1)
 		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
 	}

@@ -17,8 +17,9 @@ func (n *Node) listed(i store.Index) Listed {
 	held, holds := n.store.Held(i)
 	l := Listed{
 		Revoked: revoked, Displaced: n.keeper.Displaced(e.Key),
-		Owner: n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: e.Place,
+		Owner: n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: n.store.Place(i),
 		Version: e.Version, Bytes: int(e.Size), Deleted: e.Deleted, Age: max(n.now-e.SavedAt, 0), Checked: n.checked(i),
+		LowerBounds: n.lowerBounds(i, e.Version, e.SavedAt),
 	}
 	if holds && !e.Deleted {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self
@@ -31,7 +32,7 @@ func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() }
 
 // selects reports whether a canonical selection picks an item.
 func (n *Node) selects(s Selection, i store.Index) bool {
-	return s.Covers(n.store.Owner(i), n.store.Name(i), n.store.Entry(i).Place)
+	return s.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
 }
 
 // List returns a page of the catalog.
@@ -40,31 +41,41 @@ func (n *Node) List(clock Clock, q Query) Page {
 	page, limit := Page{Behind: n.behind(), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
 	selection := Selection{Prefix: q.Prefix, Owner: q.Owner, Near: q.Near, WithinM: q.WithinM}.Canonical()
 	index, words := n.withPrefix(selection.Prefix), search(strings.Fields(item.Fold(q.Contains)))
+	wanted := func(i store.Index) bool { return n.matches(&q, words, i) }
+	page.Unplaced = n.unplaced(selection, wanted)
 	if first := n.after(index, fullNameOf(q.AfterOwner, q.AfterName)); q.NearestFirst {
 		index = n.byDistance(index, selection, q.AfterM, first)
 	} else {
 		index = index[first:]
 	}
 	for _, i := range index {
-		e := n.store.Entry(i)
-		_, held := n.store.Held(i)
-		switch {
-		case e.Version == 0, e.Deleted && !q.WithDeleted, q.HeldOnly && !held && !e.Deleted:
-		case q.InGroupOnly && !n.holdsCurrent(i) && !n.inGroup(i), q.UrgentOnly && !item.IsUrgent(n.store.Type(i)):
-		case !n.selects(selection, i), len(words) > 0 && !words.finds(n.store.Owner(i), n.store.Name(i)):
-		case len(page.Items) == limit:
-			page.More = true
-			return page
-		default:
-			page.Items = append(page.Items, n.listed(i))
+		if !n.selects(selection, i) || !wanted(i) {
+			continue
 		}
+		if page.More = len(page.Items) == limit; page.More {
+			break
+		}
+		page.Items = append(page.Items, n.listed(i))
 	}
 	return page
 }
 
+// matches reports whether an item passes all that a query asks beyond its selection.
+func (n *Node) matches(q *Query, words search, i store.Index) bool {
+	e, held, urgent := n.store.Entry(i), n.holdsCurrent(i), item.IsUrgent(n.store.Type(i))
+	switch {
+	case e.Version == 0, e.Deleted && !q.WithDeleted:
+	case q.HeldOnly && !held && !e.Deleted, q.NotHeld && held, q.UrgentOnly && !urgent, q.NotUrgent && urgent:
+	case q.InGroupOnly && !held && !n.inGroup(i):
+	default:
+		return len(words) == 0 || words.finds(n.store.Owner(i), n.store.Name(i))
+	}
+	return false
+}
+
 // byDistance sorts the items of an area that lie beyond afterM, or exactly so far and from first on in the index.
 func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first int) (sorted []store.Index) {
-	distance := func(i store.Index) float64 { return area.Distance(n.store.Entry(i).Place) }
+	distance := func(i store.Index) float64 { return area.Distance(n.store.Place(i)) }
 	for at, i := range index {
 		if metres := distance(i); metres <= area.WithinM && (metres > afterM || metres == afterM && at >= first) {
 			sorted = append(sorted, i)

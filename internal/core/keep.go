@@ -7,12 +7,13 @@ import (
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
 )
 
 const (
-	plansNote = "plans"
+	plansNote, crewNote = "plans", "crew"
 	// keepNotes hold one kept prefix each, in a folder that has no plansNote yet.
 	keepNotes = "keep/"
 )
@@ -34,11 +35,18 @@ type Plan struct {
 type planning struct {
 	book           *plan.Book
 	kept, expected flags
+	portion        flags // of the expected, those that this device holds for its crew
+	portionDue     time.Duration
 }
 
 func (n *Node) loadPlans() {
-	n.plans.book = plan.New(n.config.Identity.Device, n.rand)
-	if saved := n.store.Note(plansNote); saved != nil {
+	n.plans.book = plan.New(plan.Config{
+		Device: n.config.Identity.Device, Rand: n.rand,
+		Hears:   func(id item.DeviceID) bool { return n.links.Link(id) != nil },
+		Catalog: func(s Selection) []plan.Entry { return n.entries(n.selected(s)) },
+	})
+	n.cache.Unhurried = func(i store.Index) bool { return !n.plans.kept.has(i) && !n.plans.book.Awaited(n.now) }
+	if saved := n.savedPlans(); saved.Plans != nil {
 		n.plans.book.Restore(n.now, saved)
 	} else {
 		for key := range n.store.Notes(keepNotes) {
@@ -48,10 +56,27 @@ func (n *Node) loadPlans() {
 	n.plans.book.Changed() // noteNewItems marks every item
 }
 
+func (n *Node) savedPlans() plan.Saved {
+	return plan.Saved{Plans: n.store.Note(plansNote), Crew: n.store.Note(crewNote)}
+}
+
+func (n *Node) savePlans(saved plan.Saved) error {
+	return errors.Join(n.store.SetNote(plansNote, saved.Plans), n.store.SetNote(crewNote, saved.Crew))
+}
+
+func (n *Node) tickPlans() {
+	if n.plans.book.Tick(n.now); n.now >= n.plans.portionDue {
+		n.takePortion()
+	}
+}
+
+// stepPlans sends what is due, and returns when more will be.
+func (n *Node) stepPlans() time.Duration { return n.plans.book.Send(n.now, &n.radio.out) }
+
 // Keep has the device fetch and hold the selected items, now and later, across restarts.
 func (n *Node) Keep(clock Clock, s Selection) (Plan, error) { return n.Give(clock, plan.Keep, s, 0) }
 
-// Expect tells the whole group that it will soon read the selected items. The forecast ends by itself.
+// Expect tells the whole crew that it will soon read the selected items. The forecast ends by itself.
 func (n *Node) Expect(clock Clock, s Selection, lasts time.Duration) (Plan, error) {
 	return n.Give(clock, plan.Forecast, s, lasts)
 }
@@ -69,7 +94,7 @@ func (n *Node) Give(clock Clock, kind plan.Kind, s Selection, lasts time.Duratio
 		if kind == plan.Forecast || slices.Contains(before, given) {
 			return nil
 		}
-		if bytes := n.keptBytes(); bytes > n.view.BudgetBytes {
+		if bytes := n.keptBytes(n.coveredByKeep); bytes > n.view.BudgetBytes {
 			return fmt.Errorf("%w: kept items and backups would take %d of %d bytes", ErrNoRoom, bytes, n.view.BudgetBytes)
 		}
 		return nil
@@ -80,11 +105,11 @@ func (n *Node) Give(clock Clock, kind plan.Kind, s Selection, lasts time.Duratio
 	return n.progress(given), nil
 }
 
-// Withdraw ends a plan, for the whole group if it is the group's. The copies stay until the cache needs their room.
+// Withdraw ends a plan, for the whole crew if it is the crew's. The copies stay until the cache needs their room.
 func (n *Node) Withdraw(clock Clock, id plan.ID) error {
 	n.at(clock)
 	return n.changePlans(func(book *plan.Book) error {
-		book.Withdraw(id)
+		book.Withdraw(n.now, id)
 		return nil
 	})
 }
@@ -92,7 +117,7 @@ func (n *Node) Withdraw(clock Clock, id plan.ID) error {
 // changePlans takes the change back if the disk refuses it.
 func (n *Node) changePlans(change func(*plan.Book) error) error {
 	n.applyPlans()
-	book, note := n.plans.book, n.store.Note(plansNote)
+	book, note := n.plans.book, n.savedPlans()
 	before := book.Save(n.now)
 	err := change(book)
 	if !book.Changed() {
@@ -101,11 +126,11 @@ func (n *Node) changePlans(change func(*plan.Book) error) error {
 	takeBack := func() {
 		book.Restore(n.now, before)
 		book.Changed()
-		_ = n.store.SetNote(plansNote, note) // it fitted before
+		_ = n.savePlans(note) // it fitted before
 		n.markAll()
 	}
 	if err == nil {
-		err = n.store.SetNote(plansNote, book.Save(n.now))
+		err = n.savePlans(book.Save(n.now))
 	}
 	if err != nil {
 		takeBack()
@@ -119,7 +144,7 @@ func (n *Node) changePlans(change func(*plan.Book) error) error {
 func (n *Node) applyPlans() {
 	if n.plans.book.Changed() {
 		// If the disk refuses, the members tell the plans again after a restart.
-		_ = n.store.SetNote(plansNote, n.plans.book.Save(n.now))
+		_ = n.savePlans(n.plans.book.Save(n.now))
 		n.store.Flush()
 		n.markAll()
 	}
@@ -129,13 +154,19 @@ func (n *Node) markAll() {
 	for i := range store.Index(n.items) {
 		n.mark(i)
 	}
+	n.takePortion()
 }
 
 func (n *Node) covered(i store.Index) (kept, expected bool) {
 	if n.plans.book.Empty() {
 		return false, false
 	}
-	return n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Entry(i).Place)
+	return n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
+}
+
+func (n *Node) coveredByKeep(i store.Index) bool {
+	kept, _ := n.covered(i)
+	return kept
 }
 
 // notePlanned takes in an item that is new to the catalog, or to this run.
@@ -148,7 +179,7 @@ func (n *Node) notePlanned(i store.Index) {
 func (n *Node) mark(i store.Index) {
 	kept, expected := n.covered(i)
 	if n.plans.kept.set(i, kept) {
-		n.setKept(i, kept)
+		n.setKept(i)
 	}
 	if n.plans.expected.set(i, expected) {
 		n.setExpected(i, expected)
@@ -161,19 +192,18 @@ func (n *Node) followChanges(touched []store.Index) {
 	n.noteNewItems()
 	n.applyPlans()
 	for _, i := range touched {
-		if n.mark(i); n.plans.kept.has(i) {
-			n.setKept(i, true)
+		if n.mark(i); n.cache.Kept(i) {
+			n.setKept(i)
 		}
 	}
 	n.noteArrivals(touched)
 }
 
 // keptBytes returns how much of the budget the kept items and the backups need together.
-func (n *Node) keptBytes() (bytes int64) {
+func (n *Node) keptBytes(kept func(store.Index) bool) (bytes int64) {
 	for i := range store.Index(n.store.Len()) {
 		held, _ := n.store.Held(i)
-		kept, _ := n.covered(i)
-		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept || held.Role == store.Pinned) {
+		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept(i) || held.Role == store.Pinned) {
 			bytes += n.roomFor(i)
 		}
 	}
@@ -184,8 +214,8 @@ func (n *Node) keepRisks() []string {
 	if !n.plans.kept.any() {
 		return nil
 	}
-	if bytes := n.keptBytes(); bytes > n.view.BudgetBytes {
-		return []string{fmt.Sprintf("What is kept has outgrown the copy budget: with the backups it needs %.1f of %.1f MB, so some of it is not held. Keep less, or raise --copy-budget.",
+	if bytes := n.keptBytes(n.plans.kept.has); bytes > n.view.BudgetBytes {
+		return []string{fmt.Sprintf("What is kept has outgrown the copy budget: with the backups it needs %.1f of %.1f MB, so some of it may not be held. Keep less, or raise --copy-budget.",
 			float64(bytes)/1e6, float64(n.view.BudgetBytes)/1e6)}
 	}
 	return nil
@@ -201,5 +231,5 @@ func (n *Node) Plans(clock Clock) (all []Plan) {
 }
 
 func (n *Node) progress(p plan.Plan) Plan {
-	return Plan{p, n.readiness(p.Selection), max(p.Until-n.now, 0)}
+	return Plan{p, n.readiness(p.Selection, p.Kind != plan.Keep), max(p.Until-n.now, 0)}
 }

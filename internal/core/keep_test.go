@@ -22,6 +22,17 @@ var hazards = core.Selection{Prefix: "hazards/"}
 
 func plans(s simtest.Script, device int) []core.Plan { return s.Node(device).Plans(s.Clock(device)) }
 
+func nameCrew(s simtest.Script, by int, devices ...int) {
+	s.T.Helper()
+	var names []string
+	for _, device := range devices {
+		names = append(names, scenario.DeviceName(device))
+	}
+	if err := s.Node(by).NameCrew(s.Clock(by), names); err != nil {
+		s.T.Fatal(err)
+	}
+}
+
 func TestKeptItemsComeUnaskedAndStayKeptAcrossARestart(t *testing.T) {
 	sc := simtest.Row(4, simtest.Hop, 30_000, 30_000, 30_000, 30_000)
 	sc.Items[2].Exists, sc.Items[3].Name = false, "maps/quay"
@@ -98,7 +109,7 @@ func TestAKeepThatTheDiskRefusesIsNotInForce(t *testing.T) {
 	}
 }
 
-func TestAGroupsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
+func TestACrewsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 	const late = 4
 	sc := simtest.Row(5, simtest.Together, 30_000, 30_000, 30_000)
 	for n, x := range []float64{1000, 1050, 2000} {
@@ -106,8 +117,9 @@ func TestAGroupsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 	}
 	s := simtest.BeginOnDemand(t, sc)
 	s.Play(late, scenario.Kill)
+	nameCrew(s, reader, 0, 1, 2, 3, late)
 	area := core.Selection{Near: scenario.Place(1000, 0), WithinM: 100}
-	given, err := s.Node(reader).Give(s.Clock(reader), plan.GroupKeep, area, 0)
+	given, err := s.Node(reader).Give(s.Clock(reader), plan.CrewKeep, area, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -193,15 +205,20 @@ func TestAWatchTellsOnceOfABodyThatComesAfterItsNews(t *testing.T) {
 	}
 }
 
-func TestListingsAndReadinessSayWhatTheGroupHas(t *testing.T) {
+func TestListingsAndReadinessSayWhatOthersHave(t *testing.T) {
 	s := simtest.Begin(t, simtest.Row(4, simtest.Together, 200_000, 200_000))
-	ready := func() core.Readiness { return s.Node(other).Readiness(s.Clock(other), hazards) }
-	s.Within(time.Minute, "the group is known to have both", func() bool { return ready().InGroup.Items == 2 })
-	if listed := s.Node(other).List(s.Clock(other), core.Query{InGroupOnly: true}).Items; len(listed) != 2 || !listed[0].InGroup {
-		t.Errorf("listed %+v", listed)
+	nameCrew(s, other, owner, other)
+	ready := func() core.Readiness {
+		s.Node(other).CallRoll(s.Clock(other), hazards)
+		return s.Node(other).Readiness(s.Clock(other), hazards)
 	}
+	s.Within(time.Minute, "the crew is known to have both", func() bool { return ready().InCrew.Items == 2 })
+	s.Within(time.Minute, "so is the group", func() bool {
+		listed := s.Node(other).List(s.Clock(other), core.Query{InGroupOnly: true}).Items
+		return len(listed) == 2 && listed[0].InGroup
+	})
 	s.Place(other, simtest.Away)
-	s.Within(2*time.Minute, "only what is here counts", func() bool { return ready().InGroup == ready().Held })
+	s.Within(4*time.Second, "only what is here counts", func() bool { return ready().InCrew == ready().Held })
 	devices := s.Node(other).OtherDevices(s.Clock(other))
 	if s.RunFor(time.Minute); len(devices) != 3 || s.Node(other).OtherDevices(s.Clock(other))[0].Ago < time.Minute {
 		t.Errorf("devices %+v", devices)

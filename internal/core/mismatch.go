@@ -15,9 +15,9 @@ func (n *Node) hearUnreadable(frame []byte) {
 		n.revocations.Hear(n.now, from, message)
 		return
 	}
+	n.revocations.HearStranger(n.now) // a device of another format can tell that from an offer, whatever its key
 	m, ok := r.cipher.Mismatch(&r.plain, frame)
 	if !ok {
-		n.revocations.HearStranger(n.now)
 		n.count("frames_foreign", 1)
 		return
 	}

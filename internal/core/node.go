@@ -49,8 +49,9 @@ type Config struct {
 	BudgetBytes   int64
 	BitsPerSecond int
 	Policy        string
-	Plain         bool // only the asker keeps a transfer, and nobody yields
-	ClockStops    bool // the wall clock may not run while the device is off
+	Plain         bool   // only the asker keeps a transfer, and nobody yields
+	ClockStops    bool   // the wall clock may not run while the device is off
+	Boot          string // names the machine's present boot, or is empty
 }
 
 // Node is one device.
@@ -106,9 +107,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
 		return nil, err
 	}
-	if c.ClockStops {
-		n.store.DistrustTimeOff()
-	}
+	n.store.NoteBoot(c.Boot, c.ClockStops)
 	n.offset = n.store.Epoch() - clock.Running
 	n.now, n.wall = n.store.Epoch(), clock.Wall
 	n.startedAt, n.tickDue = n.now, n.now+n.within(tickEvery)
@@ -144,8 +143,10 @@ func (n *Node) assemble() error {
 	_, n.provident = chosen.(policy.Provident)
 	n.provident = n.provident && !c.Plain
 	n.cache = cache.New(n.view, chosen)
+	// A keep that outgrows its room borrows that of transfers, but leaves half of it, and enough for the largest item to arrive.
+	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.WholeBytes(item.MaxBodyBytes))), 0)
 	n.news = news.New(news.Config{
-		Store: n.store, Identity: c.Identity, Links: n.links, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
+		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven, Telling: n.telling,
 	}, n.now)
 	n.assembleExchange(int(scratch))
@@ -234,8 +235,9 @@ func (n *Node) tick() {
 		n.output.Regroups += n.group.Changes() - n.regroups
 		n.regroups = n.group.Changes()
 	}
+	n.air.SetApart(len(n.view.Members) > len(n.links.Neighbours()))
 	n.noteNewItems()
-	n.plans.book.Tick(now, n.view.Members)
+	n.tickPlans()
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)
@@ -253,7 +255,7 @@ func (n *Node) tick() {
 func (n *Node) noteNewItems() {
 	for ; n.items < n.store.Len(); n.items++ {
 		i := store.Index(n.items)
-		n.demand.Add(n.items, n.store.Name(i), n.store.Entry(i).Place)
+		n.demand.Add(n.items, n.store.Name(i), n.store.Place(i))
 		n.notePlanned(i)
 	}
 }

@@ -5,12 +5,12 @@ import (
 	"example.com/cairn/internal/transfer"
 )
 
-// inGroup reports whether some other member holds an item's current version.
+// inGroup reports whether another member of the radio's group holds an item's current version.
 func (n *Node) inGroup(i store.Index) bool { return n.exchange.InGroup(i) }
 
 // setKept is called when an item starts or stops being kept, and again when a kept one's version or body has changed.
-func (n *Node) setKept(i store.Index, kept bool) {
-	if n.cache.Kept(i) != kept {
+func (n *Node) setKept(i store.Index) {
+	if kept := n.plans.kept.has(i) || n.plans.portion.has(i); n.cache.Kept(i) != kept {
 		n.cache.SetKept(i, kept)
 	}
 	n.pursue(i, false)

@@ -175,7 +175,7 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 	switch outlook := n.exchange.Outlook(n.now, i); {
 	case n.store.Entry(i).Version < w.Min:
 		return OnlyOlder
-	case outlook >= exchange.Queued || n.exchange.InReach(i):
+	case outlook == exchange.Arriving || (outlook == exchange.Queued || n.exchange.InReach(i)) && !n.holderHasGone(w, i):
 		return ChannelBusy
 	case held:
 		return OnlyOlder
@@ -211,6 +211,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		return true
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i), Displaced: n.keeper.Displaced(e.Key)}
+	result.LowerBounds = n.lowerBounds(i, version, savedAt)
 	if version < e.Version {
 		result.SupersededBy = e.Version
 	}
@@ -220,11 +221,23 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 
 // checked returns how long ago this device was last known to have the owner's latest version.
 func (n *Node) checked(i store.Index) time.Duration {
-	e := n.store.Entry(i)
-	if e.OwnerID == n.self && n.news.Level() {
-		return 0
+	return max(n.now-max(n.store.Entry(i).SavedAt, n.levelWithOwnerAt(i)), 0)
+}
+
+func (n *Node) levelWithOwnerAt(i store.Index) time.Duration {
+	owner := n.store.Entry(i).OwnerID
+	if owner == n.self && n.news.Level() {
+		return n.now
 	}
-	return max(n.now-max(e.SavedAt, n.presence.CheckedAt(e.OwnerID)), 0)
+	return n.presence.CheckedAt(owner)
+}
+
+// lowerBounds marks the times that are given with a version of an item.
+func (n *Node) lowerBounds(i store.Index, v item.Version, savedAt time.Duration) LowerBounds {
+	return LowerBounds{
+		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
+		CheckedAtLeast: n.store.Guess(i).AtLeast() && n.levelWithOwnerAt(i) < n.store.Entry(i).SavedAt,
+	}
 }
 
 func (n *Node) refuse(w *waiter, reason string) {

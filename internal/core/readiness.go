@@ -1,5 +1,16 @@
 package core
 
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/store"
+)
+
+// maxMissing is how many of the items that a crew lacks are named.
+const maxMissing = 10
+
 // Tally counts items and their bytes.
 type Tally struct {
 	Items int
@@ -8,34 +19,90 @@ type Tally struct {
 
 func (t *Tally) add(bytes int32) { t.Items, t.Bytes = t.Items+1, t.Bytes+int64(bytes) }
 
-// Readiness says how much of a selection could be read if the group were cut off now.
+// Readiness says how much of a selection could be read if the crew were cut off now.
 type Readiness struct {
 	All, Held Tally
-	InGroup   Tally // on this device or a member
+	InCrew    Tally // on this device, or on a member that has just answered CallRoll
+	Unplaced  int   // items that an area leaves out only because they have no place
 	Behind    bool  // the catalog may lack some of it
+	Crew      []Member
+	Missing   []Listed // the first few that the crew lacks, the nearest first
 }
+
+// Ready is false for an empty selection, so that a mistyped name does not send a crew off.
+func (r Readiness) Ready() bool { return !r.Behind && r.All.Items > 0 && r.InCrew == r.All }
 
 // Readiness sums up the selected items.
 func (n *Node) Readiness(clock Clock, s Selection) Readiness {
 	n.at(clock)
-	return n.readiness(s.Canonical())
+	return n.readiness(s.Canonical(), true)
 }
 
-func (n *Node) readiness(s Selection) Readiness {
-	r := Readiness{Behind: n.behind()}
-	for _, i := range n.withPrefix(s.Prefix) {
-		e := n.store.Entry(i)
-		if e.Version == 0 || e.Deleted || !n.selects(s, i) {
-			continue
+func (n *Node) readiness(s Selection, withCrew bool) Readiness {
+	items := n.selected(s)
+	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(s, n.exists)}
+	entries := n.entries(items)
+	members, inCrew := n.plans.book.Count(n.now, s, entries)
+	if withCrew {
+		r.Crew = n.describeCrew(members)
+	}
+	var missing []store.Index
+	for at, i := range items {
+		size := n.store.Entry(i).Size
+		if r.All.add(size); entries[at].Held {
+			r.Held.add(size)
 		}
-		r.All.add(e.Size)
-		held := n.holdsCurrent(i)
-		if held {
-			r.Held.add(e.Size)
-		}
-		if held || n.inGroup(i) {
-			r.InGroup.add(e.Size)
+		if entries[at].Held || withCrew && inCrew[at] {
+			r.InCrew.add(size)
+		} else {
+			missing = append(missing, i)
 		}
 	}
+	if s.Near.Known {
+		slices.SortStableFunc(missing, func(a, b store.Index) int {
+			return cmp.Compare(s.Distance(n.store.Place(a)), s.Distance(n.store.Place(b)))
+		})
+	}
+	for _, i := range missing[:min(len(missing), maxMissing)] {
+		r.Missing = append(r.Missing, n.listed(i))
+	}
 	return r
+}
+
+func (n *Node) exists(i store.Index) bool {
+	e := n.store.Entry(i)
+	return e.Version > 0 && !e.Deleted
+}
+
+// selected returns the items of a canonical selection, by name.
+func (n *Node) selected(s Selection) (items []store.Index) {
+	for _, i := range n.withPrefix(s.Prefix) {
+		if n.exists(i) && n.selects(s, i) {
+			items = append(items, i)
+		}
+	}
+	return items
+}
+
+// unplaced counts the wanted items that may lie in a selection's area, for all that anybody can tell.
+func (n *Node) unplaced(s Selection, wanted func(store.Index) bool) (count int) {
+	if !s.Near.Known {
+		return 0
+	}
+	anywhere := Selection{Prefix: s.Prefix, Owner: s.Owner}
+	for _, i := range n.withPrefix(s.Prefix) {
+		if !n.store.Place(i).Known && n.exists(i) && n.selects(anywhere, i) && wanted(i) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *Node) entries(items []store.Index) []plan.Entry {
+	entries := make([]plan.Entry, len(items))
+	for at, i := range items {
+		e := n.store.Entry(i)
+		entries[at] = plan.Entry{Key: e.Key, Version: e.Version, Held: n.holdsCurrent(i)}
+	}
+	return entries
 }

@@ -37,7 +37,9 @@ type Crew struct {
 // Device is one of them.
 type Device struct {
 	URL, IdentityFile, DataDir string
-	Access                     api.Access // for its next start
+	Access                     api.Access    // for its next start
+	BudgetBytes                int64         // likewise
+	Skew                       time.Duration // likewise, of its wall clock
 
 	crew     *Crew
 	identity *identity.Identity
@@ -46,6 +48,7 @@ type Device struct {
 
 	radio       *perfectRadio // guarded by crew.mu, as is the rest
 	island      int
+	leaving     *int // for this island
 	east, north float64
 }
 
@@ -66,7 +69,7 @@ func (c *Crew) Close() {
 // Add enrols and starts a device. It hears the others of its island.
 func (c *Crew) Add(name string, island int) *Device {
 	d := &Device{
-		IdentityFile: filepath.Join(c.folder, name+".id"), DataDir: filepath.Join(c.folder, name),
+		IdentityFile: filepath.Join(c.folder, name+".id"), DataDir: filepath.Join(c.folder, name), BudgetBytes: core.DefaultBudgetBytes,
 		crew: c, identity: must(c.incident.Enroll(name, rand.Reader)), port: must(loopback.Reserve(0)), island: island,
 	}
 	d.URL = "http://" + d.port.Address()
@@ -88,7 +91,7 @@ func (d *Device) MoveTo(island int) {
 // Start runs a stopped device again, at the same URL.
 func (d *Device) Start() {
 	device := must(node.Open(node.Config{
-		Identity: d.identity, DataDir: d.DataDir, BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond,
+		Identity: d.identity, DataDir: d.DataDir, BudgetBytes: d.BudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond, Skew: d.Skew,
 	}))
 	folder := must(disk.Open(filepath.Join(d.DataDir, outbox.Folder)))
 	queued, listener := must(outbox.Open(folder)), must(net.Listen("tcp", d.port.Address()))
@@ -101,6 +104,7 @@ func (d *Device) Start() {
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	d.stop = sync.OnceValue(func() error {
 		cancel()
+		defer listener.Close() // a server that is stopped before it has begun does that only later
 		return errors.Join(workers.Wait(), folder.Close(), device.Close())
 	})
 }

@@ -3,6 +3,7 @@ package crewtest
 import (
 	"bytes"
 	"net"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -14,6 +15,9 @@ const lat, lon = 53.54, 9.98
 
 // inputQueue is far more than a running device lets pile up; a frame beyond it is lost.
 const inputQueue = 1 << 14
+
+// pieceBytes is more than any frame of a small crew has, unless it carries part of a large version.
+const pieceBytes = 1000
 
 type perfectRadio struct {
 	device *Device
@@ -57,6 +61,9 @@ func (r *perfectRadio) Send(out *radio.Output) error {
 			other.radio.give(heard)
 		}
 	}
+	if d := r.device; d.leaving != nil && slices.ContainsFunc(heard.Frames, func(frame []byte) bool { return len(frame) > pieceBytes }) {
+		d.island, d.leaving = *d.leaving, nil
+	}
 	return nil
 }
 
@@ -72,6 +79,13 @@ func (r *perfectRadio) Problems() []string { return nil }
 func (r *perfectRadio) Close() error {
 	close(r.closed)
 	return nil
+}
+
+// MoveWhileSending takes the device to another island as soon as the first part of a large version has left it.
+func (d *Device) MoveWhileSending(island int) {
+	d.crew.mu.Lock()
+	defer d.crew.mu.Unlock()
+	d.leaving = &island
 }
 
 // StandAt puts the device so many metres from where it started. That does not change whom it hears.

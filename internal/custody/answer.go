@@ -4,19 +4,22 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
 
 const (
 	// pollEvery is how often a write looks whether what holds it up has passed.
 	pollEvery = 40 * time.Millisecond
+	// ampleTime is enough for a neighbour to answer, unless the air is busy.
+	ampleTime = 1500 * time.Millisecond
 	// callOutFor is how long a lone owner gives somebody who has just arrived to answer.
 	callOutFor = askRetries * urgentRetry
 )
 
 type waiter struct {
-	id       uint64
-	deadline time.Duration
+	id              uint64
+	since, deadline time.Duration
 }
 
 // idle only answers the requests whose time is up, and returns when to do so again.
@@ -44,13 +47,14 @@ func (wr *writer) expireWaiters(w *write) {
 		if wr.now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		wr.report(w, waiting.id, Result{Outcome: NotSaved, Reason: wr.obstacle(w)})
+		wr.putOff(w)
+		wr.report(w, waiting.id, Result{Outcome: NotSaved, Reason: wr.obstacle(w, wr.now-waiting.since)})
 		return true
 	})
 }
 
 func (wr *writer) dropWaiters(w *write, drops func(waiter) bool) {
-	if w.waiters = slices.DeleteFunc(w.waiters, drops); len(w.waiters) == 0 && !w.escaped {
+	if w.waiters = slices.DeleteFunc(w.waiters, drops); len(w.waiters) == 0 && !w.promised() {
 		wr.finish(w, Result{})
 	}
 }
@@ -62,24 +66,49 @@ func (wr *writer) cancel(id uint64) (neverSigned bool) {
 		return false
 	}
 	wr.dropWaiters(w, cancelled)
-	return len(w.waiters) == 0 && !w.escaped && !wr.listed(w)
+	return len(w.waiters) == 0 && !w.promised() && !wr.listed(w)
 }
 
 // obstacle names what has kept a write from being saved so far.
-func (wr *writer) obstacle(w *write) string {
-	switch p := wr.writing(w.key).placement; {
+func (wr *writer) obstacle(w *write, waited time.Duration) string {
+	ahead := wr.writing(w.key)
+	switch p := ahead.placement; {
 	case wr.host.Twin():
 		return Twin
-	case wr.host.Alone():
+	case wr.host.Alone(), wr.callsInVain():
 		return Alone
-	case !wr.host.Level() || p == nil || p.ticket != 0:
+	case !wr.host.Level():
 		return CatchingUp
-	case p.refused:
+	case p == nil && wr.placing() >= maxPlacedAtOnce:
+		return ChannelBusy
+	case ahead.sealed != nil: // an earlier write of the item is on its way
+		return NoTime
+	case p != nil && p.refused && p.ticket == 0:
 		return NoRoom
-	case p.silences == 0 && p.peer != anyone: // its time ran out before a neighbour's did
+	case ahead.behindAt != 0 && wr.now < ahead.behindAt+ampleTime:
 		return CatchingUp
+	case p != nil && p.unanswered, ahead == w && waited >= ampleTime:
+		return ChannelBusy
 	}
-	return Alone
+	return NoTime
+}
+
+// callsInVain reports whether some write has asked for long enough to be answered, and no neighbour has been heard since.
+// Links outlast their device by many seconds, in which stranded writes must not pass for a busy channel.
+func (wr *writer) callsInVain() bool {
+	began := wr.now
+	for _, w := range wr.writes {
+		if p := w.placement; p != nil && (p.ticket == 0 || p.staged != nil) && !wr.placer.waitsForAir(p) {
+			began = min(began, p.began)
+		}
+	}
+	since := max(began, wr.now-slowestRetry-urgentRetry)
+	return wr.now-since >= callOutFor && !slices.ContainsFunc(wr.host.Peers(), func(peer Peer) bool { return wr.heardSince(peer.ID, since) })
+}
+
+func (d *device) heardSince(id item.DeviceID, since time.Duration) bool {
+	last, _, _, _ := d.host.Word(id)
+	return last > since
 }
 
 func (wr *writer) answer(w *write, result Result) {
@@ -91,9 +120,9 @@ func (wr *writer) answer(w *write, result Result) {
 
 // report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
 func (wr *writer) report(w *write, id uint64, result Result) {
-	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && (wr.listed(w) || wr.predatesRun(w)) {
+	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && wr.mayExist(w) {
 		// Only a write that exists is in progress. Any other needs its client to repeat it.
-		delayed := (result.Reason == CatchingUp || result.Reason == ChannelBusy) && (w.escaped || wr.listed(w))
+		delayed := Delayed(result.Reason) && (w.escaped || wr.listed(w))
 		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || delayed {
 			result.Reason = InProgress
 		}

@@ -43,6 +43,8 @@ type dispute struct {
 	// Twins whose times disagree would outbid each other for ever, so each signing waits twice as long as the last.
 	signAt, signPause time.Duration
 
+	under item.Version // a repeat whose holders are to show what it replaced
+
 	rumour      item.Version // the highest version, while its commit is unseen
 	rumourSince time.Duration
 }
@@ -73,7 +75,7 @@ func (a *arbiter) open(i store.Index) *dispute {
 
 // reconsider follows a change of an own item.
 func (a *arbiter) reconsider(i store.Index) {
-	if !a.forked(i) && !a.lacksHighest(a.keyOf(i)) {
+	if !a.forked(i) && !a.lacksHighest(a.keyOf(i)) && !a.mayBeRepeat(i) {
 		if d := a.disputes[i]; d == nil || len(d.waiting) == 0 {
 			return
 		}
@@ -88,20 +90,38 @@ func (a *arbiter) reconsider(i store.Index) {
 
 // listed follows new entries in an item's list of writes, which may show that an own write was a repeat.
 func (a *arbiter) listed(key item.Key) {
-	if i, known := a.store.Find(key); known && a.owns(i) && len(a.shelf.of(i)) > 1 {
+	if i, known := a.store.Find(key); known && a.owns(i) && (len(a.shelf.of(i)) > 1 || a.mayBeRepeat(i)) {
 		a.open(i)
 	}
+}
+
+// mayBeRepeat reports whether the held version's write is in the list twice.
+func (a *arbiter) mayBeRepeat(i store.Index) bool {
+	key := a.keyOf(i)
+	held := a.heldOf(key).Version
+	if _, listed := a.lists.of[key].Search(held); !listed && len(a.lists.of[key]) > 0 {
+		if head := a.writer.head(key); head != nil { // it has been got back
+			a.lists.addCommit(head)
+		}
+	}
+	at, listed := a.lists.of[key].Search(held)
+	return listed && a.lists.of[key].Repeats(a.lists.of[key][at].Mark)
+}
+
+// wantsUnder reports whether a decision waits for the version that this one replaced.
+func (a *arbiter) wantsUnder(i store.Index, version item.Version) bool {
+	return a.disputes[i] != nil && a.disputes[i].under == version
+}
+
+// seeks reports whether a decision needs an ancestor of the held version that is not here, since the writes above it may be repeats.
+func (a *arbiter) seeks(i store.Index, version item.Version) bool {
+	_, here := a.store.Body(i, version)
+	return !here && a.disputes[i] != nil && a.disputes[i].fates == nil && a.mayBeRepeat(i)
 }
 
 // forked reports whether an item has a version, here or shown, that is not known to be an ancestor of the held one.
 func (a *arbiter) forked(i store.Index) bool {
 	return a.disputes[i] != nil && len(a.disputes[i].shown) > 0 || a.shelf.hasDisplaced(i)
-}
-
-// mayHideRepeat reports whether an item's list lacks writes, or has yet to be judged for repeats.
-func (a *arbiter) mayHideRepeat(i store.Index) bool {
-	held, _ := a.store.Held(i)
-	return a.lists.hasLost(versionID{a.keyOf(i), held.Version}) || a.disputes[i] != nil && a.disputes[i].due
 }
 
 // verdictOn answers a claim of a version below the highest, whose descent the held commit does not show.
@@ -164,7 +184,7 @@ func (a *arbiter) written(i store.Index, c *item.Commit) {
 		if d.fates = nil; !c.Again {
 			d.signPause = 0
 		}
-		if c.Parent < d.rumour && d.rumour < c.Version && !c.Again { // its holders may be away for long
+		if history.WroteOver(c, d.rumour) { // its holders may be away for long
 			a.shelf.notices.set(versionID{c.Key(), d.rumour}, kept)
 		}
 	}
@@ -187,17 +207,17 @@ func (a *arbiter) step() {
 func (a *arbiter) decide(d *dispute) {
 	key := a.keyOf(d.index)
 	d.decideAt = a.now + reviewEvery
-	saved, complete := a.withHighest(d, a.atHand(d))
-	if !complete || d.listing > 0 || a.host.Twin() || a.writer.writing(key) != nil {
+	facts := a.writer.facts(key)
+	facts.Saved, facts.Rulings = a.atHand(d), a.rulings(key)
+	if facts.News.Sought = a.sought(d, facts.Saved); d.listing > 0 || a.host.Twin() || a.writer.writing(key) != nil {
 		return
 	}
-	decision := history.Decide(history.Facts{Saved: a.bounded(d.index, saved), List: a.lists.of[key], Rulings: a.rulings(key)})
-	if decision.Again {
-		decision.Top = saved[slices.IndexFunc(saved, func(s history.Saved) bool { return s.Version == decision.Top.Version })]
+	decision := history.Decide(facts)
+	if a.askUnder(d, decision.Under); decision.Again {
 		a.putOnTop(d, decision)
 		return
 	}
-	if a.lacksHighest(key) {
+	if decision.Open || a.lacksHighest(key) {
 		return // an older body is all that this device has
 	}
 	for _, b := range a.shelf.of(d.index) {
@@ -211,6 +231,22 @@ func (a *arbiter) decide(d *dispute) {
 		a.partners.askToCompare(holder)
 	}
 	d.fates, d.waiting, d.decideAt = decision.Fates, nil, wire.Never
+}
+
+// askUnder has the known holders of a repeat claim it, so that the verdict can ask for what it replaced.
+func (a *arbiter) askUnder(d *dispute, repeat item.Version) {
+	if repeat == d.under {
+		return
+	}
+	d.under = repeat
+	if b, _ := a.store.Body(d.index, repeat); a.shelf.bound(b) && b.Partner != 0 {
+		a.partners.askToCompare(b.Partner)
+	}
+	for _, s := range d.shown {
+		if s.Version == repeat {
+			a.partners.askToCompare(s.holder)
+		}
+	}
 }
 
 // atHand returns the commits of the item that are here or have been shown.
@@ -233,45 +269,16 @@ func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
 	return saved
 }
 
-// bounded corrects the times that cannot be right, or that say nothing.
-func (a *arbiter) bounded(i store.Index, saved []history.Saved) []history.Saved {
-	saved = slices.Clone(saved)
-	own := slices.IndexFunc(saved, func(s history.Saved) bool { return s.Version == a.writer.signed[i].Last })
-	for n := range saved {
-		s := &saved[n]
-		switch b, here := a.store.Body(i, s.Version); {
-		case s.Trust == history.Measured || n == own:
-		case s.Trust == history.SetBack && (own >= 0 || !here || !a.shelf.record(b).atStart || a.shelf.cameSetBack(b)):
-			s.At = wire.LongAgo // it is too late by any amount, so it counts only against what this disk had forgotten
-		default: // only a twin can have saved anything since this run began
-			s.At = min(s.At, a.startedAt)
-		}
+// sought returns for how long the commit of the highest version has been lacking, with other devices in reach.
+func (a *arbiter) sought(d *dispute, saved []history.Saved) time.Duration {
+	highest := a.store.Entry(d.index).Version
+	if slices.ContainsFunc(saved, func(s history.Saved) bool { return s.Version >= highest }) {
+		highest = 0
 	}
-	return saved
-}
-
-// withHighest reports whether the commits will do for a decision: it needs that of the highest version. What this
-// run has saved can do without, for no earlier run's version descends from it. A version that claims to be later
-// is a twin's or false news, and is sought for long. An older disk never overrules it, since the news may be true.
-func (a *arbiter) withHighest(d *dispute, saved []history.Saved) (_ []history.Saved, complete bool) {
-	e := a.store.Entry(d.index)
-	if slices.ContainsFunc(saved, func(s history.Saved) bool { return s.Version >= e.Version }) {
-		d.rumour = 0
-		return saved, !slices.ContainsFunc(saved, func(s history.Saved) bool { return s.Version > e.Version })
+	if d.rumour != highest || a.host.Alone() || a.host.Twin() {
+		d.rumour, d.rumourSince = highest, a.now
 	}
-	if d.rumour != e.Version || a.host.Alone() || a.host.Twin() {
-		d.rumour, d.rumourSince = e.Version, a.now
-	}
-	held, holds := a.store.Held(d.index)
-	if !holds || held.Version != a.writer.signed[d.index].Last {
-		return nil, false
-	}
-	mine, patience := a.shelf.timing(held), presumedLost
-	if e.SavedAt < mine.At {
-		patience = recoverFirst
-	}
-	rumour := history.Saved{Commit: &item.Commit{Version: e.Version}, Timing: history.Timing{At: min(e.SavedAt, mine.At-1), Trust: history.SetBack}}
-	return append(saved, rumour), a.now > d.rumourSince+patience
+	return a.now - d.rumourSince
 }
 
 // putOnTop signs a write again, once its body is here.
@@ -297,7 +304,7 @@ func (a *arbiter) putOnTop(d *dispute, decision history.Decision) {
 		if s.Version == top.Version && a.partners.heardOfLately(s.holder) {
 			w := message(opWanted, s.holder, 0)
 			versionID{top.Key(), top.Version}.write(&w)
-			a.send(s.holder, w, a.peer(s.holder).Quality < usableLink)
+			a.send(s.holder, w, a.peer(s.holder).Quality < goodLink) // the body comes back the same way
 		}
 	}
 	d.decideAt = a.now + wantedEvery

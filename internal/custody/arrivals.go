@@ -3,6 +3,7 @@ package custody
 import (
 	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -35,16 +36,22 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	if held, _ := k.store.Held(i); held.Version >= s.Version {
 		return nil
 	}
-	b := store.Body{Index: i, Role: store.Copy, Since: now}
+	b := store.Body{Index: i, Since: now}
 	if k.owns(i) {
-		b.Role = store.Pinned
 		k.counters["items_recovered"]++
 		k.Learned(now, i)
-	} else if pending, _ := k.store.Body(i, s.Version); pending.Role == store.Pending { // the owner may count on it
-		k.intake.resume(pending)
-		return nil
+		return k.shelf.install(b, life.Regain, s)
 	}
-	return k.shelf.install(b, s)
+	switch here, _ := k.store.Body(i, s.Version); {
+	case here.Role == store.Pending: // the owner may count on it
+		k.intake.resume(here)
+		return nil
+	case here.Role.SetAside():
+		return k.shelf.install(here, life.Reinstate, s)
+	case k.mending.seeks(i, s.Version):
+		return k.mending.pin(i, s)
+	}
+	return k.shelf.install(b, life.Fetch, s)
 }
 
 // kept follows up a version that another device has placed here.
@@ -89,8 +96,9 @@ func (k *Keeper) regain(i store.Index) {
 		return // the news settles or overtakes that write first
 	}
 	if s := k.shelf.bodyOf(versionID{e.Key, e.Version}); s == nil {
+		k.writer.foundLoss = true
 		k.host.Recover(i)
-	} else if k.shelf.install(store.Body{Index: i, Role: store.Pinned, Since: k.now}, s) == nil {
+	} else if k.shelf.install(store.Body{Index: i, Since: k.now}, life.Regain, s) == nil {
 		k.counters["items_recovered"]++
 	}
 }
@@ -108,6 +116,7 @@ func (k *Keeper) noticeDamage() {
 		} else if !back {
 			_ = k.shelf.remove(b) // or every start would find it lost again
 		}
+		k.mending.seek(b)
 	}
 }
 
@@ -120,7 +129,7 @@ func (k *Keeper) recheck() {
 		case b.Role == store.Pending && e.OwnerID != k.self:
 			k.intake.resume(b)
 		case b.Role == store.Pending && b.Version < e.Version && k.writer.writing(e.Key) == nil:
-			_ = k.shelf.remove(b) // it is gone even so
+			k.shelf.drop(b, life.Withdraw)
 		case b.Role == store.Pinned && b.Version < e.Version && e.Deleted:
 			k.Learned(k.now, b.Index)
 		}

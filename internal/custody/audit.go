@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -187,7 +188,7 @@ func (au *auditor) hearVerdict(m *heard) {
 			p.askedAt = wire.LongAgo
 		}
 		p.audit, p.audited, p.known, p.heard = nil, p.calledAt <= a.began, answerer, au.now
-		p.restUntil, p.noteIsOld, p.unmet, p.toName = au.now+auditGap, false, false, nil
+		p.restUntil, p.noteIsOld, p.toName = au.now+auditGap, false, nil
 		au.partners.note(p)
 		au.counters["audits"]++
 	}
@@ -207,14 +208,16 @@ func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
 	}
 	switch e := au.store.Entry(b.Index); {
 	case p.id != e.OwnerID:
-	case v == surplus && unmoved && !au.repairs.onOffer(b): // or whoever takes it would count on this device
+	case v&unbury != 0:
+		return au.shelf.unbury(b)
+	case v == surplus && unmoved && b.Role == store.Pinned && !au.repairs.onOffer(b): // or whoever takes it would count on this device
 		if p.releasedUntil = au.now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.askToCompare(b.Partner) // it may count on this device
 		}
 		au.shelf.release(b)
 	case b.Version < e.Version:
 		if v.fate() == history.Spent {
-			au.shelf.dropReplacedBy(b)
+			au.shelf.dropReplacedBy(b, life.Erase)
 		}
 		return au.shelf.apply(b, v.fate())
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -67,7 +68,7 @@ func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
 	files, err := store.BodyFiles(d.disk)
 	c.must(err)
 	d.disk.Damage(files[0].Name)
-	c.must(d.shelf.install(b, s))
+	c.must(d.shelf.install(b, life.Place, s))
 	d.noticeDamage()
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }

@@ -42,10 +42,9 @@ func (p Peer) rank() int {
 }
 
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
-// one that shares little with this device, so that no lost disk leaves one survivor with much to send.
+// the least burdened, so that no lost disk leaves much to repair.
 func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bool) {
-	best, leastShared := 0, 0
-	shared := pl.shelf.sharedBytes()
+	best, lightest := 0, 0
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
 		unwilling := peer.Quality < usableLink || s.until > pl.now && p.size >= s.bytes || p.motive == forRelief && pl.isCrowded(peer.ID)
@@ -59,8 +58,8 @@ func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bo
 		case place >= 0 && (peer.Quality >= goodLink || p.motive != forWrite):
 			rank = bestRank + len(p.preferred) - place
 		}
-		if share := shared[peer.ID] / shareStep; rank > best || rank == best && share < leastShared {
-			id, best, leastShared = peer.ID, rank, share
+		if share := pl.burden(peer.ID) / shareStep; rank > best || rank == best && share < lightest {
+			id, best, lightest = peer.ID, rank, share
 		}
 	}
 	return id, best > 0

@@ -8,6 +8,9 @@ import (
 
 // Allows reports whether the request's conditions hold for an item at its current version.
 func (r *Request) Allows(exists bool, current item.Version) bool {
+	if slices.Contains(r.Withdrawn, current) {
+		return true
+	}
 	if r.IfMatch != 0 {
 		return exists && (current == r.IfMatch || slices.Contains(r.OrMatch, current))
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -25,6 +26,7 @@ type device struct {
 	wall           time.Time
 	wake, reviewAt time.Duration
 	flushes        []flush // oldest first
+	hops           []*hop
 	counters       map[string]uint64
 }
 
@@ -73,7 +75,7 @@ func (d *device) aDayHasPassed(since time.Duration) bool {
 	if since > d.now { // device time has started again
 		since = d.startedAt
 	}
-	return d.now > max(d.startedAt+time.Hour, since+24*time.Hour)
+	return d.now > max(d.startedAt+time.Hour, since+history.RepeatFor)
 }
 
 // airtime is how long the radio needs for this many bytes, with the air to itself.

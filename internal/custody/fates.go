@@ -4,20 +4,22 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// install makes a version the held body of its item.
-func (s *shelf) install(b store.Body, sealed *item.Sealed) error {
+// install makes a version the held body of its item. The store puts it in the place of one that is spent, in one step.
+func (s *shelf) install(b store.Body, e life.Event, sealed *item.Sealed) error {
+	b.Version = sealed.Version
 	if err := s.sortOut(b.Index, &sealed.Commit); err != nil {
 		return err
 	}
-	if err := s.put(b, sealed); err != nil {
+	if err := s.move(b, e, sealed); err != nil {
 		return err
 	}
-	if b.Version = sealed.Version; b.Role != store.Copy && b.Version == s.store.Entry(b.Index).Version {
+	if e != life.Fetch && b.Version == s.store.Entry(b.Index).Version {
 		s.date(b, s.timing(b))
 	}
 	return nil
@@ -29,7 +31,7 @@ func (s *shelf) supersede(i store.Index, c *item.Commit) {
 		return // the owner's word, or the next recheck, does the same
 	}
 	if held, holds := s.store.Held(i); holds && held.Version < c.Version && (held.Role == store.Pinned || c.Deleted) {
-		s.release(held)
+		s.letGo(held)
 	}
 }
 
@@ -77,7 +79,7 @@ func (s *shelf) commits(bodies []store.Body, other *item.Commit) (commits []*ite
 // apply carries out a body's fate, if it has one.
 func (s *shelf) apply(b store.Body, fate history.Fate) error {
 	b, here := s.store.Body(b.Index, b.Version)
-	if !here || fate == 0 || fate == history.Displaced && s.isDisplaced(b) || fate == history.Replaced && s.isReplaced(b) {
+	if !here || fate == 0 || fate == history.Displaced && s.isDisplaced(b) || fate == history.Replaced && b.Role == store.Replaced {
 		return nil
 	}
 	if b.Role == store.Pinned && s.read(b) == nil && s.find(s.idOf(b)).Version == 0 {
@@ -91,60 +93,81 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 	switch fate {
 	case history.Displaced:
 		owner := s.store.Entry(b.Index).OwnerID
-		if b.Partner == s.self || b.Partner == owner { // an owner that writes over a version unseen has lost it
+		if b.Role == store.Replaced || b.Partner == owner { // an owner that writes over a version unseen has lost it
 			b.Partner, b.PartnerDisk, b.Since = 0, 0, s.now
 		}
-		b.Role, s.toCompare = store.Displaced, append(s.toCompare, owner)
+		s.toCompare = append(s.toCompare, owner)
+		return s.move(b, life.Displace, nil)
 	case history.Replaced:
 		s.date(b, s.timing(b))
-		b.Role, b.Partner, b.PartnerDisk, b.Since = store.Displaced, s.self, 0, s.now
+		b.Partner, b.PartnerDisk, b.Since = 0, 0, s.now
+		return s.move(b, life.Replace, nil)
 	case history.Repeat:
-		if c := s.commit(b); c != nil && s.isReplaced(s.find(versionID{c.Key(), c.Parent})) {
-			if err := s.apply(store.Body{Index: b.Index, Version: c.Parent}, history.Displaced); err != nil {
-				return err
-			}
+		if err := s.unbury(b); err != nil {
+			return err
 		}
-		s.release(b)
+		s.letGo(b)
 		return s.sortOut(b.Index, nil) // another body may have replaced that one too
-	default:
-		s.release(b)
-		return nil
 	}
-	return s.update(b)
+	s.letGo(b)
+	return nil
 }
 
-// release frees a body from its duty. A disk error leaves it to the next audit.
-func (s *shelf) release(b store.Body) {
-	if b.Role == store.Pinned && !s.store.Entry(b.Index).Deleted {
-		_ = s.update(store.Body{Index: b.Index, Version: b.Version, Role: store.Copy})
-		s.counters["backups_released"]++
-	} else {
-		_ = s.remove(b)
+// unbury has what a repeat replaced count as displaced, so that its owner is shown it.
+func (s *shelf) unbury(repeat store.Body) error {
+	if c := s.commit(repeat); c != nil && s.stateOf(repeat.Index, c.Parent) == life.Replaced {
+		return s.apply(store.Body{Index: repeat.Index, Version: c.Parent}, history.Displaced)
 	}
+	return nil
+}
+
+// letGo frees a body that has been outlived. A disk error leaves it to the next audit.
+func (s *shelf) letGo(b store.Body) {
+	switch {
+	case b.Role == store.Copy:
+		s.drop(b, life.Evict)
+	case b.Role == store.Pinned && !s.store.Entry(b.Index).Deleted:
+		s.unpin(b, life.Spend)
+	default:
+		s.drop(b, life.Erase)
+	}
+}
+
+// release frees a surplus backup. Of a deletion the catalog has all there is.
+func (s *shelf) release(b store.Body) {
+	if s.unpin(b, life.Release); s.store.Entry(b.Index).Deleted && s.stateOf(b.Index, b.Version) == life.Copy {
+		s.drop(b, life.Evict)
+	}
+}
+
+func (s *shelf) unpin(b store.Body, e life.Event) {
+	_ = s.move(store.Body{Index: b.Index, Version: b.Version}, e, nil) // the next audit tries again
+	s.counters["backups_released"]++
 }
 
 // discard removes a displaced body, along with what it had replaced and nobody is shown.
 func (s *shelf) discard(id versionID) error {
 	b := s.find(id)
-	if b.Role != store.Displaced || id.version >= s.highest(id.key) {
+	if !b.Role.SetAside() || id.version >= s.highest(id.key) {
 		return nil
 	}
 	if !s.store.Entry(b.Index).Deleted {
-		s.dropReplacedBy(b)
+		s.dropReplacedBy(b, life.Discard)
 	}
-	return s.remove(b)
+	return s.move(b, life.Discard, nil)
 }
 
-func (s *shelf) dropReplacedBy(b store.Body) {
+func (s *shelf) dropReplacedBy(b store.Body, e life.Event) {
 	c := s.commit(b)
 	for _, older := range s.of(b.Index) {
-		if o := s.commit(older); c != nil && o != nil && c.Follows(o) && s.isReplaced(older) {
-			_ = s.remove(older) // it is gone even so
+		if o := s.commit(older); c != nil && o != nil && c.Follows(o) && older.Role == store.Replaced {
+			s.drop(older, e)
 		}
 	}
 }
 
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
+// An owner that knows of forgotten writes may yet find a repeat out, however late.
 func (s *shelf) review() {
 	for _, b := range s.bodies() {
 		if b.Role == store.Displaced && b.Version < s.store.Entry(b.Index).Version {
@@ -152,12 +175,11 @@ func (s *shelf) review() {
 		}
 	}
 	for _, b := range slices.Concat(s.kept, s.replaced) {
-		if b.Role == store.Displaced && s.notices.states[s.idOf(b)] == discarded {
+		if b.Role.SetAside() && s.notices.states[s.idOf(b)] == discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so
-		} else if s.isReplaced(b) && s.aDayHasPassed(b.Since) {
-			_ = s.remove(b)
+		} else if s.aDayHasPassed(b.Since) && s.stateOf(b.Index, b.Version) == life.Replaced && !s.gaps.any(s.keyOf(b.Index)) {
+			s.drop(b, life.Expire)
 		}
 	}
-	s.trimReplaced(true, s.roomForOwnReplaced())
-	s.trimReplaced(false, s.roomForReplaced(0))
+	s.crowdOut(s.uncrowdedBytes())
 }

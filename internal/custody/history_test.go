@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 )
 
@@ -65,7 +66,7 @@ func TestAWriteThatIsSurelyNewErasesAllThatWasKept(t *testing.T) {
 	c.expectAnyRole("two")
 }
 
-func TestAnUndatedDeletionKeepsTheBodyOnlyWhileItsOwnerMayHaveForgotten(t *testing.T) {
+func TestAnUndatedDeletionKeepsTheBodyUntilItsOwnerHasRunForADay(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	deleteAfter := func(text string) {
@@ -85,28 +86,98 @@ func TestAnUndatedDeletionKeepsTheBodyOnlyWhileItsOwnerMayHaveForgotten(t *testi
 	deleteAfter("a day later")
 	c.expectAnyRole("a day later")
 
-	c.devices[1].island = 1
-	c.join("third")
+	owner.expect(Saved, keyed("from before the restart", "before"))
+	c.run(time.Minute)
 	owner.restart()
-	deleteAfter("before it has met its partner")
-	c.expectAnyRole("before it has met its partner", 0, 2)
+	owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "delete before"})
+	c.expectAnyRole("from before the restart")
+	c.run(time.Minute)
+	deleteAfter("on a disk that may be old")
+	c.expectAnyRole("on a disk that may be old", 0, 1)
 }
 
-func TestReplacedBodiesGiveWayToWritesAndTheDeepestGoFirst(t *testing.T) {
+func TestADeletionThatCanHideNoEditErases(t *testing.T) {
+	for name, say := range map[string]func(*Request, item.Version){
+		"a first try":    func(r *Request, _ item.Version) { r.First = true },
+		"a dated repeat": func(r *Request, _ item.Version) { r.RepeatAfter = time.Second },
+		"a condition":    func(r *Request, held item.Version) { r.IfMatch = held },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, deletion := c.devices[0], Request{Name: "note", Delete: true, IdempotencyKey: "delete"}
+			owner.expect(Saved, keyed("one", "a"))
+			say(&deletion, owner.expect(Saved, keyed("two", "b")).Version)
+			c.run(2 * time.Second)
+			owner.expect(Saved, deletion)
+			c.expectAnyRole("one")
+			c.expectAnyRole("two")
+		})
+	}
+}
+
+func bulky(n int) Request { return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n)) }
+
+// writeUntilRefused returns how many bulky writes were saved.
+func (d *member) writeUntilRefused(cause string) (saved int) {
+	d.crew.t.Helper()
+	for ; saved < 100; saved++ {
+		if r := d.crew.await(d.begin(bulky(saved))); r.Outcome != Saved {
+			if r.Outcome != NotSaved || r.Reason != NoRoom || r.Cause != cause || len(d.Status().Risks) == 0 {
+				d.crew.t.Fatalf("the refusal is %+v, and the risks are %q", r, d.Status().Risks)
+			}
+			break
+		}
+	}
+	return saved
+}
+
+func TestAnUndatedWriteIsRefusedBeforeAReplacedBodyIsDropped(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, holder := c.devices[0], c.devices[1]
-	owner.expect(Saved, Request{Name: "other", Body: []byte("rare"), IdempotencyKey: "rare"})
-	owner.expect(Saved, Request{Name: "other", Body: []byte("edited"), IdempotencyKey: "edited"})
-	for n := range 100 {
-		owner.expect(Saved, keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n)))
+	saved := owner.writeUntilRefused(KeptNearby)
+	if want := 1 + int(replacedShare*float64(holder.limit))/101_000; saved != want {
+		t.Fatalf("%d writes were saved, want %d", saved, want)
 	}
+
+	// Other writes still fit, and take no replaced body's room.
+	for n := 0; c.await(owner.begin(Request{Name: fmt.Sprint("other", n), Body: bulky(100 + n).Body})).Outcome == Saved; n++ {
+		c.run(2 * time.Second)
+	}
+	if backups := holder.Status().Backups; backups < 4 {
+		t.Errorf("only %d backups fit beside the replaced bodies", backups)
+	}
+	for n := range saved {
+		c.expectAnyRole(string(bulky(n).Body), 0, 1)
+	}
+
+	owner.expect(Saved, Request{Name: "other0", Delete: true})
+	fresh := bulky(200)
+	fresh.First = true
+	owner.expect(Saved, fresh)
+	owner.expect(Saved, bulky(201))
+}
+
+func TestARepairTakesTheRoomOfAnotherOwnersDeepestReplacedBodies(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, holder := c.devices[0], c.devices[1]
+	saved := owner.writeUntilRefused(KeptNearby)
+	c.join("third")
+	c.join("fourth")
+	third, fourth := c.devices[2], c.devices[3]
+	third.island, fourth.island = 1, 1
+	for n := range 6 {
+		third.save(fmt.Sprint("map", n), string(bulky(100+n).Body))
+	}
+	fourth.wipe()
 	c.run(time.Second)
-	if used := holder.store.UsedBytes(); used > holder.limit/replacedPart+101_000 {
-		t.Errorf("the holder uses %d bytes", used)
+	fourth.kill()
+	third.island, owner.island = 0, 1
+	c.run(time.Minute)
+	if backups := holder.Status().Backups; backups != 7 {
+		t.Errorf("the holder has %d backups", backups)
 	}
-	c.expectAnyRole("rare", 0, 1)
-	c.expectAnyRole(fmt.Sprint(98, strings.Repeat("x", 100_000)), 0, 1)
-	c.expectAnyRole(fmt.Sprint(0, strings.Repeat("x", 100_000)))
+	c.expectAnyRole(string(bulky(0).Body), 0)
+	c.expectAnyRole(string(bulky(saved-2).Body), 0, 1)
 }
 
 // The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.
@@ -114,13 +185,16 @@ func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
 	const writes = 60
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	edit := func(n int) Request { return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n)) }
 	for n := range writes {
-		owner.expect(Saved, edit(n))
+		first := bulky(n)
+		first.First = true
+		owner.expect(Saved, first)
 	}
 	owner.expect(Saved, keyed("latest", "latest"))
 	c.join("reader")
 	reader := c.devices[2]
+	reader.limit = 8_000_000
+	reader.restart()
 	c.run(time.Second)
 	reader.Recover(0)
 	c.run(time.Second)
@@ -130,7 +204,7 @@ func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
 
 	refused := 0
 	for n := range writes {
-		if c.await(owner.begin(edit(n))).Reason == NoRoom {
+		if c.await(owner.begin(bulky(n))).Reason == NoRoom {
 			refused++
 		}
 	}
@@ -138,7 +212,7 @@ func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
 		t.Errorf("%d of %d repeats were refused", refused, writes)
 	}
 	c.run(2 * time.Second)
-	c.expectAnyRole("latest", 0, 1)
+	c.expectAnyRole("latest", 0, 1, 2)
 	backup.island = 0
 	c.run(time.Minute)
 	if holders := c.holders(store.Pinned, "latest"); len(holders) != 2 {
@@ -153,14 +227,18 @@ func TestAnOwnerAsksAgainForAListThatNeverCame(t *testing.T) {
 	for _, text := range []string{"one", "two", "three"} {
 		owner.expect(Saved, keyed(text, text))
 	}
-	c.lose = losing(opList, opRelay)
+	c.devices[1].island = 1
+	c.join("stranger")
 	owner.wipe()
-	c.run(5 * time.Second)
 	owner.expect(Saved, keyed("one", "one"))
+	c.lose, c.devices[1].island = losing(opList, opRelay), 0
 	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "three")
 	c.lose = nil
 	c.run(30 * time.Second)
-	c.expectHolders(store.Pinned, "three", 0, 1)
+	if holders := c.holders(store.Pinned, "three"); len(holders) != 2 || holders[0] != 0 {
+		t.Errorf("the latest edit is pinned on %v", holders)
+	}
 }
 
 func TestANewBackupGetsTheWholeListOfWrites(t *testing.T) {
@@ -175,6 +253,7 @@ func TestANewBackupGetsTheWholeListOfWrites(t *testing.T) {
 	c.devices[2].restart()
 	owner.wipe()
 	owner.expect(Unconfirmed, keyed("0", "0"))
+	c.run(time.Second)
 	if listed := len(owner.lists.of[item.KeyOf(owner.id.Device, "note")]); listed != writes+1 {
 		t.Errorf("the owner has got %d of its %d writes back", listed, writes+1)
 	}
@@ -215,4 +294,101 @@ func TestACancelledWriteNeverAppearsUnlessItWasSigned(t *testing.T) {
 	c.run(10 * time.Second)
 	c.expectAnyRole("one")
 	c.expectHolders(store.Pinned, "two", 0, 1)
+}
+
+func TestAnOwnerKeepsOnlySoManyReplacedBodies(t *testing.T) {
+	longtest.Only(t, "it takes a minute")
+	c := newCrew(t, 1, 3)
+	for _, d := range c.devices {
+		d.limit = 50_000_000
+		d.restart()
+	}
+	owner := c.devices[0]
+	for n := range maxReplaced + 1 {
+		owner.expect(Saved, keyed(fmt.Sprint(n), fmt.Sprint(n)))
+	}
+	if r := owner.expect(NotSaved, keyed("more", "more")); r.Cause != KeptHere || len(owner.Status().Risks) == 0 {
+		t.Errorf("the refusal is %+v, and the risks are %q", r, owner.Status().Risks)
+	}
+}
+
+func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
+	for retried, holders := range map[bool][]int{false: {0, 2}, true: nil} {
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		owner.expect(Saved, keyed("one", "a"))
+		c.join("stranger")
+		c.run(time.Second)
+		c.devices[1].kill()
+		c.lose = losing(opInquiry)
+		owner.wipe()
+		next := keyed("two", "b")
+		next.Retried = retried
+		owner.expect(Unconfirmed, next)
+		c.lose = nil
+		c.run(time.Minute)
+		c.expectAnyRole("two", holders...)
+	}
+}
+
+func TestAnOwnerThatKnowsOfForgottenWritesKeepsAnEditUnderARepeatForDays(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.expect(Saved, keyed("first", "a"))
+	c.join("stranger")
+	c.run(time.Second)
+	backup.island = 1
+	owner.wipe()
+	owner.expect(Saved, keyed("edit", "b"))
+	owner.expect(Saved, keyed("first", "a"))
+	c.skip(50 * time.Hour)
+	backup.island = 0
+	c.run(time.Minute)
+	if holders := c.holders(store.Pinned, "edit"); len(holders) < 2 {
+		t.Errorf("the edit is pinned on %v", holders)
+	}
+}
+
+// Seed 58027 of the search. Waiting for room, it kept the item's last version from getting a backup.
+func TestAWriteThatWasPutOffIsGivenUpIfNobodyHasRoomForIt(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(Saved, keyed("two", "b"))
+	c.join("reader")
+	reader := c.devices[2]
+	reader.limit = 50_000
+	reader.restart()
+	c.run(time.Second)
+	reader.Recover(0)
+	c.run(time.Second)
+	c.devices[1].kill()
+	c.lose = losing(opInquiry, opAsk)
+	owner.wipe()
+	owner.expect(Unconfirmed, bulky(1))
+	c.lose = nil
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "two", 0, 2)
+	if r := owner.expect(Unconfirmed, bulky(1)); r.Reason != NoRoom {
+		t.Errorf("its repeat is unconfirmed as %q", r.Reason)
+	}
+}
+
+// Seed 115251 of the search: a queue of them was still being saved minutes after its clients had gone.
+func TestAWriteThatWasPutOffHoldsUpLaterOnesForAMinuteAtMost(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("one", "a"))
+	c.join("stranger")
+	c.run(time.Second)
+	c.devices[1].kill()
+	c.lose = losing(opInquiry)
+	owner.wipe()
+	owner.expect(Unconfirmed, keyed("two", "b"))
+	c.run(time.Minute)
+	owner.save("note", "three")
+	c.lose = nil
+	if r := owner.expect(Unconfirmed, keyed("two", "b")); r.Reason != Superseded {
+		t.Errorf("its repeat is unconfirmed as %q", r.Reason)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -48,6 +49,7 @@ type reservation struct {
 	key           item.Key
 	size          int
 	motive        motive
+	keeps         bool // what its write replaces is to stay
 	stage         stage
 	lapses        time.Duration
 
@@ -69,12 +71,12 @@ func (in *intake) reservationOf(m *heard) *reservation {
 
 func (in *intake) hearAsk(m *heard) {
 	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
-	v := in.reservationOf(m)
+	keeps, v := readFlag(&m.Reader), in.reservationOf(m)
 	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && !in.drawn()) {
 		return
 	}
 	if v == nil {
-		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive}
+		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive, keeps: keeps}
 		if why := in.refusalOf(v, id.version); why != 0 {
 			if m.to != anyone {
 				in.refuse(v, why)
@@ -112,7 +114,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return 0
 	}
 	total := in.shelf.backupBytes() + int64(v.size)
-	if held := in.heldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced {
+	if held := in.heldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced && (!v.keeps || version != 0) {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
 	for _, other := range in.reservations {
@@ -120,18 +122,27 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 			total += int64(other.size)
 		}
 	}
-	limit := in.budget - in.reserve
-	if version != 0 {
-		limit = in.shelf.uncrowdedBytes()
-	}
-	roomy := total <= min(in.shelf.backupAllowance(), limit)
-	if !roomy && (version == 0 || v.motive == forRelief || total > in.budget || !in.lastResort(v.key)) || !in.shelf.makeRoom(v.size) {
+	if !in.hasRoom(v, version != 0, total) || !in.shelf.makeRoom(v.size, version != 0) {
 		if v.motive != forRelief {
 			in.fullUntil = in.now + turnedAwayFor
 		}
 		return refuseNoRoom
 	}
 	return 0
+}
+
+// hasRoom reports whether backups may take so much in all. A new write leaves the replaced bodies their room too.
+func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
+	allowance := in.shelf.backupAllowance()
+	if signed {
+		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.key)
+	}
+	if v.keeps {
+		_, replaced := in.shelf.replacedOf(false, 0)
+		return in.shelf.canKeepOthers(v.size) && backups+replaced <= min(allowance, in.budget-in.reserve)
+	}
+	_, replaced := in.shelf.replacedOf(false, v.key) // the write frees its own item's
+	return backups <= allowance && backups+replaced <= in.budget-in.reserve
 }
 
 func (v *reservation) superseded(version, highest item.Version) bool {
@@ -194,7 +205,7 @@ func (in *intake) hearOffer(m *heard) {
 		v.stage = reserved
 		in.collect(v)
 	} else if v.stage == collecting { // its request may have been lost
-		in.host.Collect(v.pulled, v.version, v.from, v.motive == forWrite)
+		in.host.Collect(v.pulled, v.version, v.from)
 	}
 	if v.stage == stored {
 		in.confirm(v)
@@ -234,7 +245,7 @@ func (in *intake) collect(v *reservation) {
 		in.release(other)
 	}
 	v.stage = collecting
-	in.host.Collect(v.pulled, v.version, v.from, v.motive == forWrite)
+	in.host.Collect(v.pulled, v.version, v.from)
 }
 
 func (in *intake) collected(s *item.Sealed) {
@@ -281,8 +292,8 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		return
 	}
 	i, err := in.index(&s.Commit)
-	b := store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: v.from, Since: in.now, SavedAt: v.timing.At}
-	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.shelf.makeRoom(len(s.Bytes)) {
+	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.now, SavedAt: v.timing.At}
+	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.shelf.makeRoom(len(s.Bytes), true) {
 		in.refuse(v, refuseNoRoom)
 		return
 	}
@@ -295,7 +306,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	isNew := v.motive == forWrite && s.Version > in.highest(v.key)
 	if isNew {
-		err = in.shelf.put(b, s)
+		err = in.shelf.move(b, life.Receive, s)
 		in.shelf.date(b, v.timing)
 	} else {
 		err = in.keep(b, s, v.timing)
@@ -313,7 +324,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 
 func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 	switch b := in.shelf.find(versionID{v.key, s.Version}); {
-	case err == nil && (b.Role == store.Copy || in.shelf.isReplaced(b)):
+	case err == nil && (b.Role == store.Copy || b.Role == store.Replaced):
 		in.refuse(v, refuseSuperseded)
 	case err == nil:
 		if _, _, session, _ := in.host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
@@ -332,11 +343,13 @@ func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 
 // keep pins a saved version, or sets it aside if a higher one is known.
 func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err error) {
-	if b.Role = store.Pinned; s.Version >= in.highest(s.Key()) {
-		err = in.shelf.install(b, s)
-	} else {
-		b.Role = store.Displaced
-		err = cmp.Or(in.shelf.put(b, s), in.shelf.sortOut(b.Index, nil))
+	switch highest := in.highest(s.Key()); {
+	case s.Version > highest && in.shelf.stateOf(b.Index, b.Version) == life.Pending && !in.owns(b.Index):
+		err = in.shelf.install(b, life.Acknowledge, s)
+	case s.Version >= highest:
+		err = in.shelf.install(b, life.Place, s)
+	default:
+		err = cmp.Or(in.shelf.move(b, life.PlaceBelow, s), in.shelf.sortOut(b.Index, nil))
 		in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
 	}
 	if err == nil {

@@ -33,6 +33,7 @@ type lists struct {
 	added    uint64      // entries so far, on this disk
 	queries  []*query
 	owed     []owedList
+	gaps     gaps
 	onFilled func(item.Key)
 }
 
@@ -46,26 +47,27 @@ type owedList struct {
 // query asks one device, or anyone in reach, for entries.
 type query struct {
 	peer    item.DeviceID
-	gaps    []gap
-	asked   []versionID // in the last message: the missing entry of each of the first gaps
+	wanted  []lineage
+	asked   []versionID // in the last message: the missing entry of each of the first wanted
 	token   uint64
 	sendAt  time.Duration
 	retries int
 }
 
-// gap is a version whose ancestors are to be listed.
-type gap struct {
+// lineage is a version whose ancestors are to be listed.
+type lineage struct {
 	versionID
 	then func() // may be nil
 }
 
 func newLists(d *device) *lists {
-	l := &lists{device: d, of: map[item.Key]history.List{}}
+	l := &lists{device: d, of: map[item.Key]history.List{}, gaps: loadGaps(d)}
 	numbers := map[versionID]uint64{}
 	for note, value := range d.store.Notes(listNotes) {
 		id, ok := parseNoteName(listNotes, note)
 		r := wire.NewReader(value)
 		if number, e := r.Uint(1<<62), readEntry(&r, id.version); ok && r.OK() {
+			e.Here = r.More() && readFlag(&r)
 			l.of[id.key], _ = l.of[id.key].With(e)
 			l.order, numbers[id], l.added = append(l.order, id), number, max(l.added, number)
 		}
@@ -92,45 +94,67 @@ func (l *lists) addCommit(c *item.Commit) { l.add(c.Key(), history.EntryOf(c)) }
 
 func (l *lists) add(key item.Key, e history.Entry) {
 	list, added := l.of[key].With(e)
-	if !added {
+	if at, listed := list.Search(e.Version); !added {
+		if listed && e.Here && !list[at].Here { // its holder has been quicker to tell of it
+			list[at].Here = true
+			l.note(key, list[at])
+		}
 		return
 	}
+	l.of[key], l.order = list, append(l.order, versionID{key, e.Version})
+	l.note(key, e)
+	l.gaps.close(versionID{key, e.Version}, list)
+	if len(l.order) > maxEntries {
+		l.dropLowest(l.order[0].key)
+		l.order = l.order[1:]
+	}
+}
+
+// dropLowest forgets an item's earliest write. A list is fetched from the top down, so to drop
+// the entry that came first would open a gap at the top, and it would be fetched for ever.
+func (l *lists) dropLowest(key item.Key) {
+	l.store.SetNote(noteName(listNotes, versionID{key, l.of[key][0].Version}), nil)
+	if l.of[key] = l.of[key][1:]; len(l.of[key]) == 0 {
+		delete(l.of, key)
+	}
+}
+
+func (l *lists) note(key item.Key, e history.Entry) {
 	var w wire.Writer
 	l.added++
 	w.Uint(l.added)
-	writeEntry(&w, e)
-	l.of[key], l.order = list, append(l.order, versionID{key, e.Version})
-	l.store.SetNote(noteName(listNotes, versionID{key, e.Version}), w)
-	if oldest := l.order[0]; len(l.order) > maxEntries {
-		at, _ := l.of[oldest.key].Search(oldest.version)
-		if l.of[oldest.key], l.order = slices.Delete(l.of[oldest.key], at, at+1), l.order[1:]; len(l.of[oldest.key]) == 0 {
-			delete(l.of, oldest.key)
-		}
-		l.store.SetNote(noteName(listNotes, oldest), nil)
+	if writeEntry(&w, e); e.Here {
+		writeFlag(&w, true)
 	}
+	l.store.SetNote(noteName(listNotes, versionID{key, e.Version}), w)
 }
 
 func (l *lists) whole(id versionID) bool { return l.of[id.key].Gap(id.version) == 0 }
 
-// hasLost reports whether a version's ancestors have a gap that the limit on entries cannot explain.
-func (l *lists) hasLost(id versionID) bool { return len(l.order) < maxEntries && !l.whole(id) }
+// noteGap remembers that an own version or one of its ancestors has no entry, unless the limit on entries may explain that.
+func (l *lists) noteGap(id versionID) {
+	if i, known := l.store.Find(id.key); known && l.owns(i) && len(l.order) < maxEntries {
+		l.gaps.open(versionID{id.key, l.of[id.key].Gap(id.version)}, l.now)
+	}
+}
 
 // fill lists a version and its ancestors, as far as a peer can tell them, and then calls then, unless that is nil.
 func (l *lists) fill(peer item.DeviceID, id versionID, then func()) {
+	l.noteGap(id)
 	q := first(l.queries, func(q *query) bool { return q.peer == peer })
-	if l.whole(id) || q != nil && (len(q.gaps) >= maxGaps || then == nil && slices.ContainsFunc(q.gaps, func(g gap) bool { return g.versionID == id })) {
-		gap{then: then}.end()
+	if l.whole(id) || q != nil && (len(q.wanted) >= maxGaps || then == nil && slices.ContainsFunc(q.wanted, func(g lineage) bool { return g.versionID == id })) {
+		lineage{then: then}.end()
 		return
 	}
 	if q == nil {
 		q = &query{peer: peer, sendAt: l.now, retries: listRetries}
 		l.queries = append(l.queries, q)
 	}
-	q.gaps = append(q.gaps, gap{id, then})
+	q.wanted = append(q.wanted, lineage{id, then})
 	l.wakeBy(q.sendAt)
 }
 
-func (g gap) end() {
+func (g lineage) end() {
 	if g.then != nil {
 		g.then()
 	}
@@ -138,9 +162,9 @@ func (g gap) end() {
 
 func (l *lists) step() {
 	for _, q := range l.queries {
-		if l.now >= q.sendAt && (len(q.gaps) == 0 || q.retries == 0) {
+		if l.now >= q.sendAt && (len(q.wanted) == 0 || q.retries == 0) {
 			l.queries = without(l.queries, q)
-			for _, g := range q.gaps {
+			for _, g := range q.wanted {
 				l.noteOwed(q.peer, g.versionID)
 				g.end()
 			}
@@ -176,7 +200,7 @@ func (l *lists) review() {
 func (l *lists) ask(q *query) {
 	if q.asked == nil {
 		q.token = l.newToken()
-		for _, g := range q.gaps[:min(len(q.gaps), gapsPerMessage)] {
+		for _, g := range q.wanted[:min(len(q.wanted), gapsPerMessage)] {
 			q.asked = append(q.asked, versionID{g.key, l.of[g.key].Gap(g.version)})
 		}
 	}
@@ -221,10 +245,10 @@ func (l *lists) hearList(m *heard) {
 	if q == nil {
 		return
 	}
-	var open, ended []gap
+	var open, ended []lineage
 	answered := 0
 	for ; m.More() && answered < len(q.asked); answered++ {
-		g, missing := q.gaps[answered], q.asked[answered]
+		g, missing := q.wanted[answered], q.asked[answered]
 		for range m.Uint(maxRoutedBytes) {
 			if e := readEntry(&m.Reader, missing.version-item.Version(m.Uint(uint64(missing.version)))); m.OK() {
 				l.add(g.key, e)
@@ -237,7 +261,7 @@ func (l *lists) hearList(m *heard) {
 			ended = append(ended, g)
 		}
 	}
-	q.gaps, q.asked, q.sendAt, q.retries = slices.Concat(q.gaps[answered:], open), nil, l.now, listRetries
+	q.wanted, q.asked, q.sendAt, q.retries = slices.Concat(q.wanted[answered:], open), nil, l.now, listRetries
 	for _, g := range ended {
 		g.end()
 	}

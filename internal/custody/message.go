@@ -14,7 +14,7 @@ import (
 type op byte
 
 const (
-	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, motive: is there room?
+	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, motive, whether it keeps: is there room?
 	opAccept                // ticket, highest version known, wall clock: room is reserved
 	opRefuse                // refusal
 	opOffer                 // ticket, version, timing, and for a parcel its key and the commit: come and get it
@@ -32,6 +32,8 @@ const (
 	opList                  // the entries between them, for each
 	opSummary               // a checksum of each share of the notices
 	opNotices               // one share: its number, then each key, version and state
+	opInquiry               // see inquiryReport
+	opRelayed               // an opRelay has come this far
 )
 
 // anyone addresses a message to all who hear it.
@@ -78,6 +80,10 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		k.notices.hearSummary(&m)
 	case opNotices:
 		k.notices.hearShare(&m)
+	case opInquiry:
+		k.writer.inquiries.hear(&m)
+	case opRelayed:
+		k.hearRelayed(&m)
 	case opRelay:
 		k.hearRelay(&m)
 	default:

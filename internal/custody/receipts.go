@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -24,8 +25,12 @@ type receipts struct {
 type receipt struct {
 	at             time.Duration
 	request        uint64
-	version, over  item.Version // the one signed, and the highest known at the time
+	version, over  item.Version // the one signed, or 0 if it was put off, and the highest known at the time
 	created, saved bool
+}
+
+func receiptName(idempotencyKey string) string {
+	return receiptNotes + hex.EncodeToString(hash([]byte(idempotencyKey)))
 }
 
 // loadReceipts also gives resumed writes their keys back.
@@ -78,7 +83,9 @@ func (rs *receipts) markSaved(name string) {
 	}
 }
 
-func (rs *receipts) forget(name string) {
-	rs.store.SetNote(name, nil)
-	rs.names = without(rs.names, name)
+// restore takes back a put, given the note from before it.
+func (rs *receipts) restore(name string, note []byte) {
+	if rs.store.SetNote(name, note); note == nil {
+		rs.names = without(rs.names, name)
+	}
 }

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
@@ -11,6 +12,9 @@ const (
 	maxRelays = 16
 	// maxRoutedBytes leaves room in a frame for the longest route.
 	maxRoutedBytes = wire.MaxMessageBytes - 32 - 4*(maxRelays+1)
+	// Each hop is tried so often, or a long way with some loss on each would hardly ever be passed there and back.
+	triesPerHop = 3
+	maxHops     = 32 // that wait for their acknowledgements
 )
 
 // route carries a message between devices that are not in direct reach. It finds
@@ -18,6 +22,14 @@ const (
 type route struct {
 	behind []item.DeviceID // that have sent it, the first first
 	ahead  []item.DeviceID // that it must pass, ending with its addressee
+}
+
+// hop is a relayed message that the next device has yet to acknowledge.
+type hop struct {
+	token   uint64
+	message []byte
+	tries   int
+	sendAt  time.Duration
 }
 
 func (rt route) back() route {
@@ -54,12 +66,35 @@ func (d *device) relay(rt route, payload []byte) {
 	if !found || len(rt.behind) >= maxRelays || d.host.Patience() > calmRetry { // it is repeated, and would only add to a jam
 		return
 	}
-	w := message(opRelay, next, 0)
+	token := d.newToken()
+	w := message(opRelay, next, token)
 	writeDevices(&w, append(rt.behind, d.self))
 	writeDevices(&w, rt.ahead)
 	w.Bytes(payload)
 	d.host.Send(w)
 	d.counters["audits_relayed"]++
+	if len(d.hops) < maxHops {
+		d.hops = append(d.hops, &hop{token, w, 1, d.after(urgentRetry)})
+		d.wakeBy(d.now)
+	}
+}
+
+func (d *device) repeatHops() {
+	d.hops = slices.DeleteFunc(d.hops, func(h *hop) bool {
+		if d.now >= h.sendAt {
+			if d.host.Patience() > urgentRetry { // on a busy channel it may only be waiting
+				return true
+			}
+			d.host.Send(h.message)
+			h.tries, h.sendAt = h.tries+1, d.after(urgentRetry)
+		}
+		d.wakeBy(h.sendAt)
+		return h.tries == triesPerHop
+	})
+}
+
+func (d *device) hearRelayed(m *heard) {
+	d.hops = slices.DeleteFunc(d.hops, func(h *hop) bool { return h.token == m.token })
 }
 
 func (k *Keeper) hearRelay(outer *heard) {
@@ -68,6 +103,10 @@ func (k *Keeper) hearRelay(outer *heard) {
 	if !outer.OK() || len(rt.behind) == 0 || outer.to == anyone {
 		return
 	}
+	if k.host.Send(message(opRelayed, outer.from, outer.token)); k.relayed[outer.token] {
+		return
+	}
+	setBounded(k.relayed, outer.token, true)
 	m := readHead(rt.behind[0], payload)
 	m.via, m.reply = outer.from, func(reply []byte) { k.relay(rt.back(), reply) }
 	switch rt.ahead = rt.ahead[slices.Index(rt.ahead, k.self)+1:]; {

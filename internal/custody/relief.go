@@ -67,7 +67,7 @@ func (r *relief) review() {
 	r.send(e.OwnerID, w, !near)
 	r.moving = append(r.moving, move{b, r.now})
 	if r.awaitTurn(b.Index); near {
-		r.partners.compareSoon(e.OwnerID)
+		r.partners.compareSoon(e.OwnerID).restUntil = 0 // only an audit frees the room, and reads wait for that
 	} else {
 		r.partners.askToCompare(e.OwnerID)
 	}

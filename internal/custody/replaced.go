@@ -4,35 +4,51 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/cairn/internal/custody/life"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
+// A replaced body is the latest edit if all the writes above it turn out to be repeats, so no write
+// takes its room. Writes that would keep more than these limits allow are refused instead.
 const (
-	// Replaced bodies of other owners take at most this part of the budget. A device's own take as
-	// much again, or minOwnReplacedBytes.
-	replacedPart        = 4
-	minOwnReplacedBytes = 4_000_000
-	maxReplaced         = 4096
+	replacedShare = 0.5  // of the copy budget, for other owners'
+	maxReplaced   = 4096 // own ones, and as many of others'
 )
 
-func (s *shelf) roomForOwnReplaced() int64 { return max(s.budget/replacedPart, minOwnReplacedBytes) }
-
-// roomForReplaced is what the backups leave for other owners' replaced bodies, once so many more bytes have come.
-func (s *shelf) roomForReplaced(coming int) int64 {
-	return min(s.budget/replacedPart, min(s.backupAllowance(), s.uncrowdedBytes())-s.backupBytes()-int64(coming))
-}
-
-// trimReplaced drops own or other owners' replaced bodies until they fit, and reports whether it dropped any.
-// Those under the most writes go first: each is needed only if all of those turn out to be repeats.
-func (s *shelf) trimReplaced(own bool, room int64) (dropped bool) {
+// replacedOf returns the own or the other owners' replaced bodies, and their bytes, leaving out those of one item.
+func (s *shelf) replacedOf(own bool, but item.Key) (bodies []store.Body, bytes int64) {
 	s.bodies()
-	var bodies []store.Body
 	for _, b := range s.replaced {
-		if s.owns(b.Index) == own {
-			bodies, room = append(bodies, b), room-int64(b.Bytes)
+		if s.owns(b.Index) == own && s.keyOf(b.Index) != but {
+			bodies, bytes = append(bodies, b), bytes+int64(b.Bytes)
 		}
 	}
-	if room >= 0 && len(bodies) <= maxReplaced {
+	return bodies, bytes
+}
+
+// canKeepOwn needs no limit on bytes: each write has found room for as many on another device.
+func (s *shelf) canKeepOwn() bool {
+	bodies, _ := s.replacedOf(true, 0)
+	return len(bodies) < maxReplaced
+}
+
+// canKeepOthers reports whether another owner's body of this size could stay once it is replaced.
+func (s *shelf) canKeepOthers(size int) bool {
+	bodies, bytes := s.replacedOf(false, 0)
+	return len(bodies) < maxReplaced && bytes+int64(size) <= int64(replacedShare*float64(s.budget))
+}
+
+// crowdOut drops other owners' replaced bodies until they and the backups take at most so much, and reports whether it dropped any.
+// Only saved versions that need a holder can cause that. The owners keep theirs, so it takes two lost disks for this to matter.
+// Those under the most writes go first: each is needed only if all of those are repeats.
+func (s *shelf) crowdOut(limit int64) (dropped bool) {
+	bodies, bytes := s.replacedOf(false, 0)
+	if len(bodies) == 0 {
+		return false
+	}
+	excess := bytes + s.backupBytes() - limit
+	if excess <= 0 {
 		return false
 	}
 	depths, seen := map[store.Body]int{}, map[store.Index]int{}
@@ -42,40 +58,9 @@ func (s *shelf) trimReplaced(own bool, room int64) (dropped bool) {
 		depths[b] = seen[b.Index]
 	}
 	slices.SortStableFunc(bodies, func(a, b store.Body) int { return cmp.Or(depths[b]-depths[a], cmp.Compare(a.Since, b.Since)) })
-	vital, count := s.vitalReplaced(), len(bodies)
-	for _, b := range bodies {
-		if (room < 0 || count > maxReplaced) && !vital[b] {
-			room, count, dropped = room+int64(b.Bytes), count-1, true
-			_ = s.remove(b) // it is gone even so
-		}
+	for ; excess > 0 && len(bodies) > 0; bodies = bodies[1:] {
+		excess -= int64(bodies[0].Bytes)
+		s.drop(bodies[0], life.CrowdOut)
 	}
-	return dropped
-}
-
-// vitalReplaced returns the own replaced bodies that must stay whatever room there is, since
-// their items have writes that this device is known to have forgotten, and that may have been repeated.
-func (s *shelf) vitalReplaced() map[store.Body]bool {
-	s.bodies()
-	vital, doubted := map[store.Body]bool{}, map[store.Index]bool{}
-	for _, b := range s.replaced {
-		if _, asked := doubted[b.Index]; !asked {
-			doubted[b.Index] = s.owns(b.Index) && s.mayHideRepeat(b.Index)
-		}
-		if doubted[b.Index] {
-			vital[b] = true
-		}
-	}
-	return vital
-}
-
-// canKeepReplaced reports whether an own held body could stay for as long as it must, once it is replaced.
-func (s *shelf) canKeepReplaced(held store.Body) bool {
-	if held.Version == 0 || !s.mayHideRepeat(held.Index) {
-		return true
-	}
-	vital, bytes := s.vitalReplaced(), int64(held.Bytes)
-	for b := range vital {
-		bytes += int64(b.Bytes)
-	}
-	return len(vital) < maxReplaced && bytes <= s.roomForOwnReplaced()
+	return true
 }

@@ -25,13 +25,10 @@ func (s *shelf) backupBytes() (bytes int64) {
 	return bytes
 }
 
-// makeRoom lets a backup of this size fit the budget, if evictions can.
-func (s *shelf) makeRoom(bytes int) bool {
-	s.trimReplaced(false, s.roomForReplaced(bytes))
-	return s.host.MakeRoom(bytes)
+// makeRoom lets a backup of this size fit the budget, if evictions can. Only a signed version may have the room of replaced bodies.
+func (s *shelf) makeRoom(bytes int, signed bool) bool {
+	return s.host.MakeRoom(bytes) || signed && s.crowdOut(s.budget-int64(bytes)) && s.host.MakeRoom(bytes)
 }
 
 // freeDisk reports whether a body is worth another try after an error, since the disk was full and is less so now.
-func (s *shelf) freeDisk(err error, bytes int) bool {
-	return disk.IsFull(err) && (s.host.Evict(bytes) || s.trimReplaced(false, 0) || s.trimReplaced(true, 0))
-}
+func (s *shelf) freeDisk(err error, bytes int) bool { return disk.IsFull(err) && s.host.Evict(bytes) }

@@ -5,28 +5,23 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// A guess of years stands for a start at which the wall clock told nothing.
-var blindGuess = store.GuessFor(10 * 365 * 24 * time.Hour)
-
 const setBackNotes = "set-back/"
 
-// shelf is the bodies that are not mere copies. In the store, a body that history has found
-// Replaced is a displaced one whose partner is this device: it needs no other.
+// shelf is the bodies that are not mere copies.
 type shelf struct {
 	*device
 	notices  *notices
+	gaps     gaps
 	records  map[store.Index][]*record // may name bodies that have gone
 	scrubbed int
 	undone   uint64 // the store's count, when the records were made
-
-	mayHideRepeat func(store.Index) bool // of an own item
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
@@ -43,13 +38,17 @@ type record struct {
 	version item.Version
 	commit  *item.Commit // nil until it has been read
 	timing  history.Timing
-	atStart bool // it was on the disk when this run began
+	before  history.Trust // of its time at the start, if it was the highest version then
+	atStart bool          // it was on the disk when this run began
 }
 
-func newShelf(d *device, notices *notices) *shelf {
-	s := &shelf{device: d, notices: notices, records: map[store.Index][]*record{}, undone: d.store.Undone()}
+func newShelf(d *device, notices *notices, gaps gaps) *shelf {
+	s := &shelf{device: d, notices: notices, gaps: gaps, records: map[store.Index][]*record{}, undone: d.store.Undone()}
 	for _, b := range slices.Concat(s.bodies(), s.replaced) {
-		s.record(b).atStart = true
+		// The store knows more of a version's age while it is the highest.
+		if s.record(b).atStart = true; s.current(b) && s.timing(b).Trust > history.SetBack {
+			s.record(b).before = s.timing(b).Trust
+		}
 	}
 	for _, note := range slices.Sorted(maps.Keys(maps.Collect(s.store.Notes(setBackNotes)))) {
 		if id, _ := parseNoteName(setBackNotes, note); s.find(id).Version == 0 {
@@ -78,7 +77,7 @@ func (s *shelf) bodies() []store.Body {
 		if b.Role == store.Copy {
 			continue
 		}
-		if s.record(b); s.isReplaced(b) {
+		if s.record(b); b.Role == store.Replaced {
 			s.replaced = append(s.replaced, b)
 		} else {
 			s.kept, s.shared[b.Partner] = append(s.kept, b), s.shared[b.Partner]+b.Bytes
@@ -107,7 +106,7 @@ func (s *shelf) record(b store.Body) *record {
 func (s *shelf) of(i store.Index) (saved []store.Body) {
 	s.records[i] = slices.DeleteFunc(s.records[i], func(r *record) bool {
 		b, _ := s.store.Body(i, r.version)
-		if b.Role == store.Pinned || b.Role == store.Displaced {
+		if b.Role == store.Pinned || b.Role.SetAside() {
 			saved = append(saved, b)
 		}
 		return b.Role == store.Copy
@@ -120,19 +119,13 @@ func (s *shelf) of(i store.Index) (saved []store.Body) {
 
 func (s *shelf) keepsAny(i store.Index) bool { return len(s.records[i]) > 0 }
 
-func (s *shelf) isReplaced(b store.Body) bool {
-	return b.Role == store.Displaced && b.Partner == s.self
-}
-
-func (s *shelf) isDisplaced(b store.Body) bool {
-	return b.Role == store.Displaced && b.Partner != s.self
-}
+func (s *shelf) isDisplaced(b store.Body) bool { return b.Role == store.Displaced }
 
 func (s *shelf) hasDisplaced(i store.Index) bool { return slices.ContainsFunc(s.of(i), s.isDisplaced) }
 
 // listed reports whether people are shown a body as displaced. So is any that a deletion has not erased.
 func (s *shelf) listed(b store.Body) bool {
-	return s.isDisplaced(b) || s.isReplaced(b) && s.store.Entry(b.Index).Deleted && b.Version < s.store.Entry(b.Index).Version
+	return s.isDisplaced(b) || b.Role == store.Replaced && s.store.Entry(b.Index).Deleted && b.Version < s.store.Entry(b.Index).Version
 }
 
 // current reports whether b is pinned and the highest version known.
@@ -195,47 +188,21 @@ func commitOf(s *item.Sealed) *item.Commit {
 	return &c
 }
 
-// put stores a version as b, writing its bytes only if they are not here already.
-func (s *shelf) put(b store.Body, sealed *item.Sealed) error {
-	b.Version = sealed.Version
-	if held, _ := s.store.Held(b.Index); b.Role != store.Copy || held.Role == store.Pinned {
-		s.changed()
-	}
-	if b.Role != store.Copy {
-		s.record(b).commit = commitOf(sealed)
-	}
-	if old, ok := s.store.Body(b.Index, b.Version); ok && old.Role != store.Copy && s.read(old) != nil {
-		return s.update(b)
-	}
-	return s.counted(s.store.Put(b, sealed))
-}
-
-func (s *shelf) update(b store.Body) error {
-	s.changed()
-	return s.counted(s.store.Update(b))
-}
-
-func (s *shelf) remove(b store.Body) error {
-	s.changed()
-	s.noteSetBack(b, false)
-	return s.counted(s.store.Remove(b.Index, b.Version))
-}
-
 // timing returns the best that this device knows of when a body's write was handed over.
 func (s *shelf) timing(b store.Body) history.Timing {
 	r, e := s.record(b), s.store.Entry(b.Index)
-	t, setBack := history.Timing{At: b.SavedAt, Trust: history.WallClock}, r.atStart && b.SavedAt <= s.store.SetBackAt()
+	t := history.Timing{At: b.SavedAt, Trust: history.WallClock}
 	if b.Version == e.Version {
-		t.At, setBack = e.SavedAt, s.store.Guess(b.Index) >= blindGuess
+		t.At = e.SavedAt
 	} else if r.timing.Trust != 0 {
 		return r.timing
-	} else if s.cameSetBack(b) {
-		setBack = true
 	}
 	switch {
 	case b.Version == e.Version && s.store.Guess(b.Index) == store.Measured:
 		t.Trust = history.Measured
-	case setBack:
+	case b.Version != e.Version && r.before != 0:
+		t.Trust = r.before
+	case s.store.AgeAtLeast(b.Index, b.Version, t.At) || b.Version != e.Version && s.cameSetBack(b):
 		t.Trust = history.SetBack
 	case r.atStart && s.owns(b.Index):
 		t.Trust = history.OwnClock
@@ -287,7 +254,7 @@ func (s *shelf) announce(sealed *item.Sealed, t history.Timing) {
 	case history.Measured:
 		guess = store.Measured
 	case history.SetBack:
-		guess = blindGuess + store.Guess(s.rand.Uint32()) // wrong by an amount of its own
+		guess = store.BlindGuess(s.rand.Uint32())
 	}
 	s.host.Announce(store.ListingOf(sealed, t.At), guess)
 }
@@ -305,10 +272,7 @@ func (s *shelf) restore() {
 	for _, i := range slices.Sorted(maps.Keys(s.records)) {
 		for _, b := range s.of(i) {
 			if _, holds := s.store.Held(i); !holds && b.Version == s.store.Entry(i).Version {
-				if b.Role = store.Pinned; b.Partner == s.self {
-					b.Partner = 0
-				}
-				_ = s.update(b) // the next recheck tries again
+				_ = s.move(b, life.Reinstate, nil) // the next recheck tries again
 			}
 		}
 	}

@@ -2,7 +2,9 @@ package custody
 
 import (
 	"errors"
+	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -13,24 +15,27 @@ import (
 const earliestClockSecond = 1_600_000_000
 
 // sign makes a write's commit, and offers it once it is synced as pending.
-func (wr *writer) sign(w *write) {
+func (wr *writer) sign(w *write, d history.Decision) {
 	i, err := wr.index(&item.Commit{Owner: wr.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
 	var c item.Commit
 	if err == nil {
-		c = wr.compose(w, i)
+		c = wr.compose(w, i, d)
 	}
 	if c.Version == 0 {
 		wr.finish(w, Result{Outcome: NotSaved, Reason: NoRoom})
 		return
 	}
+	if (w.stage == history.PutOff || w.stage == history.Dropped) && w.timing.Trust == history.WallClock && wr.store.AgeAtLeast(i, c.Version, w.timing.At) {
+		w.timing.Trust = history.SetBack
+	}
 	e, s := *wr.store.Entry(i), wr.identity.Seal(c, w.Body)
-	b := store.Body{Index: i, Version: s.Version, Role: store.Pending, Partner: wr.self, SavedAt: w.timing.At}
+	b := store.Body{Index: i, Version: s.Version, Partner: wr.self, SavedAt: w.timing.At}
 	wasEscaped, wasReceipt := w.escaped, wr.store.Note(w.receipt)
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
 	wr.receipts.put(w.receipt, receipt{at: wr.now, request: w.request, version: s.Version, over: e.Version, created: w.created})
-	err = wr.shelf.put(b, s)
+	err = wr.shelf.move(b, life.Sign, s)
 	wr.shelf.date(b, w.timing)
 	wr.signed[i] = item.Ancestor{Line: c.Line, Last: c.Version}
 	w.sealed, w.body, w.escaped, w.flushing = s, b, true, true
@@ -42,8 +47,8 @@ func (wr *writer) sign(w *write) {
 		}
 		err = errors.Join(err, flushErr)
 		_, taken := wr.store.Body(i, s.Version) // so the flush failed for another change's sake
-		if neverOnDisk := !taken && (disk.IsFull(err) || errors.Is(err, store.ErrBusy)); neverOnDisk && wasReceipt == nil {
-			wr.receipts.forget(w.receipt)
+		if neverOnDisk := !taken && (disk.IsFull(err) || errors.Is(err, store.ErrBusy)); neverOnDisk && !wasEscaped {
+			wr.receipts.restore(w.receipt, wasReceipt)
 		} else if !neverOnDisk {
 			wasEscaped = true // a restart may find the commit
 		}
@@ -53,7 +58,7 @@ func (wr *writer) sign(w *write) {
 
 // unsign takes back a commit that the disk did not take, and that no other device has seen.
 func (wr *writer) unsign(w *write, err error, escaped bool) {
-	_ = wr.shelf.remove(w.body) // it is gone even so
+	wr.shelf.drop(w.body, life.Unsign)
 	again := wr.shelf.freeDisk(err, len(w.sealed.Bytes))
 	wr.afterFlush(func(error) {
 		w.sealed, w.escaped, w.flushing = nil, escaped, false
@@ -64,15 +69,19 @@ func (wr *writer) unsign(w *write, err error, escaped bool) {
 }
 
 // compose returns a write's commit, whose version is 0 if no number is left.
-func (wr *writer) compose(w *write, i store.Index) item.Commit {
+func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Commit {
 	last, clock := wr.signed[i], wr.wall.Unix()
 	if clock < earliestClockSecond {
 		clock = max(clock, w.placement.clock)
 	}
+	clock -= int64((wr.now - d.NumberAt) / time.Second)
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
 	c := item.Commit{
-		Name: w.Name, Type: w.Type, Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),
+		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),
+	}
+	if w.KeepPlace && wr.store.Entry(i).Version != 0 {
+		c.Place = wr.keptPlace(w, i)
 	}
 	if w.again != nil {
 		history.SignAgain(&c, *w.again)
@@ -80,9 +89,19 @@ func (wr *writer) compose(w *write, i store.Index) item.Commit {
 		if parent.Version == last.Last {
 			c.Line = last.Line
 		}
-		// A deletion is to erase, so it keeps what it replaces only if there is cause.
-		history.Replace(&c, parent, wr.mayRepeat(w) && (!w.Delete || w.RepeatAfter == 0 && wr.partners.mayHaveForgotten()))
-		wr.lists.addCommit(parent)
+		history.Replace(&c, parent, d.Keep)
 	}
 	return c
+}
+
+// keptPlace returns the place that a write takes over from the item's highest version.
+func (wr *writer) keptPlace(w *write, i store.Index) item.Place {
+	if w.PlaceOver == nil {
+		return wr.store.Place(i)
+	}
+	var body []byte
+	if earlier := wr.shelf.bodyOf(versionID{w.key, wr.highest(w.key)}); earlier != nil {
+		body = earlier.Body
+	}
+	return w.PlaceOver(wr.store.Place(i), body)
 }

@@ -43,6 +43,12 @@ func (k *Keeper) Status() Status {
 	risk(single, "Saved versions with no second holder known")
 	risk(missing, "Items of this device's own whose latest version it has yet to get back")
 	risk(displaced, "Saved versions that their owner wrote over without having seen them, and that are kept here")
+	if !k.shelf.canKeepOwn() {
+		status.Risks = append(status.Risks, "What writes with undated keys have replaced fills its room here, so this device refuses further ones.")
+	}
+	if k.now < k.writer.keptOutUntil {
+		status.Risks = append(status.Risks, "Writes with undated keys have lately been refused, since no device in reach has room for what they replace.")
+	}
 	if k.now < k.intake.fullUntil || k.shelf.backupBytes() > k.shelf.backupAllowance() {
 		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}

@@ -23,6 +23,7 @@ const (
 	lacking verdict = 1 << (2 + iota) // the claimant has no second holder here
 	surplus                           // another device has it
 	show                              // the owner needs the commit and its time
+	unbury                            // it is a repeat, and the owner needs the version that it replaced
 )
 
 func (v verdict) fate() history.Fate { return history.Fate(v % lacking) }
@@ -76,11 +77,14 @@ func (au *auditor) judge(claimant item.DeviceID, id versionID, line uint32) verd
 	if !known || !au.owns(i) || au.host.Twin() {
 		return v
 	}
-	if v == lacking {
+	if setBounded(au.writer.claimed, id.key, true); v == lacking {
 		au.lists.fill(claimant, id, nil)
 	}
+	if au.arbiter.wantsUnder(i, id.version) {
+		return v | unbury
+	}
 	head := au.writer.head(id.key)
-	if head != nil && head.Follows(&item.Commit{Line: line, Version: id.version}) {
+	if head != nil && head.Follows(&item.Commit{Line: line, Version: id.version}) && !au.arbiter.seeks(i, id.version) {
 		return verdict(history.FateUnder(head, id.version))
 	}
 	if id.version < au.highest(id.key) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -18,26 +19,37 @@ const (
 	maxWaiters      = 16 // requests that repeat one write
 	maxPlacedAtOnce = 16 // more would share the air so thinly that none ends in time
 
-	// recoverFirst is how long a write waits for the version that it will replace, and for that one's list of writes.
+	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
+	// neighboursFirst is how long they have to send its list of writes before the whole island is asked.
+	neighboursFirst = 500 * time.Millisecond
+	// putOffFor is how long an unsigned write goes on without its client. Later writes to its item wait behind it.
+	putOffFor = time.Minute
 )
 
 // writer saves new versions of this device's items.
 type writer struct {
 	*device
-	shelf    *shelf
-	lists    *lists
-	partners *partners
-	placer   *placer
-	receipts *receipts
+	shelf     *shelf
+	lists     *lists
+	partners  *partners
+	placer    *placer
+	receipts  *receipts
+	inquiries *inquiries
 
 	beforeStaging func(item.Key)
 	onSaved       func(store.Index, *item.Commit)
 
-	writes  []*write // in order of arrival
-	results []Result
-	signed  map[store.Index]item.Ancestor // the last version that this run has signed
-	started map[store.Index]item.Version  // the last that this disk had at the start, or that it knows to be from its queue
+	writes       []*write // in order of arrival
+	firstBegan   time.Duration
+	results      []Result
+	wasLevel     bool              // since the start, which is when a disk can be another
+	claimed      map[item.Key]bool // own items of which a holder has told in this run
+	startedEmpty bool
+	foundLoss    bool                          // this run has heard of an own version that the disk lacks
+	keptOutUntil time.Duration                 // a write has lately been refused as KeptNearby
+	signed       map[store.Index]item.Ancestor // the last version that this run has signed
+	started      map[store.Index]item.Version  // the last that this disk had at the start, or that it knows to be from its queue
 }
 
 // write is one new version on its way to two devices. Until it is signed it can
@@ -51,10 +63,15 @@ type write struct {
 	request uint64 // tells it from another under the same key
 	waiters []waiter
 	again   *history.Decision // set if it puts an earlier write back on top
-	over    *item.Version     // if set, the highest version that it may replace
 
+	// What this disk has done with it before, as in history.Write.
+	stage          history.Stage
+	signedAs, over item.Version
+
+	came      time.Duration
 	recoverBy time.Duration // until when it waits for the version that it will replace
 	hurriedTo time.Duration // until when that has been asked for
+	behindAt  time.Duration // when it last waited for news or for its item's history, or 0
 	hopedAt   time.Duration // when it last had a prospect of a neighbour
 
 	placement *placement
@@ -66,10 +83,15 @@ type write struct {
 	notBefore time.Duration // after a disk error
 }
 
+// promised reports whether a write may have been called unconfirmed, so that it goes on without its client.
+func (w *write) promised() bool { return w.escaped || w.stage == history.PutOff }
+
 func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
 	wr := &writer{
 		device: s.device, shelf: s, lists: l, partners: partners, placer: placer,
-		signed: map[store.Index]item.Ancestor{}, started: map[store.Index]item.Version{},
+		inquiries: &inquiries{device: s.device, lists: l, partners: partners, cleared: map[question]time.Duration{}},
+		signed:    map[store.Index]item.Ancestor{}, started: map[store.Index]item.Version{}, claimed: map[item.Key]bool{},
+		startedEmpty: s.store.Len() == 0, firstBegan: s.noteStart(), keptOutUntil: s.now,
 	}
 	for _, b := range s.bodies() {
 		if !wr.owns(b.Index) || b.Role == store.Displaced {
@@ -79,7 +101,7 @@ func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
 			continue
 		}
 		if b.Partner != wr.self { // it was never synced, and its client may have been told so
-			_ = s.remove(b)
+			s.drop(b, life.Unsign)
 		} else if sealed := s.read(b); sealed != nil {
 			wr.writes = append(wr.writes, &write{Request: requestFor(sealed), key: sealed.Key(), mark: sealed.Mark, sealed: sealed, body: b, escaped: true})
 		}
@@ -101,10 +123,11 @@ func (wr *writer) begin(id uint64, r Request) {
 	w := &write{
 		Request:   r,
 		key:       item.KeyOf(wr.identity.Device, r.Name),
-		timing:    history.Timing{At: wr.now - max(r.Waited, r.RepeatAfter), Trust: history.Measured},
-		waiters:   []waiter{{id, wr.now + r.Wait}},
+		timing:    history.Timing{At: wr.now - max(r.Waited, r.RepeatAfter), Trust: cmp.Or(r.Trust, history.Measured)},
+		waiters:   []waiter{{id, wr.now, wr.now + r.Wait}},
 		recoverBy: wr.now + min(recoverFirst, r.Wait*3/5),
 		hopedAt:   wr.now,
+		came:      wr.now,
 	}
 	wr.wakeBy(wr.now)
 	if wr.identify(w); w.receipt != "" && wr.answerRepeat(w) {
@@ -123,8 +146,8 @@ func (wr *writer) begin(id uint64, r Request) {
 
 // signAgain puts the write that a decision names back on top, unless a yet higher version turns up first.
 func (wr *writer) signAgain(d history.Decision, s *item.Sealed) {
-	over := wr.highest(s.Key())
-	wr.writes = append(wr.writes, &write{Request: requestFor(s), key: s.Key(), timing: d.Top.Timing, again: &d, over: &over})
+	w := &write{Request: requestFor(s), key: s.Key(), timing: d.Top.Timing, again: &d, stage: history.Reissue, over: wr.highest(s.Key())}
+	wr.writes = append(wr.writes, w)
 	wr.counters["reissues"]++
 	wr.wakeBy(wr.now)
 }
@@ -134,20 +157,35 @@ func (wr *writer) writing(key item.Key) *write {
 	return first(wr.writes, func(w *write) bool { return w.key == key })
 }
 
-func (wr *writer) step() {
-	placing := 0
+// placing counts the writes that take the air.
+func (wr *writer) placing() (placing int) {
 	for _, w := range wr.writes {
 		if p := w.placement; p != nil && (p.ticket != 0 || len(w.waiters) > 0) {
 			placing++
 		}
 	}
+	return placing
+}
+
+func (wr *writer) step() {
+	wr.wasLevel = wr.wasLevel || wr.host.Level()
+	placing := wr.placing()
 	for _, w := range wr.writes {
-		if wr.writing(w.key) == w && !w.flushing && wr.now >= w.notBefore && wr.prepare(w) {
-			if w.placement == nil && placing < maxPlacedAtOnce && wr.startPlacing(w) {
+		if len(w.waiters) == 0 && !w.escaped && w.stage == history.PutOff && wr.now > w.came+putOffFor {
+			wr.finish(w, Result{}) // its repeat can still settle it
+			continue
+		}
+		if wr.writing(w.key) == w && !w.flushing && wr.now >= w.notBefore {
+			d := wr.decide(w)
+			goesOn := wr.prepare(w, d)
+			if !goesOn {
+				w.behindAt = wr.now
+			}
+			if goesOn && w.placement == nil && placing < maxPlacedAtOnce && wr.startPlacing(w, d) {
 				placing++
 			}
-			if w.placement != nil {
-				wr.stepPlacing(w)
+			if goesOn && w.placement != nil {
+				wr.stepPlacing(w, d)
 			}
 		}
 		wr.expireWaiters(w)
@@ -155,23 +193,23 @@ func (wr *writer) step() {
 }
 
 // prepare ends a write whose fate is already decided, and reports whether it can go on.
-func (wr *writer) prepare(w *write) bool {
-	switch highest := wr.highest(w.key); {
-	case w.sealed != nil && highest == w.sealed.Version: // only a device that stored it can have told
+func (wr *writer) prepare(w *write, d history.Decision) bool {
+	switch {
+	case d.Verdict == history.Stored:
 		wr.settle(w)
-	case w.sealed != nil && highest > w.sealed.Version:
-		wr.overtake(w)
-	case w.sealed != nil:
+	case d.Verdict == history.Offer:
 		return wr.host.Level() && !wr.host.Twin()
+	case w.sealed != nil:
+		wr.overtake(w, d)
 	case wr.host.Twin():
 		wr.finish(w, Result{Outcome: NotSaved, Reason: Twin})
 	case !wr.host.Level():
 		return wr.host.Alone() // then it calls out, in case somebody has just arrived
-	case wr.awaitHistory(w):
-	case wr.listed(w) && wr.isUnsynced(w.key): // it is not saved until it is synced here too
+	case d.Verdict == history.AwaitNews, wr.awaitHistory(w, d):
+	case d.Verdict == history.IsSaved && wr.isUnsynced(w.key): // it is not saved until it is synced here too
 		wr.store.Flush()
 	default:
-		result, decided := wr.precondition(w)
+		result, decided := wr.precondition(w, d)
 		if decided {
 			wr.finish(w, result)
 		}
@@ -180,33 +218,30 @@ func (wr *writer) prepare(w *write) bool {
 	return false
 }
 
-// awaitHistory holds an unsigned write back for a while, to fetch the version that it will replace, and the writes
-// that it may repeat. A known repeat waits for as long as its client does, since only that version can settle it.
-func (wr *writer) awaitHistory(w *write) (waits bool) {
-	i, known := wr.store.Find(w.key)
-	if !known || w.again != nil || wr.host.Alone() {
+// awaitHistory holds an unsigned write back for a while, to fetch the version that it will replace, and the writes that
+// it may repeat. Where the island's answer or that version must settle it, it waits for as long as its client does.
+func (wr *writer) awaitHistory(w *write, d history.Decision) (waits bool) {
+	if w.again != nil || wr.host.Alone() {
 		return false
 	}
-	highest, lacks := versionID{w.key, wr.highest(w.key)}, wr.lacksHighest(w.key)
-	if head := wr.head(w.key); head != nil {
-		wr.lists.addCommit(head)
+	asked, lacks := w.question(wr.device), wr.lacksHighest(w.key)
+	if w.placement == nil {
+		wr.lists.fill(anyone, asked.versionID, nil)
 	}
-	// Each write asks for a list that has gaps, but only a run's first waits for it.
-	unlisted := w.placement == nil && !wr.lists.whole(highest)
-	if unlisted {
-		wr.lists.fill(anyone, highest, nil)
-	}
-	unlisted = unlisted && wr.mayRepeat(w) && wr.signed[i].Last != highest.version
-	if lacks && wr.outdated(w) {
+	if d.Verdict == history.AwaitBody {
 		for _, waiting := range w.waiters {
 			w.recoverBy = max(w.recoverBy, waiting.deadline)
 		}
 	}
-	if !lacks && !unlisted || wr.now >= w.recoverBy {
+	if d.Verdict == history.AskIsland {
+		if asked.version == 0 || wr.now >= w.came+neighboursFirst {
+			wr.inquiries.ask(asked)
+		}
+	} else if !lacks || wr.now >= w.recoverBy {
 		return false
 	}
 	wr.stopPlacing(w)
-	if lacks && w.hurriedTo < w.recoverBy {
+	if i, _ := wr.store.Find(w.key); lacks && w.hurriedTo < w.recoverBy {
 		w.hurriedTo = w.recoverBy
 		wr.host.Hurry(i, w.recoverBy)
 	}
@@ -222,39 +257,47 @@ func (wr *writer) head(key item.Key) *item.Commit {
 }
 
 // precondition decides an unsigned write that must not go ahead.
-func (wr *writer) precondition(w *write) (result Result, decided bool) {
+func (wr *writer) precondition(w *write, d history.Decision) (result Result, decided bool) {
+	if result, decided = wr.resultOf(w, d); decided || w.escaped || w.again != nil { // its conditions held when it was first signed
+		return result, decided
+	}
 	var e store.Entry
 	if i, ok := wr.store.Find(w.key); ok {
 		e = *wr.store.Entry(i)
 	}
 	switch {
-	case w.over != nil: // its conditions held when it was first signed
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, e.Version > *w.over
-	case wr.outdated(w):
-		return wr.settleRepeat(w), true
-	case w.escaped:
 	case w.Delete && e.Version == 0:
 		return Result{Outcome: NotFound}, true
 	case !w.Allows(e.Version != 0 && !e.Deleted, e.Version):
 		return Result{Outcome: ConditionFailed, Version: e.Version}, true
-	case !w.Delete && wr.mayRepeat(w) && !wr.shelf.canKeepReplaced(wr.heldOf(w.key)):
-		return Result{Outcome: NotSaved, Reason: NoRoom}, true
+	case wr.needsRoomToKeep(w, d) && !wr.shelf.canKeepOwn():
+		return Result{Outcome: NotSaved, Reason: NoRoom, Cause: KeptHere}, true
 	}
 	return Result{}, false
 }
 
+// needsRoomToKeep is false for a deletion, which takes next to none and must not be refused for it.
+func (wr *writer) needsRoomToKeep(w *write, d history.Decision) bool {
+	return d.Keep && !w.Delete && wr.heldOf(w.key).Version != 0
+}
+
 // startPlacing refuses a new write that the air could not carry in time.
-func (wr *writer) startPlacing(w *write) (started bool) {
-	if len(w.waiters) > 0 && !w.escaped && !wr.host.Carries(wr.now, wr.bytesToSend(w), w.waiters[0].deadline-wr.now) {
-		wr.finish(w, Result{Outcome: NotSaved, Reason: ChannelBusy})
+func (wr *writer) startPlacing(w *write, d history.Decision) (started bool) {
+	sends := wr.bytesToSend(w)
+	if len(w.waiters) > 0 && !w.promised() && !wr.host.Carries(wr.now, sends, w.waiters[0].deadline-wr.now) {
+		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
+		if wr.host.Alone() || wr.callsInVain() {
+			refusal.Reason = Alone
+		}
+		wr.finish(w, refusal)
 		return false
 	}
 	last, standsFor := wr.heldOf(w.key), item.Version(0)
 	if w.again != nil { // it cannot be refused like a new write, so it gets room as a repair does
-		last, standsFor = wr.shelf.find(versionID{w.key, w.again.Top.Version}), *w.over
+		last, standsFor = wr.shelf.find(versionID{w.key, w.again.Top.Version}), w.over
 	}
 	w.placement = &placement{
-		key: w.key, size: item.MaxHeadBytes + len(w.Body), motive: forWrite, standsFor: standsFor,
+		key: w.key, size: item.MaxHeadBytes + len(w.Body), sends: sends, motive: forWrite, standsFor: standsFor, keeps: wr.needsRoomToKeep(w, d),
 		preferred: []item.DeviceID{last.Partner, wr.heldOf(w.key).Partner},
 		stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk
@@ -288,15 +331,14 @@ func (wr *writer) stage(w *write) {
 	wr.placer.stage(w.placement, w.body, w.sealed, previous)
 }
 
-func (wr *writer) stepPlacing(w *write) {
+func (wr *writer) stepPlacing(w *write, d history.Decision) {
 	p := w.placement
-	if p.awaited = len(w.waiters) > 0; p.awaited {
-		wr.host.Writing()
-	}
+	p.awaited = len(w.waiters) > 0
 	if w.sealed == nil && p.ticket != 0 {
-		// A dated repeat waits for the news of a version that only its peer knows of, since that has the age.
-		if wr.host.Level() && (w.RepeatAfter == 0 || w.escaped || p.highest <= wr.highest(w.key)) {
-			wr.sign(w)
+		if wr.host.Level() && d.Verdict == history.Sign {
+			wr.sign(w, d)
+		} else {
+			w.behindAt = wr.now
 		}
 		return
 	}
@@ -304,7 +346,11 @@ func (wr *writer) stepPlacing(w *write) {
 		return
 	}
 	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && !w.escaped && w.again == nil {
-		wr.finish(w, Result{Outcome: NotSaved, Reason: NoRoom})
+		refusal := Result{Outcome: NotSaved, Reason: NoRoom}
+		if p.keeps {
+			refusal.Cause, wr.keptOutUntil = KeptNearby, wr.now+turnedAwayFor
+		}
+		wr.finish(w, refusal)
 	} else {
 		wr.placer.nextRound(p)
 	}
@@ -313,12 +359,14 @@ func (wr *writer) stepPlacing(w *write) {
 // settle ends a write that is on two devices. If only the news has told so, the search for a backup finds the other.
 func (wr *writer) settle(w *write) {
 	b := w.body
-	if b.Role, b.Since = store.Pinned, wr.now; b.Partner == wr.self {
+	if b.Since = wr.now; b.Partner == wr.self {
 		b.Partner = 0
 	}
-	err := wr.shelf.install(b, w.sealed)
+	err := wr.shelf.install(b, life.Confirm, w.sealed)
 	wr.shelf.announce(w.sealed, wr.shelf.timing(w.body))
-	wr.lists.addCommit(&w.sealed.Commit)
+	entry := history.EntryOf(&w.sealed.Commit)
+	entry.Here = !w.sealed.Again
+	wr.lists.add(w.key, entry)
 	wr.stopPlacing(w)
 	w.flushing = true
 	wr.afterFlush(func(flushErr error) {
@@ -335,15 +383,13 @@ func (wr *writer) settle(w *write) {
 	})
 }
 
-// overtake deals with a signed write that a higher version has overtaken. A client's that was signed in this run is later than
-// any that an earlier run made, and is signed again. A version saved since this run began is a twin's, and is not to be outbid.
-func (wr *writer) overtake(w *write) {
-	i := w.body.Index
-	b, _ := wr.store.Body(i, w.body.Version)
+// overtake gives up a signed write that a higher version has overtaken, or has it signed anew.
+func (wr *writer) overtake(w *write, d history.Decision) {
+	b, _ := wr.store.Body(w.body.Index, w.body.Version)
 	if b.Role == store.Pending {
-		_ = wr.shelf.remove(b) // it is gone even so
+		wr.shelf.drop(b, life.Withdraw)
 	}
-	if b.Role == store.Displaced || w.again != nil || wr.signed[i].Last != w.sealed.Version || wr.host.Twin() || wr.store.Entry(i).SavedAt > wr.startedAt {
+	if b.Role.SetAside() || d.Verdict != history.SignAnew {
 		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}

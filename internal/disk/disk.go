@@ -6,21 +6,27 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // FS is one flat folder. After a power loss a file's content is certain only
 // as far as Sync covered it, and its name only as far as SyncDir did.
 // A missing file gives an error that wraps fs.ErrNotExist.
 type FS interface {
-	// List returns the files, sorted by name.
+	// List returns the files, sorted by name. One whose inode is damaged stays listed once it is replaced, under another name.
 	List() ([]File, error)
 	// ReadFile returns a file's content, which the caller must not change.
 	ReadFile(name string) ([]byte, error)
+	// Reread is ReadFile for a synced file, from the medium and not from the system's cache.
+	Reread(name string) ([]byte, error)
 	// WriteFile creates or overwrites a file. The caller must not change data afterwards.
 	WriteFile(name string, data []byte) error
 	// Append adds to a file that exists. If it fails, it may have added a part.
@@ -33,7 +39,8 @@ type FS interface {
 	// Rename atomically replaces the file called to, if there is one.
 	Rename(from, to string) error
 	Remove(name string) error
-	// SyncDir makes every creation, renaming and removal so far durable.
+	// SyncDir makes every creation, renaming and removal so far durable. After a
+	// failure they must be made again, which Names sees to.
 	SyncDir() error
 	// Space asks the system what is free.
 	Space() Space
@@ -48,7 +55,7 @@ const Unlimited = 1 << 60
 // File is one entry of a folder.
 type File struct {
 	Name string
-	Size int
+	Size int // or Unreadable
 }
 
 // ErrLocked means that another process has the folder open.
@@ -60,6 +67,9 @@ type Dir struct {
 	handle *os.File // holds the lock
 	// foreign is set when root works in another user's folder, as in an import for a stopped service.
 	foreign *syscall.Stat_t
+
+	mu       sync.Mutex
+	standIns standIns
 }
 
 // Open makes the folder if need be, and locks it until Close or the end of the process.
@@ -92,8 +102,9 @@ func (d *Dir) claim() error {
 	if os.Geteuid() == 0 && folder.Uid != 0 {
 		d.foreign = &folder
 	}
+	entries, err := os.ReadDir(d.path)
 	// A folder with files in it may have other uses, so it keeps its mode.
-	if _, err := d.handle.Readdirnames(1); err != io.EOF {
+	if d.standIns = latestStandIns(entries); err != nil || len(entries) > 0 {
 		return err
 	}
 	if err := d.handle.Chmod(0o700); errors.Is(err, syscall.EROFS) {
@@ -131,23 +142,41 @@ func (d *Dir) List() ([]File, error) {
 	}
 	files := make([]File, 0, len(entries))
 	for _, entry := range entries {
-		info, err := entry.Info()
-		if err != nil {
+		name := withoutStandIn(entry.Name())
+		inUse := filepath.Base(d.join(name)) == entry.Name()
+		switch info, err := entry.Info(); {
+		case isDamage(err) && inUse:
+			files = append(files, File{name, Unreadable})
+		case isDamage(err):
+			files = append(files, File{entry.Name() + " (replaced)", Unreadable})
+		case err != nil:
 			return nil, err
-		}
-		if info.Mode().IsRegular() {
-			files = append(files, File{entry.Name(), int(info.Size())})
+		case info.Mode().IsRegular() && inUse:
+			files = append(files, File{name, int(info.Size())})
 		}
 	}
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Name, b.Name) })
 	return files, nil
 }
 
 // ReadFile implements FS.
 func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(name)) }
 
+// Reread implements FS.
+func (d *Dir) Reread(name string) ([]byte, error) {
+	f, err := os.Open(d.join(name))
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close()); err != nil {
+		return nil, err
+	}
+	return d.ReadFile(name)
+}
+
 // WriteFile implements FS.
 func (d *Dir) WriteFile(name string, data []byte) error {
-	err := os.WriteFile(d.join(name), data, 0o600)
+	err := d.create(name, func(path string) error { return os.WriteFile(path, data, 0o600) })
 	if d.foreign != nil {
 		// The folder's owner must be able to read it, or to replace what a failure left.
 		err = cmp.Or(err, os.Lchown(d.join(name), int(d.foreign.Uid), int(d.foreign.Gid)))
@@ -178,10 +207,17 @@ func (d *Dir) Sync(name string) error {
 }
 
 // Rename implements FS.
-func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+func (d *Dir) Rename(from, to string) error {
+	return d.create(to, func(path string) error { return os.Rename(d.join(from), path) })
+}
 
-// Remove implements FS.
-func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
+// Remove implements FS. A name whose inode is damaged is as gone as it can be.
+func (d *Dir) Remove(name string) error {
+	if err := os.Remove(d.join(name)); err != nil && !needsStandIn(d.join(name)) {
+		return err
+	}
+	return nil
+}
 
 // SyncDir implements FS.
 func (d *Dir) SyncDir() error { return d.handle.Sync() }
@@ -201,5 +237,3 @@ func (d *Dir) Space() Space {
 	}
 	return space
 }
-
-func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }

@@ -20,7 +20,12 @@ func IsReadOnly(err error) bool {
 // IsGone reports whether err says that a file is missing or that the medium
 // cannot read it, as opposed to a shortage that may pass.
 func IsGone(err error) bool {
-	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, fs.ErrNotExist) || isDamage(err)
+}
+
+// isDamage knows Linux's words for a bad sector, a file system's broken structure and its failed checksum.
+func isDamage(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
 // Explain says in a sentence why a write failed, with the system's own words.

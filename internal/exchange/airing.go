@@ -6,7 +6,6 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
 )
@@ -76,6 +75,8 @@ func (x *Exchange) endAirings(now time.Duration) time.Duration {
 		end := a.at + x.Air.Period()/2
 		if a.Ending || a.overtaken {
 			end = a.at + 2*x.Air.Pace(now)
+		} else if a.Grade == air.Urgent && !a.Rider {
+			end = min(end, a.at+hazardSilence*x.Air.Pace(now))
 		} else if x.Air.Busy(now) {
 			end = a.at + x.Air.Period()*3/2
 		}
@@ -99,11 +100,6 @@ func (x *Exchange) noteEdit(now time.Duration, a transfer.Airing) {
 		x.early = slices.DeleteFunc(x.early, func(old airing) bool { return now > old.at+spentFor })
 		x.early = append(x.early, airing{Airing: a, at: now})
 	}
-}
-
-// SentHere reports whether another group is sending an item with this device in mind.
-func (x *Exchange) SentHere(i store.Index) bool {
-	return slices.ContainsFunc(x.airings, func(a airing) bool { return a.For(x.Self) && a.Ref == x.ref(i) && !x.audience.member(a.From) })
 }
 
 // reaches reports whether what one device sends probably gets to another.

@@ -169,14 +169,17 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 	return s
 }
 
-// Holders returns how many other members have said that they hold an item, and which of the rest comes next to hold it.
+// Holders returns how many other members have said that they hold an item, and which of the rest with room comes next to hold it, or 0.
 func (x *Exchange) Holders(i store.Index) (holders int, next item.DeviceID) {
-	key, next := x.Store.Entry(i).Key, x.Self
+	key, bytes := x.Store.Entry(i).Key, x.wholeBytes(i)
+	if x.Inventory.HasRoom(bytes) {
+		next = x.Self
+	}
 	c := x.audience.crew(x.audience.group)
 	for at := 0; c != nil && at < len(c.listeners); at++ {
 		if l := &c.listeners[at]; l.holds(i) {
 			holders++
-		} else if item.Rendezvous(key, l.id) > item.Rendezvous(key, next) {
+		} else if l.inventory.HasRoom(bytes) && (next == 0 || item.Rendezvous(key, l.id) > item.Rendezvous(key, next)) {
 			next = l.id
 		}
 	}

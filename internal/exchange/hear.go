@@ -99,6 +99,9 @@ func (x *Exchange) Learned(now time.Duration, i store.Index) {
 	e = x.table.entry(i)
 	for _, c := range x.audience.crews {
 		if at := slices.IndexFunc(c.listeners, func(l listener) bool { return l.holds(i) }); at >= 0 {
+			if _, hasBase := x.Store.Held(i); !hasBase && c.group == x.audience.group {
+				e.inGroupAt = now // or an item that is edited faster than its holders can tell of it would seem to have none
+			}
 			reads, _ := x.Host.WorthElsewhere(i, c.group == x.audience.group)
 			w := want{from: c.listeners[at].id, base: transfer.Previous, each: air.Scale(reads + impliedReads), flags: sourced, until: now + spreadFor}
 			if c.group != x.audience.group {

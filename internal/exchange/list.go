@@ -18,6 +18,12 @@ const (
 	longestPause = 10 * time.Minute
 	// priceMargin is how far under the price a want is still told: others may add theirs, and the price may fall.
 	priceMargin = 2 * air.Octave
+	// A price above outbidding is set by writes and repairs. Copies then have only their floor, for which the best floorWants must stand.
+	outbidding, floorWants = air.Urgent - 4*air.Octave, 4
+
+	// Waiting reads borrow from the allowance as they come, and can keep it in debt for good. So that the
+	// worthiest wants are told even then, a few ride in a frame that is leaving, and may borrow a little more.
+	overdueWants, overdueDebt = 8, wire.MaxFrameBytes * 3 / 2
 
 	usualWantBytes, maxWantBytes = 7, 19
 )
@@ -27,11 +33,13 @@ const listPeriods = 3
 
 // telling is the state of this device's own lists.
 type telling struct {
-	list     wire.Writer
-	lines    []line
-	listedAt time.Duration
-	prompts  []*entry
-	due      time.Duration // of the next prompt
+	list      wire.Writer
+	lines     []line
+	listedAt  time.Duration
+	floorAt   time.Duration // when the wants for the floor were last told
+	prompts   []*entry
+	due       time.Duration // of the next prompt
+	hurryPaid time.Duration // when the share of urgent wants will have made up for those told
 }
 
 // line is a want that may go in the next list.
@@ -45,12 +53,15 @@ type line struct {
 // It is called about once a second, and when a frame is leaving anyway.
 func (x *Exchange) List(now time.Duration) {
 	t, allowance := &x.telling, x.Air.Allowance(now)
-	if len(x.audience.listeners) == 0 || now < t.listedAt+listPeriods*x.Air.Period() || allowance < worthAFrame && (!x.Out.Open() || allowance < worthAFrame/4) {
+	if len(x.audience.listeners) == 0 || !x.mayList(now, allowance) {
 		return
 	}
 	t.listedAt, t.lines = now, t.lines[:0]
 	least := math.MinInt
-	if price := x.Air.Price(now); price > 0 {
+	most := max(allowance/usualWantBytes, overdueWants)
+	if price := x.Air.Price(now); price > outbidding && now > t.floorAt+wantLife/2 {
+		least, most, t.floorAt = int(air.Idle), min(most, floorWants), now
+	} else if price > 0 {
 		least = int(price) - priceMargin
 	}
 	for _, i := range x.Host.Wishes() {
@@ -64,11 +75,24 @@ func (x *Exchange) List(now time.Duration) {
 		}
 	}
 	slices.SortFunc(t.lines, func(a, b line) int { return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.index, b.index)) })
-	for _, l := range t.lines[:min(len(t.lines), allowance/usualWantBytes)] {
+	for _, l := range t.lines[:min(len(t.lines), most)] {
 		x.tell(now, x.table.entry(l.index), l.want)
 	}
-	x.flush()
-	x.askMembers(now, least)
+	if x.flush(); t.floorAt != now {
+		x.askMembers(now, least)
+	}
+}
+
+func (x *Exchange) mayList(now time.Duration, allowance int) bool {
+	switch since := now - x.telling.listedAt; {
+	case since < listPeriods*x.Air.Period():
+		return false
+	case !x.Out.Open():
+		return allowance >= worthAFrame
+	case since > wantLife/2:
+		return allowance > -overdueDebt
+	}
+	return allowance >= worthAFrame/4
 }
 
 func (e *entry) needsHelp(now time.Duration) bool {
@@ -135,10 +159,15 @@ func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	if len(*list) > wire.MaxMessageBytes-maxWantBytes {
 		x.flush()
 	}
-	if len(*list) == 0 {
-		list.Byte(byte(x.audience.frontier * math.MaxUint8))
+	before := len(*list)
+	if before == 0 {
+		if list.Byte(byte(x.audience.frontier * math.MaxUint8)); !x.Out.Open() {
+			before = -air.FrameCost
+		}
 	}
-	x.writeWant(now, list, e.index, w)
+	if x.writeWant(now, list, e.index, w); x.Host.Urgent(e.index) {
+		x.hurried(now, len(*list)-before)
+	}
 	x.Count("wants_told", 1)
 	if found := x.source(now, e.index).usable(); found != e.found {
 		e.found, e.inVain = found, 0

@@ -22,14 +22,17 @@ const (
 // Pursue wants an item's current version until it is here.
 func (x *Exchange) Pursue(now time.Duration, i store.Index) {
 	e := x.table.entry(i)
-	if e.pursued = true; x.pressing(e) {
+	if !e.pursued {
+		e.pursued, e.pursuedAt = true, now
+	}
+	if x.pressing(e) {
 		x.prompt(e, now+x.turnToSpeak())
 	}
 }
 
-// pressing reports whether an item is asked for at once though no read waits: a hazard, or a body that costs no more than its notice.
+// pressing reports whether an item is asked for at once though no read waits: a hazard, a lost own item, or a body that costs no more than its notice.
 func (x *Exchange) pressing(e *entry) bool {
-	return x.Host.Urgent(e.index) || e.pursued && x.wholeBytes(e.index) <= transfer.PieceBytes
+	return x.Host.Urgent(e.index) || x.lost(e) || e.pursued && x.wholeBytes(e.index) <= transfer.PieceBytes
 }
 
 // Wanted reports whether this device has a use for an item beyond its cache.
@@ -61,7 +64,7 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	if w.empty() {
 		w = want{until: now + wantLife}
 	}
-	if from.usable() && (!e.found || e.inVain < 2) || x.wayFound(now, e, &w) {
+	if from.usable() && (!e.found || e.inVain < 2) || x.wayFound(now, e, &w) || x.justLost(now, e) {
 		if from.inGroup {
 			w.flags |= sourced
 		} else if !w.empty() {
@@ -120,7 +123,7 @@ func (x *Exchange) neediest(now time.Duration, e *entry) (best *want, bestWay ui
 		hop := float32(memberHop)
 		if l.group != x.audience.group {
 			hop = goodHop / min(l.quality*l.quality/(sureLink*sureLink), 1)
-		} else if w.is(forGroup) && !w.is(passed) && !w.waits(now) && w.base == 0 {
+		} else if w.is(forGroup) && !w.is(passed) && !w.waits(now) && w.base == 0 && !x.Host.Urgent(e.index) {
 			continue // this device has its own opinion of what its group needs
 		}
 		way := uint8(min(float32(w.way)+hop, math.MaxUint8))
@@ -149,7 +152,7 @@ func (x *Exchange) grade(now time.Duration, e *entry, w *want, from source) air.
 	if reads > leastVital {
 		return air.Write
 	} else if x.Host.Urgent(e.index) {
-		return air.Urgent
+		return hazardGrade(x.mayHurry(now), air.CopyGrade(reads-w.once.Amount(), bytes))
 	}
 	if from.inGroup && now > e.spreadAt+spreadFor {
 		lacking = max(x.audience.members-from.holders, 1)

@@ -7,14 +7,14 @@ import (
 	"example.com/cairn/internal/air"
 )
 
-// Grades order only the senders who hear each other. Over many hops, idle filling by those who do not would drown
+// Grades order only the senders who hear each other. Over many hops, fetching ahead by those who do not would drown
 // a waiting read at each one, so it pauses wherever the want of a read that can wait for such a way is heard.
 
 const (
 	// patientWait is longer than a usual read waits.
 	patientWait = 6 * time.Second
-	// Below unhurried are idle filling and the third holders of large bodies.
-	unhurried = air.Idle + 2*air.Octave
+	// Copies from unhurried up save over a third of a read a kilobyte. They go on, or reads that wait in vain would starve them.
+	unhurried = air.Idle + 11*air.Octave
 )
 
 // patient reports whether a read waits long enough for a far way. One lost frame on it would end the search, so such a want is repeated at every hop.

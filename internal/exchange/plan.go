@@ -102,13 +102,12 @@ func (x *Exchange) weigh(now time.Duration, e *entry, base transfer.Base, bytes 
 	case taken > 0 && p.grade < air.Idle && !p.waited && base == 0 && x.audience.byID[p.to].quality < usableLink:
 		p.grade = 0 // it is not worth the battery
 	case taken > leastVital:
-		if p.grade = air.WriteGrade(p.pieces); x.single(x.ref(e.index).Key) { // it is also a repair, and the first of them
-			p.grade = max(p.grade, min(air.RepairGrade(x.Host.RepairSlack())+air.Octave, air.Note))
-		}
+		p.grade = air.WriteGrade(p.pieces)
 	case taken > 0 && x.Host.Urgent(e.index):
-		if p.grade = air.Urgent; !x.Air.UrgentRoom(now) {
-			p.grade = air.Idle
+		if !p.waited {
+			p.grade = 0
 		}
+		p.grade = hazardGrade(x.Air.UrgentRoom(now), p.grade)
 	}
 	return p
 }

@@ -52,7 +52,7 @@ func (x *Exchange) askForBest(now time.Duration, least int) bool {
 		if !known || x.ref(i) != ref {
 			continue
 		}
-		if e := x.table.find(i); e != nil && (e.onAir > 0 || e.pool != nil && now < e.pool.until || e.pooledAt > progress.At) || x.source(now, i).inGroup {
+		if e := x.table.find(i); e != nil && (e.onAir > 0 || e.pool != nil && now < e.pool.until || x.pooledInVain(now, e, progress)) || x.source(now, i).inGroup {
 			continue
 		}
 		grade := air.CopyGrade(x.Host.Worth(i).Group*poolChance, max(progress.Missing, progress.Pieces/8)*transfer.PieceBytes)
@@ -66,12 +66,22 @@ func (x *Exchange) askForBest(now time.Duration, least int) bool {
 	ref, w := x.ref(best.index), wire.Writer{}
 	w.Fixed(uint64(ref.Key), 8)
 	w.Raw([]byte{byte(asked.missing), byte(asked.grade)})
-	has := x.Transfers.Gathered(ref)
+	var shift byte
+	if progress, _ := x.Transfers.Progress(ref); best.pooledAt > progress.At {
+		shift = byte(x.Rand.Uint32())
+	}
+	has := x.Transfers.Gathered(ref, shift)
 	has.Write(&w)
 	x.Out.Add(wire.Pool, w)
 	x.Air.Spend(len(w))
 	best.pooledAt = now
 	return true
+}
+
+// pooledInVain reports whether the last request brought nothing, and the next must wait. It may have been lost,
+// so on idle air it is made again, ever more seldom.
+func (x *Exchange) pooledInVain(now time.Duration, e *entry, progress transfer.Progress) bool {
+	return e.pooledAt > progress.At && (!x.Air.Spare(now) || now < e.pooledAt+max(e.pooledAt-progress.At, poolPause/2))
 }
 
 // HearPool takes a member's request for pieces.

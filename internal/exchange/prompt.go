@@ -65,6 +65,9 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		if (w.met() && x.owesWord(now, e) || w.empty() && stillAsked && (spare || x.Air.Allowance(now) > 0)) && x.mayBorrow(now) {
 			x.tell(now, e, w)
 		}
+		if now < e.deadline && x.Transfers.TooLarge(now, x.ref(e.index)) {
+			return now + x.Air.Period() // room may be made while the read waits
+		}
 		return 0
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
@@ -80,10 +83,10 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return again
 	case allowed && x.affordable(now, e, &w, from) && (x.prospect(now, e, &w, from) > 0 || x.worthRetrying(now, e, &w)):
 		if x.tell(now, e, w); grade == air.Write {
-			x.Air.Short(now, air.Write)
+			x.noteRecall(now, e)
 		}
 	}
-	if !w.waits(now) && (e.inVain > 3 || grade < air.Urgent && (!spare || e.toldAt != now)) {
+	if !w.waits(now) && !x.justLost(now, e) && (e.inVain > 3 || !x.Host.Urgent(e.index) && (!spare || e.toldAt != now)) {
 		return 0 // the lists take over
 	}
 	return now + pause

@@ -16,13 +16,14 @@ const (
 
 // Prospect discounts an item that is unlikely to come, so that it does not crowd the wishes.
 func (x *Exchange) Prospect(i store.Index) float32 {
-	chance, near := float32(blindChance), x.Inventory.Near(i)
+	e := x.table.find(i)
+	chance, near := float32(blindChance), x.Inventory.Near(i) || e != nil && x.audience.surveyedAt < e.inGroupAt+spreadFor
 	if near {
 		chance = 1
-	} else if x.audience.frontier < worstLink && x.Inventory.Complete() {
+	} else if x.audience.frontier < worstLink && x.Inventory.Covers(i) {
 		return 0
 	}
-	if e := x.table.find(i); e != nil && e.inVain > 1 && (e.found || !near && x.audience.changedAt < e.toldAt) {
+	if e != nil && e.inVain > 1 && (e.found || !near && x.audience.changedAt < e.toldAt) {
 		chance /= float32(int(1) << min(e.inVain-1, 8))
 	}
 	return chance
@@ -32,7 +33,7 @@ func (x *Exchange) Prospect(i store.Index) float32 {
 func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) float32 {
 	a := &x.audience
 	unreached, tellers := x.Links.Good(), 0
-	if !w.is(passed) && !w.waits(now) && w.base == 0 && x.Inventory.Complete() {
+	if !w.is(passed) && !w.waits(now) && w.base == 0 && x.Inventory.Covers(e.index) {
 		unreached = a.strangers // the members have said what they hold, and know what the group wants
 	}
 	for at := range e.wants {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/transfer"
 	"example.com/cairn/internal/wire"
@@ -17,7 +16,6 @@ const slowestPull = 3 * time.Second
 type pull struct {
 	transfer.Ref
 	from   item.DeviceID
-	write  bool
 	regain bool // it is this device's own, and safe without it
 	due    time.Duration
 	since  time.Duration
@@ -26,11 +24,11 @@ type pull struct {
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
 // Each call sends the request again, unless pieces are coming.
-func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, write bool) {
+func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID) {
 	if p := x.pull(ref); p != nil {
-		p.from, p.write, p.regain, p.due = from, write, false, now
+		p.from, p.regain, p.due = from, false, now
 	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
-		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, write: write, due: now, since: now, began: now})
+		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, due: now, since: now, began: now})
 	}
 }
 
@@ -74,17 +72,11 @@ func (x *Exchange) Pull(now time.Duration) time.Duration {
 func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 	pause := min(max(2*x.Air.Period(), x.Air.Patience(now)), slowestPull)
 	progress, _ := x.Transfers.Progress(p.Ref)
-	// Its sender cannot know if senders that it does not sense drown its pieces here.
-	if p.write && now > p.since+writeTime {
-		x.Air.Short(now, air.Write)
-	} else if !p.regain && now > p.since+writeTime {
-		x.Air.Short(now, air.Repair)
-	}
 	if progress.Missing > 0 && now < progress.At+x.Air.Period()/2 && p.began < now {
 		p.due, p.began = progress.At+pause, progress.At
 		return
 	}
-	e := errand{Ref: p.Ref, write: p.write, missing: progress.Missing}
+	e := errand{Ref: p.Ref, missing: progress.Missing}
 	if i, known := x.Store.Find(p.Key); known && (progress.Missing == 0 || progress.Delta) && !x.Transfers.HasDeltas(p.Ref) {
 		e.base = x.base(i, p.Version)
 	}
@@ -102,16 +94,11 @@ func writePull(w *wire.Writer, to item.DeviceID, e errand) {
 	w.Fixed(uint64(e.Key), 8)
 	w.Version(uint64(e.Version))
 	w.Fixed(uint64(e.base), 2)
-	if e.write {
-		w.Uint(uint64(e.missing)<<1 | 1)
-	} else {
-		w.Uint(uint64(e.missing) << 1)
-	}
+	w.Uint(uint64(e.missing))
 }
 
 func readPull(r *wire.Reader) (to item.DeviceID, e errand) {
 	to, e.Key, e.Version, e.base = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version()), transfer.Base(r.Fixed(2))
-	rest := r.Uint(1 << 10)
-	e.missing, e.write = int(rest>>1), rest&1 != 0
+	e.missing = int(r.Uint(1 << 9))
 	return to, e
 }

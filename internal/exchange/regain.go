@@ -22,7 +22,7 @@ func (x *Exchange) regain(now time.Duration) {
 	for _, e := range x.table.entries {
 		if len(x.pulls) >= regainsAtOnce {
 			return
-		} else if !e.pursued || x.Store.Entry(e.index).OwnerID != x.Self || x.upToDate(e.index) {
+		} else if !x.lost(e) {
 			continue
 		}
 		ref, holder := x.ref(e.index), x.source(now, e.index).best
@@ -31,4 +31,15 @@ func (x *Exchange) regain(now time.Duration) {
 			x.pulls = append(x.pulls, &pull{Ref: ref, from: holder.id, regain: true, due: now, since: now, began: now})
 		}
 	}
+}
+
+// lost reports whether an item is this device's own, and is to be got back.
+func (x *Exchange) lost(e *entry) bool {
+	return e.pursued && x.Store.Entry(e.index).OwnerID == x.Self && !x.upToDate(e.index)
+}
+
+// justLost reports whether such an item is still taken to be on a neighbour, as its backup nearly always is.
+// Inventories need seconds to show that, and meanwhile every neighbour would pass so strong a want on.
+func (x *Exchange) justLost(now time.Duration, e *entry) bool {
+	return x.lost(e) && now < e.pursuedAt+spreadFor/2 && (e.inVain == 0 || !x.Air.Spare(now))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -16,22 +17,26 @@ const (
 
 // entry is what the exchange knows of one item's current version.
 type entry struct {
-	index    store.Index
-	grade    air.Grade // of this device's plan to send it, when that was last worked out
-	offered  bool      // it is among the offers
-	stale    bool      // its grade must be worked out again
-	pursued  bool      // this device wants it whatever its wishes
-	exported bool      // it is among the exports
-	abroad   bool      // another group has said that it has it
-	found    bool      // a holder was in reach when it was last asked for
-	inVain   uint8     // times that it has been asked for since anything came of that
-	onAir    uint8     // airings under way
+	index         store.Index
+	grade         air.Grade // of this device's plan to send it, when that was last worked out
+	offered       bool      // it is among the offers
+	stale         bool      // its grade must be worked out again
+	pursued       bool      // this device wants it whatever its wishes
+	exported      bool      // it is among the exports
+	abroad        bool      // another group has said that it has it
+	found         bool      // a holder was in reach when it was last asked for
+	inVain        uint8     // times that it has been asked for since anything came of that
+	exportsInVain uint8     // times that it has been sent to another group that did not then have it
+	onAir         uint8     // airings under way
 
 	wants     []want // the neighbours'
 	told      want   // this device's own latest
 	toldAt    time.Duration
 	promptAt  time.Duration // when to tell again without waiting for the next list, or 0
+	pursuedAt time.Duration
 	airedAt   time.Duration
+	offeredAt time.Duration // as an export, since it was last on the air
+	exportTo  item.DeviceID // then
 	pool      *pool
 	pooledAt  time.Duration // when a member last asked for its pieces
 	inGroupAt time.Duration // when a member last said that the group has it
@@ -58,7 +63,7 @@ func (t *table) find(i store.Index) *entry {
 // blank returns an entry that is not in the table, and lasts until the next call.
 func (t *table) blank(i store.Index) *entry {
 	const never = wire.LongAgo
-	t.scratch = entry{index: i, toldAt: never, airedAt: never, spreadAt: never, inGroupAt: never, pooledAt: never, deadline: never}
+	t.scratch = entry{index: i, toldAt: never, airedAt: never, offeredAt: never, spreadAt: never, inGroupAt: never, pooledAt: never, deadline: never}
 	return &t.scratch
 }
 
@@ -103,6 +108,7 @@ func (e *entry) put(now time.Duration, w want) {
 func (x *Exchange) sweep(now time.Duration) {
 	t := &x.table
 	t.sweepAt = now + wantLife/5
+	x.reofferHazards(now)
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
 		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {

@@ -82,12 +82,12 @@ func (x *Exchange) Outlook(now time.Duration, i store.Index) Outlook {
 	if e == nil {
 		return NoHolder
 	}
-	if progress, ok := x.Transfers.Progress(x.ref(i)); e.onAir > 0 || ok && now < progress.At+2*x.Air.Period() {
+	if progress, ok := x.Transfers.Progress(x.ref(i)); e.onAir > 0 || ok && now < progress.At+2*x.Air.Period() || x.Transfers.Passing(x.ref(i)) {
 		return Arriving
 	}
 	w := x.ownWant(now, e, from)
 	passedOn := slices.ContainsFunc(e.wants, func(w want) bool { return w.waits(now) && w.is(passed) })
-	closed, few := x.audience.frontier < worstLink && x.Inventory.Complete() && !passedOn, x.waits.count < fewWaits
+	closed, few := x.audience.frontier < worstLink && x.Inventory.Covers(i) && !passedOn, x.waits.count < fewWaits
 	found := w.is(sourced) || from.usable()
 	switch {
 	case x.Plain && !found:

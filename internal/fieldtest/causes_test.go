@@ -45,7 +45,7 @@ func TestStatusAndRequestsNameWhatCutsADeviceOff(t *testing.T) {
 		"firewall out":    {firewall("output"), "nft flush ruleset", "a firewall refuses them"},
 		"firewall in":     {firewall("input"), "nft flush ruleset", "a firewall drops them"},
 		"full queue":      {"tc qdisc add dev radio0 root pfifo limit 0", "tc qdisc delete dev radio0 root", "its queue is full"},
-		"stalled queue":   {"tc qdisc add dev radio0 root tbf rate 8bit burst 200 limit 100000", "tc qdisc delete dev radio0 root", "has held one frame"},
+		"stalled queue":   {"tc qdisc add dev radio0 root tbf rate 64bit burst 1600 limit 100000", "tc qdisc delete dev radio0 root", "has held one frame"},
 		"dropping driver": {"ip -n $AIR link set dev ada mtu 68", "ip -n $AIR link set dev ada mtu 1500", "in its driver"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -9,28 +9,12 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// Trust says how good a time is. The better has the higher value.
-type Trust uint8
-
-// What a time rests on.
-const (
-	SetBack   Trust = iota + 1 // a wall clock that is known to have changed
-	OwnClock                   // the owner's wall clock, which may be why the history has forked
-	WallClock                  // another device's
-	Measured                   // running clocks only
-)
-
-// Timing is when a version's write was handed over, in the device time of whoever decides.
-type Timing struct {
-	At    time.Duration
-	Trust Trust
-}
-
 // Saved is a version whose commit is at hand.
 type Saved struct {
 	*item.Commit
 	Timing
 	Revoked bool // signed with a key that the owner's has replaced
+	rumour  bool // only the news tells of it
 }
 
 // Order says that one version's write came before another's.
@@ -55,9 +39,34 @@ func (r Rulings) Close(written item.Version) {
 
 // Facts is what an owner knows of one item.
 type Facts struct {
-	Saved   []Saved // at least the highest version
+	Saved   []Saved
 	List    List
 	Rulings Rulings
+	News    News
+	Run     Run
+	Write   *Write // if set, the decision is on this alone
+}
+
+// News is what the owner has heard of the item's highest version. It is unsigned.
+type News struct {
+	Version item.Version
+	At      time.Duration
+	Sought  time.Duration // for how long its commit has been sought among other devices
+	Behind  bool          // the catalog has yet to be brought level with the neighbours'
+	Coming  item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
+}
+
+// Run is what the owner knows of itself since its start.
+type Run struct {
+	Began, Now time.Duration
+	// Any start may have been on an old disk. FirstBegan is the earliest of those that led to this one, each within RepeatFor of the last.
+	FirstBegan time.Duration
+	HeldSince  time.Duration // no earlier than when the disk took the item's held version
+	Found      item.Version  // the item's last that was on its disk then
+	Signed     item.Version  // the last that it has signed since
+	Lacks      bool          // it has cause to think that the list lacks a write
+	Twin       bool          // another live device has its name
+	Alone      bool          // no other device is in reach
 }
 
 // Fate is what becomes of a version below the top.
@@ -74,17 +83,34 @@ const (
 // Decision says what belongs on top. If that is not the highest version, nothing may go until the
 // owner has signed it again, and the decision has neither fates nor rulings.
 type Decision struct {
+	Open    bool         // nothing is decided, for want of the highest version's commit or of one under a repeat
+	Under   item.Version // that repeat
 	Top     Saved
 	Again   bool           // the owner must sign Top again, above the highest version
 	Undone  []*item.Commit // repeats that the new commit replaces too
 	Fates   map[item.Version]Fate
 	Rulings Rulings // to be kept in place of the facts'
+
+	// A decision on a write has only these.
+	Verdict  Verdict
+	SavedAs  item.Version
+	Keep     bool          // it may be a forgotten write's repeat, so what it replaces must stay
+	NumberAt time.Duration // the time by which it is to be numbered
+	MayExist bool          // it may have been saved, by a disk that is gone
 }
 
 // Decide puts the latest real write on top. A repeat is not a real write. Among the others descent
 // decides first, then their times. Where nothing does, the higher number stays.
+// Given a write, it says instead whether that may be signed.
 func Decide(f Facts) Decision {
-	t := newTree(f.Saved, f.List)
+	if f.Write != nil {
+		return f.judge(f.Write)
+	}
+	saved := f.evidence()
+	if len(saved) == 0 {
+		return Decision{Open: true}
+	}
+	t := newTree(saved, f.List)
 	repeats, heads := versions{}, []Saved(nil)
 	for _, s := range t.saved {
 		if repeats[s.Version] = t.isRepeat(s); !repeats[s.Version] && !t.anyFollows(heads, s) {
@@ -92,7 +118,9 @@ func Decide(f Facts) Decision {
 		}
 	}
 	highest := t.saved[0]
-	if heads == nil { // the list shows that all are repeats, and nothing better is at hand
+	if lowest := t.saved[len(t.saved)-1]; heads == nil && lowest.KeepFrom != 0 {
+		return Decision{Open: true, Under: lowest.Version}
+	} else if heads == nil { // the list shows that all are repeats, and nothing better was kept
 		heads, repeats = []Saved{highest}, nil
 	}
 	latest := heads[0]
@@ -101,7 +129,11 @@ func Decide(f Facts) Decision {
 			latest = s
 		}
 	}
-	d := Decision{Top: latest}
+	if latest.rumour {
+		return Decision{Open: true}
+	}
+	// It keeps the time that it came with, which is its age if it is signed again.
+	d := Decision{Top: f.Saved[slices.IndexFunc(f.Saved, func(s Saved) bool { return s.Version == latest.Version })]}
 	if latest.Version != highest.Version {
 		d.Again = true
 		for _, s := range t.saved {
@@ -143,6 +175,11 @@ func FateUnder(c *item.Commit, ancestor item.Version) Fate {
 	return Spent
 }
 
+// WroteOver reports whether a client's write went over a version that its signer had only heard of.
+func WroteOver(c *item.Commit, unseen item.Version) bool {
+	return c.Parent < unseen && unseen < c.Version && !c.Again
+}
+
 // closed reports whether a write that led to the higher version is ruled to have come after the lower.
 func (t *tree) closed(lower, higher Saved, rulings Rulings) bool {
 	for o, trust := range rulings {
@@ -179,7 +216,7 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 	case lower.Again && t.past(higher)[lower.Parent]:
 		return false
 	}
-	return lower.At > higher.At
+	return t.older(higher, lower)
 }
 
 // ledToAny reports whether a repeat's write lives on in one of the heads. With wrong times it may not, and is then kept.
@@ -213,6 +250,8 @@ func (t *tree) fates(repeats versions, real []Saved) map[item.Version]Fate {
 			fates[s.Version] = Repeat
 		case real != nil && (top.KeepFrom == 0 || s.Mark == top.Mark) && t.addsNothing(s, top, nil): // the owner saw it after all, as a repeat
 			fates[s.Version], heads = Spent, append(heads, s)
+		case real != nil && t.signedHere(s) && t.addsNothing(s, top, nil): // the same, but the top may be a repeat too
+			fates[s.Version], heads = Replaced, append(heads, s)
 		default:
 			fates[s.Version], heads = Displaced, append(heads, s)
 		}

@@ -4,15 +4,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
 )
 
 // search plays every story that begins with a write and has so many events more, shortest first.
-func search(r rules, events int) (story []string, played int) {
-	w := &world{rules: r}
-	w.save(0, undated)
+func search(r rules, trouble string, events int) (story []string, played int) {
+	w := &world{rules: r, extras: troubles[trouble]}
+	w.now = time.Second
+	w.save(w.newWrite(), Undated)
+	w.owner.topSince = w.now
 	for depth := 0; depth <= events && story == nil; depth++ {
 		played = 0
 		story = w.explore(depth, &played)
@@ -27,9 +30,14 @@ func TestEverySmallHistoryEndsWithTheLatestWriteOnTopAndNoneLost(t *testing.T) {
 	if longtest.Wanted() {
 		events = longStories
 	}
-	story, played := search(trueRules, events)
-	if t.Logf("%d stories", played); story != nil {
-		t.Errorf("write, %s", strings.Join(story, ", "))
+	for trouble := range troubles {
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			story, played := search(trueRules, trouble, events)
+			if t.Logf("%d stories", played); story != nil {
+				t.Errorf("write, %s", strings.Join(story, ", "))
+			}
+		})
 	}
 }
 
@@ -90,12 +98,55 @@ func TestTheSearchCatchesPlantedBugs(t *testing.T) {
 			return fates
 		}, Replace},
 	} {
-		if story, _ := search(r, longStories); story == nil {
-			t.Errorf("%s: not caught", name)
-		} else {
-			t.Logf("%s: write, %s", name, strings.Join(story, ", "))
-		}
+		expectCaught(t, name, r, "wrong times")
 	}
+}
+
+func expectCaught(t *testing.T, bug string, r rules, trouble string) {
+	if story, _ := search(r, trouble, longStories); story == nil {
+		t.Errorf("%s: not caught", bug)
+	} else {
+		t.Logf("%s: write, %s", bug, strings.Join(story, ", "))
+	}
+}
+
+// hiding plants a bug that changes the facts about a write.
+func hiding(change func(*Facts, *Write)) rules {
+	return deciding(func(f Facts) Decision {
+		if f.Write != nil {
+			w := *f.Write
+			f.Write = &w
+			change(&f, &w)
+		}
+		return Decide(f)
+	})
+}
+
+func TestTheSearchCatchesPlantedBugsInTheVerdictsOnWrites(t *testing.T) {
+	const news, unconfirmed = "news and conditions", "unconfirmed writes"
+	expectCaught(t, "the island is not asked", hiding(func(_ *Facts, w *Write) { w.Asked = true }), news)
+	expectCaught(t, "a write that was put off is forgotten", hiding(func(_ *Facts, w *Write) {
+		if w.Stage == PutOff {
+			w.Stage = Fresh
+		}
+	}), unconfirmed)
+	expectCaught(t, "a dropped write passes later ones", hiding(func(f *Facts, w *Write) { w.Over = f.News.Version }), unconfirmed)
+	expectCaught(t, "an overtaken write is given up", hiding(func(f *Facts, _ *Write) { f.Run.Signed = 0 }), unconfirmed)
+	expectCaught(t, "only the last start is doubted", hiding(func(f *Facts, _ *Write) { f.Run.FirstBegan = f.Run.Began }), "days and restarts")
+	expectCaught(t, "a dated repeat is numbered by the clock", deciding(func(f Facts) Decision {
+		d := Decide(f)
+		d.NumberAt = f.Run.Now
+		return d
+	}), news)
+	expectCaught(t, "a time that was set back counts as long ago", deciding(func(f Facts) Decision {
+		f.Saved = slices.Clone(f.Saved)
+		for n, s := range f.Saved {
+			if s.Trust == SetBack {
+				f.Saved[n].At = -1
+			}
+		}
+		return Decide(f)
+	}), "clocks set back")
 }
 
 // fork returns two versions that do not know of each other. By their times the lower is the later.
@@ -104,29 +155,33 @@ func fork(trust Trust) (lower, higher Saved) {
 		Saved{Commit: &item.Commit{Version: 2, Line: 2, Mark: 2}, Timing: Timing{1, trust}}
 }
 
+func decideFork(lower, higher Saved, rulings Rulings) Decision {
+	return Decide(Facts{Saved: []Saved{lower, higher}, Rulings: rulings, News: News{Version: higher.Version}, Run: Run{Began: 10}})
+}
+
 func TestOnlyBetterTimesReopenARuling(t *testing.T) {
 	lower, higher := fork(WallClock)
 	lower.At = 0
-	rulings := Decide(Facts{Saved: []Saved{lower, higher}}).Rulings
+	rulings := decideFork(lower, higher, nil).Rulings
 	for trust, reopens := range map[Trust]bool{OwnClock: false, WallClock: false, Measured: true} {
 		lower, higher := fork(trust)
-		if d := Decide(Facts{Saved: []Saved{lower, higher}, Rulings: rulings}); d.Again != reopens {
+		if d := decideFork(lower, higher, rulings); d.Again != reopens {
 			t.Errorf("with trust %d the decision is %+v", trust, d)
 		}
 	}
 	lower, higher = fork(Measured)
-	if rulings.Close(higher.Version); Decide(Facts{Saved: []Saved{lower, higher}, Rulings: rulings}).Again {
+	if rulings.Close(higher.Version); decideFork(lower, higher, rulings).Again {
 		t.Error("a write came back on top of one that a client made in the knowledge of it")
 	}
 }
 
 func TestAWriteUnderARevokedKeyIsNeverTheLater(t *testing.T) {
 	lower, higher := fork(Measured)
-	if lower.Revoked = true; Decide(Facts{Saved: []Saved{lower, higher}}).Again {
+	if lower.Revoked = true; decideFork(lower, higher, nil).Again {
 		t.Error("it came back on top")
 	}
 	lower.Revoked, higher.Revoked, higher.At = false, true, 3
-	if !Decide(Facts{Saved: []Saved{lower, higher}}).Again {
+	if !decideFork(lower, higher, nil).Again {
 		t.Error("it stayed on top")
 	}
 }
@@ -148,5 +203,17 @@ func TestVersionNumbers(t *testing.T) {
 	}
 	if v := NextVersion(item.MaxVersion, true, 0, 0); v != 0 {
 		t.Errorf("above the highest version comes %d", v)
+	}
+}
+
+// Seed 32519730 of the search: the repeat came too soon for times to tell, and a clock that was put right gave it the lower number.
+func TestAQuickRepeatUnderALowerNumberIsFoundOut(t *testing.T) {
+	at := func(ms time.Duration) Timing { return Timing{ms * time.Millisecond, Measured} }
+	original := Saved{Commit: &item.Commit{Version: 9, Line: 1, Mark: 1}, Timing: at(0)}
+	edit := Saved{Commit: &item.Commit{Version: 2, Line: 2, Mark: 2}, Timing: at(800)}
+	repeat := Saved{Commit: &item.Commit{Version: 3, Parent: 2, KeepFrom: 2, Line: 2, Mark: 1}, Timing: at(1700)}
+	list := List{{Version: 2, Mark: 2, Here: true}, {Version: 3, Parent: 2, Mark: 1, Here: true}}
+	if d := Decide(Facts{Saved: []Saved{original, edit, repeat}, List: list, News: News{Version: 9}}); d.Top.Version != edit.Version {
+		t.Errorf("version %d belongs on top", d.Top.Version)
 	}
 }

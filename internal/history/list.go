@@ -13,10 +13,13 @@ import (
 type Entry struct {
 	Version, Parent item.Version
 	Mark            item.Mark
+	Here            bool // the disk that has this list signed it for a client. That is never passed on
 }
 
 // EntryOf returns a commit's entry.
-func EntryOf(c *item.Commit) Entry { return Entry{c.Version, c.Parent, MarkOf(c)} }
+func EntryOf(c *item.Commit) Entry {
+	return Entry{Version: c.Version, Parent: c.Parent, Mark: MarkOf(c)}
+}
 
 // MarkOf names the write that made a commit. One of format 1 goes by its number.
 func MarkOf(c *item.Commit) item.Mark { return cmp.Or(c.Mark, item.Mark(c.Version)) }
@@ -43,12 +46,20 @@ func (l List) Names(mark item.Mark) bool {
 	return slices.ContainsFunc(l, func(e Entry) bool { return e.Mark == mark })
 }
 
+// Repeats reports whether a write has been saved more than once.
+func (l List) Repeats(mark item.Mark) bool {
+	at := slices.IndexFunc(l, func(e Entry) bool { return e.Mark == mark })
+	return at >= 0 && l[at+1:].Names(mark)
+}
+
 // Gap returns the newest of a version and its ancestors that has no entry, or 0.
 func (l List) Gap(v item.Version) item.Version {
 	for v != 0 {
-		at, found := l.Search(v)
+		at, found := len(l)-1, len(l) > 0 && l[len(l)-1].Version == v // as in any history without a fork
 		if !found {
-			break
+			if at, found = l.Search(v); !found {
+				break
+			}
 		}
 		v, l = l[at].Parent, l[:at]
 	}

@@ -26,11 +26,11 @@ func NextVersion(highest item.Version, justDrawn bool, unixSeconds int64, random
 	return next
 }
 
-// Replace records in c, which has its Line, that it replaces parent. If its write may be a forgotten
-// one's repeat, it asks for parent to be kept.
-func Replace(c, parent *item.Commit, mayRepeat bool) {
+// Replace records in c, which has its Line, that it replaces parent. With a decision's Keep, it
+// asks for parent to stay, and all that stays for parent's sake.
+func Replace(c, parent *item.Commit, keep bool) {
 	c.Parent = parent.Version
-	if mayRepeat {
+	if keep {
 		if c.KeepFrom = parent.KeepFrom; c.KeepFrom == 0 {
 			c.KeepFrom = parent.Version
 		}

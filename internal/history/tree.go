@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.com/cairn/internal/item"
 )
@@ -37,10 +36,13 @@ func newTree(saved []Saved, list List) *tree {
 }
 
 func (t *tree) enter(e Entry) {
-	if _, known := t.entries[e.Version]; !known {
-		t.entries[e.Version] = e
-		t.signings[e.Mark]++
+	if known, found := t.entries[e.Version]; found {
+		known.Here = known.Here || e.Here
+		t.entries[e.Version] = known
+		return
 	}
+	t.entries[e.Version] = e
+	t.signings[e.Mark]++
 }
 
 // past returns a version and all that its owner had seen when it signed that.
@@ -92,15 +94,4 @@ func (t *tree) isRepeat(c Saved) bool {
 		first := t.writes(s)[mark]
 		return t.older(s, c) && first != 0 && !t.past(c)[first]
 	})
-}
-
-// sameSending is how far apart two devices may date one sending of a write.
-const sameSending = 2 * time.Second
-
-// older goes by the numbers where times cannot tell, as for a write and its dated repeat.
-func (t *tree) older(a, b Saved) bool {
-	if a.At == b.At || a.Mark == b.Mark && (a.At-b.At).Abs() < sameSending {
-		return t.firstNumber(a.Version) < t.firstNumber(b.Version)
-	}
-	return a.At < b.At
 }

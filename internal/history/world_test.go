@@ -13,7 +13,7 @@ import (
 type rules struct {
 	decide  func(Facts) Decision
 	fates   func([]*item.Commit) map[item.Version]Fate
-	replace func(c, parent *item.Commit, mayRepeat bool)
+	replace func(c, parent *item.Commit, keep bool)
 }
 
 var trueRules = rules{Decide, Fates, Replace}
@@ -23,10 +23,15 @@ type shelf struct {
 	saved   []Saved // lowest first
 	list    List
 	rulings Rulings
+	heardOf []item.Version // by the news
+	news    News
+
+	topSince, firstBegan, began time.Duration
 }
 
 func (s shelf) clone() shelf {
-	return shelf{slices.Clone(s.saved), slices.Clone(s.list), maps.Clone(s.rulings)}
+	s.saved, s.list, s.rulings, s.heardOf = slices.Clone(s.saved), slices.Clone(s.list), maps.Clone(s.rulings), slices.Clip(s.heardOf)
+	return s
 }
 
 func (s *shelf) add(v Saved, list List) {
@@ -35,10 +40,21 @@ func (s *shelf) add(v Saved, list List) {
 		s.saved = slices.Insert(s.saved, at, v)
 	}
 	for _, e := range append(List{EntryOf(v.Commit)}, list...) {
-		if e.Version <= v.Version {
+		if e.Here = false; e.Version <= v.Version {
 			s.list, _ = s.list.With(e)
 		}
 	}
+	s.hear(v)
+}
+
+func (s *shelf) hear(v Saved) {
+	if v.Version > s.news.Version {
+		s.news, s.heardOf = News{Version: v.Version, At: v.At}, append(s.heardOf, v.Version)
+	}
+}
+
+func (s *shelf) lacks() bool {
+	return slices.ContainsFunc(s.heardOf, func(v item.Version) bool { return s.list.Gap(v) != 0 })
 }
 
 func (s *shelf) top() Saved {
@@ -54,26 +70,36 @@ func (s *shelf) drop(fates map[item.Version]Fate) {
 
 // write is what a client did, and what the truth about it is.
 type write struct {
-	mark item.Mark
-	at   time.Duration
-	saw  []item.Mark // the writes that were on top when it, or a repeat of it, was saved
+	mark  item.Mark
+	at    time.Duration
+	saved bool
+	saw   []item.Mark // the writes that were on top when it, or a repeat of it, was saved
+
+	ifMatch item.Version
+	stage   Stage // on the owner's present disk
+	version item.Version
+	over    item.Version
+	final   bool // it is not repeated: it is too old, or was never saved and the only disk that knew of it is gone
 }
 
 // world is one item, its owner, and a holder in each of two islands that never meet each other.
 type world struct {
 	rules
-	owner, snapshot shelf
-	holders         [2]shelf
-	island          int
-	now             time.Duration
-	slowClock       bool
-	wrongAges       bool // a holder has told times that are wrong
-	losses          int
-	writes          []write
-	line            uint32       // of the last commit
-	lastSigned      item.Version // in this run
-	signings        int
-	restless        bool // the owner did not stop signing
+	extras              func(*world) []event
+	owner, snapshot     shelf
+	holders             [2]shelf
+	island              int
+	now                 time.Duration
+	slowClock           bool
+	wasSlow, wasSetBack bool
+	wrongAges           bool // a holder has told times that are wrong
+	losses              int
+	writes              []write
+	pending             Saved        // signed, and on no other disk
+	line                uint32       // of the last commit
+	lastSigned          item.Version // in this run
+	signings            int
+	wrong               string // what has gone wrong on the way
 }
 
 func (w world) clone() *world {
@@ -84,24 +110,47 @@ func (w world) clone() *world {
 
 func (w *world) holder() *shelf { return &w.holders[w.island] }
 
-// sign saves a commit on the owner and on the holder in its island.
-func (w *world) sign(at Timing, parent item.Version, fill func(*item.Commit)) {
+func (w *world) facts(about *Write) Facts {
+	run := Run{Began: w.owner.began, FirstBegan: w.owner.firstBegan, HeldSince: w.owner.topSince, Now: w.now, Signed: w.lastSigned, Lacks: w.owner.lacks()}
+	return Facts{w.owner.saved, w.owner.list, w.owner.rulings, w.owner.news, run, about}
+}
+
+// sign makes a commit above a version.
+func (w *world) sign(at time.Duration, above, parent item.Version, fill func(*item.Commit)) *item.Commit {
 	w.signings++
-	clock := 1000 + int64(w.now/time.Second)
+	clock := 1000 + int64(at/time.Second)
 	if w.slowClock {
 		clock = 0
 	}
-	highest := max(w.owner.top().Version, w.holder().top().Version)
-	c := &item.Commit{Line: uint32(w.signings), Version: NextVersion(highest, highest == w.lastSigned, clock, uint64(w.signings*7919%1000*1000))}
+	highest := max(w.owner.news.Version, above, w.lastSigned)
+	c := &item.Commit{Line: uint32(w.signings), Version: NextVersion(highest, highest != 0 && highest == w.lastSigned, clock, uint64(w.signings*7919%1000*1000))}
 	if parent != 0 && parent == w.lastSigned {
 		c.Line = w.line
 	}
 	fill(c)
 	w.line, w.lastSigned = c.Line, c.Version
-	w.owner.add(Saved{Commit: c, Timing: at}, nil)
-	w.holder().add(Saved{Commit: c, Timing: at}, w.owner.list)
+	return c
+}
+
+// store saves a commit on the owner and on the holder in its island.
+func (w *world) store(v Saved) {
+	if !v.Again {
+		truth := &w.writes[v.Mark-1]
+		truth.saved, truth.stage, truth.saw = true, Fresh, append(slices.Clip(truth.saw), w.markOf(v.Parent))
+		w.owner.list, _ = w.owner.list.With(Entry{v.Version, v.Parent, v.Mark, true})
+		w.owner.rulings.Close(v.Version)
+	}
+	w.owner.add(v, nil)
+	w.holder().add(v, w.owner.list)
 	w.tidy(&w.owner)
 	w.tidy(w.holder())
+}
+
+func (w *world) markOf(v item.Version) item.Mark {
+	if at, found := w.owner.list.Search(v); found {
+		return w.owner.list[at].Mark
+	}
+	return 0
 }
 
 func (w *world) tidy(s *shelf) {
@@ -112,58 +161,129 @@ func (w *world) tidy(s *shelf) {
 	s.drop(w.fates(commits))
 }
 
-const undated, dated = false, true
+// newWrite returns the number of a write that a client is about to send for the first time.
+func (w *world) newWrite() int {
+	w.writes = append(w.writes, write{mark: item.Mark(len(w.writes) + 1), at: w.now})
+	return len(w.writes) - 1
+}
 
-// save takes the nth write, which is new if there have been n so far.
-func (w *world) save(n int, dated bool) {
-	mayRepeat, at := !dated || n < len(w.writes), w.now
-	if n == len(w.writes) {
-		w.writes = append(w.writes, write{mark: item.Mark(n + 1), at: w.now})
+// admit has a write judged, and signed above a version if it may be.
+func (w *world) admit(n int, sending Sending, above item.Version) (signed Saved) {
+	truth, parent := &w.writes[n], w.owner.top()
+	about := &Write{Mark: truth.mark, At: w.now, Sending: sending, Stage: truth.stage, Version: truth.version, Over: truth.over}
+	if about.SawHeld = truth.ifMatch != 0 && truth.ifMatch == parent.Version; sending == Dated || truth.stage != Fresh {
+		about.At = truth.at
 	}
-	mark, parent := w.writes[n].mark, w.owner.top()
-	if dated {
-		at = w.writes[n].at
+	d := w.decide(w.facts(about))
+	if d.Verdict == AskIsland {
+		if at := slices.IndexFunc(w.holder().list, func(e Entry) bool { return e.Mark == truth.mark }); at >= 0 {
+			w.owner.list, _ = w.owner.list.With(w.holder().list[at])
+		}
+		about.Asked = true
+		d = w.decide(w.facts(about))
 	}
-	if w.owner.list.Names(mark) || at < w.now && parent.Version != 0 && parent.At >= at {
+	switch {
+	case d.Verdict == IsSaved && w.markOf(d.SavedAs) != truth.mark:
+		w.wrong = "a write is called saved under another's number"
+	case d.Verdict != Sign && truth.at == w.now:
+		w.wrong = "a new write is refused"
+	case d.Verdict == Superseded && truth.stage == PutOff && !slices.ContainsFunc(w.writes[n:], func(later write) bool { return later.saved }) && w.losses == 0:
+		w.wrong = "a write is called superseded by an earlier one"
+	case d.Verdict != Sign, truth.ifMatch != 0 && truth.ifMatch != w.owner.news.Version:
+	case w.owner.lacks() && w.holder().list.Names(truth.mark):
+		w.wrong = "an owner that knows of a loss saves a repeat, though its island knows the write"
+	default:
+		truth.over = w.owner.news.Version
+		known := max(truth.over, w.holder().top().Version, w.lastSigned)
+		signed = Saved{Timing: Timing{about.At, Measured}, Commit: w.sign(d.NumberAt, above, parent.Version, func(c *item.Commit) {
+			if c.Mark = truth.mark; parent.Version != 0 {
+				w.replace(c, parent.Commit, d.Keep)
+			}
+		})}
+		if sending == Dated && w.losses == 1 && !w.wasSlow && w.passesLaterWrite(signed, known) {
+			w.wrong = "a dated repeat is numbered above a later write"
+		}
+	}
+	return signed
+}
+
+// passesLaterWrite leaves out those below a number that the owner knew of, which it must exceed.
+func (w *world) passesLaterWrite(v Saved, known item.Version) bool {
+	return slices.ContainsFunc(w.holders[1-w.island].saved, func(s Saved) bool {
+		return known < s.Version && s.Version < v.Version && w.writes[s.Mark-1].at > v.At
+	})
+}
+
+// save takes the nth write. The holder says which numbers it knows, though their news may not have come.
+func (w *world) save(n int, sending Sending) {
+	if signed := w.admit(n, sending, w.holder().top().Version); signed.Commit != nil {
+		w.store(signed)
+	}
+}
+
+// settle deals with a pending write, once the news of the island has come.
+func (w *world) settle() {
+	v := w.pending
+	if v.Commit == nil {
 		return
 	}
-	w.writes[n].saw = append(slices.Clip(w.writes[n].saw), parent.Mark)
-	w.sign(Timing{at, Measured}, parent.Version, func(c *item.Commit) {
-		if c.Mark = mark; parent.Version != 0 {
-			w.replace(c, parent.Commit, mayRepeat)
-		}
-		w.owner.rulings.Close(c.Version)
-	})
+	w.pending = Saved{}
+	w.owner.hear(w.holder().top())
+	switch n := int(v.Mark - 1); w.decide(w.facts(&Write{Mark: v.Mark, At: v.At, Stage: Pending, Version: v.Version})).Verdict {
+	case Offer:
+		w.store(v)
+	case SignAnew:
+		w.save(n, Undated)
+	default:
+		w.wrong = "a signed write is given up, though it is the latest"
+	}
 }
 
 // compare has the holder in the owner's island show what it has, and both act on the decision.
 func (w *world) compare() {
+	w.settle()
 	for range 8 {
 		holder := w.holder()
 		for _, v := range holder.saved {
 			w.owner.add(v, holder.list)
 		}
-		if len(w.owner.saved) == 0 {
+		facts := w.facts(nil)
+		facts.News.Sought = time.Minute
+		d := w.decide(facts)
+		switch {
+		case d.Open:
 			return
+		case d.Again:
+			w.store(Saved{Commit: w.sign(w.now, 0, d.Top.Version, func(c *item.Commit) { SignAgain(c, d) }), Timing: d.Top.Timing})
+			continue
 		}
-		d := w.decide(Facts{w.owner.saved, w.owner.list, w.owner.rulings})
-		if !d.Again {
-			w.owner.rulings = d.Rulings
-			w.owner.drop(d.Fates)
-			holder.drop(d.Fates)
-			for _, v := range w.owner.saved {
-				holder.add(v, w.owner.list)
-			}
-			return
+		w.owner.rulings = d.Rulings
+		w.owner.drop(d.Fates)
+		holder.drop(d.Fates)
+		for _, v := range w.owner.saved {
+			holder.add(v, w.owner.list)
 		}
-		w.sign(d.Top.Timing, d.Top.Version, func(c *item.Commit) { SignAgain(c, d) })
+		return
 	}
-	w.restless = true
+	w.wrong = goesOnSigning
+}
+
+const goesOnSigning = "the owner goes on signing"
+
+func (w *world) restart() {
+	if len(w.owner.saved) == 0 || w.now > w.owner.began+RepeatFor {
+		w.owner.firstBegan = w.now
+	}
+	w.owner.began, w.lastSigned = w.now, 0
 }
 
 func (w *world) loseDisk(to shelf, slowClock bool) {
-	w.owner, w.lastSigned, w.slowClock = to.clone(), 0, slowClock
-	w.losses++
+	w.owner, w.pending, w.slowClock = to.clone(), Saved{}, slowClock
+	w.restart()
+	w.losses, w.wasSlow = w.losses+1, w.wasSlow || slowClock
+	for n := range w.writes {
+		w.writes[n].stage, w.writes[n].final = Fresh, w.writes[n].final || !w.writes[n].saved
+	}
 }
 
 // reverseTimes makes a holder tell times that are as wrong as can be.
@@ -175,6 +295,14 @@ func (w *world) reverseTimes() {
 	w.wrongAges = true
 }
 
+// setBack restarts the holder with a clock that tells nothing, so that all it has seems new.
+func (w *world) setBack() {
+	for n := range w.holder().saved {
+		w.holder().saved[n].Timing = Timing{w.now, SetBack}
+	}
+	w.wasSetBack = true
+}
+
 type event struct {
 	name string
 	play func(*world)
@@ -183,19 +311,11 @@ type event struct {
 // events lists what can happen next. A message that is lost is a comparison that does not happen.
 func (w *world) events() []event {
 	events := []event{
-		{"write", func(w *world) { w.save(len(w.writes), undated) }},
 		{"move", func(w *world) { w.island = 1 - w.island }},
 		{"compare", (*world).compare},
 	}
-	if w.losses > 0 {
-		events = append(events, event{"write with a date", func(w *world) { w.save(len(w.writes), dated) }})
-	}
-	for n := range w.writes {
-		if !w.owner.list.Names(w.writes[n].mark) {
-			events = append(events,
-				event{fmt.Sprint("repeat ", n+1), func(w *world) { w.save(n, undated) }},
-				event{fmt.Sprint("repeat ", n+1, " with a date"), func(w *world) { w.save(n, dated) }})
-		}
+	if w.pending.Commit == nil { // or they would wait for it
+		events = append(events, w.writings()...)
 	}
 	if len(w.owner.saved) > 0 && w.snapshot.saved == nil {
 		events = append(events, event{"snapshot", func(w *world) { w.snapshot = w.owner.clone() }})
@@ -205,11 +325,23 @@ func (w *world) events() []event {
 			event{"lose the disk", func(w *world) { w.loseDisk(w.snapshot, false) }},
 			event{"lose the disk and the clock", func(w *world) { w.loseDisk(w.snapshot, true) }})
 	}
-	if w.losses > 0 && len(w.owner.saved) == 0 && len(w.holder().saved) > 0 {
+	if w.losses > 0 && len(w.owner.saved) == 0 && len(w.holder().saved) > 0 && w.pending.Commit == nil {
 		events = append(events, event{"fetch a copy", func(w *world) { w.owner.add(w.holder().top(), nil) }})
 	}
-	if w.losses > 0 && !w.wrongAges {
-		events = append(events, event{"reverse the holder's times", (*world).reverseTimes})
+	return append(events, w.extras(w)...)
+}
+
+func (w *world) writings() []event {
+	events := []event{{"write", func(w *world) { w.save(w.newWrite(), Undated) }}}
+	if w.losses > 0 {
+		events = append(events, event{"write with a date", func(w *world) { w.save(w.newWrite(), First) }})
+	}
+	for n, truth := range w.writes {
+		if !w.owner.list.Names(truth.mark) && !truth.final {
+			events = append(events,
+				event{fmt.Sprint("repeat ", n+1), func(w *world) { w.save(n, Undated) }},
+				event{fmt.Sprint("repeat ", n+1, " with a date"), func(w *world) { w.save(n, Dated) }})
+		}
 	}
 	return events
 }
@@ -221,19 +353,20 @@ func (w *world) judge() string {
 		w.island = 1 - w.island
 	}
 	signings := w.signings
-	if w.compare(); w.restless || w.signings > signings {
-		return "the owner goes on signing"
+	if w.compare(); w.signings > signings {
+		return goesOnSigning
+	} else if w.wrong != "" {
+		return w.wrong
 	}
-	if len(w.writes) == 0 {
-		return ""
-	}
-	top := w.owner.top()
-	if latest := w.writes[len(w.writes)-1].mark; top.Mark != latest && !w.wrongAges {
+	writes, top := slices.DeleteFunc(w.writes, func(truth write) bool { return !truth.saved }), w.owner.top()
+	// A set-back time leaves the numbers to tell the order, or else the disk that signed the latest write.
+	unknowable := w.wrongAges || w.wasSetBack && w.wasSlow && w.losses > 1
+	if latest := writes[len(writes)-1].mark; top.Mark != latest && !unknowable {
 		return fmt.Sprintf("write %d is on top, not %d", top.Mark, latest)
 	}
-	fates := Decide(Facts{w.owner.saved, w.owner.list, w.owner.rulings}).Fates
-	for _, saved := range w.writes {
-		seen := slices.ContainsFunc(w.writes, func(later write) bool { return slices.Contains(later.saw, saved.mark) })
+	fates := Decide(w.facts(nil)).Fates
+	for _, saved := range writes {
+		seen := slices.ContainsFunc(writes, func(later write) bool { return slices.Contains(later.saw, saved.mark) })
 		displaced := slices.ContainsFunc(w.owner.saved, func(v Saved) bool { return v.Mark == saved.mark && fates[v.Version] == Displaced })
 		switch {
 		case saved.mark == top.Mark && displaced:
@@ -259,7 +392,9 @@ func (w *world) explore(events int, played *int) (story []string) {
 	for _, e := range w.events() {
 		next := w.clone()
 		next.now += 10 * time.Second
-		e.play(next)
+		if e.play(next); next.owner.top().Version != w.owner.top().Version && next.losses == w.losses {
+			next.owner.topSince = next.now
+		}
 		if story := next.explore(events-1, played); story != nil {
 			return append([]string{e.name}, story...)
 		}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -30,6 +31,7 @@ var (
 	ErrTaken       = errors.New("name taken")
 	ErrUnknownName = errors.New("no such device")
 	ErrNotRevoked  = errors.New("not revoked")
+	ErrReplaced    = errors.New("nothing was revoked")
 )
 
 // LoadIncident reads the keys that Incident.Save wrote into dir, and what has been revoked since.
@@ -103,8 +105,8 @@ func issue(dir, device, path string, random io.Reader, check func(id *Identity, 
 	return id, nil
 }
 
-// RevokeInto revokes the latest keys that were issued for these names in the incident kept in dir, and writes all that
-// it has revoked to path. If it fails, it changes nothing.
+// RevokeInto revokes devices in the incident kept in dir, and writes all that it has revoked to path. Each is a name,
+// or NAME/GENERATION. If it fails, it changes nothing.
 func RevokeInto(dir string, devices []string, path string) (_ Revocation, err error) {
 	incident, issued, err := openRegister(dir)
 	if err != nil {
@@ -118,12 +120,13 @@ func RevokeInto(dir string, devices []string, path string) (_ Revocation, err er
 			}
 		}
 	}()
-	for _, device := range devices {
-		if err := checkEnrolled(issued, device); err != nil {
+	for _, text := range devices {
+		device, generation, err := incident.meantBy(text, issued)
+		if err != nil {
 			return Revocation{}, err
 		}
 		earlier, _ := incident.Revocation.Find(device)
-		if earlier.Generation >= count(issued, device) {
+		if earlier.Generation >= generation {
 			continue
 		}
 		if _, err := incident.Revoke(device); err != nil {
@@ -139,6 +142,26 @@ func RevokeInto(dir string, devices []string, path string) (_ Revocation, err er
 		return Revocation{}, fmt.Errorf("%w: name the lost device, since none has been revoked yet", ErrUnknownName)
 	}
 	return incident.Revocation, incident.SaveRevocation(path)
+}
+
+// meantBy finds the key that NAME or NAME/GENERATION stands for. While a replacement is valid, the name
+// alone could mean it or the lost device, and either guess does harm.
+func (in *Incident) meantBy(text string, issued []string) (device string, generation int, err error) {
+	device, number, numbered := strings.Cut(text, "/")
+	if err := checkEnrolled(issued, device); err != nil {
+		return "", 0, err
+	}
+	latest := count(issued, device)
+	if earlier, _ := in.Revocation.Find(device); !numbered && latest > 1 && earlier.Generation < latest {
+		return "", 0, fmt.Errorf("%w: %q is revoked already, and has a replacement. Leave it out, since the file lists it anyway. If the replacement is lost too, write %q",
+			ErrReplaced, device, fmt.Sprint(device, "/", latest))
+	} else if !numbered {
+		return device, latest, nil
+	}
+	if generation, err = strconv.Atoi(number); err != nil || generation < 1 || generation > latest {
+		return "", 0, fmt.Errorf("%w: %q; the latest generation of %q is %d", ErrUnknownName, text, device, latest)
+	}
+	return device, generation, nil
 }
 
 // openRegister also returns a name for each key that has been issued.

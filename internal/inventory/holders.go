@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"math/bits"
+
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -22,11 +24,24 @@ func (n *Neighbour) Word(w int) uint64 {
 	return n.holds.word(w)
 }
 
-// Knows reports whether the neighbour has sent the page that an item is on.
-func (n *Neighbour) Knows(key item.Key) bool { return n != nil && n.known>>pageOf(key)&1 != 0 }
+// Knows reports whether the neighbour has told of the page that an item is on, the last time that it was due.
+func (n *Neighbour) Knows(key item.Key) bool { return n != nil && n.covered[pageOf(key)] > 0 }
+
+// HasRoom reports whether this device has told its neighbours that it has room for so many bytes, so that all judge alike.
+func (t *Table) HasRoom(bytes int) bool { return fits(bytes, t.room) }
+
+// HasRoom reports whether the neighbour has said that it would become a third holder of so many bytes.
+func (n *Neighbour) HasRoom(bytes int) bool { return n != nil && fits(bytes, n.room) }
+
+func fits(bytes int, room byte) bool { return bits.Len(uint(bytes)) < int(room) }
 
 // Complete reports whether every member has told most of what it holds.
 func (t *Table) Complete() bool { return t.complete }
+
+// Covers reports whether every member has also told whether it holds this item. Only then does silence mean that none does.
+func (t *Table) Covers(i store.Index) bool {
+	return t.complete && i < t.covered[pageOf(t.Store.Entry(i).Key)]
+}
 
 // Near reports whether some neighbour with a usable link held an item a moment ago.
 func (t *Table) Near(i store.Index) bool { return t.near.has(i) }

@@ -34,14 +34,19 @@ type Config struct {
 	Links  *link.Table
 	Out    *wire.Outbox
 	Member func(item.DeviceID) bool
+	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
+	Room   func() int64               // the largest item of which this device would become a third holder
 }
 
 // Neighbour is what one device has said that it holds.
 type Neighbour struct {
-	id    item.DeviceID
-	holds bitset
-	known uint16  // the pages that it has sent
-	Floor float32 // the rank below which its cache takes nothing
+	id      item.DeviceID
+	disk    uint32
+	holds   bitset
+	known   uint16             // the pages that it has sent
+	covered [pages]store.Index // the length of this device's catalog when each was last told, or 0 if it then could not be
+	Floor   float32            // the rank below which its cache takes nothing
+	room    byte               // the bits in its Room
 }
 
 // Table holds one device's inventory and its neighbours'.
@@ -56,7 +61,9 @@ type Table struct {
 	credit     int // bytes of pages that may be sent
 	neighbours []*Neighbour
 	complete   bool
-	fresh      int // pages that are still to go at the full rate, for the latest newcomer
+	covered    [pages]store.Index // the least among the members
+	room       byte               // as last told
+	fresh      int                // pages that are still to go at the full rate, for the latest newcomer
 
 	scratch, message wire.Writer
 }
@@ -85,8 +92,11 @@ func (t *Table) Update(i store.Index) {
 	}
 }
 
-// Superseded forgets who held an item, since that was an older version.
+// Superseded forgets who held an item, since that was an older version. The neighbours do so too, so this device tells them again.
 func (t *Table) Superseded(i store.Index) {
+	if t.held.has(i) {
+		t.change(i)
+	}
 	for _, n := range t.neighbours {
 		n.holds.set(i, false)
 	}
@@ -125,6 +135,8 @@ func (t *Table) SendPages(floor float32) {
 		t.credit += beaconBytes - beaconBytes/calmPart
 	}
 	t.message.Fixed(uint64(math.Float32bits(floor)>>16), 2)
+	t.room = byte(bits.Len64(uint64(max(t.Room(), 0))))
+	t.message.Byte(t.room)
 	for sent := 0; sent < pages && len(t.message) < t.credit; sent++ {
 		t.writePage(&t.message, t.nextPage)
 		t.nextPage, t.fresh = (t.nextPage+1)%pages, max(t.fresh-1, 0)
@@ -153,9 +165,21 @@ func (t *Table) HearPages(from item.DeviceID, r *wire.Reader) {
 			return
 		}
 	}
-	n.Floor = math.Float32frombits(uint32(r.Fixed(2)) << 16)
+	t.checkDisk(n)
+	n.Floor, n.room = math.Float32frombits(uint32(r.Fixed(2))<<16), r.Byte()
 	for r.More() {
 		t.readPage(r, n)
+	}
+}
+
+// checkDisk forgets what a neighbour held on a disk that it has lost. Its pages would not say so until it has its catalog back.
+func (t *Table) checkDisk(n *Neighbour) {
+	if disk := t.Disk(n.id); disk != 0 && disk != n.disk {
+		if n.disk != 0 {
+			clear(n.holds)
+			n.covered, t.fresh = [pages]store.Index{}, 2*pages
+		}
+		n.disk = disk
 	}
 }
 
@@ -172,11 +196,11 @@ func (t *Table) Of(id item.DeviceID) *Neighbour {
 // Words is the length of a bitset of the whole catalog.
 func (t *Table) Words() int { return t.Store.Len()/64 + 1 }
 
-// room is how many neighbours' inventories can be kept.
-func (t *Table) room() int { return min(maxNeighbours, maxBytes/(8*t.Words())) }
+// capacity is how many neighbours' inventories can be kept.
+func (t *Table) capacity() int { return min(maxNeighbours, maxBytes/(8*t.Words())) }
 
 func (t *Table) admit(id item.DeviceID) *Neighbour {
-	if len(t.neighbours) >= t.room() {
+	if len(t.neighbours) >= t.capacity() {
 		return nil
 	}
 	n := &Neighbour{id: id, holds: make(bitset, t.Words())}
@@ -186,21 +210,31 @@ func (t *Table) admit(id item.DeviceID) *Neighbour {
 
 // Tick forgets the neighbours who have left, and those with poor links if room is short. It is called about once a second.
 func (t *Table) Tick() {
-	crowded := len(t.neighbours) >= t.room()
+	crowded := len(t.neighbours) >= t.capacity()
 	t.neighbours = slices.DeleteFunc(t.neighbours, func(n *Neighbour) bool {
 		l := t.Links.Link(n.id)
 		return l == nil || crowded && l.Quality() < worstLink
 	})
-	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.room()), len(t.neighbours)) // the catalog may have grown
+	t.neighbours = slices.Delete(t.neighbours, min(len(t.neighbours), t.capacity()), len(t.neighbours)) // the catalog may have grown
+	for number := range t.covered {
+		t.covered[number] = store.MaxItems
+	}
 	t.complete = !slices.ContainsFunc(t.Links.Neighbours(), func(l *link.Link) bool {
 		if !t.Member(l.ID) {
 			return false
 		}
 		n := t.Of(l.ID)
-		return n == nil || bits.OnesCount16(n.known) < pages*3/4
+		if n == nil {
+			return true
+		}
+		for number, covered := range n.covered {
+			t.covered[number] = min(t.covered[number], covered)
+		}
+		return bits.OnesCount16(n.known) < pages*3/4
 	})
 	t.near = append(t.near[:0], make(bitset, t.Words())...)
 	for _, n := range t.neighbours {
+		t.checkDisk(n)
 		for w, word := range n.holds {
 			t.near[w] |= word
 		}

@@ -36,7 +36,7 @@ func newDevice(id item.DeviceID, items int) *device {
 	d.Table = New(Config{
 		Store: must(store.Open(fake.NewPool().NewDisk(1), self, time.Unix(1_900_000_000, 0), 1)), Links: link.New(id, random),
 		Out:    &wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { d.frames = append(d.frames, slices.Clone(messages)) }},
-		Member: func(item.DeviceID) bool { return false },
+		Member: func(item.DeviceID) bool { return false }, Room: func() int64 { return 0 }, Disk: func(item.DeviceID) uint32 { return 1 },
 	})
 	for _, n := range random.Perm(items) {
 		d.learn(n)
@@ -134,7 +134,7 @@ func TestALossIsToldAtOnceAndAgainInTheBeacon(t *testing.T) {
 func TestNeighboursAreLimitedAndForgotten(t *testing.T) {
 	d := newDevice(1, 10)
 	for id := range item.DeviceID(2 * maxNeighbours) {
-		r := wire.NewReader([]byte{0, 0})
+		r := wire.NewReader([]byte{0, 0, 0})
 		d.HearPages(2+id, &r)
 	}
 	if len(d.neighbours) != maxNeighbours {
@@ -167,5 +167,41 @@ func TestInventoriesStayWithinTheirBytesAsTheCatalogGrows(t *testing.T) {
 	}
 	if bytes > maxBytes || bytes < maxBytes/2 {
 		t.Errorf("%d inventories take %d bytes", len(d.neighbours), bytes)
+	}
+}
+
+func TestSilenceCountsOnlyForItemsThatEveryMemberHasToldOf(t *testing.T) {
+	const few, many = 1000, 140_000
+	a, b := newDevice(1, few), newDevice(2, few)
+	b.Member = func(item.DeviceID) bool { return true }
+	expect := func(when string, n int, covered bool) {
+		t.Helper()
+		if b.Tick(); b.Covers(b.index(n)) != covered {
+			t.Errorf("%s, item %d is covered: %v", when, n, !covered)
+		}
+	}
+	a.tell(b, 0)
+	expect("after all pages", 0, true)
+	b.learn(few)
+	expect("before its page", few, false)
+	a.learn(few)
+	a.tell(b, 0)
+	expect("after its page", few, true)
+
+	for n := range many {
+		a.learn(n)
+		b.learn(n)
+		a.hold(n)
+	}
+	a.tell(b, 0)
+	expect("on a page that is too large to send", 0, false)
+}
+
+func TestWhatANeighbourHeldGoesWithItsDisk(t *testing.T) {
+	a, b := newDevice(1, 100).hold(7), newDevice(2, 100)
+	a.tell(b, 0)
+	b.Disk = func(item.DeviceID) uint32 { return 2 }
+	if newDevice(1, 0).tell(b, 0); b.Of(a.id).Holds(b.index(7)) {
+		t.Error("a wiped device without a catalog is still taken to hold the item")
 	}
 }

@@ -15,7 +15,8 @@ const (
 	pages    = 1 << pageBits
 	// asBitmap marks a page that has a bit for each item, not the gaps between those held.
 	asBitmap = pages
-	// A page that takes more than this is not sent.
+	// untold marks one that would take more than maxPageBytes, and comes without its items.
+	untold       = 2 * pages
 	maxPageBytes = 1000
 )
 
@@ -64,24 +65,28 @@ func (t *Table) writePage(w *wire.Writer, number int) {
 			}
 		}
 	}
-	if t.scratch = list; len(list) <= maxPageBytes {
-		w.Byte(head)
-		w.Fixed(uint64(t.pages[number].check), 2)
-		w.Bytes(list)
+	if t.scratch = list; len(list) > maxPageBytes {
+		list, head = nil, head|untold
 	}
+	w.Byte(head)
+	w.Fixed(uint64(t.pages[number].check), 2)
+	w.Bytes(list)
 }
 
 // readPage takes what writePage appended, unless the two catalogs differ on that page.
 func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
 	head, check, list := r.Byte(), uint16(r.Fixed(2)), r.Bytes(maxPageBytes)
 	number := int(head % pages)
-	if !r.OK() || check != t.pages[number].check {
+	if !r.OK() {
+		return
+	} else if check != t.pages[number].check || head&untold != 0 {
+		n.covered[number] = 0
 		return
 	}
 	for w := range n.holds {
 		n.holds[w] &^= t.pages[number].set.word(w)
 	}
-	n.known |= 1 << number
+	n.known, n.covered[number] = n.known|1<<number, store.Index(t.Store.Len())
 	items := t.ordered(number)
 	if head&asBitmap != 0 {
 		for at, b := range list {

@@ -15,11 +15,12 @@ const (
 	// SignatureBytes is the size of the signature that ends an encoded commit.
 	SignatureBytes = 64
 	// MaxHeadBytes bounds the size of an encoded commit.
-	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + 8 + MaxAncestors*12 + lineageBytes
+	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + placeBytes + MaxAncestors*12 + lineageBytes
 	// MaxSealedBytes bounds a commit and its body together.
 	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes
 
 	fixedHeadBytes = 2 + 8 + 4 + 4 + 3 + 1 + 32 + 32 + 64 + SignatureBytes
+	placeBytes     = 6 * 4 // with an extent
 	lineageBytes   = 3 * 8
 )
 
@@ -27,6 +28,7 @@ const (
 	flagDeleted = 1 << iota
 	flagPlace
 	flagAgain
+	flagExtent
 )
 
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
@@ -89,6 +91,8 @@ func (c *Commit) Check() error {
 		return fmt.Errorf("the body has %d bytes, and the limit is %d", c.Size, MaxBodyBytes)
 	case c.Deleted && c.Size > 0:
 		return errors.New("a deletion has a body")
+	case c.Place.Extent.Known() && !c.Place.Known:
+		return errors.New("the commit has an extent but no place")
 	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes:
 		return errors.New("the commit's history is too long")
 	case max(c.Parent, c.KeepFrom) >= c.Version:
@@ -106,9 +110,7 @@ func (c *Commit) format() byte {
 	return 2
 }
 
-// Append appends the commit's one and only encoding, which ends with the signature.
-func (c *Commit) Append(b []byte) []byte {
-	var flags byte
+func (c *Commit) flags() (flags byte) {
 	if c.Deleted {
 		flags |= flagDeleted
 	}
@@ -118,7 +120,27 @@ func (c *Commit) Append(b []byte) []byte {
 	if c.Again {
 		flags |= flagAgain
 	}
-	b = append(b, c.format(), flags)
+	if c.Place.Extent.Known() {
+		flags |= flagExtent
+	}
+	return flags
+}
+
+// Append appends the commit's one and only encoding. Numbers are big-endian.
+//
+//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent)
+//	8 + 4 + 4     version, body size, line
+//	1 + n each    owner, name and content type, in UTF-8
+//	4 + 4         if flagged, latitude and longitude in 1e-7 degrees
+//	4 each        if flagged, south, west, north and east likewise
+//	1             counts of ancestors (high 4 bits) and hashes
+//	4 + 8 each    up to 8 ancestors: line, last version seen
+//	4 each        format 1: up to 4 hashes of writes
+//	8 + 8 + 8     format 2: the write's mark, parent, first ancestor to keep
+//	32 + 32 + 64  the body's SHA-256, the owner's Ed25519 key, its certificate
+//	64            signature on the incident's key and the above
+func (c *Commit) Append(b []byte) []byte {
+	b = append(b, c.format(), c.flags())
 	b = binary.BigEndian.AppendUint64(b, uint64(c.Version))
 	b = binary.BigEndian.AppendUint32(b, uint32(c.Size))
 	b = binary.BigEndian.AppendUint32(b, c.Line)
@@ -128,6 +150,11 @@ func (c *Commit) Append(b []byte) []byte {
 	if c.Place.Known {
 		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lat))
 		b = binary.BigEndian.AppendUint32(b, uint32(c.Place.Lon))
+	}
+	if e := c.Place.Extent; e.Known() {
+		for _, edge := range [...]int32{e.South, e.West, e.North, e.East} {
+			b = binary.BigEndian.AppendUint32(b, uint32(edge))
+		}
 	}
 	b = append(b, byte(len(c.Ancestry)<<4|len(c.format1Writes)))
 	for _, a := range c.Ancestry {
@@ -164,7 +191,10 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	c.Version, c.Size, c.Line = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
 	c.Owner, c.Name, c.Type = f.text(), f.text(), f.text()
 	if flags&flagPlace != 0 {
-		c.Place = Place{int32(f.number(4)), int32(f.number(4)), true}
+		c.Place = Place{Lat: int32(f.number(4)), Lon: int32(f.number(4)), Known: true}
+	}
+	if flags&flagExtent != 0 {
+		c.Place.Extent = Extent{int32(f.number(4)), int32(f.number(4)), int32(f.number(4)), int32(f.number(4))}
 	}
 	counts := f.number(1)
 	for range counts >> 4 {
@@ -179,7 +209,7 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))
 	}
-	if f.short || format != uint64(c.format()) || flags&^(flagDeleted|flagPlace|flagAgain) != 0 {
+	if f.short || format != uint64(c.format()) || flags != uint64(c.flags()) {
 		return nil, ErrMalformed
 	}
 	if err := c.Check(); err != nil {

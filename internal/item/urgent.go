@@ -1,6 +1,9 @@
 package item
 
-import "strings"
+import (
+	"cmp"
+	"strings"
+)
 
 // MaxUrgentBytes is the largest body that may be urgent.
 const MaxUrgentBytes = 10_240
@@ -16,4 +19,12 @@ func IsUrgent(storedType string) bool { return strings.HasPrefix(storedType, urg
 func MarkUrgent(mediaType string) string { return urgentMark + mediaType }
 
 // MediaType returns a stored type as its writer gave it.
-func MediaType(storedType string) string { return strings.TrimPrefix(storedType, urgentMark) }
+func MediaType(storedType string) string {
+	_, given := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
+	return given
+}
+
+// ServedType returns a stored type as a read gives it, which is never empty.
+func ServedType(storedType string) string {
+	return cmp.Or(MediaType(storedType), "application/octet-stream")
+}

@@ -86,6 +86,7 @@ func (t *Table) Fix(now time.Duration, place item.Place) {
 type relativeMotion struct {
 	known            bool
 	at               time.Duration
+	notedAt          time.Duration // for the horizon
 	offset, velocity vector
 	beacons, moving  float64 // how many samples RelativeSpeed and SpatialDependence rest on
 }
@@ -100,7 +101,10 @@ func (t *Table) sighted(now time.Duration, l *Link, offset, velocity vector) {
 		m.moving = min(m.moving+1, motionBeacons)
 		approach(&l.SpatialDependence, own.dot(velocity)/faster, 1, m.moving)
 	}
-	t.locate(now, l)
+	if t.locate(now, l); l.Distance > t.curve.reach && now >= m.notedAt+noteEvery {
+		m.notedAt = now
+		t.horizon.note(l.Distance)
+	}
 }
 
 // locate carries the last sighting forward to now.

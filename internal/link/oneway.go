@@ -15,6 +15,7 @@ func (f *filter) faintBit(id item.DeviceID) faintSet { return 1 << (f.hash(id) >
 // reply is what a neighbour's filters say of this device.
 type reply struct {
 	oneWay bool
+	regard Regard
 	// A filter can list a device by chance, so it takes two in a row to end a spell of being unheard.
 	unheard, listed bool
 	unheardSince    time.Duration
@@ -22,6 +23,8 @@ type reply struct {
 
 func (t *Table) noteReply(now time.Duration, l *Link, f *filter, faint faintSet) {
 	r := &l.reply
+	// A filter that lists only some leaves out good links too.
+	r.regard = Regard{f.has(t.self) || f.partial && l.Good(), now}
 	listed := f.has(t.self) || faint&f.faintBit(t.self) != 0
 	if !listed && !r.unheard {
 		r.unheard, r.unheardSince = true, now

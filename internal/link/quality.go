@@ -71,6 +71,9 @@ func (t *Table) Steady(l *Link) bool {
 	return !l.Silent() && (l.Located && l.Distance < coveredReach*t.curve.reach || d.usualHeard/(d.usualTrials+1) >= t.par*poorQuality)
 }
 
+// Late reports whether a beacon of the neighbour's is overdue, and nothing else has come instead.
+func (l *Link) Late() bool { return l.delivery.overdue > 0 }
+
 // Silent reports whether so many of the neighbour's beacons are overdue that it has probably left.
 func (l *Link) Silent() bool { return l.delivery.overdue >= silentBeacons }
 

@@ -75,6 +75,7 @@ type Table struct {
 
 	track     track
 	curve     curve
+	horizon   horizon
 	lifetimes lifetimes
 	good      goodSet
 	announced announced
@@ -177,6 +178,9 @@ func (t *Table) Neighbours() []*Link { return t.neighbours }
 
 // HeardAt returns when the neighbour's last frame came.
 func (l *Link) HeardAt() time.Duration { return l.lastHeard }
+
+// Interval returns the time between the neighbour's beacons.
+func (l *Link) Interval() time.Duration { return l.interval }
 
 // Link returns the link to a neighbour, or nil if that device has not been heard lately.
 func (t *Table) Link(id item.DeviceID) *Link {

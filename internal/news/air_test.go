@@ -75,13 +75,15 @@ type air struct {
 	rand    *rand.Rand
 	devices []*device
 	loss    float64
+	period  time.Duration
+	noisy   bool                                    // bulk is heard in the quiet windows
 	frames  int                                     // allowed in each step
 	blocked func(from, to int, kind wire.Kind) bool // blocking beacons cuts the link
 	bytes   map[wire.Kind]int                       // sent
 }
 
 func newAir(t testing.TB, seed uint64, catalogs ...[]store.Listing) *air {
-	a := &air{t: t, frames: 3, rand: rand.New(rand.NewPCG(seed, 0)), bytes: map[wire.Kind]int{}}
+	a := &air{t: t, frames: 3, period: 500 * time.Millisecond, rand: rand.New(rand.NewPCG(seed, 0)), bytes: map[wire.Kind]int{}}
 	a.blocked = func(int, int, wire.Kind) bool { return false }
 	for _, listings := range catalogs {
 		a.start(listings)
@@ -96,13 +98,20 @@ func (a *air) start(listings []store.Listing) *device {
 		must(catalog.Learn(l))
 	}
 	d.News = New(Config{
-		Store: catalog, Identity: id, Links: link.New(id.DeviceID, a.rand), Rand: a.rand,
+		Store: catalog, Identity: id, Links: link.New(id.DeviceID, a.rand), Air: a, Rand: a.rand,
 		Out:           &wire.Outbox{Emit: func(packed []byte, _ wire.Kind) { d.queue = append(d.queue, slices.Clone(packed)) }},
 		BitsPerSecond: 2_000_000, Proven: func(item.DeviceID) bool { return true },
 		Learned: func(time.Duration, store.Index) { d.learned++ },
 	}, a.now)
 	a.devices = append(a.devices, d)
 	return d
+}
+
+func (a *air) HushEvery() time.Duration  { return 4 * a.period }
+func (a *air) Hushed(time.Duration) bool { return !a.noisy }
+
+func (a *air) NextHush(after time.Duration) time.Duration {
+	return after.Truncate(a.HushEvery()) + a.HushEvery() + wire.Between(a.rand, 0, a.period/20)
 }
 
 // inChain lets each device reach only the one before and the one after it.
@@ -219,7 +228,7 @@ func (d *device) listings() (all []store.Listing) {
 		e := d.Store.Entry(i)
 		proof, _, _ := item.ParseHead(d.Store.Proof(i))
 		all = append(all, store.Listing{
-			Owner: d.Store.Owner(i), Name: d.Store.Name(i), Type: d.Store.Type(i), Place: e.Place,
+			Owner: d.Store.Owner(i), Name: d.Store.Name(i), Type: d.Store.Type(i), Place: d.Store.Place(i),
 			Version: e.Version, Size: int(e.Size), SavedAt: e.SavedAt, Proof: proof,
 		})
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// alarmAfter is when a device tells the island that news is stuck.
 	alarmAfter = 20 * time.Second
+	// lastAlarmAfter is when it does so at the latest, since the alarm has still to cross the island.
+	lastAlarmAfter = 50 * time.Second
 	// An alarm lasts this long after its origin last raised it, and is passed on whenever it has been extended by alarmStep.
 	alarmLasts, alarmStep = 12 * time.Second, 4 * time.Second
 	maxAlarmAge           = time.Hour

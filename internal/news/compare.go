@@ -38,6 +38,7 @@ type comparison struct {
 	method method
 	due    time.Duration // wire.Never between comparisons
 	tries  int           // since the last answer that led anywhere
+	missed bool          // a question of this comparison has had to be repeated
 	count  uint64        // of this device's changes at the last question
 
 	askedAt, pause time.Duration // the last question, and what its comparison has cost
@@ -63,7 +64,7 @@ type lacked struct {
 
 func (n *News) beginComparison(now time.Duration, with *gap) {
 	c := &n.compare
-	c.peer, c.due, c.tries, c.filtered, c.pause = with.peer, now, 0, false, 0
+	c.peer, c.due, c.tries, c.missed, c.filtered, c.pause = with.peer, now, 0, false, false, 0
 	// A device that is overdue probably lacks more than a few versions, and has no time to find that out again.
 	if !n.late() {
 		c.detail = 0
@@ -108,7 +109,11 @@ func (n *News) stepComparison(now time.Duration) {
 			return
 		}
 	}
-	switch c.due, c.count = now+n.patience(), n.count; c.method {
+	c.due, c.count, c.missed = now+n.patience(), n.count, c.missed || c.tries > 1
+	if n.drowning() {
+		c.due = n.Air.NextHush(now) // tries at other times would be used up before an answer could come
+	}
+	switch c.method {
 	case byDigest:
 		n.sendAsk(now)
 	case byHashes:
@@ -129,7 +134,7 @@ func (n *News) askForNames(now time.Duration) {
 func (n *News) beginQuestion() *wire.Writer {
 	w := n.writer()
 	w.Fixed(uint64(n.compare.peer), 4)
-	w.Uint(uint64(n.order.items())<<1 | uint64(b2i(n.order.copied)))
+	w.Uint(uint64(n.order.items()<<2 | b2i(n.drowning())<<1 | b2i(n.order.copied)))
 	return w
 }
 

@@ -111,6 +111,7 @@ func (c *crowd) play(span time.Duration, writing bool) {
 	var heard []medium.Delivery
 	frameTime := wire.Airtime(wire.MaxFrameBytes, c.air.devices[0].BitsPerSecond)
 	period := max(500*time.Millisecond, min(40*frameTime, 2*time.Second)).Round(500 * time.Millisecond)
+	c.period = period
 	for end := c.now + span; c.now < end; {
 		c.channel.Step()
 		c.now += tick

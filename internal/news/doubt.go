@@ -13,17 +13,32 @@ const (
 	// doubtAfter leaves 20 s of the convergence promise for the news to reach a neighbour, and for that to be heard.
 	doubtAfter = 40 * time.Second
 
-	// A gap goes on counting for this long after its link has ceased to be steady.
+	// takeOverAt is the oldest that a gap is when it comes back from those who attended to its neighbour.
+	// With their doubtAfter, that makes the promised minute.
+	takeOverAt = 20 * time.Second
+
+	// A link that was sound must be poor both ways for this long before its gap is excused.
 	credibleFor = 8 * time.Second
 )
 
-// evidence is what a gap says about the convergence promise.
+// evidence is what a gap says about the convergence promise. Its clock runs from the first sign of the gap, or earlier
+// if the neighbour says so. Only that neighbour's word can set it back, and only unanswered calls can end it unheard.
 type evidence struct {
-	credible   bool
-	from       time.Duration // since when it has been, without a break
-	credibleAt time.Duration
-	// A credible gap counts unless a nearer neighbour stands for it. Who is nearer keeps changing, so that must not reset its age.
-	counts bool
+	from     time.Duration
+	wellFrom time.Duration // the same as far as this device hears: what it tells that neighbour
+	credible bool          // the link has been sound since then
+	soundAt  time.Duration // when it last was
+	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
+	counts   bool
+	attended bool // others have been seen to do so since its last state
+	calls    int  // unanswered
+	drowned  bool // its frames are known to have been lost to interference
+}
+
+// excuse notes a moment at which the link was too poor to join an island.
+func (e *evidence) excuse(at time.Duration) {
+	e.from, e.wellFrom = max(e.from, at), max(e.wellFrom, at)
+	e.credible, e.counts, e.drowned = false, false, false
 }
 
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
@@ -43,44 +58,74 @@ func (n *News) Doubts(owner item.DeviceID) bool {
 func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 	n.deafAhead = n.deafAhead[:0]
 	for _, g := range n.gaps.list {
-		// A link that works one way joins no island, so it says nothing of other owners' news.
 		l := n.Links.Link(g.peer)
-		if l == nil || l.OneWay() {
-			if g.counts, g.credible = false, false; l != nil && g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
+		n.weighLink(now, g, l)
+		// A link that works one way joins no island, so it says nothing of other owners' news.
+		if l != nil && l.OneWay() {
+			if g.counts = false; g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
 				n.deafAhead = append(n.deafAhead, g.peer)
 			}
 			continue
 		}
-		// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
-		drowned := n.drowned(l) && (g.richer || n.Proven(g.peer))
-		if drowned || n.Links.Steady(l) && (g.richer || n.Proven(g.peer) && n.Links.Linked(g.peer, n.self)) {
-			if g.credibleAt = now; !g.credible {
-				g.from, g.credible = now, true
-			}
+		if g.attended = g.attended || g.credible && n.attended(now, g, l); g.attended && (l == nil || !l.Good()) {
+			g.from = max(g.from, now-takeOverAt)
 		}
-		g.credible = g.credible && now < g.credibleAt+credibleFor
-		if g.counts = g.credible && (now <= g.since+behindAfter || !n.bypassed(now, l)); !g.counts {
+		if g.counts = g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || !n.bypassed(now, l)); !g.counts {
 			continue
 		}
-		age := n.openUntil(now, g, l) - g.from
-		if g.richer || drowned || age > doubtAfter {
+		// A gap to more mass is surely still open. Any other may have been closed in a way that only a new state can show.
+		age, heard := now-g.from, l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
+		if heard && (g.richer || n.drowned(l)) || age > doubtAfter {
 			behindFor = max(behindFor, age)
 		}
-		unanswered := g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt
-		if unanswered && age > alarmAfter && n.start.level && !l.Silent() {
-			n.raise(now, alarm{since: now - age, until: now + alarmLasts})
+		// An alarm stops a whole island and outlasts its cause, so one for a gap that may be empty, or whose neighbour may have left, waits.
+		unanswered := heard && (g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt)
+		if n.start.level && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
+			n.raise(now, alarm{since: g.from, until: now + min(alarmLasts, n.callsLast(now, g))})
 		}
 	}
 	return behindFor
 }
 
-// openUntil returns how far a gap's age may be counted. One with more mass is surely still open. Any other may have been
-// closed since in a way that the digest cannot show, so it waits for the neighbour's next state, which in a crowd can take a minute.
-func (n *News) openUntil(now time.Duration, g *gap, l *link.Link) time.Duration {
-	if g.theirs.mass > n.order.mass {
-		return min(now, l.HeardAt()+silentAfter)
+// weighLink notes whether a gap's link may join the two in one island. A link that is down has said nothing to the contrary.
+func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
+	if l == nil {
+		return
 	}
-	return min(now, g.heardAt+silentAfter)
+	regard := l.Regard()
+	g.drowned = g.drowned && !n.Links.Far(l)
+	near := regard.Well || n.Links.Close(l)
+	switch {
+	case l.OneWay():
+		if !n.sound(l) {
+			g.excuse(now)
+		} else if g.calls >= drownedCalls { // until then it may only be drowned
+			g.from, g.credible = now, false
+		}
+	// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
+	case (near || n.sound(l)) && (g.richer || n.Proven(g.peer)):
+		if !g.credible && !near {
+			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
+		}
+		g.credible, g.soundAt = true, now
+	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
+		g.excuse(regard.At)
+	}
+}
+
+// sound reports whether this device's own measures put a neighbour within the reach of a good link.
+func (n *News) sound(l *link.Link) bool { return l.Good() || n.Links.Steady(l) || n.Links.Close(l) }
+
+// attended reports whether a neighbour that is seldom heard here is better heard by others, who get its news or raise the alarm.
+func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
+	if n.Links.Crowded() && n.Air.Hushed(now) {
+		stale := now > g.heardAt+silentAfter
+		// No filter can list a crowd, and no hush hold its calls. But each of its devices is another chance to hear.
+		return !g.richer || stale && (g.theirs.mass <= n.order.mass || l == nil || l.Silent())
+	}
+	return (l == nil || !l.Good()) && n.Links.Attended(g.peer, func(via item.DeviceID) bool {
+		return n.gaps.included[via].at > g.heardAt // this device has since had all that it has
+	})
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and

@@ -19,6 +19,10 @@ const (
 	// More than backlogNotices at once are a backlog, which waits behind fresh news and small answers.
 	backlogNotices = 64
 
+	// A version's first notice goes in so many frames. Whoever loses it would serve the old one until the next beacon,
+	// and nobody can know that sooner, since a notice is passed on only to those whom its sender does not reach.
+	firstTellings = 3
+
 	// Notices beyond this limit are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
 )
@@ -30,8 +34,10 @@ type queued struct {
 	asker     item.DeviceID // if there is one
 	forced    bool          // send it whoever is covered, unless somebody else does
 	describe  bool
-	backlog   bool // which queue it is in
-	repeats   int  // heard from others
+	backlog   bool          // which queue it is in
+	first     bool          // nobody has told it yet
+	repeats   int           // heard from others
+	teller    item.DeviceID // of the latest of those
 }
 
 // flood queues notices. A device repeats one only for a good neighbour that no earlier sender reached.
@@ -166,7 +172,10 @@ func (n *News) hearRepeat(h *hearing, q *queued, told form) {
 		return
 	}
 	q.uncovered = q.uncovered.Without(h.covered)
-	if q.repeats++; n.negligible(q.uncovered, q.repeats) {
+	if h.from != q.teller {
+		q.repeats, q.teller = q.repeats+1, h.from
+	}
+	if q.repeats > 0 && n.negligible(q.uncovered, q.repeats) {
 		q.uncovered = link.Mask{}
 	}
 	q.forced = q.forced && (q.describe && !told.hasName() || q.asker != 0 && h.from != q.asker && !n.Links.Linked(h.from, q.asker))
@@ -181,7 +190,7 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 	worthwhile := !n.negligible(audience, b2i(h.full))
 	if i, ok := n.merge(now, i, v); ok && worthwhile && n.start.level {
 		q := n.flood.add(i, h.due, backlog)
-		q.uncovered, q.repeats = q.uncovered.With(audience), 0
+		q.uncovered, q.repeats, q.teller = q.uncovered.With(audience), 0, h.from
 	}
 	if backlog {
 		n.compare.fedAt = now

@@ -24,11 +24,12 @@ const (
 
 // gap is open while this catalog is not known to include a neighbour's.
 type gap struct {
-	peer    item.DeviceID
-	theirs  state // as last heard
-	heardAt time.Duration
-	count   uint64 // of this device's changes at the time
-	richer  bool   // it had at least this catalog's mass then
+	peer     item.DeviceID
+	theirs   state // as last heard
+	heardAt  time.Duration
+	count    uint64 // of this device's changes at the time
+	greeting bool   // it is starting itself
+	richer   bool   // it had at least this catalog's mass then
 
 	since time.Duration // when the oldest state was heard that is still not known to be included
 	askAt time.Duration
@@ -38,15 +39,20 @@ type gap struct {
 
 // gaps are the open ones, oldest first.
 type gaps struct {
-	list   []*gap
-	byPeer map[item.DeviceID]*gap
-	due    time.Duration
-	// included has the start of each neighbour's last digest that was included, so that one which stands still needs no new proof.
-	included map[item.DeviceID]uint64
+	list     []*gap
+	byPeer   map[item.DeviceID]*gap
+	due      time.Duration
+	included map[item.DeviceID]inclusion
+}
+
+// inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
+type inclusion struct {
+	fingerprint uint64
+	at          time.Duration // when it was heard
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]uint64{}, due: wire.Never}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -55,8 +61,8 @@ func (s *state) fingerprint() uint64 { return s.digest[0]<<(64-8*minDigestBytes)
 // account takes a neighbour's state, and reports whether this catalog includes it.
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
-	if theirs.mass == 0 || gs.included[from] == theirs.fingerprint() || n.includes(theirs) {
-		gs.included[from] = theirs.fingerprint()
+	if theirs.mass == 0 || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
+		gs.included[from] = inclusion{theirs.fingerprint(), now}
 		n.closeGap(now, from, theirs.mass)
 		return true
 	}
@@ -68,9 +74,13 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		if n.Links.Link(from) == nil && from != n.self || theirs.copied && theirs.mass < n.order.mass {
 			return false
 		}
-		g = &gap{peer: from, since: now, askAt: wire.Never}
+		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
+	if l := n.Links.Link(from); l != nil && !l.OneWay() {
+		g.calls = 0
+	}
+	g.attended = false
 	g.theirs, g.heardAt, g.count, g.richer = *theirs, now, n.count, theirs.mass >= n.order.mass
 	g.askAt = min(g.askAt, now+max(n.askDelay(now, g), g.rest))
 	gs.due = min(gs.due, g.askAt)
@@ -114,20 +124,32 @@ func (n *News) review(now time.Duration, g *gap) bool {
 	if n.count == g.count || !n.includes(&g.theirs) {
 		return false
 	}
-	n.gaps.included[g.peer] = g.theirs.fingerprint()
+	n.gaps.included[g.peer] = inclusion{g.theirs.fingerprint(), g.heardAt}
 	n.closeGap(now, g.peer, g.theirs.mass)
 	return true
 }
 
 func (n *News) reviewGaps(now time.Duration) {
 	for _, g := range slices.Clone(n.gaps.list) {
-		if !n.review(now, g) && n.Links.Link(g.peer) == nil && (g.peer != n.self || now > g.heardAt+2*silentAfter) {
+		if !n.review(now, g) && n.hasLeft(now, g) {
 			n.dropGap(now, g.peer)
 		}
 	}
 	if len(n.gaps.included) > link.MaxLinks {
 		clear(n.gaps.included)
 	}
+}
+
+// hasLeft reports whether a gap's neighbour is gone. Silence shows that only of one that did not count anyway.
+func (n *News) hasLeft(now time.Duration, g *gap) bool {
+	if g.peer == n.self {
+		return now > g.heardAt+2*silentAfter
+	}
+	l := n.Links.Link(g.peer)
+	if g.callsLeft() <= 0 && (l == nil || !l.OneWay()) {
+		return true
+	}
+	return l == nil && !g.counts
 }
 
 // stepGaps starts a comparison once a gap is due.
@@ -188,12 +210,12 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 // drowned reports whether a neighbour that is hardly heard says that it hears this device well.
 // It is then within reach, and senders that it cannot sense are in the way.
 func (n *News) drowned(l *link.Link) bool {
-	return !n.Links.Steady(l) && n.Links.Linked(l.ID, n.self)
+	return !n.Links.Steady(l) && l.Regard().Well
 }
 
 // onlyHope reports whether a poor link is worth asking over, since no better one has brought what the neighbour surely has.
 func (n *News) onlyHope(now time.Duration, g *gap, l *link.Link) bool {
-	return n.drowned(l) || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
+	return n.drowned(l) || n.overdue(now, g) && now < g.heardAt+silentAfter || g.theirs.mass > n.order.mass && now > g.since+behindAfter && !l.OneWay()
 }
 
 // reachable is higher for a neighbour that is likely to answer.

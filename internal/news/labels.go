@@ -48,7 +48,7 @@ func (n *News) formOf(now time.Duration, i store.Index) form {
 func (n *News) labelCheck(i store.Index) uint16 {
 	var w wire.Writer
 	w.String(n.Store.Type(i))
-	writePlace(&w, &item.Place{}, n.Store.Entry(i).Place)
+	writePlace(&w, &item.Place{}, n.Store.Place(i))
 	return uint16(crc32.ChecksumIEEE(w))
 }
 

@@ -13,16 +13,23 @@ import (
 const (
 	// ListenFor is how long a starting device waits to hear a neighbour.
 	ListenFor     = 2 * time.Second
-	helloInterval = 300 * time.Millisecond
-	// gatherFor gives slower neighbours time to show a fuller catalog.
-	gatherFor = 300 * time.Millisecond
-	// othersFor is how long a device that has matched the fullest catalog goes on after the others. Some may be out of reach, or recordings.
+	helloInterval = 200 * time.Millisecond
+	// The first to answer may have missed the same news, so the greetings go on for gatherFor. Each is another chance to hear one that has not.
+	gatherFor = 1400 * time.Millisecond
+	// othersFor is how long a device that has matched the fullest catalog goes on after neighbours that may be out of reach, or recordings.
 	othersFor = 3 * time.Second
 	// deafAfter is when neighbours that never answer are taken not to hear this device.
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
 	// digestSpan is how far back the changes that a beacon's digest can explain should reach.
 	digestSpan = 10 * time.Second
+)
+
+// The flags below a state's count of guessed ages.
+const (
+	hasHails = 1 << iota
+	isCatchingUp
+	headBits = iota
 )
 
 // start is the levelling that follows every start, since the disk may be old.
@@ -32,10 +39,11 @@ type start struct {
 	token           uint32
 	level           bool
 	heardAt, echoAt time.Duration
-	firstEcho       time.Duration   // of this attempt
+	gatherUntil     time.Duration   // wire.Never before the first echo of this attempt
 	joinedAt        time.Duration   // the first echo since the device last heard nobody
 	target          uint64          // the most mass heard while gathering
 	targetAt        time.Duration   // when a neighbour last had that much
+	lostTarget      bool            // from then on only echoers set one
 	matched         uint64          // the most mass of a neighbour that this catalog includes, plus 1
 	matchedAt       time.Duration   // when that reached the target
 	echoers         []item.DeviceID // neighbours known to be live
@@ -46,12 +54,17 @@ type start struct {
 func newStart(now time.Duration, random *rand.Rand) start {
 	return start{
 		at: now, helloDue: now + time.Duration(random.Int64N(int64(helloInterval))), token: random.Uint32(),
-		heardAt: wire.LongAgo, echoAt: wire.LongAgo, firstEcho: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
+		heardAt: wire.LongAgo, echoAt: wire.LongAgo, gatherUntil: wire.Never, joinedAt: wire.Never, matchedAt: wire.Never,
 	}
 }
 
 // Resume starts the levelling again, after the device has stood still for a while.
-func (n *News) Resume(now time.Duration) { n.start = newStart(now, n.Rand) }
+func (n *News) Resume(now time.Duration) {
+	n.start = newStart(now, n.Rand)
+	for _, g := range n.gaps.list {
+		g.excuse(now) // it was in no island meanwhile
+	}
+}
 
 // Level reports whether the catalog has been brought level with the neighbours' since the start.
 func (n *News) Level() bool { return n.start.level }
@@ -79,18 +92,18 @@ func (n *News) stepStart(now time.Duration) {
 		return
 	}
 	n.compare.pause = 0
-	if s.matched > s.target && now-gatherFor >= s.firstEcho && !n.awaitsOthers(now) {
+	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) {
 		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
 		for _, c := range n.gaps.list {
-			c.since, c.evidence = now, evidence{} // a neighbour has just vouched for this catalog
+			c.since = now // so that they are asked about in turn, and not all as overdue
 		}
 		return
 	}
 	if now < s.helloDue {
 		return
 	}
-	s.helloDue = now + max(helloInterval, n.turn(0, 0.3))
-	if s.firstEcho != wire.Never && (s.matched > s.target || now < s.echoAt+ListenFor && now > s.firstEcho+gatherFor) {
+	s.helloDue = now + max(helloInterval, n.turn(0, 0.15))
+	if now > s.gatherUntil && (s.matched > s.target || now < s.echoAt+ListenFor) {
 		return
 	}
 	if n.Unvouched(now) {
@@ -108,8 +121,12 @@ func (n *News) stepStart(now time.Duration) {
 func (n *News) awaitsOthers(now time.Duration) bool {
 	s := &n.start
 	s.matchedAt = min(s.matchedAt, now)
-	return now < s.matchedAt+othersFor && slices.ContainsFunc(slices.Clone(n.gaps.list), func(c *gap) bool {
-		return c.since <= s.matchedAt && c.peer != n.self && !n.review(now, c)
+	return slices.ContainsFunc(slices.Clone(n.gaps.list), func(g *gap) bool {
+		wait := othersFor
+		if l := n.Links.Link(g.peer); l != nil && now < g.heardAt+deafAfter/2 && slices.Contains(s.echoers, g.peer) && (g.credible || n.Links.Steady(l)) {
+			wait = deafAfter
+		}
+		return now < s.matchedAt+wait && g.since <= s.matchedAt && g.peer != n.self && !n.review(now, g)
 	})
 }
 
@@ -121,6 +138,9 @@ func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	}
 	if n.heardState(now, from, &theirs); len(s.echoes) == 0 {
 		s.echoMass = n.order.mass
+	}
+	if g := n.gaps.byPeer[from]; g != nil {
+		g.greeting = true
 	}
 	if len(s.echoes) < maxEchoes && !slices.Contains(s.echoes, token) {
 		s.echoes = append(s.echoes, token)
@@ -137,13 +157,18 @@ func (n *News) digestBytes(now time.Duration) int {
 func (n *News) SendLevel(now time.Duration) {
 	w := n.writer()
 	n.order.write(w, n.digestBytes(now))
-	w.Uint(uint64(n.ages.count))
+	hails := n.dueHails(now)
+	flags := hasHails*b2i(len(hails) > 0) | isCatchingUp*b2i(len(n.start.echoes) > 0 && n.catchingUp(now))
+	if w.Uint(uint64(n.ages.count<<headBits | flags)); len(hails) > 0 {
+		writeHails(w, hails)
+	}
 	n.writeAlarm(now, w)
 	for _, token := range n.start.echoes {
 		w.Fixed(uint64(token), 4)
 	}
 	n.Out.Add(wire.Level, *w)
-	if len(n.start.echoes) == 0 { // a device that is starting will ask for itself
+	// A device that is starting will ask for itself, and calls go alone.
+	if len(n.start.echoes) == 0 && len(hails) == 0 {
 		n.sendReminders(now)
 	}
 	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
@@ -155,23 +180,16 @@ func (n *News) SendLevel(now time.Duration) {
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	s, theirs, guessed, raised := &n.start, readState(r), int(r.Uint(store.MaxItems)), readAlarm(now, r)
+	theirs, head, hailed := readState(r), int(r.Uint(store.MaxItems<<headBits|hasHails|isCatchingUp)), hail{}
+	if head&hasHails != 0 {
+		hailed = readHails(r, n.self)
+	}
+	guessed, raised := head>>headBits, readAlarm(now, r)
 	if !r.OK() {
 		return false
 	}
 	for r.More() {
-		token := uint32(r.Fixed(4))
-		if token == s.token && !s.level {
-			s.echoAt, s.firstEcho, s.joinedAt = now, min(s.firstEcho, now), min(s.joinedAt, now)
-			if !slices.Contains(s.echoers, from) && len(s.echoers) < maxEchoes {
-				s.echoers = append(s.echoers, from)
-			}
-		}
-		if at := slices.Index(s.echoes, token); at >= 0 && theirs.mass >= s.echoMass {
-			if s.echoes = slices.Delete(s.echoes, at, at+1); len(s.echoes) == 0 {
-				n.levelDue = wire.Never
-			}
-		}
+		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, head&isCatchingUp != 0)
 	}
 	// Whatever this catalog has beyond the neighbour's is young, and so measured.
 	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
@@ -180,20 +198,67 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if includes {
 		n.remind(now, from, &theirs)
 	}
+	n.hearHail(now, from, hailed)
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes
+}
+
+func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, catchingUp bool) {
+	s := &n.start
+	switch at, l := slices.Index(s.echoes, token), n.Links.Link(from); {
+	case token == s.token && !s.level:
+		s.echoAt, s.gatherUntil, s.joinedAt = now, min(s.gatherUntil, now+gatherFor), min(s.joinedAt, now)
+		if catchingUp {
+			s.gatherUntil, s.matchedAt = max(s.gatherUntil, min(now+gatherFor, s.joinedAt+deafAfter)), wire.Never
+		}
+		if !slices.Contains(s.echoers, from) && len(s.echoers) < maxEchoes {
+			s.echoers = append(s.echoers, from)
+		}
+	case at >= 0:
+		if n.speaksFor(from, theirs) && (catchingUp || !n.catchingUp(now)) {
+			if s.echoes = slices.Delete(s.echoes, at, at+1); len(s.echoes) == 0 {
+				n.levelDue = wire.Never
+			}
+		}
+	case s.level && !catchingUp && l != nil && l.Age < overdueAfter && theirs.mass < n.order.mass:
+		// It has only just come, and is vouching for a device out of earshot without knowing what it lacks.
+		n.levelDue = min(n.levelDue, now+n.turn(0, 0.25))
+	}
+}
+
+// catchingUp reports whether this device knows of news that is not just in flight, and so should not yet vouch for one that starts.
+func (n *News) catchingUp(now time.Duration) bool {
+	return slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
+		l := n.Links.Link(g.peer)
+		if l == nil || l.OneWay() || l.Silent() || g.greeting || g.theirs.mass <= n.order.mass {
+			return false
+		}
+		return l.Age < overdueAfter || g.counts && now > g.since+behindAfter
+	})
+}
+
+// speaksFor reports whether a neighbour's echo makes this device's needless. More mass
+// is no proof that it has all that this device has, unless the two have been keeping level.
+func (n *News) speaksFor(neighbour item.DeviceID, theirs *state) bool {
+	if theirs.mass < n.start.echoMass {
+		return false
+	}
+	return n.includes(theirs) || n.Links.Linked(n.self, neighbour) && n.gaps.byPeer[neighbour] == nil
 }
 
 func (n *News) heardState(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	if s := &n.start; !s.level {
 		// One that does not hear this device would hold it to a target that it can never ask for.
-		if theirs.mass >= s.target && (now-gatherFor < s.firstEcho || slices.Contains(s.echoers, from)) {
+		echoer := slices.Contains(s.echoers, from)
+		gathered := now < s.gatherUntil && (echoer || !s.lostTarget)
+		if theirs.mass >= s.target && (gathered || echoer) {
 			s.targetAt = now
 		}
-		if now > min(s.echoAt, s.targetAt)+deafAfter/2 && s.firstEcho != wire.Never {
-			s.target, s.matched, s.firstEcho, s.matchedAt = 0, 0, wire.Never, wire.Never // whoever set the target has gone
+		if now > min(s.echoAt, s.targetAt)+deafAfter/2 && s.gatherUntil != wire.Never {
+			s.target, s.matched, s.gatherUntil, s.matchedAt = 0, 0, wire.Never, wire.Never // whoever set the target has gone
+			s.lostTarget, gathered = true, echoer
 		}
-		if now-gatherFor < s.firstEcho {
+		if gathered {
 			s.target = max(s.target, theirs.mass)
 		}
 		s.heardAt, s.helloDue = now, min(s.helloDue, now+helloInterval)

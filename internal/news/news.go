@@ -18,11 +18,21 @@ import (
 // rememberedChanges bounds how far back a watcher or a lagging neighbour can be given exactly what it missed.
 const rememberedChanges = 4096
 
+// Air is the rhythm of the channel.
+type Air interface {
+	// NextHush returns a moment in the next pause that all senders of bulk make, and HushEvery how often they do.
+	NextHush(after time.Duration) time.Duration
+	HushEvery() time.Duration
+	// Hushed reports whether they have lately kept those pauses, as far as they are heard.
+	Hushed(now time.Duration) bool
+}
+
 // Config joins the news to the rest of a device.
 type Config struct {
 	Store    *store.Store
 	Identity *identity.Identity
 	Links    *link.Table
+	Air      Air
 	Rand     *rand.Rand
 	Out      *wire.Outbox
 	// BitsPerSecond is the channel's rate.
@@ -58,11 +68,14 @@ type News struct {
 	bases     map[int]*basis // by their words
 	gaps      gaps
 	alarm     alarm
+	calls     calls
+	encores   encores
 	ages      ages
 	answers   []answer
 	sketches  []sketchRequest // that neighbours have asked for
 	flood     flood
 	reminders reminders
+	insisting []insistence
 	compare   comparison
 	start     start
 	scratch   wire.Writer
@@ -83,7 +96,7 @@ func New(c Config, now time.Duration) *News {
 	n.flood, n.gaps = newFlood(), newGaps()
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
-	n.start = newStart(now, c.Rand)
+	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.noteGuesses()
 	return n
 }
@@ -100,7 +113,8 @@ func (n *News) Announce(now time.Duration, l store.Listing) error {
 func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.Guess) error {
 	i, fresh, err := n.learn(now, l, guess, 0)
 	if fresh {
-		n.flood.announce(i, now)
+		q := n.flood.add(i, now, false)
+		q.forced, q.first = true, true
 	}
 	return err
 }
@@ -113,7 +127,7 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 	}
 	if !known || n.order.version(i) == 0 {
 		with |= named
-	} else if n.Store.Type(i) != l.Type || n.Store.Entry(i).Place != l.Place {
+	} else if n.Store.Type(i) != l.Type || n.Store.Place(i) != l.Place {
 		with |= relabelled
 	}
 	if i, err = n.Store.Learn(l); err != nil {
@@ -139,6 +153,7 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with la
 		n.mendedAt = now
 	}
 	n.order.raise(i, e)
+	n.insist(now, i)
 	n.Learned(now, i)
 }
 
@@ -160,6 +175,11 @@ func (n *News) changesSince(at time.Duration) int {
 
 // Hear takes one of the messages that this package sends, other than notices and levels.
 func (n *News) Hear(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
+	n.noteEncore(now, from, kind, *r)
+	n.take(now, from, kind, r)
+}
+
+func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wire.Reader) {
 	switch kind {
 	case wire.Ask:
 		n.hearAsk(now, from, r)
@@ -182,17 +202,26 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if n.stepStart(now); now >= n.levelDue {
 		n.SendLevel(now)
 	}
-	due := min(n.start.helloDue, n.levelDue)
-	if frames <= 0 {
-		return due // the radio brings the next step
+	due := wire.Never // without room, the radio brings the next step
+	if frames > 0 {
+		due = n.stepNews(now, frames, idle)
 	}
-	due = min(due, n.stepReminders(now))
+	if now >= n.calls.due {
+		n.Out.Flush() // the shorter its frame, the likelier it is to cross
+		n.SendLevel(now)
+	}
+	return min(due, n.start.helloDue, n.levelDue, n.calls.due)
+}
+
+func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration {
+	due := min(n.stepReminders(now), n.stepInsisting(now))
 	n.askForNames(now)
 	n.stepGaps(now)
 	// A question is not repeated while it may still be in the radio.
 	if idle || n.compare.tries == 0 || now >= n.compare.due+n.patience() {
 		n.stepComparison(now)
 	}
+	due = min(due, n.stepEncores(now))
 	frames -= n.sendSketches(frames)
 	due = min(due, n.sendNotices(now, frames, idle))
 	n.endAnswers()
@@ -204,9 +233,14 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	return min(due, n.compare.due)
 }
 
-// Waiting returns how long news has been waiting to be sent or received here, or 0 if none is.
-func (n *News) Waiting(now time.Duration) time.Duration {
-	return max(now-min(n.flood.freshDue, n.flood.backlogDue, n.compare.due, now), n.behindFor)
+// Owed returns about how many frames this device has due but not yet sent, and since when.
+func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
+	frames, since = n.flood.owed(now)
+	if g := n.gaps.byPeer[n.compare.peer]; n.compare.due != wire.Never && n.drowning() && n.overdue(now, g) && now < g.heardAt+silentAfter {
+		// A question and its answer. The senders that drown the answer can hear only this device.
+		frames, since = frames+2, min(since, g.since+overdueAfter)
+	}
+	return frames + len(n.sketches), since
 }
 
 // Tick brings the slow measures up to date. It is called about once a second.
@@ -215,6 +249,7 @@ func (n *News) Tick(now time.Duration) {
 	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighGaps(now))
 	// Gaps come and go with their links, so a doubt lasts until none is overdue.
 	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.late()
+	n.planCalls(now)
 	n.recite(now)
 }
 

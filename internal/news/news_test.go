@@ -35,14 +35,47 @@ func TestANoticeRunsDownAChainAndKeepsItsAge(t *testing.T) {
 	}
 }
 
+func TestALowerBoundDoesNotGrowDownAChain(t *testing.T) {
+	catalog := catalogOf(10)
+	a, edit := settled(t, 12, catalog, inChain), listing(3, 100)
+	edit.SavedAt = a.now - 10*time.Second
+	if err := a.devices[0].AnnounceGuessed(a.now, edit, store.BlindGuess(1)); err != nil {
+		t.Fatal(err)
+	}
+	a.converge(time.Minute, append(catalog, edit))
+	for hops, d := range a.devices {
+		if short := d.listings()[3].SavedAt - edit.SavedAt; short < 0 || short > time.Second || !d.Store.Guess(3).AtLeast() {
+			t.Errorf("after %d hops it is short by %v, with the guess %d", hops, short, d.Store.Guess(3))
+		}
+	}
+}
+
 func TestNobodyRepeatsANoticeThatAllHaveHeard(t *testing.T) {
 	catalog := catalogOf(10)
 	a, edit := settled(t, 16, catalog, nil), listing(3, 100)
+	a.blocked = func(from, _ int, kind wire.Kind) bool {
+		if from != 0 && kind == wire.Notices {
+			t.Fatalf("device %d repeats it", from)
+		}
+		return false
+	}
 	a.announce(0, edit)
 	a.runFor(10 * time.Second)
 	a.converge(0, append(catalog, edit))
-	if spent := a.bytes[wire.Notices]; spent > 24 {
-		t.Errorf("one edit took %d bytes of notices", spent)
+	if spent := a.bytes[wire.Notices]; spent > 3*24 {
+		t.Errorf("one edit, told three times, took %d bytes of notices", spent)
+	}
+}
+
+func TestEveryNeighbourHasANewVersionsNoticeAtOnce(t *testing.T) {
+	a := settled(t, 3, catalogOf(10), nil)
+	a.loss = 0.02
+	for second := range 1000 {
+		a.announce(0, listing(3, 100+second))
+		if a.runFor(2 * tick); !a.level() {
+			t.Fatalf("a neighbour lacks edit %d", second)
+		}
+		a.runFor(time.Second)
 	}
 }
 
@@ -115,6 +148,54 @@ func TestADeviceThatStartsBetweenTwoIslandsIsLevelOnlyWithBoth(t *testing.T) {
 		if got := d.listings(); got[3].Version != fuller[200].Version || got[4].Version != own[200].Version {
 			t.Errorf("seed %d: it is level with versions %d and %d", seed, got[3].Version, got[4].Version)
 		}
+	}
+}
+
+func TestANeighbourThatHasMissedTheSameNewsDoesNotMakeADeviceLevel(t *testing.T) {
+	old, edit := catalogOf(20), listing(3, 300)
+	for name, mates := range map[string]store.Listing{"it has less": old[4], "it has more of other news": listing(4, 90_000)} {
+		for seed := range uint64(200) {
+			a := newAir(t, seed, old, old)
+			a.runFor(5 * time.Second)
+			a.blocked = apart
+			a.announce(0, edit)
+			a.announce(1, mates)
+			a.runFor(20 * time.Second)
+			a.blocked, a.loss = func(int, int, wire.Kind) bool { return false }, 0.1
+			d := a.start(old)
+			if a.within(15*time.Second, "the old disk is level", d.Level); d.listings()[3].Version != edit.Version {
+				t.Errorf("%s, seed %d: it is level without the edit", name, seed)
+			}
+		}
+	}
+}
+
+func TestANeighbourThatHasJustMetOthersVouchesOnlyOnceItHasTheirNews(t *testing.T) {
+	old, edit := catalogOf(20), listing(3, 300)
+	for seed := range uint64(100) {
+		a := newAir(t, seed, old, old)
+		a.runFor(5 * time.Second)
+		a.blocked = apart
+		a.announce(0, edit)
+		for n := range 100 { // more than a digest can explain
+			a.announce(0, listing(20+n, 400))
+		}
+		a.runFor(20*time.Second + wire.Between(a.rand, 0, 3*time.Second))
+		a.blocked, a.loss = inChain, 0.05
+		d := a.start(nil)
+		a.within(15*time.Second, "the empty disk is level", d.Level)
+		if got := newest(d.listings())[edit.Name]; got.version != edit.Version {
+			t.Errorf("seed %d: it is level without the edit", seed)
+		}
+	}
+}
+
+func TestANeighbourThatCannotHearKeepsNoDeviceFromGettingLevel(t *testing.T) {
+	for seed := range uint64(20) {
+		a := newAir(t, seed, catalogOf(21), catalogOf(20))
+		a.blocked = func(from, to int, kind wire.Kind) bool { return to == 0 || from == 0 && kind == wire.Notices }
+		a.runFor(time.Minute)
+		a.within(20*time.Second, "it is level with the other", a.start(catalogOf(20)).Level)
 	}
 }
 

@@ -59,7 +59,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 		w.Fixed(uint64(n.labelCheck(i)), 2)
 	} else {
 		writeText(w, &last.Type, n.Store.Type(i))
-		writePlace(w, &last.Place, e.Place)
+		writePlace(w, &last.Place, n.Store.Place(i))
 	}
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
@@ -68,6 +68,9 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 
 // writeAge marks with an odd number an age whose guess is not the last notice's.
 func writeAge(w *wire.Writer, last *notice, age time.Duration, guess store.Guess) {
+	if guess.AtLeast() {
+		age -= transit + ageUnit/2 // a lower bound must not grow by rounding, or by a hop that was quicker than usual
+	}
 	units := uint64((min(max(age, 0), maxAge) + ageUnit/2) / ageUnit)
 	if w.Uint(2*units + uint64(b2i(guess != last.guess))); guess != last.guess {
 		w.Uint(uint64(min(guess, maxGuess)))
@@ -126,26 +129,6 @@ func writeText(w *wire.Writer, last *string, text string) {
 func readText(r *wire.Reader, last *string, limit int) string {
 	shared := int(r.Uint(uint64(len(*last))))
 	*last = (*last)[:shared] + string(r.Bytes(limit-shared))
-	return *last
-}
-
-// writePlace marks a known place with an odd number.
-func writePlace(w *wire.Writer, last *item.Place, p item.Place) {
-	if !p.Known {
-		w.Int(0)
-		return
-	}
-	w.Int(2*int64(p.Lat-last.Lat) + 1)
-	w.Int(int64(p.Lon - last.Lon))
-	*last = p
-}
-
-func readPlace(r *wire.Reader, last *item.Place) item.Place {
-	north := r.Int()
-	if north == 0 {
-		return item.Place{}
-	}
-	*last = item.Place{Lat: last.Lat + int32(north>>1), Lon: last.Lon + int32(r.Int()), Known: true}
 	return *last
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// Reminders that are repeated take one part in reminderPart of the channel, among all who may send them.
 	reminderPart = 40
-	// reminderBytes is about what a notice takes, and reminderFrameBytes its frame.
-	reminderBytes, reminderFrameBytes = 30, 200
+	// reminderFrameBytes is about what their frame takes without them.
+	reminderFrameBytes = 200
 )
 
 // reminders are what a neighbour has lacked for too long to be waiting for the flood.
@@ -31,7 +31,7 @@ func (n *News) remind(now time.Duration, to item.DeviceID, theirs *state) {
 	}
 	missed, _ := n.missedBy(*theirs)
 	l := n.Links.Link(to)
-	unheard := l != nil && n.Links.Steady(l) && !n.Links.Linked(to, n.self)
+	unheard := l != nil && n.sound(l) && !l.Regard().Well
 	n.reminders = reminders{slices.Clone(missed[:min(len(missed), backlogNotices)]), unheard, now, now}
 	n.sendReminders(now + n.turn(0, 1))
 }
@@ -42,8 +42,8 @@ func (n *News) sendReminders(due time.Duration) {
 	}
 }
 
-// stepReminders repeats them at random moments for a neighbour that does not hear. Beside hidden senders
-// it can hear only in their quiet window, and nobody may be able to say when that is.
+// stepReminders repeats them for a neighbour that does not hear. Beside hidden senders it can hear only
+// in their hush, which may be out of step with this device's, so they go at random moments too.
 func (n *News) stepReminders(now time.Duration) time.Duration {
 	r := &n.reminders
 	if !r.unheard {
@@ -51,8 +51,9 @@ func (n *News) stepReminders(now time.Duration) time.Duration {
 	}
 	if now >= r.due {
 		n.sendReminders(now)
-		airtime := wire.Airtime(reminderFrameBytes+reminderBytes*len(r.changes), n.BitsPerSecond)
+		airtime := wire.Airtime(reminderFrameBytes+usualNoticeBytes*len(r.changes), n.BitsPerSecond)
 		r.due = now + wire.Between(n.Rand, 0, 2*reminderPart*airtime*time.Duration(max(len(n.Links.Neighbours()), 1)))
+		r.due = min(r.due, n.Air.NextHush(now))
 	}
 	return r.due
 }

@@ -10,7 +10,8 @@ import (
 
 const (
 	// earlyBytes is how far notices that are not yet due may fill a frame that is leaving anyway.
-	earlyBytes = 300
+	earlyBytes       = 300
+	usualNoticeBytes = 30
 	// noticeRoom leaves some of a frame for what rides along.
 	noticeRoom = wire.MaxMessageBytes - 32
 )
@@ -22,13 +23,13 @@ func (n *News) sendNotices(now time.Duration, frames int, idle bool) time.Durati
 		return wire.Never // the radio brings the next step
 	}
 	if now >= f.freshDue || n.Out.Open() && len(f.fresh) > 0 {
-		n.sendFresh(now)
+		n.sendFresh(now, frames)
 	}
 	n.sendBacklog(now, frames, idle)
 	return min(f.freshDue, f.backlogDue)
 }
 
-func (n *News) sendFresh(now time.Duration) {
+func (n *News) sendFresh(now time.Duration, frames int) {
 	f, dueOf := &n.flood, func(q *queued) time.Duration { return q.due }
 	if f.freshDue = n.prune(&f.fresh, false, now, dueOf); now < f.freshDue && !n.Out.Open() {
 		return
@@ -42,12 +43,29 @@ func (n *News) sendFresh(now time.Duration) {
 	}
 	// A device whose turn it is takes all along. Any other would send them before a neighbour could make that needless.
 	busy := n.busy(now)
-	n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
+	firsts := n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
 		if q.forced {
 			return q.due <= now // a reminder is for one who may not hear the beacon that it would ride in
 		}
 		return repeating || !busy && written < earlyBytes
 	})
+	// In a busy flood, digests differ all the time and soon show what was lost.
+	if !busy && len(firsts) > 0 {
+		n.tellAgain(now, firsts, min(frames, firstTellings)-1)
+	}
+}
+
+// tellAgain repeats notices that have just fitted one message, in frames of their own.
+func (n *News) tellAgain(now time.Duration, items []store.Index, times int) {
+	w := n.writer()
+	var last notice
+	for _, i := range items {
+		n.writeNotice(w, &last, now, i, n.formOf(now, i))
+	}
+	for ; times > 0 && !IsBacklog(len(*w)); times-- {
+		n.Out.Flush()
+		n.Out.Add(wire.Notices, *w)
+	}
 }
 
 func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
@@ -89,8 +107,8 @@ func (n *News) prune(queue *[]store.Index, backlog bool, now time.Duration, dueO
 	return due
 }
 
-// sendFrame sends as many of a queue's notices as are ready and fit one message.
-func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, ready func(q *queued, written int) bool) {
+// sendFrame sends as many of a queue's notices as are ready and fit one message. It returns those that nobody had told before.
+func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, ready func(q *queued, written int) bool) (firsts []store.Index) {
 	w, good, full := n.writer(), n.Links.Good(), false
 	var last notice
 	*queue = slices.DeleteFunc(*queue, func(i store.Index) bool {
@@ -116,6 +134,9 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 			if q.forced && !backlog && n.Telling != nil {
 				n.Telling(i)
 			}
+			if q.first {
+				firsts = append(firsts, i)
+			}
 		}
 		delete(n.flood.waiting, i)
 		return true
@@ -123,6 +144,21 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 	if len(*w) > 0 {
 		n.Out.Add(wire.Notices, *w)
 	}
+	return firsts
+}
+
+// owed returns about how many frames the notices that are due would fill, and when the oldest became due.
+func (f *flood) owed(now time.Duration) (frames int, since time.Duration) {
+	since = now
+	for _, queue := range [][]store.Index{f.fresh, f.backlog} {
+		if len(queue) == 0 {
+			continue
+		}
+		if q := f.waiting[queue[0]]; q != nil && q.due <= now {
+			frames, since = frames+1+len(queue)*usualNoticeBytes/noticeRoom, min(since, q.due)
+		}
+	}
+	return frames, since
 }
 
 func b2i(b bool) int {

@@ -29,6 +29,9 @@ const (
 // longestSleep bounds how late the core notices a suspend, which Go's timers do not count.
 const longestSleep = 10 * time.Second
 
+// noteDevicesEvery is how often the core notes who has been heard of.
+const noteDevicesEvery = 2 * time.Second
+
 // Config describes a device.
 type Config struct {
 	Identity      *identity.Identity
@@ -54,6 +57,7 @@ type Device struct {
 	timer     *time.Timer
 	lastInput time.Duration
 	lastHeard time.Duration
+	lastNoted time.Duration
 	lateDrops uint64
 	output    radio.Output
 	lastID    uint64
@@ -76,7 +80,7 @@ func Open(config Config) (*Device, error) {
 	}
 	start := core.Config{
 		Identity: config.Identity, Disk: dir, BudgetBytes: config.BudgetBytes,
-		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops,
+		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: bootID(),
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {
@@ -96,6 +100,7 @@ func (d *Device) Close() error {
 	d.writer.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.core.NoteDevices(d.clock(), true)
 	err := d.core.Close(d.clock())
 	if !d.imported && (disk.IsReadOnly(err) || disk.IsFull(err)) {
 		err = nil // all that anybody was told is durable, and such a disk can still be served and exported
@@ -178,6 +183,10 @@ func (d *Device) step(clock core.Clock) {
 	defer d.startDiskWork()
 	if d.radio == nil {
 		return
+	}
+	if clock.Running >= d.lastNoted+noteDevicesEvery {
+		d.lastNoted = clock.Running
+		d.core.NoteDevices(clock, false)
 	}
 	out := d.core.Step(clock)
 	// The radio comes first, so that the lab has heard of a holding before any client has.

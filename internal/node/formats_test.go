@@ -36,15 +36,8 @@ func TestFoldersOfFormat1OpenWhole(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			if format := string(must(os.ReadFile(filepath.Join(data, "format")))); !strings.HasPrefix(format, "cairn data format 2\n") {
-				t.Errorf("the format file is %q", format)
-			}
-			folder := must(disk.Open(filepath.Join(data, outbox.Folder)))
-			defer folder.Close()
-			queued := must(outbox.Open(folder))
-			if all := queued.List(); len(all) != 1 || string(must(queued.Read(all[0].ID)).Body) != "written alone" {
-				t.Errorf("the outbox has %+v", all)
-			}
+			expectRaisedFormat(t, data)
+			expectQueuedNote(t, data)
 		})
 	}
 }
@@ -72,4 +65,21 @@ func expectAdasDuties(t *testing.T, d *Device) {
 	if plans := d.Plans(); len(plans) != 1 || plans[0].Selection != (core.Selection{Prefix: "maps/"}) {
 		t.Errorf("the plans are %+v", plans)
 	}
+}
+
+func expectRaisedFormat(t *testing.T, data string) {
+	if format := string(must(os.ReadFile(filepath.Join(data, "format")))); !strings.HasPrefix(format, "cairn data format 3\n") {
+		t.Errorf("the format file is %q", format)
+	}
+}
+
+func expectQueuedNote(t *testing.T, data string) outbox.Entry {
+	folder := must(disk.Open(filepath.Join(data, outbox.Folder)))
+	defer folder.Close()
+	queued := must(outbox.Open(folder))
+	all := queued.List()
+	if len(all) != 1 || string(must(queued.Read(all[0].ID)).Body) != "written alone" {
+		t.Fatalf("the outbox has %+v", all)
+	}
+	return all[0]
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/whereabouts"
 )
 
 // Read waits for the core's answer. It fails only if ctx ends first.
@@ -16,7 +17,25 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 
 // Write waits for the core's answer. It fails only if ctx ends first, and the write then goes on unwatched.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
-	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(uint64) {})
+	return d.write(ctx, request, func(uint64) {})
+}
+
+func (d *Device) write(ctx context.Context, request core.WriteRequest, cancel func(uint64)) (core.WriteResult, error) {
+	if request.KeepPlace {
+		request.PlaceOver = placeOver(request.Body)
+	}
+	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, cancel)
+}
+
+// placeOver returns how a photo or layer takes its place from an earlier version, or nil for any other body.
+func placeOver(body []byte) func(item.Place, []byte) item.Place {
+	named := whereabouts.Of(body).Place
+	if !named.Known {
+		return nil
+	}
+	return func(earlier item.Place, body []byte) item.Place {
+		return whereabouts.Choose(whereabouts.Given{}, named, whereabouts.Earlier{Place: earlier, Body: body})
+	}
 }
 
 func await[R any](ctx context.Context, d *Device, waiting map[uint64]chan R, start func(core.Clock, uint64), cancel func(uint64)) (none R, _ error) {
@@ -99,28 +118,6 @@ func (d *Device) DiscardDisplaced(owner, name string, version item.Version) (fou
 		return err
 	})
 	return found, err
-}
-
-// Export returns an item's current version or deletion, if it is here.
-func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
-	d.do(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })
-	return s, age, ok
-}
-
-// Import checks a signed version and takes it in. It waits for the write, so that a long import keeps pace with the disk.
-func (d *Device) Import(sealed []byte, age time.Duration) (fresh bool, err error) {
-	s, err := item.Parse(sealed)
-	if err != nil {
-		return false, err
-	}
-	err = d.awaitDisk(func(clock core.Clock) (err error) {
-		d.imported = true
-		fresh, err = d.core.Import(clock, sealed, age)
-		return err
-	}, func() func() (bool, error) {
-		return func() (bool, error) { return d.core.Written(s.Key(), s.Version) }
-	})
-	return fresh, err
 }
 
 // Handover starts or continues copying what only this group holds to other groups, or to the given devices.

@@ -14,6 +14,7 @@ import (
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 )
 
 // Each write is one file: a SHA-256 of the rest, a line of JSON, and the body.
@@ -21,6 +22,7 @@ import (
 const (
 	unfinished = "new"
 	waiting    = "waiting"
+	discarded  = "discarded" // it has no body
 )
 
 // refusals names the state of a write by the outcome that ended its tries.
@@ -47,6 +49,11 @@ type fileHead struct {
 	OrMatch   []item.Version `json:"or_match"`
 	IfPresent bool           `json:"if_present"`
 	Cancels   bool           `json:"cancels"`
+
+	Guessed    *store.Guess `json:"guessed_ms"`
+	KeepPlace  bool         `json:"keep_place"`
+	UndoesSent bool         `json:"undoes_sent"`
+	Resent     bool         `json:"resent"`
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -61,6 +68,7 @@ func encode(write custody.Request, h handover) []byte {
 	head, _ := json.Marshal(fileHead{ // plain fields always encode
 		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
 		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
+		h.handedOver.guessed, write.KeepPlace, h.UndoesSent, h.resent,
 	})
 	content := append(append(head, '\n'), write.Body...)
 	sum := sha256.Sum256(content)
@@ -77,9 +85,9 @@ func decode(file []byte) (write custody.Request, h handover, err error) {
 		return write, h, errDamaged
 	}
 	return custody.Request{
-		Name: head.Name, Body: body, Type: head.Type, Place: head.Place, Delete: head.Delete,
+		Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
 		IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent,
-	}, handover{moment{time.UnixMilli(head.QueuedMs), head.QueuedAt}, head.Cancels}, nil
+	}, handover{moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.Cancels, head.UndoesSent, head.Resent}, nil
 }
 
 // load reads the folder. A damaged file is listed as such, and never erased.
@@ -112,7 +120,11 @@ func (o *Outbox) load() error {
 				q.Result = custody.Result{Outcome: outcome, Reason: refusal}
 			}
 		}
-		o.queue = append(o.queue, q)
+		if state == discarded {
+			o.discarded = append(o.discarded, q)
+		} else {
+			o.queue = append(o.queue, q)
+		}
 	}
 	return nil
 }
@@ -126,15 +138,17 @@ func (o *Outbox) readFile(q *queued) (write custody.Request, h handover, err err
 	return write, h, err
 }
 
-func (o *Outbox) createFile(id uint64, content []byte) (err error) {
-	draft, final := fileName(id, unfinished), fileName(id, waiting)
+func (o *Outbox) createFile(q *queued, body []byte) (err error) {
+	draft, final := fileName(q.ID, unfinished), fileName(q.ID, q.state)
 	defer func() {
 		if err != nil {
 			// At most one of them exists.
 			_, _ = o.folder.Remove(draft), o.folder.Remove(final)
 		}
 	}()
-	if err := o.folder.WriteFile(draft, content); err != nil {
+	write := q.Write
+	write.Body = body
+	if err := o.folder.WriteFile(draft, encode(write, q.handover)); err != nil {
 		return err
 	}
 	if err := o.folder.Sync(draft); err != nil {

@@ -1,5 +1,5 @@
 // Package outbox keeps writes that cannot be saved yet on this device's disk,
-// and saves them in order once a neighbour can take the second copy.
+// and saves them once a neighbour can take the second copy: urgent ones first, and otherwise in order.
 package outbox
 
 import (
@@ -34,6 +34,13 @@ var (
 	ErrNotQueued = errors.New("no such queued write")
 )
 
+// Host is the device, as far as the outbox needs it outside a try.
+type Host interface {
+	Clock
+	// Signed says what the disk last signed under an idempotency key. Only that can have left the device.
+	Signed(idempotencyKey string) custody.Signing
+}
+
 // Entry describes a queued write.
 type Entry struct {
 	ID      uint64
@@ -42,6 +49,7 @@ type Entry struct {
 	Result  custody.Result // of its last try, if there was one
 	Damaged bool
 	handover
+	lostTime bool // see Waited
 }
 
 // handover is what the outbox knows of a write beside the request.
@@ -49,6 +57,10 @@ type handover struct {
 	handedOver moment
 	// cancels says that it is a deletion, which came after queued writes of its item. It may find nothing to delete.
 	cancels bool
+	// UndoesSent says that one of those may have left the device.
+	UndoesSent bool
+	// resent says that its client had sent it before, perhaps to a disk that is gone.
+	resent bool
 }
 
 // Done reports whether the write has had its effect.
@@ -62,6 +74,14 @@ func (e Entry) Refused() bool {
 		return e.Damaged || e.Result.Reason == custody.Superseded
 	}
 	return e.Damaged || refusals[e.Result.Outcome] != "" && !e.Done()
+}
+
+// MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
+func (e Entry) MayBeSaved(host Host) bool {
+	if e.Refused() {
+		return e.Damaged || e.Result.Outcome == custody.Unconfirmed
+	}
+	return e.resent || e.Result.Reason == custody.InProgress || host.Signed(e.Write.IdempotencyKey).Version != 0
 }
 
 type queued struct {
@@ -82,20 +102,21 @@ const Folder = "outbox"
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	folder disk.FS
-	added  chan struct{}
+	jumped chan struct{}         // a new write has changed which is the next to try
 	count  atomic.Pointer[Count] // as of the last unlock
 
-	mu     sync.Mutex
-	queue  []*queued
-	lastID uint64
-	trying *try          // the latest
-	stuck  bool          // the last try must be repeated
-	tried  chan struct{} // closed after the next try
+	mu        sync.Mutex
+	queue     []*queued
+	discarded []*queued // writes that were taken back after they had been signed
+	lastID    uint64
+	trying    *try          // the latest
+	stuck     bool          // the last try must be repeated
+	tried     chan struct{} // closed after the next try
 }
 
 // Open reads the writes that are queued in folder.
 func Open(folder disk.FS) (*Outbox, error) {
-	o := &Outbox{folder: folder, added: make(chan struct{}, 1), tried: make(chan struct{})}
+	o := &Outbox{folder: folder, jumped: make(chan struct{}, 1), tried: make(chan struct{})}
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
@@ -105,12 +126,12 @@ func Open(folder disk.FS) (*Outbox, error) {
 
 // Write queues a write durably, and watches it for up to its Wait while the
 // queue moves. If it was saved or refused by then, it has left the outbox.
-func (o *Outbox) Write(ctx context.Context, write custody.Request, clock Clock) (_ Entry, left bool, err error) {
+func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.mu.Lock()
 	defer o.unlock()
-	q, isRepeat, err := o.add(write, now(clock))
+	q, isRepeat, err := o.add(write, host)
 	if err != nil {
 		return Entry{}, false, err
 	}
@@ -128,8 +149,8 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, clock Clock) 
 	return q.Entry, q.Done() || refusedAtOnce, nil
 }
 
-func (o *Outbox) add(write custody.Request, now moment) (q *queued, isRepeat bool, err error) {
-	total := len(write.Body)
+func (o *Outbox) add(write custody.Request, host Host) (q *queued, isRepeat bool, err error) {
+	now, total := now(host), len(write.Body)
 	for _, q := range o.queue {
 		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
 			first, _, err := o.readFile(q)
@@ -146,57 +167,34 @@ func (o *Outbox) add(write custody.Request, now moment) (q *queued, isRepeat boo
 	// With the clock in it, an ID does not come round again after a restart.
 	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
 	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting, repeat: write.RepeatAfter > 0}
-	q.describe(write, handover{handedOver: now.earlier(write.RepeatAfter)})
+	q.describe(write, handover{handedOver: now.earlier(write.RepeatAfter), resent: q.repeat})
 	for _, earlier := range o.queue {
 		if earlier.Write.Name == write.Name && !earlier.Refused() {
 			q.inOrder = earlier.handedOver.until(now) >= write.RepeatAfter
 		}
 	}
-	q.cancels = slices.ContainsFunc(o.queue, q.undoes)
-	if err := o.createFile(q.ID, encode(write, q.handover)); err != nil {
+	// Under a key that has been used, a deletion is an old one's repeat or will be refused.
+	q.cancels = host.Signed(write.IdempotencyKey).Version == 0 && slices.ContainsFunc(o.queue, q.undoes)
+	for _, earlier := range o.queue {
+		if q.cancels && q.undoes(earlier) {
+			o.endTry(earlier)
+			q.UndoesSent = q.UndoesSent || earlier.MayBeSaved(host)
+		}
+	}
+	if err := o.createFile(q, write.Body); err != nil {
 		return nil, false, err
 	}
+	was := o.next()
 	o.queue = append(o.queue, q)
-	_ = o.dropDeleted() // no try begins until that has worked
-	select {
-	case o.added <- struct{}{}:
-	default:
+	_ = o.dropDeleted(host) // no try begins until that has worked
+	if o.next() != was {
+		o.jump()
 	}
 	return q, false, nil
 }
 
-// undoes reports whether q is a deletion that leaves nothing of an earlier write.
-func (q *queued) undoes(earlier *queued) bool {
-	return q.Write.Delete && !q.Refused() && !earlier.Write.Delete && !earlier.Refused() && earlier.Write.Name == q.Write.Name &&
-		(!q.repeat || q.inOrder)
-}
-
-// dropDeleted removes the writes that a later deletion undoes, so that they are never published.
-func (o *Outbox) dropDeleted() error {
-	var undone []*queued
-	for at, q := range o.queue {
-		if !q.cancels {
-			continue
-		}
-		for _, earlier := range o.queue[:at] {
-			if q.undoes(earlier) {
-				undone = append(undone, earlier)
-			}
-		}
-	}
-	for _, q := range undone {
-		if err := o.remove(q); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (o *Outbox) remove(q *queued) error {
-	if t := o.trying; t != nil && t.queued == q {
-		t.cancel()
-		<-t.ended
-	}
+	o.endTry(q)
 	if err := o.removeFile(q); err != nil {
 		return err
 	}
@@ -239,15 +237,4 @@ func (o *Outbox) Read(id uint64) (write custody.Request, err error) {
 	}
 	write, _, err = o.readFile(q)
 	return write, err
-}
-
-// Remove ends a write's tries. If one has already been signed for a neighbour, it may still be saved.
-func (o *Outbox) Remove(id uint64) error {
-	o.mu.Lock()
-	defer o.unlock()
-	q := o.find(func(q *queued) bool { return q.ID == id })
-	if q == nil {
-		return ErrNotQueued
-	}
-	return o.remove(q)
 }

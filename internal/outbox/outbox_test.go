@@ -11,6 +11,7 @@ import (
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/store"
 )
 
 // saver is a device whose clocks are true.
@@ -18,6 +19,9 @@ type saver func(context.Context, custody.Request) (custody.Result, error)
 
 func (saver) Wall() time.Time     { return time.Now() }
 func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
+
+func (saver) Guessed() store.Guess          { return 0 }
+func (saver) Signed(string) custody.Signing { return custody.Signing{} }
 
 func (s saver) TryWrite(ctx context.Context, write custody.Request) (custody.Result, error) {
 	return s(ctx, write)
@@ -226,7 +230,8 @@ func TestAWriteKeepsItsAgeAcrossARestartAndAJumpOfTheWallClock(t *testing.T) {
 		o := open(t, folder)
 		queue(t, o, "before")
 		// A file of an earlier release has only the wall clock's time.
-		if err := o.createFile(1, encode(note("old"), handover{handedOver: moment{wall: setClock{}.Wall().Add(-time.Hour)}})); err != nil {
+		old := Entry{ID: 1, Write: note("old"), handover: handover{handedOver: moment{wall: setClock{}.Wall().Add(-time.Hour)}}}
+		if err := o.createFile(&queued{Entry: old, state: waiting}, old.Write.Body); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(5 * time.Minute)
@@ -270,7 +275,8 @@ func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
 		synctest.Wait()
 		_, _, err := o.Write(t.Context(), deletion("deleted"), saver(nil))
 		synctest.Wait()
-		if err := errors.Join(err, o.Remove(o.List()[0].ID)); err != nil {
+		_, discardErr := o.Discard(o.List()[0].ID, saver(nil))
+		if err := errors.Join(err, discardErr); err != nil {
 			t.Fatal(err)
 		}
 		close(neighbour)

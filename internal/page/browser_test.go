@@ -20,6 +20,9 @@ import (
 // patience only keeps a broken test from hanging.
 const patience = 2 * time.Minute
 
+// plainHost is a name for loopback that the browser does not take for a secure one.
+const plainHost = "device.test"
+
 const phoneWidth, phoneHeight = 360, 740
 
 func must[T any](value T, err error) T {
@@ -31,8 +34,9 @@ func must[T any](value T, err error) T {
 
 // browser is a phone's, in a person's hands: it finds things by the words on the screen.
 type browser struct {
-	t   *testing.T
-	ctx context.Context
+	t        *testing.T
+	ctx      context.Context
+	closeTab func()
 }
 
 func needLong(t *testing.T) {
@@ -41,10 +45,18 @@ func needLong(t *testing.T) {
 }
 
 func openBrowser(t *testing.T, url string) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true))
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("host-resolver-rules", "MAP "+plainHost+" 127.0.0.1"))
 	ctx, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(func() { closeTab(); stopBrowser() })
+	t.Cleanup(stopBrowser)
+	return browser{t: t, ctx: ctx}.openTab(url)
+}
+
+// openTab opens another tab of the same browser. Closing the first would end the browser.
+func (b browser) openTab(url string) browser {
+	t := b.t
+	ctx, closeTab := chromedp.NewContext(b.ctx)
+	t.Cleanup(closeTab)
 	if err := chromedp.Do(ctx, chromedp.EmulateViewport(phoneWidth, phoneHeight)); err != nil {
 		t.Fatal(err)
 	}
@@ -63,7 +75,7 @@ func openBrowser(t *testing.T, url string) browser {
 			}
 		}
 	}()
-	b := browser{t, ctx}
+	b = browser{t, ctx, closeTab}
 	b.do("open "+url, chromedp.Navigate(url))
 	return b
 }
@@ -135,6 +147,11 @@ func (b browser) seePressed(label string) {
 }
 
 func (b browser) reload() { b.do("reload", chromedp.Reload()) }
+
+// stopRefreshing keeps the screen as it is between two refreshes.
+func (b browser) stopRefreshing() {
+	b.await(`Object.defineProperty(document, "hidden", {value: true})`)
+}
 
 func (b browser) back() { b.await("(history.back(), true)") }
 

@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"testing"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/crewtest"
@@ -35,6 +36,15 @@ func (m member) put(name, body string, options client.WriteOptions) {
 
 func (m member) get(name string) client.Version {
 	return must(m.Get(m.t.Context(), client.Me, name, client.ReadOptions{}))
+}
+
+func (m member) awaitOutbox(holds func([]client.QueuedWrite) bool) {
+	m.t.Helper()
+	for giveUp := time.Now().Add(patience); !holds(must(m.Outbox(m.t.Context()))); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			m.t.Fatal("the outbox never came to that")
+		}
+	}
 }
 
 func (b browser) write(name, text string) {

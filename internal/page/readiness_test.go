@@ -2,12 +2,17 @@ package page_test
 
 import (
 	"bytes"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/item"
 )
 
 func TestAnUrgentItemStaysOnEveryViewUntilItIsRead(t *testing.T) {
@@ -53,6 +58,7 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	ada.Stop()
 	ada.Learn("cy", "block7/plan", cy.get("block7/plan").Version, len(plan))
 	ada.Start()
+	must(ada.NameCrew(t.Context(), "ada", "bo"))
 
 	b, mate := ada.open("ready?prefix=block9/"), bo.open("device")
 	b.see("No such item is known")
@@ -61,16 +67,16 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	b.fill("#prefix", "block7/")
 	b.look("ready-choices")
 	b.tap("Change block")
-	b.seeInOrder("Not ready: 1 item missing", "1 of 2 items in the group", "Missing", "block7/plan", "Out of reach")
+	b.seeInOrder("Not ready: 1 item missing", "1 of 2 items with the crew", "Missing", "block7/plan", "Out of reach")
 	b.look("not-ready")
 	mate.see("your group")
 	b.tap("We are going there next")
-	b.see("The group is asked")
+	b.see("The crew is asked")
 
 	mate.tap("Ready")
 	mate.see("Going next", "Everything under block7/", "asked by ada")
 	cy.MoveTo(0)
-	b.see("Ready to go", "2 of 2 items in the group")
+	b.see("Ready to go", "2 of 2 items with the crew")
 	b.look("ready")
 	mate.tap("We are not going")
 	b.see("We are going there next")
@@ -80,8 +86,9 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	b.seeNo("Ready to go")
 }
 
-func TestKeepingByAreaAndOwnerAndForTheGroup(t *testing.T) {
+func TestKeepingByAreaAndOwnerAndForTheCrew(t *testing.T) {
 	ada, bo := newPair(t)
+	must(ada.NameCrew(t.Context(), "ada", "bo"))
 	bo.put("near", "x", at(0, 50))
 	bo.put("far", "x", at(0, 600))
 	ada.put("own", "x", at(0, 60))
@@ -98,14 +105,106 @@ func TestKeepingByAreaAndOwnerAndForTheGroup(t *testing.T) {
 	mate.see("your group")
 	b.tap("1\u00a0km")
 	b.see("Everything by bo within 1\u00a0km")
-	b.tap("Keep for the group")
+	b.tap("Keep for the crew")
 	mate.tap("Ready")
-	mate.seeInOrder("Kept", "Everything by bo within 1\u00a0km", "For the group, asked by ada", "2 of 2 items in the group")
+	mate.seeInOrder("Kept", "Everything by bo within 1\u00a0km", "For the crew, asked by ada", "2 of 2 items with the crew")
 	mate.seeNo("For this device")
 	b.await("(scrollTo(0, 1e4), true)")
 	b.look("plans")
 	mate.tap("Stop keeping")
-	b.see("Keep for the group", "For this device")
+	b.see("Keep for the crew", "For this device")
+}
+
+func TestOnlyThoseWhoAreGoingCount(t *testing.T) {
+	add := newCrew(t)
+	base, depot := add("base", 0), add("depot", 0)
+	base.put("maps/plan", strings.Repeat("p", 20_000), client.WriteOptions{})
+	// So small a budget has no room for the plan, which otherwise would soon be fetched.
+	ada := add("ada", 0)
+	ada.Stop()
+	ada.BudgetBytes = 10_000
+	ada.Start()
+	depot.MoveTo(1)
+
+	b := ada.open("ready?prefix=maps/")
+	b.see("Not ready: 1 item missing", "Only this device counts", "On a device nearby")
+	b.look("nobody-named")
+	b.tap("Say who is going")
+	b.tap("base")
+	b.seePressed("base")
+	b.look("naming")
+	b.tap("These 2 are going")
+	b.see("Ready to go", "Counted: ada, base", "Stay with your crew")
+	b.look("named")
+	base.open("ready?prefix=maps/").see("Change who is going (2)", "Counted: ada, base")
+
+	base.MoveTo(2)
+	b.see("Not ready", "Not answering, so not counted: base")
+	b.look("silent")
+	base.MoveTo(0)
+	b.see("Ready to go")
+	b.tap("Change who is going")
+	b.tap("base")
+	b.tap("I am going alone")
+	b.see("Not ready", "Counted: ada.")
+	b.tap("Change who is going")
+	b.tap("End this crew")
+	b.see("Only this device counts", "Say who is going")
+}
+
+func TestADeviceIsOfferedForTheCrewOnlyByItsName(t *testing.T) {
+	ada, _ := newPair(t)
+	var named atomic.Bool
+	b := openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if r.URL.Path != "/v1/status" || named.Load() {
+			device.ServeHTTP(w, r)
+			return
+		}
+		// As status is between a neighbour's first frame and the first that has its name.
+		status := httptest.NewRecorder()
+		device.ServeHTTP(status, r)
+		w.Header().Set("Cairn-Incident", status.Header().Get("Cairn-Incident"))
+		w.Write(bytes.ReplaceAll(status.Body.Bytes(), []byte(`"bo"`), fmt.Appendf(nil, `"#%08x"`, uint32(item.IDOf("bo")))))
+	})+"/#/ready")
+	b.tap("Say who is going")
+	b.see("Who is going with")
+	b.seeNo("#")
+	named.Store(true)
+	b.tap("bo")
+	b.seeNo("Waiting for the name")
+	b.tap("These 2 are going")
+	b.see("Change who is going (2)")
+}
+
+func TestAnAreaHasTheLayersThatCoverItAndCountsWhatHasNoPlace(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.put("victims", "two people", at(0, 50))
+	ada.put("roster", "Eva, Jon", client.WriteOptions{})
+	b := ada.open("ready?near=53.54,9.98")
+	b.see("Ready to go", "1 of 1 item here", "1 item has no place, and is not counted")
+
+	ada.put("flood", floodOutline, client.WriteOptions{})
+	bo.put("rota", "", client.WriteOptions{})
+	b.see("2 of 2 items here", "2 items have no place")
+	b.look("unplaced")
+	b.tap("Items")
+	b.tap("Near")
+	b.seeInOrder("2 items have no place", "flood", "around here", "victims")
+	b.tap("Map")
+	b.seeInOrder("1 item around this spot", "flood", "2 items have no place")
+	b.look("covered")
+}
+
+func TestASelectionThatMatchesNothingIsNeverASuccess(t *testing.T) {
+	ada, _ := newPair(t)
+	ada.put("hazards/gas", "keep out", client.WriteOptions{})
+	b := ada.open("ready?prefix=hazzards/")
+	b.see("No such item is known")
+	b.seeNo("We are going there next")
+	b.tap("Keep any that appear")
+	b.seeInOrder("No such item is known", "Kept", "hazzards/", "No such item is known yet")
+	b.seeNo("0 of 0")
+	b.look("nothing")
 }
 
 func TestTheDeviceSaysWhenOthersWereLastHeardOf(t *testing.T) {
@@ -125,7 +224,7 @@ func TestTheDeviceSaysWhenOthersWereLastHeardOf(t *testing.T) {
 func TestALostDevicesItemsAreFlagged(t *testing.T) {
 	ada, bo := newPair(t)
 	ada.put("victims", "two people", client.WriteOptions{})
-	bo.put("victims/@ada/evacuated", "", client.WriteOptions{})
+	bo.followUpByAge("evacuated", "")
 	bo.put("route", "by the canal", client.WriteOptions{})
 	b := ada.open("items")
 	b.see("route")

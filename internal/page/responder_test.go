@@ -2,6 +2,7 @@ package page_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -120,7 +121,7 @@ func TestSearchingFollowingUpAndKeeping(t *testing.T) {
 	b.await(`document.querySelectorAll("li").length === 1`)
 	b.tap("block7/victims")
 	b.see("two people, cellar", "Owner", "Written", "Checked")
-	b.seeNoVersionNumber()
+	b.seeInOrder("Version", fmt.Sprint(bo.get("block7/victims").Version))
 	b.seeNo("Delete")
 	b.tap("Add a follow-up")
 	b.tap("evacuated")
@@ -155,6 +156,7 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 		t.Fatal(err)
 	}
 	must(cy.Import(t.Context(), &file))
+	first := ada.get("map").Version
 	ada.put("map", "second draft", client.WriteOptions{})
 
 	// A visitor brings the news of the second draft, but not its bytes.
@@ -169,7 +171,8 @@ func TestAnUnreachableItemOffersItsOlderVersionAndArrivesByItself(t *testing.T) 
 	b.seeNo("first draft")
 	b.look("unreachable")
 	b.tap("Show the older version")
-	b.see("Outdated", "first draft")
+	b.see("Outdated", "first draft", fmt.Sprint(first))
+	b.seeNo(fmt.Sprint(ada.get("map").Version))
 	b.look("older")
 	bo.MoveTo(1)
 	b.see("second draft")

@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -62,53 +63,6 @@ func TestAPhotoIsShrunkToFitAndHasACaption(t *testing.T) {
 	b.see("Saved on two devices", "south wall")
 	if string(ada.get("photo").Body) != string(photo.Body) {
 		t.Error("a new caption changed the photo")
-	}
-}
-
-func TestARestoredDraftHasItsPhotoAndItsChoiceOfPlace(t *testing.T) {
-	ada, _ := newPair(t)
-	b := ada.open("write")
-	b.fill("#name", "photo")
-	b.choosePhoto()
-	b.tap("No place")
-	b.reload()
-	b.seePhoto()
-	b.seePressed("No place")
-	b.tap("Save")
-	b.see("Saved on two devices")
-	if got := ada.get("photo"); got.Place != nil || got.Type != "image/jpeg" || len(got.Body) < 10_000 {
-		t.Errorf("saved %d bytes of %s at %v", len(got.Body), got.Type, got.Place)
-	}
-}
-
-func TestADraftWhosePhotoDidNotFitInTheBrowserIsNotSavedWithoutIt(t *testing.T) {
-	ada, _ := newPair(t)
-	b := ada.open("write")
-	b.await(`(() => { try { for (let i = 0; ; i++) sessionStorage.setItem(i, "x".repeat(50000)) } catch { sessionStorage.removeItem(0); return true } })()`)
-	b.fill("#name", "photo")
-	b.choosePhoto()
-	b.reload()
-	b.see("Choose it again")
-	b.tap("Save")
-	b.see("Not saved", "not attached")
-}
-
-func TestADraftStaysAboutWhereItWasTyped(t *testing.T) {
-	ada, _ := newPair(t)
-	b := ada.open("device")
-	b.see("53.54000")
-	b.tap("Write")
-	b.fill("#name", "hazard")
-	b.tap("Device")
-	ada.StandAt(0, 300)
-	b.see("53.5426")
-	b.tap("Write")
-	b.seePressed("300\u00a0m\u00a0S")
-	b.look("draft")
-	b.tap("Save")
-	b.see("Saved on two devices")
-	if place := ada.get("hazard").Place; place == nil || place.Lat != 53.54 {
-		t.Errorf("saved at %v", place)
 	}
 }
 
@@ -205,4 +159,22 @@ func TestANameThatIsTooLongIsRefusedInPlainWords(t *testing.T) {
 	b.write(strings.Repeat("n", 260), "text")
 	b.see("Not saved", "The name is too long by up to 5 letters.")
 	b.seeValue("#text", "text")
+}
+
+func TestEnterInTheNameMovesOnAndSavesNothing(t *testing.T) {
+	ada, _ := newPair(t)
+	b := ada.open("write")
+	for _, name := range []string{"victims", "victims/@ada/searched"} {
+		b.fill("#name", path.Base(name)+"\r")
+		b.await(`document.activeElement.id === "text"`)
+		b.do("type on", chromedp.KeyEvent("two people"))
+		b.tap("Save")
+		b.see("Saved on two devices")
+		if got := string(ada.get(name).Body); got != "two people" {
+			t.Errorf("%s is %q", name, got)
+		}
+		if name == "victims" {
+			b.tap("Add a follow-up")
+		}
+	}
 }

@@ -10,37 +10,50 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// maxWithdrawn bounds the withdrawals that are remembered for members who missed them.
-const maxWithdrawn = 256
+const (
+	// maxFollowed is every keep and forecast that the members of the largest crew can give while apart.
+	maxFollowed = maxKeeps + 2*maxShared*MaxCrew
+	// maxWithdrawn bounds the withdrawals that are remembered for members who missed them.
+	maxWithdrawn = 256
+)
 
-// Book holds the plans that a device follows. It is not safe for concurrent use.
+// Config joins a book to the rest of a device.
+type Config struct {
+	Device  string
+	Rand    *rand.Rand
+	Hears   func(item.DeviceID) bool // it is a neighbour
+	Catalog func(Selection) []Entry
+}
+
+// Book holds a device's crew, and the plans that it follows. It is not safe for concurrent use.
 type Book struct {
-	plans     []followed
-	withdrawn []ID // the oldest first
+	Config
+	plans     []Plan
+	withdrawn []ID  // the oldest first
+	room      int64 // for this device's portion; negative until it has had one
 	changed   bool
+	roster
 	sharing
+	rollCall
 }
 
-type followed struct {
-	Plan
-	backedAt time.Duration // when it was last the group's
-}
-
-// New returns the named device's empty book.
-func New(device string, random *rand.Rand) *Book {
-	return &Book{sharing: sharing{device: device, rand: random, reports: map[item.DeviceID]report{}}}
-}
-
-// Plans returns the plans by kind and selection.
-func (b *Book) Plans() []Plan {
-	plans := make([]Plan, len(b.plans))
-	for at, f := range b.plans {
-		plans[at] = f.Plan
+// New returns an empty book.
+func New(c Config) *Book {
+	return &Book{
+		Config: c, room: -roomUnit, roster: roster{toldAt: wire.LongAgo}, rollCall: newRollCall(),
+		sharing: sharing{speakAt: wire.Never, spokeAt: wire.LongAgo, listedAt: wire.LongAgo},
 	}
-	slices.SortStableFunc(plans, func(a, b Plan) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Prefix, b.Prefix), cmp.Compare(a.Owner, b.Owner))
+}
+
+// Plans returns the plans by kind and selection. Of those that members gave in the same words, it returns one.
+func (b *Book) Plans() []Plan {
+	plans := slices.Clone(b.plans)
+	slices.SortFunc(plans, func(a, b Plan) int {
+		return cmp.Or(
+			cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Prefix, b.Prefix), cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.WithinM, b.WithinM),
+			cmp.Compare(a.Near.Lat, b.Near.Lat), cmp.Compare(a.Near.Lon, b.Near.Lon), cmp.Compare(b.Until, a.Until), cmp.Compare(a.ID, b.ID))
 	})
-	return plans
+	return slices.CompactFunc(plans, Plan.alike)
 }
 
 // Empty reports whether there is no plan.
@@ -56,67 +69,98 @@ func (b *Book) Covers(owner, name string, place item.Place) (kept, expected bool
 	return kept, expected
 }
 
-// Changed reports whether plans have come or gone since it was last called.
+// Changed reports whether the crew or the plans have changed since it was last called.
 func (b *Book) Changed() (changed bool) {
 	changed, b.changed = b.changed, false
 	return changed
 }
 
-// Give adds a plan of this device's, and reports false if there are too many keeps.
-// A keep that is there already stays as it is, and a forecast gets its new end.
+// Tick ends the forecasts that have run out. Call it once a second.
+func (b *Book) Tick(now time.Duration) {
+	b.drop(func(p Plan) bool { return p.ended(now) })
+	b.calls = slices.DeleteFunc(b.calls, func(c *call) bool { return now > c.wantedAt+reportLasts })
+}
+
+// Give adds a plan of this device's, and reports false if there are too many keeps. A keep that is there
+// already stays as it is. A forecast gets its new end, or else makes room by withdrawing the one that ends soonest.
 func (b *Book) Give(now time.Duration, kind Kind, s Selection, lasts time.Duration) (Plan, bool) {
-	p := Plan{Selection: s.Canonical(), ID: ID(b.rand.Uint32()), Kind: kind, Author: b.device}
-	for _, old := range b.Plans() {
-		if old.Kind != kind || old.Selection != p.Selection {
-			continue
-		}
-		if kind != Forecast {
-			return old, true
-		}
-		b.Withdraw(old.ID)
+	p := Plan{Selection: s.Canonical(), ID: ID(b.Rand.Uint32()), Kind: kind, Author: b.Device}
+	others := slices.DeleteFunc(b.Plans(), func(other Plan) bool { return other.Kind != kind })
+	at, full := slices.IndexFunc(others, p.alike), len(others) >= kind.Limit()
+	switch {
+	case kind != Forecast && at >= 0:
+		return others[at], true
+	case kind != Forecast && full:
+		return Plan{}, false
+	case at >= 0:
+		b.Withdraw(now, others[at].ID)
+	case full:
+		b.Withdraw(now, slices.MinFunc(others, func(a, b Plan) int { return cmp.Compare(a.Until, b.Until) }).ID)
 	}
 	if kind == Forecast {
 		p.Until = now + min(lasts, MaxForecast)
 	}
-	if !b.follow(now, p) {
+	if !b.follow(p) {
 		return Plan{}, false
 	}
 	if kind != Keep {
-		b.toTell = addID(b.toTell, p.ID)
+		b.toTell, b.speakAt = addID(b.toTell, p.ID), now
 	}
 	return p, true
 }
 
-// follow makes room for a forecast by withdrawing the one that ends soonest.
-func (b *Book) follow(now time.Duration, p Plan) bool {
-	alike := slices.DeleteFunc(b.Plans(), func(other Plan) bool { return other.Kind != p.Kind })
-	if len(alike) >= p.Kind.Limit() {
-		if p.Kind != Forecast {
-			return false
-		}
-		b.Withdraw(slices.MinFunc(alike, func(a, b Plan) int { return cmp.Or(cmp.Compare(a.Until, b.Until), cmp.Compare(a.ID, b.ID)) }).ID)
+// follow heeds no kind's limit. Members that are apart can each give up to it, and all must end with the same plans.
+func (b *Book) follow(p Plan) bool {
+	if len(b.plans) >= maxFollowed {
+		return false
 	}
-	b.plans, b.changed = append(b.plans, followed{p, now}), true
+	b.plans, b.changed = append(b.plans, p), true
 	return true
 }
 
-// Withdraw ends a plan for good, on every device that follows it, and reports whether this one did.
-func (b *Book) Withdraw(id ID) (found bool) {
+// Withdraw ends a plan, and any in the same words, for good and for the whole crew. It reports whether there was one.
+func (b *Book) Withdraw(now time.Duration, id ID) (found bool) {
 	p := b.find(id)
-	if p != nil && p.Kind != Keep {
-		b.remember(id)
-		b.toTell = addID(b.toTell, id)
+	if p == nil {
+		return false
 	}
-	b.drop(func(f followed) bool { return f.ID == id })
-	return p != nil
+	alike := p.alike
+	for _, other := range b.plans {
+		if alike(other) && other.Kind != Keep {
+			b.remember(other.ID)
+			b.toTell, b.speakAt = addID(b.toTell, other.ID), now
+		}
+	}
+	b.drop(alike)
+	return true
+}
+
+// carryInto makes the shared plans a new crew's own, so that ending one does not end it for a crew that has split off.
+// Members that shared a plan give it the same new ID, and so do those that knew of its withdrawal.
+func (b *Book) carryInto(crew ID) {
+	renumber := func(id ID) ID { return ID(item.Rendezvous(item.Key(id), item.DeviceID(crew)) >> 32) }
+	for at := range b.plans {
+		if p := &b.plans[at]; p.Kind != Keep {
+			p.ID = renumber(p.ID)
+		}
+	}
+	for at, id := range b.withdrawn {
+		b.withdrawn[at] = renumber(id)
+	}
+	b.toAsk, b.toTell = nil, nil
+}
+
+func (b *Book) dropShared() {
+	b.drop(func(p Plan) bool { return p.Kind != Keep })
+	b.withdrawn, b.toAsk, b.toTell = nil, nil, nil
 }
 
 func (b *Book) remember(withdrawn ID) {
-	b.withdrawn = addID(b.withdrawn, withdrawn)
+	b.withdrawn, b.changed = addID(b.withdrawn, withdrawn), true
 	b.withdrawn = b.withdrawn[max(len(b.withdrawn)-maxWithdrawn, 0):]
 }
 
-func (b *Book) drop(goes func(followed) bool) {
+func (b *Book) drop(goes func(Plan) bool) {
 	before := len(b.plans)
 	b.plans = slices.DeleteFunc(b.plans, goes)
 	b.changed = b.changed || len(b.plans) < before
@@ -125,7 +169,7 @@ func (b *Book) drop(goes func(followed) bool) {
 func (b *Book) find(id ID) *Plan {
 	for at := range b.plans {
 		if b.plans[at].ID == id {
-			return &b.plans[at].Plan
+			return &b.plans[at]
 		}
 	}
 	return nil
@@ -138,31 +182,40 @@ func addID(ids []ID, id ID) []ID {
 	return append(ids, id)
 }
 
-// Save returns the book as it is kept on disk.
-func (b *Book) Save(now time.Duration) []byte {
+func withoutID(ids []ID, id ID) []ID {
+	return slices.DeleteFunc(ids, func(other ID) bool { return other == id })
+}
+
+// Saved is a book as it is kept on disk.
+type Saved struct{ Plans, Crew []byte }
+
+// Save returns what Restore takes.
+func (b *Book) Save(now time.Duration) Saved {
 	var w wire.Writer
 	w.Int(int64(now))
 	w.Uint(uint64(len(b.withdrawn)))
 	for _, id := range b.withdrawn {
 		w.Fixed(uint64(id), 4)
 	}
-	for _, f := range b.plans {
-		f.write(&w, now)
+	for _, p := range b.plans {
+		p.write(&w, now)
 	}
-	return w
+	return Saved{w, b.saveRoster(now)}
 }
 
-// Restore puts the book back to what Save returned.
-func (b *Book) Restore(now time.Duration, saved []byte) {
-	r := wire.NewReader(saved)
+// Restore puts the book back to what Save returned, and forgets what it had still to say.
+func (b *Book) Restore(now time.Duration, saved Saved) {
+	*b = *New(b.Config)
+	b.restoreRoster(now, saved.Crew)
+	r := wire.NewReader(saved.Plans)
 	savedAt := min(time.Duration(r.Int()), now)
-	b.plans, b.withdrawn, b.changed = nil, nil, true
 	for range r.Uint(maxWithdrawn) {
 		b.remember(ID(r.Fixed(4)))
 	}
 	for r.More() {
 		if p := readPlan(&r, savedAt); r.OK() && !p.ended(now) {
-			b.follow(now, p)
+			b.follow(p)
 		}
 	}
+	b.changed = true
 }

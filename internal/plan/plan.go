@@ -1,7 +1,6 @@
-// Package plan keeps what people have told a device to prepare for, and shares it within the group.
+// Package plan keeps who is going with a device and what they have asked it to prepare for, and shares both within that crew.
 //
-// Groups have no identity that lasts, so a plan belongs to whichever group has its author, or
-// a majority that follows it. A late joiner thus takes it up, and one who strays does not spread it.
+// The radio's groups come and go, and at staging take in base and every crew. So only people say who a crew is.
 package plan
 
 import (
@@ -17,17 +16,19 @@ type Kind byte
 
 // The kinds of plan.
 const (
-	Keep      Kind = iota // this device holds the items
-	GroupKeep             // every member does
-	Forecast              // the group is about to read them
+	Keep     Kind = iota // this device holds the items
+	CrewKeep             // every member does
+	Forecast             // the crew is about to read them
 )
 
-// Limit returns how many plans of the kind a device follows at once.
+const maxKeeps, maxShared = 64, 16
+
+// Limit returns how many plans of the kind can be given.
 func (k Kind) Limit() int {
 	if k == Keep {
-		return 64
+		return maxKeeps
 	}
-	return 16
+	return maxShared
 }
 
 // MaxForecast is the longest that a forecast lasts.
@@ -50,33 +51,45 @@ type Plan struct {
 
 func (p *Plan) ended(now time.Duration) bool { return p.Kind == Forecast && now >= p.Until }
 
+func (p Plan) alike(other Plan) bool { return p.Kind == other.Kind && p.Selection == other.Selection }
+
 // write gives a forecast's end as the time left, rounded down so that passing it on never prolongs it.
 func (p *Plan) write(w *wire.Writer, now time.Duration) {
 	w.Fixed(uint64(p.ID), 4)
 	w.Byte(byte(p.Kind))
 	w.String(p.Author)
-	w.String(p.Prefix)
-	w.String(p.Owner)
-	if w.Fixed(math.Float64bits(p.WithinM), 8); p.Near.Known {
-		w.Int(int64(p.Near.Lat))
-		w.Int(int64(p.Near.Lon))
-	}
-	if p.Kind == Forecast {
+	if writeSelection(w, p.Selection); p.Kind == Forecast {
 		w.Uint(uint64(max(p.Until-now, 0) / time.Millisecond))
 	}
 }
 
 func readPlan(r *wire.Reader, now time.Duration) (p Plan) {
 	p.ID, p.Kind, p.Author = ID(r.Fixed(4)), Kind(r.Byte()), r.String(item.MaxOwnerBytes)
-	p.Prefix, p.Owner = r.String(nfcGrowth*item.MaxNameBytes), r.String(nfcGrowth*item.MaxOwnerBytes)
-	if p.WithinM = math.Float64frombits(r.Fixed(8)); p.WithinM != 0 {
-		p.Near = item.Place{Lat: int32(r.Int()), Lon: int32(r.Int()), Known: true}
-	}
-	if p.Kind == Forecast {
+	if p.Selection = readSelection(r); p.Kind == Forecast {
 		p.Until = now + time.Duration(r.Uint(uint64(MaxForecast/time.Millisecond)))*time.Millisecond
 	}
-	if p.Kind > Forecast || item.CheckOwner(p.Author) != nil || !(p.WithinM >= 0) || p.Selection != p.Canonical() {
+	if p.Kind > Forecast || item.CheckOwner(p.Author) != nil {
 		r.Fail()
 	}
 	return p
+}
+
+func writeSelection(w *wire.Writer, s Selection) {
+	w.String(s.Prefix)
+	w.String(s.Owner)
+	if w.Fixed(math.Float64bits(s.WithinM), 8); s.Near.Known {
+		w.Int(int64(s.Near.Lat))
+		w.Int(int64(s.Near.Lon))
+	}
+}
+
+func readSelection(r *wire.Reader) (s Selection) {
+	s.Prefix, s.Owner = r.String(nfcGrowth*item.MaxNameBytes), r.String(nfcGrowth*item.MaxOwnerBytes)
+	if s.WithinM = math.Float64frombits(r.Fixed(8)); s.WithinM != 0 {
+		s.Near = item.Place{Lat: int32(r.Int()), Lon: int32(r.Int()), Known: true}
+	}
+	if !(s.WithinM >= 0) || s != s.Canonical() {
+		r.Fail()
+	}
+	return s
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"strings"
 
 	"example.com/cairn/internal/item"
@@ -13,7 +12,7 @@ const MaxWithinM = 40_000_000
 // Selection picks items by name, owner and place. Its zero value picks all.
 type Selection struct {
 	Prefix, Owner string
-	Near          item.Place // if known, only items about places within WithinM of it
+	Near          item.Place // if known, only items whose place or extent comes within WithinM of it
 	WithinM       float64    // positive
 }
 
@@ -32,5 +31,5 @@ func (s Selection) Covers(owner, name string, place item.Place) bool {
 		(!s.Near.Known || place.Known && s.Distance(place) <= s.WithinM)
 }
 
-// Distance returns how many metres a place lies from Near.
-func (s Selection) Distance(place item.Place) float64 { return math.Hypot(place.From(s.Near)) }
+// Distance returns how many metres a place, or the nearest part of its extent, lies from Near.
+func (s Selection) Distance(place item.Place) float64 { return place.MetresFrom(s.Near) }

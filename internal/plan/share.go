@@ -1,8 +1,7 @@
 package plan
 
 import (
-	"maps"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
@@ -11,188 +10,241 @@ import (
 )
 
 const (
-	// reportEvery is how often, at most, a device lists the group's plans that it follows.
+	// reportEvery is how often, at most, a member says unasked that it is one.
 	reportEvery = 5 * time.Second
-	// reportLasts spans several lost reports.
-	reportLasts = time.Minute
-	// strayFor is how long a device follows a plan that is not its group's. Groups split and rejoin within it.
-	strayFor = 10 * time.Minute
-	// maxListed is how many plans a report or a list of things to do may name.
-	maxListed = 64
+	// reportLasts spans a lost report, at the slowest pace of beacons.
+	reportLasts = 30 * time.Second
+	// listEvery bounds the air that a member costs who cannot hear the answers.
+	listEvery = 2 * time.Second
+	// Replies are spread over a slot for each member, so that few collide and the first spares the others theirs.
+	replySlot, leastReplySlots = 10 * time.Millisecond, 4
+	replyGap                   = 250 * time.Millisecond
+	// maxQueued bounds each list of things to say. What is left out is asked for again.
+	maxQueued = 128
+	roomUnit  = 16 << 10
 )
 
-// What an entry of a message says. All but the last are followed by an ID.
+// A message starts with its sender's crew, a digest of that crew's plans, and its room for forecasts. Entries follow.
 const (
-	sayFollow byte = iota
-	sayGave        // follows it, and is its author
+	// These are followed by a crew's ID, or the naming, and concern anybody who hears them.
+	sayLeft byte = iota
+	sayEnded
+	sayNaming
+	// The rest count only within a crew. These are followed by a plan's ID, or the plan.
+	sayFollow
 	sayAsk
 	sayWithdrawn
 	sayPlan
+	// These make up a roll call.
+	sayRoll
+	sayCall
+	sayHolds
 )
 
-// sharing is what a book knows of the members' books, and has still to say to them.
+// sharing is what a book has still to say.
 type sharing struct {
-	device    string
-	rand      *rand.Rand
-	members   []item.DeviceID // this device included
-	reports   map[item.DeviceID]report
-	reportDue time.Duration
-	toAsk     []ID
-	toTell    []ID // plans and withdrawals
-	// Answers wait for the next tick, whose phase differs between devices. So the first to be heard spares the others theirs.
-	toAnswer []ID
+	speakAt, spokeAt, listedAt time.Duration
+	greet                      bool // the start of a message is an answer in itself
+	tellCrew, list             bool
+	toDisown                   []ID // former crews
+	toAsk                      []ID
+	toTell                     []ID // plans and withdrawals
 }
 
-// report lists the plans that a member follows.
-type report struct {
-	at  time.Duration
-	ids []ID
+func (b *Book) replySoon(now time.Duration) {
+	if b.speakAt == wire.Never {
+		b.speakAt = max(now, b.spokeAt+replyGap) + time.Duration(b.Rand.Int64N(int64(replySlot)*int64(leastReplySlots+len(b.mates))))
+	}
 }
 
-// Tick takes the group's members, and ends the plans that have run out or been left behind. Call it once a second.
-func (b *Book) Tick(now time.Duration, members []item.DeviceID) {
-	b.members = members
-	maps.DeleteFunc(b.reports, func(_ item.DeviceID, r report) bool { return now > r.at+reportLasts })
+func (b *Book) digest() (sum ID) {
 	for at := range b.plans {
-		if f := &b.plans[at]; f.Kind == Keep || b.isGroups(f.ID, b.isMember(item.IDOf(f.Author))) {
-			f.backedAt = now
+		if p := &b.plans[at]; p.Kind != Keep {
+			sum ^= p.ID
 		}
 	}
-	b.drop(func(f followed) bool { return f.ended(now) || now > f.backedAt+strayFor })
-	for _, id := range b.toAnswer {
-		b.toTell = addID(b.toTell, id)
-	}
-	b.toAnswer = nil
+	return sum
 }
 
-func (b *Book) isMember(id item.DeviceID) bool { return slices.Contains(b.members, id) }
-
-// isGroups reports whether a plan belongs to this device's group.
-func (b *Book) isGroups(id ID, authorIsMember bool) bool {
-	followers := 0
-	if b.find(id) != nil {
-		followers++
-	}
-	for _, member := range b.members {
-		if slices.Contains(b.reports[member].ids, id) {
-			followers++
-		}
-	}
-	return authorIsMember || 2*followers > len(b.members)
+// speech packs entries into messages that each stand alone.
+type speech struct {
+	wire.Writer
+	out         *wire.Outbox
+	head, whole int // where the first entry starts, and the last whole one ends
 }
 
-// Send says what is new at once. Reports and questions ride with a frame that is leaving anyway.
-func (b *Book) Send(now time.Duration, out *wire.Outbox) {
-	batch := wire.NewBatch(wire.Plans)
-	say := func(what byte, id ID) {
-		batch.Byte(what)
-		batch.Fixed(uint64(id), 4)
-		batch.End(out)
+// end closes the entry just written, and sends the earlier ones if it no longer fits with them.
+func (s *speech) end() {
+	if len(s.Writer) > wire.MaxMessageBytes {
+		s.out.Add(wire.Plans, s.Writer[:s.whole])
+		s.Writer = append(s.Writer[:s.head], s.Writer[s.whole:]...)
 	}
-	if out.Open() && now >= b.reportDue {
-		b.reportDue = now + reportEvery
-		for _, f := range b.plans {
-			switch {
-			case f.Kind == Keep:
-			case f.Author == b.device:
-				say(sayGave, f.ID)
-			default:
-				say(sayFollow, f.ID)
-			}
+	s.whole = len(s.Writer)
+}
+
+func (s *speech) say(what byte, id ID) {
+	s.Byte(what)
+	s.Fixed(uint64(id), 4)
+	s.end()
+}
+
+// Send says what is due, and returns when more will be. A report only rides with a frame that is leaving anyway.
+func (b *Book) Send(now time.Duration, out *wire.Outbox) time.Duration {
+	reporting := len(b.mates) > 0 && out.Open() && now >= b.spokeAt+reportEvery
+	if !reporting && now < b.speakAt {
+		return b.speakAt
+	}
+	s := speech{out: out}
+	s.Fixed(uint64(b.crew), 4)
+	s.Fixed(uint64(b.digest()), 4)
+	s.Uint(uint64(max(b.room/roomUnit+1, 0)))
+	s.head, s.whole = len(s.Writer), len(s.Writer)
+	if b.tellCrew || now >= b.toldAt+reportEvery && b.someUntold(now, reportLasts) {
+		s.Byte(sayNaming)
+		b.latest.write(&s.Writer, now)
+		s.end()
+		b.toldAt = now
+	}
+	for _, id := range b.toDisown {
+		if f, _ := b.findFormer(id); f.ended {
+			s.say(sayEnded, id)
+		} else {
+			s.say(sayLeft, id)
 		}
 	}
-	if out.Open() {
-		for _, id := range b.toAsk {
-			say(sayAsk, id)
-		}
-		b.toAsk = nil
+	if len(b.mates) > 0 {
+		b.sayPlans(now, &s)
+		b.sayRollCall(&s)
 	}
-	// Withdrawals go first, since they may make room for the plans.
-	for _, id := range b.toTell {
-		if slices.Contains(b.withdrawn, id) {
-			say(sayWithdrawn, id)
-		}
+	if reporting || b.greet || s.whole > s.head {
+		out.Add(wire.Plans, s.Writer)
+		b.spokeAt = now
+	}
+	b.sharing = sharing{speakAt: wire.Never, spokeAt: b.spokeAt, listedAt: b.listedAt}
+	return wire.Never
+}
+
+func (b *Book) sayPlans(now time.Duration, s *speech) {
+	for _, id := range b.toAsk {
+		s.say(sayAsk, id)
 	}
 	for _, id := range b.toTell {
 		if p := b.find(id); p != nil {
-			batch.Byte(sayPlan)
-			p.write(&batch.Writer, now)
-			batch.End(out)
+			s.Byte(sayPlan)
+			p.write(&s.Writer, now)
+			s.end()
+		} else if slices.Contains(b.withdrawn, id) {
+			s.say(sayWithdrawn, id)
 		}
 	}
-	b.toTell = nil
-	batch.Flush(out)
+	for _, p := range b.plans {
+		if b.list && p.Kind != Keep {
+			s.say(sayFollow, p.ID)
+			b.listedAt = now
+		}
+	}
 }
 
 // Hear takes a neighbour's message.
 func (b *Book) Hear(now time.Duration, from item.DeviceID, r *wire.Reader) {
-	var follows, gave []ID
+	crew, digest, room := ID(r.Fixed(4)), ID(r.Fixed(4)), int64(r.Uint(math.MaxInt64/roomUnit))
+	if !r.OK() {
+		return
+	}
+	if f, _ := b.findFormer(crew); f.ended {
+		b.toDisown = addID(b.toDisown, crew)
+		b.replySoon(now)
+	}
+	for r.More() && b.hearOfCrews(now, from, r) {
+	}
+	m := b.mate(from)
+	if m == nil || crew != b.crew {
+		return
+	}
+	b.changed = b.changed || !m.joined || m.left
+	m.joined, m.left, m.heardAt, m.room = true, false, now, (room-1)*roomUnit
+	listed := false
 	for r.More() {
 		what := r.Byte()
-		if what == sayPlan {
-			if p := readPlan(r, now); r.OK() {
-				b.hearPlan(now, p)
-			}
-			continue
-		}
-		switch id := ID(r.Fixed(4)); {
-		case !r.OK() || what > sayPlan || len(follows) > maxListed:
-			return
-		case what == sayGave:
-			follows, gave = append(follows, id), append(gave, id)
-		case what == sayFollow:
-			follows = append(follows, id)
-		case what == sayAsk && b.shares(id):
-			b.toAnswer = addID(b.toAnswer, id)
-		case what == sayWithdrawn:
-			b.hearWithdrawal(id)
-		}
+		b.hearFromMate(now, m, what, r)
+		listed = listed || what == sayFollow
 	}
-	if len(follows) > 0 {
-		b.hearReport(now, from, follows, gave)
+	if same := digest == b.digest(); same && listed {
+		b.list, b.listedAt = false, now
+	} else if !same && now >= b.listedAt+listEvery {
+		b.list = true
+		b.replySoon(now)
 	}
 }
 
-func (b *Book) shares(id ID) bool {
+// hearOfCrews takes the next entry if it concerns more than its sender's crew, as the first ones do.
+func (b *Book) hearOfCrews(now time.Duration, from item.DeviceID, r *wire.Reader) (taken bool) {
+	before := *r
+	switch what := r.Byte(); what {
+	case sayNaming:
+		if n := readNaming(r, now); r.OK() {
+			b.hearNaming(now, n)
+		}
+	case sayLeft:
+		b.hearLeft(from, ID(r.Fixed(4)))
+	case sayEnded:
+		b.hearEnded(ID(r.Fixed(4)))
+	default:
+		*r = before
+		return false
+	}
+	return true
+}
+
+func (b *Book) hearFromMate(now time.Duration, m *mate, what byte, r *wire.Reader) {
+	switch what {
+	case sayPlan:
+		if p := readPlan(r, now); r.OK() {
+			b.hearPlan(now, p)
+		}
+	case sayFollow, sayAsk, sayWithdrawn:
+		if id := ID(r.Fixed(4)); r.OK() {
+			b.hearOfPlan(now, what, id)
+		}
+	case sayRoll, sayCall:
+		b.hearCall(now, what, r)
+	case sayHolds:
+		b.hearHolds(now, m, r)
+	default:
+		r.Fail()
+	}
+}
+
+func (b *Book) hearOfPlan(now time.Duration, what byte, id ID) {
 	p := b.find(id)
-	return p != nil && p.Kind != Keep
-}
-
-func (b *Book) hearReport(now time.Duration, from item.DeviceID, follows, gave []ID) {
-	member := b.isMember(from)
-	if member {
-		b.reports[from] = report{now, follows}
-	}
-	for _, id := range follows {
-		switch {
-		case slices.Contains(b.withdrawn, id):
-			b.toAnswer = addID(b.toAnswer, id)
-		case member && b.find(id) == nil && len(b.toAsk) < maxListed && b.isGroups(id, slices.Contains(gave, id)):
-			b.toAsk = addID(b.toAsk, id)
+	switch withdrawn := slices.Contains(b.withdrawn, id); {
+	case p != nil && p.Kind == Keep:
+	case what == sayWithdrawn:
+		if b.settle(id); !withdrawn {
+			b.remember(id)
+			b.drop(func(p Plan) bool { return p.ID == id })
 		}
+	case withdrawn, what == sayAsk && p != nil:
+		b.queue(now, &b.toTell, id)
+	case what == sayFollow && p == nil:
+		b.queue(now, &b.toAsk, id)
 	}
 }
 
 func (b *Book) hearPlan(now time.Duration, p Plan) {
 	if slices.Contains(b.withdrawn, p.ID) {
-		b.toAnswer = addID(b.toAnswer, p.ID)
-		return
-	}
-	b.settle(p.ID)
-	if p.Kind != Keep && !p.ended(now) && b.find(p.ID) == nil && b.isGroups(p.ID, b.isMember(item.IDOf(p.Author))) {
-		b.follow(now, p)
+		b.queue(now, &b.toTell, p.ID)
+	} else if b.settle(p.ID); p.Kind != Keep && !p.ended(now) && b.find(p.ID) == nil {
+		b.follow(p)
 	}
 }
 
-func (b *Book) hearWithdrawal(id ID) {
-	if b.settle(id); b.shares(id) {
-		b.remember(id)
-		b.drop(func(f followed) bool { return f.ID == id })
+func (b *Book) queue(now time.Duration, ids *[]ID, id ID) {
+	if len(*ids) < maxQueued {
+		*ids = addID(*ids, id)
+		b.replySoon(now)
 	}
 }
 
-// settle forgets what was to be said of a plan, since a neighbour has just said it.
-func (b *Book) settle(id ID) {
-	is := func(other ID) bool { return other == id }
-	b.toAsk, b.toAnswer = slices.DeleteFunc(b.toAsk, is), slices.DeleteFunc(b.toAnswer, is)
-}
+// settle forgets what was to be said of a plan, since a member has just said it.
+func (b *Book) settle(id ID) { b.toAsk, b.toTell = withoutID(b.toAsk, id), withoutID(b.toTell, id) }

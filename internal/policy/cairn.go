@@ -47,8 +47,8 @@ func (c cairn) rate(i store.Index) float32 {
 	if c.Now < e.SavedAt+newFor {
 		appeal *= 4
 	}
-	if e.Place.Known && c.Place.Known {
-		east, north := e.Place.From(c.Place)
+	if place := c.Catalog.Place(i); place.Known && c.Place.Known {
+		east, north := place.From(c.Place)
 		appeal *= 1 + 3/float32(1+(east*east+north*north)/(nearM*nearM))
 	}
 	return max(rate, unreadRate*appeal)

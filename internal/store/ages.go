@@ -17,28 +17,80 @@ const (
 	// Measured is the Guess of an age that only running clocks have counted.
 	Measured Guess = 0
 	// blindGuess stands for a start at which the wall clock told nothing.
-	blindGuess = Guess(longestOff / time.Millisecond)
+	blindGuess = Guess(longestAge / time.Millisecond)
+	// stoodGuess stands for one at which it may have stood still. It is more than any time off that is believed.
+	stoodGuess = blindGuess / 2
 
 	guessedNote = "guessed"
+	unsureNote  = "unsure-until"
+	bootNote    = "boot"
 )
 
 // GuessFor returns the Guess of a time that a wall clock gave. It is never Measured.
 func GuessFor(d time.Duration) Guess { return Guess(max(d.Milliseconds(), 1)) }
 
+// BlindGuess returns the Guess of an age that is only a lower bound. The random number keeps it apart from others, which are short by other amounts.
+func BlindGuess(random uint32) Guess { return blindGuess + Guess(random) }
+
+// AtLeast reports whether an age is only a lower bound, since it leaves out a time that no clock could tell.
+func (g Guess) AtLeast() bool { return g >= stoodGuess }
+
 // Guess returns how far the age of an item's version rests on wall clocks.
 func (c *catalog) Guess(i Index) Guess { return c.guessed - c.Entry(i).measuredAt }
 
 // SetGuess corrects the Guess of a version, which Learn and Raise take to be Measured.
-func (c *catalog) SetGuess(i Index, g Guess) {
-	c.Entry(i).measuredAt = c.guessed - g
-	c.markUnlogged(i)
+func (s *Store) SetGuess(i Index, g Guess) {
+	s.Entry(i).measuredAt = s.guessed - g
+	s.markUnlogged(i)
+	if g.AtLeast() {
+		s.unsureUntil(s.Entry(i).SavedAt)
+	}
 }
 
-// DistrustTimeOff says that the wall clock may have stood still before this Open, so that
-// the ages from before lose to those of any device whose clock runs while it is off.
-func (s *Store) DistrustTimeOff() {
-	s.guessed += blindGuess / 2
-	s.setNumberNote(guessedNote, int64(s.guessed))
+// AgeAtLeast reports whether the age of a version that was saved at this time is only a lower bound.
+// Only the catalog's version has a Guess, so any other is in doubt if it is as old as one that ever was.
+func (s *Store) AgeAtLeast(i Index, v item.Version, savedAt time.Duration) bool {
+	if v == s.Entry(i).Version {
+		return s.Guess(i).AtLeast()
+	}
+	return savedAt <= s.timeNote(unsureNote)
+}
+
+func (s *Store) unsureUntil(at time.Duration) {
+	// A body's time is cut to milliseconds, towards 0.
+	s.setNumberNote(unsureNote, int64(max(s.timeNote(unsureNote), at+time.Millisecond)))
+}
+
+// unsureOfAll covers the versions that a start has found, and no later one.
+func (s *Store) unsureOfAll() {
+	latest := wire.LongAgo
+	for i := range Index(s.count) {
+		if e := s.Entry(i); e.Version > 0 {
+			latest = max(latest, e.SavedAt)
+		}
+	}
+	for n := range s.slots {
+		if body := &s.slots[n]; body.file != "" {
+			latest = max(latest, body.SavedAt)
+		}
+	}
+	if latest > wire.LongAgo {
+		s.unsureUntil(latest)
+	}
+}
+
+// NoteBoot takes the name of the machine's present boot, if it has one, and whether its wall clock stops while it is off.
+// If that clock may have stood still, the ages from before are lower bounds, and lose to those of a device whose clock ran.
+func (s *Store) NoteBoot(boot string, clockStops bool) {
+	sameBoot := boot != "" && string(s.Note(bootNote)) == boot
+	if boot != "" {
+		s.SetNote(bootNote, []byte(boot))
+	}
+	if clockStops && !sameBoot || s.clock.wall.Year() < firstYear {
+		s.guessed += stoodGuess
+		s.setNumberNote(guessedNote, int64(s.guessed))
+		s.unsureOfAll()
+	}
 }
 
 // Redate moves the times at which the chosen items were saved, and gives them another Guess. A body
@@ -49,7 +101,7 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 		is[i] = chosen(i)
 	}
 	if by != 0 {
-		s.shiftTimes(func(i Index, v item.Version) bool { return is[i] && v <= s.Entry(i).Version }, by)
+		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool { return is[i] && v <= s.Entry(i).Version }, by)
 	}
 	for i := range Index(s.count) {
 		if is[i] {
@@ -58,33 +110,39 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	}
 }
 
-func (s *Store) shiftTimes(chosen func(Index, item.Version) bool, by time.Duration) {
+func (s *Store) shiftTimes(chosen func(Index, item.Version, time.Duration) bool, by time.Duration) {
 	for i := range Index(s.count) {
-		if chosen(i, s.Entry(i).Version) {
-			s.Entry(i).SavedAt += by
+		if e := s.Entry(i); chosen(i, e.Version, e.SavedAt) {
+			e.SavedAt += by
+			s.markUnlogged(i)
 		}
 	}
 	for n := range s.slots {
-		if body := &s.slots[n]; body.file != "" && chosen(body.Index, body.Version) {
+		if body := &s.slots[n]; body.file != "" && chosen(body.Index, body.Version, body.SavedAt) {
 			s.retime(body, body.SavedAt+by)
 		}
 	}
 }
 
 // resumeAges adds a start's guess to every age, without a change to any entry.
-func (s *Store) resumeAges(start Guess) {
-	noted := wire.NewReader(s.Note(guessedNote))
-	s.guessed = Guess(noted.Int())
+func (s *Store) resumeAges(start timeOff) {
+	s.guessed = Guess(s.numberNote(guessedNote, 0))
 	for i := range Index(s.count) {
 		s.guessed = max(s.guessed, s.Entry(i).measuredAt) // in case damage took the note
 	}
-	s.guessed += start
+	if back := start.wayBack; back > 0 {
+		s.shiftTimes(s.AgeAtLeast, back)
+		s.unsureUntil(s.timeNote(unsureNote) + back)
+	}
+	s.guessed += start.guess
 	s.setNumberNote(guessedNote, int64(s.guessed))
-	s.rewindClock()
+	if s.rewindClock(); start.guess.AtLeast() {
+		s.unsureOfAll()
+	}
 	for i := range Index(s.count) {
 		// Such an age is wrong, and by an amount of its own: earlier builds counted each start in 1970 as decades.
-		if e := s.Entry(i); e.Version > 0 && (e.SavedAt < s.epoch-longestOff || e.SavedAt > s.epoch+longestOff) {
-			e.SavedAt = s.epoch - year
+		if e := s.Entry(i); e.Version > 0 && (e.SavedAt < s.epoch-longestAge || e.SavedAt > s.epoch+longestAge) {
+			e.SavedAt = s.epoch
 			s.SetGuess(i, 2*blindGuess+Guess(uint32(e.Key)))
 		}
 	}

@@ -79,13 +79,89 @@ func TestAClockThatMayHaveStoodStillLosesToOneThatRan(t *testing.T) {
 		s := open(t, d)
 		i := learnNote(s, "note")
 		s.Close()
-		if s = must(Open(d, self, noon.Add(off), 1)); stops {
-			s.DistrustTimeOff()
-		}
+		s = must(Open(d, self, noon.Add(off), 1))
+		s.NoteBoot("", stops)
 		s.Close()
 		return must(Open(d, self, noon.Add(off), 1)).Guess(i)
 	}
 	if stood, ran := guessAfter(time.Second, true), guessAfter(30*24*time.Hour, false); stood <= ran {
 		t.Errorf("the guesses are %d and %d", stood, ran)
+	}
+}
+
+func TestALowerBoundIsMarkedAndNeverTooLong(t *testing.T) {
+	const off = time.Hour // each time
+	type start struct {
+		wrongBy    time.Duration
+		boot       string
+		clockStops bool
+	}
+	for name, c := range map[string]struct {
+		starts  []start
+		atLeast bool
+	}{
+		"a true clock":                      {[]start{{}, {}}, false},
+		"1970":                              {[]start{{wrongBy: -60 * year}}, true},
+		"1970, and then set":                {[]start{{wrongBy: -60 * year}, {}}, true},
+		"a day slow, and then set":          {[]start{{wrongBy: -24 * time.Hour}, {}}, true},
+		"a year slow, and set in two steps": {[]start{{wrongBy: -year}, {wrongBy: -year / 2}, {}}, true},
+		"seven years fast":                  {[]start{{wrongBy: 7 * year}}, true},
+		"a board without a clock reboots":   {[]start{{-off, "second", true}}, true},
+		"only its program starts again":     {[]start{{0, "first", true}}, false},
+	} {
+		d := newDisk(1)
+		s := open(t, d)
+		s.NoteBoot("first", false)
+		i, wall, age := learnNote(s, "note"), noon, time.Minute
+		for _, start := range c.starts {
+			s.Close()
+			wall, age = wall.Add(off), age+off
+			s = must(Open(d, self, wall.Add(start.wrongBy), 1))
+			s.NoteBoot(start.boot, start.clockStops)
+		}
+		savedAt := s.Entry(i).SavedAt
+		// Where a clock comes back, the first time off comes back with it.
+		if got := s.Epoch() - savedAt; s.AgeAtLeast(i, 1, savedAt) != c.atLeast || got > age || !c.atLeast && got != age {
+			t.Errorf("%s: an age of %v is given as %v, with the guess %d", name, age, got, s.Guess(i))
+		}
+		s.Raise(i, 2, 0, s.Epoch()+time.Second)
+		if s.AgeAtLeast(i, 1, savedAt) != c.atLeast || s.AgeAtLeast(i, 2, s.Entry(i).SavedAt) {
+			t.Errorf("%s: the mark has not stayed with the older version alone", name)
+		}
+	}
+}
+
+func TestALowerBoundCountsTheTimeOffByAClockThatStaysWrong(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	i := learnNote(s, "note")
+	for _, wall := range []time.Time{time.Unix(0, 0), time.Unix(60, 0)} {
+		s.Close()
+		s = must(Open(d, self, wall, 1))
+	}
+	if age := s.Epoch() - s.Entry(i).SavedAt; age != 2*time.Minute || !s.Guess(i).AtLeast() {
+		t.Errorf("the age is %v, with the guess %d", age, s.Guess(i))
+	}
+}
+
+func TestAVersionThatComesAfterABootIsNotMarked(t *testing.T) {
+	d := newDisk(1)
+	s := open(t, d)
+	i := learnNote(s, "note")
+	s.Close()
+	s = must(Open(d, self, noon, 1))
+	if s.NoteBoot("second", true); s.AgeAtLeast(i, 2, s.Epoch()-time.Second) {
+		t.Error("a write that was handed over just before the start has lost its age")
+	}
+}
+
+func TestAClockThatWasNeverSetTellsNoTimeOff(t *testing.T) {
+	d := newDisk(1)
+	s := must(Open(d, self, time.Unix(20, 0), 1))
+	i := learnNote(s, "note")
+	s.Close()
+	s = must(Open(d, self, time.Unix(30, 0), 1)) // the next day's boot took longer
+	if s.NoteBoot("second", false); !s.Guess(i).AtLeast() {
+		t.Errorf("the guess is %d", s.Guess(i))
 	}
 }

@@ -24,6 +24,7 @@ type Batch struct {
 	scrub    slot     // a body to read back
 
 	// Run brings these up to date.
+	unsynced   *disk.Names
 	log        logFile
 	settled    bool
 	looseNames bool
@@ -44,7 +45,9 @@ var probeBytes [item.MaxBodyBytes]byte
 
 // Run does the work. It touches nothing but the batch and the folder, so it may
 // run on another thread while the store is in use.
-func (b *Batch) Run(folder disk.FS) {
+func (b *Batch) Run(folder disk.FS) { b.run(b.unsynced.Watch(folder)) }
+
+func (b *Batch) run(folder disk.FS) {
 	if b.err = b.prepare(folder); b.again {
 		return
 	}
@@ -56,14 +59,14 @@ func (b *Batch) Run(folder disk.FS) {
 		_ = b.remove(folder, tempName) // the next write replaces it otherwise
 	}
 	if b.scrub.file != "" {
-		b.scrubbed, b.scrubErr = folder.ReadFile(b.scrub.file)
+		b.scrubbed, b.scrubErr = folder.Reread(b.scrub.file)
 	}
 	b.space = folder.Space()
 }
 
 // prepare makes the folder what the store takes it for, after a kill or a failure.
 func (b *Batch) prepare(folder disk.FS) error {
-	if !b.settled && b.flush {
+	if !b.settled && (b.flush || len(b.litter) > 0) { // litter may be the only durable version until then
 		if err := b.settle(folder); err != nil || b.again {
 			return err
 		}
@@ -80,7 +83,7 @@ func (b *Batch) prepare(folder disk.FS) error {
 		}
 	}
 	b.tidied = true
-	if b.logWork != nil && !b.logWork.whole && errors.Is(folder.Append(logName, nil), fs.ErrNotExist) {
+	if b.logWork != nil && !b.logWork.whole && disk.IsGone(folder.Append(logName, nil)) {
 		b.log.mustRewrite, b.log.vanished, b.again = true, true, true
 	}
 	return nil
@@ -88,17 +91,18 @@ func (b *Batch) prepare(folder disk.FS) error {
 
 // settle makes durable what a killed process left. On a read-only disk that is as durable as it will ever be.
 func (b *Batch) settle(folder disk.FS) error {
-	if b.log.mustRewrite {
-		return nil // which settles it too
-	}
-	if err := folder.Sync(logName); err != nil && !disk.IsReadOnly(err) {
-		b.log.mustRewrite, b.again = true, true
+	if !b.log.mustRewrite { // else the rewrite settles it
+		if err := folder.Sync(logName); err != nil && !disk.IsReadOnly(err) {
+			b.log.mustRewrite, b.again = true, true
+			return nil
+		}
+	} else if len(b.litter) == 0 {
 		return nil
 	}
 	if err := b.syncDir(folder); err != nil && !disk.IsReadOnly(err) {
 		return err
 	}
-	b.settled = true
+	b.settled = !b.log.mustRewrite
 	return nil
 }
 

@@ -28,14 +28,16 @@ type Index int32
 
 // Entry is what the catalog knows of an item.
 type Entry struct {
-	Key     item.Key
-	Version item.Version  // the highest known; 0 while only the name is
-	SavedAt time.Duration // device time at which Version was saved
-	Size    int32
-	OwnerID item.DeviceID
-	Place   item.Place
-	Deleted bool
+	Key      item.Key
+	Version  item.Version  // the highest known; 0 while only the name is
+	SavedAt  time.Duration // device time at which Version was saved
+	Size     int32
+	OwnerID  item.DeviceID
+	lat, lon int32
+	Deleted  bool
 
+	placed    bool
+	extended  bool // the catalog has an extent for it
 	unlogged  bool // changed since the log was last written
 	logging   bool // is in a batch on its way to the log
 	unlinked  bool // has lost a servable body whose file is not yet gone for good
@@ -61,14 +63,15 @@ type catalog struct {
 	owners   stringTable
 	ownerIDs []item.DeviceID
 	types    stringTable
-	proofs   map[Index][]byte // encoded commits
+	proofs   map[Index][]byte      // encoded commits
+	extents  map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
 	unlogged []Index
 	refusal  error
 	guessed  Guess // at all starts together
 }
 
 func newCatalog() catalog {
-	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}}
+	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}, extents: map[Index]item.Extent{}}
 	c.types.intern(nil)
 	return c
 }
@@ -100,6 +103,29 @@ func (c *catalog) OwnerNamed(id item.DeviceID) string {
 
 // Type returns the item's content type.
 func (c *catalog) Type(i Index) string { return c.types.strings[c.Entry(i).kind] }
+
+// Place returns the item's place, with its extent.
+func (c *catalog) Place(i Index) item.Place {
+	e := c.Entry(i)
+	place := item.Place{Lat: e.lat, Lon: e.lon, Known: e.placed}
+	if e.extended {
+		place.Extent = c.extents[i]
+	}
+	return place
+}
+
+func (c *catalog) setPlace(i Index, place item.Place) (changed bool) {
+	if place == c.Place(i) {
+		return false
+	}
+	e := c.Entry(i)
+	if e.lat, e.lon, e.placed, e.extended = place.Lat, place.Lon, place.Known, place.Extent.Known(); e.extended {
+		c.extents[i] = place.Extent
+	} else {
+		delete(c.extents, i)
+	}
+	return true
+}
 
 // Tombstone returns the signed deletion if the item's version is one, else nil.
 func (c *catalog) Tombstone(i Index) *item.Sealed {
@@ -157,7 +183,7 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	}
 	before := *e
 	c.raise(i, r.version, r.size, r.savedAt)
-	e.Place = r.place
+	moved := c.setPlace(i, r.place)
 	e.kind, _ = c.types.intern(r.kind)
 	if len(r.proof) > 0 && !e.Deleted {
 		c.proofs[i] = append([]byte(nil), r.proof...)
@@ -165,7 +191,7 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	if r.deleted {
 		e.Deleted, e.Size = true, 0
 	}
-	return i, !known || *e != before, nil
+	return i, !known || moved || *e != before, nil
 }
 
 // Raise is Learn for a known item, without its text or a proof. It reports whether the

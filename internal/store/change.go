@@ -39,7 +39,7 @@ func (c *change) withdraws() bool {
 }
 
 // recasts reports whether a file takes another role.
-func (c *change) recasts() bool { return c.from != "" && c.was[0].Role != c.is.Role }
+func (c *change) recasts() bool { return c.from != "" && c.was[0].Role.filed() != c.is.Role.filed() }
 
 // backlog is what the disk has yet to do.
 type backlog struct {
@@ -98,14 +98,17 @@ func (s *Store) lastChange(i Index) *change {
 // OnDisk returns a body as the disk has it before it follows the queued changes. One that is being removed no longer counts.
 func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 	id := bodyID{i, version}
-	for _, c := range s.queue {
-		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && !c.removes() {
-			return c.was[at].Body, true
-		} else if at >= 0 || c.is.id() == id {
+	body, there := s.Body(i, version)
+	for _, c := range slices.Backward(s.queue) {
+		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && c.removes() {
 			return Body{}, false
+		} else if at >= 0 {
+			body, there = c.was[at].Body, true
+		} else if c.is.id() == id {
+			body, there = Body{}, false
 		}
 	}
-	return s.Body(i, version)
+	return body, there
 }
 
 func (s *Store) markUnlinked(i Index) {

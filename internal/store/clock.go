@@ -18,11 +18,14 @@ const (
 
 	year = 365 * 24 * time.Hour
 	// A longer time switched off means that the wall clock was unset, as on a board that starts in 1970.
-	longestOff = 10 * year
+	longestOff = 5 * year
+	longestAge = 2 * longestOff
+	// A wall clock that shows an earlier year than this has not been set, so it has not run either.
+	firstYear = 2020
 	// Beyond latestEpoch device time starts again from 0, long before a sum of times could overflow.
 	latestEpoch = 50 * year
 
-	setBackNote = "clock-set-back"
+	leadNote = "clock-lead" // the wall clock's, before it was set back
 )
 
 // checkpoint ties device time to the wall clock.
@@ -31,33 +34,33 @@ type checkpoint struct {
 	wall time.Time
 }
 
+// lead is how far the wall clock is ahead of device time, in milliseconds.
+func (c checkpoint) lead() int64 { return c.wall.UnixMilli() - c.now.Milliseconds() }
+
+// timeOff is what a start makes of the time for which the device was switched off.
+type timeOff struct {
+	guess Guess // to add to that of every age
+	// wayBack is the part of it that may only be a clock's return from having been set back. A lower bound must not count it.
+	wayBack time.Duration
+}
+
 // Epoch returns device time at Open: that of the last checkpoint, plus the time
 // since by the wall clock, if that can be true. It is 0 in a new folder. After
 // decades it returns to 0, so a time that was kept in a note may lie beyond it.
 func (s *Store) Epoch() time.Duration { return s.epoch }
 
-// SetBackAt returns the Epoch of the latest Open at which the wall clock could not
-// tell the time since the last checkpoint, or wire.LongAgo. Ages from before then are too short.
-func (s *Store) SetBackAt() time.Duration {
-	r := wire.NewReader(s.Note(setBackNote))
-	if at := r.Int(); r.OK() {
-		return time.Duration(at)
-	}
-	return wire.LongAgo
-}
-
-// resumeClock returns what the time spent switched off adds to the Guess of every age.
-func (s *Store) resumeClock(last checkpoint, wall time.Time) Guess {
-	off := wall.Sub(last.wall)
-	guess := GuessFor(off)
-	if off < -clockJump || off > longestOff {
-		// Its low digits keep it apart from other devices' blind guesses, which are wrong by other amounts.
-		off, guess = 0, blindGuess+Guess(uint32(wall.UnixMilli())^s.header.diskID)
-		s.setNumberNote(setBackNote, int64(last.now))
+func (s *Store) resumeClock(last checkpoint, wall time.Time) (t timeOff) {
+	off, lead := wall.Sub(last.wall), s.numberNote(leadNote, last.lead())
+	if t.guess = GuessFor(off); off < -clockJump || off >= longestOff {
+		off, t.guess = 0, BlindGuess(uint32(wall.UnixMilli())^s.header.diskID)
+		s.setNumberNote(leadNote, max(lead, last.lead()))
+	} else if back := min(lead-last.lead(), off.Milliseconds()); back > 0 && 2*back >= lead-last.lead() { // a far shorter time is just time
+		t.wayBack = time.Duration(back) * time.Millisecond
+		s.setNumberNote(leadNote, lead-back)
 	}
 	s.checkpoint, s.epoch = last, last.now+max(0, off)
 	s.clock = checkpoint{s.epoch, wall}
-	return guess
+	return t
 }
 
 // rewindClock moves device time back to 0 if wrong clocks have driven it far ahead. Ages stay the same.
@@ -65,11 +68,14 @@ func (s *Store) rewindClock() {
 	if s.epoch >= 0 && s.epoch <= latestEpoch {
 		return
 	}
-	s.shiftTimes(func(Index, item.Version) bool { return true }, -s.epoch)
+	s.shiftTimes(func(Index, item.Version, time.Duration) bool { return true }, -s.epoch)
 	for n := range s.slots {
 		s.slots[n].Since = 0
 	}
-	s.SetNote(setBackNote, nil)
+	s.SetNote(leadNote, nil)
+	if until := s.timeNote(unsureNote); until != wire.LongAgo {
+		s.setNumberNote(unsureNote, int64(until-s.epoch))
+	}
 	s.epoch, s.clock.now, s.inspectedAt, s.flushes.due, s.log.mustRewrite = 0, 0, 0, 0, true
 }
 
@@ -81,4 +87,16 @@ func (s *Store) setNumberNote(key string, number int64) {
 	var w wire.Writer
 	w.Int(number)
 	s.SetNote(key, w)
+}
+
+func (s *Store) numberNote(key string, otherwise int64) int64 {
+	r := wire.NewReader(s.Note(key))
+	if number := r.Int(); r.OK() {
+		return number
+	}
+	return otherwise
+}
+
+func (s *Store) timeNote(key string) time.Duration {
+	return time.Duration(s.numberNote(key, int64(wire.LongAgo)))
 }

@@ -20,12 +20,17 @@ import (
 // the power one disk operation later each time. Odd seeds also meet a full disk
 // and failing syncs. Each is also played with a driver, whose batches lag behind
 // the script and run between its steps.
-func TestCrashAtEveryOperation(t *testing.T) {
+func TestCrashAtEveryOperation(t *testing.T) { crashAtEveryOperation(t, false) }
+
+// The same, on a disk whose failed syncs of the folder give up on names that a second sync then does not save.
+func TestCrashAfterAFailedSyncOfTheFolder(t *testing.T) { crashAtEveryOperation(t, true) }
+
+func crashAtEveryOperation(t *testing.T, dropsNames bool) {
 	seeds := uint64(30)
 	if longtest.Wanted() {
 		seeds = 600
 	}
-	toPlay := []uint64{187, 2266, 3620} // each of these once found a bug
+	toPlay := []uint64{80, 153, 187, 297, 355, 2266, 3620} // each of these once found a bug
 	for seed := range seeds {
 		toPlay = append(toPlay, seed)
 	}
@@ -34,11 +39,10 @@ func TestCrashAtEveryOperation(t *testing.T) {
 		t.Run(fmt.Sprint(seed, driven), func(t *testing.T) {
 			t.Parallel()
 			for ops, finished := 0, false; !finished; ops++ {
-				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1, driven: driven}
+				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1 || dropsNames, dropsNames: dropsNames, driven: driven}
 				p.disk.CrashAfter(ops)
 				finished = survives(p.run)
-				p.disk.SetFull(false)
-				p.disk.FailSyncs(false)
+				p.mendDisk()
 				p.disk.Crash()
 				p.disk.CrashAfter(ops % 7) // and once more during the recovery
 				survives(func() { open(t, p.disk) })
@@ -72,6 +76,8 @@ type play struct {
 	now    time.Duration
 	driven bool
 	waits  []wait
+
+	dropsNames bool
 
 	items      [3]promises
 	note, kept byte // the note's last value, and the last known to be durable
@@ -173,10 +179,15 @@ func (p *play) keepPromises() {
 	})
 }
 
-// expectFolderToFollow checks that a sound disk ends with the files of the shelf, and no others.
-func (p *play) expectFolderToFollow() {
+func (p *play) mendDisk() {
 	p.disk.SetFull(false)
 	p.disk.FailSyncs(false)
+	p.disk.DropNames(false)
+}
+
+// expectFolderToFollow checks that a sound disk ends with the files of the shelf, and no others.
+func (p *play) expectFolderToFollow() {
+	p.mendDisk()
 	if err := p.store.Close(); err != nil {
 		p.t.Errorf("closing: %v", err)
 	}
@@ -218,6 +229,8 @@ func (p *play) step(n int) {
 		p.now += flushEvery
 		p.store.Tick(p.now, noon.Add(p.now))
 		_ = rewriteLog(p.store)
+	case p.dropsNames:
+		p.disk.DropNames(p.rng.IntN(2) == 0)
 	case p.faulty:
 		fault := p.rng.IntN(4)
 		p.disk.SetFull(fault == 0)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -155,7 +156,7 @@ func TestForeignFoldersAreRefusedUntouched(t *testing.T) {
 		"another device, no format":     {id: other, lose: []string{formatName}, want: ErrForeign},
 		"another incident":              {id: stranger, want: ErrForeign},
 		"another incident, only bodies": {id: stranger, lose: []string{formatName, logName}, want: ErrForeign},
-		"newer format":                  {id: self, format: "cairn data format 3\nanything", want: ErrNewerFormat},
+		"newer format":                  {id: self, format: "cairn data format 99\nanything", want: ErrNewerFormat},
 	} {
 		d := newDisk(1)
 		fill(t, d)
@@ -195,4 +196,58 @@ func FuzzLog(f *testing.F) {
 			t.Fatalf("%d items were written back as %d", s.Len(), again.Len())
 		}
 	})
+}
+
+func TestDamageUnderTheSystemsCacheIsFoundInEveryKeptRole(t *testing.T) {
+	for _, role := range []Role{Pinned, Pending, Displaced} {
+		d := newDisk(1)
+		s := open(t, d)
+		b := put(t, s, version(0, 1), role)
+		name := fileOf(t, d, version(0, 1))
+		d.Rot(name)
+		wantRole(t, s, version(0, 1), role)
+		s.Tick(inspectEvery, noon.Add(inspectEvery))
+		if _, held := s.Body(b.Index, 1); held {
+			t.Errorf("a rotten %s body is still counted on", role)
+		}
+		wantProblem(t, s, name+damagedSuffix)
+	}
+}
+
+// badSector cannot read a file beyond its first half, until it has been replaced.
+type badSector struct {
+	disk.FS
+	name string
+}
+
+func (f *badSector) ReadFile(name string) ([]byte, error) {
+	data, err := f.FS.ReadFile(name)
+	if name == f.name {
+		return data[:len(data)/2], syscall.EIO
+	}
+	return data, err
+}
+
+func (f *badSector) Rename(from, to string) error {
+	if to == f.name {
+		f.name = ""
+	}
+	return f.FS.Rename(from, to)
+}
+
+func TestABadSectorOfTheLogOrFormatCostsNoBody(t *testing.T) {
+	for _, name := range []string{logName, formatName} {
+		d := newDisk(1)
+		was, before := fill(t, d), must(d.ReadFile(logName))
+		s := open(t, &badSector{d, name})
+		wantFilled(t, s)
+		wantProblem(t, s, name)
+		d.Crash()
+		if kept, _ := d.ReadFile(logName + damagedSuffix); name == logName && !bytes.Equal(kept, before) {
+			t.Error("the log was not kept")
+		}
+		if s = open(t, d); s.DiskID() != was.DiskID() || len(s.Problems()) > 0 {
+			t.Errorf("%s: the disk is %d and was %d, with problems %q", name, s.DiskID(), was.DiskID(), s.Problems())
+		}
+	}
 }

@@ -48,12 +48,12 @@ func (s *Store) bodyName(key item.Key, b *Body) string {
 	for _, number := range [...]int64{int64(b.Version), int64(b.Bytes), s.header.created.UnixMilli() + b.SavedAt.Milliseconds()} {
 		name = strconv.AppendInt(append(name, '_'), number, 10)
 	}
-	return string(append(append(name, '.'), b.Role.String()...))
+	return string(append(append(name, '.'), b.Role.filed().String()...))
 }
 
 func parseBodyName(name string) (BodyFile, bool) {
 	stem, suffix, _ := strings.Cut(name, ".")
-	role, fields := slices.Index(roleNames[:], suffix), strings.Split(stem, "_")
+	role, fields := slices.Index(roleNames[:Displaced+1], suffix), strings.Split(stem, "_")
 	if role < 0 || len(fields) != 4 {
 		return BodyFile{}, false
 	}
@@ -77,15 +77,8 @@ const tempName = "writing.tmp"
 
 // writeAtomically leaves name either as it was or with all of data. The change
 // is durable after the next SyncDir.
-func writeAtomically(fs disk.FS, name string, data []byte) error {
-	err := writeAndSync(fs, tempName, data)
-	if err == nil {
-		err = fs.Rename(tempName, name)
-	}
-	if err != nil {
-		return errors.Join(err, remove(fs, tempName))
-	}
-	return nil
+func writeAtomically(folder disk.FS, name string, data []byte) error {
+	return disk.Replace(folder, tempName, name, data)
 }
 
 func writeAndSync(folder disk.FS, name string, data []byte) error {
@@ -95,12 +88,15 @@ func writeAndSync(folder disk.FS, name string, data []byte) error {
 	return folder.Sync(name)
 }
 
-func readIfPresent(folder disk.FS, name string) ([]byte, error) {
-	data, err := folder.ReadFile(name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// salvage returns as much of a file as the medium gives. It is nil only if there is no such file.
+func salvage(folder disk.FS, name string) (data []byte, whole bool, err error) {
+	switch data, err = folder.ReadFile(name); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, true, nil
+	case disk.IsGone(err):
+		return append([]byte{}, data...), false, nil
 	}
-	return data, err
+	return data, true, err
 }
 
 func isBody(file disk.File) bool {

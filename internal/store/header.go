@@ -12,8 +12,8 @@ import (
 
 const (
 	formatName = "format"
-	// Format 2 adds kinds of log record and of commit, which a program that reads only 1 would take for damage.
-	formatVersion = 2
+	// Each format adds kinds of log record and of commit, which a program for the one before would take for damage.
+	formatVersion = 3
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )

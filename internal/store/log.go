@@ -23,6 +23,7 @@ type logFile struct {
 	raggedTail     bool // a failed or torn append may lie beyond bytes
 	mustRewrite    bool
 	vanished       bool
+	unreadable     bool   // Open could not read it all, and it has yet to be kept aside
 	damaged        []byte // the bad log that Open found, until it is kept aside
 }
 
@@ -148,6 +149,13 @@ func (l *logFile) append(folder disk.FS, frames []byte) error {
 }
 
 func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
+	if b.log.unreadable {
+		// Another try may read more. A damaged inode cannot be renamed, but neither is it replaced.
+		if err := folder.Rename(logName, logName+damagedSuffix); err != nil && !disk.IsGone(err) {
+			return err
+		}
+		b.log.unreadable = false
+	}
 	if bad := b.log.damaged; bad != nil {
 		if err := writeAtomically(folder, damagedLogName(bad), bad); err != nil {
 			return err
@@ -171,7 +179,7 @@ func (b *Batch) replaceLog(folder disk.FS, log []byte) error {
 func (s *Store) finishLog(b *Batch) {
 	if s.log = b.log; s.log.vanished {
 		s.log.vanished = false
-		s.report("the log vanished, and was written again from memory")
+		s.report("the log vanished or was damaged, and was written again from memory")
 	}
 	w := b.logWork
 	if w == nil {

@@ -18,22 +18,23 @@ import (
 // it, unless the folder is new. random makes the DiskID of a new folder.
 func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) (*Store, error) {
 	wall = wall.Round(0)
+	names := disk.LoadNames(folder)
 	s := &Store{
-		fs: folder, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
+		fs: names.Watch(folder), unsynced: names, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
 		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
 	}
 	files, err := folder.List()
 	if err != nil {
 		return nil, err
 	}
-	format, err := readIfPresent(folder, formatName)
+	format, _, err := salvage(folder, formatName)
 	if err != nil {
 		return nil, err
 	}
 	if err := checkFormat(format); err != nil {
 		return nil, err
 	}
-	log, err := readIfPresent(folder, logName)
+	log, wholeLog, err := salvage(folder, logName)
 	if err != nil {
 		return nil, err
 	}
@@ -51,11 +52,13 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s.flushes.due = s.epoch + flushEvery - time.Duration(s.header.diskID)%flushEvery // devices that start together flush apart
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
-	s.judgeLog(log, &found, isNew)
-	if err := s.recoverBodies(files, found.bodies); err != nil {
+	s.reportUnreadable(files)
+	s.judgeLog(log, wholeLog, &found, isNew)
+	if err := s.recoverBodies(s.withoutGhosts(files, found.bodies), found.bodies); err != nil {
 		return nil, err
 	}
 	s.resumeAges(guess)
+	names.Changed(logName) // a killed process may have just replaced it
 	if err := s.repair(format); err != nil && isNew {
 		return nil, fmt.Errorf("starting the data folder: %w", err)
 	} else if disk.IsReadOnly(err) {
@@ -93,12 +96,27 @@ func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) 
 	return nil
 }
 
+func (s *Store) reportUnreadable(files []disk.File) {
+	var names []string
+	for _, file := range files {
+		if file.Size == disk.Unreadable {
+			names = append(names, file.Name)
+		}
+	}
+	if len(names) > 0 {
+		s.report("the file system is damaged, and needs fsck: it cannot open %d of the data folder's files, such as %q", len(names), names[len(names)-1])
+	}
+}
+
 // judgeLog tells a torn tail, which any crash may leave, from damage.
-func (s *Store) judgeLog(log []byte, found *replay, isNew bool) {
+func (s *Store) judgeLog(log []byte, whole bool, found *replay, isNew bool) {
 	s.log = logFile{bytes: found.end, raggedTail: found.end < len(log)}
-	s.log.mustRewrite = found.damagedBytes > 0 || found.header == nil
+	s.log.mustRewrite = found.damagedBytes > 0 || found.header == nil || !whole
 	switch {
 	case isNew || !s.log.mustRewrite:
+	case !whole:
+		s.log.unreadable = true
+		s.report("the disk could not read the log beyond %d bytes: later notes and partners are forgotten", len(log))
 	case len(log) == 0:
 		s.report("the log was missing: the catalog was rebuilt from the bodies, and notes and partners are forgotten")
 	default:
@@ -138,6 +156,7 @@ func (s *Store) takeAsFound() {
 	s.settled = true
 	s.forgetUnlinked()
 	for n := range s.slots {
-		s.slots[n].listed = true
+		body := &s.slots[n]
+		body.listed = body.file != "" && body.Version <= s.Entry(body.Index).Version
 	}
 }

@@ -41,7 +41,8 @@ func (s *Store) load(body *slot) (data []byte, err error) {
 		return data, nil
 	}
 	for _, name := range names {
-		if data, err = s.fs.ReadFile(name); !errors.Is(err, fs.ErrNotExist) {
+		// An earlier name has an empty file for a moment, while its removal is made again.
+		if data, err = s.fs.ReadFile(name); len(data) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}
@@ -101,11 +102,11 @@ func (s *Store) lose(b Body) {
 	s.markBodyUnlogged(b.id())
 }
 
-// nextToScrub returns the pinned bodies in turn, since nobody may read them for hours.
+// nextToScrub returns in turn the bodies that are more than copies, since nobody may read them for hours.
 func (s *Store) nextToScrub() slot {
 	for range s.slots {
 		s.scrubbed = (s.scrubbed + 1) % len(s.slots)
-		if b := &s.slots[s.scrubbed]; b.Role == Pinned && !s.Writing(b.Index) {
+		if b := &s.slots[s.scrubbed]; b.Role != Copy && !s.Writing(b.Index) {
 			return *b
 		}
 	}

@@ -36,26 +36,49 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Uint(uint64(e.Size))
 	w.Int(int64(e.SavedAt))
 	w.Bytes(c.proofs[i])
-	if e.Place.Known {
-		w.Byte(1)
-		w.Fixed(uint64(e.Place.Lat), 4)
-		w.Fixed(uint64(e.Place.Lon), 4)
-	} else {
-		w.Byte(0)
-	}
+	writePlace(w, c.Place(i))
 	f.age(e)
+}
+
+// What an entry's record has of a place.
+const (
+	noPlace = iota
+	pointOnly
+	pointAndExtent
+)
+
+func writePlace(w *wire.Writer, p item.Place) {
+	numbers := [...]int32{p.Lat, p.Lon, p.Extent.South, p.Extent.West, p.Extent.North, p.Extent.East}
+	form, count := byte(noPlace), 0
+	if p.Extent.Known() {
+		form, count = pointAndExtent, len(numbers)
+	} else if p.Known {
+		form, count = pointOnly, 2
+	}
+	w.Byte(form)
+	for _, number := range numbers[:count] {
+		w.Fixed(uint64(number), 4)
+	}
+}
+
+func readPlace(r *wire.Reader) (p item.Place) {
+	form, next := r.Byte(), func() int32 { return int32(r.Fixed(4)) }
+	if form != noPlace {
+		p = item.Place{Lat: next(), Lon: next(), Known: true}
+	}
+	if form == pointAndExtent {
+		p.Extent = item.Extent{South: next(), West: next(), North: next(), East: next()}
+	}
+	return p
 }
 
 func readRow(r *wire.Reader) row {
 	e := row{
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
 		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
-		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes),
+		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes), place: readPlace(r),
 	}
 	e.key = item.KeyOf(string(e.owner), string(e.name))
-	if r.Byte() != 0 {
-		e.place = item.Place{Lat: int32(r.Fixed(4)), Lon: int32(r.Fixed(4)), Known: true}
-	}
 	if len(e.proof) > 0 {
 		if c, _, err := item.ParseHead(e.proof); err != nil {
 			r.Fail()
@@ -83,7 +106,7 @@ func (f *frameWriter) body(key item.Key, b Body) {
 func readBody(r *wire.Reader) (item.Key, Body) {
 	return item.Key(r.Fixed(8)), Body{
 		Version: item.Version(r.Uint(uint64(item.MaxVersion))), Bytes: int(r.Uint(item.MaxSealedBytes)),
-		Role: Role(r.Uint(uint64(Displaced))), Partner: item.DeviceID(r.Uint(math.MaxUint32)),
+		Role: Role(r.Uint(uint64(Replaced))), Partner: item.DeviceID(r.Uint(math.MaxUint32)),
 		PartnerDisk: uint32(r.Uint(math.MaxUint32)), Since: time.Duration(r.Int()),
 	}
 }

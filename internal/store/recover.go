@@ -18,13 +18,21 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 	for _, file := range files {
 		if body, ok := parseBodyName(file.Name); ok && body.Bytes == file.Size {
 			bodies = append(bodies, body)
+		} else if ok && file.Size == 0 {
+			_ = s.fs.Remove(file.Name) // it has nothing to keep
 		} else if ok {
 			s.setAside(body.Name, body.Role)
 		}
 	}
-	// The first file of an item wins: the highest version, and a durable role over a copy.
+	// The first file of an item wins: the highest version, the role that the log has, and a durable role over a copy.
+	confirmed := func(file BodyFile) int {
+		if record, ok := logged[versionID{file.Key, file.Version}]; ok && record.Role.filed() == file.Role && file.Role != Copy {
+			return 1
+		}
+		return 0
+	}
 	slices.SortStableFunc(bodies, func(a, b BodyFile) int {
-		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(b.Role, a.Role))
+		return cmp.Or(cmp.Compare(b.Version, a.Version), confirmed(b)-confirmed(a), cmp.Compare(b.Role, a.Role))
 	})
 	for _, body := range bodies {
 		if err := s.recoverBody(body, logged); err != nil {
@@ -66,13 +74,17 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 		body.file = s.bodyName(file.Key, &body.Body)
 		s.misnamed = append(s.misnamed, renaming{body.id(), file.Name, body.file})
 	}
-	if record, ok := logged[id]; ok && record.Role == body.Role {
-		body.Partner, body.PartnerDisk, body.Since = record.Partner, record.PartnerDisk, record.Since
+	if record, ok := logged[id]; ok && record.Role.filed() == body.Role {
+		if record.Role == Displaced && record.Partner == s.id.DeviceID { // as format 2 had it
+			record.Role, record.Partner = Replaced, 0
+		}
+		body.Role, body.Partner, body.PartnerDisk, body.Since = record.Role, record.Partner, record.PartnerDisk, record.Since
 	} else if ok || body.Role != Copy {
 		s.markBodyUnlogged(body.id())
+		s.unsynced.Changed(file.Name)
 	}
 	delete(logged, id)
-	body.listed = !e.unlogged
+	body.listed = !e.unlogged && body.Version <= e.Version // a pending one is ahead of the catalog
 	s.shelve(body)
 	return nil
 }

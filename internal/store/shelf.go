@@ -17,11 +17,19 @@ const (
 	Pinned                // an own item or a backup
 	Pending               // signed, but not yet on two devices
 	Displaced             // saved, then outranked by an owner that never saw it
+	Replaced              // saved, then written over by what may be a mere repeat
 )
 
-var roleNames = [...]string{"copy", "pinned", "pending", "displaced"}
+var roleNames = [...]string{"copy", "pinned", "pending", "displaced", "replaced"}
 
 func (r Role) String() string { return roleNames[r] }
+
+// SetAside reports whether a body is kept though a higher version has been saved.
+func (r Role) SetAside() bool { return r == Displaced || r == Replaced }
+
+// filed returns the role that a body's file is named for. Only the log tells a replaced body
+// from a displaced one, so without the log it is kept for longer, not for less.
+func (r Role) filed() Role { return min(r, Displaced) }
 
 func (r Role) servable() bool { return r == Copy || r == Pinned }
 

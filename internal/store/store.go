@@ -27,9 +27,10 @@ type Store struct {
 	// OnChange, if set, is called whenever Held(i) has changed.
 	OnChange func(i Index)
 
-	fs     disk.FS
-	id     *identity.Identity
-	header header
+	fs       disk.FS
+	unsynced *disk.Names // only the running batch uses it, if there is one
+	id       *identity.Identity
+	header   header
 
 	catalog
 	shelf

@@ -23,7 +23,7 @@ func (s *Store) catchUp() (err error) {
 		if b == nil {
 			break
 		}
-		b.Run(s.fs)
+		b.run(s.fs)
 		err = cmp.Or(err, s.finish(b))
 	}
 	return err
@@ -40,7 +40,7 @@ func (s *Store) Work() *Batch {
 	}
 	b := &Batch{
 		litter: s.litter, misnamed: s.misnamed, upTo: s.flushes.ended,
-		log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
+		unsynced: s.unsynced, log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
 	}
 	s.running, s.runningSince, s.litter, s.tidyDue = b, s.clock.now, nil, false
 	if s.compactDue { // on its own, so that a disk too full for it fails nothing else

@@ -31,6 +31,7 @@ type partial struct {
 	room    int // the bytes that it may hold so far
 	at      time.Duration
 	askedAt time.Duration // when a piece was last meant for this device
+	sentBy  item.DeviceID // and who sent it
 	own     bool          // the item is this device's, so that every piece of it is as good as meant for it
 }
 
@@ -46,8 +47,8 @@ type partials struct {
 // misfit is a version that was too large for what the store leaves of the budget.
 type misfit struct {
 	Ref
-	at     time.Duration
-	stored int64 // the store's bytes at the time
+	at    time.Duration
+	fixed int64 // the bytes that could not be evicted at the time
 }
 
 // Progress is how far a version has arrived.
@@ -77,6 +78,11 @@ func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
 	return best, ok
 }
 
+// Shed gives up the partial transfers that nobody is sending for this device any more, while they take more than their own room.
+func (t *Transfers) Shed(now time.Duration) {
+	t.partials.remove(func(p *partial) bool { return t.ScratchUsed() > t.ScratchBytes && now > p.askedAt+askedFor })
+}
+
 // Confine keeps partial transfers and deltas within so many bytes, giving up last what was asked for and can fit.
 func (t *Transfers) Confine(bytes int) {
 	if t.ScratchUsed() <= bytes {
@@ -86,7 +92,7 @@ func (t *Transfers) Confine(bytes int) {
 	ps.remove(func(p *partial) bool {
 		if p.bytes > bytes && p.askedAt != wire.LongAgo {
 			ps.misfits = slices.DeleteFunc(ps.misfits, func(m misfit) bool { return m.Ref == p.Ref })
-			ps.misfits = append(ps.misfits[max(len(ps.misfits)+1-maxPartials, 0):], misfit{p.Ref, p.at, t.Store.UsedBytes()})
+			ps.misfits = append(ps.misfits[max(len(ps.misfits)+1-maxPartials, 0):], misfit{p.Ref, p.at, t.Host.FixedBytes()})
 		}
 		return p.bytes > bytes
 	})
@@ -98,7 +104,7 @@ func (t *Transfers) Confine(bytes int) {
 // TooLarge reports that a version has lately not fitted the budget, and that no room has been made since.
 func (t *Transfers) TooLarge(now time.Duration, ref Ref) bool {
 	return slices.ContainsFunc(t.partials.misfits, func(m misfit) bool {
-		return m.Ref == ref && now < m.at+misfitFor && t.Store.UsedBytes() >= m.stored
+		return m.Ref == ref && now < m.at+misfitFor && t.Host.FixedBytes() >= m.fixed
 	})
 }
 

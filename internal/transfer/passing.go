@@ -21,20 +21,22 @@ type passer struct {
 	Ref
 	sealed *item.Sealed
 	at     time.Duration
+	sentBy item.DeviceID // who had this device in mind, or 0
 }
 
-func (p passing) find(ref Ref) *item.Sealed {
+// find returns the zero passer if the version is not here.
+func (p passing) find(ref Ref) passer {
 	for at := range p {
 		if p[at].Ref == ref {
-			return p[at].sealed
+			return p[at]
 		}
 	}
-	return nil
+	return passer{}
 }
 
-func (p *passing) add(now time.Duration, s *item.Sealed) {
+func (p *passing) add(now time.Duration, s *item.Sealed, sentBy item.DeviceID) {
 	p.remove(s.Key())
-	*p = append(*p, passer{Ref{s.Key(), s.Version}, s, now})
+	*p = append(*p, passer{Ref{s.Key(), s.Version}, s, now, sentBy})
 	bytes := 0
 	for at, kept := range slices.Backward(*p) {
 		if bytes += len(kept.sealed.Bytes); bytes > passingBytes || len(*p)-at > maxPassing {

@@ -11,25 +11,29 @@ import (
 
 // PieceSet is a rough set of the pieces of one encoding. A sender numbers its pieces in a row, so few share a bit.
 type PieceSet struct {
-	tag  uint32
-	bits [32]byte
+	tag   uint32
+	shift byte // moves the rows against each other: two that overlap at one shift seldom do at another
+	bits  [32]byte
 }
 
+func (s *PieceSet) bit(index int) byte { return byte(index) + s.shift*byte(index>>8) }
+
 // Has reports whether a piece may be in the set.
-func (s *PieceSet) Has(index int) bool { return s.bits[index/8%len(s.bits)]>>(index%8)&1 != 0 }
+func (s *PieceSet) Has(index int) bool { return s.bits[s.bit(index)/8]>>(s.bit(index)%8)&1 != 0 }
 
 // Add puts a piece in the set.
-func (s *PieceSet) Add(index int) { s.bits[index/8%len(s.bits)] |= 1 << (index % 8) }
+func (s *PieceSet) Add(index int) { s.bits[s.bit(index)/8] |= 1 << (s.bit(index) % 8) }
 
 // Write appends the set.
 func (s *PieceSet) Write(w *wire.Writer) {
 	w.Fixed(uint64(s.tag), 3)
+	w.Byte(s.shift)
 	w.Raw(s.bits[:])
 }
 
 // ReadPieceSet takes what Write appended.
 func ReadPieceSet(r *wire.Reader) (s PieceSet) {
-	s.tag = uint32(r.Fixed(3))
+	s.tag, s.shift = uint32(r.Fixed(3)), r.Byte()
 	copy(s.bits[:], r.Raw(len(s.bits)))
 	return s
 }
@@ -46,10 +50,10 @@ func (t *Transfers) Unfinished() iter.Seq2[Ref, Progress] {
 }
 
 // Gathered returns the pieces that are here of a version.
-func (t *Transfers) Gathered(ref Ref) (s PieceSet) {
+func (t *Transfers) Gathered(ref Ref, shift byte) (s PieceSet) {
 	for _, p := range t.partials.list {
 		if p.Ref == ref && p.encoding != deltaChain {
-			s.tag = p.tag
+			s.tag, s.shift = p.tag, shift
 			for index := range p.decoder.Pieces() {
 				s.Add(index)
 			}

@@ -31,13 +31,13 @@ func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 		return
 	}
 	if p.at = now; h.to == t.self || p.own {
-		p.askedAt = now
+		p.askedAt, p.sentBy = now, h.from
 	}
 	p.decoder.Add(h.index, piece)
 	if data := p.decoder.Blob(); data != nil {
 		t.partials.remove(func(other *partial) bool { return other == p })
 		t.partials.refused, t.partials.refusedAt = h.shape, now
-		t.complete(now, p.shape, data)
+		t.complete(now, p, data)
 	}
 }
 
@@ -77,7 +77,7 @@ func (t *Transfers) wants(h pieceHeader) bool {
 	return (forMe || !t.Passing(h.Ref)) && t.Host.Wants(h.Ref, forMe)
 }
 
-func (t *Transfers) complete(now time.Duration, whole shape, data []byte) {
+func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 	if whole.encoding == deltaChain {
 		if c := parseChain(whole.Ref, data); c != nil {
 			t.deltas.add(whole.Key, c)
@@ -90,7 +90,7 @@ func (t *Transfers) complete(now time.Duration, whole shape, data []byte) {
 		data, _ = delta.Expand(data, maxBlobBytes)
 	}
 	if s, _ := item.Parse(data); t.verify(whole.Ref, s) {
-		t.deliver(now, s)
+		t.deliver(now, s, whole.sentBy)
 	}
 }
 
@@ -109,7 +109,7 @@ func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
 		return
 	}
 	if s := c.apply(old); t.verify(ref, s) {
-		t.deliver(now, s)
+		t.deliver(now, s, 0)
 	} else {
 		t.deltas.drop(ref.Key)
 		t.misapplied = append(t.misapplied[max(len(t.misapplied)+1-maxPartials, 0):], ref)
@@ -127,9 +127,13 @@ func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
 	return true
 }
 
-func (t *Transfers) deliver(now time.Duration, s *item.Sealed) {
+func (t *Transfers) deliver(now time.Duration, s *item.Sealed, sentBy item.DeviceID) {
 	t.partials.remove(func(p *partial) bool { return p.Key == s.Key() && p.Version <= s.Version })
-	t.passing.add(now, s)
+	t.passing.add(now, s, sentBy)
+	t.handOver(now, s)
+}
+
+func (t *Transfers) handOver(now time.Duration, s *item.Sealed) {
 	i, version := t.known(s.Key())
 	if t.Host.Arrived(now, s) && version != 0 {
 		if held, _ := t.Store.Held(i); held.Version == s.Version {
@@ -151,8 +155,8 @@ func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
 
 // Retry hands over a version that was heard before it was wanted, if it is still here.
 func (t *Transfers) Retry(now time.Duration, ref Ref) {
-	if s := t.passing.find(ref); s != nil {
-		t.deliver(now, s)
+	if p := t.passing.find(ref); p.sealed != nil {
+		t.deliver(now, p.sealed, p.sentBy)
 	} else if c := t.deltas.find(ref); c != nil {
 		t.applyDeltas(now, ref, c)
 	}

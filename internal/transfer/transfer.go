@@ -5,6 +5,7 @@ package transfer
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/air"
@@ -37,6 +38,10 @@ type Host interface {
 	Aired(now time.Duration, a Airing)
 	// Wants reports whether to gather a version. forMe says that its sender has this device in mind.
 	Wants(ref Ref, forMe bool) bool
+	// Welcomes reports whether a version that is not held would be stored now.
+	Welcomes(ref Ref) bool
+	// FixedBytes is the part of the budget that cannot be evicted.
+	FixedBytes() int64
 	// Arrived hands over a verified version. It returns false if the version is
 	// not yet known to be saved; it is then handed over again with the news.
 	Arrived(now time.Duration, s *item.Sealed) bool
@@ -99,10 +104,15 @@ func New(c Config) *Transfers {
 	}
 }
 
-// Tick frees what has not been used lately. It is called about once a second.
+// Tick frees what has not been used lately, and hands over again what has become welcome since it came by. It is called about once a second.
 func (t *Transfers) Tick(now time.Duration) {
 	t.unload(now)
 	t.passing.expire(now)
+	for _, p := range slices.Clone(t.passing) {
+		if t.Host.Welcomes(p.Ref) {
+			t.handOver(now, p.sealed)
+		}
+	}
 }
 
 // ScratchUsed returns the bytes in unfinished transfers and deltas.
@@ -168,13 +178,16 @@ func (t *Transfers) Size(ref Ref) int {
 }
 
 // Passing reports whether a version has lately come by whole, whether or not it was stored.
-func (t *Transfers) Passing(ref Ref) bool { return t.passing.find(ref) != nil }
+func (t *Transfers) Passing(ref Ref) bool { return t.passing.find(ref).sealed != nil }
+
+// SentBy returns the device that sent a passing version with this one in mind, or 0.
+func (t *Transfers) SentBy(ref Ref) item.DeviceID { return t.passing.find(ref).sentBy }
 
 func (t *Transfers) inMemory(ref Ref) *item.Sealed {
 	if s := t.staged[ref.Key]; s != nil && s.Version == ref.Version {
 		return s
 	}
-	return t.passing.find(ref)
+	return t.passing.find(ref).sealed
 }
 
 // commitBytes is the usual size of a commit.

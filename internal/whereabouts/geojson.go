@@ -7,101 +7,105 @@ import (
 	"io"
 	"regexp"
 	"slices"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
-	"example.com/cairn/internal/item"
 )
 
-var (
-	// looksLikeGeoJSON also holds for a damaged file, whose writer should hear why it has no place.
-	looksLikeGeoJSON = regexp.MustCompile(`"type"\s*:\s*"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"`)
-	// inDegrees matches the systems that agree with WGS 84 to a metre or two.
-	inDegrees = regexp.MustCompile(`(?i)\b(CRS84|CRS83|4326|4979|4258|4269|4283|7844|4167|6668)$`)
-)
+// recordSeparator starts each object of a sequence, in RFC 8142.
+const recordSeparator = "\x1e"
+
+// looksLikeGeoJSON also holds for a damaged file, whose writer should hear why it has no place.
+var looksLikeGeoJSON = regexp.MustCompile(`"type"\s*:\s*"(Feature|(Feature|Geometry)Collection|(Multi)?(Point|LineString|Polygon))"`)
 
 // object is any GeoJSON object.
 type object struct {
+	Type                 any
 	Features, Geometries []*object
 	Geometry             *object
 	Coordinates          any
-	CRS                  struct{ Properties struct{ Name string } } // of the format before RFC 7946, which GIS programs still write
+	CRS                  any // of the format before RFC 7946, which GIS programs still write
 }
 
-// ofGeoJSON returns the middle of the box around all positions. The file may have one object a line.
-func ofGeoJSON(file []byte) (item.Place, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
-	if err != nil || !looksLikeGeoJSON.Match(text) {
-		return item.Place{}, nil
+// readGeoJSON takes one object, a list of them, or one after another.
+func (l *layer) readGeoJSON(text []byte) (isLayer bool, _ error) {
+	if !looksLikeGeoJSON.Match(text) {
+		return false, nil
 	}
-	var all object
-	for objects := json.NewDecoder(bytes.NewReader(text)); ; {
-		var o object
-		if err := objects.Decode(&o); err == io.EOF {
-			break
-		} else if err != nil {
-			return item.Place{}, fmt.Errorf("its GeoJSON cannot be read: %w", err)
+	text = bytes.TrimSpace(bytes.ReplaceAll(text, []byte(recordSeparator), nil))
+	for values := json.NewDecoder(bytes.NewReader(text)); ; {
+		var top object
+		var into any = &top
+		if text[0] == '[' {
+			into = &top.Features
 		}
-		all.Features = append(all.Features, &o)
+		if err := values.Decode(into); err == io.EOF {
+			return true, nil
+		} else if err != nil {
+			return true, fmt.Errorf("its GeoJSON cannot be read: %w", err)
+		}
+		if err := l.addObject(&top); err != nil {
+			return true, err
+		}
 	}
-	var b box
-	if err := b.addObject(&all); err != nil || !b.origin.Known {
-		return item.Place{}, err
-	}
-	return b.origin.Moved((b.west+b.east)/2, (b.south+b.north)/2), nil
 }
 
-// box is in metres from its first position, so it may span the 180th meridian.
-type box struct {
-	origin                   item.Place
-	west, east, south, north float64
-}
-
-func (b *box) addObject(o *object) error {
+func (l *layer) addObject(o *object) error {
 	if o == nil {
 		return nil
 	}
-	if system := o.CRS.Properties.Name; system != "" && !inDegrees.MatchString(system) {
-		return fmt.Errorf("its coordinates are in %q; export it in WGS 84 (EPSG:4326)", system)
+	if system := systemOf(o.CRS); system != "" && !agreesWithWGS84(system) {
+		return fmt.Errorf("its coordinates are in %.80q; export it in WGS 84 (EPSG:4326)", system)
 	}
 	for _, part := range slices.Concat(o.Features, o.Geometries, []*object{o.Geometry}) {
-		if err := b.addObject(part); err != nil {
+		if err := l.addObject(part); err != nil {
 			return err
 		}
 	}
-	return b.addCoordinates(o.Coordinates)
+	l.begin()
+	return l.addCoordinates(o.Coordinates, o.Type == "MultiPoint")
+}
+
+// systemOf returns the name or the number of a coordinate system, or "".
+func systemOf(crs any) string {
+	switch crs := crs.(type) {
+	case string:
+		return crs
+	case float64:
+		return fmt.Sprint("EPSG:", crs)
+	case map[string]any:
+		return systemOf(crs["properties"]) + systemOf(crs["name"]) + systemOf(crs["code"])
+	}
+	return ""
 }
 
 // addCoordinates takes a position, or lists of them to any depth.
-func (b *box) addCoordinates(value any) error {
-	list, isList := value.([]any)
-	if !isList && value != nil {
-		return fmt.Errorf("its coordinates hold %#v where [longitude, latitude] belongs", value)
-	}
+func (l *layer) addCoordinates(value any, markers bool) error {
+	list, _ := value.([]any)
 	if len(list) >= 2 {
 		lon, hasLon := list[0].(float64)
 		if lat, hasLat := list[1].(float64); hasLon && hasLat {
-			return b.addPosition(lat, lon)
+			return l.add(lat, lon)
 		}
 	}
+	if isPlain(value) || slices.ContainsFunc(list, isPlain) {
+		l.skip(func() error {
+			text, _ := json.Marshal(value) // it came from JSON
+			return fmt.Errorf("its coordinates hold %.40s where [longitude, latitude] belongs", text)
+		})
+		return nil
+	}
+	l.begin()
 	for _, part := range list {
-		if err := b.addCoordinates(part); err != nil {
+		if err := l.addCoordinates(part, markers); err != nil {
 			return err
+		}
+		if markers {
+			l.begin()
 		}
 	}
 	return nil
 }
 
-func (b *box) addPosition(lat, lon float64) error {
-	place, err := placeAt(lat, lon)
-	if err != nil {
-		return fmt.Errorf("%w; GeoJSON has the longitude first, in WGS 84", err)
-	}
-	if !b.origin.Known {
-		b.origin = place
-	}
-	east, north := place.From(b.origin)
-	b.west, b.east, b.south, b.north = min(b.west, east), max(b.east, east), min(b.south, north), max(b.north, north)
-	return nil
+// isPlain reports whether a value of JSON is neither a list nor null.
+func isPlain(value any) bool {
+	_, isList := value.([]any)
+	return !isList && value != nil
 }

@@ -1,24 +1,61 @@
-// Package whereabouts finds the place that a file is about: a photo's position, or the middle of a GeoJSON file.
+// Package whereabouts finds the ground that a photo or a map layer is about, and decides a new version's place.
+//
+// A node calls it on whatever a client sends, so its time and memory are bounded for any file.
 package whereabouts
 
 import (
-	"fmt"
-	"math"
+	"bytes"
+	"io"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"example.com/cairn/internal/item"
 )
 
-// Of returns an unknown place for a file that names none, and an error if the place that it names cannot be used.
-func Of(file []byte) (item.Place, error) {
-	if format, ok := photoFormat(file); ok {
-		return ofPhoto(file, format)
-	}
-	return ofGeoJSON(file)
+// Finding is what a file says of its place. It is zero for a file that is neither a photo nor a layer.
+type Finding struct {
+	Place  item.Place
+	Remark string // for a person: why there is no place, or what was left out of it
 }
 
-func placeAt(lat, lon float64) (item.Place, error) {
-	if !(math.Abs(lat) <= 90 && math.Abs(lon) <= 180) {
-		return item.Place{}, fmt.Errorf("latitude %.9g and longitude %.9g are not degrees on Earth", lat, lon)
+// Of reads a JPEG, PNG, WebP, TIFF, HEIF or AVIF photo of any size, or a GeoJSON, KML, KMZ or GPX layer that fits in an item.
+func Of(file []byte) Finding {
+	if isPhoto(file) {
+		place, err := ofPhoto(file)
+		if err != nil {
+			return Finding{Remark: err.Error()}
+		}
+		return Finding{Place: place}
 	}
-	return item.PlaceAt(lat, lon), nil
+	if len(file) > item.MaxBodyBytes {
+		return Finding{}
+	}
+	var l layer
+	switch isLayer, err := l.read(file); {
+	case !isLayer:
+		return Finding{}
+	case err != nil:
+		return Finding{Remark: err.Error()}
+	}
+	return l.finding()
+}
+
+// read goes by a file's content, since an item's name and type may say anything.
+func (l *layer) read(file []byte) (isLayer bool, _ error) {
+	if bytes.HasPrefix(file, []byte("PK\x03\x04")) {
+		return l.readKMZ(file)
+	}
+	text, _ := io.ReadAll(withoutBOM(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
+	if bytes.HasPrefix(bytes.TrimLeft(text, spaces), []byte("<")) {
+		return l.readMarkup(bytes.NewReader(text))
+	}
+	return l.readGeoJSON(text)
+}
+
+const spaces = " \t\r\n"
+
+// withoutBOM also turns UTF-16 into UTF-8. Other encodings can stay, since only ASCII matters.
+func withoutBOM(r io.Reader) io.Reader {
+	return transform.NewReader(r, unicode.BOMOverride(transform.Nop))
 }

@@ -1,92 +1,87 @@
 package whereabouts
 
 import (
-	"bytes"
-	"encoding/binary"
-	"fmt"
-	"image"
-	"image/jpeg"
-	"math"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 )
 
-// photo returns a JPEG whose EXIF has these hemispheres, and degrees in thousandths.
-func photo(northSouth, eastWest byte, lat, lon uint32) string {
-	type entry struct {
-		Tag, Type    uint16
-		Count, Value uint32
-	}
-	const gpsAt, valuesAt = 26, 80
-	tiff := []byte("II*\x00")
-	for _, part := range []any{
-		uint32(8), uint16(1), entry{0x8825, 4, 1, gpsAt}, uint32(0),
-		uint16(4), []entry{{1, 2, 2, uint32(northSouth)}, {2, 5, 3, valuesAt}, {3, 2, 2, uint32(eastWest)}, {4, 5, 3, valuesAt + 24}}, uint32(0),
-		[]uint32{lat, 1000, 0, 1, 0, 1, lon, 1000, 0, 1, 0, 1},
-	} {
-		tiff, _ = binary.Append(tiff, binary.LittleEndian, part)
-	}
-	return "\xff\xd8\xff\xe1\x00" + string([]byte{byte(8 + len(tiff))}) + "Exif\x00\x00" + string(tiff) + barePhoto()[2:]
-}
-
-func barePhoto() string {
-	var file bytes.Buffer
-	_ = jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, 8, 8)), nil)
-	return file.String()
-}
-
-const point = `{"type": "Point", "coordinates": [9.98, 53.54, 12]}`
-
-func TestFilesGiveTheirPlace(t *testing.T) {
-	hamburg := item.PlaceAt(53.54, 9.98)
-	feature := func(geometry string) string {
-		return `{"type": "Feature", "properties": {"coordinates": [1, 2]}, "geometry": ` + geometry + "}"
-	}
-	for file, want := range map[string]item.Place{
-		photo('N', 'E', 53_540, 9_980):  hamburg,
-		photo('S', 'W', 33_450, 70_660): item.PlaceAt(-33.45, -70.66),
-		point:                           hamburg,
-		"\ufeff" + feature(point):       hamburg,
-		feature(point) + "\r\n" + feature(`{"type": "Point", "coordinates": [10, 53.56]}`): item.PlaceAt(53.55, 9.99),
-		`{"type": "FeatureCollection", "crs": {"type": "name", "properties": {"name": "urn:ogc:def:crs:OGC:1.3:CRS84"}}, "features": [` +
-			feature("null") + "," + feature(`{"type": "MultiPolygon", "coordinates": [[[[9.97, 53.53], [9.99, 53.53], [9.99, 53.55], [9.97, 53.53]]]]}`) + "]}": hamburg,
-		`{"type": "LineString", "coordinates": [[179.9, -17], [-179.7, -17]]}`: item.PlaceAt(-17, -179.9),
-		`{"type": "FeatureCollection", "features": []}`:                        {},
-		`{"type": "note", "coordinates": [1, 2]}`:                              {},
-		"two people, cellar": {},
-		barePhoto():          {},
-	} {
-		if got, err := Of([]byte(file)); err != nil || got.Known != want.Known || math.Hypot(got.From(want)) > 0.1 {
-			t.Errorf("%.80q is at %v, %v", file, got, err)
+func expectNoPlace(t *testing.T, causes map[string]string) {
+	t.Helper()
+	for file, cause := range causes {
+		if got := Of([]byte(file)); got.Place != (item.Place{}) || !strings.Contains(got.Remark, cause) {
+			t.Errorf("%.300q gives %+v, not %q", file, got, cause)
 		}
 	}
 }
 
-func TestAPlaceThatCannotBeUsedNamesItsCause(t *testing.T) {
-	for file, cause := range map[string]string{
-		photo('N', 'E', 0, 0):                                 "no fix",
-		photo(0, 'E', 53_540, 9_980):                          "north or south",
-		photo('N', 'E', 95_000, 9_980):                        "not degrees",
-		point[:len(point)-3]:                                  "cannot be read",
-		`{"type": "Point", "coordinates": [565000, 5932000]}`: "WGS 84",
-		`{"type": "Point", "coordinates": ["9.98", "53.54"]}`: `"9.98"`,
-		`{"type": "Point", "coordinates": [5, 5], "crs": {"properties": {"name": "EPSG:25832"}}}`: "EPSG:25832",
-	} {
-		if got, err := Of([]byte(file)); got.Known || !strings.Contains(fmt.Sprint(err), cause) {
-			t.Errorf("%.80q is at %v, %v", file, got, err)
+// readWithinBounds fails on a hang, on a glut of memory, and on a place that the API would not take back.
+func readWithinBounds(t *testing.T, file []byte) Finding {
+	const patience, maxAllocated = 30 * time.Second, 400 << 20 // in all; far less is in use at once
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	began, hung := time.Now(), time.AfterFunc(patience, func() { panic("the reader hangs") })
+	got := Of(file)
+	hung.Stop()
+	runtime.ReadMemStats(&after)
+	allocated := after.TotalAlloc - before.TotalAlloc
+	if t.Logf("%d bytes took %v, and %d MB in all", len(file), time.Since(began), allocated>>20); allocated > maxAllocated {
+		t.Error("that is too much")
+	}
+	point, extent := InDegrees(got.Place)
+	if point != nil {
+		if _, err := schema.ParsePlace(point.String()); err != nil {
+			t.Error(point, err)
 		}
+	}
+	if extent != nil {
+		if _, err := schema.ParseExtent(extent.String()); err != nil || point == nil {
+			t.Error(point, extent, err)
+		}
+	}
+	return got
+}
+
+func TestNoFileHangsOrExhaustsTheReader(t *testing.T) {
+	fill := func(text string, bytes int) string { return strings.Repeat(text, bytes/len(text)-100) }
+	packed := func(text string) string { return zipped("doc.kml", "<kml>"+fill(text, maxUnpackedBytes)+"</kml>") }
+	for name, c := range map[string]struct{ file, remark string }{
+		"a box that leads back": {backwardsHEIC, "no EXIF"},
+		"only TIFF headers":     {fill("II*\x00", 32_000_000), "no EXIF"},
+		"only GPS pointers":     {fill(string(camera{letters: "NE", before: slices.Repeat([]tag{{tagGPS, 4, 1, 8}}, 65_000)}.tiff()), 128_000_000)[:32_000_000], "no EXIF"},
+		"deep JSON":             {`{"type": "Point", "coordinates": ` + fill("[", item.MaxBodyBytes), "cannot be read"},
+		"wide JSON":             {`{"type": "Feature", "features": [` + fill("{},", item.MaxBodyBytes) + "{}]}", "no positions"},
+		"a zip bomb":            {zipped("doc.kml", fill(" ", 100_000_000)), "unpacks to over"},
+		"a bomb in parts":       {zipped(slices.Repeat([]string{"doc.kml", kml(fill(" ", 1_000_000))}, 100)...), "unpacks to over"},
+		"deep KML":              {packed("<a>"), "no positions"},
+		"one endless tag":       {zipped("doc.kml", "<kml><wpt "+fill("a ", maxUnpackedBytes)), "cannot be read"},
+		"long tags":             {zipped("doc.kml", "<kml>"+strings.Repeat("<wpt "+fill("a ", maxTokenBytes)+">", 7)+"</kml>"), "0,0"},
+		"endless text":          {packed("1,1 <!---->"), "no positions"},
+		"endless boxes":         {packed("<location>"), "no positions"},
+		"endless markers":       {packed("<wpt lat=1 lon=1>"), "over 250000 positions"},
+		"endless words":         {packed("<coord>a,b c,d e,f</coord>"), "where degrees belong"},
+		"endless zeros":         {packed("<coord>0,0 0,0 0,0</coord>"), "0,0"},
+		"the most markers":      {zipped("doc.kml", gpx(strings.Repeat("<wpt lat=1 lon=1>", maxPositions))), ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if got := readWithinBounds(t, []byte(c.file)); !strings.Contains(got.Remark, c.remark) || got.Place.Known != (c.remark == "") {
+				t.Errorf("%+v", got)
+			}
+		})
 	}
 }
 
 func FuzzAnyFileGivesAPlaceOnEarthOrNone(f *testing.F) {
-	f.Add([]byte(photo('N', 'E', 53_540, 9_980)))
-	f.Add([]byte(point))
-	f.Fuzz(func(t *testing.T, file []byte) {
-		place, err := Of(file)
-		if _, bad := placeAt(place.Degrees()); bad != nil || place.Known && err != nil {
-			t.Error(place, err)
-		}
-	})
+	for _, file := range []string{
+		atQuay.jpeg(), string(atQuay.tiff()), backwardsHEIC, collection("EPSG:4326", feature(point), feature(floodGeo)), floodKML, floodGPX,
+		overlay("<north>2</north><south>1</south><east>-179</east><west>179</west><rotation>9</rotation>"), zipped("doc.kml", floodKML), utf16(point),
+	} {
+		f.Add([]byte(file))
+	}
+	f.Fuzz(func(t *testing.T, file []byte) { readWithinBounds(t, file) })
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// frameFormat rises when messages change their meaning. The envelope stays, so that any build can tell which format it hears.
-	frameFormat = 5
+	frameFormat = 6
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
 	stampBytes  = 3
 	tagBytes    = 12
@@ -40,6 +40,8 @@ type Cipher struct {
 	main stream
 	// lobby carries revocations alone. Its key never changes, so devices meet there whatever their main keys are.
 	lobby stream
+	// first is the main key of a device that has taken no revocation.
+	first stream
 }
 
 // stream has a counter of its own, because neighbours take a gap in it for lost frames.
@@ -57,7 +59,7 @@ func newAEAD(key [32]byte) cipher.AEAD {
 // NewCipher takes the incident's first key. It starts the counter at random, so that no old disk can repeat a nonce.
 func NewCipher(key [32]byte, self item.DeviceID, random uint64) *Cipher {
 	counter, lobbyKey := random&^(1<<31), sha256.Sum256(append([]byte("cairn lobby\n"), key[:]...))
-	return &Cipher{self, stream{newAEAD(key), counter}, stream{newAEAD(lobbyKey), counter}}
+	return &Cipher{self, stream{newAEAD(key), counter}, stream{newAEAD(lobbyKey), counter}, stream{aead: newAEAD(key)}}
 }
 
 // Rekey replaces the main key. Frames under the old one no longer open.
@@ -126,12 +128,18 @@ type Mismatch struct {
 	Theirs, Ours int
 }
 
-// Mismatch reports whether a frame is of another format.
+// Mismatch reports whether a frame is of another format. Its sender cannot have taken this device's
+// revocations: it has the first key, or another list, which it then offers in the lobby.
 func (c *Cipher) Mismatch(buf *[MaxFrameBytes]byte, frame []byte) (Mismatch, bool) {
-	if _, ok := c.main.decrypt(buf, frame); !ok || frame[0] == frameFormat {
+	if len(frame) == 0 || frame[0] == frameFormat {
 		return Mismatch{}, false
 	}
-	return Mismatch{senderOf(frame), int(frame[0]), frameFormat}, true
+	for _, s := range []*stream{&c.main, &c.first, &c.lobby} {
+		if _, ok := s.decrypt(buf, frame); ok {
+			return Mismatch{senderOf(frame), int(frame[0]), frameFormat}, true
+		}
+	}
+	return Mismatch{}, false
 }
 
 func senderOf(frame []byte) item.DeviceID { return item.DeviceID(binary.BigEndian.Uint32(frame[1:])) }

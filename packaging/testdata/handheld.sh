@@ -66,9 +66,16 @@ first_boot() {
 	printf 'CAIRN_FLAGS=--no-such-flag\nCAIRN_MHZ=6\n' >/etc/default/cairn
 	stays_failed cairn@wlan0 2
 	stays_failed cairn-radio@wlan0 2
+	echo CAIRN_BIT_RATE=3000000 >/etc/default/cairn
+	stays_failed cairn-radio@wlan0 2
+	printf 'CAIRN_MHZ=5185\nCAIRN_BIT_RATE=6000000\n' >/etc/default/cairn
+	stays_failed cairn-radio@wlan0 2
 	echo "PASSED: wrong usage"
 
 	printf 'CAIRN_FLAGS=--copy-budget 200MB\r\nCAIRN_BIT_RATE=5500000\r\n' >/etc/default/cairn
+	ip link set wlan0 mtu 1000
+	systemctl start cairn@wlan0
+	eventually says 'MTU of 1000' cairn status
 	systemctl enable --now cairn-radio@wlan0 cairn@wlan0
 	works set-up
 	says '5.5 Mbit/s' cairn status
@@ -97,6 +104,13 @@ first_boot() {
 
 	systemctl kill --signal KILL cairn@wlan0
 	works crash
+	systemctl kill --signal ABRT cairn@wlan0
+	eventually is cairn@wlan0 NRestarts 2
+	works fatal-error
+
+	iw dev wlan0 ibss leave
+	iw dev wlan0 ibss join cairn 2412 fixed-freq 02:00:00:00:00:01
+	works other-bssid
 
 	# The service is restarted while its adapter is away, and fails.
 	modprobe -r mac80211_hwsim

@@ -25,6 +25,7 @@ type Disk struct {
 	opsLeft      int // until power is lost; negative means never
 	full         bool
 	failSyncs    bool
+	dropNames    bool
 	bytesWritten int64
 }
 
@@ -78,6 +79,14 @@ func (d *Disk) ReadFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	return f.now.bytes(), nil
+}
+
+// Reread implements disk.FS.
+func (d *Disk) Reread(name string) ([]byte, error) {
+	if f := d.files[name]; f != nil && !f.dirty {
+		f.now, f.lostFrom, f.lostTo = content{f.synced.head, slices.Clip(f.synced.tail)}, 0, 0
+	}
+	return d.ReadFile(name)
 }
 
 // WriteFile implements disk.FS.
@@ -185,10 +194,16 @@ func (c nameChange) apply(names map[string]*file) {
 // SyncDir implements disk.FS.
 func (d *Disk) SyncDir() error {
 	d.spendOp()
-	if d.failSyncs {
+	if d.dropNames {
+		d.saveSomeNames()
+	}
+	if d.failSyncs || d.dropNames {
 		return &fs.PathError{Op: "sync", Path: ".", Err: syscall.EIO}
 	}
 	for _, change := range d.unsynced {
+		if change.from != "" { // even if the medium never got the file under that name
+			d.durable[change.from] = change.file
+		}
 		change.apply(d.durable)
 	}
 	d.unsynced = slices.Delete(d.unsynced, 0, len(d.unsynced))

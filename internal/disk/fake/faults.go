@@ -25,11 +25,7 @@ func (d *Disk) spendOp() {
 // Crash cuts the power. Each unsynced change of name is kept or lost on its
 // own, and each file's unsynced content is kept, lost, cut short or zeroed in part.
 func (d *Disk) Crash() {
-	for _, change := range d.unsynced {
-		if d.rand.IntN(2) == 0 {
-			change.apply(d.durable)
-		}
-	}
+	d.saveSomeNames()
 	d.files = d.durable
 	for _, name := range d.names() {
 		f := d.files[name]
@@ -39,7 +35,16 @@ func (d *Disk) Crash() {
 		*f = file{now: f.synced, synced: f.synced}
 		f.now.tail = slices.Clip(f.now.tail)
 	}
-	d.durable, d.unsynced, d.opsLeft = maps.Clone(d.files), nil, -1
+	d.durable, d.opsLeft = maps.Clone(d.files), -1
+}
+
+func (d *Disk) saveSomeNames() {
+	for _, change := range d.unsynced {
+		if d.rand.IntN(2) == 0 {
+			change.apply(d.durable)
+		}
+	}
+	d.unsynced = nil
 }
 
 func (d *Disk) tear(f *file) content {
@@ -101,16 +106,29 @@ func (d *Disk) SetFull(full bool) { d.full = full }
 // FailSyncs makes syncs fail with EIO, or succeed again.
 func (d *Disk) FailSyncs(fail bool) { d.failSyncs = fail }
 
+// DropNames makes SyncDir fail with EIO, or succeed again. Each failure gives up on some of the
+// changes of name that it was to save: they still show until the power goes, and no later sync saves them.
+func (d *Disk) DropNames(drop bool) { d.dropNames = drop }
+
 // Damage inverts one byte of a file, and reports whether there was one.
 func (d *Disk) Damage(name string) bool {
+	if !d.Rot(name) {
+		return false
+	}
+	f := d.files[name]
+	*f = file{now: f.synced, synced: f.synced}
+	return true
+}
+
+// Rot is Damage on the medium alone. The file reads as before until Reread or a crash.
+func (d *Disk) Rot(name string) bool {
 	f := d.files[name]
 	if f == nil || f.now.size() == 0 {
 		return false
 	}
 	data := slices.Clone(f.now.bytes())
 	data[d.rand.IntN(len(data))] ^= 0xff
-	c := contentOf(data)
-	*f = file{now: c, synced: c}
+	*f = file{now: f.now, synced: contentOf(data)}
 	return true
 }
 

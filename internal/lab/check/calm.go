@@ -63,8 +63,13 @@ func (j *judge) judgeLone(version uint64, holders []int32) {
 	losses, _ := j.losses(version)
 	if lost, found := j.pendingLoss(version); found {
 		losses = append(losses, lost)
-		slices.SortStableFunc(losses, latestFirst)
 	}
+	for n, lost := range losses {
+		if lost.End == timeline.Open && len(holders) == 1 { // damage that nobody has found counts from the end, whichever fault may have done it
+			losses[n].at = j.t.End
+		}
+	}
+	slices.SortStableFunc(losses, latestFirst)
 	if len(holders) == 0 {
 		if j.lostBothTooSoon(losses) && !j.ownerRunsAtEnd() {
 			j.excuse(aloneAtEnd, j.t.End, j.it.Owner, detail+"; both lost it without 60 s to make a new backup, and no owner is left to pin a copy", version, 0)

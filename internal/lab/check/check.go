@@ -47,6 +47,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkAnswers()
 		j.checkConverged()
 		j.checkErased()
+		j.checkStarving()
 		j.checkBackups()
 		j.checkDisplaced()
 		j.checkDisks()

@@ -42,20 +42,6 @@ func (j *judge) checkConverged() {
 	}
 }
 
-// checkErased looks on the disks for bytes below a deletion that the device has held for a minute.
-func (j *judge) checkErased() {
-	from := j.t.End - convergeMs - j.t.Lag
-	for _, b := range j.it.Bodies {
-		d := &j.t.Device[b.Device]
-		deletes := func(s timeline.Span) bool { return s.Version > b.Version && j.it.Version(s.Version).Deletion }
-		// An owner that has lost track of its versions may displace a body, which is then kept.
-		if heldThroughout(j.it.SpansAfter(b.Device, from), from, j.t.End, deletes) && !j.mayBeDeletion(b.Version) &&
-			!d.Halted.Touch(from, j.t.End) && !d.BadDisk.Touch(from, j.t.End) && !j.mayReissue(j.t.End) {
-			j.flag(notErased, j.t.End, b.Device, "has version %d of a deleted item on its disk", b.Version)
-		}
-	}
-}
-
 // checkLateAnswer judges an answer that came from no reported copy.
 func (j *judge) checkLateAnswer(op *record.Op) {
 	if holder, found := j.overdue(op.Device, op.Version, op.Sent, false); found {

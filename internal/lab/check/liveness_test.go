@@ -81,7 +81,7 @@ func TestConverged(t *testing.T) {
 		}},
 		{name: "deleted bytes on a disk", broken: breaks(notErased), play: func(s *script) {
 			s.hold(2000, reader, 11)
-			s.delete(1000, 11)
+			s.delete(1000, 11).Age = 1
 			s.onDisks(11, emptyBody, owner, backup)
 			s.onDisks(10, 10, reader)
 		}},
@@ -219,6 +219,17 @@ func TestDamagedBytesReturn(t *testing.T) {
 			s.fault(to, backup, record.DiskOK)
 		}
 	}
+	goneAfterACrash := func(damaged bool, faults func(*script)) func(*script) {
+		return func(s *script) {
+			if faults(s); damaged {
+				s.faultWith(2000, backup, record.Damage, 0)
+				s.report(4000, backup, 10, record.Dropped)
+			}
+			again := s.hold(5000, backup, 10)
+			again.Pinned, again.Fetched = true, true
+			s.restart(10_000, backup)
+		}
+	}
 	early := breaks(letGoEarly)
 	tell(t, []story{
 		{name: "a snapshot with the damage", play: rollback(3000)},
@@ -228,6 +239,9 @@ func TestDamagedBytesReturn(t *testing.T) {
 		{name: "syncs fail during the repair", play: repaired(false, badDisk(3000, 10_000))},
 		{name: "syncs fail before the repair", broken: early, play: repaired(true, badDisk(500, 1000))},
 		{name: "syncs fail after the repair", broken: early, play: repaired(true, badDisk(6000, 10_000))},
+		{name: "a crash takes a repair that could not be synced", play: goneAfterACrash(true, badDisk(3000, 10_000))},
+		{name: "a crash takes a repair on a sound disk", broken: early, play: goneAfterACrash(true, badDisk(500, 1000))},
+		{name: "a crash takes an undamaged backup that was fetched again", broken: early, play: goneAfterACrash(false, badDisk(3000, 10_000))},
 	})
 }
 
@@ -480,6 +494,13 @@ func TestAnOwnerIsLostWithAnUnconfirmedWrite(t *testing.T) {
 			s.onDisks(11, 11, reader)
 		})
 	}
+	rolledBack := func(snapshot, at, backupLost record.Ms) func(*script) {
+		return func(s *script) {
+			s.fault(snapshot, owner, record.Snapshot)
+			s.fault(at, owner, record.Kill, record.Rollback, record.Start)
+			onlyACopy(backupLost+2000, backupLost)(s)
+		}
+	}
 	alone := breaks(aloneAtEnd)
 	tell(t, []story{
 		{name: "the backup cannot know yet", excused: alone, play: onlyTheBackup(func(s *script) {
@@ -498,6 +519,18 @@ func TestAnOwnerIsLostWithAnUnconfirmedWrite(t *testing.T) {
 			s.fault(1000, owner, record.Snapshot)
 			s.fault(7000, owner, record.Kill, record.Rollback, record.Start)
 			onlyACopy(100_000, 95_000)(s)
+		}},
+		{name: "the backup is lost just after the owner's rollback", excused: alone, play: rolledBack(1000, 7000, 40_000)},
+		{name: "the owner's rollback comes before the backup has it all", excused: alone, play: rolledBack(1000, 5040, 40_000)},
+		{name: "the backup is lost a minute after the owner's rollback", broken: alone, play: rolledBack(1000, 7000, 75_000)},
+		{name: "the owner's rollback may have kept it", broken: alone, play: rolledBack(6000, 7000, 40_000)},
+		{name: "the owner shows that its rollback has kept it", excused: alone, play: func(s *script) {
+			rolledBack(6000, 7000, 40_000)(s)
+			s.hold(8000, owner, 11)
+		}},
+		{name: "the owner has only fetched it since", broken: alone, play: func(s *script) {
+			rolledBack(6000, 7000, 40_000)(s)
+			s.hold(8000, owner, 11).Fetched = true
 		}},
 		{name: "the backup is lost just after the owner", excused: alone, play: onlyACopy(9000, 15_000)},
 		{name: "the backup is lost after half an hour of silence", broken: alone, play: func(s *script) {

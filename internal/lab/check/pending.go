@@ -7,7 +7,7 @@ import (
 	"example.com/cairn/internal/lab/timeline"
 )
 
-// pendingLoss finds an owner whose disk was wiped before it could confirm a version. A pending
+// pendingLoss finds an owner whose disk was lost before it could confirm a version. A pending
 // body is not reported as pinned, but a backup can have had the version only from the disk that it was signed on.
 func (j *judge) pendingLoss(version uint64) (loss, bool) {
 	v := j.it.Version(version)
@@ -19,15 +19,16 @@ func (j *judge) pendingLoss(version uint64) (loss, bool) {
 	if write == nil {
 		return loss{}, false
 	}
-	signer := &j.t.Device[write.Device]
-	for _, f := range signer.Faults {
-		// After a rollback, nothing shows whether the body was still there.
-		if f.At >= v.Seen && (f.Kind == record.Wipe || f.Kind == record.Become) && !signer.LostDisk(write.Sent, f.At-1) {
-			held := timeline.Period{From: v.Seen, To: f.At}
-			return loss{timeline.Span{Version: version, Period: held, Since: v.Seen, Device: write.Device}, f.At}, true
-		}
+	hadIt, spans := write.Sent, j.it.SpansOf(write.Device)
+	if n := slices.IndexFunc(spans, func(s timeline.Span) bool { return s.Version == version }); n >= 0 && !spans[n].Fetched {
+		hadIt = max(hadIt, spans[n].From) // so any rollback until then had kept it
 	}
-	return loss{}, false
+	at, lost := j.t.Device[write.Device].Forgot(j.attempts[bodyOf(write)].firstSent, hadIt)
+	if !lost {
+		return loss{}, false
+	}
+	since := min(v.Seen, at) // the backup may finish from overheard pieces once the owner has forgotten it
+	return loss{timeline.Span{Version: version, Period: timeline.Period{From: since, To: at}, Since: since, Device: write.Device}, at}, true
 }
 
 // unsettledWrite returns the last write without a verdict that sent a version's body before the first sign of that version.

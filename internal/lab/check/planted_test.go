@@ -19,6 +19,7 @@ import (
 const (
 	search      = "lab search --seeds 200 --jobs 2"
 	longSearch  = "lab search --seeds 2000 --jobs 2"
+	busyReaders = "lab sim small --crews 2 --seconds 180 --measure-from 0 --read-rate 600 --out run"
 	tightBudget = "lab sim small --crews 2 --seconds 90 --measure-from 0 --budget 8000000 --out run" // the search's budgets hold every item
 )
 
@@ -32,7 +33,7 @@ var plantedBugs = []struct {
 }{
 	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { wr.settle(w); return }`, ackedEarly, search},
 	{"skip an fsync", "store", "syncDir", `return nil`, letGoEarly, search},
-	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return fs.WriteFile(name, data) }`, letGoEarly, search},
+	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return folder.WriteFile(name, data) }`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
 	{"mix two versions' pieces", "transfer", "deliver", `
 		if i, ok := t.Store.Find(s.Key()); ok {
@@ -47,9 +48,11 @@ var plantedBugs = []struct {
 	{"drop a displaced body", "custody", "apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
 	{"leave a displaced body on one disk", "custody", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
 	{"let go of what a repeat has replaced", "history", "FateUnder", `return Spent`, latestNotOnTop, longSearch},
+	{"erase nothing under a deletion", "history", "FateUnder", `if c.Deleted { return Replaced }`, notErased, search},
 	{"date a write from its second signing", "custody", "signAgain", `d.Top.At = wr.now`, wrongAge, longSearch},
 	{"take a repeat for a new write", "custody", "identify", `w.IdempotencyKey = ""`, latestNotOnTop, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
+	{"hear no want", "exchange", "HearWants", `return`, starved, busyReaders},
 	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},
 }
 

@@ -56,7 +56,8 @@ func (j *judge) checkAck(op *record.Op) {
 	// A pin is not reported either under the news of a higher deletion, or if the step that answers finds its file damaged.
 	holds := func(s *timeline.Span) bool {
 		lostJustThen := s.Version == op.Version && s.End == timeline.Lost && s.To == op.End
-		return s.Device == op.Device && (s.Pinned || lostJustThen || s.Version > op.Version && j.mayBeDeletion(s.Version))
+		spoiltDeletion := s.Version == op.Version && op.Kind == record.Delete && d.Damaged(j.it.Number, s.From, op.End) // its catalog still holds it
+		return s.Device == op.Device && (s.Pinned || lostJustThen || spoiltDeletion || s.Version > op.Version && j.mayBeDeletion(s.Version))
 	}
 	if !reportLost && !stuckPending && !j.hadBy(op.Version, op.End, holds) {
 		j.flag(ackedEarly, op.End, op.Device, "answered \"saved\" for version %d without holding it", op.Version)

@@ -70,9 +70,10 @@ func (s *script) save(at record.Ms, version uint64) *record.Op {
 	return s.write(at, version, record.Saved)
 }
 
-func (s *script) delete(at record.Ms, version uint64) {
+func (s *script) delete(at record.Ms, version uint64) *record.Op {
 	op := s.save(at, version)
 	op.Kind, op.Digest = record.Delete, 0
+	return op
 }
 
 // read is answered after 20 ms, with the age of a version saved at savedAt.

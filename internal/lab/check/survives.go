@@ -70,12 +70,12 @@ func (j *judge) checkSurvival() (survived bool) {
 	return survived
 }
 
-// lostUntilTheEnd reports whether two quick losses had left the highest version on no device during a final
-// read. It may still come back by luck, from pieces that several devices had overheard.
+// lostUntilTheEnd reports whether two quick losses had left the highest version on no device when a final
+// read began. It may still come back by luck, from pieces that several devices had overheard.
 func (j *judge) lostUntilTheEnd(version uint64) bool {
 	onNoDevice := func(op record.Op) bool {
 		return op.Kind == record.Audit && !slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
-			return s.Version == version && s.From <= op.End && s.To >= op.Sent
+			return s.Version == version && s.From <= op.Sent && s.To >= op.Sent
 		})
 	}
 	if len(j.it.Above(version)) > 0 || !slices.ContainsFunc(j.it.Ops, onNoDevice) {

@@ -48,12 +48,12 @@ func TestASweepShowsWhatRangeIsWorth(t *testing.T) {
 }
 
 func TestRowsAverageTheSeeds(t *testing.T) {
-	rows := Tabulate(make([]Trial, 3), []*report.Report{{Miss: 0.1}, {Miss: 0.6}, {Miss: 0.2}})
+	rows := Tabulate(make([]Trial, 4), []*report.Report{{Reads: 10, Miss: 0.1}, {Reads: 10, Miss: 0.6}, {Reads: 10, Miss: 0.2}, {}})
 	var table strings.Builder
 	if err := WriteTable(&table, rows); err != nil {
 		t.Fatal(err)
 	}
-	if len(rows) != 1 || math.Abs(rows[0].Mean["miss"]-0.3) > 1e-9 || !strings.Contains(table.String(), "60.0") {
+	if len(rows) != 1 || math.Abs(rows[0].Mean["miss"]-0.3) > 1e-9 || !strings.Contains(table.String(), "10.0 to 60.0") {
 		t.Errorf("rows %+v, table:\n%s", rows, &table)
 	}
 }

@@ -128,7 +128,7 @@ func (d *District) InspectWith(device int, folder disk.FS, digest func(item int,
 		if !known || err != nil || sealed.Version != file.Version || d.Identities[device].VerifyCommit(&sealed.Commit) != nil {
 			continue
 		}
-		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version), Bytes: int32(len(content))}
+		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version), Bytes: int32(len(content)), SetAside: file.Role.SetAside()}
 		if !sealed.Deleted {
 			if row.Digest = digest(i, sealed.Body); row.Digest != record.Shorten(sealed.Digest) {
 				continue

@@ -4,13 +4,14 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"sync"
 
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/scenario"
 )
 
-// playForecasts tells the part's devices where their groups are going. One that is down is not told.
+// playForecasts tells the part's devices who their crews are, and where they are going. One that is down is not told.
 func (p *part) playForecasts(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -24,17 +25,20 @@ func (p *part) playForecasts(ctx context.Context) {
 func (p *part) forecast(ctx context.Context, d *device, f scenario.Forecast) {
 	ctx, cancel := context.WithTimeout(ctx, district.Patience)
 	defer cancel()
-	address := fmt.Sprintf("%s/v1/next?near=%s&within=%f&for=%dms", d.url(), inDegrees(f.Place()), f.WithinM, f.Lasts.Milliseconds())
-	request, err := http.NewRequestWithContext(ctx, http.MethodPut, address, nil)
-	if err != nil {
-		p.stop(err)
-		return
-	}
-	response, err := p.client.transport.RoundTrip(request)
-	if err != nil {
-		return
-	}
-	if response.Body.Close(); response.StatusCode != http.StatusOK {
-		p.outbox.note("%s refused a forecast with %s", d.name, response.Status)
+	crew := url.Values{"member": p.district.CrewOf(f.Device)}
+	next := fmt.Sprintf("/v1/next?near=%s&within=%f&for=%dms&empty=ok", inDegrees(f.Place()), f.WithinM, f.Lasts.Milliseconds())
+	for _, path := range []string{"/v1/crew?" + crew.Encode(), next} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPut, d.url()+path, nil)
+		if err != nil {
+			p.stop(err)
+			return
+		}
+		response, err := p.client.transport.RoundTrip(request)
+		if err != nil {
+			return
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			p.outbox.note("%s refused a forecast with %s", d.name, response.Status)
+		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/report"
 )
 
 const progressEvery = 10 * time.Second
@@ -54,7 +55,7 @@ func (h *hub) progressLine() string {
 		}
 	}
 	p := h.progress
-	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %.1f%%, %d of %d writes saved, ticks up to %v late; p99 so far: ticks %v, load %v",
-		h.now()/time.Second, h.district.Seconds, running, p.reads, 100*float64(p.missed)/float64(max(p.reads, 1)),
+	return fmt.Sprintf("%4d of %d s: %d devices up, %d reads, miss %s, %d of %d writes saved, ticks up to %v late; p99 so far: ticks %v, load %v",
+		h.now()/time.Second, h.district.Seconds, running, p.reads, report.Share(p.missed, p.reads),
 		p.stored, p.writes, h.records.ticksLate.takeWorst(), h.records.ticksLate.p99(), h.records.opsLate.p99())
 }

@@ -26,6 +26,7 @@ type Map struct {
 	zero     time.Time
 
 	devices []device
+	faults  []record.Fault // only ever appended to
 	items   []itemState
 	seconds []second
 	view    view // as of the last whole second
@@ -106,6 +107,7 @@ func (m *Map) Op(op record.Op) {
 func (m *Map) Fault(f record.Fault) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.faults = append(m.faults, f)
 	switch d := &m.devices[f.Device]; f.Kind {
 	case record.Kill:
 		d.stopped, d.paused, d.members = true, false, 0

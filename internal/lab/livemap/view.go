@@ -6,8 +6,14 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/report"
+	"example.com/cairn/internal/lab/timeline"
 )
+
+// maxRecount bounds the seconds that are made up after the lab has been held up.
+const maxRecount = 60
 
 // view is the district at one moment. It is replaced whole, and never changed.
 type view struct {
@@ -21,7 +27,7 @@ type deviceView struct {
 	X       float64 `json:"x"`
 	Y       float64 `json:"y"`
 	State   string  `json:"state"`
-	Island  int     `json:"island"` // -1 while it has no good link to give
+	Island  int     `json:"island"` // -1 while it is stopped or paused
 	Group   int     `json:"group"`
 	Members int     `json:"members"` // 0 if it has not been asked
 	Sent    int     `json:"sent"`    // bytes in the last second
@@ -58,6 +64,8 @@ func (m *Map) everySecond(ctx context.Context) {
 func (m *Map) look() {
 	m.mu.Lock()
 	d, now, devices := m.district, max(time.Since(m.zero), 0), slices.Clone(m.devices)
+	// The last look saw only a part of its second, so that is counted again.
+	first, faults := m.view.Second, m.faults
 	for i := range m.devices {
 		m.devices[i].sentBytes = 0
 	}
@@ -71,42 +79,43 @@ func (m *Map) look() {
 	}
 	m.mu.Unlock()
 	positions := d.Movement.Cursor().Positions(now)
-	island, count := islands(positions, d.Radio.GoodLinkM(), func(i int) bool { return devices[i].state() == "running" })
-	v := view{Second: int(now / time.Second), Islands: count, HeldBytes: held}
+	v := view{Second: int(now / time.Second), HeldBytes: held}
+	first = min(max(first, v.Second-maxRecount), v.Second)
+	seconds := replay(d, faults, first, v.Second)
+	var counts []int
+	for second := range seconds.Seconds() {
+		counts = append(counts, report.CountIslands(seconds, second))
+	}
+	island := seconds.Islands(v.Second - first)
+	v.Islands = counts[len(counts)-1]
 	for i, at := range positions {
 		v.Devices = append(v.Devices, deviceView{
-			X: math.Round(at.X*10) / 10, Y: math.Round(at.Y*10) / 10, State: devices[i].state(), Island: island[i],
+			X: math.Round(at.X*10) / 10, Y: math.Round(at.Y*10) / 10, State: devices[i].state(), Island: int(island[i]),
 			Group: devices[i].group, Members: devices[i].members, Sent: devices[i].sentBytes,
 		})
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.view, m.second(now).Islands = v, count
+	m.view = v
+	for i, count := range counts {
+		m.second(time.Duration(first+i) * time.Second).Islands = count
+	}
 }
 
-// islands names each device's island by its lowest member, or -1 if the device is off the air.
-func islands(at []mobility.Point, linkM float64, onAir func(int) bool) (island []int, count int) {
-	island = slices.Repeat([]int{-1}, len(at))
-	var unplaced []int
-	for i := range at {
-		if onAir(i) {
-			unplaced = append(unplaced, i)
-		}
+// replay rebuilds the seconds from first to last as the report will, counting from 0.
+func replay(d *district.District, faults []record.Fault, first, last int) *timeline.Timeline {
+	run := &record.Run{Setup: record.Setup{Devices: d.Devices(), RangeM: d.Radio.RangeM}, Ending: record.Ending{End: record.Ms(1000 * (last - first))}}
+	for _, f := range faults {
+		f.At -= record.Ms(1000 * first)
+		run.Faults.Add(f)
 	}
-	for ; len(unplaced) > 0; count++ {
-		members := []int{unplaced[0]}
-		unplaced = unplaced[1:]
-		for next := 0; next < len(members); next++ {
-			island[members[next]] = members[0]
-			unplaced = slices.DeleteFunc(unplaced, func(other int) bool {
-				step := at[other].Sub(at[members[next]])
-				linked := step.X*step.X+step.Y*step.Y < linkM*linkM
-				if linked {
-					members = append(members, other)
-				}
-				return linked
-			})
+	movement := d.Movement.Cursor()
+	for second := first; second <= last+1; second++ {
+		var points []record.Point
+		for _, at := range movement.Positions(time.Duration(second) * time.Second) {
+			points = append(points, record.Point{X: float32(at.X), Y: float32(at.Y)})
 		}
+		run.Positions = append(run.Positions, points)
 	}
-	return island, count
+	return timeline.New(run)
 }

@@ -83,6 +83,9 @@ func (t *Trace) add(part *Trace) {
 	for _, s := range part.Switches {
 		t.Switches = append(t.Switches, Switch{s.T, s.Device + len(t.Movement), s.On})
 	}
+	if at := slices.IndexFunc(part.Names, func(name string) bool { return part.Format == "CSV" && slices.Contains(t.Names, name) }); at >= 0 {
+		t.warnf("%q is in several files, and counts as a device in each; if it is one device, join the files", part.Names[at])
+	}
 	t.Movement, t.Names = append(t.Movement, part.Movement...), append(t.Names, part.Names...)
 	t.Seconds, t.Warnings = max(t.Seconds, part.Seconds), append(t.Warnings, part.Warnings...)
 	for _, note := range part.Notes {
@@ -155,7 +158,7 @@ func readFile(path string, progress io.Writer) (*Trace, error) {
 var (
 	commentLine = regexp.MustCompile(`#[^\r\n]*`)
 	ns2Line     = regexp.MustCompile(`\$(node_|ns_|god_)`)
-	csvHeader   = regexp.MustCompile(`(?i)(^|[\r\n,;\t|])["#\s]*(lat|latitude|lon|lng|long|longitude)["\s]*[\r\n,;\t|]`)
+	csvHeader   = regexp.MustCompile(`(?i)(^|[\r\n,;\t|])["#\s]*(sender )?(lat|latitude|lon|lng|long|longitude)["\s]*[\r\n,;\t|]`)
 	eelLine     = regexp.MustCompile(`(?i)\snem:\d`)
 )
 
@@ -170,7 +173,7 @@ func readerFor(path string, head []byte) func(*textfile.File) (*Trace, error) {
 	case eelLine.Match(text):
 		return readEEL
 	case strings.HasSuffix(name, ".movements"):
-	case looksLikeONE(text):
+	case looksLikeONE(text) && !csvHeader.Match(text):
 		return readONE
 	case strings.HasSuffix(name, ".csv") || csvHeader.Match(head):
 		return readCSV

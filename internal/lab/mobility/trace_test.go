@@ -84,6 +84,21 @@ func as(layout string) func(time.Time) string {
 
 const plainRow = "%s,%d,%.7f,%.7f"
 
+// numberRows replaces each ROW with a number of its own.
+func numberRows(text string) string {
+	for n := 1000; strings.Contains(text, "ROW"); n++ {
+		text = strings.Replace(text, "ROW", fmt.Sprint(n), 1)
+	}
+	return text
+}
+
+// traccarRoutes is two sheets of a report, each with its device's name above its header.
+func traccarRoutes() string {
+	const header = "Valid,Time,Latitude,Longitude,Altitude,Speed,Address,Attributes"
+	rows := strings.Split(table("Device:,Ada\n"+header, "TRUE,%[1]s,%.7[3]f,%.7[4]f,4 m,0.0 kn,,motion=true", as(time.DateTime)), "\n")
+	return strings.Join(slices.Insert(rows, 2+len(walk[0]), "", "Device:,Bo", header), "\n")
+}
+
 var spellings = map[string][]string{
 	"BonnMotion":             {"w.movements", "# comment\n0 0 0 1.0E1 100 0 20 100 0 30 100 50\r\n20 40 80 30 40 60"},
 	"3D":                     {"w.movements", "#3D\n0 0 0 1 10 100 0 2 20 100 0 3 30 100 50 4\n20 40 80 0 30 40 60 0\n"},
@@ -97,6 +112,11 @@ var spellings = map[string][]string{
 	"CSV in milliseconds":    {"w", table("Timestamp,ID,Lat,Lng", plainRow, func(at time.Time) string { return fmt.Sprint(at.UnixMilli()) })},
 	"CSV of one day":         {"w", table("time,unit,lat,lon", plainRow, func(at time.Time) string { return at.Add(time.Hour).Format("1/2/2006 3:04:05 PM") })},
 	"CSV from a spreadsheet": {"w.csv", strings.ReplaceAll(table("Fleet\nLon;Lat;Date;Time;Name;Unit", "%.7[4]f;%.7[3]f;%[1]s;x;RTW %[2]d", as("2006-01-02;15:04:05")), ".", ",")},
+	"Traccar's positions":    {"w", numberRows(table("id,deviceId,protocol,serverTime,deviceTime,fixTime,valid,latitude,longitude,altitude,speed,course,address,accuracy", "ROW,%[2]d,osmand,2026-06-01 00:00:00,2026-06-01 00:00:00,%[1]s,true,%.7[3]f,%.7[4]f,0.0,0.0,0.0,1 Quay, Harbour, DE,5.0", as(time.DateTime))) + "\n99,8,osmand,,,2026-05-01 23:59:50,false,53.0,9.0,0.0,0.0,0.0,,0.0"},
+	"Traccar's routes":       {"w.csv", traccarRoutes()},
+	"row IDs beside names":   {"w", numberRows(table("id,time,name,lat,lon", "ROW,"+plainRow, as(time.RFC3339)))},
+	"Meshtastic's packets":   {"w", table(`"date","time","from","sender name","sender lat","sender long","rx lat","rx long","payload"`, `%s,"%d","Ada, crew 1","%.7f","%.7f","","","<3>"`, as(`"2006-01-02","15:04:05"`))},
+	"Meshtastic's radio":     {"w", strings.ReplaceAll(table("time,from,sender name,sender lat,sender long,rx lat,rx long,payload,rx rssi", "%s,%d,Ada,%.7f,%.7f,0.000000,0.000000,\"seq 1\"\n-97,", func(at time.Time) string { return at.Add(time.Hour).Format(time.TimeOnly) }), ",\n", ",")},
 	"EMANE":                  {"w.eel", eel()},
 	"ns-2": {"w", `set god_ [God instance]
 $ns_ at 20 "$node_(7) setdest 40 60 2"
@@ -179,7 +199,7 @@ func TestEMANEHoldsALocationUntilTheNext(t *testing.T) {
 
 func TestBadTracesNameLineAndCause(t *testing.T) {
 	for content, want := range map[string]string{
-		"time,lat,lon\n":                                                "w:1: no column is called unit",
+		"time,team,lat,lon\n":                                           "w:1: no column is called unit",
 		"time,unit,lat,lon\n0,a,53.5N,9":                                `w:2: "53.5N" is not in decimal degrees`,
 		"time,unit,lat,lon\n1.77763E+09,a,53,9":                         `w:2: the time is "1.77763E+09"`,
 		"time,unit,lat,lon\n1/5/2026 9:00,a,53,9\n2/5/2026 9:00,a,53,9": "w:3: the date could have its day or its month first",

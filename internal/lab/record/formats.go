@@ -13,7 +13,7 @@ type format[Row any] struct {
 }
 
 func (f format[Row]) accepts(header string) bool {
-	return header == f.header || f.file == bodyFormat.file && header == unsizedBodyHeader
+	return header == f.header || f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes")
 }
 
 const opHeader = "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min"
@@ -45,14 +45,17 @@ var holdingFormat = format[Holding]{"holdings.csv.gz", "ms,device,item,version,s
 // unsizedBodyHeader is that of the runs of earlier builds, which can still be checked.
 const unsizedBodyHeader = "device,item,version,digest"
 
-var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes",
+var bodyFormat = format[Body]{"bodies.csv.gz", unsizedBodyHeader + ",bytes,set_aside",
 	func(l line, b *Body) line {
-		return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest).int(b.Bytes)
+		return l.int(b.Device).int(b.Item).uint(b.Version).digest(b.Digest).int(b.Bytes).flag(b.SetAside)
 	},
 	func(f *fields) Body {
 		b := Body{Device: f.int(), Item: f.int(), Version: f.uint(), Digest: f.digest()}
 		if f.more {
 			b.Bytes = f.int()
+		}
+		if f.more {
+			b.SetAside = f.flag()
 		}
 		return b
 	}}

@@ -88,7 +88,7 @@ type Op struct {
 	Min                  uint64 // the floor that a read carried
 	Digest               Digest // of the body received, or sent whatever the outcome
 	Start, Sent, End     Ms     // scheduled, really sent, answered
-	Age                  Ms     // as answered; for a write at time 0, how old it is by then
+	Age                  Ms     // as answered; for a write, how old its client said it was, which is 0 only if undated
 	Client, Device, Item int32
 	Kind                 Kind
 	Outcome              Outcome
@@ -130,6 +130,7 @@ type Body struct {
 	Digest       Digest
 	Device, Item int32
 	Bytes        int32 // with its commit, as a budget counts it; 0 if not recorded
+	SetAside     bool  // its file is that of a displaced or replaced body
 }
 
 // The faults that the checker understands. It ignores any other kind.

@@ -43,7 +43,7 @@ var partNames = map[string]string{
 func partName(part string) string { return cmp.Or(partNames[part], part) }
 
 func stacksOf(policies []policy) []stack {
-	misses := func(part func(Cause) string) func(*Report) map[string]float64 {
+	missesBy := func(part func(Cause) string) func(*Report) map[string]float64 {
 		return func(r *Report) map[string]float64 {
 			shares := map[string]float64{}
 			for _, c := range r.MissByCause {
@@ -53,15 +53,24 @@ func stacksOf(policies []policy) []stack {
 		}
 	}
 	seconds := func(s float64) string { return strconv.FormatFloat(s, 'f', 1, 64) + " s" }
+	air := newStack("Airtime by kind", "Summed over all senders.", policies, nil, seconds, func(r *Report) map[string]float64 { return r.AirSeconds })
+	var scored []policy
+	for _, p := range policies {
+		if p = p.scored(); len(p) > 0 {
+			scored = append(scored, p)
+		}
+	}
+	if len(scored) == 0 {
+		return []stack{air}
+	}
 	return []stack{
 		newStack("Misses by answer", "What the device said, as a share of all scored reads.",
-			policies, nil, percent, misses(func(c Cause) string { return c.Reason })),
+			scored, nil, percent, missesBy(func(c Cause) string { return c.Reason })),
 		newStack("Misses by nearest current copy", "A copy within reach points to a lack of airtime. None points to placement or radio range.",
-			policies, copyPlaces, percent, misses(func(c Cause) string { return c.Copy })),
+			scored, copyPlaces, percent, missesBy(func(c Cause) string { return c.Copy })),
 		newStack("Misses by size of item", "As a share of all reads.",
-			policies, sizeClasses, percent, misses(func(c Cause) string { return c.Size })),
-		newStack("Airtime by kind", "Summed over all senders.",
-			policies, nil, seconds, func(r *Report) map[string]float64 { return r.AirSeconds }),
+			scored, sizeClasses, percent, missesBy(func(c Cause) string { return c.Size })),
+		air,
 	}
 }
 
@@ -104,7 +113,7 @@ func linkBars(counts []int) (bars []segment) {
 		total += n
 	}
 	for class, n := range counts {
-		bars = append(bars, segment{Name: linkClassNames[class], Value: percent(ratio{n, total}.share()), Width: 100 * ratio{n, slices.Max(counts)}.share()})
+		bars = append(bars, segment{Name: linkClassNames[class], Value: Share(n, total), Width: 100 * ratio{n, slices.Max(counts)}.share()})
 	}
 	return bars
 }

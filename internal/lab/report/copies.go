@@ -96,6 +96,6 @@ func (c *copyTally) merge(other *copyTally) {
 func (c *copyTally) fill(r *Report) {
 	r.ConvergeS = float64(c.longestOutdated)
 	r.Refreshed, r.OutdatedCopies = c.refreshed.shareOr(1), c.refreshed.whole
-	r.Refetched = c.refetched.share()
+	r.Refetched, r.FetchedBytes = c.refetched.share(), c.refetched.whole
 	r.OneGroup, r.SettledVersions = c.oneGroup.share(), c.oneGroup.whole
 }

@@ -6,16 +6,20 @@ import (
 	"example.com/cairn/internal/lab/timeline"
 )
 
+// CountIslands is how every page counts them. A muted or deaf device is an island of its own, and a stopped or paused one is in none.
+func CountIslands(t *timeline.Timeline, second int) (count int) {
+	for device, island := range t.Islands(second) {
+		if int(island) == device {
+			count++
+		}
+	}
+	return count
+}
+
 // fillNetwork adds the figures about islands, groups and the air.
 func (r *Report) fillNetwork(t *timeline.Timeline) {
 	for second := range t.Seconds() {
-		islands := 0
-		for device, island := range t.Islands(second) {
-			if int(island) == device {
-				islands++
-			}
-		}
-		r.Series.Islands = append(r.Series.Islands, islands)
+		r.Series.Islands = append(r.Series.Islands, CountIslands(t, second))
 	}
 
 	regroups := 0

@@ -15,54 +15,70 @@ func outcome(all []policy) string {
 		return ""
 	}
 	var sentences []string
-	ranked := slices.DeleteFunc(slices.Clone(all), policy.Failed)
-	slices.SortStableFunc(ranked, func(a, b policy) int { return cmp.Compare(a.Miss(), b.Miss()) })
-	if len(ranked) == 1 {
-		sentences = append(sentences, fmt.Sprintf("%s wins, with %s miss.", ranked[0].Label(), percent(ranked[0].Miss())))
-	} else if len(ranked) > 1 {
+	ranked := slices.DeleteFunc(slices.Clone(all), func(p policy) bool { return p.Failed() || len(p.scored()) == 0 })
+	slices.SortStableFunc(ranked, func(a, b policy) int { return cmp.Compare(a.miss(), b.miss()) })
+	switch {
+	case !slices.ContainsFunc(all, func(p policy) bool { return len(p.scored()) > 0 }):
+		sentences = append(sentences, "No winner: no read was scored.")
+	case len(ranked) == 1:
+		sentences = append(sentences, fmt.Sprintf("Only %s is ranked, with %s miss.", ranked[0].Label(), ranked[0].Miss()))
+	case len(ranked) > 1:
 		sentences = append(sentences, lead(ranked[0], ranked[1:]))
 	}
 	for _, p := range all {
-		if p.Failed() {
+		if p.Violations() > 0 {
 			sentences = append(sentences, p.Label()+" broke a promise, and is not ranked.")
+		} else if p.Failed() {
+			sentences = append(sentences, p.Label()+" has a void run, and is not ranked.")
 		}
 	}
 	return strings.Join(sentences, " ")
 }
 
-// lead calls a policy the winner only if it beat all others on every seed. Seeds differ
-// far more than policies do, so the gap is taken seed by seed.
+// lead calls a policy the winner only if its gain over each of the others is beyond chance.
 func lead(best policy, others []policy) string {
-	next, gaps := others[0], best.gapsTo(others[0])
-	ahead := fmt.Sprintf("%s miss, %.1f points less than %s", percent(best.Miss()), 100*(next.Miss()-best.Miss()), next.Label())
-	if len(gaps) > 1 {
-		ahead += fmt.Sprintf(" (%.1f to %.1f over %d seeds)", 100*slices.Min(gaps), 100*slices.Max(gaps), len(gaps))
-	}
-	beaten := slices.IndexFunc(others, func(p policy) bool { return slices.Min(best.gapsTo(p)) <= 0 })
+	doubtful := slices.IndexFunc(others, func(p policy) bool { return !GainOver(p, best).Sure() })
+	rival := others[max(doubtful, 0)]
+	gain := GainOver(rival, best)
+	ahead := fmt.Sprintf("%s miss, %s points less than %s", best.Miss(), gain, rival.Label())
 	switch {
-	case next.Miss() == best.Miss():
-		return fmt.Sprintf("No winner: %s and %s both miss %s.", best.Label(), next.Label(), percent(best.Miss()))
-	case beaten >= 0:
-		return fmt.Sprintf("No clear winner: %s has %s, but does not beat %s on every seed.", best.Label(), ahead, others[beaten].Label())
-	case len(gaps) == 1:
-		return fmt.Sprintf("%s leads, with %s. One seed cannot tell that from chance: try --seeds 3.", best.Label(), ahead)
+	case rival.miss() == best.miss():
+		return fmt.Sprintf("No winner: %s and %s both miss %s.", best.Label(), rival.Label(), best.Miss())
+	case gain.Seeds < 2:
+		return fmt.Sprintf("No winner: %s has %s, but one seed cannot tell that from chance. Try --seeds 5.", best.Label(), ahead)
+	case doubtful >= 0:
+		return fmt.Sprintf("No winner: %s has %s (95%% confidence, %d seeds), which may be chance. More --seeds narrow that.", best.Label(), ahead, gain.Seeds)
 	}
-	return fmt.Sprintf("%s wins on every seed, with %s.", best.Label(), ahead)
+	return fmt.Sprintf("%s wins, with %s (95%% confidence, %d seeds).", best.Label(), ahead, gain.Seeds)
 }
 
-// gapsTo returns how much more another policy missed on each seed. Both ran the same seeds, in the same order.
-func (p policy) gapsTo(other policy) (gaps []float64) {
-	for i := range min(len(p), len(other)) {
-		gaps = append(gaps, other[i].Miss-p[i].Miss)
+// scored leaves out the runs that have no miss to give.
+func (p policy) scored() policy { return p.counting(reads) }
+
+func (p policy) miss() float64 { return p.scored().mean(func(r *Report) float64 { return r.Miss }) }
+
+// Miss is the mean over the seeds, or "" if no read was scored.
+func (p policy) Miss() string {
+	if len(p.scored()) == 0 {
+		return ""
 	}
-	return gaps
+	return percent(p.miss())
+}
+
+// MissRange returns the least and the greatest miss of the runs that scored a read, if there are any.
+func MissRange(runs []*Report) (best, worst *float64) {
+	if runs = policy(runs).scored(); len(runs) == 0 {
+		return nil, nil
+	}
+	byMiss := func(a, b *Report) int { return cmp.Compare(a.Miss, b.Miss) }
+	return &slices.MinFunc(runs, byMiss).Miss, &slices.MaxFunc(runs, byMiss).Miss
 }
 
 // Spread gives the range of the miss over the seeds, if there are several.
 func (p policy) Spread() string {
-	if len(p) < 2 {
+	if len(p.scored()) < 2 {
 		return ""
 	}
-	byMiss := func(a, b *Report) int { return cmp.Compare(a.Miss, b.Miss) }
-	return fmt.Sprintf("%s to %s by seed", percent(slices.MinFunc(p, byMiss).Miss), percent(slices.MaxFunc(p, byMiss).Miss))
+	best, worst := MissRange(p)
+	return fmt.Sprintf("%s to %s by seed", percent(*best), percent(*worst))
 }

@@ -2,7 +2,6 @@ package report
 
 import (
 	"bytes"
-	"cmp"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -31,7 +30,7 @@ var (
 // WriteComparison writes one self-contained page about the runs. It has a
 // section for each scenario name, in which policies stand side by side as means over their seeds.
 func WriteComparison(path string, reports []*Report) error {
-	page, err := template.New("page").Funcs(template.FuncMap{"percent": percent}).Parse(pageHTML)
+	page, err := template.New("page").Parse(pageHTML)
 	if err != nil {
 		return err
 	}
@@ -77,8 +76,6 @@ type section struct {
 type policy []*Report
 
 func (p policy) Label() string { return p[0].Label() }
-
-func (p policy) Miss() float64 { return p.mean(func(r *Report) float64 { return r.Miss }) }
 
 func (p policy) Failed() bool { return slices.ContainsFunc(p, (*Report).Failed) }
 
@@ -126,46 +123,6 @@ type line struct {
 	Causes map[string]map[string][]int `json:"causes"`
 }
 
-// figureRow is a line of the table of all figures.
-type figureRow struct {
-	name, format string
-	scale        float64
-	of           func(*Report) float64
-	counted      func(*Report) int // what it is a figure of; with none there is no figure
-}
-
-func reads(r *Report) int   { return r.Reads }
-func devices(r *Report) int { return r.Devices }
-
-var figureRows = []figureRow{
-	{"Miss", "%.2f%%", 100, func(r *Report) float64 { return r.Miss }, reads},
-	{"Miss, most-read 5% of items", "%.1f%%", 100, func(r *Report) float64 { return r.MissHot }, reads},
-	{"Miss, items of 100 KB or more", "%.1f%%", 100, func(r *Report) float64 { return r.MissLarge }, reads},
-	{"Miss, a device's first read", "%.1f%%", 100, func(r *Report) float64 { return r.MissFirstRead }, reads},
-	{"Miss, worst tenth of devices", "%.1f%%", 100, func(r *Report) float64 { return r.MissWorstTenth }, reads},
-	{"Half of the misses are told within", "%.0f ms", 1, func(r *Report) float64 { return float64(r.MissToldP50Ms) }, reads},
-	{"Nine misses in ten are told within", "%.0f ms", 1, func(r *Report) float64 { return float64(r.MissToldP90Ms) }, reads},
-	{"Reads answered in 100 ms", "%.1f%%", 100, func(r *Report) float64 { return r.Within100Ms }, reads},
-	{"Reads answered in 1 s", "%.1f%%", 100, func(r *Report) float64 { return r.Within1S }, reads},
-	{"Reads that got the newest version", "%.1f%%", 100, func(r *Report) float64 { return r.Fresh }, reads},
-	{"Reads with a copy in the island", "%.1f%%", 100, func(r *Report) float64 { return r.Accessible }, reads},
-	{"Writes saved in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.SavedWithin5S }, func(r *Report) int { return r.LinkedWrites }},
-	{"Longest time to converge", "%.0f s", 1, func(r *Report) float64 { return r.ConvergeS }, func(r *Report) int { return r.Trials[check.Saved] }},
-	{"Outdated copies refreshed in 60 s", "%.1f%%", 100, func(r *Report) float64 { return r.Refreshed }, func(r *Report) int { return r.OutdatedCopies }},
-	{"Versions in only one group after 10 min", "%.1f%%", 100, func(r *Report) float64 { return r.OneGroup }, func(r *Report) int { return r.SettledVersions }},
-	{"Devices within 8 hops that got an urgent item in 5 s", "%.1f%%", 100, func(r *Report) float64 { return r.Urgent.Reached }, func(r *Report) int { return cmp.Or(r.Urgent, &Urgent{}).Devices }},
-	{"Group changes a device in 10 min", "%.2f", 1, func(r *Report) float64 { return r.Regroups }, devices},
-	{"Bytes fetched again after eviction", "%.1f%%", 100, func(r *Report) float64 { return r.Refetched }, devices},
-}
-
-func (f figureRow) cell(p policy) cell {
-	counted := policy(slices.DeleteFunc(slices.Clone(p), func(r *Report) bool { return f.counted(r) == 0 }))
-	if len(counted) == 0 {
-		return cell{"none to count", "note"}
-	}
-	return cell{Text: fmt.Sprintf(f.format, f.scale*counted.mean(f.of))}
-}
-
 func (p policy) promiseCell(promise check.Promise) cell {
 	if broken := p.total(func(r *Report) int { return r.ByPromise[promise] }); broken > 0 {
 		return cell{fmt.Sprintf("%d broken", broken), "bad"}
@@ -186,7 +143,7 @@ func policiesOf(runs []*Report) (policies []policy) {
 func newSection(runs []*Report, replays *int) *section {
 	s := &section{First: runs[0], Runs: runs, Policies: policiesOf(runs)}
 	s.Outcome = outcome(s.Policies)
-	for _, f := range figureRows {
+	for _, f := range allFigures {
 		s.Figures = append(s.Figures, s.row(f.name, f.cell))
 	}
 	for _, promise := range check.Promises {

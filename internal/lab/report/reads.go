@@ -156,8 +156,8 @@ func (r *readTally) merge(other *readTally) {
 func (r *readTally) fill(report *Report) {
 	report.Reads, report.Writes = r.figure[missAll].whole, r.writes
 	report.Miss = r.figure[missAll].share()
-	report.MissLarge = r.figure[missLarge].share()
-	report.MissFirstRead = r.figure[missFirst].share()
+	report.MissLarge, report.LargeReads = r.figure[missLarge].share(), r.figure[missLarge].whole
+	report.MissFirstRead, report.FirstReads = r.figure[missFirst].share(), r.figure[missFirst].whole
 	report.MissHot = top(r.perItem, hotParts, func(r ratio) float64 { return float64(r.whole) }).share()
 	report.MissWorstTenth = top(r.perDevice, worstParts, ratio.share).share()
 	report.Within100Ms = r.figure[within100Ms].share()

@@ -52,6 +52,10 @@ type Report struct {
 	Devices      int     `json:"devices"`
 	Seconds      int     `json:"seconds"`
 	MeasureFromS float64 `json:"measure_from_s"`
+	// LargeReads, FirstReads and FetchedBytes are what MissLarge, MissFirstRead and Refetched are shares of. With none, the share is 0.
+	LargeReads   int `json:"large_reads"`
+	FirstReads   int `json:"first_reads"`
+	FetchedBytes int `json:"fetched_bytes"`
 	// LinkedWrites and OutdatedCopies are what SavedWithin5S and Refreshed are shares of. With none, the share is 1.
 	LinkedWrites   int `json:"linked_writes"`
 	OutdatedCopies int `json:"outdated_copies"`

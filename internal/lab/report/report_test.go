@@ -86,7 +86,7 @@ func TestFigures(t *testing.T) {
 		MissToldP50Ms: 900, MissToldP90Ms: 5001,
 		Within100Ms: 2. / 6, Within1S: 3. / 6, Fresh: 2. / 6, Accessible: 5. / 6,
 		SavedWithin5S: 1. / 2, LinkedWrites: 2, ConvergeS: 7, Refreshed: 1. / 2, OutdatedCopies: 2,
-		Regroups: 1, Refetched: 1. / 2,
+		Regroups: 1, Refetched: 1. / 2, LargeReads: 2, FirstReads: 4, FetchedBytes: 200_000,
 		Airtime: map[string]float64{"beacon": 0.25, "data": 0.75}, AirSeconds: map[string]float64{"beacon": 1, "data": 3},
 		LateP99Ms: 101, Void: true, Policy: "cairn", Scenario: "row", Devices: 5, Seconds: 130, MeasureFromS: 10,
 		Trials:       map[check.Promise]int{check.Saved: 2, check.Whole: 5, check.Backwards: 1, check.Converged: 2, check.Survives: 0, check.Budget: 1, check.Holdings: 0},

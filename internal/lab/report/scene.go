@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/timeline"
 )
 
@@ -20,6 +21,8 @@ const (
 	linkSamples = 64
 	// faultMarks is how many faults the chart shows.
 	faultMarks = 1000
+	// offAir is a frame's island for a muted or deaf device, whose patch would seem to join its neighbours'.
+	offAir = -2
 )
 
 // linkClasses are the upper ends, in seconds, of all but the last class of link duration.
@@ -79,6 +82,10 @@ func newScene(t *timeline.Timeline) (*scene, error) {
 			put(t.Devices+device, int16((float64(p.Y)-south)/s.UnitM))
 		}
 		for device, island := range t.Islands(second) {
+			d, from := &t.Device[device], record.Ms(second*1000)
+			if island != timeline.NoIsland && (d.Muted.Touch(from, from+999) || d.Deaf.Touch(from, from+999)) {
+				island = offAir
+			}
 			put(2*t.Devices+device, island)
 		}
 	}

@@ -25,6 +25,14 @@ func (r *Report) Label() string {
 
 func percent(share float64) string { return strconv.FormatFloat(100*share, 'f', 1, 64) + "%" }
 
+// Share is a percentage for a person. Of nothing there is none.
+func Share(part, whole int) string {
+	if whole == 0 {
+		return "-"
+	}
+	return percent(ratio{part, whole}.share())
+}
+
 // Summary returns the report as a screenful of text.
 func (r *Report) Summary() string {
 	var b strings.Builder
@@ -33,20 +41,24 @@ func (r *Report) Summary() string {
 	}
 	line("run", "%q, seed %d, policy %s, %d devices; %d reads and %d writes scored from %g s",
 		r.Scenario, r.Seed, r.Label(), r.Devices, r.Reads, r.Writes, r.MeasureFromS)
-	line("miss", "%.2f%%   hot %s, large %s, first read %s, worst tenth %s",
-		100*r.Miss, percent(r.MissHot), percent(r.MissLarge), percent(r.MissFirstRead), percent(r.MissWorstTenth))
-	line("told", "half of the misses within %d ms, nine in ten within %d ms", r.MissToldP50Ms, r.MissToldP90Ms)
-	line("reads", "within 100 ms %s, within 1 s %s, fresh %s, accessible %s",
-		percent(r.Within100Ms), percent(r.Within1S), percent(r.Fresh), percent(r.Accessible))
-	line("writes", "saved within 5 s %s of %d, converged in %g s, refreshed %s of %d copies",
-		percent(r.SavedWithin5S), r.LinkedWrites, r.ConvergeS, percent(r.Refreshed), r.OutdatedCopies)
+	if r.Reads == 0 {
+		line("miss", "no read was scored")
+	} else {
+		line("miss", "%s   hot %s, large %s, first read %s, worst tenth %s",
+			r.shown("miss"), r.shown("miss_hot"), r.shown("miss_large"), r.shown("miss_first_read"), r.shown("miss_worst_tenth"))
+		line("told", "half of the misses within %s, nine in ten within %s", r.shown("miss_told_p50_ms"), r.shown("miss_told_p90_ms"))
+		line("reads", "within 100 ms %s, within 1 s %s, fresh %s, accessible %s",
+			r.shown("within_100ms"), r.shown("within_1s"), r.shown("fresh"), r.shown("accessible"))
+	}
+	line("writes", "saved within 5 s %s of %d, converged in %s, refreshed %s of %d copies",
+		r.shown("saved_within_5s"), r.LinkedWrites, r.shown(longest), r.shown("refreshed"), r.OutdatedCopies)
 	if r.SettledVersions > 0 {
 		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
 	}
 	if u := r.Urgent; u != nil {
-		line("urgent", "%d writes reached %s of the devices within 8 hops in 5 s; by hops %.2f", len(u.Writes), percent(u.Reached), u.ReachedByHops)
+		line("urgent", "%d writes reached %s of the devices within 8 hops in 5 s; by hops %.2f", len(u.Writes), r.shown("urgent"), u.ReachedByHops)
 	}
-	line("churn", "%.2f group changes a device in 10 minutes, refetched %s", r.Regroups, percent(r.Refetched))
+	line("churn", "%.2f group changes a device in 10 minutes, refetched %s", r.Regroups, r.shown("refetched"))
 	air, total := []string{}, 0.0
 	for _, purpose := range largestFirst(r.Airtime) {
 		air, total = append(air, purpose+" "+percent(r.Airtime[purpose])), total+r.AirSeconds[purpose]
@@ -92,7 +104,11 @@ func (r *Report) writeMinutes(b *strings.Builder) {
 		if i%minutesPerLine == 0 {
 			fmt.Fprintf(b, "\n%4d:", i)
 		}
-		fmt.Fprintf(b, " %4.1f", 100*miss)
+		if seconds := r.Series.Reads[60*i:]; slices.Max(seconds[:min(60, len(seconds))]) == 0 {
+			b.WriteString("    -")
+		} else {
+			fmt.Fprintf(b, " %4.1f", 100*miss)
+		}
 		if i == len(r.MissByMinute)-1 {
 			b.WriteString("\n")
 		}

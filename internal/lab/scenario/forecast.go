@@ -23,7 +23,7 @@ const (
 
 var forecastColumns = []string{"ms", "device", "x", "y", "within_m", "for_ms"}
 
-// Forecast is one row of forecasts.csv: somebody tells a device where its group is going next.
+// Forecast is one row of forecasts.csv: somebody tells a device where its crew is going next.
 type Forecast struct {
 	At, Lasts time.Duration
 	Device    int
@@ -33,6 +33,15 @@ type Forecast struct {
 
 // Place returns the middle of the area.
 func (f Forecast) Place() item.Place { return Place(f.Near.X, f.Near.Y) }
+
+// CrewOf names the devices that a device's forecasts are for. Crews are runs of CrewSize devices, from device 0.
+func (s *Scenario) CrewOf(device int) (names []string) {
+	first := device - device%CrewSize
+	for member := first; member < min(first+CrewSize, s.Devices()); member++ {
+		names = append(names, DeviceName(member))
+	}
+	return names
+}
 
 // addForecasts has each crew's vehicle told of its next block, that long before the crew reads about it.
 func (s *Scenario) addForecasts(g ground, notice time.Duration) error {

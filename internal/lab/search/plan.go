@@ -202,16 +202,10 @@ func (p *planner) repeat(write int, at time.Duration) {
 	}
 }
 
-// drawDating leaves a deletion undated only where its owner may forget, since the records
-// do not show which others were let keep what they deleted.
 func (p *planner) drawDating() {
 	share := pick(p, 0, 0, 0.5, 1)
 	for n := range p.Writes {
-		w := &p.Writes[n]
-		forgets := slices.ContainsFunc(p.Faults, func(f scenario.Fault) bool {
-			return f.Device == w.Device && (f.Kind == scenario.Wipe || f.Kind == scenario.Rollback)
-		})
-		w.Dated = p.Float64() < share || w.Kind == scenario.Delete && !forgets
+		p.Writes[n].Dated = p.Float64() < share
 	}
 }
 

@@ -126,6 +126,9 @@ func (s *Sim) end(c *Call) {
 	if c.Unrecorded {
 		return
 	}
+	if c.WriteCall != nil && (c.WriteRequest.First || c.WriteRequest.RepeatAfter > 0) {
+		c.Age = max(record.MsOf(c.WriteRequest.RepeatAfter), 1)
+	}
 	c.Op = s.clients.End(c.Op)
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {

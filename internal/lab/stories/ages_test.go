@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -52,9 +53,7 @@ func TestABoardStartsIn1970AgainAndAgain(t *testing.T) {
 	s.Play(newcomer, scenario.Start)
 	s.RunFor(time.Minute)
 	s.expectAge(note, savedAt, owner, backup, colleague, newcomer)
-	last := s.Save(owner, note)
-	s.RunFor(10 * time.Second) // its notice may be lost
-	s.expectToRead(last, newcomer)
+	s.expectToRead(s.Save(owner, note), newcomer)
 	s.EndTogether()
 }
 
@@ -104,4 +103,49 @@ func TestAGuessedAgeNeverReplacesAMeasuredOne(t *testing.T) {
 	}
 	s.expectAge(note, savedAt, owner, backup, newcomer)
 	s.EndTogether()
+}
+
+func (s story) expectLowerBound(got core.ReadResult, savedAt time.Duration) {
+	s.T.Helper()
+	if got.Sealed == nil || !got.AgeAtLeast || got.Age > s.Now()-savedAt+2*time.Second {
+		s.T.Errorf("after %v the age is %v, and marked: %+v %s", s.Now()-savedAt, got.Age, got.LowerBounds, got.Reason)
+	}
+}
+
+func TestAnAgeThatCannotBeKnownIsALowerBoundUntilOneIsMeasured(t *testing.T) {
+	for name, offBy := range map[string]time.Duration{"in 1970": to1970, "a day slow": -24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(3, 3000))
+			s.Play(colleague, scenario.Kill, scenario.Wipe)
+			s.Save(owner, note)
+			savedAt := s.Now()
+			s.Play(backup, scenario.Kill)
+			s.walk(hill, backup, colleague)
+			s.RunFor(20 * time.Minute)
+			for _, offBy := range []time.Duration{offBy, 0} {
+				s.setClock(backup, offBy)
+				s.Play(backup, scenario.Start)
+				s.RunFor(5 * time.Second)
+				got := s.Get(backup, note).ReadResult
+				if s.expectLowerBound(got, savedAt); !got.CheckedAtLeast {
+					t.Errorf("it says that it checked %v ago", got.Checked)
+				}
+				s.Play(backup, scenario.Kill)
+			}
+
+			s.Play(backup, scenario.Start)
+			s.Play(colleague, scenario.Start)
+			s.expectLowerBound(s.Await(s.ReadPatiently(colleague, note)).ReadResult, savedAt)
+
+			s.Place(owner, hill)
+			s.RunFor(time.Minute)
+			s.expectAge(note, savedAt, backup, colleague)
+			for _, device := range []int{backup, colleague} {
+				if marks := s.Get(device, note).ReadResult.LowerBounds; marks != (core.LowerBounds{}) {
+					t.Errorf("beside a measured age, device %d still says %+v", device, marks)
+				}
+			}
+			s.EndTogether()
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/policy"
 )
 
 // addCrew stands so many more devices in a ring of 10 m around a place, and returns their numbers.
@@ -203,9 +204,15 @@ func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
 }
 
 func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
+	for _, name := range []string{"lru", policy.Default} {
+		t.Run(name, func(t *testing.T) { outgrowTheBudget(t, name) })
+	}
+}
+
+func outgrowTheBudget(t *testing.T, policyName string) {
 	const keeper = 6
 	sc := crew(0)
-	sc.CopyBudgetBytes = 1_000_000                          // five maps, beside the room for transfers
+	sc.CopyBudgetBytes = 1_000_000                          // seven maps, and room for the largest item to arrive
 	for _, x := range []float64{0, 2, 20, 22, 40, 42, 70} { // each owner has a backup beside it
 		sc.Movement = append(sc.Movement, mobility.Still(mobility.Point{X: x})...)
 	}
@@ -215,13 +222,13 @@ func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
 	for n := range sc.Items {
 		sc.Items[n].Exists = false
 	}
-	s := beginUnder(t, "lru", sc)
+	s := beginUnder(t, policyName, sc)
 	lacks := s.keep(keeper, "maps/")
 	for n, it := range sc.Items {
 		s.Expect(s.Write(it.Owner, it.Owner, n, it.Bytes), record.Saved)
 	}
 	s.RunFor(time.Minute)
-	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || len(sc.Items)-lacks() < 5 {
+	if sent := s.airOver(10 * time.Minute); sent["data"] > 0 || lacks() == 0 || lacks() > 11 {
 		t.Errorf("with %d of the kept maps lacking, %d more bytes were sent", lacks(), sent["data"])
 	}
 	s.End()

@@ -70,7 +70,7 @@ func TestBackupsMoveOnFromACrowdedDeviceThatOnlyOthersLinkToTheirOwner(t *testin
 func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 	sc, photo := crowdedCrew()
 	sc.Movement[owner] = mobility.Path{{Point: camp}, {Point: hill, T: 0.1}} // before it can move a backup
-	s := beginUnder(t, "lru", sc)
+	s := begin(t, sc)
 	read, sent := s.ReadPatiently(backup, photo), 0
 	s.RunFor(10 * time.Second) // in which the others fetch what they want
 	s.OnSend = func(_ int, frame core.Frame) {

@@ -146,7 +146,18 @@ func TestABackupIsDamagedTwoHopsFromItsOwner(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.Inject(scenario.Fault{Kind: scenario.Damage, Device: backup, Arg: note})
 	s.Within(5*time.Second, "the damage is found", func() bool { return s.Status(backup).Backups == 0 })
-	s.Within(time.Minute, "there is a backup again", func() bool { return s.Status(backup).Backups+s.Status(colleague).Backups > 0 })
+	s.Within(time.Minute, "the backup is whole again", func() bool { return s.Status(backup).Backups == 1 })
+	s.EndTogether()
+}
+
+func TestADamagedBackupIsMendedFromACopyWhileItsOwnerIsAway(t *testing.T) {
+	s := begin(t, crew(3, 5000))
+	s.Get(colleague, note)
+	s.walk(hill, owner)
+	s.Inject(scenario.Fault{Kind: scenario.Damage, Device: backup, Arg: note})
+	s.Within(5*time.Second, "the damage is found", func() bool { return s.Counters()["bodies_lost"] > 0 })
+	s.timed(time.Minute, "the backup is whole again", func() bool { return s.Status(backup).Backups == 1 })
+	s.walk(camp, owner)
 	s.EndTogether()
 }
 

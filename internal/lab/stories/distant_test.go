@@ -72,19 +72,18 @@ func TestADistantPartnerThatHasOnlyRestartedKeepsItsBackup(t *testing.T) {
 // The twins answer each other's challenges, so the neighbour never hears one of them twice in a row.
 func TestTheSecondOfTwoTwinsGetsNewsToo(t *testing.T) {
 	const spare = colleague
-	onBothRadios(t, 3, 15*time.Second, func(s story, limit time.Duration) {
-		s.Play(owner, scenario.Kill)
-		s.become(spare, owner)
-		s.RunFor(10 * time.Second)
-		saved := s.Save(spare, note)
-		s.RunFor(15 * time.Second)
-		s.Drop = func(frame medium.Delivery, to int) bool { return frame.From == backup && to == owner }
-		s.Play(owner, scenario.Start)
-		s.RunFor(2 * time.Second)
-		s.Drop = nil
-		s.Within(limit, "the original has the spare's save", func() bool { return len(s.Holders(note, saved.Version)) == 3 })
-		s.End()
-	})
+	s := begin(t, crew(3, 3000))
+	s.Play(owner, scenario.Kill)
+	s.become(spare, owner)
+	s.RunFor(10 * time.Second)
+	saved := s.Save(spare, note)
+	s.RunFor(15 * time.Second)
+	s.Drop = func(frame medium.Delivery, to int) bool { return frame.From == backup && to == owner }
+	s.Play(owner, scenario.Start)
+	s.RunFor(2 * time.Second)
+	s.Drop = nil
+	s.Within(15*time.Second, "the original has the spare's save", func() bool { return len(s.Holders(note, saved.Version)) == 3 })
+	s.End()
 }
 
 // The log is damaged too, which may leave the backup no trace of what it had.
@@ -159,25 +158,21 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 // The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
 func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
 	const spare, opStored = colleague, 6
-	onBothRadios(t, 3, 5*time.Second, func(s story, _ time.Duration) {
-		s.chain(owner, backup, spare)
-		s.become(spare, owner)
-		s.RunFor(20 * time.Second)
-		stored := false
-		s.Drop = func(frame medium.Delivery, to int) bool {
-			stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
-			return to == spare && stored
-		}
-		write := s.Edit(spare, note)
-		s.RunFor(time.Second / 2)
-		s.Get(backup, note)
-		other := s.Await(s.Edit(owner, note))
-		s.Drop = nil
-		// On the usual radio, a frame lost by chance may upset the script. The checker judges either way.
-		if s.Await(write); s.Radio.Loss == 0 {
-			s.Expect(other, record.Saved)
-			s.Expect(write, record.Unconfirmed)
-		}
-		s.End()
-	})
+	s := begin(t, crew(3, 3000))
+	s.chain(owner, backup, spare)
+	s.become(spare, owner)
+	s.RunFor(20 * time.Second)
+	stored := false
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		stored = stored || frame.From == backup && s.carries(frame.Bytes, opStored)
+		return to == spare && stored
+	}
+	write := s.Edit(spare, note)
+	s.Within(5*time.Second, "the backup has stored it", func() bool { return stored })
+	s.RunFor(time.Second / 2)
+	s.Get(backup, note)
+	s.Save(owner, note)
+	s.Drop = nil
+	s.Expect(write, record.Unconfirmed)
+	s.End()
 }

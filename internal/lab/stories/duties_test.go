@@ -86,10 +86,48 @@ func TestThirdHoldersTurnARepairIntoAPinThoughCachesAreFull(t *testing.T) {
 		}
 		return pinned+sent >= unread
 	})
-	if t.Logf("%d were pinned where they lay, and %d were sent", pinned, sent); pinned <= sent {
+	if t.Logf("%d were pinned where they lay, and %d were sent", pinned, sent); pinned < unread*3/4 {
 		t.Fail()
 	}
 	s.EndTogether()
+}
+
+// Nobody in the other crew reads the note, and their caches are full, so only an export brings it.
+func TestANewVersionReachesASecondGroupAtTheNextContact(t *testing.T) {
+	sc := crew(0, 50_000)
+	sc.CopyBudgetBytes = 2_500_000
+	writers, others := addCrew(sc, 4, camp), addCrew(sc, 6, hill)
+	var popular []int
+	for _, device := range others {
+		popular = append(popular, addItems(sc, device, "notes/", 30, 20_000)...)
+	}
+	s := begin(t, sc)
+	reads := 0
+	readFor := func(seconds int, until func() bool) {
+		for ; seconds > 0 && !until(); seconds-- {
+			for _, device := range others {
+				s.Read(device, device, popular[(reads*7+device*19)%len(popular)])
+			}
+			reads++
+			s.RunFor(time.Second)
+		}
+	}
+	s.settle(writers, others)
+	saved := s.Expect(s.Write(owner, owner, note, 50_000), record.Saved)
+	arrived := func() bool { return s.holdingVersion(others, saved) > 0 }
+	readFor(300, arrived)
+
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	met := s.Now()
+	readFor(30, arrived)
+	if t.Logf("the contact has lasted %v", s.Now()-met); !arrived() {
+		t.Fatal("the other crew has no copy")
+	}
+	s.drive(others, mobility.Point{})
+	if readFor(600, func() bool { return !arrived() }); !arrived() {
+		t.Errorf("its copy was gone %v after the contact", s.Now()-met)
+	}
+	s.End()
 }
 
 func TestTheAirGoesQuietOnceUnreadItemsHaveFilledTheCaches(t *testing.T) {

@@ -281,18 +281,17 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 }
 
 func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
-	onBothRadios(t, 4, 20*time.Second, func(s story, limit time.Duration) {
-		for place, device := range []int{owner, colleague, newcomer, backup} {
-			s.Place(device, mobility.Point{X: 95 * float64(place)})
-		}
-		s.RunFor(2 * time.Minute)
-		s.Play(owner, scenario.Kill)
-		s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
-		s.RunFor(25 * time.Second)
-		s.Play(owner, scenario.Start)
-		s.Within(limit, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
-		s.EndTogether()
-	})
+	s := begin(t, crew(4, 3000))
+	for place, device := range []int{owner, colleague, newcomer, backup} {
+		s.Place(device, mobility.Point{X: 95 * float64(place)})
+	}
+	s.RunFor(2 * time.Minute)
+	s.Play(owner, scenario.Kill)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(25 * time.Second)
+	s.Play(owner, scenario.Start)
+	s.Within(20*time.Second, "the owner has made a new backup", func() bool { return s.Counters()["backups_made"] > 0 })
+	s.EndTogether()
 }
 
 // Its next report, of the deletion, was taken for the list of its start, as if it had kept the old copy until then.

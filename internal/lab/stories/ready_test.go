@@ -180,7 +180,7 @@ func twoBlocks() (sc *scenario.Scenario, members, ofHarbour []int) {
 	return sc, members, ofHarbour
 }
 
-func TestOneForecastMakesTheWholeGroupFetch(t *testing.T) {
+func TestOneForecastMakesTheWholeCrewFetch(t *testing.T) {
 	sc, members, ofHarbour := twoBlocks()
 	s := begin(t, sc)
 	s.RunFor(3 * time.Minute)
@@ -189,9 +189,8 @@ func TestOneForecastMakesTheWholeGroupFetch(t *testing.T) {
 		t.Fatalf("the story needs a crew that is not ready, and this one has %d of %d copies", held, all)
 	}
 	area := core.Selection{Near: scenario.Place(harbour.X, harbour.Y), WithinM: 200}
-	if _, err := s.Node(owner).Expect(s.Clock(owner), area, 10*time.Minute); err != nil {
-		t.Fatal(err)
-	}
+	s.nameCrew(members)
+	s.goingNext(owner, area)
 	s.timed(2*time.Minute, "every member has the harbour's maps", func() bool { return s.holding(members, ofHarbour...) == all })
 	s.End()
 }
@@ -216,23 +215,25 @@ func TestAKeepTakesWhatIsNextDoorBeforeWhatIsFarAway(t *testing.T) {
 
 // Each member hears a different part of the transfer, and then its sender leaves.
 func TestMembersPutTogetherWhatNoneOfThemHeardWhole(t *testing.T) {
+	t.Run("at once", func(t *testing.T) { putTogether(t, 0) })
+	t.Run("though their first requests are lost", func(t *testing.T) { putTogether(t, 8*time.Second) })
+}
+
+func putTogether(t *testing.T, deafFor time.Duration) {
 	sc := crew(2, 100_000)
 	sc.Movement[owner], sc.Movement[backup] = mobility.Still(hill)[0], mobility.Still(beside(hill, backup))[0]
 	members := addCrew(sc, 4, camp)
 	s := begin(t, sc)
 	s.settle(members)
-	pieces := make([]int, s.Devices())
+	// Pieces are numbered as they are sent. Counted as they are heard, the halves would drift together with each loss.
+	sent, numbers := 0, map[string]int{}
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		if frame.From > backup || to <= backup || frame.Purpose != "data" {
-			return false
-		}
-		pieces[to]++
-		return (pieces[to]+to)%4 < 2
+		number, isPiece := numbers[string(frame.Bytes)]
+		return isPiece && to > backup && (number+to)%4 < 2
 	}
-	sent := 0
 	s.OnSend = func(from int, frame core.Frame) {
 		if from <= backup && frame.Purpose == "data" && len(frame.Bytes) > wire.MaxFrameBytes/2 {
-			sent += len(frame.Bytes)
+			sent, numbers[string(frame.Bytes)] = sent+len(frame.Bytes), len(numbers)
 		}
 	}
 	s.Place(owner, mobility.Point{X: 80})
@@ -244,6 +245,9 @@ func TestMembersPutTogetherWhatNoneOfThemHeardWhole(t *testing.T) {
 	if s.RunFor(100 * time.Millisecond); s.holding(members, theMap) > 0 {
 		t.Fatal("the story needs members that have heard too little")
 	}
+	s.Drop = func(medium.Delivery, int) bool { return true }
+	s.RunFor(deafFor)
+	s.Drop = nil
 	s.timed(time.Minute, "every member has the map", func() bool { return s.holding(members, theMap) == len(members) })
 	s.End()
 }

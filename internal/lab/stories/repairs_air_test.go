@@ -79,13 +79,9 @@ func TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies(t *testing.T) {
 	s.RunFor(40 * time.Second)
 	s.Play(owner, scenario.Start)
 	lacked := func(item int) bool { return len(s.Holds(owner, item)) == 0 }
-	began := 0 // it must first get its catalog back, which takes from 1 to 10 s
 	for second := 0; slices.ContainsFunc(maps, lacked); second++ {
-		if !slices.ContainsFunc(maps, func(item int) bool { return !lacked(item) }) {
-			began = second
-		}
-		if second == began+14 || second == 30 {
-			t.Fatalf("from %d to %d s, the owner has not got maps that need 10 s of the channel", began, second)
+		if second == 17 {
+			t.Fatal("after 17 s, the owner lacks maps that need 10 s of the channel")
 		}
 		for n := range 20 * len(readers) {
 			s.Read(1000+n, readers[n%len(readers)], photos[(second*997+n/8*83)%len(photos)])

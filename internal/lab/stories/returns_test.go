@@ -84,8 +84,10 @@ func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
 		s.Play(owner, scenario.Kill, scenario.Start)
 		s.Save(owner, note)
 	}
-	s.Expect(firstSending(s.Delete(owner, owner, note)), record.Saved)
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
 	s.walk(camp, backup)
-	s.expectNothingDisplaced()
+	if displaced := s.Status(backup).Displaced; len(displaced) > 0 {
+		t.Errorf("%v is kept, though its owner had seen it", displaced)
+	}
 	s.EndTogether()
 }

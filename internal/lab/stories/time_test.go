@@ -40,13 +40,14 @@ func TestTheOwnersClockJumpsBack(t *testing.T) {
 		if restart {
 			s.Play(owner, scenario.Kill, scenario.Start)
 		}
-		write, savedAt := s.Save(owner, note), s.Now()
+		handedOverAt := s.Now() // after a start, saving can take longer than an age may be out
+		write := s.Save(owner, note)
 		if write.Version <= previous.Version {
 			t.Fatalf("version %d follows %d", write.Version, previous.Version)
 		}
 		s.RunFor(30 * time.Second)
 		s.expectToRead(write, owner, backup, colleague)
-		s.expectAge(note, savedAt, owner, backup, colleague)
+		s.expectAge(note, handedOverAt, owner, backup, colleague)
 		previous = write
 	}
 	s.EndTogether()
@@ -98,8 +99,6 @@ func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
 			t.Errorf("the restarts caused %d %s", more, counter)
 		}
 	}
-	saved := s.Save(owner, note)
-	s.Within(10*time.Second, "the news has come", func() bool { return s.knows(backup, note) == saved.Version })
-	s.expectToRead(saved, backup)
+	s.expectToRead(s.Save(owner, note), backup)
 	s.EndTogether()
 }

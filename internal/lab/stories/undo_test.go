@@ -206,7 +206,6 @@ func TestADatedRepeatOverwritesNothing(t *testing.T) {
 		if reason := s.Expect(s.datedRepeat(first), record.Unconfirmed).WriteResult.Reason; reason != custody.Superseded {
 			s.T.Errorf("the repeat is unconfirmed as %q", reason)
 		}
-		s.RunFor(10 * time.Second) // its notice may be lost
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.EndTogether()
@@ -255,8 +254,6 @@ func TestADatedRepeatOfAWriteThatNeverArrivedIsSaved(t *testing.T) {
 	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.Expect(s.datedRepeat(lost), record.Saved)
-	s.expectToRead(lost, owner)
-	s.RunFor(10 * time.Second) // the colleague may have taken it, and its notice may be lost
 	s.expectToRead(lost, owner, backup)
 	s.EndTogether()
 }
@@ -287,9 +284,11 @@ func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
 	s := begin(t, crew(3, 5000))
 	queuedAt := s.Now()
 	s.Save(owner, note)
-	s.Play(owner, scenario.Kill, scenario.Start)
-	s.Expect(s.queued(s.Edit(owner, note), queuedAt), record.Saved)
-	s.Expect(s.queued(s.Edit(owner, note), queuedAt), record.Saved)
+	s.Play(owner, scenario.Kill)
+	first, second := s.Expect(s.Edit(owner, note), record.Down), s.Expect(s.Edit(owner, note), record.Down) // so that the checker knows their age
+	s.Play(owner, scenario.Start)
+	s.Expect(s.queued(s.Repeat(first), queuedAt), record.Saved)
+	s.Expect(s.queued(s.Repeat(second), queuedAt), record.Saved)
 	s.EndTogether()
 }
 

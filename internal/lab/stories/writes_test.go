@@ -102,8 +102,6 @@ func TestAClientRepeatsItsKeyAfterARestart(t *testing.T) {
 	if again := s.Expect(s.Repeat(first), record.Saved); again.Version != first.Version {
 		t.Errorf("saved as %d, and repeated as %d", first.Version, again.Version)
 	}
-	s.expectToRead(second, owner, backup)
-	s.RunFor(10 * time.Second) // its notice may be lost
 	s.expectToRead(second, owner, backup, colleague)
 	s.EndTogether()
 }

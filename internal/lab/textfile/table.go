@@ -19,11 +19,14 @@ const (
 // takes the separator from it, and skips empty rows and # comments. The first
 // error sticks: it ends Next, and Err returns it.
 type Table struct {
+	// Ragged leaves a row with more cells than the header to the caller.
+	Ragged bool
+
+	header    []string
 	file      *File
 	names     []string
 	spellings [][]string
 	places    []int // of each named column in a row; -1 if it is absent
-	width     int
 	separator byte
 	cells     [][]byte
 	err       error
@@ -69,7 +72,10 @@ func NewTable(file *File, names []string, optional ...string) *Table {
 
 // findColumns takes the current row as the header.
 func (t *Table) findColumns() (missing []string) {
-	t.places, t.width = t.places[:0], len(t.cells)
+	t.places, t.header = t.places[:0], nil
+	for _, cell := range t.cells {
+		t.header = append(t.header, heading(cell))
+	}
 	for i, spellings := range t.spellings {
 		place := t.findColumn(spellings)
 		if t.places = append(t.places, place); place < 0 {
@@ -79,11 +85,12 @@ func (t *Table) findColumns() (missing []string) {
 	return missing
 }
 
+func heading(cell []byte) string { return strings.ToLower(string(bytes.Trim(cell, "# \t\u00a0"))) }
+
 func (t *Table) findColumn(spellings []string) int {
 	for _, name := range spellings {
-		named := func(cell []byte) bool { return strings.EqualFold(string(bytes.Trim(cell, "# \t\u00a0")), name) }
-		if place := slices.IndexFunc(t.cells, named); place >= 0 {
-			if slices.ContainsFunc(t.cells[place+1:], named) {
+		if place := slices.Index(t.header, name); place >= 0 {
+			if slices.Contains(t.header[place+1:], name) {
 				t.Failf("two columns are called %s", name)
 			}
 			return place
@@ -92,9 +99,26 @@ func (t *Table) findColumn(spellings []string) int {
 	return -1
 }
 
+// Heading returns what the file calls a column, in lower case, or "" if it lacks it.
+func (t *Table) Heading(column int) string {
+	if column >= len(t.places) || t.places[column] < 0 {
+		return ""
+	}
+	return t.header[t.places[column]]
+}
+
+// Others returns the headings of the columns that were not asked for.
+func (t *Table) Others() (headings []string) {
+	for place, name := range t.header {
+		if name != "" && !slices.Contains(t.places, place) {
+			headings = append(headings, name)
+		}
+	}
+	return headings
+}
+
 // Next moves to the next row, and returns false at the end or after an error.
 func (t *Table) Next() bool {
-	filled := func(cell []byte) bool { return len(bytes.TrimSpace(cell)) > 0 }
 	for t.err == nil && t.file.Scan() {
 		line := t.file.Bytes()
 		if t.isComment(line) {
@@ -103,8 +127,8 @@ func (t *Table) Next() bool {
 		if err := t.split(line); err != nil {
 			t.splitAcrossLines(line)
 		}
-		if len(t.cells) > t.width && slices.ContainsFunc(t.cells[t.width:], filled) {
-			t.Failf("%d cells under a header of %d; put quotes round a value that holds %q", len(t.cells), t.width, t.separator)
+		if !t.Ragged {
+			t.CheckWidth()
 		}
 		if t.err == nil && slices.ContainsFunc(t.cells, filled) {
 			return true
@@ -112,6 +136,18 @@ func (t *Table) Next() bool {
 	}
 	return false
 }
+
+func filled(cell []byte) bool { return len(bytes.TrimSpace(cell)) > 0 }
+
+// CheckWidth fails a row that has more cells than the header.
+func (t *Table) CheckWidth() {
+	if width := len(t.header); len(t.cells) > width && slices.ContainsFunc(t.cells[width:], filled) {
+		t.Failf("%d cells under a header of %d; put quotes round a value that holds %q", len(t.cells), width, t.separator)
+	}
+}
+
+// DropFirst moves the current row one cell to the left.
+func (t *Table) DropFirst() { t.cells = slices.Delete(t.cells, 0, 1) }
 
 // failedCell matches what a spreadsheet shows instead of a number, such as #DIV/0!, #N/A or ####.
 var failedCell = regexp.MustCompile(`^(#[\p{Lu}/0¡¿]+[!?]?|##+)"?\s*[` + separators + `]`)

@@ -176,6 +176,11 @@ func (d *Device) damagedAt(item int32, from, to record.Ms) record.Ms {
 	return Never
 }
 
+// Damaged reports whether damage may have hit an item that was held from `from` to `to`.
+func (d *Device) Damaged(item int32, from, to record.Ms) bool {
+	return d.damagedAt(item, from, to) != Never
+}
+
 // Intact reports whether nothing from `from` to `to` can have taken the item off the disk.
 func (d *Device) Intact(item int32, from, to record.Ms) bool {
 	// Damage may lie unnoticed for any time, so it counts from the beginning.
@@ -185,4 +190,22 @@ func (d *Device) Intact(item int32, from, to record.Ms) bool {
 // LostDisk reports whether the disk was wiped or rolled back from `from` to `to`, inclusive.
 func (d *Device) LostDisk(from, to record.Ms) bool {
 	return slices.ContainsFunc(d.Sessions, func(s Session) bool { return s.DiskLost != Never && s.DiskLost >= from && s.DiskLost <= to })
+}
+
+// Forgot returns when the disk was next lost, if that surely took what it was given between two times.
+// A rollback to a later snapshot may have kept it, and then nothing shows when it went.
+func (d *Device) Forgot(from, to record.Ms) (at record.Ms, surely bool) {
+	at, snapshot := Never, Never
+	for _, f := range d.Faults {
+		switch {
+		case f.Kind == record.Snapshot:
+			snapshot = f.At
+		case f.At < to || f.At > at:
+		case f.Kind == record.Wipe || f.Kind == record.Become || f.Kind == record.Rollback && snapshot < from:
+			return f.At, true
+		case f.Kind == record.Rollback:
+			at = f.At
+		}
+	}
+	return Never, false
 }

@@ -147,6 +147,7 @@ func (f *follower) outlive(session int, h *record.Holding) {
 		} else if s < len(sessions) && sessions[s].Reported != Never {
 			again := s == session && h.At <= sessions[s].Reported+f.it.t.Lag && (h.Version > f.open.Version || h.Version == f.open.Version && !h.Fetched)
 			if !again {
+				f.forgetFetch(sessions[f.session:s]) // the crash may have taken what replaced damaged bytes
 				f.close(sessions[s].From, Vanished)
 			}
 		}

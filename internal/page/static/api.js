@@ -4,18 +4,27 @@
 import { reasons } from "./reasons.js";
 
 /** @typedef {{lat: number, lon: number}} Place */
+/** It runs eastward from west to east, perhaps over the 180th meridian. @typedef {{south: number, west: number, north: number, east: number}} Extent */
+/** @typedef {{place: Place | null, extent?: Extent | null}} Placed */
+/** With age_at_least, it may be older by any amount. @typedef {{age_ms: number, age_at_least?: boolean}} Age */
+/** The version that another only repeats, and how much older it is. @typedef {{version: number, earlier_ms: number}} SameAs */
 /**
- * @typedef {{owner: string, name: string, version: number, bytes: number, type: string, place: Place | null, urgent: boolean,
- *   age_ms: number, checked_ms: number, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
+ * @typedef {Age & Placed & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
+ *   checked_ms: number, checked_at_least?: boolean, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
  *   displaced: boolean, revoked?: boolean}} Item
  */
-/** @typedef {{items: Item[], next?: string, behind: boolean}} Listing */
-/** @typedef {{items: number, bytes: number, held_items: number, held_bytes: number, group_items: number, group_bytes: number}} Readiness */
+/** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number}} Listing */
+/** @typedef {{name: string, state: "here" | "silent" | "unknown"}} Member */
+/**
+ * The group's items are those on this device or on a member of its crew that is here.
+ * @typedef {{items: number, bytes: number, held_items: number, held_bytes: number, group_items: number, group_bytes: number,
+ *   unplaced: number, behind: boolean, ready: boolean, crew: Member[], missing: Item[]}} Readiness
+ */
 /** @typedef {{prefix: string, owner: string, near: Place | null, within_m: number}} Selection */
 /** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**
- * @typedef {{id: number, owner: string, name: string, bytes: number, type: string, place: Place | null, urgent: boolean, delete: boolean,
- *   age_ms: number, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
+ * @typedef {Age & Placed & {id: number, owner: string, name: string, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
+ *   delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
@@ -34,6 +43,7 @@ export class Refusal extends Error {
   constructor(response, body) {
     super(reasons.get(body.reason || body.error.replaceAll(" ", "-")) ?? body.detail);
     this.status = response.status;
+    this.detail = body.detail;
     this.retryMs = 1000 * Number(response.headers.get("Retry-After"));
   }
 }
@@ -52,7 +62,7 @@ export function expected(error) {
 /**
  * Returns a whole answer. A deletion counts as one.
  * @param {string} path
- * @param {Record<string, string>} query
+ * @param {Record<string, string> | string[][]} query
  * @param {RequestInit} init
  * @throws {Refusal | Silence}
  */
@@ -96,11 +106,17 @@ export const sameName = (a, b) => a.normalize() === b.normalize();
 /** @returns {Promise<QueuedWrite[]>} */
 export const getOutbox = async () => (await send("/v1/outbox")).json().writes;
 
-/** @returns {Promise<Plan[]>} */
-export const getKeeps = async () => (await send("/v1/keep")).json().keeps;
+/** @param {Record<string, string>} query @returns {Promise<Plan[]>} */
+export const getKeeps = async (query = {}) => (await send("/v1/keep", query)).json().keeps;
 
-/** Returns where the group is going next. @returns {Promise<Plan[]>} */
+/** Returns where the crew is going next. @returns {Promise<Plan[]>} */
 export const getNext = async () => (await send("/v1/next")).json().next;
+
+/** The device reads no more of a file than this. */
+const mostLocatedBytes = 32e6;
+
+/** Asks where a photo was taken, or what a layer covers. detail says why there is no place, or what it leaves out. @param {Blob} file @returns {Promise<Placed & {detail: string}>} */
+export const locate = async (file) => (await send("/v1/whereabouts", {}, { method: "POST", body: file.slice(0, mostLocatedBytes) })).json();
 
 // A header is a string of bytes, which the device reads as UTF-8.
 

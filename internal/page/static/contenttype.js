@@ -4,6 +4,9 @@
 /** Leaves room for the mark that the device adds to an urgent version's type. */
 export const maxTypeBytes = 124;
 
+/** What a read says of an item that was saved without a type. */
+export const unknownType = "application/octet-stream";
+
 const parameters = /;\s*([\w-]+)=(?:"((?:[^"\\]|\\.)*)"|([^;\s]*))/g;
 
 /** @param {string} type @param {"charset" | "caption" | "about"} key */
@@ -15,7 +18,7 @@ export function parameter(type, key) {
 /** Sets a parameter, or with no value removes it. @param {string} type @param {"charset" | "caption" | "about"} key @param {string} [value] */
 export function withParameter(type, key, value = "") {
   if (value === (parameter(type, key) ?? "")) return type;
-  const others = type.replace(parameters, (whole, name) => (name.toLowerCase() === key ? "" : whole)) || "application/octet-stream";
+  const others = type.replace(parameters, (whole, name) => (name.toLowerCase() === key ? "" : whole)) || unknownType;
   if (value === "") return others;
   return `${others}; ${key}=${/^[\w-]+$/.test(value) ? value : `"${value.replace(/["\\]/g, "\\$&")}"`}`;
 }

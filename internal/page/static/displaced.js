@@ -4,7 +4,7 @@
 import { expected, fromHeader, send } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { actions, button, el, notice } from "./dom.js";
-import { ago, itemLink, nameText } from "./format.js";
+import { age, itemLink, nameText } from "./format.js";
 import { keyOf } from "./threads.js";
 
 /** @import { Item } from "./api.js" */
@@ -29,7 +29,7 @@ export function displacedVersions(view) {
       await ask(item).then(({ bytes, headers }) => bodies.set(key, { bytes, type: fromHeader(headers.get("Content-Type")) }), expected);
     }
     const body = bodies.get(key);
-    return notice("warning", headline, `Its owner replaced this version, written ${ago(item.age_ms)}, without having seen it. Both may matter.`,
+    return notice("warning", headline, `Its owner replaced this version, written ${age(item)}, without having seen it. Both may matter.`,
       el("a", { href: itemLink(item) }, nameText(`${item.owner}/${item.name}`)),
       body && el("div", {}, bodyElement(body, item.name), captionElement(body.type)),
       actions(button("Discard", async () => {

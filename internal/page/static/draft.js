@@ -1,48 +1,101 @@
 // @ts-check
-// What is typed in a form outlasts a reload, a look at another item, and a change of the item.
+// What is typed in a form outlasts a closed tab, a look at another item, and a change of the item.
 
 import { base64 } from "./body.js";
 
 /** @import { Place } from "./api.js" */
+/** @import { View } from "./live.js" */
+/** @import { Located, Where } from "./placing.js" */
 /** @import { Body } from "./reader.js" */
 
 /**
- * spot is a place other than the device's, and typedAt where the device was. base is the fingerprint of what an edit began from.
- * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where: "here" | "spot" | "nowhere", spot: Place | null,
- *   typedAt: Place | null, base: string}} Fields
+ * where is the person's choice of place, if they have made one. spot is a place other than the device's, and typedAt where the device was.
+ * base is what the writer saw: the fingerprint of what an edit began from, or a follow-up's Seen, after its original if the name is typed out.
+ * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null,
+ *   located?: Located, base: string}} Fields
  */
+/** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
+
+/** A page that is closed or reloaded lets go of its draft within this time. */
+const letGoMs = 500;
+
+/** @param {View} view */
+const keyPrefix = (view) => `draft/${view.status().incident_id}/`;
+
+/** Returns the incident's drafts, newest first. @param {View} view @returns {Stored[]} */
+const storedDrafts = (view) => Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix(view)))
+  .map((key) => ({ key, ...JSON.parse(localStorage.getItem(key) ?? "{}") })).sort((a, b) => b.at - a.at);
+
+/** Returns the drafts that no tab has open. @param {View} view */
+export async function leftDrafts(view) {
+  const { held = [] } = isSecureContext ? await navigator.locks.query() : {};
+  return storedDrafts(view).filter(({ key }) => !held.some((lock) => lock.name === key));
+}
+
+/** Keeps other tabs from a draft until the view is left, or reports that one has it. @param {string} key @param {View} view @returns {Promise<boolean>} */
+const hold = (key, { signal }) => new Promise((resolve) => {
+  if (!isSecureContext) return resolve(true); // behind a proxy without TLS there are no locks, and tabs share a draft
+  navigator.locks.request(key, { signal: AbortSignal.timeout(letGoMs) }, () => {
+    resolve(true);
+    return signal.aborted || new Promise((left) => signal.addEventListener("abort", left));
+  }).catch(() => resolve(false));
+});
 
 export class Draft {
   /** @type {Body | undefined} */
   #storedFile;
+  /** False while the browser has no room for all of it. */
+  isKept = true;
 
-  /** @param {string} incident @param {string} subject */
-  constructor(incident, subject) {
-    this.key = `draft/${incident}/${subject}`;
-    this.fileKey = `draft-file/${incident}/${subject}`;
+  /**
+   * Takes up a draft on a subject that no other tab is writing: the one that the address names, or else the newest. Or it starts one.
+   * @param {View} view @param {string} subject
+   */
+  static async open(view, subject) {
+    const { named = [], others = [] } = Object.groupBy(storedDrafts(view), ({ key }) => (key === view.parameters.get("draft") ? "named" : "others"));
+    for (const stored of [...named, ...others]) {
+      if (stored.subject === subject && (await hold(stored.key, view))) return new Draft(stored.key, subject);
+    }
+    const key = keyPrefix(view) + crypto.getRandomValues(new Uint32Array(2)).join("-");
+    await hold(key, view);
+    return new Draft(key, subject);
+  }
+
+  /** @param {string} key @param {string} subject */
+  constructor(key, subject) {
+    this.key = key;
+    this.fileKey = `file/${key}`;
+    this.subject = subject;
+    this.address = location.hash;
   }
 
   /** The file is missing, although hasFile is set, if the browser had no room for it. @returns {{fields: Fields, file?: Body} | undefined} */
   load() {
-    const [fields, file] = [this.key, this.fileKey].map((key) => JSON.parse(sessionStorage.getItem(key) ?? "null"));
+    const [stored, file] = [this.key, this.fileKey].map((key) => JSON.parse(localStorage.getItem(key) ?? "null"));
     this.#storedFile = file ? { type: file.type, bytes: Uint8Array.from(atob(file.base64), (c) => c.charCodeAt(0)) } : undefined;
-    return fields ? { fields, file: this.#storedFile } : undefined;
+    return stored ? { fields: stored.fields, file: this.#storedFile } : undefined;
   }
 
   /** @param {Fields} fields @param {Body} [file] */
   store(fields, file) {
-    if (file !== this.#storedFile) sessionStorage.removeItem(this.fileKey);
+    if (file !== this.#storedFile) this.#dropFile();
     try {
-      sessionStorage.setItem(this.key, JSON.stringify(fields));
-      if (file && file !== this.#storedFile) sessionStorage.setItem(this.fileKey, JSON.stringify({ type: file.type, base64: base64(file) }));
+      localStorage.setItem(this.key, JSON.stringify({ subject: this.subject, address: this.address, at: Date.now(), fields }));
+      if (file && !this.#storedFile) localStorage.setItem(this.fileKey, JSON.stringify({ type: file.type, base64: base64(file) }));
+      [this.#storedFile, this.isKept] = [file, true];
     } catch {
-      // The browser's storage is full. The form still has everything.
+      this.isKept = false;
     }
-    this.#storedFile = file;
   }
 
   clear() {
-    sessionStorage.removeItem(this.key);
-    sessionStorage.removeItem(this.fileKey);
+    localStorage.removeItem(this.key);
+    this.#dropFile();
+    this.isKept = true;
+  }
+
+  #dropFile() {
+    localStorage.removeItem(this.fileKey);
+    this.#storedFile = undefined;
   }
 }

@@ -7,12 +7,14 @@ import { parameter } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
-import { count, itemLink, nameText } from "./format.js";
+import { count, itemLink, link, nameText } from "./format.js";
 import { parsePlace } from "./geo.js";
+import { keepFresh, remember } from "./live.js";
 import { queuedBody, standing } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { title } from "./rows.js";
-import { followUpPrefix } from "./threads.js";
+import { aboutFor, seenOf, wasSeen } from "./seen.js";
+import { aboutOf, followUpPrefix, keyOf, parseFollowUp, subjectOf } from "./threads.js";
 import { nameTaken, notSaved, save } from "./writer.js";
 
 /** @import { QueuedWrite } from "./api.js" */
@@ -27,19 +29,42 @@ const maxNameBytes = 255;
 const commonFollowUps = ["evacuated", "searched", "cleared", "still there"];
 
 /** @param {View} view */
-export function writeView(view) {
+export async function writeView(view) {
   const at = view.parameters.get("at");
-  const form = new Form(view, new Draft(view.status().incident_id, `write/${at}`), { place: parsePlace(at) }, "");
+  const form = new Form(view, await Draft.open(view, `write/${at}`), { place: parsePlace(at) }, "");
   form.name.placeholder = "block7/victims";
   form.element.prepend(el("label", {}, "Name", form.name));
+  form.name.addEventListener("input", () => noteSubject(form).catch(expected));
   open(view, form, [el("h1", {}, "Write an item")], {
     leave: "#/items",
+    async about() {
+      const subject = await noteSubject(form);
+      return subject && subject.seen !== "0" ? aboutFor(subject.seen, await standing(subject.original)) : undefined;
+    },
     async target() {
       const name = form.name.value.trim();
-      // A queued write's condition is tested only once a neighbour appears, and the person should know now.
-      return nameProblem(name) ?? ((await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
+      // A write that has to wait has its condition tested late, and the person should know now.
+      // Otherwise the device decides, since it lets a correction replace a discarded write.
+      const willWait = view.status().neighbours.length === 0 || (await getOutbox()).some((write) => write.state === "waiting");
+      return nameProblem(name) ?? (willWait && (await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
     },
   });
+}
+
+/**
+ * A follow-up whose name is typed out is about the record that stood when it was typed, however much later it is saved.
+ * @param {Form} form
+ */
+async function noteSubject(form) {
+  const typed = () => parseFollowUp(form.name.value.trim());
+  const original = typed();
+  if (!original) return undefined;
+  const key = `${keyOf(original)}\n`;
+  if (form.fields.base.startsWith(key)) return { original, seen: form.fields.base.slice(key.length) };
+  const seen = seenOf(await standing(original));
+  // It may have been retyped, saved or cancelled meanwhile.
+  if (keyOf(typed() ?? { owner: "", name: "" }) === keyOf(original) && !form.view.signal.aborted) form.changed({ base: key + seen });
+  return { original, seen };
 }
 
 /** @param {View} view */
@@ -47,13 +72,24 @@ export async function followUpView(view) {
   const original = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
   const prefix = followUpPrefix(original);
   const record = await standing(original).catch((error) => void expected(error));
-  const form = new Form(view, new Draft(view.status().incident_id, `follow-up/${prefix}`), { place: record?.place }, "");
+  const seen = view.parameters.get("seen") ?? seenOf(record);
+  if (!view.signal.aborted) remember(link("follow-up", { ...original, seen }));
+  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}`), { place: record?.place }, seen);
+  const changed = el("div", { id: "conflict" });
+  const refresh = keepFresh(view.signal, async () => {
+    const now = await standing(original);
+    show(changed, !wasSeen(form.fields.base, now) && notice("warning", now ? "This item has changed" : "This item is deleted",
+      "Your follow-up is about the version that you saw, and will be shown as that.",
+      now && actions(wasSeen(seen, now)
+        ? button("It is about the item as it is now", () => (form.changed({ base: seen }), refresh()))
+        : swapButton("Look at the item", itemLink(original)))));
+  });
   form.element.prepend(
     el("label", {}, "In a few words, which everyone sees in the list", form.name),
     actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
-  open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner))], {
+  open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)), changed], {
     leave: itemLink(original),
-    about: record && "version" in record ? String(record.version) : undefined,
+    about: async () => aboutFor(form.fields.base, await standing(original)),
     async target() {
       const words = form.name.value.trim();
       if (words === "") return "It needs a few words.";
@@ -77,7 +113,7 @@ export async function editView(view) {
     const refused = (await getOutbox()).find((write) => String(write.id) === view.parameters.get("refused"));
     const start = refused ? await contentOf(refused) : own;
     show(view.root);
-    edit(view, item, own, start, refused);
+    await edit(view, item, own, start, refused);
   } catch (error) {
     show(view.root, notice("warning", "This item cannot be edited now", expected(error).message), actions(swapButton("Cancel", itemLink(item))));
   }
@@ -87,8 +123,8 @@ export async function editView(view) {
  * @param {View} view @param {{owner: string, name: string}} item @param {Own} own @param {Content} start
  * @param {QueuedWrite} [refused] the write that start is from, which this one replaces
  */
-function edit(view, item, own, start, refused) {
-  const form = new Form(view, new Draft(view.status().incident_id, `edit/${refused?.id}/${item.name}`), start, fingerprint(start));
+async function edit(view, item, own, start, refused) {
+  const form = new Form(view, await Draft.open(view, `edit/${view.parameters.get("refused")}/${item.name}`), start, fingerprint(start));
   const conflict = el("div", { id: "conflict" });
   const showConflict = () => show(conflict, own.body
     ? notice("warning", "This item changed meanwhile", "It now says:", bodyElement(own.body, item.name), captionElement(own.body.type),
@@ -98,18 +134,31 @@ function edit(view, item, own, start, refused) {
 
   open(view, form, [el("h1", {}, "Edit ", title(item)), conflict], {
     leave: itemLink(item),
-    about: parameter(start.body?.type ?? "", "about"),
+    about: () => aboutAfterEdit(item, start, form, refused),
     async target() {
       // If the item cannot be read just now, the write's condition guards it.
       const seen = own;
       own = await latestOwn(view, item.name, 0).catch((error) => (expected(error), seen));
-      if (fingerprint(own) === fingerprint(seen)) return { name: item.name, over: own.over };
+      // Left to the device, the place stays even if it was corrected meanwhile.
+      if (fingerprint(own) === fingerprint(seen)) return { name: item.name, over: own.over, ...(own.body && !refused && form.keepsPlace() && { place: undefined }) };
       showConflict();
       scrollTo(0, 0);
       return "Look at what changed, then save again.";
     },
     onSaved: () => refused && send(`/v1/outbox/${refused.id}`, {}, { method: "DELETE" }).catch(expected),
   });
+}
+
+/**
+ * An edited follow-up stays about the same version. One that went by its age has to say which, since the edit makes it young.
+ * @param {{owner: string, name: string}} item @param {Content} start @param {Form} form @param {QueuedWrite} [refused]
+ */
+async function aboutAfterEdit(item, start, form, refused) {
+  const original = parseFollowUp(item.name);
+  const said = parameter(start.body?.type ?? "", "about");
+  if (!original || (start.body && aboutOf(start.body) !== undefined) || (!refused && form.changesOnlyUrgency())) return said;
+  const [followUp, record] = await Promise.all([refused ?? standing(item), standing(original)]);
+  return followUp && subjectOf(followUp, record) === "current" ? aboutFor(seenOf(record), record) : "0";
 }
 
 /** @param {QueuedWrite} write @returns {Promise<Content>} */
@@ -142,8 +191,8 @@ function nameProblem(name) {
 /**
  * Shows a form with Save and Cancel.
  * @param {View} view @param {Form} form @param {Child[]} heading
- * @param {{leave: string, about?: string, target: () => Promise<Pick<Write, "name" | "over"> | string>, onSaved?: () => unknown}} how
- *   leave is where Cancel leads, and target gives the name and condition, or why there are none
+ * @param {{leave: string, about?: () => Promise<string | undefined>, target: () => Promise<Pick<Write, "name" | "over" | "place"> | string>, onSaved?: () => unknown}} how
+ *   leave is where Cancel leads, about gives a follow-up's version, and target gives the name and condition, or why there are none
  */
 function open(view, form, heading, { leave, about, target, onSaved }) {
   const outcome = el("div", { id: "outcome", role: "status" });
@@ -159,15 +208,15 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
 
   /** @returns {Promise<Write | string>} */
   async function compose() {
-    const content = form.content(about);
+    const content = form.content(await about?.());
     if (typeof content === "string") return content;
-    const named = await target().catch((error) => expected(error).message);
+    const named = await target();
     return typeof named === "string" ? named : { ...content, ...named };
   }
 
   async function submit() {
     form.element.disabled = true;
-    const write = await compose();
+    const write = await compose().catch((error) => expected(error).message);
     if (typeof write === "string") {
       show(outcome, notSaved(write));
     } else {
@@ -179,7 +228,7 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
       } else if (view.signal.aborted) {
         alert(`${write.name}\n${outcome.textContent}`);
       } else if (ending === "outdated") {
-        await compose(); // shows what changed
+        await compose().catch(expected); // shows what changed
       }
     }
     form.element.disabled = false;

@@ -4,10 +4,10 @@
 import { fitted, maxBodyBytes, maxUrgentBytes } from "./attachment.js";
 import { bodyElement, textOf } from "./body.js";
 import { maxTypeBytes, parameter, withParameter } from "./contenttype.js";
-import { actions, button, el, notice, show, toggles } from "./dom.js";
-import { count, size, whereabouts } from "./format.js";
-import { jitterM, metres } from "./geo.js";
+import { actions, button, el, notice, show } from "./dom.js";
+import { count, size } from "./format.js";
 import { keepFresh } from "./live.js";
+import { locateChosen, placeChoice, placeOf, restorePlace, whereOf } from "./placing.js";
 
 /** @import { Place } from "./api.js" */
 /** @import { Draft, Fields } from "./draft.js" */
@@ -23,18 +23,19 @@ export const utf8 = (text) => new TextEncoder().encode(text);
 
 /** Form holds what a person types and chooses, and keeps it as a draft. */
 export class Form {
-  name = el("input", { id: "name", required: true, autocapitalize: "none", autocomplete: "off" });
+  name = el("input", { id: "name", required: true, autocapitalize: "none", autocomplete: "off", enterKeyHint: "next" });
   #text = el("textarea", { id: "text", dir: "auto" });
   #urgent = el("input", { id: "urgent", type: "checkbox" });
   #textLabel = el("span");
   #attachment = el("div");
   #place = el("div");
+  #unkept = el("div");
   #chooser = el("input", { id: "file", type: "file", onchange: () => this.#attach() });
   #fileProblem = "";
   /** @type {Body | undefined} */
   #file;
 
-  element = el("fieldset", { oninput: () => this.changed() });
+  element = el("fieldset", { oninput: () => this.changed(), onkeypress: (event) => this.#skipEnter(event) });
   onchange = () => {};
 
   /**
@@ -53,21 +54,21 @@ export class Form {
     /** @type {Fields} */
     this.fields = restored?.fields ?? {
       name: "", text: this.oldText ?? parameter(oldFile?.type ?? "", "caption") ?? "", hasFile: oldFile !== undefined, urgent: start.urgent ?? false,
-      where: start.place ? "spot" : start.body ? "nowhere" : "here", spot: start.place ?? null, typedAt: null, base,
+      spot: start.place ?? null, typedAt: null, base,
     };
     this.#file = restored ? restored.file : oldFile;
-    const { name, text, urgent, where, typedAt } = this.fields;
+    const { name, text, urgent } = this.fields;
     [this.name.value, this.#text.value, this.#urgent.checked] = [name, text, urgent];
-    // "Where I am" meant where the draft was typed.
-    const here = view.status().place;
-    if (where === "here" && typedAt && (!here || metres(typedAt, here) > jitterM)) Object.assign(this.fields, { where: "spot", spot: typedAt });
+    restorePlace(this.fields, start, view.status().place);
 
     this.element.append(
       el("label", {}, this.#textLabel, this.#text),
       this.#attachment,
       actions(el("label", { className: "button chooser" }, "Choose a photo or file", this.#chooser)),
       this.#place,
-      el("label", { className: "choice" }, this.#urgent, el("span", {}, "Urgent", el("small", {}, "A danger that every crew must hear of at once"))));
+      el("label", { className: "choice" }, this.#urgent, el("span", {}, "Urgent", el("small", {}, "A danger that every crew must hear of at once"))),
+      this.#unkept);
+    addEventListener("beforeunload", (event) => draft.isKept || event.preventDefault(), { signal: view.signal });
     keepFresh(view.signal, async () => this.#show());
   }
 
@@ -80,37 +81,40 @@ export class Form {
     this.onchange();
   }
 
+  /** Left to itself, the browser takes Enter in a field of one line for Save. @param {KeyboardEvent} event */
+  #skipEnter(event) {
+    if (event.key !== "Enter" || (event.target !== this.name && event.target !== this.#urgent)) return;
+    event.preventDefault();
+    if (event.target === this.name) this.#text.focus();
+  }
+
   async #attach() {
     const chosen = this.#chooser.files?.[0];
     if (!chosen) return;
     this.element.disabled = true;
-    this.#file = await fitted(chosen).catch(() => undefined);
+    const [file, located] = await Promise.all([fitted(chosen).catch(() => undefined), locateChosen(chosen, this.start)]);
+    this.#file = file;
     this.#fileProblem = chosen.size > maxBodyBytes ? `It has ${size(chosen.size)}, and an item holds up to ${size(maxBodyBytes)}.` : "It cannot be read.";
     this.#chooser.value = "";
     this.element.disabled = false;
-    this.changed({ hasFile: true });
+    this.changed({ hasFile: true, located });
   }
 
   #show() {
-    const { hasFile, where, spot } = this.fields;
-    const here = this.view.status().place;
+    const { hasFile } = this.fields;
     show(this.#textLabel, hasFile ? "Caption, if any" : "Text");
     this.#text.rows = hasFile ? 2 : 4;
     show(this.#attachment,
       this.#file && bodyElement(this.#file, "attachment"),
       hasFile && !this.#file && notice("warning", "The photo or file is not attached", this.#fileProblem || "The browser could not keep it. Choose it again."),
-      hasFile && actions(button("Remove the photo or file", () => ((this.#file = undefined), this.changed({ hasFile: false })))));
-    /** @type {[Fields["where"], string][]} */
-    const choices = [["here", "Where I am"], ["nowhere", "No place"]];
-    if (spot) choices.unshift(["spot", whereabouts(here, spot)]);
-    show(this.#place, el("b", {}, "Place"), toggles(choices, where, (chosen) => this.changed({ where: chosen })),
-      where === "here" && !here && el("p", {}, "This device has no position yet, so the item will have no place."));
+      hasFile && actions(button("Remove the photo or file", () => ((this.#file = undefined), this.changed({ hasFile: false, located: undefined })))));
+    show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, (where) => this.changed({ where })));
+    show(this.#unkept, !this.draft.isKept && notice("warning", "This browser has no room for the draft", "Save it before you leave this screen."));
   }
 
   /** Returns what to save, or why that cannot be. @param {string} [about] the version that a follow-up speaks of @returns {Content | string} */
   content(about) {
-    const { hasFile, where, spot } = this.fields;
-    if (hasFile && !this.#file) return "The photo or file is not attached. Choose one, or remove it.";
+    if (this.fields.hasFile && !this.#file) return "The photo or file is not attached. Choose one, or remove it.";
     const { bytes, type: bareType } = this.#body();
     const type = withParameter(bareType, "about", about);
     const excess = utf8(type).length - maxTypeBytes;
@@ -118,7 +122,16 @@ export class Form {
     if (bytes.length > maxBodyBytes) return `The text is too long. An item holds up to ${size(maxBodyBytes)}.`;
     const urgent = this.#urgent.checked;
     if (urgent && bytes.length > maxUrgentBytes) return "This is too large to be urgent. Send a short urgent text, and add the rest as a follow-up.";
-    return { body: { bytes, type }, urgent, place: { here: this.view.status().place, spot, nowhere: null }[where] };
+    return { body: { bytes, type }, urgent, place: placeOf(this.fields, this.start, this.view.status().place) };
+  }
+
+  changesOnlyUrgency() {
+    const [now, old] = [this.content(parameter(this.start.body?.type ?? "", "about")), this.start];
+    return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type && this.keepsPlace();
+  }
+
+  keepsPlace() {
+    return whereOf(this.fields, this.start) === (this.start.place ? "spot" : "nowhere");
   }
 
   /** @returns {Body} */

@@ -2,9 +2,9 @@
 // Numbers, names and places in words.
 
 import { el } from "./dom.js";
-import { metres, offset } from "./geo.js";
+import { metres, nearestPart, offset, sides } from "./geo.js";
 
-/** @import { Place } from "./api.js" */
+/** @import { Age, Extent, Place, Placed } from "./api.js" */
 
 /** Gives a time in the largest unit that fits it twice. @param {number} ms */
 export function duration(ms) {
@@ -15,8 +15,11 @@ export function duration(ms) {
   return `${Math.floor(seconds / length)}\u00a0${unit}`;
 }
 
-/** @param {number} ms */
-export const ago = (ms) => `${duration(ms)}\u00a0ago`;
+/** @param {number} ms @param {boolean} [atLeast] */
+export const ago = (ms, atLeast) => `${atLeast ? "at least " : ""}${duration(ms)}\u00a0ago`;
+
+/** @param {Age} written */
+export const age = ({ age_ms, age_at_least }) => ago(age_ms, age_at_least);
 
 /** @param {number} bytes */
 export function size(bytes) {
@@ -26,6 +29,9 @@ export function size(bytes) {
 
 /** @param {number} n @param {string} noun */
 export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @param {number} n how many items have no place @param {string} upshot such as "counted" */
+export const unplacedText = (n, upshot) => n > 0 && `${count(n, "item")} ${n === 1 ? "has no place, and is" : "have no place, and are"} not ${upshot}.`;
 
 /** Shows a name so that it can neither reorder the words around it nor pass for another. @param {string} name */
 export const nameText = (name) =>
@@ -44,6 +50,15 @@ export function way(from, to) {
   const point = ["N", "NE", "E", "SE", "S", "SW", "W", "NW"].at(Math.round(Math.atan2(...offset(from, to)) / (Math.PI / 4)));
   return `${distance(metres(from, to))}\u00a0${point}`;
 }
+
+/** As way, to the nearest part of an item. @param {Place | null} from @param {Placed} item */
+export function wayTo(from, item) {
+  const part = from && nearestPart(from, item);
+  return from && part && item.extent && metres(from, part) < sameSpotM ? "around here" : way(from, part);
+}
+
+/** @param {Extent} extent */
+export const area = (extent) => sides(extent).map(distance).join(" by ");
 
 /** @param {Place} place */
 export const degrees = (place) => `${place.lat.toFixed(5)}, ${place.lon.toFixed(5)}`;

@@ -1,7 +1,7 @@
 // @ts-check
 // Distances between places that are close enough for the Earth to be flat.
 
-/** @import { Place } from "./api.js" */
+/** @import { Extent, Place, Placed } from "./api.js" */
 
 const metresPerDegree = 111320;
 
@@ -23,6 +23,22 @@ export const moved = (from, east, north) =>
 
 /** @param {Place} from @param {Place} to */
 export const metres = (from, to) => Math.hypot(...offset(from, to));
+
+/** @param {number} from @param {number} to */
+const eastward = (from, to) => (to < from ? to - from + 360 : to - from);
+
+/** Returns an item's place, or the nearest point of its extent if that is nearer. @param {Place} from @param {Placed} item */
+export function nearestPart(from, { place, extent }) {
+  if (!place || !extent) return place;
+  const { south, west, north, east } = extent;
+  const between = eastward(west, from.lon) <= eastward(west, east);
+  const edge = { lat: Math.max(south, Math.min(north, from.lat)), lon: between ? from.lon : eastward(east, from.lon) < eastward(from.lon, west) ? east : west };
+  return metres(from, edge) < metres(from, place) ? edge : place;
+}
+
+/** @param {Extent} extent @returns {[number, number]} metres from west to east, and from south to north */
+export const sides = ({ south, west, north, east }) =>
+  [eastward(west, east) * metresPerDegreeEast({ lat: (south + north) / 2, lon: west }), (north - south) * metresPerDegree];
 
 /** The form that addresses and headers have. @param {Place} place */
 export const placeText = ({ lat, lon }) => `${lat.toFixed(7)},${lon.toFixed(7)}`;

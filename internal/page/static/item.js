@@ -5,19 +5,20 @@ import { lookUp, sameName } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { displacedVersions } from "./displaced.js";
 import { actions, button, el, linkButton, notice, show, swapButton, table } from "./dom.js";
-import { followUps } from "./followups.js";
-import { ago, degrees, itemLink, link, nameText, size, way } from "./format.js";
+import { FollowUps, subjectNotice } from "./followups.js";
+import { age, ago, area, degrees, itemLink, link, nameText, size, way } from "./format.js";
 import { placeText } from "./geo.js";
 import { keepFresh, sleep } from "./live.js";
-import { QueuedWrites, discardedNotice, mayBeSaved, queuedActions, queuedNotice, standing } from "./outbox.js";
+import { QueuedWrites, queuedActions, queuedNotice, standing, unseenNotice } from "./outbox.js";
 import { blockOffer } from "./plans.js";
 import { Reader } from "./reader.js";
-import { reachWords, tag } from "./rows.js";
-import { isCurrent, parseFollowUp } from "./threads.js";
+import { firstWritten, reachWords, tag } from "./rows.js";
+import { parseFollowUp, subjectOf } from "./threads.js";
 import { save } from "./writer.js";
 
 /** @import { Item, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
+/** @import { Moment } from "./reader.js" */
 
 /** A body that is on the device comes this soon, and is worth waiting for to spare the eye a flash of "Fetching". */
 const glimpseMs = 200;
@@ -31,14 +32,16 @@ export function itemView(view) {
   const reader = new Reader(view, owner, name);
   const queued = new QueuedWrites();
   const displaced = displacedVersions(view);
-  const [headline, outcome, content] = [el("div"), el("div", { role: "status" }), el("div", { id: "item" })];
+  const followUps = original ? undefined : new FollowUps(view, { owner, name }, () => refresh());
+  const [outcome, content] = [el("div", { role: "status" }), el("div", { id: "item" })];
   /** There never was such an item but in the outbox, so nothing is to be fetched. */
   let onlyQueued = false;
-  let inDoubt = false;
+  /** The device has said that those writes were deleted before any left it. */
+  let unseen = false;
   view.root.append(
     el("h1", {}, nameText(original?.label ?? name)),
     original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
-    headline, outcome, content, original ? "" : followUps(view, { owner, name }, headline), blockOffer(view, name));
+    followUps?.headline ?? "", outcome, content, followUps?.section ?? "", blockOffer(view, name));
 
   /** @param {HTMLElement} state */
   function tell(state) {
@@ -50,18 +53,22 @@ export function itemView(view) {
   /** @param {number | undefined} over */
   async function remove(over) {
     if (!confirm(`Delete ${name} for everyone?`)) return;
-    if ((await save(view.status(), { name, over }, tell)) === "taken") show(outcome);
+    const ending = await save(view.status(), { name, over }, tell);
+    unseen ||= ending === "unseen";
+    if (ending === "taken" || ending === "unseen") show(outcome);
     refresh();
   }
 
   const refresh = keepFresh(view.signal, async () => {
     // The outbox comes first: a write that has left it by now is in the catalog.
     if (mine) await queued.refresh((write) => sameName(write.name, name));
-    const [listed, about] = await Promise.all([lookUp(owner, name), original ? standing(original) : undefined]);
+    const [listed, record] = await Promise.all([lookUp(owner, name), standing(original ?? { owner, name }), followUps?.load()]);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
-    inDoubt ||= queued.writes.some(mayBeSaved);
-    if (onlyQueued && queued.writes.every((write) => write.delete && write.state === "waiting")) {
-      return show(content, outcome.childNodes.length === 0 && discardedNotice(name, inDoubt));
+    const onlyDeletions = queued.writes.every((write) => write.delete && write.state === "waiting" && !write.dropped_may_be_saved);
+    if (queued.writes.length > 0) unseen = onlyDeletions;
+    if (onlyQueued && onlyDeletions) {
+      followUps?.show(undefined, undefined);
+      return show(content, outcome.childNodes.length === 0 && (unseen ? unseenNotice(name) : notice("plain", "No longer in the outbox")));
     }
     if (!onlyQueued && reader.isDue(listed)) {
       const reading = reader.read();
@@ -69,12 +76,14 @@ export function itemView(view) {
       if (reader.busy) reading.then(() => (reader.failure || reader.isCurrent(listed)) && refresh());
     }
     const waiting = queued.writes.find((write) => write.state === "waiting");
+    const latest = waiting ?? listed;
     const settled = mine && queued.writes.length === 0 && outcome.childNodes.length === 0 && reader.isCurrent(listed);
     const { got } = reader;
+    followUps?.show(record, got);
     show(content,
-      (waiting ?? listed)?.urgent && el("p", {}, tag("urgent", "Urgent")),
+      latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
       listed?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
-      listed && !isCurrent(listed, about) && notice("warning", "About an earlier version", "Whoever wrote this had not seen the item as it is now."),
+      original && latest && subjectNotice(subjectOf(latest, record)),
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
       settled && notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices"),
@@ -101,19 +110,23 @@ function availability(reader, listed, refresh) {
       ? notice("warning", "Cannot be read here yet", failure.message, "It appears by itself once it can be reached.")
       : notice("plain", "Fetching…"),
     hasOlder && actions(button("Show the older version", () => reader.readOlder().then(refresh), "primary")),
-    got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner wrote a newer one ${ago(listed.age_ms)}.`),
+    got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner wrote a newer one ${age(listed)}.`),
   ];
 }
 
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
 function facts({ owner, got }, listed, { device, place: here }) {
-  const ageMs = got && got.version !== listed?.version ? Date.now() - got.savedAt : listed?.age_ms;
-  const checkedMs = listed?.checked_ms ?? (got && Date.now() - got.checkedAt);
+  const since = (/** @type {Moment} */ { at, atLeast }) => ({ age_ms: Date.now() - at, age_at_least: atLeast });
+  const shown = got && got.version !== listed?.version ? { ...got, ...since(got.saved) } : listed;
+  const checked = listed ? ago(listed.checked_ms, listed.checked_at_least) : got && age(since(got.checked));
   return table([
     ["Owner", nameText(owner)],
-    [got?.deleted && !listed ? "Deleted" : "Written", ageMs !== undefined && ago(ageMs)],
-    ["Checked", owner !== device && checkedMs !== undefined && `${ago(checkedMs)}. Later changes may not have reached this device.`],
+    ["Version", shown && String(shown.version)],
+    [got?.deleted && !listed ? "Deleted" : "Written", shown && age(shown)],
+    ["First written", shown && firstWritten(shown)],
+    ["Checked", owner !== device && checked && `${checked}. Later changes may not have reached this device.`],
     ["Place", listed?.place && `${way(here, listed.place)} (${degrees(listed.place)})`],
+    ["Covers", listed?.extent && area(listed.extent)],
     ["Copy", listed && tag(listed.reach, reachWords[listed.reach])],
     ["Size", got ? !got.deleted && size(got.bytes.length) : listed && size(listed.bytes)],
   ]);

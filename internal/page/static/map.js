@@ -3,12 +3,12 @@
 
 import { list, listAll } from "./api.js";
 import { actions, button, el, linkButton, notice, searchBox, show } from "./dom.js";
-import { count, distance, link, whereabouts } from "./format.js";
-import { metres, moved, offset, parsePlace, placeText } from "./geo.js";
+import { count, distance, link, unplacedText, whereabouts } from "./format.js";
+import { metres, moved, nearestPart, offset, parsePlace, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
 import { itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
 import { rows } from "./rows.js";
-import { allFollowUps, keyOf } from "./threads.js";
+import { allFollowUps, demotedAmong, keyOf } from "./threads.js";
 
 /** @import { Item, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
@@ -39,6 +39,9 @@ export function mapView({ root, parameters, status, signal }) {
   let drawn;
   /** @type {Item[]} */
   let followUps = [];
+  let unplaced = 0;
+  /** @type {Map<Item, string>} */
+  let demoted = new Map();
   const [map, below] = [el("div", { id: "map", hidden: true }), el("div")];
   root.append(searchBox(search, (words) => ((search = words), settle())), map, below);
 
@@ -81,14 +84,19 @@ export function mapView({ root, parameters, status, signal }) {
       el("div", {}, ...itemMarkers(items, project, picked, (under) => ((picked = new Set(under.map(keyOf))), settle()))),
       el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`));
     const chosen = items.filter((item) => picked.has(keyOf(item)));
+    const cross = centre;
+    // Such an item's marker may be far off the screen.
+    const covering = items.filter((item) => item.extent && !picked.has(keyOf(item)) && metres(cross, nearestPart(cross, item) ?? cross) < 1);
     show(below,
       actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
       drawn && notice("plain", "Too many items", "The grey area shows only urgent ones. Search, or move the map there."),
-      rows(chosen.slice(0, mostRows), followUps, here),
+      rows(chosen.slice(0, mostRows), followUps, here, demoted),
       chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
+      covering.length > 0 && el("h2", {}, `${count(covering.length, "item")} around this spot`),
+      rows(covering.slice(0, mostRows), followUps, here),
       legend(),
       el("p", { className: "facts" }, !here && "This device has no position. ", !onDevice && `The cross: ${whereabouts(here, centre)}. `,
-        "Items without a place are not on the map."),
+        unplacedText(unplaced, "on the map")),
       actions(
         linkButton("Get ready for this area", link("ready", { near: placeText(centre), within: String(Math.round(2.5 * squareM)) }), "primary"),
         linkButton("Write about this spot", link("write", { at: placeText(centre) }))));
@@ -109,8 +117,11 @@ export function mapView({ root, parameters, status, signal }) {
     // Neither a search nor a crowd of other items hides a hazard.
     const [nearest, urgent, known] = await Promise.all([
       list({ ...area, search, order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }), allFollowUps()]);
-    [items, followUps] = [[...urgent, ...nearest.items.filter((item) => !item.urgent)], known];
-    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: metres(middle, nearest.items.at(-1)?.place ?? middle) };
+    const found = [...urgent, ...nearest.items.filter((item) => !item.urgent)];
+    demoted = await demotedAmong(found.filter((item) => picked.has(keyOf(item))).slice(0, mostRows));
+    [items, followUps] = [found, known];
+    unplaced = nearest.unplaced;
+    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: metres(middle, nearestPart(middle, nearest.items.at(-1) ?? { place: null }) ?? middle) };
     draw();
   });
 }

@@ -1,18 +1,23 @@
 // @ts-check
-// Writes that are on this device only.
+// Writes that wait on this device.
 
-import { expected, getOutbox, lookUp, sameName, send } from "./api.js";
+import { Silence, expected, getOutbox, itemPath, lookUp, sameName, send } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
+import { unknownType } from "./contenttype.js";
 import { actions, button, el, linkButton, notice, show } from "./dom.js";
-import { ago, itemLink, link } from "./format.js";
+import { age, itemLink, link } from "./format.js";
 import { keepFresh } from "./live.js";
 import { reasons } from "./reasons.js";
 import { title } from "./rows.js";
+import { firstAge, firstVersion } from "./threads.js";
 
-/** @import { QueuedWrite } from "./api.js" */
+/** @import { Item, QueuedWrite, SameAs } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { View } from "./live.js" */
 /** @import { Body } from "./reader.js" */
+
+/** The outbox shows short bodies, which tell two changes of one item apart. It may have 32 MB in all. */
+const mostListedBytes = 4096;
 
 /** @param {QueuedWrite} write @returns {Promise<Body>} */
 export const queuedBody = async (write) => ({ type: write.type, bytes: (await send(`/v1/outbox/${write.id}`)).bytes });
@@ -23,24 +28,39 @@ export const queuedBody = async (write) => ({ type: write.type, bytes: (await se
  */
 export async function standing({ owner, name }) {
   // The outbox comes first: a write that has left it by now is in the catalog.
-  const waiting = (await getOutbox()).filter((write) => write.owner === owner && sameName(write.name, name) && write.state === "waiting").at(-1);
-  if (!waiting) return lookUp(owner, name);
-  return waiting.delete ? undefined : waiting;
+  const waiting = (await getOutbox()).filter((write) => write.owner === owner && sameName(write.name, name) && write.state === "waiting");
+  /** @type {Item | QueuedWrite | undefined} */
+  let record = await lookUp(owner, name);
+  for (const write of waiting) record = write.delete ? undefined : { ...write, same_as: write.same_as ?? (record && (await sameAs(write, record))) };
+  return record;
+}
+
+/**
+ * Foresees the mark that the device gives a write that changes nothing but urgency, once it saves it.
+ * @param {QueuedWrite} write @param {Item | QueuedWrite} before @returns {Promise<SameAs | undefined>}
+ */
+async function sameAs(write, before) {
+  const label = (/** @type {Item | QueuedWrite} */ { bytes, type, place }) => JSON.stringify([bytes, type || unknownType, place]);
+  if (write.urgent === before.urgent || label(write) !== label(before)) return undefined;
+  const [mine, old] = await Promise.all([
+    queuedBody(write), "state" in before ? queuedBody(before) : send(itemPath(before.owner, before.name), { min: String(before.version), wait: "0" }),
+  ]).catch((error) => (expected(error), []));
+  if (!mine || String(mine.bytes) !== String(old.bytes)) return undefined;
+  return { version: firstVersion(before) ?? 0, earlier_ms: firstAge(before).age_ms - write.age_ms };
 }
 
 /** @param {QueuedWrite} write @param {Child[]} content */
 export function queuedNotice(write, ...content) {
-  const made = `${write.delete ? "Deleted" : "Written"} ${ago(write.age_ms)}.`;
+  const made = `${write.delete ? "Deleted" : "Written"} ${age(write)}.`;
   if (write.state === "refused") {
-    return write.reason === "superseded"
-      ? notice("unconfirmed", "Unconfirmed", `${made} It may have been saved, but the item has changed since.`, ...content)
-      : notice("not-saved", "Not saved", `${made} ${reasons.get(write.reason) ?? write.detail}`, ...content);
+    const why = `${made} ${reasons.get(write.reason) ?? write.detail}`;
+    return write.may_be_saved ? notice("unconfirmed", "Unconfirmed", why, "It may have been saved even so.", ...content) : notice("not-saved", "Not saved", why, ...content);
   }
-  if (write.reason === "unconfirmed") {
-    return notice("unconfirmed", "Unconfirmed", `${made} It is on this device, but a second one has not confirmed it. This device keeps trying.`, ...content);
+  if (write.may_be_saved) {
+    return notice("unconfirmed", "Unconfirmed", `${made} Others may have it already, but none has confirmed that. This device keeps trying.`, ...content);
   }
   const next = write.delete
-    ? "The others are told once one is in reach."
+    ? `${write.dropped_may_be_saved ? "What you wrote may have left this device. " : ""}The others are told once one is in reach.`
     : "Nobody else has this yet. It is saved by itself once another device can take it.";
   return notice("queued", "On this device only", `${made} ${next}`, write.reason === "twin" && reasons.get(write.reason), ...content);
 }
@@ -52,10 +72,10 @@ export class QueuedWrites {
   /** @type {Map<number, Body>} */
   #bodies = new Map();
 
-  /** @param {(write: QueuedWrite) => boolean} wanted */
-  async refresh(wanted) {
+  /** @param {(write: QueuedWrite) => boolean} wanted @param {number} mostBytes of a body that is fetched */
+  async refresh(wanted, mostBytes = Infinity) {
     this.writes = (await getOutbox()).filter(wanted).reverse();
-    for (const write of this.writes.filter(({ id }) => !this.#bodies.has(id))) {
+    for (const write of this.writes.filter(({ id, bytes }) => bytes <= mostBytes && !this.#bodies.has(id))) {
       const body = await queuedBody(write).catch(expected);
       if (!(body instanceof Error)) this.#bodies.set(write.id, body);
     }
@@ -68,21 +88,30 @@ export class QueuedWrites {
   }
 }
 
-/** @param {QueuedWrite} write */
-export const mayBeSaved = (write) => ["unconfirmed", "in-progress", "superseded"].includes(write.reason);
+/** Says what became of the writes that a deletion has dropped, none of which had left the device. @param {string} name */
+export const unseenNotice = (name) => notice("plain", "Discarded", el("p", {}, "What you wrote under ", el("b", {}, title({ name })), " is gone. Nobody else saw it."));
 
-/** @param {string} name @param {boolean} inDoubt */
-export const discardedNotice = (name, inDoubt) => notice("plain", "Discarded",
-  el("p", {}, "What you wrote under ", el("b", {}, title({ name })), inDoubt ? " is out of the outbox. It may have been saved even so." : " is gone. Nobody else saw it."));
+/** @param {QueuedWrite} dropped as it was when it left the outbox @param {Body} [body] */
+function discardedNotice(dropped, body) {
+  const change = el("p", {}, dropped.delete ? "The deletion of " : "What you wrote under ", el("b", {}, title(dropped)), ` ${age(dropped)} is out of the outbox. `,
+    !dropped.may_be_saved && "Nobody else saw it.");
+  const words = body && el("div", {}, bodyElement(body, dropped.name), captionElement(dropped.type));
+  const stays = dropped.dropped_may_be_saved && "What you wrote before it may have left this device, and is not deleted.";
+  if (!dropped.may_be_saved) return notice("plain", "Discarded", change, stays, words);
+  return notice("unconfirmed", "Discarded, but others may have it", change,
+    `It may have left this device, and cannot be called back. To put it right, ${dropped.delete ? "write the item again" : "save the right version under the same name"}.`, words);
+}
 
 /** @param {QueuedWrite} write @param {(outcome: HTMLElement) => void} tell */
 export function queuedActions(write, tell) {
   async function discard() {
-    const inDoubt = mayBeSaved(write);
-    if (!confirm(`Discard what you wrote under ${write.name}? ${inDoubt ? "It may have been saved even so." : "It is on no other device."}`)) return;
-    tell(await send(`/v1/outbox/${write.id}`, {}, { method: "DELETE" }).then(
-      () => discardedNotice(write.name, inDoubt),
-      (error) => notice("warning", "Not discarded", expected(error).message, "It may have been saved by now.")));
+    // It may leave while the question is on the screen, so only the device's answer can say that it has not.
+    const change = `${write.delete ? "the deletion of" : "what you wrote under"} ${write.name} ${age(write)}`;
+    if (!confirm(`Discard ${change}?${write.may_be_saved ? " Others may have it even so." : ""}`)) return;
+    const body = write.delete ? undefined : await queuedBody(write).catch((error) => void expected(error));
+    tell(await send(`/v1/outbox/${write.id}`, {}, { method: "DELETE", headers: { Prefer: "return=representation" } }).then(
+      (answer) => discardedNotice(answer.json(), body),
+      (error) => notice("warning", error instanceof Silence ? "Perhaps not discarded" : "Not discarded", expected(error).message, "It may have been saved by now.")));
   }
   const canRetry = write.state === "refused" && !write.delete && write.reason !== "damaged";
   return actions(
@@ -93,13 +122,15 @@ export function queuedActions(write, tell) {
 /** @param {View} view */
 export function outboxView({ root, signal }) {
   const [outcome, content] = [el("div", { role: "status" }), el("div")];
+  const queued = new QueuedWrites();
   root.append(el("h1", {}, "Outbox"), outcome, content);
   const refresh = keepFresh(signal, async () => {
-    const writes = await getOutbox();
+    await queued.refresh(() => true, mostListedBytes);
+    const writes = queued.writes.toReversed();
     show(content,
       writes.length === 0 && el("p", {}, "Nothing is waiting. What you write with no other device in reach waits here until one appears."),
       ...writes.map((write) => queuedNotice(write,
-        el("a", { href: itemLink(write) }, title(write)),
+        el("a", { href: itemLink(write) }, title(write)), queued.bodyElement(write),
         queuedActions(write, (state) => (show(outcome, state), scrollTo(0, 0), refresh())))));
   });
 }

@@ -1,9 +1,9 @@
 // @ts-check
-// What is fetched ahead of need: items that are kept, and those for where the group goes next.
+// What is fetched ahead of need: items that are kept, and those for where the crew goes next.
 
-import { expected, getKeeps, send } from "./api.js";
+import { Refusal, expected, getKeeps, send } from "./api.js";
 import { actions, button, el, linkButton, notice, show } from "./dom.js";
-import { count, distance, duration, link, nameText, whereabouts } from "./format.js";
+import { count, distance, duration, link, nameText, unplacedText, whereabouts } from "./format.js";
 import { jitterM, metres, placeText } from "./geo.js";
 import { keepFresh } from "./live.js";
 import { parseFollowUp } from "./threads.js";
@@ -23,11 +23,14 @@ export function describe({ prefix, owner, near, within_m }, here) {
     near && ` within ${distance(within_m)} of ${here && metres(here, near) <= jitterM ? "here" : `a spot at ${whereabouts(here, near)}`}`);
 }
 
-/** @param {Readiness} readiness @param {boolean} group counts what any member has */
-export function progress({ items, held_items, group_items }, group) {
+/** @param {Readiness} readiness @param {boolean} asked whether the crew was asked what it holds */
+export function progress({ items, held_items, group_items, unplaced, crew }, asked = true) {
+  const withCrew = asked && crew.length > 1;
+  const of = `of ${count(items, "item")}`;
   return el("div", {},
-    el("progress", { max: items || 1, value: group ? group_items : held_items }),
-    el("p", {}, group ? `${group_items} of ${count(items, "item")} in the group, ${held_items}\u00a0here.` : `${held_items} of ${count(items, "item")} here.`));
+    items > 0 && el("progress", { max: items, value: withCrew ? group_items : held_items }),
+    items > 0 && el("p", {}, withCrew ? `${group_items} ${of} with the crew, ${held_items}\u00a0here.` : `${held_items} ${of} here.`),
+    unplaced > 0 && el("p", {}, el("b", {}, unplacedText(unplaced, "counted"))));
 }
 
 /** Planner makes and ends plans for one view. */
@@ -41,7 +44,9 @@ export class Planner {
 
   /** @param {"PUT" | "DELETE"} method @param {"keep" | "next"} kind @param {Record<string, string>} query */
   async change(method, kind, query) {
-    this.#failure = await send(`/v1/${kind}`, query, { method }).then(() => "", (error) => expected(error).message);
+    // Too many plans and too many bytes have one reason, and only the device's own words tell them apart.
+    this.#failure = await send(`/v1/${kind}`, query, { method })
+      .then(() => "", (error) => (error instanceof Refusal && error.status === 507 ? error.detail : expected(error).message));
     this.refresh();
   }
 
@@ -49,17 +54,18 @@ export class Planner {
     return this.#failure && notice("warning", "That did not work", this.#failure);
   }
 
-  /** @param {"keep" | "next"} kind @param {Plan[]} plans @param {Status} status */
-  list(kind, plans, { device, place }) {
+  /** @param {"keep" | "next"} kind @param {Plan[]} plans @param {Status} status @param {boolean} asked as in progress */
+  list(kind, plans, { device, place }, asked = true) {
     /** @param {Plan} plan */
-    const end = (plan) => (!plan.group || confirm("Stop this for the whole group?")) && this.change("DELETE", kind, { id: plan.id });
+    const end = (plan) => (plan.crew.length < 2 || confirm("Stop this for the whole crew?")) && this.change("DELETE", kind, { id: plan.id });
     return el("ul", {}, ...plans.map((plan) => el("li", {},
       el("a", { className: "row", href: link("ready", queryOf(plan)) },
         el("strong", {}, describe(plan, place)),
-        el("p", { className: "facts" }, plan.group ? "For the group" : "For this device",
+        el("p", { className: "facts" }, !plan.group ? "For this device" : plan.crew.length > 0 ? "For the crew" : "For this device, until you say who is going",
           ...(plan.group && plan.by !== device ? [", asked by ", nameText(plan.by)] : []),
           kind === "next" && `, for another ${duration(plan.expires_ms ?? 0)}`)),
-      progress(plan, plan.group),
+      plan.items === 0 && el("p", {}, el("b", {}, "No such item is known yet.")),
+      progress(plan, asked),
       actions(button(kind === "next" ? "We are not going" : "Stop keeping", () => end(plan))))));
   }
 }
@@ -75,15 +81,16 @@ export function blockOffer(view, name) {
   const section = el("section", { id: "keeps" });
   const prefix = blockOf(name);
   const planner = new Planner(keepFresh(view.signal, async () => {
-    const kept = (await getKeeps()).filter((plan) => !plan.owner && !plan.near && name.normalize().startsWith(plan.prefix.normalize()));
+    // Asking the crew what it holds would cost air for as long as any item is open, so this counts only what is here.
+    const kept = (await getKeeps({ wait: "0" })).filter((plan) => !plan.owner && !plan.near && name.normalize().startsWith(plan.prefix.normalize()));
     show(section,
       el("h2", {}, kept.length === 0 ? "Keep it for later" : "Kept"),
       planner.failure(),
-      planner.list("keep", kept, view.status()),
+      planner.list("keep", kept, view.status(), false),
       kept.length === 0 && el("p", {}, "Fetch everything under ", el("b", {}, nameText(prefix)), " now, and keep it up to date."),
       actions(
         kept.length === 0 && button("Keep this block on my device", () => planner.change("PUT", "keep", { prefix })),
-        linkButton("Get the group ready for it", link("ready", { prefix }))));
+        linkButton("Get the crew ready for it", link("ready", { prefix }))));
   }));
   return section;
 }

@@ -4,11 +4,12 @@ import { Refusal, expected, fromHeader, itemPath, send, waitSeconds } from "./ap
 import { raiseFloor } from "./floors.js";
 import { refreshMs } from "./live.js";
 
-/** @import { Item, Silence } from "./api.js" */
+/** @import { Item, SameAs, Silence } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 /** @typedef {{bytes: Uint8Array<ArrayBuffer>, type: string}} Body */
-/** @typedef {Body & {version: number, deleted: boolean, savedAt: number, checkedAt: number}} Version */
+/** A time on this browser's clock, or with atLeast the latest that it can be. @typedef {{at: number, atLeast: boolean}} Moment */
+/** @typedef {Body & {version: number, same_as?: SameAs, deleted: boolean, saved: Moment, checked: Moment}} Version */
 
 /** Reader gets an item's body, and goes on trying until it has the version that the catalog lists. */
 export class Reader {
@@ -63,7 +64,7 @@ export class Reader {
       if (headers.get("Cairn-Incident") === this.view.status().incident_id && version >= this.floor(version)) {
         this.got = {
           version, bytes, type: fromHeader(headers.get("Content-Type")), deleted: status === 410,
-          savedAt: Date.now() - Number(headers.get("Cairn-Age-Ms")), checkedAt: Date.now() - Number(headers.get("Cairn-Checked-Ms")),
+          same_as: sameAsOf(headers), saved: momentOf(headers, "Cairn-Age"), checked: momentOf(headers, "Cairn-Checked"),
         };
       }
       return undefined;
@@ -71,4 +72,13 @@ export class Reader {
       return expected(error);
     }
   }
+}
+
+/** @param {Headers} headers @param {string} name @returns {Moment} */
+const momentOf = (headers, name) => ({ at: Date.now() - Number(headers.get(`${name}-Ms`)), atLeast: headers.has(`${name}-At-Least`) });
+
+/** @param {Headers} headers @returns {SameAs | undefined} */
+function sameAsOf(headers) {
+  const [version, earlier_ms] = (headers.get("Cairn-Same-As") ?? "").split(",").map(Number);
+  return version ? { version, earlier_ms } : undefined;
 }

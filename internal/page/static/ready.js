@@ -1,8 +1,9 @@
 // @ts-check
 // Before a crew drives off: how much of what it needs it has, and how to get the rest.
 
-import { expected, getKeeps, getNext, list, send } from "./api.js";
+import { expected, getKeeps, getNext, send } from "./api.js";
 import { radiusToggles } from "./catalog.js";
+import { CrewChooser, counted } from "./crew.js";
 import { actions, button, el, linkButton, notice, show, toggles } from "./dom.js";
 import { count, link, size, whereabouts } from "./format.js";
 import { parsePlace } from "./geo.js";
@@ -14,10 +15,10 @@ import { rows } from "./rows.js";
 /** @import { View } from "./live.js" */
 
 const defaultWithinM = 250;
-const mostMissing = 10;
 
 /** @param {View} view */
-export async function readyView({ root, parameters, status, signal }) {
+export async function readyView(view) {
+  const { root, parameters, status, signal } = view;
   /** @type {Selection} */
   let selection = {
     prefix: parameters.get("prefix") ?? "", owner: parameters.get("owner") ?? "",
@@ -35,7 +36,16 @@ export async function readyView({ root, parameters, status, signal }) {
     new Option("Anyone", ""), ...[...owners].map((name) => new Option(name, name, false, name === selection.owner)));
   const choices = el("details", {}, el("summary", { className: "button" }, "Change block or area"),
     el("label", {}, "Names that start with", prefix), placeChoice, el("label", {}, "Written by", owner));
-  root.append(choices, heading, verdict, plans);
+  const crew = new CrewChooser(view, () => recheck());
+  root.append(crew.element, choices, heading, verdict, plans);
+  // A phone that comes out of a pocket must not show the verdict from when it went in.
+  document.addEventListener("visibilitychange", recheck, { signal });
+
+  function recheck() {
+    selection = { ...selection }; // an answer that is under way is then dropped
+    show(verdict, notice("plain", "Checking…"));
+    refresh();
+  }
 
   /** @param {Partial<Selection>} change */
   function choose(change) {
@@ -59,23 +69,28 @@ export async function readyView({ root, parameters, status, signal }) {
       actions(linkButton("Pick a spot on the map", "#/map")));
   }
 
-  /** @param {Selection} asked @param {Plan[]} next @param {Plan[]} kept */
-  async function judge(asked, next, kept) {
+  /** @param {Selection} asked @param {Readiness} readiness @param {Plan[]} next @param {Plan[]} kept */
+  function judge(asked, readiness, next, kept) {
     const query = queryOf(asked);
-    const [answer, listing] = await Promise.all([send("/v1/ready", query), list({ ...query, ...(asked.near && { order: "near" }) })]);
-    const readiness = answer.json();
-    const missing = listing.items.filter((item) => item.reach === "out-of-reach").slice(0, mostMissing);
+    const { items, group_items, missing } = readiness;
     /** @param {Plan} plan */
     const same = (plan) => link("", queryOf(plan)) === link("", query);
-    const [going, forMe, forGroup] = [next.some(same), kept.some((plan) => same(plan) && !plan.group), kept.some((plan) => same(plan) && plan.group)];
+    const [going, forMe, forCrew] = [next.some(same), kept.some((plan) => same(plan) && !plan.group), kept.some((plan) => same(plan) && plan.group)];
+    const offers = items === 0
+      ? [!forCrew && actions(button("Keep any that appear", () => planner.change("PUT", "keep", { ...query, group: "true", empty: "ok" })))]
+      : [
+        going
+          ? el("p", {}, el("b", {}, readiness.crew.length > 1 ? "The crew is asked to get ready for it." : "This device is getting ready for it."))
+          : actions(button("We are going there next", () => planner.change("PUT", "next", query), "primary")),
+        actions(
+          !forMe && button("Keep on my device", () => planner.change("PUT", "keep", query)),
+          !forCrew && button("Keep for the crew", () => planner.change("PUT", "keep", { ...query, group: "true" }))),
+      ];
     return [
-      verdictNotice(readiness, going || forMe || forGroup, status()),
+      verdictNotice(readiness, going || forMe || forCrew, status()),
       planner.failure(),
-      going ? el("p", {}, el("b", {}, "The group is asked to get ready for it.")) : actions(button("We are going there next", () => planner.change("PUT", "next", query), "primary")),
-      actions(
-        !forMe && button("Keep on my device", () => planner.change("PUT", "keep", query)),
-        !forGroup && button("Keep for the group", () => planner.change("PUT", "keep", { ...query, group: "true" }))),
-      missing.length > 0 && el("h2", {}, missing.length < readiness.items - readiness.group_items ? "Some of what is missing" : "Missing"),
+      ...offers,
+      missing.length > 0 && el("h2", {}, missing.length < items - group_items ? "Some of what is missing" : "Missing"),
       rows(missing, [], status().place),
     ];
   }
@@ -83,31 +98,38 @@ export async function readyView({ root, parameters, status, signal }) {
   const refresh = keepFresh(signal, async () => {
     const asked = selection;
     showPlaceChoice();
-    // A verdict that can no longer be checked must not stay on the screen.
-    const parts = await Promise.all([getNext(), getKeeps()]).then(([next, kept]) => {
-      show(plans,
-        next.length > 0 && el("h2", {}, "Going next"), planner.list("next", next, status()),
-        kept.length > 0 && el("h2", {}, "Kept"), planner.list("keep", kept, status()));
-      return judge(asked, next, kept);
-    }).catch((error) => [notice("warning", "Cannot tell", expected(error).message)]);
+    // Each of these may wait for the crew to answer, so they go together.
+    const answers = await Promise.all([send("/v1/ready", queryOf(asked)), getNext(), getKeeps()]).catch(expected);
     if (asked !== selection) return;
     show(heading, describe(asked, status().place));
-    show(verdict, ...parts);
+    // A verdict that can no longer be checked must not stay on the screen.
+    if (answers instanceof Error) {
+      show(verdict, notice("warning", "Cannot tell", answers.message));
+      return show(plans);
+    }
+    const [answer, next, kept] = answers;
+    /** @type {Readiness} */
+    const readiness = answer.json();
+    crew.show(readiness.crew);
+    show(verdict, ...judge(asked, readiness, next, kept));
+    show(plans,
+      next.length > 0 && el("h2", {}, "Going next"), planner.list("next", next, status()),
+      kept.length > 0 && el("h2", {}, "Kept"), planner.list("keep", kept, status()));
   });
   const planner = new Planner(refresh);
 }
 
-/** @param {Readiness & {behind: boolean, ready: boolean}} readiness @param {boolean} fetching @param {Status} status */
+/** @param {Readiness} readiness @param {boolean} fetching @param {Status} status */
 function verdictNotice(readiness, fetching, { neighbours }) {
-  const { items, bytes, held_items, group_items, group_bytes, behind, ready } = readiness;
-  if (items === 0) return notice("warning", "No such item is known", "Check the name or the place. Crews out of reach may know more.");
-  const bar = progress(readiness, true);
+  const { items, bytes, held_items, group_items, group_bytes, behind, ready, crew } = readiness;
+  const bar = progress(readiness);
+  if (items === 0) return notice("warning", "No such item is known", "Check the name or the place. Crews out of reach may know more.", bar);
   if (ready) {
-    return notice("ready", "Ready to go", bar, held_items < items && "Stay with your group to read them all.",
+    return notice("ready", "Ready to go", bar, ...counted(crew), held_items < items && "Stay with your crew to read them all.",
       neighbours.length === 0 && "No other device is in reach, so there may be newer items.");
   }
-  if (group_items === items) return notice("warning", "Not sure yet", bar, "This device is still catching up on news, so there may be more.");
-  return notice("warning", `Not ready: ${count(items - group_items, "item")} missing`, bar,
-    `That is ${size(bytes - group_bytes)}. ${fetching ? "It comes as soon as it is in reach." : "Tap below to fetch it."}`,
-    behind && "This device is still catching up on news, so there may be more.");
+  const catchingUp = behind && "This device is still catching up on news, so there may be more.";
+  if (group_items === items) return notice("warning", "Not sure yet", bar, catchingUp);
+  return notice("warning", `Not ready: ${count(items - group_items, "item")} missing`, bar, ...counted(crew),
+    `Missing: ${size(bytes - group_bytes)}. ${fetching ? "That comes as soon as it is in reach." : "Tap below to fetch it."}`, catchingUp);
 }

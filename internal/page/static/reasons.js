@@ -8,6 +8,8 @@ export const reasons = new Map(Object.entries({
   "only-older": "Only an older version is in reach.",
   "unknown-item": "This device has not heard of it. It may exist beyond the devices in reach.",
   "catching-up": "This device is still catching up on news from the others.",
+  "no-time": "No other device took a copy in time.",
+  "alone": "No other device is in reach.",
   "twin": "Another running device has this one's name. Switch one of them off.",
   "no-room": "There is not enough free space.",
   "no-fix": "This device has no position yet.",

@@ -3,15 +3,16 @@
 
 import { captionElement } from "./body.js";
 import { el } from "./dom.js";
-import { ago, count, itemLink, nameText, way } from "./format.js";
-import { isCurrent, keyOf, newestFirst, parseFollowUp } from "./threads.js";
+import { age, ago, count, itemLink, nameText, wayTo } from "./format.js";
+import { firstAge, follows, latestWordsFirst, parseFollowUp, subjectOf } from "./threads.js";
 
-/** @import { Item, Place } from "./api.js" */
+/** @import { Age, Item, Place } from "./api.js" */
 /** @import { Child } from "./dom.js" */
+/** @import { Numbered } from "./threads.js" */
 
 const mostFollowUps = 3;
 
-export const reachWords = { "device": "Held here", "group": "In the group", "out-of-reach": "Out of reach" };
+export const reachWords = { "device": "Held here", "group": "On a device nearby", "out-of-reach": "Out of reach" };
 
 /** @param {string} kind @param {string} text */
 export const tag = (kind, text) => el("span", { className: `tag ${kind}` }, text);
@@ -22,15 +23,20 @@ export function title({ name }) {
   return to ? el("span", {}, nameText(to.label), ", follow-up to ", nameText(to.name)) : nameText(name);
 }
 
-/** @param {Item} item @param {Place | null} here @param {Child} heading */
-export function rowLink(item, here, heading = title(item)) {
-  const distance = way(here, item.place);
+/** Gives the age of words that were only made urgent or calm since, so that they do not pass for news. @param {Numbered & Age} record */
+export const firstWritten = (record) => Boolean(record.same_as?.earlier_ms) && age(firstAge(record));
+
+/** @param {Item} item @param {Place | null} here @param {Child} heading @param {string} [doubt] */
+function rowLink(item, here, heading, doubt) {
+  const distance = wayTo(here, item);
   return el("a", { className: "row", href: itemLink(item) },
     el("strong", {}, heading),
     captionElement(item.type),
-    el("p", { className: "facts" }, el("b", {}, nameText(item.owner)), ` · ${ago(item.age_ms)} · checked\u00a0${ago(item.checked_ms)}`),
+    el("p", { className: "facts" }, el("b", {}, nameText(item.owner)), ` · ${age(item)}`, firstWritten(item) && ` (first written ${firstWritten(item)})`,
+      ` · checked\u00a0${ago(item.checked_ms, item.checked_at_least)}`),
     el("p", { className: "facts tags" },
       item.urgent && tag("urgent", "Urgent"),
+      doubt && tag("doubted", doubt),
       item.revoked && tag("doubted", "From a lost device"),
       item.displaced && tag("doubted", "Has another version"),
       tag(item.reach, reachWords[item.reach]),
@@ -43,25 +49,24 @@ export const followUpRow = (item) => rowLink(item, null, nameText(parseFollowUp(
 
 /**
  * Puts each item above its newest follow-ups. A follow-up among items stands alone only if its original is not there.
- * @param {Item[]} items @param {Item[]} followUps @param {Place | null} here
+ * @param {Item[]} items @param {Item[]} followUps @param {Place | null} here @param {Map<Item, string>} [demoted] see demotedAmong
  */
-export function rows(items, followUps, here) {
-  /** @type {Map<string, Item[]>} */
-  const threads = new Map(items.filter((item) => !parseFollowUp(item.name)).map((item) => [keyOf(item), []]));
+export function rows(items, followUps, here, demoted) {
+  const originals = Map.groupBy(items.filter((item) => !parseFollowUp(item.name)), (item) => item.name.normalize());
   /** @param {Item} item */
-  function threadAbove(item) {
-    const to = parseFollowUp(item.name);
-    return to && threads.get(keyOf(to));
-  }
-  for (const followUp of followUps) threadAbove(followUp)?.push(followUp);
-  return el("ul", {}, ...items.filter((item) => !threadAbove(item)).flatMap((item) => {
-    const thread = threads.get(keyOf(item)) ?? [];
-    const shown = thread.filter((followUp) => isCurrent(followUp, item)).sort(newestFirst).slice(0, mostFollowUps);
+  const originalsOf = (item) => originals.get(parseFollowUp(item.name)?.name.normalize() ?? "")?.filter((original) => follows(item, original)) ?? [];
+  /** @type {Map<Item, Item[]>} */
+  const threads = new Map(items.map((item) => [item, []]));
+  for (const followUp of followUps) for (const original of originalsOf(followUp)) threads.get(original)?.push(followUp);
+  return el("ul", {}, ...items.filter((item) => originalsOf(item).length === 0).flatMap((item) => {
+    const thread = threads.get(item) ?? [];
+    const shown = thread.filter((followUp) => subjectOf(followUp, item) === "current").sort(latestWordsFirst).slice(0, mostFollowUps);
+    const allEarlier = thread.every((followUp) => ["current", "earlier"].includes(subjectOf(followUp, item)));
     const others = thread.length - shown.length;
     return [
-      el("li", {}, rowLink(item, here)),
+      el("li", {}, rowLink(item, here, title(item), demoted?.get(item))),
       ...shown.map((followUp) => el("li", { className: "follow-up" }, followUpRow(followUp))),
-      others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(item) }, count(others, "earlier follow-up"))),
+      others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(item) }, count(others, `${allEarlier ? "earlier" : "other"} follow-up`))),
     ];
   }));
 }

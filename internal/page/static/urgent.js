@@ -4,9 +4,9 @@
 import { listAll } from "./api.js";
 import { el } from "./dom.js";
 import { raiseFloor } from "./floors.js";
-import { ago, itemLink, link, nameText, way } from "./format.js";
+import { age, itemLink, link, nameText, wayTo } from "./format.js";
 import { title } from "./rows.js";
-import { newestFirst } from "./threads.js";
+import { demotedAmong, newestFirst } from "./threads.js";
 
 /** @import { Status } from "./api.js" */
 
@@ -17,10 +17,11 @@ export async function urgentBanner({ device, incident_id, place }) {
     .filter((item) => raiseFloor(incident_id, item.owner, item.name) < item.version)
     .sort(newestFirst);
   if (!newest) return [];
-  const distance = way(place, newest.place);
+  const distance = wayTo(place, newest);
+  const doubt = (await demotedAmong([newest])).get(newest);
   return [
     el("a", { href: itemLink(newest) }, el("strong", {}, "Urgent: ", title(newest)),
-      el("small", {}, distance && `${distance} · `, nameText(newest.owner), ` · ${ago(newest.age_ms)}`)),
+      el("small", {}, doubt && `${doubt} · `, distance && `${distance} · `, nameText(newest.owner), ` · ${age(newest)}`)),
     others.length > 0 && el("a", { href: link("items", { scope: "urgent" }) }, el("strong", {}, `+${others.length}`)),
   ];
 }

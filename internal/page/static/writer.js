@@ -12,6 +12,7 @@ import { refreshMs, sleep } from "./live.js";
 
 /**
  * A write without a body is a deletion. over is the version that it replaces, 0 for none, or undefined for any.
+ * Without a place it keeps the item's, and null removes that.
  * @typedef {{name: string, body?: Body, place?: Place | null, urgent?: boolean, over?: number}} Write
  */
 
@@ -27,7 +28,8 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
  * @param {Status} status
  * @param {Write} write
  * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
- * @returns {Promise<"taken" | "outdated" | "failed">} taken is saved or queued, and outdated means that its condition failed
+ * @returns {Promise<"taken" | "unseen" | "outdated" | "failed">} taken is saved or queued, unseen is a deletion of
+ *   what had never left the outbox, and outdated means that its condition failed
  */
 export async function save(status, write, tell) {
   const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write) };
@@ -43,7 +45,7 @@ export async function save(status, write, tell) {
       const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
       if (!(answer instanceof Error)) {
         raiseFloor(answer.headers.get("Cairn-Incident") ?? "", status.device, write.name, Number(answer.headers.get("Cairn-Version")));
-        return "taken";
+        return answer.status === 204 ? "unseen" : "taken";
       }
       if (answer instanceof Refusal && answer.status !== 500) {
         const unknown = inDoubt || answer.status === 504;
@@ -64,7 +66,7 @@ function headersOf({ body, place, urgent, over }) {
   headers.set("Cairn-Repeat-After-Ms", "0"); // a first try
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
   if (urgent) headers.set("Cairn-Urgent", "true");
-  if (place) headers.set("Cairn-Place", placeText(place));
+  if (place !== undefined) headers.set("Cairn-Place", place ? placeText(place) : "none");
   if (over === 0) headers.set("If-None-Match", "*");
   if (over) headers.set("If-Match", `"${over}"`);
   return headers;

@@ -42,14 +42,11 @@ type Radio struct {
 	problems  []string
 }
 
-// Open starts to hear on the named interface, which may be down for now. It never sends faster than bitsPerSecond.
+// Open starts to hear on the named interface, which may be down or not set up for now. It never sends faster than bitsPerSecond.
 func Open(name string, bitsPerSecond int) (*Radio, error) {
 	iface, err := net.InterfaceByName(name)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %q (%w); \"ip link\" lists them", ErrUnfit, name, err)
-	}
-	if iface.MTU < neededMTU {
-		return nil, fmt.Errorf("%w: %s has an MTU of %d, and a frame needs %d", ErrUnfit, name, iface.MTU, neededMTU)
 	}
 	r := newRadio(name, bitsPerSecond)
 	if r.changes, err = subscribe(); err != nil {

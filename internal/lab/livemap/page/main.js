@@ -11,7 +11,7 @@ const coldSeconds = 120;
 /** A read may end this long after its second, so the last seconds are fetched again. */
 const unsettledSeconds = 90;
 const legends = {
-  groups: "Patches are islands, coloured stars are groups, and orange halos are traffic. × is stopped; ○ is paused or off the air. Scroll to zoom.",
+  groups: "Patches are islands, coloured stars are groups, and orange halos are traffic. × is stopped; ○ is paused, or off the air and so an island of its own. Scroll to zoom.",
   holders: "Green devices hold the newest version and orange ones an older one. Rings mark owner and backup; the red × is the item's place.",
 };
 

@@ -108,8 +108,8 @@ export class DistrictMap {
    * @param {CanvasRenderingContext2D} pen @param {Point[]} at */
   drawIslands(pen, at) {
     const radius = (this.layout.link_m / 2) * this.scale;
-    this.devices.forEach((d, i) => d.island >= 0 && drawDisc(pen, at[i], radius + 1, "#a9bbd1"));
-    this.devices.forEach((d, i) => d.island >= 0 && drawDisc(pen, at[i], radius, "#e4ecf6"));
+    this.devices.forEach((d, i) => d.state === "running" && drawDisc(pen, at[i], radius + 1, "#a9bbd1"));
+    this.devices.forEach((d, i) => d.state === "running" && drawDisc(pen, at[i], radius, "#e4ecf6"));
   }
 
   /** Lines join each group's members to its middle, which tells groups apart where colours run out.

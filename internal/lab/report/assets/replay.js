@@ -9,6 +9,7 @@
 
 const INK = "#525c6a";
 const GOOD_SHARE = 0.7; // of the range, below which a link is good
+const OFF_AIR = -2; // in place of an island
 
 /** Steps of the golden angle keep any number of colours apart. @param {number} n */
 function colour(n) {
@@ -62,18 +63,20 @@ function drawMap(canvas, scene, values, second) {
   const range = scene.rangeM / scene.unitM;
   const scale = Math.min((width - 2 * margin) / (scene.width + range), (height - ruler - 2 * margin) / (scene.height + range));
   const between = (/** @type {number} */ i) => values[before + i] * (1 - part) + values[after + i] * part;
-  const stopped = /** @type {number[][]} */ ([]), running = /** @type {number[][]} */ ([]);
+  const stopped = /** @type {number[][]} */ ([]), running = /** @type {number[][]} */ ([]), offAir = /** @type {number[][]} */ ([]);
   for (let device = 0; device < n; device++) {
     const x = width / 2 + (between(device) - scene.width / 2) * scale;
     const y = (height - ruler) / 2 - (between(n + device) - scene.height / 2) * scale;
     const island = values[(part < 0.5 ? before : after) + 2 * n + device];
-    (island < 0 ? stopped : running).push([x, y]);
+    (island === OFF_AIR ? offAir : island < 0 ? stopped : running).push([x, y]);
   }
   // Discs of half a good link touch when their devices are linked, so each island is one patch.
   const half = (GOOD_SHARE * range * scale) / 2;
   discs(pen, "#a9bbd1", running, half + 1);
   discs(pen, "#e4ecf6", running, half);
   discs(pen, "#2563b0", running, n > 200 ? 1.5 : 3);
+  discs(pen, "#000", offAir, 5);
+  discs(pen, "#fff", offAir, 3.5);
   for (const [x, y] of stopped) {
     stroke(pen, "#000", [[x - 4, y - 4], [x + 4, y + 4]]);
     stroke(pen, "#000", [[x - 4, y + 4], [x + 4, y - 4]]);

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -22,9 +23,18 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 	return s, max(now-e.SavedAt, 0), s != nil
 }
 
+// ImportFlag says more about a version that is imported.
+type ImportFlag byte
+
+// The flags.
+const (
+	AgeAtLeast ImportFlag = iota // its age is only a lower bound
+	Vouched                      // a person trusts the file, as the source of this device's own items
+)
+
 // Import takes a version that Export gave, here or on another device. It
 // reports whether the device lacked it; a superseded version changes nothing.
-func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool, err error) {
+func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...ImportFlag) (fresh bool, err error) {
 	now := n.at(clock)
 	s, err := item.Parse(sealed)
 	if err != nil {
@@ -33,11 +43,14 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool
 	if err := n.config.Identity.Verify(s); err != nil {
 		return false, err
 	}
-	if err := n.checkImport(s); err != nil {
+	if err := n.checkImport(s); err != nil && !(slices.Contains(flags, Vouched) && n.lacksOwn(s)) {
 		return false, err
 	}
-	before := n.news.Count()
-	if err := n.news.AnnounceGuessed(now, store.ListingOf(s, now-max(age, 0)), store.GuessFor(age)); err != nil {
+	before, guess := n.news.Count(), store.GuessFor(age)
+	if slices.Contains(flags, AgeAtLeast) {
+		guess = store.BlindGuess(n.rand.Uint32())
+	}
+	if err := n.news.AnnounceGuessed(now, store.ListingOf(s, now-max(age, 0)), guess); err != nil {
 		return false, err
 	}
 	i, _ := n.store.Find(s.Key())
@@ -50,13 +63,33 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration) (fresh bool
 	return true, nil
 }
 
+// lacksOwn reports whether s is the body of an own item's version in the catalog, which a sound device has thus accepted.
+func (n *Node) lacksOwn(s *item.Sealed) bool {
+	i, known := n.store.Find(s.Key())
+	if !known || s.Deleted {
+		return false
+	}
+	e := n.store.Entry(i)
+	return e.OwnerID == n.self && e.Version == s.Version && !e.Deleted
+}
+
+// WithoutBackup counts this device's own current versions that have no second holder.
+func (n *Node) WithoutBackup() (count int) {
+	for b := range n.store.Bodies() {
+		if e := n.store.Entry(b.Index); e.OwnerID == n.self && b.Role == store.Pinned && b.Version == e.Version && b.Partner == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Displaced returns a saved body that its owner wrote over without having seen it.
 func (n *Node) Displaced(owner, name string, version item.Version) (*item.Sealed, bool) {
 	i, known := n.store.Find(item.KeyOf(owner, name))
 	if !known {
 		return nil, false
 	}
-	if b, ok := n.store.Body(i, version); !ok || b.Role != store.Displaced {
+	if b, ok := n.store.Body(i, version); !ok || !b.Role.SetAside() {
 		return nil, false
 	}
 	s, err := n.store.Get(i, version)

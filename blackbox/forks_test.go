@@ -1,0 +1,46 @@
+package blackbox
+
+import (
+	"net/http"
+	"testing"
+)
+
+// In the sample, write 5 is saved as version 70 before dee's wipe, and write 6 as version 80 after it.
+func TestEdgesOfForks(t *testing.T) {
+	// No device has version 70 at the end, and dee has given a write a number since its wipe.
+	lostAfter := func(at Millis, write int, version int64) func(*sample) {
+		return func(s *sample) {
+			s.dropDisplaced()
+			s.put("", at, forked, write, Exchange{Version: version})
+		}
+	}
+	checkEdges(t, []edge{
+		{"a body that was saved again before the edit has been seen", "displaced-lost", kept, lostAfter(58, 5, 75)},
+		{"not if its repeat only got the old number", "displaced-lost", broken, lostAfter(58, 5, 70)},
+		{"nor if it was saved again after the edit", "displaced-lost", broken, lostAfter(63, 5, 85)},
+		{"nor if that was before the wipe", "displaced-lost", broken, lostAfter(45, 5, 75)},
+		{"nor if another write was saved", "displaced-lost", broken, lostAfter(58, 9, 75)},
+		{"nor if its repeat was refused", "displaced-lost", broken, func(s *sample) { s.dropDisplaced(); s.refuseRepeat(0) }},
+		{"nor if only an earlier write was saved again", "displaced-lost", broken, func(s *sample) { s.succeed(1); lostAfter(58, 5, 75)(s) }},
+	})
+}
+
+func TestEdgesOfARepeatWhoseFirstSaveNobodyRead(t *testing.T) {
+	// Only bob's listing shows version 70 before the wipe. Its first read comes after the repeat.
+	answered := func(version int64) func(*sample) {
+		return func(s *sample) {
+			s.named["unseen"].Status, s.named["unseen"].Version = http.StatusGatewayTimeout, 0
+			s.repeatForked(70)
+			s.named[""].Version = version
+			s.get("", 75, bob, forked, Exchange{Version: 70, Content: sampleBody(5)})
+		}
+	}
+	checkEdges(t, []edge{
+		{"it gets the number that was listed", "repeat-forgotten", kept, answered(70)},
+		{"and no new one", "repeat-forgotten", broken, answered(85)},
+		{"even if that is listed before the answer", "repeat-forgotten", broken, func(s *sample) {
+			answered(85)(s)
+			s.poll("", 68, dee, nil, Entry{Item: forked, Version: 85})
+		}},
+	})
+}

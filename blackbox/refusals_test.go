@@ -1,0 +1,32 @@
+package blackbox
+
+import (
+	"net/http"
+	"testing"
+)
+
+// putOff has an owner answer a write with a false condition as unconfirmed.
+func (s *sample) putOff(at Millis, item int) *Exchange {
+	s.put("", at, item, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "catching-up", IfMatch: 1, WantRefusal: http.StatusPreconditionFailed})
+	return s.named[""]
+}
+
+func TestEdgesOfARefusalThatIsPutOff(t *testing.T) {
+	afterStart := func(s *sample) *Exchange { s.restart(150, ada); return s.putOff(155, hazard) }
+	checkEdges(t, []edge{
+		{"an owner that has just started cannot refuse yet", "bad-write-taken", kept, func(s *sample) { afterStart(s) }},
+		{"nor one that has lost its disk", "bad-write-taken", kept, func(s *sample) { s.putOff(65, forked) }},
+		{"one that has never stopped can", "bad-write-taken", broken, func(s *sample) { s.putOff(5, hazard) }},
+		{"and so can one that has got level", "bad-write-taken", broken, func(s *sample) {
+			afterStart(s)
+			s.get("", 154, ada, hazard, Exchange{NoFloor: true, Version: 20, Age: 144 * second, Content: sampleBody(1)})
+		}},
+		{"no other reason will do", "bad-write-taken", broken, func(s *sample) { afterStart(s).Reason = "in-progress" }},
+		{"nor another flaw", "bad-write-taken", broken, func(s *sample) { afterStart(s).WantRefusal = http.StatusRequestEntityTooLarge }},
+		{"the write is dropped", "unconfirmed-dropped", kept, func(s *sample) { afterStart(s) }},
+		{"and must never appear", "refused-appeared", broken, func(s *sample) {
+			afterStart(s)
+			s.get("", 170, ada, hazard, Exchange{Version: 25, Content: sampleBody(9)})
+		}},
+	})
+}

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+var (
+	followUpName = regexp.MustCompile(`^(.+)/@([^/]+)/[^/]+$`) // NAME/@OWNER/LABEL
+	aboutInType  = regexp.MustCompile(`;\s*about=\d+`)
+)
+
+// nameSubject has a follow-up say which version it is about, since its item's name may by now be another record's.
+func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWrite) error {
+	parts := followUpName.FindStringSubmatch(d.name)
+	relabelled := d.hasSameBody() && (d.options.Urgent != d.earlier.Urgent || d.place != d.earlierPlace())
+	if parts == nil || relabelled || aboutInType.MatchString(o.Type) {
+		return nil
+	}
+	name, owner := parts[1], parts[2]
+	d.options.Type = aboutInType.ReplaceAllString(d.options.Type, "") // an earlier one's
+	if slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
+		return q.Owner == owner && item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
+	}) {
+		return nil // it has no version yet, and on one device the ages tell
+	}
+	seen, err := s.lastSeen(owner, name)
+	if seen != 0 {
+		d.options.Type += fmt.Sprintf("; about=%d", seen)
+	}
+	return err
+}
+
+// lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
+func (s *session) lastSeen(owner, name string) (uint64, error) {
+	status, err := s.Status(s.ctx)
+	if err != nil {
+		return 0, err
+	}
+	var listed client.Item
+	for page, err := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: owner, Prefix: name}, Limit: 1}) {
+		if err != nil {
+			return 0, err
+		}
+		if len(page.Items) > 0 && item.Look(page.Items[0].Name) == item.Look(name) {
+			listed = page.Items[0]
+			owner, name = listed.Owner, listed.Name
+		}
+	}
+	first := listed.Version
+	if listed.SameAs != nil {
+		first = listed.SameAs.Version
+	}
+	floor, err := userFloors{}.Raise(client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}, 0)
+	if floor == 0 || floor == listed.Version || floor == first {
+		return first, err
+	}
+	if floor < listed.Version {
+		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will not head the new one.\n", owner, name)
+	}
+	return floor, err
+}

@@ -1,0 +1,100 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// unpacked is the part of an unpacked export that is to be restored. The index and
+// the files are read anew for each pass over them, since they may not fit in memory.
+type unpacked struct {
+	root     *os.Root
+	items    []*restored
+	byName   map[string]*restored
+	others   map[string]int // how many of the selected entries each other owner has
+	unsigned bool           // an earlier release unpacked it, without urgency or signatures
+}
+
+// openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
+func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
+	u := &unpacked{root: root, byName: map[string]*restored{}, others: map[string]int{}}
+	at := 0
+	for e, err := range archive.ReadIndex(root) {
+		switch at++; {
+		case err != nil:
+			return nil, fmt.Errorf("%s is no folder as \"cairn unpack\" wrote it: %w", root.Name(), err)
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case len(u.items) > store.MaxItems || len(u.others) > store.MaxOwners:
+			return nil, fmt.Errorf("%s lists more than any device can hold: %d items, of %d owners", archive.IndexName, store.MaxItems, store.MaxOwners)
+		case e.Deleted || !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
+		case item.Look(e.Owner) != item.Look(filter.Owner):
+			u.others[e.Owner]++
+		default:
+			u.choose(e, at)
+		}
+	}
+	if len(u.items) == 0 {
+		return nil, fmt.Errorf("%s has no such item of %s; --owner can be one of %q", root.Name(), filter.Owner, u.otherOwners())
+	}
+	return u, u.each(ctx, func(it *restored, e archive.Entry, body []byte) error {
+		it.Changed, u.unsigned = !e.Describes(body), u.unsigned || e.Commit == nil
+		return nil
+	})
+}
+
+func (u *unpacked) choose(e archive.Entry, at int) {
+	it := u.byName[e.Name]
+	if it == nil {
+		it = &restored{Written: client.Written{Name: e.Name}, Outcome: notTried}
+		u.byName[e.Name], u.items = it, append(u.items, it)
+	}
+	if e.Version >= it.exported {
+		it.exported, it.indexAt = e.Version, at
+	}
+}
+
+func (u *unpacked) otherOwners() []string { return slices.Sorted(maps.Keys(u.others)) }
+
+// each calls use for the items that have no outcome yet.
+func (u *unpacked) each(ctx context.Context, use func(*restored, archive.Entry, []byte) error) error {
+	at := 0
+	for e, err := range archive.ReadIndex(u.root) {
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		at++
+		it := u.byName[e.Name]
+		if it == nil || it.indexAt != at || it.Outcome != notTried {
+			continue
+		}
+		if body, err := u.read(e); errors.Is(err, fs.ErrNotExist) {
+			it.Outcome = noFile
+		} else if err != nil {
+			return fmt.Errorf("the file of %s: %w", e.Name, err)
+		} else if err := use(it, e, body); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *unpacked) read(e archive.Entry) ([]byte, error) {
+	file, err := archive.OpenFile(u.root, e.File)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readBody(file, e.File)
+}

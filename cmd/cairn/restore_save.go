@@ -1,0 +1,230 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/whereabouts"
+)
+
+// restorer gives a device the items of an unpacked export.
+type restorer struct {
+	*restoreOptions
+	*session
+	folder *unpacked
+	device client.Status
+
+	catalog  map[string]client.Item // the device's own items, by name and by its look
+	listedAt time.Time
+}
+
+// restore first gives the device the versions that it lacks as they were signed, which changes nothing about
+// them. What it cannot take so, because it was deleted since or is another's, is saved as a new version.
+func (r *restorer) restore() error {
+	// A spare that has just started would take its items for unknown.
+	_, _, err := pollUntil(r.session, time.Duration(r.wait), func() (client.Status, bool, error) {
+		status, err := r.Status(r.ctx)
+		return status, !status.Behind, err
+	}, func(client.Status) string { return "Waiting for the device's catalog" })
+	if err = cmp.Or(err, r.list()); err != nil {
+		return err
+	}
+	given, err := r.giveBack()
+	if err == nil {
+		err = r.saveAll()
+	}
+	if given > 0 {
+		err = r.awaitBackups(err)
+	}
+	return err
+}
+
+func (r *restorer) list() error {
+	r.catalog, r.listedAt = map[string]client.Item{}, time.Now()
+	for page, err := range r.List(r.ctx, client.Query{Filter: client.Filter{Owner: client.Me, Prefix: r.Prefix}}) {
+		if err != nil {
+			return err
+		}
+		for _, listed := range page.Items {
+			if _, taken := r.catalog[item.Look(listed.Name)]; !taken {
+				r.catalog[item.Look(listed.Name)] = listed
+			}
+			r.catalog[listed.Name] = listed
+		}
+	}
+	return nil
+}
+
+// listed returns the item that a read of this name finds, or one with no version.
+func (r *restorer) listed(name string) client.Item {
+	if listed, exact := r.catalog[name]; exact {
+		return listed
+	}
+	return r.catalog[item.Look(name)]
+}
+
+func (r *restorer) giveBack() (given int, _ error) {
+	var offered []*restored
+	var readErr error
+	_, err := r.send(func(yield func(archive.Entry, *item.Sealed) bool) {
+		readErr = r.folder.each(r.ctx, func(it *restored, e archive.Entry, body []byte) error {
+			listed := r.listed(it.Name)
+			if e.Owner != r.device.Device || listed.Version > e.Version || listed.Version == e.Version && listed.Held {
+				return nil
+			}
+			if signed := e.Signed(body); signed != nil {
+				if offered = append(offered, it); !yield(e, signed) {
+					return io.ErrClosedPipe
+				}
+			}
+			return nil
+		})
+	})
+	if err = cmp.Or(err, readErr, r.list()); err != nil {
+		return 0, err
+	}
+	for _, it := range offered {
+		if listed := r.listed(it.Name); listed.Version == it.exported && listed.Held && !(r.vouch && listed.Revoked) {
+			it.Outcome, it.Version, it.givenBack = restoreSaved, listed.Version, true
+			given++
+		}
+	}
+	return given, nil
+}
+
+func (r *restorer) send(versions func(yield func(archive.Entry, *item.Sealed) bool)) (client.Restored, error) {
+	source, sink := io.Pipe()
+	var packer errgroup.Group
+	packer.Go(func() error { return sink.CloseWithError(archive.Repack(sink, r.device.IncidentID, versions)) })
+	metered, stop := r.meter(source, "Given back")
+	defer stop()
+	result, err := r.Restore(r.ctx, metered)
+	return result, cmp.Or(err, source.Close(), packer.Wait())
+}
+
+// awaitBackups waits for as long as the versions that were given back go on finding second holders, unless restoring has failed.
+func (r *restorer) awaitBackups(failure error) error {
+	// A device first asks its neighbours for copies, and lets a refused body rest.
+	patience := time.Duration(r.wait) + 15*time.Second
+	left, movedAt := -1, time.Now()
+	_, _, err := pollUntil(r.session, schema.MaxRepeatAfter, func() (int, bool, error) {
+		result, err := r.send(func(func(archive.Entry, *item.Sealed) bool) {})
+		if err == nil && result.WithoutBackup != left {
+			left, movedAt = result.WithoutBackup, time.Now()
+		}
+		return left, left == 0 || failure != nil || time.Since(movedAt) > patience, err
+	}, func(left int) string { return formatCount(left, "item") + " still on this device only" })
+	if left == 0 {
+		return failure
+	}
+	for _, it := range r.folder.items {
+		if it.givenBack {
+			it.Outcome = oneHolder
+		}
+	}
+	return cmp.Or(failure, err, error(exitError{exitUnconfirmed,
+		fmt.Errorf("%s on this device only so far; it goes on looking for second holders, as \"cairn status\" shows", formatCount(left, "item"))}))
+}
+
+// saveAll starts no further item after a failure, and lets those under way finish.
+func (r *restorer) saveAll() error {
+	var done atomic.Int64
+	defer showWaiting(r.rawLog, func() string { return fmt.Sprintf("%d of up to %d items", done.Load(), len(r.folder.items)) })()
+	writes, failed := errgroup.WithContext(r.ctx)
+	room := semaphore.NewWeighted(folderBodyBytes)
+	err := r.folder.each(failed, func(it *restored, e archive.Entry, body []byte) error {
+		share := int64(max(len(body), folderBodyBytes/folderWrites))
+		if err := room.Acquire(failed, share); err != nil {
+			return err
+		}
+		writes.Go(func() (err error) {
+			if it.Outcome, err = r.save(it, e, body); err != nil {
+				return fmt.Errorf("%s: %w\nRepeat the command to go on from there", it.Name, err)
+			}
+			done.Add(1)
+			room.Release(share)
+			return nil
+		})
+		return nil
+	})
+	return cmp.Or(writes.Wait(), err)
+}
+
+func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome string, _ error) {
+	listed := r.listed(it.Name)
+	same, err := r.isSame(listed, it, e, body)
+	switch {
+	case err != nil:
+		return restoreFails, err
+	case listed.Version == 0, same && listed.Reach == schema.OutOfReach, same && listed.Revoked && r.vouch:
+	case same:
+		return unchanged, nil
+	case r.overwrite:
+	case listed.Reach == schema.OutOfReach:
+		return unreachable, nil
+	default:
+		return exists, nil
+	}
+	written, err := r.Put(r.ctx, it.Name, body, r.optionsFor(e, listed, same))
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Kind == schema.Queued && !r.overwrite {
+		return exists, nil
+	} else if err != nil {
+		return restoreFails, err
+	}
+	it.Written, it.Vouched = written, e.Revoked != nil && *e.Revoked
+	return restoreSaved, nil
+}
+
+// isSame reports whether the item's version is the entry's, or says the same.
+func (r *restorer) isSame(listed client.Item, it *restored, e archive.Entry, body []byte) (bool, error) {
+	switch {
+	case listed.Name != e.Name || listed.Bytes != len(body):
+		return false, nil
+	case listed.Version == e.Version && !it.Changed:
+		return true, nil
+	case listed.Type != e.Type || listed.Urgent != e.Urgent && e.Commit != nil ||
+		whereabouts.FromDegrees(listed.Place, listed.Extent) != whereabouts.FromDegrees(e.Place, e.Extent):
+		return false, nil
+	case !listed.Held:
+		return listed.SameAs != nil && listed.SameAs.Version == firstOf(e).Version && !it.Changed, nil
+	}
+	old, err := r.Get(r.ctx, client.Me, e.Name, client.ReadOptions{Wait: client.NoWait})
+	return bytes.Equal(old.Body, body), err
+}
+
+// firstOf names the version that an entry's follow-ups are about.
+func firstOf(e archive.Entry) *client.SameAs {
+	return cmp.Or(e.SameAs, &client.SameAs{Version: e.Version})
+}
+
+func (r *restorer) optionsFor(e archive.Entry, listed client.Item, same bool) client.WriteOptions {
+	options := client.WriteOptions{
+		Place: e.Place, NoPlace: e.Place == nil, Extent: e.Extent, NoExtent: e.Extent == nil,
+		Type: e.Type, Urgent: e.Urgent, IfAbsent: listed.Version == 0, Wait: r.wait.option(),
+	}
+	if listed.Name == e.Name { // a condition would have it write over a look-alike
+		options.IfVersion = listed.Version
+	}
+	age := e.AgeAt(time.Now())
+	if same { // the catalog knows it better than the file does
+		options.Urgent = listed.Urgent
+		e.Version, e.SameAs = listed.Version, listed.SameAs
+		age = archive.Age{Duration: time.Duration(listed.AgeMs)*time.Millisecond + time.Since(r.listedAt), AtLeast: listed.AgeAtLeast}
+	}
+	if e.Version != 0 {
+		options.SameAs, options.Age, options.AgeAtLeast = firstOf(e), age.Duration, age.AtLeast
+	}
+	return options
+}

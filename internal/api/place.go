@@ -1,0 +1,106 @@
+package api
+
+import (
+	"io"
+	"net/http"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/whereabouts"
+)
+
+// A file is sent for its whereabouts before it is shrunk, so few may be open at once. The rest of a longer one is not read.
+const (
+	maxLocatings    = 2
+	maxLocatedBytes = 32_000_000
+)
+
+func describePlace(header http.Header, place item.Place) {
+	point, extent := whereabouts.InDegrees(place)
+	if point != nil {
+		header.Set(schema.HeaderPlace, point.String())
+	}
+	if extent != nil {
+		header.Set(schema.HeaderExtent, extent.String())
+	}
+}
+
+func extentJSON(place item.Place) *schema.Extent {
+	_, extent := whereabouts.InDegrees(place)
+	return extent
+}
+
+// locate says where a file is about, and stores nothing.
+func locate(w http.ResponseWriter, r request) error {
+	file, err := io.ReadAll(io.LimitReader(r.Body, maxLocatedBytes))
+	if err != nil {
+		return badRequest("The file did not arrive whole: %v.", err)
+	}
+	found, answer := whereabouts.Of(file), schema.Whereabouts{}
+	answer.Place, answer.Extent = whereabouts.InDegrees(found.Place)
+	if found.Remark != "" && found.Place.Known {
+		answer.Detail = "The file has a place, but " + found.Remark + "."
+	} else if found.Remark != "" {
+		answer.Detail = "The file has no place: " + found.Remark + "."
+	}
+	return writeJSON(w, http.StatusOK, answer)
+}
+
+// choosePlace gives a place to a write that has its name, key and body.
+func (s *Server) choosePlace(header http.Header, write *core.WriteRequest) error {
+	given, err := parseGivenPlace(header)
+	if err != nil {
+		return err
+	}
+	named := whereabouts.Of(write.Body).Place
+	earlier, saved := s.earlier(write)
+	write.Place = whereabouts.Choose(given, named, earlier)
+	// After a lost disk, or behind a write that is under way, the earlier version is known only when this one is signed.
+	// Choosing a file's place again then holds up the radio, so that is spared where the saved version is at hand.
+	write.KeepPlace = given == whereabouts.Given{} && !(named.Known && saved)
+	return nil
+}
+
+func parseGivenPlace(header http.Header) (given whereabouts.Given, err error) {
+	point, extent := header.Get(schema.HeaderPlace), header.Get(schema.HeaderExtent)
+	if given.NoPlace = point == schema.None; point != "" && !given.NoPlace {
+		if given.Place, err = parsePlace(schema.HeaderPlace, point); err != nil {
+			return given, err
+		}
+	}
+	if given.NoExtent = extent == schema.None; extent == "" || given.NoExtent {
+		return given, nil
+	}
+	edges, err := schema.ParseExtent(extent)
+	if err != nil {
+		return given, badRequest("%s %v.", schema.HeaderExtent, err)
+	}
+	if given.NoPlace {
+		return given, badRequest("An item without a place cannot have an extent; leave out %s for its middle.", schema.HeaderPlace)
+	}
+	given.Extent = whereabouts.FromDegrees(nil, &edges).Extent
+	return given, nil
+}
+
+// earlier returns what a write will replace: the last one of its item in the outbox, or else the saved version.
+// A repeat of a queued write gets that write, and so comes out the same whatever has been queued since.
+func (s *Server) earlier(write *core.WriteRequest) (_ whereabouts.Earlier, isSaved bool) {
+	var last uint64
+	for _, queued := range s.outbox.List() {
+		if queued.Write.IdempotencyKey == write.IdempotencyKey {
+			last = queued.ID
+			break
+		}
+		if queued.Write.Name == write.Name && !queued.Refused() {
+			last = queued.ID
+		}
+	}
+	if queued, err := s.outbox.Read(last); err == nil { // or it has just been saved
+		return whereabouts.Earlier{Place: queued.Place, Body: queued.Body}, false
+	}
+	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
+		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body}, true
+	}
+	return whereabouts.Earlier{}, false
+}

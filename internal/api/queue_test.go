@@ -1,0 +1,54 @@
+package api
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+)
+
+func TestADiscardSaysWhatItDroppedAndADirectCorrectionPassesOverIt(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	queued := decode[schema.QueuedWrite](r.want(202, "PUT /v1/items/me/photo?queue=ok&wait=0", "wrong"))
+	d.signed = custody.Signing{Version: 9, Created: true}
+	dropped := decode[schema.QueuedWrite](r.want(200, fmt.Sprint("DELETE /v1/outbox/", queued.ID), "", "Prefer: return=representation"))
+	if queued.MayBeSaved || !dropped.MayBeSaved || dropped.Name != "photo" || dropped.Bytes != 5 || dropped.State != schema.StateDiscarded {
+		t.Errorf("queued %+v, dropped %+v", queued, dropped)
+	}
+	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	if r.want(200, "PUT /v1/items/me/photo", "right", "If-None-Match: *"); !d.writes[0].Allows(true, 9) || d.writes[0].Allows(true, 8) {
+		t.Errorf("the correction is %+v", d.writes[0])
+	}
+}
+
+func TestADeletionSaysWhetherWhatItDropsMayHaveLeft(t *testing.T) {
+	for _, resent := range []bool{false, true} {
+		r, _ := newScripted(t, Access{})
+		after := map[bool]string{false: "0", true: "5000"}[resent]
+		r.want(202, "PUT /v1/items/me/photo?queue=ok&wait=0", "x", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: "+after)
+		if deletion := decode[schema.QueuedWrite](r.want(202, "DELETE /v1/items/me/photo?queue=ok&wait=0", "")); deletion.DroppedMayBeSaved != resent {
+			t.Errorf("resent %v: %+v", resent, deletion)
+		}
+	}
+}
+
+func TestOnlyAWriteThatRepeatsAVersionKeepsAnAge(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	const put, same, age = "PUT /v1/items/me/victims", "Cairn-Same-As: 7", "Cairn-Age-Ms: 60000"
+	r.want(200, put, "x", age)
+	r.want(200, put, "x", same, age, "Cairn-Urgent: true")
+	r.want(200, put, "x", same, age, "Cairn-Age-At-Least: true", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 1000")
+	r.want(400, put, "x", same, "Cairn-Age-Ms: -1")
+	r.want(400, put+"?queue=ok", "x", same, age)
+	plain, restored, repeat := d.writes[0], d.writes[1], d.writes[2]
+	if plain.Waited != 0 || restored.Waited != time.Minute || restored.Trust != history.WallClock || !item.IsUrgent(restored.Type) || item.SameAsOf(restored.Type).Version != 7 ||
+		repeat.Waited != 61*time.Second || repeat.RepeatAfter != 0 || repeat.Trust != history.SetBack {
+		t.Errorf("the writes are %+v", d.writes)
+	}
+}

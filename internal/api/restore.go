@@ -1,0 +1,41 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/history"
+)
+
+// restore takes this device's own signed versions back from an export.
+func (s *Server) restore(w http.ResponseWriter, r request) error {
+	imported, err := archive.Restore(stream{w, r.Request}, s.device)
+	if err != nil {
+		return badRequest("Stopped because %v.", err)
+	}
+	return writeJSON(w, http.StatusOK, schema.Restored{Imported: imported, WithoutBackup: s.device.WithoutBackup()})
+}
+
+// parseAge gives a write the age of the version that it restores.
+func parseAge(r request, write *core.WriteRequest) error {
+	text := r.Header.Get(schema.HeaderAge)
+	if text == "" || r.Header.Get(schema.HeaderSameAs) == "" {
+		return nil
+	}
+	ms, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || r.query.Has("queue") {
+		return badRequest("%s must be a whole number, and cannot wait in the outbox.", schema.HeaderAge)
+	}
+	const longest = 10 * 365 * 24 * time.Hour // that a device believes
+	write.Waited = min(write.Waited+time.Duration(min(ms, uint64(longest.Milliseconds())))*time.Millisecond, longest)
+	// Dated so far back, a repeat would give way to the very deletion that it undoes.
+	write.RepeatAfter, write.Trust = 0, history.WallClock
+	if r.Header.Get(schema.HeaderAgeAtLeast) == "true" {
+		write.Trust = history.SetBack
+	}
+	return nil
+}

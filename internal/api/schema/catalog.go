@@ -1,0 +1,65 @@
+package schema
+
+// Item is one entry of the catalog, and the data of a watch event.
+type Item struct {
+	Owner            string  `json:"owner"`
+	Name             string  `json:"name"`
+	Version          uint64  `json:"version"`
+	Bytes            int     `json:"bytes"`
+	Type             string  `json:"type"`
+	Place            *Place  `json:"place"`
+	Extent           *Extent `json:"extent,omitempty"`
+	AgeMs            int64   `json:"age_ms"`
+	AgeAtLeast       bool    `json:"age_at_least,omitempty"` // AgeMs is only a lower bound
+	CheckedMs        int64   `json:"checked_ms"`
+	CheckedAtLeast   bool    `json:"checked_at_least,omitempty"`
+	Held             bool    `json:"held"`                   // this version's bytes are here
+	HeldVersion      uint64  `json:"held_version,omitempty"` // may be an older one, for older=ok
+	Displaced        bool    `json:"displaced"`              // its owner wrote over a saved version unseen, which is kept
+	DisplacedVersion uint64  `json:"displaced_version,omitempty"`
+	SameAs           *SameAs `json:"same_as,omitempty"` // the version that this one only repeats
+	Reach            string  `json:"reach"`
+	Urgent           bool    `json:"urgent"`
+	Deleted          bool    `json:"deleted,omitempty"`
+	Revoked          bool    `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
+}
+
+// Values of Item.Reach: where the version's bytes are.
+const (
+	ReachDevice = "device"
+	ReachGroup  = "group"        // the radio's, which need not be the crew
+	OutOfReach  = "out-of-reach" // though a read may still get them from another group
+)
+
+// Listing is one page of the catalog.
+type Listing struct {
+	Items        []Item `json:"items"`
+	Next         string `json:"next,omitempty"`          // send as page= for the rest
+	Unplaced     int    `json:"unplaced"`                // left out of an area only for having no place
+	UnknownOwner bool   `json:"unknown_owner,omitempty"` // no such device has been heard of, so it may be mistyped
+	Behind       bool   `json:"behind"`                  // the catalog may lack news
+	Cursor       string `json:"cursor"`                  // send as since= to watch
+}
+
+// Names of watch events. All but the last carry an Item.
+const (
+	EventVersion = "version"
+	EventDeleted = "deleted"
+	EventArrived = "arrived" // the body of a version that was known before
+	EventReset   = "reset"
+)
+
+// Copy is one version that the device would serve or send.
+type Copy struct {
+	Owner   string `json:"owner"`
+	Name    string `json:"name"`
+	Version uint64 `json:"version"`
+	Bytes   int    `json:"bytes"`
+	Backup  bool   `json:"backup"`
+}
+
+// Copies lists them all.
+type Copies struct {
+	UsedBytes int64  `json:"used_bytes"`
+	Copies    []Copy `json:"copies"`
+}

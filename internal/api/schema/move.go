@@ -1,0 +1,25 @@
+package schema
+
+// Imported counts what an import did with a file's versions.
+type Imported struct {
+	Fresh   int      `json:"fresh"`             // new to this device
+	Known   int      `json:"known"`             // already here, or superseded
+	Refused int      `json:"refused"`           // forged, damaged or without room
+	Reasons []string `json:"reasons"`           // for the first few refusals
+	Revoked []string `json:"revoked,omitempty"` // the devices that it names, if the file is a revocation
+}
+
+// Restored is Imported for a device's own versions.
+type Restored struct {
+	Imported
+	WithoutBackup int `json:"without_backup"` // its own current versions that no second device holds yet
+}
+
+// Handover says how much that only this device's group holds is still to be copied out.
+type Handover struct {
+	Safe      bool  `json:"safe"` // to switch off
+	Items     int   `json:"items"`
+	Left      int   `json:"left"`
+	BytesLeft int64 `json:"bytes_left"`
+	Outsiders int   `json:"outsiders"` // devices in reach that may take it
+}

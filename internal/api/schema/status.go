@@ -1,0 +1,73 @@
+package schema
+
+// Values of Status.Hearing.
+const (
+	HearingNeighbours = "neighbours"
+	HearingOneWay     = "one-way"   // others are heard, but none of them hears this device
+	HearingWrongKey   = "wrong-key" // frames arrive, but none opens with this incident's key
+	HearingNothing    = "nothing"
+)
+
+// Neighbour is what the device has measured of one link.
+type Neighbour struct {
+	Name     string    `json:"name"`
+	Member   bool      `json:"member"` // of this device's group
+	AgeMs    int64     `json:"age_ms"`
+	Quality  float64   `json:"quality"`
+	OneWay   bool      `json:"one_way"` // it does not hear this device
+	UpShare  float64   `json:"up_share"`
+	Lasts    float64   `json:"lasts"`    // the chance that the link holds for five more minutes
+	Movement *Movement `json:"movement"` // needs a fix at both ends
+	Place    *Place    `json:"place"`    // likewise
+}
+
+// Movement is how the two ends of a link move together.
+type Movement struct {
+	DistanceM         float64 `json:"distance_m"`
+	RelativeSpeed     float64 `json:"relative_speed_m_s"`
+	SpatialDependence float64 `json:"spatial_dependence"`
+}
+
+// Device is another device of the incident.
+type Device struct {
+	Name    string `json:"name"`
+	HeardMs *int64 `json:"heard_ms"` // since it was last heard of, also through others; nil if not since this one started
+}
+
+// Storage counts what the device holds.
+type Storage struct {
+	Items       int   `json:"items"` // in the catalog
+	Copies      int   `json:"copies"`
+	Backups     int   `json:"backups"`
+	Queued      int   `json:"queued"` // writes in the outbox
+	UsedBytes   int64 `json:"used_bytes"`
+	BudgetBytes int64 `json:"budget_bytes"`
+}
+
+// Revoked is a name whose keys base has revoked, up to a generation. A name's first key is generation 1.
+type Revoked struct {
+	Device     string `json:"device"`
+	Generation int    `json:"generation"`
+}
+
+// Status describes the device.
+type Status struct {
+	Device        string             `json:"device"`
+	Incident      string             `json:"incident"`
+	IncidentID    string             `json:"incident_id"`
+	Policy        string             `json:"policy"`
+	Place         *Place             `json:"place"`
+	Hearing       string             `json:"hearing"`
+	Group         []string           `json:"group"`
+	Neighbours    []Neighbour        `json:"neighbours"`
+	Devices       []Device           `json:"devices"`
+	Level         bool               `json:"level"` // the catalog has been levelled since the start
+	Behind        bool               `json:"behind"`
+	Storage       Storage            `json:"storage"`
+	BitsPerSecond int                `json:"bits_per_s"` // the channel's rate, as measured or else as configured
+	Airtime       map[string]float64 `json:"airtime"`    // seconds sent, by purpose
+	Counters      map[string]uint64  `json:"counters"`
+	Risks         []string           `json:"risks"`
+	Displaced     []Item             `json:"displaced"`
+	Revoked       []Revoked          `json:"revoked"`
+}

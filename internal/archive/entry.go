@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/whereabouts"
+)
+
+// Entry is one version in the index of an unpacked export.
+type Entry struct {
+	Owner   string         `json:"owner"`
+	Name    string         `json:"name"`
+	File    string         `json:"file,omitempty"` // within the folder; a deletion has none
+	Version uint64         `json:"version"`
+	Written string         `json:"written"` // in UTC, by the exporter's clock
+	Type    string         `json:"type"`
+	Place   *schema.Place  `json:"place"`
+	Extent  *schema.Extent `json:"extent,omitempty"`
+	Bytes   int            `json:"bytes"`
+	SHA256  string         `json:"sha256"`
+	Deleted bool           `json:"deleted"`
+	Revoked *bool          `json:"revoked"` // nil if signatures were not checked
+
+	// An earlier release's index has none of these.
+	Urgent     bool           `json:"urgent"`
+	SameAs     *schema.SameAs `json:"same_as,omitempty"`
+	AgeMs      int64          `json:"age_ms"`       // at the export
+	AgeAtLeast bool           `json:"age_at_least"` // it may have been written earlier
+	ExportedMs int64          `json:"exported_unix_ms"`
+	Commit     []byte         `json:"commit"` // the owner's signed header, which with the file makes the version again
+}
+
+func entryOf(s *item.Sealed, head recordHead) Entry {
+	exported := time.UnixMilli(head.WallMs)
+	age := head.ageAt(exported)
+	entry := Entry{
+		Owner: s.Owner, Name: s.Name, Version: uint64(s.Version), Type: item.MediaType(s.Type), Bytes: s.Size, Deleted: s.Deleted,
+		Written: exported.Add(-age.Duration).UTC().Format(time.RFC3339), SHA256: hex.EncodeToString(s.Digest[:]),
+		Urgent: item.IsUrgent(s.Type), AgeMs: age.Milliseconds(), AgeAtLeast: age.AtLeast, ExportedMs: head.WallMs, Commit: slices.Clone(s.Head()),
+	}
+	entry.Place, entry.Extent = whereabouts.InDegrees(s.Place)
+	if same := item.SameAsOf(s.Type); same.Version != 0 {
+		entry.SameAs = &schema.SameAs{Version: uint64(same.Version), EarlierMs: same.Earlier.Milliseconds()}
+	}
+	return entry
+}
+
+func (e *Entry) check() error {
+	if _, err := time.Parse(time.RFC3339, e.Written); err != nil && e.Written != "" && e.ExportedMs == 0 {
+		return fmt.Errorf("%.40q is no time of writing", e.Written)
+	}
+	if e.Version > uint64(item.MaxVersion) {
+		return errors.New("its version is out of range")
+	}
+	return cmp.Or(item.CheckOwner(e.Owner), item.CheckName(e.Name), item.CheckType(e.Type))
+}
+
+func (e Entry) head() recordHead {
+	if e.ExportedMs == 0 {
+		written, _ := time.Parse(time.RFC3339, e.Written) // without one, the age is unknown
+		return headOf(Age{}, written)
+	}
+	head := headOf(Age{AtLeast: e.AgeAtLeast}, time.UnixMilli(e.ExportedMs))
+	head.AgeMs = e.AgeMs
+	return head
+}
+
+// AgeAt returns the version's age when a wall clock shows this time.
+func (e Entry) AgeAt(wall time.Time) Age { return e.head().ageAt(wall) }
+
+// Describes reports whether body is the one that was unpacked.
+func (e Entry) Describes(body []byte) bool {
+	sum := sha256.Sum256(body)
+	return hex.EncodeToString(sum[:]) == e.SHA256
+}
+
+// Signed returns the version as its owner signed it, or nil if the body or the entry has been changed since.
+func (e Entry) Signed(body []byte) *item.Sealed {
+	s, err := item.Parse(slices.Concat(e.Commit, body))
+	if err != nil || verifyDigest(s) != nil || s.Owner != e.Owner || s.Name != e.Name || uint64(s.Version) != e.Version ||
+		item.MediaType(s.Type) != e.Type || item.IsUrgent(s.Type) != e.Urgent || s.Place != whereabouts.FromDegrees(e.Place, e.Extent) {
+		return nil
+	}
+	return s
+}
+
+// Repack writes an export of unpacked versions, each with its entry's age.
+func Repack(w io.Writer, incidentID string, versions iter.Seq2[Entry, *item.Sealed]) error {
+	if err := writeFirstLine(w, incidentID); err != nil {
+		return err
+	}
+	for e, s := range versions {
+		if err := writeRecord(w, e.head(), s.Bytes); err != nil {
+			return err
+		}
+	}
+	return writeEnd(w)
+}

@@ -1,0 +1,339 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// A device takes part in so many inquiries at once. Those who call it for another must wait.
+	maxInquiries = 32
+	// An inquiry that has not ended after inquireFor is begun again, if a write still waits. A "no" counts for trustedFor.
+	inquireFor, trustedFor = time.Minute, 30 * time.Second
+	// After a start a device does not know its neighbours. It waits for a round of beacons, and until
+	// newFor it also calls on anyone who hears, for callAnyoneFor, since a beacon may be lost.
+	beaconRound, newFor, callAnyoneFor = 3500 * time.Millisecond, 20 * time.Second, time.Second
+	// Each neighbour spreads the turns by this much, so that one device's call serves for all who hear it.
+	spreadPerNeighbour = 4 * time.Millisecond
+	// Calls slow down, since whoever has not answered the first few has mostly gone.
+	slowestCall, belowLostAfter = 2 * time.Second, 10 * time.Second
+	// A neighbour that is not steady is called this often, in case it has only been unlucky. A steady one is called until it answers, or is a neighbour no more.
+	callsIfUnsteady = 6
+	// Over a poor link, a device lets this many calls pass before it joins, and others as many before they answer for it.
+	poorCallsLetPass = 2
+)
+
+// inquiries ask a whole island whether it knows of some writes. Silence proves nothing, so this is an echo: a device
+// that is called joins under its caller, calls those of its neighbours that nobody else has called until they
+// answer, and says that it is done once all who joined under it are.
+type inquiries struct {
+	*device
+	lists    *lists
+	partners *partners
+	list     []*inquiry
+	unasked  []question
+	cleared  map[question]time.Duration // that nobody knew of, and until when that counts
+}
+
+// question names a write. Its owner adds the item's highest version, since the news of another shows that the island has changed.
+type question struct {
+	versionID
+	mark item.Mark
+}
+
+// part is how far a device has got in an inquiry.
+type part byte
+
+const (
+	aside   part = iota // it has not been called
+	working             // it waits for a neighbour
+	done
+	broken // it has lost touch with a device that joined under it, or the answer is no longer wanted
+)
+
+// participant is a device's place in an inquiry.
+type participant struct {
+	id, parent item.DeviceID // the owner is its own parent
+	part       part
+}
+
+type inquiry struct {
+	participant // this device
+	token       uint64
+	questions   []question
+	found       []history.Entry // for each, the write's entry or the zero one
+	others      map[item.DeviceID]*acquaintance
+	below       []item.DeviceID // those that work under this device
+	vouched     []item.DeviceID // those that have joined, and that a neighbour calls in vain
+	poorCalls   int             // that it has let pass
+	answered    bool            // some device has joined under this one
+	owed        bool            // it has been called, and has yet to answer
+
+	began, joinedAt, sendAt, callAt, toldAt, wantedAt time.Duration
+}
+
+// acquaintance is what one device knows of another in an inquiry.
+type acquaintance struct {
+	participant
+	heardAt       time.Duration
+	due           bool // it was a neighbour when this device joined
+	steady        bool // it has been a steady neighbour: the answers that a jam takes soon make a link seem poor
+	spoke         bool // in this inquiry
+	claimed       bool // another device has undertaken to call it
+	calls, inVain int  // by this device, and by others since it was last heard of
+}
+
+func (q *inquiry) other(id item.DeviceID) *acquaintance {
+	if q.others[id] == nil {
+		setBounded(q.others, id, &acquaintance{})
+	}
+	return q.others[id]
+}
+
+// isCleared reports whether the whole island has lately been found not to know a write.
+func (in *inquiries) isCleared(asked question) bool {
+	until, cleared := in.cleared[asked]
+	return cleared && in.now < until
+}
+
+// ask is called for as long as a write waits for the answer. If that is yes, the write is then in its list.
+func (in *inquiries) ask(asked question) {
+	if own := in.own(); own != nil && slices.Contains(own.questions, asked) {
+		own.wantedAt = in.now
+	} else if own == nil && len(in.unasked) < questionsPerInquiry {
+		in.unasked = append(in.unasked, asked)
+	}
+}
+
+// own returns the inquiry that this device has under way, or nil. One at a time bounds the air that a loss can take.
+func (in *inquiries) own() *inquiry {
+	return first(in.list, func(q *inquiry) bool { return q.parent == in.self && q.part == working })
+}
+
+// add looks the questions up. It returns nil if there is no room.
+func (in *inquiries) add(token uint64, questions []question) *inquiry {
+	if len(in.list) >= maxInquiries {
+		idle := first(in.list, func(q *inquiry) bool { return q.part != working })
+		if idle == nil {
+			return nil
+		}
+		in.list = without(in.list, idle)
+	}
+	q := &inquiry{
+		participant: participant{id: in.self}, token: token, questions: questions, found: make([]history.Entry, len(questions)),
+		others: map[item.DeviceID]*acquaintance{}, began: in.now, sendAt: wire.Never, toldAt: wire.LongAgo, wantedAt: in.now,
+	}
+	for n, asked := range questions {
+		list := in.lists.of[asked.key]
+		if at := slices.IndexFunc(list, func(e history.Entry) bool { return e.Mark == asked.mark }); at >= 0 {
+			q.found[n] = list[at]
+			if i, known := in.store.Find(asked.key); known && !in.owns(i) {
+				in.partners.askToCompare(in.store.Entry(i).OwnerID) // it needs the rest of the list too
+			}
+		}
+	}
+	in.list = append(in.list, q)
+	return q
+}
+
+func (in *inquiries) step() {
+	// One that has ended is remembered for a while, or a straggler's call would begin it again.
+	in.list = slices.DeleteFunc(in.list, func(q *inquiry) bool { return in.now > q.began+2*inquireFor })
+	if len(in.unasked) > 0 {
+		if q := in.add(in.newToken(), in.unasked); q != nil {
+			q.parent, q.part, q.joinedAt, q.callAt = in.self, working, in.now, in.now
+			in.counters["inquiries"]++
+		}
+		in.unasked = nil
+	}
+	for _, q := range in.list {
+		var missing []item.DeviceID
+		if q.part == working {
+			if missing = in.advance(q); q.part != working && q.parent != in.self {
+				in.owe(q)
+			}
+		}
+		if q.part == working && in.now >= q.callAt {
+			in.call(q, missing)
+		} else if in.now >= q.sendAt && (q.owed || len(q.vouched) > 0) {
+			in.tell(q, inquiryReport{})
+		} else if in.now >= q.sendAt {
+			q.sendAt = wire.Never
+		}
+		if in.wakeBy(q.sendAt); q.part == working {
+			in.wakeBy(q.callAt)
+		}
+	}
+}
+
+// owe has this device say its part at the next step.
+func (in *inquiries) owe(q *inquiry) { q.owed, q.sendAt = true, in.now }
+
+func (in *inquiries) spread() time.Duration {
+	return spreadPerNeighbour * time.Duration(len(in.host.Neighbours()))
+}
+
+func (in *inquiries) isLooking(q *inquiry) bool {
+	return in.now < in.startedAt+beaconRound || in.now < min(in.startedAt+newFor, q.began+callAnyoneFor)
+}
+
+// advance ends this device's part if it can, and else returns the neighbours whose answers it lacks.
+func (in *inquiries) advance(q *inquiry) (missing []item.DeviceID) {
+	isNew, unanswered := in.now < in.startedAt+newFor, q.parent == in.self && !q.answered
+	for _, n := range in.host.Neighbours() {
+		o := q.other(n.ID)
+		if q.toldAt < q.joinedAt || in.isLooking(q) || unanswered { // any other has come since
+			o.due = o.due || n.Steady || n.Near || isNew || unanswered
+		}
+		o.steady = o.steady || n.Steady || isNew && o.spoke
+		if o.due && o.part == aside && (!o.claimed || o.calls > 0 && o.steady) && (o.steady || o.calls < callsIfUnsteady || unanswered) {
+			missing = append(missing, n.ID)
+		}
+	}
+	open := func(asked question) bool { return in.lists.gaps.mayBeRepeated(asked.key) } // so its client may try again
+	lost := func(id item.DeviceID) bool {
+		return q.other(id).part == broken || in.now > q.other(id).heardAt+belowLostAfter
+	}
+	switch {
+	case !slices.Contains(q.found, history.Entry{}):
+		q.part = done
+	case in.now > q.began+inquireFor, slices.ContainsFunc(q.below, lost), q.parent != in.self && q.other(q.parent).part > working:
+		q.part = broken
+	case q.parent == in.self && in.now > q.wantedAt+reviewEvery && !slices.ContainsFunc(q.questions, open): // a list has settled it
+		q.part = broken
+		in.owe(q)
+	case len(missing)+len(q.below) == 0 && !in.isLooking(q) && !unanswered:
+		q.part = done
+		for n, asked := range q.questions {
+			if q.parent == in.self && q.found[n].Version == 0 {
+				setBounded(in.cleared, asked, in.now+trustedFor)
+			}
+		}
+	}
+	return missing
+}
+
+// call names the neighbours that have not answered, and those below that have not been heard since the last call.
+func (in *inquiries) call(q *inquiry, missing []item.DeviceID) {
+	var r inquiryReport
+	for _, id := range missing[:min(len(missing), namesPerMessage)] {
+		if q.other(id).calls++; q.other(id).steady {
+			r.claimed = append(r.claimed, id)
+		} else {
+			r.called = append(r.called, id)
+		}
+	}
+	for _, id := range q.below {
+		if q.other(id).heardAt < q.toldAt && len(r.called) < namesPerMessage {
+			r.called = append(r.called, id)
+		}
+	}
+	if in.isLooking(q) {
+		r.called = append(r.called, anyone)
+	}
+	in.tell(q, r)
+	q.callAt = in.after(min(max(urgentRetry+in.spread(), (in.now-q.began)/2, in.host.Patience()), slowestCall))
+}
+
+// tell says how far this device has got.
+func (in *inquiries) tell(q *inquiry, r inquiryReport) {
+	r.questions, r.found, r.members = q.questions, q.found, []participant{q.participant}
+	for _, id := range q.vouched {
+		r.members = append(r.members, q.other(id).participant)
+	}
+	q.toldAt, q.vouched, q.owed, q.sendAt = in.now, nil, false, wire.Never
+	in.host.Send(r.append(message(opInquiry, anyone, q.token)))
+}
+
+func (in *inquiries) hear(m *heard) {
+	r := readInquiryReport(&m.Reader)
+	if !m.OK() || len(r.members) == 0 || r.members[0].id != m.from {
+		return
+	}
+	q := first(in.list, func(q *inquiry) bool { return q.token == m.token })
+	if q == nil {
+		q = in.add(m.token, r.questions)
+	}
+	if q == nil || len(r.found) != len(q.found) {
+		return
+	}
+	if in.merge(q, r.found) && r.members[0].parent == m.from && r.members[0].part == working {
+		in.owe(q) // the owner may hear of a find over a link that it does not count on
+	}
+	q.other(m.from).spoke = true
+	for _, other := range r.members {
+		in.note(q, other)
+	}
+	named := slices.Concat(r.claimed, r.called)
+	answers := q.part != aside && slices.Contains(named, in.self)
+	for n, id := range named {
+		switch {
+		case id == in.self && answers: // after a turn, since one device can answer for all
+			q.owed, q.sendAt = true, min(q.sendAt, in.now+wire.Between(in.rand, 0, 4*spreadPerNeighbour*time.Duration(len(named)-1)))
+		case id == in.self:
+			in.join(q, m.from)
+		case id == anyone && q.part == aside && q.poorCalls == 0:
+			in.owe(q)
+		case id != anyone:
+			in.overhear(q, q.other(id), m.from, n < len(r.claimed), answers)
+		}
+	}
+}
+
+// join takes a call. A device would rather join over a good link, since all beyond it hangs on that one.
+func (in *inquiries) join(q *inquiry, caller item.DeviceID) {
+	if q.poorCalls < poorCallsLetPass && in.peer(caller).Quality < goodLink {
+		q.poorCalls++
+		return
+	}
+	// Its first call, or the word that it is done, is its answer.
+	q.parent, q.part, q.joinedAt, q.callAt = caller, working, in.now, in.now+wire.Between(in.rand, 0, in.spread())
+}
+
+// overhear takes a call on another device.
+func (in *inquiries) overhear(q *inquiry, o *acquaintance, caller item.DeviceID, claims, answers bool) {
+	if o.claimed = o.claimed || claims; o.part == aside || o.parent == caller {
+		return
+	}
+	if o.inVain++; (answers || o.inVain > poorCallsLetPass) && len(q.vouched) < namesPerMessage {
+		q.vouched, q.sendAt = append(without(q.vouched, o.id), o.id), min(q.sendAt, in.now+urgentRetry+wire.Between(in.rand, 0, in.spread()))
+	}
+}
+
+// note takes word of a device that has joined.
+func (in *inquiries) note(q *inquiry, p participant) {
+	if p == q.participant && q.toldAt >= q.joinedAt && q.part != aside && q.sendAt > in.now {
+		q.owed = false
+	}
+	if p.id == in.self || p.part == aside {
+		return
+	}
+	o := q.other(p.id)
+	q.answered = q.answered || p.parent == in.self
+	if o.inVain, o.heardAt, q.vouched = 0, in.now, without(q.vouched, p.id); o.part > working {
+		return
+	}
+	if o.parent == in.self && p.parent != in.self { // it has restarted, and may have joined under one of its own
+		p.parent, p.part = in.self, broken
+	}
+	if o.participant, q.below = p, without(q.below, p.id); p.parent == in.self && p.part != done {
+		q.below = append(q.below, p.id)
+	}
+}
+
+// merge takes what another device has found, and reports whether this one has found more.
+func (in *inquiries) merge(q *inquiry, found []history.Entry) (knowsMore bool) {
+	for n, e := range found {
+		if e.Version == 0 {
+			knowsMore = knowsMore || q.found[n].Version != 0
+		} else if q.found[n] = e; q.parent == in.self {
+			in.lists.add(q.questions[n].key, e)
+			in.lists.onFilled(q.questions[n].key)
+		}
+	}
+	return knowsMore
+}

@@ -1,0 +1,81 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A name whose inode is damaged can be neither opened, replaced nor removed until fsck has run.
+// Its file lives on under the name with standIn appended, and callers never see that.
+const standIn = ".standin"
+
+// Unreadable is the Size of a file whose inode is damaged.
+const Unreadable = -1
+
+// needsStandIn reports whether this path is damaged, as opposed to its whole folder.
+func needsStandIn(path string) bool {
+	_, err := os.Lstat(path)
+	if !isDamage(err) {
+		return false
+	}
+	_, err = os.Lstat(path + standIn)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// OpenInside is Open for a folder within another. If its inode is damaged, it starts afresh under a stand-in.
+func OpenInside(parent, name string) (*Dir, error) {
+	entries, _ := os.ReadDir(parent) // Open tells what is wrong
+	path := filepath.Join(parent, latestStandIns(entries).of(name))
+	if needsStandIn(path) {
+		path += standIn
+	}
+	return Open(path)
+}
+
+// standIns has the name on the disk of each file that has another.
+type standIns map[string]string
+
+func latestStandIns(entries []fs.DirEntry) standIns {
+	s := standIns{}
+	for _, entry := range entries { // sorted, so a stand-in's own stand-in comes later
+		if name := withoutStandIn(entry.Name()); name != entry.Name() {
+			s[name] = entry.Name()
+		}
+	}
+	return s
+}
+
+func withoutStandIn(name string) string {
+	for strings.HasSuffix(name, standIn) {
+		name = strings.TrimSuffix(name, standIn)
+	}
+	return name
+}
+
+func (s standIns) of(name string) string {
+	if other, ok := s[name]; ok {
+		return other
+	}
+	return name
+}
+
+// create does something that makes a file, under a stand-in if the name is damaged.
+func (d *Dir) create(name string, do func(path string) error) error {
+	path := d.join(name)
+	if err := do(path); err == nil || !needsStandIn(path) {
+		return err
+	}
+	d.mu.Lock()
+	d.standIns[name] = filepath.Base(path) + standIn
+	d.mu.Unlock()
+	return do(path + standIn)
+}
+
+func (d *Dir) join(name string) string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return filepath.Join(d.path, d.standIns.of(name))
+}

@@ -1,0 +1,178 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+const (
+	// RepeatFor is how long after its first sending a write may be repeated.
+	RepeatFor = 24 * time.Hour
+	// requestLag is how long a request may have been on its way, which its client cannot count.
+	requestLag = 2 * time.Second
+)
+
+// Sending is what a request says of earlier ones.
+type Sending uint8
+
+// The sendings.
+const (
+	First   Sending = iota // there was none
+	Dated                  // it is a repeat, and says when the first was sent
+	Undated                // it has a key, and may be a repeat
+)
+
+// Stage is how far this disk has got with a write.
+type Stage uint8
+
+// The stages.
+const (
+	Fresh   Stage = iota
+	PutOff        // it was answered unconfirmed, with nothing signed
+	Pending       // it is signed, and not known to be on another device
+	Dropped       // it was signed, and is pending no longer
+	Reissue       // it is to be signed again, as an earlier decision said
+)
+
+// Write is one that waits to be signed or saved.
+type Write struct {
+	Mark    item.Mark
+	At      time.Duration // when it was first sent, as far as is known
+	Sending Sending
+	Deletes bool
+	Queued  bool // it has waited on this disk, in order
+	SawHeld bool // its condition names the held version
+	Asked   bool // the whole island has been asked about it
+	Behind  bool // another write to the item is under way
+
+	Stage   Stage
+	Version item.Version // under which it was signed
+	Over    item.Version // the highest known when it was put off, signed or decided on
+	Again   bool         // it is pending as a reissue
+}
+
+// Verdict says what is to be done with a write.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Sign       Verdict = iota + 1
+	AskIsland          // it may be among the writes that the list is known to lack
+	AwaitNews          // a neighbour knows of a version that may settle it
+	AwaitBody          // the highest version settles it, and is not here
+	IsSaved            // as Decision.SavedAs
+	Superseded         // it must not be signed, since a newer edit has been
+	Offer              // it is pending, and nothing is above it
+	Stored             // it is pending, and the news shows that another device has it
+	SignAnew           // it is pending under a number that an earlier write has turned out to exceed
+)
+
+// judge rules on a write. Of the facts' saved versions it needs only the held one.
+func (f *Facts) judge(w *Write) Decision {
+	d := Decision{Verdict: Sign}
+	switch {
+	case w.Stage == Pending:
+		d.Verdict = f.judgePending(w)
+	case w.Stage == Reissue && f.News.Version > w.Over:
+		d.Verdict = Superseded
+	case w.Stage == Dropped:
+		d.Verdict, d.SavedAs = f.judgeDropped(w)
+	case w.Stage != Reissue:
+		d.Verdict, d.SavedAs = f.judgeUnsigned(w)
+	}
+	forgettable := f.forgettable(w)
+	if d.NumberAt = f.Run.Now; forgettable { // so that it stays below any edit that the owner has forgotten
+		d.NumberAt = w.At
+	}
+	// A lone owner cannot find out about an undated write, and a twin may not, so they take it for a new one.
+	unsettled := w.Sending == Undated && !f.Run.Alone && !f.Run.Twin && (f.News.Behind || d.Verdict == AskIsland || d.Verdict == AwaitNews)
+	d.MayExist = forgettable || unsettled || w.Stage == PutOff || f.List.Names(w.Mark)
+	// No disk can tell that it is an old one. Only time shows that the held version is older than any forgotten write that may still be repeated.
+	doubtful := w.Sending == Undated && (f.Run.Lacks || f.Run.Now < f.Run.Began+RepeatFor && f.Run.HeldSince > f.Run.FirstBegan)
+	// A date guards newer edits by itself, and keeping guards against wrong times. A deletion goes without that, to erase.
+	d.Keep = (doubtful || forgettable && !w.Deletes) && !w.SawHeld
+	return d
+}
+
+// forgettable reports whether a write is a dated repeat that an earlier run may have signed, on a disk that is gone.
+func (f *Facts) forgettable(w *Write) bool {
+	return w.Sending == Dated && w.At < f.Run.Began+requestLag
+}
+
+// judgePending lets a client's write of this run outbid any that an earlier run made. A version saved since this run began is a twin's.
+func (f *Facts) judgePending(w *Write) Verdict {
+	switch {
+	case f.News.Version < w.Version:
+		return Offer
+	case f.News.Version == w.Version:
+		return Stored
+	case w.Again || f.Run.Signed != w.Version || f.Run.Twin || f.News.At > f.Run.Began:
+		return Superseded
+	}
+	return SignAnew
+}
+
+func (f *Facts) judgeDropped(w *Write) (Verdict, item.Version) {
+	_, listed := f.List.Search(w.Version)
+	switch {
+	case listed && f.held().Version >= w.Version:
+		return IsSaved, w.Version
+	case f.News.Version == w.Version && f.lacksHighest():
+		return AwaitBody, 0
+	case f.isOnTop(w):
+		return IsSaved, f.News.Version
+	case f.News.Version > w.Over || w.Behind:
+		return Superseded, 0
+	}
+	return Sign, 0
+}
+
+func (f *Facts) judgeUnsigned(w *Write) (Verdict, item.Version) {
+	switch outdated := f.List.Names(w.Mark) || f.editedSince(w); {
+	case outdated && (f.lacksHighest() || len(f.List) > 0 && f.List[len(f.List)-1].Version > f.News.Version):
+		return AwaitBody, 0
+	case outdated && f.isOnTop(w):
+		return IsSaved, f.News.Version
+	case outdated, w.Stage == PutOff && f.wroteAbove(w.Over) && f.News.At >= w.At:
+		return Superseded, 0
+	case (w.Sending == Undated || f.forgettable(w)) && f.Run.Lacks && !w.Asked:
+		return AskIsland, 0
+	case w.Sending != First && f.News.Coming > f.News.Version:
+		return AwaitNews, 0
+	}
+	return Sign, 0
+}
+
+// editedSince reports whether a write is a dated repeat, and the highest version was handed over no earlier.
+// One that has waited in order on this disk can be older only than what the disk lacked.
+func (f *Facts) editedSince(w *Write) bool {
+	since, highest := w.At, f.News.Version
+	if f.lacksHighest() {
+		since -= requestLag // it may be the write's own first save
+	}
+	fromThisDisk := highest == f.Run.Found || highest == f.Run.Signed
+	return w.Sending == Dated && highest != 0 && f.News.At >= since && !(w.Queued && fromThisDisk)
+}
+
+// wroteAbove reports whether this disk has saved a client's write above a version.
+func (f *Facts) wroteAbove(v item.Version) bool {
+	from, _ := f.List.Search(v + 1)
+	return slices.ContainsFunc(f.List[from:], func(e Entry) bool { return e.Here })
+}
+
+// held returns the highest commit at hand, or an empty one.
+func (f *Facts) held() *item.Commit {
+	held := &item.Commit{}
+	for _, s := range f.Saved {
+		if s.Version > held.Version {
+			held = s.Commit
+		}
+	}
+	return held
+}
+
+func (f *Facts) lacksHighest() bool { return f.held().Version < f.News.Version }
+
+func (f *Facts) isOnTop(w *Write) bool { return !f.lacksHighest() && f.held().Mark == w.Mark }

@@ -1,0 +1,90 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// Each edit makes the others forget who holds the item. Edits that keep step with a device's ticks must not hide the holders for ever.
+func TestAWipedDeviceSoonHasAKeptItemThatIsEditedEverySecond(t *testing.T) {
+	const keeper, wiped, step = 3, 10, 100 * time.Millisecond
+	sc := crew(0)
+	addCrew(sc, 12, camp)
+	board := addItems(sc, owner, "board/", 1, 5000)[0]
+	s := begin(t, sc)
+	s.keep(keeper, "board/")
+	editFor := func(limit time.Duration, done func() bool) {
+		for end := s.Now() + limit; s.Now() < end && !done(); s.RunFor(step) {
+			if s.Now()%time.Second == 0 {
+				s.Edit(owner, board)
+			}
+		}
+	}
+	has := func() bool { return len(s.Holds(wiped, board)) > 0 }
+	for phase := range time.Duration(10) {
+		editFor(20*time.Second-s.Now()%time.Second+phase*step, func() bool { return false })
+		s.Play(wiped, scenario.Kill, scenario.Wipe, scenario.Start)
+		began := s.Now()
+		if editFor(20*time.Second, has); !has() {
+			t.Fatalf("the device that was wiped at %v still lacks the item at %v", began, s.Now())
+		}
+	}
+	s.End()
+}
+
+// Repairs set a price that no copy can pay, but copies have a floor, and their wants must be there when its period comes.
+func TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes(t *testing.T) {
+	sc := crew(0)
+	members := addCrew(sc, 6, camp)
+	reader := addCrew(sc, 1, hill)[0]
+	board := addItems(sc, members[3], "board/", 1, 60_000)[0]
+	addMaps(sc, owner, 170)
+	s := begin(t, sc)
+	s.Play(slices.IndexFunc(members, func(device int) bool { return s.Status(device).Backups > 100 }), scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.walk(camp, reader) // so that it has heard the price
+	s.timed(70*time.Second, "the reader has the board", func() bool {
+		s.Read(reader, reader, board)
+		s.RunFor(time.Second)
+		return len(s.Holds(reader, board)) > 0
+	})
+	if made := s.Counters()["backups_made"]; made > 150 {
+		t.Errorf("the story needs repairs that go on, and %d have ended", made)
+	}
+	s.End()
+}
+
+// The wants of waiting reads are told at once, and on a slow channel they use up the whole allowance.
+func TestAKeptItemComesWhileReadsWaitInVainOnASlowChannel(t *testing.T) {
+	sc := crew(0)
+	sc.Radio.BitsPerS = core.MinBitsPerSecond
+	addCrew(sc, 2, camp)
+	others := addCrew(sc, 2, hill)
+	reader := addCrew(sc, 1, harbour)[0]
+	board, absent := addItems(sc, owner, "board/", 1, 20_000)[0], addItems(sc, others[0], "maps/", 20, 50_000)
+	s := begin(t, sc)
+	second := 0
+	readOn := func() {
+		s.ReadPatiently(reader, absent[second%len(absent)])
+		s.RunFor(time.Second)
+		second++
+	}
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
+	s.walk(hill, reader) // to learn of the maps
+	s.Place(reader, beside(camp, reader))
+	for range 40 {
+		readOn()
+	}
+	s.Drop = nil
+	s.keep(reader, "board/")
+	s.timed(40*time.Second, "the reader has the board", func() bool {
+		readOn()
+		return len(s.Holds(reader, board)) > 0
+	})
+	s.End()
+}

@@ -1,0 +1,35 @@
+package node
+
+import (
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+)
+
+// Export returns an item's current version or deletion, if it is here.
+func (d *Device) Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool) {
+	d.do(func(clock core.Clock) { s, age, ok = d.core.Export(clock, owner, name) })
+	return s, age, ok
+}
+
+// Import checks a signed version and takes it in. It waits for the write, so that a long import keeps pace with the disk.
+func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error) {
+	s, err := item.Parse(sealed)
+	if err != nil {
+		return false, err
+	}
+	err = d.awaitDisk(func(clock core.Clock) (err error) {
+		d.imported = true
+		fresh, err = d.core.Import(clock, sealed, age, flags...)
+		return err
+	}, func() func() (bool, error) {
+		return func() (bool, error) { return d.core.Written(s.Key(), s.Version) }
+	})
+	return fresh, err
+}
+
+// WithoutBackup counts this device's own current versions that have no second holder.
+func (d *Device) WithoutBackup() int {
+	return look(d, func(core.Clock) int { return d.core.WithoutBackup() })
+}

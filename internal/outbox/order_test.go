@@ -1,0 +1,215 @@
+package outbox
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// owner is a device with one item, which it signs as custody does.
+type owner struct {
+	saver
+	version item.Version
+	body    string // empty if the item does not exist
+	signed  map[string]custody.Signing
+	guessed store.Guess
+	last    custody.Request
+}
+
+func newOwner(version item.Version, body string) *owner {
+	return &owner{version: version, body: body, signed: map[string]custody.Signing{}}
+}
+
+func (d *owner) Guessed() store.Guess              { return d.guessed }
+func (d *owner) Signed(key string) custody.Signing { return d.signed[key] }
+
+func (d *owner) TryWrite(_ context.Context, write custody.Request) (custody.Result, error) {
+	switch d.last = write; {
+	case d.signed[write.IdempotencyKey].Version != 0:
+	case write.Delete && d.version == 0:
+		return custody.Result{Outcome: custody.NotFound}, nil
+	case !write.Allows(d.body != "", d.version):
+		return custody.Result{Outcome: custody.ConditionFailed}, nil
+	default:
+		d.signed[write.IdempotencyKey] = custody.Signing{Version: d.version + 1, Over: d.version, Created: d.body == ""}
+		d.version, d.body = d.version+1, string(write.Body)
+	}
+	return custody.Result{Outcome: custody.Saved}, nil
+}
+
+func (d *owner) queues(t *testing.T, o *Outbox, write custody.Request) Entry {
+	t.Helper()
+	entry, left, err := o.Write(t.Context(), write, d)
+	if left || err != nil {
+		t.Fatalf("%+v: left %v, %v", write, left, err)
+	}
+	return entry
+}
+
+func (d *owner) drains(t *testing.T, o *Outbox) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	o.Drain(ctx, d)
+}
+
+func edit(body string) custody.Request {
+	return custody.Request{Name: "victims", Body: []byte(body), IdempotencyKey: body}
+}
+
+func TestOnlyADeletionThatSucceedsDropsAWaitingEdit(t *testing.T) {
+	for name, c := range map[string]struct {
+		version  item.Version
+		deletion custody.Request
+		drops    bool
+	}{
+		"no condition":            {7, custody.Request{}, true},
+		"the right version":       {7, custody.Request{IfMatch: 7}, true},
+		"a wrong version":         {7, custody.Request{IfMatch: 5}, false},
+		"any, of a new item":      {0, custody.Request{IfPresent: true}, true},
+		"a version of a new item": {0, custody.Request{IfMatch: 5}, false},
+		"only if absent":          {0, custody.Request{IfAbsent: true}, false},
+		"a key used before":       {7, custody.Request{IdempotencyKey: "used"}, false},
+	} {
+		for _, restart := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				folder, d := fake.NewPool().NewDisk(1), newOwner(c.version, "two people"[:c.version])
+				d.signed["used"] = custody.Signing{Version: 3}
+				o := open(t, folder)
+				d.queues(t, o, edit("three people"))
+				c.deletion.Name, c.deletion.Delete = "victims", true
+				if d.queues(t, o, c.deletion); restart {
+					folder.Crash()
+					o = open(t, folder)
+				}
+				d.drains(t, o)
+				if published := d.Signed("three people").Version != 0; published == c.drops || (d.body == "") != c.drops || o.Count().Waiting > 0 {
+					t.Errorf("%s, restart %v: the item says %q, and the outbox has %+v", name, restart, d.body, o.List())
+				}
+			})
+		}
+	}
+}
+
+func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T) {
+	for name, c := range map[string]struct {
+		version    item.Version
+		correction custody.Request
+		saved      bool
+	}{
+		"of a new item":       {0, custody.Request{IfAbsent: true}, true},
+		"of an edit":          {7, custody.Request{IfMatch: 7}, true},
+		"of an older version": {7, custody.Request{IfMatch: 6}, false},
+		"as if it were new":   {7, custody.Request{IfAbsent: true}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, d := fake.NewPool().NewDisk(1), newOwner(c.version, "two people"[:c.version])
+			o := open(t, folder)
+			left, stayed := d.queues(t, o, edit("wrong")), d.queues(t, o, edit("unsent"))
+			_, _ = d.TryWrite(t.Context(), edit("wrong")) // its answer is lost
+			folder.Crash()
+			o = open(t, folder)
+			for id, want := range map[uint64]bool{left.ID: true, stayed.ID: false} {
+				if dropped, err := o.Discard(id, d); err != nil || dropped.ID != id || dropped.MayBeSaved(d) != want {
+					t.Errorf("%s: dropped %+v, %v", name, dropped, err)
+				}
+			}
+			folder.Crash()
+			o = open(t, folder)
+			c.correction.Name, c.correction.Body, c.correction.IdempotencyKey = "victims", []byte("right"), "right"
+			d.queues(t, o, c.correction)
+			if d.drains(t, o); (d.body == "right") != c.saved || (len(o.List()) == 0) != c.saved {
+				t.Errorf("the correction %s: the item says %q, and the outbox has %+v", name, d.body, o.List())
+			}
+		})
+	}
+}
+
+func urgentNote(name string) custody.Request {
+	write := note(name)
+	write.Type = item.MarkUrgent("text/plain")
+	return write
+}
+
+func TestAnUrgentWriteCutsShortTheTryOfAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := open(t, fake.NewPool().NewDisk(1))
+		go o.Drain(t.Context(), saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+			if write.Name == "photo" {
+				<-ctx.Done()
+				return custody.Result{}, ctx.Err()
+			}
+			return custody.Result{Outcome: custody.Saved}, nil
+		}))
+		queue(t, o, "photo")
+		synctest.Wait()
+		write, began := urgentNote("gas"), time.Now()
+		write.Wait = time.Minute
+		if _, left, err := o.Write(t.Context(), write, saver(nil)); !left || err != nil || time.Since(began) > 0 || !slices.Equal(names(o), []string{"photo"}) {
+			t.Errorf("left %v after %v, %v, queued %v", left, time.Since(began), err, names(o))
+		}
+	})
+}
+
+func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
+	for seed := range uint64(200) {
+		synctest.Test(t, func(t *testing.T) {
+			o, random := open(t, fake.NewPool().NewDisk(1)), rand.New(rand.NewPCG(seed, 0))
+			var left []custody.Request
+			for n := range 12 {
+				write := note(fmt.Sprint(random.IntN(6)))
+				if random.IntN(4) == 0 {
+					write = urgentNote(write.Name)
+				}
+				write.IdempotencyKey = fmt.Sprint(n)
+				newOwner(0, "").queues(t, o, write)
+				left = append(left, write)
+			}
+			firstOf := func(name string) int {
+				return slices.IndexFunc(left, func(w custody.Request) bool { return w.Name == name })
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+				at := firstOf(write.Name)
+				var anyUrgent, urgentIsFree, leadsToUrgent bool
+				for n, w := range left {
+					if item.IsUrgent(w.Type) {
+						anyUrgent, urgentIsFree, leadsToUrgent = true, urgentIsFree || firstOf(w.Name) == n, leadsToUrgent || w.Name == write.Name
+					}
+				}
+				if left[at].IdempotencyKey != write.IdempotencyKey || urgentIsFree && !item.IsUrgent(write.Type) || anyUrgent != leadsToUrgent || !anyUrgent && at != 0 {
+					t.Errorf("seed %d: tried %+v of %+v", seed, write, left)
+				}
+				left = slices.Delete(left, at, at+1)
+				return custody.Result{Outcome: custody.Saved}, nil
+			}))
+			if len(left) > 0 {
+				t.Errorf("seed %d: never tried %+v", seed, left)
+			}
+		})
+	}
+}
+
+func TestAWaitThatNoClockCouldTellIsALowerBound(t *testing.T) {
+	for guessed, want := range map[store.Guess]history.Trust{store.GuessFor(time.Minute): 0, store.BlindGuess(1): history.SetBack} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
+			d.queues(t, open(t, folder), edit("trapped"))
+			time.Sleep(time.Minute)
+			d.guessed = guessed
+			if d.drains(t, open(t, folder)); d.last.Trust != want || d.last.Waited != time.Minute {
+				t.Errorf("guessed %v: tried %+v", guessed, d.last)
+			}
+		})
+	}
+}

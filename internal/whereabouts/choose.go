@@ -1,0 +1,67 @@
+package whereabouts
+
+import "example.com/cairn/internal/item"
+
+// sameM is how far a point may be off, by rounding, and still be its file's.
+const sameM = 1
+
+// Given is what a write says of its place.
+type Given struct {
+	item.Place             // its point and its extent may each be unknown
+	NoPlace, NoExtent bool // remove them; the first removes both
+}
+
+// Earlier is the version that a write replaces. It is zero if there is none.
+type Earlier struct {
+	Place item.Place
+	Body  []byte
+}
+
+// Choose returns a new version's place, given the one that its body names.
+//
+// What the write says comes first, then the body, then the earlier version. But where that version differs from what
+// its own body named, a person has corrected the file, and the correction stands.
+func Choose(given Given, named item.Place, earlier Earlier) item.Place {
+	if given.NoPlace {
+		return item.Place{}
+	}
+	point, extent := earlier.Place, earlier.Place.Extent
+	if named.Known {
+		pointByHand, extentByHand := earlier.corrections()
+		if !pointByHand {
+			point = named
+		}
+		if !extentByHand {
+			extent = named.Extent
+		}
+	}
+	if given.Extent.Known() && (!point.Known || !named.Known && extent.Known() && samePoint(point, extent.Middle())) {
+		point = given.Extent.Middle()
+	}
+	if given.Known {
+		point = given.Place
+	}
+	if given.Extent.Known() || given.NoExtent {
+		extent = given.Extent
+	}
+	if !point.Known {
+		return item.Place{}
+	}
+	point.Extent = extent
+	return point
+}
+
+func (e Earlier) corrections() (point, extent bool) {
+	named := Of(e.Body).Place
+	if !named.Known {
+		return false, false
+	}
+	point = !samePoint(e.Place, named)
+	// Versions of format 2 have no extent, so the lack of one counts only beside a corrected point.
+	return point, e.Place.Extent != named.Extent && (e.Place.Extent.Known() || point && e.Place.Known)
+}
+
+func samePoint(a, b item.Place) bool {
+	a.Extent = item.Extent{}
+	return a.Known == b.Known && a.MetresFrom(b) <= sameM
+}

@@ -1,0 +1,200 @@
+package whereabouts
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/html"
+)
+
+// maxTokenBytes bounds a tag or a text. Only a packed file can have more.
+const maxTokenBytes = 2 << 20
+
+// markup reads KML or GPX.
+type markup struct {
+	*layer
+	text    []byte             // since the last tag
+	numbers map[string]float64 // the parts of a KML box or location
+}
+
+// readMarkup uses HTML's tokenizer, which passes over what XML forbids and files still
+// have: a bare & or <, control characters, and text in another encoding than is declared.
+func (l *layer) readMarkup(r io.Reader) (isLayer bool, _ error) {
+	m, tokens, root := markup{layer: l}, html.NewTokenizer(r), ""
+	tokens.AllowCDATA(true)
+	tokens.SetMaxBuf(maxTokenBytes)
+	for ended := false; ; {
+		var err error
+		switch kind := tokens.Next(); kind {
+		case html.ErrorToken:
+			if err = tokens.Err(); err == io.EOF && ended {
+				return true, nil
+			} else if err == io.EOF {
+				err = errors.New("the file is cut short")
+			}
+			return root != "", fmt.Errorf("its %s cannot be read: %w", strings.ToUpper(root), err)
+		case html.TextToken:
+			m.text = append(m.text, tokens.Text()...)
+			m.text = m.text[:min(len(m.text), maxTokenBytes)]
+		case html.StartTagToken, html.SelfClosingTagToken:
+			tokens.NextIsNotRawText() // KML's Style is not HTML's
+			name := localName(tokens)
+			if root == "" && name != "kml" && name != "gpx" {
+				return false, nil
+			} else if root == "" {
+				root, ended = name, kind == html.SelfClosingTagToken
+			}
+			err = m.open(name, tokens)
+		case html.EndTagToken:
+			name := localName(tokens)
+			ended = ended || root != "" && name == root
+			err = m.close(name)
+		}
+		if err != nil {
+			return root != "", err
+		}
+	}
+}
+
+// localName is in lower case, and has no prefix such as "gx:".
+func localName(tokens *html.Tokenizer) string {
+	name, _ := tokens.TagName()
+	return string(name[bytes.LastIndexByte(name, ':')+1:])
+}
+
+func (m *markup) open(name string, tokens *html.Tokenizer) error {
+	switch m.text = m.text[:0]; name {
+	case "coordinates", "track", "trkseg", "rte":
+		m.begin()
+	case "latlonbox", "location":
+		m.numbers = map[string]float64{}
+	case "wpt":
+		m.begin()
+		return m.addAttributes(tokens)
+	case "trkpt", "rtept", "rpt": // the last is Garmin's, for the bends of a route
+		return m.addAttributes(tokens)
+	}
+	return nil
+}
+
+func (m *markup) close(name string) (err error) {
+	switch name {
+	case "coordinates", "coord":
+		err = m.addTuples(string(m.text))
+	case "south", "west", "north", "east", "rotation", "latitude", "longitude":
+		if m.numbers != nil && len(bytes.TrimSpace(m.text)) > 0 { // a camera has a latitude too, and is no part of the map
+			m.numbers[name], _ = parseDegrees(string(m.text))
+		}
+	case "latlonbox":
+		err, m.numbers = m.addOverlay(), nil
+	case "location":
+		if m.begin(); m.has("latitude", "longitude") {
+			err = m.add(m.numbers["latitude"], m.numbers["longitude"])
+		}
+		m.numbers = nil
+	}
+	m.text = m.text[:0]
+	return err
+}
+
+func (m *markup) has(names ...string) bool {
+	for _, name := range names {
+		if _, ok := m.numbers[name]; !ok {
+			return false
+		}
+	}
+	return true
+}
+
+// parseDegrees returns NaN, which is nowhere on Earth, for anything but a number.
+func parseDegrees(text string) (_ float64, ok bool) {
+	degrees, err := strconv.ParseFloat(strings.TrimSpace(text), 64)
+	if err != nil {
+		return math.NaN(), false
+	}
+	return degrees, true
+}
+
+// addAttributes takes a point of GPX. One that is left blank counts as 0,0.
+func (m *markup) addAttributes(tokens *html.Tokenizer) error {
+	var lat, lon []byte
+	for more := true; more; {
+		var key, value []byte
+		switch key, value, more = tokens.TagAttr(); string(key) {
+		case "lat":
+			lat = value
+		case "lon":
+			lon = value
+		}
+	}
+	if len(lat) == 0 || len(lon) == 0 {
+		return m.add(0, 0)
+	}
+	return m.addText(string(lat), string(lon))
+}
+
+func (m *markup) addText(latText, lonText string) error {
+	lat, latOK := parseDegrees(latText)
+	lon, lonOK := parseDegrees(lonText)
+	if latOK && lonOK {
+		return m.add(lat, lon)
+	}
+	m.skip(func() error {
+		return fmt.Errorf("it has %.20q and %.20q where degrees belong, such as 53.54", latText, lonText)
+	})
+	return nil
+}
+
+// addTuples takes KML's "LON,LAT[,HEIGHT] ...". Like Google Earth it allows spaces within a tuple, and commas between them.
+func (m *markup) addTuples(text string) error {
+	const separators = "," + spaces
+	text = strings.Trim(text, separators)
+	whole, hasPoint := text, strings.Contains(text, ".")
+	next := func() (number, separator string) {
+		end := strings.IndexAny(text, separators)
+		if end < 0 {
+			end = len(text)
+		}
+		rest := strings.TrimLeft(text[end:], separators)
+		number, separator, text = text[:end], text[end:len(text)-len(rest)], rest
+		return number, separator
+	}
+	for text != "" {
+		lon, within := next()
+		lat, after := next()
+		if strings.HasPrefix(after, ",") || after == within {
+			_, after = next()
+		}
+		// Decimal commas would pass for further tuples, and without any commas a height would pass for a longitude.
+		if lat == "" || !hasPoint && strings.HasPrefix(after, ",") || text != "" && !strings.Contains(within, ",") {
+			return fmt.Errorf("its coordinates %.40q are not LONGITUDE,LATITUDE with decimal points", whole)
+		}
+		if err := m.addText(lat, lon); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addOverlay takes the box of a picture that lies on the ground, and may be turned about its middle.
+func (m *markup) addOverlay() error {
+	if !m.has("south", "west", "north", "east") {
+		return nil
+	}
+	south, west, north, east := m.numbers["south"], m.numbers["west"], m.numbers["north"], m.numbers["east"]
+	if east < west {
+		east += 360
+	}
+	lat, lon, up, across := (south+north)/2, (west+east)/2, (north-south)/2, (east-west)/2
+	if sin, cos := math.Sincos(m.numbers["rotation"] * math.Pi / 180); sin != 0 {
+		narrowing := math.Cos(lat * math.Pi / 180)
+		up, across = math.Abs(up*cos)+math.Abs(across*narrowing*sin), math.Abs(across*cos)+math.Abs(up/narrowing*sin)
+	}
+	m.begin()
+	return errors.Join(m.add(lat-up, lon-across), m.add(lat+up, lon), m.add(lat+up, lon+across))
+}

@@ -1,0 +1,112 @@
+# A review of the changed tests
+
+A model that wrote none of the changes read every test and checker line that was changed or deleted from 41fce4a to 5007207, against the promises.
+A second one read those up to f5f69bc, and the first one's own changes: see [the second review](#the-second-review).
+
+## A replaced test hid a regression
+
+"All beside a pressed repair" gave a repair 0.55 of the channel beside signed writes. Its successor gave it 0, and left its protection to the refusal of writes,
+which was tested only with one write at a time. A burst passes that refusal whole, since the writes' floor is charged as pieces are sent.
+
+Seconds to repair maps of 200 KB in a crew of 10, in the simulator, with one seed. Each writer hands over 16 photos of 200 KB, at the wipe or 6 s later.
+
+| Maps | Writers | 41fce4a | 031400b |
+| --- | --- | --- | --- |
+| 15 | 0 | 13 | 14 |
+| 15 | 1 | 17, 13 | 31, 31 |
+| 15 | 4 | 18, 13 | **83, 85** |
+| 45 | 0 | 47 | 46 |
+| 45 | 1 | 56, 47 | **62, 64** |
+
+Signed writes now yield to endangered repairs again. The test is back with its floors of 41fce4a (0.0078, 0.0875 and 0.55), and the burst is a story.
+Its repair now states a need. With the yielding taken out, the repair gets 0.00 and the test fails.
+
+## Floors of the air
+
+The shares at 41fce4a are read from its tests and its admission rule.
+
+| Class | At 41fce4a | At f5f69bc |
+| --- | --- | --- |
+| late repairs, beside signed writes | 0.55 | 0.55 again, once they are endangered |
+| signed writes, beside those repairs | 1/8 | 1/10, also two hops away; the tested floor is still 0.0875 |
+| repairs, beside urgent items | first | after those items' share |
+| writes from a note's size to about 130 KB, while repairs have 54 to 15 s to spare | admitted, with 1/8 | **admitted for 1/64**, and refused up to four hops away instead of two |
+| larger ones, and all but notes in the last 15 s | refused at the usual wait | 1/64 |
+| lists, beside repairs | 1/4 of their share | 1/16 |
+| copies | 1/64 | the same |
+
+The lower floor of middling writes is a choice, and the black box's 40% saved now guards it.
+Repairs also send in three quiet windows of four, and the window's test no longer covers them. The design asks every class to keep the window.
+The new test of the fourth is stricter than the old one, since it counts frames that leave the radio, not those that are queued.
+
+## Other tests that are looser
+
+| Test or rule | What it now allows | Verdict |
+| --- | --- | --- |
+| `starved` (new) | after any lost disk, it left out items over 7 KB | That is a 64th of the floor, but it applied to runs of 3 devices too. It now divides by the run's devices, up to 64. A loss anywhere still counts, so in a large run with many losses it covers only notes |
+| `checked-too-lately` | any marked time since a check, for ever, once any clock had changed | Too wide. The age must now be marked too, which `needless-bound` ends after 60 s |
+| `TestAnOwnerAsksAgainForAListThatNeverCame` | any two holders | The owner must be one again |
+| `not-erased` | what an undated deletion keeps, for a day | Granted by the design's rules of history, and stated in the API. No planted bug showed that it still bites; one does now. It would not notice bytes that stay after the owner can tell that it has forgotten nothing |
+| `pendingLoss` | a rollback to before an unconfirmed write counts as a lost disk | Granted: the second loss must still come within 60 s |
+| `lostUntilTheEnd` | a version that returns during a final read | Granted: it still needs two quick losses |
+| `spans.go`, `acked-early` | a repair that a failing disk could not sync; a deletion damaged while it is pinned | Each needs injected damage, and has near twins that are still flagged |
+| `wrong-age` | a marked age that is too short | Granted, and bounded by `needless-bound` |
+| `TestNobodyRepeatsANoticeThatAllHaveHeard` | three times the bytes | The owner tells it three times on purpose. Nobody else may now send a byte |
+| follow-ups by age | writes 1 s apart | The tests asked for an order within 35 ms, of ages that are promised within 2 s |
+| `TestItemsAreRestoredAfterTheLossOfOwnerAndBackup` (new) | "unchanged" for items that survived | Right, and bounded by their count |
+| plans | an idle crew's 2 bytes a second for each member | A named crew is new. Without one it is still 0 |
+| `TestANewBackupGetsTheWholeListOfWrites` | 1 s more for the list | No promise times it |
+| `TestMembersPutTogetherWhatNoneOfThemHeardWhole` | members miss halves that fit together | With the old halves they sometimes had too few pieces between them. Each still misses half, the limit is the same, and the old form passes on its usual seed. A second form also loses their first requests |
+
+## `bound-too-high` was too strict
+
+It allowed a marked age only a clock's drift, and two were about 45 ms too long. An age is marked also where nothing was left out, as after a reboot without a real-time clock.
+It is then a measured age, for which the promise is 2 s + 1%. The rule now allows that, which is what `wrong-age` allowed on that side before there were marks.
+Taking 2 s + 1% off every marked age would make the words "at least" exact, but tells a reader nothing more.
+The second review grants this: it is the release's limit, the promises state it, and an age of 104 s for 100 is still flagged. It is far more than the 45 ms that were seen.
+
+## As strict, or stricter
+
+- **As strict:** `TestTheOwnersClockJumpsBack`, since the promise counts from the hand-over; `TestOneForecastMakesTheWholeCrewFetch`, with the same 2 minutes; the queued writes across a restart;
+  the black box's `no-time`, which has its own rule; the exhaustive check of history; and the tests of drafts, places and exports that moved to other files.
+- **Stricter:** the stories that were put back, the crash test, the black box's excuses for repeats, readiness (4 s for 2 minutes), and who wins a comparison.
+
+All 16 planted bugs are caught. With the tighter `starved`, 3,000 seeds of the search pass. The black box's changed rules were tried on five earlier records, not on a new run.
+
+## The second review
+
+### Looser
+
+| Test or rule | What it now allows | Verdict |
+| --- | --- | --- |
+| the black box's default seeds | 1, 2 and 4, after 1, 2 and 3. Seed 3 takes 54 to 66 s to repair, and fails about every other run | **Not granted.** A failing seed was swapped for one that passes. That is still more than the release's seed 1, but a pass does not show that repairs take under 60 s. Seed 3 belongs back |
+| `not-erased`, by a body's role | any body that the node has set aside under undated writes, even a reader's mere copy | Granted, with a gap: the checker now takes the node's word for the role. It is stricter on a body left in any other role, and the planted bug is still caught. Older runs record no role, so their kept bodies are flagged |
+| `not-erased`, in a first run | an edit first sent in a run's first 2 s counts as undated | Granted: the same 2 s as after any start. The cases' edit moved from 1 s to 3 s, to stay outside them |
+| `one-holder-at-end` | one holder, while another has damage that nobody has found, even if a third was wiped since | Granted: the owner still counts two. Found damage is still flagged, which new cases show. The excuse also covers a damaged device that never runs again |
+| `displaced-lost` | a fork whose unseen write was saved again before the last edit | Granted: the owner had the body. Six new near twins are still flagged |
+| `TestOthersGiveUpWhatANeedAsksForAndNoMore` | 0.5 s beyond 1.5 times the need, for 0.25 s | A limit raised with the product, whose handshake went from 0.2 to 0.4 s on purpose. The excess is up to 0.34 s. The test is new since the release |
+| `TestWhatSitsOutForANeedTwoHopsAwayKeepsAFloor` | a large write gets 0.0875 to 0.15 beside an endangered repair, for 0.85 | Granted: the old figure was the regression above |
+| `TestARepairTakesTheRoomOfAnotherOwnersDeepestReplacedBodies` | replaced bodies take half of a budget, for a quarter, and a repair may push out a backup's | Stricter than the test it replaces, in which any write pushed them out. The design says "never dropped for room"; the promises state this exception |
+| `TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit` | its new backup has 8 MB, for 1 MB | A changed workload: with 1 MB, 54 of 60 repeats are refused and it fails. A backup must now keep replaced bodies too, so a small one refuses sooner. The edit must now be on three devices |
+
+The second reviewer loosened two rules itself, after false alarms in real runs. **Nobody else has checked these yet.** Each has near twins that are still flagged.
+
+| Rule | What it now allows | Why |
+| --- | --- | --- |
+| `bad-write-taken` | "unconfirmed", as `catching-up`, for a false condition, from an owner that has lost a disk or has not shown itself level since a start | It cannot tell whether an undated write is a repeat that was saved. The write must never appear, which `refused-appeared` now checks |
+| `repeat-forgotten` | a repeat's answer with a number that was listed before the loss | That is the first save's number. The rule knew numbers only from reads and answers |
+
+### As strict, or stricter
+
+- **As strict:** the test of large writes beside endangered repairs, whose writer now restates its needs as a node does; and the meetings beside hidden senders, which only run in parallel.
+  So is the test of an undated deletion: it drops the case of an owner that has not met its partner, for one in which the body stays even though it has.
+- **Stricter:** `TestATwinsWriteIsOvertakenBeforeItIsAcknowledged`, which waits up to 5 s for its premise and then expects both outcomes on the usual radio too;
+  two stories that have their tight limits on that radio; and the keep that has outgrown its budget (seven maps for five, under two policies).
+
+Two planted bugs were run again and are caught: erasing nothing, and never replacing a lost backup. The black box's rules were tried on doctored records and two real ones, not on a new run.
+
+## The last changes
+
+- `causes_test.go` stalls a queue with a bucket of 1,600 bytes, not 200, which refused larger frames instead of holding them. A reader who did not write it found it as strict.
+- The black box's `bad-write-taken` and `repeat-forgotten` were narrowed by their second reader, and read again by the author of the scheduler.
+- The black box plays seed 1 by default, as the release did. Playing three seeds waits for seed 3 to pass.
