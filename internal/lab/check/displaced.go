@@ -23,7 +23,7 @@ func (j *judge) checkDisplaced() {
 			continue
 		}
 		at, forgotten := j.forgottenAt(v.Number)
-		if !forgotten || !j.allWrittenAfter(j.it.Above(v.Number), at) {
+		if !forgotten || !j.allWrittenAfter(j.it.Above(v.Number), at) || j.wasRepeatedUnread(v.Number, at) {
 			continue
 		}
 		var holders []int32
@@ -57,6 +57,26 @@ func (j *judge) wasSavedAgain(version uint64) bool {
 		}
 		_, forgotten := j.forgottenAt(v.Number)
 		return v.Number > version || j.onAnyDisk(v.Number) || !forgotten
+	})
+}
+
+// wasRepeatedUnread reports whether an owner that forgot a version has since kept another whose body nobody saw,
+// when the only write that it had left without a verdict was a repeat of the forgotten one.
+func (j *judge) wasRepeatedUnread(version uint64, forgottenAt record.Ms) bool {
+	return slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		_, known := j.bodyOf[s.Version]
+		_, forgotten := j.forgottenAt(s.Version)
+		if known || forgotten || !s.Pinned || !j.it.Owns(s.Device, s.From) {
+			return false
+		}
+		unsettled := map[record.Digest]bool{}
+		for i := range j.it.Ops {
+			op := &j.it.Ops[i]
+			if op.Kind.Writes() && op.Outcome == record.Unconfirmed && forgottenAt < op.Sent && op.Sent <= j.it.Version(s.Version).Seen {
+				unsettled[bodyOf(op)] = true
+			}
+		}
+		return len(unsettled) == 1 && unsettled[j.bodyOf[version]]
 	})
 }
 

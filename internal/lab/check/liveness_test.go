@@ -544,6 +544,33 @@ func TestAnOwnerIsLostWithAnUnconfirmedWrite(t *testing.T) {
 	})
 }
 
+func TestAnOwnerHasSeenWhatItSignedAgainThoughNobodyReadIt(t *testing.T) {
+	// The wiped owner signs version 9, which nobody reads, and writes 12 over it.
+	signed := func(at record.Ms, unconfirmed ...uint64) func(*script) {
+		return func(s *script) {
+			s.wipe(1000, owner)
+			for _, body := range unconfirmed {
+				s.write(4000, body, record.Unconfirmed)
+			}
+			if at > 0 {
+				s.pin(at, spare, 9)
+				s.pin(at+40, owner, 9)
+			}
+			s.save(6000, 12)
+			s.hold(6100, spare, 12)
+			s.onDisks(12, 12, owner, backup, spare)
+		}
+	}
+	lost := breaks(displacedLost)
+	tell(t, []story{
+		{name: "only the repeat can have made it", play: signed(5000, 10)},
+		{name: "another write made it", broken: lost, play: signed(5000, 9)},
+		{name: "another write may have made it", broken: lost, play: signed(5000, 10, 9)},
+		{name: "the repeat was never signed", broken: lost, play: signed(0, 10)},
+		{name: "it was signed before the repeat", broken: lost, play: signed(3000, 10)},
+	})
+}
+
 func TestABackupIsReleasedAsItsOwnerIsWiped(t *testing.T) {
 	// The spare has a second backup. The owner is wiped at 100 s, and then writes without version 10.
 	const wiped = 100_000
