@@ -20,20 +20,48 @@ const (
 	ClientKeys KeyMaker = ".client"
 )
 
+const overMark = ".over"
+
 // New returns a key for a write that is about to be sent.
 func (m KeyMaker) New(wall time.Time) string {
 	return rand.Text() + string(m) + strconv.FormatInt(wall.UnixMilli(), 10)
 }
 
+// NewOver is New for a write whose item has this version, which proves that its repeats are later than that.
+func (m KeyMaker) NewOver(wall time.Time, version uint64) string {
+	if version == 0 {
+		return m.New(wall)
+	}
+	return m.New(wall) + overMark + strconv.FormatUint(version, 10)
+}
+
+// Over returns the version that a key was made over, or 0.
+func (m KeyMaker) Over(key string) uint64 {
+	_, over, _ := m.parse(key)
+	return over
+}
+
+func (m KeyMaker) parse(key string) (made time.Time, over uint64, ok bool) {
+	random, rest, _ := strings.Cut(key, string(m))
+	stamp, version, hasVersion := strings.Cut(rest, overMark)
+	ms, err := strconv.ParseInt(stamp, 10, 64)
+	if err == nil && hasVersion {
+		over, err = strconv.ParseUint(version, 10, 53)
+	}
+	if err != nil || len(random) != len(rand.Text()) {
+		return made, 0, false
+	}
+	return time.UnixMilli(ms), over, true
+}
+
 // Age returns the time since a key was made, or 0 if it is not this maker's.
 // If the clock has been set back to before then, the key may be of any age.
 func (m KeyMaker) Age(key string, wall time.Time) time.Duration {
-	random, stamp, _ := strings.Cut(key, string(m))
-	ms, err := strconv.ParseInt(stamp, 10, 64)
-	if err != nil || len(random) != len(rand.Text()) {
+	made, _, ok := m.parse(key)
+	if !ok {
 		return 0
 	}
-	if age := wall.Sub(time.UnixMilli(ms)); age >= 0 {
+	if age := wall.Sub(made); age >= 0 {
 		return min(max(age, time.Millisecond), MaxRepeatAfter)
 	}
 	return MaxRepeatAfter
