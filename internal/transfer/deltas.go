@@ -20,6 +20,7 @@ type step struct {
 type chain struct {
 	version item.Version
 	head    []byte // the version's commit
+	whole   int    // the bytes of that and the body
 	steps   []step // oldest first
 }
 
@@ -42,6 +43,13 @@ func (c *chain) size(steps []step) int {
 	return bytes
 }
 
+// shorten drops the oldest steps while sending them all would take more than the version whole, which may be all that a receiver takes.
+func (c *chain) shorten() {
+	for len(c.steps) > maxChainSteps || len(c.steps) > 1 && c.size(c.steps) >= c.whole {
+		c.steps = c.steps[1:]
+	}
+}
+
 func (c *chain) encode(steps []step) []byte {
 	w := make(wire.Writer, 0, c.size(steps))
 	w.Raw(c.head)
@@ -58,6 +66,7 @@ func parseChain(ref Ref, data []byte) *chain {
 		return nil
 	}
 	c := &chain{version: ref.Version, head: data[:len(data)-len(rest)]}
+	c.whole = len(c.head) + commit.Size
 	r := wire.NewReader(rest)
 	for r.More() && len(c.steps) < maxChainSteps {
 		c.steps = append(c.steps, step{Base(r.Fixed(2)), r.Bytes(maxBlobBytes)})
@@ -113,7 +122,7 @@ func (d *deltas) size(ref Ref, base Base) int {
 // extend records the edit from previous to next, if it is small.
 func (d *deltas) extend(previous, next *item.Sealed) {
 	if patch := delta.Make(previous.Body, next.Body); patch != nil && len(patch) < len(next.Body)/2 {
-		d.add(next.Key(), &chain{next.Version, slices.Clone(next.Head()), []step{{BaseOf(previous.Version), patch}}})
+		d.add(next.Key(), &chain{next.Version, slices.Clone(next.Head()), len(next.Bytes), []step{{BaseOf(previous.Version), patch}}})
 	}
 }
 
@@ -127,7 +136,7 @@ func (d *deltas) add(key item.Key, c *chain) {
 		} else if BaseOf(old.version) == c.steps[0].base {
 			c.steps = slices.Concat(old.steps, c.steps)
 		}
-		c.steps = c.steps[max(len(c.steps)-maxChainSteps, 0):]
+		c.shorten()
 		d.drop(key)
 	}
 	d.chains[key], d.order = c, append(d.order, Ref{key, c.version})
