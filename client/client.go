@@ -123,7 +123,6 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if r.header != nil {
 		out.Header = r.header.Clone()
 	}
-	out.Header.Set("User-Agent", "cairn-client") // under Go's own, a device takes held=false as the first release meant it
 	if c.config.Token != "" {
 		out.Header.Set("Authorization", "Bearer "+c.config.Token)
 	}

@@ -36,12 +36,8 @@ type Query struct {
 func (q Query) query() url.Values {
 	query := Selection{Filter: q.Filter, Near: q.Near, WithinM: q.WithinM}.query()
 	query.Set("search", q.Search)
-	if q.HeldOnly || q.NotHeld {
-		query.Set("held", strconv.FormatBool(q.HeldOnly))
-	}
-	if q.UrgentOnly || q.NotUrgent {
-		query.Set("urgent", strconv.FormatBool(q.UrgentOnly))
-	}
+	setEither(query, "held", q.HeldOnly, q.NotHeld)
+	setEither(query, "urgent", q.UrgentOnly, q.NotUrgent)
 	if q.InGroupOnly {
 		query.Set("reach", schema.ReachGroup)
 	}
@@ -49,6 +45,24 @@ func (q Query) query() url.Values {
 		query.Set("order", "near")
 	}
 	return query
+}
+
+func setEither(query url.Values, name string, only, not bool) {
+	if only {
+		query.Set(name, "true")
+	} else if not {
+		query.Set(name, "no")
+	}
+}
+
+// Entry returns the catalog's entry of the item that a read of this name finds. It may be Deleted, and has no Version if there is none.
+func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
+	var page Listing
+	err := c.call(ctx, http.MethodGet, "/v1/items", url.Values{"owner": {owner}, "name": {name}}, &page)
+	if len(page.Items) == 0 {
+		return Item{}, err
+	}
+	return page.Items[0], err
 }
 
 // List gives the catalog page by page, by name and then owner. There is at least one page.

@@ -7,9 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
-	"unicode"
 
 	"example.com/cairn/internal/api/schema"
 )
@@ -52,12 +50,14 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		return Version{}, err
 	}
 	id := ItemID{device.incident, owner, name}
-	if owner == Me {
+	askedMe := owner == Me
+	if askedMe {
 		id.Owner = device.name
 	}
+	asked := id
 	deadline := time.Now().Add(effectiveWait(options.Wait))
 	for range maxReadTries {
-		floor, err := c.raiseFloor(id, 0)
+		floor, err := c.raiseFloors(asked, id, 0)
 		if err != nil {
 			return Version{}, err
 		}
@@ -69,7 +69,7 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		// Another device may have taken over the URL, so the answer says whose floor counts.
 		incident := a.header.Get(schema.HeaderIncident)
 		if incident != id.Incident {
-			id.Incident = incident
+			id.Incident, asked.Incident = incident, incident
 			c.known.Store(nil)
 			continue
 		}
@@ -77,7 +77,7 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		if failure != nil && !errors.Is(failure, ErrDeleted) {
 			return Version{}, failure
 		}
-		// The floor that counts is the stored item's, and a second try sends it.
+		// The stored item's floor counts too, and a second try sends it.
 		if storedOwner, storedName, other := a.storedAs(); other {
 			owner, name, id.Name = storedOwner, storedName, storedName
 		}
@@ -85,8 +85,10 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		if err != nil {
 			return Version{}, err
 		}
-		id.Owner = got.Owner
-		if floor, err = c.raiseFloor(id, got.Version); err != nil {
+		if id.Owner = got.Owner; askedMe {
+			asked.Owner = got.Owner
+		}
+		if floor, err = c.raiseFloors(asked, id, got.Version); err != nil {
 			return Version{}, err
 		}
 		if got.Version >= max(floor, options.Min, options.Have) {
@@ -99,7 +101,7 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 // StoredName returns the name of the owner's item that looks like name, or name if there is none.
 // Put takes a name as it is, so pass one that a person has typed through this first.
 func (c *Client) StoredName(ctx context.Context, owner, name string) (string, error) {
-	if !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII }) {
+	if schema.HasOneSpelling(name) {
 		return name, nil
 	}
 	a, err := c.exchange(ctx, request{method: http.MethodHead, path: schema.ItemPath(owner, name), query: url.Values{"wait": {"0"}}}, 0)
@@ -111,6 +113,16 @@ func (c *Client) StoredName(ctx context.Context, owner, name string) (string, er
 
 func (a answer) storedAs() (owner, name string, other bool) {
 	return schema.ParseItemPath(a.header.Get(schema.HeaderStoredAs))
+}
+
+// raiseFloors keeps a floor under the name as it was asked for too, since that may find another spelling next time.
+func (c *Client) raiseFloors(asked, stored ItemID, version uint64) (uint64, error) {
+	floor, err := c.raiseFloor(stored, version)
+	if err != nil || asked == stored {
+		return floor, err
+	}
+	other, err := c.raiseFloor(asked, version)
+	return max(floor, other), err
 }
 
 func (c *Client) raiseFloor(id ItemID, version uint64) (uint64, error) {

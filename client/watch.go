@@ -8,7 +8,9 @@ import (
 	"io"
 	"iter"
 	"net/http"
+	"net/url"
 	"strings"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 )
@@ -19,8 +21,10 @@ const (
 	EventDeleted = schema.EventDeleted
 	EventArrived = schema.EventArrived // the body of a known version is now on the device
 	EventReset   = schema.EventReset   // changes were missed, as when the device restarts: list again
-	EventLost    = "lost"              // the device has stopped answering; Watch keeps trying
+	EventLost    = "lost"              // the device has stopped, or been silent for 30 s; Watch keeps trying
 )
+
+const longestSilence = schema.WatchHeartbeat + answerGrace
 
 // Event is news from Watch.
 type Event struct {
@@ -46,11 +50,11 @@ func (c *Client) Watch(ctx context.Context, filter Filter, cursor string) iter.S
 		for first := true; first || pause(ctx); first = false {
 			query := filter.query()
 			query.Set("since", w.cursor)
-			stream, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
-			if err == nil && (!w.relay(stream) || ctx.Err() != nil || !yield(Event{Kind: EventLost, Cursor: w.cursor}, nil)) {
+			wanted, err := w.follow(ctx, c, query)
+			if ctx.Err() != nil || err == nil && (!wanted || !yield(Event{Kind: EventLost, Cursor: w.cursor}, nil)) {
 				return
 			}
-			if err != nil && ctx.Err() == nil && (first || !errors.Is(err, ErrNoAnswer)) {
+			if err != nil && (first || !errors.Is(err, ErrNoAnswer) && !errors.Is(err, Kind(schema.Busy))) {
 				yield(Event{}, err)
 				return
 			}
@@ -63,9 +67,34 @@ type watcher struct {
 	yield  func(Event, error) bool
 }
 
-// relay passes on server-sent events until the stream ends, and reports whether more are wanted.
-func (w *watcher) relay(stream io.ReadCloser) bool {
+// follow opens one stream and relays it. It gives up on a device that has hung, whose connection stays open.
+func (w *watcher) follow(ctx context.Context, c *Client, query url.Values) (wanted bool, _ error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(longestSilence, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	stream, err := c.open(ctx, request{method: http.MethodGet, path: "/v1/watch", query: query})
+	if err != nil {
+		return false, err
+	}
 	defer stream.Close()
+	return w.relay(timedReader{stream, silence}), nil
+}
+
+// timedReader runs a timer while it waits for the device, and not while its caller is busy.
+type timedReader struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (r timedReader) Read(b []byte) (int, error) {
+	r.silence.Reset(longestSilence)
+	defer r.silence.Stop()
+	return r.Reader.Read(b)
+}
+
+// relay passes on server-sent events until the stream ends, and reports whether more are wanted.
+func (w *watcher) relay(stream io.Reader) bool {
 	fields := map[string]string{}
 	for lines := bufio.NewScanner(stream); lines.Scan(); {
 		if name, value, ok := strings.Cut(lines.Text(), ": "); ok {

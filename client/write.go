@@ -27,7 +27,7 @@ type SameAs = schema.SameAs
 type WriteOptions struct {
 	Type           string        // the body's content type
 	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
-	IfVersion      uint64        // writes only over this version
+	IfVersion      uint64        // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
 	IfAbsent       bool          // writes only if the item does not exist
 	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
 	Wait           time.Duration // for a second device, on each try; 5 s if 0

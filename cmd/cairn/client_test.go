@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -30,7 +31,7 @@ func TestClientCommands(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"device": scriptDevice, "exits": scriptExits, "until": scriptUntil, "fill": scriptFill, "capture": scriptCapture,
+			"device": scriptDevice, "exits": scriptExits, "until": scriptUntil, "fill": scriptFill, "capture": scriptCapture, "noise": scriptNoise,
 		},
 	})
 }
@@ -40,7 +41,7 @@ type scriptCrew struct {
 	devices map[string]*crewtest.Device
 }
 
-// scriptDevice is "device NAME add|move ISLAND", "device NAME token TOKEN", "device NAME learns OWNER ITEM" and "device NAME meets|stop|start".
+// scriptDevice is "device NAME add|move|leaves-while-sending ISLAND", "device NAME token TOKEN", "device NAME learns OWNER ITEM" and "device NAME meets|stop|start".
 // Adding sets $NAME to its URL, and $NAME_id and $NAME_data to its files.
 func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 	crew, name := ts.Value("crew").(*scriptCrew), args[0]
@@ -54,6 +55,8 @@ func scriptDevice(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Setenv(name+"_data", d.DataDir)
 	case "move":
 		d.MoveTo(scriptNumber(ts, args[2]))
+	case "leaves-while-sending":
+		d.MoveWhileSending(scriptNumber(ts, args[2]))
 	case "token":
 		d.Access.Token = args[2]
 	case "learns":
@@ -94,6 +97,13 @@ func scriptFill(ts *testscript.TestScript, _ bool, args []string) {
 	for i := range content {
 		content[i] = byte(i)
 	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
+}
+
+// scriptNoise is "noise FILE BYTES", which no delta or compression shortens.
+func scriptNoise(ts *testscript.TestScript, _ bool, args []string) {
+	content := make([]byte, scriptNumber(ts, args[1]))
+	rand.Read(content)
 	ts.Check(os.WriteFile(ts.MkAbs(args[0]), content, 0o600))
 }
 

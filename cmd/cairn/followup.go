@@ -42,15 +42,15 @@ func (s *session) lastSeen(owner, name string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var listed client.Item
-	for page, err := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: owner, Prefix: name}, Limit: 1}) {
-		if err != nil {
-			return 0, err
-		}
-		if len(page.Items) > 0 && item.Look(page.Items[0].Name) == item.Look(name) {
-			listed = page.Items[0]
-			owner, name = listed.Owner, listed.Name
-		}
+	listed, err := s.Entry(s.ctx, owner, name)
+	if err != nil {
+		return 0, err
+	}
+	if listed.Version != 0 {
+		owner, name = listed.Owner, listed.Name
+	}
+	if listed.Deleted {
+		listed = client.Item{}
 	}
 	first := listed.Version
 	if listed.SameAs != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -36,7 +35,7 @@ a version below one that you have seen before, on this device or another.`,
 	flags.BoolVar(&o.OlderOK, "older", false, "accept this device's last version if the newer one is out of reach")
 	flags.Uint64Var(&o.Min, "min", 0, "accept nothing below this `version`")
 	flags.Uint64Var(&o.Have, "have", 0, "print no body if the item is still at this `version`")
-	flags.StringVarP(&o.file, "out", "o", "", "write the body to this `file`, which a failed read leaves alone")
+	flags.StringVarP(&o.file, "out", "o", "", "write the body to this `file`, which a failure leaves as it was")
 }
 
 func (o *getOptions) run(s *session, args []string) error {
@@ -64,7 +63,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	case got.Unchanged:
 		return nil
 	case o.file != "":
-		return os.WriteFile(o.file, got.Body, 0o666)
+		return replaceFile(o.file, got.Body)
 	case s.asJSON:
 		return nil
 	}

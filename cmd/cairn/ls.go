@@ -22,13 +22,16 @@ const listRow = "%16v  %6v  %16s  %16s  %-5s  %s\n"
 
 func init() {
 	var query client.Query
+	var emptyOK bool
 	var command *cobra.Command
 	command = addClientCommand(&cobra.Command{
 		Use:   "ls [PREFIX]",
 		Short: "List the catalog",
 		Long: `Lists the items whose names start with PREFIX, whoever owns them. CHECKED is how
 long ago this device was known to be level with the owner. HERE is yes, group (a
-device of the radio's group has it), older (only an older version is here) or no.`,
+device of the radio's group has it), older (only an older version is here) or no.
+
+It exits 3 if no item at all has that PREFIX, --owner and --near.`,
 		Example: "  cairn ls block7/\n  cairn ls --near me --search hazard\n  cairn ls --owner me",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -37,7 +40,7 @@ device of the radio's group has it), older (only an older version is here) or no
 		}
 		query.NotHeld = command.Flags().Changed("held") && !query.HeldOnly
 		query.NotUrgent = command.Flags().Changed("urgent") && !query.UrgentOnly
-		return s.list(query)
+		return s.list(query, emptyOK)
 	})
 	flags := command.Flags()
 	addSelectionFlags(flags, &query.Owner, &query.Near, &query.WithinM)
@@ -47,9 +50,10 @@ device of the radio's group has it), older (only an older version is here) or no
 	flags.BoolVar(&query.UrgentOnly, "urgent", false, "only urgent items; =false for the others")
 	flags.BoolVar(&query.NearestFirst, "nearest", false, "with --near, the nearest first")
 	flags.IntVar(&query.Limit, "limit", 0, "list at most this many")
+	flags.BoolVar(&emptyOK, "empty-ok", false, "succeed although no item matches")
 }
 
-func (s *session) list(query client.Query) error {
+func (s *session) list(query client.Query, emptyOK bool) error {
 	var count atomic.Int64
 	stop := func() {}
 	if !isTerminal(s.rawOut) { // on a terminal the rows are the progress
@@ -96,7 +100,24 @@ func (s *session) list(query client.Query) error {
 	if last.UnknownOwner {
 		return exitError{exitUnreachable, errors.New(describeUnknown(query.Owner))}
 	}
-	return nil
+	if emptyOK {
+		return nil
+	}
+	return s.checkSelected(query)
+}
+
+// checkSelected fails if a query's selection has no item, which may be a slip. Its other filters may well leave none.
+func (s *session) checkSelected(query client.Query) error {
+	selection := client.Query{Filter: query.Filter, Near: query.Near, WithinM: query.WithinM, Limit: 1}
+	if selection.Filter == (client.Filter{}) && selection.Near == "" {
+		return nil
+	}
+	for page, err := range s.List(s.ctx, selection) {
+		if err != nil || len(page.Items) > 0 {
+			return err
+		}
+	}
+	return exitError{exitUnreachable, errors.New("nothing matches; --empty-ok says that this is expected")}
 }
 
 func describeUnknown(owner string) string {

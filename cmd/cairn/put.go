@@ -18,7 +18,6 @@ import (
 type putOptions struct {
 	writeFlags
 	place, extent string
-	urgencyGiven  func() bool
 	unplaced      unplaced
 }
 
@@ -40,7 +39,6 @@ devices have it. A FOLDER's files become NAME/PATH; unchanged ones are skipped.`
 	flags.StringVar(&o.extent, "extent", "", "the ground that it covers: `SOUTH,WEST,NORTH,EAST` or \"none\" (default: a map layer's own, or as before)")
 	flags.BoolVar(&o.Urgent, "urgent", false, "a hazard: send it to every device ahead of other items (up to 10 KB)")
 	flags.BoolVar(&o.IfAbsent, "if-absent", false, "write only if there is no such item")
-	o.urgencyGiven = func() bool { return flags.Changed("urgent") }
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-version")
 }
 
@@ -68,6 +66,9 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err := item.CheckName(name); err != nil {
 		return badInput(err)
 	}
+	if err := o.check(s, name); err != nil {
+		return err
+	}
 	body, err := readBodyArgument(s, args[0], file)
 	if err != nil {
 		return cmp.Or(s.ctx.Err(), badInput(err))
@@ -93,6 +94,8 @@ func (o *putOptions) run(s *session, args []string) error {
 	stop()
 	return s.reportWrite("Saved", written, err)
 }
+
+func (o *putOptions) urgencyGiven() bool { return o.given("urgent") }
 
 func readBodyArgument(s *session, name, file string) ([]byte, error) {
 	if file != "-" {

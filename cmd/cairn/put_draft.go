@@ -67,10 +67,8 @@ func (o *putOptions) awaitCatalog(s *session, name string) {
 }
 
 func (s *session) listsOwn(name string) bool {
-	for page := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: client.Me, Prefix: name}, Limit: 1}) {
-		return len(page.Items) > 0 && page.Items[0].Name == name
-	}
-	return false
+	listed, _ := s.Entry(s.ctx, client.Me, name) // the write reports any failure
+	return listed.Version != 0 && !listed.Deleted
 }
 
 // complete fills in what the flags leave open. If relabelling, the same body again is no edit, and stays urgent.

@@ -38,7 +38,7 @@ type folderFile struct {
 }
 
 func (o *putOptions) putFolder(s *session, prefix, folder string) error {
-	if o.IfVersion != 0 || o.IdempotencyKey != "" {
+	if o.given("if-version") || o.given("key") {
 		return badInput(errors.New("--if-version and --key are for one item, not a folder"))
 	}
 	if prefix != "" && !strings.HasSuffix(prefix, "/") {
@@ -115,7 +115,7 @@ func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*fol
 func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 	var done atomic.Int64
 	defer showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d of %d files", done.Load(), len(files)) })()
-	queued, err := s.Outbox(s.ctx)
+	ahead, err := s.writesAhead()
 	if err != nil {
 		return err
 	}
@@ -127,7 +127,7 @@ func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 			break
 		}
 		writes.Go(func() error {
-			if err := o.saveFile(s, f, queued); err != nil {
+			if err := o.saveFile(s, f, ahead); err != nil {
 				f.Outcome, f.Error = "failed", err.Error()
 				return fmt.Errorf("%s: %w", f.File, err)
 			}
@@ -139,7 +139,7 @@ func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 	return cmp.Or(writes.Wait(), s.ctx.Err())
 }
 
-func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedWrite) error {
+func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) error {
 	body, err := readBodyFile(s.ctx, f.File)
 	if err != nil {
 		return err
@@ -147,9 +147,9 @@ func (o *putOptions) saveFile(s *session, f *folderFile, queued []client.QueuedW
 	if f.Name, err = s.StoredName(s.ctx, client.Me, f.Name); err != nil {
 		return err
 	}
-	d := draft{name: f.Name, file: f.File, body: body, earlier: o.earlier(s, f.Name, queued)}
+	d := draft{name: f.Name, file: f.File, body: body, earlier: o.earlier(s, f.Name, ahead.queued)}
 	o.complete(&d, true)
-	if o.warn(s, &d); d.changesNothing() {
+	if o.warn(s, &d); d.changesNothing() && !ahead.has(f.Name) {
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
 		return nil
 	}

@@ -23,9 +23,10 @@ const (
 	restoreSaved = "saved"
 	oneHolder    = "unconfirmed" // it is back, but perhaps on this device only
 	unchanged    = "unchanged"
-	exists       = "exists"      // it has another version, which can be read
+	exists       = "exists"      // it has another version, which can be read or is on its way
 	unreachable  = "unreachable" // it has another version, which cannot
 	noFile       = "no-file"
+	badFile      = "bad-file" // it is not the one that was unpacked
 	restoreFails = "failed"
 	notTried     = "not-tried"
 )
@@ -34,8 +35,7 @@ const (
 type restored struct {
 	client.Written
 	Outcome string `json:"outcome"`
-	Changed bool   `json:"file_changed,omitempty"` // since it was unpacked
-	Vouched bool   `json:"vouched,omitempty"`      // a revoked key had signed it, and its new version is not flagged
+	Vouched bool   `json:"vouched,omitempty"` // a revoked key had signed it, and its new version is not flagged
 
 	exported  uint64 // its version in the index
 	indexAt   int
@@ -52,7 +52,8 @@ are deleted, unknown, or lost with all their holders. They keep their types, pla
 ages, urgency and follow-ups. To leave an item out, delete its file.
 
 It leaves alone, and names, the items that have another version. It exits 3 if
-such a version is out of reach, since the item then cannot be read.`,
+such a version is out of reach, since the item then cannot be read. It exits 1 if
+a file is cut or changed, and leaves that one out.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -96,20 +97,17 @@ func (o *restoreOptions) run(s *session, args []string) error {
 // reportRestored accounts for all that is in the folder. It fails if an item is left that cannot be read.
 func reportRestored(s *session, folder *unpacked) error {
 	names := map[string][]string{}
-	var changed, vouched []string
+	var vouched []string
 	for _, it := range folder.items {
 		if names[it.Outcome] = append(names[it.Outcome], it.Name); it.Outcome == restoreSaved && !s.asJSON {
 			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
-		}
-		if it.Outcome == restoreSaved && it.Changed {
-			changed = append(changed, it.Name)
 		}
 		if it.Vouched {
 			vouched = append(vouched, it.Name)
 		}
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
-		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists]))
+		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile]))
 	say := func(names []string, format string) {
 		if len(names) > 0 {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
@@ -118,7 +116,7 @@ func reportRestored(s *session, folder *unpacked) error {
 	say(names[oneHolder], "Back, but perhaps on this device only: %s, %s.")
 	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
 	say(names[noFile], "NOT restored: %s without a file: %s.")
-	say(changed, "Saved with the export's age, though the file has changed since: %s, %s.")
+	say(names[badFile], "NOT restored: %s whose file is cut or changed: %s.")
 	say(vouched, "Signed by a revoked key in the export, and now by this device, so no longer flagged: %s, %s. Check that the finder wrote none.")
 	if len(folder.others) > 0 {
 		fmt.Fprintf(s.log, "NOT restored: the items of %s. Restore those on their own devices, or here with --owner.\n", firstFew(folder.otherOwners()))
@@ -129,6 +127,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	if lost := names[unreachable]; len(lost) > 0 {
 		return exitError{exitUnreachable, fmt.Errorf("NOT restored: %s with another version, which is out of reach: %s\n"+
 			"If it is lost for good, --overwrite puts the export's in its place", formatCount(len(lost), "item"), firstFew(lost))}
+	}
+	if len(names[badFile]) > 0 {
+		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")
 	}
 	return nil
 }

@@ -48,8 +48,8 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 	if len(u.items) == 0 {
 		return nil, fmt.Errorf("%s has no such item of %s; --owner can be one of %q", root.Name(), filter.Owner, u.otherOwners())
 	}
-	return u, u.each(ctx, func(it *restored, e archive.Entry, body []byte) error {
-		it.Changed, u.unsigned = !e.Describes(body), u.unsigned || e.Commit == nil
+	return u, u.each(ctx, func(_ *restored, e archive.Entry, _ []byte) error {
+		u.unsigned = u.unsigned || e.Commit == nil
 		return nil
 	})
 }
@@ -67,7 +67,7 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 
 func (u *unpacked) otherOwners() []string { return slices.Sorted(maps.Keys(u.others)) }
 
-// each calls use for the items that have no outcome yet.
+// each calls use for the items that have no outcome yet, and whose files are whole.
 func (u *unpacked) each(ctx context.Context, use func(*restored, archive.Entry, []byte) error) error {
 	at := 0
 	for e, err := range archive.ReadIndex(u.root) {
@@ -83,6 +83,8 @@ func (u *unpacked) each(ctx context.Context, use func(*restored, archive.Entry, 
 			it.Outcome = noFile
 		} else if err != nil {
 			return fmt.Errorf("the file of %s: %w", e.Name, err)
+		} else if !e.Describes(body) {
+			it.Outcome = badFile
 		} else if err := use(it, e, body); err != nil {
 			return err
 		}

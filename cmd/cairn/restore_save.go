@@ -28,17 +28,27 @@ type restorer struct {
 
 	catalog  map[string]client.Item // the device's own items, by name and by its look
 	listedAt time.Time
+	ahead    writesAhead
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
 // them. What it cannot take so, because it was deleted since or is another's, is saved as a new version.
 func (r *restorer) restore() error {
 	// A spare that has just started would take its items for unknown.
-	_, _, err := pollUntil(r.session, time.Duration(r.wait), func() (client.Status, bool, error) {
+	status, _, err := pollUntil(r.session, time.Duration(r.wait), func() (client.Status, bool, error) {
 		status, err := r.Status(r.ctx)
 		return status, !status.Behind, err
 	}, func(client.Status) string { return "Waiting for the device's catalog" })
-	if err = cmp.Or(err, r.list()); err != nil {
+	if err != nil {
+		return err
+	}
+	if status.Behind && status.Hearing == schema.HearingNeighbours {
+		return exitError{exitUnreachable, errors.New("nothing was saved, since the device is still catching up on news: repeat the command, or give a longer --wait")}
+	}
+	if r.ahead, err = r.writesAhead(); err != nil {
+		return err
+	}
+	if err := r.list(); err != nil {
 		return err
 	}
 	given, err := r.giveBack()
@@ -81,7 +91,7 @@ func (r *restorer) giveBack() (given int, _ error) {
 	_, err := r.send(func(yield func(archive.Entry, *item.Sealed) bool) {
 		readErr = r.folder.each(r.ctx, func(it *restored, e archive.Entry, body []byte) error {
 			listed := r.listed(it.Name)
-			if e.Owner != r.device.Device || listed.Version > e.Version || listed.Version == e.Version && listed.Held {
+			if e.Owner != r.device.Device || r.ahead.has(it.Name) || listed.Version > e.Version || listed.Version == e.Version && listed.Held {
 				return nil
 			}
 			if signed := e.Signed(body); signed != nil {
@@ -164,11 +174,13 @@ func (r *restorer) saveAll() error {
 
 func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome string, _ error) {
 	listed := r.listed(it.Name)
-	same, err := r.isSame(listed, it, e, body)
+	same, err := r.isSame(listed, e, body)
 	switch {
 	case err != nil:
 		return restoreFails, err
-	case listed.Version == 0, same && listed.Reach == schema.OutOfReach, same && listed.Revoked && r.vouch:
+	case r.ahead.has(it.Name) && !r.overwrite:
+		return exists, nil
+	case r.ahead.has(it.Name), listed.Version == 0, same && listed.Reach == schema.OutOfReach, same && listed.Revoked && r.vouch:
 	case same:
 		return unchanged, nil
 	case r.overwrite:
@@ -188,17 +200,17 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 }
 
 // isSame reports whether the item's version is the entry's, or says the same.
-func (r *restorer) isSame(listed client.Item, it *restored, e archive.Entry, body []byte) (bool, error) {
+func (r *restorer) isSame(listed client.Item, e archive.Entry, body []byte) (bool, error) {
 	switch {
 	case listed.Name != e.Name || listed.Bytes != len(body):
 		return false, nil
-	case listed.Version == e.Version && !it.Changed:
+	case listed.Version == e.Version:
 		return true, nil
 	case listed.Type != e.Type || listed.Urgent != e.Urgent && e.Commit != nil ||
 		whereabouts.FromDegrees(listed.Place, listed.Extent) != whereabouts.FromDegrees(e.Place, e.Extent):
 		return false, nil
 	case !listed.Held:
-		return listed.SameAs != nil && listed.SameAs.Version == firstOf(e).Version && !it.Changed, nil
+		return listed.SameAs != nil && listed.SameAs.Version == firstOf(e).Version, nil
 	}
 	old, err := r.Get(r.ctx, client.Me, e.Name, client.ReadOptions{Wait: client.NoWait})
 	return bytes.Equal(old.Body, body), err

@@ -21,6 +21,9 @@ func init() {
 		if err := item.CheckName(name); err != nil {
 			return badInput(err)
 		}
+		if err := flags.check(s, name); err != nil {
+			return err
+		}
 		stop := s.waiting("Saving the deletion of " + name)
 		written, err := s.Delete(s.ctx, name, flags.options())
 		stop()

@@ -17,15 +17,27 @@ import (
 type writeFlags struct {
 	client.WriteOptions
 	wait, settle waitFlag
+	given        func(flag string) bool
 }
 
 func (w *writeFlags) add(flags *pflag.FlagSet) {
-	w.wait, w.settle = waitFlag(schema.DefaultWait), waitFlag(client.DefaultSettle)
+	w.wait, w.settle, w.given = waitFlag(schema.DefaultWait), waitFlag(client.DefaultSettle), flags.Changed
 	flags.BoolVar(&w.Queue, "queue", false, "if no second device is in reach, keep it in this device's outbox until one is")
 	flags.Var(&w.wait, "wait", "how long each try waits for a second device")
 	flags.Var(&w.settle, "settle", "how long to repeat an unconfirmed write")
 	flags.Uint64Var(&w.IfVersion, "if-version", 0, "write only if the item is at this `version`")
 	flags.StringVar(&w.IdempotencyKey, "key", "", "the idempotency `key` of an unconfirmed write, to settle it")
+}
+
+// check refuses the values that package client would take for a flag that was left out, as a script's unset variable gives them.
+func (w *writeFlags) check(s *session, name string) error {
+	switch {
+	case w.given("key") && w.IdempotencyKey == "":
+		return badInput(errors.New("--key is empty, so this would be a new write and not a repeat"))
+	case w.given("if-version") && w.IfVersion == 0:
+		return s.failedOn(client.Me, name, &client.Error{Kind: client.ErrConditionFailed, Detail: "No item is at version 0. put --if-absent asks for a new item."})
+	}
+	return nil
 }
 
 func (w *writeFlags) options() client.WriteOptions {

@@ -104,6 +104,6 @@ func itemJSON(l core.Listed) schema.Item {
 		AgeMs: l.Age.Milliseconds(), AgeAtLeast: l.AgeAtLeast, CheckedMs: l.Checked.Milliseconds(), CheckedAtLeast: l.CheckedAtLeast,
 		Extent: extentJSON(l.Place), SameAs: sameAsJSON(l.Type),
 		Displaced: l.Displaced != 0, DisplacedVersion: uint64(l.Displaced),
-		Urgent: item.IsUrgent(l.Type), Reach: reach, Held: held, HeldVersion: uint64(l.Held), Deleted: l.Deleted, Revoked: l.Revoked,
+		Urgent: item.IsUrgent(l.Type), Reach: reach, Held: held, HeldVersion: uint64(l.Held), Deleted: l.Deleted, Revoked: l.Revoked, OneHolder: l.OneHolder,
 	}
 }

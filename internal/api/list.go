@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
-	"strings"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -23,6 +22,9 @@ type bookmark struct {
 }
 
 func (s *Server) list(w http.ResponseWriter, r request) error {
+	if r.query.Has("name") {
+		return s.listOne(w, r)
+	}
 	query, cursor, err := s.parseQuery(r)
 	if err != nil {
 		return err
@@ -49,14 +51,13 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 		Contains: r.query.Get("search"), Limit: schema.DefaultPageItems,
 	}
 	var errs [4]error
-	query.HeldOnly, errs[0] = r.flag("held")
-	query.UrgentOnly, errs[1] = r.flag("urgent")
+	query.HeldOnly, query.NotHeld, errs[0] = r.either("held")
+	query.UrgentOnly, query.NotUrgent, errs[1] = r.either("urgent")
 	query.InGroupOnly, errs[2] = r.option("reach", schema.ReachGroup)
 	query.NearestFirst, errs[3] = r.option("order", "near")
 	if err := cmp.Or(errs[:]...); err != nil {
 		return query, "", err
 	}
-	query.NotHeld, query.NotUrgent = r.query.Has("held") && !query.HeldOnly && !r.isFromFirstClient(), r.query.Has("urgent") && !query.UrgentOnly
 	if query.NearestFirst && !query.Near.Known {
 		return query, "", badRequest("order=near needs near=.")
 	}
@@ -77,10 +78,15 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 	return query, after.Cursor, nil
 }
 
-// isFromFirstClient recognises a listing by the Go client of the first release, which sent held=false to mean "any".
-// Its programs would silently miss every held item. It named itself only as Go does, and sent each filter even if blank.
-func (r request) isFromFirstClient() bool {
-	return strings.HasPrefix(r.UserAgent(), "Go-http-client/") && r.query.Has("prefix") && r.query.Has("owner") && r.query.Has("search") && r.query.Has("limit")
+// either parses NAME=true and NAME=no. False is refused, since one program means "any" by it and another "not", and either would get a wrong list.
+func (r request) either(name string) (only, not bool, _ error) {
+	if not = r.query.Get(name) == "no"; not || !r.query.Has(name) {
+		return false, not, nil
+	}
+	if only, _ = r.flag(name); !only {
+		return false, false, badRequest("Send %[1]s=true, %[1]s=no for the other items, or no %[1]s for all. A Go program that sends %[1]s=false must be built anew.", name)
+	}
+	return true, false, nil
 }
 
 func formatCursor(cursor core.Cursor) string {

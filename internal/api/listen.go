@@ -1,7 +1,6 @@
 package api
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -39,18 +38,22 @@ func Listen(address string, access Access) (net.Listener, error) {
 		return nil, err
 	}
 	if access.Certificate != nil {
-		return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}}), nil
+		return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 	}
 	return listener, nil
 }
 
 // Serve answers requests until ctx ends, and then tells those that still wait.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	connections, err := newConnections()
+	if err != nil {
+		return err
+	}
 	server := &http.Server{
 		Handler:                      s,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
-		ConnState:                    (&connections{open: map[net.Conn]*list.Element{}}).track,
-		MaxHeaderBytes:               maxHeaderBytes,
+		ConnState:                    connections.track,
+		MaxHeaderBytes:               2 * maxHeaderBytes, // beyond this, net/http refuses in plain text
 		ReadTimeout:                  stallTimeout,
 		WriteTimeout:                 schema.MaxWait + stallTimeout,
 		IdleTimeout:                  idleTimeout,
@@ -59,6 +62,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	// With HTTP/2, a client that has many reads waiting needs only one connection.
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes}
 	failed := make(chan error, 1)

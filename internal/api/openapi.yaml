@@ -133,10 +133,11 @@ paths:
       parameters:
         - &prefix {name: prefix, in: query, description: "The start of the name, in any Unicode form.", schema: {type: string}}
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
+        - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
-        - {name: held, in: query, description: "Only items whose held is this. For the first release's Go client, false means any: that is Go's own User-Agent, with all of prefix, owner, search and limit.", schema: {type: boolean}}
+        - {name: held, in: query, description: "Only items whose bytes are here, or only the others.", schema: &either {type: string, enum: ["true", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
-        - {name: urgent, in: query, description: "Only items whose urgent is this, true or false.", schema: {type: boolean}}
+        - {name: urgent, in: query, description: "Only urgent items, or only the others.", schema: *either}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
         - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}
@@ -471,6 +472,7 @@ components:
           properties: {version: *v, earlier_ms: *count}
         held: {type: boolean, description: This version's bytes are here.}
         held_version: *v
+        one_holder: {type: boolean, description: "It is this device's own, and two holders of this version are not known."}
         displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
         displaced_version: *v
         reach: {type: string, enum: [device, group, out-of-reach], description: "Where this version's bytes are. The group is the radio's, not the crew."}
@@ -619,7 +621,7 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, revoked, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, unsettled, revoked, displaced]
       properties:
         device: *text
         incident: *text
@@ -648,6 +650,7 @@ components:
         airtime: {type: object, description: "Seconds sent, by purpose.", additionalProperties: *number}
         counters: {type: object, additionalProperties: *count}
         risks: *texts
+        unsettled: {type: array, items: *text, description: "This device's items that have a write under way, which may yet land above what a read gives."}
         revoked:
           type: array
           description: Names whose keys are revoked, up to a generation.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -23,18 +22,6 @@ func (s *Server) itemOf(r request) (owner, name string, err error) {
 		return "", "", badRequest("An item is OWNER/NAME, but %v.", err)
 	}
 	return owner, name, nil
-}
-
-// storedName returns the spelling of the item that a request means, and tells the client if it is another.
-func (s *Server) storedName(w http.ResponseWriter, owner, name string) (string, string) {
-	if item.IsASCII(owner) && item.IsASCII(name) {
-		return owner, name
-	}
-	storedOwner, storedName := s.device.StoredName(owner, name)
-	if storedOwner != owner || storedName != name {
-		w.Header().Set(schema.HeaderStoredAs, schema.ItemPath(storedOwner, storedName))
-	}
-	return storedOwner, storedName
 }
 
 func (s *Server) resolve(owner string) string {

@@ -82,13 +82,13 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 // readAnySpelling looks for the name again if it was unknown, since news may have come during the wait.
 func (s *Server) readAnySpelling(w http.ResponseWriter, r request, read core.ReadRequest) (core.ReadResult, error) {
 	began := time.Now()
-	read.Owner, read.Name = s.storedName(w, read.Owner, read.Name)
+	read.Owner, read.Name = s.nameAtFloor(w, read.Owner, read.Name, read.Min)
 	result, err := s.device.Read(r.Context(), read)
 	if result.Reason != core.UnknownItem {
 		return result, err
 	}
 	again := read
-	if again.Owner, again.Name = s.storedName(w, read.Owner, read.Name); again == read {
+	if again.Owner, again.Name = s.nameAtFloor(w, read.Owner, read.Name, read.Min); again == read {
 		return result, err
 	}
 	again.Wait = max(read.Wait-time.Since(began), 0)

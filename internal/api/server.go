@@ -64,8 +64,8 @@ type Server struct {
 	access Access
 	routes map[string]methods // a path that ends in a slash takes everything below it
 	page   http.Handler       // answers every other path
-	reads  slots
-	waits  slots // for the reads that may wait for the radio
+	reads  *slots
+	waits  *slots // for the reads that may wait for the radio
 }
 
 // request is an HTTP request with its parsed query and the path below its route.
@@ -82,15 +82,15 @@ type methods map[string]endpoint
 
 // New returns the API of a device.
 func New(device Device, queued *outbox.Outbox, access Access) *Server {
-	s := &Server{device: device, outbox: queued, access: access, reads: make(slots, maxReads), waits: make(slots, maxWaitingReads)}
+	s := &Server{device: device, outbox: queued, access: access, reads: newSlots(maxReads), waits: newSlots(maxWaitingReads)}
 	s.page = page.Handler(noSuchPath)
-	writes, others := make(slots, maxWrites), make(slots, maxOthers)
+	writes, others := newSlots(maxWrites), newSlots(maxOthers)
 	read, write := takes("wait min older", s.read), takes("wait queue", writes.limit(s.write))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "HEAD": read, "PUT": write, "DELETE": write},
-		"/v1/items":  {"GET": other(selectionParams+" search held urgent reach order limit page", s.list)},
-		"/v1/watch":  {"GET": takes("prefix owner since", make(slots, maxWatches).limit(s.watch))},
+		"/v1/items":  {"GET": other(selectionParams+" name search held urgent reach order limit page", s.list)},
+		"/v1/watch":  {"GET": takes("prefix owner since", newSlots(maxWatches).limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},
 		"/v1/keep": {
@@ -105,7 +105,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/export":       {"GET": other("prefix owner", s.export)},
 		"/v1/import":       {"POST": other("", s.importFile)},
 		"/v1/restore":      {"POST": other("", s.restore)},
-		"/v1/whereabouts":  {"POST": takes("", make(slots, maxLocatings).limit(locate))},
+		"/v1/whereabouts":  {"POST": takes("", newSlots(maxLocatings).limit(locate))},
 		"/v1/handover":     {"POST": other("to", s.handover)},
 		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
 		"/v1/status":       {"GET": other("", s.status)},
@@ -129,6 +129,9 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
+	if headerBytes(r) > maxHeaderBytes {
+		return refuse(http.StatusRequestHeaderFieldsTooLarge, schema.TooLarge, "A request's address and headers may have up to %d bytes.", maxHeaderBytes)
+	}
 	inAPI := strings.HasPrefix(r.URL.Path, "/v1/") || r.URL.Path == "/metrics"
 	if answered, err := s.access.check(w, r, inAPI); answered || err != nil {
 		return err
@@ -158,6 +161,16 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 	return endpoint.handle(w, request{r, query, rest})
 }
 
+func headerBytes(r *http.Request) int {
+	total := len(r.RequestURI)
+	for name, values := range r.Header {
+		for _, value := range values {
+			total += len(name) + len(value)
+		}
+	}
+	return total
+}
+
 // splitRoute cuts a path after its third slash, if it has one.
 func splitRoute(path string) (route, rest string) {
 	_, rest, _ = strings.Cut(strings.TrimPrefix(path, "/v1")[1:], "/")
@@ -171,28 +184,4 @@ func noSuchPath(w http.ResponseWriter, _ *http.Request) {
 func describe(w http.ResponseWriter, _ request) error {
 	writeBody(w, "application/yaml", openAPI)
 	return nil
-}
-
-// slots bounds how many requests are open at once.
-type slots chan struct{}
-
-func (s slots) take() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s slots) free() { <-s }
-
-func (s slots) limit(handle handler) handler {
-	return func(w http.ResponseWriter, r request) error {
-		if !s.take() {
-			return busy(w, "The device already has %d such requests open; try again shortly.", cap(s))
-		}
-		defer s.free()
-		return handle(w, r)
-	}
 }

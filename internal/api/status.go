@@ -34,7 +34,8 @@ func (s *Server) describeDevice() schema.Status {
 			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,
 		},
 		Airtime: noAirtime(), Counters: withZeros(device.Counters), BitsPerSecond: device.BitsPerSecond,
-		Risks: append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
+		Unsettled: append([]string{}, device.Unsettled...),
+		Risks:     append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
 	}
 	for purpose, airtime := range device.Airtime {
 		status.Airtime[purpose] = airtime.Seconds()

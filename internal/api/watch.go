@@ -13,11 +13,7 @@ import (
 	"example.com/cairn/internal/node"
 )
 
-const (
-	watchBatch = 256
-	// watchHeartbeat finds clients that have gone without closing.
-	watchHeartbeat = 20 * time.Second
-)
+const watchBatch = 256
 
 func (s *Server) watch(w http.ResponseWriter, r request) error {
 	prefix, owner := s.filter(r)
@@ -30,7 +26,7 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 		cursor = s.device.Changes(core.Cursor{}, prefix, owner, 1).Next
 		fmt.Fprintf(events, "id: %s\n\n", formatCursor(cursor))
 	}
-	heartbeat := time.NewTicker(watchHeartbeat)
+	heartbeat := time.NewTicker(schema.WatchHeartbeat) // so that either end notices if the other has gone
 	defer heartbeat.Stop()
 	for {
 		changes := s.device.Changes(cursor, prefix, owner, watchBatch)

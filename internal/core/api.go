@@ -97,6 +97,7 @@ type Listed struct {
 	InGroup           bool // another member holds Version
 	Arrived           bool // among changes: its body has come, after the news of it
 	Deleted, Backup   bool
+	OneHolder         bool // it is this device's own, and no second holder of Version is known
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration
 	LowerBounds
@@ -161,6 +162,7 @@ type Status struct {
 	Counters                 map[string]uint64        // "frames_foreign" counts frames that the incident's key did not open
 	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
 	Revoked                  []identity.Revoked
+	Unsettled                []string // own items that have a write under way
 	Displaced                []Listed // saved bodies that their owner wrote over without having seen them
 }
 

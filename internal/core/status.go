@@ -34,6 +34,7 @@ func (n *Node) Status(clock Clock) Status {
 		Airtime: maps.Clone(n.radio.airtime), Counters: maps.Clone(n.counters), Risks: slices.Concat(custody.Risks, n.store.Problems(), n.mismatchRisks(), n.keepRisks()),
 	}
 	maps.Copy(s.Counters, custody.Counters)
+	s.Unsettled = n.keeper.Unsettled()
 	s.Revoked, s.Risks = n.revocations.List().Revoked, append(n.revocations.Risks(now), s.Risks...)
 	if n.presence.HasTwin(now) {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")

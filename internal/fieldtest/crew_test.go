@@ -135,7 +135,7 @@ func TestAnAreaTakesInTheShapesThatReachItAndCountsWhatHasNoPlace(t *testing.T) 
 	if said := ada.exitsWith(3, "ready", "--near", street); !strings.Contains(said, "Missing: base/flood.geojson") || !strings.Contains(said, "1 item with no place") {
 		t.Error(said)
 	}
-	if held, others := ada.listedNames("held=true"), ada.listedNames("held=false"); len(held)+len(others) != 3 || slices.Contains(others, "note") {
+	if held, others := ada.listedNames("held=true"), ada.listedNames("held=no"); len(held)+len(others) != 3 || slices.Contains(others, "note") {
 		t.Errorf("held are %q, and not held %q", held, others)
 	}
 }

@@ -3,16 +3,15 @@ package fieldtest
 import (
 	"net/http"
 	"os"
-	"strings"
 	"testing"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 )
 
-func TestHeldFalseTellsTheTruthAndTheFirstGoClientStillListsAll(t *testing.T) {
+func TestAFilterOnHeldGivesNoWrongList(t *testing.T) {
 	t.Parallel()
-	f := newField(t, "curl")
+	f := newField(t)
 	base, aide := f.addDevice("base", "flood"), f.addDevice("aide", "flood")
 	f.together([]*device{base, aide})
 	base.saves("maps/large", randomBody(50_000))
@@ -23,8 +22,8 @@ func TestHeldFalseTellsTheTruthAndTheFirstGoClientStillListsAll(t *testing.T) {
 	f.eventually("ada knows both", func() bool { return len(ada.listedNames("")) == 2 })
 
 	for query, want := range map[string]int{
-		"held=false": 1, "held=false&limit=9&owner=base&prefix=maps/": 1,
-		"held=false&limit=5000&owner=&prefix=&search=": 2, "held=false&limit=1000&owner=base&prefix=maps%2F&search=l": 2,
+		"held=no": 1, "held=no&limit=9&owner=base&prefix=maps/": 1,
+		"limit=5000&owner=&prefix=&search=": 2, "limit=1000&owner=base&prefix=maps%2F&search=l": 2,
 		"held=true&limit=5000&owner=&prefix=&search=": 1,
 	} {
 		if listed := ada.listedNames(query); len(listed) != want {
@@ -33,12 +32,15 @@ func TestHeldFalseTellsTheTruthAndTheFirstGoClientStillListsAll(t *testing.T) {
 	}
 	for page, err := range ada.goClient().List(t.Context(), client.Query{Filter: client.Filter{Owner: "base", Prefix: "maps/"}, Search: "l", NotHeld: true}) {
 		if err != nil || len(page.Items) != 1 || page.Items[0].Name != "maps/large" {
-			t.Errorf("today's client lists %+v, %v", page.Items, err)
+			t.Errorf("the Go client lists %+v, %v", page.Items, err)
 		}
 	}
-	curl := []string{"ip", "netns", "exec", ada.namespace, "curl", "-s", "--noproxy", "*", schema.DefaultAddress + "/v1/items?held=false&limit=9&owner=&prefix=&search="}
-	if listed := f.run(curl...); !strings.Contains(listed, "maps/large") || strings.Contains(listed, "maps/small") {
-		t.Errorf("a form with blank fields lists %s", listed)
+	for _, query := range []string{"held=false", "urgent=false", "held=false&limit=5000&owner=&prefix=&search="} {
+		answer, err := ada.client.Get("http://" + schema.DefaultAddress + "/v1/items?" + query)
+		ada.check(err)
+		if answer.Body.Close(); answer.StatusCode != http.StatusBadRequest {
+			t.Errorf("%s, which reads two ways, got %s", query, answer.Status)
+		}
 	}
 }
 

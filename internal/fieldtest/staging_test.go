@@ -22,7 +22,7 @@ func TestAMemberThatIsOutIsNotTakenForAMistypedOneAfterARestart(t *testing.T) {
 	if said := ada.exitsWith(3, "crew", "me", "bo", "bob", "--wait", "0"); !strings.Contains(said, "bo (SILENT), bob (NEVER HEARD OF") {
 		t.Error(said)
 	}
-	ada.exitsWith(0, "ls", "--owner", "bo")
+	ada.exitsWith(0, "ls", "--owner", "bo", "--empty-ok")
 }
 
 func TestAKeepIsNotCompleteWhileTheCatalogMayLackItems(t *testing.T) {

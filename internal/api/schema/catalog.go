@@ -1,5 +1,7 @@
 package schema
 
+import "time"
+
 // Item is one entry of the catalog, and the data of a watch event.
 type Item struct {
 	Owner            string  `json:"owner"`
@@ -17,7 +19,8 @@ type Item struct {
 	HeldVersion      uint64  `json:"held_version,omitempty"` // may be an older one, for older=ok
 	Displaced        bool    `json:"displaced"`              // its owner wrote over a saved version unseen, which is kept
 	DisplacedVersion uint64  `json:"displaced_version,omitempty"`
-	SameAs           *SameAs `json:"same_as,omitempty"` // the version that this one only repeats
+	SameAs           *SameAs `json:"same_as,omitempty"`    // the version that this one only repeats
+	OneHolder        bool    `json:"one_holder,omitempty"` // it is this device's own, and two holders of this version are not known
 	Reach            string  `json:"reach"`
 	Urgent           bool    `json:"urgent"`
 	Deleted          bool    `json:"deleted,omitempty"`
@@ -40,6 +43,9 @@ type Listing struct {
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
 	Cursor       string `json:"cursor"`                  // send as since= to watch
 }
+
+// WatchHeartbeat is the longest that a running device leaves a watch silent.
+const WatchHeartbeat = 20 * time.Second
 
 // Names of watch events. All but the last carry an Item.
 const (

@@ -68,6 +68,7 @@ type Status struct {
 	Airtime       map[string]float64 `json:"airtime"`    // seconds sent, by purpose
 	Counters      map[string]uint64  `json:"counters"`
 	Risks         []string           `json:"risks"`
+	Unsettled     []string           `json:"unsettled"` // own items with a write under way, which may yet land above what a read gives
 	Displaced     []Item             `json:"displaced"`
 	Revoked       []Revoked          `json:"revoked"`
 }

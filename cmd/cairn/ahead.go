@@ -1,0 +1,34 @@
+package main
+
+import (
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+)
+
+// writesAhead are the device's earlier writes that may yet be saved. What a read gives of their items may not last.
+type writesAhead struct {
+	queued []client.QueuedWrite
+	names  map[string]bool // by their look
+}
+
+// writesAhead is for before the items are read. It asks in the order in which a write moves on, so none slips between.
+func (s *session) writesAhead() (writesAhead, error) {
+	queued, err := s.Outbox(s.ctx)
+	if err != nil {
+		return writesAhead{}, err
+	}
+	status, err := s.Status(s.ctx)
+	ahead := writesAhead{queued, map[string]bool{}}
+	for _, q := range queued {
+		if q.State == schema.StateWaiting {
+			ahead.names[item.Look(q.Name)] = true
+		}
+	}
+	for _, name := range status.Unsettled {
+		ahead.names[item.Look(name)] = true
+	}
+	return ahead, err
+}
+
+func (w writesAhead) has(name string) bool { return w.names[item.Look(name)] }
