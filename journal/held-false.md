@@ -1,13 +1,20 @@
 # `held=false`, and the client that always sent it
 
-The first release ignored `held=false`, and its Go client sent it with every listing that was not for held items only. Once the device took it at its word, that release's `cairn ls` and every program built on its client left out all held items, and said nothing.
+The first release ignored `held=false`, and its Go client sent it with every listing that was not for held items only. A person who types it means "not held".
+So the same request has two meanings, and either answer is a wrong list for somebody.
 
 | Option | Against |
 | --- | --- |
 | Ignore `false`, and add another parameter | `held=false` goes on listing held items. |
-| Refuse `false` with 400 | Every listing of those programs fails. |
-| An upgrade step alone | Whoever misses it gets a short list that looks whole. |
-| Know that client by its query alone | A form that sends its blank fields would get the old meaning. |
-| **Know it by its query and Go's own `User-Agent`** | One line that exists for old programs. Another Go program that sends `prefix`, `owner`, `search` and `limit` all at once gets the old meaning, until it names itself. |
+| Take it at its word, with an upgrade step | Whoever misses the step gets a short list that looks whole. |
+| Know that client by its query and Go's own `User-Agent` | Tried. It is code for old programs only, and another Go program that sends the same parameters gets the old meaning. |
+| **Refuse `false` with 400, and take `no` for the others** | Programs on the first Go client cannot list until they are built anew. The error says so. |
 
-Today's client names itself. The release's own binary lists everything again on real nodes.
+`urgent=false` is refused by the same rule: a program that meant "any" would have lost every urgent item.
+
+## A selection that matches nothing
+
+`ls` exits 3 if its prefix, owner and area select no item at all. A filter such as `--held` or `--search` may leave none of a selection that has items: that is an answer, and exits 0.
+
+`PUT /v1/keep` of a bare prefix with no item still makes the keep and gets 200, because the first release's manual keeps a prefix before importing it, and a program can only
+have tested for that status. Its answer has `items: 0` and `ready: false`, so nothing in it claims that anything is held. The command exits 3 without `--empty-ok`.
