@@ -81,7 +81,7 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 
 // placingGrade grades a version that has so many pieces left to send. e is nil if nobody has asked for it.
 func (x *Exchange) placingGrade(now time.Duration, p Placing, e *errand, left, backlog int) air.Grade {
-	write := air.WriteGrade(left + int(x.errands.lately(now)))
+	write := air.WriteGrade(left + x.errands.lately(now, p.Bytes))
 	switch first := p.Awaited || p.Write && e != nil && air.WriteGrade(left) >= air.Note; {
 	case first && (e != nil && e.begun || !x.Air.Yields(now, write)): // each change of speaker leaves the air idle
 		return write.Aged(int((now - p.Since) / x.Air.Period()))
