@@ -47,7 +47,7 @@ func (c *Client) postFile(ctx context.Context, path string, file io.Reader, resu
 	return json.NewDecoder(stream).Decode(result)
 }
 
-// Handover has the device copy what only its group holds to other groups, or to the devices named.
+// Handover has devices of other groups, or those named, keep all that is on the device.
 // Call it every second until the answer is Safe; the copying stops soon after the last call.
 func (c *Client) Handover(ctx context.Context, to ...string) (progress Handover, err error) {
 	err = c.call(ctx, http.MethodPost, "/v1/handover", url.Values{"to": to}, &progress)

@@ -6,17 +6,19 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/outbox"
 )
 
 const maxHandoverTo = 64
 
-// recordDevice is what the outbox, exports and restoring ask of a device.
+// recordDevice is what the outbox, exports, restoring and handovers ask of a device.
 type recordDevice interface {
 	archive.Device
 	outbox.Host
 	WithoutBackup() int
+	Holdup() core.Holdup
 }
 
 func (s *Server) export(w http.ResponseWriter, r request) error {
@@ -52,10 +54,12 @@ func (s *Server) handover(w http.ResponseWriter, r request) error {
 		}
 		to = append(to, item.IDOf(name))
 	}
-	progress := s.device.Handover(to)
-	// A write in the outbox would go off shift with the device.
-	left := progress.Left + s.outbox.Count().Waiting
+	// A write in the outbox would go off shift with the device. It is counted first, since it moves from there to the store.
+	queued := s.outbox.Count()
+	progress, holdup := s.device.Handover(to), s.device.Holdup()
+	left := progress.Left + queued.Waiting + queued.Refused
 	return writeJSON(w, http.StatusOK, schema.Handover{
 		Safe: left == 0, Items: max(progress.Items, left), Left: left, BytesLeft: progress.BytesLeft, Outsiders: progress.Outsiders,
+		Missing: append([]string{}, holdup.Missing...), Queued: queued.Waiting, Refused: queued.Refused, Leaving: holdup.Leaving, Full: holdup.Full,
 	})
 }

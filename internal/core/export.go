@@ -60,6 +60,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	if !n.admit(i, s, true) {
 		return false, errors.Join(ErrNoRoom, n.store.Failure())
 	}
+	n.keeper.Imported(i)
 	return true, nil
 }
 

@@ -1,11 +1,13 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -13,56 +15,257 @@ const (
 	handoverLapse = 10 * time.Second
 	// groupsFormIn is how long after a start a member may still pass for an outsider.
 	groupsFormIn = 45 * time.Second
+	// A member that has been away for less than matesFor may only be on a break.
+	matesFor, noteMatesEvery = 30 * time.Minute, 5 * time.Second
+	// leavesWithin is how long a device that has been called safe is expected to be switched off.
+	leavesWithin = 30 * time.Minute
+	// namedLeft is how many of the items that are left a report names.
+	namedLeft = 10
+
+	takerNotes = "handed-to/"
 )
 
+// Holdup says what keeps a handover from its end.
+type Holdup struct {
+	Missing []string // OWNER/NAME of the first few that are left
+	Leaving int      // devices in reach that do not count, since they hand over too
+	Full    int      // devices in reach that have had no room for a copy
+}
+
+// handover gets all that this device holds pinned on devices that stay. Only their own word counts, see stocktake.
 type handover struct {
-	until time.Duration
-	items int
+	*device
+	shelf *shelf
+
+	until, leavingUntil time.Duration
+	mates               map[item.DeviceID]time.Duration // when each was last of the group or the crew
+	notedMatesAt        time.Duration
+	shift
+}
+
+// shift is what one handover knows.
+type shift struct {
 	// to, unless empty, are the devices that stay. Crews that stand together are one group, so only a person can tell.
-	to []item.DeviceID
-	// outsiders have been in reach during this handover, and not of the group. A
-	// partner that is not in reach may as well be a member that has switched off.
-	outsiders map[item.DeviceID]bool
+	to     []item.DeviceID
+	items  int
+	holdup Holdup
+	// copies were here when it began. Later ones have come from a running device, and would never let it end.
+	copies  []store.Index
+	answers map[item.DeviceID]answerer
+	shown   map[versionID]bool
+	lacking map[versionID]item.DeviceID // by all that stay, with one of them that has a copy, or 0
+
+	stocktake    *stocktake
+	stocktakeAt  time.Duration
+	checkedUntil time.Duration
 }
 
-// needs reports whether a handover can go on, and no device outside the group is known to hold a body.
-func (h *handover) needs(now time.Duration, b store.Body) bool {
-	return now < h.until && len(h.outsiders) > 0 && !h.outsiders[b.Partner]
+func newHandover(s *shelf) *handover {
+	return &handover{device: s.device, shelf: s, mates: map[item.DeviceID]time.Duration{}, until: s.now, leavingUntil: s.now, notedMatesAt: wire.LongAgo}
 }
 
-// outside reports whether a peer stays when this device's group leaves.
-func (h *handover) outside(now time.Duration, peer Peer) bool {
-	if now < h.until && len(h.to) > 0 {
-		return slices.Contains(h.to, peer.ID)
+// Handover has devices outside this one's group, or those named, pin all that
+// it holds, for as long as it is called every few seconds.
+func (k *Keeper) Handover(now time.Duration, to ...item.DeviceID) Progress {
+	k.now = now
+	return k.repairs.handover.renew(to)
+}
+
+// Holdup explains the last Progress.
+func (k *Keeper) Holdup() Holdup { return k.repairs.handover.holdup }
+
+// GoesWith names a device that leaves with this one, so that a handover counts it only if it is named.
+func (k *Keeper) GoesWith(now time.Duration, id item.DeviceID) {
+	setBounded(k.repairs.handover.mates, id, now)
+}
+
+// Imported has a handover that is under way cover a copy that came from a file.
+func (k *Keeper) Imported(i store.Index) {
+	if h := k.repairs.handover; h.running() && !slices.Contains(h.copies, i) {
+		h.copies = append(h.copies, i)
 	}
-	return !peer.Member
+}
+
+func (h *handover) running() bool { return h.now < h.until }
+
+func (h *handover) leaving() bool { return h.running() || h.now < h.leavingUntil }
+
+func (h *handover) noteMates() {
+	for _, peer := range h.host.Peers() {
+		if peer.Member {
+			setBounded(h.mates, peer.ID, h.now)
+		}
+	}
+	h.notedMatesAt = h.now
+}
+
+// mayStay reports whether a peer is worth asking. It may still answer that it is leaving.
+func (h *handover) mayStay(peer Peer) bool {
+	if len(h.to) > 0 {
+		return peer.Quality >= usableLink && slices.Contains(h.to, peer.ID)
+	}
+	last, wasMate := h.mates[peer.ID]
+	return peer.Quality >= usableLink && h.now >= h.startedAt+groupsFormIn && !peer.Member && (!wasMate || h.now > last+matesFor)
+}
+
+// takes reports whether a peer has said that it stays, and may be given a body.
+func (h *handover) takes(peer Peer, b store.Body) bool {
+	a := h.answers[peer.ID]
+	return h.mayStay(peer) && a.stays && (b.Role != store.Copy || b.Bytes <= a.roomForCopies || peer.ID == h.store.Entry(b.Index).OwnerID)
+}
+
+// needs reports whether a body is to be placed on a device that stays.
+func (h *handover) needs(b store.Body) bool {
+	if !h.running() {
+		return false
+	}
+	_, lacking := h.lacking[h.idOf(b)]
+	return lacking
+}
+
+// cargo lists what is to be handed over, copies last.
+func (h *handover) cargo() (cargo []store.Body) {
+	for _, b := range h.shelf.bodies() {
+		if h.shelf.current(b) || h.shelf.isDisplaced(b) {
+			cargo = append(cargo, b)
+		}
+	}
+	return append(cargo, h.heldCopies()...)
+}
+
+// heldCopies gives each copy this device as its partner, so that none passes for a body that has lost its own.
+func (h *handover) heldCopies() (copies []store.Body) {
+	if !h.running() {
+		return nil
+	}
+	for _, i := range h.copies {
+		if b, _ := h.store.Held(i); h.isCurrentCopy(b) {
+			b.Partner = h.self
+			copies = append(copies, b)
+		}
+	}
+	return copies
+}
+
+func (h *handover) lackingCopies() []store.Body {
+	return slices.DeleteFunc(h.heldCopies(), func(b store.Body) bool { return !h.needs(b) })
+}
+
+func (h *handover) isCurrentCopy(b store.Body) bool {
+	return b.Version != 0 && b.Role == store.Copy && b.Version == h.store.Entry(b.Index).Version
+}
+
+func (h *handover) listCopies() {
+	h.copies = nil
+	for b := range h.store.Bodies() {
+		if b.Role == store.Copy {
+			h.copies = append(h.copies, b.Index)
+		}
+	}
+}
+
+// placed takes note that a device has just synced a body.
+func (h *handover) placed(b store.Body, by item.DeviceID) {
+	if a := h.answers[by]; h.running() && a.stays {
+		a.roomForCopies -= b.Bytes
+		h.answers[by], h.shown[h.idOf(b)] = a, true
+		if delete(h.lacking, h.idOf(b)); len(h.lacking) == 0 {
+			h.stocktakeAt = h.now
+		}
+	}
 }
 
 // renew keeps a handover going, or starts one.
-func (h *handover) renew(s *shelf, to []item.DeviceID) Progress {
-	now := s.now
-	if now >= h.until || !slices.Equal(to, h.to) {
-		*h = handover{to: to, outsiders: map[item.DeviceID]bool{}}
-		s.reviewBy(now)
+func (h *handover) renew(to []item.DeviceID) Progress {
+	if !h.running() || !slices.Equal(to, h.to) {
+		h.shift = shift{
+			to: to, answers: map[item.DeviceID]answerer{}, shown: map[versionID]bool{}, lacking: map[versionID]item.DeviceID{},
+			stocktakeAt: h.now, checkedUntil: h.now,
+		}
+		h.listCopies()
+		h.wakeBy(h.now)
 	}
-	h.until = now + handoverLapse
-	var progress Progress
-	known := len(to) > 0 || now >= s.startedAt+groupsFormIn
-	for _, peer := range s.host.Peers() {
-		if !h.outside(now, peer) {
-			delete(h.outsiders, peer.ID)
-		} else if known && peer.Quality >= usableLink && (h.outsiders[peer.ID] || len(h.outsiders) < maxPartners) {
-			h.outsiders[peer.ID] = true
-			progress.Outsiders++
+	h.until = h.now + handoverLapse
+	h.noteMates()
+	report := h.report()
+	if report.Left == 0 {
+		h.leavingUntil = h.now + leavesWithin
+		h.listCopies() // for whoever asks again
+	}
+	return report
+}
+
+func (h *handover) report() (report Progress) {
+	h.holdup = Holdup{}
+	cargo := h.cargo()
+	left := h.unshown(cargo)
+	if len(left) == 0 && h.now >= h.checkedUntil {
+		left = cargo
+	}
+	report.Items = len(cargo)
+	for _, b := range h.shelf.bodies() {
+		if b.Role == store.Pending {
+			left = append(left, b)
 		}
 	}
-	for _, b := range s.bodies() {
-		if b.Role == store.Pending || (s.current(b) || s.isDisplaced(b)) && !h.outsiders[b.Partner] {
-			progress.Left++
-			progress.BytesLeft += int64(b.Bytes)
+	smallestCopy := 0
+	for _, b := range left {
+		if report.BytesLeft += int64(b.Bytes); len(h.holdup.Missing) < namedLeft {
+			h.holdup.Missing = append(h.holdup.Missing, h.store.Owner(b.Index)+"/"+h.store.Name(b.Index))
+		}
+		if b.Role == store.Copy && h.needs(b) {
+			smallestCopy = min(cmp.Or(smallestCopy, b.Bytes), b.Bytes)
 		}
 	}
-	h.items = max(h.items, progress.Left)
-	progress.Items = h.items
-	return progress
+	h.items = max(h.items, report.Items, len(left))
+	report.Items, report.Left = h.items, len(left)
+	for _, peer := range h.host.Peers() {
+		switch a, answered := h.answers[peer.ID]; {
+		case !h.mayStay(peer):
+		case answered && !a.stays:
+			h.holdup.Leaving++
+		case answered && smallestCopy > max(a.roomForCopies, 0):
+			h.holdup.Full++
+			fallthrough
+		default:
+			report.Outsiders++
+		}
+	}
+	return report
+}
+
+func (h *handover) unshown(bodies []store.Body) []store.Body {
+	return slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool { return h.shown[h.idOf(b)] })
+}
+
+// An owner neither releases nor moves the backups on a device that it has handed over to, for a day. It may be switched
+// off at any moment, and so may the other holder that it would count on.
+
+func takerNote(id item.DeviceID) string { return noteName(takerNotes, versionID{key: item.Key(id)}) }
+
+func (h *handover) noteTaker(id item.DeviceID) {
+	if r := wire.NewReader(h.store.Note(takerNote(id))); h.now > time.Duration(r.Int())+leavesWithin || !r.OK() {
+		var w wire.Writer
+		w.Int(int64(h.now))
+		h.store.SetNote(takerNote(id), w)
+		h.store.Flush()
+	}
+}
+
+func (h *handover) wentTo(id item.DeviceID) bool {
+	r := wire.NewReader(h.store.Note(takerNote(id)))
+	if since := time.Duration(r.Int()); r.OK() && !h.aDayHasPassed(since) {
+		return true
+	}
+	h.store.SetNote(takerNote(id), nil)
+	return false
+}
+
+func (h *handover) review() {
+	if h.now < h.notedMatesAt+noteMatesEvery && !h.running() {
+		return
+	}
+	if h.noteMates(); !h.running() {
+		h.shift = shift{}
+	}
 }

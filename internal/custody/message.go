@@ -34,6 +34,8 @@ const (
 	opNotices               // one share: its number, then each key, version and state
 	opInquiry               // see inquiryReport
 	opRelayed               // an opRelay has come this far
+	opStock                 // key and version of each body: which have you pinned, and do you stay?
+	opInStock               // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
 )
 
 // anyone addresses a message to all who hear it.
@@ -76,6 +78,10 @@ func (k *Keeper) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		k.repairs.surveys.hearSurvey(&m)
 	case opCopies:
 		k.repairs.surveys.hearCopies(&m)
+	case opStock:
+		k.repairs.handover.hearStock(&m)
+	case opInStock:
+		k.repairs.handover.hearInStock(&m)
 	case opSummary:
 		k.notices.hearSummary(&m)
 	case opNotices:

@@ -101,7 +101,7 @@ func (r *relief) hearMove(m *heard) {
 	if r.repairs.placer.noteCrowded(m.from); m.via != m.from {
 		setBounded(r.afar, m.from, r.now+shunFull)
 	}
-	if held, _ := r.store.Held(i); r.owns(i) && held.Partner == m.from && r.shelf.current(held) && len(r.repairs.underWay) < maxMovesAtOnce {
+	if held, _ := r.store.Held(i); r.owns(i) && held.Partner == m.from && r.shelf.current(held) && !r.repairs.handover.wentTo(m.from) && len(r.repairs.underWay) < maxMovesAtOnce {
 		r.repairs.start(held, &placement{motive: forRelief})
 	}
 }

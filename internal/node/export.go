@@ -33,3 +33,8 @@ func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFl
 func (d *Device) WithoutBackup() int {
 	return look(d, func(core.Clock) int { return d.core.WithoutBackup() })
 }
+
+// Holdup says what keeps a handover from its end.
+func (d *Device) Holdup() core.Holdup {
+	return look(d, func(core.Clock) core.Holdup { return d.core.Holdup() })
+}

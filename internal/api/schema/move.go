@@ -22,4 +22,10 @@ type Handover struct {
 	Left      int   `json:"left"`
 	BytesLeft int64 `json:"bytes_left"`
 	Outsiders int   `json:"outsiders"` // devices in reach that may take it
+
+	Missing []string `json:"missing"` // OWNER/NAME of the first few that are left
+	Queued  int      `json:"queued"`  // of those left, writes that wait in the outbox
+	Refused int      `json:"refused"` // and those that it keeps because they were refused
+	Leaving int      `json:"leaving"` // devices in reach that do not count, since they hand over too
+	Full    int      `json:"full"`    // devices in reach that have no room for the copies
 }

@@ -1,0 +1,22 @@
+package core
+
+import (
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
+)
+
+// Holdup says what keeps a handover from its end.
+type Holdup = custody.Holdup
+
+// Handover has devices of other groups and crews, or the given devices, pin all that this one holds.
+// It is called repeatedly, until nothing is left.
+func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
+	crew, _ := n.plans.book.Crew(n.at(clock))
+	for _, member := range crew {
+		n.keeper.GoesWith(n.now, item.IDOf(member.Name))
+	}
+	return n.keeper.Handover(n.now, to...)
+}
+
+// Holdup explains the last HandoverProgress.
+func (n *Node) Holdup() Holdup { return n.keeper.Holdup() }

@@ -1,0 +1,139 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// handOver asks as the command does, and reports whether the device was called safe in time.
+func (d *member) handOver(limit time.Duration, to ...*member) bool {
+	var ids []item.DeviceID
+	for _, other := range to {
+		ids = append(ids, other.self)
+	}
+	for end := d.crew.now + limit; d.crew.now < end; d.crew.run(time.Second / 2) {
+		if d.Handover(d.clock(), ids...).Left == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *member) mustHandOver(to ...*member) {
+	d.crew.t.Helper()
+	if !d.handOver(time.Minute, to...) {
+		d.crew.t.Fatalf("the handover does not end: %+v", d.Holdup())
+	}
+}
+
+// takeCopy gives a device a mere copy of another's item.
+func (d *member) takeCopy(owner *member, name string) {
+	d.hearNews(owner)
+	key := item.KeyOf(owner.id.Device, name)
+	i, _ := d.store.Find(key)
+	d.crew.must(d.Admit(d.clock(), i, owner.headOf(key)))
+}
+
+func TestAMateOnABreakIsNoDeviceThatStays(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, mate := c.devices[0], c.devices[1]
+	owner.save("note", "own")
+	c.run(groupsFormIn)
+	mate.group = 1 // as after half a minute out of reach
+	if owner.handOver(time.Minute) {
+		t.Error("safe, though only the crew has the note")
+	}
+}
+
+func TestADeviceThatHandsOverTakesNothingOver(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	first, second := c.devices[0], c.devices[1]
+	first.save("note", "own")
+	first.mustHandOver(second)
+	if second.handOver(time.Minute, first) || second.Holdup().Leaving != 1 {
+		t.Errorf("each is safe because of the other: %+v", second.Holdup())
+	}
+}
+
+func TestAHandoverCoversCopies(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	owner, leaves, stays := c.devices[0], c.devices[2], c.devices[3]
+	leaves.island, stays.island = 1, 1
+	owner.save("map", "the only one")
+	leaves.takeCopy(owner, "map")
+	leaves.mustHandOver(stays)
+	if !slices.Contains(c.holders(store.Pinned, "the only one"), 3) {
+		t.Error("safe, though the device that stays lacks the map")
+	}
+}
+
+func TestHandedCopiesLeaveRoomForNewWrites(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	owner, leaves, stays := c.devices[0], c.devices[2], c.devices[3]
+	leaves.island, stays.island, stays.limit = 1, 1, 250_000
+	stays.restart()
+	for _, name := range []string{"a", "b", "c", "d"} {
+		owner.save(name, name+string(make([]byte, 50_000)))
+		leaves.takeCopy(owner, name)
+	}
+	if leaves.handOver(time.Minute, stays) || leaves.Holdup().Full != 1 || len(leaves.Holdup().Missing) == 0 {
+		t.Fatalf("with too little room the holdup is %+v", leaves.Holdup())
+	}
+	leaves.save("note", string(make([]byte, 50_000)))
+}
+
+func TestAHandoverTakesNobodysHoldingsOnTrust(t *testing.T) {
+	for name, harm := range map[string]func(*member){
+		"wiped": (*member).wipe,
+		"damaged": func(d *member) {
+			for b := range d.store.Bodies() {
+				d.crew.must(d.store.Remove(b.Index, b.Version))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, stays := c.devices[0], c.devices[1]
+			owner.save("note", "own")
+			harm(stays)
+			owner.mustHandOver(stays)
+			c.expectHolders(store.Pinned, "own", 0, 1)
+		})
+	}
+}
+
+func TestWhatWasHandedOverDoesNotMoveBack(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		c := newCrew(t, 1, 3)
+		owner, base, backup := c.devices[0], c.devices[1], c.devices[2]
+		base.island, backup.group = 1, 1
+		owner.save("note", "own")
+		base.island = 0
+		backup.mustHandOver(base)
+		owner.mustHandOver(base)
+		if c.run(time.Second); restart {
+			owner.restart()
+		}
+		for range 240 {
+			if c.run(5 * time.Second); !slices.Contains(c.holders(store.Pinned, "own"), 1) {
+				t.Fatalf("at %v base has been released of the note", c.now)
+			}
+		}
+	}
+}
+
+func TestAHandoverEndsOnACardThatTakesNothing(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, stays := c.devices[0], c.devices[2]
+	owner.save("note", "own")
+	c.expectHolders(store.Pinned, "own", 0, 1)
+	owner.disk.FailSyncs(true)
+	owner.mustHandOver(stays)
+	if !slices.Contains(c.holders(store.Pinned, "own"), 2) {
+		t.Error("the device that stays lacks the note")
+	}
+}

@@ -1,0 +1,166 @@
+package custody
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const (
+	// A handover is safe for checkedFor after one stocktake has been shown every body. The next begins well before then.
+	checkedFor, recheckAfter = 5 * time.Second, 2 * time.Second
+	// After a stocktake that found bodies lacking, the air is left to them for this many times as long as it took.
+	stocktakeRest    = 3
+	stocktakeRetries = 4
+	// copyShare of the budget is as far as handed-over copies may fill the backups' room, so that the crew that stays can still save.
+	copyShare = 0.5
+)
+
+// answerer is what a device has last said of itself.
+type answerer struct {
+	stays         bool
+	roomForCopies int
+}
+
+// stocktake asks the devices that may stay which bodies they have pinned: a batch at a time, and one device after another.
+type stocktake struct {
+	left, batch []store.Body // the batch loses each body that is shown
+	copyOn      map[versionID]item.DeviceID
+	toAsk       []item.DeviceID // of the batch; the first is being asked
+	useless     []item.DeviceID // silent, or leaving
+	began       time.Duration
+	whole       bool // it covers all, and has found nothing lacking so far
+
+	token   uint64
+	retries int
+	sendAt  time.Duration
+}
+
+func (h *handover) step() {
+	if !h.running() {
+		return
+	}
+	if h.stocktake == nil && h.now >= h.stocktakeAt {
+		h.beginStocktake()
+	}
+	for h.stocktake != nil && h.now >= h.stocktake.sendAt {
+		h.ask(h.stocktake)
+	}
+	if h.stocktake != nil {
+		h.wakeBy(h.stocktake.sendAt)
+	} else {
+		h.wakeBy(h.stocktakeAt)
+	}
+}
+
+// beginStocktake asks about the bodies that have not been shown. Once there are none, it asks about all again.
+func (h *handover) beginStocktake() {
+	cargo := h.cargo()
+	left := h.unshown(cargo)
+	if len(left) == 0 {
+		left = cargo
+	}
+	h.stocktake = &stocktake{left: left, whole: len(left) == len(cargo), began: h.now, sendAt: h.now}
+}
+
+// ask sends the question that is due, or moves on.
+func (h *handover) ask(s *stocktake) {
+	switch {
+	case len(s.batch) == 0 || len(s.toAsk) == 0:
+		h.nextBatch(s)
+	case s.retries == 0:
+		s.useless = append(s.useless, s.toAsk[0])
+		h.askNext(s, s.toAsk[1:])
+	default:
+		h.noteTaker(s.toAsk[0]) // first, so that no release crosses its answer
+		w := message(opStock, s.toAsk[0], s.token)
+		for _, b := range s.batch {
+			h.idOf(b).write(&w)
+		}
+		h.host.Send(w)
+		s.retries, s.sendAt = s.retries-1, h.after(max(calmRetry/2, h.host.Patience()))
+	}
+}
+
+func (h *handover) askNext(s *stocktake, toAsk []item.DeviceID) {
+	s.toAsk, s.token, s.retries, s.sendAt = toAsk, h.newToken(), stocktakeRetries, h.now
+}
+
+// nextBatch takes what nobody has shown of the last for lacking.
+func (h *handover) nextBatch(s *stocktake) {
+	for _, b := range s.batch {
+		delete(h.shown, h.idOf(b))
+		h.lacking[h.idOf(b)], h.checkedUntil, s.whole = s.copyOn[h.idOf(b)], h.now, false
+	}
+	if len(s.left) == 0 {
+		h.endStocktake(s)
+		return
+	}
+	size := min(len(s.left), claimsPerMessage)
+	s.batch, s.left, s.copyOn = slices.Clone(s.left[:size]), s.left[size:], map[versionID]item.DeviceID{}
+	var toAsk []item.DeviceID
+	for _, peer := range h.host.Peers() {
+		if h.mayStay(peer) && !slices.Contains(s.useless, peer.ID) && (len(toAsk) < volunteers || h.answers[peer.ID].stays) {
+			toAsk = append(toAsk, peer.ID)
+		}
+	}
+	h.askNext(s, toAsk)
+}
+
+func (h *handover) endStocktake(s *stocktake) {
+	switch h.stocktake = nil; {
+	case s.whole:
+		h.checkedUntil, h.stocktakeAt = h.now+checkedFor, h.now+recheckAfter
+	case len(h.unshown(h.cargo())) == 0:
+		h.stocktakeAt = h.now
+	default:
+		h.stocktakeAt = h.now + max(reviewEvery, stocktakeRest*(h.now-s.began))
+		h.reviewBy(h.now)
+	}
+}
+
+// hearStock shows only a body that is durably pinned, and that it has just read.
+func (h *handover) hearStock(m *heard) {
+	var pinned, copies uint64
+	stays := !h.leaving() && !h.host.Twin()
+	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
+		b := h.shelf.find(readVersionID(&m.Reader))
+		if onDisk, _ := h.store.OnDisk(b.Index, b.Version); h.shelf.bound(b) && h.shelf.bound(onDisk) && h.shelf.read(b) != nil {
+			pinned |= 1 << n
+		} else if b.Version != 0 {
+			copies |= 1 << n
+		}
+	}
+	if w := message(opInStock, m.from, m.token); m.OK() {
+		writeFlag(&w, stays)
+		w.Uint(uint64(min(max(int64(copyShare*float64(h.budget))-h.shelf.backupBytes(), 0), math.MaxInt32)))
+		w.Fixed(pinned, 4)
+		w.Fixed(copies, 4)
+		m.reply(w)
+	}
+}
+
+func (h *handover) hearInStock(m *heard) {
+	a := answerer{stays: readFlag(&m.Reader), roomForCopies: int(m.Uint(math.MaxInt32))}
+	pinned, copies, s := m.Fixed(4), m.Fixed(4), h.stocktake
+	if !m.OK() || !h.running() || s == nil || s.token != m.token || len(s.toAsk) == 0 || s.toAsk[0] != m.from {
+		return
+	}
+	if h.answers[m.from] = a; !a.stays {
+		s.useless = append(s.useless, m.from)
+	}
+	var unshown []store.Body
+	for n, b := range s.batch {
+		if id := h.idOf(b); pinned>>n&1 != 0 {
+			h.shown[id] = true
+			delete(h.lacking, id)
+		} else if unshown = append(unshown, b); copies>>n&1 != 0 {
+			s.copyOn[id] = m.from
+		}
+	}
+	s.batch = unshown
+	h.askNext(s, s.toAsk[1:])
+}
