@@ -108,9 +108,14 @@ func (h *handover) mayStay(peer Peer) bool {
 	return peer.Quality >= usableLink && h.now >= h.startedAt+groupsFormIn && !peer.Member && (!wasMate || h.now > last+matesFor)
 }
 
-// takes reports whether a peer has said that it stays, and may be given a body.
-func (h *handover) takes(peer Peer, b store.Body) bool {
+// takes reports whether a peer has said that it stays, and may be given a body beside the copies that are on their way.
+func (h *handover) takes(peer Peer, b store.Body, underWay []*placement) bool {
 	a := h.answers[peer.ID]
+	for _, p := range underWay {
+		if p.body.Role == store.Copy && p.body.Index != b.Index && (!p.engaged || p.peer == peer.ID) {
+			a.roomForCopies -= p.size
+		}
+	}
 	return h.mayStay(peer) && a.stays && (b.Role != store.Copy || b.Bytes <= a.roomForCopies || peer.ID == h.store.Entry(b.Index).OwnerID)
 }
 
