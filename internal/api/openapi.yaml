@@ -362,7 +362,7 @@ paths:
         4XX: *refused
   /v1/handover:
     post:
-      summary: Copy what only this group holds to other groups; repeat every second until safe
+      summary: Have devices of other groups keep all that is on this one; repeat every second until safe
       parameters:
         - name: to
           in: query
@@ -599,8 +599,18 @@ components:
         without_backup: {type: integer, description: This device's own current versions that no second device holds yet. Send an export without versions to ask again.}
     Handover:
       type: object
-      required: [safe, items, left, bytes_left, outsiders]
-      properties: {safe: *flag, items: *count, left: *count, bytes_left: *count, outsiders: *count}
+      required: [safe, items, left, bytes_left, outsiders, missing, queued, refused, leaving, full]
+      properties:
+        safe: {type: boolean, description: "Devices that stay have just shown that they keep all that is here, and the outbox is empty."}
+        items: *count
+        left: *count
+        bytes_left: *count
+        outsiders: *count
+        missing: {type: array, items: *text, description: OWNER/NAME of the first few that are left.}
+        queued: {type: integer, description: "Of those left, the writes that wait in the outbox."}
+        refused: {type: integer, description: "Of those left, the refused writes that the outbox keeps."}
+        leaving: {type: integer, description: "Devices in reach that do not count, since they hand over too."}
+        full: {type: integer, description: Devices in reach that have no room for the copies.}
     Neighbour:
       type: object
       required: [name, member, age_ms, quality, one_way, up_share, lasts, place, movement]
