@@ -74,14 +74,21 @@ func (au *auditor) review() {
 		if relayed && (au.now-last > nearlyInReach || au.now < p.auditAt+(au.now-last)/4 || !au.inDoubt(p)) {
 			continue
 		}
-		p.audit, p.auditAt = &audit{began: au.now, relayed: relayed}, au.after(auditEvery)
-		for _, b := range au.shelf.bodies() {
-			if au.shelf.bound(b) && (b.Partner == p.id || au.store.Entry(b.Index).OwnerID == p.id) {
-				p.audit.left = append(p.audit.left, b)
-			}
-		}
+		// It begins where the last broke off, so that even audits which never end come to every body.
+		shared := au.sharedWith(p)
+		from := p.answered % max(len(shared), 1)
+		p.audit, p.auditAt = &audit{left: slices.Concat(shared[from:], shared[:from]), began: au.now, relayed: relayed}, au.after(auditEvery)
 		au.next(p)
 	}
+}
+
+func (au *auditor) sharedWith(p *partner) (shared []store.Body) {
+	for _, b := range au.shelf.bodies() {
+		if au.shelf.bound(b) && (b.Partner == p.id || au.store.Entry(b.Index).OwnerID == p.id) {
+			shared = append(shared, b)
+		}
+	}
+	return shared
 }
 
 func (au *auditor) inDoubt(p *partner) bool {
@@ -161,7 +168,6 @@ func (au *auditor) hearVerdict(m *heard) {
 	if !m.OK() {
 		return
 	}
-	recorded := true
 	for n, b := range a.sent {
 		v := verdict(verdicts[n])
 		if b.Version == 0 {
@@ -170,17 +176,20 @@ func (au *auditor) hearVerdict(m *heard) {
 		if v&show != 0 && m.from == au.store.Entry(b.Index).OwnerID && a.showing == nil {
 			a.toShow = append(a.toShow, b)
 		}
-		recorded = au.obey(p, b, v) == nil && recorded
+		if p.answered++; au.obey(p, b, v) != nil {
+			p.doubt(au.now)
+		}
 	}
-	// What was placed since the audit began is not in it, and may have gone with the partner's last run.
-	restarted := a.answerer != incarnation{} && a.answerer != answerer || answerer != p.known && slices.ContainsFunc(au.shelf.bodies(), func(b store.Body) bool {
-		return b.Partner == m.from && b.Since > a.began
-	})
+	p.restart.answeredAt = au.now
+	isFirst := a.answerer == incarnation{}
+	if isFirst && answerer != p.known {
+		// What was placed since the audit began may have gone with the partner's last run. What is placed from now on is with this one.
+		a.left = append(a.left, slices.DeleteFunc(au.sharedWith(p), func(b store.Body) bool { return b.Partner != p.id || b.Since <= a.began })...)
+	}
+	restarted := !isFirst && a.answerer != answerer
 	switch a.answerer = answerer; {
 	case restarted:
 		p.audit, p.audited, p.auditAt = nil, false, au.now
-	case !recorded:
-		p.audit, p.audited, p.restUntil = nil, false, au.now+auditGap
 	case len(a.left)+len(a.toShow) > 0 || a.named < len(p.toName):
 		au.next(p)
 	default:
@@ -188,7 +197,7 @@ func (au *auditor) hearVerdict(m *heard) {
 			p.askedAt = wire.LongAgo
 		}
 		p.audit, p.audited, p.known, p.heard = nil, p.calledAt <= a.began, answerer, au.now
-		p.restUntil, p.noteIsOld, p.toName = au.now+auditGap, false, nil
+		p.restUntil, p.noteIsOld, p.toName, p.answered = au.now+auditGap, false, nil, 0
 		au.partners.note(p)
 		au.counters["audits"]++
 	}
@@ -202,9 +211,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
 	}
 	unmoved := b.Partner == claimed.Partner && b.Since == claimed.Since
 	if v&lacking != 0 && unmoved && b.Partner == p.id {
-		if err := au.partners.orphan(b); err != nil {
-			return err
-		}
+		au.partners.orphan(b)
 	}
 	switch e := au.store.Entry(b.Index); {
 	case p.id != e.OwnerID:

@@ -62,10 +62,19 @@ func (s *shelf) move(b store.Body, e life.Event, sealed *item.Sealed) error {
 // drop is move for an event that leaves nothing.
 func (s *shelf) drop(b store.Body, e life.Event) { _ = s.move(b, e, nil) }
 
-// update records another partner for a body.
+// update records another role or partner for a body. Only another role can fail.
 func (s *shelf) update(b store.Body) error {
+	if old, here := s.store.Body(b.Index, b.Version); here && old.Role == b.Role {
+		s.setPartner(b)
+		return nil
+	}
 	s.changed()
 	return s.counted(s.store.Update(b))
+}
+
+func (s *shelf) setPartner(b store.Body) {
+	s.changed()
+	s.store.SetPartner(b.Index, b.Version, b.Partner, b.PartnerDisk, b.Since)
 }
 
 func (s *shelf) remove(b store.Body) error {

@@ -50,9 +50,7 @@ func (ps *partners) watchForRollback(p *partner) {
 	}
 	if forgotten >= 0 {
 		since := p.runs[forgotten].since - runSlop
-		if !ps.giveUp(p, func(b store.Body) bool { return b.Since >= since }) {
-			return
-		}
+		ps.giveUp(p, func(b store.Body) bool { return b.Since >= since })
 		p.runs = p.runs[:forgotten]
 	}
 	if len(p.runs) == maxRuns {

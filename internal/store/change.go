@@ -17,6 +17,8 @@ type change struct {
 	aside bool   // the removed file is damaged, and is kept
 	after Ticket // the last that was issued before it
 
+	partnered []Body // those of was whose partners have been set since, which an undo must not take back
+
 	// A batch owns these from Work until Finish.
 	started bool
 	touched bool // is.file may exist
@@ -151,6 +153,9 @@ func (s *Store) restore(c, removal *change) {
 	for _, old := range c.was {
 		if old.Role != Copy {
 			s.markBodyUnlogged(old.id())
+		}
+		if at := slices.IndexFunc(c.partnered, func(b Body) bool { return b.id() == old.id() }); at >= 0 {
+			old.takePartner(&c.partnered[at])
 		}
 		if old.Version == c.is.Version && c.data != nil {
 			old.verified = false // its file may have been written over

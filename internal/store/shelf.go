@@ -84,6 +84,7 @@ type shelf struct {
 	lost    []Body // those of them that Lost has yet to return
 
 	unloggedBodies []bodyID
+	isUnlogged     map[bodyID]bool // has the same
 	scrubbed       int
 }
 
@@ -165,8 +166,11 @@ func (s *Store) charge(b *Body) int64 {
 }
 
 func (s *shelf) markBodyUnlogged(id bodyID) {
-	if !slices.Contains(s.unloggedBodies, id) {
-		s.unloggedBodies = append(s.unloggedBodies, id)
+	if s.unloggedBodies == nil {
+		s.isUnlogged = map[bodyID]bool{}
+	}
+	if !s.isUnlogged[id] {
+		s.unloggedBodies, s.isUnlogged[id] = append(s.unloggedBodies, id), true
 	}
 }
 
