@@ -103,7 +103,7 @@ func (k *Keeper) regain(i store.Index) {
 	}
 }
 
-// noticeDamage has the pinned bodies brought again that the store has found missing or damaged.
+// noticeDamage has the pinned bodies brought again that the store has found missing or damaged, and takes up those that it has regained.
 func (k *Keeper) noticeDamage() {
 	for _, b := range k.store.Lost() {
 		k.shelf.changed()
@@ -114,9 +114,17 @@ func (k *Keeper) noticeDamage() {
 		if _, back := k.store.Body(b.Index, b.Version); k.owns(b.Index) {
 			k.Learned(k.now, b.Index)
 		} else if !back {
-			_ = k.shelf.remove(b) // or every start would find it lost again
+			k.store.Dismiss(b.Index, b.Version) // or every start would find it lost again
 		}
 		k.mending.seek(b)
+	}
+	for _, was := range k.store.Regained() {
+		k.shelf.changed()
+		k.shelf.record(was)
+		if b, _ := k.store.Body(was.Index, was.Version); k.shelf.bound(b) {
+			k.partners.orphan(b) // nobody has watched its partner meanwhile; a survey finds it again
+		}
+		k.Learned(k.now, was.Index)
 	}
 }
 

@@ -22,6 +22,7 @@ type Batch struct {
 	barrier  bool     // earlier removals must be durable before any file changes its role
 	probe    bool     // find out whether a disk that has failed takes writes again
 	scrub    slot     // a body to read back
+	rereads  []reread
 
 	// Run brings these up to date.
 	unsynced   *disk.Names
@@ -61,6 +62,7 @@ func (b *Batch) run(folder disk.FS) {
 	if b.scrub.file != "" {
 		b.scrubbed, b.scrubErr = folder.Reread(b.scrub.file)
 	}
+	b.runRereads(folder)
 	b.space = folder.Space()
 }
 

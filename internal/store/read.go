@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
@@ -17,7 +18,7 @@ var (
 )
 
 // Get reads a body. It checks the signature and digest at the first use after
-// Open, and a checksum from then on. A bad body is no longer held.
+// Open, and a checksum from then on. A bad body is no longer held, nor is one that cannot be read, until it can.
 func (s *Store) Get(i Index, version item.Version) (*item.Sealed, error) {
 	n := s.slotOf[bodyID{i, version}]
 	if n == 0 {
@@ -54,12 +55,19 @@ func (s *Store) load(body *slot) (data []byte, err error) {
 func (s *Store) examine(n slotNumber, data []byte, readErr error) (*item.Sealed, error) {
 	body := s.slot(n)
 	sealed, err := s.check(body, s.Entry(body.Index).Key, data, readErr)
-	if errors.Is(err, ErrDamaged) {
-		s.damaged++
-		s.lose(body.Body)
+	if !errors.Is(err, ErrDamaged) {
+		return sealed, err
+	}
+	if readErr != nil && (s.Writing(body.Index) || slices.ContainsFunc(s.misnamed, func(r renaming) bool { return r.body == body.id() })) {
+		return nil, readErr // its file's name is not settled, so a later read must tell
+	}
+	s.damaged++
+	if s.lose(body.Body); readErr != nil {
+		s.markUnread(n)
+	} else {
 		s.takeOff(n, body.Role != Copy)
 	}
-	return sealed, err
+	return nil, err
 }
 
 func (s *Store) read(body *slot, key item.Key) (*item.Sealed, error) {
@@ -95,11 +103,15 @@ func (s *Store) lose(b Body) {
 	if b.Role == Copy {
 		return
 	}
-	s.report("the %s body of %q, version %d, is lost", b.Role, s.describe(b.Index), b.Version)
+	s.report("%s", s.describeLoss(b))
 	if b.Role == Pinned {
 		s.missing, s.lost = append(s.missing, b), append(s.lost, b)
 	}
 	s.markBodyUnlogged(b.id())
+}
+
+func (s *Store) describeLoss(b Body) string {
+	return fmt.Sprintf("the %s body of %q, version %d, is lost", b.Role, s.describe(b.Index), b.Version)
 }
 
 // nextToScrub returns in turn the bodies that are more than copies, since nobody may read them for hours.

@@ -3,8 +3,10 @@ package store
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -14,10 +16,12 @@ import (
 // recoverBodies shelves the bodies in the folder. Their names decide their
 // roles; the log adds their partners, and tells which are missing.
 func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) error {
-	var bodies []BodyFile
+	var bodies, unreadable []BodyFile
 	for _, file := range files {
 		if body, ok := parseBodyName(file.Name); ok && body.Bytes == file.Size {
 			bodies = append(bodies, body)
+		} else if ok && file.Size == disk.Unreadable {
+			bodies, unreadable = append(bodies, body), append(unreadable, body)
 		} else if ok && file.Size == 0 {
 			_ = s.fs.Remove(file.Name) // it has nothing to keep
 		} else if ok {
@@ -39,12 +43,40 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 			return err
 		}
 	}
+	for _, file := range files {
+		if body, ok := s.takeBack(file); ok {
+			if err := s.recoverBody(body, logged); err != nil {
+				return err
+			}
+		}
+	}
+	for _, body := range unreadable {
+		if i, known := s.Find(body.Key); known && s.slotOf[bodyID{i, body.Version}] != 0 {
+			_, _ = s.examine(s.slotOf[bodyID{i, body.Version}], nil, fs.ErrNotExist)
+		}
+	}
 	for _, id := range slices.SortedFunc(maps.Keys(logged), func(a, b versionID) int {
 		return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.version, b.version))
 	}) {
 		s.accountFor(id.key, logged[id])
 	}
 	return nil
+}
+
+// takeBack gives a file that was set aside its name again, if it is sound after all, and a pinned body that is still lacking.
+func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
+	name, isAside := strings.CutSuffix(file.Name, damagedSuffix)
+	body, ok := parseBodyName(name)
+	if !isAside || !ok || body.Role != Pinned || body.Bytes != file.Size {
+		return body, false
+	}
+	if i, known := s.Find(body.Key); known {
+		if e := s.Entry(i); e.Version > body.Version || e.held != 0 || s.slotOf[bodyID{i, body.Version}] != 0 {
+			return body, false
+		}
+	}
+	_, err := s.read(&slot{Body: Body{Version: body.Version}, file: file.Name}, body.Key)
+	return body, err == nil && s.fs.Rename(file.Name, name) == nil
 }
 
 func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {

@@ -34,6 +34,7 @@ type Store struct {
 
 	catalog
 	shelf
+	unread
 	notebook
 	backlog
 	health

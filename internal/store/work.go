@@ -53,7 +53,7 @@ func (s *Store) Work() *Batch {
 		b.logWork = s.takeLogWork(s.log.mustRewrite)
 	}
 	if s.inspectDue {
-		s.inspectDue, b.probe, b.scrub = false, s.refusing, s.nextToScrub()
+		s.inspectDue, b.probe, b.scrub, b.rereads = false, s.refusing, s.nextToScrub(), s.takeRereads()
 	}
 	return b
 }
@@ -88,9 +88,9 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 
 // Finish takes in how a batch went, and reports whether that may matter to the store's users.
 func (s *Store) Finish(b *Batch) (matters bool) {
-	ended, undone, damaged := s.flushes.ended, s.undone, s.damaged
+	ended, undone, damaged, unread := s.flushes.ended, s.undone, s.damaged, len(s.unreadBodies)
 	_ = s.finish(b) // tickets and Problems tell of it
-	return s.flushes.ended != ended || s.undone != undone || s.damaged != damaged
+	return s.flushes.ended != ended || s.undone != undone || s.damaged != damaged || len(s.unreadBodies) != unread
 }
 
 func (s *Store) finish(b *Batch) error {
@@ -113,6 +113,7 @@ func (s *Store) finish(b *Batch) error {
 	}
 	s.noteHealth(b, err)
 	s.finishScrub(b)
+	s.finishRereads(b)
 	return err
 }
 

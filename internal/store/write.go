@@ -93,6 +93,7 @@ func (s *Store) savedAt(b *Body) time.Duration {
 func (s *Store) install(next slot, data []byte) error {
 	i, e := next.Index, s.Entry(next.Index)
 	held, _ := s.Held(i)
+	s.giveUpUnread(i, func(old Body) bool { return old.Version == next.Version || old.Role.servable() && next.Role.servable() })
 	next.SavedAt = s.savedAt(&next.Body)
 	next.file, next.listed = s.bodyName(e.Key, &next.Body), e.logged() && e.Version >= next.Version
 	c := &change{index: i, data: data}
@@ -132,12 +133,16 @@ func (s *Store) retime(body *slot, savedAt time.Duration) {
 // Remove drops a body if it is held, or gives up a lost one. The body is gone
 // even if the disk fails, but until the next Flush a crash could bring it back.
 func (s *Store) Remove(i Index, version item.Version) error {
-	s.forgetMissing(i, version, version)
+	s.Dismiss(i, version)
+	s.giveUpUnread(i, func(old Body) bool { return old.Version == version })
 	if n := s.slotOf[bodyID{i, version}]; n != 0 {
 		s.takeOff(n, false)
 	}
 	return s.catchUp()
 }
+
+// Dismiss keeps a lost body from being reported at every Open. It may still be regained.
+func (s *Store) Dismiss(i Index, version item.Version) { s.forgetMissing(i, version, version) }
 
 func (s *Store) takeOff(n slotNumber, aside bool) {
 	i := s.slot(n).Index

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/disk"
+)
+
+// slowestReread bounds the pause between two tries, which grows since a bad sector can hold up the writes for seconds.
+const slowestReread = time.Minute
+
+// unread is the bodies that the disk has failed to read. They count as lost, so that other devices make up for them.
+// But a loose contact looks like a bad sector, so their files stay, and are tried again until something takes their place.
+type unread struct {
+	unreadBodies []slot // the next to be tried first
+	regained     []Body // those that Regained has yet to return
+	hopeSince    time.Duration
+	rereadAt     time.Duration
+}
+
+// reread is a batch's try at one of them.
+type reread struct {
+	slot
+	tried bool
+	data  []byte
+	err   error
+}
+
+// Regained returns the bodies other than copies that were lost and have turned out to be sound since it was last called.
+// They are held as before, and their partners may be out of date.
+func (s *Store) Regained() []Body {
+	regained := s.regained
+	s.regained = nil
+	return regained
+}
+
+func (s *Store) markUnread(n slotNumber) {
+	i := s.slot(n).Index
+	held, _ := s.Held(i)
+	s.unreadBodies, s.hopeSince, s.rereadAt = append(s.unreadBodies, s.unshelve(n)), s.clock.now, s.clock.now
+	s.announceChange(i, held)
+}
+
+// giveUpUnread takes the files of some of an item's unread bodies out of use for good.
+func (s *Store) giveUpUnread(i Index, chosen func(Body) bool) {
+	s.unreadBodies = slices.DeleteFunc(s.unreadBodies, func(old slot) bool {
+		if old.Index != i || !chosen(old.Body) {
+			return false
+		}
+		s.enqueue(&change{index: i, was: []slot{old}, aside: old.Role != Copy})
+		return true
+	})
+}
+
+func (s *Store) takeRereads() (rereads []reread) {
+	bytes := 0
+	for _, body := range s.unreadBodies {
+		if s.clock.now < s.rereadAt || len(rereads) == maxBatchChanges || bytes >= maxBatchWriteBytes {
+			break
+		}
+		rereads, bytes = append(rereads, reread{slot: body}), bytes+body.Bytes
+	}
+	return rereads
+}
+
+// runRereads stops at the first error of the medium.
+func (b *Batch) runRereads(folder disk.FS) {
+	for n := range b.rereads {
+		r := &b.rereads[n]
+		r.data, r.err = folder.Reread(r.file)
+		if r.tried = true; r.err != nil && !errors.Is(r.err, fs.ErrNotExist) {
+			return
+		}
+	}
+}
+
+func (s *Store) finishRereads(b *Batch) {
+	for _, r := range b.rereads {
+		at := slices.IndexFunc(s.unreadBodies, func(body slot) bool { return body.file == r.file })
+		if !r.tried || at < 0 {
+			continue
+		}
+		if _, err := s.check(&r.slot, s.Entry(r.Index).Key, r.data, r.err); err == nil {
+			s.unreadBodies = slices.Delete(s.unreadBodies, at, at+1)
+			s.regain(r.slot)
+		} else if r.err == nil {
+			s.giveUpUnread(r.Index, func(body Body) bool { return body.Version == r.Version })
+		} else {
+			s.unreadBodies = append(slices.Delete(s.unreadBodies, at, at+1), r.slot)
+		}
+		s.rereadAt = s.clock.now + min((s.clock.now-s.hopeSince)/4, slowestReread)
+	}
+}
+
+func (s *Store) regain(body slot) {
+	held, _ := s.Held(body.Index)
+	s.shelve(body)
+	s.hopeSince, s.inspectDue = s.clock.now, len(s.unreadBodies) > 0
+	if body.Role != Copy {
+		s.forgetMissing(body.Index, body.Version, body.Version)
+		s.markBodyUnlogged(body.id())
+		s.regained = append(s.regained, body.Body)
+		s.problems = slices.DeleteFunc(s.problems, func(problem string) bool { return problem == s.describeLoss(body.Body) })
+	}
+	s.announceChange(body.Index, held)
+}

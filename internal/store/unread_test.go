@@ -1,0 +1,97 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/disk"
+)
+
+// looseCard fails to read bodies while it has an error.
+type looseCard struct {
+	disk.FS
+	err error
+}
+
+func (c *looseCard) ReadFile(name string) ([]byte, error) {
+	if c.err != nil && strings.Contains(name, "_") {
+		return nil, c.err
+	}
+	return c.FS.ReadFile(name)
+}
+
+func (c *looseCard) Reread(name string) ([]byte, error) { return c.ReadFile(name) }
+
+func tickFor(s *Store, d time.Duration) {
+	for end := s.clock.now + d; s.clock.now < end; {
+		s.Tick(s.clock.now+time.Second, s.clock.wall.Add(time.Second))
+	}
+}
+
+func TestBodiesThatFailedToReadAreHeldAgainOnceTheCardWorks(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, fs.ErrNotExist} {
+		card := &looseCard{FS: newDisk(1)}
+		s, roles := open(t, card), []Role{Copy, Pinned, Pending, Displaced, Replaced}
+		var bodies []Body
+		for n, role := range roles {
+			bodies = append(bodies, put(t, s, version(n, 1), role))
+		}
+		card.err = failure
+		for _, b := range bodies {
+			_, err := s.Get(b.Index, 1)
+			if _, held := s.Body(b.Index, 1); !errors.Is(err, ErrDamaged) || held {
+				t.Fatalf("%v: an unreadable %s body gave %v, and is held: %v", failure, b.Role, err, held)
+			}
+		}
+		tickFor(s, 10*time.Minute)
+		card.err = nil
+		tickFor(s, 70*time.Second)
+		for _, s := range []*Store{s, open(t, card)} {
+			for n, role := range roles {
+				wantRole(t, s, version(n, 1), role)
+			}
+			if problems := s.Problems(); len(problems) > 0 {
+				t.Errorf("%v: problems are left: %q", failure, problems)
+			}
+		}
+	}
+}
+
+func TestAnUnreadBodyNeverComesBackBelowAVersionThatWasServed(t *testing.T) {
+	for name, serve := range map[string]func(*Store) Index{
+		"in passing": func(s *Store) Index { return learnFor(s, version(0, 2), Copy) },
+		"held":       func(s *Store) Index { return put(t, s, version(0, 2), Copy).Index },
+	} {
+		d := newDisk(1)
+		card := &looseCard{FS: d}
+		s := open(t, card)
+		b := put(t, s, version(0, 1), Pinned)
+		card.err = syscall.EIO
+		_, _ = s.Get(b.Index, 1)
+		ok(t, errors.Join(beforeServing(s, serve(s)), s.Remove(b.Index, 2)))
+		card.err = nil
+		tickFor(s, time.Minute)
+		d.Crash()
+		for _, s := range []*Store{s, open(t, card)} {
+			if held, _ := s.Held(b.Index); held.Version == 1 {
+				t.Errorf("%s: version 1 is back", name)
+			}
+		}
+	}
+}
+
+func TestAStartTakesBackASoundBodyThatWasSetAside(t *testing.T) {
+	d := newDisk(1)
+	put(t, open(t, d), version(0, 1), Pinned)
+	name := fileOf(t, d, version(0, 1))
+	ok(t, d.Rename(name, name+damagedSuffix))
+	s := open(t, d)
+	if b := wantRole(t, s, version(0, 1), Pinned); b.Partner == 0 || slices.Contains(s.Lost(), b) {
+		t.Errorf("it is back as %+v, or still counts as lost", b)
+	}
+}
