@@ -24,10 +24,11 @@ const (
 // evidence is what a gap says about the convergence promise. Its clock runs from the first sign of the gap, or earlier
 // if the neighbour says so. Only that neighbour's word can set it back, and only unanswered calls can end it unheard.
 type evidence struct {
-	from     time.Duration
-	wellFrom time.Duration // the same as far as this device hears: what it tells that neighbour
-	credible bool          // the link has been sound since then
-	soundAt  time.Duration // when it last was
+	from      time.Duration
+	excusedAt time.Duration // nothing sets it back further
+	wellFrom  time.Duration // the same as far as this device hears: what it tells that neighbour
+	credible  bool          // the link has been sound since then
+	soundAt   time.Duration // when it last was
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
 	counts   bool
 	attended bool // others have been seen to do so since its last state
@@ -37,7 +38,7 @@ type evidence struct {
 
 // excuse notes a moment at which the link was too poor to join an island.
 func (e *evidence) excuse(at time.Duration) {
-	e.from, e.wellFrom = max(e.from, at), max(e.wellFrom, at)
+	e.from, e.wellFrom, e.excusedAt = max(e.from, at), max(e.wellFrom, at), max(e.excusedAt, at)
 	e.credible, e.counts, e.drowned = false, false, false
 }
 
@@ -81,7 +82,8 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 		// An alarm stops a whole island and outlasts its cause, so one for a gap that may be empty, or whose neighbour may have left, waits.
 		unanswered := heard && (g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt)
 		if n.start.level && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
-			n.raise(now, alarm{since: g.from, until: now + min(alarmLasts, n.callsLast(now, g))})
+			lasts := min(alarmLasts, n.callsLast(now, g))
+			n.raise(now, renewal{since: g.from, at: now, lasts: max(lasts, alarmStep)}, now+lasts)
 		}
 	}
 	return behindFor

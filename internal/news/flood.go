@@ -128,11 +128,16 @@ type hearing struct {
 	full               bool
 }
 
-// HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
-func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
+func (n *News) hearingOf(now time.Duration, from item.DeviceID, r *wire.Reader) hearing {
 	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len())}
 	h.uncovered = n.Links.Good().Without(h.covered)
 	h.lagging, h.due = h.uncovered.Without(n.ahead(now)), now+n.floodDelay(now, h.uncovered)
+	return h
+}
+
+// HearNotices takes a message of notices. Its ages count up to heardAt, when it would have come had it not waited anywhere.
+func (n *News) HearNotices(now, heardAt time.Duration, from item.DeviceID, r *wire.Reader) {
+	h := n.hearingOf(now, from, r)
 	var unnamed []lacked
 	var last notice
 	before := n.count
@@ -188,7 +193,11 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 		audience = h.lagging
 	}
 	worthwhile := !n.negligible(audience, b2i(h.full))
-	if i, ok := n.merge(now, i, v); ok && worthwhile && n.start.level {
+	i, ok := n.merge(now, i, v)
+	if ok {
+		n.noteArrival(now, h.from, i, &v)
+	}
+	if ok && worthwhile && n.start.level {
 		q := n.flood.add(i, h.due, backlog)
 		q.uncovered, q.repeats, q.teller = q.uncovered.With(audience), 0, h.from
 	}

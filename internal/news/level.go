@@ -29,6 +29,7 @@ const (
 const (
 	hasHails = 1 << iota
 	isCatchingUp
+	hasWitness
 	headBits = iota
 )
 
@@ -157,10 +158,13 @@ func (n *News) digestBytes(now time.Duration) int {
 func (n *News) SendLevel(now time.Duration) {
 	w := n.writer()
 	n.order.write(w, n.digestBytes(now))
-	hails := n.dueHails(now)
-	flags := hasHails*b2i(len(hails) > 0) | isCatchingUp*b2i(len(n.start.echoes) > 0 && n.catchingUp(now))
+	hails, late := n.dueHails(now), n.witness(now)
+	flags := hasHails*b2i(len(hails) > 0) | isCatchingUp*b2i(len(n.start.echoes) > 0 && n.catchingUp(now)) | hasWitness*b2i(late.waited > 0)
 	if w.Uint(uint64(n.ages.count<<headBits | flags)); len(hails) > 0 {
 		writeHails(w, hails)
+	}
+	if late.waited > 0 {
+		late.write(w)
 	}
 	n.writeAlarm(now, w)
 	for _, token := range n.start.echoes {
@@ -180,9 +184,13 @@ func (n *News) SendLevel(now time.Duration) {
 
 // HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
 func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	theirs, head, hailed := readState(r), int(r.Uint(store.MaxItems<<headBits|hasHails|isCatchingUp)), hail{}
+	theirs, head, hailed := readState(r), int(r.Uint(store.MaxItems<<headBits|hasHails|isCatchingUp|hasWitness)), hail{}
 	if head&hasHails != 0 {
 		hailed = readHails(r, n.self)
+	}
+	var late witness
+	if head&hasWitness != 0 {
+		late = readWitness(r)
 	}
 	guessed, raised := head>>headBits, readAlarm(now, r)
 	if !r.OK() {
@@ -199,6 +207,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.remind(now, from, &theirs)
 	}
 	n.hearHail(now, from, hailed)
+	n.hearWitness(now, from, late)
 	n.hearAlarm(now, from, raised, &theirs)
 	return includes
 }

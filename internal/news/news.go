@@ -68,6 +68,7 @@ type News struct {
 	bases     map[int]*basis // by their words
 	gaps      gaps
 	alarm     alarm
+	lateness  lateness
 	calls     calls
 	encores   encores
 	ages      ages
@@ -84,7 +85,7 @@ type News struct {
 
 	levelDue  time.Duration // when the state is told ahead of the next beacon
 	mendedAt  time.Duration // when a version last came that was long overdue
-	reciteAt  time.Duration
+	recital   recital
 	behindFor time.Duration // as of the last Tick
 	inDoubt   bool
 	deafAhead []item.DeviceID // neighbours that have more, and have long been unable to hear a question
@@ -97,6 +98,7 @@ func New(c Config, now time.Duration) *News {
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
+	n.lateness = lateness{arrivals: map[store.Index]arrival{}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.noteGuesses()
 	return n
 }
@@ -140,6 +142,7 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with labelHistory) {
 	n.Store.SetGuess(i, guess)
 	n.noteLabels(i, with)
+	delete(n.lateness.arrivals, i)
 	n.ages.note(i, guess != store.Measured)
 	e := n.Store.Entry(i)
 	c := change{now, n.order.version(i), e.Version, i}
@@ -150,7 +153,7 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with la
 	}
 	n.count++
 	if now > e.SavedAt+alarmAfter {
-		n.mendedAt = now
+		n.mendedAt, n.alarm.until = now, min(n.alarm.until, now+alarmLasts)
 	}
 	n.order.raise(i, e)
 	n.insist(now, i)
@@ -246,7 +249,8 @@ func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 // Tick brings the slow measures up to date. It is called about once a second.
 func (n *News) Tick(now time.Duration) {
 	n.reviewGaps(now)
-	n.behindFor = max(n.alarm.age(now), n.start.lateBy(now), n.weighGaps(now))
+	n.lateness.sweep(now)
+	n.behindFor = max(n.alarm.age(now), n.lateness.age(now), n.start.lateBy(now), n.weighGaps(now))
 	// Gaps come and go with their links, so a doubt lasts until none is overdue.
 	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.late()
 	n.planCalls(now)

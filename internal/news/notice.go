@@ -36,6 +36,7 @@ type notice struct {
 	key           item.Key
 	labelCheck    uint16 // of a bare one
 	guess         store.Guess
+	waited        time.Duration // since it entered the island; 0 if that is not told
 }
 
 func (f form) hasName() bool { return f == described || f == signed }
@@ -46,7 +47,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
-		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i))
+		writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), n.lateness.waited(now, i))
 		return
 	}
 	if w.Uint(uint64(e.Size)<<formBits | uint64(f)); f == described {
@@ -63,25 +64,27 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	}
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
-	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i))
+	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), n.lateness.waited(now, i))
 }
 
-// writeAge marks with an odd number an age whose guess is not the last notice's.
-func writeAge(w *wire.Writer, last *notice, age time.Duration, guess store.Guess) {
+// writeAge marks with an odd number an age whose guess or wait is not the last notice's.
+func writeAge(w *wire.Writer, last *notice, age time.Duration, guess store.Guess, waited time.Duration) {
 	if guess.AtLeast() {
 		age -= transit + ageUnit/2 // a lower bound must not grow by rounding, or by a hop that was quicker than usual
 	}
 	units := uint64((min(max(age, 0), maxAge) + ageUnit/2) / ageUnit)
-	if w.Uint(2*units + uint64(b2i(guess != last.guess))); guess != last.guess {
+	differs := guess != last.guess || waited != last.waited
+	if w.Uint(2*units + uint64(b2i(differs))); differs {
 		w.Uint(uint64(min(guess, maxGuess)))
+		w.Uint(uint64(waited / time.Second))
 	}
-	last.guess = guess
+	last.guess, last.waited = guess, waited
 }
 
 func readAge(r *wire.Reader, last *notice) (time.Duration, store.Guess) {
 	number := r.Uint(2*uint64(maxAge/ageUnit) + 1)
 	if number%2 == 1 {
-		last.guess = store.Guess(r.Uint(uint64(maxGuess)))
+		last.guess, last.waited = store.Guess(r.Uint(uint64(maxGuess))), readWaited(r)
 	}
 	return time.Duration(number/2) * ageUnit, last.guess
 }
@@ -110,7 +113,7 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 		v.Version = last.Version
 	}
 	age, guess := readAge(r, last)
-	if v.SavedAt, v.guess = now-transit-age, guess; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
+	if v.SavedAt, v.guess, v.waited = now-transit-age, guess, last.waited; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
 		r.Fail()
 	}
 	return v

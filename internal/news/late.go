@@ -1,0 +1,121 @@
+package news
+
+import (
+	"maps"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// The promised minute runs from when news enters the island, and not anew at each hop. So a notice that is
+// no longer fresh says how long it has been on its way, and a state names one version that came late.
+// The time belongs to the version: on busy air some gap is always open, and the ages of gaps would add up for ever.
+
+// arrival says when a version came here, and since when it had been in the island.
+type arrival struct{ at, since time.Duration }
+
+// lateness is what has lately come, of the news that was no longer fresh.
+type lateness struct {
+	arrivals map[store.Index]arrival
+	sweptAt  time.Duration
+	// The latest of those that have been longest on their way. More may be following it.
+	last  arrival
+	index store.Index
+}
+
+// witness is a late version. Whoever lacks it has been behind for as long as it has been on its way.
+type witness struct {
+	key     item.Key
+	version item.Version
+	waited  time.Duration
+}
+
+// metAt returns the earliest time from which a neighbour can have joined this device to its island.
+func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
+	l := n.Links.Link(peer)
+	if l == nil || l.OneWay() {
+		return now
+	}
+	at := max(now-l.Age, n.start.at)
+	if g := n.gaps.byPeer[peer]; g != nil {
+		at = max(at, g.excusedAt)
+	}
+	return min(at, now-n.alarm.age(now)) // an alarm may have come by another way
+}
+
+// noteArrival follows a version that a neighbour's notice has brought.
+func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index, v *notice) {
+	if !v.old(now) || !n.start.level {
+		return
+	}
+	a, t := arrival{now, now}, &n.lateness
+	if g := n.gaps.byPeer[from]; v.waited > 0 {
+		a.since = max(now-v.waited, n.metAt(now, from))
+	} else if g != nil && g.credible {
+		a.since = g.from
+	}
+	a.since = max(a.since, v.SavedAt)
+	t.arrivals[i] = a
+	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
+		t.last, t.index = a, i
+	}
+}
+
+// waited returns how long an item's version has been in the island, to the nearest second, or 0 if that is not known.
+func (t *lateness) waited(now time.Duration, i store.Index) time.Duration {
+	a, ok := t.arrivals[i]
+	if !ok {
+		return 0
+	}
+	return min(max((now-a.since).Round(time.Second), time.Second), maxClaim)
+}
+
+// age returns how late the news is that is still coming in. A device that keeps up with its
+// neighbour has no lasting gap, though both are far behind the source of a backlog.
+func (t *lateness) age(now time.Duration) time.Duration {
+	if now >= t.last.at+alarmLasts {
+		return 0
+	}
+	return t.last.at - t.last.since
+}
+
+func (t *lateness) sweep(now time.Duration) {
+	if now > t.sweptAt+alarmLasts {
+		t.sweptAt = now
+		maps.DeleteFunc(t.arrivals, func(_ store.Index, a arrival) bool { return now > a.at+maxClaim })
+	}
+}
+
+// witness returns the version to name in a state. Its wait is 0 if there is none.
+func (n *News) witness(now time.Duration) witness {
+	t := &n.lateness
+	if now >= t.last.at+alarmAfter {
+		return witness{}
+	}
+	e := n.Store.Entry(t.index)
+	return witness{e.Key, e.Version, t.waited(now, t.index)}
+}
+
+func (x witness) write(w *wire.Writer) {
+	w.Fixed(uint64(x.key), 8)
+	w.Uint(uint64(x.version))
+	w.Uint(uint64(x.waited / time.Second))
+}
+
+func readWitness(r *wire.Reader) witness {
+	return witness{item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion))), readWaited(r)}
+}
+
+func readWaited(r *wire.Reader) time.Duration {
+	return time.Duration(r.Uint(uint64(maxClaim/time.Second))) * time.Second
+}
+
+// hearWitness follows the state that it came with.
+func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
+	g := n.gaps.byPeer[from]
+	if _, mine := n.find(x.key); g != nil && mine < x.version && n.Proven(from) {
+		g.from = min(g.from, max(now-x.waited, n.metAt(now, from)))
+	}
+}

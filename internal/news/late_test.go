@@ -1,0 +1,73 @@
+package news
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// crawl has a row meet a holder of old news, which reaches each device only after its delay. It fails if
+// a device that lacks the news a minute later is not in doubt, or if the doubt does not end.
+func crawl(t *testing.T, seed uint64, devices int, busy bool, delayTo func(device int) time.Duration) {
+	a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, devices)...)
+	a.loss, a.blocked = 0.05, inChain
+	a.runFor(10 * time.Second)
+	a.blocked = func(from, to int, kind wire.Kind) bool { return inChain(from, to, kind) || from == 0 || to == 0 }
+	edit := listing(3, 600)
+	a.announce(0, edit)
+	a.runFor(30 * time.Second)
+	met := a.now
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || kind == wire.Notices && from < to && a.now < met+delayTo(to)
+	}
+	lacks := func(d *device) bool { return d.order.version(3) < edit.Version }
+	arrived := func() bool {
+		if at := slices.IndexFunc(a.devices, func(d *device) bool { return lacks(d) && !d.InDoubt() }); at >= 0 && a.now >= met+time.Minute {
+			t.Fatalf("seed %d: %v after the meeting, device %d lacks the news and would still serve", seed, a.now-met, at)
+		}
+		return !slices.ContainsFunc(a.devices, lacks)
+	}
+	if busy {
+		a.writeOn(delayTo(devices-1), arrived)
+	}
+	a.within(5*time.Minute, "all have the news", arrived)
+	a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
+}
+
+func TestDoubtCountsFromWhenNewsEnteredTheIsland(t *testing.T) {
+	for name, c := range map[string]struct {
+		devices, slowEvery int
+		delay              time.Duration
+		busy               bool
+	}{
+		"15 s at each hop":                  {8, 1, 15 * time.Second, false},
+		"15 s at each hop, beside a writer": {8, 1, 15 * time.Second, true},
+		"15 s at every third hop":           {16, 3, 15 * time.Second, false},
+		"6 s at each hop":                   {15, 1, 6 * time.Second, false},
+		"90 s at the first of 20 hops":      {21, 20, 90 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(100) {
+				crawl(t, seed, c.devices, c.busy, func(device int) time.Duration { return time.Duration(1+(device-1)/c.slowEvery) * c.delay })
+			}
+		})
+	}
+}
+
+// The others have long had the news, and always have gaps to the laggard, through which a writer's news comes.
+func TestNewsThatComesLateToOnePutsNoOtherInDoubt(t *testing.T) {
+	a := settled(t, 5, catalogOf(500), inChain)
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return inChain(from, to, kind) || from < to && to == 3 && kind == wire.Notices
+	}
+	a.announce(0, listing(3, 600))
+	a.runFor(50 * time.Second)
+	a.blocked = inChain
+	if a.writeOn(2*time.Minute, func() bool { return slices.ContainsFunc(a.devices[:3], (*device).InDoubt) }) {
+		t.Errorf("a device that had the news was in doubt at %v", a.now)
+	}
+}
