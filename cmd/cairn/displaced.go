@@ -107,13 +107,11 @@ func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {
 		if err != nil {
 			return err
 		}
-		fields := map[string]any{"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs}
-		if addBodyJSON(fields, contentType, body); it.Deleted {
-			fields["deleted"] = true
+		fields := map[string]any{
+			"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs, "age_at_least": it.AgeAtLeast,
+			"place": it.Place, "extent": it.Extent, "urgent": it.Urgent, "same_as": it.SameAs, "deleted": it.Deleted, "revoked": it.Revoked,
 		}
-		if it.AgeAtLeast {
-			fields["age_at_least"] = true
-		}
+		addBodyJSON(fields, contentType, body)
 		if err := json.NewEncoder(out).Encode(fields); err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/node"
 )
 
@@ -27,7 +28,8 @@ func init() {
 		Short: "Write the device's signed versions to a file",
 		Long: `Writes the current versions and deletions that the device holds to FILE, which
 must be new, or to standard output. The file is signed but not encrypted.
-It says, and notes in the file, whose items that may lack.
+It says, and notes in the file, whose items that may lack, and exits 1 if it
+could not read one that the device had. It only reads a stopped device's folder.
 "cairn unpack" makes ordinary files of it.`,
 		Example: "  cairn export shift1.cairn\n  cairn export shift1.cairn --identity ada.id --data cairn-data",
 		Args:    cobra.MaximumNArgs(1),
@@ -39,7 +41,7 @@ It says, and notes in the file, whose items that may lack.
 
 func (o *exportOptions) run(s *session, args []string) (err error) {
 	if o.dataDir != "" {
-		if err := o.checkUsed(); err != nil {
+		if err := o.recognize(); err != nil {
 			return badInput(err)
 		}
 	}
@@ -69,8 +71,18 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 	for _, sentence := range sentences {
 		fmt.Fprintln(s.log, sentence)
 	}
-	return s.report(map[string]any{"file": path, "versions": contents.Versions, "may_lack": ownersIn(contents.Gaps)},
-		"Exported %s to %s", formatCount(contents.Versions, "version"), path)
+	var gaps archive.Gaps
+	if len(contents.Gaps) > 0 {
+		gaps = contents.Gaps[0]
+	}
+	err = s.report(map[string]any{
+		"file": path, "versions": contents.Versions, "may_lack": ownersIn(contents.Gaps),
+		"behind": gaps.Behind, "queued": gaps.Queued, "displaced": gaps.Displaced, "unread": gaps.Unread, "damage": append([]string{}, gaps.Damage...),
+	}, "Exported %s to %s", formatCount(contents.Versions, "version"), path)
+	if gaps.Unread > 0 {
+		return errors.Join(fmt.Errorf("the file lacks %s that the device had; export again, or from another device", formatCount(gaps.Unread, "item")), err)
+	}
+	return err
 }
 
 // export reads the file as it goes by, since only its last record shows that it is whole.
@@ -94,8 +106,11 @@ func (o *exportOptions) produce(s *session, file io.Writer) error {
 	if o.dataDir == "" {
 		return s.Export(s.ctx, file, o.filter)
 	}
-	return o.open(func(device *node.Device) (err error) {
-		order := archive.Order{Prefix: o.filter.Prefix, Owner: o.filter.Owner, Displaced: len(device.Status().Displaced), Stopped: true}
+	inspect := func(id *identity.Identity, dataDir string) (*node.Device, error) {
+		return node.Inspect(id, dataDir, clockStopsWhenOff())
+	}
+	return o.open(inspect, func(device *node.Device) (err error) {
+		order := archive.Order{Prefix: o.filter.Prefix, Owner: o.filter.Owner, Displaced: len(device.Status().Displaced), Stopped: true, Damage: device.Damage()}
 		if order.Owner == client.Me {
 			order.Owner = device.Identity().Device
 		}

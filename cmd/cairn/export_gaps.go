@@ -54,8 +54,10 @@ func describeGaps(gaps archive.Gaps) (sentences []string) {
 	say(gaps.Owner != "", "It has only items of %s.", gaps.Owner)
 	say(len(notHeld) > 0, `NOT in the file: items that its device does not hold, %s; "cairn keep" fetches them.`, firstFew(notHeld))
 	say(len(names) > 0, "Among them: %s.", strings.Join(names[:min(len(names), namedInSentence)], ", "))
+	say(gaps.Unread > 0, "Of those, %d had been on the device, but were damaged, or edited or evicted during the export.", gaps.Unread)
 	say(len(silent) > 0, "It may lack later items of owners of whom there has been no news for a while: %s.", firstFew(silent))
 	say(gaps.Behind, "It may lack later items of any owner, since its device's catalog was not level with another's.")
+	say(len(gaps.Damage) > 0, "It may lack items and deletions of any owner, since its device's folder was damaged: %s.", strings.Join(gaps.Damage, "; "))
 	say(gaps.Queued > 0, "NOT in the file: %s in the outbox, still unsaved.", formatCount(gaps.Queued, "write"))
 	say(gaps.Displaced > 0, `NOT in the file: %s; "cairn displaced --out FILE" saves those.`, formatCount(gaps.Displaced, "displaced version"))
 	return sentences

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/store"
 )
 
 func init() {
@@ -21,9 +22,11 @@ func init() {
 		Use:   "import [FILE]",
 		Short: "Give the device the versions in an exported file, or a revocation",
 		Long: `Checks the signature of each version in FILE, or standard input, and gives the
-device those that it lacks. Importing twice is harmless. It exits 1 if any is refused.
+device those that it lacks. Importing twice is harmless. It exits 1 if any is refused,
+or if they do not all fit.
 
-FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.`,
+FILE may also be one that "cairn revoke" wrote. The device then tells all that it meets.
+It exits 2 if a device that the file was to revoke has a replacement that stays trusted.`,
 		Example: "  cairn import maps.cairn\n  cairn import maps.cairn --identity ada.id --data cairn-data",
 		Args:    cobra.MaximumNArgs(1),
 	}, func(s *session, args []string) error {
@@ -33,7 +36,9 @@ FILE may also be one that "cairn revoke" wrote. The device then tells all that i
 		} else if err != nil {
 			return err
 		}
-		if len(imported.Revoked) > 0 {
+		if len(imported.Revoked) > 0 && imported.Fresh == 0 {
+			return s.report(imported, "Nothing new: this device knew already that %s had been revoked. A replacement of any of them stays trusted.", strings.Join(imported.Revoked, ", "))
+		} else if len(imported.Revoked) > 0 {
 			return s.report(imported, "Revoked: %s. This device tells all that it meets; now delete the file.", strings.Join(imported.Revoked, ", "))
 		}
 		err = s.report(imported, "Imported %s; %d already known, %d refused", formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
@@ -62,15 +67,19 @@ func (s *session) importFile(stopped stoppedDevice, path string) (imported clien
 	} else {
 		source = s.input()
 	}
-	if stopped.dataDir != "" && stopped.checkUsed() != nil {
-		fmt.Fprintf(s.log, "No device has used %s yet, so it becomes a new data folder.\n", stopped.dataDir)
+	if stopped.dataDir != "" {
+		if err := stopped.recognize(); errors.Is(err, store.ErrUnused) {
+			fmt.Fprintf(s.log, "No device has used %s yet, so it becomes a new data folder.\n", stopped.dataDir)
+		} else if err != nil {
+			return imported, badInput(err)
+		}
 	}
 	metered, stop := s.meter(source, "Read")
 	defer stop()
 	if stopped.dataDir == "" {
 		return s.Import(s.ctx, metered)
 	}
-	err = stopped.open(func(device *node.Device) (err error) {
+	err = stopped.open(node.OpenStopped, func(device *node.Device) (err error) {
 		imported, err = archive.Import(metered, device)
 		return err
 	})

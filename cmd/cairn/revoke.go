@@ -18,7 +18,8 @@ FILE. This works offline. Give FILE to "cairn import" on any one device, which
 tells the others. With no DEVICE it only writes FILE again.
 
 A replacement has the lost device's name, so name it with its generation, as
-in crew1-ada/2.
+in crew1-ada/2. From a copy of the folder that is older than the replacement,
+give both: crew1-ada crew1-ada/2.
 
 FILE holds the new radio key, so keep it as secret as an identity file.`,
 		Example: "  cairn revoke crew1-ada --incident incident --out lost.revocation",

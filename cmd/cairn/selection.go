@@ -66,11 +66,12 @@ func eachHasAll(r client.Readiness) bool {
 func (s *session) awaitPlan(verb string, given client.Plan, o planFlags, list func(context.Context) ([]client.Plan, error), done func(client.Readiness) bool) error {
 	p, complete, err := given, false, error(nil)
 	if o.wait > 0 {
+		listened := time.Now().Add(min(time.Duration(o.wait), listenFor))
 		p, complete, err = pollUntil(s, time.Duration(o.wait), func() (client.Plan, bool, error) {
 			plans, err := list(s.ctx)
 			for _, p := range plans {
 				if p.Group == given.Group && describeSelection(p) == describeSelection(given) { // its ID changes with the crew
-					return p, done(p.Readiness) && !(p.Behind && s.hearsOthers()), nil
+					return p, done(p.Readiness) && !(p.Behind && (time.Now().Before(listened) || s.hearsOthers())), nil
 				}
 			}
 			return given, false, cmp.Or[error](err, exitError{exitUnreachable, errors.New("it has ended, or somebody has stopped it")})
@@ -97,6 +98,9 @@ func (s *session) knowsItems() bool {
 	status, err := s.Status(s.ctx)
 	return err != nil || status.Storage.Items > 0
 }
+
+// listenFor outlasts the 2 s that a device which has just started may take to hear its neighbours.
+const listenFor = 3 * time.Second
 
 // hearsOthers tells a device that is catching up from a lone one, which has no more news to wait for.
 func (s *session) hearsOthers() bool {

@@ -3,15 +3,16 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/store"
 )
 
@@ -25,22 +26,20 @@ func (d *stoppedDevice) addFlags(command *cobra.Command) {
 	command.MarkFlagsMutuallyExclusive("node", "data")
 }
 
-// checkUsed catches a mistaken folder, which opening would turn into an empty device.
-func (d *stoppedDevice) checkUsed() (err error) {
-	for _, mark := range store.Marks {
-		if _, err = os.Stat(filepath.Join(d.dataDir, mark)); err == nil {
-			return nil
-		}
+// recognize catches a mistaken folder, which opening would turn into an empty device.
+func (d *stoppedDevice) recognize() error {
+	if err := store.Recognize(os.DirFS(d.dataDir)); err != nil {
+		return fmt.Errorf("%s is no device's data folder: %w", d.dataDir, err)
 	}
-	return fmt.Errorf("%s is no device's data folder: %w", d.dataDir, err)
+	return nil
 }
 
-func (d *stoppedDevice) open(use func(*node.Device) error) error {
+func (d *stoppedDevice) open(open func(*identity.Identity, string) (*node.Device, error), use func(*node.Device) error) error {
 	id, err := identity.Load(d.identityFile)
 	if err != nil {
 		return badInput(err)
 	}
-	device, err := node.OpenStopped(id, d.dataDir)
+	device, err := open(id, d.dataDir)
 	switch {
 	case errors.Is(err, store.ErrForeign):
 		return badInput(err)
@@ -53,11 +52,17 @@ func (d *stoppedDevice) open(use func(*node.Device) error) error {
 }
 
 func (d *stoppedDevice) countQueued() (int, error) {
-	queued, folder, err := openOutbox(d.dataDir)
-	if errors.Is(err, syscall.EROFS) { // there is no outbox, and none can be made
+	if _, err := os.Stat(filepath.Join(d.dataDir, outbox.Folder)); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
-	} else if err != nil {
+	}
+	folder, err := disk.OpenInside(d.dataDir, outbox.Folder)
+	if err != nil {
 		return 0, err
 	}
-	return len(queued.List()), folder.Close()
+	defer folder.Close()
+	queued, err := outbox.Open(disk.Draft(folder))
+	if err != nil {
+		return 0, err
+	}
+	return len(queued.List()), nil
 }

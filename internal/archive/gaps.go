@@ -23,10 +23,12 @@ type Gaps struct {
 	Prefix    string          `json:"prefix"` // that it was limited to
 	Owner     string          `json:"owner"`  // likewise
 	Owners    []Gap           `json:"may_lack"`
-	HeardOf   []item.DeviceID `json:"heard_of"`  // every other device that this one knew of
-	Behind    bool            `json:"behind"`    // its catalog lacked news, or had not been compared with another
-	Queued    int             `json:"queued"`    // writes in its outbox
-	Displaced int             `json:"displaced"` // versions, which no export has
+	HeardOf   []item.DeviceID `json:"heard_of"`         // every other device that this one knew of
+	Behind    bool            `json:"behind"`           // its catalog lacked news, or had not been compared with another
+	Queued    int             `json:"queued"`           // writes in its outbox
+	Displaced int             `json:"displaced"`        // versions, which no export has
+	Unread    int             `json:"unread"`           // of the items that it lacks, those that were held, but damaged or edited meanwhile
+	Damage    []string        `json:"damage,omitempty"` // of a stopped device's folder
 }
 
 // Gap is what an export may lack of one owner's items.
@@ -54,7 +56,7 @@ type survey struct {
 func surveyGaps(d Device, order Order) *survey {
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
-		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced,
+		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
 	}}
 	for l := range Catalog(d, core.Query{Owner: order.Owner, WithDeleted: true}) {
 		if gap, seen := s.byOwner[l.Owner]; l.Owner != s.Device && (!seen || l.Checked.Milliseconds() < gap.CheckedMs) {
@@ -79,9 +81,13 @@ func surveyGaps(d Device, order Order) *survey {
 // lack notes an item whose version is not in the file.
 func (s *survey) lack(l core.Listed) {
 	gap := s.byOwner[l.Owner]
-	if gap.NotHeld++; len(gap.Names) < namedItems {
+	if gap.NotHeld++; l.Held == l.Version {
+		s.Unread++
+		gap.Names = slices.Insert(gap.Names, 0, l.Name)
+	} else {
 		gap.Names = append(gap.Names, l.Name)
 	}
+	gap.Names = gap.Names[:min(len(gap.Names), namedItems)]
 	s.byOwner[l.Owner] = gap
 }
 

@@ -23,6 +23,12 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 	return s, max(now-e.SavedAt, 0), s != nil
 }
 
+// PinPending lets a node that is never stepped export the writes that it had confirmed when it crashed.
+func (n *Node) PinPending(clock Clock) { n.keeper.PinPending(n.at(clock)) }
+
+// Damage describes what has been found wrong with the folder since the start.
+func (n *Node) Damage() []string { return n.store.Problems() }
+
 // ImportFlag says more about a version that is imported.
 type ImportFlag byte
 
@@ -54,7 +60,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 		return false, err
 	}
 	i, _ := n.store.Find(s.Key())
-	if s.Deleted || n.store.Entry(i).Version > s.Version || n.holdsCurrent(i) {
+	if s.Deleted || n.store.Entry(i).Version > s.Version || n.readsCurrent(i) {
 		return n.news.Count() > before, nil
 	}
 	if !n.admit(i, s, true) {
@@ -62,6 +68,21 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	}
 	n.keeper.Imported(i)
 	return true, nil
+}
+
+// readsCurrent is holdsCurrent for bytes that have been checked. The store drops and reports a damaged body.
+func (n *Node) readsCurrent(i store.Index) bool {
+	if !n.holdsCurrent(i) {
+		return false
+	}
+	_, err := n.store.Get(i, n.store.Entry(i).Version)
+	return err == nil
+}
+
+// Has reports whether a version is held here, or superseded.
+func (n *Node) Has(key item.Key, version item.Version) bool {
+	i, known := n.store.Find(key)
+	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsCurrent(i))
 }
 
 // lacksOwn reports whether s is the body of an own item's version in the catalog, which a sound device has thus accepted.

@@ -3,6 +3,7 @@ package core
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -38,10 +39,42 @@ func (n *Node) startRevocations() {
 	}, n.now)
 }
 
-// Revoke takes a checked revocation from base's file. It is durable once the ticket is Flushed.
-func (n *Node) Revoke(clock Clock, r identity.Revocation) (store.Ticket, error) {
+// Revoking is what came of a revocation from a file.
+type Revoking struct {
+	Ticket   store.Ticket // it is durable once that is Flushed
+	Fresh    bool         // it revokes more than was known
+	Replaced []string     // NAME/GENERATION of each replacement that stays trusted, and that its maker did not know of
+}
+
+// Revoke takes a checked revocation from base's file.
+func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
+	outcome := Revoking{Fresh: len(n.revocations.List().Lacks(r.List)) > 0}
 	err := n.revocations.Take(n.at(clock), r)
-	return n.store.Flush(), err
+	for _, device := range r.Unreplaced {
+		if revoked, listed := n.revocations.List().Find(device); listed && n.knowsReplacementOf(device) {
+			outcome.Replaced = append(outcome.Replaced, fmt.Sprint(device, "/", revoked.Generation+1))
+		}
+	}
+	outcome.Ticket = n.store.Flush()
+	return outcome, err
+}
+
+// knowsReplacementOf reports whether a device of a revoked name has a key that is valid. Word of the
+// revoked one itself may go on for a while, from the devices that heard of the revocation later.
+func (n *Node) knowsReplacementOf(device string) bool {
+	id := item.IDOf(device)
+	if id == n.self {
+		return !n.config.Identity.RevokedBy(n.revocations.List())
+	}
+	if last, _, _, heard := n.presence.Word(id); heard && last > n.revocations.RevokedAt(id)+vouchedFor {
+		return true
+	}
+	for i := range store.Index(n.store.Len()) {
+		if n.store.Entry(i).OwnerID == id && !n.mayBeRevoked(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // RevocationFlushed reports whether the disk has answered for a ticket from Revoke.

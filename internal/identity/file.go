@@ -24,6 +24,7 @@ const (
 	identityKind   = "cairn identity 1"
 	revocationKind = "cairn revocation 1"
 	maxFileBytes   = 16 << 10
+	maxJoinedBytes = 1 << 20
 )
 
 // ErrNoRevocation means that a file does not even claim to be a revocation.
@@ -43,9 +44,10 @@ type keyFile struct {
 
 // revocationFile is what base sends out. Its names are for whoever opens it; devices go by the signed list.
 type revocationFile struct {
-	Kind     string   `json:"kind"`
-	Incident string   `json:"incident"`
-	Revoked  []string `json:"revoked"`
+	Kind       string   `json:"kind"`
+	Incident   string   `json:"incident"`
+	Revoked    []string `json:"revoked"`
+	Unreplaced []string `json:"unreplaced,omitempty"`
 	revocationFields
 }
 
@@ -108,24 +110,37 @@ func Load(path string) (*Identity, error) {
 
 // SaveRevocation writes all that has been revoked to path, for this user alone. If the file exists, the error wraps fs.ErrExist.
 func (in *Incident) SaveRevocation(path string) error {
-	return createJSON(path, revocationFile{revocationKind, in.Name, in.Revocation.Devices(), in.Revocation.fields()})
+	return createJSON(path, revocationFile{revocationKind, in.Name, in.Revocation.Devices(), in.Revocation.Unreplaced, in.Revocation.fields()})
 }
 
-// ReadRevocation reads and checks what SaveRevocation wrote.
-func (id *Identity) ReadRevocation(r io.Reader) (Revocation, error) {
-	text, err := readText(r)
-	if err != nil || !bytes.Contains(text, []byte(revocationKind)) {
-		return Revocation{}, ErrNoRevocation
+// ReadRevocations reads and checks what SaveRevocation wrote. Several such files may have been joined.
+func (id *Identity) ReadRevocations(r io.Reader) (all []Revocation, err error) {
+	text, err := readText(r, maxJoinedBytes+1)
+	if err != nil || !bytes.Contains(text[:min(len(text), maxFileBytes)], []byte(revocationKind)) {
+		return nil, ErrNoRevocation
 	}
-	var file revocationFile
-	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&file); err != nil {
-		return Revocation{}, fmt.Errorf("it is cut short or was changed: %w", err)
+	if len(text) > maxJoinedBytes {
+		return nil, errors.New("it is too long for revocations; import the files one by one")
 	}
-	return id.ParseRevocation(file.List, file.NewRadioKey)
+	decoder := json.NewDecoder(bytes.NewReader(bytes.ReplaceAll(text, []byte("\ufeff"), nil)))
+	for {
+		var file revocationFile
+		if err := decoder.Decode(&file); err == io.EOF {
+			return all, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("it is cut short or was changed, or something else follows the revocation: %w", err)
+		}
+		revocation, err := id.ParseRevocation(file.List, file.NewRadioKey)
+		if err != nil {
+			return nil, err
+		}
+		revocation.Unreplaced = file.Unreplaced
+		all = append(all, revocation)
+	}
 }
 
-func readText(r io.Reader) ([]byte, error) {
-	return io.ReadAll(transform.NewReader(io.LimitReader(r, maxFileBytes), unicode.BOMOverride(transform.Nop)))
+func readText(r io.Reader, limit int64) ([]byte, error) {
+	return io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), limit))
 }
 
 func readKeyFile(path, kind string) (file keyFile, err error) {
@@ -134,7 +149,7 @@ func readKeyFile(path, kind string) (file keyFile, err error) {
 		return file, err
 	}
 	defer f.Close()
-	text, err := readText(f)
+	text, err := readText(f, maxFileBytes)
 	if err != nil {
 		return file, err
 	}

@@ -125,6 +125,13 @@ func RevokeInto(dir string, devices []string, path string) (_ Revocation, err er
 		if err != nil {
 			return Revocation{}, err
 		}
+		if generation > count(issued, device) {
+			record, err := writeRecord(filepath.Join(dir, devicesFolder), device, generation)
+			if err != nil {
+				return Revocation{}, err
+			}
+			records, issued = append(records, record), append(issued, device)
+		}
 		earlier, _ := incident.Revocation.Find(device)
 		if earlier.Generation >= generation {
 			continue
@@ -141,6 +148,11 @@ func RevokeInto(dir string, devices []string, path string) (_ Revocation, err er
 	if len(incident.Revocation.Revoked) == 0 {
 		return Revocation{}, fmt.Errorf("%w: name the lost device, since none has been revoked yet", ErrUnknownName)
 	}
+	for _, r := range incident.Revocation.Revoked {
+		if count(issued, r.Device) <= r.Generation {
+			incident.Revocation.Unreplaced = append(incident.Revocation.Unreplaced, r.Device)
+		}
+	}
 	return incident.Revocation, incident.SaveRevocation(path)
 }
 
@@ -152,13 +164,15 @@ func (in *Incident) meantBy(text string, issued []string) (device string, genera
 		return "", 0, err
 	}
 	latest := count(issued, device)
-	if earlier, _ := in.Revocation.Find(device); !numbered && latest > 1 && earlier.Generation < latest {
+	earlier, _ := in.Revocation.Find(device)
+	if !numbered && latest > 1 && earlier.Generation < latest {
 		return "", 0, fmt.Errorf("%w: %q is revoked already, and has a replacement. Leave it out, since the file lists it anyway. If the replacement is lost too, write %q",
 			ErrReplaced, device, fmt.Sprint(device, "/", latest))
 	} else if !numbered {
 		return device, latest, nil
 	}
-	if generation, err = strconv.Atoi(number); err != nil || generation < 1 || generation > latest {
+	// An older copy of the folder lacks a replacement that has been enrolled since, but derives the same key.
+	if generation, err = strconv.Atoi(number); err != nil || generation < 1 || generation > max(latest, earlier.Generation+1) {
 		return "", 0, fmt.Errorf("%w: %q; the latest generation of %q is %d", ErrUnknownName, text, device, latest)
 	}
 	return device, generation, nil

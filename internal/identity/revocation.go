@@ -46,6 +46,8 @@ type List struct {
 type Revocation struct {
 	List
 	RadioKey [32]byte
+	// Unreplaced are the names on the list that had no replacement in the folder that its file came from. No signature covers them.
+	Unreplaced []string
 }
 
 // Find returns what the list says of a name.
@@ -68,6 +70,14 @@ func (l List) Revokes(device string, key [32]byte) bool {
 
 // Devices returns the names on the list.
 func (l List) Devices() []string { return List{}.Lacks(l) }
+
+// Keys counts the keys that are revoked. A later list of the same folder has more.
+func (l List) Keys() (keys int) {
+	for _, r := range l.Revoked {
+		keys += r.Generation
+	}
+	return keys
+}
 
 // Lacks returns the names for which other revokes more than l does.
 func (l List) Lacks(other List) (devices []string) {
@@ -108,7 +118,7 @@ func (id *Identity) ParseRevocation(signed, radioKey []byte) (Revocation, error)
 	if err != nil || len(radioKey) != 32 || !l.GoesWith([32]byte(radioKey)) {
 		return Revocation{}, ErrNotByBase
 	}
-	return Revocation{l, [32]byte(radioKey)}, nil
+	return Revocation{List: l, RadioKey: [32]byte(radioKey)}, nil
 }
 
 // listed returns what the incident signs to revoke devices.
@@ -139,7 +149,7 @@ func (in *Incident) Revoke(devices ...string) (Revocation, error) {
 	if next.Bytes = append(body, ed25519.Sign(in.key, listed(body))...); len(next.Bytes) > MaxListBytes {
 		return Revocation{}, ErrListFull
 	}
-	in.Revocation = Revocation{next, radioKey}
+	in.Revocation = Revocation{List: next, RadioKey: radioKey}
 	return in.Revocation, nil
 }
 

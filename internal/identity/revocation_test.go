@@ -66,11 +66,11 @@ func TestARevocationSurvivesMailAndEditors(t *testing.T) {
 	text := must(os.ReadFile(path))
 	wide := must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(text))
 	for _, saved := range [][]byte{text, wide, bytes.ReplaceAll(text, []byte("\n"), []byte("\r\n"))} {
-		if got, err := reader.ReadRevocation(bytes.NewReader(saved)); err != nil || got.RadioKey != revocation.RadioKey {
+		if got, err := reader.ReadRevocations(bytes.NewReader(saved)); err != nil || len(got) != 1 || got[0].RadioKey != revocation.RadioKey {
 			t.Errorf("%q: %v", saved, err)
 		}
 	}
-	if _, err := reader.ReadRevocation(bytes.NewReader(text[:len(text)/2])); err == nil || errors.Is(err, ErrNoRevocation) {
+	if _, err := reader.ReadRevocations(bytes.NewReader(text[:len(text)/2])); err == nil || errors.Is(err, ErrNoRevocation) {
 		t.Errorf("half a file: %v", err)
 	}
 }

@@ -48,6 +48,7 @@ type Config struct {
 type Device struct {
 	identity *identity.Identity
 	dir      *disk.Dir
+	folder   disk.FS // the view of dir that the core has
 	writer   sync.WaitGroup
 
 	mu        sync.Mutex
@@ -70,17 +71,25 @@ type Device struct {
 
 // Open locks a data folder and starts the core on it.
 func Open(config Config) (*Device, error) {
+	return open(config, bootID(), asItIs)
+}
+
+func asItIs(folder disk.FS) disk.FS {
+	return folder
+}
+
+func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, error) {
 	dir, err := disk.Open(config.DataDir)
 	if err != nil {
 		return nil, err
 	}
 	d := &Device{
-		identity: config.Identity, dir: dir, skew: config.Skew,
+		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew,
 		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{},
 	}
 	start := core.Config{
-		Identity: config.Identity, Disk: dir, BudgetBytes: config.BudgetBytes,
-		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: bootID(),
+		Identity: config.Identity, Disk: d.folder, BudgetBytes: config.BudgetBytes,
+		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {
@@ -89,10 +98,25 @@ func Open(config Config) (*Device, error) {
 	return d, nil
 }
 
-// OpenStopped opens the folder of a device that is not running, for export and
-// import. It has no copy budget, so it evicts nothing.
+// OpenStopped opens the folder of a device that is not running, for an import. It has no copy budget, so it evicts nothing.
+// It names no boot, so that the device's next start still notices one.
 func OpenStopped(id *identity.Identity, dataDir string) (*Device, error) {
-	return Open(Config{Identity: id, DataDir: dataDir, BudgetBytes: math.MaxInt64 / 4, BitsPerSecond: core.DefaultBitsPerSecond})
+	return open(stoppedConfig(id, dataDir), "", asItIs)
+}
+
+// Inspect is OpenStopped for an export. It shows what the device would have after a start, and changes nothing in the folder.
+func Inspect(id *identity.Identity, dataDir string, clockStops bool) (*Device, error) {
+	config := stoppedConfig(id, dataDir)
+	config.ClockStops = clockStops
+	d, err := open(config, bootID(), disk.Draft)
+	if err == nil {
+		d.do(d.core.PinPending)
+	}
+	return d, err
+}
+
+func stoppedConfig(id *identity.Identity, dataDir string) Config {
+	return Config{Identity: id, DataDir: dataDir, BudgetBytes: math.MaxInt64 / 4, BitsPerSecond: core.DefaultBitsPerSecond}
 }
 
 // Close makes everything durable and unlocks the folder. Run must have returned.

@@ -27,7 +27,7 @@ func (d *Device) startDiskWork() {
 		return
 	}
 	d.writer.Go(func() {
-		work.Run(d.dir)
+		work.Run(d.folder)
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		clock := d.clock()

@@ -24,9 +24,22 @@ func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFl
 		fresh, err = d.core.Import(clock, sealed, age, flags...)
 		return err
 	}, func() func() (bool, error) {
+		if fresh && s.Deleted { // it is only in the log
+			return d.core.Flush()
+		}
 		return func() (bool, error) { return d.core.Written(s.Key(), s.Version) }
 	})
 	return fresh, err
+}
+
+// Damage describes what has been found wrong with the folder since it was opened.
+func (d *Device) Damage() []string {
+	return look(d, func(core.Clock) []string { return d.core.Damage() })
+}
+
+// Has reports whether a version is held here, or superseded.
+func (d *Device) Has(key item.Key, version item.Version) bool {
+	return look(d, func(core.Clock) bool { return d.core.Has(key, version) })
 }
 
 // WithoutBackup counts this device's own current versions that have no second holder.

@@ -5,15 +5,13 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
-	"example.com/cairn/internal/store"
 )
 
 // Revoke takes a checked revocation, and waits until it is on the disk.
-func (d *Device) Revoke(r identity.Revocation) (err error) {
-	var ticket store.Ticket
-	d.do(func(clock core.Clock) { ticket, err = d.core.Revoke(clock, r) })
+func (d *Device) Revoke(r identity.Revocation) (outcome core.Revoking, err error) {
+	d.do(func(clock core.Clock) { outcome, err = d.core.Revoke(clock, r) })
 	for done := false; err == nil && !done; time.Sleep(tick) {
-		d.do(func(core.Clock) { done, err = d.core.RevocationFlushed(ticket) })
+		d.do(func(core.Clock) { done, err = d.core.RevocationFlushed(outcome.Ticket) })
 	}
-	return err
+	return outcome, err
 }

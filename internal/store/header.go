@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 )
 
@@ -17,9 +18,6 @@ const (
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )
-
-// Marks are the files by either of which a data folder is told from any other.
-var Marks = []string{formatName, logName}
 
 // Reasons why Open refuses a folder, which it then leaves untouched.
 var (
@@ -60,6 +58,25 @@ func checkFormat(text []byte) error {
 		return fmt.Errorf("%w: it has format %d, and this one reads %d", ErrNewerFormat, version, formatVersion)
 	}
 	return nil
+}
+
+// madeByOldReplacement reports whether a replacement may have begun a folder of format 1, which names no generation.
+// The device that it replaces would have left its own items there, and none under this key.
+func (s *Store) madeByOldReplacement(text []byte, files []disk.File) bool {
+	if h := s.header; h.incidentID != s.id.IncidentID || h.device != s.id.Device || s.id.Generation() == 1 || !bytes.Equal(h.encodeAs(1), text) {
+		return false
+	}
+	predecessors := false
+	for _, file := range files {
+		if name, ok := parseBodyName(file.Name); ok {
+			sealed, err := s.read(&slot{Body: Body{Version: name.Version}, file: name.Name}, name.Key)
+			if err == nil && s.id.Signed(&sealed.Commit) {
+				return true
+			}
+			predecessors = predecessors || err == nil && sealed.Owner == s.id.Device
+		}
+	}
+	return !predecessors
 }
 
 func (h header) checkOwner(id *identity.Identity) error {

@@ -38,6 +38,9 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	if err != nil {
 		return nil, err
 	}
+	if format == nil && isProse(log) && !slices.ContainsFunc(files, isBody) {
+		return nil, errOtherProgram
+	}
 	found := s.replay(log)
 	created := wall
 	if c := found.checkpoint; c != nil {
@@ -73,8 +76,10 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 func (s *Store) identify(format, spare []byte, files []disk.File, fresh header) error {
 	for _, text := range [][]byte{format, spare} {
 		if h, ok := parseHeader(text); ok {
-			s.header = h
-			return h.checkOwner(s.id)
+			if s.header = h; s.madeByOldReplacement(text, files) {
+				s.header.device = s.id.FullName()
+			}
+			return s.header.checkOwner(s.id)
 		}
 	}
 	s.header = fresh

@@ -1,0 +1,124 @@
+package archive
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+)
+
+const maxReasons = 10
+
+var errEvicted = fmt.Errorf("%w: it was evicted for later ones", core.ErrNoRoom)
+
+// Import gives d each revocation, or each version, in a file. A version that d refuses
+// is counted and skipped. If the file turns out bad, the versions before the fault stay.
+func Import(r io.Reader, d Device) (schema.Imported, error) {
+	file := bufio.NewReader(r)
+	if start, _ := file.Peek(len(magic)); string(start) != magic {
+		return importRevocations(file, d)
+	}
+	return importVersions(file, d)
+}
+
+// Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has
+// been revoked, if that is the one in the catalog. So an item outlives the loss of all its holders unchanged.
+func Restore(r io.Reader, d Device) (schema.Imported, error) {
+	return importVersions(bufio.NewReader(r), d, core.Vouched)
+}
+
+// taken is a version that a device had once it was imported.
+type taken struct {
+	owner, name string
+	version     item.Version
+	fresh       bool
+}
+
+// importVersions counts a version only if d still has it in the end.
+func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
+	result.Reasons = []string{}
+	var all []taken
+	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte) error {
+		age, flags := head.ageAt(d.Wall()), flags
+		if age.AtLeast {
+			flags = append(slices.Clip(flags), core.AgeAtLeast)
+		}
+		if fresh, err := d.Import(sealed, age.Duration, flags...); err != nil {
+			result.Refused++
+			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
+		} else if c, _, err := item.ParseHead(sealed); err == nil {
+			all = append(all, taken{c.Owner, c.Name, c.Version, fresh})
+		}
+		return nil
+	})
+	for _, t := range all {
+		switch {
+		case !d.Has(item.KeyOf(t.owner, t.name), t.version):
+			if result.Refused++; len(result.Reasons) < maxReasons {
+				result.Reasons = append(result.Reasons, fmt.Sprintf("%s/%s: %v", t.owner, t.name, errEvicted))
+			}
+		case t.fresh:
+			result.Fresh++
+		default:
+			result.Known++
+		}
+	}
+	return result, err
+}
+
+// importRevocations takes the longest list first, since that may settle a rivalry of the others.
+func importRevocations(file io.Reader, d Device) (result schema.Imported, err error) {
+	revocations, err := d.Identity().ReadRevocations(file)
+	if errors.Is(err, identity.ErrNoRevocation) {
+		return result, errNoExport
+	} else if err != nil {
+		return result, fmt.Errorf("%w: %w", ErrBadFile, err)
+	}
+	slices.SortStableFunc(revocations, func(a, b identity.Revocation) int { return cmp.Compare(b.Keys(), a.Keys()) })
+	result.Reasons = []string{}
+	var failures []error
+	for _, r := range revocations {
+		outcome, err := d.Revoke(r)
+		switch {
+		case errors.Is(err, core.ErrRivalRevocation):
+			failures = append(failures, fmt.Errorf("%w: %w", ErrBadFile, err))
+		case err != nil:
+			failures = append(failures, fmt.Errorf("the revocation is in force, but a restart would undo it here: %w", err))
+		case len(outcome.Replaced) > 0:
+			failures = append(failures, stillTrusted(outcome.Replaced))
+		}
+		if outcome.Fresh {
+			result.Fresh++
+		} else {
+			result.Known++
+		}
+		result.Revoked = append(result.Revoked, r.Devices()...)
+	}
+	slices.Sort(result.Revoked)
+	result.Revoked = slices.Compact(result.Revoked)
+	return result, errors.Join(failures...)
+}
+
+func stillTrusted(replaced []string) error {
+	return fmt.Errorf("%w in full: its list is in force, but was made before the replacement of a device that it names, or from an older copy of the incident's folder. "+
+		`STILL TRUSTED: %s. If that is the lost device, name it so to "cairn revoke"`, ErrBadFile, strings.Join(replaced, " "))
+}
+
+// addReason notes why one of the first few versions was refused.
+func addReason(reasons []string, record int, sealed []byte, why error) []string {
+	if len(reasons) == maxReasons {
+		return reasons
+	}
+	if commit, _, err := item.ParseHead(sealed); err == nil {
+		return append(reasons, fmt.Sprintf("%s/%s: %v", commit.Owner, commit.Name, why))
+	}
+	return append(reasons, fmt.Sprintf("record %d: %v", record, why))
+}

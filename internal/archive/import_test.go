@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/node"
+)
+
+func TestAnImportCountsOnlyWhatStays(t *testing.T) {
+	const maps = 30
+	ids := enroll(t, "ada", "bo")
+	file := bytes.NewBufferString(magic + format + ids[0].IncidentID + "\n")
+	for n := range maps {
+		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, 100_000)).Bytes)
+	}
+	_ = writeEnd(file)
+	bo, err := node.Open(node.Config{Identity: ids[1], DataDir: t.TempDir(), BudgetBytes: 2_000_000})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer bo.Close()
+	got, err := Import(file, bo)
+	if held := len(bo.List(core.Query{HeldOnly: true, Limit: maps}).Items); err != nil || held == maps || got.Fresh != held || got.Refused != maps-held {
+		t.Errorf("it holds %d, and says %+v, %v", held, got, err)
+	}
+}
+
+// damagedCopy returns a folder that has imported a file, and in whose map one bit has changed since.
+func damagedCopy(t *testing.T, file []byte, importer func(dir string, use func(*node.Device))) (dir string) {
+	dir = t.TempDir()
+	importer(dir, func(d *node.Device) { _, _ = Import(bytes.NewReader(file), d) })
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.copy"))
+	if len(paths) != 1 {
+		t.Fatalf("the copies are %q", paths)
+	}
+	body, _ := os.ReadFile(paths[0])
+	body[len(body)-1] ^= 1
+	if err := os.WriteFile(paths[0], body, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestADamagedBodyIsNeitherKnownNorSilentlyLeftOut(t *testing.T) {
+	ids := enroll(t, "ada", "bo")
+	file := exportOf(ids[0], time.Now())
+	asBo := func(dir string, use func(*node.Device)) { stopped(t, ids[1], dir, use) }
+	asBo(damagedCopy(t, file, asBo), func(bo *node.Device) {
+		got, err := Import(bytes.NewReader(file), bo)
+		if _, _, held := bo.Export("ada", "map"); !held || got.Fresh != 1 || err != nil {
+			t.Errorf("the import gave %+v, %v, and the map is held: %v", got, err, held)
+		}
+	})
+	asBo(damagedCopy(t, file, asBo), func(bo *node.Device) {
+		var out bytes.Buffer
+		err := Export(&out, bo, Order{})
+		if got, _ := Read(&out); err != nil || len(got.Gaps) != 1 || got.Gaps[0].Unread != 1 || len(got.Gaps[0].Owners) != 1 {
+			t.Errorf("the export is %+v, %v", got, err)
+		}
+	})
+}
