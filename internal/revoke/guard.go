@@ -5,6 +5,7 @@
 package revoke
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -40,12 +41,13 @@ type Config struct {
 // Guard is one device's knowledge of revocations. It sends nothing until there is one.
 type Guard struct {
 	Config
-	held    identity.Revocation
-	ids     []item.DeviceID // of its names
-	shutOut bool            // it revokes this device
-	takenAt time.Duration
-	offers  offers
-	request request
+	held      identity.Revocation
+	ids       []item.DeviceID // of its names
+	shutOut   bool            // it revokes this device
+	witnessed int             // how many keys its disk says that it has known to be revoked
+	takenAt   time.Duration
+	offers    offers
+	request   request
 
 	disputed   []string // the names on which it differs from a rival list
 	rivalUntil time.Duration
@@ -54,14 +56,24 @@ type Guard struct {
 // New puts the latest radio key that the device has into its cipher.
 func New(c Config, now time.Duration) *Guard {
 	g := &Guard{Config: c, offers: offers{due: wire.Never, restUntil: now}, request: request{due: wire.Never}}
-	r := wire.NewReader(c.Store.Note(note))
-	takenAt, radioKey := time.Duration(r.Int()), r.Raw(32)
-	if list, err := c.Identity.ParseList(r.Rest()); err == nil {
-		g.use(takenAt, identity.Revocation{List: list, RadioKey: [32]byte(radioKey)})
+	witness := c.Store.Witness()
+	g.witnessed = witness.Keys
+	for _, text := range [][]byte{c.Store.Note(note), witness.Text} {
+		if takenAt, r, ok := g.decode(text); ok && r.Keys() > g.held.Keys() {
+			g.use(takenAt, r)
+		}
+	}
+	if g.forgot() {
+		g.Cipher.Rekey(g.secret())
+	} else if g.held.Bytes != nil {
+		_ = g.save() // whichever of the two was lost; the next start tries again
 	}
 	_ = g.Take(now, c.Identity.Revocation) // a rival is reported once it is heard on the air
 	return g
 }
+
+// forgot reports whether the device has lost a list that it once had. Not knowing whom to shut out, it shuts out everybody.
+func (g *Guard) forgot() bool { return g.held.Keys() < g.witnessed }
 
 // Take adopts a checked revocation, if it revokes more than was known.
 func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
@@ -72,15 +84,33 @@ func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
 		r.RadioKey = g.secret() // which nobody else has, so the device is alone from now on
 	}
 	g.use(now, r)
-	var w wire.Writer
-	w.Int(int64(now))
-	w.Raw(r.RadioKey[:])
-	w.Raw(r.Bytes)
-	err := g.Store.SetNote(note, w)
-	g.Store.Flush()
 	g.request, g.rivalUntil = request{due: wire.Never}, now
 	g.offers.due, g.offers.neededUntil = now, now+offerFor
+	return g.save()
+}
+
+// save keeps the list twice, in the log and beside it.
+func (g *Guard) save() error {
+	var w wire.Writer
+	w.Int(int64(g.takenAt))
+	w.Raw(g.held.RadioKey[:])
+	w.Raw(g.held.Bytes)
+	if !g.forgot() && !bytes.Equal(w, g.Store.Witness().Text) {
+		g.Store.SetWitness(store.Witness{Keys: g.held.Keys(), Text: w})
+	}
+	err := g.Store.SetNote(note, w)
+	g.Store.Flush()
 	return err
+}
+
+func (g *Guard) decode(text []byte) (takenAt time.Duration, _ identity.Revocation, ok bool) {
+	r := wire.NewReader(text)
+	takenAt, radioKey := time.Duration(r.Int()), r.Raw(32)
+	list, err := g.Identity.ParseList(r.Rest())
+	if err != nil || !g.Identity.RevokedBy(list) && !list.GoesWith([32]byte(radioKey)) {
+		return 0, identity.Revocation{}, false
+	}
+	return takenAt, identity.Revocation{List: list, RadioKey: [32]byte(radioKey)}, true
 }
 
 func (g *Guard) use(takenAt time.Duration, r identity.Revocation) {
@@ -88,7 +118,9 @@ func (g *Guard) use(takenAt time.Duration, r identity.Revocation) {
 	for _, revoked := range r.Revoked {
 		g.ids = append(g.ids, item.IDOf(revoked.Device))
 	}
-	g.Cipher.Rekey(r.RadioKey)
+	if !g.forgot() {
+		g.Cipher.Rekey(r.RadioKey)
+	}
 }
 
 // weigh reports whether a list is to replace the one held. None ever does that would let a revoked device back in.
@@ -122,6 +154,12 @@ func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
 func (g *Guard) Risks(now time.Duration) (risks []string) {
 	if g.shutOut {
 		return []string{"This device has been revoked, so it no longer hears or reaches any other, and saves nothing. Export what it holds and take it to base."}
+	}
+	if g.forgot() {
+		risks = append(risks, "The disk has lost the list of revoked devices, so this device shares nothing until a neighbour that has it is in reach, or the revocation file is imported again.")
+	}
+	if g.Store.Unwitnessed() {
+		risks = append(risks, "The disk has not taken the revocation, so after a restart this device would trust the revoked ones until it meets a device that has it.")
 	}
 	if now < g.request.until {
 		risks = append(risks, "A neighbour has a newer list of revoked devices, and has not yet handed over the new radio key.")

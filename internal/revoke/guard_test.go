@@ -46,14 +46,16 @@ func newLobby() *lobby {
 
 func (l *lobby) enrol(name string) *identity.Identity { return must(l.Enroll(name, l.random)) }
 
-func (l *lobby) join(id *identity.Identity) *Guard {
+func (l *lobby) join(id *identity.Identity) *Guard { return l.joinOn(fake.NewPool().NewDisk(0), id) }
+
+func (l *lobby) joinOn(folder *fake.Disk, id *identity.Identity) *Guard {
 	out := &wire.Outbox{Emit: func(messages []byte, _ wire.Kind) {
 		for _, message := range wire.Messages(messages) {
 			l.said = append(l.said, said{id.DeviceID, bytes.Clone(message)})
 		}
 	}}
 	g := New(Config{
-		Identity: id, Store: must(store.Open(fake.NewPool().NewDisk(0), id, time.Unix(0, 0), 1)), Cipher: wire.NewCipher(id.RadioKey, id.DeviceID, 0),
+		Identity: id, Store: must(store.Open(folder, id, time.Unix(0, 0), 1)), Cipher: wire.NewCipher(id.RadioKey, id.DeviceID, 0),
 		Out: out, Rand: rand.New(l.random), Neighbours: func() int { return len(l.guards) - 1 },
 	}, l.now)
 	l.guards = append(l.guards, g)

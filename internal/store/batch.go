@@ -13,16 +13,18 @@ import (
 // Batch is disk work that shares its syncs. It has at most one change of each
 // item, so that an item's changes reach the disk in order.
 type Batch struct {
-	changes  []*change
-	litter   []string
-	misnamed []renaming
-	logWork  *logWork // nil if the log is left alone
-	upTo     Ticket   // the tickets that it ends
-	flush    bool     // somebody waits for every name to be durable
-	barrier  bool     // earlier removals must be durable before any file changes its role
-	probe    bool     // find out whether a disk that has failed takes writes again
-	scrub    slot     // a body to read back
-	rereads  []reread
+	changes   []*change
+	litter    []string
+	misnamed  []renaming
+	logWork   *logWork // nil if the log is left alone
+	upTo      Ticket   // the tickets that it ends
+	flush     bool     // somebody waits for every name to be durable
+	barrier   bool     // earlier removals must be durable before any file changes its role
+	probe     bool     // find out whether a disk that has failed takes writes again
+	scrub     slot     // a body to read back
+	rereads   []reread
+	witness   *witnessWork
+	newFormat []byte // unless nil, it must be in the format file before any record or body is written
 
 	// Run brings these up to date.
 	unsynced   *disk.Names
@@ -49,6 +51,7 @@ var probeBytes [item.MaxBodyBytes]byte
 func (b *Batch) Run(folder disk.FS) { b.run(b.unsynced.Watch(folder)) }
 
 func (b *Batch) run(folder disk.FS) {
+	b.writeWitness(folder)
 	if b.err = b.prepare(folder); b.again {
 		return
 	}
@@ -112,6 +115,12 @@ func (b *Batch) settle(folder disk.FS) error {
 // names a file that a crash can undo, and a crash leaves the old body or the new.
 func (b *Batch) write(folder disk.FS) error {
 	b.drop(folder, func(c *change) bool { return c.removes() && !c.durable() })
+	if b.newFormat != nil {
+		if err := writeFormat(folder, b.newFormat); err != nil {
+			return err
+		}
+		b.newFormat = nil
+	}
 	if b.barrier && b.looseNames {
 		if err := b.syncDir(folder); err != nil {
 			return err

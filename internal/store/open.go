@@ -56,6 +56,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
 	s.reportUnreadable(files)
+	s.loadWitness(files)
 	s.judgeLog(log, wholeLog, &found, isNew)
 	if err := s.recoverBodies(s.withoutGhosts(files, found.bodies), found.bodies); err != nil {
 		return nil, err
@@ -137,23 +138,28 @@ func (s *Store) repair(format []byte) error {
 	_ = s.fs.Remove(tempName) // the next write replaces it otherwise
 	_, sound := parseHeader(format)
 	if sound && !bytes.Equal(format, s.header.encode()) {
-		// The new number comes before any new record. If the disk refuses, the next Open tries again.
-		_ = s.writeFormat()
+		s.newFormat = s.header.encode()
 	}
-	if err := s.Sync(); err != nil || sound {
+	err := s.Sync()
+	if sound {
 		return err
 	}
 	if format != nil || s.count > 0 {
 		s.report("the format file was damaged or missing, and was written again")
 	}
-	return s.writeFormat()
+	if s.newFormat = s.header.encode(); err == nil {
+		if err = writeFormat(s.fs, s.newFormat); err == nil {
+			s.newFormat = nil
+		}
+	}
+	return err
 }
 
-func (s *Store) writeFormat() error {
-	if err := writeAtomically(s.fs, formatName, s.header.encode()); err != nil {
+func writeFormat(folder disk.FS, text []byte) error {
+	if err := writeAtomically(folder, formatName, text); err != nil {
 		return err
 	}
-	return s.fs.SyncDir()
+	return folder.SyncDir()
 }
 
 // takeAsFound lets a read-only folder serve what a crash left in it. The next Open will find the same.

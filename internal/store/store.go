@@ -36,11 +36,13 @@ type Store struct {
 	shelf
 	unread
 	notebook
+	witnesses
 	backlog
 	health
 	flushes flushes
 
 	log            logFile
+	newFormat      []byte // what the format file is to say, while it still names an earlier format
 	wantCheckpoint bool
 	compactDue     bool
 

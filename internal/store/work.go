@@ -39,7 +39,7 @@ func (s *Store) Work() *Batch {
 		return nil
 	}
 	b := &Batch{
-		litter: s.litter, misnamed: s.misnamed, upTo: s.flushes.ended,
+		litter: s.litter, misnamed: s.misnamed, upTo: s.flushes.ended, witness: s.takeWitnessWork(), newFormat: s.newFormat,
 		unsynced: s.unsynced, log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
 	}
 	s.running, s.runningSince, s.litter, s.tidyDue = b, s.clock.now, nil, false
@@ -96,6 +96,8 @@ func (s *Store) Finish(b *Batch) (matters bool) {
 func (s *Store) finish(b *Batch) error {
 	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
 	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
+	s.newFormat = b.newFormat
+	s.finishWitness(b.witness)
 	s.finishLog(b)
 	if b.again {
 		for _, c := range b.changes {
