@@ -19,7 +19,7 @@ type Placing struct {
 	Write     bool          // its owner has signed it, or may have to sign it again
 	Awaited   bool          // by a client
 	Since, By time.Duration // By is wire.Never if nothing is promised
-	Risk      time.Duration // if it is a precaution, the air that the loss would take
+	Risk      time.Duration // if its partner is silent, the air that the loss would take
 }
 
 // Placings lists what needs the air now.
@@ -36,7 +36,7 @@ func (k *Keeper) Placings() iter.Seq[Placing] {
 				placing.Since, placing.By = b.Since, b.Since+repairWithin
 			} else if p.motive == forDisplaced { // its owner may be waiting to put it back on top
 				placing.Write, placing.Since, placing.By = true, p.began, p.began+writeWithin
-			} else if p.against != 0 {
+			} else if p.against != 0 && k.repairs.silent(p.against) { // a move off a live partner must not delay an owner's lost items
 				placing.Risk, placing.Since, placing.By = k.repairs.risk(p.against), p.began, p.began // the loss may show at any moment
 			}
 			if !yield(placing) {
