@@ -23,7 +23,7 @@ const (
 	ErrDeleted         Kind = schema.Deleted         // the item's version is a deletion
 	ErrNotSaved        Kind = schema.NotSaved        // the write will never be visible
 	ErrUnconfirmed     Kind = schema.Unconfirmed     // the write may or may not be saved
-	ErrConditionFailed Kind = schema.ConditionFailed // IfVersion or IfAbsent did not hold
+	ErrConditionFailed Kind = schema.ConditionFailed // IfVersion, IfAbsent or After did not hold
 	ErrNotFound        Kind = schema.NotFound        // there is nothing of that name to remove
 	ErrNoAnswer        Kind = "no answer"            // the device itself could not be asked
 )
@@ -43,6 +43,11 @@ func (e *Error) Error() string {
 		return fmt.Sprintf("%s: %s", e.Kind, e.Detail)
 	}
 	return fmt.Sprintf("%s (%s): %s", e.Kind, e.Reason, e.Detail)
+}
+
+// IsFinal reports whether no repeat can settle an unconfirmed write, since the item has changed or may have. Read it, and write anew if need be.
+func (e *Error) IsFinal() bool {
+	return e.Reason == "superseded" || e.Reason == schema.ReasonOrderUnknown
 }
 
 func (e *Error) Unwrap() error { return e.Kind }

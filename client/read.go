@@ -31,7 +31,8 @@ type Version struct {
 	Type           string
 	Place          *Place
 	Extent         *Extent
-	Displaced      uint64 // a saved version that the owner wrote over unseen, so this may not be the whole story
+	SameAs         *SameAs // the version that this one only repeats, which is the one for a follow-up to name
+	Displaced      uint64  // a saved version that the owner wrote over unseen, so this may not be the whole story
 	Urgent         bool
 	Age            time.Duration // since it was saved
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
@@ -173,6 +174,9 @@ func (a answer) version(name string) (v Version, err error) {
 	}
 	if a.header.Get(schema.HeaderSupersededBy) != "" {
 		v.SupersededBy = number(schema.HeaderSupersededBy)
+	}
+	if same, bad := schema.ParseSameAs(a.header.Get(schema.HeaderSameAs)); bad == nil {
+		v.SameAs = &same
 	}
 	if place, bad := schema.ParsePlace(a.header.Get(schema.HeaderPlace)); bad == nil {
 		v.Place = &place

@@ -29,6 +29,7 @@ type WriteOptions struct {
 	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
 	IfVersion      uint64        // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
 	IfAbsent       bool          // writes only if the item does not exist
+	After          string        // writes only over the write that has this IdempotencyKey, such as one in the outbox
 	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
 	Wait           time.Duration // for a second device, on each try; 5 s if 0
 	Settle         time.Duration // how long an unconfirmed write is repeated; DefaultSettle if 0, not at all if NoWait
@@ -77,12 +78,23 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	}
 	keyAge := schema.ClientKeys.Age(options.IdempotencyKey, time.Now())
 	first := options.IdempotencyKey == ""
-	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, schema.ClientKeys.New(time.Now()))
+	if first { // the key carries a version that the write is known to come after, whatever the clocks say later
+		floor, err := c.raiseFloor(ItemID{device.incident, device.name, name}, 0)
+		if err != nil {
+			return Written{}, err
+		}
+		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), floor)
+	}
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
 	r := options.request(method, schema.ItemPath(device.name, name))
 	if first {
 		r.header.Set(schema.HeaderRepeatAfter, "0")
+	} else if keyAge > 0 {
+		r.header.Set(schema.HeaderRepeatGuessed, "true")
+	}
+	if over := schema.ClientKeys.Over(options.IdempotencyKey); over != 0 {
+		r.header.Set(schema.HeaderSentOver, strconv.FormatUint(over, 10))
 	}
 	a, err := c.settle(ctx, r, body, options, keyAge)
 	switch {
@@ -135,6 +147,9 @@ func (o WriteOptions) request(method, path string) request {
 	if o.IfAbsent {
 		r.header.Set("If-None-Match", "*")
 	}
+	if o.After != "" {
+		r.header.Set(schema.HeaderAfter, o.After)
+	}
 	if o.Queue {
 		r.query.Set("queue", "ok")
 	}
@@ -147,12 +162,13 @@ func (o WriteOptions) request(method, path string) request {
 func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, keyAge time.Duration) (answer, error) {
 	began := time.Now()
 	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
+	dated := keyAge > 0 || r.header.Get(schema.HeaderRepeatAfter) != "" // a caller's own key may have been sent at any time
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	for inDoubt := keyAge > 0; ; inDoubt = true {
-		if r.body = bytes.NewReader(body); inDoubt {
+		if r.body = bytes.NewReader(body); inDoubt && dated {
 			elapsed := max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a suspension
-			r.header.Set(schema.HeaderRepeatAfter, strconv.FormatInt((keyAge+elapsed).Milliseconds(), 10))
+			r.header.Set(schema.HeaderRepeatAfter, strconv.FormatInt(max((keyAge+elapsed).Milliseconds(), 1), 10))
 		}
 		a, err := c.exchange(ctx, r, effectiveWait(options.Wait))
 		if err == nil {
@@ -166,7 +182,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 			return a, err
 		}
 		doubt := &Error{Kind: ErrUnconfirmed, IdempotencyKey: options.IdempotencyKey, Status: a.status, Detail: "This write may or may not be saved."}
-		if errors.Is(err, ErrUnconfirmed) && refusal.Reason == "superseded" {
+		if errors.Is(err, ErrUnconfirmed) && refusal.IsFinal() {
 			doubt.Reason, doubt.Detail = refusal.Reason, refusal.Detail
 			return a, doubt
 		}

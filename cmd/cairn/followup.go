@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"regexp"
 	"slices"
@@ -56,12 +58,36 @@ func (s *session) lastSeen(owner, name string) (uint64, error) {
 	if listed.SameAs != nil {
 		first = listed.SameAs.Version
 	}
-	floor, err := userFloors{}.Raise(client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}, 0)
-	if floor == 0 || floor == listed.Version || floor == first {
+	id := client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}
+	floor, err := userFloors{}.Raise(id, 0)
+	if err != nil || floor == 0 || floor == listed.Version {
+		return first, err
+	}
+	seen, err := userFloors{}.Raise(firstOfVersion(id, floor), 0)
+	if seen = cmp.Or(seen, floor); seen == first {
 		return first, err
 	}
 	if floor < listed.Version {
 		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will not head the new one.\n", owner, name)
 	}
-	return floor, err
+	return seen, err
+}
+
+// Get also notes which version the one that was read only repeats. The catalog tells that of the latest alone.
+func (s *session) Get(ctx context.Context, owner, name string, options client.ReadOptions) (client.Version, error) {
+	got, err := s.Client.Get(ctx, owner, name, options)
+	if err != nil || got.SameAs == nil {
+		return got, err
+	}
+	status, err := s.Status(ctx)
+	if err == nil {
+		_, err = userFloors{}.Raise(firstOfVersion(client.ItemID{Incident: status.IncidentID, Owner: got.Owner, Name: got.Name}, got.Version), got.SameAs.Version)
+	}
+	return got, err
+}
+
+// firstOfVersion names that note among the floors. No item's name has a line break.
+func firstOfVersion(id client.ItemID, version uint64) client.ItemID {
+	id.Name += fmt.Sprintf("\n%d", version)
+	return id
 }

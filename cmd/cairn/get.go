@@ -123,7 +123,7 @@ func versionJSON(v client.Version, deleted bool) map[string]any {
 	fields := map[string]any{
 		"owner": v.Owner, "name": v.Name, "version": v.Version,
 		"age_ms": v.Age.Milliseconds(), "age_at_least": v.AgeAtLeast, "checked_ms": v.Checked.Milliseconds(), "checked_at_least": v.CheckedAtLeast,
-		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced,
+		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced, "same_as": v.SameAs,
 	}
 	if !deleted && !v.Unchanged {
 		addBodyJSON(fields, v.Type, v.Body)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -96,10 +97,30 @@ func (d *draft) contentType() string {
 	if d.hasSameBody() && !otherExtension {
 		return earlier
 	}
-	if otherExtension || slices.Contains(unchosenTypes, earlier) || byContent != http.DetectContentType(d.earlier.Body) {
+	if otherExtension || slices.Contains(unchosenTypes, earlier) || kindOf(d.body) != kindOf(d.earlier.Body) || misreads(earlier, d.body) {
 		return guess
 	}
 	return earlier
+}
+
+// kindOf also tells markup, such as SVG, and JSON from plain words, which net/http does not.
+func kindOf(body []byte) string {
+	kind, start := http.DetectContentType(body), bytes.TrimLeft(body, "\ufeff \t\r\n")
+	switch {
+	case !strings.HasPrefix(kind, "text/") || len(start) == 0:
+		return kind
+	case start[0] == '<':
+		return kind + " markup"
+	case start[0] == '{' || start[0] == '[':
+		return kind + " JSON"
+	}
+	return kind
+}
+
+// misreads reports whether a type names another charset for text that is in UTF-8.
+func misreads(contentType string, body []byte) bool {
+	_, parameters, _ := mime.ParseMediaType(contentType) // one that is malformed names none
+	return !strings.EqualFold(cmp.Or(parameters["charset"], "utf-8"), "utf-8") && utf8.Valid(body) && !item.IsASCII(string(body))
 }
 
 func baseType(contentType string) string {

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
 )
 
@@ -24,6 +25,8 @@ func init() {
 		if err := flags.check(s, name); err != nil {
 			return err
 		}
+		// This raises the floor, which the write's key carries as proof of what it came after. The deletion reports any failure.
+		_, _ = s.Get(s.ctx, client.Me, name, client.ReadOptions{Wait: client.NoWait})
 		stop := s.waiting("Saving the deletion of " + name)
 		written, err := s.Delete(s.ctx, name, flags.options())
 		stop()

@@ -91,7 +91,7 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 	}
 	err = s.failedOn(written.Owner, written.Name, err)
 	switch {
-	case refused && refusal.Kind == client.ErrUnconfirmed && refusal.Reason != "superseded":
+	case refused && refusal.Kind == client.ErrUnconfirmed && !refusal.IsFinal():
 		return fmt.Errorf("%w\nTo settle it, repeat the command with --key %s", err, refusal.IdempotencyKey)
 	case refused && (refusal.Reason == "alone" || refusal.Kind == schema.Queued):
 		return fmt.Errorf("%w\n--queue keeps it in this device's outbox until it can be saved", err)

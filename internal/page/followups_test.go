@@ -132,7 +132,12 @@ func (m member) seeNotHeaded() {
 	b.seeNo("Latest follow-up")
 	b.tap("Items")
 	b.await(`!document.querySelector("h1") && document.querySelector("li.follow-up")`)
-	b.seeNo("evacuated")
+	if b.holds(`document.querySelector("#view").innerText.includes("evacuated")`) {
+		m.t.Error("the list has the follow-up")
+	}
+	if b.holds(`((banner) => banner.includes("evacuated") && !banner.includes("About an earlier version"))(document.querySelector("#banner").innerText)`) {
+		m.t.Error("the banner has the follow-up, as if it were about the new record")
+	}
 }
 
 func TestAFollowUpIsAboutTheRecordThatItsWriterSaw(t *testing.T) {

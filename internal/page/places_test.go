@@ -141,6 +141,8 @@ func TestAnEditKeepsThePlaceUnlessItSaysOtherwise(t *testing.T) {
 	b := ada.open("edit?name=victims")
 	b.fill("#text", "three people")
 	ada.put("victims", "two people", client.WriteOptions{Place: &client.Place{Lat: 53.55, Lon: 9.99}})
+	b.tap("Save")
+	b.see("changed meanwhile", "53.55000, 9.99000")
 	wantPlace(t, b.saveAndFind(ada, "victims"), 53.55, 9.99)
 
 	b.tap("Edit")

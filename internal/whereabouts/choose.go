@@ -57,8 +57,7 @@ func (e Earlier) corrections() (point, extent bool) {
 		return false, false
 	}
 	point = !samePoint(e.Place, named)
-	// Versions of format 2 have no extent, so the lack of one counts only beside a corrected point.
-	return point, e.Place.Extent != named.Extent && (e.Place.Extent.Known() || point && e.Place.Known)
+	return point, e.Place.Known && e.Place.Extent != named.Extent
 }
 
 func samePoint(a, b item.Place) bool {

@@ -24,7 +24,7 @@ func TestWhatAPersonSetOutlivesLaterWrites(t *testing.T) {
 		"a layer follows its file":     {{Given{}, floodGeo, flood}, {Given{}, grown, wider}, {Given{}, point, quay}},
 		"also after a bad export":      {{Given{}, floodGeo, flood}, {Given{}, floodGeo[:40], flood}, {Given{}, grown, wider}},
 		"also after the page's edit":   {{Given{Place: join(flood, none)}, floodGeo, flood}, {Given{}, grown, wider}},
-		"also if it had no extent":     {{Given{NoExtent: true}, floodGeo, quay}, {Given{}, floodGeo, flood}},
+		"a removed extent stays so":    {{Given{NoExtent: true}, floodGeo, quay}, {Given{}, floodGeo, quay}, {Given{Place: flood}, floodGeo, flood}, {Given{}, grown, wider}},
 		"a pinned layer still grows":   {{Given{Place: gate}, floodGeo, join(gate, flood)}, {Given{}, grown, join(gate, wider)}, {Given{}, floodGeo, join(gate, flood)}},
 		"a corrected extent stands":    {{onlyBlock, floodGeo, join(flood, block)}, {Given{}, grown, join(wider, block)}},
 		"a wrong layer stays put away": {{Given{Place: gate, NoExtent: true}, floodGeo, gate}, {Given{}, grown, gate}},

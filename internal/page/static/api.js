@@ -1,6 +1,7 @@
 // @ts-check
 // The device's HTTP API, which /v1/openapi.yaml describes.
 
+import { atFloor } from "./floors.js";
 import { reasons } from "./reasons.js";
 
 /** @typedef {{lat: number, lon: number}} Place */
@@ -11,7 +12,7 @@ import { reasons } from "./reasons.js";
 /**
  * @typedef {Age & Placed & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
  *   checked_ms: number, checked_at_least?: boolean, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
- *   displaced: boolean, revoked?: boolean}} Item
+ *   displaced: boolean, revoked?: boolean, deleted?: boolean, one_holder?: boolean}} Item
  */
 /** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number}} Listing */
 /** @typedef {{name: string, state: "here" | "silent" | "unknown"}} Member */
@@ -24,7 +25,7 @@ import { reasons } from "./reasons.js";
 /** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**
  * @typedef {Age & Placed & {id: number, owner: string, name: string, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
- *   delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
+ *   idempotency_key: string, delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
@@ -89,7 +90,14 @@ export const itemPath = (owner, name) => `/v1/items/${encodeURIComponent(owner)}
 export const getStatus = async () => (await send("/v1/status")).json();
 
 /** @param {Record<string, string>} query @returns {Promise<Listing>} */
-export const list = async (query) => (await send("/v1/items", query)).json();
+export async function list(query) {
+  const { headers, json } = await send("/v1/items", query);
+  const incident = headers.get("Cairn-Incident") ?? "";
+  /** @type {Listing} */
+  const listing = json();
+  const items = listing.items.map((item) => atFloor({ incident, owner: item.owner, name: query.name ?? item.name }, item));
+  return { ...listing, items: items.filter((item) => !item.deleted || "name" in query) };
+}
 
 /** Returns the items of every page. @param {Record<string, string>} query @returns {Promise<Item[]>} */
 export async function listAll(query) {
@@ -97,8 +105,14 @@ export async function listAll(query) {
   return next === undefined ? items : items.concat(await listAll({ ...query, page: next }));
 }
 
-/** Returns an item's entry in the catalog, which has none for a deleted item. @param {string} owner @param {string} name */
-export const lookUp = async (owner, name) => (await list({ owner, prefix: name, limit: "1" })).items.find((item) => sameName(item.name, name));
+/** Returns the entry of the item that a read of this name finds, even if that is a deletion. @param {string} owner @param {string} name */
+export const entryOf = async (owner, name) => (owner ? (await list({ owner, name })).items.at(0) : undefined);
+
+/** @param {Item | undefined} entry */
+export const unlessDeleted = (entry) => (entry?.deleted ? undefined : entry);
+
+/** As entryOf, but a deleted item has none. @param {string} owner @param {string} name */
+export const lookUp = async (owner, name) => unlessDeleted(await entryOf(owner, name));
 
 /** Keyboards spell some letters in more than one way. @param {string} a @param {string} b */
 export const sameName = (a, b) => a.normalize() === b.normalize();

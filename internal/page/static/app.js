@@ -36,7 +36,7 @@ history.scrollRestoration = "manual"; // the browser would try before the view h
 function openView() {
   scrolled.set(entry, scrollY);
   entry = history.state?.entry ?? Math.random();
-  remember(location.href, { entry });
+  remember(location.hash, { entry }); // href lacks a password that the address has, and would be refused
   leaving.abort();
   leaving = new AbortController();
   const [asked, query] = location.hash.split("?");

@@ -12,11 +12,16 @@ export function textOf({ bytes, type }, exact = false) {
   if (pictureType(type)) return undefined;
   try {
     const text = new TextDecoder(parameter(type, "charset"), { fatal: exact || !type.startsWith("text/") }).decode(bytes);
-    return text.includes("\0") ? undefined : text;
+    if (text.includes("\0")) return undefined;
+    // Not one letter is UTF-8, so it is most likely from an older program, whatever its type says.
+    return !exact && text.includes("\ufffd") && !/[^\0-\x7f\ufffd]/.test(text) && !isUTF8(bytes) ? new TextDecoder("latin1").decode(bytes) : text;
   } catch {
     return undefined;
   }
 }
+
+/** @param {Uint8Array} bytes */
+const isUTF8 = (bytes) => new TextEncoder().encode(new TextDecoder().decode(bytes)).length === bytes.length;
 
 /** @type {WeakMap<Body, string>} */
 const encoded = new WeakMap();
@@ -26,6 +31,9 @@ export function base64(body) {
   if (!encoded.has(body)) encoded.set(body, btoa(Array.from(body.bytes, (byte) => String.fromCharCode(byte)).join("")));
   return encoded.get(body);
 }
+
+/** @param {string} text */
+export const fromBase64 = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
 /** Unlike a blob's, a data URL's content never has this page's origin. @param {Body} body @param {string} type */
 const dataURL = (body, type) => `data:${type};base64,${base64(body)}`;

@@ -1,8 +1,8 @@
 // @ts-check
 // Parameters of a content type. The type travels with the catalog, so what it says is known where the body is out of reach.
 
-/** Leaves room for the mark that the device adds to an urgent version's type. */
-export const maxTypeBytes = 124;
+/** The device adds a mark to an urgent version's type. @param {boolean} urgent */
+export const maxTypeBytes = (urgent) => (urgent ? 124 : 127);
 
 /** What a read says of an item that was saved without a type. */
 export const unknownType = "application/octet-stream";

@@ -1,29 +1,35 @@
 // @ts-check
 // What is typed in a form outlasts a closed tab, a look at another item, and a change of the item.
 
-import { base64 } from "./body.js";
+import { base64, fromBase64 } from "./body.js";
 
 /** @import { Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Located, Where } from "./placing.js" */
 /** @import { Body } from "./reader.js" */
+/** @import { Sending, Write } from "./writer.js" */
 
 /**
  * where is the person's choice of place, if they have made one. spot is a place other than the device's, and typedAt where the device was.
  * base is what the writer saw: the fingerprint of what an edit began from, or a follow-up's Seen, after its original if the name is typed out.
+ * edits names what the person has changed. The rest follows the item, if that changes meanwhile.
  * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null,
- *   located?: Located, base: string}} Fields
+ *   located?: Located, base: string, edits?: {text: boolean, file: boolean, urgent: boolean}, sent?: Sent}} Fields
  */
+/** A write whose outcome is not known yet. Its bytes are the draft's file, unless they are given. @typedef {{sending: Sending, write: Omit<Write, "body">, type: string, base64?: string}} Sent */
 /** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
 
 /** A page that is closed or reloaded lets go of its draft within this time. */
 const letGoMs = 500;
 
+/** This tab's drafts that are being saved, by key. Each stays its form's until that has ended, though the view is left. @type {Map<string, Promise<unknown>>} */
+const saving = new Map();
+
 /** @param {View} view */
 const keyPrefix = (view) => `draft/${view.status().incident_id}/`;
 
 /** Returns the incident's drafts, newest first. @param {View} view @returns {Stored[]} */
-const storedDrafts = (view) => Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix(view)))
+const storedDrafts = (view) => Object.keys(localStorage).filter((key) => key.startsWith(keyPrefix(view)) && !saving.has(key))
   .map((key) => ({ key, ...JSON.parse(localStorage.getItem(key) ?? "{}") })).sort((a, b) => b.at - a.at);
 
 /** Returns the drafts that no tab has open. @param {View} view */
@@ -35,9 +41,10 @@ export async function leftDrafts(view) {
 /** Keeps other tabs from a draft until the view is left, or reports that one has it. @param {string} key @param {View} view @returns {Promise<boolean>} */
 const hold = (key, { signal }) => new Promise((resolve) => {
   if (!isSecureContext) return resolve(true); // behind a proxy without TLS there are no locks, and tabs share a draft
-  navigator.locks.request(key, { signal: AbortSignal.timeout(letGoMs) }, () => {
+  navigator.locks.request(key, { signal: AbortSignal.timeout(letGoMs) }, async () => {
     resolve(true);
-    return signal.aborted || new Promise((left) => signal.addEventListener("abort", left));
+    if (!signal.aborted) await new Promise((left) => signal.addEventListener("abort", left));
+    await saving.get(key);
   }).catch(() => resolve(false));
 });
 
@@ -72,7 +79,7 @@ export class Draft {
   /** The file is missing, although hasFile is set, if the browser had no room for it. @returns {{fields: Fields, file?: Body} | undefined} */
   load() {
     const [stored, file] = [this.key, this.fileKey].map((key) => JSON.parse(localStorage.getItem(key) ?? "null"));
-    this.#storedFile = file ? { type: file.type, bytes: Uint8Array.from(atob(file.base64), (c) => c.charCodeAt(0)) } : undefined;
+    this.#storedFile = file ? { type: file.type, bytes: fromBase64(file.base64) } : undefined;
     return stored ? { fields: stored.fields, file: this.#storedFile } : undefined;
   }
 
@@ -86,6 +93,12 @@ export class Draft {
     } catch {
       this.isKept = false;
     }
+  }
+
+  /** Keeps every other form from the draft until a save has ended. @param {Promise<void>} save */
+  async keepDuring(save) {
+    saving.set(this.key, save);
+    await save.finally(() => saving.delete(this.key));
   }
 
   clear() {

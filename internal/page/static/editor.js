@@ -1,29 +1,29 @@
 // @ts-check
 // The views that write: a new item, an edit and a follow-up.
 
-import { expected, getOutbox, lookUp, send } from "./api.js";
+import { expected, getOutbox, send } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
-import { parameter } from "./contenttype.js";
-import { actions, button, el, notice, show, swapButton } from "./dom.js";
+import { parameter, unknownType } from "./contenttype.js";
+import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
-import { count, itemLink, link, nameText } from "./format.js";
-import { parsePlace } from "./geo.js";
+import { area, count, degrees, itemLink, link, nameText, way } from "./format.js";
+import { extentText, parsePlace, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
 import { queuedBody, standing } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { title } from "./rows.js";
 import { aboutFor, seenOf, wasSeen } from "./seen.js";
 import { aboutOf, followUpPrefix, keyOf, parseFollowUp, subjectOf } from "./threads.js";
-import { nameTaken, notSaved, save } from "./writer.js";
+import { nameTaken, newSending, notSaved, save, unconfirmed } from "./writer.js";
 
-/** @import { QueuedWrite } from "./api.js" */
+/** @import { Place, QueuedWrite } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Content } from "./form.js" */
 /** @import { View } from "./live.js" */
-/** @import { Write } from "./writer.js" */
+/** @import { Over, Sending, Write } from "./writer.js" */
 
-/** An item of one's own as it stands: without a body if there is none. over is as in Write. @typedef {Content & {over?: number}} Own */
+/** An item of one's own as it stands: without a body if there is none. @typedef {Content & {over: Over}} Own */
 
 const maxNameBytes = 255;
 const commonFollowUps = ["evacuated", "searched", "cleared", "still there"];
@@ -128,19 +128,19 @@ async function edit(view, item, own, start, refused) {
   const conflict = el("div", { id: "conflict" });
   const showConflict = () => show(conflict, own.body
     ? notice("warning", "This item changed meanwhile", "It now says:", bodyElement(own.body, item.name), captionElement(own.body.type),
-      "Yours is still below. Save puts it in place of this.")
+      particulars(own, view.status().place), "Yours is still below. Save puts it in place of this.")
     : notice("warning", "This item is deleted", "Save brings it back, with what is below."));
   if (!own.body || form.fields.base !== fingerprint(own)) showConflict();
 
   open(view, form, [el("h1", {}, "Edit ", title(item)), conflict], {
     leave: itemLink(item),
-    about: () => aboutAfterEdit(item, start, form, refused),
-    async target() {
+    about: () => aboutAfterEdit(item, form, refused),
+    async target(content) {
       // If the item cannot be read just now, the write's condition guards it.
       const seen = own;
       own = await latestOwn(view, item.name, 0).catch((error) => (expected(error), seen));
-      // Left to the device, the place stays even if it was corrected meanwhile.
-      if (fingerprint(own) === fingerprint(seen)) return { name: item.name, over: own.over, ...(own.body && !refused && form.keepsPlace() && { place: undefined }) };
+      if (fingerprint(own) === fingerprint(seen)) return { name: item.name, over: own.over, ...(own.body && !refused && form.leavesPlaceOpen(content) && { place: undefined }) };
+      if (own.body && !refused) form.follow(own);
       showConflict();
       scrollTo(0, 0);
       return "Look at what changed, then save again.";
@@ -151,9 +151,10 @@ async function edit(view, item, own, start, refused) {
 
 /**
  * An edited follow-up stays about the same version. One that went by its age has to say which, since the edit makes it young.
- * @param {{owner: string, name: string}} item @param {Content} start @param {Form} form @param {QueuedWrite} [refused]
+ * @param {{owner: string, name: string}} item @param {Form} form @param {QueuedWrite} [refused]
  */
-async function aboutAfterEdit(item, start, form, refused) {
+async function aboutAfterEdit(item, form, refused) {
+  const { start } = form;
   const original = parseFollowUp(item.name);
   const said = parameter(start.body?.type ?? "", "about");
   if (!original || (start.body && aboutOf(start.body) !== undefined) || (!refused && form.changesOnlyUrgency())) return said;
@@ -162,23 +163,34 @@ async function aboutAfterEdit(item, start, form, refused) {
 }
 
 /** @param {QueuedWrite} write @returns {Promise<Content>} */
-const contentOf = async (write) => ({ body: await queuedBody(write), place: write.place, urgent: write.urgent });
+const contentOf = async (write) => ({ body: await queuedBody(write), place: write.place, extent: write.extent, urgent: write.urgent });
 
 /** @param {View} view @param {string} name @param {number} [waitSeconds] @returns {Promise<Own>} */
 async function latestOwn(view, name, waitSeconds) {
   const reader = new Reader(view, view.status().device, name);
   const record = await standing(reader);
   if (!record) return { over: 0 };
-  if ("state" in record) return contentOf(record);
+  if ("state" in record) return { ...(await contentOf(record)), over: record.idempotency_key };
   await reader.read(waitSeconds);
   if (reader.failure) throw reader.failure;
   if (!reader.got || reader.got.deleted) return { over: 0 };
-  const listed = reader.got.version === record.version ? record : await lookUp(reader.owner, name);
-  return { body: reader.got, place: listed?.place, urgent: listed?.urgent, over: reader.got.version };
+  const { bytes, type, place, extent, urgent, version } = reader.got;
+  return { body: { bytes, type }, place, extent, urgent, over: version };
 }
 
 /** Unlike a version, it stays the same when a queued write is saved. @param {Content} content */
-const fingerprint = ({ body, urgent }) => (body ? `${urgent}/${parameter(body.type, "caption")}/${body.bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 1)}` : "");
+const fingerprint = ({ body, place, extent, urgent }) => (body ? JSON.stringify([
+  body.bytes.length, body.bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 1), body.type || unknownType,
+  place ? placeText(place) : "", extent ? extentText(extent) : "", Boolean(urgent),
+]) : "");
+
+/** All that an edit replaces beside the body. @param {Content} content @param {Place | null} here */
+const particulars = ({ body, place, extent, urgent }, here) => table([
+  ["Urgent", urgent ? "Yes" : "No"],
+  ["Place", place ? `${way(here, place)} (${degrees(place)})` : "None"],
+  ["Covers", extent && area(extent)],
+  ["Type", body?.type.split(";")[0]],
+]);
 
 /** @param {string} name */
 function nameProblem(name) {
@@ -191,14 +203,15 @@ function nameProblem(name) {
 /**
  * Shows a form with Save and Cancel.
  * @param {View} view @param {Form} form @param {Child[]} heading
- * @param {{leave: string, about?: () => Promise<string | undefined>, target: () => Promise<Pick<Write, "name" | "over" | "place"> | string>, onSaved?: () => unknown}} how
+ * @param {{leave: string, about?: () => Promise<string | undefined>, target: (content: Content) => Promise<Pick<Write, "name" | "over" | "place"> | string>, onSaved?: () => unknown}} how
  *   leave is where Cancel leads, about gives a follow-up's version, and target gives the name and condition, or why there are none
  */
 function open(view, form, heading, { leave, about, target, onSaved }) {
   const outcome = el("div", { id: "outcome", role: "status" });
   form.onchange = () => show(outcome); // it was about the text as it stood
   form.element.append(actions(button("Cancel", cancel), el("button", { className: "primary" }, "Save")));
-  view.root.append(el("div", {}, ...heading), el("form", { onsubmit: (event) => (event.preventDefault(), submit()) }, form.element), outcome);
+  view.root.append(el("div", {}, ...heading), el("form", { onsubmit: (event) => (event.preventDefault(), whileDisabled(submit)) }, form.element), outcome);
+  if (form.fields.sent) whileDisabled(() => resume(form.fields.sent?.sending));
 
   function cancel() {
     if (form.isTouched && !confirm("Throw away what you have typed?")) return;
@@ -210,27 +223,44 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
   async function compose() {
     const content = form.content(await about?.());
     if (typeof content === "string") return content;
-    const named = await target();
+    const named = await target(content);
     return typeof named === "string" ? named : { ...content, ...named };
   }
 
-  async function submit() {
+  /** @param {() => Promise<void>} work */
+  async function whileDisabled(work) {
     form.element.disabled = true;
-    const write = await compose().catch((error) => expected(error).message);
-    if (typeof write === "string") {
-      show(outcome, notSaved(write));
-    } else {
-      const ending = await save(view.status(), write, (state) => show(outcome, state));
-      if (ending === "taken") {
-        form.draft.clear();
-        await onSaved?.();
-        if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: write.name }));
-      } else if (view.signal.aborted) {
-        alert(`${write.name}\n${outcome.textContent}`);
-      } else if (ending === "outdated") {
-        await compose().catch(expected); // shows what changed
-      }
-    }
+    await form.draft.keepDuring(work());
     form.element.disabled = false;
+  }
+
+  async function submit() {
+    const write = await compose().catch((error) => expected(error).message);
+    if (typeof write === "string") return show(outcome, notSaved(write));
+    const sending = newSending();
+    form.noteSent(sending, write);
+    await settle(write, sending, false);
+  }
+
+  /** Finds out what became of a write that was on its way when the page was closed or reloaded. @param {Sending} [sending] */
+  async function resume(sending) {
+    const write = form.sentWrite();
+    if (write && sending) return settle(write, sending, true);
+    show(outcome, unconfirmed("Look for it under Items before you save it again."));
+    form.noteSent();
+  }
+
+  /** @param {Write} write @param {Sending} sending @param {boolean} resumed */
+  async function settle(write, sending, resumed) {
+    const ending = await save(view.status(), write, (state) => show(outcome, state), sending, resumed);
+    if (ending === "taken") {
+      form.draft.clear();
+      await onSaved?.();
+      if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: write.name }));
+      return;
+    }
+    form.noteSent();
+    if (view.signal.aborted) alert(`${write.name}\n${outcome.textContent}`);
+    else if (ending === "outdated") await compose().catch(expected); // shows what changed
   }
 }

@@ -1,24 +1,58 @@
 // @ts-check
-// The highest version of each item that this browser has seen, by incident.
+// What this browser has seen of each item, by incident, so that neither a read nor a listing goes back.
 
-/** @param {string} incident @param {string} owner @param {string} name */
-const key = (incident, owner, name) => `floor/${incident}/${owner}/${name}`;
+/** @import { Item } from "./api.js" */
 
-/** Stands in when the browser's storage is full. @type {Map<string, number>} */
+/** @typedef {{incident: string, owner: string, name: string}} ItemID */
+/** What a listing would say of a version. savedAt is on this browser's clock. @typedef {Partial<Item> & {version: number, savedAt: number}} Label */
+
+/** Stands in when the browser's storage is full. @type {Map<string, string>} */
 const unstored = new Map();
 
-/**
- * Lifts an item's floor to at least version, and returns the floor.
- * @param {string} incident @param {string} owner @param {string} name
- */
-export function raiseFloor(incident, owner, name, version = 0) {
-  const at = key(incident, owner, name);
-  const floor = Math.max(Number(localStorage.getItem(at)) || 0, unstored.get(at) ?? 0);
-  if (version <= floor) return floor;
+/** @param {string} kind @param {ItemID} id */
+const key = (kind, { incident, owner, name }) => `${kind}/${incident}/${owner}/${name}`;
+
+/** @param {string} at */
+const load = (at) => unstored.get(at) ?? localStorage.getItem(at);
+
+/** @param {string} at @param {string} value */
+function store(at, value) {
   try {
-    localStorage.setItem(at, String(version));
+    localStorage.setItem(at, value);
+    unstored.delete(at);
   } catch {
-    unstored.set(at, version);
+    unstored.set(at, value);
   }
-  return version;
+}
+
+/** @param {string} at @param {number} version */
+function raise(at, version) {
+  const mark = Math.max(Number(localStorage.getItem(at)), Number(load(at))) || 0;
+  if (version > mark) store(at, String(version));
+  return Math.max(mark, version);
+}
+
+/** Lifts an item's floor to a version that was read or written, if one is given, and returns the floor. @param {ItemID} id @param {Label} [seen] */
+export function raiseFloor(id, seen) {
+  const floor = raise(key("floor", id), seen?.version ?? 0);
+  if (floor === seen?.version) store(key("label", id), JSON.stringify(seen));
+  return floor;
+}
+
+/** As raiseFloor, for the versions that the person has opened. The page also reads some unasked. @param {ItemID} id */
+export const raiseOpened = (id, version = 0) => raise(key("opened", id), version);
+
+/** Returns a device's entry, or what this browser knows of a later version. @param {ItemID} id @param {Item} listed @returns {Item} */
+export function atFloor(id, listed) {
+  const version = raiseFloor(id);
+  if (listed.version >= version) return listed;
+  /** @type {Label | null} */
+  const stored = JSON.parse(load(key("label", id)) ?? "null");
+  const label = stored?.version === version ? stored : undefined;
+  const age_ms = label ? Math.max(Date.now() - label.savedAt, 0) : 0;
+  const age_at_least = !label || label.age_at_least;
+  return {
+    owner: listed.owner, name: listed.name, version, bytes: 0, type: "", place: null, urgent: false, displaced: false, ...label,
+    age_ms, age_at_least, checked_ms: age_ms, checked_at_least: age_at_least, held: false, reach: "out-of-reach",
+  };
 }

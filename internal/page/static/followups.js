@@ -7,7 +7,7 @@ import { actions, el, linkButton, notice, show } from "./dom.js";
 import { age, count, itemLink, link, nameText } from "./format.js";
 import { QueuedWrites, queuedNotice } from "./outbox.js";
 import { Reader } from "./reader.js";
-import { followUpRow } from "./rows.js";
+import { followUpRow, tag } from "./rows.js";
 import { demoted, firstAge, firstVersion, follows, keyOf, latestWordsFirst, parseFollowUp, subjectOf } from "./threads.js";
 
 /** @import { Item, QueuedWrite } from "./api.js" */
@@ -59,7 +59,7 @@ export class FollowUps {
     // One that only waits in the outbox has no number, and the form goes by its time.
     const seen = got?.deleted && !onScreen ? 0 : firstVersion(onScreen ?? record ?? { version: 0 });
     show(this.headline,
-      ...latest.map((entry, i) => el("p", {}, i === 0 ? "Latest follow-up: " : "Or perhaps this is later: ", el("b", {}, label(entry)),
+      ...latest.map((entry, i) => el("p", {}, i === 0 ? "Latest follow-up: " : "Or perhaps this is later: ", entry.urgent && tag("urgent", "Urgent"), entry.urgent && " ", el("b", {}, label(entry)),
         ", by ", nameText(entry.owner), `, ${age(firstAge(entry))}`, "state" in entry ? (entry.may_be_saved ? " (unconfirmed)" : " (on this device only)") : entry.revoked && " (from a lost device)")),
       ...(latest.length > 0 ? [] : groups).map(([subject, entries]) => el("p", {}, `Further down: ${count(entries.length, "follow-up")} to ${demoted[subject].to}.`)));
     show(this.section,

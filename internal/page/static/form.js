@@ -2,24 +2,32 @@
 // The fields of a new item, an edit or a follow-up.
 
 import { fitted, maxBodyBytes, maxUrgentBytes } from "./attachment.js";
-import { bodyElement, textOf } from "./body.js";
+import { base64, bodyElement, fromBase64, textOf } from "./body.js";
 import { maxTypeBytes, parameter, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show } from "./dom.js";
 import { count, size } from "./format.js";
+import { asTyped, inFormOf } from "./lines.js";
 import { keepFresh } from "./live.js";
 import { locateChosen, placeChoice, placeOf, restorePlace, whereOf } from "./placing.js";
 
-/** @import { Place } from "./api.js" */
+/** @import { Extent, Place } from "./api.js" */
 /** @import { Draft, Fields } from "./draft.js" */
 /** @import { View } from "./live.js" */
 /** @import { Body } from "./reader.js" */
+/** @import { Sending, Write } from "./writer.js" */
 
-/** @typedef {{body?: Body, place?: Place | null, urgent?: boolean}} Content */
+/** @typedef {{body?: Body, place?: Place | null, extent?: Extent | null, urgent?: boolean}} Content */
 
 const plainText = "text/plain; charset=utf-8";
 
 /** @param {string} text */
 export const utf8 = (text) => new TextEncoder().encode(text);
+
+/** Returns the text, or else the file and its caption, as a form shows them. @param {Content} content */
+function partsOf({ body }) {
+  const text = body && textOf(body, true);
+  return text === undefined ? { file: body, text: parameter(body?.type ?? "", "caption") ?? "" } : { text: asTyped(text) };
+}
 
 /** Form holds what a person types and chooses, and keeps it as a draft. */
 export class Form {
@@ -34,6 +42,8 @@ export class Form {
   #fileProblem = "";
   /** @type {Body | undefined} */
   #file;
+  /** @type {Body | undefined} */
+  #sentFile;
 
   element = el("fieldset", { oninput: () => this.changed(), onkeypress: (event) => this.#skipEnter(event) });
   onchange = () => {};
@@ -47,19 +57,15 @@ export class Form {
     this.view = view;
     this.draft = draft;
     this.start = start;
-    this.oldText = start.body && textOf(start.body, true)?.replace(/\r\n?/g, "\n"); // as a text area gives it back
     const restored = draft.load();
     this.isTouched = restored !== undefined;
-    const oldFile = this.oldText === undefined ? start.body : undefined;
+    const { text, file } = partsOf(start);
     /** @type {Fields} */
-    this.fields = restored?.fields ?? {
-      name: "", text: this.oldText ?? parameter(oldFile?.type ?? "", "caption") ?? "", hasFile: oldFile !== undefined, urgent: start.urgent ?? false,
-      spot: start.place ?? null, typedAt: null, base,
-    };
-    this.#file = restored ? restored.file : oldFile;
-    const { name, text, urgent } = this.fields;
-    [this.name.value, this.#text.value, this.#urgent.checked] = [name, text, urgent];
-    restorePlace(this.fields, start, view.status().place);
+    this.fields = restored?.fields ?? { name: "", text, hasFile: file !== undefined, urgent: start.urgent ?? false, spot: start.place ?? null, typedAt: null, base };
+    this.#file = restored ? restored.file : file;
+    // The file of a write in doubt is needed to repeat it.
+    this.#sentFile = this.#file;
+    this.follow(start);
 
     this.element.append(
       el("label", {}, this.#textLabel, this.#text),
@@ -72,9 +78,42 @@ export class Form {
     keepFresh(view.signal, async () => this.#show());
   }
 
+  /** Makes the form an edit of this, and takes from it all that the person has not changed. @param {Content} start */
+  follow(start) {
+    const { fields } = this;
+    const { text, file } = partsOf(start);
+    const edits = fields.edits ?? { text: false, file: false, urgent: false };
+    if (start.body) {
+      const otherKind = fields.hasFile !== (file !== undefined);
+      if (!edits.file && !(edits.text && otherKind)) [this.#file, fields.hasFile] = [file, file !== undefined];
+      if (!edits.text) fields.text = text;
+      if (!edits.urgent) fields.urgent = start.urgent ?? false;
+    }
+    this.start = start;
+    [this.name.value, this.#text.value, this.#urgent.checked] = [fields.name, fields.text, fields.urgent];
+    restorePlace(fields, start, this.view.status().place);
+    this.#show();
+  }
+
+  /** Notes a write in the draft before it leaves, or with none that its outcome is known. @param {Sending} [sending] @param {Write} [write] */
+  noteSent(sending, write) {
+    const { body, ...rest } = write ?? { name: "", over: 0 };
+    this.fields.sent = sending && body && { sending, write: rest, type: body.type, base64: body.bytes === this.#file?.bytes ? undefined : base64(body) };
+    this.draft.store(this.fields, this.#file);
+  }
+
+  /** Returns the write that was noted as sent, unless the browser had no room for its file. @returns {Write | undefined} */
+  sentWrite() {
+    const { sent } = this.fields;
+    const bytes = sent?.base64 === undefined ? this.#sentFile?.bytes : fromBase64(sent.base64);
+    return sent && bytes && { ...sent.write, body: { bytes, type: sent.type } };
+  }
+
   /** @param {Partial<Fields>} change */
   changed(change = {}) {
     Object.assign(this.fields, { name: this.name.value, text: this.#text.value, urgent: this.#urgent.checked, typedAt: this.view.status().place }, change);
+    const old = partsOf(this.start);
+    this.fields.edits = { text: this.fields.text !== old.text, file: this.#file !== old.file, urgent: this.fields.urgent !== (this.start.urgent ?? false) };
     this.draft.store(this.fields, this.#file);
     this.isTouched = true;
     this.#show();
@@ -117,30 +156,40 @@ export class Form {
     if (this.fields.hasFile && !this.#file) return "The photo or file is not attached. Choose one, or remove it.";
     const { bytes, type: bareType } = this.#body();
     const type = withParameter(bareType, "about", about);
-    const excess = utf8(type).length - maxTypeBytes;
+    const urgent = this.#urgent.checked;
+    const excess = utf8(type).length - maxTypeBytes(urgent);
     if (excess > 0) return `The caption is too long by up to ${count(excess, "letter")}. Shorten it, and add the rest as a follow-up.`;
     if (bytes.length > maxBodyBytes) return `The text is too long. An item holds up to ${size(maxBodyBytes)}.`;
-    const urgent = this.#urgent.checked;
     if (urgent && bytes.length > maxUrgentBytes) return "This is too large to be urgent. Send a short urgent text, and add the rest as a follow-up.";
-    return { body: { bytes, type }, urgent, place: placeOf(this.fields, this.start, this.view.status().place) };
+    const place = placeOf(this.fields, this.start, this.view.status().place);
+    return { body: { bytes, type }, urgent, place, extent: bytes === this.start.body?.bytes ? (this.start.extent ?? null) : undefined };
+  }
+
+  /** Reports whether the place is best left to the device, which moves it with an edited layer. @param {Content} content */
+  leavesPlaceOpen({ body }) {
+    return body?.bytes !== this.start.body?.bytes && !this.fields.hasFile && !this.fields.where;
   }
 
   changesOnlyUrgency() {
     const [now, old] = [this.content(parameter(this.start.body?.type ?? "", "about")), this.start];
-    return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type && this.keepsPlace();
+    return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type && this.#keepsPlace();
   }
 
-  keepsPlace() {
+  #keepsPlace() {
     return whereOf(this.fields, this.start) === (this.start.place ? "spot" : "nowhere");
   }
 
   /** @returns {Body} */
   #body() {
     const text = this.#text.value;
-    if (this.#file) return { bytes: this.#file.bytes, type: withParameter(this.#file.type, "caption", text.replace(/[\s\p{Cc}]+/gu, " ").trim()) };
-    const old = this.oldText === undefined ? undefined : this.start.body;
-    if (!old) return { bytes: utf8(text), type: plainText };
-    if (text === this.oldText) return old;
-    return { bytes: utf8(text), type: withParameter(old.type, "charset", parameter(old.type, "charset") && "utf-8") };
+    if (this.#file) {
+      const { bytes, type } = this.#file;
+      return { bytes, type: text === parameter(type, "caption") ? type : withParameter(type, "caption", text.replace(/[\s\p{Cc}]+/gu, " ").trim()) };
+    }
+    const old = this.start.body;
+    const oldText = old && textOf(old, true);
+    if (!old || oldText === undefined) return { bytes: utf8(text), type: plainText };
+    if (text === asTyped(oldText)) return old;
+    return { bytes: utf8(inFormOf(text, oldText, old.bytes)), type: withParameter(old.type, "charset", parameter(old.type, "charset") && "utf-8") };
   }
 }

@@ -43,6 +43,15 @@ export const sides = ({ south, west, north, east }) =>
 /** The form that addresses and headers have. @param {Place} place */
 export const placeText = ({ lat, lon }) => `${lat.toFixed(7)},${lon.toFixed(7)}`;
 
+/** @param {Extent} extent */
+export const extentText = ({ south, west, north, east }) => [south, west, north, east].map((degrees) => degrees.toFixed(7)).join();
+
+/** @param {string | null} text @returns {Extent | null} */
+export function parseExtent(text) {
+  const [south, west, north, east] = (text ?? "").split(",").map(parseFloat);
+  return east === undefined ? null : { south, west, north, east };
+}
+
 /** @param {string | null} text @returns {Place | null} */
 export function parsePlace(text) {
   const [lat, lon] = (text ?? "").split(",").map(parseFloat);

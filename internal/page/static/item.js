@@ -1,15 +1,16 @@
 // @ts-check
 // One item: its body, what is known of it, and what can be done with it.
 
-import { lookUp, sameName } from "./api.js";
+import { Refusal, entryOf, sameName, unlessDeleted } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { displacedVersions } from "./displaced.js";
 import { actions, button, el, linkButton, notice, show, swapButton, table } from "./dom.js";
+import { raiseOpened } from "./floors.js";
 import { FollowUps, subjectNotice } from "./followups.js";
 import { age, ago, area, degrees, itemLink, link, nameText, size, way } from "./format.js";
 import { placeText } from "./geo.js";
 import { keepFresh, sleep } from "./live.js";
-import { QueuedWrites, queuedActions, queuedNotice, standing, unseenNotice } from "./outbox.js";
+import { QueuedWrites, queuedActions, queuedNotice, standing, unseenNotice, writesOf } from "./outbox.js";
 import { blockOffer } from "./plans.js";
 import { Reader } from "./reader.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
@@ -19,6 +20,7 @@ import { save } from "./writer.js";
 /** @import { Item, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Moment } from "./reader.js" */
+/** @import { Over } from "./writer.js" */
 
 /** A body that is on the device comes this soon, and is worth waiting for to spare the eye a flash of "Fetching". */
 const glimpseMs = 200;
@@ -33,7 +35,10 @@ export function itemView(view) {
   const queued = new QueuedWrites();
   const displaced = displacedVersions(view);
   const followUps = original ? undefined : new FollowUps(view, { owner, name }, () => refresh());
-  const [outcome, content] = [el("div", { role: "status" }), el("div", { id: "item" })];
+  const [outcome, content, known, buttons] = [el("div", { role: "status" }), el("div"), el("div"), el("div")];
+  /** Ages go on while the device is silent, so this runs by itself too. */
+  let showFacts = () => {};
+  keepFresh(view.signal, async () => showFacts());
   /** There never was such an item but in the outbox, so nothing is to be fetched. */
   let onlyQueued = false;
   /** The device has said that those writes were deleted before any left it. */
@@ -41,7 +46,7 @@ export function itemView(view) {
   view.root.append(
     el("h1", {}, nameText(original?.label ?? name)),
     original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
-    followUps?.headline ?? "", outcome, content, followUps?.section ?? "", blockOffer(view, name));
+    followUps?.headline ?? "", outcome, el("div", { id: "item" }, content, known, buttons), followUps?.section ?? "", blockOffer(view, name));
 
   /** @param {HTMLElement} state */
   function tell(state) {
@@ -50,7 +55,7 @@ export function itemView(view) {
     refresh();
   }
 
-  /** @param {number | undefined} over */
+  /** @param {Over} over */
   async function remove(over) {
     if (!confirm(`Delete ${name} for everyone?`)) return;
     const ending = await save(view.status(), { name, over }, tell);
@@ -62,12 +67,16 @@ export function itemView(view) {
   const refresh = keepFresh(view.signal, async () => {
     // The outbox comes first: a write that has left it by now is in the catalog.
     if (mine) await queued.refresh((write) => sameName(write.name, name));
-    const [listed, record] = await Promise.all([lookUp(owner, name), standing(original ?? { owner, name }), followUps?.load()]);
+    const [entry, record] = await Promise.all([entryOf(owner, name), standing(original ?? { owner, name }), followUps?.load()]);
+    const [listed, listedAt] = [unlessDeleted(entry), Date.now()];
+    queued.writes = writesOf(queued.writes, name, entry);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
     const onlyDeletions = queued.writes.every((write) => write.delete && write.state === "waiting" && !write.dropped_may_be_saved);
     if (queued.writes.length > 0) unseen = onlyDeletions;
     if (onlyQueued && onlyDeletions) {
       followUps?.show(undefined, undefined);
+      showFacts = () => {};
+      for (const part of [known, buttons]) show(part);
       return show(content, outcome.childNodes.length === 0 && (unseen ? unseenNotice(name) : notice("plain", "No longer in the outbox")));
     }
     if (!onlyQueued && reader.isDue(listed)) {
@@ -79,6 +88,7 @@ export function itemView(view) {
     const latest = waiting ?? listed;
     const settled = mine && queued.writes.length === 0 && outcome.childNodes.length === 0 && reader.isCurrent(listed);
     const { got } = reader;
+    if (got) raiseOpened(reader.id, got.version);
     followUps?.show(record, got);
     show(content,
       latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
@@ -86,17 +96,19 @@ export function itemView(view) {
       original && latest && subjectNotice(subjectOf(latest, record)),
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
-      settled && notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices"),
+      settled && (entry?.one_holder
+        ? notice("warning", "Perhaps on this device only", "It was saved, but no other device is known to hold it now. This one looks for a second holder.")
+        : notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices")),
       ...(onlyQueued ? [] : availability(reader, listed, refresh)),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
-      ...(await displaced.of({ owner, name }, listed?.displaced ?? false)),
-      !onlyQueued && facts(reader, listed, view.status()),
-      actions(
-        listed?.place && linkButton("Map", link("map", { at: placeText(listed.place) })),
-        ...(mine && (waiting ? !waiting.delete : listed)
-          ? [swapButton("Edit", link("edit", { name })), button("Delete", () => remove(waiting ? undefined : listed?.version), "danger")]
-          : [])));
+      ...(await displaced.of({ owner, name }, listed?.displaced ?? false)));
+    showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status()));
+    showFacts();
+    const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;
+    show(buttons, actions(
+      listed?.place && linkButton("Map", link("map", { at: placeText(listed.place) })),
+      ...(mine && over ? [swapButton("Edit", link("edit", { name })), button("Delete", () => remove(over), "danger")] : [])));
   });
 }
 
@@ -107,15 +119,19 @@ function availability(reader, listed, refresh) {
   const hasOlder = !got && listed && !listed.held && listed.held_version !== undefined && listed.held_version >= reader.floor();
   return [
     failure
-      ? notice("warning", "Cannot be read here yet", failure.message, "It appears by itself once it can be reached.")
+      ? notice("warning", "Cannot be read here yet", failure.message, (listed || !(failure instanceof Refusal)) && "It appears by itself once it can be reached.")
       : notice("plain", "Fetching…"),
     hasOlder && actions(button("Show the older version", () => reader.readOlder().then(refresh), "primary")),
     got && !got.deleted && listed && notice("warning", "Outdated", `Below is an older version. Its owner wrote a newer one ${age(listed)}.`),
   ];
 }
 
+/** @param {Item} item @param {number} ms @returns {Item} */
+const olderBy = (item, ms) => ({ ...item, age_ms: item.age_ms + Math.max(ms, 0), checked_ms: item.checked_ms + Math.max(ms, 0) });
+
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
-function facts({ owner, got }, listed, { device, place: here }) {
+function facts({ owner, got: read }, listed, { device, place: here }) {
+  const got = read?.deleted && listed ? undefined : read; // the item has been written again since
   const since = (/** @type {Moment} */ { at, atLeast }) => ({ age_ms: Date.now() - at, age_at_least: atLeast });
   const shown = got && got.version !== listed?.version ? { ...got, ...since(got.saved) } : listed;
   const checked = listed ? ago(listed.checked_ms, listed.checked_at_least) : got && age(since(got.checked));

@@ -1,7 +1,7 @@
 // @ts-check
 // Writes that wait on this device.
 
-import { Silence, expected, getOutbox, itemPath, lookUp, sameName, send } from "./api.js";
+import { Silence, entryOf, expected, getOutbox, itemPath, sameName, send, unlessDeleted } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { unknownType } from "./contenttype.js";
 import { actions, button, el, linkButton, notice, show } from "./dom.js";
@@ -28,11 +28,27 @@ export const queuedBody = async (write) => ({ type: write.type, bytes: (await se
  */
 export async function standing({ owner, name }) {
   // The outbox comes first: a write that has left it by now is in the catalog.
-  const waiting = (await getOutbox()).filter((write) => write.owner === owner && sameName(write.name, name) && write.state === "waiting");
+  const waiting = (await getOutbox()).filter((write) => write.owner === owner && write.state === "waiting");
+  const entry = await entryOf(owner, name);
   /** @type {Item | QueuedWrite | undefined} */
-  let record = await lookUp(owner, name);
-  for (const write of waiting) record = write.delete ? undefined : { ...write, same_as: write.same_as ?? (record && (await sameAs(write, record))) };
+  let record = unlessDeleted(entry);
+  for (const write of writesOf(waiting, name, entry)) record = write.delete ? undefined : { ...write, same_as: write.same_as ?? (record && (await sameAs(write, record))) };
   return record;
+}
+
+/** Picks the writes of the item that a name means. Two spellings may be two items. @param {QueuedWrite[]} writes @param {string} name @param {Item} [entry] */
+export const writesOf = (writes, name, entry) => writes.filter((write) => write.name === name || (entry ? write.name === entry.name : sameName(write.name, name)));
+
+/** Lets a waiting deletion stand for the waiting writes before it, which will not be published. @param {QueuedWrite[]} oldestFirst */
+function withoutUndone(oldestFirst) {
+  /** @type {QueuedWrite[]} */
+  let kept = [];
+  for (const write of oldestFirst) {
+    const undone = write.delete && write.state === "waiting" ? kept.filter(({ name, state }) => name === write.name && state === "waiting") : [];
+    const mayHaveLeft = [write, ...undone].some((one) => one.dropped_may_be_saved) || undone.some((one) => one.may_be_saved);
+    kept = [...kept.filter((one) => !undone.includes(one)), { ...write, dropped_may_be_saved: mayHaveLeft }];
+  }
+  return kept;
 }
 
 /**
@@ -74,7 +90,7 @@ export class QueuedWrites {
 
   /** @param {(write: QueuedWrite) => boolean} wanted @param {number} mostBytes of a body that is fetched */
   async refresh(wanted, mostBytes = Infinity) {
-    this.writes = (await getOutbox()).filter(wanted).reverse();
+    this.writes = withoutUndone((await getOutbox()).filter(wanted)).reverse();
     for (const write of this.writes.filter(({ id, bytes }) => bytes <= mostBytes && !this.#bodies.has(id))) {
       const body = await queuedBody(write).catch(expected);
       if (!(body instanceof Error)) this.#bodies.set(write.id, body);

@@ -2,14 +2,15 @@
 
 import { Refusal, expected, fromHeader, itemPath, send, waitSeconds } from "./api.js";
 import { raiseFloor } from "./floors.js";
+import { parseExtent, parsePlace } from "./geo.js";
 import { refreshMs } from "./live.js";
 
-/** @import { Item, SameAs, Silence } from "./api.js" */
+/** @import { Item, Placed, SameAs, Silence } from "./api.js" */
 /** @import { View } from "./live.js" */
 
 /** @typedef {{bytes: Uint8Array<ArrayBuffer>, type: string}} Body */
 /** A time on this browser's clock, or with atLeast the latest that it can be. @typedef {{at: number, atLeast: boolean}} Moment */
-/** @typedef {Body & {version: number, same_as?: SameAs, deleted: boolean, saved: Moment, checked: Moment}} Version */
+/** @typedef {Body & Placed & {version: number, same_as?: SameAs, urgent: boolean, deleted: boolean, saved: Moment, checked: Moment}} Version */
 
 /** Reader gets an item's body, and goes on trying until it has the version that the catalog lists. */
 export class Reader {
@@ -27,8 +28,12 @@ export class Reader {
     this.name = name;
   }
 
-  floor(version = 0) {
-    return raiseFloor(this.view.status().incident_id, this.owner, this.name, version);
+  get id() {
+    return { incident: this.view.status().incident_id, owner: this.owner, name: this.name };
+  }
+
+  floor() {
+    return raiseFloor(this.id);
   }
 
   /** @param {Item | undefined} listed */
@@ -59,20 +64,23 @@ export class Reader {
     try {
       const path = itemPath(this.owner, this.name);
       const { status, headers, bytes } = await send(path, { ...query, min: String(this.floor()) }, { signal: this.view.signal });
-      const version = Number(headers.get("Cairn-Version"));
+      /** @type {Version} */
+      const got = {
+        version: Number(headers.get("Cairn-Version")), bytes, type: fromHeader(headers.get("Content-Type")), deleted: status === 410,
+        place: parsePlace(headers.get("Cairn-Place")), extent: parseExtent(headers.get("Cairn-Extent")), urgent: headers.has("Cairn-Urgent"),
+        same_as: sameAsOf(headers), saved: momentOf(headers, "Cairn-Age"), checked: momentOf(headers, "Cairn-Checked"),
+      };
       // Another read may have raised the floor while this one was under way.
-      if (headers.get("Cairn-Incident") === this.view.status().incident_id && version >= this.floor(version)) {
-        this.got = {
-          version, bytes, type: fromHeader(headers.get("Content-Type")), deleted: status === 410,
-          same_as: sameAsOf(headers), saved: momentOf(headers, "Cairn-Age"), checked: momentOf(headers, "Cairn-Checked"),
-        };
-      }
+      if (headers.get("Cairn-Incident") === this.id.incident && got.version >= raiseFloor(this.id, labelOf(got))) this.got = got;
       return undefined;
     } catch (error) {
       return expected(error);
     }
   }
 }
+
+/** @param {Version} got */
+const labelOf = ({ bytes, saved, checked, ...listed }) => ({ ...listed, bytes: bytes.length, savedAt: saved.at, age_at_least: saved.atLeast });
 
 /** @param {Headers} headers @param {string} name @returns {Moment} */
 const momentOf = (headers, name) => ({ at: Date.now() - Number(headers.get(`${name}-Ms`)), atLeast: headers.has(`${name}-At-Least`) });

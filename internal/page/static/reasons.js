@@ -14,6 +14,7 @@ export const reasons = new Map(Object.entries({
   "no-room": "There is not enough free space.",
   "no-fix": "This device has no position yet.",
   "superseded": "The item has changed since.",
+  "order-unknown": "This device cannot tell whether the item has changed since.",
   "condition-failed": "The item was changed in the meantime.",
   "not-found": "It is no longer there.",
   "disk-full": "This device's storage is full or failing.",

@@ -1,9 +1,9 @@
 // @ts-check
-// The banner that stays above every view until others' urgent items have been read.
+// The banner that stays above every view until others' urgent items have been opened.
 
 import { listAll } from "./api.js";
 import { el } from "./dom.js";
-import { raiseFloor } from "./floors.js";
+import { raiseOpened } from "./floors.js";
 import { age, itemLink, link, nameText, wayTo } from "./format.js";
 import { title } from "./rows.js";
 import { demotedAmong, newestFirst } from "./threads.js";
@@ -14,7 +14,7 @@ import { demotedAmong, newestFirst } from "./threads.js";
 export async function urgentBanner({ device, incident_id, place }) {
   const [newest, ...others] = (await listAll({ urgent: "true" }))
     .filter((item) => item.owner !== device && !item.revoked && location.hash !== itemLink(item))
-    .filter((item) => raiseFloor(incident_id, item.owner, item.name) < item.version)
+    .filter((item) => raiseOpened({ incident: incident_id, owner: item.owner, name: item.name }) < item.version)
     .sort(newestFirst);
   if (!newest) return [];
   const distance = wayTo(place, newest);

@@ -4,17 +4,21 @@
 import { Refusal, expected, itemPath, send, toHeader } from "./api.js";
 import { notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
-import { placeText } from "./geo.js";
+import { extentText, placeText } from "./geo.js";
 import { refreshMs, sleep } from "./live.js";
 
-/** @import { Place, Status } from "./api.js" */
+/** @import { Extent, Place, Status } from "./api.js" */
 /** @import { Body } from "./reader.js" */
 
+/** What a write replaces, and fails without: a version, 0 for none, or the key of a write that waited in the outbox. @typedef {number | string} Over */
 /**
- * A write without a body is a deletion. over is the version that it replaces, 0 for none, or undefined for any.
- * Without a place it keeps the item's, and null removes that.
- * @typedef {{name: string, body?: Body, place?: Place | null, urgent?: boolean, over?: number}} Write
+ * A write without a body is a deletion. A place or an extent that it leaves open is the device's to choose, and null is none.
+ * @typedef {{name: string, over: Over, body?: Body, place?: Place | null, extent?: Extent | null, urgent?: boolean}} Write
  */
+/** A write's key, and when it was first sent by this browser's clock. @typedef {{key: string, at: number}} Sending */
+
+/** @returns {Sending} */
+export const newSending = () => ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), at: Date.now() });
 
 /** The outbox goes on after this, and the item's view follows it. */
 const writeWait = "2s";
@@ -28,23 +32,24 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
  * @param {Status} status
  * @param {Write} write
  * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
+ * @param {Sending} sending
+ * @param {boolean} resumed an earlier page sent it, and did not learn how that ended
  * @returns {Promise<"taken" | "unseen" | "outdated" | "failed">} taken is saved or queued, unseen is a deletion of
  *   what had never left the outbox, and outdated means that its condition failed
  */
-export async function save(status, write, tell) {
-  const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write) };
+export async function save(status, write, tell, sending = newSending(), resumed = false) {
+  const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write, sending) };
+  if (resumed) init.headers.set("Cairn-Repeat-After-Guessed", "true");
   tell(notice("plain", "Saving…"));
-  const began = { steady: performance.now(), wall: Date.now() };
+  const began = performance.now();
   unsettled++;
   try {
-    for (let inDoubt = false; ; inDoubt = true) {
-      if (inDoubt) {
-        const elapsed = Math.max(performance.now() - began.steady, Date.now() - began.wall); // only the wall clock counts sleep
-        init.headers.set("Cairn-Repeat-After-Ms", String(Math.ceil(elapsed)));
-      }
+    for (let inDoubt = resumed; ; inDoubt = true) {
+      const elapsed = Math.max(performance.now() - began, Date.now() - sending.at, 1); // only the wall clock counts sleep
+      init.headers.set("Cairn-Repeat-After-Ms", String(inDoubt ? Math.ceil(elapsed) : 0));
       const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
       if (!(answer instanceof Error)) {
-        raiseFloor(answer.headers.get("Cairn-Incident") ?? "", status.device, write.name, Number(answer.headers.get("Cairn-Version")));
+        noteSaved(answer.headers, status.device, write, sending);
         return answer.status === 204 ? "unseen" : "taken";
       }
       if (answer instanceof Refusal && answer.status !== 500) {
@@ -60,15 +65,28 @@ export async function save(status, write, tell) {
   }
 }
 
-/** @param {Write} write */
-function headersOf({ body, place, urgent, over }) {
-  const headers = new Headers({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
-  headers.set("Cairn-Repeat-After-Ms", "0"); // a first try
+/** @param {Headers} answer @param {string} owner @param {Write} write @param {Sending} sending */
+function noteSaved(answer, owner, { name, body, place, extent, urgent }, { at }) {
+  const version = Number(answer.get("Cairn-Version"));
+  const label = { version, savedAt: at, deleted: !body, bytes: body?.bytes.length, type: body?.type, place, extent, urgent };
+  if (version) raiseFloor({ incident: answer.get("Cairn-Incident") ?? "", owner, name }, label);
+}
+
+/** @param {Write} write @param {Sending} sending */
+function headersOf({ body, place, extent, urgent, over }, { key }) {
+  const headers = new Headers({ "Idempotency-Key": key });
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
   if (urgent) headers.set("Cairn-Urgent", "true");
   if (place !== undefined) headers.set("Cairn-Place", place ? placeText(place) : "none");
-  if (over === 0) headers.set("If-None-Match", "*");
-  if (over) headers.set("If-Match", `"${over}"`);
+  if (place && extent !== undefined) headers.set("Cairn-Extent", extent ? extentText(extent) : "none");
+  if (typeof over === "string") {
+    headers.set("Cairn-After", toHeader(over));
+  } else if (over === 0) {
+    headers.set("If-None-Match", "*");
+  } else {
+    headers.set("If-Match", `"${over}"`);
+    headers.set("Cairn-Sent-Over", String(over));
+  }
   return headers;
 }
 
@@ -81,4 +99,4 @@ const whyRefused = (refusal, write) => (refusal.status === 412 && write.over ===
 export const notSaved = (why) => notice("not-saved", "Not saved", why, "Nobody else will see this.");
 
 /** @param {string[]} more */
-const unconfirmed = (...more) => notice("unconfirmed", "Unconfirmed", "This may or may not be saved.", ...more);
+export const unconfirmed = (...more) => notice("unconfirmed", "Unconfirmed", "This may or may not be saved.", ...more);
