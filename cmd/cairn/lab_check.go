@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/lab/check"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/report"
 )
 
 func init() {
@@ -15,7 +16,7 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Check a finished run's records against the promises",
-		Long:  "Check the records that `lab run` or `lab sim` left in DIR. Exits 1 if a promise was broken.",
+		Long:  "Check the records that `lab run` or `lab sim` left in DIR. Exits 1 if a promise was broken or the run is void.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			run, err := record.Load(cmd.Context(), args[0])
@@ -33,6 +34,9 @@ func init() {
 			}
 			if err == nil && result.Violations > 0 {
 				return errors.New("a promise was broken")
+			}
+			if why := report.WhyVoid(run.Ending); err == nil && why != "" {
+				return fmt.Errorf("the run is void: %s", why)
 			}
 			return err
 		},

@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,6 +65,12 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	if err := sim.PrepareHeap(int64(atOnce) * compare.MemoryPerRun(trials)); err != nil {
 		return err
 	}
+	table, page := filepath.Join(c.request.Dir, "comparison.json"), filepath.Join(c.request.Dir, "comparison.html")
+	for _, earlier := range []string{table, page} { // its runs are about to be replaced
+		if err := os.Remove(earlier); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "runs: %d, of which %d at a time\n", len(trials), atOnce)
 	reports, err := compare.Play(cmd.Context(), trials, atOnce, compareProgress(cmd.ErrOrStderr(), trials))
 	if err != nil {
@@ -82,7 +90,7 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(c.request.Dir, "comparison.json"), text, 0o644); err != nil {
+	if err := os.WriteFile(table, text, 0o644); err != nil {
 		return err
 	}
 	var failed []string
@@ -92,7 +100,6 @@ func (c *compareCommand) run(cmd *cobra.Command, args []string) error {
 			failed = append(failed, trials[i].Dir)
 		}
 	}
-	page := filepath.Join(c.request.Dir, "comparison.html")
 	if err := report.WriteComparison(page, reports); err != nil {
 		return err
 	}

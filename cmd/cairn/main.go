@@ -8,6 +8,8 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -83,10 +85,11 @@ func run() int {
 	return exitFailed
 }
 
-// refuseEmptyFlags keeps an unset shell variable from standing for the working folder.
+// refuseEmptyFlags keeps an unset shell variable from standing for the working folder, or for doing without a file.
 func refuseEmptyFlags(cmd *cobra.Command) (err error) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if _, required := flag.Annotations[cobra.BashCompOneRequiredFlag]; required && flag.Value.String() == "" {
+		_, required := flag.Annotations[cobra.BashCompOneRequiredFlag]
+		if kind, _ := pflag.UnquoteUsage(flag); (required || slices.Contains([]string{"file", "folder", "dir"}, strings.ToLower(kind))) && flag.Value.String() == "" {
 			err = fmt.Errorf("--%s is empty", flag.Name)
 		}
 	})

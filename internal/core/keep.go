@@ -36,6 +36,7 @@ type planning struct {
 	book           *plan.Book
 	kept, expected flags
 	portion        flags // of the expected, those that this device holds for its crew
+	read           flags // the items whose bodies canServe has checked
 	portionDue     time.Duration
 }
 

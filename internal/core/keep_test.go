@@ -132,9 +132,10 @@ func TestACrewsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 	s.Within(time.Minute, "a member holds the area", hasBoth(other))
 	s.Play(late, scenario.Start)
 	s.Within(time.Minute, "so does one that was off", hasBoth(late))
-	if restart(s, late); !hasBoth(late)() {
+	if restart(s, late); len(plans(s, late)) != 1 || plans(s, late)[0].All.Items != 2 {
 		t.Errorf("after a restart it follows %+v", plans(s, late))
 	}
+	s.Within(time.Minute, "it has what the crash tore", hasBoth(late))
 
 	s.Play(late, scenario.Kill)
 	if err := s.Node(other).Withdraw(s.Clock(other), given.ID); err != nil {

@@ -42,6 +42,7 @@ func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	items := n.selected(s)
 	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(s, n.exists)}
 	entries := n.entries(items)
+	r.Behind = r.Behind || slices.ContainsFunc(items, n.doubts)
 	members, inCrew := n.plans.book.Count(n.now, s, entries)
 	if withCrew {
 		r.Crew = n.describeCrew(members)
@@ -102,7 +103,15 @@ func (n *Node) entries(items []store.Index) []plan.Entry {
 	entries := make([]plan.Entry, len(items))
 	for at, i := range items {
 		e := n.store.Entry(i)
-		entries[at] = plan.Entry{Key: e.Key, Version: e.Version, Held: n.holdsCurrent(i)}
+		entries[at] = plan.Entry{Key: e.Key, Version: e.Version, Held: n.canServe(i)}
 	}
 	return entries
+}
+
+// canServe reads a body once after a start, since a power cut may have torn it.
+func (n *Node) canServe(i store.Index) bool {
+	if !n.plans.read.has(i) {
+		n.plans.read.set(i, n.readsCurrent(i))
+	}
+	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i)
 }

@@ -144,8 +144,11 @@ func (b *Book) carryInto(crew ID) {
 			p.ID = renumber(p.ID)
 		}
 	}
-	for at, id := range b.withdrawn {
-		b.withdrawn[at] = renumber(id)
+	withdrawn := b.withdrawn
+	b.withdrawn = nil
+	for _, id := range withdrawn {
+		b.remember(id) // a member that misses this naming takes the old ID into the next
+		b.remember(renumber(id))
 	}
 	b.toAsk, b.toTell = nil, nil
 }

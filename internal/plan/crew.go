@@ -150,7 +150,9 @@ func (b *Book) join(n naming) {
 		}
 	}
 	// Plans go with a crew that grows, shrinks or splits, but one who changes crew does not bring them along.
-	if 2*along > before || 2*along >= len(n.names) {
+	// Nor does one whose crew has dwindled to itself, unless it is the one who gathers the next.
+	isLeftOver := b.crew != 0 && before == 1 && n.names[0] != b.Device
+	if 2*along > before && !isLeftOver || 2*along >= len(n.names) {
 		b.carryInto(n.id)
 	} else {
 		b.dropShared()

@@ -96,6 +96,8 @@ func (d *device) follow(p *process, stderr io.Reader) {
 	}
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.Exited() {
 		d.part.outbox.fail(fmt.Errorf("%s failed with %v: %q; see %s", d.name, err, first, d.part.launcher.log.Name()))
+	} else if !p.killed && !d.part.Idle && !d.part.MayStop && !d.part.closing.Load() {
+		d.part.outbox.fail(fmt.Errorf("%s ended though the scenario did not stop it: %v", d.name, p.command.ProcessState))
 	} else if !p.killed {
 		d.part.outbox.note("%s was stopped from outside the lab", d.name)
 	}

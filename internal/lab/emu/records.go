@@ -99,6 +99,9 @@ func (h *hub) finish() (*report.Report, error) {
 	if ending.Stopped = early && h.MayStop; early && !h.MayStop {
 		ending.Void = fmt.Sprintf("interrupted after %d of %d s", h.schedule.End/time.Second, h.district.Seconds)
 	}
+	if failure := h.failure(); failure != nil && ending.Void == "" {
+		ending.Void = failure.Error()
+	}
 	h.say("checking the records")
 	result, finishErr := report.Finish(r.Writer, ending)
 	return result, errors.Join(err, r.ledger.ops.Close(), finishErr)

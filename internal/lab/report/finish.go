@@ -54,12 +54,9 @@ func measure(t *timeline.Timeline) *Report {
 		reads[0].merge(reads[i])
 		copies[0].merge(copies[i])
 	}
-	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, VoidReason: t.Void, StoppedEarly: t.Stopped, Usage: t.Usage,
+	r := &Report{Result: checker.Result(), LateP99Ms: t.LateP99Ms, VoidReason: WhyVoid(t.Ending), StoppedEarly: t.Stopped, Usage: t.Usage,
 		Build: t.Build, Policy: t.Policy, Plain: t.Plain, Seed: t.Seed, Scenario: t.Scenario, ScenarioHash: t.ScenarioHash,
 		Devices: t.Devices, Seconds: int(t.End / 1000), MeasureFromS: t.MeasureFrom.Seconds()}
-	if t.Void == "" && t.LateP99Ms > voidAboveMs {
-		r.VoidReason = fmt.Sprintf("the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", t.LateP99Ms, voidAboveMs)
-	}
 	r.Void = r.VoidReason != ""
 	reads[0].fill(r)
 	copies[0].fill(r)
@@ -67,4 +64,12 @@ func measure(t *timeline.Timeline) *Report {
 	r.fillTrials(t, trials)
 	r.fillUrgent(urgent)
 	return r
+}
+
+// WhyVoid says why a run's figures do not count, or returns "".
+func WhyVoid(e record.Ending) string {
+	if e.Void == "" && e.LateP99Ms > voidAboveMs {
+		return fmt.Sprintf("the lab ran %.0f ms late at the 99th percentile; the limit is %d ms", e.LateP99Ms, voidAboveMs)
+	}
+	return e.Void
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -25,9 +26,25 @@ const (
 	maxSkew   = 100 * 366 * 24 * time.Hour
 )
 
+// optionalTable matches what a person may have meant for a table that a scenario can do without.
+var optionalTable = regexp.MustCompile(`(?i)^(fault|forecast)s?(\.(csv|tsv|txt|xlsx?|gz))*$`)
+
+func refuseMisnamed(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := strings.TrimSuffix(entry.Name(), ".gz"); optionalTable.MatchString(name) && name != faultsFile && name != forecastsFile && !entry.IsDir() {
+			return fmt.Errorf("%s would be ignored: the lab reads only %s and %s", filepath.Join(dir, entry.Name()), faultsFile, forecastsFile)
+		}
+	}
+	return err
+}
+
 func loadFolder(dir string, progress io.Writer) (*Scenario, error) {
 	settings, err := readSettings(filepath.Join(dir, settingsFile), progress)
 	if err != nil {
+		return nil, err
+	}
+	if err := refuseMisnamed(dir); err != nil {
 		return nil, err
 	}
 	movement := filepath.FromSlash(strings.ReplaceAll(settings.Mobility, `\`, "/"))

@@ -88,6 +88,7 @@ func TestBadFoldersNameFileLineAndCause(t *testing.T) {
 		{opsFile + ".gz", "", "", "ops.csv.gz are both there"},
 		{itemsFile, "exists\n0,1,map,12000,1.5,2,true", "exists,urgent\n0,1,map,12000,1.5,2,true,yes", "items.csv:2: bytes is 12000; an urgent item has at most"},
 		{forecastsFile, "", "ms,device,x,y,within_m,for_ms\n0,1,5,5,0,1000", "forecasts.csv:2: want within_m and for_ms above 0"},
+		{"Fault.csv", "", "", "Fault.csv would be ignored"},
 		{faultsFile, "10,kill", "10,pause", "faults.csv:3: wipe of device 1: the device is running"},
 		{faultsFile, "wipe", "rollback", "faults.csv:3: rollback of device 1: there is no snapshot"},
 		{faultsFile, "-1.5", "", `faults.csv:5: arg is ""`},
