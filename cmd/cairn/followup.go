@@ -32,10 +32,14 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 		return nil // it has no version yet, and on one device the ages tell
 	}
 	seen, err := s.lastSeen(owner, name)
-	if seen != 0 {
-		d.options.Type += fmt.Sprintf("; about=%d", seen)
+	if err != nil || seen == 0 {
+		return err
 	}
-	return err
+	about := fmt.Sprintf("; about=%d", seen)
+	if d.options.Type += about; len(d.options.Type) > item.MaxGivenTypeBytes {
+		return badInput(fmt.Errorf("a follow-up's content type must leave room for %q: shorten it by %d bytes", about, len(d.options.Type)-item.MaxGivenTypeBytes))
+	}
+	return nil
 }
 
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.

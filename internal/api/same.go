@@ -19,7 +19,9 @@ func parseSameAs(header http.Header, write *core.WriteRequest) error {
 	if err != nil {
 		return badRequest("%s %v.", schema.HeaderSameAs, err)
 	}
-	write.Type = item.MarkSame(write.Type, item.SameAs{Version: item.Version(same.Version), Earlier: time.Duration(same.EarlierMs) * time.Millisecond})
+	write.Type = item.MarkSame(write.Type, item.SameAs{
+		Version: item.Version(same.Version), Earlier: time.Duration(same.EarlierMs) * time.Millisecond, Restored: header.Get(schema.HeaderAge) != "",
+	})
 	return nil
 }
 

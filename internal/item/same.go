@@ -16,11 +16,15 @@ import (
 type SameAs struct {
 	Version Version       // the first of the versions that are the same
 	Earlier time.Duration // how much older that one is than this one
+	// Restored says that this one has the age of the version that it brings back. That does not tell when it was
+	// written, so its number places it: just above all that its owner knew of, and below any later edit.
+	Restored bool
 }
 
 const (
 	sameMarkStart = "(="
-	sameMarkBytes = 24 // with a version of 11 digits and milliseconds of 9, in base 36
+	restoredSign  = "<" // between the two numbers, in place of a comma
+	sameMarkBytes = 24  // with a version of 11 digits and milliseconds of 9, in base 36
 
 	// MaxGivenTypeBytes bounds the type that a writer gives, with its urgent mark.
 	MaxGivenTypeBytes = 127
@@ -52,14 +56,21 @@ func MarkSame(storedType string, same SameAs) string {
 	return marked
 }
 
+// IsRestored reports whether c brings back an earlier version with that one's age.
+func (c *Commit) IsRestored() bool { return SameAsOf(c.Type).Restored }
+
 // SameAs returns the mark for a version that repeats c, and is written so much later.
 func (c *Commit) SameAs(later time.Duration) SameAs {
 	same := SameAsOf(c.Type)
-	return SameAs{cmp.Or(same.Version, c.Version), same.Earlier + max(later, 0)}
+	return SameAs{Version: cmp.Or(same.Version, c.Version), Earlier: same.Earlier + max(later, 0)}
 }
 
 func (s SameAs) mark() string {
-	return fmt.Sprintf("%s%s,%s)", sameMarkStart, strconv.FormatUint(uint64(s.Version), 36), strconv.FormatInt(max(s.Earlier.Milliseconds(), 0), 36))
+	between := ","
+	if s.Restored {
+		between = restoredSign
+	}
+	return fmt.Sprintf("%s%s%s%s)", sameMarkStart, strconv.FormatUint(uint64(s.Version), 36), between, strconv.FormatInt(max(s.Earlier.Milliseconds(), 0), 36))
 }
 
 func cutSameMark(t string) (_ SameAs, rest string) {
@@ -67,12 +78,15 @@ func cutSameMark(t string) (_ SameAs, rest string) {
 	if !marked {
 		return SameAs{}, t
 	}
-	versionText, inside, _ := strings.Cut(inside, ",")
-	msText, rest, closed := strings.Cut(inside, ")")
+	inside, rest, closed := strings.Cut(inside, ")")
+	versionText, msText, restored := strings.Cut(inside, restoredSign)
+	if !restored {
+		versionText, msText, _ = strings.Cut(inside, ",")
+	}
 	version, versionErr := strconv.ParseUint(versionText, 36, 53)
 	ms, msErr := strconv.ParseUint(msText, 36, 43)
 	if !closed || versionErr != nil || msErr != nil {
 		return SameAs{}, t
 	}
-	return SameAs{Version(version), time.Duration(ms) * time.Millisecond}, rest
+	return SameAs{Version(version), time.Duration(ms) * time.Millisecond, restored}, rest
 }

@@ -100,6 +100,23 @@ func TestAnEditKeepsAChosenPlaceAndTheLackOfAnExtent(t *testing.T) {
 	}
 }
 
+func TestAnEditsDraftKeepsThePlaceWhereItWasCorrected(t *testing.T) {
+	ada, _ := newPair(t)
+	ada.put("victims", "two people", at(0, -1000))
+	b := ada.open("device")
+	b.see("53.54000")
+	b.await(`(location.hash = "#/edit?name=victims", true)`)
+	b.fill("#text", "found here")
+	b.tap("Where I am")
+	b.tap("Device")
+	ada.StandAt(0, 300)
+	b.see("53.5426")
+	b.tap("Items")
+	b.tap("Edit of victims")
+	b.seePressed("300\u00a0m\u00a0S")
+	wantPlace(t, b.saveAndFind(ada, "victims"), 53.54, 9.98)
+}
+
 func TestEachSpellingOfANameHasItsOwnPlaceAndUrgency(t *testing.T) {
 	ada, _ := newPair(t)
 	const composed, decomposed = "M\u00fchle", "Mu\u0308hle"

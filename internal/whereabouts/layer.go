@@ -15,7 +15,7 @@ const (
 	// maxPositions is several times what fits in an item, even packed, unless they repeat.
 	maxPositions = 250_000
 
-	// A position is astray if it lies this far from the bulk of its layer, and so many times farther than nine in ten do.
+	// A position is astray if it lies this far from the bulk of its layer, and so many times farther than three in four do.
 	astrayM     = 500_000
 	astrayTimes = 20
 
@@ -138,7 +138,7 @@ func astrayAmong(positions []position) func(position) bool {
 		lon: math.Remainder(west-rounding+ranked(n/2, func(p position) float64 { return math.Mod(p.lon-west+rounding+360, 360) }), 360),
 	}.place()
 	metres := func(p position) float64 { return p.place().MetresFrom(median) }
-	limit := max(astrayM, astrayTimes*ranked(max(n-1-max(n/10, 1), n/2), metres))
+	limit := max(astrayM, astrayTimes*ranked(max(n-1-max(n/4, 1), n/2), metres))
 	return func(p position) bool { return metres(p) > limit }
 }
 

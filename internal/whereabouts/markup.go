@@ -153,7 +153,7 @@ func (m *markup) addText(latText, lonText string) error {
 // addTuples takes KML's "LON,LAT[,HEIGHT] ...". Like Google Earth it allows spaces within a tuple, and commas between them.
 func (m *markup) addTuples(text string) error {
 	const separators = "," + spaces
-	text = strings.Trim(text, separators)
+	text = strings.Trim(strings.Join(strings.Fields(text), " "), separators) // also no-break spaces, as pasted from the web
 	whole, hasPoint := text, strings.Contains(text, ".")
 	next := func() (number, separator string) {
 		end := strings.IndexAny(text, separators)
@@ -167,8 +167,13 @@ func (m *markup) addTuples(text string) error {
 	for text != "" {
 		lon, within := next()
 		lat, after := next()
-		if strings.HasPrefix(after, ",") || after == within {
-			_, after = next()
+		if rest := text; strings.HasPrefix(after, ",") || after == within {
+			// What is parted like a pair from the number after it, and not from the one before, starts the next tuple.
+			if _, further := next(); further == within && after != within && hasPoint {
+				text = rest
+			} else {
+				after = further
+			}
 		}
 		// Decimal commas would pass for further tuples, and without any commas a height would pass for a longitude.
 		if lat == "" || !hasPoint && strings.HasPrefix(after, ",") || text != "" && !strings.Contains(within, ",") {

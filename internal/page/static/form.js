@@ -8,7 +8,7 @@ import { actions, button, el, notice, show } from "./dom.js";
 import { count, size } from "./format.js";
 import { asTyped, inFormOf } from "./lines.js";
 import { keepFresh } from "./live.js";
-import { locateChosen, placeChoice, placeOf, restorePlace, whereOf } from "./placing.js";
+import { locateChosen, placeChoice, placeOf, restorePlace } from "./placing.js";
 
 /** @import { Extent, Place } from "./api.js" */
 /** @import { Draft, Fields } from "./draft.js" */
@@ -172,11 +172,8 @@ export class Form {
 
   changesOnlyUrgency() {
     const [now, old] = [this.content(parameter(this.start.body?.type ?? "", "about")), this.start];
-    return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type && this.#keepsPlace();
-  }
-
-  #keepsPlace() {
-    return whereOf(this.fields, this.start) === (this.start.place ? "spot" : "nowhere");
+    return typeof now !== "string" && now.urgent !== old.urgent && now.body?.bytes === old.body?.bytes && now.body?.type === old.body?.type &&
+      JSON.stringify(now.place) === JSON.stringify(old.place ?? null);
   }
 
   /** @returns {Body} */
