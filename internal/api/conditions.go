@@ -48,6 +48,12 @@ func parseConditions(header http.Header, write *core.WriteRequest) error {
 	if err != nil || none.sent && (!none.any || match.sent) {
 		return badRequest("A write takes If-None-Match only as *, and not together with If-Match.")
 	}
+	if write.After, err = keyIn(header, schema.HeaderAfter); err != nil {
+		return err
+	}
+	if write.After != "" && (match.sent || none.sent) {
+		return badRequest("%s takes the place of If-Match and If-None-Match.", schema.HeaderAfter)
+	}
 	write.IfAbsent, write.IfPresent = none.any, match.any
 	for _, version := range match.strong {
 		if write.IfMatch == 0 {

@@ -156,11 +156,14 @@ func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 		{"edit.node7", "", 0},
 		{schema.ClientKeys.New(d.Wall().Add(-time.Hour)), "", 0},
 		{schema.NodeKeys.New(d.Wall().Add(-time.Hour)), "20", time.Hour},
-		{schema.NodeKeys.New(d.Wall().Add(time.Hour)), "", schema.MaxRepeatAfter},
+		{schema.NodeKeys.New(d.Wall().Add(time.Hour)), "", time.Millisecond},
 	} {
 		r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+c.key, "Cairn-Repeat-After-Ms: "+c.header)
 		if got := d.writes[len(d.writes)-1].RepeatAfter; got != d.writes[len(d.writes)-1].Waited || got < c.want || got > c.want+c.want/100 {
 			t.Errorf("%+v is dated %v", c, got)
+		}
+		if guessed := d.writes[len(d.writes)-1].Guessed; guessed != schema.NodeKeys.Made(c.key) {
+			t.Errorf("the date of %+v counts as a guess: %v", c, guessed)
 		}
 		if first := d.writes[len(d.writes)-1].First; first != (c.header == "0") {
 			t.Errorf("%+v counts as a first try: %v", c, first)

@@ -33,10 +33,11 @@ func Listen(address string, access Access) (net.Listener, error) {
 	if !resolved.IP.IsLoopback() && (access.Token == "" || access.Certificate == nil) {
 		return nil, fmt.Errorf("%w: other machines could reach %s, so it needs --token-file, --tls-cert and --tls-key", ErrBadAddress, address)
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	tcp, err := net.ListenTCP("tcp", resolved)
 	if err != nil {
 		return nil, err
 	}
+	listener := timedListener{tcp}
 	if access.Certificate != nil {
 		return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 	}
@@ -52,6 +53,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler:                      s,
 		BaseContext:                  func(net.Listener) context.Context { return ctx },
+		ConnContext:                  withConn,
 		ConnState:                    connections.track,
 		MaxHeaderBytes:               2 * maxHeaderBytes, // beyond this, net/http refuses in plain text
 		ReadTimeout:                  stallTimeout,

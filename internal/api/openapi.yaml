@@ -80,6 +80,13 @@ paths:
           in: header
           description: The time since the write was first sent, or 0 on the first try. A repeat is then never saved above a later version.
           schema: {type: integer, minimum: 0}
+        - &guessed {name: Cairn-Repeat-After-Guessed, in: header, description: "That time rests on a wall clock, so it gives only the age.", schema: {type: boolean}}
+        - &over {name: Cairn-Sent-Over, in: header, description: "A version that the item had before the first try. A repeat is later than that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
+        - &after
+          name: Cairn-After
+          in: header
+          description: In place of If-Match, the key of the write that this one was made over, which may still wait. It falls if that one does, or if another comes between.
+          schema: {type: string, maxLength: 255}
         - &match {name: If-Match, in: header, description: "The versions of which one must be current, or * for any. A weak tag never matches.", schema: {type: string}}
         - {name: If-None-Match, in: header, description: The item must not exist., schema: {type: string, enum: ["*"]}}
         - name: Cairn-Place
@@ -117,7 +124,7 @@ paths:
         "422": {description: The key was used for another body., content: *error}
         "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, no-time, catching-up or twin.", content: *error}
         "504":
-          description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it.
+          description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it, unless the reason is superseded or order-unknown.
           headers:
             Idempotency-Key: {required: true, schema: {type: string}}
           content: *error
@@ -125,7 +132,7 @@ paths:
         4XX: *refused
     delete:
       summary: Save a deletion, which is a version
-      parameters: [*queue, *key, *repeat, *match]
+      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *match]
       responses: *written
   /v1/items:
     get:
@@ -575,6 +582,7 @@ components:
         extent: *extent
         same_as: *same_as
         may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}
+        conditional: {type: boolean, description: "It may yet be refused, for its condition or as a repeat."}
         dropped_may_be_saved: {type: boolean, description: The same of a waiting write that this deletion undoes.}
         state: {type: string, enum: [waiting, refused, discarded]}
         reason: {type: string, description: How its last try ended.}

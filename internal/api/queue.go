@@ -19,18 +19,24 @@ import (
 func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
 	entry, left, err := s.outbox.Write(r.Context(), write, s.device)
 	switch {
-	case errors.Is(err, outbox.ErrKeyReused):
-		return writeFailure(core.WriteResult{Outcome: custody.KeyReused})
+	case errors.Is(err, outbox.ErrUnsure):
+		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.InProgress})
 	case err != nil:
 		return diskFull(err)
-	case left && entry.Done() && entry.Result.Outcome != custody.Saved:
-		w.WriteHeader(http.StatusNoContent)
-		return nil
 	case left:
-		return s.answerWrite(w, write, entry.Result)
+		return s.answerEntry(w, write, entry)
 	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
+}
+
+// answerEntry answers a write that is no longer in the outbox.
+func (s *Server) answerEntry(w http.ResponseWriter, write core.WriteRequest, entry outbox.Entry) error {
+	if entry.Done() && entry.Result.Outcome != custody.Saved {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return s.answerWrite(w, write, entry.Result)
 }
 
 func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
@@ -40,7 +46,7 @@ func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
 		AgeMs: waited.Milliseconds(), AgeAtLeast: atLeast, MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent,
-		State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
+		Conditional: entry.MayBeRefused(), State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}
 	if queued.MayBeSaved {
 		queued.Detail = "It may have reached another device, but none has confirmed it. This device keeps trying."
@@ -91,7 +97,7 @@ func (s *Server) readQueued(w http.ResponseWriter, r request) error {
 
 // removeQueued says what it dropped only on request (RFC 7240), since programs expect 204.
 func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
-	entry, err := s.outbox.Discard(r.queuedID(), s.device)
+	entry, err := s.outbox.Discard(r.queuedID())
 	switch {
 	case errors.Is(err, outbox.ErrNotQueued):
 		return notQueued()

@@ -48,7 +48,7 @@ func TestOnlyAWriteThatRepeatsAVersionKeepsAnAge(t *testing.T) {
 	r.want(400, put+"?queue=ok", "x", same, age)
 	plain, restored, repeat := d.writes[0], d.writes[1], d.writes[2]
 	if plain.Waited != 0 || restored.Waited != time.Minute || restored.Trust != history.WallClock || !item.IsUrgent(restored.Type) || item.SameAsOf(restored.Type).Version != 7 ||
-		repeat.Waited != 61*time.Second || repeat.RepeatAfter != 0 || repeat.Trust != history.SetBack {
+		repeat.Waited != 61*time.Second || repeat.RepeatAfter != time.Second || repeat.Trust != history.SetBack {
 		t.Errorf("the writes are %+v", d.writes)
 	}
 }

@@ -32,8 +32,7 @@ func parseAge(r request, write *core.WriteRequest) error {
 	}
 	const longest = 10 * 365 * 24 * time.Hour // that a device believes
 	write.Waited = min(write.Waited+time.Duration(min(ms, uint64(longest.Milliseconds())))*time.Millisecond, longest)
-	// Dated so far back, a repeat would give way to the very deletion that it undoes.
-	write.RepeatAfter, write.Trust = 0, history.WallClock
+	write.Trust = history.WallClock
 	if r.Header.Get(schema.HeaderAgeAtLeast) == "true" {
 		write.Trust = history.SetBack
 	}

@@ -21,6 +21,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
@@ -40,6 +41,7 @@ type scripted struct {
 	status  node.Status
 	keepErr error
 	signed  custody.Signing
+	met     time.Duration
 
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
@@ -75,6 +77,13 @@ func (d *scripted) Plans() []core.Plan                             { return nil 
 func (d *scripted) Time() time.Duration                            { return 0 }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
 func (d *scripted) Signed(string) custody.Signing                  { return d.signed }
+
+func (d *scripted) Highest(string) item.Version { return 0 }
+
+func (d *scripted) Meet(core.WriteRequest) custody.Standing {
+	d.met++
+	return custody.Standing{Stamp: history.Stamp{Span: history.Span{Run: 1, From: d.met, To: d.met}}}
+}
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {
 	return d.read.Sealed, d.read.Sealed.Version == version

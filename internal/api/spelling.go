@@ -18,6 +18,9 @@ func (s *Server) storedName(w http.ResponseWriter, owner, name string) (string, 
 		return owner, name
 	}
 	storedOwner, storedName := s.device.StoredName(owner, name)
+	if storedOwner == s.device.Identity().Device && s.device.Highest(storedName) == 0 {
+		storedName, _ = s.outbox.Spelling(storedName) // the item may so far exist only there
+	}
 	if storedOwner != owner || storedName != name {
 		return s.tellSpelling(w, storedOwner, storedName)
 	}

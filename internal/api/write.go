@@ -6,9 +6,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
-	"time"
-	"unicode/utf8"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -38,11 +35,14 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 	if mayQueue {
 		return s.queue(w, r, write)
 	}
-	if s.outbox.Waiting(write.Name) {
+	write, settled, err := s.outbox.Admit(write, s.device)
+	if err != nil {
 		return refuse(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
 	}
-	write.Withdrawn = s.outbox.Withdrawn(write, s.device)
+	if settled != nil {
+		return s.answerEntry(w, write, *settled)
+	}
 	result, err := s.device.Write(r.Context(), write)
 	if err != nil {
 		result.Outcome = custody.Unconfirmed
@@ -51,6 +51,7 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 }
 
 func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
+	arrived := s.device.Time() - r.waited()
 	owner, name, err := s.itemOf(r)
 	if err != nil {
 		return write, err
@@ -62,10 +63,7 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete}
-	if err := parseKey(r.Header, s.device.Wall(), &write); err != nil {
-		return write, err
-	}
+	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived}
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}
@@ -73,8 +71,11 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 		return write, err
 	}
 	// A plain PUT never overwrites a look-alike. Any other write is about the item that a read finds.
-	if write.Delete || write.IfAbsent || write.IfPresent || write.IfMatch != 0 {
+	if queued, waits := s.outbox.Spelling(name); (write.Delete || write.IsConditional()) && !(waits && queued == name) {
 		_, write.Name = s.storedName(w, self, name)
+	}
+	if err := s.parseKey(r.Header, &write); err != nil {
+		return write, err
 	}
 	if write.Delete {
 		return write, nil
@@ -86,37 +87,6 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 		return write, err
 	}
 	return write, cmp.Or(parseUrgency(r.Header, &write), parseSameAs(r.Header, &write), parseAge(r, &write))
-}
-
-// parseKey takes a write's key or makes one, and dates a repeat.
-func parseKey(header http.Header, wall time.Time, write *core.WriteRequest) error {
-	key := unquoteKey(header.Get(schema.HeaderIdempotency))
-	if len(key) > schema.MaxKeyBytes || !utf8.ValidString(key) || key == `""` || len(header.Values(schema.HeaderIdempotency)) > 1 {
-		return badRequest("A write takes one Idempotency-Key, which is UTF-8 of 1 to %d bytes.", schema.MaxKeyBytes)
-	}
-	write.IdempotencyKey, write.RepeatAfter = key, schema.NodeKeys.Age(key, wall)
-	if text := header.Get(schema.HeaderRepeatAfter); text != "" {
-		ms, err := strconv.ParseUint(text, 10, 64)
-		if err != nil || key == "" {
-			return badRequest("%s must be a whole number, and come with the first request's Idempotency-Key.", schema.HeaderRepeatAfter)
-		}
-		ms = min(ms, uint64(schema.MaxRepeatAfter.Milliseconds()))
-		write.RepeatAfter = max(write.RepeatAfter, time.Duration(ms)*time.Millisecond)
-		write.First = write.RepeatAfter == 0
-	}
-	if key == "" {
-		write.IdempotencyKey, write.First = schema.NodeKeys.New(wall), true
-	}
-	write.Waited = write.RepeatAfter
-	return nil
-}
-
-// unquoteKey takes a key as a structured field's string, which is how the IETF's draft writes it, or bare.
-func unquoteKey(text string) string {
-	if len(text) > 2 && text[0] == '"' && text[len(text)-1] == '"' {
-		return strings.NewReplacer(`\"`, `"`, `\\`, `\`).Replace(text[1 : len(text)-1])
-	}
-	return text
 }
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
@@ -195,6 +165,9 @@ func writeFailure(result core.WriteResult) *refusal {
 		return failure(http.StatusInsufficientStorage, schema.DiskFull, "This device's disk is full or failing.")
 	case custody.Busy:
 		return failure(http.StatusTooManyRequests, schema.Busy, "Too many writes are already under way; try again shortly.")
+	}
+	if result.Cause != "" {
+		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, result.Cause)
 	}
 	if result.Reason == custody.Superseded {
 		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, "This write may have been saved, but the item has changed since, so a repeat does nothing; read it again.")

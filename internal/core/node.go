@@ -92,7 +92,8 @@ type Node struct {
 	revocations revocations
 
 	startedAt, tickDue, dutiesDue time.Duration
-	items                         int // that demand and keeps have been told of
+	pausedAt, resumedAt           time.Duration // the last time
+	items                         int           // that demand and keeps have been told of
 	regroups                      int
 	counters                      map[string]uint64
 	output, delivered             Output
@@ -165,6 +166,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
 		n.air.Paused(now - n.now)
+		n.pausedAt, n.resumedAt = n.now, now
 		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall
@@ -196,7 +198,7 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 // Write starts a write. Its result comes from a later Step.
 func (n *Node) Write(clock Clock, id uint64, r WriteRequest) {
 	n.store.Tick(n.at(clock), n.wall)
-	n.keeper.Write(n.now, id, r)
+	n.keeper.Write(n.now, id, n.afterPause(r))
 }
 
 // Step does what the calls since the last one, and the time, have made due.

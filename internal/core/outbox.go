@@ -1,12 +1,37 @@
 package core
 
 import (
+	"cmp"
+
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
 // Signed says what this disk last signed under an idempotency key.
 func (n *Node) Signed(idempotencyKey string) custody.Signing { return n.keeper.Signed(idempotencyKey) }
+
+// Highest returns the highest version known of an own item, or 0.
+func (n *Node) Highest(name string) item.Version {
+	if i, known := n.store.Find(item.KeyOf(n.config.Identity.Device, name)); known {
+		return n.store.Entry(i).Version
+	}
+	return 0
+}
+
+// Meet says what this disk knows of a write, and fixes its place in the order if that is new.
+func (n *Node) Meet(clock Clock, r WriteRequest) custody.Standing {
+	n.store.Tick(n.at(clock), n.wall)
+	return n.keeper.Meet(n.now, n.afterPause(r))
+}
+
+// afterPause counts the last pause against a request that may have lain unread during it.
+func (n *Node) afterPause(r WriteRequest) WriteRequest {
+	if arrived := cmp.Or(r.Arrived, n.now); n.resumedAt > n.pausedAt && arrived < n.resumedAt+tickEvery {
+		r.Paused = max(arrived-n.pausedAt, 0)
+	}
+	return r
+}
 
 // Guessed grows at each start, by how far the time switched off rests on the wall clock.
 func (n *Node) Guessed() store.Guess { return n.store.Guessed() }

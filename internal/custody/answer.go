@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
@@ -120,13 +121,22 @@ func (wr *writer) answer(w *write, result Result) {
 
 // report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
 func (wr *writer) report(w *write, id uint64, result Result) {
+	var waitsFor history.Verdict
+	if (result.Outcome == NotSaved || result.Outcome == Unconfirmed) && wr.host.Level() && !wr.host.Alone() {
+		waitsFor = wr.decide(w).Verdict
+	}
 	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && wr.mayExist(w) {
 		// Only a write that exists is in progress. Any other needs its client to repeat it.
 		delayed := Delayed(result.Reason) && (w.escaped || wr.listed(w))
-		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || delayed {
+		if waitsFor == history.Unlisted {
+			result.Cause = NoList
+		} else if result.Reason != OrderUnknown {
+			result.Cause = ""
+		}
+		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason, Cause: result.Cause}); result.Reason == "" || delayed {
 			result.Reason = InProgress
 		}
 	}
-	result.ID = id
+	result.ID, result.Apart = id, w.Retried && (result.Reason == NoRoom || waitsFor.AwaitsHistory())
 	wr.results = append(wr.results, result)
 }

@@ -24,14 +24,28 @@ type Request struct {
 	OrMatch        []item.Version // further versions that IfMatch accepts
 	IfAbsent       bool
 	IfPresent      bool
+	After          string         // the key of the write that it was made over. The outbox turns that into IfMatch
 	Withdrawn      []item.Version // signed for writes that their client took back; over these it goes ahead, whatever its conditions
 	Wait           time.Duration
+	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
+	Paused         time.Duration // how much earlier it may have arrived, while the device stood still
 	Waited         time.Duration // since the client first handed it over; the version's age counts from then
 	Trust          history.Trust // what Waited rests on, if not on running clocks
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
+	Guessed        bool          // RepeatAfter rests on a wall clock, so it proves no order
+	SentOver       item.Version  // one that the item had before the first sending, or 0
 	First          bool          // it is known not to be a repeat
+	Stamp          history.Stamp // from Meet, if it has waited since
 	Retried        bool          // its sender keeps trying it, and must be able to take it back until it is signed
-	Queued         bool          // it has waited on this disk, in order, so only a version that the disk lacked can be newer
+}
+
+// Standing is what a disk knows of a write before it tries it.
+type Standing struct {
+	Result      Result // has an Outcome if the write's key settles it. The rest is then unset, but for Signed
+	Signed      bool   // a commit has been signed under its key, or yet may be without its client
+	Forgettable bool   // it is undated, and may be the repeat of a write that this disk has forgotten
+	Stamp       history.Stamp
+	Timing      history.Timing
 }
 
 // Outcome is how a write ended.
@@ -69,6 +83,8 @@ const (
 	InProgress = "in-progress"
 	// Superseded is for good: a newer version exists, and a repeat must not overwrite it.
 	Superseded = "superseded"
+	// OrderUnknown says that the write may be older than the item's version, so this request signed nothing.
+	OrderUnknown = "order-unknown"
 )
 
 // Causes of NoRoom for a write that may be a repeat.
@@ -76,6 +92,13 @@ const (
 	KeptHere   = "This device keeps what writes with an undated key have replaced for a day, and has no room for more." + dateIt
 	KeptNearby = "What a write with an undated key replaces is kept for a day, and no device in reach has room for both." + dateIt
 	dateIt     = " Send Cairn-Repeat-After-Ms, 0 on a first try, and nothing need be kept."
+)
+
+// Causes of an unconfirmed write that may be an old one.
+const (
+	NoProof = "This write may have been saved before. Nothing shows that it is later than the item's version, so it is not saved over that; read the item, and write anew."
+	NoList  = "This device lacks some of the item's earlier writes, and this one may be among them, so it waits for their holder. " +
+		"For a new write, send Cairn-Repeat-After-Ms: 0 with a new key, or If-Match."
 )
 
 // Result answers the write with the same ID.
@@ -86,6 +109,7 @@ type Result struct {
 	Cause   string // a sentence, where the reason alone would mislead
 	Version item.Version
 	Created bool
+	Apart   bool // what has held it up does not hold up other items
 }
 
 // Signing is a commit that was signed for a write.

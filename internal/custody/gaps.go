@@ -49,10 +49,26 @@ func (gs gaps) open(id versionID, since time.Duration) {
 	if len(gs.of[id.key]) == maxGapsPerItem {
 		gs.remove(id.key, 0)
 	}
+	gs.note(id, since)
+	gs.of[id.key] = append(gs.of[id.key], gap{id.version, since})
+}
+
+func (gs gaps) note(id versionID, since time.Duration) {
 	var w wire.Writer
 	w.Int(int64(since))
 	gs.store.SetNote(noteName(gapNotes, id), w)
-	gs.of[id.key] = append(gs.of[id.key], gap{id.version, since})
+}
+
+// age records which gaps are a day old, so that the next start need not doubt that again.
+func (gs gaps) age() {
+	for key, of := range gs.of {
+		for n, g := range of {
+			if g.since != wire.LongAgo && gs.aDayHasPassed(g.since) {
+				of[n].since = wire.LongAgo
+				gs.note(versionID{key, g.version}, wire.LongAgo)
+			}
+		}
+	}
 }
 
 // close follows a new entry in a list, which may only move the gap further back.
@@ -75,5 +91,5 @@ func (gs gaps) any(key item.Key) bool { return len(gs.of[key]) > 0 }
 
 // mayBeRepeated reports whether an item has forgotten writes that a client may still send again.
 func (gs gaps) mayBeRepeated(key item.Key) bool {
-	return slices.ContainsFunc(gs.of[key], func(g gap) bool { return !gs.aDayHasPassed(g.since) })
+	return slices.ContainsFunc(gs.of[key], func(g gap) bool { return g.since != wire.LongAgo })
 }

@@ -181,7 +181,7 @@ func TestARepairTakesTheRoomOfAnotherOwnersDeepestReplacedBodies(t *testing.T) {
 }
 
 // The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.
-func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
+func TestAnOwnerThatLacksItsListSavesNoUndatedWrite(t *testing.T) {
 	const writes = 60
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
@@ -202,21 +202,16 @@ func TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit(t *testing.T) {
 	owner.wipe()
 	c.run(2 * time.Second)
 
-	refused := 0
 	for n := range writes {
-		if c.await(owner.begin(bulky(n))).Reason == NoRoom {
-			refused++
+		if r := owner.expect(Unconfirmed, bulky(n)); r.Cause != NoList {
+			t.Fatalf("repeat %d got %+v", n, r)
 		}
 	}
-	if refused == 0 || refused > writes/2 {
-		t.Errorf("%d of %d repeats were refused", refused, writes)
-	}
-	c.run(2 * time.Second)
-	c.expectAnyRole("latest", 0, 1, 2)
+	c.expectHolders(store.Pinned, "latest", 0, 1, 2)
 	backup.island = 0
 	c.run(time.Minute)
-	if holders := c.holders(store.Pinned, "latest"); len(holders) != 2 {
-		t.Fatalf("the latest edit is pinned on %v", holders)
+	if r := owner.expect(Unconfirmed, bulky(0)); r.Reason != Superseded {
+		t.Fatalf("once the list has come, a repeat gets %+v", r)
 	}
 	owner.expect(Saved, keyed("next", "next"))
 }
@@ -313,21 +308,23 @@ func TestAnOwnerKeepsOnlySoManyReplacedBodies(t *testing.T) {
 }
 
 func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
-	for retried, holders := range map[bool][]int{false: {0, 2}, true: nil} {
+	for retried, holders := range map[bool]int{false: 2, true: 0} {
 		c := newCrew(t, 1, 2)
 		owner := c.devices[0]
+		owner.expect(Saved, keyed("zero", "z"))
 		owner.expect(Saved, keyed("one", "a"))
 		c.join("stranger")
 		c.run(time.Second)
-		c.devices[1].kill()
-		c.lose = losing(opInquiry)
+		c.lose = losing(opInquiry, opList, opRelay)
 		owner.wipe()
 		next := keyed("two", "b")
 		next.Retried = retried
 		owner.expect(Unconfirmed, next)
 		c.lose = nil
 		c.run(time.Minute)
-		c.expectAnyRole("two", holders...)
+		if got := c.holders(store.Pinned, "two"); len(got) != holders {
+			t.Errorf("retried %v: it is pinned on %v", retried, got)
+		}
 	}
 }
 
@@ -335,12 +332,14 @@ func TestAnOwnerThatKnowsOfForgottenWritesKeepsAnEditUnderARepeatForDays(t *test
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.expect(Saved, keyed("first", "a"))
-	c.join("stranger")
-	c.run(time.Second)
 	backup.island = 1
+	c.join("stranger")
 	owner.wipe()
 	owner.expect(Saved, keyed("edit", "b"))
 	owner.expect(Saved, keyed("first", "a"))
+	c.lose, backup.island = losing(opList, opShow, opRelay), 0 // only its claim crosses
+	c.run(20 * time.Second)
+	c.lose, backup.island = nil, 1
 	c.skip(50 * time.Hour)
 	backup.island = 0
 	c.run(time.Minute)
@@ -362,10 +361,12 @@ func TestAWriteThatWasPutOffIsGivenUpIfNobodyHasRoomForIt(t *testing.T) {
 	c.run(time.Second)
 	reader.Recover(0)
 	c.run(time.Second)
-	c.devices[1].kill()
-	c.lose = losing(opInquiry, opAsk)
+	c.lose = losing(opInquiry, opAsk, opList, opRelay)
 	owner.wipe()
 	owner.expect(Unconfirmed, bulky(1))
+	c.lose = losing(opAsk)
+	c.run(2 * time.Second) // the list comes
+	c.devices[1].kill()
 	c.lose = nil
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "two", 0, 2)

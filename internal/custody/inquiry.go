@@ -131,9 +131,9 @@ func (in *inquiries) add(token uint64, questions []question) *inquiry {
 		list := in.lists.of[asked.key]
 		if at := slices.IndexFunc(list, func(e history.Entry) bool { return e.Mark == asked.mark }); at >= 0 {
 			q.found[n] = list[at]
-			if i, known := in.store.Find(asked.key); known && !in.owns(i) {
-				in.partners.askToCompare(in.store.Entry(i).OwnerID) // it needs the rest of the list too
-			}
+		}
+		if i, known := in.store.Find(asked.key); known && len(list) > 0 && !in.owns(i) {
+			in.partners.askToCompare(in.store.Entry(i).OwnerID) // it needs the whole list
 		}
 	}
 	in.list = append(in.list, q)

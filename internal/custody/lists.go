@@ -65,15 +65,23 @@ func newLists(d *device) *lists {
 	numbers := map[versionID]uint64{}
 	for note, value := range d.store.Notes(listNotes) {
 		id, ok := parseNoteName(listNotes, note)
-		r := wire.NewReader(value)
-		if number, e := r.Uint(1<<62), readEntry(&r, id.version); ok && r.OK() {
-			e.Here = r.More() && readFlag(&r)
+		if number, e, _, whole := l.readNote(value, id.version); ok && whole {
 			l.of[id.key], _ = l.of[id.key].With(e)
 			l.order, numbers[id], l.added = append(l.order, id), number, max(l.added, number)
 		}
 	}
 	slices.SortStableFunc(l.order, func(a, b versionID) int { return cmp.Compare(numbers[a], numbers[b]) })
 	return l
+}
+
+// readNote also returns when the entry was noted. An earlier release did not say, so its entries count as new.
+func (l *lists) readNote(note []byte, version item.Version) (number uint64, e history.Entry, at time.Duration, ok bool) {
+	r := wire.NewReader(note)
+	number, e, at = r.Uint(1<<62), readEntry(&r, version), l.startedAt
+	if e.Here = r.More() && readFlag(&r); r.More() {
+		at = min(time.Duration(r.Int())*time.Second, l.now)
+	}
+	return number, e, at, r.OK()
 }
 
 func writeEntry(w *wire.Writer, e history.Entry) {
@@ -113,7 +121,13 @@ func (l *lists) add(key item.Key, e history.Entry) {
 // dropLowest forgets an item's earliest write. A list is fetched from the top down, so to drop
 // the entry that came first would open a gap at the top, and it would be fetched for ever.
 func (l *lists) dropLowest(key item.Key) {
-	l.store.SetNote(noteName(listNotes, versionID{key, l.of[key][0].Version}), nil)
+	name := noteName(listNotes, versionID{key, l.of[key][0].Version})
+	if i, known := l.store.Find(key); known && l.owns(i) {
+		if _, _, at, _ := l.readNote(l.store.Note(name), l.of[key][0].Version); l.now <= at+history.RepeatFor {
+			l.noteCut(key, at)
+		}
+	}
+	l.store.SetNote(name, nil)
 	if l.of[key] = l.of[key][1:]; len(l.of[key]) == 0 {
 		delete(l.of, key)
 	}
@@ -123,9 +137,9 @@ func (l *lists) note(key item.Key, e history.Entry) {
 	var w wire.Writer
 	l.added++
 	w.Uint(l.added)
-	if writeEntry(&w, e); e.Here {
-		writeFlag(&w, true)
-	}
+	writeEntry(&w, e)
+	writeFlag(&w, e.Here)
+	w.Int(int64(l.now/time.Second) + 1)
 	l.store.SetNote(noteName(listNotes, versionID{key, e.Version}), w)
 }
 
@@ -133,8 +147,11 @@ func (l *lists) whole(id versionID) bool { return l.of[id.key].Gap(id.version) =
 
 // noteGap remembers that an own version or one of its ancestors has no entry, unless the limit on entries may explain that.
 func (l *lists) noteGap(id versionID) {
-	if i, known := l.store.Find(id.key); known && l.owns(i) && len(l.order) < maxEntries {
-		l.gaps.open(versionID{id.key, l.of[id.key].Gap(id.version)}, l.now)
+	if i, known := l.store.Find(id.key); known && l.owns(i) {
+		list := l.of[id.key]
+		if missing := list.Gap(id.version); len(l.order) < maxEntries || len(list) > 0 && missing > list[0].Version {
+			l.gaps.open(versionID{id.key, missing}, l.now)
+		}
 	}
 }
 
@@ -186,6 +203,7 @@ func (l *lists) noteOwed(peer item.DeviceID, id versionID) {
 }
 
 func (l *lists) review() {
+	l.gaps.age()
 	l.owed = slices.DeleteFunc(l.owed, func(o owedList) bool {
 		last, _, _, heard := l.host.Word(o.peer)
 		due := l.now >= o.askAt && heard && l.now < last+listRest

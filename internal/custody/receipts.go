@@ -40,7 +40,7 @@ func loadReceipts(d *device, resumed []*write) *receipts {
 		r, _ := rs.get(name)
 		rs.names, at[name] = append(rs.names, name), r.at
 		for _, w := range resumed {
-			if w.sealed.Version == r.version && r.request == requestOf(w) {
+			if w.sealed.Version == r.version && r.request == w.Identity(d.identity.Device) {
 				w.receipt, w.request, w.created = name, r.request, r.created
 			}
 		}
@@ -53,6 +53,14 @@ func (rs *receipts) get(name string) (_ receipt, found bool) {
 	r := wire.NewReader(rs.store.Note(name))
 	got := receipt{time.Duration(r.Int()), r.Fixed(8), readVersion(&r), readVersion(&r), readFlag(&r), readFlag(&r)}
 	return got, r.OK()
+}
+
+// name reports whether this disk has the receipt of a version.
+func (rs *receipts) name(v item.Version) bool {
+	return slices.ContainsFunc(rs.names, func(name string) bool {
+		r, _ := rs.get(name)
+		return r.version == v
+	})
 }
 
 // put does nothing for the empty name of a write without a key.

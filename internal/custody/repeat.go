@@ -17,16 +17,16 @@ func (wr *writer) identify(w *write) {
 		return
 	}
 	key := hash([]byte(w.IdempotencyKey))
-	w.receipt, w.request = receiptName(w.IdempotencyKey), requestOf(w)
+	w.receipt, w.request = receiptName(w.IdempotencyKey), w.Identity(wr.identity.Device)
 	w.mark = item.Mark(binary.BigEndian.Uint64(hash(binary.BigEndian.AppendUint64(key, w.request))) | aboveAnyVersion)
 }
 
-// requestOf tells one request from another under the same key.
-func requestOf(w *write) uint64 {
+// Identity tells one of an owner's requests from another under the same key.
+func (r *Request) Identity(owner string) uint64 {
 	var head wire.Writer
-	head.Fixed(uint64(w.key), 8)
-	writeFlag(&head, w.Delete)
-	return binary.BigEndian.Uint64(hash(head, w.Body))
+	head.Fixed(uint64(item.KeyOf(owner, r.Name)), 8)
+	writeFlag(&head, r.Delete)
+	return binary.BigEndian.Uint64(hash(head, r.Body))
 }
 
 func hash(parts ...[]byte) []byte {
@@ -84,7 +84,7 @@ func (wr *writer) join(earlier, repeat *write) {
 	case len(earlier.waiters) >= maxWaiters:
 		wr.answer(repeat, Result{Outcome: Busy})
 	default:
-		earlier.waiters = append(earlier.waiters, repeat.waiters...)
+		earlier.waiters, earlier.Retried = append(earlier.waiters, repeat.waiters...), earlier.Retried || repeat.Retried
 	}
 }
 

@@ -31,6 +31,9 @@ func (wr *writer) sign(w *write, d history.Decision) {
 	e, s := *wr.store.Entry(i), wr.identity.Seal(c, w.Body)
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.self, SavedAt: w.timing.At}
 	wasEscaped, wasReceipt := w.escaped, wr.store.Note(w.receipt)
+	if w.again == nil {
+		w.over = e.Version
+	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
@@ -76,6 +79,9 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	}
 	clock -= int64((wr.now - d.NumberAt) / time.Second)
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
+	if same := item.SameAsOf(w.Type).Version; same != 0 && w.again == nil { // it only restores that version, so it stays below any later one
+		highest, clock = max(highest, min(same, item.Version(max(clock, 0))<<item.VersionRandomBits)), 0
+	}
 	c := item.Commit{
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),

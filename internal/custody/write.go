@@ -35,6 +35,7 @@ type writer struct {
 	partners  *partners
 	placer    *placer
 	receipts  *receipts
+	sendings  *sendings
 	inquiries *inquiries
 
 	beforeStaging func(item.Key)
@@ -44,31 +45,35 @@ type writer struct {
 	firstBegan   time.Duration
 	results      []Result
 	wasLevel     bool              // since the start, which is when a disk can be another
+	metAt        time.Duration     // when it last was alone
 	claimed      map[item.Key]bool // own items of which a holder has told in this run
 	startedEmpty bool
 	foundLoss    bool                          // this run has heard of an own version that the disk lacks
 	keptOutUntil time.Duration                 // a write has lately been refused as KeptNearby
 	signed       map[store.Index]item.Ancestor // the last version that this run has signed
-	started      map[store.Index]item.Version  // the last that this disk had at the start, or that it knows to be from its queue
+	started      map[store.Index]item.Version  // the last that this disk had at the start
 }
 
 // write is one new version on its way to two devices. Until it is signed it can
 // be dropped without trace. Afterwards it outlives its waiters, and restarts.
 type write struct {
 	Request
-	key     item.Key
-	mark    item.Mark
-	timing  history.Timing
-	receipt string // names the receipt of its idempotency key, or is empty
-	request uint64 // tells it from another under the same key
-	waiters []waiter
-	again   *history.Decision // set if it puts an earlier write back on top
+	key        item.Key
+	mark       item.Mark
+	timing     history.Timing
+	receipt    string // names the receipt of its idempotency key, or is empty
+	request    uint64 // tells it from another under the same key
+	waiters    []waiter
+	stampedNow bool              // its stamp is of this run
+	again      *history.Decision // set if it puts an earlier write back on top
 
 	// What this disk has done with it before, as in history.Write.
 	stage          history.Stage
 	signedAs, over item.Version
 
-	came      time.Duration
+	arrived   time.Duration // at the device
+	came      time.Duration // here
+	soughtAt  time.Duration // since when its item's history can have been sought
 	recoverBy time.Duration // until when it waits for the version that it will replace
 	hurriedTo time.Duration // until when that has been asked for
 	behindAt  time.Duration // when it last waited for news or for its item's history, or 0
@@ -84,7 +89,7 @@ type write struct {
 }
 
 // promised reports whether a write may have been called unconfirmed, so that it goes on without its client.
-func (w *write) promised() bool { return w.escaped || w.stage == history.PutOff }
+func (w *write) promised() bool { return w.escaped || w.stage == history.PutOff && !w.Retried }
 
 func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
 	wr := &writer{
@@ -92,6 +97,7 @@ func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
 		inquiries: &inquiries{device: s.device, lists: l, partners: partners, cleared: map[question]time.Duration{}},
 		signed:    map[store.Index]item.Ancestor{}, started: map[store.Index]item.Version{}, claimed: map[item.Key]bool{},
 		startedEmpty: s.store.Len() == 0, firstBegan: s.noteStart(), keptOutUntil: s.now,
+		sendings: loadSendings(s.device), metAt: s.now,
 	}
 	for _, b := range s.bodies() {
 		if !wr.owns(b.Index) || b.Role == store.Displaced {
@@ -116,22 +122,36 @@ func requestFor(s *item.Sealed) Request {
 	return Request{Name: s.Name, Body: s.Body, Type: s.Type, Place: s.Place, Delete: s.Deleted}
 }
 
-func (wr *writer) begin(id uint64, r Request) {
+func (wr *writer) newWrite(r Request) *write {
 	if r.Delete {
 		r.Body = nil
 	}
-	w := &write{
-		Request:   r,
-		key:       item.KeyOf(wr.identity.Device, r.Name),
-		timing:    history.Timing{At: wr.now - max(r.Waited, r.RepeatAfter), Trust: cmp.Or(r.Trust, history.Measured)},
-		waiters:   []waiter{{id, wr.now, wr.now + r.Wait}},
-		recoverBy: wr.now + min(recoverFirst, r.Wait*3/5),
-		hopedAt:   wr.now,
-		came:      wr.now,
+	w := &write{Request: r, key: item.KeyOf(wr.identity.Device, r.Name), arrived: min(cmp.Or(r.Arrived, wr.now), wr.now), came: wr.now, hopedAt: wr.now}
+	w.timing = history.Timing{At: w.arrived - max(r.Waited, r.RepeatAfter), Trust: cmp.Or(r.Trust, history.Measured)}
+	if r.Guessed {
+		w.timing.Trust = min(w.timing.Trust, history.WallClock)
 	}
-	wr.wakeBy(wr.now)
-	if wr.identify(w); w.receipt != "" && wr.answerRepeat(w) {
-		return
+	wr.identify(w)
+	return w
+}
+
+// awaitHistoryFrom starts the wait for the version that a write will replace, and leaves time to save it.
+func (w *write) awaitHistoryFrom(now time.Duration) {
+	w.soughtAt = now
+	for _, waiting := range w.waiters {
+		w.recoverBy = max(w.recoverBy, now+min(recoverFirst, (waiting.deadline-now)*3/5))
+	}
+}
+
+func (wr *writer) begin(id uint64, r Request) {
+	w := wr.newWrite(r)
+	w.waiters = []waiter{{id, wr.now, wr.now + r.Wait}}
+	w.awaitHistoryFrom(wr.now)
+	if wr.wakeBy(wr.now); w.receipt != "" {
+		if wr.answerRepeat(w) {
+			return
+		}
+		wr.stamp(w)
 	}
 	bytes := len(w.Body)
 	for _, other := range wr.writes {
@@ -157,6 +177,11 @@ func (wr *writer) writing(key item.Key) *write {
 	return first(wr.writes, func(w *write) bool { return w.key == key })
 }
 
+// isFollowed reports whether another write waits behind the first of its item.
+func (wr *writer) isFollowed(w *write) bool {
+	return slices.ContainsFunc(wr.writes, func(other *write) bool { return other != w && other.key == w.key })
+}
+
 // placing counts the writes that take the air.
 func (wr *writer) placing() (placing int) {
 	for _, w := range wr.writes {
@@ -168,7 +193,9 @@ func (wr *writer) placing() (placing int) {
 }
 
 func (wr *writer) step() {
-	wr.wasLevel = wr.wasLevel || wr.host.Level()
+	if wr.wasLevel = wr.wasLevel || wr.host.Level(); wr.host.Alone() {
+		wr.metAt = wr.now
+	}
 	placing := wr.placing()
 	for _, w := range wr.writes {
 		if len(w.waiters) == 0 && !w.escaped && w.stage == history.PutOff && wr.now > w.came+putOffFor {
@@ -204,8 +231,14 @@ func (wr *writer) prepare(w *write, d history.Decision) bool {
 	case wr.host.Twin():
 		wr.finish(w, Result{Outcome: NotSaved, Reason: Twin})
 	case !wr.host.Level():
+		w.awaitHistoryFrom(wr.now)
 		return wr.host.Alone() // then it calls out, in case somebody has just arrived
-	case d.Verdict == history.AwaitNews, wr.awaitHistory(w, d):
+	case d.Verdict == history.Unlisted && len(w.waiters) == 0 && wr.isFollowed(w):
+		wr.finish(w, Result{}) // its repeat can still settle it
+	case d.Verdict == history.Unlisted && !wr.host.Alone():
+		wr.stopPlacing(w)
+		wr.lists.fill(anyone, w.question(wr.device).versionID, nil)
+	case d.Verdict == history.AwaitNews, d.Verdict == history.AwaitAge, wr.awaitHistory(w, d):
 	case d.Verdict == history.IsSaved && wr.isUnsynced(w.key): // it is not saved until it is synced here too
 		wr.store.Flush()
 	default:
@@ -234,7 +267,7 @@ func (wr *writer) awaitHistory(w *write, d history.Decision) (waits bool) {
 		}
 	}
 	if d.Verdict == history.AskIsland {
-		if asked.version == 0 || wr.now >= w.came+neighboursFirst {
+		if asked.version == 0 || wr.now >= w.soughtAt+neighboursFirst {
 			wr.inquiries.ask(asked)
 		}
 	} else if !lacks || wr.now >= w.recoverBy {
@@ -258,22 +291,34 @@ func (wr *writer) head(key item.Key) *item.Commit {
 
 // precondition decides an unsigned write that must not go ahead.
 func (wr *writer) precondition(w *write, d history.Decision) (result Result, decided bool) {
-	if result, decided = wr.resultOf(w, d); decided || w.escaped || w.again != nil { // its conditions held when it was first signed
-		return result, decided
-	}
 	var e store.Entry
 	if i, ok := wr.store.Find(w.key); ok {
 		e = *wr.store.Entry(i)
 	}
+	fails := !w.Allows(e.Version != 0 && !e.Deleted, e.Version)
+	result, decided = wr.resultOf(w, d)
 	switch {
-	case w.Delete && e.Version == 0:
-		return Result{Outcome: NotFound}, true
-	case !w.Allows(e.Version != 0 && !e.Deleted, e.Version):
-		return Result{Outcome: ConditionFailed, Version: e.Version}, true
+	case fails && !w.escaped && !d.MayExist && w.sending() != history.Dated: // it gets the same answer as the first time
+		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
+	case decided, w.again != nil:
+		return result, decided
+	case w.escaped && fails && e.Version > w.over: // the version that has overtaken it
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
+	case w.escaped:
+	case fails || w.findsNothing(e) != 0:
+		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
 	case wr.needsRoomToKeep(w, d) && !wr.shelf.canKeepOwn():
 		return Result{Outcome: NotSaved, Reason: NoRoom, Cause: KeptHere}, true
 	}
 	return Result{}, false
+}
+
+// findsNothing returns NotFound for the deletion of a name that has no version, and else 0.
+func (w *write) findsNothing(e store.Entry) Outcome {
+	if w.Delete && e.Version == 0 {
+		return NotFound
+	}
+	return 0
 }
 
 // needsRoomToKeep is false for a deletion, which takes next to none and must not be refused for it.
@@ -378,6 +423,9 @@ func (wr *writer) settle(w *write) {
 		}
 		wr.counters["writes_saved"]++
 		wr.receipts.markSaved(w.receipt)
+		if at, listed := wr.lists.of[w.key].Search(entry.Parent); listed && entry.Here && wr.lists.of[w.key][at].Mark != w.mark {
+			wr.sendings.forget(wr.lists.of[w.key][at].Mark) // the list answers its repeats
+		}
 		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
 		wr.onSaved(b.Index, &w.sealed.Commit)
 	})
@@ -410,6 +458,9 @@ func (wr *writer) stopPlacing(w *write) {
 }
 
 func (wr *writer) finish(w *write, result Result) {
+	if !w.escaped && !w.Retried && w.receipt != "" {
+		wr.store.Flush() // its stamp, or after a crash its repeat could pass a later write
+	}
 	wr.answer(w, result)
 	wr.stopPlacing(w)
 	wr.writes = without(wr.writes, w)

@@ -48,7 +48,7 @@ func TestNotSavedLeavesNoTrace(t *testing.T) {
 	} {
 		c := newCrew(t, 1, 2)
 		arrange(c.devices[0], c.devices[1])
-		if r := c.devices[0].expect(NotSaved, keyed("one", "a")); r.Reason != reason {
+		if r := c.devices[0].expect(NotSaved, firstTry("one", "a")); r.Reason != reason {
 			t.Errorf("the reason is %q, want %q", r.Reason, reason)
 		}
 		if n := c.devices[0].store.Len(); n != 0 {

@@ -51,6 +51,8 @@ type Facts struct {
 type News struct {
 	Version item.Version
 	At      time.Duration
+	Guess   time.Duration // how much later At may be, since no clock ran. If not 0, it may also be any amount earlier
+	Stamp   Stamp         // of its write, if this disk has met that
 	Sought  time.Duration // for how long its commit has been sought among other devices
 	Behind  bool          // the catalog has yet to be brought level with the neighbours'
 	Coming  item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
@@ -58,13 +60,15 @@ type News struct {
 
 // Run is what the owner knows of itself since its start.
 type Run struct {
+	Number     int64 // as in a Span
 	Began, Now time.Duration
+	Settled    bool // it has been among other devices for long enough to have their news and ages
 	// Any start may have been on an old disk. FirstBegan is the earliest of those that led to this one, each within RepeatFor of the last.
 	FirstBegan time.Duration
 	HeldSince  time.Duration // no earlier than when the disk took the item's held version
-	Found      item.Version  // the item's last that was on its disk then
-	Signed     item.Version  // the last that it has signed since
+	Signed     item.Version  // the item's last that it has signed since it began
 	Lacks      bool          // it has cause to think that the list lacks a write
+	Gap        bool          // it knows that, and the write may still be repeated
 	Twin       bool          // another live device has its name
 	Alone      bool          // no other device is in reach
 }
@@ -206,7 +210,7 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
 	case lower.Revoked != higher.Revoked:
-		return higher.Revoked
+		return higher.Revoked && (lower.Again || item.SameAsOf(lower.Type).Version == 0) // old words under a new key are no later write
 	case t.closed(lower, higher, rulings):
 		return false
 	case lower.Trust+higher.Trust <= max(upheld, reversed):

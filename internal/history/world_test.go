@@ -111,7 +111,7 @@ func (w world) clone() *world {
 func (w *world) holder() *shelf { return &w.holders[w.island] }
 
 func (w *world) facts(about *Write) Facts {
-	run := Run{Began: w.owner.began, FirstBegan: w.owner.firstBegan, HeldSince: w.owner.topSince, Now: w.now, Signed: w.lastSigned, Lacks: w.owner.lacks()}
+	run := Run{Number: 1, Began: w.owner.began, FirstBegan: w.owner.firstBegan, HeldSince: w.owner.topSince, Now: w.now, Signed: w.lastSigned, Lacks: w.owner.lacks()}
 	return Facts{w.owner.saved, w.owner.list, w.owner.rulings, w.owner.news, run, about}
 }
 

@@ -38,14 +38,18 @@ const (
 
 // Write is one that waits to be signed or saved.
 type Write struct {
-	Mark    item.Mark
-	At      time.Duration // when it was first sent, as far as is known
-	Sending Sending
-	Deletes bool
-	Queued  bool // it has waited on this disk, in order
-	SawHeld bool // its condition names the held version
-	Asked   bool // the whole island has been asked about it
-	Behind  bool // another write to the item is under way
+	Mark        item.Mark
+	At          time.Duration // when it was first sent, as far as is known
+	Guessed     bool          // At rests on a wall clock
+	Paused      time.Duration // how much earlier it may be, since the request may have waited out a pause
+	Stamp       Stamp
+	Sending     Sending
+	Conditional bool
+	Deletes     bool
+	Queued      bool // it has waited on this disk
+	SawHeld     bool // its condition names the held version
+	Asked       bool // the whole island has been asked about it
+	Behind      bool // another write to the item is under way
 
 	Stage   Stage
 	Version item.Version // under which it was signed
@@ -62,12 +66,20 @@ const (
 	AskIsland          // it may be among the writes that the list is known to lack
 	AwaitNews          // a neighbour knows of a version that may settle it
 	AwaitBody          // the highest version settles it, and is not here
+	AwaitAge           // a neighbour may have measured the highest version's age
+	Unlisted           // it may be among the writes that the list lacks, and nobody in the island can tell
+	Unordered          // it must not be signed, since nothing shows that it is later than the highest version
 	IsSaved            // as Decision.SavedAs
 	Superseded         // it must not be signed, since a newer edit has been
 	Offer              // it is pending, and nothing is above it
 	Stored             // it is pending, and the news shows that another device has it
 	SignAnew           // it is pending under a number that an earlier write has turned out to exceed
 )
+
+// AwaitsHistory reports whether a write waits to learn more of its item's past.
+func (v Verdict) AwaitsHistory() bool {
+	return v == AskIsland || v == AwaitBody || v == AwaitAge || v == Unlisted
+}
 
 // judge rules on a write. Of the facts' saved versions it needs only the held one.
 func (f *Facts) judge(w *Write) Decision {
@@ -86,8 +98,8 @@ func (f *Facts) judge(w *Write) Decision {
 	if d.NumberAt = f.Run.Now; forgettable { // so that it stays below any edit that the owner has forgotten
 		d.NumberAt = w.At
 	}
-	// A lone owner cannot find out about an undated write, and a twin may not, so they take it for a new one.
-	unsettled := w.Sending == Undated && !f.Run.Alone && !f.Run.Twin && (f.News.Behind || d.Verdict == AskIsland || d.Verdict == AwaitNews)
+	// An owner that has met nobody since its start cannot tell that its disk is not an old one. A twin takes the write for new.
+	unsettled := w.Sending == Undated && !f.Run.Twin && (f.News.Behind || d.Verdict == AskIsland || d.Verdict == AwaitNews || d.Verdict == Unlisted)
 	d.MayExist = forgettable || unsettled || w.Stage == PutOff || f.List.Names(w.Mark)
 	// No disk can tell that it is an old one. Only time shows that the held version is older than any forgotten write that may still be repeated.
 	doubtful := w.Sending == Undated && (f.Run.Lacks || f.Run.Now < f.Run.Began+RepeatFor && f.Run.HeldSince > f.Run.FirstBegan)
@@ -96,9 +108,9 @@ func (f *Facts) judge(w *Write) Decision {
 	return d
 }
 
-// forgettable reports whether a write is a dated repeat that an earlier run may have signed, on a disk that is gone.
+// forgettable reports whether a write is a repeat that an earlier run may have signed, on a disk that is gone.
 func (f *Facts) forgettable(w *Write) bool {
-	return w.Sending == Dated && w.At < f.Run.Began+requestLag
+	return w.Sending == Dated && (w.Guessed || w.At < f.Run.Began+requestLag) || w.Queued && w.Stamp.Run != f.Run.Number
 }
 
 // judgePending lets a client's write of this run outbid any that an earlier run made. A version saved since this run began is a twin's.
@@ -130,30 +142,27 @@ func (f *Facts) judgeDropped(w *Write) (Verdict, item.Version) {
 }
 
 func (f *Facts) judgeUnsigned(w *Write) (Verdict, item.Version) {
-	switch outdated := f.List.Names(w.Mark) || f.editedSince(w); {
-	case outdated && (f.lacksHighest() || len(f.List) > 0 && f.List[len(f.List)-1].Version > f.News.Version):
+	place, listed := f.place(w), f.List.Names(w.Mark)
+	ownSave := listed || place != later && (w.Sending == Dated || w.Queued) // the highest version may be
+	switch {
+	case ownSave && (f.lacksHighest() || len(f.List) > 0 && f.List[len(f.List)-1].Version > f.News.Version):
 		return AwaitBody, 0
-	case outdated && f.isOnTop(w):
+	case ownSave && f.isOnTop(w):
 		return IsSaved, f.News.Version
-	case outdated, w.Stage == PutOff && f.wroteAbove(w.Over) && f.News.At >= w.At:
+	case listed, place == earlier, w.Stage == PutOff && f.wroteAbove(w.Over) && f.News.At >= w.At:
 		return Superseded, 0
 	case (w.Sending == Undated || f.forgettable(w)) && f.Run.Lacks && !w.Asked:
 		return AskIsland, 0
-	case w.Sending != First && f.News.Coming > f.News.Version:
+	case place == unplaced && f.News.Guess != 0 && f.sent(w).Run == f.Run.Number && !w.Guessed && !f.Run.Settled:
+		return AwaitAge, 0
+	case place == unplaced:
+		return Unordered, 0
+	case w.Sending == Undated && f.Run.Gap && !w.SawHeld:
+		return Unlisted, 0
+	case (w.Sending != First || w.Conditional) && f.News.Coming > f.News.Version:
 		return AwaitNews, 0
 	}
 	return Sign, 0
-}
-
-// editedSince reports whether a write is a dated repeat, and the highest version was handed over no earlier.
-// One that has waited in order on this disk can be older only than what the disk lacked.
-func (f *Facts) editedSince(w *Write) bool {
-	since, highest := w.At, f.News.Version
-	if f.lacksHighest() {
-		since -= requestLag // it may be the write's own first save
-	}
-	fromThisDisk := highest == f.Run.Found || highest == f.Run.Signed
-	return w.Sending == Dated && highest != 0 && f.News.At >= since && !(w.Queued && fromThisDisk)
 }
 
 // wroteAbove reports whether this disk has saved a client's write above a version.

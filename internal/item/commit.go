@@ -72,6 +72,9 @@ type Commit struct {
 // Key returns the key of the commit's item.
 func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
 
+// NamesFormat1Writes reports whether the commit is of format 1, and came of writes with keys.
+func (c *Commit) NamesFormat1Writes() bool { return len(c.format1Writes) > 0 }
+
 // Follows reports whether the owner had seen old when it signed c.
 func (c *Commit) Follows(old *Commit) bool {
 	if c.Line == old.Line && c.Version > old.Version {

@@ -15,16 +15,12 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 	return await(ctx, d, d.reads, func(clock core.Clock, id uint64) { d.core.Read(clock, id, request) }, d.core.CancelRead)
 }
 
-// Write waits for the core's answer. It fails only if ctx ends first, and the write then goes on unwatched.
+// Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
-	return d.write(ctx, request, func(uint64) {})
-}
-
-func (d *Device) write(ctx context.Context, request core.WriteRequest, cancel func(uint64)) (core.WriteResult, error) {
 	if request.KeepPlace {
 		request.PlaceOver = placeOver(request.Body)
 	}
-	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, cancel)
+	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
 }
 
 // placeOver returns how a photo or layer takes its place from an earlier version, or nil for any other body.

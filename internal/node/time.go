@@ -1,6 +1,11 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"example.com/cairn/internal/radio"
+)
 
 // Time goes on across restarts and suspensions, and does not jump when the wall clock is set.
-func (d *Device) Time() time.Duration { return look(d, d.core.Time) }
+// It does not wait for the core, so it can date a request that will have to.
+func (d *Device) Time() time.Duration { return d.core.TimeAt(radio.Uptime()) }

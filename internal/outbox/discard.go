@@ -2,44 +2,51 @@ package outbox
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 )
 
-// maxDiscarded is how many signed writes are remembered after they were taken back. The oldest goes first.
-const maxDiscarded = 100
+// maxGone is how many writes are remembered after they have left unsaved. The oldest goes first.
+const maxGone = 2 * MaxWrites
 
 // Discard ends a write's tries, and returns it. From then on, whether it MayBeSaved is final.
-func (o *Outbox) Discard(id uint64, host Host) (Entry, error) {
+func (o *Outbox) Discard(id uint64) (Entry, error) {
 	o.mu.Lock()
 	defer o.unlock()
 	q := o.find(func(q *queued) bool { return q.ID == id })
 	if q == nil {
 		return Entry{}, ErrNotQueued
 	}
-	return q.Entry, o.discard(q, host)
+	return q.Entry, o.discard(q)
 }
 
-// discard remembers a write that was signed. That cannot be called back, and must not get its correction refused.
-func (o *Outbox) discard(q *queued, host Host) error {
-	if o.endTry(q); !q.Refused() && host.Signed(q.Write.IdempotencyKey).Version != 0 {
-		gone := &queued{Entry: q.Entry, state: discarded}
-		_ = o.createFile(gone, nil) // a full disk must still let go of a write, which is then remembered until a restart
-		if o.discarded = append(o.discarded, gone); len(o.discarded) > maxDiscarded {
-			_ = o.removeFile(o.discarded[0]) // if it stays, it does no harm
-			o.discarded = o.discarded[1:]
-		}
+// discard takes a write back for good. If it was signed that cannot be called back, and must not get its correction refused.
+func (o *Outbox) discard(q *queued) error {
+	if q.Refused() {
+		return o.remove(q)
 	}
-	return o.remove(q)
+	return o.retire(q, discarded)
 }
 
-// Withdrawn returns the Withdrawn of a write that does not go through the outbox.
-func (o *Outbox) Withdrawn(write custody.Request, host Host) []item.Version {
-	o.mu.Lock()
-	defer o.unlock()
-	return withdrawn(write, o.discarded, host)
+// retire removes a write but keeps its key, so that a repeat gets the same answer.
+func (o *Outbox) retire(q *queued, state string) error {
+	o.endTry(q)
+	gone := &queued{Entry: q.Entry, state: state}
+	noteErr := o.createFile(gone, nil)
+	if err := o.remove(q); err != nil {
+		return errors.Join(err, o.removeFile(gone))
+	}
+	if noteErr != nil {
+		_ = o.createFile(gone, nil) // a full disk must still let go of a write, and may have room now
+	}
+	if o.gone = append(o.gone, gone); len(o.gone) > maxGone {
+		_ = o.removeFile(o.gone[0]) // if it stays, it does no harm
+		o.gone = o.gone[1:]
+	}
+	return nil
 }
 
 // withdrawn returns the versions that were signed for writes since taken back, and without which a write's conditions would hold.

@@ -12,15 +12,16 @@ import (
 // Device saves writes.
 type Device interface {
 	Host
-	// TryWrite fails only if ctx ends first. A write that is not yet signed then never will be.
-	TryWrite(context.Context, custody.Request) (custody.Result, error)
+	// Write fails only if ctx ends first. A write that is not yet signed then never will be.
+	Write(context.Context, custody.Request) (custody.Result, error)
 }
 
 // try is an attempt to save a write.
 type try struct {
 	*queued
-	cancel context.CancelFunc
-	ended  chan struct{}
+	cancel       context.CancelFunc
+	ended        chan struct{}
+	needsVersion bool // its condition names one
 }
 
 // Drain saves the queued writes one at a time, until ctx ends. Every try of a
@@ -67,7 +68,10 @@ func (o *Outbox) dateInherited(now moment) {
 	o.mu.Lock()
 	defer o.unlock()
 	for _, q := range o.queue {
-		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.handedOver.losesTime(now)
+		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.lostTime || q.handedOver.losesTime(now)
+		if q.Damaged {
+			o.noteDamage(q)
+		}
 	}
 }
 
@@ -82,13 +86,13 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 	}
 	result := custody.Result{Outcome: custody.DiskFull}
 	if err == nil {
-		result, err = device.TryWrite(ctx, write)
+		result, err = device.Write(ctx, write)
 	}
 	close(t.ended)
 	if err != nil && ctx.Err() != nil {
 		return true, true
 	}
-	return true, o.settle(t.queued, result, device)
+	return true, o.settle(t, result, device)
 }
 
 func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
@@ -98,7 +102,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	case <-o.jumped: // this try answers it
 	default:
 	}
-	err = o.dropDeleted(host)
+	err = o.dropDeleted()
 	q := o.next()
 	if q == nil {
 		o.stuck = false
@@ -107,39 +111,60 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	if t.queued, o.trying = q, t; err != nil {
 		return write, err
 	}
-	write, _, err = o.readFile(q)
-	waited, atLeast := q.Waited(host)
-	if write.Wait, write.Waited, write.First = tryFor, waited, q.Write.First; q.repeat {
-		write.RepeatAfter, write.Queued = max(waited, time.Millisecond), q.inOrder
+	if write, _, err = o.readFile(q); isDamage(err) {
+		o.noteDamage(q)
 	}
-	if write.Retried = true; atLeast {
+	waited, atLeast := q.Waited(host)
+	write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true
+	if atLeast {
 		write.Trust = history.SetBack
 	}
+	undone := o.undoneBy(q)
 	if q.cancels {
 		write.IfPresent = false // it is present in the outbox
+		write = inherit(write, undone)
 	}
-	write.Withdrawn = withdrawn(write, slices.Concat(o.discarded, o.undoneBy(q)), host)
+	write = resolve(write, slices.Concat(o.gone, undone), host)
+	t.needsVersion = write.IfMatch != 0
 	return write, err
 }
 
+// noteDamage refuses a write for good, even if its file can be read later. Should that not reach the disk, its stamp still keeps it below later writes.
+func (o *Outbox) noteDamage(q *queued) {
+	if q.Damaged = true; o.folder.WriteFile(fileName(q.ID, damaged), nil) == nil {
+		_ = o.folder.SyncDir()
+	}
+}
+
 // settle records how a try ended, and reports whether the next write may follow.
-func (o *Outbox) settle(q *queued, result custody.Result, host Host) (done bool) {
+func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 	o.mu.Lock()
 	defer o.unlock()
-	if q.cancels && q.Write.IfMatch != 0 && result.Outcome == custody.NotFound {
+	q := t.queued
+	if t.needsVersion && result.Outcome == custody.NotFound && (q.cancels || q.Write.After != "") {
 		result.Outcome = custody.ConditionFailed // the item is in the outbox, and has no such version
 	}
-	q.Result = result
+	if q.forgettable && result.Outcome == custody.Saved && host.Signed(q.Write.IdempotencyKey).Version == 0 {
+		q.cancels = false // it has turned out to be an old one's repeat
+	}
+	o.tries++
+	if q.Result, q.passed = result, 0; result.Apart {
+		q.passed = o.tries
+	}
 	switch {
 	case !slices.Contains(o.queue, q), q.Damaged:
 		done = true
+	case q.Done() && result.Outcome == custody.NotFound:
+		done = o.dropDeleted() == nil && o.retire(q, emptied) == nil
 	case q.Done():
-		done = o.dropDeleted(host) == nil && o.remove(q) == nil
+		done = o.dropDeleted() == nil && o.remove(q) == nil
 	case q.Refused():
 		// Unless the refusal is on disk, a restart would try it again after later writes.
-		if done = o.renameFile(q, refusals[result.Outcome]) == nil; !done {
+		if done = o.renameFile(q, refusalOf(result)) == nil; !done {
 			q.Result = custody.Result{Outcome: custody.DiskFull}
 		}
+	case result.Apart:
+		done = o.next().passed == 0
 	}
 	o.stuck = !done && o.next() == q
 	close(o.tried)

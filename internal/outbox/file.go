@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -22,15 +25,29 @@ import (
 const (
 	unfinished = "new"
 	waiting    = "waiting"
-	discarded  = "discarded" // it has no body
+	damaged    = "damaged" // an empty file beside that of a write which could not be read
+	// These have left the outbox, and have no body.
+	discarded = "discarded"
+	emptied   = "emptied" // a deletion that found only queued writes
 )
 
-// refusals names the state of a write by the outcome that ended its tries.
-var refusals = map[custody.Outcome]string{
-	custody.NotFound:        "not-found",
-	custody.ConditionFailed: "condition-failed",
-	custody.KeyReused:       "key-reused",
-	custody.Unconfirmed:     custody.Superseded,
+// refusals gives the result that has ended a write's tries, by its state.
+var refusals = map[string]custody.Result{
+	"not-found":          {Outcome: custody.NotFound},
+	"condition-failed":   {Outcome: custody.ConditionFailed},
+	"key-reused":         {Outcome: custody.KeyReused},
+	custody.Superseded:   {Outcome: custody.Unconfirmed, Reason: custody.Superseded},
+	custody.OrderUnknown: {Outcome: custody.Unconfirmed, Reason: custody.OrderUnknown, Cause: custody.NoProof},
+}
+
+// refusalOf returns the state of a write that can never be saved, or else nothing.
+func refusalOf(result custody.Result) string {
+	for state, r := range refusals {
+		if r.Outcome == result.Outcome && (r.Reason == "" || r.Reason == result.Reason) {
+			return state
+		}
+	}
+	return ""
 }
 
 var errDamaged = errors.New("the queued write's file is damaged")
@@ -54,6 +71,12 @@ type fileHead struct {
 	KeepPlace  bool         `json:"keep_place"`
 	UndoesSent bool         `json:"undoes_sent"`
 	Resent     bool         `json:"resent"`
+
+	After       string        `json:"after"`
+	Stamp       history.Stamp `json:"stamp"`
+	Identity    uint64        `json:"identity"`
+	LostTime    bool          `json:"lost_time"`
+	Forgettable bool          `json:"forgettable"`
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -69,6 +92,7 @@ func encode(write custody.Request, h handover) []byte {
 		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
 		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
 		h.handedOver.guessed, write.KeepPlace, h.UndoesSent, h.resent,
+		write.After, h.stamp, h.identity, h.lostTime, h.forgettable,
 	})
 	content := append(append(head, '\n'), write.Body...)
 	sum := sha256.Sum256(content)
@@ -85,9 +109,22 @@ func decode(file []byte) (write custody.Request, h handover, err error) {
 		return write, h, errDamaged
 	}
 	return custody.Request{
-		Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
-		IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent,
-	}, handover{moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.Cancels, head.UndoesSent, head.Resent}, nil
+			Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
+			IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent, After: head.After,
+		}, handover{
+			moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.LostTime, head.Stamp, head.Identity,
+			head.Cancels, head.UndoesSent, head.Resent, head.Forgettable,
+		}, nil
+}
+
+// inheritedStamp puts the writes that an earlier release queued in their order, before all others.
+// That release did not note whether they were first tries, which only the keys of Cairn's own making show.
+func inheritedStamp(id uint64, key string) history.Stamp {
+	stamp := history.Stamp{Span: history.Span{Run: history.InheritedRun, From: time.Duration(id), To: time.Duration(id)}, Sending: history.Undated}
+	if schema.NodeKeys.Made(key) || schema.ClientKeys.Made(key) {
+		stamp.Sending = history.First
+	}
+	return stamp
 }
 
 // load reads the folder. A damaged file is listed as such, and never erased.
@@ -95,6 +132,10 @@ func (o *Outbox) load() error {
 	files, err := o.folder.List()
 	if err != nil {
 		return err
+	}
+	names := map[string]bool{}
+	for _, file := range files {
+		names[file.Name] = true
 	}
 	for _, file := range files {
 		id, state, ok := parseFileName(file.Name)
@@ -109,41 +150,50 @@ func (o *Outbox) load() error {
 			}
 			continue
 		}
-		q := &queued{Entry: Entry{ID: id}, state: state, repeat: true, inOrder: true}
+		if state == damaged {
+			continue
+		}
+		q := &queued{Entry: Entry{ID: id, Result: refusals[state]}, state: state}
 		write, h, err := o.readFile(q)
-		if err != nil && !q.Damaged {
+		if q.Damaged = names[fileName(id, damaged)] || isDamage(err); err != nil && !q.Damaged {
 			return err
 		}
-		q.describe(write, h)
-		for outcome, refusal := range refusals {
-			if state == refusal {
-				q.Result = custody.Result{Outcome: outcome, Reason: refusal}
-			}
+		if h.stamp.Run == 0 {
+			h.stamp, h.identity = inheritedStamp(id, write.IdempotencyKey), identityOf(write)
 		}
-		if state == discarded {
-			o.discarded = append(o.discarded, q)
+		if q.describe(write, h); state == discarded || state == emptied {
+			o.gone = append(o.gone, q)
 		} else {
 			o.queue = append(o.queue, q)
 		}
 	}
+	// A crash may have come between a write's note and its removal.
+	o.queue = slices.DeleteFunc(o.queue, func(q *queued) bool {
+		noted := slices.ContainsFunc(o.gone, func(gone *queued) bool { return gone.ID == q.ID })
+		if noted {
+			_ = o.removeFile(q) // the next start tries again
+		}
+		return noted
+	})
 	return nil
 }
 
+func isDamage(err error) bool { return errors.Is(err, errDamaged) || disk.IsGone(err) }
+
 func (o *Outbox) readFile(q *queued) (write custody.Request, h handover, err error) {
 	file, err := o.folder.ReadFile(fileName(q.ID, q.state))
-	if err == nil {
-		write, h, err = decode(file)
+	if err != nil {
+		return write, h, err
 	}
-	q.Damaged = errors.Is(err, errDamaged) || disk.IsGone(err)
-	return write, h, err
+	return decode(file)
 }
 
+// createFile fails with ErrUnsure if the file may yet turn up after a restart.
 func (o *Outbox) createFile(q *queued, body []byte) (err error) {
-	draft, final := fileName(q.ID, unfinished), fileName(q.ID, q.state)
+	draft := fileName(q.ID, unfinished)
 	defer func() {
 		if err != nil {
-			// At most one of them exists.
-			_, _ = o.folder.Remove(draft), o.folder.Remove(final)
+			_ = o.folder.Remove(draft) // or the next start does
 		}
 	}()
 	write := q.Write
@@ -154,16 +204,22 @@ func (o *Outbox) createFile(q *queued, body []byte) (err error) {
 	if err := o.folder.Sync(draft); err != nil {
 		return err
 	}
-	if err := o.folder.Rename(draft, final); err != nil {
-		return err
+	if err = o.folder.Rename(draft, fileName(q.ID, q.state)); err == nil {
+		err = o.folder.SyncDir()
 	}
-	return o.folder.SyncDir()
+	if err != nil && o.removeFile(q) != nil {
+		return fmt.Errorf("%w: %w", ErrUnsure, err)
+	}
+	return err
 }
 
 // removeFile is durable, so that no crash can replay a write after a later one.
 func (o *Outbox) removeFile(q *queued) error {
 	if err := o.folder.Remove(fileName(q.ID, q.state)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
+	}
+	if q.Damaged {
+		_ = o.folder.Remove(fileName(q.ID, damaged)) // by itself it does no harm
 	}
 	return o.folder.SyncDir()
 }

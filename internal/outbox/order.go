@@ -21,11 +21,20 @@ func (o *Outbox) next() *queued {
 }
 
 // nextItem puts an item first if its first write is urgent, or failing that a later one, since a contact may last only seconds.
+// Items that are held up for reasons of their own come last, and take turns.
 func (o *Outbox) nextItem() string {
 	var oldest, urgentLater string
-	seen := map[string]bool{}
+	var heldUp *queued
+	seen, passed := map[string]bool{}, map[string]bool{}
 	for _, q := range o.queue {
-		if q.Refused() {
+		if q.passed != 0 && !q.Refused() {
+			if passed[q.Write.Name] = true; heldUp == nil || q.passed < heldUp.passed {
+				heldUp = q
+			}
+		}
+	}
+	for _, q := range o.queue {
+		if q.Refused() || passed[q.Write.Name] {
 			continue
 		}
 		name := q.Write.Name
@@ -37,12 +46,15 @@ func (o *Outbox) nextItem() string {
 		}
 		oldest, seen[name] = cmp.Or(oldest, name), true
 	}
+	if oldest == "" && heldUp != nil {
+		return heldUp.Write.Name
+	}
 	return cmp.Or(urgentLater, oldest)
 }
 
 // undoes reports whether q is a deletion that leaves nothing of an earlier write.
 func (q *queued) undoes(earlier *queued) bool {
-	return q.Write.Delete && !q.Write.IfAbsent && !q.Refused() && (!q.repeat || q.inOrder) &&
+	return q.Write.Delete && !q.Write.IfAbsent && !q.Refused() && earlier.stamp.Before(q.stamp.Span) &&
 		!earlier.Write.Delete && !earlier.Refused() && earlier.Write.Name == q.Write.Name
 }
 
@@ -56,13 +68,13 @@ func (o *Outbox) undoneBy(q *queued) []*queued {
 
 // dropDeleted removes the writes that a later deletion undoes, so that they are never published.
 // A deletion that could be refused must have succeeded first, since a refused request changes nothing.
-func (o *Outbox) dropDeleted(host Host) error {
+func (o *Outbox) dropDeleted() error {
 	for _, q := range slices.Clone(o.queue) {
-		if (q.Write.IfMatch != 0 || q.resent) && !q.Done() {
+		if (q.Write.IfMatch != 0 || q.Write.After != "" || q.resent || q.forgettable) && !q.Done() {
 			continue
 		}
 		for _, earlier := range o.undoneBy(q) {
-			if err := o.discard(earlier, host); err != nil {
+			if err := o.discard(earlier); err != nil {
 				return err
 			}
 		}

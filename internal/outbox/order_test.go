@@ -33,7 +33,13 @@ func newOwner(version item.Version, body string) *owner {
 func (d *owner) Guessed() store.Guess              { return d.guessed }
 func (d *owner) Signed(key string) custody.Signing { return d.signed[key] }
 
-func (d *owner) TryWrite(_ context.Context, write custody.Request) (custody.Result, error) {
+func (d *owner) Meet(write custody.Request) custody.Standing {
+	standing := d.saver.Meet(write)
+	standing.Signed = d.signed[write.IdempotencyKey].Version != 0
+	return standing
+}
+
+func (d *owner) Write(_ context.Context, write custody.Request) (custody.Result, error) {
 	switch d.last = write; {
 	case d.signed[write.IdempotencyKey].Version != 0:
 	case write.Delete && d.version == 0:
@@ -115,11 +121,11 @@ func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T)
 			folder, d := fake.NewPool().NewDisk(1), newOwner(c.version, "two people"[:c.version])
 			o := open(t, folder)
 			left, stayed := d.queues(t, o, edit("wrong")), d.queues(t, o, edit("unsent"))
-			_, _ = d.TryWrite(t.Context(), edit("wrong")) // its answer is lost
+			_, _ = d.Write(t.Context(), edit("wrong")) // its answer is lost
 			folder.Crash()
 			o = open(t, folder)
 			for id, want := range map[uint64]bool{left.ID: true, stayed.ID: false} {
-				if dropped, err := o.Discard(id, d); err != nil || dropped.ID != id || dropped.MayBeSaved(d) != want {
+				if dropped, err := o.Discard(id); err != nil || dropped.ID != id || dropped.MayBeSaved(d) != want {
 					t.Errorf("%s: dropped %+v, %v", name, dropped, err)
 				}
 			}

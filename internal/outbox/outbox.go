@@ -3,7 +3,6 @@
 package outbox
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/history"
 )
 
 // What the outbox can hold.
@@ -30,15 +30,19 @@ const (
 // Why a request was refused.
 var (
 	ErrFull      = fmt.Errorf("the outbox is full, at %d writes or %d MB", MaxWrites, MaxBytes/1_000_000)
-	ErrKeyReused = errors.New("another queued write has this idempotency key")
+	ErrUnsure    = errors.New("the disk failed, and may or may not have taken the write")
 	ErrNotQueued = errors.New("no such queued write")
 )
+
+var errKeyReused = errors.New("another queued write has this idempotency key")
 
 // Host is the device, as far as the outbox needs it outside a try.
 type Host interface {
 	Clock
 	// Signed says what the disk last signed under an idempotency key. Only that can have left the device.
 	Signed(idempotencyKey string) custody.Signing
+	// Meet says what the disk knows of a write, and fixes its place in the order if that is new.
+	Meet(custody.Request) custody.Standing
 }
 
 // Entry describes a queued write.
@@ -49,18 +53,22 @@ type Entry struct {
 	Result  custody.Result // of its last try, if there was one
 	Damaged bool
 	handover
-	lostTime bool // see Waited
 }
 
 // handover is what the outbox knows of a write beside the request.
 type handover struct {
 	handedOver moment
+	lostTime   bool // see Waited
+	stamp      history.Stamp
+	identity   uint64 // of the request
 	// cancels says that it is a deletion, which came after queued writes of its item. It may find nothing to delete.
 	cancels bool
 	// UndoesSent says that one of those may have left the device.
 	UndoesSent bool
 	// resent says that its client had sent it before, perhaps to a disk that is gone.
 	resent bool
+	// forgettable says that it may have done so, without saying.
+	forgettable bool
 }
 
 // Done reports whether the write has had its effect.
@@ -70,11 +78,11 @@ func (e Entry) Done() bool {
 
 // Refused reports whether the write can never be saved. It then stays for a person to look at.
 func (e Entry) Refused() bool {
-	if e.Result.Outcome == custody.Unconfirmed {
-		return e.Damaged || e.Result.Reason == custody.Superseded
-	}
-	return e.Damaged || refusals[e.Result.Outcome] != "" && !e.Done()
+	return e.Damaged || refusalOf(e.Result) != "" && !e.Done()
 }
+
+// MayBeRefused reports whether the write has a condition, or may be older than its item's version.
+func (e Entry) MayBeRefused() bool { return e.Write.IsConditional() || e.resent }
 
 // MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
 func (e Entry) MayBeSaved(host Host) bool {
@@ -86,9 +94,8 @@ func (e Entry) MayBeSaved(host Host) bool {
 
 type queued struct {
 	Entry
-	state   string // in its file's name
-	repeat  bool   // it may have been saved from another disk, or from this one before it was rolled back
-	inOrder bool   // whatever this disk has signed of its item was sent before it
+	state  string // in its file's name
+	passed int    // the count of tries when its last ended, if others need not wait for it
 }
 
 func (q *queued) describe(write custody.Request, h handover) {
@@ -102,16 +109,18 @@ const Folder = "outbox"
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	folder disk.FS
-	jumped chan struct{}         // a new write has changed which is the next to try
-	count  atomic.Pointer[Count] // as of the last unlock
+	jumped chan struct{}            // a new write has changed which is the next to try
+	count  atomic.Pointer[Count]    // as of the last unlock
+	names  atomic.Pointer[[]string] // of the waiting writes, likewise
 
-	mu        sync.Mutex
-	queue     []*queued
-	discarded []*queued // writes that were taken back after they had been signed
-	lastID    uint64
-	trying    *try          // the latest
-	stuck     bool          // the last try must be repeated
-	tried     chan struct{} // closed after the next try
+	mu     sync.Mutex
+	queue  []*queued
+	gone   []*queued // writes that have left unsaved, oldest first
+	tries  int
+	lastID uint64
+	trying *try          // the latest
+	stuck  bool          // the last try must be repeated
+	tried  chan struct{} // closed after the next try
 }
 
 // Open reads the writes that are queued in folder.
@@ -131,11 +140,18 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 	defer cancel()
 	o.mu.Lock()
 	defer o.unlock()
-	q, isRepeat, err := o.add(write, host)
+	standing := host.Meet(write)
+	if settled := o.recall(write, standing); settled != nil {
+		return *settled, true, nil
+	}
+	q, isRepeat, err := o.add(write, standing, host)
+	if errors.Is(err, errKeyReused) {
+		return Entry{Result: custody.Result{Outcome: custody.KeyReused}}, true, nil
+	}
 	if err != nil {
 		return Entry{}, false, err
 	}
-	for !q.Done() && !q.Refused() && !o.stuck && ctx.Err() == nil {
+	for slices.Contains(o.queue, q) && !q.Done() && !q.Refused() && !o.stuck && ctx.Err() == nil {
 		tried := o.tried
 		o.unlock()
 		select {
@@ -144,18 +160,20 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 		}
 		o.mu.Lock()
 	}
+	if settled := o.recall(write, custody.Standing{}); settled != nil { // it has been dropped meanwhile
+		return *settled, true, nil
+	}
 	// A client that was once told "queued" may no longer have the body, so that one stays.
 	refusedAtOnce := q.Refused() && !q.Damaged && !isRepeat && o.remove(q) == nil
 	return q.Entry, q.Done() || refusedAtOnce, nil
 }
 
-func (o *Outbox) add(write custody.Request, host Host) (q *queued, isRepeat bool, err error) {
+func (o *Outbox) add(write custody.Request, standing custody.Standing, host Host) (q *queued, isRepeat bool, err error) {
 	now, total := now(host), len(write.Body)
 	for _, q := range o.queue {
 		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
-			first, _, err := o.readFile(q)
-			if err == nil && !bytes.Equal(encode(first, handover{}), encode(write, handover{})) {
-				err = ErrKeyReused
+			if q.identity != identityOf(write) {
+				err = errKeyReused
 			}
 			return q, true, err
 		}
@@ -166,15 +184,13 @@ func (o *Outbox) add(write custody.Request, host Host) (q *queued, isRepeat bool
 	}
 	// With the clock in it, an ID does not come round again after a restart.
 	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
-	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting, repeat: write.RepeatAfter > 0}
-	q.describe(write, handover{handedOver: now.earlier(write.RepeatAfter), resent: q.repeat})
-	for _, earlier := range o.queue {
-		if earlier.Write.Name == write.Name && !earlier.Refused() {
-			q.inOrder = earlier.handedOver.until(now) >= write.RepeatAfter
-		}
-	}
+	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting}
+	q.describe(write, handover{
+		handedOver: now.earlier(*now.time - standing.Timing.At), lostTime: standing.Timing.Trust == history.SetBack,
+		stamp: standing.Stamp, identity: identityOf(write), resent: write.RepeatAfter > 0 || standing.Signed, forgettable: standing.Forgettable,
+	})
 	// Under a key that has been used, a deletion is an old one's repeat or will be refused.
-	q.cancels = host.Signed(write.IdempotencyKey).Version == 0 && slices.ContainsFunc(o.queue, q.undoes)
+	q.cancels = !standing.Signed && slices.ContainsFunc(o.queue, q.undoes)
 	for _, earlier := range o.queue {
 		if q.cancels && q.undoes(earlier) {
 			o.endTry(earlier)
@@ -186,7 +202,7 @@ func (o *Outbox) add(write custody.Request, host Host) (q *queued, isRepeat bool
 	}
 	was := o.next()
 	o.queue = append(o.queue, q)
-	_ = o.dropDeleted(host) // no try begins until that has worked
+	_ = o.dropDeleted() // no try begins until that has worked
 	if o.next() != was {
 		o.jump()
 	}
@@ -218,13 +234,6 @@ func (o *Outbox) List() []Entry {
 		entries[i] = q.Entry
 	}
 	return entries
-}
-
-// Waiting reports whether a write of the named item is still to be saved.
-func (o *Outbox) Waiting(name string) bool {
-	o.mu.Lock()
-	defer o.unlock()
-	return o.find(func(q *queued) bool { return q.Write.Name == name && !q.Refused() }) != nil
 }
 
 // Read returns a queued write with its body.

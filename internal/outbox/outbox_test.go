@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/store"
 )
 
@@ -23,7 +25,20 @@ func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
 func (saver) Guessed() store.Guess          { return 0 }
 func (saver) Signed(string) custody.Signing { return custody.Signing{} }
 
-func (s saver) TryWrite(ctx context.Context, write custody.Request) (custody.Result, error) {
+// met makes each stamp later than the last.
+var met atomic.Int64
+
+// Meet is that of a disk that knows no write.
+func (s saver) Meet(write custody.Request) custody.Standing {
+	at := s.Time() - write.RepeatAfter
+	stamp := history.Stamp{Span: history.Span{Run: 1, From: at + time.Duration(met.Add(1))}}
+	if stamp.To = stamp.From; write.RepeatAfter > 0 {
+		stamp.Sending = history.Dated
+	}
+	return custody.Standing{Stamp: stamp, Timing: history.Timing{At: at, Trust: history.Measured}}
+}
+
+func (s saver) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
 	return s(ctx, write)
 }
 
@@ -131,34 +146,27 @@ func TestAWaitingClientHearsTheOutcome(t *testing.T) {
 	}
 }
 
-func TestWritesThatAnotherDiskMayHaveSavedAreDated(t *testing.T) {
+func TestEveryTryCarriesTheStampThatItsWriteGotWhenItWasQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder := fake.NewPool().NewDisk(1)
-		queue(t, open(t, folder), "inherited")
+		o, repeat := open(t, folder), note("a")
+		queue(t, o, "a")
+		repeat.IdempotencyKey, repeat.RepeatAfter = "repeat", time.Minute
+		newOwner(0, "").queues(t, o, repeat)
+		queue(t, o, "b")
+		var want, got []history.Stamp
+		for _, entry := range o.List() {
+			want = append(want, entry.stamp)
+		}
 		time.Sleep(time.Hour)
-		o := open(t, folder)
-		for _, name := range []string{"repeat", "inherited"} {
-			repeat := note(name)
-			repeat.IdempotencyKey, repeat.RepeatAfter = "repeat of "+name, time.Minute
-			if _, _, err := o.Write(t.Context(), repeat, saver(nil)); err != nil {
-				t.Fatal(err)
-			}
-		}
-		fresh := note("new")
-		fresh.First = true
-		if _, _, err := o.Write(t.Context(), fresh, saver(nil)); err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(time.Second)
-		var tries []string
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
-			tries = append(tries, fmt.Sprint(write.Name, " ", write.RepeatAfter, " ", write.Queued, " ", write.First))
+		open(t, folder).Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+			got = append(got, write.Stamp)
 			return custody.Result{Outcome: custody.Saved}, nil
 		}))
-		if want := []string{"inherited 1h0m1s true false", "repeat 1m1s false false", "inherited 1m1s true false", "new 0s false true"}; !slices.Equal(tries, want) {
-			t.Errorf("tried %q", tries)
+		if !slices.Equal(got, want) || !got[1].Before(got[0].Span) || got[1].Sending != history.Dated {
+			t.Errorf("tried %+v, want %+v", got, want)
 		}
 	})
 }
@@ -168,7 +176,7 @@ func TestARepeatedKeyQueuesOnce(t *testing.T) {
 	queue(t, o, "a", "a")
 	other := note("a")
 	other.Body = nil
-	if _, _, err := o.Write(t.Context(), other, saver(nil)); !errors.Is(err, ErrKeyReused) || len(o.List()) != 1 {
+	if entry, left, err := o.Write(t.Context(), other, saver(nil)); !left || entry.Result.Outcome != custody.KeyReused || len(o.List()) != 1 {
 		t.Errorf("%v, queued %v", err, names(o))
 	}
 }
@@ -275,7 +283,7 @@ func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
 		synctest.Wait()
 		_, _, err := o.Write(t.Context(), deletion("deleted"), saver(nil))
 		synctest.Wait()
-		_, discardErr := o.Discard(o.List()[0].ID, saver(nil))
+		_, discardErr := o.Discard(o.List()[0].ID)
 		if err := errors.Join(err, discardErr); err != nil {
 			t.Fatal(err)
 		}

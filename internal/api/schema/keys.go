@@ -35,6 +35,12 @@ func (m KeyMaker) NewOver(wall time.Time, version uint64) string {
 	return m.New(wall) + overMark + strconv.FormatUint(version, 10)
 }
 
+// Made reports whether a key is this maker's.
+func (m KeyMaker) Made(key string) bool {
+	_, _, ok := m.parse(key)
+	return ok
+}
+
 // Over returns the version that a key was made over, or 0.
 func (m KeyMaker) Over(key string) uint64 {
 	_, over, _ := m.parse(key)
@@ -55,14 +61,11 @@ func (m KeyMaker) parse(key string) (made time.Time, over uint64, ok bool) {
 }
 
 // Age returns the time since a key was made, or 0 if it is not this maker's.
-// If the clock has been set back to before then, the key may be of any age.
+// It rests on the wall clock, so it proves no order. If that has been set back to before then, it is 1 ms.
 func (m KeyMaker) Age(key string, wall time.Time) time.Duration {
 	made, _, ok := m.parse(key)
 	if !ok {
 		return 0
 	}
-	if age := wall.Sub(made); age >= 0 {
-		return min(max(age, time.Millisecond), MaxRepeatAfter)
-	}
-	return MaxRepeatAfter
+	return min(max(wall.Sub(made), time.Millisecond), MaxRepeatAfter)
 }

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
@@ -93,7 +94,8 @@ func TestSilenceDoesNotTellAnOwnerThatAWriteIsNew(t *testing.T) {
 }
 
 func TestAnOwnerAsksAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
-	sc := crew(2, 3000)
+	sc := crew(2, 3000, 3000)
+	sc.Items[note].Exists, sc.Items[1].Owner = false, backup
 	for site := range 4 {
 		addCrew(sc, 12, harbour.Add(mobility.Point{X: 80 * float64(site)}))
 	}
@@ -186,7 +188,9 @@ func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
 			s := begin(t, sc)
 			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 			first := s.Save(owner, note)
-			s.Play(owner, scenario.Kill, loss)
+			if s.Play(owner, scenario.Kill, loss); loss == scenario.Wipe {
+				s.makeStrangers(colleague)
+			}
 			s.walk(hill, owner)
 			s.Play(owner, scenario.Start)
 			edit := s.Save(owner, note)
@@ -237,6 +241,7 @@ func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
 	s := begin(t, sc)
 	s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.makeStrangers(colleague)
 	s.walk(hill, owner)
 	s.Play(owner, scenario.Start)
 	repeated, latest := s.Save(owner, note), s.Save(owner, note)
@@ -253,7 +258,15 @@ func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
 
 // The owner gets the repeat back from its holder, and must ask that one for what lies under it.
 func TestAnOwnerIsWipedAgainBeforeARepeatIsFoundOut(t *testing.T) {
-	s, first, _ := regainFromACopy(t)
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, colleague)
+	first := s.Save(owner, note)
+	s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.makeStrangers(colleague)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
 	edit := s.Save(owner, note)
 	s.Expect(s.Repeat(first), record.Saved)
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
@@ -294,11 +307,13 @@ func TestADatedRepeatStaysBelowAnEditThatIsOutOfReach(t *testing.T) {
 			s := begin(t, crew(4, 600))
 			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 			s.walk(harbour, colleague, newcomer)
-			first := s.Save(owner, note)
+			over, first := s.knows(owner, note), s.Save(owner, note)
 			s.RunFor(3 * time.Second)
 			edit := s.Save(owner, note)
 			s.wakeAtTheHarbour(forgetting{disk: loss})
-			if repeat := s.Expect(s.datedRepeat(first), record.Saved); repeat.Version > edit.Version {
+			repeat := s.datedRepeat(first)
+			repeat.WriteRequest.SentOver = item.Version(over) // no running clock has measured that one's age
+			if s.Expect(repeat, record.Saved); repeat.Version > edit.Version {
 				t.Errorf("the repeat has version %d, above the edit's %d", repeat.Version, edit.Version)
 			}
 			s.meetAtTheCamp()
@@ -321,6 +336,7 @@ func TestARepeatIsUndoneInTimeThoughTheAirIsFullOfRepairs(t *testing.T) {
 	s := begin(t, sc)
 	first, edit := s.Save(owner, note), s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.makeStrangers(mate)
 	s.walk(hill, owner)
 	s.Play(owner, scenario.Start)
 	s.RunFor(5 * time.Second)

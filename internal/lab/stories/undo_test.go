@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -38,8 +39,20 @@ func forEachForgetting(t *testing.T, tell func(story, forgetting)) {
 	}
 }
 
+// makeStrangers has devices forget every item. An owner that they told of a version which it lacks would refuse undated writes.
+func (s story) makeStrangers(devices ...int) {
+	for _, kind := range []scenario.FaultKind{scenario.Kill, scenario.Wipe, scenario.Start} {
+		for _, device := range devices {
+			s.Play(device, kind)
+		}
+	}
+}
+
+// wakeAtTheHarbour leaves the owner with no sign of what it has forgotten.
 func (s story) wakeAtTheHarbour(f forgetting) {
-	s.Play(owner, scenario.Kill, f.disk)
+	if s.Play(owner, scenario.Kill, f.disk); f.disk == scenario.Wipe {
+		s.makeStrangers(colleague, newcomer)
+	}
 	s.setClock(owner, f.clock)
 	s.walk(harbour, owner)
 	s.Play(owner, scenario.Start)
@@ -236,7 +249,7 @@ func TestALoneOwnerDoesNotDisownADatedRepeat(t *testing.T) {
 	s.Expect(s.datedRepeat(first), record.Unconfirmed)
 
 	// What was first sent in this run it can vouch for.
-	refused := s.Expect(s.Edit(owner, note), record.NotSaved)
+	refused := s.Expect(firstSending(s.Edit(owner, note)), record.NotSaved)
 	s.Expect(s.datedRepeat(refused), record.NotSaved)
 
 	s.walk(camp, owner)
@@ -274,27 +287,32 @@ func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
 	s.EndTogether()
 }
 
+// stamp is what the owner's outbox would keep with a write that it queued now.
+func (s story) stamp(key string) history.Stamp {
+	return s.Node(owner).Meet(s.Clock(owner), custody.Request{Name: s.Items[note].Name, IdempotencyKey: key, First: true}).Stamp
+}
+
 // queued makes a call the try of a write that an earlier run has left in the outbox.
-func (s story) queued(c *sim.Call, at time.Duration) *sim.Call {
-	c.WriteRequest.RepeatAfter, c.WriteRequest.Queued = s.Now()-at, true
+func (s story) queued(c *sim.Call, at time.Duration, stamp history.Stamp) *sim.Call {
+	c.WriteRequest.RepeatAfter, c.WriteRequest.Retried, c.WriteRequest.Stamp = s.Now()-at, true, stamp
 	return c
 }
 
 func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	queuedAt := s.Now()
 	s.Save(owner, note)
+	queuedAt, stamps := s.Now(), []history.Stamp{s.stamp("first"), s.stamp("second")}
 	s.Play(owner, scenario.Kill)
 	first, second := s.Expect(s.Edit(owner, note), record.Down), s.Expect(s.Edit(owner, note), record.Down) // so that the checker knows their age
 	s.Play(owner, scenario.Start)
-	s.Expect(s.queued(s.Repeat(first), queuedAt), record.Saved)
-	s.Expect(s.queued(s.Repeat(second), queuedAt), record.Saved)
+	s.Expect(s.queued(s.Repeat(first), queuedAt, stamps[0]), record.Saved)
+	s.Expect(s.queued(s.Repeat(second), queuedAt, stamps[1]), record.Saved)
 	s.EndTogether()
 }
 
 func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
 	s := begin(t, crew(3, 5000))
-	queuedAt := s.Now()
+	queuedAt, stamp := s.Now(), s.stamp("first")
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	first := s.Save(owner, note)
 	var newest *sim.Call
@@ -302,7 +320,7 @@ func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
 		newest = s.Save(owner, note)
 	}
 	s.Play(owner, scenario.Kill, scenario.Rollback, scenario.Start)
-	s.Expect(s.queued(s.Repeat(first), queuedAt), record.Unconfirmed)
+	s.Expect(s.queued(s.Repeat(first), queuedAt, stamp), record.Unconfirmed)
 	s.expectToRead(newest, owner, backup)
 	s.EndTogether()
 }

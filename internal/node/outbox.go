@@ -1,16 +1,20 @@
 package node
 
 import (
-	"context"
-
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// TryWrite is Write, except that if ctx ends first, a write that is not yet signed never will be.
-func (d *Device) TryWrite(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
-	return d.write(ctx, request, func(id uint64) { d.core.CancelWrite(id) })
+// Meet says what this disk knows of a write, and fixes its place in the order if that is new.
+func (d *Device) Meet(request core.WriteRequest) custody.Standing {
+	return look(d, func(clock core.Clock) custody.Standing { return d.core.Meet(clock, request) })
+}
+
+// Highest returns the highest version known of an own item, or 0.
+func (d *Device) Highest(name string) item.Version {
+	return look(d, func(core.Clock) item.Version { return d.core.Highest(name) })
 }
 
 // Signed says what this disk last signed under an idempotency key. Only that can have left the device.

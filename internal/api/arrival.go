@@ -1,0 +1,58 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/cairn/internal/radio"
+)
+
+// timedListener's connections know how long a request lay in the socket, as it does while the process is paused.
+type timedListener struct{ *net.TCPListener }
+
+type timedConn struct {
+	*net.TCPConn
+	arrived atomic.Int64 // the uptime at which the bytes of the last read came
+}
+
+type connKey struct{}
+
+func (l timedListener) Accept() (net.Conn, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, err
+	}
+	return &timedConn{TCPConn: conn}, nil
+}
+
+func (c *timedConn) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	if raw, rawErr := c.SyscallConn(); n > 0 && rawErr == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails only for a connection that has closed
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				c.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
+			}
+		})
+	}
+	return n, err
+}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// waited returns how long ago the request's head reached the machine. It must be called before the body is read.
+func (r request) waited() time.Duration {
+	if conn, ok := r.Context().Value(connKey{}).(*timedConn); ok && conn.arrived.Load() != 0 {
+		return max(radio.Uptime()-time.Duration(conn.arrived.Load()), 0)
+	}
+	return 0
+}

@@ -1,0 +1,106 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/radio"
+)
+
+// clocked is a scripted device whose time runs, and which hands its writes to a test.
+type clocked struct {
+	*scripted
+	met chan core.WriteRequest
+}
+
+func (clocked) Time() time.Duration { return radio.Uptime() }
+
+func (d clocked) Meet(write core.WriteRequest) custody.Standing {
+	d.met <- write
+	return custody.Standing{Result: custody.Result{Outcome: custody.Saved, Version: 1}}
+}
+
+func TestAWriteIsDatedFromWhenItsHeadReachedTheMachine(t *testing.T) {
+	const delay = 1500 * time.Millisecond
+	for _, slowUpload := range []bool{false, true} {
+		r, scripted := newScripted(t, Access{})
+		d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
+		server := New(d, r.server.outbox, Access{})
+		serve := func() { go server.Serve(t.Context(), listener) }
+		conn := must(net.Dial("tcp", listener.Addr().String()))
+		defer conn.Close()
+		fmt.Fprint(conn, "PUT /v1/items/me/note HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n")
+		sent := radio.Uptime()
+		if slowUpload {
+			serve()
+		}
+		if time.Sleep(delay); !slowUpload { // as if the process had been paused
+			serve()
+		}
+		must(http.ReadResponse(bufio.NewReader(conn), nil))
+		fmt.Fprint(conn, "x")
+		if late := (<-d.met).Arrived - sent; late > delay/2 {
+			t.Errorf("slow upload %v: it is dated %v late", slowUpload, late)
+		}
+	}
+}
+
+func TestAWriteSaysWhatItComesAfter(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.write, d.signed = core.WriteResult{Outcome: custody.Saved, Version: 10}, custody.Signing{Version: 9}
+	const put = "PUT /v1/items/me/note"
+	r.want(200, put, "x", "Cairn-After: earlier")
+	r.want(200, put, "x", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0", "Cairn-Repeat-After-Guessed: true", "Cairn-Sent-Over: 7")
+	r.want(200, put, "x", "Idempotency-Key: "+schema.NodeKeys.NewOver(d.Wall(), 8))
+	for _, bad := range [][]string{{"Cairn-After: k", "If-Match: 3"}, {"Cairn-Sent-Over: x"}, {"Cairn-Repeat-After-Guessed: perhaps"}} {
+		r.want(400, put, "x", bad...)
+	}
+	if w := d.writes; w[0].IfMatch != 9 || !w[1].Guessed || w[1].First || w[1].SentOver != 7 || !w[2].Guessed || w[2].SentOver != 8 {
+		t.Errorf("the writes are %+v", w)
+	}
+}
+
+func TestANameFindsAnItemThatIsOnlyInTheOutbox(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.read = core.ReadResult{Reason: core.NoHolder}
+	const composed, decomposed = "/v1/items/ada/M%C3%BCller", "/v1/items/ada/Mu%CC%88ller"
+	r.want(202, "PUT "+composed+"?queue=ok&wait=0", "wrong person")
+	if found := r.want(503, "GET "+decomposed+"?wait=0", "").Header().Get(schema.HeaderStoredAs); found != composed {
+		t.Errorf("a read finds %q", found)
+	}
+	r.want(202, "DELETE "+decomposed+"?queue=ok&wait=0", "")
+	if queued := r.server.outbox.List(); len(queued) != 1 || !queued[0].Write.Delete || queued[0].Write.Name != "M\u00fcller" {
+		t.Errorf("the outbox has %+v", queued)
+	}
+}
+
+func TestAWriteWhoseClientHasGoneIsNeverSigned(t *testing.T) {
+	t.Parallel()
+	adaEnd, boEnd := newCable()
+	adaEnd.plugged.Store(true)
+	ada, _ := runDevice(t, "ada", adaEnd)
+	runDevice(t, "bo", boEnd)
+	save := func(name string) (status int) {
+		for status = 503; status == 503 && t.Context().Err() == nil; {
+			status = ada.call("PUT /v1/items/me/"+name+"?wait=1m", "collapsed", "If-None-Match: *").Code
+		}
+		return status
+	}
+	save("hello")
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	adaEnd.plugged.Store(false)
+	_, _ = ada.server.device.Write(gone, core.WriteRequest{Name: "road", Body: []byte("passable"), IdempotencyKey: "k", First: true, Wait: time.Minute})
+	adaEnd.plugged.Store(true)
+	if status := save("road"); status != 201 {
+		t.Errorf("the next write found the abandoned one: %d", status)
+	}
+}

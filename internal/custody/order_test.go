@@ -1,0 +1,296 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+func firstTry(body, key string) Request {
+	r := keyed(body, key)
+	r.First = true
+	return r
+}
+
+// repeatOf dates a request that was first sent at a time of the crew's.
+func (c *crew) repeatOf(r Request, sent time.Duration) Request {
+	r.First, r.RepeatAfter = false, c.now-sent
+	return r
+}
+
+// refuse has a lone owner turn a first try down, and returns when.
+func (d *member) refuse(r Request) (sent time.Duration) {
+	d.crew.t.Helper()
+	d.island, sent = 1, d.crew.now
+	d.expect(NotSaved, r)
+	d.island = 0
+	d.crew.run(time.Second)
+	return sent
+}
+
+func (d *member) expectUnconfirmed(reason string, r Request) {
+	d.crew.t.Helper()
+	if got := d.expect(Unconfirmed, r); got.Reason != reason {
+		d.crew.t.Fatalf("writing %.20q gave %+v, want %q", r.Body, got, reason)
+	}
+}
+
+// restartWithClock restarts a device whose wall clock changes while it is off.
+func (d *member) restartWithClock(skew time.Duration) {
+	d.kill()
+	d.skew = skew
+	d.start()
+}
+
+// queue stamps a write as the outbox does, and returns what makes a try of it.
+func (d *member) queue(r Request) func() Request {
+	standing := d.Meet(d.clock(), r)
+	return func() Request {
+		r.First, r.RepeatAfter, r.Waited, r.Stamp, r.Retried = false, 0, d.clock()-standing.Timing.At, standing.Stamp, true
+		return r
+	}
+}
+
+func onEveryClock(t *testing.T, tell func(c *crew, owner *member, skew time.Duration)) {
+	for _, skew := range []time.Duration{0, time.Hour, -time.Hour, -1_790_000_000 * time.Second} {
+		t.Run(fmt.Sprint(skew), func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			c.run(time.Second)
+			c.devices[0].expect(Saved, firstTry("not searched", "base"))
+			c.run(10 * time.Second)
+			tell(c, c.devices[0], skew)
+		})
+	}
+}
+
+func TestARefusedWriteKeepsItsPlaceInTheOrderWhateverTheClockSays(t *testing.T) {
+	onEveryClock(t, func(c *crew, owner *member, skew time.Duration) {
+		old, between, last := firstTry("empty", "old"), firstTry("locked", "between"), firstTry("2 trapped", "last")
+		sent := []time.Duration{owner.refuse(old), owner.refuse(between), owner.refuse(last)}
+		owner.restartWithClock(skew)
+		owner.expect(Saved, c.repeatOf(between, sent[1]))
+		owner.restartWithClock(2 * max(skew, 0))
+		owner.expectUnconfirmed(Superseded, c.repeatOf(old, sent[0]))
+		owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+		owner.expect(Saved, c.repeatOf(last, sent[2]))
+		c.expectHolders(store.Pinned, "2 trapped", 0, 1)
+	})
+}
+
+func TestAGuessedAgeNeitherLetsARepeatThroughNorCallsItSuperseded(t *testing.T) {
+	onEveryClock(t, func(c *crew, owner *member, skew time.Duration) {
+		before := c.now // neither first try arrives
+		c.run(5 * time.Second)
+		over := owner.expect(Saved, firstTry("2 trapped", "edit")).Version
+		c.run(5 * time.Second)
+		after := c.now
+		owner.kill()
+		c.run(20 * time.Second)
+		owner.skew = skew
+		owner.start()
+		old, last := keyed("empty", "old"), keyed("3 trapped", "last")
+		for _, r := range []Request{c.repeatOf(old, before), c.repeatOf(last, after)} {
+			owner.expectUnconfirmed(CatchingUp, r) // a neighbour may have measured the age
+		}
+		c.run(time.Minute)
+		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(old, before))
+		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(last, after))
+		last.SentOver = over
+		owner.expect(Saved, c.repeatOf(last, after))
+	})
+}
+
+func TestAGuessedDateProvesNothingAndAStampGivesTheAge(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, firstTry("2 trapped", "edit"))
+	c.run(time.Minute)
+	deletion := Request{Name: "note", Delete: true, IdempotencyKey: "old", RepeatAfter: time.Second, Guessed: true}
+	owner.expectUnconfirmed(OrderUnknown, deletion)
+
+	refused := firstTry("3 trapped", "last")
+	sent := owner.refuse(refused)
+	refused.First, refused.RepeatAfter, refused.Guessed = false, 1000*time.Hour, true
+	owner.expect(Saved, refused)
+	if at := owner.store.Entry(0).SavedAt - owner.offset; (at - sent).Abs() > time.Second {
+		t.Errorf("it was first sent at %v, and is dated %v", sent, at)
+	}
+}
+
+func TestEveryWaitCountsAgainstAWrite(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(r *Request, arrived time.Duration)
+		reason string
+	}{
+		"a repeat's upload": {func(r *Request, arrived time.Duration) {
+			r.Arrived, r.RepeatAfter = arrived+6*time.Second, 6*time.Second
+		}, Superseded},
+		"a first try's upload": {func(r *Request, arrived time.Duration) { r.Arrived, r.First = arrived, true }, Superseded},
+		"a pause":              {func(r *Request, _ time.Duration) { r.RepeatAfter, r.Paused = 6*time.Second, 20*time.Second }, OrderUnknown},
+		"a kept age":           {func(r *Request, _ time.Duration) { r.RepeatAfter, r.Waited = 26*time.Second, time.Hour }, Superseded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			crew := newCrew(t, 1, 2)
+			owner, old := crew.devices[0], keyed("empty", "old")
+			crew.run(time.Second)
+			sent := owner.clock()
+			crew.run(5 * time.Second)
+			owner.expect(Saved, firstTry("2 trapped", "edit"))
+			crew.run(20 * time.Second)
+			c.change(&old, sent)
+			owner.expectUnconfirmed(c.reason, old)
+		})
+	}
+}
+
+func TestARestoredVersionIsLaterThanItsAge(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, restored := c.devices[0], firstTry("2 trapped", "restore")
+	c.run(time.Minute)
+	sent := c.now
+	c.run(time.Second)
+	restored.Waited, restored.Trust = time.Hour, history.WallClock
+	owner.expect(Saved, restored)
+	owner.expectUnconfirmed(Superseded, c.repeatOf(keyed("empty", "old"), sent))
+}
+
+func TestQueuedWritesKeepTheOrderOfTheirFirstSendings(t *testing.T) {
+	onEveryClock(t, func(c *crew, owner *member, skew time.Duration) {
+		sent := c.now
+		c.run(5 * time.Second)
+		owner.expect(Saved, firstTry("2 trapped", "edit"))
+		old := []func() Request{owner.queue(c.repeatOf(keyed("locked", "a"), sent)), owner.queue(c.repeatOf(keyed("empty", "b"), sent+time.Second))}
+		fresh := []func() Request{owner.queue(firstTry("3 trapped", "c")), owner.queue(firstTry("4 trapped", "d"))}
+		owner.restartWithClock(skew)
+		for _, try := range old {
+			owner.expectUnconfirmed(Superseded, try())
+		}
+		for _, try := range fresh {
+			owner.expect(Saved, try())
+			owner.restart()
+		}
+	})
+}
+
+func TestAQueuedWriteFromAnEarlierRunPassesNoVersionThatItsDiskHasNotSigned(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, firstTry("empty", "base"))
+	deletion := owner.queue(Request{Name: "note", Delete: true, IdempotencyKey: "old", First: true})
+	c.run(10 * time.Second)
+	owner.save("note", "3 people") // with no stamp, as on a folder that was put back and given the edit by an import
+	owner.restartWithClock(time.Hour)
+	owner.expectUnconfirmed(OrderUnknown, deletion())
+}
+
+func TestAnUndatedWriteStaysUndatedInTheOutbox(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	owner.expect(Saved, firstTry("2 trapped", "edit"))
+	deletion := owner.queue(Request{Name: "note", Delete: true, IdempotencyKey: "bare"})
+	c.run(10 * time.Second)
+	owner.restart()
+	owner.expect(Saved, deletion())
+	c.expectAnyRole("2 trapped", 0, 1)
+}
+
+func TestAnOvertakenWriteKeepsItsCondition(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	c.run(time.Second)
+	owner.save("note", "2 trapped")
+	backup.island = 1
+	c.join("stranger")
+	owner.skew = -time.Hour
+	owner.wipe()
+	c.run(5 * time.Second)
+	blank := firstTry("blank form", "blank")
+	blank.IfAbsent, c.lose = true, losing(opOffer)
+	owner.expect(Unconfirmed, blank)
+	c.devices[2].island, backup.island = 1, 0
+	c.run(time.Second)
+	c.lose = nil
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
+}
+
+func TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "a name")
+	owner.wipe()
+	c.lastID++
+	owner.Write(owner.clock(), c.lastID, Request{Name: "note", Delete: true, Wait: 30 * time.Second})
+	for range 250 { // the catalog takes five seconds
+		c.now += tick
+		owner.Step(owner.clock(), owner.wall())
+	}
+	owner.hearNews(backup)
+	owner.Step(owner.clock(), owner.wall())
+	if w := owner.writer.writes[0]; w.placement != nil {
+		t.Error("it goes ahead without the version that it replaces")
+	}
+	c.await(c.lastID)
+	c.run(time.Second)
+	c.expectAnyRole("a name")
+}
+
+func TestALoneOwnerOnANewDiskDoesNotDisownAnUndatedWrite(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("two people", "a"))
+	owner.island = 1
+	owner.wipe()
+	owner.expectUnconfirmed(Alone, keyed("two people", "a"))
+}
+
+func TestAListThatHasLostAWriteToItsLimitTakesNoUndatedOneForADay(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("empty", "old"))
+	owner.expect(Saved, keyed("2 trapped", "edit"))
+	owner.store.SetNote(receiptName("old"), nil)
+	for n := range item.Version(maxEntries - 1) {
+		for _, d := range c.devices {
+			d.lists.add(1, history.Entry{Version: n + 1, Parent: n})
+		}
+	}
+	c.must(owner.store.Sync())
+	owner.restart()
+	owner.expect(Unconfirmed, keyed("empty", "old"))
+	owner.expect(Saved, firstTry("3 trapped", "new"))
+	c.skip(25 * time.Hour)
+	owner.expect(Saved, keyed("4 trapped", "later"))
+}
+
+func TestAnEarlierReleasesFolderMayHaveBeenWipedLately(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	owner.expect(Saved, firstTry("2 trapped", "edit"))
+	owner.store.SetNote(startsNote, nil)
+	c.must(owner.store.Sync())
+	c.run(10 * time.Second)
+	owner.restart()
+	owner.expect(Saved, keyed("empty", "bare"))
+	c.expectAnyRole("2 trapped", 0, 1)
+}
+
+func TestAWriteThatWasPutOffCanBeTakenBackOnceItIsQueued(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, write := c.devices[0], keyed("wrong", "a")
+	owner.island = 1
+	owner.expect(Unconfirmed, write)
+	if !owner.Meet(owner.clock(), write).Signed {
+		t.Error("it is said never to leave the device")
+	}
+	owner.Cancel(owner.begin(owner.queue(write)()))
+	owner.island = 0
+	c.run(time.Minute)
+	c.expectAnyRole("wrong")
+}

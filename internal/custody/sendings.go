@@ -1,0 +1,164 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	sendingNotes = "sent/"
+	// atOnce is how far apart two requests may have arrived, and still be taken in either order.
+	atOnce = 2 * time.Second
+)
+
+// sendings are the durable stamps of the writes that this disk has met, from the first request until a later write is saved over them.
+type sendings struct {
+	*device
+	run    int64
+	names  []string                   // oldest first
+	latest map[item.Key]time.Duration // that a first sending has been stamped with in this run
+}
+
+func sendingName(mark item.Mark) string { return sendingNotes + strconv.FormatUint(uint64(mark), 36) }
+
+func loadSendings(d *device) *sendings {
+	// Each start adds to the store's guess, and has that synced.
+	ss, stamps := &sendings{device: d, run: int64(d.store.Guessed()) + 1, latest: map[item.Key]time.Duration{}}, map[string]history.Stamp{}
+	for name, note := range d.store.Notes(sendingNotes) {
+		ss.names, stamps[name] = append(ss.names, name), readStamp(note)
+	}
+	slices.SortStableFunc(ss.names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(stamps[a].Run, stamps[b].Run), cmp.Compare(stamps[a].To, stamps[b].To))
+	})
+	return ss
+}
+
+// readStamp returns the zero Stamp for no note.
+func readStamp(note []byte) (s history.Stamp) {
+	r := wire.NewReader(note)
+	s.Run, s.Began, s.To = r.Int(), time.Duration(r.Int()), time.Duration(r.Int())
+	s.From, s.Sending, s.Over = s.To-time.Duration(r.Int()), history.Sending(r.Byte()), readVersion(&r)
+	if !r.OK() {
+		return history.Stamp{}
+	}
+	return s
+}
+
+func (ss *sendings) get(mark item.Mark) history.Stamp {
+	return readStamp(ss.store.Note(sendingName(mark)))
+}
+
+func (ss *sendings) put(mark item.Mark, s history.Stamp) {
+	name := sendingName(mark)
+	if ss.store.Note(name) == nil {
+		if ss.names = append(ss.names, name); len(ss.names) > maxReceipts {
+			ss.store.SetNote(ss.names[0], nil)
+			ss.names = ss.names[1:]
+		}
+	}
+	var w wire.Writer
+	for _, n := range []int64{s.Run, int64(s.Began), int64(s.To), int64(s.To - s.From)} {
+		w.Int(n)
+	}
+	w.Byte(byte(s.Sending))
+	writeVersion(&w, s.Over)
+	ss.store.SetNote(name, w)
+}
+
+func (ss *sendings) forget(mark item.Mark) {
+	name := sendingName(mark)
+	if at := slices.Index(ss.names, name); at >= 0 {
+		ss.store.SetNote(name, nil)
+		ss.names = slices.Delete(ss.names, at, at+1)
+	}
+}
+
+// stampOf returns what a request shows by itself.
+func (ss *sendings) stampOf(w *write) history.Stamp {
+	s := history.Stamp{Span: history.Span{Run: ss.run, Began: ss.startedAt}, Sending: w.sending(), Over: w.SentOver}
+	switch {
+	case s.Sending != history.Dated:
+		at := max(w.arrived, ss.startedAt)
+		if latest, any := ss.latest[w.key]; any && at <= latest && latest < at+atOnce {
+			at = latest + 1
+		}
+		setBounded(ss.latest, w.key, max(at, ss.latest[w.key]))
+		s.From, s.To = at, at
+	case w.Guessed:
+		s.From, s.To = history.Unknown, w.arrived
+	default:
+		s.From, s.To = w.sentAt()-w.Paused, w.sentAt()
+	}
+	return s
+}
+
+// stamp gives a keyed write its place in the order, which no later request moves.
+func (wr *writer) stamp(w *write) {
+	noted := cmp.Or(w.Stamp, wr.sendings.get(w.mark))
+	sentBefore := w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && w.sentAt()+atOnce < noted.From
+	if w.Stamp = noted; noted.Run == 0 || noted.Sending == history.Undated && sentBefore {
+		w.Stamp = history.Stamp{}
+		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() && (w.Stamp.Sending == history.Dated || wr.now < w.arrived+atOnce) {
+			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)
+		}
+	} else if w.Guessed && noted.From != history.Unknown {
+		w.timing = history.Timing{At: noted.To - w.keptAge(), Trust: cmp.Or(w.Trust, wr.trustSince(noted.Run))}
+	}
+	w.Stamp.Over, w.stampedNow = cmp.Or(w.Stamp.Over, w.SentOver), w.Stamp.Run == wr.sendings.run
+	// An earlier release left no stamp, but the write has gone through the same starts as what the disk had.
+	if i, known := wr.store.Find(w.key); known && w.Stamp.Run == history.InheritedRun && w.Stamp.Over == 0 {
+		if e := wr.store.Entry(i); e.Version == wr.started[i] && e.SavedAt <= w.timing.At {
+			w.Stamp.Over = e.Version
+		}
+	}
+	wr.sendings.put(w.mark, w.Stamp)
+}
+
+// trustSince says what the time since a moment of some run rests on.
+func (wr *writer) trustSince(run int64) history.Trust {
+	switch guess := store.Guess(wr.sendings.run - run); {
+	case guess == store.Measured:
+		return history.Measured
+	case guess.AtLeast():
+		return history.SetBack
+	}
+	return history.WallClock
+}
+
+// stampOfHighest returns the stamp of an item's highest version, if that tells when it was first sent.
+func (wr *writer) stampOfHighest(key item.Key) (s history.Stamp) {
+	list, highest := wr.lists.of[key], wr.highest(key)
+	if at, listed := list.Search(highest); listed {
+		s = wr.sendings.get(list[at].Mark)
+	}
+	if s.Sending != history.First && !list.SignedHere(highest) { // this disk has only met a repeat of it
+		return history.Stamp{}
+	}
+	return s
+}
+
+// Meet says what this disk knows of a write, and fixes its place in the order if that is new. It starts nothing.
+func (k *Keeper) Meet(now time.Duration, r Request) Standing {
+	k.now = now
+	wr := k.writer
+	w := wr.newWrite(r)
+	switch signed, known := wr.receipts.get(w.receipt); {
+	case known && signed.request != w.request:
+		return Standing{Result: Result{Outcome: KeyReused}, Signed: true}
+	case known && signed.saved:
+		return Standing{Result: Result{Outcome: Saved, Version: signed.version, Created: signed.created}, Signed: true}
+	default:
+		wr.stamp(w)
+		return Standing{
+			Stamp: w.Stamp, Timing: w.timing, Signed: known || wr.listed(w),
+			Forgettable: w.sending() == history.Undated && wr.now < wr.startedAt+history.RepeatFor,
+		}
+	}
+}

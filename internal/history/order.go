@@ -1,0 +1,117 @@
+package history
+
+import (
+	"math"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+// Unknown is the start of a span that no running clock bounds.
+const Unknown time.Duration = math.MinInt64 / 2
+
+// Span is when a write was first sent, by the clock of one of its owner's runs.
+// No clock spans two runs, but their order is known.
+type Span struct {
+	Run      int64 // grows with each start on a disk; 0 if there is no span
+	Began    time.Duration
+	From, To time.Duration
+}
+
+// Before reports whether s surely ended before other began.
+func (s Span) Before(other Span) bool {
+	if s.Run == 0 || other.Run == 0 {
+		return false
+	}
+	return s.Run == other.Run && s.To < other.From || s.Run < other.Run && other.From >= other.Began
+}
+
+// Stamp is a write's place in the order. It is fixed when the owner's disk first meets the write, even to refuse it.
+type Stamp struct {
+	Span
+	Sending Sending      // what the request said then. An undated one is taken to be the first
+	Over    item.Version // one that is known to be earlier, or 0
+}
+
+// InheritedRun is the Run of writes that an earlier release queued.
+const InheritedRun = -1
+
+// placing is how a write lies to its item's highest version.
+type placing uint8
+
+const (
+	unplaced placing = iota
+	later
+	earlier
+)
+
+// IsLater reports whether the facts' write is known to be later than the item's highest version.
+func (f Facts) IsLater() bool { return f.place(f.Write) == later }
+
+// place takes versions as proof first, then the order of arrival on this disk, and last the times of running clocks.
+func (f *Facts) place(w *Write) placing {
+	top := f.News
+	switch {
+	case top.Version == 0, w.SawHeld && !f.lacksHighest(), f.List.firstNumber(w.Stamp.Over) == f.List.firstNumber(top.Version):
+		return later
+	case top.Stamp.Before(w.Stamp.Span):
+		return later
+	case w.Stamp.Before(top.Stamp.Span):
+		return earlier
+	}
+	sent, saved := f.sent(w), f.saved()
+	seenFirst := w.Stamp.Run == f.Run.Number && w.Stamp.Sending != Dated
+	if top.Stamp.Run == 0 && seenFirst {
+		sent.To += requestLag // only a twin's version can be later, and ages are no better than this
+	} else if f.lacksHighest() {
+		saved.To += requestLag // it may be the write's own first save
+	}
+	switch {
+	case saved.Before(sent):
+		return later
+	case sent.Before(saved):
+		return earlier
+	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
+		return later
+	}
+	return unplaced
+}
+
+// sent returns the best span of a write for a comparison in this run.
+func (f *Facts) sent(w *Write) Span {
+	if w.Sending != Dated || w.Queued || w.Guessed || w.Stamp.Run == f.Run.Number && w.Stamp.Sending == First {
+		return w.Stamp.Span
+	}
+	return Span{f.Run.Number, f.Run.Began, w.At - w.Paused, w.At}
+}
+
+// saved returns the same for the highest version. Of a guessed age, only what clocks have run counts.
+func (f *Facts) saved() Span {
+	switch top := f.News; {
+	case top.Stamp.Run == f.Run.Number:
+		return top.Stamp.Span
+	case top.Guess == 0:
+		return Span{f.Run.Number, f.Run.Began, top.At, top.At}
+	case top.Version == f.Run.Signed:
+		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Now}
+	default:
+		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess, f.Run.Began-1)}
+	}
+}
+
+// firstNumber returns the version that v is, or was signed again from.
+func (l List) firstNumber(v item.Version) item.Version {
+	for at, found := l.Search(v); found; v = l[at].Version {
+		mark := l[at].Mark
+		if at, found = l.Search(l[at].Parent); !found || l[at].Mark != mark {
+			break
+		}
+	}
+	return v
+}
+
+// SignedHere reports whether this disk signed a version, or the one that it is again, for a client.
+func (l List) SignedHere(v item.Version) bool {
+	at, found := l.Search(l.firstNumber(v))
+	return found && l[at].Here
+}

@@ -1,0 +1,86 @@
+package outbox
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/item"
+)
+
+// ErrBehind refuses a write that does not go through the outbox, while another of its item waits there.
+var ErrBehind = errors.New("an earlier write of the item waits in the outbox")
+
+const takenBack = "This write, or its item, was deleted while it waited in the outbox, so a repeat does nothing."
+
+// noVersion is a condition that never holds.
+const noVersion = item.MaxVersion + 1
+
+// identityOf tells requests under one key apart, as custody does. All of an outbox's have one owner.
+func identityOf(write custody.Request) uint64 { return write.Identity("") }
+
+// Admit readies a write that does not go through the outbox. If its key settles it, it returns that entry instead.
+func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
+	o.mu.Lock()
+	defer o.unlock()
+	standing := host.Meet(write)
+	if settled = o.recall(write, standing); settled != nil {
+		return write, settled, nil
+	}
+	if !standing.Signed && o.lastOf(write.Name) != nil {
+		return write, nil, ErrBehind
+	}
+	return resolve(write, o.gone, host), nil, nil
+}
+
+// recall returns the answer to a write that has been saved, or that has left the outbox unsaved.
+func (o *Outbox) recall(write custody.Request, standing custody.Standing) *Entry {
+	if standing.Result.Outcome != 0 {
+		return &Entry{Result: standing.Result}
+	}
+	identity := identityOf(write)
+	for _, q := range o.gone {
+		same := q.Write.IdempotencyKey == write.IdempotencyKey && q.identity == identity
+		switch {
+		case same && q.state == emptied:
+			return &Entry{Result: custody.Result{Outcome: custody.NotFound}, handover: handover{cancels: true}}
+		case same, q.state == emptied && q.Write.Name == write.Name && standing.Stamp.Before(q.stamp.Span): // no version records that deletion
+			return &Entry{Result: custody.Result{Outcome: custody.Unconfirmed, Reason: custody.Superseded, Cause: takenBack}}
+		}
+	}
+	return nil
+}
+
+// lastOf returns the last waiting write of an item, or nil.
+func (o *Outbox) lastOf(name string) *queued {
+	for _, q := range slices.Backward(o.queue) {
+		if q.Write.Name == name && !q.Refused() {
+			return q
+		}
+	}
+	return nil
+}
+
+// resolve states a write's conditions in versions.
+func resolve(write custody.Request, takenBack []*queued, host Host) custody.Request {
+	if write.After != "" {
+		write.IfMatch = noVersion
+		if over := host.Signed(write.After); over.Version != 0 {
+			write.IfMatch = over.Version
+		}
+	}
+	write.Withdrawn = withdrawn(write, takenBack, host)
+	return write
+}
+
+// inherit gives a deletion the condition of the writes that it undoes, if it was made over the last of them.
+func inherit(deletion custody.Request, undone []*queued) custody.Request {
+	for _, q := range slices.Backward(undone) {
+		if over := q.Write; deletion.After == over.IdempotencyKey {
+			deletion.After, deletion.IfMatch, deletion.OrMatch, deletion.IfAbsent = over.After, over.IfMatch, over.OrMatch, over.IfAbsent
+		} else if deletion.After != "" {
+			deletion.After, deletion.IfMatch = "", noVersion // another has come between
+		}
+	}
+	return deletion
+}

@@ -1,0 +1,215 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/item"
+)
+
+// reopen loses the power, and starts again.
+func reopen(t *testing.T, folder *fake.Disk) *Outbox {
+	folder.Crash()
+	return open(t, folder)
+}
+
+// answers sends a write that must not be queued.
+func (d *owner) answers(t *testing.T, o *Outbox, write custody.Request) Entry {
+	t.Helper()
+	entry, left, err := o.Write(t.Context(), write, d)
+	if !left || err != nil {
+		t.Fatalf("%+v: left %v, %v", write, left, err)
+	}
+	if _, direct, err := o.Admit(write, d); err != nil || direct == nil || direct.Result != entry.Result {
+		t.Fatalf("%+v gets %+v with the outbox, and %+v, %v without", write, entry.Result, direct, err)
+	}
+	return entry
+}
+
+// settledKeys is an owner that has saved a deletion.
+type settledKeys struct{ *owner }
+
+func (d settledKeys) Meet(write custody.Request) custody.Standing {
+	if write.Delete {
+		return custody.Standing{Result: custody.Result{Outcome: custody.Saved, Version: 3}, Signed: true}
+	}
+	return d.owner.Meet(write)
+}
+
+func TestTheRepeatOfASavedWriteIsAnsweredAndDropsNothing(t *testing.T) {
+	o, d := open(t, fake.NewPool().NewDisk(1)), settledKeys{newOwner(3, "")}
+	d.queues(t, o, edit("2 trapped"))
+	entry, left, err := o.Write(t.Context(), deletion("victims"), d)
+	_, direct, directErr := o.Admit(deletion("victims"), d)
+	if !left || errors.Join(err, directErr) != nil || entry.Result.Version != 3 || direct.Result.Version != 3 || !slices.Equal(names(o), []string{"victims"}) {
+		t.Errorf("got %+v, %v and %+v, %v; queued %+v", entry, err, direct, directErr, o.List())
+	}
+	if _, _, err := o.Admit(edit("new"), d); !errors.Is(err, ErrBehind) {
+		t.Errorf("a new write passes the waiting one: %v", err)
+	}
+}
+
+func TestARepeatDoesNotBringBackWhatWasDroppedOrRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
+		o, unheard := open(t, folder), edit("its first try was lost")
+		time.Sleep(time.Second)
+		d.queues(t, o, edit("wrong person"))
+		d.queues(t, o, deletion("victims"))
+		if _, err := o.Discard(d.queues(t, o, note("removed")).ID); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 { // while the deletion waits, and when it has found nothing
+			o = reopen(t, folder)
+			for _, repeat := range []custody.Request{edit("wrong person"), note("removed")} {
+				if entry := d.answers(t, o, repeat); entry.Result.Reason != custody.Superseded {
+					t.Errorf("%q got %+v", repeat.Body, entry.Result)
+				}
+			}
+			d.drains(t, o)
+		}
+		unheard.RepeatAfter = 2*time.Minute + time.Second
+		d.answers(t, o, unheard)
+		d.queues(t, o, edit("right person"))
+		if entry := d.answers(t, o, deletion("victims")); !entry.Done() || len(o.List()) != 1 || d.version != 0 {
+			t.Errorf("the deletion's repeat got %+v, and the outbox has %+v", entry, o.List())
+		}
+	})
+}
+
+func TestARepeatIsToldByItsNameAndBodyAlone(t *testing.T) {
+	o, d, repeat := open(t, fake.NewPool().NewDisk(1)), newOwner(0, ""), edit("2 trapped")
+	first := d.queues(t, o, edit("2 trapped"))
+	repeat.Place, repeat.KeepPlace = item.PlaceAt(53.5, 9.9), true
+	if again := d.queues(t, o, repeat); again.ID != first.ID {
+		t.Errorf("it is queued as %d and as %d", first.ID, again.ID)
+	}
+}
+
+func after(earlier string, write custody.Request) custody.Request {
+	write.After = earlier
+	return write
+}
+
+func TestAWriteFallsWithTheOneThatItWasMadeOver(t *testing.T) {
+	created := edit("new")
+	created.IfAbsent = true
+	for name, c := range map[string]struct {
+		was    string
+		writes []custody.Request
+		is     string
+		stay   int
+	}{
+		"edits of a new item":         {"", []custody.Request{created, after("new", edit("b")), after("b", edit("c"))}, "c", 0},
+		"edits of one that exists":    {"old", []custody.Request{created, after("new", edit("b")), after("b", edit("c"))}, "old", 3},
+		"the deletion of a new item":  {"", []custody.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "", 0},
+		"that of one that exists":     {"old", []custody.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "old", 3},
+		"an edit that another passed": {"", []custody.Request{created, edit("newer"), after("new", edit("b"))}, "newer", 1},
+		"a deletion that an edit did": {"", []custody.Request{created, edit("newer"), after("new", deletion("victims"))}, "newer", 1},
+		"an edit of an unknown write": {"", []custody.Request{after("removed", edit("b"))}, "", 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, d := fake.NewPool().NewDisk(1), newOwner(item.Version(len(c.was)), c.was)
+			o := open(t, folder)
+			for _, write := range c.writes {
+				d.queues(t, o, write)
+			}
+			o = reopen(t, folder)
+			if d.drains(t, o); d.body != c.is || o.Count() != (Count{Refused: c.stay}) || c.is == "" && d.version != 0 {
+				t.Errorf("%s: the item says %q at version %d, and the outbox has %+v", name, d.body, d.version, o.Count())
+			}
+		})
+	}
+}
+
+// failing is a folder whose card fails as a test says.
+type failing struct {
+	disk.FS
+	reads, atLastSync, readOnly bool
+}
+
+func (f *failing) ReadFile(name string) ([]byte, error) {
+	if f.reads {
+		return nil, syscall.EIO
+	}
+	return f.FS.ReadFile(name)
+}
+
+func (f *failing) SyncDir() error {
+	if f.readOnly = f.atLastSync; f.readOnly {
+		return syscall.EIO
+	}
+	return f.FS.SyncDir()
+}
+
+func (f *failing) Remove(name string) error {
+	if f.readOnly {
+		return syscall.EROFS
+	}
+	return f.FS.Remove(name)
+}
+
+func openFailing(t *testing.T, folder *fake.Disk) (*Outbox, *failing) {
+	card := &failing{FS: folder}
+	o, err := Open(card)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return o, card
+}
+
+func TestAWriteThatWasRefusedAsDamagedStaysRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
+		o, card := openFailing(t, folder)
+		id := d.queues(t, o, edit("nobody found")).ID
+		card.reads = true
+		d.drains(t, o)
+		card.reads = false
+		for range 2 {
+			write, err := o.Read(id)
+			if d.drains(t, o); err != nil || string(write.Body) != "nobody found" || d.version != 0 || o.Count() != (Count{Refused: 1}) {
+				t.Errorf("it reads %q, %v; the item says %q, and the outbox has %+v", write.Body, err, d.body, o.Count())
+			}
+			o = reopen(t, folder)
+		}
+	})
+}
+
+func TestAWriteThatMayBeOnTheDiskIsNotCalledRefused(t *testing.T) {
+	o, card := openFailing(t, fake.NewPool().NewDisk(1))
+	card.atLastSync = true
+	if _, _, err := o.Write(t.Context(), deletion("victims"), saver(nil)); !errors.Is(err, ErrUnsure) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAWriteThatWaitsForItsItemsHistoryHoldsUpNoOtherItem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, later := open(t, fake.NewPool().NewDisk(1)), note("map")
+		queue(t, o, "map", "plan")
+		later.IdempotencyKey = "later"
+		newOwner(0, "").queues(t, o, later)
+		queue(t, o, "note")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		tries := map[string]int{}
+		o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+			if tries[write.IdempotencyKey]++; write.Name != "note" {
+				return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.InProgress, Apart: true}, nil
+			}
+			return custody.Result{Outcome: custody.Saved}, nil
+		}))
+		if tries["key of note"] != 1 || tries["later"] != 0 || min(tries["key of map"], tries["key of plan"]) < 10 {
+			t.Errorf("tried %v", tries)
+		}
+	})
+}
