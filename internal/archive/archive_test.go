@@ -70,7 +70,7 @@ func TestVersionsAndDeletionsMoveBetweenStoppedDevices(t *testing.T) {
 		first, _ := Import(bytes.NewReader(file.Bytes()), cy)
 		again, _ := Import(&file, cy)
 		listed := cy.List(core.Query{Limit: 10}).Items
-		if first.Fresh != 2 || again.Known != 2 || len(listed) != 1 || listed[0].Age.Round(time.Hour) != 2*time.Hour {
+		if first.Fresh != 2 || again.Known != 2 || len(listed) != 1 || listed[0].Age.Round(time.Hour) != time.Hour || !listed[0].AgeAtLeast {
 			t.Errorf("cy imported %+v, then %+v, and lists %+v", first, again, listed)
 		}
 	})

@@ -35,6 +35,8 @@ const (
 	maxGapsBytes  = 1<<24 - 1
 	// maxAge is far beyond any incident, and keeps sums of ages from overflowing.
 	maxAge = 100 * 365 * 24 * time.Hour
+	// clocksDiffer is how far apart two wall clocks are at their best.
+	clocksDiffer = 2 * time.Second
 	// A longer time in a file means that one of the two wall clocks was unset.
 	longestInFile = 5 * 365 * 24 * time.Hour
 )
@@ -80,13 +82,22 @@ type Age struct {
 
 // ageAt adds the time that the record spent in the file, unless the clocks cannot tell it.
 func (h recordHead) ageAt(wall time.Time) Age {
-	const clocksDiffer = 2 * time.Second // at their best
 	atExport := time.Duration(min(max(h.AgeMs, 0), maxAge.Milliseconds())) * time.Millisecond
 	inFile := wall.Sub(time.UnixMilli(h.WallMs))
 	if inFile < -clocksDiffer || inFile >= longestInFile {
 		return Age{atExport, true}
 	}
 	return Age{atExport + max(inFile, 0), h.kind() == kindAgeAtLeast}
+}
+
+// ageOnImport is what a device may tell its neighbours. The time in the file is the difference of two wall clocks, either
+// of which may be wrong, and an age that passes for exact can correct others. So unless they agree, it is left out.
+func (h recordHead) ageOnImport(wall time.Time) Age {
+	exported := time.UnixMilli(h.WallMs)
+	if wall.Sub(exported) > clocksDiffer {
+		return Age{h.ageAt(exported).Duration, true}
+	}
+	return h.ageAt(wall)
 }
 
 func headOf(age Age, wall time.Time) recordHead {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -26,13 +27,13 @@ func Import(r io.Reader, d Device) (schema.Imported, error) {
 	if start, _ := file.Peek(len(magic)); string(start) != magic {
 		return importRevocations(file, d)
 	}
-	return importVersions(file, d)
+	return importVersions(file, d, recordHead.ageOnImport)
 }
 
 // Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has
 // been revoked, if that is the one in the catalog. So an item outlives the loss of all its holders unchanged.
 func Restore(r io.Reader, d Device) (schema.Imported, error) {
-	return importVersions(bufio.NewReader(r), d, core.Vouched)
+	return importVersions(bufio.NewReader(r), d, recordHead.ageAt, core.Vouched)
 }
 
 // taken is a version that a device had once it was imported.
@@ -43,11 +44,11 @@ type taken struct {
 }
 
 // importVersions counts a version only if d still has it in the end.
-func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
+func importVersions(file *bufio.Reader, d Device, ageOf func(recordHead, time.Time) Age, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
 	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte) error {
-		age, flags := head.ageAt(d.Wall()), flags
+		age, flags := ageOf(head, d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)
 		}

@@ -66,3 +66,14 @@ func TestADamagedBodyIsNeitherKnownNorSilentlyLeftOut(t *testing.T) {
 		}
 	})
 }
+
+// An hour in the file cannot be told from a clock that is an hour fast.
+func TestAnImportNeverTakesTheDifferenceOfTwoClocksForAge(t *testing.T) {
+	ids := enroll(t, "ada", "bo")
+	stopped(t, ids[1], t.TempDir(), func(bo *node.Device) {
+		_, err := Import(bytes.NewReader(exportOf(ids[0], time.Now().Add(-time.Hour))), bo)
+		if listed := bo.List(core.Query{Limit: 1}).Items; err != nil || listed[0].Age.Round(time.Minute) != time.Hour || !listed[0].AgeAtLeast {
+			t.Errorf("an age of one hour became %+v, %v", listed, err)
+		}
+	})
+}
