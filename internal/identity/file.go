@@ -32,13 +32,14 @@ var ErrNoRevocation = errors.New("it is no revocation file")
 
 // keyFile is an incident or an identity as JSON.
 type keyFile struct {
-	Kind        string `json:"kind"`
-	Incident    string `json:"incident"`
-	Device      string `json:"device,omitempty"`
-	SigningKey  []byte `json:"signing_key"`
-	RadioKey    []byte `json:"radio_key"`
-	IncidentKey []byte `json:"incident_public_key,omitempty"`
-	Certificate []byte `json:"certificate,omitempty"`
+	Kind        string   `json:"kind"`
+	Incident    string   `json:"incident"`
+	Device      string   `json:"device,omitempty"`
+	SigningKey  []byte   `json:"signing_key"`
+	RadioKey    []byte   `json:"radio_key"`
+	IncidentKey []byte   `json:"incident_public_key,omitempty"`
+	Certificate []byte   `json:"certificate,omitempty"`
+	HigherTiers [][]byte `json:"tier_certificates,omitempty"`
 	revocationFields
 }
 
@@ -78,7 +79,7 @@ func (in *Incident) Save(dir string) error {
 func (id *Identity) Save(path string) error {
 	return createJSON(path, keyFile{
 		Kind: identityKind, Incident: id.Incident, Device: id.Device, SigningKey: id.key.Seed(),
-		RadioKey: id.RadioKey[:], IncidentKey: id.incidentKey[:], Certificate: id.certificate[:],
+		RadioKey: id.RadioKey[:], IncidentKey: id.incidentKey[:], Certificate: id.certificate[:], HigherTiers: id.higherTiers,
 		revocationFields: id.Revocation.fields(),
 	})
 }
@@ -99,6 +100,9 @@ func Load(path string) (*Identity, error) {
 		Device: file.Device, DeviceID: item.IDOf(file.Device), Incident: file.Incident,
 		IncidentID: incidentID(incidentKey), RadioKey: [32]byte(file.RadioKey),
 		key: key, certificate: [64]byte(file.Certificate), incidentKey: incidentKey, passed: newMemo(deviceMemoSize),
+	}
+	if id.higherTiers = file.HigherTiers; !id.hasSoundTiers() {
+		return nil, fmt.Errorf("%s is damaged or was edited: its further certificates do not match its name and key", path)
 	}
 	if file.List != nil || file.NewRadioKey != nil {
 		if id.Revocation, err = id.ParseRevocation(file.List, file.NewRadioKey); err != nil {

@@ -63,11 +63,13 @@ func (in *Incident) Enroll(device string, random io.Reader) (*Identity, error) {
 	if replaced, found := in.Revocation.Find(device); found {
 		key = in.successor(replaced)
 	}
-	return &Identity{
+	id := &Identity{
 		Device: device, DeviceID: item.IDOf(device), Incident: in.Name, IncidentID: in.ID, RadioKey: in.radioKey,
 		Revocation: in.Revocation, key: key, incidentKey: publicOf(in.key), passed: in.passed,
 		certificate: [64]byte(ed25519.Sign(in.key, certified(device, publicOf(key)))),
-	}, nil
+	}
+	in.certifyTiers(id)
+	return id, nil
 }
 
 // Verify checks that s is a whole version that its owner signed.
@@ -86,6 +88,7 @@ type Identity struct {
 
 	key         ed25519.PrivateKey
 	certificate [64]byte
+	higherTiers [][]byte // certificates, see tierOf
 	incidentKey [32]byte
 	passed      *memo
 }
@@ -102,7 +105,7 @@ func (id *Identity) Seal(c item.Commit, body []byte) *item.Sealed {
 
 // Sign is Seal for a body of which c already has the size and digest.
 func (id *Identity) Sign(c item.Commit) *item.Commit {
-	c.Owner, c.PublicKey, c.Certificate = id.Device, publicOf(id.key), id.certificate
+	c.Owner, c.PublicKey, c.Certificate = id.Device, publicOf(id.key), id.certificateFor(c.Version)
 	c.Signature = [64]byte(ed25519.Sign(id.key, id.signed(c.Append(nil))))
 	return &c
 }
@@ -123,7 +126,7 @@ func (id *Identity) VerifyCommit(c *item.Commit) error {
 	if err := c.Check(); err != nil {
 		return err
 	}
-	if !id.passed.verify(id.incidentKey, certified(c.Owner, c.PublicKey), c.Certificate) {
+	if !id.passed.verify(id.incidentKey, certifiedFor(tierOf(c.Version), c.Owner, c.PublicKey), c.Certificate) {
 		if mostlyEqual(c.PublicKey, publicOf(id.key)) {
 			return ErrBadSignature // this device's own commit, damaged: it must not pass for another incident's
 		}

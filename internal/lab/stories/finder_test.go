@@ -1,0 +1,80 @@
+package stories
+
+import (
+	"sort"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/wire"
+)
+
+// deleteAtTheTop has a finder delete the note under the highest version that others accept of its key.
+func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
+	deletion := func(below int) *item.Sealed {
+		return finder.Seal(item.Commit{Name: s.Items[note].Name, Version: item.MaxVersion - item.Version(below), Type: district.ContentType, Deleted: true}, nil)
+	}
+	const deletionForm = 2
+	var notice wire.Writer
+	notice.Uint(deletionForm)
+	notice.Bytes(deletion(sort.Search(int(item.MaxVersion), func(below int) bool { return s.Identities[backup].Verify(deletion(below)) == nil })).Bytes)
+	notice.Age(0, time.Second)
+	v.say(wire.Notices, notice)
+	s.RunFor(5 * time.Second)
+	s.Expect(s.Read(colleague, colleague, note), record.Deleted)
+}
+
+func TestAReplacementWritesAboveWhateverTheFinderHasSigned(t *testing.T) {
+	b := begin(t, crew(4, 5000)).withBase()
+	v := b.newSpeaker()
+	b.Play(owner, scenario.Kill)
+	b.deleteAtTheTop(v, b.Identities[owner])
+	b.OnSend = nil
+	b.revoke(owner, colleague)
+	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+	b.replace(owner, owner)
+	b.RunFor(time.Minute)
+	write := b.Save(owner, note)
+	b.Play(backup, scenario.Kill, scenario.Start)
+	b.RunFor(10 * time.Second)
+	b.expectToRead(write, owner, backup, colleague)
+}
+
+func TestADeviceThatLosesItsDiskStillShutsTheFinderOut(t *testing.T) {
+	b := begin(t, crew(4, 5000)).withBase()
+	b.walk(hill, owner)
+	b.revoke(owner, colleague)
+	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+	b.walk(hill, newcomer)
+	b.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
+	if b.RunFor(15 * time.Second); len(b.Status(newcomer).Neighbours) > 0 {
+		knownbug.Expect(t, 53, "hears the revoked device").Error("it hears the revoked device")
+	}
+}
+
+func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
+	b := begin(t, crew(4, 5000)).withBase()
+	write := b.Save(owner, note)
+	b.Expect(b.Delete(owner, owner, note), record.Saved)
+	b.RunFor(10 * time.Second)
+	b.revoke(owner, colleague)
+	if b.RunFor(10 * time.Second); len(b.Holders(note, write.Version)) == 0 {
+		knownbug.Expect(t, 53, "erased everywhere").Error("the record is erased everywhere")
+	}
+}
+
+func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
+	s := begin(t, crew(4, 5000))
+	write, v := s.Save(owner, note), s.newSpeaker()
+	s.RunFor(time.Minute)
+	s.spreadRumour(v, item.Version(write.Version)+1<<30)
+	s.RunFor(time.Minute)
+	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
+		knownbug.Expect(t, 52, "still unreadable").Errorf("the note is still unreadable: %v", read.Outcome)
+	}
+}
