@@ -50,21 +50,26 @@ func TestADeviceThatLosesItsDiskStillShutsTheFinderOut(t *testing.T) {
 	b.walk(hill, owner)
 	b.revoke(owner, colleague)
 	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+	b.Play(newcomer, scenario.Kill, scenario.Wipe)
 	b.walk(hill, newcomer)
-	b.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
+	b.Play(newcomer, scenario.Start)
+	open := knownbug.Expect(t, 53, "hears the revoked device")
 	if b.RunFor(15 * time.Second); len(b.Status(newcomer).Neighbours) > 0 {
-		knownbug.Expect(t, 53, "hears the revoked device").Error("it hears the revoked device")
+		open.Error("it hears the revoked device")
 	}
 }
 
 func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
-	b.Expect(b.Delete(owner, owner, note), record.Saved)
+	deletion := b.Delete(owner, owner, note)
+	deletion.WriteRequest.First = true
+	b.Expect(deletion, record.Saved)
 	b.RunFor(10 * time.Second)
 	b.revoke(owner, colleague)
+	open := knownbug.Expect(t, 53, "erased everywhere")
 	if b.RunFor(10 * time.Second); len(b.Holders(note, write.Version)) == 0 {
-		knownbug.Expect(t, 53, "erased everywhere").Error("the record is erased everywhere")
+		open.Error("the record is erased everywhere")
 	}
 }
 
@@ -74,7 +79,8 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
 	s.RunFor(time.Minute)
+	open := knownbug.Expect(t, 52, "still unreadable")
 	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
-		knownbug.Expect(t, 52, "still unreadable").Errorf("the note is still unreadable: %v", read.Outcome)
+		open.Errorf("the note is still unreadable: %v", read.Outcome)
 	}
 }
