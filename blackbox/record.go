@@ -1,6 +1,6 @@
 // Package blackbox checks Cairn's promises from outside. It drives the built binary over HTTP while
 // devices fail, records every exchange, and holds the record against each promise. It was written
-// from the documents alone, and imports nothing else of the project. README.md lists the promises.
+// from the documents alone, and imports nothing of the node. README.md lists the promises.
 package blackbox
 
 import (

@@ -18,7 +18,7 @@ import (
 var (
 	crews    = flag.Int("crews", 4, "crews of 16 devices; harbor has 40")
 	load     = flag.Duration("load", 160*time.Second, "how long requests and faults last, before the calm")
-	seeds    = flag.String("seed", "1,2,3", "`seeds` of the scenario, the faults and the requests, played one after another")
+	seeds    = flag.String("seed", "1,2,3", "`seeds` of the scenario, the faults and the requests, played side by side")
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several seeds, in one below it for each")
@@ -39,7 +39,7 @@ var drilled = []string{"bound-too-high", "place-not-kept", "keep-astray", "empty
 
 func TestPromises(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
-		t.Skip("takes 14 minutes; set CAIRN_LONG=1")
+		t.Skip("takes 5 minutes; set CAIRN_LONG=1")
 	}
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(rare, rule) || slices.Contains(drilled, rule) })
 	if *replay != "" {
@@ -56,7 +56,10 @@ func TestPromises(t *testing.T) {
 		if *out != "" && len(list) > 1 {
 			c.Folder = filepath.Join(*out, text)
 		}
-		t.Run("seed-"+text, func(t *testing.T) { judge(knownbug.Expect(t, 160, "^broken: slow-repair$"), record(t, c), required) })
+		t.Run("seed-"+text, func(t *testing.T) {
+			t.Parallel()
+			judge(knownbug.Expect(t, 160, "^broken: slow-repair$"), record(t, c), required)
+		})
 	}
 }
 
