@@ -1,0 +1,15 @@
+# 3. A lost disk is repaired in up to 82 s
+
+**Found** by the black box.
+
+**Showed.** The black box broke `slow-repair` on four of six plans.
+
+**Cause.** Four repairs went at once and collided, and nothing began while the lost device was still silent.
+
+**Fix, in part.** The air is shared by needs with a deadline, one repair goes at a time, and backups are moved off a silent partner. What is left is [bug 160](160-black-box-plans-fail.md).
+
+**Tried.** [Needs](../needs.md) lists each change and its gain, the failed ones too.
+
+**Cost.** Beside endangered repairs most large writes are refused, and reads miss more.
+
+**Test.** `TestARepairIsInTimeBesideABurstOfWrites`; the black box's `TestPromises` is marked for `slow-repair`.
