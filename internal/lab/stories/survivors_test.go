@@ -2,11 +2,14 @@ package stories
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/store"
 )
@@ -74,5 +77,30 @@ func TestARollbackTooFarAwayForAnAuditIsRepaired(t *testing.T) {
 	s.Play(backup, scenario.Kill, scenario.Rollback, scenario.Start)
 	s.Within(3*time.Minute, "word has come all the way, and the owner has made a new backup", func() bool {
 		return slices.ContainsFunc(between, func(device int) bool { return s.Status(device).Backups > 0 })
+	})
+}
+
+func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing.T) {
+	sc := crew(4, 3000)
+	sc.CopyBudgetBytes = 1_000_000
+	sc.Movement[colleague], sc.Movement[newcomer] = mobility.Still(beside(hill, 2))[0], mobility.Still(beside(hill, 3))[0]
+	for n := range 5 { // their backups leave the colleague room for the note, and not for the write
+		sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: fmt.Sprint("map", n), Bytes: 175_000, Exists: true})
+	}
+	s := begin(t, sc)
+	saved := s.Save(owner, note)
+	write := s.Edit(owner, note)
+	write.WriteRequest.Body, write.Unrecorded = make([]byte, 200_000), true
+	rand.NewChaCha8([32]byte{1}).Read(write.WriteRequest.Body)
+	s.RunUntil(5*time.Second, func() bool { return s.risks(owner, "no other device has confirmed") })
+	s.Play(backup, scenario.Kill, scenario.Wipe)
+	s.Expect(write, record.Unconfirmed)
+	s.Play(backup, scenario.Start)
+	s.Disk(backup).SetFull(true)
+	s.Within(20*time.Second, "the owner knows of the loss", func() bool { return s.risks(owner, "no second holder") })
+	s.Play(newcomer, scenario.Kill)
+	s.Place(colleague, beside(camp, colleague))
+	s.Within(time.Minute, "the saved version has a backup", func() bool {
+		return slices.Contains(s.Holds(colleague, note), saved.Version) && !s.risks(owner, "no second holder")
 	})
 }
