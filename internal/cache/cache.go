@@ -103,7 +103,7 @@ func (c *Cache) need(i store.Index) int64 {
 	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
 }
 
-// FixedBytes adds up the backups and kept copies, which make room for nothing.
+// FixedBytes adds up the backups and kept copies, which make room for no other copy.
 func (c *Cache) FixedBytes() (bytes int64) {
 	for b := range c.store.Bodies() {
 		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
@@ -194,6 +194,7 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 	for reranked := false; bytes > c.free(); {
 		if len(c.victims) == 0 {
 			if reranked {
+				c.GiveWay(c.view.BudgetBytes + c.Loan) // backups have grown, or the budget is smaller than at the last start
 				return false
 			}
 			c.rankCopies()
@@ -202,13 +203,30 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 		}
 		i := c.victims[len(c.victims)-1].index
 		if c.victims = c.victims[:len(c.victims)-1]; i != spare && c.evictable(i) {
-			held, _ := c.store.Held(i)
-			c.Evicting(held)
-			setFlag(&c.evicted[0], i, true)
-			_ = c.store.Remove(i, held.Version) // it is gone even so, and the store reports a failing disk
+			c.evict(i)
 		}
 	}
 	return true
+}
+
+// GiveWay evicts kept copies, the lowest first, until the store uses at most so many bytes. It is for when no other copy is left.
+func (c *Cache) GiveWay(limit int64) {
+	if c.store.UsedBytes() <= limit {
+		return
+	}
+	c.rankCopies()
+	for _, v := range slices.Backward(c.victims) {
+		if c.store.UsedBytes() > limit && c.Kept(v.index) && !c.own(v.index) {
+			c.evict(v.index)
+		}
+	}
+}
+
+func (c *Cache) evict(i store.Index) {
+	held, _ := c.store.Held(i)
+	c.Evicting(held)
+	setFlag(&c.evicted[0], i, true)
+	_ = c.store.Remove(i, held.Version) // it is gone even so, and the store reports a failing disk
 }
 
 // Stored puts a new copy in its place among the candidates for eviction.

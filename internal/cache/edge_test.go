@@ -3,6 +3,7 @@ package cache_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ func stocked(t *testing.T, view *policy.View, sizes []int, ranks fixedRanks, hel
 	catalog := must(store.Open(fake.NewPool().NewDisk(1), must(incident.Enroll("reader", random)), time.Unix(1e9, 0), 1))
 	view.Self, view.Catalog = 1, catalog
 	c := cache.New(view, ranks)
+	c.Evicting = func(store.Body) {}
 	for i := range store.Index(len(sizes)) {
 		s := owner.Seal(item.Commit{Name: fmt.Sprint(i), Version: 1}, make([]byte, sizes[i]))
 		if must(catalog.Learn(store.ListingOf(s, 0))); i < held {
@@ -55,6 +57,20 @@ func TestANewcomerIsMeasuredAgainstAllThatItWouldDisplace(t *testing.T) {
 	for i, want := range map[store.Index]bool{worseMap: false, betterMap: true, worseScrap: false} {
 		if c.Welcomes(i) != want {
 			t.Errorf("item %d of rank %g: welcome is %t", i, ranks[i], !want)
+		}
+	}
+}
+
+func TestKeptCopiesGiveWayToALoweredBudgetAfterAllOthers(t *testing.T) {
+	view := &policy.View{BudgetBytes: 250_000}
+	c := stocked(t, view, slices.Repeat([]int{100_000}, 4), fixedRanks{2, 1, 3, 9}, 4)
+	for i := range store.Index(3) {
+		c.SetKept(i, true)
+	}
+	c.MakeRoom(0, -1)
+	for i, want := range []bool{true, false, true, false} {
+		if _, held := view.Catalog.Held(store.Index(i)); held != want {
+			t.Errorf("item %d is held: %t", i, held)
 		}
 	}
 }

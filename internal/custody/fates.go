@@ -45,7 +45,7 @@ func (s *shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 	if held, holds := s.store.Held(i); other == nil && holds {
 		other = s.commit(held)
 	}
-	fates := history.Fates(s.commits(bodies, other))
+	fates := history.Fates(s.commits(bodies, s.withDescent(other, bodies)))
 	for _, b := range bodies {
 		fate, judged := fates[b.Version]
 		if !judged && b.Role == store.Pinned && other != nil && b.Version < other.Version {
@@ -170,14 +170,17 @@ func (s *shelf) dropReplacedBy(b store.Body, e life.Event) {
 // An owner that knows of forgotten writes may yet find a repeat out, however late.
 func (s *shelf) review() {
 	for _, b := range s.bodies() {
-		if b.Role == store.Displaced && b.Version < s.store.Entry(b.Index).Version {
+		if b.Role != store.Displaced || b.Version >= s.store.Entry(b.Index).Version {
+			continue
+		}
+		if s.askForEvidence(b); s.stateOf(b.Index, b.Version) == life.Displaced && !s.awaitsEvidence(b) {
 			s.notices.set(s.idOf(b), kept)
 		}
 	}
 	for _, b := range slices.Concat(s.kept, s.replaced) {
 		if b.Role.SetAside() && s.notices.states[s.idOf(b)] == discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so
-		} else if s.aDayHasPassed(b.Since) && s.stateOf(b.Index, b.Version) == life.Replaced && !s.gaps.any(s.keyOf(b.Index)) {
+		} else if s.aDayHasPassed(b.Since) && s.stateOf(b.Index, b.Version) == life.Replaced && !s.lists.gaps.any(s.keyOf(b.Index)) {
 			s.drop(b, life.Expire)
 		}
 	}

@@ -113,16 +113,19 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
 		return 0
 	}
-	total := in.shelf.backupBytes() + int64(v.size)
+	before := in.shelf.backupBytes()
+	total := before + int64(v.size)
 	if held := in.heldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced && (!v.keeps || version != 0) {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
+	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
+	frees := v.motive == forWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
 	for _, other := range in.reservations {
 		if other.key != v.key && other.stage < storing {
 			total += int64(other.size)
 		}
 	}
-	if !in.hasRoom(v, version != 0, total) || !in.shelf.makeRoom(v.size, version != 0) {
+	if !frees && !in.hasRoom(v, version != 0, total) || !in.shelf.makeRoom(v.size, version != 0) {
 		if v.motive != forRelief {
 			in.fullUntil = in.now + turnedAwayFor
 		}
@@ -349,7 +352,7 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	case s.Version >= highest:
 		err = in.shelf.install(b, life.Place, s)
 	default:
-		err = cmp.Or(in.shelf.move(b, life.PlaceBelow, s), in.shelf.sortOut(b.Index, nil))
+		err = in.shelf.placeBelow(b, s)
 		in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
 	}
 	if err == nil {

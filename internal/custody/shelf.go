@@ -18,7 +18,7 @@ const setBackNotes = "set-back/"
 type shelf struct {
 	*device
 	notices  *notices
-	gaps     gaps
+	lists    *lists
 	records  map[store.Index][]*record // may name bodies that have gone
 	scrubbed int
 	undone   uint64 // the store's count, when the records were made
@@ -39,11 +39,12 @@ type record struct {
 	commit  *item.Commit // nil until it has been read
 	timing  history.Timing
 	before  history.Trust // of its time at the start, if it was the highest version then
-	atStart bool          // it was on the disk when this run began
+	descent descent
+	atStart bool // it was on the disk when this run began
 }
 
-func newShelf(d *device, notices *notices, gaps gaps) *shelf {
-	s := &shelf{device: d, notices: notices, gaps: gaps, records: map[store.Index][]*record{}, undone: d.store.Undone()}
+func newShelf(d *device, notices *notices, l *lists) *shelf {
+	s := &shelf{device: d, notices: notices, lists: l, records: map[store.Index][]*record{}, undone: d.store.Undone()}
 	for _, b := range slices.Concat(s.bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.
 		if s.record(b).atStart = true; s.current(b) && s.timing(b).Trust > history.SetBack {

@@ -1,0 +1,101 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+// In these a holder has an old version, and cannot see from a commit whether its owner had seen it.
+
+// lastWrites are the two ways in which a story's owner ends.
+var lastWrites = map[string]func(story) *sim.Call{
+	"edited":  func(s story) *sim.Call { return s.saveFirst(s.Edit(owner, note)) },
+	"deleted": func(s story) *sim.Call { return s.saveFirst(s.Delete(owner, owner, note)) },
+}
+
+// saveFirst marks a write as no repeat, so that nothing is kept under it.
+func (s story) saveFirst(write *sim.Call) *sim.Call {
+	s.T.Helper()
+	write.WriteRequest.First = true
+	return s.Expect(write, record.Saved)
+}
+
+// expectForgotten checks for a minute that no reader is told of a displaced version, and that a deletion has then erased it.
+func (s story) expectForgotten(version uint64, readers ...int) {
+	s.T.Helper()
+	for range 20 {
+		s.RunFor(3 * time.Second)
+		for _, device := range readers {
+			if told := s.Await(s.Read(device, device, note)).ReadResult.Displaced; told != 0 {
+				s.T.Fatalf("at %v, device %d says that version %d was written over unseen", s.Now(), device, told)
+			}
+		}
+	}
+	if holders := s.Holders(note, version); len(holders) > 0 && s.Await(s.Read(colleague, colleague, note)).Outcome == record.Deleted {
+		s.T.Errorf("the old version is still on %v", holders)
+	}
+}
+
+func (s story) editInManyRuns() {
+	for range item.MaxAncestors + 1 {
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.RunFor(5 * time.Second)
+		s.saveFirst(s.Edit(owner, note))
+	}
+}
+
+func TestAVersionFromManyRunsAgoIsNotTakenForDisplaced(t *testing.T) {
+	for name, last := range lastWrites {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(4, 3000))
+			old := s.Save(owner, note)
+			s.walk(hill, backup)
+			s.editInManyRuns()
+			last(s)
+			s.walk(harbour, owner)
+			s.Place(backup, beside(camp, backup))
+			s.expectForgotten(old.Version, backup, colleague, newcomer)
+			s.End()
+		})
+	}
+}
+
+func TestAVersionThatWasForgottenManyRunsAgoIsStillDisplaced(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.walk(harbour, colleague, newcomer)
+	forgotten := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.walk(harbour, owner)
+	s.editInManyRuns()
+	s.walk(hill, owner)
+	s.walk(camp, colleague, newcomer)
+	s.Within(time.Minute, "readers are told, and two devices keep it", func() bool {
+		return uint64(s.Await(s.Read(backup, backup, note)).ReadResult.Displaced) == forgotten.Version && len(s.Holders(note, forgotten.Version)) == 2
+	})
+}
+
+func TestAWriteThatNewsOvertookOnAStalledCardIsNotTakenForDisplaced(t *testing.T) {
+	for name, last := range lastWrites {
+		t.Run(name, func(t *testing.T) {
+			s := beginUnder(t, "lru", crew(3, 3000))
+			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 60_000})
+			edit := s.Edit(owner, note)
+			edit.WriteRequest.Wait = 20 * time.Second
+			s.saveFirst(edit)
+			s.Play(backup, scenario.Pause)
+			last(s)
+			s.RunFor(2 * time.Second)
+			s.Place(owner, hill)
+			s.Play(backup, scenario.Resume)
+			s.RunFor(5 * time.Second)
+			s.Play(backup, scenario.DiskOK)
+			s.expectForgotten(edit.Version, colleague)
+		})
+	}
+}
