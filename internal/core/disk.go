@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -126,12 +127,22 @@ func (n *Node) heldByDisk(w *waiter, i store.Index, passing *item.Sealed) bool {
 	case trouble == "" && w.disk.since > w.deadline-w.Wait && n.now < w.disk.since+diskWait:
 		n.refuse(w, ChannelBusy) // the radio took the time
 	default:
-		n.count("reads_refused_for_disk", 1)
-		n.refuse(w, CatchingUp)
-		n.output.Reads[len(n.output.Reads)-1].Detail = "This device has the version, but must note that on its disk before it serves it. " +
-			cmp.Or(trouble, "The disk is slow.")
+		n.refuseForDisk(w, "This device has the version, but must note that on its disk before it serves it. "+cmp.Or(trouble, "The disk is slow."))
 	}
 	return true
+}
+
+// awaitReadable has a read try again for a body that is held, but that the disk does not give just now.
+func (n *Node) awaitReadable(w *waiter, err error) {
+	if w.due = min(n.now+outlookPoll, w.deadline); n.now >= w.deadline {
+		n.refuseForDisk(w, fmt.Sprintf("This device has the version, but cannot read it now: %v.", err))
+	}
+}
+
+func (n *Node) refuseForDisk(w *waiter, detail string) {
+	n.count("reads_refused_for_disk", 1)
+	n.refuse(w, CatchingUp)
+	n.output.Reads[len(n.output.Reads)-1].Detail = detail
 }
 
 // asOnDisk has a holding say "pinned" exactly while no crash can take the version from this device. Another's

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -200,7 +201,11 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		if held.Version < version {
 			version, savedAt = held.Version, held.SavedAt
 		}
-		s, _ = n.store.Get(i, version) // the store drops and reports a damaged body
+		var err error
+		if s, err = n.store.Get(i, version); err != nil && !errors.Is(err, store.ErrDamaged) { // the store drops and reports a damaged body
+			n.awaitReadable(w, err)
+			return true
+		}
 	default:
 		return false
 	}

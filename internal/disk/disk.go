@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -47,7 +48,10 @@ type FS interface {
 }
 
 // Space is what a user may still put on a disk. Each is Unlimited if the system does not say.
-type Space struct{ Bytes, Files int64 }
+type Space struct {
+	Bytes, Files int64
+	Remounts     int // how often it has come back as another mount, which others may have changed
+}
 
 // Unlimited is more than any disk has.
 const Unlimited = 1 << 60
@@ -63,10 +67,17 @@ var ErrLocked = errors.New("another node is using this data folder")
 
 // Dir is a real folder.
 type Dir struct {
-	path   string
-	handle *os.File // holds the lock
+	path string
 	// foreign is set when root works in another user's folder, as in an import for a stopped service.
 	foreign *syscall.Stat_t
+	// readFlags keep a read from noting its time, for which it would wait behind a stalled write. Only a file's owner may ask that.
+	readFlags int
+
+	mountMu sync.Mutex
+	mount
+	remounts                int
+	namesChanged, namesLost bool // since the last SyncDir; and on a mount that has gone
+	unnamed                 bool // the new folder's own name has yet to be synced
 
 	mu       sync.Mutex
 	standIns standIns
@@ -77,42 +88,43 @@ func Open(dir string) (*Dir, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	handle, err := os.Open(dir)
+	m, err := openMount(dir)
 	if err != nil {
 		return nil, err
 	}
-	d := &Dir{path: dir, handle: handle}
+	d := &Dir{path: dir, mount: m}
 	if err := d.claim(); err != nil {
-		handle.Close()
+		m.handle.Close()
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return d, nil
 }
 
 func (d *Dir) claim() error {
-	if err := syscall.Flock(int(d.handle.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return ErrLocked
-	} else if err != nil {
+	if err := d.lock(); err != nil {
 		return err
 	}
-	var folder syscall.Stat_t
-	if err := syscall.Fstat(int(d.handle.Fd()), &folder); err != nil {
-		return err
-	}
+	folder := d.info.Sys().(*syscall.Stat_t)
 	if os.Geteuid() == 0 && folder.Uid != 0 {
-		d.foreign = &folder
+		d.foreign = folder
+	}
+	if os.Geteuid() == 0 || os.Geteuid() == int(folder.Uid) {
+		d.readFlags = unix.O_NOATIME
 	}
 	entries, err := os.ReadDir(d.path)
 	// A folder with files in it may have other uses, so it keeps its mode.
 	if d.standIns = latestStandIns(entries); err != nil || len(entries) > 0 {
 		return err
 	}
-	if err := d.handle.Chmod(0o700); errors.Is(err, syscall.EROFS) {
-		return nil
-	} else if err != nil {
-		return err
+	// The sync keeps a power loss from taking the whole new folder. A disk that takes no changes must still be read.
+	if err = d.handle.Chmod(0o700); err == nil {
+		err = SyncName(d.path)
 	}
-	return SyncName(d.path) // or a power loss could take the whole new folder
+	if errors.Is(err, syscall.EROFS) || isDamage(err) {
+		d.unnamed = true
+		return nil
+	}
+	return err
 }
 
 // SyncName makes the name of a new file or folder durable. It leaves that to the system
@@ -130,8 +142,9 @@ func SyncName(path string) error {
 
 // Close releases the folder.
 func (d *Dir) Close() error {
-	// Closing alone would leave the lock with any child that has been forked and not yet started its program.
-	return errors.Join(syscall.Flock(int(d.handle.Fd()), syscall.LOCK_UN), d.handle.Close())
+	d.mountMu.Lock()
+	defer d.mountMu.Unlock()
+	return d.close()
 }
 
 // List implements FS.
@@ -160,7 +173,20 @@ func (d *Dir) List() ([]File, error) {
 }
 
 // ReadFile implements FS.
-func (d *Dir) ReadFile(name string) ([]byte, error) { return os.ReadFile(d.join(name)) }
+func (d *Dir) ReadFile(name string) ([]byte, error) {
+	f, err := os.OpenFile(d.join(name), os.O_RDONLY|d.readFlags, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := bytes.NewBuffer(make([]byte, 0, info.Size()+bytes.MinRead))
+	_, err = data.ReadFrom(f)
+	return data.Bytes(), err
+}
 
 // Reread implements FS.
 func (d *Dir) Reread(name string) ([]byte, error) {
@@ -177,7 +203,7 @@ func (d *Dir) Reread(name string) ([]byte, error) {
 // WriteFile implements FS.
 func (d *Dir) WriteFile(name string, data []byte) error {
 	err := d.create(name, func(path string) error { return os.WriteFile(path, data, 0o600) })
-	if d.foreign != nil {
+	if d.foreign != nil && !errors.Is(err, errReplaced) {
 		// The folder's owner must be able to read it, or to replace what a failure left.
 		err = cmp.Or(err, os.Lchown(d.join(name), int(d.foreign.Uid), int(d.foreign.Gid)))
 	}
@@ -186,16 +212,20 @@ func (d *Dir) WriteFile(name string, data []byte) error {
 
 // Append implements FS.
 func (d *Dir) Append(name string, data []byte) error {
-	f, err := os.OpenFile(d.join(name), os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	return errors.Join(err, f.Close())
+	return d.change(func() error {
+		f, err := os.OpenFile(d.join(name), os.O_WRONLY|os.O_APPEND, 0)
+		if err != nil {
+			return err
+		}
+		_, err = f.Write(data)
+		return errors.Join(err, f.Close())
+	})
 }
 
 // Truncate implements FS.
-func (d *Dir) Truncate(name string, size int) error { return os.Truncate(d.join(name), int64(size)) }
+func (d *Dir) Truncate(name string, size int) error {
+	return d.change(func() error { return os.Truncate(d.join(name), int64(size)) })
+}
 
 // Sync implements FS.
 func (d *Dir) Sync(name string) error {
@@ -203,7 +233,7 @@ func (d *Dir) Sync(name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(f.Sync(), f.Close(), d.stayed())
 }
 
 // Rename implements FS.
@@ -213,18 +243,18 @@ func (d *Dir) Rename(from, to string) error {
 
 // Remove implements FS. A name whose inode is damaged is as gone as it can be.
 func (d *Dir) Remove(name string) error {
-	if err := os.Remove(d.join(name)); err != nil && !needsStandIn(d.join(name)) {
+	if err := d.change(func() error { return os.Remove(d.join(name)) }); err != nil && !needsStandIn(d.join(name)) {
 		return err
 	}
 	return nil
 }
 
-// SyncDir implements FS.
-func (d *Dir) SyncDir() error { return d.handle.Sync() }
-
 // Space implements FS.
 func (d *Dir) Space() Space {
-	space := Space{Unlimited, Unlimited}
+	_, _ = d.follow() // so that an idle node locks it again; the next change has the error
+	d.mountMu.Lock()
+	space := Space{Unlimited, Unlimited, d.remounts}
+	d.mountMu.Unlock()
 	var system syscall.Statfs_t
 	if syscall.Statfs(d.path, &system) != nil {
 		return space

@@ -116,4 +116,4 @@ func (d *draft) Remove(name string) error {
 
 func (d *draft) Sync(string) error { return nil }
 func (d *draft) SyncDir() error    { return nil }
-func (d *draft) Space() Space      { return Space{Unlimited, Unlimited} }
+func (d *draft) Space() Space      { return Space{Bytes: Unlimited, Files: Unlimited} }

@@ -65,7 +65,7 @@ func (s standIns) of(name string) string {
 // create does something that makes a file, under a stand-in if the name is damaged.
 func (d *Dir) create(name string, do func(path string) error) error {
 	path := d.join(name)
-	if err := do(path); err == nil || !needsStandIn(path) {
+	if err := d.change(func() error { return do(path) }); err == nil || !needsStandIn(path) {
 		return err
 	}
 	d.mu.Lock()

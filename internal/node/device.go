@@ -48,7 +48,8 @@ type Config struct {
 type Device struct {
 	identity *identity.Identity
 	dir      *disk.Dir
-	folder   disk.FS // the view of dir that the core has
+	folder   disk.FS    // the view of dir that the core has
+	hasty    disk.Hasty // the same for the core, which reads under the lock
 	writer   sync.WaitGroup
 
 	mu        sync.Mutex
@@ -87,8 +88,9 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew,
 		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{},
 	}
+	d.hasty.FS = d.folder
 	start := core.Config{
-		Identity: config.Identity, Disk: d.folder, BudgetBytes: config.BudgetBytes,
+		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
 	}
 	rand.Read(start.Seed[:])
@@ -126,8 +128,8 @@ func (d *Device) Close() error {
 	defer d.mu.Unlock()
 	d.core.NoteDevices(d.clock(), true)
 	err := d.core.Close(d.clock())
-	if !d.imported && (disk.IsReadOnly(err) || disk.IsFull(err)) {
-		err = nil // all that anybody was told is durable, and such a disk can still be served and exported
+	if !d.imported {
+		err = nil // all that anybody was told is durable, and a disk that takes no more can still be served and exported
 	}
 	return errors.Join(err, d.dir.Close())
 }
@@ -139,6 +141,7 @@ func (d *Device) Run(ctx context.Context, r radio.Radio) error {
 	defer context.AfterFunc(ctx, closeRadio)()
 	d.do(func(core.Clock) {
 		d.radio, d.timer = r, time.AfterFunc(longestSleep, d.wake)
+		d.hasty.Hurry()
 		d.core.DriveDisk(true)
 	})
 	defer d.do(func(core.Clock) { d.radio = nil; d.timer.Stop() })

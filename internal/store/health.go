@@ -43,6 +43,9 @@ func (s *Store) Room() int64 {
 func (s *Store) stalled() bool { return s.running != nil && s.clock.now-s.runningSince >= stalledAfter }
 
 func (s *Store) noteHealth(b *Batch, err error) {
+	if b.space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile
+		s.log.mustRewrite, s.flushes.due = true, s.clock.now
+	}
 	s.space = b.space
 	if b.probe {
 		s.refusing, s.failure = b.probeErr != nil, b.probeErr
