@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 )
 
 func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
@@ -75,19 +77,30 @@ func TestANewDeviceJoinsWithNothing(t *testing.T) {
 	s.EndTogether()
 }
 
-// A commit has room to name only so many of its owner's earlier runs.
+// A commit has room to name only so many of its owner's earlier runs. The backup must do what it would do if there were room.
 func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
-	s := begin(t, crew(3, 3000))
-	s.Save(owner, note)
-	s.walk(hill, backup)
-	for range item.MaxAncestors + 2 {
-		s.Play(owner, scenario.Kill, scenario.Start)
-		s.Save(owner, note)
+	for _, mayBeRepeats := range []bool{false, true} {
+		s := begin(t, crew(3, 3000))
+		save := func(write *sim.Call) {
+			write.WriteRequest.First = !mayBeRepeats
+			s.Expect(write, record.Saved)
+		}
+		save(s.Edit(owner, note))
+		s.walk(hill, backup)
+		for range item.MaxAncestors + 2 {
+			s.Play(owner, scenario.Kill, scenario.Start)
+			save(s.Edit(owner, note))
+		}
+		save(s.Delete(owner, owner, note))
+		s.walk(camp, backup)
+		for _, kept := range s.Status(backup).Displaced {
+			if !slices.ContainsFunc(s.Status(owner).Displaced, func(l core.Listed) bool { return mayBeRepeats && l.Version == kept.Version }) {
+				t.Errorf("%v is kept, though its owner had seen it and has no use for it", kept)
+			}
+		}
+		if s.risks(backup, "without having seen") {
+			t.Errorf("the backup takes it for displaced: %q", s.Status(backup).Risks)
+		}
+		s.EndTogether()
 	}
-	s.Expect(s.Delete(owner, owner, note), record.Saved)
-	s.walk(camp, backup)
-	if displaced := s.Status(backup).Displaced; len(displaced) > 0 {
-		t.Errorf("%v is kept, though its owner had seen it", displaced)
-	}
-	s.EndTogether()
 }
