@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
@@ -29,6 +31,19 @@ func (s *session) writesAhead() (writesAhead, error) {
 		ahead.names[item.Look(name)] = true
 	}
 	return ahead, err
+}
+
+// lastQueued returns the item's last waiting write, if nothing can keep that from being saved.
+func (w writesAhead) lastQueued(name string) *client.QueuedWrite {
+	for _, q := range slices.Backward(w.queued) {
+		if q.Name == name && q.State == schema.StateWaiting {
+			if q.Conditional {
+				return nil
+			}
+			return &q
+		}
+	}
+	return nil
 }
 
 func (w writesAhead) has(name string) bool { return w.names[item.Look(name)] }

@@ -133,7 +133,8 @@ func (d *draft) earlierPlace() item.Place {
 }
 
 // changesNothing is false behind a queued write, which is not saved yet.
-func (d *draft) changesNothing() bool {
-	return d.earlier.Version != 0 && d.hasSameBody() &&
-		d.options.Type == d.earlier.Type && d.options.Urgent == d.earlier.Urgent && d.place == d.earlierPlace()
+func (d *draft) changesNothing() bool { return d.earlier.Version != 0 && d.repeatsEarlier() }
+
+func (d *draft) repeatsEarlier() bool {
+	return d.hasSameBody() && d.options.Type == d.earlier.Type && d.options.Urgent == d.earlier.Urgent && d.place == d.earlierPlace()
 }

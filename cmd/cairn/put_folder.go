@@ -153,6 +153,10 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
 		return nil
 	}
+	if q := ahead.lastQueued(f.Name); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() {
+		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
+		return nil
+	}
 	written, err := s.Put(s.ctx, f.Name, body, d.options)
 	if err != nil {
 		return err

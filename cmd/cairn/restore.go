@@ -37,9 +37,9 @@ type restored struct {
 	Outcome string `json:"outcome"`
 	Vouched bool   `json:"vouched,omitempty"` // a revoked key had signed it, and its new version is not flagged
 
-	exported  uint64 // its version in the index
-	indexAt   int
-	givenBack bool // as its owner signed it
+	exported    uint64 // its version in the index
+	indexAt     int
+	needsBackup bool // it was given back as its owner signed it, now or earlier
 }
 
 func init() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,11 +52,10 @@ func (r *restorer) restore() error {
 	if err := r.list(); err != nil {
 		return err
 	}
-	given, err := r.giveBack()
-	if err == nil {
+	if err = r.giveBack(); err == nil {
 		err = r.saveAll()
 	}
-	if given > 0 {
+	if slices.ContainsFunc(r.folder.items, func(it *restored) bool { return it.needsBackup }) {
 		err = r.awaitBackups(err)
 	}
 	return err
@@ -85,33 +85,35 @@ func (r *restorer) listed(name string) client.Item {
 	return r.catalog[item.Look(name)]
 }
 
-func (r *restorer) giveBack() (given int, _ error) {
-	var offered []*restored
+// giveBack also offers what the device lists as held, which mends a body that it has yet to find damaged.
+func (r *restorer) giveBack() error {
+	var lacked []*restored
 	var readErr error
 	_, err := r.send(func(yield func(archive.Entry, *item.Sealed) bool) {
 		readErr = r.folder.each(r.ctx, func(it *restored, e archive.Entry, body []byte) error {
 			listed := r.listed(it.Name)
-			if e.Owner != r.device.Device || r.ahead.has(it.Name) || listed.Version > e.Version || listed.Version == e.Version && listed.Held {
+			if e.Owner != r.device.Device || r.ahead.has(it.Name) || listed.Version > e.Version {
 				return nil
 			}
-			if signed := e.Signed(body); signed != nil {
-				if offered = append(offered, it); !yield(e, signed) {
-					return io.ErrClosedPipe
-				}
+			signed := e.Signed(body)
+			if signed != nil && (listed.Version < e.Version || !listed.Held) {
+				lacked = append(lacked, it)
+			}
+			if signed != nil && !yield(e, signed) {
+				return io.ErrClosedPipe
 			}
 			return nil
 		})
 	})
 	if err = cmp.Or(err, readErr, r.list()); err != nil {
-		return 0, err
+		return err
 	}
-	for _, it := range offered {
+	for _, it := range lacked {
 		if listed := r.listed(it.Name); listed.Version == it.exported && listed.Held && !(r.vouch && listed.Revoked) {
-			it.Outcome, it.Version, it.givenBack = restoreSaved, listed.Version, true
-			given++
+			it.Outcome, it.Version, it.needsBackup = restoreSaved, listed.Version, true
 		}
 	}
-	return given, nil
+	return nil
 }
 
 func (r *restorer) send(versions func(yield func(archive.Entry, *item.Sealed) bool)) (client.Restored, error) {
@@ -140,7 +142,7 @@ func (r *restorer) awaitBackups(failure error) error {
 		return failure
 	}
 	for _, it := range r.folder.items {
-		if it.givenBack {
+		if it.needsBackup {
 			it.Outcome = oneHolder
 		}
 	}
@@ -175,6 +177,10 @@ func (r *restorer) saveAll() error {
 func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome string, _ error) {
 	listed := r.listed(it.Name)
 	same, err := r.isSame(listed, e, body)
+	if errors.Is(err, client.ErrUnreachable) { // its bytes have turned out to be damaged
+		listed.Held, listed.Reach = false, schema.OutOfReach
+		same, err = r.isSame(listed, e, body)
+	}
 	switch {
 	case err != nil:
 		return restoreFails, err
@@ -182,6 +188,7 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 		return exists, nil
 	case r.ahead.has(it.Name), listed.Version == 0, same && listed.Reach == schema.OutOfReach, same && listed.Revoked && r.vouch:
 	case same:
+		it.needsBackup = listed.Held && listed.OneHolder
 		return unchanged, nil
 	case r.overwrite:
 	case listed.Reach == schema.OutOfReach:
@@ -204,8 +211,9 @@ func (r *restorer) isSame(listed client.Item, e archive.Entry, body []byte) (boo
 	switch {
 	case listed.Name != e.Name || listed.Bytes != len(body):
 		return false, nil
-	case listed.Version == e.Version:
+	case listed.Version == e.Version && !listed.Held:
 		return true, nil
+	case listed.Version == e.Version: // it is read, since only that shows that the bytes are sound
 	case listed.Type != e.Type || listed.Urgent != e.Urgent && e.Commit != nil ||
 		whereabouts.FromDegrees(listed.Place, listed.Extent) != whereabouts.FromDegrees(e.Place, e.Extent):
 		return false, nil

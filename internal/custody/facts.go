@@ -50,6 +50,7 @@ func (wr *writer) facts(key item.Key) history.Facts {
 	if i, known := wr.store.Find(key); known {
 		f.News.Version, f.News.At = wr.store.Entry(i).Version, wr.store.Entry(i).SavedAt
 		f.News.Guess, f.News.Stamp = time.Duration(min(wr.store.Guess(i), longestGuess))*time.Millisecond, wr.stampOfHighest(key)
+		f.News.Restored = item.SameAsOf(wr.store.Type(i)).Restored
 		f.Run.Signed, f.Run.HeldSince = wr.signed[i].Last, wr.now
 		if held := wr.heldOf(key); held.Partner != 0 { // or a crash may have taken both
 			f.Run.HeldSince = held.Since

@@ -79,8 +79,8 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	}
 	clock -= int64((wr.now - d.NumberAt) / time.Second)
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
-	if same := item.SameAsOf(w.Type).Version; same != 0 && w.again == nil { // it only restores that version, so it stays below any later one
-		highest, clock = max(highest, min(same, item.Version(max(clock, 0))<<item.VersionRandomBits)), 0
+	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil { // so that it stays below any later edit that is not known here
+		highest, clock = max(highest, min(same.Version, item.Version(max(clock, 0))<<item.VersionRandomBits)), 0
 	}
 	c := item.Commit{
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),

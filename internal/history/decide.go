@@ -49,13 +49,14 @@ type Facts struct {
 
 // News is what the owner has heard of the item's highest version. It is unsigned.
 type News struct {
-	Version item.Version
-	At      time.Duration
-	Guess   time.Duration // how much later At may be, since no clock ran. If not 0, it may also be any amount earlier
-	Stamp   Stamp         // of its write, if this disk has met that
-	Sought  time.Duration // for how long its commit has been sought among other devices
-	Behind  bool          // the catalog has yet to be brought level with the neighbours'
-	Coming  item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
+	Version  item.Version
+	At       time.Duration
+	Guess    time.Duration // how much later At may be, since no clock ran. If not 0, it may also be any amount earlier
+	Restored bool          // At is that of the version that it brings back, and it may have been written at any time since
+	Stamp    Stamp         // of its write, if this disk has met that
+	Sought   time.Duration // for how long its commit has been sought among other devices
+	Behind   bool          // the catalog has yet to be brought level with the neighbours'
+	Coming   item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
 }
 
 // Run is what the owner knows of itself since its start.
@@ -209,8 +210,10 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 	switch {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
+	case lower.IsRestored() || higher.IsRestored(): // its time is not its write's, but its number is just above all that it was written over
+		return false
 	case lower.Revoked != higher.Revoked:
-		return higher.Revoked && (lower.Again || item.SameAsOf(lower.Type).Version == 0) // old words under a new key are no later write
+		return higher.Revoked
 	case t.closed(lower, higher, rulings):
 		return false
 	case lower.Trust+higher.Trust <= max(upheld, reversed):

@@ -90,10 +90,12 @@ func (f *Facts) saved() Span {
 	switch top := f.News; {
 	case top.Stamp.Run == f.Run.Number:
 		return top.Stamp.Span
-	case top.Guess == 0:
+	case top.Guess == 0 && !top.Restored:
 		return Span{f.Run.Number, f.Run.Began, top.At, top.At}
 	case top.Version == f.Run.Signed:
 		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Now}
+	case top.Restored:
+		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Began - 1}
 	default:
 		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess, f.Run.Began-1)}
 	}

@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `TestLongHeadersAreRefusedInJSON` and `TestHTTP2IsOfferedOverTLS` in `internal/api`; `TestEachSpellingIsFoundUnlessOnlyAnotherMeetsTheFloor` and the test of bug 150 in `client`. They failed before the fix.
+**Test.** `TestLongHeadersAreRefusedInJSON` and `TestHTTP2IsOfferedOverTLS` in `internal/api`; `TestEachSpellingIsFoundUnlessOnlyAnotherMeetsTheFloor` and the test of bug 150 in `client`. They failed before the fix. `TestMalformedHTTPIsRefusedInJSON` is expected to fail.
