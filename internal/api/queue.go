@@ -20,7 +20,7 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	entry, left, err := s.outbox.Write(r.Context(), write, s.device)
 	switch {
 	case errors.Is(err, outbox.ErrUnsure):
-		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.InProgress})
+		return s.answerUnsure(w, write)
 	case err != nil:
 		return diskFull(err)
 	case left:
@@ -28,6 +28,10 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
+}
+
+func (s *Server) answerUnsure(w http.ResponseWriter, write core.WriteRequest) error {
+	return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.InProgress})
 }
 
 // answerEntry answers a write that is no longer in the outbox.
@@ -88,6 +92,8 @@ func (s *Server) readQueued(w http.ResponseWriter, r request) error {
 	write, err := s.outbox.Read(r.queuedID())
 	if errors.Is(err, outbox.ErrNotQueued) {
 		return notQueued()
+	} else if errors.Is(err, outbox.ErrStalled) {
+		return busy(w, "The disk has stalled, so the queued write cannot be read now.")
 	}
 	if err == nil {
 		writeBody(w, write.Type, write.Body)
@@ -101,6 +107,8 @@ func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
 	switch {
 	case errors.Is(err, outbox.ErrNotQueued):
 		return notQueued()
+	case errors.Is(err, outbox.ErrStalled):
+		return refuse(http.StatusInsufficientStorage, schema.DiskFull, "The disk has stalled. The write may yet be removed, or be saved: look at the outbox again.")
 	case err != nil:
 		return diskFull(err)
 	case !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody):

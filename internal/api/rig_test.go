@@ -75,6 +75,7 @@ func (d *scripted) StoredName(owner, name string) (string, string) { return owne
 func (d *scripted) OtherDevices() []core.OtherDevice               { return nil }
 func (d *scripted) Plans() []core.Plan                             { return nil }
 func (d *scripted) Time() time.Duration                            { return 0 }
+func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
 func (d *scripted) Signed(string) custody.Signing                  { return d.signed }
 

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/outbox"
 )
 
 var notSavedDetails = map[string]string{
@@ -36,7 +37,9 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		return s.queue(w, r, write)
 	}
 	write, settled, err := s.outbox.Admit(write, s.device)
-	if err != nil {
+	if errors.Is(err, outbox.ErrUnsure) { // it may repeat one that is on its way into the outbox
+		return s.answerUnsure(w, write)
+	} else if err != nil {
 		return refuse(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
 	}

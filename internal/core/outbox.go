@@ -33,5 +33,8 @@ func (n *Node) afterPause(r WriteRequest) WriteRequest {
 	return r
 }
 
+// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
+func (n *Node) Evict(bytes int) bool { return custodyHost{n}.Evict(bytes) }
+
 // Guessed grows at each start, by how far the time switched off rests on the wall clock.
 func (n *Node) Guessed() store.Guess { return n.store.Guessed() }

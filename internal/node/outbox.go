@@ -3,6 +3,7 @@ package node
 import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -20,6 +21,15 @@ func (d *Device) Highest(name string) item.Version {
 // Signed says what this disk last signed under an idempotency key. Only that can have left the device.
 func (d *Device) Signed(idempotencyKey string) custody.Signing {
 	return look(d, func(core.Clock) custody.Signing { return d.core.Signed(idempotencyKey) })
+}
+
+// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
+func (d *Device) Evict(bytes int) (evicted bool) {
+	err := d.durably(func(core.Clock) error {
+		evicted = d.core.Evict(bytes)
+		return nil
+	})
+	return evicted && (err == nil || disk.IsFull(err)) // the files go even if the log has no room
 }
 
 // Guessed grows at each start, by how far the time switched off rests on the wall clock.

@@ -26,15 +26,15 @@ func (o *Outbox) Spelling(name string) (_ string, found bool) {
 	return name, false
 }
 
-func (o *Outbox) unlock() {
-	o.recount()
-	o.mu.Unlock()
-}
+// List returns the queued writes, oldest first. It does not wait for the disk either.
+func (o *Outbox) List() []Entry { return slices.Clone(*o.listed.Load()) }
 
 func (o *Outbox) recount() {
 	var count Count
 	var names []string
+	entries := make([]Entry, 0, len(o.queue))
 	for _, q := range o.queue {
+		entries = append(entries, q.Entry)
 		if q.Refused() {
 			count.Refused++
 		} else {
@@ -43,4 +43,5 @@ func (o *Outbox) recount() {
 	}
 	o.count.Store(&count)
 	o.names.Store(&names)
+	o.listed.Store(&entries)
 }

@@ -14,13 +14,15 @@ const maxGone = 2 * MaxWrites
 
 // Discard ends a write's tries, and returns it. From then on, whether it MayBeSaved is final.
 func (o *Outbox) Discard(id uint64) (Entry, error) {
-	o.mu.Lock()
-	defer o.unlock()
-	q := o.find(func(q *queued) bool { return q.ID == id })
-	if q == nil {
-		return Entry{}, ErrNotQueued
-	}
-	return q.Entry, o.discard(q)
+	return unlessStalled(o, func() (Entry, error) {
+		o.lock()
+		defer o.unlock()
+		q := o.find(func(q *queued) bool { return q.ID == id })
+		if q == nil {
+			return Entry{}, ErrNotQueued
+		}
+		return q.Entry, o.discard(q)
+	})
 }
 
 // discard takes a write back for good. If it was signed that cannot be called back, and must not get its correction refused.

@@ -65,7 +65,7 @@ func (o *Outbox) endTry(q *queued) {
 
 // dateInherited puts the writes from earlier runs on this run's clock.
 func (o *Outbox) dateInherited(now moment) {
-	o.mu.Lock()
+	o.lock()
 	defer o.unlock()
 	for _, q := range o.queue {
 		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.lostTime || q.handedOver.losesTime(now)
@@ -96,7 +96,7 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 }
 
 func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
-	o.mu.Lock()
+	o.lock()
 	defer o.unlock()
 	select {
 	case <-o.jumped: // this try answers it
@@ -138,7 +138,7 @@ func (o *Outbox) noteDamage(q *queued) {
 
 // settle records how a try ended, and reports whether the next write may follow.
 func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
-	o.mu.Lock()
+	o.lock()
 	defer o.unlock()
 	q := t.queued
 	if t.needsVersion && result.Outcome == custody.NotFound && (q.cancels || q.Write.After != "") {

@@ -144,10 +144,7 @@ func (o *Outbox) load() error {
 		}
 		o.lastID = max(o.lastID, id)
 		if state == unfinished {
-			// Nobody was told that it was queued.
-			if err := o.folder.Remove(file.Name); err != nil {
-				return err
-			}
+			_ = o.folder.Remove(file.Name) // nobody was told that it was queued, and if it stays it does no harm
 			continue
 		}
 		if state == damaged {

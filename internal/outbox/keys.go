@@ -21,7 +21,22 @@ func identityOf(write custody.Request) uint64 { return write.Identity("") }
 
 // Admit readies a write that does not go through the outbox. If its key settles it, it returns that entry instead.
 func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
-	o.mu.Lock()
+	type answer struct {
+		write   custody.Request
+		settled *Entry
+	}
+	a, err := unlessStalled(o, func() (a answer, err error) {
+		a.write, a.settled, err = o.admit(write, host)
+		return a, err
+	})
+	if err != nil {
+		return write, nil, err
+	}
+	return a.write, a.settled, nil
+}
+
+func (o *Outbox) admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
+	o.lock()
 	defer o.unlock()
 	standing := host.Meet(write)
 	if settled = o.recall(write, standing); settled != nil {

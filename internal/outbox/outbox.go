@@ -43,6 +43,8 @@ type Host interface {
 	Signed(idempotencyKey string) custody.Signing
 	// Meet says what the disk knows of a write, and fixes its place in the order if that is new.
 	Meet(custody.Request) custody.Standing
+	// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
+	Evict(bytes int) bool
 }
 
 // Entry describes a queued write.
@@ -112,6 +114,9 @@ type Outbox struct {
 	jumped chan struct{}            // a new write has changed which is the next to try
 	count  atomic.Pointer[Count]    // as of the last unlock
 	names  atomic.Pointer[[]string] // of the waiting writes, likewise
+	listed atomic.Pointer[[]Entry]  // likewise
+
+	lockedAt atomic.Pointer[time.Time] // nil while mu is free
 
 	mu     sync.Mutex
 	queue  []*queued
@@ -136,9 +141,21 @@ func Open(folder disk.FS) (*Outbox, error) {
 // Write queues a write durably, and watches it for up to its Wait while the
 // queue moves. If it was saved or refused by then, it has left the outbox.
 func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
+	type answer struct {
+		Entry
+		left bool
+	}
+	a, err := unlessStalled(o, func() (a answer, err error) {
+		a.Entry, a.left, err = o.write(ctx, write, host)
+		return a, err
+	})
+	return a.Entry, a.left, err
+}
+
+func (o *Outbox) write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
-	o.mu.Lock()
+	o.lock()
 	defer o.unlock()
 	standing := host.Meet(write)
 	if settled := o.recall(write, standing); settled != nil {
@@ -158,7 +175,7 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 		case <-tried:
 		case <-ctx.Done():
 		}
-		o.mu.Lock()
+		o.lock()
 	}
 	if settled := o.recall(write, custody.Standing{}); settled != nil { // it has been dropped meanwhile
 		return *settled, true, nil
@@ -197,7 +214,7 @@ func (o *Outbox) add(write custody.Request, standing custody.Standing, host Host
 			q.UndoesSent = q.UndoesSent || earlier.MayBeSaved(host)
 		}
 	}
-	if err := o.createFile(q, write.Body); err != nil {
+	if err := o.fileWithRoom(q, write.Body, host); err != nil {
 		return nil, false, err
 	}
 	was := o.next()
@@ -225,25 +242,16 @@ func (o *Outbox) find(match func(*queued) bool) *queued {
 	return nil
 }
 
-// List returns the queued writes, oldest first.
-func (o *Outbox) List() []Entry {
-	o.mu.Lock()
-	defer o.unlock()
-	entries := make([]Entry, len(o.queue))
-	for i, q := range o.queue {
-		entries[i] = q.Entry
-	}
-	return entries
-}
-
 // Read returns a queued write with its body.
-func (o *Outbox) Read(id uint64) (write custody.Request, err error) {
-	o.mu.Lock()
-	defer o.unlock()
-	q := o.find(func(q *queued) bool { return q.ID == id })
-	if q == nil {
-		return write, ErrNotQueued
-	}
-	write, _, err = o.readFile(q)
-	return write, err
+func (o *Outbox) Read(id uint64) (custody.Request, error) {
+	return unlessStalled(o, func() (write custody.Request, err error) {
+		o.lock()
+		defer o.unlock()
+		q := o.find(func(q *queued) bool { return q.ID == id })
+		if q == nil {
+			return write, ErrNotQueued
+		}
+		write, _, err = o.readFile(q)
+		return write, err
+	})
 }

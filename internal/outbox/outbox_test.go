@@ -22,6 +22,7 @@ type saver func(context.Context, custody.Request) (custody.Result, error)
 func (saver) Wall() time.Time     { return time.Now() }
 func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
 
+func (saver) Evict(int) bool                { return false }
 func (saver) Guessed() store.Guess          { return 0 }
 func (saver) Signed(string) custody.Signing { return custody.Signing{} }
 
