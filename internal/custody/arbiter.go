@@ -263,8 +263,12 @@ func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
 			saved[at].Timing = s.Timing
 		}
 	}
+	tookOver := a.writer.firstBegan // either time may be too late, after a long run or a further revocation
+	if at := a.host.RevokedAt(a.self); at > wire.LongAgo {
+		tookOver = min(tookOver, at)
+	}
 	for n := range saved {
-		saved[n].Revoked = !a.identity.Signed(saved[n].Commit)
+		saved[n].Revoked, saved[n].Inherited = !a.identity.Signed(saved[n].Commit), saved[n].At < tookOver
 	}
 	return saved
 }

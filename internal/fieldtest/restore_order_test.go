@@ -1,12 +1,15 @@
 package fieldtest
 
 import (
+	"fmt"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 )
 
 // keepsReading fails unless a read gives this until the owner has had time to meet every version, and to decide.
@@ -62,6 +65,33 @@ func TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 			spare.keepsReading("ada/victims", http.StatusOK, "three people, one critical")
 		})
 	}
+}
+
+func TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	ada, bob, base := f.addDevice("ada", "flood"), f.addDevice("bob", "flood"), f.addDevice("base", "flood")
+	f.together([]*device{ada, bob, base})
+	ada.saves("victims", "first")
+	base.reads("ada/victims", "first")
+	f.connect(0, [2]string{"ada", "bob"}, [2]string{"spare", "base"})
+	time.Sleep(3 * time.Second) // versions are numbered by the second
+	firstSent := time.Now()     // and never arrived
+	time.Sleep(5 * time.Second)
+	ada.saves("victims", "three people, one critical")
+	ada.killNode()
+
+	spare := base.spareFor("ada")
+	f.eventually("the spare saves the repeat", func() bool {
+		repeat, err := http.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/victims", strings.NewReader("two people, both well"))
+		f.check(err)
+		repeat.Header.Set(schema.HeaderIdempotency, "k1")
+		repeat.Header.Set(schema.HeaderRepeatAfter, fmt.Sprint(time.Since(firstSent).Milliseconds()))
+		answer, err := spare.client.Do(repeat)
+		return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
+	})
+	f.connect(0, [2]string{"spare", "base"}, [2]string{"spare", "bob"}, [2]string{"base", "bob"})
+	spare.keepsReading("ada/victims", http.StatusOK, "three people, one critical")
 }
 
 func TestAnOverwriteStaysOnTopWhenTheVersionUnderItReturns(t *testing.T) {

@@ -14,7 +14,9 @@ type Saved struct {
 	*item.Commit
 	Timing
 	Revoked bool // signed with a key that the owner's has replaced
-	rumour  bool // only the news tells of it
+	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
+	Inherited bool
+	rumour    bool // only the news tells of it
 }
 
 // Order says that one version's write came before another's.
@@ -212,8 +214,10 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 		return false
 	case lower.IsRestored() || higher.IsRestored(): // its time is not its write's, but its number is just above all that it was written over
 		return false
-	case lower.Revoked != higher.Revoked:
-		return higher.Revoked
+	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey): // signing it again would clear its flag
+		return false
+	case higher.Revoked && !lower.Revoked && !lower.Inherited:
+		return true
 	case t.closed(lower, higher, rulings):
 		return false
 	case lower.Trust+higher.Trust <= max(upheld, reversed):
