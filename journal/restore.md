@@ -16,8 +16,8 @@ So neither a version that no sound device accepted nor a deleted one comes back 
 under the very number of a lost one, and a person who restored that file would get it, flagged. Refusing it would only have `restore` sign it anew, unflagged.
 What `restore` does sign anew from a revoked key it names, if `unpack --incident` has marked it.
 
-What was deleted since needs a new version. It carries the export's age, as resting on wall clocks, and the mark that keeps follow-ups. Its repeats go undated:
-dated by that age, one would give way to the deletion that it undoes. Signing unchanged items again, to clear their flag, is now `--vouch`.
+What was deleted since needs a new version. It carries the export's age, as resting on wall clocks, and the mark that keeps follow-ups. That age does not place it among
+the item's writes: [its number does](bugs/173-restore-on-spare.md). Signing unchanged items again, to clear their flag, is now `--vouch`.
 
 An item with a later version that is out of reach is not restored unasked, since that version may only be away. The command names it and exits 3.
 
