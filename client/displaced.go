@@ -17,7 +17,8 @@ func (c *Client) DisplacedBody(ctx context.Context, owner, name string, version 
 	return a.body, a.header.Get("Content-Type"), nil
 }
 
-// DiscardDisplaced removes such a body from the device, which may be its last holder.
+// DiscardDisplaced removes such a body from the device, which may be its last holder, and readers are no longer told.
+// Other holders erase theirs only if the device is its owner.
 func (c *Client) DiscardDisplaced(ctx context.Context, owner, name string, version uint64) error {
 	r := displacedRequest(http.MethodDelete, owner, name, version)
 	return c.call(ctx, r.method, r.path, r.query, nil)

@@ -14,6 +14,8 @@ import (
 	"example.com/cairn/client"
 )
 
+var errNotDisplaced = badInput(errors.New(`give an item and its displaced version, as "cairn displaced" or "cairn get" shows them`))
+
 type displacedOptions struct {
 	file    string
 	discard bool
@@ -26,12 +28,15 @@ func init() {
 		Short: "List, print, save or clear bodies that their owner wrote over unseen",
 		Long: `An owner that has lost its disk may write an item before it has got the earlier
 version back. That version is then displaced: two devices keep it, within their
-copy budgets, until somebody discards it. With an item this prints the body.`,
+copy budgets, until somebody discards it. With an item this prints the body.
+
+After a discard on any device, readers are no longer told. Another holder erases
+its body only for a discard on the owner, or on that holder itself.`,
 		Example: "  cairn displaced ada/block7/victims 1886402511823451\n  cairn displaced --out displaced.jsonl --discard",
 		Args:    cobra.MaximumNArgs(2),
 	}, o.run)
 	command.Flags().StringVarP(&o.file, "out", "o", "", "save them in this new `file`, as one JSON object a line")
-	command.Flags().BoolVar(&o.discard, "discard", false, "remove them from every device")
+	command.Flags().BoolVar(&o.discard, "discard", false, "erase them here, and everywhere if this device is their owner")
 }
 
 func (o *displacedOptions) run(s *session, args []string) error {
@@ -71,18 +76,13 @@ func (s *session) chooseDisplaced(args []string) ([]client.Item, error) {
 			return []client.Item{it}, nil
 		}
 	}
+	// Other devices may keep it, and this one can still discard it.
 	owner, name, _ := strings.Cut(args[0], "/")
-	for page, err := range s.List(s.ctx, client.Query{Filter: client.Filter{Owner: owner, Prefix: name}, Limit: 1}) {
-		if err != nil {
-			return nil, err
-		}
-		for _, it := range page.Items {
-			if it.Version = it.DisplacedVersion; it.Displaced && named(it) {
-				return []client.Item{it}, nil // other devices keep it, and this one can still discard it
-			}
-		}
+	version, err := strconv.ParseUint(args[len(args)-1], 10, 64)
+	if err != nil || len(args) < 2 {
+		return nil, errNotDisplaced
 	}
-	return nil, badInput(errors.New(`give an item and its displaced version, as "cairn displaced" or "cairn get" shows them`))
+	return []client.Item{{Owner: owner, Name: name, Version: version}}, nil
 }
 
 func (s *session) listDisplaced(items []client.Item) error {
@@ -132,10 +132,28 @@ func (o *displacedOptions) clear(s *session, items []client.Item) error {
 	}
 	for ; o.discard && discarded < len(items); discarded++ {
 		it := items[discarded]
-		if err := s.DiscardDisplaced(s.ctx, it.Owner, it.Name, it.Version); err != nil {
+		if err := s.DiscardDisplaced(s.ctx, it.Owner, it.Name, it.Version); errors.Is(err, client.ErrNotFound) && o.file == "" {
+			return errNotDisplaced
+		} else if err != nil {
 			return s.failedOn(it.Owner, it.Name, err)
 		}
 	}
 	stop()
-	return s.report(map[string]int{"written": saved, "discarded": discarded}, "%d written to the file, %d discarded.", saved, discarded)
+	others, err := s.ownedByOthers(items[:discarded])
+	if err != nil {
+		return err
+	} else if others > 0 {
+		fmt.Fprintf(s.log, "Other holders still keep %s. To erase them there, discard them on their owner too.\n", formatCount(others, "version"))
+	}
+	return s.report(map[string]int{"written": saved, "discarded": discarded, "kept_elsewhere": others}, "%d written to the file, %d discarded.", saved, discarded)
+}
+
+func (s *session) ownedByOthers(items []client.Item) (count int, err error) {
+	status, err := s.Status(s.ctx)
+	for _, it := range items {
+		if it.Owner != status.Device && it.Owner != client.Me {
+			count++
+		}
+	}
+	return count, err
 }

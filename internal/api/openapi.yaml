@@ -393,9 +393,9 @@ paths:
         "404": {description: This device has no such body., content: *error}
         4XX: *refused
     delete:
-      summary: Discard such a body everywhere, from any device
+      summary: Discard such a body here, and everywhere if this device is its owner
       responses:
-        "204": {description: Its holders drop it as they hear of this.}
+        "204": {description: "Readers are no longer told. If this device is its owner, its other holders drop it as they hear of this."}
         "404": {description: "This device knows of no such version, or the version that replaces it is not saved yet.", content: *error}
         "507": {description: The disk failed., content: *error}
         4XX: *refused

@@ -42,7 +42,8 @@ type audit struct {
 	toShow        []store.Body // whose commits the owner has asked for
 	showing       *item.Commit // the one that is being sent, or nil
 	token         uint64
-	claim         []byte
+	claims        wire.Writer // of the sent
+	claimBack     bool
 	began, sendAt time.Duration
 	retries       int
 	answerer      incarnation
@@ -108,8 +109,10 @@ func (au *auditor) next(p *partner) {
 			a.sent = []store.Body{a.toShow[0]}
 		}
 	}
-	w := message(opClaim, p.id, a.token)
-	writeFlag(&w, au.partners.asked(p))
+	var w wire.Writer
+	if a.showing != nil {
+		writeClaim(&w, a.showing)
+	}
 	for ; a.showing == nil && len(a.left) > 0 && len(a.sent) < claimsPerMessage; a.left = a.left[1:] {
 		if s := au.shelf.read(a.left[0]); s != nil {
 			writeClaim(&w, &s.Commit)
@@ -121,7 +124,7 @@ func (au *auditor) next(p *partner) {
 		writeClaim(&w, c)
 		a.sent = append(a.sent, store.Body{}) // it is no longer held, so the verdict does not matter
 	}
-	a.claim = w
+	a.claims, a.claimBack = w, au.partners.asked(p)
 }
 
 func writeClaim(w *wire.Writer, c *item.Commit) {
@@ -151,7 +154,9 @@ func (au *auditor) step() {
 func (au *auditor) message(p *partner) []byte {
 	a := p.audit
 	if a.showing == nil {
-		return a.claim
+		w := message(opClaim, p.id, a.token)
+		writeFlag(&w, a.claimBack)
+		return append(w, a.claims...)
 	}
 	w := message(opShow, p.id, a.token)
 	au.writeTiming(&w, au.shelf.timing(a.sent[0]))
@@ -165,7 +170,7 @@ func (au *auditor) hearVerdict(m *heard) {
 	}
 	a := p.audit
 	answerer, verdicts := readIncarnation(&m.Reader), m.Raw(len(a.sent))
-	if !m.OK() {
+	if !m.OK() || !au.isGenuine(m, a.claims, verdicts) {
 		return
 	}
 	for n, b := range a.sent {

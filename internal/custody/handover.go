@@ -131,7 +131,7 @@ func (h *handover) needs(b store.Body) bool {
 // cargo lists what is to be handed over, copies last.
 func (h *handover) cargo() (cargo []store.Body) {
 	for _, b := range h.shelf.bodies() {
-		if h.shelf.current(b) || h.shelf.isDisplaced(b) {
+		if h.shelf.current(b) || h.shelf.isGuarded(b) {
 			cargo = append(cargo, b)
 		}
 	}

@@ -14,28 +14,30 @@ import (
 type op byte
 
 const (
-	opAsk     op = iota + 1 // key, version (0 if not yet signed), size, motive, whether it keeps: is there room?
-	opAccept                // ticket, highest version known, wall clock: room is reserved
-	opRefuse                // refusal
-	opOffer                 // ticket, version, timing, and for a parcel its key and the commit: come and get it
-	opWorking               // the body is being collected
-	opStored                // version, session, disk: it is synced here
-	opClaim                 // whether to claim back, then the key, version and line of each body held
-	opVerdict               // session, disk, then a verdict for each
-	opMove                  // key: this device holds too many backups, so move this one
-	opSurvey                // key and version of each body: who has a copy?
-	opCopies                // a bit for each that is here, and for each that is pinned
-	opRelay                 // a route, and a message for a device out of direct reach
-	opShow                  // timing and commit of a claimed body, for one more verdict
-	opWanted                // key, version: its owner needs this displaced body
-	opAskList               // key, missing version and next lower known one of each gap in a list of writes
-	opList                  // the entries between them, for each
-	opSummary               // a checksum of each share of the notices
-	opNotices               // one share: its number, then each key, version and state
-	opInquiry               // see inquiryReport
-	opRelayed               // an opRelay has come this far
-	opStock                 // key and version of each body: which have you pinned, and do you stay?
-	opInStock               // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
+	opAsk         op = iota + 1 // key, version (0 if not yet signed), size, motive, whether it keeps: is there room?
+	opAccept                    // ticket, highest version known, wall clock: room is reserved
+	opRefuse                    // refusal
+	opOffer                     // ticket, version, timing, and for a parcel its key and the commit: come and get it
+	opWorking                   // the body is being collected
+	opStored                    // version, session, disk: it is synced here
+	opClaim                     // whether to claim back, then the key, version and line of each body held
+	opVerdict                   // session, disk, then a verdict for each, and a signature if any lets a body go
+	opMove                      // key: this device holds too many backups, so move this one
+	opSurvey                    // key and version of each body: who has a copy?
+	opCopies                    // a bit for each that is here, and for each that is pinned
+	opRelay                     // a route, and a message for a device out of direct reach
+	opShow                      // timing and commit of a claimed body, for one more verdict
+	opWanted                    // key, version: its owner needs this displaced body
+	opAskList                   // key, missing version and next lower known one of each gap in a list of writes
+	opList                      // the entries between them, for each
+	opSummary                   // a checksum of each share of the notices
+	opNotices                   // one share: its number, then each key, version and state
+	opInquiry                   // see inquiryReport
+	opRelayed                   // an opRelay has come this far
+	opStock                     // key and version of each body: which have you pinned, and do you stay?
+	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
+	opAskDiscards               // key and version of each hidden body: has its owner discarded it?
+	opDiscards                  // those that it has, and its signature
 )
 
 // anyone addresses a message to all who hear it.
@@ -110,6 +112,10 @@ func (k *Keeper) hearFromAnyDistance(m *heard) {
 		k.relief.hearMove(m)
 	case opWanted:
 		k.repairs.hearWanted(m)
+	case opAskDiscards:
+		k.notices.hearAskDiscards(m)
+	case opDiscards:
+		k.notices.hearDiscards(m)
 	case opAskList:
 		k.lists.hearAsk(m)
 	case opList:

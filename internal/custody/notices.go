@@ -27,7 +27,8 @@ type notice byte
 const (
 	kept      notice = iota + 1
 	cleared          // it has turned out that nothing was written over unseen
-	discarded        // by a person, so its holders drop it
+	hidden           // a person has discarded it, says a neighbour
+	discarded        // one has here, or on its owner, so its body goes. To others that is only hidden
 )
 
 // notices are a set on which all devices come to agree. While it is empty, it takes no air.
@@ -37,7 +38,9 @@ type notices struct {
 	shares [noticeShares]share
 
 	summaryAt, summaryEvery time.Duration
-	agreeing                int // neighbours' summaries since the last was due
+	agreeing                int           // neighbours' summaries since the last was due
+	askAt, askEvery         time.Duration // see askOwners
+	toSign                  []versionID   // just discarded here
 }
 
 type share struct {
@@ -47,7 +50,7 @@ type share struct {
 }
 
 func newNotices(d *device) *notices {
-	n := &notices{device: d, states: map[versionID]notice{}, summaryAt: wire.Never}
+	n := &notices{device: d, states: map[versionID]notice{}, summaryAt: wire.Never, askAt: wire.Never}
 	for note, value := range d.store.Notes(noticeNotes) {
 		if id, ok := parseNoteName(noticeNotes, note); ok && len(value) == 1 {
 			n.set(id, notice(value[0]))
@@ -56,6 +59,7 @@ func newNotices(d *device) *notices {
 	for at := range n.shares {
 		n.shares[at].sendAt = wire.Never
 	}
+	n.toSign = nil
 	return n
 }
 
@@ -104,6 +108,11 @@ func (n *notices) set(id versionID, state notice) {
 	}
 	n.states[id] = state
 	n.store.SetNote(noteName(noticeNotes, id), []byte{byte(state)})
+	if state == hidden {
+		n.askSoon()
+	} else if state == discarded {
+		n.toSign = append(n.toSign, id)
+	}
 	s.sum = uint16(crc32.ChecksumIEEE(n.encode(s))) | 1
 	n.sendSoon(s)
 	n.summarizeSoon()
@@ -112,7 +121,7 @@ func (n *notices) set(id versionID, state notice) {
 func (n *notices) encode(s *share) (w wire.Writer) {
 	for _, id := range s.ids {
 		id.write(&w)
-		w.Byte(byte(n.states[id]))
+		w.Byte(byte(min(n.states[id], hidden)))
 	}
 	return w
 }
@@ -138,6 +147,10 @@ func (n *notices) step() {
 			n.host.Send(append(append(message(opNotices, anyone, 0), byte(at)), n.encode(s)...))
 		}
 		n.wakeBy(s.sendAt)
+	}
+	n.signDiscards(n.toSign, anyone, n.host.Send)
+	if n.toSign = nil; n.now >= n.askAt {
+		n.askOwners()
 	}
 	if n.now < n.summaryAt {
 		return
@@ -174,7 +187,7 @@ func (n *notices) hearShare(m *heard) {
 	before := s.sum
 	for r := wire.NewReader(theirs); r.More(); {
 		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id.key) == s {
-			n.set(id, state)
+			n.set(id, min(state, hidden))
 		}
 	}
 	if !slices.Equal(n.encode(s), theirs) {

@@ -1,11 +1,13 @@
 package custody
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -28,18 +30,38 @@ const (
 
 func (v verdict) fate() history.Fate { return history.Fate(v % lacking) }
 
+// binds reports whether a verdict may cost a body or its place, so that it counts only under the owner's signature.
+func binds(v byte) bool { return verdict(v)&^(lacking|show) != 0 }
+
+// ruling is what an owner signs. It has the claims too, or a false one could fetch a signed verdict for a true one.
+func ruling(claimant item.DeviceID, token uint64, claims, verdicts []byte) []byte {
+	w := message(opVerdict, claimant, token)
+	w.Bytes(claims)
+	return append(w, verdicts...)
+}
+
+// isGenuine takes the rest of an answer, and reports whether its sender has signed it where it must.
+func (au *auditor) isGenuine(m *heard, claims, verdicts []byte) bool {
+	if !slices.ContainsFunc(verdicts, binds) {
+		return true
+	}
+	signer, ok := au.identity.ReadAttested(&m.Reader, ruling(au.self, m.token, claims, verdicts))
+	return ok && item.IDOf(signer) == m.from
+}
+
 func (au *auditor) hearClaim(m *heard) {
 	if readFlag(&m.Reader) {
 		p := au.partners.compareSoon(m.from)
 		p.audited, p.calledAt = false, au.now // so the claims go back even if the two part first
 	}
 	var verdicts []byte
+	rest := m.Reader
 	for m.More() && len(verdicts) < claimsPerMessage {
 		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
 			verdicts = append(verdicts, byte(au.judge(m.from, id, line)))
 		}
 	}
-	au.answer(m, verdicts)
+	au.answer(m, rest.Rest(), verdicts)
 }
 
 // hearShow takes a whole commit. A claim is unsigned, and must not be able to change which version is on top.
@@ -51,13 +73,18 @@ func (au *auditor) hearShow(m *heard) {
 	if i, known := au.store.Find(c.Key()); known && au.owns(i) {
 		au.arbiter.show(i, m.from, c, timing)
 	}
-	au.answer(m, []byte{byte(au.judge(m.from, versionID{c.Key(), c.Version}, c.Line))})
+	var claim wire.Writer
+	writeClaim(&claim, c)
+	au.answer(m, claim, []byte{byte(au.judge(m.from, versionID{c.Key(), c.Version}, c.Line))})
 }
 
-func (au *auditor) answer(m *heard, verdicts []byte) {
+func (au *auditor) answer(m *heard, claims, verdicts []byte) {
 	if w := message(opVerdict, m.from, m.token); m.OK() {
 		au.incarnation().write(&w)
-		m.reply(append(w, verdicts...))
+		if w.Raw(verdicts); slices.ContainsFunc(verdicts, binds) {
+			au.identity.Attest(&w, ruling(m.from, m.token, claims, verdicts))
+		}
+		m.reply(w)
 	}
 }
 

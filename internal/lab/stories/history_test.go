@@ -127,13 +127,21 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 		}
 	}
 
-	// A person on any device can have it forgotten everywhere.
-	if found, err := s.Node(latecomer).DiscardDisplaced(s.Owner(note), s.Items[note].Name, item.Version(forgotten.Version)); !found || err != nil {
-		t.Fatalf("discarding gave %v, %v", found, err)
+	// A person on any device can stop the telling. One on the owner has it erased everywhere.
+	discardOn := func(device int) {
+		if found, err := s.Node(device).DiscardDisplaced(s.Owner(note), s.Items[note].Name, item.Version(forgotten.Version)); !found || err != nil {
+			t.Fatalf("discarding gave %v, %v", found, err)
+		}
 	}
+	discardOn(latecomer)
+	s.RunFor(time.Minute)
+	if s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer); len(s.keepers(forgotten.Version)) == 0 {
+		t.Fatal("an unsigned discard has erased it")
+	}
+	s.walk(camp, owner)
+	s.RunFor(30 * time.Second)
+	discardOn(owner)
 	s.Within(40*time.Second, "it is gone", func() bool { return len(s.Holders(note, forgotten.Version)) == 0 })
-	s.RunFor(20 * time.Second)
-	s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer)
 }
 
 func TestADisplacedDeletionIsListedAsOne(t *testing.T) {

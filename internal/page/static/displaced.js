@@ -33,7 +33,7 @@ export function displacedVersions(view) {
       el("a", { href: itemLink(item) }, nameText(`${item.owner}/${item.name}`)),
       body && el("div", {}, bodyElement(body, item.name), captionElement(body.type)),
       actions(button("Discard", async () => {
-        if (!confirm(`Discard this version of ${item.name} for everyone? It cannot be brought back.`)) return;
+        if (!confirm(`Discard this version of ${item.name} for everyone? It cannot be brought back here. Other devices erase it only if this one owns it.`)) return;
         await ask(item, { method: "DELETE" }).catch((error) => alert(expected(error).message));
       }, "danger")));
   }
