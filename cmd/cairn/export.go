@@ -114,7 +114,7 @@ func (o *exportOptions) produce(s *session, file io.Writer) error {
 		if order.Owner == client.Me {
 			order.Owner = device.Identity().Device
 		}
-		if order.Queued, err = o.countQueued(); err != nil { // which must not keep the saved items on a failing card
+		if order.Queued, err = o.countQueued(s.log); err != nil { // which must not keep the saved items on a failing card
 			fmt.Fprintf(s.log, "NOT in the file: any writes in the outbox, which cannot be read: %v.\n", err)
 		}
 		return archive.Export(file, device, order)

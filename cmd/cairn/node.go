@@ -14,10 +14,8 @@ import (
 	"example.com/cairn/internal/api"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/node"
-	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/radio"
 	"example.com/cairn/internal/radio/gpsd"
 	"example.com/cairn/internal/radio/stream"
@@ -101,7 +99,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 
 // serve runs an open device until ctx ends. Without the lab's air it uses the interface.
 func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
-	queued, folder, err := openOutbox(o.config.DataDir)
+	queued, folder, err := openOutbox(o.config.DataDir, watchingNames, log)
 	if err != nil {
 		return err
 	}
@@ -130,18 +128,6 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	return workers.Wait()
-}
-
-func openOutbox(dataDir string) (*outbox.Outbox, io.Closer, error) {
-	folder, err := disk.OpenInside(dataDir, outbox.Folder)
-	if err != nil {
-		return nil, nil, err
-	}
-	queued, err := outbox.Open(disk.LoadNames(folder).Watch(folder))
-	if err != nil {
-		return nil, nil, errors.Join(err, folder.Close())
-	}
-	return queued, folder, nil
 }
 
 // blameInput marks err as bad input if it is of that kind.

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -51,18 +52,13 @@ func (d *stoppedDevice) open(open func(*identity.Identity, string) (*node.Device
 	return errors.Join(use(device), device.Close())
 }
 
-func (d *stoppedDevice) countQueued() (int, error) {
+func (d *stoppedDevice) countQueued(log io.Writer) (int, error) {
 	if _, err := os.Stat(filepath.Join(d.dataDir, outbox.Folder)); errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
-	folder, err := disk.OpenInside(d.dataDir, outbox.Folder)
+	queued, folder, err := openOutbox(d.dataDir, disk.Draft, log)
 	if err != nil {
 		return 0, err
 	}
-	defer folder.Close()
-	queued, err := outbox.Open(disk.Draft(folder))
-	if err != nil {
-		return 0, err
-	}
-	return len(queued.List()), nil
+	return len(queued.List()), folder.Close()
 }

@@ -164,7 +164,7 @@ func (d *Dir) List() ([]File, error) {
 			files = append(files, File{entry.Name() + " (replaced)", Unreadable})
 		case err != nil:
 			return nil, err
-		case info.Mode().IsRegular() && inUse:
+		case info.Mode().IsRegular() && inUse && !strings.HasSuffix(name, retired):
 			files = append(files, File{name, int(info.Size())})
 		}
 	}
@@ -241,12 +241,13 @@ func (d *Dir) Rename(from, to string) error {
 	return d.create(to, func(path string) error { return os.Rename(d.join(from), path) })
 }
 
-// Remove implements FS. A name whose inode is damaged is as gone as it can be.
+// Remove implements FS.
 func (d *Dir) Remove(name string) error {
-	if err := d.change(func() error { return os.Remove(d.join(name)) }); err != nil && !needsStandIn(d.join(name)) {
-		return err
+	err := d.change(func() error { return os.Remove(d.join(name)) })
+	if err != nil && needsStandIn(d.join(name)) {
+		return d.retire(name)
 	}
-	return nil
+	return err
 }
 
 // Space implements FS.

@@ -6,11 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // A name whose inode is damaged can be neither opened, replaced nor removed until fsck has run.
 // Its file lives on under the name with standIn appended, and callers never see that.
-const standIn = ".standin"
+// An empty file with retired appended says so for good, or the old file would come back once it is mended.
+const standIn, retired = ".standin", ".retired"
 
 // Unreadable is the Size of a file whose inode is damaged.
 const Unreadable = -1
@@ -26,13 +28,31 @@ func needsStandIn(path string) bool {
 }
 
 // OpenInside is Open for a folder within another. If its inode is damaged, it starts afresh under a stand-in.
+// One that root makes belongs to the other's user.
 func OpenInside(parent, name string) (*Dir, error) {
 	entries, _ := os.ReadDir(parent) // Open tells what is wrong
 	path := filepath.Join(parent, latestStandIns(entries).of(name))
 	if needsStandIn(path) {
 		path += standIn
 	}
+	if info, err := os.Stat(parent); err == nil && os.Geteuid() == 0 && os.Mkdir(path, 0o700) == nil {
+		user := info.Sys().(*syscall.Stat_t)
+		if err := os.Lchown(path, int(user.Uid), int(user.Gid)); err != nil {
+			return nil, err
+		}
+	}
 	return Open(path)
+}
+
+// Mended returns the folders that this one stands in for, and that can be opened again.
+func (d *Dir) Mended() (paths []string) {
+	for path := d.path; strings.HasSuffix(path, standIn); {
+		path = strings.TrimSuffix(path, standIn)
+		if info, err := os.Lstat(path); err == nil && info.IsDir() {
+			paths = append(paths, path)
+		}
+	}
+	return paths
 }
 
 // standIns has the name on the disk of each file that has another.
@@ -41,7 +61,9 @@ type standIns map[string]string
 func latestStandIns(entries []fs.DirEntry) standIns {
 	s := standIns{}
 	for _, entry := range entries { // sorted, so a stand-in's own stand-in comes later
-		if name := withoutStandIn(entry.Name()); name != entry.Name() {
+		if old, isNote := strings.CutSuffix(entry.Name(), retired); isNote {
+			s[withoutStandIn(old)] = old + standIn
+		} else if name := withoutStandIn(entry.Name()); name != entry.Name() {
 			s[name] = entry.Name()
 		}
 	}
@@ -68,10 +90,22 @@ func (d *Dir) create(name string, do func(path string) error) error {
 	if err := d.change(func() error { return do(path) }); err == nil || !needsStandIn(path) {
 		return err
 	}
-	d.mu.Lock()
-	d.standIns[name] = filepath.Base(path) + standIn
-	d.mu.Unlock()
+	if err := d.retire(name); err != nil {
+		return err
+	}
 	return do(path + standIn)
+}
+
+// retire takes a name's damaged file out of use.
+func (d *Dir) retire(name string) error {
+	path := d.join(name)
+	if err := d.change(func() error { return os.WriteFile(path+retired, nil, 0o600) }); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.standIns[name] = filepath.Base(path) + standIn
+	return nil
 }
 
 func (d *Dir) join(name string) string {

@@ -10,4 +10,4 @@
 
 **Cost.** A handover moves the whole cache, since nothing shows who else has a copy. The copies stay pinned until their owners release them. Without room it exits 3.
 
-**Test.** `TestAHandoverCoversCopies` and `TestHandedCopiesLeaveRoomForNewWrites` in `internal/custody`, which failed before; the script now holds. No test covers the refused writes. `files.txtar` asserted the bug, and now asserts the opposite.
+**Test.** `TestAHandoverCoversCopies` and `TestHandedCopiesLeaveRoomForNewWrites` in `internal/custody`, which failed before; the script now holds. `TestTheWritesOfAMendedOutboxAreListed` covers a refused write. `files.txtar` asserted the bug, and now asserts the opposite.
