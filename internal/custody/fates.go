@@ -167,7 +167,6 @@ func (s *shelf) dropReplacedBy(b store.Body, e life.Event) {
 }
 
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
-// An owner that knows of forgotten writes may yet find a repeat out, however late.
 func (s *shelf) review() {
 	for _, b := range s.bodies() {
 		if b.Role != store.Displaced || b.Version >= s.store.Entry(b.Index).Version {
@@ -177,10 +176,11 @@ func (s *shelf) review() {
 			s.notices.set(s.idOf(b), kept)
 		}
 	}
+	hasHadItsTime := s.hasHadItsTime()
 	for _, b := range slices.Concat(s.kept, s.replaced) {
 		if b.Role.SetAside() && s.notices.states[s.idOf(b)] == discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so
-		} else if s.aDayHasPassed(b.Since) && s.stateOf(b.Index, b.Version) == life.Replaced && !s.lists.gaps.any(s.keyOf(b.Index)) {
+		} else if s.stateOf(b.Index, b.Version) == life.Replaced && hasHadItsTime(b) {
 			s.drop(b, life.Expire)
 		}
 	}

@@ -51,6 +51,10 @@ func TestWhatAnUndatedWriteReplacesStaysOnTwoDisksForADay(t *testing.T) {
 		t.Errorf("it is reported: %+v", status)
 	}
 	c.skip(2 * time.Hour)
+	c.expectAnyRole("one", 0)
+	owner.limit = 100 // it has no room to spare
+	owner.restart()
+	c.skip(2 * time.Hour)
 	c.expectAnyRole("one")
 }
 

@@ -2,11 +2,14 @@ package custody
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 )
 
@@ -293,4 +296,135 @@ func TestAWriteThatWasPutOffCanBeTakenBackOnceItIsQueued(t *testing.T) {
 	owner.island = 0
 	c.run(time.Minute)
 	c.expectAnyRole("wrong")
+}
+
+func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.lose = losing(opOffer)
+	owner.expect(Unconfirmed, firstTry("2 trapped", "a"))
+	owner.restart()
+	c.lose, owner.hiccups.reads = nil, 1
+	owner.Keeper = New(Config{Store: owner.store, Identity: owner.id, Host: owner, Rand: rand.New(rand.NewPCG(1, 0)), Budget: owner.limit, Session: 1}, owner.clock())
+	c.run(30 * time.Second)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
+}
+
+// Its note of the gap is all that tells the owner, and each wipe takes that.
+func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.expect(Saved, keyed("empty", "old"))
+	owner.expect(Saved, keyed("2 trapped", "edit"))
+	c.join("reader")
+	c.run(time.Second)
+	c.devices[2].Recover(0)
+	c.run(time.Second)
+	backup.island = 1
+	for range 2 {
+		owner.wipe()
+		c.run(5 * time.Second)
+		owner.expectUnconfirmed(CatchingUp, keyed("empty", "old"))
+	}
+	backup.restart()
+	backup.island = 0
+	c.run(time.Minute)
+	owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+	c.expectHolders(store.Pinned, "empty")
+}
+
+func TestAnUndatedWriteWaitsOverAVersionOfFormat1WhoseReceiptIsGone(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	const afterHashes = 32 + 32 + 64 + item.SignatureBytes
+	bare := (&item.Commit{Owner: owner.id.Device, Name: "note", Version: 7}).Append(nil)
+	counts := len(bare) - afterHashes - 1
+	named, _, err := item.ParseHead(slices.Concat(bare[:counts], []byte{1, 0xa, 0xb, 0xc, 0xd}, bare[counts+1:])) // one write's hash
+	c.must(err)
+	head := owner.id.Seal(*named, []byte("2 trapped"))
+	owner.Announce(store.ListingOf(head, owner.clock()), store.Measured)
+	c.must(owner.Admit(owner.clock(), 0, head))
+	c.run(5 * time.Second)
+	if r := owner.expect(Unconfirmed, keyed("empty", "old")); r.Cause != NoList {
+		t.Errorf("it got %+v", r)
+	}
+	owner.expect(Saved, firstTry("3 trapped", "new"))
+	owner.expect(Unconfirmed, keyed("empty", "old"))
+}
+
+// repeatOverAnEditForDays has a wiped owner, which nothing tells of its loss, save an edit and then the repeat of an older write.
+func repeatOverAnEditForDays(t testing.TB, old Request) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "not searched")
+	owner.expect(Saved, old)
+	backup.island = 1
+	c.join("stranger")
+	owner.wipe()
+	owner.expect(Saved, keyed("2 trapped", "edit"))
+	owner.expect(Saved, old)
+	c.skip(50 * time.Hour)
+	backup.island = 0
+	c.run(time.Minute)
+	if holders := c.holders(store.Pinned, "2 trapped"); len(holders) < 2 {
+		t.Errorf("the edit is pinned on %v", holders)
+	}
+}
+
+func TestAnEditUnderARepeatOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
+	repeatOverAnEditForDays(t, keyed("empty", "old"))
+}
+
+func TestAnEditUnderARepeatedDeletionOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
+	repeatOverAnEditForDays(knownbug.Expect(t, 196, "the edit is pinned on"), Request{Name: "note", Delete: true, IdempotencyKey: "old"})
+}
+
+func TestAReplacedBodyGetsANewHolderWhenItsBackupIsWiped(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(Saved, keyed("two", "b"))
+	c.devices[1].wipe()
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "two", 0, 1)
+	if holders := c.holders(store.Replaced, "one"); len(holders) != 2 {
+		knownbug.Expect(t, 54, "is only on").Errorf("what the undated write replaced is only on %v", holders)
+	}
+}
+
+func TestAnOutboxThatOutlivesTheLogHoldsUpNoLaterWrite(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.restartWithClock(time.Hour)
+	c.run(time.Minute)
+	try := owner.queue(firstTry("2 trapped", "queued"))
+	owner.wipe()
+	owner.expect(Saved, try())
+	owner.expect(Saved, firstTry("3 trapped", "next"))
+}
+
+func TestAVersionThatWasSignedAgainIsNotDisplacedByItsOwnSuccessor(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, first := c.devices[0], c.devices[1]
+	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(Saved, keyed("two", "b"))
+	first.island = 1
+	c.join("second")
+	second := c.devices[2]
+	c.run(time.Second)
+	owner.expect(Saved, keyed("three", "c"))
+	c.run(5 * time.Second)
+	second.island = 2
+	c.join("stranger")
+	owner.wipe()
+	owner.expect(Saved, keyed("one", "a"))
+	for _, holder := range []*member{first, second} {
+		holder.island = 0
+		c.run(time.Minute)
+	}
+	if holders := c.holders(store.Pinned, "three"); len(holders) < 2 {
+		t.Errorf("the latest edit is pinned on %v", holders)
+	}
+	c.expectHolders(store.Displaced, "two")
 }

@@ -33,20 +33,24 @@ func receiptName(idempotencyKey string) string {
 	return receiptNotes + hex.EncodeToString(hash([]byte(idempotencyKey)))
 }
 
-// loadReceipts also gives resumed writes their keys back.
-func loadReceipts(d *device, resumed []*write) *receipts {
+func loadReceipts(d *device) *receipts {
 	rs, at := &receipts{device: d}, map[string]time.Duration{}
 	for name := range d.store.Notes(receiptNotes) {
 		r, _ := rs.get(name)
 		rs.names, at[name] = append(rs.names, name), r.at
-		for _, w := range resumed {
-			if w.sealed.Version == r.version && r.request == w.Identity(d.identity.Device) {
+	}
+	slices.SortStableFunc(rs.names, func(a, b string) int { return cmp.Compare(at[a], at[b]) })
+	return rs
+}
+
+func (rs *receipts) giveKeysBack(resumed []*write) {
+	for _, w := range resumed {
+		for _, name := range rs.names {
+			if r, _ := rs.get(name); w.sealed.Version == r.version && r.request == w.Identity(rs.identity.Device) {
 				w.receipt, w.request, w.created = name, r.request, r.created
 			}
 		}
 	}
-	slices.SortStableFunc(rs.names, func(a, b string) int { return cmp.Compare(at[a], at[b]) })
-	return rs
 }
 
 func (rs *receipts) get(name string) (_ receipt, found bool) {

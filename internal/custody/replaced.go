@@ -33,6 +33,16 @@ func (s *shelf) canKeepOwn() bool {
 	return len(bodies) < maxReplaced
 }
 
+// hasHadItsTime returns what tells whether a replaced body may go. An owner that finds a repeat out, however late, needs what
+// lies under it. So it keeps its own for as long as it knows of forgotten writes, or has room to spare and no deletion to carry out.
+func (s *shelf) hasHadItsTime() func(store.Body) bool {
+	own, bytes := s.replacedOf(true, 0)
+	spare := len(own) <= maxReplaced/2 && bytes <= int64(replacedShare*float64(s.budget))
+	return func(b store.Body) bool {
+		return s.aDayHasPassed(b.Since) && !s.lists.gaps.any(s.keyOf(b.Index)) && !(spare && s.owns(b.Index) && !s.store.Entry(b.Index).Deleted)
+	}
+}
+
 // canKeepOthers reports whether another owner's body of this size could stay once it is replaced.
 func (s *shelf) canKeepOthers(size int) bool {
 	bodies, bytes := s.replacedOf(false, 0)

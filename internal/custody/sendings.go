@@ -102,10 +102,13 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 // stamp gives a keyed write its place in the order, which no later request moves.
 func (wr *writer) stamp(w *write) {
 	noted := cmp.Or(w.Stamp, wr.sendings.get(w.mark))
+	if run := wr.sendings.run; noted.Run > run || noted.Run == run && (noted.Began != wr.startedAt || noted.To > wr.now+atOnce) {
+		noted.Run = history.InheritedRun // the outbox has outlived the log that counted its runs
+	}
 	sentBefore := w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && w.sentAt()+atOnce < noted.From
 	if w.Stamp = noted; noted.Run == 0 || noted.Sending == history.Undated && sentBefore {
 		w.Stamp = history.Stamp{}
-		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() && (w.Stamp.Sending == history.Dated || wr.now < w.arrived+atOnce) {
+		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() {
 			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)
 		}
 	} else if w.Guessed && noted.From != history.Unknown {

@@ -41,7 +41,9 @@ type writer struct {
 	beforeStaging func(item.Key)
 	onSaved       func(store.Index, *item.Commit)
 
-	writes       []*write // in order of arrival
+	writes       []*write     // in order of arrival
+	unread       []store.Body // pending at the start, and unreadable so far
+	readAt       time.Duration
 	firstBegan   time.Duration
 	results      []Result
 	wasLevel     bool              // since the start, which is when a disk can be another
@@ -108,13 +110,32 @@ func newWriter(s *shelf, l *lists, partners *partners, placer *placer) *writer {
 		}
 		if b.Partner != wr.self { // it was never synced, and its client may have been told so
 			s.drop(b, life.Unsign)
-		} else if sealed := s.read(b); sealed != nil {
-			wr.writes = append(wr.writes, &write{Request: requestFor(sealed), key: sealed.Key(), mark: sealed.Mark, sealed: sealed, body: b, escaped: true})
+		} else {
+			wr.unread = append(wr.unread, b)
 		}
 	}
-	slices.SortStableFunc(wr.writes, func(a, b *write) int { return cmp.Compare(a.sealed.Version, b.sealed.Version) })
-	wr.receipts = loadReceipts(s.device, wr.writes)
+	slices.SortStableFunc(wr.unread, func(a, b store.Body) int { return cmp.Compare(a.Version, b.Version) })
+	wr.receipts = loadReceipts(s.device)
+	wr.resumePending()
 	return wr
+}
+
+// resumePending goes on with the writes that an earlier run signed, as soon as they can be read.
+func (wr *writer) resumePending() {
+	var resumed []*write
+	wr.readAt = wr.now + reviewEvery
+	wr.unread = slices.DeleteFunc(wr.unread, func(b store.Body) bool {
+		if wr.shelf.stateOf(b.Index, b.Version) != life.Pending {
+			return true
+		}
+		sealed := wr.shelf.read(b)
+		if sealed != nil {
+			resumed = append(resumed, &write{Request: requestFor(sealed), key: sealed.Key(), mark: sealed.Mark, sealed: sealed, body: b, escaped: true})
+		}
+		return sealed != nil
+	})
+	wr.receipts.giveKeysBack(resumed)
+	wr.writes = append(resumed, wr.writes...)
 }
 
 // requestFor returns the request that would write s again.
@@ -196,13 +217,17 @@ func (wr *writer) step() {
 	if wr.wasLevel = wr.wasLevel || wr.host.Level(); wr.host.Alone() {
 		wr.metAt = wr.now
 	}
+	if len(wr.unread) > 0 && wr.now >= wr.readAt {
+		wr.resumePending()
+	}
 	placing := wr.placing()
 	for _, w := range wr.writes {
 		if len(w.waiters) == 0 && !w.escaped && w.stage == history.PutOff && wr.now > w.came+putOffFor {
 			wr.finish(w, Result{}) // its repeat can still settle it
 			continue
 		}
-		if wr.writing(w.key) == w && !w.flushing && wr.now >= w.notBefore {
+		behindUnread := slices.ContainsFunc(wr.unread, func(b store.Body) bool { return wr.keyOf(b.Index) == w.key })
+		if wr.writing(w.key) == w && !behindUnread && !w.flushing && wr.now >= w.notBefore {
 			d := wr.decide(w)
 			goesOn := wr.prepare(w, d)
 			if !goesOn {

@@ -261,7 +261,7 @@ func (t *tree) fates(repeats versions, real []Saved) map[item.Version]Fate {
 			fates[s.Version] = Repeat
 		case real != nil && (top.KeepFrom == 0 || s.Mark == top.Mark) && t.addsNothing(s, top, nil): // the owner saw it after all, as a repeat
 			fates[s.Version], heads = Spent, append(heads, s)
-		case real != nil && t.signedHere(s) && t.addsNothing(s, top, nil): // the same, but the top may be a repeat too
+		case real != nil && (s.Again || t.signedHere(s)) && t.addsNothing(s, top, nil): // the same, but the top may be a repeat too
 			fates[s.Version], heads = Replaced, append(heads, s)
 		default:
 			fates[s.Version], heads = Displaced, append(heads, s)

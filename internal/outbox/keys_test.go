@@ -213,3 +213,41 @@ func TestAWriteThatWaitsForItsItemsHistoryHoldsUpNoOtherItem(t *testing.T) {
 		}
 	})
 }
+
+// forgetful is an owner whose lost disk may have saved any undated write.
+type forgetful struct {
+	*owner
+	wasRepeat bool
+}
+
+func (d forgetful) Meet(write custody.Request) custody.Standing {
+	standing := d.owner.Meet(write)
+	standing.Forgettable = true
+	return standing
+}
+
+func (d forgetful) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
+	if write.Delete && d.wasRepeat {
+		return custody.Result{Outcome: custody.Saved, Version: d.version}, nil
+	}
+	return d.owner.Write(ctx, write)
+}
+
+func TestAnUndatedDeletionDropsNothingUntilItHasTurnedOutToBeNew(t *testing.T) {
+	for wasRepeat, want := range map[bool]string{true: "2 trapped", false: ""} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, d := fake.NewPool().NewDisk(1), forgetful{newOwner(3, ""), wasRepeat}
+			o := open(t, folder)
+			d.queues(t, o, edit("2 trapped"))
+			if _, _, err := o.Write(t.Context(), deletion("victims"), d); err != nil {
+				t.Fatal(err)
+			}
+			o = reopen(t, folder)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if o.Drain(ctx, d); d.body != want || (d.Signed("2 trapped").Version != 0) != wasRepeat || len(o.List()) > 0 {
+				t.Errorf("a repeat %v: the item says %q, and the outbox has %+v", wasRepeat, d.body, o.List())
+			}
+		})
+	}
+}
