@@ -54,9 +54,11 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 	}
 	if whole {
 		w.frames = s.encodeAll()
+		s.takeVouchers(&w.frames, true)
 		return w
 	}
 	w.frames.checkpoint(s.clock)
+	s.takeVouchers(&w.frames, false)
 	for _, i := range w.entries {
 		w.frames.entry(&s.catalog, i)
 	}

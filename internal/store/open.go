@@ -61,6 +61,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	if err := s.recoverBodies(s.withoutGhosts(files, found.bodies), found.bodies); err != nil {
 		return nil, err
 	}
+	s.resumeVouchers(found.vouched)
 	s.resumeAges(guess)
 	names.Changed(logName) // a killed process may have just replaced it
 	if err := s.repair(format); err != nil && isNew {

@@ -16,7 +16,8 @@ const (
 	recordBody                  // a body that must be on the disk, and its partner; as a Copy, it need not be
 	recordNote
 	recordNoteDeleted
-	recordAge // how far an entry's age rests on wall clocks
+	recordAge     // how far an entry's age rests on wall clocks
+	recordVoucher // a version below which no crash can take its item
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -111,6 +112,12 @@ func readBody(r *wire.Reader) (item.Key, Body) {
 	}
 }
 
+func (f *frameWriter) voucher(key item.Key, version item.Version) {
+	w := f.record(recordVoucher)
+	w.Fixed(uint64(key), 8)
+	w.Uint(uint64(version))
+}
+
 func (f *frameWriter) note(key string, value []byte) {
 	if value == nil {
 		f.record(recordNoteDeleted).String(key)
@@ -132,12 +139,13 @@ type replay struct {
 	header       []byte
 	checkpoint   *checkpoint
 	bodies       map[versionID]Body
+	vouched      map[versionID]bool
 	end          int // of the last sound frame
 	damagedBytes int // before end
 }
 
 func (s *Store) replay(log []byte) replay {
-	found := replay{bodies: map[versionID]Body{}}
+	found := replay{bodies: map[versionID]Body{}, vouched: map[versionID]bool{}}
 	for at, records := range frames(log) {
 		r := wire.NewReader(records)
 		for r.More() {
@@ -172,6 +180,10 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 			delete(found.bodies, versionID{key, b.Version})
 		} else if r.OK() {
 			found.bodies[versionID{key, b.Version}] = b
+		}
+	case recordVoucher:
+		if id := (versionID{item.Key(r.Fixed(8)), item.Version(r.Uint(uint64(item.MaxVersion)))}); r.OK() {
+			found.vouched[id] = true
 		}
 	case recordNote:
 		if key, value := r.String(MaxNoteKeyBytes), r.Bytes(MaxNoteValueBytes); r.OK() {

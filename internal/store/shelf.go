@@ -69,6 +69,7 @@ type slot struct {
 	checksum uint32
 	verified bool // since Open, so checksum is known
 	listed   bool // the log's catalog is known to have reached this version
+	vouched  bool // see takeVouchers
 }
 
 // shelf is the table of bodies.
@@ -85,6 +86,7 @@ type shelf struct {
 
 	unloggedBodies []bodyID
 	isUnlogged     map[bodyID]bool // has the same
+	unvouched      []bodyID
 	scrubbed       int
 }
 

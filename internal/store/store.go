@@ -69,8 +69,12 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	if now-s.inspectedAt >= inspectEvery {
 		s.inspectedAt, s.inspectDue = now, true
 	}
+	if len(s.unvouched) > 0 && s.failure == nil {
+		s.flushSoon()
+	}
 	if f := &s.flushes; now >= f.retryAt && (now >= f.due || s.clockJumped()) {
 		f.due, s.compactDue = now+flushEvery, s.running == nil && s.logIsBloated()
+		s.wantCheckpoint = s.wantCheckpoint || len(s.unvouched) > 0
 		s.Flush()
 	}
 	_ = s.catchUp() // Problems tells of a failure

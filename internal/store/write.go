@@ -108,6 +108,9 @@ func (s *Store) install(next slot, data []byte) error {
 	if e.held != 0 && next.Role.servable() {
 		c.was = append(c.was, s.unshelve(e.held))
 	}
+	if next.Role == Pinned && !next.vouched {
+		s.unvouched = append(s.unvouched, next.id())
+	}
 	c.is = next
 	s.shelve(next)
 	if last := s.lastChange(i); data == nil && c.from == next.file && last != nil && !last.started && last.is.file == next.file {
