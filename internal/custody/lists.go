@@ -29,8 +29,9 @@ const (
 type lists struct {
 	*device
 	of       map[item.Key]history.List
-	order    []versionID // oldest first
-	added    uint64      // entries so far, on this disk
+	order    []versionID       // oldest first
+	added    uint64            // entries so far, on this disk
+	trimmed  map[item.Key]bool // items whose earliest entries this run has dropped
 	queries  []*query
 	owed     []owedList
 	gaps     gaps
@@ -61,7 +62,7 @@ type lineage struct {
 }
 
 func newLists(d *device) *lists {
-	l := &lists{device: d, of: map[item.Key]history.List{}, gaps: loadGaps(d)}
+	l := &lists{device: d, of: map[item.Key]history.List{}, trimmed: map[item.Key]bool{}, gaps: loadGaps(d)}
 	numbers := map[versionID]uint64{}
 	for note, value := range d.store.Notes(listNotes) {
 		id, ok := parseNoteName(listNotes, note)
@@ -128,6 +129,7 @@ func (l *lists) dropLowest(key item.Key) {
 		}
 	}
 	l.store.SetNote(name, nil)
+	l.trimmed[key] = true
 	if l.of[key] = l.of[key][1:]; len(l.of[key]) == 0 {
 		delete(l.of, key)
 	}
@@ -143,7 +145,14 @@ func (l *lists) note(key item.Key, e history.Entry) {
 	l.store.SetNote(noteName(listNotes, versionID{key, e.Version}), w)
 }
 
-func (l *lists) whole(id versionID) bool { return l.of[id.key].Gap(id.version) == 0 }
+// toFetch returns the newest of a version and its ancestors that has no entry, or 0. What there was no room for is not fetched again.
+func (l *lists) toFetch(id versionID) item.Version {
+	list := l.of[id.key]
+	if missing := list.Gap(id.version); !l.trimmed[id.key] || len(list) == 0 || missing > list[0].Version {
+		return missing
+	}
+	return 0
+}
 
 // noteGap remembers that an own version or one of its ancestors has no entry, unless the limit on entries may explain that.
 func (l *lists) noteGap(id versionID) {
@@ -159,7 +168,7 @@ func (l *lists) noteGap(id versionID) {
 func (l *lists) fill(peer item.DeviceID, id versionID, then func()) {
 	l.noteGap(id)
 	q := first(l.queries, func(q *query) bool { return q.peer == peer })
-	if l.whole(id) || q != nil && (len(q.wanted) >= maxGaps || then == nil && slices.ContainsFunc(q.wanted, func(g lineage) bool { return g.versionID == id })) {
+	if l.toFetch(id) == 0 || q != nil && (len(q.wanted) >= maxGaps || then == nil && slices.ContainsFunc(q.wanted, func(g lineage) bool { return g.versionID == id })) {
 		lineage{then: then}.end()
 		return
 	}
@@ -273,7 +282,7 @@ func (l *lists) hearList(m *heard) {
 			}
 		}
 		l.onFilled(g.key)
-		if next := l.of[g.key].Gap(g.version); next != 0 && next != missing.version {
+		if next := l.toFetch(g.versionID); next != 0 && next != missing.version {
 			open = append(open, g)
 		} else {
 			ended = append(ended, g)

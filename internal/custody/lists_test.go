@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,5 +24,23 @@ func TestFetchingAListThatIsOverTheLimitEnds(t *testing.T) {
 	}
 	if gap := asker.lists.of[key].Gap(top + 1); !ended || gap != top+1-maxEntries {
 		t.Errorf("it has ended: %v, and the list reaches down from %d to %d", ended, top+1, gap+1)
+	}
+}
+
+func TestWhatAFullListHasForgottenIsNotFetchedForEachWrite(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	first := owner.save("note", "one")
+	owner.save("note", "two")
+	for v := item.Version(1); v < maxEntries; v++ {
+		backup.lists.add(1, history.Entry{Version: v, Parent: v - 1, Mark: item.Mark(v)})
+	}
+	if _, listed := backup.lists.of[owner.keyOf(0)].Search(first); listed {
+		t.Fatal("the backup still lists the first write")
+	}
+	c.log = nil
+	owner.save("note", "three")
+	if slices.ContainsFunc(c.log, func(m sent) bool { return op(m.payload[0]) == opAskList }) {
+		t.Error("the backup asks for the entries that it has had no room for")
 	}
 }

@@ -1,0 +1,22 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+func TestAPartnerIsWatchedHoweverManyOthersThereAre(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	for id := range item.DeviceID(maxPartners) {
+		owner.partners.askToCompare(id + 1)
+	}
+	owner.save("note", "text")
+	c.run(2 * time.Second)
+	backup.wipe()
+	c.run(20 * time.Second)
+	c.expectHolders(store.Pinned, "text", 0, 1)
+}

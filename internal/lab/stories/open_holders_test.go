@@ -1,0 +1,82 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
+)
+
+func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
+	b := begin(t, crew(4, 3000)).withBase()
+	b.Get(colleague, note)
+	for _, lost := range []int{owner, backup} {
+		b.Play(lost, scenario.Kill, scenario.Wipe)
+	}
+	b.revoke(owner, colleague)
+	b.RunFor(35 * time.Minute)
+	if pinned := b.Status(colleague).Backups + b.Status(newcomer).Backups; pinned < 2 {
+		knownbug.Expect(t, 45, "is pinned on 0 devices").Errorf("the note is pinned on %d devices", pinned)
+	}
+}
+
+func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
+	const notes, block = 600, 4096
+	sc := crew(2)
+	sc.CopyBudgetBytes = 2_000_000
+	for n := range notes {
+		sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: fmt.Sprint("notes/", n), Bytes: 10})
+	}
+	s := begin(t, sc)
+	for n := range notes {
+		s.Await(s.Write(owner, owner, n, 10))
+	}
+	if files, _ := store.BodyFiles(s.Disk(backup)); int64(len(files))*block > sc.CopyBudgetBytes {
+		knownbug.Expect(t, 38, "blocks are over the budget").Errorf("%d blocks are over the budget", len(files))
+	}
+}
+
+func TestAKeepOutlivesTheLog(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, colleague)
+	s.keep(colleague, "hazards/")
+	s.RunFor(15 * time.Second)
+	s.Play(colleague, scenario.Kill)
+	s.Spoil(colleague, "log", true)
+	s.Play(colleague, scenario.Start)
+	if len(s.Node(colleague).Plans(s.Clock(colleague))) == 0 {
+		knownbug.Expect(t, 65, "the keep is forgotten").Error("the keep is forgotten")
+	}
+}
+
+func TestDisplacedBodiesLeaveRoomForNewWrites(t *testing.T) {
+	const maps, bytes = 7, 200_000
+	sc := addNotes(crew(3), maps, bytes)
+	sc.CopyBudgetBytes = 2_000_000
+	sc.Items = append(sc.Items, scenario.Item{Owner: owner, Name: "victims", Bytes: bytes})
+	s := beginUnder(t, "lru", sc)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner, colleague)
+	s.Play(owner, scenario.Start)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(10 * time.Second)
+	for n := range maps {
+		write := s.Edit(owner, n)
+		write.WriteRequest.Body, write.Unrecorded = []byte("see the new map"), true
+		s.saveFirst(write)
+	}
+	s.Play(colleague, scenario.Kill)
+	s.walk(camp, owner)
+	s.RunFor(time.Minute)
+	if displaced := len(s.Status(backup).Displaced); displaced != maps {
+		t.Fatalf("%d bodies are displaced", displaced)
+	}
+	if write := s.Await(s.Write(owner, owner, maps, bytes)); write.Outcome != record.Saved {
+		knownbug.Expect(t, 66, "no-room").Errorf("a new write is refused: %s", write.WriteResult.Reason)
+	}
+}
