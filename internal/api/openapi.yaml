@@ -315,6 +315,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
         "204": {description: "It will not be tried again. One that may_be_saved may appear even so."}
         "404": *gone
+        "504": {description: "The disk has stalled, so it may or may not be removed.", content: *error}
         "507": {description: The disk failed., content: *error}
         4XX: *refused
   /v1/export:

@@ -108,7 +108,7 @@ func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
 	case errors.Is(err, outbox.ErrNotQueued):
 		return notQueued()
 	case errors.Is(err, outbox.ErrStalled):
-		return refuse(http.StatusInsufficientStorage, schema.DiskFull, "The disk has stalled. The write may yet be removed, or be saved: look at the outbox again.")
+		return refuse(http.StatusGatewayTimeout, schema.Unconfirmed, "The disk has stalled. The write may yet be removed, or be saved: look at the outbox again.")
 	case err != nil:
 		return diskFull(err)
 	case !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody):

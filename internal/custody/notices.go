@@ -14,7 +14,8 @@ import (
 const (
 	noticeNotes = "displaced/"
 	// Notices travel by shares, each of which fills at most one message. A full one forgets its lowest version.
-	noticeShares, noticesPerShare = 32, 64
+	// Together they have room for twice the replaced bodies that a device may keep, even if all are of one item.
+	noticeShares, noticesPerShare = 2 * maxReplaced / 64, 64
 	// A device that has notices sums them up for its neighbours, less often while all agree.
 	soonestSummary, latestSummary = 2 * time.Second, 16 * time.Second
 	// It lets others go first for up to shareDelay, since one device's sending serves all who hear it.
@@ -35,6 +36,7 @@ const (
 type notices struct {
 	*device
 	states map[versionID]notice
+	keptOf map[item.Key][]item.Version // those in that state
 	shares [noticeShares]share
 
 	summaryAt, summaryEvery time.Duration
@@ -50,7 +52,7 @@ type share struct {
 }
 
 func newNotices(d *device) *notices {
-	n := &notices{device: d, states: map[versionID]notice{}, summaryAt: wire.Never, askAt: wire.Never}
+	n := &notices{device: d, states: map[versionID]notice{}, keptOf: map[item.Key][]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	for note, value := range d.store.Notes(noticeNotes) {
 		if id, ok := parseNoteName(noticeNotes, note); ok && len(value) == 1 {
 			n.set(id, notice(value[0]))
@@ -72,15 +74,34 @@ func parseNoteName(prefix, note string) (id versionID, ok bool) {
 	return id, err == nil
 }
 
-func (n *notices) shareOf(key item.Key) *share { return &n.shares[key%noticeShares] }
+func (n *notices) shareOf(id versionID) *share {
+	const spread = 0x9e3779b97f4a7c15
+	return &n.shares[(uint64(id.key)+uint64(id.version)*spread>>32)%noticeShares]
+}
 
-func (n *notices) highestKept(key item.Key) item.Version {
-	for _, id := range n.shareOf(key).ids {
-		if id.key == key && n.states[id] == kept && id.version < n.highest(key) {
-			return id.version
+func (n *notices) highestKept(key item.Key) (highest item.Version) {
+	for _, version := range n.keptOf[key] {
+		if version < n.highest(key) {
+			highest = max(highest, version)
 		}
 	}
-	return 0
+	return highest
+}
+
+// record notes a notice's state, or forgets it if that is 0.
+func (n *notices) record(id versionID, state notice) {
+	if n.keptOf[id.key] = without(n.keptOf[id.key], id.version); state == kept {
+		n.keptOf[id.key] = append(n.keptOf[id.key], id.version)
+	} else if len(n.keptOf[id.key]) == 0 {
+		delete(n.keptOf, id.key)
+	}
+	if state == 0 {
+		delete(n.states, id)
+		n.store.SetNote(noteName(noticeNotes, id), nil)
+	} else {
+		n.states[id] = state
+		n.store.SetNote(noteName(noticeNotes, id), []byte{byte(state)})
+	}
 }
 
 func (n *notices) clear(id versionID) {
@@ -91,7 +112,7 @@ func (n *notices) clear(id versionID) {
 
 // set raises a notice's state, and passes that on.
 func (n *notices) set(id versionID, state notice) {
-	s := n.shareOf(id.key)
+	s := n.shareOf(id)
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b versionID) int {
 		return cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(a.key, b.key))
 	})
@@ -102,13 +123,10 @@ func (n *notices) set(id versionID, state notice) {
 		s.ids = slices.Insert(s.ids, at, id)
 	}
 	if len(s.ids) > noticesPerShare {
-		delete(n.states, s.ids[noticesPerShare])
-		n.store.SetNote(noteName(noticeNotes, s.ids[noticesPerShare]), nil)
+		n.record(s.ids[noticesPerShare], 0)
 		s.ids = s.ids[:noticesPerShare]
 	}
-	n.states[id] = state
-	n.store.SetNote(noteName(noticeNotes, id), []byte{byte(state)})
-	if state == hidden {
+	if n.record(id, state); state == hidden {
 		n.askSoon()
 	} else if state == discarded {
 		n.toSign = append(n.toSign, id)
@@ -186,7 +204,7 @@ func (n *notices) hearShare(m *heard) {
 	s, theirs := &n.shares[m.Byte()%noticeShares], m.Rest()
 	before := s.sum
 	for r := wire.NewReader(theirs); r.More(); {
-		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id.key) == s {
+		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s {
 			n.set(id, min(state, hidden))
 		}
 	}
