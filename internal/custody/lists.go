@@ -35,6 +35,7 @@ type lists struct {
 	queries  []*query
 	owed     []owedList
 	gaps     gaps
+	cutsDue  time.Duration
 	onFilled func(item.Key)
 }
 
@@ -213,6 +214,7 @@ func (l *lists) noteOwed(peer item.DeviceID, id versionID) {
 
 func (l *lists) review() {
 	l.gaps.age()
+	l.ageCuts()
 	l.owed = slices.DeleteFunc(l.owed, func(o owedList) bool {
 		last, _, _, heard := l.host.Word(o.peer)
 		due := l.now >= o.askAt && heard && l.now < last+listRest

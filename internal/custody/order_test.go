@@ -264,7 +264,7 @@ func TestAListThatHasLostAWriteToItsLimitTakesNoUndatedOneForADay(t *testing.T) 
 		}
 	}
 	c.must(owner.store.Sync())
-	owner.restart()
+	owner.restartWithClock(48 * time.Hour)
 	owner.expect(Unconfirmed, keyed("empty", "old"))
 	owner.expect(Saved, firstTry("3 trapped", "new"))
 	c.skip(25 * time.Hour)
