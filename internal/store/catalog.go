@@ -11,10 +11,10 @@ import (
 
 // Limits of the catalog.
 const (
-	MaxItems = 500_000
-	// MaxOwners also bounds the distinct content types. An item with one more
-	// is listed without its type, which its commit still has.
+	MaxItems  = 500_000
 	MaxOwners = 1<<16 - 1
+	// rareType is the kind of an item whose type came when the table of types was full.
+	rareType = MaxOwners
 
 	pageEntries = 256
 )
@@ -55,23 +55,24 @@ func (e *Entry) logged() bool { return !e.unlogged && !e.logging }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
-	pages    []*[pageEntries]Entry // so that an entry never moves
-	count    int
-	largest  int
-	table    []cell // open addressing on the key's top bits, at most half full
-	names    []byte
-	owners   stringTable
-	ownerIDs []item.DeviceID
-	types    stringTable
-	proofs   map[Index][]byte      // encoded commits
-	extents  map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
-	unlogged []Index
-	refusal  error
-	guessed  Guess // at all starts together
+	pages     []*[pageEntries]Entry // so that an entry never moves
+	count     int
+	largest   int
+	table     []cell // open addressing on the key's top bits, at most half full
+	names     []byte
+	owners    stringTable
+	ownerIDs  []item.DeviceID
+	types     stringTable
+	rareTypes map[Index]string
+	proofs    map[Index][]byte      // encoded commits
+	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
+	unlogged  []Index
+	refusal   error
+	guessed   Guess // at all starts together
 }
 
 func newCatalog() catalog {
-	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}, extents: map[Index]item.Extent{}}
+	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{}}
 	c.types.intern(nil)
 	return c
 }
@@ -102,7 +103,26 @@ func (c *catalog) OwnerNamed(id item.DeviceID) string {
 }
 
 // Type returns the item's content type.
-func (c *catalog) Type(i Index) string { return c.types.strings[c.Entry(i).kind] }
+func (c *catalog) Type(i Index) string {
+	if kind := c.Entry(i).kind; kind != rareType {
+		return c.types.strings[kind]
+	}
+	return c.rareTypes[i]
+}
+
+// setType reports whether the type has changed.
+func (c *catalog) setType(i Index, text []byte) (changed bool) {
+	if c.Type(i) == string(text) {
+		return false
+	}
+	delete(c.rareTypes, i)
+	kind, ok := c.types.intern(text)
+	if !ok {
+		kind, c.rareTypes[i] = rareType, string(text)
+	}
+	c.Entry(i).kind = kind
+	return true
+}
 
 // Place returns the item's place, with its extent.
 func (c *catalog) Place(i Index) item.Place {
@@ -184,14 +204,14 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	before := *e
 	c.raise(i, r.version, r.size, r.savedAt)
 	moved := c.setPlace(i, r.place)
-	e.kind, _ = c.types.intern(r.kind)
+	retyped := c.setType(i, r.kind)
 	if len(r.proof) > 0 && !e.Deleted {
 		c.proofs[i] = append([]byte(nil), r.proof...)
 	}
 	if r.deleted {
 		e.Deleted, e.Size = true, 0
 	}
-	return i, !known || moved || *e != before, nil
+	return i, !known || moved || retyped || *e != before, nil
 }
 
 // Raise is Learn for a known item, without its text or a proof. It reports whether the

@@ -149,8 +149,8 @@ func TestLimits(t *testing.T) {
 	for n := range MaxOwners {
 		must(s.Learn(Listing{Owner: fmt.Sprint(n), Name: "x", Type: fmt.Sprint(n)}))
 	}
-	if _, err := s.Learn(Listing{Owner: "one more", Name: "x"}); !errors.Is(err, ErrCatalogFull) || s.Type(MaxOwners-1) != "" {
-		t.Errorf("one owner too many: %v; one type too many: %q", err, s.Type(MaxOwners-1))
+	if _, err := s.Learn(Listing{Owner: "one more", Name: "x"}); !errors.Is(err, ErrCatalogFull) || s.Type(MaxOwners-1) != fmt.Sprint(MaxOwners-1) {
+		t.Errorf("one owner too many: %v; the last type: %q", err, s.Type(MaxOwners-1))
 	}
 	if problems := s.Problems(); len(problems) != 1 || !strings.Contains(problems[0], ErrCatalogFull.Error()) {
 		t.Errorf("a full catalog is reported as %q", problems)
