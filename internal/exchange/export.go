@@ -15,6 +15,8 @@ const (
 	exportAfter = 20 * time.Second
 	// One that has been on the air is offered again after spreadFor, and then after twice as long, up to maxDoublings times.
 	maxDoublings = 4
+	// It is sent to one group triesPerGroup times at most, and maxExportTries times in all.
+	triesPerGroup, maxExportTries = 3, 12
 	// exportReads is what a second group is worth. It must not follow the price of the air, which a backlog of exports would drive up without end.
 	exportReads = 5
 )
@@ -22,41 +24,56 @@ const (
 // Export has an item's current version sent to another group at the next contact, unless one is seen to have it.
 func (x *Exchange) Export(i store.Index) {
 	e := x.table.entry(i)
-	if e.exportsInVain = 0; !e.exported && len(x.exports) < maxExports {
+	if e.exportsInVain = nil; !e.exported && len(x.exports) < maxExports {
 		e.exported, x.exports = true, append(x.exports, e)
 	}
 }
 
-// offerExports acts as if the nearest other group had asked for the exports.
+// offerExports acts as if the nearest other group with room had asked for the exports.
 func (x *Exchange) offerExports(now time.Duration) {
-	var nearest *listener
-	for at := range x.audience.crews {
-		if c := &x.audience.crews[at]; c.group != x.audience.group && (nearest == nil || c.listeners[0].quality > nearest.quality) {
-			nearest = &c.listeners[0]
-		}
-	}
 	x.exports = slices.DeleteFunc(x.exports, func(e *entry) bool {
 		entry := x.Store.Entry(e.index)
+		if e.airedAt > e.offeredAt && e.offeredAt > entry.SavedAt {
+			e.offeredAt, e.exportsInVain = wire.LongAgo, append(e.exportsInVain, e.exportGroup)
+		}
 		abroad := slices.ContainsFunc(x.audience.crews, func(c crew) bool { return c.group != x.audience.group && c.holds(e.index) })
-		if e.exported = !abroad && !e.abroad && !entry.Deleted; !e.exported {
+		if e.exported = !abroad && !e.abroad && !entry.Deleted && len(e.exportsInVain) < maxExportTries; !e.exported {
 			return true
 		}
-		if e.airedAt > e.offeredAt && e.offeredAt > entry.SavedAt {
-			e.offeredAt, e.exportsInVain = wire.LongAgo, min(e.exportsInVain+1, maxDoublings+1)
+		due := max(entry.SavedAt+exportAfter, e.airedAt+spreadFor<<max(min(len(e.exportsInVain), maxDoublings+1), 1)/2)
+		if now <= due || !x.Inventory.Holds(e.index) {
+			return false
 		}
-		due := max(entry.SavedAt+exportAfter, e.airedAt+spreadFor<<max(e.exportsInVain, 1)/2)
-		to := x.audience.byID[e.exportTo]
-		if e.exportsInVain != 1 || to == nil || to.quality < usableLink || to.group == x.audience.group {
-			to = nearest // otherwise the first addressee has most of the pieces, and asks for no more
-		}
-		if to != nil && to.quality >= usableLink && now > due && x.Inventory.Holds(e.index) {
+		if to := x.importer(e); to != nil {
 			e.withdraw(now, e.exportTo)
 			e.put(now, want{from: to.id, once: air.Scale(exportReads), flags: sourced, until: now + 2*time.Second})
-			e.offeredAt, e.exportTo = now, to.id
+			e.offeredAt, e.exportTo, e.exportGroup = now, to.id, to.group
 			x.offer(e)
 		}
 		return false
 	})
+}
+
+// importer returns the device to send an export to, or nil.
+func (x *Exchange) importer(e *entry) (nearest *listener) {
+	suits := func(l *listener) bool {
+		tries := 0
+		for _, group := range e.exportsInVain {
+			if group == l.group {
+				tries++
+			}
+		}
+		return l.group != x.audience.group && l.quality >= usableLink && tries < triesPerGroup && l.inventory.HasRoom(x.wholeBytes(e.index))
+	}
+	if first := x.audience.byID[e.exportTo]; len(e.exportsInVain) == 1 && first != nil && suits(first) {
+		return first // it has most of the pieces, and asks for no more
+	}
+	for at := range x.audience.listeners {
+		if l := &x.audience.listeners[at]; (nearest == nil || l.quality > nearest.quality) && suits(l) {
+			nearest = l
+		}
+	}
+	return nearest
 }
 
 // Imported reports whether the version that has just arrived was sent by another group with this device in mind.

@@ -31,7 +31,7 @@ func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Read
 	}
 	for r.More() {
 		i, w, known := x.readWant(now, r)
-		if !known || x.table.find(i) == nil && (w.empty() && !w.met() || len(x.table.entries) >= maxEntries) {
+		if !known || x.table.find(i) == nil && !x.admits(now, i, &w) {
 			continue
 		}
 		e := x.table.entry(i)
@@ -52,6 +52,16 @@ func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Read
 			x.prompt(e, now+x.turnToSpeak())
 		}
 	}
+}
+
+// admits reports whether a want gets a new entry, and counts it. However many others
+// are wanted, there is room for a read that waits, and for an item that is held here.
+func (x *Exchange) admits(now time.Duration, i store.Index, w *want) bool {
+	if w.empty() && !w.met() || x.table.foreign >= maxEntries && !w.waits(now) && !x.Inventory.Holds(i) {
+		return false
+	}
+	x.table.foreign++
+	return true
 }
 
 // groupHas takes the word of one member that its group has an item.
@@ -122,6 +132,9 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		return
 	}
 	if e.inVain = 0; x.upToDate(i) || x.Transfers.Passing(x.ref(i)) {
+		if e.pursued && now > e.pursuedAt+wantLife {
+			x.telling.metAt = now
+		}
 		e.pursued, e.deadline = false, wire.LongAgo
 	}
 	if x.offer(e); x.owesWord(now, e) {

@@ -37,6 +37,7 @@ type telling struct {
 	lines     []line
 	listedAt  time.Duration
 	floorAt   time.Duration // when the wants for the floor were last told
+	metAt     time.Duration // when an item last came that had been pursued for longer than a want stands
 	prompts   []*entry
 	due       time.Duration // of the next prompt
 	hurryPaid time.Duration // when the share of urgent wants will have made up for those told
@@ -141,7 +142,7 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	if w.is(sourced) && !e.found && !told.is(sourced) {
 		return true
 	}
-	if spare && e.toldAt > x.audience.changedAt {
+	if spare && e.toldAt > x.audience.changedAt && !x.encouraged(e) {
 		// With air to spare it would have come by now, so a frame was lost, or else nobody has it.
 		again = e.toldAt + min(x.Air.Period()*2<<min(e.inVain, 10), longestPause)
 	}
@@ -153,6 +154,9 @@ func (x *Exchange) due(now time.Duration, e *entry, w *want) bool {
 	}
 	return max(w.size(), told.size())-min(w.size(), told.size()) > sameWorth || w.base != told.base || w.missing != told.missing && w.missing != 0
 }
+
+// encouraged reports whether another long pursuit has succeeded since this one was told. Its tries may only have waited behind that.
+func (x *Exchange) encouraged(e *entry) bool { return e.pursued && x.telling.metAt >= e.toldAt }
 
 func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	list := &x.telling.list
@@ -171,6 +175,8 @@ func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	x.Count("wants_told", 1)
 	if found := x.source(now, e.index).usable(); found != e.found {
 		e.found, e.inVain = found, 0
+	} else if x.encouraged(e) {
+		e.inVain = 0
 	} else if x.audience.changedAt > e.toldAt {
 		e.inVain /= 2
 	}

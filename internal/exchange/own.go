@@ -71,7 +71,8 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 			w.flags, w.once = w.flags|sourced, max(w.once, 1) // or it would seem met
 		}
 	}
-	if progress, ok := x.Transfers.Progress(ref); ok && !w.empty() {
+	// Pieces of a delta are no part of the whole version.
+	if progress, ok := x.Transfers.ProgressOf(ref, w.base != 0); ok && !w.empty() {
 		if w.missing = uint8(progress.Missing); !progress.Delta {
 			w.base = 0
 		}
@@ -87,7 +88,7 @@ func (x *Exchange) passOn(now time.Duration, e *entry, w *want, from source) {
 	}
 	share := remains(theirs.way, way)
 	if theirs.alone(now)*share > w.alone(now) {
-		if (w.empty() || w.base == 0) && theirs.base != 0 { // otherwise deltas to its own base let it send the whole
+		if (w.empty() || w.base == 0) && theirs.base != 0 && !x.Transfers.NeedsWhole(x.ref(e.index)) { // otherwise deltas to its own base let it send the whole
 			w.base = theirs.base
 		}
 		if w.flags = passed; !from.inGroup {

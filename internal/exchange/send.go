@@ -21,6 +21,9 @@ type sending struct {
 	airedAt time.Duration
 }
 
+// While copies have only their floor, a piece too few costs half a minute. So they allow for the loss of such a link besides.
+const floorLink = 0.7
+
 // job is a plan that has been begun.
 type job struct {
 	plan
@@ -172,6 +175,9 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 	if s.chosen = false; stream == nil || p.grade == 0 {
 		e.grade = 0
 		return
+	}
+	if !p.pooled && p.grade < air.Urgent && x.Air.Price(now) > outbidding {
+		p.pieces = piecesFor(p.pieces, floorLink)
 	}
 	stream.Left, s.job = p.pieces, &job{plan: p, entry: e, stream: stream, sentAt: now}
 	x.riding.begin(x.gains, p.pieces)

@@ -18,6 +18,8 @@ const (
 	calmPart = 4
 	// maxChanges bounds those that wait to be told. The pages bring the rest.
 	maxChanges = 32
+	// Beyond maxEdited of a neighbour's items, their whole pages count as untold.
+	maxEdited = 32
 	// The neighbours' inventories are limited in number, and for a large catalog in bytes.
 	maxNeighbours, maxBytes = 96, 1 << 20
 	// worstLink is the poorest link over which a neighbour counts as a listener.
@@ -45,6 +47,7 @@ type Neighbour struct {
 	holds   bitset
 	known   uint16             // the pages that it has sent
 	covered [pages]store.Index // the length of this device's catalog when each was last told, or 0 if it then could not be
+	edited  []store.Index      // of which it held the version before, and has not told since
 	Floor   float32            // the rank below which its cache takes nothing
 	room    byte               // the bits in its Room
 }
@@ -98,6 +101,11 @@ func (t *Table) Superseded(i store.Index) {
 		t.change(i)
 	}
 	for _, n := range t.neighbours {
+		if n.holds.has(i) && len(n.edited) < maxEdited {
+			n.edited = append(n.edited, i)
+		} else if n.holds.has(i) {
+			n.covered[pageOf(t.Store.Entry(i).Key)] = 0
+		}
 		n.holds.set(i, false)
 	}
 }
@@ -150,6 +158,7 @@ func (t *Table) HearChanges(from item.DeviceID, r *wire.Reader) {
 	for n := t.Of(from); n != nil && r.More(); {
 		change := r.Fixed(4)
 		if i, known := t.Store.FindPrefix(uint32(change>>1), 31); known && r.OK() {
+			n.edited = slices.DeleteFunc(n.edited, func(other store.Index) bool { return other == i })
 			if n.holds.set(i, change&1 != 0); change&1 != 0 {
 				t.near.set(i, true)
 			}

@@ -86,6 +86,7 @@ func (t *Table) readPage(r *wire.Reader, n *Neighbour) {
 	for w := range n.holds {
 		n.holds[w] &^= t.pages[number].set.word(w)
 	}
+	n.edited = slices.DeleteFunc(n.edited, t.pages[number].set.has)
 	n.known, n.covered[number] = n.known|1<<number, store.Index(t.Store.Len())
 	items := t.ordered(number)
 	if head&asBitmap != 0 {

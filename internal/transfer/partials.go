@@ -63,12 +63,15 @@ func (p *partial) progress() Progress {
 }
 
 // Progress returns the state of the partial transfer of a version that lacks least, if there is one.
-func (t *Transfers) Progress(ref Ref) (best Progress, ok bool) {
+func (t *Transfers) Progress(ref Ref) (Progress, bool) { return t.ProgressOf(ref, true) }
+
+// ProgressOf is Progress, with or without the transfers of deltas.
+func (t *Transfers) ProgressOf(ref Ref, deltas bool) (best Progress, ok bool) {
 	if t.partials.keys[ref.Key] == 0 {
 		return best, false
 	}
 	for _, p := range t.partials.list {
-		if p.Ref != ref {
+		if p.Ref != ref || p.encoding == deltaChain && !deltas {
 			continue
 		}
 		if !ok || p.decoder.Missing() < best.Missing {

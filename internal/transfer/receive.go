@@ -80,7 +80,9 @@ func (t *Transfers) wants(h pieceHeader) bool {
 func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 	if whole.encoding == deltaChain {
 		if c := parseChain(whole.Ref, data); c != nil {
-			t.deltas.add(whole.Key, c)
+			if t.deltas.add(whole.Key, c); t.deltas.find(whole.Ref) == nil {
+				t.giveUpDeltas(whole.Ref) // they are too large to be kept for passing on
+			}
 			t.applyDeltas(now, whole.Ref, c)
 			t.Host.DeltaArrived(now, whole.Ref)
 		}
@@ -112,11 +114,15 @@ func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
 		t.deliver(now, s, 0)
 	} else {
 		t.deltas.drop(ref.Key)
-		t.misapplied = append(t.misapplied[max(len(t.misapplied)+1-maxPartials, 0):], ref)
+		t.giveUpDeltas(ref)
 	}
 }
 
-// NeedsWhole reports that deltas have failed to make a version here, as when two older ones have the same Base.
+func (t *Transfers) giveUpDeltas(ref Ref) {
+	t.misapplied = append(t.misapplied[max(len(t.misapplied)+1-maxPartials, 0):], ref)
+}
+
+// NeedsWhole reports that deltas to a version were of no use here, as when two older ones have the same Base.
 func (t *Transfers) NeedsWhole(ref Ref) bool { return slices.Contains(t.misapplied, ref) }
 
 func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {

@@ -18,6 +18,8 @@ const (
 	samplesPerVerdict, flatteredSamples = 32, 2
 	// Rates within this factor count as one. Backoff alone spreads them by a tenth.
 	sameRate = 1.2
+	// A low rate is forgotten once no frame has borne it out for this long. A device that only reads sends none that could raise it.
+	rateLasts = time.Minute
 )
 
 // airtime is how long a frame usually takes on an idle channel.
@@ -27,6 +29,7 @@ func airtime(frameBytes, bitsPerSecond int) time.Duration {
 
 // departure is what the kernel did with one frame.
 type departure struct {
+	at        time.Time
 	bytes     int
 	took      time.Duration // from being handed over to being released
 	followed  bool          // it was waiting when the frame before it left
@@ -39,8 +42,9 @@ type gauge struct {
 	ceiling, rate int
 	samples       []float64 // bits a second
 	// Until a driver's own buffers are full it releases frames at once, which says nothing of the air.
-	full     bool
-	keptPace int // frames in a row that were as fast as the ceiling
+	full       bool
+	measuredAt time.Time // of the latest frame that could tell
+	keptPace   int       // frames in a row that were as fast as the ceiling
 }
 
 func newGauge(ceiling int) *gauge { return &gauge{ceiling: ceiling, rate: ceiling} }
@@ -49,9 +53,13 @@ func newGauge(ceiling int) *gauge { return &gauge{ceiling: ceiling, rate: ceilin
 func (g *gauge) note(d departure) int {
 	telling := g.full && d.followed && !d.overtaken
 	g.full = d.took > airtime(d.bytes, g.ceiling)/2
+	if d.at.Sub(g.measuredAt) > rateLasts && g.rate < g.ceiling {
+		g.rate, g.samples = g.ceiling, g.samples[:0]
+	}
 	if d.bytes < measuredBytes || !d.followed {
 		return g.rate
 	}
+	g.measuredAt = d.at
 	overhead := airtime(d.bytes, math.MaxInt)
 	rate := float64(airtime(d.bytes, 1)-overhead) / float64(max(d.took-overhead, 1))
 	if g.keptPace++; rate*sameRate < float64(g.ceiling) {

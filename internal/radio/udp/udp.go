@@ -119,7 +119,7 @@ func (r *Radio) transmit(broadcast func([]byte) error) {
 		r.mu.Unlock()
 
 		err := broadcast(frame)
-		d := departure{bytes: len(frame), took: time.Since(began), followed: !free.IsZero()}
+		d := departure{at: began, bytes: len(frame), took: time.Since(began), followed: !free.IsZero()}
 		if !d.followed {
 			free = began
 		}
