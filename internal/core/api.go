@@ -114,6 +114,7 @@ type Query struct {
 	NotHeld, NotUrgent      bool
 	NearestFirst            bool // with Near; a later page also needs AfterM
 	AfterM                  float64
+	AnyDisk                 bool // Checked counts from when the owner's present disk was last matched, even for versions from before it
 	AfterName, AfterOwner   string
 	Limit                   int
 }

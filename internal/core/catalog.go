@@ -56,7 +56,11 @@ func (n *Node) List(clock Clock, q Query) Page {
 		if page.More = len(page.Items) == limit; page.More {
 			break
 		}
-		page.Items = append(page.Items, n.listed(i))
+		l := n.listed(i)
+		if at := n.presence.CheckedAt(n.store.Entry(i).OwnerID); q.AnyDisk && at > n.now-l.Checked {
+			l.Checked, l.CheckedAtLeast = n.now-at, false
+		}
+		page.Items = append(page.Items, l)
 	}
 	return page
 }

@@ -29,7 +29,7 @@ func (n *Node) doubts(i store.Index) bool {
 
 func (n *Node) lacksNewsOf(i store.Index) bool {
 	e := n.store.Entry(i)
-	vouchedAt := n.presence.CheckedAt(e.OwnerID)
+	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.SavedAt)
 	if n.store.Guess(i) == store.Measured {
 		vouchedAt = max(vouchedAt, e.SavedAt) // a successor is younger still
 	}

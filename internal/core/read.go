@@ -230,11 +230,11 @@ func (n *Node) checked(i store.Index) time.Duration {
 }
 
 func (n *Node) levelWithOwnerAt(i store.Index) time.Duration {
-	owner := n.store.Entry(i).OwnerID
-	if owner == n.self && n.news.Level() {
+	e := n.store.Entry(i)
+	if e.OwnerID == n.self && n.news.Level() && e.SavedAt >= 0 { // device time began with this disk
 		return n.now
 	}
-	return n.presence.CheckedAt(owner)
+	return n.presence.VouchedAt(e.OwnerID, e.SavedAt)
 }
 
 // lowerBounds marks the times that are given with a version of an item.

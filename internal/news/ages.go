@@ -116,16 +116,20 @@ func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	return -1
 }
 
-// takeAge corrects every age that has the same guess as this item's.
+// takeAge corrects every age that has the same guess as this item's. A better guess corrects none that is
+// younger, since that may have been saved after whatever bent the neighbour's.
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
-	mine := n.Store.Guess(i)
+	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
 	same := func(other store.Index) bool { return n.isGuessed(other) && n.Store.Guess(other) == mine }
-	if by := n.disagreement(now, i, v); by != 0 {
+	if n.ages.surveyAt = now; v.guess != store.Measured { // the next beacon shows whether there is more to gain
+		n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= savedAt }, by, v.guess)
+		return
+	}
+	if by != 0 {
 		n.Store.Redate(same, by, mine)
 	}
 	// The drift of two clocks over a long age is too much for a far shorter one.
 	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
 	n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.guess)
 	n.noteGuesses()
-	n.ages.surveyAt = now // the next beacon shows whether there is more to gain
 }

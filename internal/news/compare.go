@@ -169,12 +169,16 @@ func (n *News) sendWant(now time.Duration, wanted []lacked) {
 }
 
 // turnToFilters goes on with a peer whose catalog differs widely. If that has less, it is the peer's turn to ask.
+// But it may take minutes to catch up, and what it alone has cannot wait for that.
 func (n *News) turnToFilters(now time.Duration, mass uint64) {
 	c := &n.compare
-	if mass < n.order.mass {
-		n.levelDue = now
-		n.endComparison(now)
-		return
+	if g := n.gaps.byPeer[c.peer]; mass < n.order.mass {
+		if g == nil || !n.overdue(now, g) || now < g.siftedAt+overdueAfter {
+			n.levelDue = now
+			n.endComparison(now)
+			return
+		}
+		g.siftedAt = now
 	}
 	c.beginFilters(now)
 }
@@ -249,6 +253,7 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 			c.turnToDigest(1)
 		}
 		if low == 0 && theirs.mass < n.order.mass && far {
+			n.gaps.byPeer[from].siftedAt = now
 			n.turnToFilters(now, theirs.mass)
 		} else if low == 0 && learned == 0 && sent > 0 {
 			n.endComparison(now) // nothing gets through

@@ -19,6 +19,10 @@ const (
 
 	// A link that was sound must be poor both ways for this long before its gap is excused.
 	credibleFor = 8 * time.Second
+
+	// unheardFor is how long two devices that are both drowned are taken to have been together before either heard the other.
+	// It is about the walk from the edge of the radio's range to where a neighbour is close.
+	unheardFor = 25 * time.Second
 )
 
 // evidence is what a gap says about the convergence promise. Its clock runs from the first sign of the gap, or earlier
@@ -33,13 +37,14 @@ type evidence struct {
 	counts   bool
 	attended bool // others have been seen to do so since its last state
 	calls    int  // unanswered
+	sudden   bool // it was already close when it was first heard
 	drowned  bool // its frames are known to have been lost to interference
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
 func (e *evidence) excuse(at time.Duration) {
 	e.from, e.wellFrom, e.excusedAt = max(e.from, at), max(e.wellFrom, at), max(e.excusedAt, at)
-	e.credible, e.counts, e.drowned = false, false, false
+	e.credible, e.counts, e.drowned, e.sudden = false, false, false, false
 }
 
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
@@ -110,6 +115,13 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
 		g.credible, g.soundAt = true, now
+		if !n.Links.Close(l) {
+			break
+		}
+		g.sudden = g.sudden || l.Age < overdueAfter && !g.greeting
+		if g.sudden && !l.Good() && now > g.wellFrom+overdueAfter {
+			g.from = min(g.from, max(g.wellFrom-unheardFor, n.gaps.included[g.peer].at, n.start.at))
+		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
 		g.excuse(regard.At)
 	}

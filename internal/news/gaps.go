@@ -31,9 +31,10 @@ type gap struct {
 	greeting bool   // it is starting itself
 	richer   bool   // it had at least this catalog's mass then
 
-	since time.Duration // when the oldest state was heard that is still not known to be included
-	askAt time.Duration
-	rest  time.Duration // after a comparison that failed
+	since    time.Duration // when the oldest state was heard that is still not known to be included
+	askAt    time.Duration
+	rest     time.Duration // after a comparison that failed
+	siftedAt time.Duration // when filters last asked that neighbour for its news, though it had less
 	evidence
 }
 

@@ -45,11 +45,11 @@ func (n *News) formOf(now time.Duration, i store.Index) form {
 }
 
 // labelCheck sums up an item's type and place.
-func (n *News) labelCheck(i store.Index) uint16 {
+func (n *News) labelCheck(i store.Index) uint32 {
 	var w wire.Writer
 	w.String(n.Store.Type(i))
 	writePlace(&w, &item.Place{}, n.Store.Place(i))
-	return uint16(crc32.ChecksumIEEE(w))
+	return crc32.ChecksumIEEE(w)
 }
 
 // canList reports whether the catalog, at version mine, has what a notice leaves out. It may have missed a change of type or place.

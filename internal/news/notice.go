@@ -34,7 +34,7 @@ type notice struct {
 	store.Listing // its Proof is not yet verified
 	form          form
 	key           item.Key
-	labelCheck    uint16 // of a bare one
+	labelCheck    uint32 // of a bare one
 	guess         store.Guess
 	waited        time.Duration // since it entered the island; 0 if that is not told
 }
@@ -57,7 +57,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 		w.Fixed(uint64(e.Key), 8)
 	}
 	if f == bare {
-		w.Fixed(uint64(n.labelCheck(i)), 2)
+		w.Fixed(uint64(n.labelCheck(i)), 4)
 	} else {
 		writeText(w, &last.Type, n.Store.Type(i))
 		writePlace(w, &last.Place, n.Store.Place(i))
@@ -104,7 +104,7 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 		v.key = item.Key(r.Fixed(8))
 	}
 	if v.form == bare {
-		v.labelCheck = uint16(r.Fixed(2))
+		v.labelCheck = uint32(r.Fixed(4))
 	} else if v.form != signed {
 		v.Type, v.Place = readText(r, &last.Type, item.MaxTypeBytes), readPlace(r, &last.Place)
 	}

@@ -26,6 +26,7 @@ const (
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
 func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
+	w.Age(now, birthUnit)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -84,10 +85,11 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	Disk{d.disk, d.startsNow()}.write(w)
 	// Rounding up keeps word from growing younger as it goes round.
 	w.Age(now-d.heardAt+wordUnit, wordUnit)
-	if d.checkedAt == wire.LongAgo {
+	if d.checkedAt == wire.LongAgo || d.born.disk != d.disk {
 		w.Uint(0)
 	} else {
 		w.Age(d.heardAt-d.checkedAt+2*wordUnit, wordUnit)
+		w.Age(now-d.born.at, birthUnit)
 	}
 	if d.lostLately(now) {
 		w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -108,7 +110,7 @@ func (t *Table) repeatLosses(now time.Duration) {
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, name := readDisk(r), r.Bytes(item.MaxOwnerBytes)
+	disk, bornAt, name := readDisk(r), now-r.Age(birthUnit), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
@@ -117,7 +119,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		t.repeatLosses(now)
 	}
 	if sender.noteDisk(now, sender.session, disk); level {
-		sender.checkedAt = now
+		sender.checkedAt, sender.born = now, birth{disk.ID, bornAt}
 	}
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -125,7 +127,11 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
 		heardAt := now - r.Age(wordUnit)
-		unchecked, lostAgo := r.Age(wordUnit), r.Age(wordUnit)
+		unchecked, born := r.Age(wordUnit), birth{disk: disk.ID}
+		if unchecked > 0 {
+			born.at = now - r.Age(birthUnit)
+		}
+		lostAgo := r.Age(wordUnit)
 		if !r.OK() || id == t.self {
 			continue
 		}
@@ -149,8 +155,11 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
 		}
-		if level && unchecked > 0 {
-			d.checkedAt = max(d.checkedAt, heardAt-unchecked+wordUnit)
+		if at := heardAt - unchecked + wordUnit; level && unchecked > 0 && at > d.checkedAt {
+			// Word that goes round grows later at every hop, so the first for a disk stands.
+			if d.checkedAt = at; born.disk != d.born.disk {
+				d.born = born
+			}
 		}
 	}
 }

@@ -28,6 +28,7 @@ type device struct {
 	airedLoss time.Duration // the lostAt that the neighbours have been told
 	heardAt   time.Duration // by anybody
 	checkedAt time.Duration // when this device last had all of its news
+	born      birth         // of the disk on which it had that news
 	airedAt   time.Duration // the heardAt that the neighbours have been told
 
 	*direct // nil unless its own frames have been heard
@@ -106,6 +107,15 @@ func (t *Table) Word(id item.DeviceID) (last time.Duration, disk, session uint32
 // CheckedAt returns when this device last had all the news of another, or wire.LongAgo.
 func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 	if d := t.byID[id]; d != nil {
+		return d.checkedAt
+	}
+	return wire.LongAgo
+}
+
+// VouchedAt is CheckedAt for one version of that device's, which was saved at a time. A disk
+// that is younger than the version, or has been put back since, may know nothing of its successors.
+func (t *Table) VouchedAt(id item.DeviceID, savedAt time.Duration) time.Duration {
+	if d := t.byID[id]; d != nil && savedAt >= max(d.born.at, d.lostAt) {
 		return d.checkedAt
 	}
 	return wire.LongAgo

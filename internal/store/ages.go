@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -24,6 +25,8 @@ const (
 	guessedNote = "guessed"
 	unsureNote  = "unsure-until"
 	bootNote    = "boot"
+	// runsNote has what had been guessed in each of the latest maxRuns runs.
+	runsNote, maxRuns = "guessed-in-runs", 32
 )
 
 // GuessFor returns the Guess of a time that a wall clock gave. It is never Measured.
@@ -87,7 +90,7 @@ func (s *Store) NoteBoot(boot string, clockStops bool) {
 		s.SetNote(bootNote, []byte(boot))
 	}
 	if clockStops && !sameBoot || s.clock.wall.Year() < firstYear {
-		s.guessed += stoodGuess
+		s.guessed += stoodGuess + Guess(uint16(s.header.diskID)) // another board's has stood for another time
 		s.setNumberNote(guessedNote, int64(s.guessed))
 		s.unsureOfAll()
 	}
@@ -95,19 +98,41 @@ func (s *Store) NoteBoot(boot string, clockStops bool) {
 
 // Redate moves the times at which the chosen items were saved, and gives them another Guess. A body
 // above the catalog's version keeps its time, since it may have been written after whatever bent the item's.
+// So does one below, unless that was this device's own clock.
 func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	is := make([]bool, s.count) // the choice may depend on what changes here
 	for i := range Index(s.count) {
 		is[i] = chosen(i)
 	}
 	if by != 0 {
-		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool { return is[i] && v <= s.Entry(i).Version }, by)
+		runs := s.runs()
+		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool {
+			e := s.Entry(i)
+			return is[i] && (v == e.Version || v < e.Version && slices.Contains(runs, e.measuredAt))
+		}, by)
 	}
 	for i := range Index(s.count) {
 		if is[i] {
 			s.SetGuess(i, g)
 		}
 	}
+}
+
+// runs returns the values of measuredAt that mean an age was right in an earlier run, and has only come through this device's starts since.
+func (s *Store) runs() (guessed []Guess) {
+	for r := wire.NewReader(s.Note(runsNote)); r.More(); {
+		guessed = append(guessed, Guess(r.Int()))
+	}
+	return guessed
+}
+
+func (s *Store) noteRun(guessed Guess) {
+	var w wire.Writer
+	runs := append(s.runs(), guessed)
+	for _, g := range runs[max(len(runs)-maxRuns, 0):] {
+		w.Int(int64(g))
+	}
+	s.SetNote(runsNote, w)
 }
 
 func (s *Store) shiftTimes(chosen func(Index, item.Version, time.Duration) bool, by time.Duration) {
@@ -134,6 +159,7 @@ func (s *Store) resumeAges(start timeOff) {
 		s.shiftTimes(s.AgeAtLeast, back)
 		s.unsureUntil(s.timeNote(unsureNote) + back)
 	}
+	s.noteRun(s.guessed)
 	s.guessed += start.guess
 	s.setNumberNote(guessedNote, int64(s.guessed))
 	if s.rewindClock(); start.guess.AtLeast() {

@@ -135,8 +135,11 @@ func (s *Store) listBody(body *slot, key item.Key) (Index, error) {
 		return s.Learn(Listing{Owner: sealed.Owner, Name: sealed.Name, Type: sealed.Type, Place: sealed.Place})
 	}
 	i, err := s.Learn(ListingOf(sealed, min(body.SavedAt, s.epoch)))
-	if err == nil && body.SavedAt > s.epoch+clockJump { // its age is wrong by another amount than the rest
+	// The log cannot say through which starts its age has come, so it may be wrong by another amount than any other.
+	if err == nil && body.SavedAt > s.epoch+clockJump {
 		s.SetGuess(i, blindGuess+Guess(uint32(key)))
+	} else if err == nil {
+		s.SetGuess(i, 1+Guess(uint16(key)))
 	}
 	return i, err
 }

@@ -1,11 +1,13 @@
 package stories
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -62,6 +64,8 @@ type jam struct {
 	atReader, atHolders bool
 	mates               int // of the reader, who stand out of the holders' reach
 	noFix               bool
+	strangers           bool          // the reader, the holders and the writers beside the reader each have a time of their own
+	unlucky             time.Duration // for which no frame crosses between the two ends
 }
 
 // play returns how long after the meeting the old version was last served, and when all knew of the new one.
@@ -93,6 +97,13 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	if edit.Outcome != record.Saved {
 		t.Fatalf("the edit ended %v", edit.Outcome)
 	}
+	for n, d := range []int{reader, reader + j.mates + 1} {
+		if j.strangers {
+			s.Play(d, scenario.Kill)
+			s.setClock(d, time.Duration(rand.New(rand.NewPCG(seed, uint64(n))).Int64N(int64(10*time.Minute))))
+			s.Play(d, scenario.Start)
+		}
+	}
 	writes := make([]*sim.Call, len(authors))
 	writeFor := func(span time.Duration) {
 		for end := s.Now() + span; s.Now() < end; s.RunFor(100 * time.Millisecond) {
@@ -107,7 +118,11 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	for n := range 1 + j.mates {
 		s.Place(reader+n, mobility.Point{X: 104, Y: 100 * float64(n)})
 	}
-	for met := s.Now(); caughtUp < 150*time.Second; caughtUp = s.Now() - met {
+	met := s.Now()
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return s.Now() < met+j.unlucky && (to == reader && frame.From < reader || to < reader && frame.From == reader)
+	}
+	for ; caughtUp < 150*time.Second; caughtUp = s.Now() - met {
 		behind := false
 		for d := reader; d <= reader+j.mates; d++ {
 			if s.knows(d, note) != edit.Version {
@@ -125,7 +140,7 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	return lastOld, caughtUp
 }
 
-// With CAIRN_LONG=1 it plays 1,000 meetings.
+// With CAIRN_LONG=1 it plays 1,200 meetings.
 func TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders(t *testing.T) {
 	rounds := uint64(2)
 	if longtest.Wanted() {
@@ -134,6 +149,7 @@ func TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders(t *testing.T) {
 	for name, j := range map[string]jam{
 		"the reader is drowned": {atReader: true}, "the holders are": {atHolders: true}, "both are": {atReader: true, atHolders: true},
 		"two more depend on the reader": {atReader: true, mates: 2}, "nobody has a position": {atReader: true, noFix: true},
+		"both are, and nothing crosses at first": {atReader: true, atHolders: true, strangers: true, unlucky: 25 * time.Second},
 	} {
 		for round := range rounds {
 			t.Run(name, func(t *testing.T) {

@@ -1,0 +1,65 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
+	const photo, far = 1, newcomer
+	sc := crew(4, 3000, 3000)
+	sc.Items[photo].Exists = false
+	s := begin(t, sc)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.Expect(s.ReadPatiently(far, note), record.OK)
+	s.walk(hill, colleague, far)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(backup, scenario.Kill)
+	s.chain(owner, colleague, far)
+	for _, reader := range []int{colleague, far} {
+		s.Play(reader, scenario.Kill, scenario.Start) // so that neither knows of the earlier disk
+	}
+	s.RunFor(5 * time.Second)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	for _, device := range []int{owner, colleague, far} {
+		if checked := s.listing(device, note).Checked; checked < s.Now()-editedAt {
+			t.Errorf("device %d checked %v ago, and knows nothing of an edit %v ago", device, checked, s.Now()-editedAt)
+		}
+	}
+
+	write := s.Edit(owner, photo)
+	write.WriteRequest.First = true
+	s.Expect(write, record.Saved)
+	s.RunFor(3 * time.Minute)
+	for _, device := range []int{owner, colleague, far} {
+		if checked := s.listing(device, photo).Checked; checked > time.Minute {
+			t.Errorf("device %d last checked a version of the new disk %v ago", device, checked)
+		}
+	}
+}
+
+// The newcomer's clock jumps after it has learned of the first item, and before the second is saved.
+func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
+	const first, second = 0, 1
+	s := begin(t, crew(4, 3000, 3000))
+	s.Play(colleague, scenario.Kill)
+	s.Save(owner, first)
+	s.RunFor(15 * time.Second)
+	s.walk(hill, newcomer)
+	s.restartWithClock(time.Minute, newcomer)
+	s.Save(owner, second)
+	savedAt := s.Now()
+	s.Play(owner, scenario.Kill)
+	s.Play(backup, scenario.Kill)
+	s.RunFor(5 * time.Minute) // which makes the backup's the worse guess, though it is right
+	s.Place(backup, hill)
+	s.Play(backup, scenario.Start)
+	s.RunFor(3 * time.Minute)
+	s.expectAge(second, savedAt, backup)
+}

@@ -1,0 +1,65 @@
+package stories
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
+	s := begin(t, crew(2, 3000))
+	s.Save(owner, note)
+	savedAt := s.Now()
+	s.restartWithClock(time.Hour, owner, backup)
+	s.RunFor(time.Minute)
+	if got := s.Get(backup, note).ReadResult; (got.Age-(s.Now()-savedAt)).Abs() > 3*time.Second && got.LowerBounds == (core.LowerBounds{}) {
+		knownbug.Expect(t, 62, "given as exact").Errorf("after %v, an age of %v is given as exact", s.Now()-savedAt, got.Age)
+	}
+}
+
+func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(hill, colleague)
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.Place(owner, hill)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	if checked := s.listing(colleague, note).Checked; checked < s.Now()-editedAt {
+		knownbug.Expect(t, 142, "knows nothing of an edit").Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
+	}
+}
+
+// The backup cannot tell that its version is outdated, and it may be the last copy.
+func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	old := s.Get(backup, note).Version
+	s.Play(newcomer, scenario.Kill, scenario.Wipe)
+	s.walk(hill, backup, newcomer)
+	s.Save(owner, note)
+	s.Play(owner, scenario.Kill)
+	s.RunFor(30 * time.Minute) // after which the backup takes the owner for lost
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
+	s.Place(colleague, beside(hill, colleague))
+	s.RunFor(70 * time.Second)
+	s.Play(newcomer, scenario.Start)
+	s.RunFor(3 * time.Minute)
+	for _, device := range []int{backup, newcomer} {
+		if got := s.peek(device, note); got.Outcome == record.OK && got.Version == old {
+			t.Errorf("device %d serves the outdated version", device)
+		}
+	}
+	if slices.Contains(s.Holders(note, old), newcomer) {
+		knownbug.Expect(t, 49, "was sent the outdated version").Errorf("the newcomer was sent the outdated version")
+	}
+}

@@ -1,0 +1,17 @@
+# 10. An old copy outlasts the minute if the first frame crosses late
+
+**Found** by a model in an earlier check. e7c6241 [fixed it](10-hidden-writers.md), but for one case that [its own trials](../silence.md) had left.
+
+**Showed** at 64 s, in 1 meeting of 40, with both ends of the only link drowned and the crews' clocks minutes apart. We did not see that again in 200 such meetings, whose worst was 54 s.
+With all frames between the two ends lost for the first 25 s, 1 meeting of 48 served the old copy until 66 s.
+
+**Cause.** Doubt counted from the first frame that crossed.
+
+**Fix.** A neighbour that is already close when it is first heard, and whose link is still not good 12 s later, is taken to have been there for 25 s before.
+The worst of the same 48 meetings is now 51 s.
+
+**Left.** If no frame at all crosses for over about 45 s, nothing can raise a doubt in time. The rule also needs positions.
+
+**Cost.** Reads beside such a neighbour are refused 25 s sooner.
+
+**Test.** The case "both are, and nothing crosses at first" of `TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders`. It failed before on seed 47.
