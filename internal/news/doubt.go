@@ -76,7 +76,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 		if g.attended = g.attended || g.credible && n.attended(now, g, l); g.attended && (l == nil || !l.Good()) {
 			g.from = max(g.from, now-takeOverAt)
 		}
-		if g.counts = g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || !n.bypassed(now, l)); !g.counts {
+		if g.counts = g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || n.stuck(now, g) || !n.bypassed(now, l)); !g.counts {
 			continue
 		}
 		// A gap to more mass is surely still open. Any other may have been closed in a way that only a new state can show.
@@ -140,6 +140,11 @@ func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
 	return (l == nil || !l.Good()) && n.Links.Attended(g.peer, func(via item.DeviceID) bool {
 		return n.gaps.included[via].at > g.heardAt // this device has since had all that it has
 	})
+}
+
+// stuck reports that news has surely been lacking for so long that no nearer neighbour can be relied on. One that is starting raises no alarm.
+func (n *News) stuck(now time.Duration, g *gap) bool {
+	return g.lead > n.order.mass && now > g.leadAt+alarmAfter
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and

@@ -35,6 +35,9 @@ type gap struct {
 	askAt    time.Duration
 	rest     time.Duration // after a comparison that failed
 	siftedAt time.Duration // when filters last asked that neighbour for its news, though it had less
+	// A mass of the neighbour's that was above this catalog's, and when it was heard.
+	lead   uint64
+	leadAt time.Duration
 	evidence
 }
 
@@ -81,7 +84,9 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 	if l := n.Links.Link(from); l != nil && !l.OneWay() {
 		g.calls = 0
 	}
-	g.attended = false
+	if g.attended = false; g.lead <= n.order.mass {
+		g.lead, g.leadAt = theirs.mass, now
+	}
 	g.theirs, g.heardAt, g.count, g.richer = *theirs, now, n.count, theirs.mass >= n.order.mass
 	g.askAt = min(g.askAt, now+max(n.askDelay(now, g), g.rest))
 	gs.due = min(gs.due, g.askAt)

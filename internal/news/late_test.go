@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -69,5 +70,27 @@ func TestNewsThatComesLateToOnePutsNoOtherInDoubt(t *testing.T) {
 	a.blocked = inChain
 	if a.writeOn(2*time.Minute, func() bool { return slices.ContainsFunc(a.devices[:3], (*device).InDoubt) }) {
 		t.Errorf("a device that had the news was in doubt at %v", a.now)
+	}
+}
+
+// The reader would leave the alarm to the device between them, which cannot get level.
+func TestANeighbourThatIsStartingIsNotReliedOnToRaiseTheAlarm(t *testing.T) {
+	for seed := range uint64(100) {
+		a := newAir(t, seed, catalogOf(10), catalogOf(10))
+		standFor := func(seconds int) {
+			for range seconds {
+				for n, d := range a.devices {
+					d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.0008, 0.0004}[n], 10))
+				}
+				a.runFor(time.Second)
+			}
+		}
+		standFor(10)
+		a.blocked = func(from, _ int, kind wire.Kind) bool { return from == 0 && kind == wire.Notices }
+		a.announce(0, listing(3, 600))
+		a.start(catalogOf(10))
+		if standFor(58); !a.devices[1].InDoubt() {
+			t.Fatalf("seed %d: after a minute the reader would still serve", seed)
+		}
 	}
 }

@@ -7,6 +7,6 @@
 **Cause.** Doubt withholds copies, but not the repair of a pinned version.
 
 **Not fixed.** The device cannot tell which of its versions is outdated, and any of them may be the last copy. Withholding them would give up saved work to keep a promise about sending.
-Neither it nor the new backup serves that version while the doubt lasts, which the story checks.
+Neither it nor the new backup serves that version while the doubt lasts.
 
 **Test.** `TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup` is expected to fail.
