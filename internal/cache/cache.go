@@ -47,6 +47,8 @@ type Cache struct {
 	Prospect func(store.Index) float32
 	// Unhurried reports whether a kept item is for later, and nobody is waiting for it.
 	Unhurried func(store.Index) bool
+	// Spared reports whether a copy must not be evicted for anything just now.
+	Spared func(store.Index) bool
 
 	// Loan is how far beyond the budget kept items may go, once no other copy is left to evict.
 	Loan int64
@@ -72,7 +74,8 @@ type Cache struct {
 // New returns a cache for the store and budget in view.
 func New(view *policy.View, p policy.Policy) *Cache {
 	sharer, _ := p.(policy.Sharer)
-	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: func(store.Index) bool { return false }}
+	never := func(store.Index) bool { return false }
+	return &Cache{view: view, store: view.Catalog, policy: p, sharer: sharer, rankedAt: wire.LongAgo, Unhurried: never, Spared: never}
 }
 
 func flag(flags []bool, i store.Index) bool { return int(i) < len(flags) && flags[i] }
@@ -186,7 +189,7 @@ func (c *Cache) bestDisplaced(bytes int64) (rank float32) {
 
 func (c *Cache) evictable(i store.Index) bool {
 	held, ok := c.store.Held(i)
-	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i)
+	return ok && held.Role == store.Copy && !c.own(i) && !c.Kept(i) && !c.Spared(i)
 }
 
 // MakeRoom evicts the lowest copies until so many more bytes fit, sparing one item. It reports whether they do.
@@ -216,7 +219,7 @@ func (c *Cache) GiveWay(limit int64) {
 	}
 	c.rankCopies()
 	for _, v := range slices.Backward(c.victims) {
-		if c.store.UsedBytes() > limit && c.Kept(v.index) && !c.own(v.index) {
+		if c.store.UsedBytes() > limit && c.Kept(v.index) && !c.own(v.index) && !c.Spared(v.index) {
 			c.evict(v.index)
 		}
 	}

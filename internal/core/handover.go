@@ -11,6 +11,7 @@ type Holdup = custody.Holdup
 // Handover has devices of other groups and crews, or the given devices, pin all that this one holds.
 // It is called repeatedly, until nothing is left.
 func (n *Node) Handover(clock Clock, to []item.DeviceID) HandoverProgress {
+	n.cache.Spared = n.keeper.Spares
 	crew, _ := n.plans.book.Crew(n.at(clock))
 	for _, member := range crew {
 		n.keeper.GoesWith(n.now, item.IDOf(member.Name))

@@ -58,6 +58,8 @@ func (k *Keeper) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 func (k *Keeper) kept(i store.Index) {
 	if k.repairs.endNeedless(i); k.owns(i) {
 		k.Learned(k.now, i)
+	} else {
+		k.repairs.handover.takeOutranked(i)
 	}
 }
 

@@ -39,6 +39,7 @@ type handover struct {
 
 	until, leavingUntil time.Duration
 	mates               map[item.DeviceID]time.Duration // when each was last of the group or the crew
+	outranked           map[versionID]bool              // that a leaving device has asked about, see takeOutranked
 	notedMatesAt        time.Duration
 	shift
 }
@@ -47,10 +48,9 @@ type handover struct {
 type shift struct {
 	// to, unless empty, are the devices that stay. Crews that stand together are one group, so only a person can tell.
 	to     []item.DeviceID
-	items  int
 	holdup Holdup
 	// copies were here when it began. Later ones have come from a running device, and would never let it end.
-	copies  []store.Index
+	copies  map[store.Index]bool
 	answers map[item.DeviceID]answerer
 	shown   map[versionID]bool
 	lacking map[versionID]item.DeviceID // by all that stay, with one of them that has a copy, or 0
@@ -61,7 +61,10 @@ type shift struct {
 }
 
 func newHandover(s *shelf) *handover {
-	return &handover{device: s.device, shelf: s, mates: map[item.DeviceID]time.Duration{}, until: s.now, leavingUntil: s.now, notedMatesAt: wire.LongAgo}
+	return &handover{
+		device: s.device, shelf: s, mates: map[item.DeviceID]time.Duration{}, outranked: map[versionID]bool{},
+		until: s.now, leavingUntil: s.now, notedMatesAt: wire.LongAgo,
+	}
 }
 
 // Handover has devices outside this one's group, or those named, pin all that
@@ -81,9 +84,15 @@ func (k *Keeper) GoesWith(now time.Duration, id item.DeviceID) {
 
 // Imported has a handover that is under way cover a copy that came from a file.
 func (k *Keeper) Imported(i store.Index) {
-	if h := k.repairs.handover; h.running() && !slices.Contains(h.copies, i) {
-		h.copies = append(h.copies, i)
+	if h := k.repairs.handover; h.running() {
+		h.copies[i] = true
 	}
+}
+
+// Spares reports whether an item's copy must not be evicted, since it has yet to be handed over.
+func (k *Keeper) Spares(i store.Index) bool {
+	h := k.repairs.handover
+	return h.running() && h.copies[i] && !h.shown[versionID{k.keyOf(i), k.store.Entry(i).Version}]
 }
 
 func (h *handover) running() bool { return h.now < h.until }
@@ -128,47 +137,6 @@ func (h *handover) needs(b store.Body) bool {
 	return lacking
 }
 
-// cargo lists what is to be handed over, copies last.
-func (h *handover) cargo() (cargo []store.Body) {
-	for _, b := range h.shelf.bodies() {
-		if h.shelf.current(b) || h.shelf.isGuarded(b) {
-			cargo = append(cargo, b)
-		}
-	}
-	return append(cargo, h.heldCopies()...)
-}
-
-// heldCopies gives each copy this device as its partner, so that none passes for a body that has lost its own.
-func (h *handover) heldCopies() (copies []store.Body) {
-	if !h.running() {
-		return nil
-	}
-	for _, i := range h.copies {
-		if b, _ := h.store.Held(i); h.isCurrentCopy(b) {
-			b.Partner = h.self
-			copies = append(copies, b)
-		}
-	}
-	return copies
-}
-
-func (h *handover) lackingCopies() []store.Body {
-	return slices.DeleteFunc(h.heldCopies(), func(b store.Body) bool { return !h.needs(b) })
-}
-
-func (h *handover) isCurrentCopy(b store.Body) bool {
-	return b.Version != 0 && b.Role == store.Copy && b.Version == h.store.Entry(b.Index).Version
-}
-
-func (h *handover) listCopies() {
-	h.copies = nil
-	for b := range h.store.Bodies() {
-		if b.Role == store.Copy {
-			h.copies = append(h.copies, b.Index)
-		}
-	}
-}
-
 // placed takes note that a device has just synced a body.
 func (h *handover) placed(b store.Body, by item.DeviceID) {
 	if a := h.answers[by]; h.running() && a.stays {
@@ -207,7 +175,7 @@ func (h *handover) report() (report Progress) {
 	if len(left) == 0 && h.now >= h.checkedUntil {
 		left = cargo
 	}
-	report.Items = len(cargo)
+	report.Items = len(h.shown) + len(h.unshown(cargo))
 	for _, b := range h.shelf.bodies() {
 		if b.Role == store.Pending {
 			left = append(left, b)
@@ -222,8 +190,7 @@ func (h *handover) report() (report Progress) {
 			smallestCopy = min(cmp.Or(smallestCopy, b.Bytes), b.Bytes)
 		}
 	}
-	h.items = max(h.items, report.Items, len(left))
-	report.Items, report.Left = h.items, len(left)
+	report.Items, report.Left = max(report.Items, len(left)), len(left)
 	for _, peer := range h.host.Peers() {
 		switch a, answered := h.answers[peer.ID]; {
 		case !h.mayStay(peer):

@@ -2,9 +2,11 @@ package custody
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -135,5 +137,62 @@ func TestAHandoverEndsOnACardThatTakesNothing(t *testing.T) {
 	owner.mustHandOver(stays)
 	if !slices.Contains(c.holders(store.Pinned, "own"), 2) {
 		t.Error("the device that stays lacks the note")
+	}
+}
+
+// looseContact fails every read.
+type looseContact struct{ disk.FS }
+
+func (looseContact) ReadFile(string) ([]byte, error) { return nil, syscall.EIO }
+func (looseContact) Reread(string) ([]byte, error)   { return nil, syscall.EIO }
+
+func TestAHandoverWaitsForABodyThatCannotBeReadJustNow(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, stays := c.devices[0], c.devices[2]
+	owner.save("note", "own")
+	c.devices[1].kill()
+	owner.hiccups.FS = looseContact{owner.disk}
+	if owner.handOver(12*time.Second, stays) {
+		t.Fatal("safe, though the note could not be read")
+	}
+	owner.hiccups.FS = owner.disk
+	owner.mustHandOver(stays)
+	c.expectHolders(store.Pinned, "own", 0, 2)
+}
+
+func TestAHandoverCoversABackupThatOnlyNewsHasOutranked(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	owner, leaves, stays := c.devices[0], c.devices[1], c.devices[3]
+	owner.island, leaves.island = 1, 1
+	owner.save("note", "unseen")
+	owner.island, stays.island = 0, 1
+	owner.wipe()
+	c.run(3 * time.Second)
+	owner.save("note", "later")
+	stays.hearNews(owner)
+	c.run(time.Second)
+	leaves.mustHandOver(stays)
+	leaves.kill()
+	key := item.KeyOf(owner.id.Device, "note")
+	if c.run(time.Minute); stays.Displaced(key) != 0 {
+		t.Error("readers are told that it was written over unseen, which nothing shows yet")
+	}
+	stays.island = 0
+	if c.run(time.Minute); !slices.Contains(c.holders(store.Displaced, "unseen"), 3) || stays.Displaced(key) == 0 {
+		t.Errorf("it is displaced on devices %v, and readers are told of %d", c.holders(store.Displaced, "unseen"), stays.Displaced(key))
+	}
+}
+
+func TestAHandoverCoversWhatADeletionHasYetToErase(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, stays := c.devices[0], c.devices[2]
+	stays.island = 1
+	owner.save("note", "own")
+	owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "undated"})
+	c.expectHolders(store.Replaced, "own", 0, 1)
+	stays.island = 0
+	owner.mustHandOver(stays)
+	if c.run(time.Minute); len(stays.Status().Displaced) != 1 {
+		t.Errorf("the device that stays lists %v", stays.Status().Displaced)
 	}
 }

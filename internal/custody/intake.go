@@ -217,7 +217,8 @@ func (in *intake) hearOffer(m *heard) {
 	}
 }
 
-// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it.
+// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it,
+// unless that is a deletion which keeps it.
 func (in *intake) wants(v *reservation) bool {
 	if v.motive != forDisplaced {
 		return !v.superseded(v.version, in.highest(v.key))
@@ -226,7 +227,10 @@ func (in *intake) wants(v *reservation) bool {
 		return false
 	}
 	i, known := in.store.Find(v.key)
-	return !known || in.owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.of(i), nil), func(c *item.Commit) bool { return c.Follows(v.commit) })
+	outlives := func(c *item.Commit) bool {
+		return c.Follows(v.commit) && !(c.Deleted && history.FateUnder(c, v.version) == history.Replaced)
+	}
+	return !known || in.owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.of(i), nil), outlives)
 }
 
 // collecting returns the reservation for which an item or a parcel is being pulled, if any.

@@ -122,13 +122,19 @@ func (h *handover) endStocktake(s *stocktake) {
 	}
 }
 
-// hearStock shows only a body that is durably pinned, and that it has just read.
+func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAside() }
+
+// hearStock shows only a body that is durably kept, and that it has just read.
 func (h *handover) hearStock(m *heard) {
 	var pinned, copies uint64
 	stays := !h.leaving() && !h.host.Twin()
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
-		b := h.shelf.find(readVersionID(&m.Reader))
-		if onDisk, _ := h.store.OnDisk(b.Index, b.Version); h.shelf.bound(b) && h.shelf.bound(onDisk) && h.shelf.read(b) != nil {
+		id := readVersionID(&m.Reader)
+		b := h.shelf.find(id)
+		if id.version < h.highest(id.key) && !isKept(b) {
+			setBounded(h.outranked, id, true)
+		}
+		if onDisk, _ := h.store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.read(b) != nil {
 			pinned |= 1 << n
 		} else if b.Version != 0 {
 			copies |= 1 << n

@@ -37,6 +37,14 @@ func (s *Store) Regained() []Body {
 	return regained
 }
 
+// Unread returns the bodies that are still to be tried again.
+func (s *Store) Unread() (bodies []Body) {
+	for _, body := range s.unreadBodies {
+		bodies = append(bodies, body.Body)
+	}
+	return bodies
+}
+
 func (s *Store) markUnread(n slotNumber) {
 	i := s.slot(n).Index
 	held, _ := s.Held(i)
