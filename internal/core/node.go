@@ -79,6 +79,7 @@ type Node struct {
 	observer             policy.Observer // nil for most policies
 	ungrouped, provident bool
 	doubted              map[store.Index]bool // nil while the news raises no doubt
+	remounts             int                  // of the disk, as of the last tick
 
 	radio    radio
 	beacons  beacons
@@ -239,6 +240,7 @@ func (n *Node) tick() {
 	}
 	n.air.SetApart(len(n.view.Members) > len(n.links.Neighbours()))
 	n.noteNewItems()
+	n.followRemount()
 	n.tickPlans()
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)

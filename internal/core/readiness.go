@@ -115,3 +115,16 @@ func (n *Node) canServe(i store.Index) bool {
 	}
 	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i)
 }
+
+// followRemount checks the planned copies again, since a card that drops off the bus loses what a power cut would.
+func (n *Node) followRemount() {
+	if n.remounts == n.store.Remounts() {
+		return
+	}
+	n.remounts, n.plans.read = n.store.Remounts(), nil
+	for _, b := range slices.Collect(n.store.Bodies()) {
+		if n.plans.kept.has(b.Index) || n.plans.expected.has(b.Index) {
+			n.canServe(b.Index) // the store drops a damaged body, which is then fetched again
+		}
+	}
+}

@@ -40,6 +40,9 @@ func (s *Store) Room() int64 {
 	return max(s.space.Bytes-reserveBytes-int64(s.backlogBytes), 0)
 }
 
+// Remounts counts the times that the disk has come back as another mount.
+func (s *Store) Remounts() int { return s.space.Remounts }
+
 func (s *Store) stalled() bool { return s.running != nil && s.clock.now-s.runningSince >= stalledAfter }
 
 func (s *Store) noteHealth(b *Batch, err error) {

@@ -26,6 +26,7 @@ type Disk struct {
 	full         bool
 	failSyncs    bool
 	dropNames    bool
+	remounts     int
 	bytesWritten int64
 }
 
@@ -213,9 +214,9 @@ func (d *Disk) SyncDir() error {
 // Space implements disk.FS.
 func (d *Disk) Space() disk.Space {
 	if d.full {
-		return disk.Space{Files: disk.Unlimited}
+		return disk.Space{Files: disk.Unlimited, Remounts: d.remounts}
 	}
-	return disk.Space{Bytes: disk.Unlimited, Files: disk.Unlimited}
+	return disk.Space{Bytes: disk.Unlimited, Files: disk.Unlimited, Remounts: d.remounts}
 }
 
 // BytesWritten counts the content written since the disk was made.

@@ -110,6 +110,9 @@ func (d *Disk) FailSyncs(fail bool) { d.failSyncs = fail }
 // changes of name that it was to save: they still show until the power goes, and no later sync saves them.
 func (d *Disk) DropNames(drop bool) { d.dropNames = drop }
 
+// Remount has the disk report that it has come back as another mount. It changes no file.
+func (d *Disk) Remount() { d.remounts++ }
+
 // Damage inverts one byte of a file, and reports whether there was one.
 func (d *Disk) Damage(name string) bool {
 	if !d.Rot(name) {
