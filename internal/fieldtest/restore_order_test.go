@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/knownbug"
 )
 
 // keepsReading fails unless a read gives this until the owner has had time to meet every version, and to decide.
@@ -29,14 +30,18 @@ func (d *device) keepsReading(item string, want int, body string) {
 
 func TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"vouched", "unknown"} {
+	for _, how := range []string{"vouched", "unknown", "edited at once"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			f := newField(t)
+			var tb testing.TB = t
+			if how == "edited at once" {
+				tb = knownbug.Expect(t, 173, "never: ada reads the latest")
+			}
+			f := newField(tb)
 			ada, bob, base := f.addDevice("ada", "flood"), f.addDevice("bob", "flood"), f.addDevice("base", "flood")
 			f.together([]*device{ada, bob, base})
 			base.saves("rules", "stay together")
-			if how == "unknown" {
+			if how != "vouched" {
 				f.together([]*device{ada, bob})
 			}
 			ada.saves("victims", "two people, both well")
@@ -48,7 +53,9 @@ func TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 				base.reads("ada/gas", "a leak")
 			}
 			f.connect(0, [2]string{"ada", "bob"}, [2]string{"spare", "base"})
-			time.Sleep(3 * time.Second) // versions are numbered by the second
+			if how != "edited at once" {
+				time.Sleep(3 * time.Second) // versions are numbered by the second
+			}
 			ada.saves("victims", "three people, one critical")
 			_, err := ada.goClient().Delete(t.Context(), "gas", client.WriteOptions{Wait: time.Minute})
 			f.check(err)

@@ -10,6 +10,8 @@
 
 **Tried.** On paper, letting the later edit win by its time. The spare would then sign a revoked key's text, and clear its flag.
 
-**Cost.** A reader who has seen a later version that is lost, and that the spare never heard of, cannot read the restored one until it is edited. An edit that is numbered within two seconds of the exported version may still be below the restored one; it is then displaced, and readers are told.
+**Cost.** A reader who has seen a later version that is lost, and that the spare never heard of, cannot read the restored one until it is edited.
+
+**Still open.** An edit that is numbered within two seconds of the exported version may be below the restored one. It is then displaced, and readers are told. A quick edit takes the very next number, so none is free between the two. The case "edited at once" of the test is expected to fail.
 
 **Test.** `TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest`, which failed before the fix, and `TestARestoredVersionIsPlacedByItsNumberNotItsAge` in `internal/history`.
