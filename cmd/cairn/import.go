@@ -39,7 +39,7 @@ It exits 2 if a device that the file was to revoke has a replacement that stays 
 		if len(imported.Revoked) > 0 && imported.Fresh == 0 {
 			return s.report(imported, "Nothing new: this device knew already that %s had been revoked. A replacement of any of them stays trusted.", strings.Join(imported.Revoked, ", "))
 		} else if len(imported.Revoked) > 0 {
-			return s.report(imported, "Revoked: %s. This device tells all that it meets; now delete the file.", strings.Join(imported.Revoked, ", "))
+			return s.report(imported, "Revoked: %s. A replacement that the file's incident folder does not know of stays trusted. This device tells all that it meets; now delete the file.", strings.Join(imported.Revoked, ", "))
 		}
 		err = s.report(imported, "Imported %s; %d already known, %d refused", formatCount(imported.Fresh, "new version"), imported.Known, imported.Refused)
 		if imported.Refused > 0 {

@@ -22,6 +22,7 @@ type Device interface {
 	Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool)
 	Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error)
 	Has(item.Key, item.Version) bool
+	Misses(item.Key, item.Version) bool
 	Revoke(identity.Revocation) (core.Revoking, error)
 }
 
@@ -49,7 +50,7 @@ func Export(w io.Writer, d Device, order Order) error {
 	}
 	for listed := range Catalog(d, query) {
 		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
-			gaps.lack(listed)
+			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
 		} else if err := writeRecord(w, headOf(Age{age, listed.AgeAtLeast}, d.Wall()), sealed.Bytes); err != nil {
 			return err
 		}

@@ -100,6 +100,11 @@ func (h recordHead) ageOnImport(wall time.Time) Age {
 	return h.ageAt(wall)
 }
 
+// ageOnRestore keeps the time in the file, or an old item would look new. It is marked all the same, so that it corrects no other.
+func (h recordHead) ageOnRestore(wall time.Time) Age {
+	return Age{h.ageAt(wall).Duration, h.ageOnImport(wall).AtLeast}
+}
+
 func headOf(age Age, wall time.Time) recordHead {
 	head := recordHead{AgeMs: age.Milliseconds(), WallMs: wall.UnixMilli()}
 	if age.AtLeast {

@@ -79,9 +79,9 @@ func surveyGaps(d Device, order Order) *survey {
 }
 
 // lack notes an item whose version is not in the file.
-func (s *survey) lack(l core.Listed) {
+func (s *survey) lack(l core.Listed, wasHeld bool) {
 	gap := s.byOwner[l.Owner]
-	if gap.NotHeld++; l.Held == l.Version {
+	if gap.NotHeld++; wasHeld {
 		s.Unread++
 		gap.Names = slices.Insert(gap.Names, 0, l.Name)
 	} else {

@@ -77,3 +77,29 @@ func TestAnImportNeverTakesTheDifferenceOfTwoClocksForAge(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExportCountsASavedBodyThatIsKnownToBeLost(t *testing.T) {
+	ada, dir := enroll(t, "ada")[0], t.TempDir()
+	stopped(t, ada, dir, func(d *node.Device) { _, _ = Import(bytes.NewReader(exportOf(ada, time.Now())), d) })
+	paths, _ := filepath.Glob(filepath.Join(dir, "*_5_*.pinned"))
+	if len(paths) != 1 || os.Remove(paths[0]) != nil {
+		t.Fatalf("the bodies are %q", paths)
+	}
+	stopped(t, ada, dir, func(d *node.Device) {
+		var out bytes.Buffer
+		err := Export(&out, d, Order{})
+		if got, _ := Read(&out); err != nil || len(got.Gaps) != 1 || got.Gaps[0].Unread != 1 {
+			t.Errorf("the export is %+v, %v", got, err)
+		}
+	})
+}
+
+func TestARestoredAgeCorrectsNoOther(t *testing.T) {
+	ada := enroll(t, "ada")[0]
+	stopped(t, ada, t.TempDir(), func(d *node.Device) {
+		_, err := Restore(bytes.NewReader(exportOf(ada, time.Now().Add(-time.Hour))), d)
+		if listed := d.List(core.Query{Limit: 1}).Items; err != nil || listed[0].Age.Round(time.Minute) != 2*time.Hour || !listed[0].AgeAtLeast {
+			t.Errorf("it lists %+v, %v", listed, err)
+		}
+	})
+}

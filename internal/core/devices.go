@@ -51,6 +51,7 @@ func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 // A driver calls it every few seconds, and with last set before it closes the node.
 func (n *Node) NoteDevices(clock Clock, last bool) {
 	now := n.at(clock)
+	n.noteReplacements()
 	for id, at := range n.presence.Heard() {
 		note := heardNote(id)
 		noted := n.noteOfDevice(note)

@@ -85,6 +85,12 @@ func (n *Node) Has(key item.Key, version item.Version) bool {
 	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsCurrent(i))
 }
 
+// Misses reports whether a version should be here, and is lost or cannot be read.
+func (n *Node) Misses(key item.Key, version item.Version) bool {
+	i, known := n.store.Find(key)
+	return known && n.store.Misses(i, version)
+}
+
 // lacksOwn reports whether s is the body of an own item's version in the catalog, which a sound device has thus accepted.
 func (n *Node) lacksOwn(s *item.Sealed) bool {
 	i, known := n.store.Find(s.Key())

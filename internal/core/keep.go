@@ -10,10 +10,13 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
 	plansNote, crewNote = "plans", "crew"
+	// plansGuessedNote has the store's Guessed as of those two.
+	plansGuessedNote = "plans-guessed"
 	// keepNotes hold one kept prefix each, in a folder that has no plansNote yet.
 	keepNotes = "keep/"
 )
@@ -49,6 +52,7 @@ func (n *Node) loadPlans() {
 	n.cache.Unhurried = func(i store.Index) bool { return !n.plans.kept.has(i) && !n.plans.book.Awaited(n.now) }
 	if saved := n.savedPlans(); saved.Plans != nil {
 		n.plans.book.Restore(n.now, saved)
+		n.doubtCrewsAge()
 	} else {
 		for key := range n.store.Notes(keepNotes) {
 			n.plans.book.Give(n.now, plan.Keep, Selection{Prefix: strings.TrimPrefix(key, keepNotes)}, 0)
@@ -57,12 +61,21 @@ func (n *Node) loadPlans() {
 	n.plans.book.Changed() // noteNewItems marks every item
 }
 
+// doubtCrewsAge looks whether a start since the plans were saved has left out the time switched off.
+func (n *Node) doubtCrewsAge() {
+	if r := wire.NewReader(n.store.Note(plansGuessedNote)); (n.store.Guessed() - store.Guess(r.Int())).AtLeast() {
+		n.plans.book.DoubtAge()
+	}
+}
+
 func (n *Node) savedPlans() plan.Saved {
 	return plan.Saved{Plans: n.store.Note(plansNote), Crew: n.store.Note(crewNote)}
 }
 
 func (n *Node) savePlans(saved plan.Saved) error {
-	return errors.Join(n.store.SetNote(plansNote, saved.Plans), n.store.SetNote(crewNote, saved.Crew))
+	var guessed wire.Writer
+	guessed.Int(int64(n.store.Guessed()))
+	return errors.Join(n.store.SetNote(plansGuessedNote, guessed), n.store.SetNote(plansNote, saved.Plans), n.store.SetNote(crewNote, saved.Crew))
 }
 
 func (n *Node) tickPlans() {

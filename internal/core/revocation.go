@@ -49,9 +49,10 @@ type Revoking struct {
 // Revoke takes a checked revocation from base's file.
 func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
 	outcome := Revoking{Fresh: len(n.revocations.List().Lacks(r.List)) > 0}
+	n.noteReplacements()
 	err := n.revocations.Take(n.at(clock), r)
 	for _, device := range r.Unreplaced {
-		if revoked, listed := n.revocations.List().Find(device); listed && n.knowsReplacementOf(device) {
+		if revoked, listed := n.revocations.List().Find(device); listed && n.knowsReplacementOf(revoked) {
 			outcome.Replaced = append(outcome.Replaced, fmt.Sprint(device, "/", revoked.Generation+1))
 		}
 	}
@@ -59,14 +60,29 @@ func (n *Node) Revoke(clock Clock, r identity.Revocation) (Revoking, error) {
 	return outcome, err
 }
 
-// knowsReplacementOf reports whether a device of a revoked name has a key that is valid. Word of the
-// revoked one itself may go on for a while, from the devices that heard of the revocation later.
-func (n *Node) knowsReplacementOf(device string) bool {
-	id := item.IDOf(device)
+// noteReplacements remembers each name that has been heard since its key was revoked. A neighbour must have the new radio
+// key for that, but word of the revoked device itself may go on for a while, from devices that got the list later.
+func (n *Node) noteReplacements() {
+	for _, revoked := range n.revocations.List().Revoked {
+		id := item.IDOf(revoked.Device)
+		last, _, _, heard := n.presence.Word(id)
+		if since, l := n.revocations.RevokedAt(id), n.links.Link(id); l != nil && l.HeardAt() > since || heard && last > since+vouchedFor {
+			_ = n.store.SetNote(replacedNote(revoked), []byte{1}) // the notes have room for every device
+		}
+	}
+}
+
+func replacedNote(r identity.Revoked) string {
+	return fmt.Sprint("replaced/", r.Device, "/", r.Generation)
+}
+
+// knowsReplacementOf reports whether a device of a revoked name has a key that is valid.
+func (n *Node) knowsReplacementOf(revoked identity.Revoked) bool {
+	id := item.IDOf(revoked.Device)
 	if id == n.self {
 		return !n.config.Identity.RevokedBy(n.revocations.List())
 	}
-	if last, _, _, heard := n.presence.Word(id); heard && last > n.revocations.RevokedAt(id)+vouchedFor {
+	if n.store.Note(replacedNote(revoked)) != nil {
 		return true
 	}
 	for i := range store.Index(n.store.Len()) {

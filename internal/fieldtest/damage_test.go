@@ -34,11 +34,11 @@ func (d *device) reinsertCard(command, onErrors string) {
 	d.run("mount", "-o", "loop,errors="+onErrors, image, d.dataFolder())
 }
 
-func (d *device) exportsStopped(versions int) {
+func (d *device) exportsStopped(versions, exitCode int) {
 	d.Helper()
-	said := d.run(d.path("cairn"), "export", d.path("all.cairn"), "--identity", d.path(d.name+".id"), "--data", d.dataFolder())
-	if !strings.Contains(said, fmt.Sprintf("Exported %d versions", versions)) {
-		d.Errorf("want %d versions: %s", versions, said)
+	said := d.run("sh", "-c", `"$@"; echo "exit $?"`, "sh", d.path("cairn"), "export", d.path("all.cairn"), "--identity", d.path(d.name+".id"), "--data", d.dataFolder())
+	if !strings.Contains(said, fmt.Sprintf("Exported %d versions", versions)) || !strings.Contains(said, fmt.Sprint("exit ", exitCode)) {
+		d.Errorf("want %d versions and exit code %d: %s", versions, exitCode, said)
 	}
 }
 
@@ -60,9 +60,9 @@ func TestABadInodeCostsOnlyItsFile(t *testing.T) {
 			ada.reinsertCard("clri /"+ada.filesLike(pattern)[0], "continue")
 
 			if pattern == "*.pinned" {
-				ada.exportsStopped(len(notes) - 1)
+				ada.exportsStopped(len(notes)-1, 1)
 			} else {
-				ada.exportsStopped(len(notes))
+				ada.exportsStopped(len(notes), 0)
 			}
 			ada.startNode()
 			if pattern == "outbox/*" {
@@ -106,7 +106,7 @@ func TestABadInodeThatMakesTheCardReadOnlyCostsOnlyItsFile(t *testing.T) {
 	}
 	ada.killNode()
 	ada.reinsertCard("clri /"+ada.filesLike("*.pinned")[0], "remount-ro")
-	ada.exportsStopped(2)
+	ada.exportsStopped(2, 1)
 	ada.startNode()
 	if !ada.blames("needs fsck") {
 		t.Errorf("the risks are %q", ada.status().Risks)

@@ -42,6 +42,11 @@ func (d *Device) Has(key item.Key, version item.Version) bool {
 	return look(d, func(core.Clock) bool { return d.core.Has(key, version) })
 }
 
+// Misses reports whether a version should be here, and is lost or cannot be read.
+func (d *Device) Misses(key item.Key, version item.Version) bool {
+	return look(d, func(core.Clock) bool { return d.core.Misses(key, version) })
+}
+
 // WithoutBackup counts this device's own current versions that have no second holder.
 func (d *Device) WithoutBackup() int {
 	return look(d, func(core.Clock) int { return d.core.WithoutBackup() })

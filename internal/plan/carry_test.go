@@ -46,3 +46,24 @@ func TestASpareTakesUpThePlanThatItsLostDeviceGave(t *testing.T) {
 	r.run(settle)
 	r.expect("after the replacement", 0, 1)
 }
+
+func TestADeviceWhoseClockStoodJoinsTheCrewThatWasNamedMeanwhile(t *testing.T) {
+	r := newRally(t, 1, 0, 3)
+	r.name(1, 0)
+	r.run(10 * time.Second)
+	saved := r.books[0].Save(r.now)
+	r.away[0] = true
+	r.run(time.Minute)
+	r.name(2, 0)
+	r.run(time.Minute)
+
+	// Its own time has not moved.
+	b := r.books[0]
+	b.Restore(r.now, saved)
+	b.latest.at = r.now - 10*time.Second
+	b.DoubtAge()
+	r.restartAll()
+	r.away[0] = false
+	r.run(settle)
+	r.expectCrews("after its return", "02", "1", "02")
+}

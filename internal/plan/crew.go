@@ -31,6 +31,7 @@ type naming struct {
 	id, replaces ID
 	count        uint64 // higher than that of any naming that its author had heard
 	at           time.Duration
+	orEarlier    bool     // its age leaves out a time that no clock could tell
 	names        []string // its author's first
 }
 
@@ -64,7 +65,11 @@ func (n *naming) write(w *wire.Writer, now time.Duration) {
 	w.Fixed(uint64(n.id), 4)
 	w.Fixed(uint64(n.replaces), 4)
 	w.Uint(n.count)
-	w.Uint(uint64(min(max(now-n.at, 0), maxAge) / time.Millisecond))
+	age := 2 * uint64(min(max(now-n.at, 0), maxAge)/time.Millisecond)
+	if n.orEarlier {
+		age++
+	}
+	w.Uint(age)
 	w.Uint(uint64(len(n.names)))
 	for _, name := range n.names {
 		w.String(name)
@@ -73,7 +78,8 @@ func (n *naming) write(w *wire.Writer, now time.Duration) {
 
 func readNaming(r *wire.Reader, now time.Duration) (n naming) {
 	n.id, n.replaces, n.count = ID(r.Fixed(4)), ID(r.Fixed(4)), r.Uint(1<<62)
-	n.at = now - time.Duration(r.Uint(uint64(maxAge/time.Millisecond)))*time.Millisecond
+	age := r.Uint(2*uint64(maxAge/time.Millisecond) + 1)
+	n.at, n.orEarlier = now-time.Duration(age/2)*time.Millisecond, age%2 == 1
 	for range r.Uint(MaxCrew) {
 		n.names = append(n.names, r.String(item.MaxOwnerBytes))
 	}
@@ -106,11 +112,16 @@ func (n *naming) after(other *naming) bool {
 		return true
 	case other.replaces == n.id:
 		return false
+	case n.orEarlier != other.orEarlier: // the other was most likely said while a device was off
+		return other.orEarlier
 	case (n.at - other.at).Abs() > sameMoment:
 		return n.at > other.at
 	}
 	return cmp.Or(cmp.Compare(n.count, other.count), cmp.Compare(n.id, other.id)) > 0
 }
+
+// DoubtAge notes that the device has been off for a time that its clock could not tell.
+func (b *Book) DoubtAge() { b.latest.orEarlier = true }
 
 // NameCrew says that exactly these devices go together. Each leaves its former crew as it hears of it.
 func (b *Book) NameCrew(now time.Duration, names []string) error {
@@ -212,6 +223,9 @@ func (b *Book) hearNaming(now time.Duration, n naming) {
 	}
 	switch _, known := b.findFormer(n.id); {
 	case n.id == b.crew:
+		if b.latest.orEarlier && !n.orEarlier {
+			b.latest, b.changed = n, true
+		}
 		b.tellCrew, b.toldAt = false, now
 		return
 	case !known && n.after(&b.latest):

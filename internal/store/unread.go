@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/item"
 )
 
 // slowestReread bounds the pause between two tries, which grows since a bad sector can hold up the writes for seconds.
@@ -43,6 +44,11 @@ func (s *Store) Unread() (bodies []Body) {
 		bodies = append(bodies, body.Body)
 	}
 	return bodies
+}
+
+// Misses reports whether a version should be on the disk, and is lost or cannot be read.
+func (s *Store) Misses(i Index, version item.Version) bool {
+	return slices.ContainsFunc(slices.Concat(s.missing, s.Unread()), func(b Body) bool { return b.id() == bodyID{i, version} })
 }
 
 func (s *Store) markUnread(n slotNumber) {

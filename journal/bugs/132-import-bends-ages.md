@@ -6,7 +6,7 @@
 
 **Cause.** The time in the file was the difference of two wall clocks, and the sum passed for exact. e7c6241 caught only an unset clock or one that is behind, so only the second script held on it.
 
-**Fix.** Unless the two clocks agree within 2 s, an import takes the age at export, as a lower bound. That gives way to any other age, and corrects none. `restore` still goes by the two clocks, since it promises to keep ages.
+**Fix.** Unless the two clocks agree within 2 s, an import takes the age at export, as a lower bound. That gives way to any other age, and corrects none. For `restore`, see 208.
 
 **Cost.** With sound clocks too, an imported item shows "at least" its age at export, until a neighbour knows better.
 

@@ -84,3 +84,23 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 		open.Errorf("the note is still unreadable: %v", read.Outcome)
 	}
 }
+
+func TestAListFromAnOlderFolderNamesTheSpareThatItMisses(t *testing.T) {
+	b := begin(t, crew(4, 5000)).withBase()
+	b.Play(owner, scenario.Kill)
+	b.revoke(owner, colleague)
+	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+	b.replace(owner, owner)
+	b.Node(colleague).NoteDevices(b.Clock(colleague), false) // as a real device does every few seconds
+	b.Play(owner, scenario.Kill)
+	b.RunFor(15 * time.Second)
+	b.Play(colleague, scenario.Kill, scenario.Start)
+
+	lost := b.Identities[owner].Device
+	revocation, err := b.incident.Revoke(b.Identities[backup].Device)
+	revocation.Unreplaced = revocation.Devices()
+	outcome, _ := b.Node(colleague).Revoke(b.Clock(colleague), revocation)
+	if err != nil || !outcome.Fresh || len(outcome.Replaced) != 1 || outcome.Replaced[0] != lost+"/2" {
+		t.Errorf("it says %+v, %v", outcome, err)
+	}
+}
