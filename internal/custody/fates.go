@@ -184,5 +184,4 @@ func (s *shelf) review() {
 			s.drop(b, life.Expire)
 		}
 	}
-	s.crowdOut(s.uncrowdedBytes())
 }

@@ -161,29 +161,6 @@ func TestAnUndatedWriteIsRefusedBeforeAReplacedBodyIsDropped(t *testing.T) {
 	owner.expect(Saved, bulky(201))
 }
 
-func TestARepairTakesTheRoomOfAnotherOwnersDeepestReplacedBodies(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner, holder := c.devices[0], c.devices[1]
-	saved := owner.writeUntilRefused(KeptNearby)
-	c.join("third")
-	c.join("fourth")
-	third, fourth := c.devices[2], c.devices[3]
-	third.island, fourth.island = 1, 1
-	for n := range 6 {
-		third.save(fmt.Sprint("map", n), string(bulky(100+n).Body))
-	}
-	fourth.wipe()
-	c.run(time.Second)
-	fourth.kill()
-	third.island, owner.island = 0, 1
-	c.run(time.Minute)
-	if backups := holder.Status().Backups; backups != 7 {
-		t.Errorf("the holder has %d backups", backups)
-	}
-	c.expectAnyRole(string(bulky(0).Body), 0)
-	c.expectAnyRole(string(bulky(saved-2).Body), 0, 1)
-}
-
 // The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.
 func TestAnOwnerThatLacksItsListSavesNoUndatedWrite(t *testing.T) {
 	const writes = 60

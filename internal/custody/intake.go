@@ -125,7 +125,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 			total += int64(other.size)
 		}
 	}
-	if !frees && !in.hasRoom(v, version != 0, total) || !in.shelf.makeRoom(v.size, version != 0) {
+	if !frees && !in.hasRoom(v, version != 0, total) || !in.host.MakeRoom(v.size) {
 		if v.motive != forRelief {
 			in.fullUntil = in.now + turnedAwayFor
 		}
@@ -300,7 +300,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	}
 	i, err := in.index(&s.Commit)
 	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.now, SavedAt: v.timing.At}
-	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.shelf.makeRoom(len(s.Bytes), true) {
+	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.host.MakeRoom(len(s.Bytes)) {
 		in.refuse(v, refuseNoRoom)
 		return
 	}

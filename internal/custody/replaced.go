@@ -1,15 +1,11 @@
 package custody
 
 import (
-	"cmp"
-	"slices"
-
-	"example.com/cairn/internal/custody/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
-// A replaced body is the latest edit if all the writes above it turn out to be repeats, so no write
+// A replaced body is the latest edit if all the writes above it turn out to be repeats, so nothing
 // takes its room. Writes that would keep more than these limits allow are refused instead.
 const (
 	replacedShare = 0.5  // of the copy budget, for other owners'
@@ -47,30 +43,4 @@ func (s *shelf) hasHadItsTime() func(store.Body) bool {
 func (s *shelf) canKeepOthers(size int) bool {
 	bodies, bytes := s.replacedOf(false, 0)
 	return len(bodies) < maxReplaced && bytes+int64(size) <= int64(replacedShare*float64(s.budget))
-}
-
-// crowdOut drops other owners' replaced bodies until they and the backups take at most so much, and reports whether it dropped any.
-// Only saved versions that need a holder can cause that. The owners keep theirs, so it takes two lost disks for this to matter.
-// Those under the most writes go first: each is needed only if all of those are repeats.
-func (s *shelf) crowdOut(limit int64) (dropped bool) {
-	bodies, bytes := s.replacedOf(false, 0)
-	if len(bodies) == 0 {
-		return false
-	}
-	excess := bytes + s.backupBytes() - limit
-	if excess <= 0 {
-		return false
-	}
-	depths, seen := map[store.Body]int{}, map[store.Index]int{}
-	slices.SortStableFunc(bodies, func(a, b store.Body) int { return cmp.Compare(b.Version, a.Version) })
-	for _, b := range bodies {
-		seen[b.Index]++
-		depths[b] = seen[b.Index]
-	}
-	slices.SortStableFunc(bodies, func(a, b store.Body) int { return cmp.Or(depths[b]-depths[a], cmp.Compare(a.Since, b.Since)) })
-	for ; excess > 0 && len(bodies) > 0; bodies = bodies[1:] {
-		excess -= int64(bodies[0].Bytes)
-		s.drop(bodies[0], life.CrowdOut)
-	}
-	return true
 }

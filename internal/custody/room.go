@@ -11,9 +11,10 @@ const backupShare = 0.75
 
 func (s *shelf) backupAllowance() int64 { return int64(backupShare * float64(s.budget)) }
 
-// uncrowdedBytes is how much backups may take and still let the largest item arrive for a read.
+// uncrowdedBytes is how much backups may take, beside the replaced bodies, and still let the largest item arrive for a read.
 func (s *shelf) uncrowdedBytes() int64 {
-	return s.budget - min(int64(s.store.LargestSize()+item.MaxHeadBytes), s.reserve)
+	_, replaced := s.replacedOf(false, 0)
+	return s.budget - replaced - min(int64(s.store.LargestSize()+item.MaxHeadBytes), s.reserve)
 }
 
 func (s *shelf) backupBytes() (bytes int64) {
@@ -23,11 +24,6 @@ func (s *shelf) backupBytes() (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-// makeRoom lets a backup of this size fit the budget, if evictions can. Only a signed version may have the room of replaced bodies.
-func (s *shelf) makeRoom(bytes int, signed bool) bool {
-	return s.host.MakeRoom(bytes) || signed && s.crowdOut(s.budget-int64(bytes)) && s.host.MakeRoom(bytes)
 }
 
 // freeDisk reports whether a body is worth another try after an error, since the disk was full and is less so now.

@@ -40,7 +40,6 @@ const (
 	Erase                    // the same, and they are of no use
 	Release                  // its owner has enough other holders
 	Expire                   // its day is over
-	CrowdOut                 // a version that lacks a holder needs its room
 	Discard                  // a person has it forgotten
 )
 
@@ -95,7 +94,6 @@ var table = [...]transition{
 	Erase:       {either, Pinned | Displaced | Replaced, Absent, outlived},
 	Release:     {Holder, Pinned, Copy, onTwoOthers},
 	Expire:      {either, Replaced, Absent, outlived},
-	CrowdOut:    {Holder, Replaced, Absent, 0},
 	Discard:     {either, Displaced | Replaced, Absent, unwanted},
 }
 

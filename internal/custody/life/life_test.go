@@ -112,6 +112,8 @@ func (l world) wrong() string {
 		return "it is shown before two disks have had it"
 	case needed && (l.disk[0]|l.disk[1]|l.disk[2])&bound == 0:
 		return "it has no holder"
+	case l.facts(0)&succeeded == 0 && (l.held[0]|l.held[1]|l.held[2])&Replaced != 0:
+		return "it is neither served nor listed, though nothing has replaced it"
 	}
 	return ""
 }
@@ -154,8 +156,6 @@ func TestEveryConditionInTheTableIsNeeded(t *testing.T) {
 			expectWrong(Event(e), "without its fact", func(row *transition) { row.first = 0 })
 		}
 	}
-	expectWrong(CrowdOut, "on the owner", func(row *transition) { row.by = either })
-	expectWrong(CrowdOut, "for a displaced body", func(row *transition) { row.from |= Displaced })
 	expectWrong(Erase, "under any successor", func(row *transition) { row.first = succeeded })
 	expectWrong(Fetch, "for a displaced body", func(row *transition) { row.from |= Displaced })
 }
