@@ -23,6 +23,7 @@ var (
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
 	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several seeds, in one below it for each")
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
+	large    = flag.Bool("large", false, "play the plans of 640 devices, which need the machine to themselves")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
 )
 
@@ -58,9 +59,24 @@ func TestPromises(t *testing.T) {
 		}
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
-			judge(knownbug.Expect(t, 160, "^broken: slow-repair$"), record(t, c), required)
+			late := knownbug.Expect(t, 160, "^broken: slow-repair$")
+			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: "), record(t, c), required)
 		})
 	}
+}
+
+func TestLargePlans(t *testing.T) {
+	if !*large {
+		t.Skip("takes 30 minutes and 25 GB of disk; add -args -large")
+	}
+	t.Run("harbor", func(t *testing.T) {
+		c := Config{Binary: *binary, Crews: 40, Seed: 21, Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
+		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end|not-kept|refused-appeared|repeat-forgotten|falsely-superseded)$"), record(t, c), nil)
+	})
+	t.Run("overload", func(t *testing.T) {
+		c := Config{Binary: *binary, Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
+		judge(knownbug.Expect(t, 42, "^broken: (slow-repair|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
+	})
 }
 
 func TestDrill(t *testing.T) {
@@ -79,7 +95,13 @@ func judge(t testing.TB, r *Record, required []string) {
 	verdict := Check(r)
 	t.Logf("%s\n%s", r.Summary(), verdict)
 	for _, rule := range verdict.Broken() {
-		t.Errorf("broken: %s", rule)
+		if verdict[rule].Shares == nil {
+			t.Errorf("broken: %s", rule)
+			continue
+		}
+		for _, share := range verdict[rule].Broken {
+			t.Errorf("broken: %s: %s", rule, share)
+		}
 	}
 	for _, rule := range required {
 		if verdict[rule] == nil {
