@@ -1,0 +1,32 @@
+# 160. The black box's plans of 64 devices fail, and repairs take up to 70 s
+
+**Found** by the black box, on the work that became e7c6241.
+
+**Showed** as `slow-repair` on seed 3, `owner-lacks-item` and `unreadable-at-end` on seeds 4 and 5, and once as [bug 224](224-large-writes-starve.md).
+
+**Cause.** Two. Backups were moved off live partners ahead of a wiped owner's items, also beside other groups and through the calm. And on seed 3 two
+overlapping losses put 13 MB in one place within 95 s, which is two thirds of the channel's 205 KB/s. In the latest repair's 64 s, repairs had 60% of the air,
+writes 9%, custody's messages 8%, news and beacons 9%, and backoff and the hush 8%. No one of those is worth the 4 s that are missing.
+
+**Fix, in part.** A backup leaves a live partner only when no other group is on a good link, and ranks no higher than an owner's lost items.
+**Late repairs are still open:** on real processes seeds 1 to 3 then took 55, 50 and 61 s.
+
+**Tried.** The plans in the simulator. Each cell has the longest repair in seconds, over the draws.
+
+| Backups are moved | Seed 1 | Seed 2 | Seed 3 | Seed 4 | Draws of seed 4 in which owners lack items at the end |
+| --- | --- | --- | --- | --- | --- |
+| as before | 45 to 54 | 52 to 58 | 61 to 64 | 46 to 53 | 5 of 13 |
+| never | 60 to 61 | 59 to 86 | 68 to 76 | 52 to 54 | 0 of 3 |
+| only off a silent partner | 56 to 59 | 47 to 56 | 55 to 63 | 44 to 56 | 0 of 10 |
+| the same, down to 22 s of burden, not 15 | 53 to 56 | 51 to 60 | 61 to 69 | 44 to 54 | 0 of 3 |
+| down to 8 s | 56 to 63 | 55 to 65 | 66 to 70 | 47 to 53 | 2 of 2 |
+| all of them | 61 to 62 | 61 to 65 | 70 to 71 | 57 | 2 of 2 |
+| off a live one too, if no stranger is heard at all | 56 to 60 | 47 to 56 | 55 to 60 | 44 to 46 | 0 of 4 |
+| if none is on a good link | 46 to 56 | 52 to 58 | 55 to 60 | 44 to 56 | 2 of 14 |
+| and ranked with lost items (kept) | 48 to 58 | not run | 55 to 63 | 48 to 57 | 0 of 4, which include those two |
+
+Taking the floor from large writes would gain about 3 s, but they already come close to starving.
+
+**Cost.** Seed 1's longest repair is about 3 s longer. Seed 4's reads miss about 5 points less.
+
+**Test.** `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` failed without either half. `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.

@@ -1,0 +1,14 @@
+# 224. Under 40% of large new writes are sometimes saved in time
+
+**Found** by the black box, on seed 1.
+
+**Showed** as `class-starved`: 4 of 12 new bodies over 100 KB were saved within 5 s in one run. Later runs saved 5 and 6 of 12, just above the floor.
+
+**Cause.** In the run that was traced, two were refused as `channel-busy` beside endangered repairs. The other four came from owners that had
+been restarted in that plan, and were still waiting for their item's history or for the air when their 5 s ended.
+
+**Fix.** None yet. No write is lost: each is refused, or unconfirmed and settled by its repeat.
+
+**Tried.** Large writes' share beside endangered repairs went from a 64th to a 32nd. More would make [late repairs](160-black-box-plans-fail.md) later.
+
+**Test.** `TestPromises` is marked for that one share. The other four floors still fail it.
