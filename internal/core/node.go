@@ -110,6 +110,9 @@ func Start(c Config, clock Clock) (*Node, error) {
 		return nil, err
 	}
 	n.store.NoteBoot(c.Boot, c.ClockStops)
+	if c.BudgetBytes == LastBudget {
+		n.config.BudgetBytes = n.lastBudget()
+	}
 	n.offset = n.store.Epoch() - clock.Running
 	n.now, n.wall = n.store.Epoch(), clock.Wall
 	n.startedAt, n.tickDue = n.now, n.now+n.within(tickEvery)

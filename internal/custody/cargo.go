@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // cargo lists what is to be handed over, copies last. It has the bodies that the disk fails to read too, since they may be sound.
@@ -12,12 +13,16 @@ func (h *handover) cargo() (cargo []store.Body) {
 	h.shelf.changed() // one of those may have been read since the last review
 	kept := h.shelf.bodies()
 	for _, b := range slices.Concat(kept, h.shelf.replaced, h.store.Unread()) {
-		if b.Role == store.Pinned || h.isCurrentCopy(b) || h.shelf.listed(b) && h.shelf.notices.states[h.idOf(b)] < hidden {
+		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.notices.states[id] < hidden {
 			cargo = append(cargo, b)
 		}
 	}
 	for _, i := range slices.Sorted(maps.Keys(h.copies)) {
-		if b, _ := h.store.Held(i); h.isCurrentCopy(b) {
+		b, holds := h.store.Held(i)
+		if !holds && h.yielded {
+			b = h.copies[i] // it stays left, so that a person hears of it
+		}
+		if h.isCurrentCopy(b) {
 			cargo = append(cargo, b)
 		}
 	}
@@ -44,24 +49,69 @@ func (h *handover) isCurrentCopy(b store.Body) bool {
 }
 
 func (h *handover) listCopies() {
-	h.copies = map[store.Index]bool{}
+	h.yielded, h.copies = false, map[store.Index]store.Body{}
 	for b := range h.store.Bodies() {
 		if b.Role == store.Copy {
-			h.copies[b.Index] = true
+			h.copies[b.Index] = b
 		}
 	}
 }
 
-// takeOutranked follows up a backup that was handed over though only news had outranked it. It is set
-// aside here, but most likely its owner has just edited it, so readers are not told until something shows more.
+// A copy that is handed over is pinned as an extra. It was no backup, so it needs no second holder, until one counts on it.
+
+func (s *shelf) isExtra(b store.Body) bool { return b.Role == store.Copy || s.extra.has[s.idOf(b)] }
+
+// noteExtra comes before a body is placed here.
+func (s *shelf) noteExtra(b store.Body, wasCopy bool) {
+	here, _ := s.store.Body(b.Index, b.Version)
+	s.extra.set(s.idOf(b), wasCopy && !s.owns(b.Index) && (here.Role == store.Copy || s.isExtra(here)))
+}
+
+// A backup that is handed over though only news has outranked it is set aside here, unjudged. Most
+// likely its owner has just edited it, so people are not told of it until something shows more.
+
 func (h *handover) takeOutranked(i store.Index) {
-	e := h.store.Entry(i)
-	held, _ := h.store.Held(i)
 	for _, b := range h.shelf.of(i) {
 		if id := h.idOf(b); h.outranked[id] && h.shelf.isDisplaced(b) {
-			if delete(h.outranked, id); held.Version < e.Version && !e.Deleted && h.shelf.notices.states[id] == 0 {
-				h.shelf.record(b).descent = descent{from: e.Version, quietUntil: h.now + presumedLost, askAt: h.now}
-			}
+			delete(h.outranked, id)
+			h.shelf.awaitJudgement(b)
+		}
+	}
+}
+
+func (s *shelf) awaitJudgement(b store.Body) {
+	if s.unjudged.set(s.idOf(b), s.lacksJudgement(b)); s.lacksJudgement(b) {
+		s.record(b).descent = descent{from: s.store.Entry(b.Index).Version, quietUntil: wire.Never, askAt: s.now}
+	}
+}
+
+func (s *shelf) lacksJudgement(b store.Body) bool {
+	return s.isDisplaced(b) && s.lacksHighest(s.keyOf(b.Index)) && !s.store.Entry(b.Index).Deleted && s.notices.states[s.idOf(b)] == 0
+}
+
+func (s *shelf) loadHandedOver() {
+	s.extra, s.unjudged = loadMarks(s.store, "extra/"), loadMarks(s.store, "unjudged/")
+	for id := range s.unjudged.has {
+		if b := s.find(id); s.isDisplaced(b) {
+			s.awaitJudgement(b)
+		}
+	}
+}
+
+// reviewHandedOver takes the marks off the bodies that have gone, or have been judged.
+func (s *shelf) reviewHandedOver() {
+	for id := range s.extra.has {
+		if s.find(id).Role != store.Pinned {
+			s.extra.set(id, false)
+		}
+	}
+	for id := range s.unjudged.has {
+		b := s.find(id)
+		if s.isDisplaced(b) && !s.lacksJudgement(b) {
+			s.record(b).descent.quietUntil = s.now
+		}
+		if !s.awaitsEvidence(b) {
+			s.unjudged.set(id, false)
 		}
 	}
 }

@@ -98,3 +98,14 @@ func TestOnlyTheOwnersDiscardErasesABodyElsewhere(t *testing.T) {
 	discardOn(c.devices[0])
 	c.expectAnyRole("unseen")
 }
+
+func TestADiscardThatAnEarlierReleaseNotedOnTheOwnerStillErases(t *testing.T) {
+	c := newCrew(t, 1, 4)
+	i, version := c.displace("unseen")
+	owner := c.devices[0]
+	c.must(owner.store.SetNote(noteName(noticeNotes, versionID{c.devices[1].keyOf(i), version}), []byte{3}))
+	c.must(owner.store.Sync())
+	owner.restart()
+	c.run(time.Minute)
+	c.expectAnyRole("unseen")
+}

@@ -50,10 +50,11 @@ type shift struct {
 	to     []item.DeviceID
 	holdup Holdup
 	// copies were here when it began. Later ones have come from a running device, and would never let it end.
-	copies  map[store.Index]bool
-	answers map[item.DeviceID]answerer
-	shown   map[versionID]bool
-	lacking map[versionID]item.DeviceID // by all that stay, with one of them that has a copy, or 0
+	copies            map[store.Index]store.Body
+	yielding, yielded bool // a backup is taking their room, or may have
+	answers           map[item.DeviceID]answerer
+	shown             map[versionID]bool
+	lacking           map[versionID]item.DeviceID // by all that stay, with one of them that has a copy, or 0
 
 	stocktake    *stocktake
 	stocktakeAt  time.Duration
@@ -85,14 +86,26 @@ func (k *Keeper) GoesWith(now time.Duration, id item.DeviceID) {
 // Imported has a handover that is under way cover a copy that came from a file.
 func (k *Keeper) Imported(i store.Index) {
 	if h := k.repairs.handover; h.running() {
-		h.copies[i] = true
+		h.copies[i], _ = k.store.Held(i)
 	}
 }
 
 // Spares reports whether an item's copy must not be evicted, since it has yet to be handed over.
 func (k *Keeper) Spares(i store.Index) bool {
 	h := k.repairs.handover
-	return h.running() && h.copies[i] && !h.shown[versionID{k.keyOf(i), k.store.Entry(i).Version}]
+	_, listed := h.copies[i]
+	return h.running() && !h.yielding && listed && !h.shown[versionID{k.keyOf(i), k.store.Entry(i).Version}]
+}
+
+// Yielding makes room for saved data. If that fails, it tries again with no copy spared.
+func (k *Keeper) Yielding(makeRoom func() bool) bool {
+	h := k.repairs.handover
+	if made := makeRoom(); made || !h.running() {
+		return made
+	}
+	h.yielding, h.yielded = true, true
+	defer func() { h.yielding = false }()
+	return makeRoom()
 }
 
 func (h *handover) running() bool { return h.now < h.until }
@@ -121,11 +134,11 @@ func (h *handover) mayStay(peer Peer) bool {
 func (h *handover) takes(peer Peer, b store.Body, underWay []*placement) bool {
 	a := h.answers[peer.ID]
 	for _, p := range underWay {
-		if p.body.Role == store.Copy && p.body.Index != b.Index && (!p.engaged || p.peer == peer.ID) {
+		if p.motive == forCopy && p.body.Index != b.Index && (!p.engaged || p.peer == peer.ID) {
 			a.roomForCopies -= p.size
 		}
 	}
-	return h.mayStay(peer) && a.stays && (b.Role != store.Copy || b.Bytes <= a.roomForCopies || peer.ID == h.store.Entry(b.Index).OwnerID)
+	return h.mayStay(peer) && a.stays && (!h.shelf.isExtra(b) || b.Bytes <= a.roomForCopies || peer.ID == h.store.Entry(b.Index).OwnerID)
 }
 
 // needs reports whether a body is to be placed on a device that stays.
@@ -186,7 +199,7 @@ func (h *handover) report() (report Progress) {
 		if report.BytesLeft += int64(b.Bytes); len(h.holdup.Missing) < namedLeft {
 			h.holdup.Missing = append(h.holdup.Missing, h.store.Owner(b.Index)+"/"+h.store.Name(b.Index))
 		}
-		if b.Role == store.Copy && h.needs(b) {
+		if h.shelf.isExtra(b) && h.needs(b) {
 			smallestCopy = min(cmp.Or(smallestCopy, b.Bytes), b.Bytes)
 		}
 	}
@@ -237,6 +250,7 @@ func (h *handover) review() {
 	if h.now < h.notedMatesAt+noteMatesEvery && !h.running() {
 		return
 	}
+	h.shelf.reviewHandedOver()
 	if h.noteMates(); !h.running() {
 		h.shift = shift{}
 	}

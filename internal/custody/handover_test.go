@@ -174,8 +174,9 @@ func TestAHandoverCoversABackupThatOnlyNewsHasOutranked(t *testing.T) {
 	leaves.mustHandOver(stays)
 	leaves.kill()
 	key := item.KeyOf(owner.id.Device, "note")
-	if c.run(time.Minute); stays.Displaced(key) != 0 {
-		t.Error("readers are told that it was written over unseen, which nothing shows yet")
+	stays.restart()
+	if c.run(time.Hour); stays.Displaced(key) != 0 || len(stays.Status().Displaced) > 0 {
+		t.Error("people are told that it was written over unseen, which nothing shows yet")
 	}
 	stays.island = 0
 	if c.run(time.Minute); !slices.Contains(c.holders(store.Displaced, "unseen"), 3) || stays.Displaced(key) == 0 {
@@ -195,4 +196,18 @@ func TestAHandoverCoversWhatADeletionHasYetToErase(t *testing.T) {
 	if c.run(time.Minute); len(stays.Status().Displaced) != 1 {
 		t.Errorf("the device that stays lists %v", stays.Status().Displaced)
 	}
+}
+
+func TestAHandedCopyGetsNoSecondHolder(t *testing.T) {
+	c := newCrew(t, 1, 5)
+	owner, leaves, stays := c.devices[0], c.devices[2], c.devices[3]
+	for _, d := range c.devices[2:] {
+		d.island = 1
+	}
+	owner.save("map", "the only one")
+	leaves.takeCopy(owner, "map")
+	leaves.mustHandOver(stays)
+	stays.restart()
+	c.run(time.Hour)
+	c.expectHolders(store.Pinned, "the only one", 0, 1, 3)
 }

@@ -311,6 +311,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 		in.lists.addCommit(&s.Commit)
 	}
 	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
+	in.shelf.noteExtra(b, v.motive == forCopy)
 	isNew := v.motive == forWrite && s.Version > in.highest(v.key)
 	if isNew {
 		err = in.shelf.move(b, life.Receive, s)

@@ -32,6 +32,14 @@ const (
 	discarded        // one has here, or on its owner, so its body goes. To others that is only hidden
 )
 
+// swapped turns a state into its number in a note, and back. Folders of format 2 have 3 for discarded.
+func (s notice) swapped() notice {
+	if s == hidden || s == discarded {
+		return hidden + discarded - s
+	}
+	return s
+}
+
 // notices are a set on which all devices come to agree. While it is empty, it takes no air.
 type notices struct {
 	*device
@@ -55,7 +63,7 @@ func newNotices(d *device) *notices {
 	n := &notices{device: d, states: map[versionID]notice{}, keptOf: map[item.Key][]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	for note, value := range d.store.Notes(noticeNotes) {
 		if id, ok := parseNoteName(noticeNotes, note); ok && len(value) == 1 {
-			n.set(id, notice(value[0]))
+			n.set(id, notice(value[0]).swapped())
 		}
 	}
 	for at := range n.shares {
@@ -100,7 +108,7 @@ func (n *notices) record(id versionID, state notice) {
 		n.store.SetNote(noteName(noticeNotes, id), nil)
 	} else {
 		n.states[id] = state
-		n.store.SetNote(noteName(noticeNotes, id), []byte{byte(state)})
+		n.store.SetNote(noteName(noticeNotes, id), []byte{byte(state.swapped())})
 	}
 }
 

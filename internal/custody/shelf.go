@@ -17,11 +17,12 @@ const setBackNotes = "set-back/"
 // shelf is the bodies that are not mere copies.
 type shelf struct {
 	*device
-	notices  *notices
-	lists    *lists
-	records  map[store.Index][]*record // may name bodies that have gone
-	scrubbed int
-	undone   uint64 // the store's count, when the records were made
+	notices         *notices
+	lists           *lists
+	records         map[store.Index][]*record // may name bodies that have gone
+	scrubbed        int
+	extra, unjudged marks  // of bodies that were handed over, see cargo.go
+	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
@@ -45,6 +46,7 @@ type record struct {
 
 func newShelf(d *device, notices *notices, l *lists) *shelf {
 	s := &shelf{device: d, notices: notices, lists: l, records: map[store.Index][]*record{}, undone: d.store.Undone()}
+	s.loadHandedOver()
 	for _, b := range slices.Concat(s.bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.
 		if s.record(b).atStart = true; s.current(b) && s.timing(b).Trust > history.SetBack {
@@ -126,7 +128,7 @@ func (s *shelf) hasDisplaced(i store.Index) bool { return slices.ContainsFunc(s.
 
 // listed reports whether people are shown a body as displaced. So is any that a deletion has not erased.
 func (s *shelf) listed(b store.Body) bool {
-	return s.isDisplaced(b) || b.Role == store.Replaced && s.store.Entry(b.Index).Deleted && b.Version < s.store.Entry(b.Index).Version
+	return s.isDisplaced(b) && !s.unjudged.has[s.idOf(b)] || b.Role == store.Replaced && s.store.Entry(b.Index).Deleted && b.Version < s.store.Entry(b.Index).Version
 }
 
 // current reports whether b is pinned and the highest version known.

@@ -16,7 +16,7 @@ func (k *Keeper) Status() Status {
 		if k.shelf.listed(b) && k.shelf.commit(b) != nil {
 			status.Displaced = append(status.Displaced, Displaced{b.Index, k.shelf.commit(b), k.shelf.timing(b).At})
 		}
-		if k.shelf.isDisplaced(b) {
+		if k.shelf.isDisplaced(b) && k.shelf.listed(b) {
 			displaced++
 		}
 		switch own := k.owns(b.Index); {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"math"
 	"sync"
 	"time"
 
@@ -97,10 +96,13 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	if d.core, err = core.Start(start, d.clock()); err != nil {
 		return nil, errors.Join(err, dir.Close())
 	}
+	if config.BudgetBytes != core.LastBudget {
+		d.core.NoteBudget()
+	}
 	return d, nil
 }
 
-// OpenStopped opens the folder of a device that is not running, for an import. It has no copy budget, so it evicts nothing.
+// OpenStopped opens the folder of a device that is not running, for an import. It has the copy budget of the last run.
 // It names no boot, so that the device's next start still notices one.
 func OpenStopped(id *identity.Identity, dataDir string) (*Device, error) {
 	return open(stoppedConfig(id, dataDir), "", asItIs)
@@ -118,7 +120,7 @@ func Inspect(id *identity.Identity, dataDir string, clockStops bool) (*Device, e
 }
 
 func stoppedConfig(id *identity.Identity, dataDir string) Config {
-	return Config{Identity: id, DataDir: dataDir, BudgetBytes: math.MaxInt64 / 4, BitsPerSecond: core.DefaultBitsPerSecond}
+	return Config{Identity: id, DataDir: dataDir, BudgetBytes: core.LastBudget, BitsPerSecond: core.DefaultBitsPerSecond}
 }
 
 // Close makes everything durable and unlocks the folder. Run must have returned.

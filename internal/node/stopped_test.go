@@ -106,3 +106,18 @@ func TestAReplacementOpensOnlyItsOwnFolderOfFormat1(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedImportKeepsToTheBudgetOfTheLastRun(t *testing.T) {
+	const budget = 2_000_000
+	incident, dir := must(identity.NewIncident("flood", rand.Reader)), t.TempDir()
+	base, ada := must(incident.Enroll("base", rand.Reader)), must(incident.Enroll("ada", rand.Reader))
+	must(0, must(Open(Config{Identity: ada, DataDir: dir, BudgetBytes: budget})).Close())
+	d := must(OpenStopped(ada, dir))
+	defer d.Close()
+	for n := range 30 {
+		_, _ = d.Import(base.Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, 100_000)).Bytes, 0) // some may not fit
+	}
+	if used := d.Status().UsedBytes; used > budget || used < budget/2 {
+		t.Errorf("it holds %d bytes", used)
+	}
+}

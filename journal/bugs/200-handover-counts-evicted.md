@@ -8,6 +8,6 @@
 
 **Fix.** The cache evicts no copy that a running handover has yet to be shown. The count is of what was shown.
 
-**Cost.** A full device may refuse backups until its copies are handed over.
+**Cost.** A full device refused backups meanwhile, which became 223.
 
 **Test.** `TestNoCopyIsEvictedBeforeItIsHandedOver` in `internal/node`. It failed before the fix, and the script now holds.

@@ -8,6 +8,6 @@
 
 **Fix.** Every pinned body is. The taker sets such a one aside, and holds the notice to readers back until the list of writes shows that it was unseen, or for 30 minutes.
 
-**Cost.** The taker lists it as displaced until it meets the later version or the owner, even after an ordinary edit. After 30 minutes or a restart, so do readers.
+**Cost.** Its taker could call it displaced after an ordinary edit, which became 222.
 
 **Test.** `TestAHandoverCoversABackupThatOnlyNewsHasOutranked` in `internal/custody`. It failed before the fix, and the script now holds.
