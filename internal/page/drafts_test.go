@@ -98,6 +98,8 @@ func TestTwoTabsKeepTheirOwnDrafts(t *testing.T) {
 	other.tap("Save")
 	other.see("Saved on two devices")
 	one.closeTab()
+	other.tap("Items")
+	other.see("1 draft still to save") // once the browser has ended that tab
 	other.tap("Write")
 	other.seeValue("#name", "gas")
 }

@@ -3,8 +3,10 @@ package page_test
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/cairn/client"
@@ -46,6 +48,28 @@ func TestTheListAndTheItemNeverGoBackOnAnOlderDisk(t *testing.T) {
 	b.tap("Items")
 	b.seeInOrder("Mine", "photo", "wall falling", "URGENT", "Out of reach")
 	b.seeNo("route")
+}
+
+func TestFollowUpsAreNeverJudgedByAnEntryOlderThanTheBodyShown(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.put("victims", "two people", client.WriteOptions{})
+	var edit sync.Once
+	b := openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if r.URL.Path == "/v1/items/ada/victims" {
+			edit.Do(func() { ada.put("victims", "a child, attic", client.WriteOptions{}) })
+		}
+		device.ServeHTTP(w, r)
+	})+"/#/device")
+	bo.put("victims/@ada/evacuated", "", about(ada.get("victims").Version))
+	b.tap("Items")
+	b.see("evacuated")
+	b.await(`(new MutationObserver(() => window.mixed ||= ` + showing("a child, attic") + ` && ` + showing("about the newest version") + `)
+		.observe(document.body, {subtree: true, childList: true}), true)`)
+	b.tap("victims")
+	b.see("a child, attic", "1 follow-up to an earlier version")
+	if b.holds("window.mixed") {
+		t.Error("the follow-up was said to be about a newer version than the one shown")
+	}
 }
 
 func TestAnItemThatIsWrittenAgainDoesNotHaveItsDeletionsAge(t *testing.T) {

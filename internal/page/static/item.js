@@ -5,7 +5,7 @@ import { Refusal, entryOf, sameName, unlessDeleted } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { displacedVersions } from "./displaced.js";
 import { actions, button, el, linkButton, notice, show, swapButton, table } from "./dom.js";
-import { raiseOpened } from "./floors.js";
+import { atFloor, raiseOpened } from "./floors.js";
 import { FollowUps, subjectNotice } from "./followups.js";
 import { age, ago, area, degrees, itemLink, link, nameText, size, way } from "./format.js";
 import { placeText } from "./geo.js";
@@ -89,7 +89,8 @@ export function itemView(view) {
     const settled = mine && queued.writes.length === 0 && outcome.childNodes.length === 0 && reader.isCurrent(listed);
     const { got } = reader;
     if (got) raiseOpened(reader.id, got.version);
-    followUps?.show(record, got);
+    // The read may have brought a later version than the listing before it.
+    followUps?.show(record && "version" in record ? unlessDeleted(atFloor(reader.id, record)) : record, got);
     show(content,
       latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
       listed?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
