@@ -42,7 +42,7 @@ func (c *checker) cannotRefuseYet(x *Exchange) bool {
 func (c *checker) checkLoneWrites(s *story) {
 	for _, w := range s.writes {
 		if x := w.tries[0]; x.Kind == kindWrite && x.Status != noAnswer && c.alone(x.Device, span{x.Sent, x.End}) {
-			c.hold("lone-write", x.refused() || x.Queue && x.Status == http.StatusAccepted, x)
+			c.hold("lone-write", x.refused() || x.Queue && x.Status == http.StatusAccepted || c.cannotDisown(x), x)
 			if c.knownAlone(x) {
 				c.hold("falsely-busy", x.Reason != "channel-busy", x)
 			}
@@ -51,6 +51,18 @@ func (c *checker) checkLoneWrites(s *story) {
 			}
 		}
 	}
+}
+
+// cannotDisown reports whether x is called unconfirmed by a lone owner that cannot tell it from a repeat which it has forgotten:
+// its key is undated, and the owner has lost a disk, or has not been seen level since its start.
+func (c *checker) cannotDisown(x *Exchange) bool {
+	if x.Status != http.StatusGatewayTimeout || x.Key == "" || x.NodeKey || x.RepeatAfter != 0 {
+		return false
+	}
+	session := c.session(x.Device, x.Sent)
+	return c.disk(x.Device, x.End) > 0 || !slices.ContainsFunc(c.Exchanges, func(o *Exchange) bool {
+		return o.Device == x.Device && o.Item != noItem && o.End < x.Sent-second && c.session(o.Device, o.Sent) == session && c.showsLevel(o)
+	})
 }
 
 const (

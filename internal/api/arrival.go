@@ -32,14 +32,18 @@ func (l timedListener) Accept() (net.Conn, error) {
 
 func (c *timedConn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if raw, rawErr := c.SyscallConn(); n > 0 && rawErr == nil {
-		_ = raw.Control(func(fd uintptr) { // it fails only for a connection that has closed
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				c.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
-			}
-		})
+	if info := c.info(); n > 0 && info != nil {
+		c.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
 	}
 	return n, err
+}
+
+// info returns nil for a connection that has been closed.
+func (c *timedConn) info() (info *unix.TCPInfo) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	}
+	return info
 }
 
 func withConn(ctx context.Context, conn net.Conn) context.Context {
@@ -55,4 +59,14 @@ func (r request) waited() time.Duration {
 		return max(radio.Uptime()-time.Duration(conn.arrived.Load()), 0)
 	}
 	return 0
+}
+
+// abandoned reports whether the client has hung up. It asks the kernel, since the request's context ends only a moment later.
+func (r request) abandoned() bool {
+	if conn, ok := r.Context().Value(connKey{}).(*timedConn); ok {
+		if info := conn.info(); info == nil || info.State != unix.BPF_TCP_ESTABLISHED {
+			return true
+		}
+	}
+	return r.Context().Err() != nil
 }

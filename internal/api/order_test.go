@@ -104,3 +104,16 @@ func TestAWriteWhoseClientHasGoneIsNeverSigned(t *testing.T) {
 		t.Errorf("the next write found the abandoned one: %d", status)
 	}
 }
+
+func TestAWriteWhoseClientHungUpBeforeItWasReadIsOnlyStamped(t *testing.T) {
+	r, scripted := newScripted(t, Access{})
+	d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
+	conn := must(net.Dial("tcp", listener.Addr().String()))
+	fmt.Fprint(conn, "PUT /v1/items/me/note?queue=ok HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nx")
+	conn.(*net.TCPConn).SetLinger(60) // Close then returns once the other end has taken it
+	conn.Close()
+	go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
+	if write := <-d.met; !write.Abandoned {
+		t.Errorf("it is taken for a waiting client's: %+v", write)
+	}
+}

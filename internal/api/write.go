@@ -33,6 +33,10 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		return err
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
+	if write.Abandoned = r.abandoned(); write.Abandoned {
+		s.device.Meet(write) // so that a repeat has its place in the order
+		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
+	}
 	if mayQueue {
 		return s.queue(w, r, write)
 	}

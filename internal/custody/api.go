@@ -35,6 +35,7 @@ type Request struct {
 	Guessed        bool          // RepeatAfter rests on a wall clock, so it proves no order
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	First          bool          // it is known not to be a repeat
+	Abandoned      bool          // its client has hung up, so it is only to be stamped
 	Stamp          history.Stamp // from Meet, if it has waited since
 	Retried        bool          // its sender keeps trying it, and must be able to take it back until it is signed
 }

@@ -30,6 +30,7 @@ type lists struct {
 	*device
 	of       map[item.Key]history.List
 	order    []versionID       // oldest first
+	spared   []versionID       // own ones whose turn to go has come too early
 	added    uint64            // entries so far, on this disk
 	trimmed  map[item.Key]bool // items whose earliest entries this run has dropped
 	queries  []*query
@@ -76,10 +77,10 @@ func newLists(d *device) *lists {
 	return l
 }
 
-// readNote also returns when the entry was noted. An earlier release did not say, so its entries count as new.
+// readNote also returns when the entry was noted. An earlier release did not say, so its entries count as old.
 func (l *lists) readNote(note []byte, version item.Version) (number uint64, e history.Entry, at time.Duration, ok bool) {
 	r := wire.NewReader(note)
-	number, e, at = r.Uint(1<<62), readEntry(&r, version), l.startedAt
+	number, e, at = r.Uint(1<<62), readEntry(&r, version), wire.LongAgo
 	if e.Here = r.More() && readFlag(&r); r.More() {
 		at = min(time.Duration(r.Int())*time.Second, l.now)
 	}
@@ -114,22 +115,42 @@ func (l *lists) add(key item.Key, e history.Entry) {
 	l.of[key], l.order = list, append(l.order, versionID{key, e.Version})
 	l.note(key, e)
 	l.gaps.close(versionID{key, e.Version}, list)
-	if len(l.order) > maxEntries {
-		l.dropLowest(l.order[0].key)
-		l.order = l.order[1:]
+	for l.count() > maxEntries {
+		switch {
+		case len(l.spared) > 0 && (len(l.spared) > maxEntries/2 || !l.mayBeRepeated(l.spared[0].key)):
+			l.dropLowest(l.spared[0].key)
+			l.spared = l.spared[1:]
+		case l.mayBeRepeated(l.order[0].key):
+			l.spared, l.order = append(l.spared, l.order[0]), l.order[1:]
+		default:
+			l.dropLowest(l.order[0].key)
+			l.order = l.order[1:]
+		}
 	}
+}
+
+func (l *lists) count() int { return len(l.order) + len(l.spared) }
+
+// lowestNotedAt returns when an item's earliest write was listed.
+func (l *lists) lowestNotedAt(key item.Key) time.Duration {
+	lowest := l.of[key][0].Version
+	_, _, at, _ := l.readNote(l.store.Note(noteName(listNotes, versionID{key, lowest})), lowest)
+	return at
+}
+
+// mayBeRepeated reports whether an item is an own one, and its earliest write less than a day old.
+func (l *lists) mayBeRepeated(key item.Key) bool {
+	i, known := l.store.Find(key)
+	return known && l.owns(i) && l.now <= l.lowestNotedAt(key)+history.RepeatFor
 }
 
 // dropLowest forgets an item's earliest write. A list is fetched from the top down, so to drop
 // the entry that came first would open a gap at the top, and it would be fetched for ever.
 func (l *lists) dropLowest(key item.Key) {
-	name := noteName(listNotes, versionID{key, l.of[key][0].Version})
-	if i, known := l.store.Find(key); known && l.owns(i) {
-		if _, _, at, _ := l.readNote(l.store.Note(name), l.of[key][0].Version); l.now <= at+history.RepeatFor {
-			l.noteCut(key, at)
-		}
+	if l.mayBeRepeated(key) {
+		l.noteCut(key, l.lowestNotedAt(key))
 	}
-	l.store.SetNote(name, nil)
+	l.store.SetNote(noteName(listNotes, versionID{key, l.of[key][0].Version}), nil)
 	l.trimmed[key] = true
 	if l.of[key] = l.of[key][1:]; len(l.of[key]) == 0 {
 		delete(l.of, key)
@@ -159,7 +180,7 @@ func (l *lists) toFetch(id versionID) item.Version {
 func (l *lists) noteGap(id versionID) {
 	if i, known := l.store.Find(id.key); known && l.owns(i) {
 		list := l.of[id.key]
-		if missing := list.Gap(id.version); len(l.order) < maxEntries || len(list) > 0 && missing > list[0].Version {
+		if missing := list.Gap(id.version); l.count() < maxEntries || len(list) > 0 && missing > list[0].Version {
 			l.gaps.open(versionID{id.key, missing}, l.now)
 		}
 	}

@@ -252,17 +252,32 @@ func TestALoneOwnerOnANewDiskDoesNotDisownAnUndatedWrite(t *testing.T) {
 	owner.expectUnconfirmed(Alone, keyed("two people", "a"))
 }
 
+func (c *crew) fillLists(key item.Key, above item.Version) {
+	for n := range item.Version(maxEntries - 2) {
+		for _, d := range c.devices {
+			d.lists.add(key, history.Entry{Version: above + n + 1, Parent: above + n})
+		}
+	}
+}
+
+func TestOtherOwnersWritesCutNoOwnList(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("empty", "a"))
+	owner.expect(Saved, keyed("locked", "b"))
+	c.fillLists(1, 0)
+	c.fillLists(2, 0)
+	owner.expect(Saved, keyed("2 trapped", "c"))
+}
+
 func TestAListThatHasLostAWriteToItsLimitTakesNoUndatedOneForADay(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	owner.expect(Saved, keyed("empty", "old"))
 	owner.expect(Saved, keyed("2 trapped", "edit"))
 	owner.store.SetNote(receiptName("old"), nil)
-	for n := range item.Version(maxEntries - 1) {
-		for _, d := range c.devices {
-			d.lists.add(1, history.Entry{Version: n + 1, Parent: n})
-		}
-	}
+	base := owner.save("position", "here")
+	c.fillLists(item.KeyOf(owner.id.Device, "position"), base)
 	c.must(owner.store.Sync())
 	owner.restartWithClock(48 * time.Hour)
 	owner.expect(Unconfirmed, keyed("empty", "old"))
@@ -427,4 +442,88 @@ func TestAVersionThatWasSignedAgainIsNotDisplacedByItsOwnSuccessor(t *testing.T)
 		t.Errorf("the latest edit is pinned on %v", holders)
 	}
 	c.expectHolders(store.Displaced, "two")
+}
+
+func TestAWriteQueuedOnANewDiskIsSavedAfterARestart(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "empty")
+	owner.island = 1
+	owner.wipe()
+	c.run(10 * time.Second)
+	try := owner.queue(firstTry("2 trapped", "queued"))
+	c.must(owner.store.Sync())
+	owner.restart()
+	owner.island = 0
+	owner.expect(Saved, try())
+	c.expectHolders(store.Replaced, "empty", 0, 1) // only a wall clock has shown the order
+}
+
+func TestTheTimeThatClocksRanOrdersWritesAcrossRestarts(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	first := owner.queue(firstTry("empty", "a"))
+	c.run(8 * time.Second)
+	c.must(owner.store.Close())
+	owner.kill()
+	sent := c.now
+	c.run(time.Second)
+	owner.start()
+	second := owner.queue(c.repeatOf(keyed("2 trapped", "b"), sent))
+	c.must(owner.store.Sync())
+	owner.restart()
+	owner.expect(Saved, first())
+	owner.expect(Saved, second())
+}
+
+func TestAFirstTryThatIsReadAfterItsRepeatStillDatesIt(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, correction := c.devices[0], firstTry("2 trapped", "b")
+	c.run(time.Second)
+	owner.expect(Saved, firstTry("empty", "a"))
+	c.run(3 * time.Second)
+	sent := c.now
+	correction.Arrived, correction.Abandoned = owner.clock(), true
+	c.run(5 * time.Second)
+	repeat := c.repeatOf(keyed("2 trapped", "b"), sent)
+	repeat.Paused = 6 * time.Second
+	id := owner.begin(repeat)
+	if owner.Meet(owner.clock(), correction); c.await(id).Outcome != Saved {
+		t.Errorf("the repeat got %+v", c.await(id))
+	}
+}
+
+func TestAnAbandonedWriteIsStampedByItsArrivalAlone(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, abandoned := c.devices[0], firstTry("empty", "a")
+	c.run(time.Second)
+	abandoned.Arrived, abandoned.Abandoned = owner.clock(), true
+	c.run(time.Second)
+	owner.expect(Saved, firstTry("2 trapped", "b"))
+	owner.Meet(owner.clock(), abandoned)
+	owner.expectUnconfirmed(Superseded, keyed("empty", "a"))
+}
+
+func TestAFirstTryDoesNotWaitBehindAnInquiry(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.expect(Saved, keyed("zero", "z"))
+	owner.expect(Saved, keyed("one", "a"))
+	c.lose = losing(opInquiry, opList, opRelay)
+	owner.wipe()
+	owner.expect(Unconfirmed, keyed("two", "b"))
+	owner.expect(Saved, firstTry("three", "c"))
+}
+
+func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, edit := c.devices[0], firstTry("wrong person", "edit")
+	c.run(time.Second)
+	edit.Arrived = owner.clock()
+	c.run(8 * time.Second)
+	correction := keyed("right person", "correction")
+	correction.RepeatAfter, correction.Paused = 4*time.Second, 8*time.Second
+	owner.expect(Saved, correction)
+	owner.expectUnconfirmed(OrderUnknown, edit)
 }

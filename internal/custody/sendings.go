@@ -86,7 +86,7 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 	switch {
 	case s.Sending != history.Dated:
 		at := max(w.arrived, ss.startedAt)
-		if latest, any := ss.latest[w.key]; any && at <= latest && latest < at+atOnce {
+		if latest, any := ss.latest[w.key]; any && !w.Abandoned && at <= latest && latest < at+atOnce {
 			at = latest + 1
 		}
 		setBounded(ss.latest, w.key, max(at, ss.latest[w.key]))
@@ -101,12 +101,17 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 
 // stamp gives a keyed write its place in the order, which no later request moves.
 func (wr *writer) stamp(w *write) {
-	noted := cmp.Or(w.Stamp, wr.sendings.get(w.mark))
+	noted := wr.sendings.get(w.mark)
+	if w.Stamp.Run != 0 && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
+		noted = w.Stamp
+	}
 	if run := wr.sendings.run; noted.Run > run || noted.Run == run && (noted.Began != wr.startedAt || noted.To > wr.now+atOnce) {
 		noted.Run = history.InheritedRun // the outbox has outlived the log that counted its runs
 	}
 	sentBefore := w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && w.sentAt()+atOnce < noted.From
-	if w.Stamp = noted; noted.Run == 0 || noted.Sending == history.Undated && sentBefore {
+	// After a pause, a repeat may be read before its first try, which tells the time better.
+	firstTryIsLate := w.First && noted.Sending == history.Dated && noted.Run == wr.sendings.run && w.arrived < noted.To+atOnce
+	if w.Stamp = noted; noted.Run == 0 || noted.Sending == history.Undated && sentBefore || firstTryIsLate {
 		w.Stamp = history.Stamp{}
 		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() {
 			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)
@@ -122,6 +127,9 @@ func (wr *writer) stamp(w *write) {
 		}
 	}
 	wr.sendings.put(w.mark, w.Stamp)
+	if repeat := first(wr.writes, func(other *write) bool { return other.mark == w.mark }); repeat != nil && firstTryIsLate {
+		repeat.Stamp = w.Stamp
+	}
 }
 
 // trustSince says what the time since a moment of some run rests on.

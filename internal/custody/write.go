@@ -198,9 +198,15 @@ func (wr *writer) writing(key item.Key) *write {
 	return first(wr.writes, func(w *write) bool { return w.key == key })
 }
 
-// isFollowed reports whether another write waits behind the first of its item.
-func (wr *writer) isFollowed(w *write) bool {
-	return slices.ContainsFunc(wr.writes, func(other *write) bool { return other != w && other.key == w.key })
+// holdsUpAnother reports whether a write waits for its item's history, while one behind it need not, or is not asked about meanwhile.
+func (wr *writer) holdsUpAnother(w *write) bool {
+	return slices.ContainsFunc(wr.writes, func(other *write) bool {
+		if other == w || other.key != w.key {
+			return false
+		}
+		verdict := wr.decide(w).Verdict
+		return verdict == history.Unlisted || verdict.AwaitsHistory() && (other.sending() != history.Undated || other.IfMatch != 0)
+	})
 }
 
 // placing counts the writes that take the air.
@@ -240,7 +246,9 @@ func (wr *writer) step() {
 				wr.stepPlacing(w, d)
 			}
 		}
-		wr.expireWaiters(w)
+		if wr.expireWaiters(w); len(w.waiters) == 0 && !w.escaped && w.stage == history.PutOff && wr.holdsUpAnother(w) {
+			wr.finish(w, Result{}) // its repeat can still settle it
+		}
 	}
 }
 
@@ -258,8 +266,6 @@ func (wr *writer) prepare(w *write, d history.Decision) bool {
 	case !wr.host.Level():
 		w.awaitHistoryFrom(wr.now)
 		return wr.host.Alone() // then it calls out, in case somebody has just arrived
-	case d.Verdict == history.Unlisted && len(w.waiters) == 0 && wr.isFollowed(w):
-		wr.finish(w, Result{}) // its repeat can still settle it
 	case d.Verdict == history.Unlisted && !wr.host.Alone():
 		wr.stopPlacing(w)
 		wr.lists.fill(anyone, w.question(wr.device).versionID, nil)

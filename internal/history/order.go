@@ -13,7 +13,7 @@ const Unknown time.Duration = math.MinInt64 / 2
 // Span is when a write was first sent, by the clock of one of its owner's runs.
 // No clock spans two runs, but their order is known.
 type Span struct {
-	Run      int64 // grows with each start on a disk; 0 if there is no span
+	Run      int64 // grows at each start on a disk, by the milliseconds for which no clock ran; 0 if there is no span
 	Began    time.Duration
 	From, To time.Duration
 }
@@ -23,7 +23,10 @@ func (s Span) Before(other Span) bool {
 	if s.Run == 0 || other.Run == 0 {
 		return false
 	}
-	return s.Run == other.Run && s.To < other.From || s.Run < other.Run && other.From >= other.Began
+	if s.Run >= other.Run {
+		return s.Run == other.Run && s.To < other.From
+	}
+	return other.From >= other.Began || s.Run != InheritedRun && (other.From-s.To).Milliseconds() > other.Run-s.Run
 }
 
 // Stamp is a write's place in the order. It is fixed when the owner's disk first meets the write, even to refuse it.
@@ -43,6 +46,7 @@ const (
 	unplaced placing = iota
 	later
 	earlier
+	presumed // later, but only by a wall clock
 )
 
 // IsLater reports whether the facts' write is known to be later than the item's highest version.
@@ -71,8 +75,13 @@ func (f *Facts) place(w *Write) placing {
 		return later
 	case sent.Before(saved):
 		return earlier
+	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.To > w.Stamp.To:
+		return unplaced
 	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
 		return later
+	case w.Queued && w.Stamp.Sending != Dated && top.Stamp.Run == 0 && !top.Restored && top.At < w.At:
+		// It is no repeat, so only a disk that was put back can make it the earlier, and the list would then name it.
+		return presumed
 	}
 	return unplaced
 }

@@ -104,7 +104,7 @@ func (f *Facts) judge(w *Write) Decision {
 	// No disk can tell that it is an old one. Only time shows that the held version is older than any forgotten write that may still be repeated.
 	doubtful := w.Sending == Undated && (f.Run.Lacks || f.Run.Now < f.Run.Began+RepeatFor && f.Run.HeldSince > f.Run.FirstBegan)
 	// A date guards newer edits by itself, and keeping guards against wrong times. A deletion goes without that, to erase.
-	d.Keep = (doubtful || forgettable && !w.Deletes) && !w.SawHeld
+	d.Keep = (doubtful || f.place(w) == presumed || forgettable && !w.Deletes) && !w.SawHeld
 	return d
 }
 
@@ -143,7 +143,7 @@ func (f *Facts) judgeDropped(w *Write) (Verdict, item.Version) {
 
 func (f *Facts) judgeUnsigned(w *Write) (Verdict, item.Version) {
 	place, listed := f.place(w), f.List.Names(w.Mark)
-	ownSave := listed || place != later && (w.Sending == Dated || w.Queued) // the highest version may be
+	ownSave := listed || place != later && place != presumed && (w.Sending == Dated || w.Queued) // the highest version may be
 	switch {
 	case ownSave && (f.lacksHighest() || len(f.List) > 0 && f.List[len(f.List)-1].Version > f.News.Version):
 		return AwaitBody, 0
@@ -157,7 +157,7 @@ func (f *Facts) judgeUnsigned(w *Write) (Verdict, item.Version) {
 		return AwaitAge, 0
 	case place == unplaced:
 		return Unordered, 0
-	case w.Sending == Undated && f.Run.Gap && !w.SawHeld:
+	case (w.Sending == Undated || place == presumed) && f.Run.Gap && !w.SawHeld:
 		return Unlisted, 0
 	case (w.Sending != First || w.Conditional) && f.News.Coming > f.News.Version:
 		return AwaitNews, 0

@@ -21,6 +21,14 @@ func (o *Outbox) Discard(id uint64) (Entry, error) {
 		if q == nil {
 			return Entry{}, ErrNotQueued
 		}
+		if q.forgettable && !q.MayBeRefused() { // they have only stayed in case it was an old deletion's repeat
+			for _, deleted := range o.undoneBy(q) {
+				if err := o.renameFile(deleted, custody.Superseded); err != nil {
+					return q.Entry, err
+				}
+				deleted.Result = refusals[custody.Superseded]
+			}
+		}
 		return q.Entry, o.discard(q)
 	})
 }

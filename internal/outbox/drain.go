@@ -27,7 +27,7 @@ type try struct {
 // Drain saves the queued writes one at a time, until ctx ends. Every try of a
 // write carries the same idempotency key, so none is saved twice.
 func (o *Outbox) Drain(ctx context.Context, device Device) {
-	o.dateInherited(now(device))
+	o.dateInherited(device)
 	for ctx.Err() == nil {
 		var pause <-chan time.Time
 		switch tried, done := o.tryNext(ctx, device); {
@@ -64,10 +64,13 @@ func (o *Outbox) endTry(q *queued) {
 }
 
 // dateInherited puts the writes from earlier runs on this run's clock.
-func (o *Outbox) dateInherited(now moment) {
+func (o *Outbox) dateInherited(clock Clock) {
 	o.lock()
 	defer o.unlock()
+	o.checkRuns(clock)
+	now := now(clock)
 	for _, q := range o.queue {
+		q.wasOff = q.handedOver.guessed == nil || *q.handedOver.guessed != *now.guessed
 		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.lostTime || q.handedOver.losesTime(now)
 		if q.Damaged {
 			o.noteDamage(q)
@@ -118,6 +121,8 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true
 	if atLeast {
 		write.Trust = history.SetBack
+	} else if q.wasOff || q.stamp.From == history.Unknown {
+		write.Trust = history.WallClock
 	}
 	undone := o.undoneBy(q)
 	if q.cancels {
@@ -146,6 +151,9 @@ func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 	}
 	if q.forgettable && result.Outcome == custody.Saved && host.Signed(q.Write.IdempotencyKey).Version == 0 {
 		q.cancels = false // it has turned out to be an old one's repeat
+	}
+	if last := o.lastOf(q.Write.Name); result.Cause == custody.NoList && last != nil && last.stamp.Sending != history.Undated {
+		result = refusals[custody.OrderUnknown] // it might wait for a day, and a later write need not
 	}
 	o.tries++
 	if q.Result, q.passed = result, 0; result.Apart {

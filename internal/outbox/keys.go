@@ -1,10 +1,12 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 )
 
@@ -38,7 +40,7 @@ func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, set
 func (o *Outbox) admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
 	o.lock()
 	defer o.unlock()
-	standing := host.Meet(write)
+	standing := o.meet(write, host)
 	if settled = o.recall(write, standing); settled != nil {
 		return write, settled, nil
 	}
@@ -46,6 +48,32 @@ func (o *Outbox) admit(write custody.Request, host Host) (_ custody.Request, set
 		return write, nil, ErrBehind
 	}
 	return resolve(write, o.gone, host), nil, nil
+}
+
+func (o *Outbox) meet(write custody.Request, host Host) custody.Standing {
+	o.checkRuns(host)
+	return host.Meet(write)
+}
+
+// checkRuns looks, once, for stamps from before a loss of the log that counts the runs. They then go by their IDs.
+func (o *Outbox) checkRuns(clock Clock) {
+	if o.runsChecked {
+		return
+	}
+	o.runsChecked = true
+	all := slices.SortedFunc(slices.Values(slices.Concat(o.queue, o.gone)), func(a, b *queued) int { return cmp.Compare(b.ID, a.ID) })
+	later, lost := clock.Guessed(), false
+	for _, q := range all {
+		if guessed := q.handedOver.guessed; guessed != nil {
+			lost, later = lost || *guessed > later, *guessed
+		}
+		if lost {
+			q.stamp.Span, q.lostTime = inheritedStamp(q.ID, "").Span, true
+			if q.stamp.Sending == history.Dated {
+				q.stamp.From = history.Unknown
+			}
+		}
+	}
 }
 
 // recall returns the answer to a write that has been saved, or that has left the outbox unsaved.

@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 )
 
@@ -250,4 +251,76 @@ func TestAnUndatedDeletionDropsNothingUntilItHasTurnedOutToBeNew(t *testing.T) {
 			}
 		})
 	}
+}
+
+// counted is an owner whose runs are numbered as custody's are.
+type counted struct{ *owner }
+
+func (d counted) Meet(write custody.Request) custody.Standing {
+	standing := d.owner.Meet(write)
+	standing.Stamp.Run = int64(d.guessed) + 1
+	return standing
+}
+
+func TestStampsFromBeforeALostLogComeBeforeAllLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), counted{newOwner(0, "")}
+		send := func(o *Outbox, write custody.Request) Entry {
+			entry, left, err := o.Write(t.Context(), write, d)
+			if left || err != nil {
+				t.Fatalf("%q got %+v, %v", write.Body, entry.Result, err)
+			}
+			return entry
+		}
+		d.guessed = 1000
+		o := open(t, folder)
+		send(o, edit("wrong"))
+		send(o, deletion("victims"))
+		d.drains(t, o)
+		send(o, edit("empty"))
+		d.guessed = 5
+		send(reopen(t, folder), edit("2 trapped"))
+		d.guessed = 2000
+		o = reopen(t, folder)
+		send(o, edit("3 trapped"))
+		if all := o.List(); !all[0].stamp.Before(all[1].stamp.Span) || !all[1].stamp.Before(all[2].stamp.Span) {
+			t.Errorf("the outbox has %+v", all)
+		}
+	})
+}
+
+func TestAWriteThatWaitsForAListGivesWayToALaterFirstTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
+		d.queues(t, o, edit("bare"))
+		d.queues(t, o, edit("first try"))
+		o.queue[0].stamp.Sending = history.Undated
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		o.Drain(ctx, saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+			if write.Stamp.Sending == history.Undated {
+				return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: custody.NoList, Apart: true}, nil
+			}
+			return d.Write(ctx, write)
+		}))
+		if d.body != "first try" || o.Count() != (Count{Refused: 1}) {
+			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.Count())
+		}
+	})
+}
+
+func TestRemovingAnUndatedDeletionPublishesNothingThatItDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), forgetful{owner: newOwner(0, "")}
+		o := open(t, folder)
+		d.queues(t, o, edit("wrong person"))
+		entry, _, err := o.Write(t.Context(), deletion("victims"), d)
+		if _, discardErr := o.Discard(entry.ID); errors.Join(err, discardErr) != nil {
+			t.Fatal(err, discardErr)
+		}
+		o = reopen(t, folder)
+		if d.drains(t, o); d.version != 0 || o.Count() != (Count{Refused: 1}) {
+			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.Count())
+		}
+	})
 }

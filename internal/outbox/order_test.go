@@ -207,7 +207,7 @@ func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 }
 
 func TestAWaitThatNoClockCouldTellIsALowerBound(t *testing.T) {
-	for guessed, want := range map[store.Guess]history.Trust{store.GuessFor(time.Minute): 0, store.BlindGuess(1): history.SetBack} {
+	for guessed, want := range map[store.Guess]history.Trust{store.Measured: 0, store.GuessFor(time.Minute): history.WallClock, store.BlindGuess(1): history.SetBack} {
 		synctest.Test(t, func(t *testing.T) {
 			folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
 			d.queues(t, open(t, folder), edit("trapped"))

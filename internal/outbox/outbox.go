@@ -97,6 +97,7 @@ func (e Entry) MayBeSaved(host Host) bool {
 type queued struct {
 	Entry
 	state  string // in its file's name
+	wasOff bool   // its device has been off since it came, for a time that only a wall clock can tell
 	passed int    // the count of tries when its last ended, if others need not wait for it
 }
 
@@ -118,14 +119,15 @@ type Outbox struct {
 
 	lockedAt atomic.Pointer[time.Time] // nil while mu is free
 
-	mu     sync.Mutex
-	queue  []*queued
-	gone   []*queued // writes that have left unsaved, oldest first
-	tries  int
-	lastID uint64
-	trying *try          // the latest
-	stuck  bool          // the last try must be repeated
-	tried  chan struct{} // closed after the next try
+	mu          sync.Mutex
+	queue       []*queued
+	gone        []*queued // writes that have left unsaved, oldest first
+	tries       int
+	runsChecked bool
+	lastID      uint64
+	trying      *try          // the latest
+	stuck       bool          // the last try must be repeated
+	tried       chan struct{} // closed after the next try
 }
 
 // Open reads the writes that are queued in folder.
@@ -153,11 +155,16 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 }
 
 func (o *Outbox) write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
+	client := ctx
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.lock()
 	defer o.unlock()
-	standing := host.Meet(write)
+	write.Abandoned = client.Err() != nil
+	standing := o.meet(write, host)
+	if write.Abandoned {
+		return Entry{Result: custody.Result{Outcome: custody.Unconfirmed}}, true, nil
+	}
 	if settled := o.recall(write, standing); settled != nil {
 		return *settled, true, nil
 	}
