@@ -34,11 +34,12 @@ type evidence struct {
 	credible  bool          // the link has been sound since then
 	soundAt   time.Duration // when it last was
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
-	counts   bool
-	attended bool // others have been seen to do so since its last state
-	calls    int  // unanswered
-	sudden   bool // it was already close when it was first heard
-	drowned  bool // its frames are known to have been lost to interference
+	counts    bool
+	attended  bool          // others have been seen to do so since its last state
+	calls     int           // unanswered
+	sudden    bool          // its link is new, and it was already close when it was first sighted
+	sightedAt time.Duration // 0 before that
+	drowned   bool          // its frames are known to have been lost to interference
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -101,6 +102,11 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	}
 	regard := l.Regard()
 	g.drowned = g.drowned && !n.Links.Far(l)
+	if l.Located && g.sightedAt == 0 {
+		g.sightedAt = now
+	}
+	newLink := now-l.Age > g.since-overdueAfter
+	g.sudden = g.sudden || newLink && n.Links.Close(l) && now < g.sightedAt+overdueAfter
 	near := regard.Well || n.Links.Close(l)
 	switch {
 	case l.OneWay():
@@ -115,11 +121,7 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
 		g.credible, g.soundAt = true, now
-		if !n.Links.Close(l) {
-			break
-		}
-		g.sudden = g.sudden || l.Age < overdueAfter && !g.greeting
-		if g.sudden && !l.Good() && now > g.wellFrom+overdueAfter {
+		if g.sudden && n.Links.Close(l) && !l.Good() && now > g.wellFrom+overdueAfter {
 			g.from = min(g.from, max(g.wellFrom-unheardFor, n.gaps.included[g.peer].at, n.start.at))
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):

@@ -155,7 +155,8 @@ func (n *News) hasLeft(now time.Duration, g *gap) bool {
 	if g.callsLeft() <= 0 && (l == nil || !l.OneWay()) {
 		return true
 	}
-	return l == nil && !g.counts
+	// One that was close, and has not been heard enough to be proven live, keeps its clock in case it is heard again.
+	return l == nil && !g.counts && !(g.sudden && !g.credible && now < g.heardAt+maxClaim)
 }
 
 // stepGaps starts a comparison once a gap is due.

@@ -94,3 +94,30 @@ func TestANeighbourThatIsStartingIsNotReliedOnToRaiseTheAlarm(t *testing.T) {
 		}
 	}
 }
+
+// Nothing crosses for 30 s, and then only states, among many frames that are lost. A third device shows the reader how far frames carry.
+func TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard(t *testing.T) {
+	for seed := range uint64(100) {
+		a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
+		standFor := func(seconds int) {
+			for range seconds {
+				for n, d := range a.devices {
+					d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.001, 0.003}[n], 10))
+					d.counter += []uint64{10, 10, 100}[n]
+				}
+				a.runFor(time.Second)
+			}
+		}
+		heardFrom := wire.Never
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return from+to == 2 || from+to == 1 && a.now < heardFrom || from == 0 && kind == wire.Notices
+		}
+		standFor(120)
+		a.announce(0, listing(3, 600))
+		standFor(30)
+		heardFrom = a.now + 30*time.Second
+		if standFor(59); !a.devices[1].InDoubt() {
+			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
+		}
+	}
+}

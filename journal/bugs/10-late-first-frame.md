@@ -8,10 +8,12 @@ With all frames between the two ends lost for the first 25 s, 1 meeting of 48 se
 **Cause.** Doubt counted from the first frame that crossed.
 
 **Fix.** A neighbour that is already close when it is first heard, and whose link is still not good 12 s later, is taken to have been there for 25 s before.
-The worst of the same 48 meetings is now 51 s.
+The worst of the same 48 meetings was then 51 s. Of about 120 more, 3 still failed, at 63 to 70 s. In them the holders had less news of other kinds, so their gap counted only once
+they had proved to be live, and one was dropped with its link before that. Such a gap now keeps its clock, which mended two of the three.
 
-**Left.** If no frame at all crosses for over about 45 s, nothing can raise a doubt in time. The rule also needs positions.
+**Still open.** Nothing can raise a doubt in time if no frame crosses for about 45 s, or no proof for a minute, as in the third. The rule also needs positions.
 
 **Cost.** Reads beside such a neighbour are refused 25 s sooner.
 
-**Test.** The case "both are, and nothing crosses at first" of `TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders`. It failed before on seed 47.
+**Test.** `TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard` in `internal/news`, on 100 seeds, which failed before.
+`TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst` is expected to fail.

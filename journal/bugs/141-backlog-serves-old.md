@@ -17,4 +17,6 @@ receiving news of over 40 s is in doubt. Its state names one late version, and a
 | `small --seconds 900`, seeds 1, 2, 3 | 15.90, 12.05, 14.74 | 16.81, 12.25, 14.83 |
 | `edits --crews 12 --seconds 700` | 23.91 | 24.81 |
 
+A whole `harbor --seed 101`, with the other fixes of doubt and [61](61-retired-not-updated.md)'s trial, refused 0.86% of its reads as `catching-up` and broke no promise. We did not run it without them.
+
 **Test.** `TestABacklogThatTakesMinutesLeavesNoOldCopyServed` in the stories, which failed before on 4 seeds of 4. On real processes, all five hops now stop serving at 42 s.

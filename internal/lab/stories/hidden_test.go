@@ -140,7 +140,7 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	return lastOld, caughtUp
 }
 
-// With CAIRN_LONG=1 it plays 1,200 meetings.
+// With CAIRN_LONG=1 it plays 1,000 meetings.
 func TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders(t *testing.T) {
 	rounds := uint64(2)
 	if longtest.Wanted() {
@@ -149,7 +149,6 @@ func TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders(t *testing.T) {
 	for name, j := range map[string]jam{
 		"the reader is drowned": {atReader: true}, "the holders are": {atHolders: true}, "both are": {atReader: true, atHolders: true},
 		"two more depend on the reader": {atReader: true, mates: 2}, "nobody has a position": {atReader: true, noFix: true},
-		"both are, and nothing crosses at first": {atReader: true, atHolders: true, strangers: true, unlucky: 25 * time.Second},
 	} {
 		for round := range rounds {
 			t.Run(name, func(t *testing.T) {

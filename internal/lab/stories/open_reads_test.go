@@ -58,3 +58,27 @@ func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
 		knownbug.Expect(t, 49, "was sent the outdated version").Errorf("the newcomer was sent the outdated version")
 	}
 }
+
+// Doubt needs a frame to cross.
+func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) {
+	j := jam{atReader: true, atHolders: true, strangers: true, unlucky: 55 * time.Second}
+	if lastOld, _ := j.play(t, seed); lastOld >= time.Minute {
+		knownbug.Expect(t, 10, "was served until").Errorf("the old version was served until %v after they met", lastOld)
+	}
+}
+
+// The new versions are 20 MB, which is more than a minute of the channel.
+func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
+	const maps = 100
+	s := begin(t, crew(3, slices.Repeat([]int{200_000}, maps)...))
+	lacks := s.keep(colleague, "hazards/")
+	s.Within(5*time.Minute, "all are held", func() bool { return lacks() == 0 })
+	s.walk(hill, colleague)
+	for n := range maps {
+		s.Await(s.Write(owner, owner, n, 200_000))
+	}
+	s.Place(colleague, beside(camp, colleague))
+	if s.RunFor(time.Minute); lacks() > 0 {
+		knownbug.Expect(t, 61, "are not up to date").Errorf("after a minute, %d of %d copies are not up to date", lacks(), maps)
+	}
+}
