@@ -70,8 +70,10 @@ func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) 
 // The new versions are 20 MB, which is more than a minute of the channel.
 func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
 	const maps = 100
-	s := begin(t, crew(3, slices.Repeat([]int{200_000}, maps)...))
-	lacks := s.keep(colleague, "hazards/")
+	sc := crew(3)
+	addItems(sc, owner, "maps/", maps, 200_000)
+	s := begin(t, sc)
+	lacks := s.keep(colleague, "maps/")
 	s.Within(5*time.Minute, "all are held", func() bool { return lacks() == 0 })
 	s.walk(hill, colleague)
 	for n := range maps {
