@@ -9,3 +9,5 @@
 **Fix.** A version that is given back keeps that age, or an old item would look new, but as a lower bound, which corrects no exact age. With a fast clock that bound is too high until a neighbour knows better.
 
 **Test.** `TestARestoredAgeCorrectsNoOther` in `internal/archive`. It failed before the fix, and the script now holds.
+
+**Open.** `TestARestoredAgeIsNeverTooHigh` is expected to fail. A fast clock cannot be told from time in the file, and leaving that out makes old items look new.

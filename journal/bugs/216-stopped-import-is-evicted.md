@@ -11,3 +11,5 @@
 **Cost.** To import more, the node must run once with the larger budget.
 
 **Test.** `TestAStoppedImportKeepsToTheBudgetOfTheLastRun` in `internal/node`. It failed before the fix, and the script now holds.
+
+**Open.** `TestAnImportIntoANewFolderCountsOnlyWhatADefaultBudgetKeeps` is expected to fail. Assuming the default would refuse to load a new base with a large budget.
