@@ -19,4 +19,4 @@ receiving news of over 40 s is in doubt. Its state names one late version, and a
 
 A whole `harbor --seed 101`, with the other fixes of doubt and [61](61-retired-not-updated.md)'s trial, refused 0.86% of its reads as `catching-up` and broke no promise. We did not run it without them.
 
-**Test.** `TestABacklogThatTakesMinutesLeavesNoOldCopyServed` in the stories, which failed before on 4 seeds of 4. On real processes, all five hops now stop serving at 42 s.
+**Test.** `TestABacklogThatTakesMinutesLeavesNoOldCopyServed` in the stories, which failed before on 4 seeds of 4, and passed on the 63 that there was time for. On real processes, all five hops now stop serving at 42 s.
