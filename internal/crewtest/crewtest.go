@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,7 +95,7 @@ func (d *Device) Start() {
 		Identity: d.identity, DataDir: d.DataDir, BudgetBytes: d.BudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond, Skew: d.Skew,
 	}))
 	folder := must(disk.Open(filepath.Join(d.DataDir, outbox.Folder)))
-	queued, listener := must(outbox.Open(folder)), must(net.Listen("tcp", d.port.Address()))
+	queued, listener := must(outbox.Open(folder)), d.listen()
 	air, server := d.newRadio(), api.New(device, queued, d.Access)
 
 	ctx, cancel := context.WithCancel(context.Background())
@@ -107,6 +108,16 @@ func (d *Device) Start() {
 		defer listener.Close() // a server that is stopped before it has begun does that only later
 		return errors.Join(workers.Wait(), folder.Close(), device.Close())
 	})
+}
+
+// listen outwaits a program that a test is starting, which shares the last run's socket until it has been loaded.
+func (d *Device) listen() net.Listener {
+	for giveUp := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := net.Listen("tcp", d.port.Address())
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(giveUp) {
+			return must(listener, err)
+		}
+	}
 }
 
 // Stop switches the device off.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/knownbug"
 )
 
 // wipe starts the device again on an empty disk.
@@ -48,6 +49,14 @@ func TestTheListAndTheItemNeverGoBackOnAnOlderDisk(t *testing.T) {
 	b.tap("Items")
 	b.seeInOrder("Mine", "photo", "wall falling", "URGENT", "Out of reach")
 	b.seeNo("route")
+
+	b.await(`([...document.querySelectorAll(".toggles button")].find((e) => e.innerText === "Urgent").click(), true)`)
+	b.seePressed("Urgent")
+	b.reload()
+	b.await(showing("wall falling") + " || " + showing("Nothing listed"))
+	if tb := knownbug.Expect(t, 100, "the Urgent list lacks"); !b.holds(showing("wall falling")) {
+		tb.Errorf("the Urgent list lacks an item that was read as urgent")
+	}
 }
 
 func TestFollowUpsAreNeverJudgedByAnEntryOlderThanTheBodyShown(t *testing.T) {

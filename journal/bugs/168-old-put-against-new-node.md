@@ -10,4 +10,4 @@
 
 **Cost.** Whoever misses the step gets these results.
 
-**Test.** None.
+**Test.** `TestTheFirstReleasesWriteWithoutAPlaceGetsNone` in `internal/api` is expected to fail.
