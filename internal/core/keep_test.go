@@ -136,6 +136,10 @@ func TestACrewsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 		t.Errorf("after a restart it follows %+v", plans(s, late))
 	}
 	s.Within(time.Minute, "it has what the crash tore", hasBoth(late))
+	s.RunFor(time.Minute)
+	if restart(s, late); !hasBoth(late)() {
+		t.Errorf("a restart has cost it copies that had reached its disk: %+v", plans(s, late))
+	}
 
 	s.Play(late, scenario.Kill)
 	if err := s.Node(other).Withdraw(s.Clock(other), given.ID); err != nil {

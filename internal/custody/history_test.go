@@ -194,6 +194,10 @@ func TestAnOwnerThatLacksItsListSavesNoUndatedWrite(t *testing.T) {
 	if r := owner.expect(Unconfirmed, bulky(0)); r.Reason != Superseded {
 		t.Fatalf("once the list has come, a repeat gets %+v", r)
 	}
+	c.run(5 * time.Minute) // the holders' next comparison releases the surplus backup
+	if holders := c.holders(store.Pinned, "latest"); len(holders) != 2 {
+		t.Fatalf("the latest edit is pinned on %v", holders)
+	}
 	owner.expect(Saved, keyed("next", "next"))
 }
 
@@ -289,7 +293,7 @@ func TestAnOwnerKeepsOnlySoManyReplacedBodies(t *testing.T) {
 }
 
 func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
-	for retried, holders := range map[bool]int{false: 2, true: 0} {
+	for retried, holders := range map[bool][]int{false: {0, 1}, true: nil} {
 		c := newCrew(t, 1, 2)
 		owner := c.devices[0]
 		owner.expect(Saved, keyed("zero", "z"))
@@ -303,9 +307,7 @@ func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
 		owner.expect(Unconfirmed, next)
 		c.lose = nil
 		c.run(time.Minute)
-		if got := c.holders(store.Pinned, "two"); len(got) != holders {
-			t.Errorf("retried %v: it is pinned on %v", retried, got)
-		}
+		c.expectAnyRole("two", holders...)
 	}
 }
 
@@ -321,7 +323,11 @@ func TestAnOwnerThatKnowsOfForgottenWritesKeepsAnEditUnderARepeatForDays(t *test
 	c.lose, backup.island = losing(opList, opShow, opRelay), 0 // only its claim crosses
 	c.run(20 * time.Second)
 	c.lose, backup.island = nil, 1
+	owner.limit = 100 // with room to spare it would keep the edit anyway
+	owner.restart()
 	c.skip(50 * time.Hour)
+	owner.limit = backup.limit
+	owner.restart()
 	backup.island = 0
 	c.run(time.Minute)
 	if holders := c.holders(store.Pinned, "edit"); len(holders) < 2 {

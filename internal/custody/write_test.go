@@ -48,7 +48,9 @@ func TestNotSavedLeavesNoTrace(t *testing.T) {
 	} {
 		c := newCrew(t, 1, 2)
 		arrange(c.devices[0], c.devices[1])
-		if r := c.devices[0].expect(NotSaved, firstTry("one", "a")); r.Reason != reason {
+		write := keyed("one", "a")
+		write.First = reason == Alone // a bare key may be a repeat there
+		if r := c.devices[0].expect(NotSaved, write); r.Reason != reason {
 			t.Errorf("the reason is %q, want %q", r.Reason, reason)
 		}
 		if n := c.devices[0].store.Len(); n != 0 {

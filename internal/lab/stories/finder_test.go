@@ -79,7 +79,7 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
 	s.RunFor(time.Minute)
-	open := knownbug.Expect(t, 52, "still unreadable")
+	open := knownbug.Expect(t, 52, "still unreadable: (no-holder|only-older)$")
 	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
 		open.Errorf("the note is still unreadable: %v", read.Outcome)
 	}

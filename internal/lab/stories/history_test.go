@@ -133,15 +133,18 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 			t.Fatalf("discarding gave %v, %v", found, err)
 		}
 	}
+	others := slices.DeleteFunc(s.keepers(forgotten.Version), func(device int) bool { return device == latecomer })
 	discardOn(latecomer)
 	s.RunFor(time.Minute)
-	if s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer); len(s.keepers(forgotten.Version)) == 0 {
-		t.Fatal("an unsigned discard has erased it")
+	if s.expectReadersToBeTold(0, backup, colleague, newcomer, latecomer); !slices.Equal(s.keepers(forgotten.Version), others) {
+		t.Fatalf("an unsigned discard has left it on %v, want %v", s.keepers(forgotten.Version), others)
 	}
 	s.walk(camp, owner)
 	s.RunFor(30 * time.Second)
 	discardOn(owner)
 	s.Within(40*time.Second, "it is gone", func() bool { return len(s.Holders(note, forgotten.Version)) == 0 })
+	s.RunFor(20 * time.Second)
+	s.expectReadersToBeTold(0, owner, backup, colleague, newcomer, latecomer)
 }
 
 func TestADisplacedDeletionIsListedAsOne(t *testing.T) {

@@ -20,6 +20,7 @@ type forgetting struct {
 }
 
 // forEachForgetting begins a story whose item has a long history, and whose harbour will miss what the camp writes next.
+// Nothing there tells the owner what it has forgotten.
 func forEachForgetting(t *testing.T, tell func(story, forgetting)) {
 	for name, f := range map[string]forgetting{
 		"wiped":                         {scenario.Wipe, 0},
@@ -34,6 +35,9 @@ func forEachForgetting(t *testing.T, tell func(story, forgetting)) {
 			}
 			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 			s.walk(harbour, colleague, newcomer)
+			if f.disk == scenario.Wipe {
+				s.makeStrangers(colleague, newcomer)
+			}
 			tell(s, f)
 		})
 	}
@@ -48,11 +52,8 @@ func (s story) makeStrangers(devices ...int) {
 	}
 }
 
-// wakeAtTheHarbour leaves the owner with no sign of what it has forgotten.
 func (s story) wakeAtTheHarbour(f forgetting) {
-	if s.Play(owner, scenario.Kill, f.disk); f.disk == scenario.Wipe {
-		s.makeStrangers(colleague, newcomer)
-	}
+	s.Play(owner, scenario.Kill, f.disk)
 	s.setClock(owner, f.clock)
 	s.walk(harbour, owner)
 	s.Play(owner, scenario.Start)

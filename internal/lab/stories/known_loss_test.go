@@ -1,0 +1,130 @@
+package stories
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+// forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version whose list of writes it lacks.
+func forEachKnownLoss(t *testing.T, tell func(story, forgetting)) {
+	for _, clock := range []time.Duration{0, -5 * time.Hour} {
+		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
+			s := begin(t, crew(4, 50_000))
+			for range 5 {
+				s.Save(owner, note)
+			}
+			s.Play(owner, scenario.Kill, scenario.Start)
+			s.walk(harbour, colleague, newcomer)
+			tell(s, forgetting{scenario.Wipe, clock})
+		})
+	}
+}
+
+func (s story) expectUnconfirmed(reason string, write *sim.Call) {
+	s.T.Helper()
+	if got := s.Expect(write, record.Unconfirmed).WriteResult.Reason; got != reason {
+		s.T.Fatalf("at %v, a write is unconfirmed as %q, want %q", s.Now(), got, reason)
+	}
+}
+
+func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) {
+	forEachKnownLoss(t, func(s story, f forgetting) {
+		first, second := s.Save(owner, note), s.Save(owner, note)
+		s.wakeAtTheHarbour(f)
+		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(second))
+		s.RunFor(15 * time.Minute)
+		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(first))
+		s.meetAtTheCamp()
+		s.expectToRead(second, owner, backup, colleague, newcomer)
+		s.expectNothingDisplaced()
+		s.expectUnconfirmed(custody.Superseded, s.Repeat(first))
+		if again := s.Expect(s.Repeat(second), record.Saved); again.Version != second.Version {
+			s.T.Errorf("the write was saved as version %d, and again as %d", second.Version, again.Version)
+		}
+		s.EndTogether()
+	})
+}
+
+func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenDeletion(t *testing.T) {
+	forEachKnownLoss(t, func(s story, f forgetting) {
+		first := s.Save(owner, note)
+		s.Expect(s.Delete(owner, owner, note), record.Saved)
+		s.wakeAtTheHarbour(f)
+		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(first))
+		s.meetAtTheCamp()
+		for device := range s.Devices() {
+			s.Expect(s.Read(device, device, note), record.Deleted)
+		}
+		s.EndTogether()
+	})
+}
+
+func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T) {
+	forEachKnownLoss(t, func(s story, f forgetting) {
+		deletion, forgotten := s.Expect(s.Delete(owner, owner, note), record.Saved), s.Save(owner, note)
+		s.wakeAtTheHarbour(f)
+		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
+		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(deletion))
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(time.Minute)
+		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(deletion))
+		s.expectToRead(newer, colleague)
+		s.meetAtTheCamp()
+		s.expectToRead(newer, owner, backup, colleague, newcomer)
+		if len(s.keepers(forgotten.Version)) < 2 {
+			s.T.Errorf("the version that the edit overwrote unseen is listed on %v", s.keepers(forgotten.Version))
+		}
+		s.EndTogether()
+	})
+}
+
+func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
+	forEachKnownLoss(t, func(s story, f forgetting) {
+		first := s.Save(owner, note)
+		s.wakeAtTheHarbour(f)
+		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
+		s.expectUnconfirmed(custody.Superseded, s.datedRepeat(first))
+		s.expectToRead(newer, colleague)
+		s.meetAtTheCamp()
+		s.expectToRead(newer, owner, backup, colleague, newcomer)
+		s.EndTogether()
+	})
+}
+
+func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
+	s := begin(t, crew(3, 5000))
+	s.forgetTheBodies()
+	s.Play(owner, scenario.Mute)
+	s.RunFor(26 * time.Second)
+	began := s.Now()
+	if s.expectUnconfirmed(custody.Alone, s.Edit(owner, note)); s.Now() > began+time.Second {
+		t.Errorf("it took %v", s.Now()-began)
+	}
+	s.End()
+}
+
+func TestADatedRepeatThatNamesNoVersionPassesNoEditOutOfReach(t *testing.T) {
+	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
+		t.Run(fmt.Sprint(loss), func(t *testing.T) {
+			s := begin(t, crew(4, 600))
+			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+			s.walk(harbour, colleague, newcomer)
+			first := s.Save(owner, note)
+			s.RunFor(3 * time.Second)
+			edit := s.Save(owner, note)
+			s.wakeAtTheHarbour(forgetting{disk: loss})
+			s.Expect(s.datedRepeat(first), record.Unconfirmed)
+			s.meetAtTheCamp()
+			s.expectToRead(edit, owner, backup, colleague, newcomer)
+			s.expectNothingDisplaced()
+			s.expectReadersToBeTold(0, owner, backup, colleague, newcomer)
+			s.EndTogether()
+		})
+	}
+}
