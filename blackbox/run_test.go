@@ -59,8 +59,8 @@ func TestPromises(t *testing.T) {
 		}
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
-			late := knownbug.Expect(t, 160, "^broken: slow-repair$")
-			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: "), record(t, c), required)
+			late := knownbug.Expect(t, 160, `^broken: slow-repair, in up to \d\d s$`) // late, but made
+			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: [1-9]"), record(t, c), required)
 		})
 	}
 }
@@ -75,7 +75,7 @@ func TestLargePlans(t *testing.T) {
 	})
 	t.Run("overload", func(t *testing.T) {
 		c := Config{Binary: *binary, Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
-		judge(knownbug.Expect(t, 42, "^broken: (slow-repair|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
+		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
 	})
 }
 
@@ -95,6 +95,10 @@ func judge(t testing.TB, r *Record, required []string) {
 	verdict := Check(r)
 	t.Logf("%s\n%s", r.Summary(), verdict)
 	for _, rule := range verdict.Broken() {
+		if rule == "slow-repair" {
+			t.Errorf("broken: %s, in up to %d s", rule, verdict[rule].Longest/second)
+			continue
+		}
 		if verdict[rule].Shares == nil {
 			t.Errorf("broken: %s", rule)
 			continue

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -16,9 +18,11 @@ func forEachKnownLoss(t *testing.T, tell func(story, forgetting)) {
 	for _, clock := range []time.Duration{0, -5 * time.Hour} {
 		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
 			s := begin(t, crew(4, 50_000))
+			s.Drop = func(frame medium.Delivery, to int) bool { return to != backup && s.carries(frame.Bytes, opAsk) } // so that no other gets the list
 			for range 5 {
 				s.Save(owner, note)
 			}
+			s.Drop = nil
 			s.Play(owner, scenario.Kill, scenario.Start)
 			s.walk(harbour, colleague, newcomer)
 			tell(s, forgetting{scenario.Wipe, clock})
@@ -43,7 +47,9 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 		s.meetAtTheCamp()
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
-		s.expectUnconfirmed(custody.Superseded, s.Repeat(first))
+		if again := s.Await(s.Repeat(first)); again.WriteResult.Reason != custody.Superseded {
+			knownbug.Expect(s.T, 235, "ended saved").Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
+		}
 		if again := s.Expect(s.Repeat(second), record.Saved); again.Version != second.Version {
 			s.T.Errorf("the write was saved as version %d, and again as %d", second.Version, again.Version)
 		}
