@@ -34,7 +34,7 @@ type Version struct {
 	SameAs         *SameAs // the version that this one only repeats, which is the one for a follow-up to name
 	Displaced      uint64  // a saved version that the owner wrote over unseen, so this may not be the whole story
 	Urgent         bool
-	Age            time.Duration // since it was saved
+	Age            time.Duration // since its writer handed it over
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
 	Checked        time.Duration // since the device was known to be level with the owner
 	CheckedAtLeast bool          // so is Checked, which then rests on that age

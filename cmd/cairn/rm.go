@@ -12,7 +12,7 @@ func init() {
 	command := addClientCommand(&cobra.Command{
 		Use:   "rm NAME",
 		Short: "Delete one of this device's items",
-		Long:  "Saves a deletion on two devices. Every device that learns of it erases the item's bytes.",
+		Long:  "Saves a deletion on two devices. Every device that learns of it erases the item's bytes,\nexcept those that \"cairn displaced\" lists.",
 		Args:  cobra.ExactArgs(1),
 	}, func(s *session, args []string) error {
 		name, err := s.ownName(args[0])

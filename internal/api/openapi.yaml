@@ -36,7 +36,7 @@ paths:
           headers: &version
             Cairn-Owner: {required: true, schema: {type: string}}
             Cairn-Version: {required: true, schema: {$ref: "#/components/schemas/Version"}}
-            Cairn-Age-Ms: {required: true, description: Since it was saved., schema: {type: integer, format: int64}}
+            Cairn-Age-Ms: {required: true, description: Since its writer handed it over., schema: {type: integer, format: int64}}
             Cairn-Checked-Ms:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
             Cairn-Age-At-Least: {description: The age is only a lower bound., schema: {type: string, enum: ["true"]}}
