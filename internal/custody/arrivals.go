@@ -126,7 +126,11 @@ func (k *Keeper) noticeDamage() {
 		if b, _ := k.store.Body(was.Index, was.Version); k.shelf.bound(b) {
 			k.partners.orphan(b) // nobody has watched its partner meanwhile; a survey finds it again
 		}
-		k.Learned(k.now, was.Index)
+		if b := k.shelf.find(k.idOf(was)); k.shelf.isDisplaced(b) && !k.owns(b.Index) && k.notices.states[k.idOf(b)] == 0 {
+			k.shelf.seekEvidence(b, k.store.Entry(b.Index).Version, nil) // it was outranked while it could not be read
+			k.partners.askToCompare(k.store.Entry(b.Index).OwnerID)
+		}
+		k.reconcile(was.Index)
 	}
 }
 

@@ -117,6 +117,8 @@ func (au *auditor) next(p *partner) {
 		if s := au.shelf.read(a.left[0]); s != nil {
 			writeClaim(&w, &s.Commit)
 			a.sent = append(a.sent, a.left[0])
+		} else if au.shelf.bound(au.shelf.find(au.idOf(a.left[0]))) { // the card has stalled
+			p.doubt(au.now)
 		}
 	}
 	for ; a.showing == nil && a.named < len(p.toName) && len(a.sent) < claimsPerMessage; a.named++ {

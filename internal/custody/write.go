@@ -233,7 +233,7 @@ func (wr *writer) step() {
 			continue
 		}
 		behindUnread := slices.ContainsFunc(wr.unread, func(b store.Body) bool { return wr.keyOf(b.Index) == w.key })
-		if wr.writing(w.key) == w && !behindUnread && !w.flushing && wr.now >= w.notBefore {
+		if wr.writing(w.key) == w && !behindUnread && !w.flushing && wr.now >= w.notBefore && !wr.awaitsCard(w) {
 			d := wr.decide(w)
 			goesOn := wr.prepare(w, d)
 			if !goesOn {
@@ -250,6 +250,17 @@ func (wr *writer) step() {
 			wr.finish(w, Result{}) // its repeat can still settle it
 		}
 	}
+}
+
+// awaitsCard holds an unsigned write back while the version that it replaces is here, but the card does not give it. It would be written over unseen.
+func (wr *writer) awaitsCard(w *write) bool {
+	held := wr.heldOf(w.key)
+	if w.sealed != nil || held.Version == 0 || wr.shelf.commit(held) != nil && (w.PlaceOver == nil || !w.KeepPlace || wr.shelf.read(held) != nil) {
+		return false
+	}
+	w.behindAt, w.notBefore = wr.now, wr.now+urgentRetry
+	wr.wakeBy(w.notBefore)
+	return true
 }
 
 // prepare ends a write whose fate is already decided, and reports whether it can go on.

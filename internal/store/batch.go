@@ -21,7 +21,7 @@ type Batch struct {
 	flush     bool     // somebody waits for every name to be durable
 	barrier   bool     // earlier removals must be durable before any file changes its role
 	probe     bool     // find out whether a disk that has failed takes writes again
-	scrub     slot     // a body to read back
+	scrubs    []reread // bodies to read back
 	rereads   []reread
 	witness   *witnessWork
 	newFormat []byte // unless nil, it must be in the format file before any record or body is written
@@ -39,8 +39,6 @@ type Batch struct {
 	litterErr  error
 	probeErr   error
 	space      disk.Space
-	scrubbed   []byte
-	scrubErr   error
 }
 
 // probeBytes is what a disk must take to count as working again.
@@ -62,8 +60,8 @@ func (b *Batch) run(folder disk.FS) {
 		b.probeErr = writeAndSync(folder, tempName, probeBytes[:])
 		_ = b.remove(folder, tempName) // the next write replaces it otherwise
 	}
-	if b.scrub.file != "" {
-		b.scrubbed, b.scrubErr = folder.Reread(b.scrub.file)
+	for n := range b.scrubs {
+		b.scrubs[n].data, b.scrubs[n].err = folder.Reread(b.scrubs[n].file)
 	}
 	b.runRereads(folder)
 	b.space = folder.Space()

@@ -56,7 +56,7 @@ func (s *Store) Sync() error {
 // starts a flush, after which the caller asks again. The catalog must have been
 // told of the version first.
 func (s *Store) BeforeServing(i Index) Ticket {
-	s.giveUpUnread(i, func(old Body) bool { return old.Role.servable() && old.Version < s.Entry(i).Version })
+	s.outrankUnread(i, s.Entry(i).Version)
 	if s.cannotGoBack(i) {
 		return 0
 	}

@@ -63,7 +63,9 @@ func (s *Store) examine(n slotNumber, data []byte, readErr error) (*item.Sealed,
 	}
 	s.damaged++
 	if s.lose(body.Body); readErr != nil {
-		s.markUnread(n)
+		if s.markUnread(n); !errors.Is(readErr, fs.ErrNotExist) {
+			s.suspectAll()
+		}
 	} else {
 		s.takeOff(n, body.Role != Copy)
 	}
@@ -115,18 +117,42 @@ func (s *Store) describeLoss(b Body) string {
 }
 
 // nextToScrub returns in turn the bodies that are more than copies, since nobody may read them for hours.
-func (s *Store) nextToScrub() slot {
+func (s *Store) nextToScrub() []reread {
 	for range s.slots {
 		s.scrubbed = (s.scrubbed + 1) % len(s.slots)
 		if b := &s.slots[s.scrubbed]; b.Role != Copy && !s.Writing(b.Index) {
-			return *b
+			return []reread{{slot: *b}}
 		}
 	}
-	return slot{}
+	return nil
+}
+
+// suspectAll follows an error of the medium. The system's cache still gives the other bodies if the whole card
+// has died, and their partners would go on counting on them. One with no partner is left in that cache for its repair.
+func (s *Store) suspectAll() {
+	if len(s.suspects) > 0 {
+		return
+	}
+	for b := range s.Bodies() {
+		if b.Role.paired() && b.Partner != 0 {
+			s.suspects = append(s.suspects, b.id())
+		}
+	}
+}
+
+func (s *Store) takeSuspects() (scrubs []reread) {
+	for bytes := 0; len(s.suspects) > 0 && len(scrubs) < maxBatchSuspects && bytes < maxBatchWriteBytes; s.suspects = s.suspects[1:] {
+		if n := s.slotOf[s.suspects[0]]; n != 0 && !s.Writing(s.slot(n).Index) {
+			scrubs, bytes = append(scrubs, reread{slot: *s.slot(n)}), bytes+s.slot(n).Bytes
+		}
+	}
+	return scrubs
 }
 
 func (s *Store) finishScrub(b *Batch) {
-	if n := s.slotOf[b.scrub.id()]; n != 0 && len(s.misnamed) == 0 && !s.Writing(b.scrub.Index) {
-		_, _ = s.examine(n, b.scrubbed, b.scrubErr) // which deals with damage
+	for _, r := range b.scrubs {
+		if n := s.slotOf[r.id()]; n != 0 && !s.Writing(r.Index) {
+			_, _ = s.examine(n, r.data, r.err) // which deals with damage
+		}
 	}
 }

@@ -64,6 +64,7 @@ func (s *Store) recoverBodies(files []disk.File, logged map[versionID]Body) erro
 }
 
 // takeBack gives a file that was set aside its name again, if it is sound after all, and a pinned body that is still lacking.
+// One that has been outranked is left to be tried again.
 func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
 	name, isAside := strings.CutSuffix(file.Name, damagedSuffix)
 	body, ok := parseBodyName(name)
@@ -71,7 +72,11 @@ func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
 		return body, false
 	}
 	if i, known := s.Find(body.Key); known {
-		if e := s.Entry(i); e.Version > body.Version || e.held != 0 || s.slotOf[bodyID{i, body.Version}] != 0 {
+		if e := s.Entry(i); s.slotOf[bodyID{i, body.Version}] != 0 || e.Version <= body.Version && e.held != 0 {
+			return body, false
+		} else if e.Version > body.Version {
+			old := Body{Index: i, Version: body.Version, Bytes: body.Bytes, Role: Displaced, SavedAt: s.savedAtOf(body)}
+			s.unreadBodies = append(s.unreadBodies, slot{Body: old, file: name, outranked: true})
 			return body, false
 		}
 	}
@@ -79,9 +84,12 @@ func (s *Store) takeBack(file disk.File) (BodyFile, bool) {
 	return body, err == nil && s.fs.Rename(file.Name, name) == nil
 }
 
+func (s *Store) savedAtOf(file BodyFile) time.Duration {
+	return time.Duration(file.SavedMs-s.header.created.UnixMilli()) * time.Millisecond
+}
+
 func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
-	savedAt := time.Duration(file.SavedMs-s.header.created.UnixMilli()) * time.Millisecond
-	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: savedAt}, file: file.Name}
+	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: s.savedAtOf(file)}, file: file.Name}
 	i, err := s.listBody(&body, file.Key)
 	if errors.Is(err, ErrDamaged) {
 		s.setAside(file.Name, file.Role)

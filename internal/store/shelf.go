@@ -65,11 +65,12 @@ type slotNumber int32
 
 type slot struct {
 	Body
-	file     string // empty if the slot is free
-	checksum uint32
-	verified bool // since Open, so checksum is known
-	listed   bool // the log's catalog is known to have reached this version
-	vouched  bool // see takeVouchers
+	file      string // empty if the slot is free
+	checksum  uint32
+	verified  bool // since Open, so checksum is known
+	listed    bool // the log's catalog is known to have reached this version
+	outranked bool // it is unread, and has been set aside for a higher version
+	vouched   bool // see takeVouchers
 }
 
 // shelf is the table of bodies.
@@ -87,6 +88,7 @@ type shelf struct {
 	unloggedBodies []bodyID
 	isUnlogged     map[bodyID]bool // has the same
 	unvouched      []bodyID
+	suspects       []bodyID // are to be read back at once
 	scrubbed       int
 }
 

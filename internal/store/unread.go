@@ -26,22 +26,25 @@ type unread struct {
 type reread struct {
 	slot
 	tried bool
+	aside bool // it was read under the name of a damaged file
 	data  []byte
 	err   error
 }
 
 // Regained returns the bodies other than copies that were lost and have turned out to be sound since it was last called.
-// They are held as before, and their partners may be out of date.
+// They are held as before, or as displaced if a higher version has come since, and their partners may be out of date.
 func (s *Store) Regained() []Body {
 	regained := s.regained
 	s.regained = nil
 	return regained
 }
 
-// Unread returns the bodies that are still to be tried again.
+// Unread returns the bodies that are still to be tried again, and whose place nothing has taken.
 func (s *Store) Unread() (bodies []Body) {
 	for _, body := range s.unreadBodies {
-		bodies = append(bodies, body.Body)
+		if !body.outranked {
+			bodies = append(bodies, body.Body)
+		}
 	}
 	return bodies
 }
@@ -69,6 +72,21 @@ func (s *Store) giveUpUnread(i Index, chosen func(Body) bool) {
 	})
 }
 
+// outrankUnread sets an item's unread body aside, since a higher version is to be served. A pinned one is
+// still tried again, and comes back as displaced: only its commit can tell whether its owner had seen it.
+func (s *Store) outrankUnread(i Index, by item.Version) {
+	outranked := func(old Body) bool { return old.Index == i && old.Role.servable() && old.Version < by }
+	at := slices.IndexFunc(s.unreadBodies, func(old slot) bool { return outranked(old.Body) })
+	if at < 0 {
+		return
+	}
+	old := s.unreadBodies[at]
+	if s.giveUpUnread(i, outranked); old.Role == Pinned {
+		old.Role, old.outranked, old.vouched = Displaced, true, false
+		s.unreadBodies = append(s.unreadBodies, old)
+	}
+}
+
 func (s *Store) takeRereads() (rereads []reread) {
 	bytes := 0
 	for _, body := range s.unreadBodies {
@@ -84,7 +102,10 @@ func (s *Store) takeRereads() (rereads []reread) {
 func (b *Batch) runRereads(folder disk.FS) {
 	for n := range b.rereads {
 		r := &b.rereads[n]
-		r.data, r.err = folder.Reread(r.file)
+		if r.data, r.err = folder.Reread(r.file); r.outranked && errors.Is(r.err, fs.ErrNotExist) {
+			r.aside = true
+			r.data, r.err = folder.Reread(r.file + damagedSuffix)
+		}
 		if r.tried = true; r.err != nil && !errors.Is(r.err, fs.ErrNotExist) {
 			return
 		}
@@ -93,12 +114,15 @@ func (b *Batch) runRereads(folder disk.FS) {
 
 func (s *Store) finishRereads(b *Batch) {
 	for _, r := range b.rereads {
-		at := slices.IndexFunc(s.unreadBodies, func(body slot) bool { return body.file == r.file })
-		if !r.tried || at < 0 {
+		at := slices.IndexFunc(s.unreadBodies, func(body slot) bool { return body.file == r.file && body.Role == r.Role })
+		if !r.tried || at < 0 || r.outranked && s.Writing(r.Index) {
 			continue
 		}
 		if _, err := s.check(&r.slot, s.Entry(r.Index).Key, r.data, r.err); err == nil {
 			s.unreadBodies = slices.Delete(s.unreadBodies, at, at+1)
+			if r.aside {
+				r.file += damagedSuffix
+			}
 			s.regain(r.slot)
 		} else if r.err == nil {
 			s.giveUpUnread(r.Index, func(body Body) bool { return body.Version == r.Version })
@@ -111,6 +135,10 @@ func (s *Store) finishRereads(b *Batch) {
 
 func (s *Store) regain(body slot) {
 	held, _ := s.Held(body.Index)
+	if from := body.file; body.outranked {
+		body.file, body.outranked = s.bodyName(s.Entry(body.Index).Key, &body.Body), false
+		s.misnamed, s.tidyDue = append(s.misnamed, renaming{body.id(), from, body.file}), true
+	}
 	s.shelve(body)
 	s.hopeSince, s.inspectDue = s.clock.now, len(s.unreadBodies) > 0
 	if body.Role != Copy {

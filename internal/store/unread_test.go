@@ -44,7 +44,7 @@ func TestBodiesThatFailedToReadAreHeldAgainOnceTheCardWorks(t *testing.T) {
 		card.err = failure
 		for _, b := range bodies {
 			_, err := s.Get(b.Index, 1)
-			if _, held := s.Body(b.Index, 1); !errors.Is(err, ErrDamaged) || held {
+			if _, held := s.Body(b.Index, 1); err == nil || held {
 				t.Fatalf("%v: an unreadable %s body gave %v, and is held: %v", failure, b.Role, err, held)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 // Limits on a batch, so that it ends soon even on a slow card.
 const (
 	maxBatchChanges    = 256
+	maxBatchSuspects   = 32
 	maxBatchFileSyncs  = 8
 	maxBatchWriteBytes = 1 << 20
 )
@@ -35,7 +36,7 @@ func (s *Store) Writing(i Index) bool { return s.lastChange(i) != nil }
 // Work returns the next batch, or nil if there is nothing to do or the last is unfinished.
 func (s *Store) Work() *Batch {
 	waited := s.flushes.issued > s.flushes.ended
-	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.queue) == 0 {
+	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.suspects) == 0 && len(s.queue) == 0 {
 		return nil
 	}
 	b := &Batch{
@@ -53,8 +54,9 @@ func (s *Store) Work() *Batch {
 		b.logWork = s.takeLogWork(s.log.mustRewrite)
 	}
 	if s.inspectDue {
-		s.inspectDue, b.probe, b.scrub, b.rereads = false, s.refusing, s.nextToScrub(), s.takeRereads()
+		s.inspectDue, b.probe, b.scrubs, b.rereads = false, s.refusing, s.nextToScrub(), s.takeRereads()
 	}
+	b.scrubs = append(b.scrubs, s.takeSuspects()...)
 	return b
 }
 

@@ -93,7 +93,10 @@ func (s *Store) savedAt(b *Body) time.Duration {
 func (s *Store) install(next slot, data []byte) error {
 	i, e := next.Index, s.Entry(next.Index)
 	held, _ := s.Held(i)
-	s.giveUpUnread(i, func(old Body) bool { return old.Version == next.Version || old.Role.servable() && next.Role.servable() })
+	s.giveUpUnread(i, func(old Body) bool { return old.Version == next.Version })
+	if next.Role.servable() {
+		s.outrankUnread(i, item.MaxVersion+1)
+	}
 	next.SavedAt = s.savedAt(&next.Body)
 	next.file, next.listed = s.bodyName(e.Key, &next.Body), e.logged() && e.Version >= next.Version
 	c := &change{index: i, data: data}
