@@ -72,6 +72,15 @@ func (s *Store) giveUpUnread(i Index, chosen func(Body) bool) {
 	})
 }
 
+// replaceUnread puts an unread body back for a moment, so that the new file of its version takes the place of its own.
+func (s *Store) replaceUnread(id bodyID) {
+	if at := slices.IndexFunc(s.unreadBodies, func(old slot) bool { return old.id() == id && !old.outranked }); at >= 0 {
+		s.shelve(s.unreadBodies[at])
+		s.unreadBodies = slices.Delete(s.unreadBodies, at, at+1)
+	}
+	s.giveUpUnread(id.index, func(old Body) bool { return old.id() == id })
+}
+
 // outrankUnread sets an item's unread body aside, since a higher version is to be served. A pinned one is
 // still tried again, and comes back as displaced: only its commit can tell whether its owner had seen it.
 func (s *Store) outrankUnread(i Index, by item.Version) {

@@ -95,3 +95,22 @@ func TestAStartTakesBackASoundBodyThatWasSetAside(t *testing.T) {
 		t.Errorf("it is back as %+v, or still counts as lost", b)
 	}
 }
+
+func TestAnUnreadBodyThatIsFetchedAgainLeavesNoSecondFile(t *testing.T) {
+	for _, role := range []Role{Copy, Pinned} {
+		card := &looseCard{FS: newDisk(1)}
+		s := open(t, card)
+		b := put(t, s, version(0, 1), Pinned)
+		card.err = syscall.EIO
+		_, _ = s.Get(b.Index, 1)
+		put(t, s, version(0, 1), role)
+		card.err = nil
+		wantRole(t, s, version(0, 1), role)
+		ok(t, errors.Join(s.Remove(b.Index, 1), s.Close()))
+		for _, file := range must(card.List()) {
+			if strings.Contains(file.Name, "_") {
+				t.Errorf("fetched as %s and then removed, it has left %s", role, file.Name)
+			}
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (s *Store) savedAt(b *Body) time.Duration {
 func (s *Store) install(next slot, data []byte) error {
 	i, e := next.Index, s.Entry(next.Index)
 	held, _ := s.Held(i)
-	s.giveUpUnread(i, func(old Body) bool { return old.Version == next.Version })
+	s.replaceUnread(next.id())
 	if next.Role.servable() {
 		s.outrankUnread(i, item.MaxVersion+1)
 	}
