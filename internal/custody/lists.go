@@ -283,6 +283,11 @@ func (l *lists) hearAsk(m *heard) {
 			writeVersion(&w, missing.version-e.Version)
 			writeEntry(&w, e)
 		}
+		var last item.Version
+		if to < len(list) {
+			last = list[len(list)-1].Version
+		}
+		writeVersion(&w, last) // or the asker could take the list for whole before it has the news of later writes
 		told += to - from
 	}
 	if m.OK() && (told > 0 || m.to != anyone) {
@@ -303,6 +308,9 @@ func (l *lists) hearList(m *heard) {
 			if e := readEntry(&m.Reader, missing.version-item.Version(m.Uint(uint64(missing.version)))); m.OK() {
 				l.add(g.key, e)
 			}
+		}
+		if last := readVersion(&m.Reader); m.OK() && last > l.highest(g.key) {
+			l.noteGap(versionID{g.key, last})
 		}
 		l.onFilled(g.key)
 		if next := l.toFetch(g.versionID); next != 0 && next != missing.version {

@@ -527,3 +527,35 @@ func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
 	owner.expect(Saved, correction)
 	owner.expectUnconfirmed(OrderUnknown, edit)
 }
+
+func TestAListIsNotWholeWhileItsHolderKnowsOfLaterWrites(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "zero")
+	owner.save("note", "one")
+	c.join("reader")
+	c.run(time.Second)
+	c.devices[2].island = 1
+	owner.expect(Saved, keyed("empty", "old"))
+	owner.expect(Saved, keyed("2 trapped", "edit"))
+	owner.island = 1
+	owner.wipe()
+	owner.expect(Unconfirmed, keyed("empty", "old"))
+	key := owner.keyOf(0)
+	for range 100 { // the two exchange the list, and no news
+		c.now, c.air = c.now+tick, nil
+		owner.Step(owner.clock(), owner.wall())
+		for _, from := range []*member{owner, backup} {
+			for _, m := range c.air {
+				if o := op(m.payload[0]); m.from == from && o == opAskList {
+					backup.Hear(backup.clock(), owner.self, m.payload)
+				} else if m.from == from && o == opList {
+					owner.Hear(owner.clock(), backup.self, m.payload)
+				}
+			}
+		}
+	}
+	if owner.lists.of[key].Gap(owner.highest(key)) != 0 || !owner.writer.lacksWrites(key) {
+		t.Errorf("it has %d entries, and lacks writes: %v", len(owner.lists.of[key]), owner.writer.lacksWrites(key))
+	}
+}

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -115,7 +116,8 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 		return write, err
 	}
 	if write, _, err = o.readFile(q); isDamage(err) {
-		o.noteDamage(q)
+		// A folder that takes no note may only be away for a while.
+		q.Damaged = o.noteDamage(q) || errors.Is(err, errDamaged)
 	}
 	waited, atLeast := q.Waited(host)
 	write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true
@@ -135,10 +137,11 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 }
 
 // noteDamage refuses a write for good, even if its file can be read later. Should that not reach the disk, its stamp still keeps it below later writes.
-func (o *Outbox) noteDamage(q *queued) {
-	if q.Damaged = true; o.folder.WriteFile(fileName(q.ID, damaged), nil) == nil {
+func (o *Outbox) noteDamage(q *queued) (noted bool) {
+	if noted = o.folder.WriteFile(fileName(q.ID, damaged), nil) == nil; noted {
 		_ = o.folder.SyncDir()
 	}
+	return noted
 }
 
 // settle records how a try ended, and reports whether the next write may follow.

@@ -31,6 +31,9 @@ func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, set
 		a.write, a.settled, err = o.admit(write, host)
 		return a, err
 	})
+	if errors.Is(err, ErrStalled) {
+		host.Meet(write) // so that its repeat passes no later write
+	}
 	if err != nil {
 		return write, nil, err
 	}

@@ -144,6 +144,13 @@ func (f *failing) ReadFile(name string) ([]byte, error) {
 	return f.FS.ReadFile(name)
 }
 
+func (f *failing) WriteFile(name string, data []byte) error {
+	if f.readOnly {
+		return syscall.EROFS
+	}
+	return f.FS.WriteFile(name, data)
+}
+
 func (f *failing) SyncDir() error {
 	if f.readOnly = f.atLastSync; f.readOnly {
 		return syscall.EIO
@@ -323,4 +330,38 @@ func TestRemovingAnUndatedDeletionPublishesNothingThatItDeleted(t *testing.T) {
 			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.Count())
 		}
 	})
+}
+
+func TestAFolderThatIsAwayForAWhileRefusesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, card := openFailing(t, fake.NewPool().NewDisk(1))
+		queue(t, o, "a", "b", "c")
+		card.reads, card.readOnly = true, true
+		drain(t, o, always(custody.Saved))
+		card.reads, card.readOnly = false, false
+		if saved := drain(t, o, always(custody.Saved)); !slices.Equal(saved, []string{"a", "b", "c"}) {
+			t.Errorf("saved %v, left %+v", saved, o.Count())
+		}
+	})
+}
+
+// meeting notes the keys that custody is told of.
+type meeting struct {
+	saver
+	keys *[]string
+}
+
+func (d meeting) Meet(write custody.Request) custody.Standing {
+	*d.keys = append(*d.keys, write.IdempotencyKey)
+	return d.saver.Meet(write)
+}
+
+func TestAWriteThatFindsTheOutboxStalledIsStamped(t *testing.T) {
+	o, d := open(t, fake.NewPool().NewDisk(1)), meeting{keys: new([]string)}
+	o.lockedAt.Store(new(time.Now().Add(-stalledAfter)))
+	_, _, queueErr := o.Write(t.Context(), edit("queued"), d)
+	_, _, err := o.Admit(edit("direct"), d)
+	if !errors.Is(queueErr, ErrStalled) || !errors.Is(err, ErrStalled) || !slices.Equal(*d.keys, []string{"queued", "direct"}) {
+		t.Errorf("got %v and %v; custody has met %q", queueErr, err, *d.keys)
+	}
 }

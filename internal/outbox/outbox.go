@@ -147,20 +147,24 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 		Entry
 		left bool
 	}
+	var stalled atomic.Bool
+	abandoned := func() bool { return ctx.Err() != nil && !stalled.Load() }
 	a, err := unlessStalled(o, func() (a answer, err error) {
-		a.Entry, a.left, err = o.write(ctx, write, host)
+		a.Entry, a.left, err = o.write(ctx, abandoned, write, host)
 		return a, err
 	})
+	if stalled.Store(errors.Is(err, ErrStalled)); stalled.Load() {
+		host.Meet(write) // so that its repeat passes no later write
+	}
 	return a.Entry, a.left, err
 }
 
-func (o *Outbox) write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
-	client := ctx
+func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody.Request, host Host) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.lock()
 	defer o.unlock()
-	write.Abandoned = client.Err() != nil
+	write.Abandoned = abandoned()
 	standing := o.meet(write, host)
 	if write.Abandoned {
 		return Entry{Result: custody.Result{Outcome: custody.Unconfirmed}}, true, nil
