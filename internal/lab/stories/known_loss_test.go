@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -48,7 +47,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
 		if again := s.Await(s.Repeat(first)); again.WriteResult.Reason != custody.Superseded {
-			knownbug.Expect(s.T, 235, "ended saved").Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
+			s.T.Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
 		}
 		if again := s.Expect(s.Repeat(second), record.Saved); again.Version != second.Version {
 			s.T.Errorf("the write was saved as version %d, and again as %d", second.Version, again.Version)
