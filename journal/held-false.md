@@ -5,12 +5,12 @@ So the same request has two meanings, and either answer is a wrong list for some
 
 | Option | Against |
 | --- | --- |
-| Ignore `false`, and add another parameter | `held=false` goes on listing held items. |
 | Take it at its word, with an upgrade step | Whoever misses the step gets a short list that looks whole. |
 | Know that client by its query and Go's own `User-Agent` | Tried. It is code for old programs only, and another Go program that sends the same parameters gets the old meaning. |
-| **Refuse `false` with 400, and take `no` for the others** | Programs on the first Go client cannot list until they are built anew. The error says so. |
+| Refuse `false` with 400 | Tried. No program on the released Go client could list until it was built anew. |
+| **`false` switches the filter off, as released, and `no` lists the others** | `held=false` goes on listing held items, so [bug 24](bugs/24-keeps-diverge.md) stays open in part. Each item says whether it is held. |
 
-`urgent=false` is refused by the same rule: a program that meant "any" would have lost every urgent item.
+`urgent` follows the same rule. `cairn ls --held=false` sends `no`.
 
 ## A selection that matches nothing
 

@@ -78,15 +78,15 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 	return query, after.Cursor, nil
 }
 
-// either parses NAME=true and NAME=no. False is refused, since one program means "any" by it and another "not", and either would get a wrong list.
-func (r request) either(name string) (only, not bool, _ error) {
-	if not = r.query.Get(name) == "no"; not || !r.query.Has(name) {
-		return false, not, nil
+// either parses a filter that is on, off, or with NAME=no turned round.
+func (r request) either(name string) (only, not bool, err error) {
+	if r.query.Get(name) == "no" {
+		return false, true, nil
 	}
-	if only, _ = r.flag(name); !only {
-		return false, false, badRequest("Send %[1]s=true, %[1]s=no for the other items, or no %[1]s for all. A Go program that sends %[1]s=false must be built anew.", name)
+	if only, err = r.flag(name); err != nil {
+		err = badRequest("%s must be true, false for all items, or no for the other items.", name)
 	}
-	return true, false, nil
+	return only, false, err
 }
 
 func formatCursor(cursor core.Cursor) string {

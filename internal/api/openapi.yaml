@@ -142,9 +142,9 @@ paths:
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
         - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
-        - {name: held, in: query, description: "Only items whose bytes are here, or only the others.", schema: &either {type: string, enum: ["true", "no"]}}
+        - {name: held, in: query, description: "Only items whose bytes are here, or with no only the others. False lists all.", schema: &either {type: string, enum: ["true", "false", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
-        - {name: urgent, in: query, description: "Only urgent items, or only the others.", schema: *either}
+        - {name: urgent, in: query, description: "Only urgent items, or with no only the others. False lists all.", schema: *either}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
         - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}

@@ -6,10 +6,10 @@
 
 **Cause.** The limit also applied to keeps heard from members. `held=false` was ignored.
 
-**Fix.** The limit holds only for giving. `held=no` lists the others.
+**Fix.** The limit holds only for giving. `held=no` and `ls --held=false` list the others. **Over HTTP, `held=false` still lists all**, since the released Go client sends it with every listing.
 
 **Tried.** Dropping the surplus would end confirmed keeps. [`held=false`](../held-false.md) has the options for the listing.
 
-**Cost.** The changelog has the step for programs that send `held=false`.
+**Cost.** None was measured.
 
-**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps` and `TestAListingTellsFalseFromAbsentAndMarksLowerBounds`.
+**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps` and `TestAFilterOnHeldGivesNoWrongList`, whose last step is expected to fail.
