@@ -136,7 +136,8 @@ func TestACrewsKeepOfAnAreaReachesALateJoinerAndEndsForAll(t *testing.T) {
 		t.Errorf("after a restart it follows %+v", plans(s, late))
 	}
 	s.Within(time.Minute, "it has what the crash tore", hasBoth(late))
-	s.RunFor(time.Minute)
+	s.RunFor(5 * time.Second)
+	s.Flush(late)
 	if restart(s, late); !hasBoth(late)() {
 		t.Errorf("a restart has cost it copies that had reached its disk: %+v", plans(s, late))
 	}

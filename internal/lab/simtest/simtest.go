@@ -2,6 +2,7 @@
 package simtest
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -110,6 +111,19 @@ func (s Script) Holders(item int, version uint64) (devices []int) {
 		}
 	}
 	return devices
+}
+
+// Flush syncs every file of a device, so that a kill tears none of its copies.
+func (s Script) Flush(device int) {
+	s.T.Helper()
+	folder := s.Disk(device)
+	files, err := folder.List()
+	for _, file := range files {
+		err = errors.Join(err, folder.Sync(file.Name))
+	}
+	if err := errors.Join(err, folder.SyncDir()); err != nil {
+		s.T.Fatal(err)
+	}
 }
 
 // Within fails unless something comes true in time. It looks five times a second.

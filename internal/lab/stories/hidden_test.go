@@ -97,8 +97,9 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 	if edit.Outcome != record.Saved {
 		t.Fatalf("the edit ended %v", edit.Outcome)
 	}
-	for n, d := range []int{reader, reader + j.mates + 1} {
-		if j.strangers {
+	if j.strangers {
+		s.Flush(reader)
+		for n, d := range []int{reader, reader + j.mates + 1} {
 			s.Play(d, scenario.Kill)
 			s.setClock(d, time.Duration(rand.New(rand.NewPCG(seed, uint64(n))).Int64N(int64(10*time.Minute))))
 			s.Play(d, scenario.Start)
@@ -119,6 +120,9 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 		s.Place(reader+n, mobility.Point{X: 104, Y: 100 * float64(n)})
 	}
 	met := s.Now()
+	if !slices.Contains(s.Holders(note, old), reader) {
+		t.Fatal("the reader has no old copy to serve")
+	}
 	s.Drop = func(frame medium.Delivery, to int) bool {
 		return s.Now() < met+j.unlucky && (to == reader && frame.From < reader || to < reader && frame.From == reader)
 	}

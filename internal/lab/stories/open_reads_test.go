@@ -61,9 +61,17 @@ func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
 
 // Doubt needs a frame to cross.
 func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) {
-	j := jam{atReader: true, atHolders: true, strangers: true, unlucky: 55 * time.Second}
-	if lastOld, _ := j.play(t, seed); lastOld >= time.Minute {
-		knownbug.Expect(t, 10, "was served until").Errorf("the old version was served until %v after they met", lastOld)
+	const rounds = 2
+	for _, unlucky := range []time.Duration{25 * time.Second, 55 * time.Second} {
+		t.Run(unlucky.String(), func(t *testing.T) {
+			t.Parallel()
+			j, open := jam{atReader: true, atHolders: true, strangers: true, unlucky: unlucky}, knownbug.Expect(t, 10, "was served until")
+			for round := range uint64(rounds) {
+				if lastOld, _ := j.play(t, seed*rounds+round); lastOld >= time.Minute {
+					open.Errorf("the old version was served until %v after they met", lastOld)
+				}
+			}
+		})
 	}
 }
 
