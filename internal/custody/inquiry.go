@@ -196,7 +196,8 @@ func (in *inquiries) advance(q *inquiry) (missing []item.DeviceID) {
 	}
 	open := func(asked question) bool { return in.lists.gaps.mayBeRepeated(asked.key) } // so its client may try again
 	lost := func(id item.DeviceID) bool {
-		return q.other(id).part == broken || in.now > q.other(id).heardAt+belowLostAfter
+		last, _, _, _ := in.host.Word(id) // busy air can drown its answers for longer than that
+		return q.other(id).part == broken || in.now > max(q.other(id).heardAt, last)+belowLostAfter
 	}
 	switch {
 	case !slices.Contains(q.found, history.Entry{}):
@@ -211,6 +212,7 @@ func (in *inquiries) advance(q *inquiry) (missing []item.DeviceID) {
 		for n, asked := range q.questions {
 			if q.parent == in.self && q.found[n].Version == 0 {
 				setBounded(in.cleared, asked, in.now+trustedFor)
+				in.counters["questions_cleared"]++
 			}
 		}
 	}
@@ -294,9 +296,9 @@ func (in *inquiries) join(q *inquiry, caller item.DeviceID) {
 	q.parent, q.part, q.joinedAt, q.callAt = caller, working, in.now, in.now+wire.Between(in.rand, 0, in.spread())
 }
 
-// overhear takes a call on another device.
+// overhear takes a call on another device. Anybody may tell its parent that it has ended, since that stays true.
 func (in *inquiries) overhear(q *inquiry, o *acquaintance, caller item.DeviceID, claims, answers bool) {
-	if o.claimed = o.claimed || claims; o.part == aside || o.parent == caller {
+	if o.claimed = o.claimed || claims; o.part == aside || o.parent == caller && o.part == working {
 		return
 	}
 	if o.inVain++; (answers || o.inVain > poorCallsLetPass) && len(q.vouched) < namesPerMessage {

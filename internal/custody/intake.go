@@ -29,9 +29,9 @@ type intake struct {
 	lists        *lists
 	onKept       func(store.Index)
 	reservations []*reservation
-	turnedAway   map[item.Key]time.Duration // backups refused for lack of room, and when first
-	fullUntil    time.Duration              // after it has refused one
-	restUntil    time.Duration              // after a disk error
+	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused for lack of room, and when first
+	fullUntil    time.Duration                   // after it has refused one
+	restUntil    time.Duration                   // after a disk error
 }
 
 type stage byte
@@ -62,7 +62,7 @@ type reservation struct {
 }
 
 func newIntake(s *shelf, l *lists) *intake {
-	return &intake{device: s.device, shelf: s, lists: l, turnedAway: map[item.Key]time.Duration{}, fullUntil: s.now, restUntil: s.now}
+	return &intake{device: s.device, shelf: s, lists: l, turnedAway: map[item.DeviceID]time.Duration{}, fullUntil: s.now, restUntil: s.now}
 }
 
 func (in *intake) reservationOf(m *heard) *reservation {
@@ -125,7 +125,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 			total += int64(other.size)
 		}
 	}
-	if !frees && !in.hasRoom(v, version != 0, total) || !in.host.MakeRoom(v.size) {
+	if !frees && !in.hasRoom(v, version != 0, total) || !in.makeRoom(v, v.size) {
 		if v.motive != forRelief {
 			in.fullUntil = in.now + turnedAwayFor
 		}
@@ -134,11 +134,17 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	return 0
 }
 
+// makeRoom lets a version fit the budget, if evictions can. A device that is over a lowered one still takes the deletion of a backup.
+func (in *intake) makeRoom(v *reservation, bytes int) bool {
+	return in.host.MakeRoom(bytes) ||
+		in.store.UsedBytes() > in.budget && v.motive == forWrite && bytes <= item.MaxHeadBytes && in.heldOf(v.key).Role == store.Pinned
+}
+
 // hasRoom reports whether backups may take so much in all. A new write leaves the replaced bodies their room too.
 func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 	allowance := in.shelf.backupAllowance()
 	if signed {
-		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.key)
+		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.from)
 	}
 	if v.keeps {
 		_, replaced := in.shelf.replacedOf(false, 0)
@@ -152,12 +158,12 @@ func (v *reservation) superseded(version, highest item.Version) bool {
 	return version != 0 && version < highest && v.motive != forDisplaced
 }
 
-// lastResort reports whether an item was refused here a while ago, so that the others must have refused it too.
-func (in *intake) lastResort(key item.Key) bool {
-	since, refused := in.turnedAway[key]
+// lastResort reports whether a sender was refused here a while ago, so that the others must have refused it too.
+func (in *intake) lastResort(from item.DeviceID) bool {
+	since, refused := in.turnedAway[from]
 	if !refused || in.now > since+turnedAwayFor {
 		since = in.now
-		setBounded(in.turnedAway, key, since)
+		setBounded(in.turnedAway, from, since)
 	}
 	return in.now >= since+shunFull/2
 }
@@ -300,7 +306,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	}
 	i, err := in.index(&s.Commit)
 	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.now, SavedAt: v.timing.At}
-	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.host.MakeRoom(len(s.Bytes)) {
+	if _, here := in.store.Body(i, s.Version); err != nil || !here && !in.owns(i) && !in.makeRoom(v, len(s.Bytes)) {
 		in.refuse(v, refuseNoRoom)
 		return
 	}

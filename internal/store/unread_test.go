@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/knownbug"
 )
 
 // looseCard fails to read bodies while it has an error.
@@ -112,5 +113,43 @@ func TestAnUnreadBodyThatIsFetchedAgainLeavesNoSecondFile(t *testing.T) {
 				t.Errorf("fetched as %s and then removed, it has left %s", role, file.Name)
 			}
 		}
+	}
+}
+
+// absentCard also fails to write, while it has an error.
+type absentCard struct{ looseCard }
+
+func (c *absentCard) WriteFile(name string, data []byte) error {
+	if c.err != nil {
+		return c.err
+	}
+	return c.FS.WriteFile(name, data)
+}
+
+func TestAnUnreadBodyIsStillTriedAfterItsRefetchHasFailed(t *testing.T) {
+	card := &absentCard{looseCard{FS: newDisk(1)}}
+	s := open(t, card)
+	b := put(t, s, version(0, 1), Pinned)
+	card.err = syscall.EIO
+	_, _ = s.Get(b.Index, 1)
+	if s.Put(b, version(0, 1)) == nil {
+		t.Fatal("the card took it")
+	}
+	tickFor(s, 10*time.Second)
+	card.err = nil
+	tickFor(s, 10*time.Second)
+	wantRole(t, s, version(0, 1), Pinned)
+}
+
+func TestABodyThatAStartCanNeitherReadNorFindInTheLogIsTriedAgain(t *testing.T) {
+	d := newDisk(1)
+	put(t, open(t, d), version(0, 1), Pinned)
+	d.Lose(logName)
+	card := &looseCard{d, syscall.EIO}
+	s := open(t, card)
+	card.err = nil
+	tickFor(s, time.Minute)
+	if _, known := s.Find(version(0, 1).Key()); !known {
+		knownbug.Expect(t, 234, "the item stays unknown").Error("the item stays unknown")
 	}
 }

@@ -1,0 +1,45 @@
+package custody
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestManyRepairsIntoTheLastOfABudgetEndInTheMinute(t *testing.T) {
+	const notes, maps = 100, 4
+	c := newCrew(t, 1, 4)
+	owner, backup, other, full := c.devices[0], c.devices[1], c.devices[2], c.devices[3]
+	other.island, full.island = 1, 1
+	for n := range notes {
+		owner.save(fmt.Sprint("note", n), strings.Repeat("n", 1000))
+	}
+	for n := range maps {
+		other.save(fmt.Sprint("map", n), strings.Repeat("m", 196_000))
+	}
+	backup.wipe()
+	backup.disk.SetFull(true)
+	c.run(2 * time.Second)
+	backup.kill()
+	other.island, full.island = 1, 0
+	c.run(time.Minute)
+	if made := full.Status().Backups - maps; made != notes {
+		t.Errorf("%d of %d have a new backup", made, notes)
+	}
+}
+
+func TestADeviceThatIsOverALoweredBudgetTakesDeletions(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	for n := range 6 {
+		owner.save(fmt.Sprint("photo", n), strings.Repeat("p", 100_000))
+	}
+	backup.limit = 350_000
+	backup.restart()
+	owner.expect(NotSaved, Request{Name: "note", Body: []byte("text")})
+	for n := range 4 {
+		owner.expect(Saved, Request{Name: fmt.Sprint("photo", n), Delete: true})
+	}
+	owner.save("note", "text")
+}
