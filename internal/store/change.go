@@ -105,7 +105,7 @@ func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && c.removes() {
 			return Body{}, false
 		} else if at >= 0 {
-			body, there = c.was[at].Body, true
+			body, there = c.was[at].Body, !c.was[at].wasUnread
 		} else if c.is.id() == id {
 			body, there = Body{}, false
 		}
@@ -162,6 +162,9 @@ func (s *Store) restore(c, removal *change) {
 		}
 		if old.Version == c.is.Version && removal != nil {
 			removal.was = []slot{old}
+		} else if old.wasUnread {
+			old.wasUnread = false
+			s.unreadBodies = append(s.unreadBodies, old)
 		} else {
 			s.shelve(old)
 		}

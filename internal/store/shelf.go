@@ -69,6 +69,7 @@ type slot struct {
 	checksum  uint32
 	verified  bool // since Open, so checksum is known
 	listed    bool // the log's catalog is known to have reached this version
+	wasUnread bool // it is only in a change, which writes its version anew
 	outranked bool // it is unread, and has been set aside for a higher version
 	vouched   bool // see takeVouchers
 }

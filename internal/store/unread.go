@@ -75,6 +75,7 @@ func (s *Store) giveUpUnread(i Index, chosen func(Body) bool) {
 // replaceUnread puts an unread body back for a moment, so that the new file of its version takes the place of its own.
 func (s *Store) replaceUnread(id bodyID) {
 	if at := slices.IndexFunc(s.unreadBodies, func(old slot) bool { return old.id() == id && !old.outranked }); at >= 0 {
+		s.unreadBodies[at].wasUnread = true
 		s.shelve(s.unreadBodies[at])
 		s.unreadBodies = slices.Delete(s.unreadBodies, at, at+1)
 	}

@@ -135,6 +135,9 @@ func TestAnUnreadBodyIsStillTriedAfterItsRefetchHasFailed(t *testing.T) {
 	if s.Put(b, version(0, 1)) == nil {
 		t.Fatal("the card took it")
 	}
+	if _, held := s.Held(b.Index); held {
+		t.Error("it counts as held, though it has been neither read nor written")
+	}
 	tickFor(s, 10*time.Second)
 	card.err = nil
 	tickFor(s, 10*time.Second)
