@@ -47,6 +47,7 @@ type audit struct {
 	began, sendAt time.Duration
 	retries       int
 	answerer      incarnation
+	skipped       bool // a body that is held, but that the card did not give
 	relayed       bool
 }
 
@@ -117,8 +118,8 @@ func (au *auditor) next(p *partner) {
 		if s := au.shelf.read(a.left[0]); s != nil {
 			writeClaim(&w, &s.Commit)
 			a.sent = append(a.sent, a.left[0])
-		} else if au.shelf.bound(au.shelf.find(au.idOf(a.left[0]))) { // the card has stalled
-			p.doubt(au.now)
+		} else if au.shelf.bound(au.shelf.find(au.idOf(a.left[0]))) {
+			a.skipped = true
 		}
 	}
 	for ; a.showing == nil && a.named < len(p.toName) && len(a.sent) < claimsPerMessage; a.named++ {
@@ -199,6 +200,8 @@ func (au *auditor) hearVerdict(m *heard) {
 		p.audit, p.audited, p.auditAt = nil, false, au.now
 	case len(a.left)+len(a.toShow) > 0 || a.named < len(p.toName):
 		au.next(p)
+	case a.skipped:
+		p.audit, p.audited, p.restUntil = nil, false, au.now+auditGap
 	default:
 		if p.askedAt <= a.began { // a later request needs an audit of its own
 			p.askedAt = wire.LongAgo

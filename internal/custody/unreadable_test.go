@@ -113,3 +113,21 @@ func TestABackupThatWasOutrankedWhileUnreadableIsJudgedOnceItReads(t *testing.T)
 		}
 	}
 }
+
+func TestAnAuditThatAStalledCardHasCutShortIsMadeAgain(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("first", "one")
+	c.run(20 * time.Second)
+	backup.disk.Snapshot()
+	owner.save("second", "two")
+	c.run(20 * time.Second)
+	card := owner.failReads(disk.ErrStalled, false)
+	backup.kill()
+	backup.disk.Rollback()
+	backup.start()
+	c.run(15 * time.Second)
+	card.err = nil
+	c.run(45 * time.Second)
+	c.expectHolders(store.Pinned, "two", 0, 1)
+}

@@ -40,7 +40,7 @@ func Explain(err error) string {
 		cause = "The disk is read-only"
 	case errors.Is(err, fs.ErrPermission):
 		cause = "The node's user may not write to the data folder"
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errReplaced):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, errAway), errors.Is(err, errReplaced):
 		cause = "The data folder is gone"
 	case errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 		cause = "Too many files are open"

@@ -54,3 +54,13 @@ func TestNothingIsWrittenToAFolderThatHasTakenThePlace(t *testing.T) {
 		t.Errorf("once the folder is back: %v", err)
 	}
 }
+
+func TestAFileIsNotTakenForRemovedWhileItsFolderIsAway(t *testing.T) {
+	dir, path := openWith(t, "body")
+	if err := os.Rename(path, path+".away"); err != nil {
+		t.Fatal(err)
+	}
+	if err := dir.Remove("body"); err == nil || errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the removal gave %v", err)
+	}
+}

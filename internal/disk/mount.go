@@ -12,6 +12,7 @@ import (
 
 var (
 	errRemounted = errors.New("the disk has been mounted again, and may lack the latest changes")
+	errAway      = errors.New("the folder is not there") // unlike a missing file, it may come back with all its files
 	errReplaced  = errors.New("another folder has taken its place; if that is meant, restart the node")
 )
 
@@ -60,7 +61,9 @@ func (d *Dir) follow() (remounted bool, err error) {
 	d.mountMu.Lock()
 	defer d.mountMu.Unlock()
 	info, err := os.Stat(d.path)
-	if err != nil || os.SameFile(info, d.info) {
+	if errors.Is(err, os.ErrNotExist) {
+		return false, fmt.Errorf("%s: %w", d.path, errAway)
+	} else if err != nil || os.SameFile(info, d.info) {
 		return false, err
 	}
 	m, err := openMount(d.path)

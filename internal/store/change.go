@@ -104,8 +104,8 @@ func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 	for _, c := range slices.Backward(s.queue) {
 		if at := slices.IndexFunc(c.was, func(old slot) bool { return old.id() == id }); at >= 0 && c.removes() {
 			return Body{}, false
-		} else if at >= 0 {
-			body, there = c.was[at].Body, !c.was[at].wasUnread
+		} else if at >= 0 && !c.was[at].wasUnread {
+			body, there = c.was[at].Body, true
 		} else if c.is.id() == id {
 			body, there = Body{}, false
 		}

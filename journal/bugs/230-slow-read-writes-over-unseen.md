@@ -6,7 +6,7 @@
 
 **Cause.** The fix of bug 58 lets a read time out, and the writer took that for having no earlier version.
 
-**Fix.** An unsigned write waits while the version that it replaces is held but cannot be read (`custody/write.go` `awaitsCard`). An audit that has had to skip such a body is followed by another; that has no test.
+**Fix.** An unsigned write waits while the version that it replaces is held but cannot be read (`custody/write.go` `awaitsCard`).
 
 **Cost.** Such a write is not saved if the stall outlasts its wait.
 
