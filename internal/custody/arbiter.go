@@ -43,6 +43,8 @@ type dispute struct {
 	// Twins whose times disagree would outbid each other for ever, so each signing waits twice as long as the last.
 	signAt, signPause time.Duration
 
+	wantedSince, wantedAt time.Duration // the first and the latest of a run of requests for a body
+
 	under item.Version // a repeat whose holders are to show what it replaced
 
 	rumour      item.Version // the highest version, while its commit is unseen
@@ -308,7 +310,7 @@ func (a *arbiter) putOnTop(d *dispute, decision history.Decision) {
 		if s.Version == top.Version && a.partners.heardOfLately(s.holder) {
 			w := message(opWanted, s.holder, 0)
 			versionID{top.Key(), top.Version}.write(&w)
-			a.send(s.holder, w, a.peer(s.holder).Quality < goodLink) // the body comes back the same way
+			a.askFor(d, s.holder, w)
 		}
 	}
 	d.decideAt = a.now + wantedEvery
@@ -337,4 +339,26 @@ func (a *arbiter) setRulings(key item.Key, rulings history.Rulings) {
 		w.Byte(byte(rulings[o]))
 	}
 	a.store.SetNote(rulingsNote(key), w)
+}
+
+// askFor sends a request for a body, which comes back the same way. A link can carry requests and yet
+// be too poor for a body, so after a while they go by a neighbour that is clearly better heard.
+func (a *arbiter) askFor(d *dispute, holder item.DeviceID, request []byte) {
+	const clearlyBetter = 1.1
+	if d.wantedAt == 0 || a.now > d.wantedAt+time.Minute {
+		d.wantedSince = a.now
+	}
+	d.wantedAt = a.now
+	direct := a.peer(holder)
+	via := Peer{Quality: direct.Quality * clearlyBetter}
+	for _, peer := range a.host.Peers() {
+		if peer.Quality > via.Quality {
+			via = peer
+		}
+	}
+	if via.ID != 0 && direct.Quality >= goodLink && a.now > d.wantedSince+2*redirectAfter {
+		a.relay(route{ahead: []item.DeviceID{via.ID, holder}}, request)
+		return
+	}
+	a.send(holder, request, direct.Quality < goodLink)
 }
