@@ -46,7 +46,8 @@ func newField(t testing.TB, programs ...string) *field {
 		}
 	}
 	f := &field{TB: t, dir: t.TempDir()}
-	f.run("go", "build", "-o", f.path("cairn"), "example.com/cairn/cmd/cairn")
+	// Static, as it is released. Linked with C, each thread takes 8 MB of a limit on memory.
+	f.run("env", "CGO_ENABLED=0", "go", "build", "-o", f.path("cairn"), "example.com/cairn/cmd/cairn")
 	f.air = f.namespace()
 	f.run("ip", "-n", f.air, "link", "add", "name", "air", "up", "type", "bridge")
 	return f
