@@ -39,6 +39,9 @@ func (x *Exchange) noteRecall(now time.Duration, e *entry) {
 func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, needs []air.Need) []air.Need {
 	for _, e := range x.errands.list {
 		e.grade = air.Repair
+		if i, known := x.Store.Find(e.Key); known && x.Store.Entry(i).OwnerID == e.to { // an owner's lost item goes ahead of mere moves
+			e.grade = air.Precaution
+		}
 	}
 	var writes, pieces int
 	since, repair := now, air.Need{Frames: backlog / transfer.PieceBytes}

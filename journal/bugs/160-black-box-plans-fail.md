@@ -8,8 +8,8 @@
 overlapping losses put 13 MB in one place within 95 s, which is two thirds of the channel's 205 KB/s. In the latest repair's 64 s, repairs had 60% of the air,
 writes 9%, custody's messages 8%, news and beacons 9%, and backoff and the hush 8%. No one of those is worth the 4 s that are missing.
 
-**Fix, in part.** A backup leaves a live partner only when no other group is on a good link, and ranks no higher than an owner's lost items.
-**Late repairs are still open:** on real processes seeds 1 to 3 then took 55, 50 and 61 s.
+**Fix, in part.** A backup leaves a live partner only when no other group is on a good link, and ranks below an owner's lost items.
+**Late repairs are still open.** [The black box's page](../../blackbox/README.md#results) has the times on real processes.
 
 **Tried.** The plans in the simulator. Each cell has the longest repair in seconds, over the draws.
 
@@ -23,10 +23,13 @@ writes 9%, custody's messages 8%, news and beacons 9%, and backoff and the hush 
 | all of them | 61 to 62 | 61 to 65 | 70 to 71 | 57 | 2 of 2 |
 | off a live one too, if no stranger is heard at all | 56 to 60 | 47 to 56 | 55 to 60 | 44 to 46 | 0 of 4 |
 | if none is on a good link | 46 to 56 | 52 to 58 | 55 to 60 | 44 to 56 | 2 of 14 |
-| and ranked with lost items (kept) | 48 to 58 | not run | 55 to 63 | 48 to 57 | 0 of 4, which include those two |
+| and ranked with lost items | 48 to 58 | not run | 55 to 63 | 48 to 57 | 0 of 4, which include those two |
+
+After the round's other fixes, that last form left an owner without 25 items on 1 draw of seed 1 in 7, since many movers shared the air equally with one owner.
+Moving only off a silent partner then took 61 to 64 s on seed 1. Ranking lost items above the moves, which was kept, took 49 to 62 s, and left no item missing in 23 draws of seeds 1 to 4.
 
 Taking the floor from large writes would gain about 3 s, but they already come close to starving.
 
-**Cost.** Seed 1's longest repair is about 3 s longer. Seed 4's reads miss about 5 points less.
+**Cost.** With the other fixes, seed 1's longest repair is about 7 s longer in the simulator, and seed 3's about 7 s shorter. Seed 4's reads miss about 5 points less.
 
-**Test.** `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` failed without either half. `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.
+**Test.** `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` failed without either half, and `TestAnOwnersLostItemGoesAheadOfAMovedBackup` without the last change. `TestPromises` plays seeds 1 to 3, and is marked for `slow-repair`.
