@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/wire"
 )
 
@@ -66,6 +68,20 @@ func TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed(t *testing.T) {
 
 // The edit is the last to cross, since it is the oldest.
 func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
+	s, edit, readers := mergeWithABacklog(t)
+	s.expectOutdatedToGo(s.Now(), 6*time.Minute, edit, readers...)
+}
+
+func TestALongBacklogCrossesInAMinute(t *testing.T) {
+	longtest.Only(t, "makes thousands of writes")
+	s, _, readers := mergeWithABacklog(t)
+	s.T = knownbug.Expect(t, 60, "ended catching-up")
+	s.RunFor(time.Minute)
+	s.Expect(s.ReadPatiently(readers[len(readers)-1], note), record.OK)
+}
+
+// mergeWithABacklog joins a row of readers to an edit, behind more news than their channel carries in minutes.
+func mergeWithABacklog(t *testing.T) (_ story, edit *sim.Call, readers []int) {
 	const row, backlog = 5, 4200
 	sc := crew(2+row, 3000)
 	sc.Radio.BitsPerS = 250_000
@@ -78,7 +94,7 @@ func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
 		sc.Items = append(sc.Items, scenario.Item{Owner: backup, Name: name, Bytes: 10})
 	}
 	s := begin(t, sc)
-	readers := upTo(2, 2+row)
+	readers = upTo(2, 2+row)
 	for _, reader := range readers {
 		s.Expect(s.ReadPatiently(reader, note), record.OK)
 	}
@@ -86,7 +102,7 @@ func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
 		s.Place(reader, hill.Add(mobility.Point{X: 95 * float64(reader)}))
 	}
 	s.RunFor(20 * time.Second)
-	edit := s.Save(owner, note)
+	edit = s.Save(owner, note)
 	for first := 1; first <= backlog; first += 10 {
 		var writes []*sim.Call
 		for n := range 10 {
@@ -99,7 +115,7 @@ func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
 	}
 	s.chain(upTo(backup, 2+row)...)
 	s.Place(owner, harbour)
-	s.expectOutdatedToGo(s.Now(), 6*time.Minute, edit, readers...)
+	return s, edit, readers
 }
 
 func TestAHolderThatHearsNothingStillRetiresOldCopies(t *testing.T) {

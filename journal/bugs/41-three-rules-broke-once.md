@@ -1,0 +1,11 @@
+# 41. Three rules of the black box each broke once
+
+**Found** by the black box, in 32 runs of the release.
+
+**Showed** as `answered-before-level`, `repeat-forgotten` and `owner-lacks-item`. The records are gone.
+
+**Cause.** Not traced. Each has a likely one: [12](12-stale-neighbour-vouches.md), a wiped owner that signed before it had its list (77), and [160](160-black-box-plans-fail.md).
+
+**Fix.** Those three are mended. Too few runs have followed to show that these were the causes.
+
+**Test.** `TestPromises` applies all three rules, and no mark covers them.
