@@ -89,7 +89,7 @@ All 16 planted bugs are caught. With the tighter `starved`, 3,000 seeds of the s
 | `TestARepairTakesTheRoomOfAnotherOwnersDeepestReplacedBodies` | replaced bodies take half of a budget, for a quarter, and a repair may push out a backup's | Stricter than the test it replaces, in which any write pushed them out. The design says "never dropped for room"; the promises state this exception |
 | `TestAnOwnerThatLacksItsListRefusesWritesBeforeItDropsAnEdit` | its new backup has 8 MB, for 1 MB | A changed workload: with 1 MB, 54 of 60 repeats are refused and it fails. A backup must now keep replaced bodies too, so a small one refuses sooner. The edit must now be on three devices |
 
-The second reviewer loosened two rules itself, after false alarms in real runs. **Nobody else has checked these yet.** Each has near twins that are still flagged.
+The second reviewer loosened two rules itself, after false alarms in real runs. [The third review](#the-third-review) has checked these. Each has near twins that are still flagged.
 
 | Rule | What it now allows | Why |
 | --- | --- | --- |
@@ -110,3 +110,52 @@ Two planted bugs were run again and are caught: erasing nothing, and never repla
 - `causes_test.go` stalls a queue with a bucket of 1,600 bytes, not 200, which refused larger frames instead of holding them. A reader who did not write it found it as strict.
 - The black box's `bad-write-taken` and `repeat-forgotten` were narrowed by their second reader, and read again by the author of the scheduler.
 - The black box plays seed 1 by default, as the release did. Playing three seeds waits for seed 3 to pass.
+
+## The third review
+
+A model that wrote none of the changes read every changed or deleted line of tests and checkers from e7c6241 to 20e40bf. Nobody else has checked what it restored.
+
+### Eased, and restored
+
+| Test | What it had lost | Now |
+| --- | --- | --- |
+| the stories of a wiped owner at the harbour | its neighbours were wiped too, so that it would still save an undated repeat | Those that pass beside the old neighbours have them back. `known_loss_test.go` plays the old set-up with the refusal that is now right, and found [bug 235](bugs/235-list-whole-too-soon.md) |
+| `TestADatedRepeatStaysBelowAnEditThatIsOutOfReach`, and a lone owner's quick refusal | the repeat names a version, and the write is a first try | The old requests are played too, and must be unconfirmed |
+| `TestAnOwnerThatKnowsOfForgottenWritesKeeps...` | it passed even if the owner knew nothing, since spare room now keeps the edit | The owner has no spare room, and the test fails without the knowledge |
+| `TestAWriteThatItsSenderRetries...` | it looked only for pinned bodies | Any role, as before |
+| `TestAnOwnerThatLacksItsList...` | exactly two holders at the end | Back, but 5 minutes later: nothing is signed again, so a comparison must release the third |
+| `TestNotSavedLeavesNoTrace` | bare keys | Back, except on a lone owner (bug 56) |
+| a displaced version's discard; a keep across a restart | the holders that stay, and the last reads; copies held at once | Back. The copies are synced first, since a crash may tear them |
+| strangers beside hidden senders | the case with 25 s of silence was dropped after it failed. A restart also tore the old copy, so most meetings tested nothing | The copy is kept and checked for, and the case is back, marked for bug 10. It failed in 1 of 60 meetings, and in 0 of 100 with no silence |
+| the marks of bugs 160, 224 and 52 | they covered a repair never made, no large write saved, and wrong bytes | Repairs within 99 s, a share above 0, and a miss |
+
+### Looser, or replaced
+
+| Test or rule | What it now allows | Verdict |
+| --- | --- | --- |
+| `TestPromises` | late repairs and starved large writes, also on seed 1, which had no mark | Granted only as marks of open bugs. A pass shows neither limit. Seed 3 is back |
+| `lone-write` | 504 for an undated key, after a lost disk or before the owner is seen level | Granted (bug 56). Wider than the node: any reason, and for ever after a loss. It got no new near twins |
+| the lab's `displaced-lost` | a version that only its own repeat can have signed again | Granted. Four near twins are still flagged |
+| four more stories of undoing, and two tests of writes that are put off | wiped neighbours or lost messages lead to the same state | As strict. The unchanged `TestAnOwnerGetsItsListWhileARepeatIsPending` now has a repeat that is refused, not signed |
+| `TestAnOwnerAsksAnIslandOfCrowds...` | a new name | Granted: the same limit, and a known name is now refused |
+| `TestABackupReturnsAfter...ManyRuns`; `TestWhatAnUndatedWriteReplaces...` | a backup keeps what its owner keeps; an owner with room keeps it beyond the day | Granted by the design's rules of history. First tries must still leave nothing |
+| `TestNoRepairTakesTheRoomOfAReplacedBody` | the opposite of the test that it replaces | Granted: it is the design's rule |
+| the outbox's dated tries | stamps instead of dates | Granted: custody's tests hold the order, on four clocks |
+| an imported age | a lower bound | Granted (bug 132) |
+| `TestAFilterOnHeldGivesNoWrongList` | `held=false` lists all | Granted as a mark of bug 24. The test also pins that answer, for the released client |
+| the field tests' program | it is static | Granted: it is what is released, and the limit is the same. The form that `go install` may link with C is no longer under that limit |
+| an unreadable body's error | any error | Granted: after the first, the others are already set aside |
+| the page's `seeNotHeaded`; `revoke.txtar` | a banner that says "earlier version"; one new field | Granted |
+
+The other changes are as strict or stricter.
+
+**The second reviewer's two rules are sound.** `repeat-forgotten` excuses only a number that was listed before the loss. `bad-write-taken` excuses one reason for one flaw, and the write must never appear,
+but its excuse never ends for an owner that has lost a disk.
+
+**Marks.** Those in the simulator and in unit tests each failed for their own symptom. The marks of bugs 54 and 196 would also cover other counts of holders.
+Those on real processes and in the browser were only read, but for bug 160's, which was tried on one record. The large plans' marks cover whole rules.
+
+**Promises that are narrower than the release's**, each as the cost of a fix: only an owner's discard erases everywhere (51), kept items give way to backups (109), imported ages are lower bounds (132),
+a repair takes no replaced body's room (215), a lone owner may answer a bare key with 504 (56), and a repeat may end as `order-unknown`.
+
+Playing the stories of repeats on 30 seeds also found [bug 236](bugs/236-wanted-body-stuck-on-poor-link.md). It and 235 are fixed.
