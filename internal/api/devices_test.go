@@ -129,6 +129,12 @@ func TestTwoDevicesFromTheCellarToTheHandover(t *testing.T) {
 	ada.want(202, "PUT /v1/items/me/note/2?queue=ok&wait=0", "gone soon")
 	for event := ""; !strings.Contains(event, "note/2"); event = adaEvents() {
 	}
+	// The event comes before the outbox has removed the write, and until then a direct one is refused.
+	for end := time.Now().Add(time.Minute); len(decode[schema.Outbox](ada.want(200, "GET /v1/outbox", "")).Writes) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the saved writes are still in the outbox")
+		}
+	}
 	version := ada.want(200, "GET /v1/items/me/note/1", "").Header().Get("Cairn-Version")
 	if got := bo.want(200, "GET /v1/items/ada/note/1?wait=1m&min="+version, ""); got.Body.String() != "second" || got.Header().Get("Cairn-Place") != "53.5,9.9" {
 		t.Errorf("bo read %q with %v", got.Body, got.Header())
