@@ -121,7 +121,8 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
 		g.credible, g.soundAt = true, now
-		if g.sudden && n.Links.Close(l) && !l.Good() && now > g.wellFrom+overdueAfter {
+		// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
+		if g.sudden && n.Links.Close(l) && !l.Good() && now > g.wellFrom+overdueAfter && len(n.Links.Neighbours()) <= 2*maxNamed {
 			g.from = min(g.from, max(g.wellFrom-unheardFor, n.gaps.included[g.peer].at, n.start.at))
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
