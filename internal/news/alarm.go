@@ -46,6 +46,14 @@ func (a *alarm) age(now time.Duration) time.Duration {
 	return now - a.since
 }
 
+// alarmedFor is the alarm's age, which stands still once late news may have answered it.
+func (n *News) alarmedFor(now time.Duration) time.Duration {
+	if a := &n.alarm; a.raisedAt < n.mendedAt {
+		return min(a.age(now), n.mendedAt-a.since)
+	}
+	return n.alarm.age(now)
+}
+
 // writeAlarm keeps quiet about an alarm that late news may have answered since. Beside a catalog that is
 // now complete, it would put in doubt everybody who has the same. While more keeps coming, that news tells its own lateness.
 func (n *News) writeAlarm(now time.Duration, w *wire.Writer) {

@@ -81,7 +81,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 			continue
 		}
 		// A gap to more mass is surely still open. Any other may have been closed in a way that only a new state can show.
-		age, heard := now-g.from, l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
+		age, heard := now-n.begun(g), l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
 		if heard && (g.richer || n.drowned(l)) || age > doubtAfter {
 			behindFor = max(behindFor, age)
 		}
@@ -89,7 +89,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 		unanswered := heard && (g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt)
 		if n.start.level && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
 			lasts := min(alarmLasts, n.callsLast(now, g))
-			n.raise(now, renewal{since: g.from, at: now, lasts: max(lasts, alarmStep)}, now+lasts)
+			n.raise(now, renewal{since: now - age, at: now, lasts: max(lasts, alarmStep)}, now+lasts)
 		}
 	}
 	return behindFor

@@ -38,6 +38,9 @@ type gap struct {
 	// A mass of the neighbour's that was above this catalog's, and when it was heard.
 	lead   uint64
 	leadAt time.Duration
+	// A late version of the neighbour's that was lacking here, and since when.
+	late     witness
+	lateFrom time.Duration
 	evidence
 }
 

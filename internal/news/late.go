@@ -114,8 +114,20 @@ func readWaited(r *wire.Reader) time.Duration {
 
 // hearWitness follows the state that it came with.
 func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
-	g := n.gaps.byPeer[from]
-	if _, mine := n.find(x.key); g != nil && mine < x.version && n.Proven(from) {
-		g.from = min(g.from, max(now-x.waited, n.metAt(now, from)))
+	if g := n.gaps.byPeer[from]; g != nil && n.lacks(x) && n.Proven(from) {
+		g.late, g.lateFrom = x, min(n.begun(g), max(now-x.waited, n.metAt(now, from)))
 	}
+}
+
+func (n *News) lacks(x witness) bool {
+	_, mine := n.find(x.key)
+	return mine < x.version
+}
+
+// begun returns when a gap's clock began. A witness sets that back only until it has come: the gap may stay open for fresher news.
+func (n *News) begun(g *gap) time.Duration {
+	if g.late.version == 0 || !n.lacks(g.late) {
+		return g.from
+	}
+	return min(g.from, g.lateFrom)
 }

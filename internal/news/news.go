@@ -250,7 +250,7 @@ func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 func (n *News) Tick(now time.Duration) {
 	n.reviewGaps(now)
 	n.lateness.sweep(now)
-	n.behindFor = max(n.alarm.age(now), n.lateness.age(now), n.start.lateBy(now), n.weighGaps(now))
+	n.behindFor = max(n.alarmedFor(now), n.lateness.age(now), n.start.lateBy(now), n.weighGaps(now))
 	// Gaps come and go with their links, so a doubt lasts until none is overdue.
 	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.late()
 	n.planCalls(now)
