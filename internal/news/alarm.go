@@ -91,7 +91,7 @@ func (n *News) raise(now time.Duration, raised renewal, until time.Duration) {
 	case now >= a.until || raised.since < a.since:
 		*a = alarm{renewal: raised, until: until, raisedAt: now, aired: wire.LongAgo}
 	}
-	if now < a.until && a.aired < a.at {
+	if now < a.until && a.aired < a.at && !n.Links.Crowded() { // in a crowd, some beacon is always about to go
 		n.levelDue = min(n.levelDue, now+n.turn(0, 1))
 	}
 }
