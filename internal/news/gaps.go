@@ -209,7 +209,8 @@ func (n *News) worthAsking(now time.Duration, g *gap) bool {
 	case l.Quality() < usableLink && !n.onlyHope(now, g, l):
 		return false
 	case n.overdue(now, g):
-		return now >= c.askedAt+c.pause/overduePause
+		// In a crowd even that part can be most of the time that is left, and the doubt of one device stops all.
+		return now >= c.askedAt+c.pause/overduePause || g.lead > n.order.mass && now >= c.askedAt+n.patience()
 	case now < c.askedAt+c.pause || now < c.fedAt+n.patience():
 		return false
 	}
