@@ -11,7 +11,9 @@ With all frames between the two ends lost for the first 25 s, 1 meeting of 48 se
 The worst of the same 48 meetings was then 51 s. Of about 120 more, 3 still failed, at 63 to 70 s. In them the holders had less news of other kinds, so their gap counted only once
 they had proved to be live, and one was dropped with its link before that. Such a gap now keeps its clock, which mended two of the three.
 
-**Still open.** Nothing can raise a doubt in time if no frame crosses for about 45 s, or no proof for a minute, as in the third. The rule also needs positions.
+On most of those seeds the restart that set the reader's clock had torn its old copy, so the counts are too low. With the copy kept, a reviewing model saw 0 of 100 fail with no forced silence (worst 47 s), and 1 of 60 with 25 s.
+
+**Still open.** Nothing can raise a doubt in time if no frame crosses for about 45 s, or no proof for a minute, as in the third. The rule also needs positions, and 32 neighbours at most.
 
 **Cost.** Reads beside such a neighbour are refused 25 s sooner.
 
