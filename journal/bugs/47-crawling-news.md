@@ -14,7 +14,7 @@ on at once. One that is old enough to stop reads is held for up to 24 s from whe
 Letting the origin's own alarm last 32 s kept a lone device in doubt for too long after its neighbour had left.
 
 **Crowds.** The first version raised needless doubt in a gathering of 320 devices on 5 seeds of 13, against 1 before. A late version now ages a gap only until it has come, an alarm
-stops ageing once late news arrives, and in a crowd it rides in the beacons. That leaves 3 of 13, so the bench's own seed passing is partly luck.
+stops ageing once late news arrives, and in a crowd it rides in the beacons. [67](67-needless-doubt-in-crowds.md) has what is left.
 
 **Left.** A device ignores a neighbour's alarm while it has old news that this neighbour lacks. A second backlog that flows the other way could so hide a stuck link
 until it has crossed, or is itself 40 s late. This was read, and not played.
