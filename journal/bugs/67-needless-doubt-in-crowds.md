@@ -1,14 +1,12 @@
 # 67. Needless `catching-up` in a crowd, and false `channel-busy` after a start
 
-**Found** by a model that read the journal. It was not run.
+**Found** by a model that read the journal.
 
 **Showed**, by [that record](../doubt.md), as a few seconds of doubt among 400 devices in range, while the slowest notice took 30 s.
 
 **Cause.** Not known.
 
-**Fix.** Not tried.
-
-**Test.** None yet: it has not been reproduced.
+**Tried**, but not for the false `channel-busy`, which has not been reproduced and has no test.
 
 **Measured** on the gathering of `TestNewsKeepsUpBesideBulkSenders`: 320 devices, 220 neighbours and a merge. A seed fails if a notice takes over 40 s, or any device is in doubt.
 
