@@ -18,6 +18,8 @@ type timedListener struct{ *net.TCPListener }
 type timedConn struct {
 	*net.TCPConn
 	arrived atomic.Int64 // the uptime at which the bytes of the last read came
+	// backlog is closed, and set to nil, when the server has dealt with all that has come and asks for more.
+	backlog atomic.Pointer[chan struct{}]
 }
 
 type connKey struct{}
@@ -31,11 +33,25 @@ func (l timedListener) Accept() (net.Conn, error) {
 }
 
 func (c *timedConn) Read(p []byte) (int, error) {
+	if backlog := c.backlog.Load(); backlog != nil && c.unread() == 0 && c.backlog.CompareAndSwap(backlog, nil) {
+		close(*backlog)
+	}
 	n, err := c.TCPConn.Read(p)
+	if n > 0 {
+		c.backlog.CompareAndSwap(nil, new(make(chan struct{})))
+	}
 	if info := c.info(); n > 0 && info != nil {
 		c.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
 	}
 	return n, err
+}
+
+// unread returns how many bytes lie in the socket.
+func (c *timedConn) unread() (n int) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { n, _ = unix.IoctlGetInt(int(fd), unix.SIOCINQ) })
+	}
+	return n
 }
 
 // info returns nil for a connection that has been closed.
@@ -53,7 +69,7 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-// waited returns how long ago the request's head reached the machine. It must be called before the body is read.
+// waited returns how long ago the request's head reached the machine; if it is multiplexed, at least how long. It must be called before the body is read.
 func (r request) waited() time.Duration {
 	if conn, ok := r.Context().Value(connKey{}).(*timedConn); ok && conn.arrived.Load() != 0 {
 		return max(radio.Uptime()-time.Duration(conn.arrived.Load()), 0)
@@ -64,9 +80,17 @@ func (r request) waited() time.Duration {
 // abandoned reports whether the client has hung up. It asks the kernel, since the request's context ends only a moment later.
 func (r request) abandoned() bool {
 	if conn, ok := r.Context().Value(connKey{}).(*timedConn); ok {
+		if backlog := conn.backlog.Load(); backlog != nil && r.multiplexed() { // its cancellation may be among those frames
+			select {
+			case <-*backlog:
+			case <-r.Context().Done():
+			}
+		}
 		if info := conn.info(); info == nil || info.State != unix.BPF_TCP_ESTABLISHED {
 			return true
 		}
 	}
 	return r.Context().Err() != nil
 }
+
+func (r request) multiplexed() bool { return r.ProtoMajor > 1 }

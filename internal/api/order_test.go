@@ -2,12 +2,16 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -115,5 +119,34 @@ func TestAWriteWhoseClientHungUpBeforeItWasReadIsOnlyStamped(t *testing.T) {
 	go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
 	if write := <-d.met; !write.Abandoned {
 		t.Errorf("it is taken for a waiting client's: %+v", write)
+	}
+}
+
+func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyStamped(t *testing.T) {
+	for _, cancelled := range []bool{true, false} {
+		r, scripted := newScripted(t, Access{})
+		d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
+		var head, sent bytes.Buffer
+		fields := hpack.NewEncoder(&head)
+		for _, f := range [][2]string{{":method", "DELETE"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", "/v1/items/me/note"}} {
+			fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
+		}
+		sent.WriteString(http2.ClientPreface)
+		frames := http2.NewFramer(&sent, nil)
+		frames.WriteSettings()
+		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndStream: true, EndHeaders: true})
+		for range 1000 { // other traffic, so that the handler starts long before the cancellation is read
+			frames.WriteWindowUpdate(0, 1)
+		}
+		if cancelled {
+			frames.WriteRSTStream(1, http2.ErrCodeCancel)
+		}
+		conn := must(net.Dial("tcp", listener.Addr().String()))
+		defer conn.Close()
+		must(conn.Write(sent.Bytes()))
+		go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
+		if write := <-d.met; write.Abandoned != cancelled || !write.Multiplexed {
+			t.Errorf("cancelled %v: it is taken as %+v", cancelled, write)
+		}
 	}
 }

@@ -30,6 +30,9 @@ func (n *Node) afterPause(r WriteRequest) WriteRequest {
 	if arrived := cmp.Or(r.Arrived, n.now); n.resumedAt > n.pausedAt && arrived < n.resumedAt+tickEvery {
 		r.Paused = max(arrived-n.pausedAt, 0)
 	}
+	if r.Abandoned && r.Multiplexed { // a shorter pause goes unnoticed
+		r.Paused = max(r.Paused, pausedAfter)
+	}
 	return r
 }
 

@@ -36,6 +36,7 @@ type Request struct {
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	First          bool          // it is known not to be a repeat
 	Abandoned      bool          // its client has hung up, so it is only to be stamped
+	Multiplexed    bool          // it shared its connection, so Arrived may be that of later bytes
 	Stamp          history.Stamp // from Meet, if it has waited since
 	Retried        bool          // its sender keeps trying it, and must be able to take it back until it is signed
 }

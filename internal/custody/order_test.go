@@ -559,3 +559,29 @@ func TestAListIsNotWholeWhileItsHolderKnowsOfLaterWrites(t *testing.T) {
 		t.Errorf("it has %d entries, and lacks writes: %v", len(owner.lists.of[key]), owner.writer.lacksWrites(key))
 	}
 }
+
+func TestAWriteAbandonedOnASharedConnectionMayBeAsOldAsThePause(t *testing.T) {
+	dated := keyed("empty", "a")
+	dated.RepeatAfter = 8 * time.Second
+	for name, tries := range map[string][2]Request{"dated": {firstTry("empty", "a"), dated}, "bare": {keyed("empty", "a"), keyed("empty", "a")}} {
+		for _, corrected := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, " corrected ", corrected), func(t *testing.T) {
+				c := newCrew(t, 1, 2)
+				owner, abandoned, correction := c.devices[0], tries[0], firstTry("2 trapped", "b")
+				owner.expect(Saved, firstTry("unsearched", "z"))
+				c.run(10 * time.Second)
+				correction.Arrived = owner.clock()
+				c.run(3 * time.Second)
+				abandoned.Arrived, abandoned.Paused, abandoned.Abandoned, abandoned.Multiplexed = owner.clock(), 8*time.Second, true, true
+				if corrected {
+					owner.expect(Saved, correction)
+				}
+				if owner.Meet(owner.clock(), abandoned); corrected {
+					owner.expectUnconfirmed(OrderUnknown, tries[1])
+				} else {
+					owner.expect(Saved, tries[1])
+				}
+			})
+		}
+	}
+}

@@ -91,6 +91,9 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 		}
 		setBounded(ss.latest, w.key, max(at, ss.latest[w.key]))
 		s.From, s.To = at, at
+		if w.Abandoned && w.Multiplexed { // its client may have given it up at any time in the pause
+			s.From = max(at-w.Paused, ss.startedAt)
+		}
 	case w.Guessed:
 		s.From, s.To = history.Unknown, w.arrived
 	default:

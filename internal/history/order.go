@@ -36,6 +36,9 @@ type Stamp struct {
 	Over    item.Version // one that is known to be earlier, or 0
 }
 
+// isRough reports whether it is of a request's own arrival, which could only be bounded.
+func (s Stamp) isRough() bool { return s.Run > 0 && s.Sending != Dated && s.From < s.To }
+
 // InheritedRun is the Run of writes that an earlier release queued.
 const InheritedRun = -1
 
@@ -75,7 +78,8 @@ func (f *Facts) place(w *Write) placing {
 		return later
 	case sent.Before(saved):
 		return earlier
-	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.To > w.Stamp.To:
+	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.To > w.Stamp.To,
+		top.Stamp.Run == w.Stamp.Run && (top.Stamp.isRough() || w.Stamp.isRough()):
 		return unplaced
 	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
 		return later
