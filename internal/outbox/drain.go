@@ -144,6 +144,13 @@ func (o *Outbox) noteDamage(q *queued) (noted bool) {
 	return noted
 }
 
+// holdsUpForList reports whether q, which waits for its item's list, is ahead of a write that need not.
+// One that is not undated waits because of a restart, as do the others of its run.
+func (o *Outbox) holdsUpForList(q *queued) bool {
+	last := o.lastOf(q.Write.Name)
+	return last != nil && last.stamp.Sending != history.Undated && (q.stamp.Sending == history.Undated || last.stamp.Run != q.stamp.Run)
+}
+
 // settle records how a try ended, and reports whether the next write may follow.
 func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 	o.lock()
@@ -155,7 +162,7 @@ func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 	if q.forgettable && result.Outcome == custody.Saved && host.Signed(q.Write.IdempotencyKey).Version == 0 {
 		q.cancels = false // it has turned out to be an old one's repeat
 	}
-	if last := o.lastOf(q.Write.Name); result.Cause == custody.NoList && last != nil && last.stamp.Sending != history.Undated {
+	if result.Cause == custody.NoList && o.holdsUpForList(q) {
 		result = refusals[custody.OrderUnknown] // it might wait for a day, and a later write need not
 	}
 	o.tries++

@@ -365,3 +365,26 @@ func TestAWriteThatFindsTheOutboxStalledIsStamped(t *testing.T) {
 		t.Errorf("got %v and %v; custody has met %q", queueErr, err, *d.keys)
 	}
 }
+
+func TestFirstTriesFromBeforeARestartWaitForTheirList(t *testing.T) {
+	for _, texts := range [][]string{{"2 trapped"}, {"1 trapped", "2 trapped"}} {
+		synctest.Test(t, func(t *testing.T) {
+			o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
+			for _, text := range texts {
+				d.queues(t, o, edit(text))
+			}
+			listComes := time.Now().Add(25 * time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			o.Drain(ctx, saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+				if time.Now().Before(listComes) {
+					return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: custody.NoList, Apart: true}, nil
+				}
+				return d.Write(ctx, write)
+			}))
+			if d.body != "2 trapped" || o.Count() != (Count{}) {
+				t.Errorf("of %q the item says %q, and the outbox has %+v", texts, d.body, o.Count())
+			}
+		})
+	}
+}
