@@ -211,3 +211,24 @@ func TestAHandedCopyGetsNoSecondHolder(t *testing.T) {
 	c.run(time.Hour)
 	c.expectHolders(store.Pinned, "the only one", 0, 1, 3)
 }
+
+func TestABackupThatIsHandedOverAfterItsCopyGetsASecondHolder(t *testing.T) {
+	c := newCrew(t, 1, 5)
+	owner, backup, reader, stays := c.devices[0], c.devices[1], c.devices[2], c.devices[3]
+	for _, d := range c.devices[2:] {
+		d.island = 1
+	}
+	owner.save("map", "the only one")
+	reader.takeCopy(owner, "map")
+	owner.kill()
+	reader.mustHandOver(stays)
+	reader.kill()
+	backup.island = 1
+	backup.mustHandOver(stays)
+	backup.kill()
+	stays.restart()
+	c.run(time.Hour)
+	if holders := c.holders(store.Pinned, "the only one"); !slices.Contains(holders, 3) || !slices.Contains(holders, 4) {
+		t.Errorf("its holders are %v", holders)
+	}
+}

@@ -124,7 +124,7 @@ func (h *handover) endStocktake(s *stocktake) {
 
 func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAside() }
 
-// hearStock shows only a body that is durably kept, and that it has just read.
+// hearStock shows only a body that is durably kept, and that it has just read. An extra counts as both pinned and a copy.
 func (h *handover) hearStock(m *heard) {
 	var pinned, copies uint64
 	stays := !h.leaving() && !h.host.Twin()
@@ -135,7 +135,9 @@ func (h *handover) hearStock(m *heard) {
 			setBounded(h.outranked, id, true)
 		}
 		if onDisk, _ := h.store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.read(b) != nil {
-			pinned |= 1 << n
+			if pinned |= 1 << n; h.shelf.isExtra(b) {
+				copies |= 1 << n
+			}
 		} else if b.Version != 0 {
 			copies |= 1 << n
 		}
@@ -160,7 +162,8 @@ func (h *handover) hearInStock(m *heard) {
 	}
 	var unshown []store.Body
 	for n, b := range s.batch {
-		if id := h.idOf(b); pinned>>n&1 != 0 {
+		// An extra gets no second holder, so it stands in for no backup until that has been placed there.
+		if id := h.idOf(b); pinned>>n&1 != 0 && (copies>>n&1 == 0 || h.shelf.isExtra(b)) {
 			h.shown[id] = true
 			delete(h.lacking, id)
 		} else if unshown = append(unshown, b); copies>>n&1 != 0 {
