@@ -76,6 +76,11 @@ type Run struct {
 	Alone      bool          // no other device is in reach
 }
 
+// madeLast reports whether s is the item's last write of this run, and began in it. It is then later than any other, whatever its number.
+func (r Run) madeLast(s Saved) bool {
+	return s.Version == r.Signed && !s.Again && s.Trust == Measured && s.At > r.Began
+}
+
 // Fate is what becomes of a version below the top.
 type Fate uint8
 
@@ -132,7 +137,7 @@ func Decide(f Facts) Decision {
 	}
 	latest := heads[0]
 	for _, s := range heads[1:] {
-		if t.outranks(s, latest, f.Rulings) {
+		if t.outranks(s, latest, f.Rulings, f.Run) {
 			latest = s
 		}
 	}
@@ -207,12 +212,12 @@ func (t *tree) anyFollows(heads []Saved, s Saved) bool {
 }
 
 // outranks reports whether a version belongs above one with a higher number that does not descend from it.
-func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
+func (t *tree) outranks(lower, higher Saved, rulings Rulings, run Run) bool {
 	upheld, reversed := rulings[t.order(lower, higher)], rulings[t.order(higher, lower)]
 	switch {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
-	case lower.IsRestored() || higher.IsRestored(): // its time is not its write's, but its number is just above all that it was written over
+	case lower.IsRestored() || higher.IsRestored() && !run.madeLast(lower): // its time is not its write's, but its number is just above all that it was written over
 		return false
 	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey): // signing it again would clear its flag
 		return false

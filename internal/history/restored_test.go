@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 )
 
 func TestARestoredVersionIsPlacedByItsNumberNotItsAge(t *testing.T) {
@@ -38,5 +39,37 @@ func TestARepeatIsNotLaterThanARestoreByThatOnesAge(t *testing.T) {
 		if f.IsLater() != want {
 			t.Errorf("restored %t: later %t", restored, !want)
 		}
+	}
+}
+
+// restoredAndEdited is what a wiped owner with a slow clock knows when its backup returns. It has saved its edit at 3 h.
+func restoredAndEdited(run Run) Facts {
+	mark := item.MarkSame("", item.SameAs{Version: 10, Restored: true})
+	restored := Saved{Commit: &item.Commit{Version: 21, Line: 1, Mark: 1, Type: mark}, Timing: Timing{At: time.Hour, Trust: Measured}}
+	edit := Saved{Commit: &item.Commit{Version: 5, Line: 2, Mark: 2}, Timing: Timing{At: 3 * time.Hour, Trust: Measured}}
+	own := EntryOf(edit.Commit)
+	own.Here = true
+	return Facts{Saved: []Saved{restored, edit}, List: List{own}, News: News{Version: 21}, Run: run}
+}
+
+func TestAnEditOfThisRunGoesAboveARestoredVersionWithAHigherNumber(t *testing.T) {
+	for name, c := range map[string]struct {
+		run Run
+		top item.Version
+	}{
+		"it was made in this run":    {Run{Began: 2 * time.Hour, Signed: 5}, 5},
+		"it was only signed in this": {Run{Began: 4 * time.Hour, Signed: 5}, 21},
+		"this run has restored over": {Run{Began: 2 * time.Hour, Signed: 21}, 21},
+	} {
+		if d := Decide(restoredAndEdited(c.run)); d.Open || d.Top.Version != c.top {
+			t.Errorf("%s: version %d is on top", name, d.Top.Version)
+		}
+	}
+}
+
+func TestAnEditGoesAboveARestoredVersionWithAHigherNumberAfterARestart(t *testing.T) {
+	tb := knownbug.Expect(t, 245, "^version 21 is on top$")
+	if d := Decide(restoredAndEdited(Run{FirstBegan: 2 * time.Hour, Began: 4 * time.Hour})); d.Top.Version != 5 {
+		tb.Errorf("version %d is on top", d.Top.Version)
 	}
 }
