@@ -96,7 +96,7 @@ func (wr *writer) factsOf(w *write) history.Facts {
 		Mark: w.mark, At: w.sentAt(), Guessed: w.Guessed || w.isQueued() && w.Stamp.From == history.Unknown, Paused: w.Paused, Stamp: w.Stamp,
 		Sending: w.sending(), Conditional: w.IsConditional(), Deletes: w.Delete, Queued: w.isQueued(),
 		Asked: wr.inquiries.isCleared(w.question(wr.device)), Behind: ahead != nil && ahead != w,
-		Stage: w.stage, Version: w.signedAs, Over: w.over, Again: w.again != nil,
+		SetBack: w.timing.Trust == history.SetBack, Stage: w.stage, Version: w.signedAs, Over: w.over, Again: w.again != nil,
 	}
 	if head != nil {
 		f.Saved = []history.Saved{{Commit: head}}

@@ -585,3 +585,19 @@ func TestAWriteAbandonedOnASharedConnectionMayBeAsOldAsThePause(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "2 trapped")
+	owner.island = 1
+	owner.wipe()
+	c.run(10 * time.Second)
+	try := owner.queue(firstTry("empty", "queued"))
+	c.must(owner.store.Sync())
+	owner.restart()
+	owner.island = 0
+	queued := try()
+	queued.Trust = history.SetBack // so it may have come with an old disk, from any time before
+	owner.expectUnconfirmed(OrderUnknown, queued)
+}

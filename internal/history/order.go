@@ -83,8 +83,8 @@ func (f *Facts) place(w *Write) placing {
 		return unplaced
 	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
 		return later
-	case w.Queued && w.Stamp.Sending != Dated && top.Stamp.Run == 0 && !top.Restored && top.At < w.At:
-		// It is no repeat, so only a disk that was put back can make it the earlier, and the list would then name it.
+	case w.Queued && w.Stamp.Sending != Dated && top.Stamp.Run == 0 && !top.Restored && !w.SetBack && top.At < w.At:
+		// It is no repeat, so only a disk that was put back can make it the earlier. The list names it then, if it was ever signed.
 		return presumed
 	}
 	return unplaced

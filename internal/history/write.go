@@ -41,6 +41,7 @@ type Write struct {
 	Mark        item.Mark
 	At          time.Duration // when it was first sent, as far as is known
 	Guessed     bool          // At rests on a wall clock
+	SetBack     bool          // no clock could tell how long it has waited, so At may be too late by any amount
 	Paused      time.Duration // how much earlier it may be, since the request may have waited out a pause
 	Stamp       Stamp
 	Sending     Sending
