@@ -601,3 +601,29 @@ func TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion(t *testing.T)
 	queued.Trust = history.SetBack // so it may have come with an old disk, from any time before
 	owner.expectUnconfirmed(OrderUnknown, queued)
 }
+
+func TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow(t *testing.T) {
+	tb := knownbug.Expect(t, 248, "is saved above")
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "not searched")
+	c.run(10 * time.Second)
+	try := owner.queue(firstTry("empty", "queued"))
+	c.must(owner.store.Sync())
+	owner.kill()
+	owner.disk.Snapshot()
+	owner.disk.Wipe()
+	owner.start()
+	c.run(time.Minute)
+	owner.save("note", "2 trapped")
+	c.run(time.Minute)
+	owner.kill()
+	owner.disk.Rollback()
+	owner.start()
+	c.run(10 * time.Second)
+	queued := try()
+	queued.Waited, queued.Trust = 20*time.Second, history.WallClock // by a clock that has lost two minutes, but has not gone back
+	if result := c.await(owner.begin(queued)); result.Outcome == Saved {
+		tb.Error("the queued write is saved above its correction")
+	}
+}
