@@ -62,10 +62,12 @@ func (x *Exchange) offer(e *entry) (has bool) {
 	return has
 }
 
-// next returns the offer with the highest grade, other than the one being sent, or nil.
+// next returns the offer with the highest grade, other than the one being sent and those that are held back, or nil.
 func (x *Exchange) next(now time.Duration) *entry {
 	s := &x.sending
-	free := func(e *entry) bool { return e.grade > 0 && e.onAir == 0 && (s.job == nil || e != s.job.entry) }
+	free := func(e *entry) bool {
+		return e.grade > 0 && e.onAir == 0 && (s.job == nil || e != s.job.entry) && !x.heldBack(now, e, e.grade)
+	}
 	// Links change and wants lapse, so a choice stands for a period at most.
 	s.chosen = s.chosen && now < s.checked+x.Air.Period() && (s.best == nil || !s.best.stale && free(s.best))
 	for _, e := range s.stale {
@@ -113,12 +115,9 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		} else {
 			errand, next = nil, max(next, errandGrade)
 		}
-		if grade == 0 {
+		if grade == 0 && now >= x.patientUntil {
 			return wire.Never
-		} else if s.job != nil {
-			e = s.job.entry
-		}
-		if errand == nil && x.heldBack(now, e, grade) {
+		} else if grade == 0 || errand == nil && s.job != nil && x.heldBack(now, s.job.entry, grade) {
 			return now + x.Air.Period()
 		}
 		room, again := x.Air.Room(now, grade, rivals, ending, x.Out)
@@ -145,7 +144,8 @@ func (x *Exchange) reviewJob(now time.Duration, next air.Grade) {
 		return
 	}
 	wanted := j.pooled || j.stream.Ending() || slices.ContainsFunc(j.entry.wants, func(w want) bool { return w.stands(now) })
-	if !wanted || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.current()) && !j.stream.Ending() {
+	inTheWay := next > 0 && x.heldBack(now, j.entry, j.current()) // of the very read that it pauses for, perhaps
+	if !wanted || inTheWay || now > j.sentAt+4*x.Air.Period() || x.Host.Withholds(j.entry.index) || air.Interrupts(next, j.current()) && !j.stream.Ending() {
 		x.endJob(now)
 	}
 }
