@@ -223,7 +223,7 @@ func (in *inquiries) advance(q *inquiry) (missing []item.DeviceID) {
 func (in *inquiries) call(q *inquiry, missing []item.DeviceID) {
 	var r inquiryReport
 	for _, id := range missing[:min(len(missing), namesPerMessage)] {
-		if q.other(id).calls++; q.other(id).steady {
+		if q.other(id).calls++; q.other(id).steady && in.peer(id).Quality >= goodLink { // or it would keep better placed devices from calling
 			r.claimed = append(r.claimed, id)
 		} else {
 			r.called = append(r.called, id)

@@ -9,6 +9,6 @@ than the read's own item, the read's was never chosen.
 
 **Fix.** What is paused is not among the choices, and a paused transfer ends when anything else could go.
 
-**Cost.** Such a transfer has to be begun again, though its pieces stay with the listeners.
+**Cost.** Such a transfer has to be begun again, though its pieces stay with the listeners. Copies that are too worthy to pause still go ahead of the read.
 
-**Test.** `TestAPatientReadIsNotStuckBehindCopiesThatPauseForIt` failed on 6 seeds of 6 before, and passes on 40. The search's seed passes.
+**Test.** `TestAPatientReadIsNotStuckBehindCopiesThatPauseForIt` failed on seeds 1 and 5 of the first six before, and passes on 40. The search's seed passes.
