@@ -8,6 +8,9 @@ import (
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
 
+// ownerLostDisk begins the evidence of such a needless doubt.
+const ownerLostDisk = "of an owner that has lost a disk:"
+
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
@@ -38,10 +41,14 @@ func (c *checker) checkDoubtedItems() {
 		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
+			whose := "of an owner that has kept its disk:"
+			if c.lostDisk(from.owner, 0, x.End) {
+				whose = ownerLostDisk
+			}
 			if last := checked[from]; x.Device == from.owner || x.OlderOK {
-				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
+				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", proof)
 			} else if last != nil && last.End < x.Sent && x.End < levelAt(last)+trustedNews {
-				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
+				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", last)
 			}
 		}
 		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {
