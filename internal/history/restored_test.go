@@ -73,3 +73,12 @@ func TestAnEditGoesAboveARestoredVersionWithAHigherNumberAfterARestart(t *testin
 		tb.Errorf("version %d is on top", d.Top.Version)
 	}
 }
+
+func TestAnEditThatWasSignedAgainGoesAboveARestoredVersion(t *testing.T) {
+	f := restoredAndEdited(Run{Began: 2 * time.Hour, Signed: 11})
+	again := Saved{Commit: &item.Commit{Version: 11, Parent: 5, Line: 2, Mark: 2, Again: true}, Timing: f.Saved[1].Timing}
+	f.Saved[1], f.List = again, append(f.List, EntryOf(again.Commit))
+	if d := Decide(f); d.Top.Version != again.Version {
+		knownbug.Expect(t, 253, "^version 21 is on top$").Errorf("version %d is on top", d.Top.Version)
+	}
+}
