@@ -219,10 +219,11 @@ func (d *device) status() (status schema.Status) {
 	return status
 }
 
+// saves waits long, since an unconfirmed write that is sent again without a key is saved twice.
 func (d *device) saves(name, body string) {
 	d.Helper()
 	d.eventually(d.name+" saves "+name, func() bool {
-		status, _ := d.call("PUT", "/v1/items/me/"+name, body)
+		status, _ := d.call("PUT", "/v1/items/me/"+name+"?wait=1m", body)
 		return status == http.StatusOK || status == http.StatusCreated
 	})
 }
