@@ -114,6 +114,7 @@ func TestTheLiveMapAndTheReportCountTheSameIslands(t *testing.T) {
 		sc.Faults = []scenario.Fault{{At: time.Second, Kind: scenario.Mute, Device: 1}, {At: time.Second, Kind: scenario.Kill, Device: 4}}
 	})
 	out := t.TempDir()
+	tab := browsertest.Open(t, "about:blank") // first, as a browser can take longer to start than the run lasts
 	run := exec.CommandContext(t.Context(), "cairn", "lab", "run", dir, "--out", out, "--map", "--force")
 	said, err := run.StdoutPipe()
 	if run.Stderr = run.Stdout; err != nil || run.Start() != nil {
@@ -123,7 +124,7 @@ func TestTheLiveMapAndTheReportCountTheSameIslands(t *testing.T) {
 	for !found && lines.Scan() {
 		_, url, found = strings.Cut(lines.Text(), "Live map: ")
 	}
-	tab := browsertest.Open(t, url)
+	tab.Do(chromedp.Navigate(url))
 	tab.Await(`document.querySelector("#time").textContent.startsWith("0:1")`)
 	onMap, err := chromedp.Run(tab.Context, chromedp.Evaluate[string](`document.querySelector("#islands").textContent`))
 	if err != nil || onMap != "3" {
@@ -133,7 +134,7 @@ func TestTheLiveMapAndTheReportCountTheSameIslands(t *testing.T) {
 	}
 	_ = run.Wait() // a busy machine voids the run, which changes no island
 
-	tab = browsertest.Open(t, "file://"+filepath.Join(out, "report.html"))
+	tab.Do(chromedp.Navigate("file://" + filepath.Join(out, "report.html")))
 	tab.Await(`(time => (time.value = 12, time.oninput(), document.querySelector(".readout").textContent.includes("At 0:12")))(document.querySelector(".time"))`)
 	if text, err := chromedp.Run(tab.Context, chromedp.Evaluate[string](`document.querySelector(".readout").textContent`)); err != nil || !strings.Contains(text, "islands: 3") {
 		t.Errorf("the report has %q (%v)", text, err)
