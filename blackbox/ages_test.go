@@ -1,6 +1,9 @@
 package blackbox
 
-import "testing"
+import (
+	"net/http"
+	"testing"
+)
 
 // boundAge has cy mark the age of the hazard, which was written at 10 s.
 func (s *sample) boundAge(at, age Millis) {
@@ -38,5 +41,50 @@ func TestEdgesOfLowerBounds(t *testing.T) {
 		{"the time since a check may be a bound too", "checked-too-lately", kept, func(s *sample) { s.unsetClock(); s.boundCheck() }},
 		{"but not without cause", "checked-too-lately", broken, (*sample).boundCheck},
 		{"nor once the age is known", "checked-too-lately", broken, func(s *sample) { s.unsetClock(); s.boundCheck(); s.named[""].AgeAtLeast = false }},
+	})
+}
+
+// checkWithDee has bob show at 64 s that he has just been level with dee, whose disk is new at 55 s. It returns another item of hers.
+func (s *sample) checkWithDee() (other int) {
+	s.Items = append(s.Items, Item{dee, "other", 1, false})
+	s.named["fresh"].NoFloor = true
+	s.get("", 64, bob, forked, Exchange{Version: 80, Age: 4 * second, Checked: second, Content: sampleBody(6)})
+	return len(s.Items) - 1
+}
+
+// serveOther has bob serve a version of that item, which gives only its age as the time since a check.
+func (s *sample) serveOther(other int, savedAt Millis) {
+	s.put("", savedAt, other, 20, Exchange{Status: http.StatusCreated, Version: 85})
+	age := (70 - savedAt) * second
+	s.get("", 70, bob, other, Exchange{Version: 85, Age: age, Checked: age, Content: sampleBody(20)})
+}
+
+func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
+	checkEdges(t, []edge{
+		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
+			other := s.checkWithDee()
+			s.get("", 45, bob, forked, Exchange{Version: 70, Age: 5 * second, Checked: second, Content: sampleBody(5)})
+			s.doubt(80, bob, other)
+		}},
+		{"a new disk does not cover older versions", "needless-doubt", kept, func(s *sample) {
+			other := s.checkWithDee()
+			s.serveOther(other, 30)
+			s.doubt(80, bob, other)
+		}},
+		{"but the one that it was checked for", "needless-doubt", broken, func(s *sample) { s.checkWithDee(); s.doubt(80, bob, forked) }},
+		{"and younger ones", "needless-doubt", broken, func(s *sample) {
+			other := s.checkWithDee()
+			s.serveOther(other, 66)
+			s.doubt(80, bob, other)
+		}},
+		{"a lost disk does not excuse a false check", "checked-too-lately", broken, func(s *sample) {
+			s.wipe(25, ada)
+			s.serveFirst(40, cy)
+			s.named[""].Checked = second
+		}},
+		{"a later write may have the lower number", "checked-too-lately", kept, func(s *sample) {
+			s.named["overwrite"].Version = 65
+			s.get("", 64, bob, forked, Exchange{Version: 65, Age: 4 * second, Checked: second, Content: sampleBody(6)})
+		}},
 	})
 }

@@ -30,10 +30,15 @@ func (c *checker) checkAges(s *story) {
 		if c.checkedIsBound(x) {
 			continue
 		}
-		// A device that was level with the owner knew all that the owner's disk had by then.
+		// A device that was level with the owner knew all that had been saved by then.
 		levelAt, known := x.Sent-x.Checked-ageTolerance(x.Checked), max(x.Version, x.SupersededBy)
+		signedBy := x.End
+		if v := s.versions[known]; v != nil {
+			signedBy = min(signedBy, v.first.End)
+		}
 		for _, w := range saved {
-			if w.ack.Version > known && w.ack.End < x.Sent && !c.lostDisk(s.Owner, w.began, x.End) {
+			// What was signed after the loss of w can be the later of the two, though its number is lower.
+			if w.ack.Version > known && w.ack.End < x.Sent && !c.lostDisk(s.Owner, min(w.began, signedBy), signedBy) {
 				c.hold("checked-too-lately", w.ack.End >= levelAt, x, "knows nothing of", w.ack)
 				break
 			}

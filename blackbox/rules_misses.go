@@ -8,9 +8,6 @@ import (
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
 
-// ownerLostDisk begins the evidence of such a needless doubt.
-const ownerLostDisk = "of an owner that has lost a disk:"
-
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
@@ -32,8 +29,7 @@ func (c *checker) checkDoubtedItems() {
 		process
 		owner int
 	}
-	level, checked := map[process]*Exchange{}, map[source]*Exchange{}
-	levelAt := func(x *Exchange) Millis { return x.Sent - x.Checked }
+	level, served := map[process]*Exchange{}, map[source][]*Exchange{}
 	for _, x := range c.Exchanges {
 		if x.Item == noItem || x.Status == noAnswer || overlaps(c.lives[x.Device].paused, span{x.Sent, x.End}) {
 			continue
@@ -41,14 +37,10 @@ func (c *checker) checkDoubtedItems() {
 		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
-			whose := "of an owner that has kept its disk:"
-			if c.lostDisk(from.owner, 0, x.End) {
-				whose = ownerLostDisk
-			}
-			if last := checked[from]; x.Device == from.owner || x.OlderOK {
-				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", proof)
-			} else if last != nil && last.End < x.Sent && x.End < levelAt(last)+trustedNews {
-				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", last)
+			if x.Device == from.owner || x.OlderOK {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
+			} else if last := c.vouching(served[from], x); last != nil {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
 			}
 		}
 		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {
@@ -57,11 +49,32 @@ func (c *checker) checkDoubtedItems() {
 		if level[from.process] == nil && c.showsLevel(x) {
 			level[from.process] = x
 		}
-		// A time that is only the version's age says nothing of the owner's other items.
-		if x.servedVersion() && x.Checked < x.Age && !c.checkedIsBound(x) && x.SupersededBy == 0 && (checked[from] == nil || levelAt(x) > levelAt(checked[from])) {
-			checked[from] = x
+		if x.servedVersion() && x.SupersededBy == 0 {
+			served[from] = append(served[from], x)
 		}
 	}
+}
+
+// vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.
+// A disk that came after a loss may know nothing of the successors of older versions, so its word covers only those as young as its own.
+func (c *checker) vouching(served []*Exchange, x *Exchange) *Exchange {
+	for _, last := range slices.Backward(served) {
+		if last.Sent+trustedNews < x.End {
+			break
+		}
+		// A time that is only the version's age says nothing of the owner's other items.
+		if last.End >= x.Sent || last.Checked >= last.Age || c.checkedIsBound(last) || x.End >= last.Sent-last.Checked+trustedNews {
+			continue
+		}
+		s := c.stories[last.Item]
+		asYoung := func(own *Exchange) bool {
+			return own.Item == x.Item && own.End < x.Sent && (own == last || own.Sent-own.Age-ageTolerance(own.Age) > last.End-last.Age)
+		}
+		if !c.lostDisk(s.Owner, 0, s.versions[last.Version].first.End) || slices.ContainsFunc(served, asYoung) {
+			return last
+		}
+	}
+	return nil
 }
 
 // checkEarlyMiss: a miss may be told at once, but "no holder" must then be true of the device's lasting neighbours.

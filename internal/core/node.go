@@ -52,6 +52,8 @@ type Config struct {
 	Plain         bool   // only the asker keeps a transfer, and nobody yields
 	ClockStops    bool   // the wall clock may not run while the device is off
 	Boot          string // names the machine's present boot, or is empty
+	// Stamp returns a number for a file that no copy of it has, or 0. It is nil if the disk has none.
+	Stamp func(name string) int64
 }
 
 // Node is one device.
@@ -89,6 +91,7 @@ type Node struct {
 	index    nameIndex
 	plans    planning
 	arrivals arrivals
+	memory   memory
 
 	revocations revocations
 
@@ -133,6 +136,7 @@ func (n *Node) assemble() error {
 	n.links = link.New(n.self, n.rand)
 	n.startRevocations()
 	n.group = group.New(n.self, n.links)
+	n.recall()
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
 	n.demand = demand.New()
 	n.view = &policy.View{
@@ -249,6 +253,7 @@ func (n *Node) tick() {
 	n.demand.Tick(now)
 	n.news.Tick(now)
 	n.followDoubt()
+	n.hearOutHolders()
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
 		n.reviewDuties()

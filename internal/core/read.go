@@ -229,14 +229,6 @@ func (n *Node) checked(i store.Index) time.Duration {
 	return max(n.now-max(n.store.Entry(i).SavedAt, n.levelWithOwnerAt(i)), 0)
 }
 
-func (n *Node) levelWithOwnerAt(i store.Index) time.Duration {
-	e := n.store.Entry(i)
-	if e.OwnerID == n.self && n.news.Level() && e.SavedAt >= 0 { // device time began with this disk
-		return n.now
-	}
-	return n.presence.VouchedAt(e.OwnerID, e.SavedAt)
-}
-
 // lowerBounds marks the times that are given with a version of an item.
 func (n *Node) lowerBounds(i store.Index, v item.Version, savedAt time.Duration) LowerBounds {
 	return LowerBounds{

@@ -91,6 +91,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
+		Stamp: dir.Stamp,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

@@ -24,9 +24,10 @@ const (
 )
 
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
-func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, crowded bool) {
+// The device vouches for its versions that were saved at vouchesFrom or later.
+func (t *Table) AppendBeacon(now, vouchesFrom time.Duration, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
-	w.Age(now, birthUnit)
+	w.Age(now-vouchesFrom, vouchUnit)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -85,11 +86,11 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	Disk{d.disk, d.startsNow()}.write(w)
 	// Rounding up keeps word from growing younger as it goes round.
 	w.Age(now-d.heardAt+wordUnit, wordUnit)
-	if d.checkedAt == wire.LongAgo || d.born.disk != d.disk {
+	if d.check.at == wire.LongAgo {
 		w.Uint(0)
 	} else {
-		w.Age(d.heardAt-d.checkedAt+2*wordUnit, wordUnit)
-		w.Age(now-d.born.at, birthUnit)
+		w.Age(d.heardAt-d.check.at+2*wordUnit, wordUnit)
+		w.Age(now-d.check.from, vouchUnit)
 	}
 	if d.lostLately(now) {
 		w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -110,7 +111,7 @@ func (t *Table) repeatLosses(now time.Duration) {
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, bornAt, name := readDisk(r), now-r.Age(birthUnit), r.Bytes(item.MaxOwnerBytes)
+	disk, vouchesFrom, name := readDisk(r), now-r.Age(vouchUnit), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
@@ -119,7 +120,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		t.repeatLosses(now)
 	}
 	if sender.noteDisk(now, sender.session, disk); level {
-		sender.checkedAt, sender.born = now, birth{disk.ID, bornAt}
+		sender.noteCheck(check{vouchesFrom, now})
 	}
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -127,9 +128,9 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
 		heardAt := now - r.Age(wordUnit)
-		unchecked, born := r.Age(wordUnit), birth{disk: disk.ID}
-		if unchecked > 0 {
-			born.at = now - r.Age(birthUnit)
+		checked := noCheck
+		if unchecked := r.Age(wordUnit); unchecked > 0 {
+			checked = check{now - r.Age(vouchUnit), heardAt - unchecked + wordUnit}
 		}
 		lostAgo := r.Age(wordUnit)
 		if !r.OK() || id == t.self {
@@ -155,11 +156,8 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.heardAt, d.session = max(heardAt, d.heardAt), session
 			d.noteDisk(lostAt, session, disk)
 		}
-		if at := heardAt - unchecked + wordUnit; level && unchecked > 0 && at > d.checkedAt {
-			// Word that goes round grows later at every hop, so the first for a disk stands.
-			if d.checkedAt = at; born.disk != d.born.disk {
-				d.born = born
-			}
+		if level {
+			d.noteCheck(checked)
 		}
 	}
 }

@@ -25,15 +25,6 @@ func (d Disk) write(w *wire.Writer) {
 
 func readDisk(r *wire.Reader) Disk { return Disk{uint32(r.Fixed(4)), uint16(r.Fixed(2))} }
 
-// birth is when a disk was new. Device time counts from then.
-type birth struct {
-	disk uint32
-	at   time.Duration
-}
-
-// birthUnit is what each hop may add to a birth by rounding.
-const birthUnit = 100 * time.Millisecond
-
 // noteDisk takes word of a device's disk. A device cannot tell that its own is old,
 // but whoever knew it can: it has started again, and its count has not risen.
 func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {

@@ -27,9 +27,10 @@ type device struct {
 	lostAt    time.Duration
 	airedLoss time.Duration // the lostAt that the neighbours have been told
 	heardAt   time.Duration // by anybody
-	checkedAt time.Duration // when this device last had all of its news
-	born      birth         // of the disk on which it had that news
 	airedAt   time.Duration // the heardAt that the neighbours have been told
+
+	check   check   // the latest
+	earlier []check // the last few that vouched for more than the next one
 
 	*direct // nil unless its own frames have been heard
 }
@@ -82,7 +83,7 @@ func (t *Table) device(id item.DeviceID) *device {
 		delete(t.byID, d.id)
 	}
 	const ago = wire.LongAgo
-	*d = device{id: id, heardAt: ago, checkedAt: ago, airedAt: ago, lostAt: ago, airedLoss: ago}
+	*d = device{id: id, heardAt: ago, check: noCheck, airedAt: ago, lostAt: ago, airedLoss: ago}
 	t.byID[id] = d
 	return d
 }
@@ -102,23 +103,6 @@ func (t *Table) Word(id item.DeviceID) (last time.Duration, disk, session uint32
 		return d.heardAt, d.disk, d.session, true
 	}
 	return 0, 0, 0, false
-}
-
-// CheckedAt returns when this device last had all the news of another, or wire.LongAgo.
-func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
-	if d := t.byID[id]; d != nil {
-		return d.checkedAt
-	}
-	return wire.LongAgo
-}
-
-// VouchedAt is CheckedAt for one version of that device's, which was saved at a time. A disk
-// that is younger than the version, or has been put back since, may know nothing of its successors.
-func (t *Table) VouchedAt(id item.DeviceID, savedAt time.Duration) time.Duration {
-	if d := t.byID[id]; d != nil && savedAt >= max(d.born.at, d.lostAt) {
-		return d.checkedAt
-	}
-	return wire.LongAgo
 }
 
 // Name returns a device's name, or "" if it has not been heard yet.

@@ -1,4 +1,4 @@
-# 142. A wiped owner vouches for stale copies
+# 142. An owner with an empty or old disk vouches for stale copies
 
 **Found** by a model testing real processes from outside.
 
@@ -6,12 +6,19 @@
 
 **Cause.** Being level with an owner counted as having all of its news, whatever its disk had lost.
 
-**Fix.** Beacons say how old the sender's disk is, and that travels with word of it. An owner vouches only for versions that are younger than its disk, and than any
-loss that is known of. The same goes for its own reads, and for the items that doubt spares.
+**Fix.** Beacons say from when their sender knows of all that it has saved, and that travels with word of it. It vouches for no older version, in its own reads too, and doubt spares none. That time is the latest of these:
 
-**Cost.** No owner can know that it has all its items back. So after a wipe, or on a spare, the earlier items give their age as the time of the last check until they are edited.
-A beacon grows by about 3 bytes, and each word of a device in it by as much.
+- when its disk was new;
+- when its folder was found to be a copy, by the time at which the inode of `format` changed;
+- when another device saw its count of starts go back;
+- now, after each start, until it has had all the news of every holder of its items, or for 30 minutes.
 
-**Left.** A disk that was put back cannot tell. It vouches until somebody who knew its count of starts says so.
+**Cost.** After a wipe, a copy of the folder or a `chown` of it, the earlier items give their age as the time of the last check until they are edited.
+After a plain restart, checks with that owner stand still while one of its holders is out of reach. A beacon grows by about 3 bytes, and each word of a device in it by as much.
 
-**Test.** `TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved` in the stories, which failed before.
+**Impossible.** Take an image of a whole card that is put back, after a run in which the owner edited an item out of reach of all its earlier holders. Every bit on that card, and on every device that it now hears,
+is the same as if it had been switched off for that time. So either it vouches wrongly then, or no owner vouches for anything from before its last start, and after a change of batteries
+a check says no more than the age. We kept the checks. The wrong one ends when word comes from any device that met the forgotten run.
+
+**Test.** `TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved` and `TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot`, which failed before, and `TestAFolderKnowsFromWhenItIsACopy`.
+The black box's `checked-too-lately` no longer excuses a lost disk. `TestAnImageThatWasPutBackVouchesForNoEditThatWasSavedAmongStrangers` is expected to fail.

@@ -4,9 +4,12 @@
 
 **Showed** as `catching-up` within 50 s of having had all of that owner's news. No answer was wrong.
 
-**Cause**, by reading: the fix of [142](142-wiped-owner-vouches.md). An owner vouches only for versions that are younger than its disk and its last loss, and doubt spares only what is vouched for.
-That also forgets what the owner had rightly vouched for before the loss. One earlier refusal, by a rolled-back owner of its own item on an overloaded machine, is not traced.
+**Cause.** There were two. The first fix of [142](142-wiped-owner-vouches.md) kept one check for each owner, so word of a loss undid what the old disk had rightly vouched for.
+And the rule took a check with the new disk to cover versions from before it. Serving those could outlast the minute, since a holder in the island may have their successors.
 
-**Fix.** Not tried. A device could keep its last check with the old disk. What a new disk's word seems to cover must stay in doubt, or an old copy could be served past the minute, so the rule must then leave that out.
+**Fix.** A device keeps its last checks from before a loss. The rule now takes a check on a version that was signed after a loss to cover only versions that are as young.
 
-**Test.** The rule is unchanged. `TestPromises` and `TestDrill` are marked for its breaches where the owner has lost a disk, and fail on any other.
+**Left.** One refusal by a rolled-back owner of its own item, at a machine load of over 200, was not traced, and its record is gone. Doubt never covers own items. But a process that stands still for 3 s
+gets level again, and a read that waits for a slow disk is refused in the same words. The rule can see neither.
+
+**Test.** `TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk`, which failed before, and `TestEdgesOfWhatAnOwnerVouchesFor` for the rule.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -42,6 +43,54 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 			t.Errorf("device %d last checked a version of the new disk %v ago", device, checked)
 		}
 	}
+}
+
+func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(hill, colleague)
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.Place(owner, hill)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	if checked := s.listing(colleague, note).Checked; checked < s.Now()-editedAt {
+		t.Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
+	}
+}
+
+func TestAnOwnerThatHasRestartedVouchesAgainOnceItHasItsHoldersNews(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Play(owner, scenario.Kill, scenario.Start)
+	s.RunFor(time.Minute)
+	for _, device := range []int{owner, colleague} {
+		if checked := s.listing(device, note).Checked; checked > 15*time.Second {
+			t.Errorf("device %d last checked %v ago", device, checked)
+		}
+	}
+}
+
+func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
+	const neighbours = 1
+	sc := crew(4, 3000)
+	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
+	s := begin(t, sc)
+	s.Get(colleague, note)
+	s.Get(colleague, neighbours)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (to == colleague || to == newcomer) && frame.From != colleague && s.bringsNews(frame)
+	}
+	s.Save(owner, note)
+	s.RunFor(time.Minute)
+	s.Play(newcomer, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(20 * time.Second)
+	s.Expect(s.peek(colleague, note), record.CatchingUp)
+	s.Expect(s.peek(colleague, neighbours), record.OK)
+	s.RunFor(40 * time.Second)
+	s.Expect(s.peek(colleague, neighbours), record.CatchingUp) // the new disk's word does not cover it
 }
 
 // The newcomer's clock jumps after it has learned of the first item, and before the second is saved.

@@ -8,7 +8,6 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
-	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -23,19 +22,21 @@ func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 	}
 }
 
-func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
+// The simulator puts back an image of the whole disk. Nobody in reach has heard of the run that it has forgotten.
+func TestAnImageThatWasPutBackVouchesForNoEditThatWasSavedAmongStrangers(t *testing.T) {
 	s := begin(t, crew(3, 3000))
-	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague)
-	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.Play(owner, scenario.Kill, scenario.Snapshot)
+	s.Place(owner, beside(hill, owner))
+	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
 	s.Save(owner, note)
 	editedAt := s.Now()
 	s.Play(owner, scenario.Kill, scenario.Rollback)
-	s.Place(owner, hill)
+	s.Place(owner, camp)
 	s.Play(owner, scenario.Start)
 	s.RunFor(time.Minute)
-	if checked := s.listing(colleague, note).Checked; checked < s.Now()-editedAt {
+	if checked := s.listing(backup, note).Checked; checked < s.Now()-editedAt {
 		knownbug.Expect(t, 142, "knows nothing of an edit").Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
 	}
 }
