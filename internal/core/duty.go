@@ -47,7 +47,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 		if holders, next := n.exchange.Holders(i); holders > 0 && holders < safeHolders && (holds || next == n.self) {
 			return cache.Scarce
 		}
-	case holds && n.isNew(i):
+	case holds && (n.isNew(i) || n.keeper.Gone(n.now, e.OwnerID)): // its backup may be gone too
 		if holders, _ := n.exchange.Holders(i); holders < safeHolders {
 			return cache.Scarce
 		}

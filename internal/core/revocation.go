@@ -142,4 +142,6 @@ func (n *Node) mayBeRevoked(i store.Index) bool {
 	return list.Revokes(owner, n.revocations.signers[i].key)
 }
 
+func (n custodyHost) Revoked(i store.Index) bool { return n.mayBeRevoked(i) }
+
 func (n custodyHost) RevokedAt(id item.DeviceID) time.Duration { return n.revocations.RevokedAt(id) }

@@ -9,6 +9,13 @@ import (
 // but a version that is already signed may have that too, as a last resort.
 const backupShare = 0.75
 
+// copyShare of the budget is as far as copies that are handed over or adopted may fill the backups' room, so that the crew can still save.
+const copyShare = 0.5
+
+func (s *shelf) roomForCopies() int64 {
+	return max(int64(copyShare*float64(s.budget))-s.backupBytes(), 0)
+}
+
 func (s *shelf) backupAllowance() int64 { return int64(backupShare * float64(s.budget)) }
 
 // uncrowdedBytes is how much backups may take, beside the replaced bodies, and still let the largest item arrive for a read.

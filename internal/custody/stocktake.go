@@ -15,8 +15,6 @@ const (
 	// After a stocktake that found bodies lacking, the air is left to them for this many times as long as it took.
 	stocktakeRest    = 3
 	stocktakeRetries = 4
-	// copyShare of the budget is as far as handed-over copies may fill the backups' room, so that the crew that stays can still save.
-	copyShare = 0.5
 )
 
 // answerer is what a device has last said of itself.
@@ -144,7 +142,7 @@ func (h *handover) hearStock(m *heard) {
 	}
 	if w := message(opInStock, m.from, m.token); m.OK() {
 		writeFlag(&w, stays)
-		w.Uint(uint64(min(max(int64(copyShare*float64(h.budget))-h.shelf.backupBytes(), 0), math.MaxInt32)))
+		w.Uint(uint64(min(h.shelf.roomForCopies(), math.MaxInt32)))
 		w.Fixed(pinned, 4)
 		w.Fixed(copies, 4)
 		m.reply(w)

@@ -45,6 +45,8 @@ type finding struct {
 	waitUntil, expires time.Duration
 }
 
+func (f finding) isPinned() bool { return f.rank > bestRank }
+
 // ask asks about the bodies that have not been asked about lately.
 func (ss *surveys) ask(bodies []store.Body) {
 	maps.DeleteFunc(ss.findings, func(_ versionID, f finding) bool { return ss.now > f.expires+latestSurvey })

@@ -6,6 +6,12 @@
 
 **Cause.** A device with a copy does not know who has the backup, and so cannot tell a lost one from one in another island.
 
-**Fix.** **Open**, and no fix was built. Pinning every copy of a revoked or silent owner would give each island two more holders of all its items, which nobody could release.
+**Fix.** A revocation says that the owner is gone for good. Every 5 minutes a device asks its neighbours about its copies of that owner's versions, and pins those
+that none has pinned (`custody/adoption.go`). Each then gets a second holder like any backup. Adopted copies stop at half of the budget, as handed-over ones do.
 
-**Test.** `TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood` in `internal/lab/stories` is expected to fail.
+An owner that is only silent looks the same as one in another island. Pinning for it would have every crew copy its whole cache after each long split.
+So after 30 minutes its items' last copies in a group are only evicted last, within the tenth of the budget that scarce copies have.
+
+**Cost.** Each group that has a copy of a revoked owner's version keeps two, until a replacement releases them.
+
+**Test.** `ownerless_test.go` in `internal/lab/stories`. The first and the last failed before; the second shows that live backups are not multiplied.

@@ -11,19 +11,6 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
-	b := begin(t, crew(4, 3000)).withBase()
-	b.Get(colleague, note)
-	for _, lost := range []int{owner, backup} {
-		b.Play(lost, scenario.Kill, scenario.Wipe)
-	}
-	b.revoke(owner, colleague)
-	b.RunFor(35 * time.Minute)
-	if pinned := b.Status(colleague).Backups + b.Status(newcomer).Backups; pinned < 2 {
-		knownbug.Expect(t, 45, "is pinned on 0 devices").Errorf("the note is pinned on %d devices", pinned)
-	}
-}
-
 func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 	const notes, block = 600, 4096
 	sc := crew(2)

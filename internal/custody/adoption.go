@@ -1,0 +1,77 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/custody/life"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// adoption pins the copies of a revoked owner's versions that no neighbour has pinned. Their backups may be gone too,
+// and nobody else would notice. Each then gets a second holder like any backup, until a replacement releases it.
+type adoption struct {
+	*device
+	shelf    *shelf
+	partners *partners
+	surveys  *surveys
+	lookAt   time.Duration
+	asking   []store.Body
+}
+
+func newAdoption(r *repairs) *adoption {
+	// Devices look at different times, so that the first to adopt a version spares the others.
+	phase := time.Duration(r.self) * time.Millisecond % auditEvery
+	return &adoption{device: r.device, shelf: r.shelf, partners: r.partners, surveys: &r.surveys, lookAt: r.now + phase}
+}
+
+func (a *adoption) review() {
+	if a.now >= a.lookAt && a.host.Level() {
+		a.lookAt, a.asking = a.now+auditEvery, nil
+		for b := range a.store.Bodies() {
+			if a.isOwnerless(b) {
+				a.asking = append(a.asking, b)
+			}
+		}
+	}
+	a.asking = slices.DeleteFunc(a.asking, func(b store.Body) bool {
+		f, asked := a.surveys.findings[a.idOf(b)]
+		if !asked || a.now < f.waitUntil+surveyWait {
+			return false
+		}
+		if delete(a.surveys.findings, a.idOf(b)); !f.isPinned() {
+			a.adopt(a.shelf.find(a.idOf(b)))
+		}
+		return true
+	})
+	if len(a.asking) > 0 {
+		a.surveys.ask(a.asking[:min(len(a.asking), bodiesPerSurvey)])
+	}
+}
+
+func (a *adoption) isOwnerless(b store.Body) bool {
+	e := a.store.Entry(b.Index)
+	return b.Role == store.Copy && b.Version == e.Version && !e.Deleted &&
+		a.host.RevokedAt(e.OwnerID) > wire.LongAgo && !a.partners.heardOfLately(e.OwnerID) && a.host.Revoked(b.Index)
+}
+
+// adopt leaves new writes their room, as a handover does.
+func (a *adoption) adopt(b store.Body) {
+	if !a.isOwnerless(b) || int64(b.Bytes) > a.shelf.roomForCopies() {
+		return
+	}
+	if s := a.shelf.read(b); s != nil && a.shelf.install(store.Body{Index: b.Index, Since: a.now}, life.Place, s) == nil {
+		a.counters["copies_adopted"]++
+	}
+}
+
+// Gone reports whether a device has been revoked, or has gone unheard for so long that its disk counts as lost.
+func (k *Keeper) Gone(now time.Duration, id item.DeviceID) bool {
+	last, _, _, heard := k.host.Word(id)
+	if !heard {
+		last = k.startedAt
+	}
+	return id != k.self && (now > last+presumedLost || last <= k.host.RevokedAt(id))
+}
