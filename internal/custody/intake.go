@@ -108,7 +108,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	switch {
 	case v.superseded(version, in.highest(v.key)):
 		return refuseSuperseded
-	case in.now < in.restUntil || in.host.Twin():
+	case in.now < in.restUntil || in.host.Twin() || in.store.Hung():
 		return refuseNoRoom
 	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
 		return 0

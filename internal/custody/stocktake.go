@@ -125,7 +125,7 @@ func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAsid
 // hearStock shows only a body that is durably kept, and that it has just read. An extra counts as both pinned and a copy.
 func (h *handover) hearStock(m *heard) {
 	var pinned, copies uint64
-	stays := !h.leaving() && !h.host.Twin()
+	stays := !h.leaving() && !h.host.Twin() && !h.store.Hung()
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
 		id := readVersionID(&m.Reader)
 		b := h.shelf.find(id)

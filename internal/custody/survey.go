@@ -91,7 +91,7 @@ func (ss *surveys) hearSurvey(m *heard) {
 			here |= 1 << n
 		}
 	}
-	if m.OK() && here != 0 && (bound != 0 || ss.peer(m.from).Member || ss.drawn()) {
+	if m.OK() && here != 0 && !ss.store.Hung() && (bound != 0 || ss.peer(m.from).Member || ss.drawn()) {
 		w := message(opCopies, m.from, m.token)
 		w.Fixed(here, 8)
 		w.Fixed(bound, 8)

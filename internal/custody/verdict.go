@@ -94,7 +94,7 @@ func (au *auditor) judge(claimant item.DeviceID, id versionID, line uint32) verd
 	if b.Role == store.Pending {
 		return holding
 	}
-	if au.shelf.bound(b) {
+	if au.shelf.bound(b) && !au.store.Hung() {
 		if s := au.shelf.read(b); s != nil {
 			v = holding
 			au.lists.fill(claimant, versionID{id.key, s.Parent}, nil)

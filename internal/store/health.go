@@ -14,6 +14,8 @@ const (
 	inspectEvery = 2 * time.Second
 	// stalledAfter is twice what the largest batch takes at 100 ms a sync.
 	stalledAfter = 3 * time.Second
+	// hungAfter is when a stalled disk may never come back.
+	hungAfter = 30 * time.Second
 	// reserveBytes of the disk are left to the log and to writes.
 	reserveBytes = 1 << 20
 	// maxProblems is how many of the latest problems are remembered.
@@ -44,6 +46,9 @@ func (s *Store) Room() int64 {
 func (s *Store) Remounts() int { return s.space.Remounts }
 
 func (s *Store) stalled() bool { return s.running != nil && s.clock.now-s.runningSince >= stalledAfter }
+
+// Hung reports whether the disk has stalled for so long that nobody should count on it. The system's cache may still give its bodies.
+func (s *Store) Hung() bool { return s.running != nil && s.clock.now-s.runningSince >= hungAfter }
 
 func (s *Store) noteHealth(b *Batch, err error) {
 	if b.space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile

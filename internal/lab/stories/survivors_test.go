@@ -104,3 +104,17 @@ func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing
 		return slices.Contains(s.Holds(colleague, note), saved.Version) && !s.risks(owner, "no second holder")
 	})
 }
+
+func TestWhatLiesOnACardThatHangsGetsAnotherHolder(t *testing.T) {
+	for name, hung := range map[string]int{"owner": owner, "backup": backup} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(3, 3000))
+			s.RunFor(time.Minute)
+			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: hung, Arg: time.Hour.Milliseconds()})
+			s.RunFor(2 * time.Minute)
+			if s.Status(colleague).Backups == 0 {
+				t.Error("the note has one sound holder")
+			}
+		})
+	}
+}
