@@ -36,6 +36,7 @@ type Version struct {
 	Urgent         bool
 	Age            time.Duration // since its writer handed it over
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
+	AgeGuessed     bool          // Age is wrong if a wall clock changed while its device was off
 	Checked        time.Duration // since the device was known to be level with the owner
 	CheckedAtLeast bool          // so is Checked, which then rests on that age
 	SupersededBy   uint64        // the newer version, after OlderOK
@@ -161,6 +162,7 @@ func (a answer) version(name string) (v Version, err error) {
 		Age:            time.Duration(number(schema.HeaderAge)) * time.Millisecond,
 		Checked:        time.Duration(number(schema.HeaderChecked)) * time.Millisecond,
 		AgeAtLeast:     a.header.Get(schema.HeaderAgeAtLeast) != "",
+		AgeGuessed:     a.header.Get(schema.HeaderAgeGuessed) != "",
 		CheckedAtLeast: a.header.Get(schema.HeaderCheckedAtLeast) != "",
 		Urgent:         a.header.Get(schema.HeaderUrgent) != "",
 		Revoked:        a.header.Get(schema.HeaderRevoked) != "",

@@ -100,7 +100,7 @@ func (s *session) advise(asked string, err error) error {
 
 func describeVersion(v client.Version) string {
 	text := fmt.Sprintf("version %d, age %s, checked %s ago", v.Version,
-		formatBound(v.Age.Milliseconds(), v.AgeAtLeast), formatBound(v.Checked.Milliseconds(), v.CheckedAtLeast))
+		formatItemAge(v.Age.Milliseconds(), v.AgeAtLeast, v.AgeGuessed), formatBound(v.Checked.Milliseconds(), v.CheckedAtLeast))
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
@@ -122,7 +122,8 @@ func describeVersion(v client.Version) string {
 func versionJSON(v client.Version, deleted bool) map[string]any {
 	fields := map[string]any{
 		"owner": v.Owner, "name": v.Name, "version": v.Version,
-		"age_ms": v.Age.Milliseconds(), "age_at_least": v.AgeAtLeast, "checked_ms": v.Checked.Milliseconds(), "checked_at_least": v.CheckedAtLeast,
+		"age_ms": v.Age.Milliseconds(), "age_at_least": v.AgeAtLeast, "age_guessed": v.AgeGuessed,
+		"checked_ms": v.Checked.Milliseconds(), "checked_at_least": v.CheckedAtLeast,
 		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced, "same_as": v.SameAs,
 	}
 	if !deleted && !v.Unchanged {

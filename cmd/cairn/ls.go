@@ -155,7 +155,7 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 		} else if it.HeldVersion != 0 {
 			here = "older"
 		}
-		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatBound(it.AgeMs, it.AgeAtLeast), formatBound(it.CheckedMs, it.CheckedAtLeast), here, asText(describeItem(it)))
+		fmt.Fprintf(out, listRow, it.Version, it.Bytes, formatItemAge(it.AgeMs, it.AgeAtLeast, it.AgeGuessed), formatBound(it.CheckedMs, it.CheckedAtLeast), here, asText(describeItem(it)))
 	}
 	return out.Flush()
 }

@@ -20,3 +20,15 @@ func TestLsAndWatchShowALowerBoundAndAnExtent(t *testing.T) {
 		}
 	}
 }
+
+func TestLsAndGetShowAGuessedAge(t *testing.T) {
+	var listed strings.Builder
+	if err := printRows(bufio.NewWriter(&listed), []client.Item{{Owner: "ada", Name: "flood", AgeGuessed: true}}, false); err != nil {
+		t.Fatal(err)
+	}
+	for _, line := range []string{listed.String(), describeVersion(client.Version{AgeGuessed: true})} {
+		if strings.Count(line, "perhaps") != 1 {
+			t.Error(line)
+		}
+	}
+}

@@ -96,6 +96,14 @@ func formatBound(ms int64, atLeast bool) string {
 	return formatAge(ms)
 }
 
+// formatItemAge is formatBound for an age that may also be a guess.
+func formatItemAge(ms int64, atLeast, guessed bool) string {
+	if guessed {
+		return "perhaps " + formatAge(ms)
+	}
+	return formatBound(ms, atLeast)
+}
+
 func formatCount(n int, noun string) string {
 	if n != 1 {
 		noun += "s"

@@ -22,7 +22,7 @@ type Access struct {
 }
 
 var exposedHeaders = strings.Join([]string{
-	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
+	schema.HeaderIncident, schema.HeaderOwner, schema.HeaderVersion, schema.HeaderAge, schema.HeaderAgeAtLeast, schema.HeaderAgeGuessed, schema.HeaderChecked, schema.HeaderCheckedAtLeast,
 	schema.HeaderPlace, schema.HeaderExtent, schema.HeaderSameAs, schema.HeaderUrgent, schema.HeaderDisplaced, schema.HeaderStoredAs, schema.HeaderSupersededBy, schema.HeaderRevoked, schema.HeaderIdempotency, "ETag", "Retry-After", "Location",
 }, ", ")
 

@@ -50,7 +50,7 @@ func TestTheCrewAndItsReadinessAnswerAsDescribed(t *testing.T) {
 
 func TestAListingTellsFalseFromAbsentAndMarksLowerBounds(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.page.Items = []core.Listed{{Owner: "bo", Name: "map", Version: 3, Place: item.PlaceAt(1, 2), LowerBounds: core.LowerBounds{AgeAtLeast: true}}}
+	d.page.Items = []core.Listed{{Owner: "bo", Name: "map", Version: 3, Place: item.PlaceAt(1, 2), Caveats: core.Caveats{AgeAtLeast: true}}}
 	for _, query := range []string{"", "held=no", "urgent=no", "held=true&urgent=true"} {
 		if it := decode[schema.Listing](r.want(200, "GET /v1/items?"+query, "")).Items[0]; !it.AgeAtLeast || it.CheckedAtLeast || it.Extent != nil {
 			t.Errorf("listed %+v", it)

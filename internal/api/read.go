@@ -56,6 +56,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.AgeAtLeast {
 		header.Set(schema.HeaderAgeAtLeast, "true")
 	}
+	if result.AgeGuessed {
+		header.Set(schema.HeaderAgeGuessed, "true")
+	}
 	if result.CheckedAtLeast {
 		header.Set(schema.HeaderCheckedAtLeast, "true")
 	}

@@ -49,15 +49,18 @@ const (
 	CatchingUp  = "catching-up"
 )
 
-// LowerBounds says which of a version's Age and Checked may be longer than given, since they leave out a time that no clock could tell.
-type LowerBounds struct{ AgeAtLeast, CheckedAtLeast bool }
+// Caveats says how far a version's Age and Checked can be trusted.
+type Caveats struct {
+	AgeAtLeast, CheckedAtLeast bool // it leaves out a time that no clock could tell
+	AgeGuessed                 bool // it is no such bound, but is wrong if a wall clock changed while its device was off
+}
 
 // ReadResult answers the read with the same ID.
 type ReadResult struct {
 	ID           uint64
 	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
 	Age, Checked time.Duration
-	LowerBounds
+	Caveats
 	SupersededBy item.Version
 	Displaced    item.Version // a saved version that the owner wrote over unseen, and that is kept; else 0
 	Revoked      bool         // Sealed is signed by a key that has been revoked since
@@ -100,7 +103,7 @@ type Listed struct {
 	OneHolder         bool // it is this device's own, and no second holder of Version is known
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked
 	Age, Checked      time.Duration
-	LowerBounds
+	Caveats
 }
 
 // Query selects a page of the catalog, in order of name and then owner.

@@ -19,7 +19,7 @@ func (n *Node) listed(i store.Index) Listed {
 		Revoked: revoked, Displaced: n.keeper.Displaced(e.Key),
 		Owner: n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: n.store.Place(i),
 		Version: e.Version, Bytes: int(e.Size), Deleted: e.Deleted, Age: max(n.now-e.SavedAt, 0), Checked: n.checked(i),
-		LowerBounds: n.lowerBounds(i, e.Version, e.SavedAt),
+		Caveats: n.caveats(i, e.Version, e.SavedAt),
 	}
 	if holds && !e.Deleted {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self

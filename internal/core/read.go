@@ -216,7 +216,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 		return true
 	}
 	result := ReadResult{ID: w.id, Sealed: s, Age: max(n.now-savedAt, 0), Checked: n.checked(i), Displaced: n.keeper.Displaced(e.Key)}
-	result.LowerBounds = n.lowerBounds(i, version, savedAt)
+	result.Caveats = n.caveats(i, version, savedAt)
 	if version < e.Version {
 		result.SupersededBy = e.Version
 	}
@@ -229,10 +229,11 @@ func (n *Node) checked(i store.Index) time.Duration {
 	return max(n.now-max(n.store.Entry(i).SavedAt, n.levelWithOwnerAt(i)), 0)
 }
 
-// lowerBounds marks the times that are given with a version of an item.
-func (n *Node) lowerBounds(i store.Index, v item.Version, savedAt time.Duration) LowerBounds {
-	return LowerBounds{
+// caveats marks the times that are given with a version of an item.
+func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Caveats {
+	return Caveats{
 		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
+		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt),
 		CheckedAtLeast: n.store.Guess(i).AtLeast() && n.levelWithOwnerAt(i) < n.store.Entry(i).SavedAt,
 	}
 }

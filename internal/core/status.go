@@ -61,7 +61,7 @@ func (n *Node) Status(clock Clock) Status {
 	for _, b := range custody.Displaced {
 		l := n.listed(b.Index)
 		l.Version, l.Held, l.Age = b.Version, b.Version, max(now-b.At, 0)
-		l.LowerBounds = n.lowerBounds(b.Index, b.Version, b.At)
+		l.Caveats = n.caveats(b.Index, b.Version, b.At)
 		l.Bytes, l.Deleted, l.Type, l.Place = b.Size, b.Deleted, b.Type, b.Place
 		s.Displaced = append(s.Displaced, l)
 	}

@@ -45,6 +45,9 @@ func (c *catalog) Guess(i Index) Guess { return c.guessed - c.Entry(i).measuredA
 func (s *Store) SetGuess(i Index, g Guess) {
 	s.Entry(i).measuredAt = s.guessed - g
 	s.markUnlogged(i)
+	if g != Measured {
+		s.guessedUntil = max(s.guessedUntil, s.Entry(i).SavedAt)
+	}
 	if g.AtLeast() {
 		s.unsureUntil(s.Entry(i).SavedAt)
 	}
@@ -57,6 +60,15 @@ func (s *Store) AgeAtLeast(i Index, v item.Version, savedAt time.Duration) bool 
 		return s.Guess(i).AtLeast()
 	}
 	return savedAt <= s.timeNote(unsureNote)
+}
+
+// AgeGuessed reports in the same way whether an age that is no lower bound rests on a wall clock, which may have changed while it was off.
+func (s *Store) AgeGuessed(i Index, v item.Version, savedAt time.Duration) bool {
+	guessed := savedAt <= max(s.guessedUntil, s.epoch)
+	if v == s.Entry(i).Version {
+		guessed = s.Guess(i) != Measured
+	}
+	return guessed && !s.AgeAtLeast(i, v, savedAt)
 }
 
 func (s *Store) unsureUntil(at time.Duration) {

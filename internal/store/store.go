@@ -45,6 +45,7 @@ type Store struct {
 	newFormat      []byte // what the format file is to say, while it still names an earlier format
 	wantCheckpoint bool
 	compactDue     bool
+	guessedUntil   time.Duration // the latest version of this run whose age came as a guess
 
 	driven       bool
 	running      *Batch

@@ -14,6 +14,7 @@ const (
 	HeaderVersion        = "Cairn-Version"
 	HeaderAge            = "Cairn-Age-Ms"
 	HeaderAgeAtLeast     = "Cairn-Age-At-Least" // "true" if the age is only a lower bound
+	HeaderAgeGuessed     = "Cairn-Age-Guessed"  // "true" if it rests on a wall clock that may have changed
 	HeaderChecked        = "Cairn-Checked-Ms"
 	HeaderCheckedAtLeast = "Cairn-Checked-At-Least"
 	HeaderPlace          = "Cairn-Place"

@@ -108,7 +108,7 @@ func TestAGuessedAgeNeverReplacesAMeasuredOne(t *testing.T) {
 func (s story) expectLowerBound(got core.ReadResult, savedAt time.Duration) {
 	s.T.Helper()
 	if got.Sealed == nil || !got.AgeAtLeast || got.Age > s.Now()-savedAt+2*time.Second {
-		s.T.Errorf("after %v the age is %v, and marked: %+v %s", s.Now()-savedAt, got.Age, got.LowerBounds, got.Reason)
+		s.T.Errorf("after %v the age is %v, and marked: %+v %s", s.Now()-savedAt, got.Age, got.Caveats, got.Reason)
 	}
 }
 
@@ -141,7 +141,7 @@ func TestAnAgeThatCannotBeKnownIsALowerBoundUntilOneIsMeasured(t *testing.T) {
 			s.RunFor(time.Minute)
 			s.expectAge(note, savedAt, backup, colleague)
 			for _, device := range []int{backup, colleague} {
-				if marks := s.Get(device, note).ReadResult.LowerBounds; marks != (core.LowerBounds{}) {
+				if marks := s.Get(device, note).ReadResult.Caveats; marks != (core.Caveats{}) {
 					t.Errorf("beside a measured age, device %d still says %+v", device, marks)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -111,4 +112,48 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 	s.Play(backup, scenario.Start)
 	s.RunFor(3 * time.Minute)
 	s.expectAge(second, savedAt, backup)
+}
+
+func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
+	s := begin(t, crew(2, 3000))
+	s.Save(owner, note)
+	savedAt := s.Now()
+	s.restartWithClock(time.Hour, owner, backup)
+	s.RunFor(time.Minute)
+	if got := s.Get(backup, note).ReadResult; (got.Age-(s.Now()-savedAt)).Abs() > 3*time.Second && got.Caveats == (core.Caveats{}) {
+		t.Errorf("after %v, an age of %v is given as exact", s.Now()-savedAt, got.Age)
+	}
+}
+
+func TestAGuessIsMarkedOnEveryDeviceUntilAMeasuredAgeComes(t *testing.T) {
+	s := begin(t, crew(4, 3000))
+	s.Play(newcomer, scenario.Kill, scenario.Wipe)
+	s.Save(owner, note)
+	s.RunFor(10 * time.Second)
+	s.walk(hill, colleague)
+	s.restartWithClock(time.Hour, owner, backup)
+	s.Play(newcomer, scenario.Start)
+	for _, guessed := range []bool{true, false} {
+		s.RunFor(time.Minute)
+		for _, device := range []int{owner, backup, newcomer} {
+			if listed := s.listing(device, note); listed.AgeGuessed != guessed {
+				t.Errorf("device %d gives the age %v with %+v", device, listed.Age, listed.Caveats)
+			}
+		}
+		s.Place(colleague, beside(camp, colleague))
+	}
+}
+
+// The backup has the edit, and its word of that does not reach the owner.
+func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *testing.T) {
+	const other = 1
+	s := begin(t, crew(2, 3000, 3000))
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == owner && s.knows(backup, note) > s.knows(owner, note) && s.bringsNews(frame)
+	}
+	s.expectUnconfirmed("in-progress", s.Edit(owner, note))
+	s.RunFor(time.Minute)
+	s.Expect(s.peek(backup, note), record.OK)
+	s.Expect(s.peek(owner, note), record.CatchingUp)
+	s.Expect(s.peek(owner, other), record.OK)
 }

@@ -5,22 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
 )
-
-func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
-	s := begin(t, crew(2, 3000))
-	s.Save(owner, note)
-	savedAt := s.Now()
-	s.restartWithClock(time.Hour, owner, backup)
-	s.RunFor(time.Minute)
-	if got := s.Get(backup, note).ReadResult; (got.Age-(s.Now()-savedAt)).Abs() > 3*time.Second && got.LowerBounds == (core.LowerBounds{}) {
-		knownbug.Expect(t, 62, "given as exact").Errorf("after %v, an age of %v is given as exact", s.Now()-savedAt, got.Age)
-	}
-}
 
 // The simulator puts back an image of the whole disk. Nobody in reach has heard of the run that it has forgotten.
 func TestAnImageThatWasPutBackVouchesForNoEditThatWasSavedAmongStrangers(t *testing.T) {

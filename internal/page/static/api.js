@@ -7,7 +7,7 @@ import { reasons } from "./reasons.js";
 /** @typedef {{lat: number, lon: number}} Place */
 /** It runs eastward from west to east, perhaps over the 180th meridian. @typedef {{south: number, west: number, north: number, east: number}} Extent */
 /** @typedef {{place: Place | null, extent?: Extent | null}} Placed */
-/** With age_at_least, it may be older by any amount. @typedef {{age_ms: number, age_at_least?: boolean}} Age */
+/** With age_at_least, it may be older by any amount, and with age_guessed older or younger. @typedef {{age_ms: number, age_at_least?: boolean, age_guessed?: boolean}} Age */
 /** The version that another only repeats, and how much older it is. @typedef {{version: number, earlier_ms: number}} SameAs */
 /**
  * @typedef {Age & Placed & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,

@@ -19,7 +19,7 @@ export function duration(ms) {
 export const ago = (ms, atLeast) => `${atLeast ? "at least " : ""}${duration(ms)}\u00a0ago`;
 
 /** @param {Age} written */
-export const age = ({ age_ms, age_at_least }) => ago(age_ms, age_at_least);
+export const age = ({ age_ms, age_at_least, age_guessed }) => `${age_guessed ? "perhaps " : ""}${ago(age_ms, age_at_least)}`;
 
 /** @param {number} bytes */
 export function size(bytes) {

@@ -133,7 +133,7 @@ const olderBy = (item, ms) => ({ ...item, age_ms: item.age_ms + Math.max(ms, 0),
 /** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
 function facts({ owner, got: read }, listed, { device, place: here }) {
   const got = read?.deleted && listed ? undefined : read; // the item has been written again since
-  const since = (/** @type {Moment} */ { at, atLeast }) => ({ age_ms: Date.now() - at, age_at_least: atLeast });
+  const since = (/** @type {Moment} */ { at, atLeast, guessed }) => ({ age_ms: Date.now() - at, age_at_least: atLeast, age_guessed: guessed });
   const shown = got && got.version !== listed?.version ? { ...got, ...since(got.saved) } : listed;
   const checked = listed ? ago(listed.checked_ms, listed.checked_at_least) : got && age(since(got.checked));
   return table([

@@ -9,7 +9,7 @@ import { refreshMs } from "./live.js";
 /** @import { View } from "./live.js" */
 
 /** @typedef {{bytes: Uint8Array<ArrayBuffer>, type: string}} Body */
-/** A time on this browser's clock, or with atLeast the latest that it can be. @typedef {{at: number, atLeast: boolean}} Moment */
+/** A time on this browser's clock, or with atLeast the latest that it can be. @typedef {{at: number, atLeast: boolean, guessed: boolean}} Moment */
 /** @typedef {Body & Placed & {version: number, same_as?: SameAs, urgent: boolean, deleted: boolean, saved: Moment, checked: Moment}} Version */
 
 /** Reader gets an item's body, and goes on trying until it has the version that the catalog lists. */
@@ -80,10 +80,10 @@ export class Reader {
 }
 
 /** @param {Version} got */
-const labelOf = ({ bytes, saved, checked, ...listed }) => ({ ...listed, bytes: bytes.length, savedAt: saved.at, age_at_least: saved.atLeast });
+const labelOf = ({ bytes, saved, checked, ...listed }) => ({ ...listed, bytes: bytes.length, savedAt: saved.at, age_at_least: saved.atLeast, age_guessed: saved.guessed });
 
 /** @param {Headers} headers @param {string} name @returns {Moment} */
-const momentOf = (headers, name) => ({ at: Date.now() - Number(headers.get(`${name}-Ms`)), atLeast: headers.has(`${name}-At-Least`) });
+const momentOf = (headers, name) => ({ at: Date.now() - Number(headers.get(`${name}-Ms`)), atLeast: headers.has(`${name}-At-Least`), guessed: headers.has(`${name}-Guessed`) });
 
 /** @param {Headers} headers @returns {SameAs | undefined} */
 function sameAsOf(headers) {

@@ -30,7 +30,7 @@ export const newestFirst = (a, b) => a.age_ms - b.age_ms;
 export const firstVersion = ({ version, same_as }) => same_as?.version || version;
 
 /** The age of its words, which a change of urgency does not renew. @param {Numbered & Age} record @returns {Age} */
-export const firstAge = ({ age_ms, age_at_least, same_as }) => ({ age_ms: age_ms + (same_as?.earlier_ms ?? 0), age_at_least });
+export const firstAge = ({ age_ms, age_at_least, age_guessed, same_as }) => ({ age_ms: age_ms + (same_as?.earlier_ms ?? 0), age_at_least, age_guessed });
 
 /** @param {Numbered & Age} a @param {Numbered & Age} b */
 export const latestWordsFirst = (a, b) => newestFirst(firstAge(a), firstAge(b));
