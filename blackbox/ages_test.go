@@ -77,6 +77,12 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.serveOther(other, 66)
 			s.doubt(80, bob, other)
 		}},
+		{"an owner may doubt what it had before its disk", "needless-doubt", kept, func(s *sample) { s.doubt(150, dee, s.checkWithDee()) }},
+		{"and an item whose write has long been unconfirmed", "needless-doubt", kept, func(s *sample) {
+			s.leaveUnconfirmed(90, hazard)
+			s.doubt(150, ada, hazard)
+		}},
+		{"but not sooner", "needless-doubt", broken, func(s *sample) { s.leaveUnconfirmed(110, hazard); s.doubt(150, ada, hazard) }},
 		{"a lost disk does not excuse a false check", "checked-too-lately", broken, func(s *sample) {
 			s.wipe(25, ada)
 			s.serveFirst(40, cy)

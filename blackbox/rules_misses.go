@@ -20,8 +20,8 @@ func (c *checker) showsLevel(x *Exchange) bool {
 	return x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)
 }
 
-// checkDoubtedItems: a process that has got level doubts only what it must. That is never its own items, a read with
-// older=ok, or the items of an owner that it has lately been level with. After a pause it has to get level again.
+// checkDoubtedItems: a process that has got level doubts only what it must. That is never a read with older=ok,
+// its own items if it knows all their versions, or those of an owner that it has lately been level with. After a pause it has to get level again.
 // Nor does it refuse a write as catching up, unless it has lost a disk.
 func (c *checker) checkDoubtedItems() {
 	type process struct{ device, session, pauses int }
@@ -37,7 +37,11 @@ func (c *checker) checkDoubtedItems() {
 		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
-			if x.Device == from.owner || x.OlderOK {
+			own := x.Device == from.owner
+			if own && x.Reason == "catching-up" && !x.OlderOK && c.mayBeSavedUnknown(served[from], x) {
+				continue
+			}
+			if x.OlderOK || own && !c.lostDisk(x.Device, 0, x.End) {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
 			} else if last := c.vouching(served[from], x); last != nil {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
@@ -53,6 +57,17 @@ func (c *checker) checkDoubtedItems() {
 			served[from] = append(served[from], x)
 		}
 	}
+}
+
+// mayBeSavedUnknown reports whether an owner's own item has long had a write of which it may not know that a neighbour has saved it.
+func (c *checker) mayBeSavedUnknown(served []*Exchange, x *Exchange) bool {
+	s := c.stories[x.Item]
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		known := func(read *Exchange) bool {
+			return read.Item == x.Item && read.End < x.Sent && s.versions[read.Version].write == w
+		}
+		return w.began < x.End && w.tries[0].Sent+trustedNews < x.End && (w.ack == nil || w.ack.End > x.Sent) && !slices.ContainsFunc(served, known)
+	})
 }
 
 // vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.

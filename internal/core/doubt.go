@@ -30,6 +30,12 @@ func (n *Node) doubts(i store.Index) bool {
 func (n *Node) lacksNewsOf(i store.Index) bool {
 	e := n.store.Entry(i)
 	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.SavedAt)
+	if e.OwnerID == n.self && e.SavedAt >= n.memory.since {
+		vouchedAt = n.now
+		if at, signed := n.signedAt[i]; signed {
+			vouchedAt = at // a neighbour may have had it since, and so saved it
+		}
+	}
 	if n.store.Guess(i) == store.Measured {
 		vouchedAt = max(vouchedAt, e.SavedAt) // a successor is younger still
 	}
@@ -59,8 +65,11 @@ func (n *Node) followDoubt() {
 			n.dropTornCopies()
 		}
 	}
+	n.signedAt = map[store.Index]time.Duration{}
 	for b := range n.store.Bodies() {
-		n.holdings.touch(b.Index)
+		if n.holdings.touch(b.Index); b.Role == store.Pending && b.Version > n.store.Entry(b.Index).Version {
+			n.signedAt[b.Index] = b.SavedAt
+		}
 	}
 }
 

@@ -80,8 +80,9 @@ type Node struct {
 	view                 *policy.View
 	observer             policy.Observer // nil for most policies
 	ungrouped, provident bool
-	doubted              map[store.Index]bool // nil while the news raises no doubt
-	remounts             int                  // of the disk, as of the last tick
+	doubted              map[store.Index]bool          // nil while the news raises no doubt
+	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
+	remounts             int                           // of the disk, as of the last tick
 
 	radio    radio
 	beacons  beacons

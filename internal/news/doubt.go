@@ -58,7 +58,7 @@ func (n *News) InDoubt() bool { return n.inDoubt || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool {
-	return owner != n.self && (n.inDoubt || slices.Contains(n.deafAhead, owner))
+	return n.inDoubt || slices.Contains(n.deafAhead, owner)
 }
 
 // weighGaps returns how long this device has been behind a neighbour, and raises the alarm.

@@ -157,3 +157,22 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 	s.Expect(s.peek(owner, note), record.CatchingUp)
 	s.Expect(s.peek(owner, other), record.OK)
 }
+
+func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Get(colleague, note)
+	s.walk(hill, colleague)
+	edit := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.walk(hill, owner)
+	s.Play(owner, scenario.Start)
+	s.RunFor(30 * time.Second)
+	s.Expect(s.Read(colleague, owner, note), record.OK)
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
+	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.Place(backup, beside(hill, backup))
+	s.RunFor(time.Minute)
+	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
+		t.Error("a minute after it met its backup, the owner served the old version")
+	}
+}
