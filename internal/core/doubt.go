@@ -43,7 +43,7 @@ func (n *Node) lacksNewsOf(i store.Index) bool {
 }
 
 // withholds reports whether the device would neither serve nor send its bytes of an item. Pinned
-// ones are not served in doubt either, but they still go to a new backup.
+// ones are not served in doubt either, but a last copy still goes to a new backup.
 func (n *Node) withholds(i store.Index) bool {
 	if !n.doubts(i) {
 		return false
