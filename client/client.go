@@ -11,7 +11,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -111,6 +113,8 @@ type request struct {
 	query        url.Values
 	header       http.Header
 	body         io.Reader
+	// connected is called, if set, when it is about to be written to a connection. It may change the header.
+	connected func(net.Conn, http.Header)
 }
 
 // send returns the device's answer, whatever its status.
@@ -125,6 +129,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	}
 	if c.config.Token != "" {
 		out.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	if header := out.Header; r.connected != nil {
+		out = out.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { r.connected(got.Conn, header) }}))
 	}
 	response, err := c.config.HTTP.Do(out)
 	if err != nil {

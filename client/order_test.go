@@ -2,9 +2,13 @@ package client_test
 
 import (
 	"errors"
+	"io/fs"
+	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -39,5 +43,37 @@ func TestACallersOwnKeyIsNeverDated(t *testing.T) {
 	dates, after := device.sent(header(schema.HeaderRepeatAfter)), device.sent(header(schema.HeaderAfter))
 	if !slices.Equal(dates, []string{"", ""}) || !slices.Equal(after, []string{"earlier", "earlier"}) {
 		t.Errorf("dated %q, after %q", dates, after)
+	}
+}
+
+type brokenFloors struct{}
+
+func (brokenFloors) Raise(client.ItemID, uint64) (uint64, error) { return 0, fs.ErrPermission }
+
+func TestAWriteIsSavedThoughItsFloorCannotBeKept(t *testing.T) {
+	written, err := script(t, brokenFloors{}, version(5)).Put(t.Context(), "map", nil, client.WriteOptions{})
+	if written.Version != 5 || !errors.Is(err, fs.ErrPermission) {
+		t.Errorf("it gave %+v, %v", written, err)
+	}
+}
+
+// dialling returns a client of the device that makes a new connection for each request, and passes it through a function.
+func (s *scripted) dialling(change func(*net.TCPConn) net.Conn) *client.Client {
+	transport := &http.Transport{DisableKeepAlives: true, Dial: func(network, address string) (net.Conn, error) {
+		return change(must(net.Dial(network, address)).(*net.TCPConn)), nil
+	}}
+	return must(client.New(client.Config{URL: s.server.URL, HTTP: &http.Client{Transport: transport}}))
+}
+
+func TestATryCountsTheWaitForItsConnection(t *testing.T) {
+	const delay = 1200 * time.Millisecond
+	device := script(t, nil, version(5))
+	slow := device.dialling(func(conn *net.TCPConn) net.Conn {
+		time.Sleep(delay)
+		return conn
+	})
+	must(slow.Put(t.Context(), "map", nil, client.WriteOptions{}))
+	if ms := must(strconv.ParseInt(device.sent(header(schema.HeaderRepeatAfter))[0], 10, 64)); ms < delay.Milliseconds() {
+		t.Errorf("it says that it has waited %d ms", ms)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strconv"
 	"strings"
@@ -45,6 +45,7 @@ type WriteOptions struct {
 	SameAs     *SameAs       // that version, whose follow-ups it keeps
 	Age        time.Duration // which it keeps too; not with Queue
 	AgeAtLeast bool          // Age is only a lower bound
+	SentOver   uint64        // the version that it brings back, or the one that it writes over if that is higher. With Age, any later edit stays on top
 }
 
 // Written is the outcome of a write that did not fail.
@@ -79,11 +80,8 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	keyAge := schema.ClientKeys.Age(options.IdempotencyKey, time.Now())
 	first := options.IdempotencyKey == ""
 	if first { // the key carries a version that the write is known to come after, whatever the clocks say later
-		floor, err := c.raiseFloor(ItemID{device.incident, device.name, name}, 0)
-		if err != nil {
-			return Written{}, err
-		}
-		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), floor)
+		floor, _ := c.raiseFloor(ItemID{device.incident, device.name, name}, 0) // floors that fail are reported once it is saved
+		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), cmp.Or(options.SentOver, floor))
 	}
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
@@ -164,11 +162,18 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
 	dated := keyAge > 0 || r.header.Get(schema.HeaderRepeatAfter) != "" // a caller's own key may have been sent at any time
 	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 	for inDoubt := keyAge > 0; ; inDoubt = true {
-		if r.body = bytes.NewReader(body); inDoubt && dated {
+		date := func(header http.Header) {
 			elapsed := max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a suspension
-			r.header.Set(schema.HeaderRepeatAfter, strconv.FormatInt(max((keyAge+elapsed).Milliseconds(), 1), 10))
+			if dated && (inDoubt || elapsed > firstTryWithin) {
+				header.Set(schema.HeaderRepeatAfter, strconv.FormatInt(max((keyAge+elapsed).Milliseconds(), 1), 10))
+			}
+		}
+		date(r.header) // for a transport that copies the request, or does not report its connection
+		r.body, r.connected = bytes.NewReader(body), func(conn net.Conn, header http.Header) {
+			connected.Store(true)
+			limitLag(conn)
+			date(header)
 		}
 		a, err := c.exchange(ctx, r, effectiveWait(options.Wait))
 		if err == nil {

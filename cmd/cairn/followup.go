@@ -63,9 +63,9 @@ func (s *session) lastSeen(owner, name string) (uint64, error) {
 		first = listed.SameAs.Version
 	}
 	id := client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}
-	floor, err := userFloors{}.Raise(id, 0)
-	if err != nil || floor == 0 || floor == listed.Version {
-		return first, err
+	floor, _ := userFloors{}.Raise(id, 0) // where no floor can be kept, nothing has been read
+	if floor == 0 || floor == listed.Version {
+		return first, nil
 	}
 	seen, err := userFloors{}.Raise(firstOfVersion(id, floor), 0)
 	if seen = cmp.Or(seen, floor); seen == first {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -148,5 +149,14 @@ func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyStamped(t *testing.
 		if write := <-d.met; write.Abandoned != cancelled || !write.Multiplexed {
 			t.Errorf("cancelled %v: it is taken as %+v", cancelled, write)
 		}
+	}
+}
+
+func TestAHangUpOverTLSIsNotTakenForTheWritesArrival(t *testing.T) {
+	r, scripted := newScripted(t, Access{})
+	d := clocked{scripted, make(chan core.WriteRequest, 1)}
+	New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("DELETE", "https://localhost/v1/items/me/note", nil))
+	if write := <-d.met; !write.Multiplexed {
+		t.Errorf("it is taken as %+v", write)
 	}
 }

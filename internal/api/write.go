@@ -70,7 +70,7 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed()}
+	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed() || r.TLS != nil} // a hang-up over TLS sends bytes too
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}

@@ -42,7 +42,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		}
 		entry := entryOf(s, head)
 		if incident != nil {
-			entry.Revoked = new(incident.Revocation.Revokes(s.Owner, s.PublicKey))
+			entry.Revoked = new(incident.Revocation.Flags(&s.Commit))
 		}
 		if s.Deleted {
 			result.Deletions++

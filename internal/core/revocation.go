@@ -26,8 +26,9 @@ type revocations struct {
 }
 
 type signer struct {
-	version item.Version
-	key     [32]byte
+	version   item.Version
+	key       [32]byte
+	unvouched bool
 }
 
 func (n *Node) startRevocations() {
@@ -99,13 +100,9 @@ func (n *Node) RevocationFlushed(t store.Ticket) (done bool, err error) { return
 // RevocationRisks has a sentence for each way in which a revocation cuts this device off.
 func (n *Node) RevocationRisks(clock Clock) []string { return n.revocations.Risks(n.at(clock)) }
 
-func (n *Node) revoked(c *item.Commit) bool {
-	return n.revocations.List().Revokes(c.Owner, c.PublicKey)
-}
-
 // checkImport refuses a revoked device's version that would be new here. Unlike a neighbour, a file cannot vouch for it.
 func (n *Node) checkImport(s *item.Sealed) error {
-	if !n.revoked(&s.Commit) {
+	if !n.revocations.List().Revokes(s.Owner, s.PublicKey) {
 		return nil
 	}
 	if i, known := n.store.Find(s.Key()); known {
@@ -119,7 +116,7 @@ func (n *Node) checkImport(s *item.Sealed) error {
 func (n *Node) flagReads() {
 	for at := range n.output.Reads {
 		r := &n.output.Reads[at]
-		r.Revoked = r.Sealed != nil && n.revoked(&r.Sealed.Commit)
+		r.Revoked = r.Sealed != nil && n.revocations.List().Flags(&r.Sealed.Commit)
 	}
 }
 
@@ -137,9 +134,9 @@ func (n *Node) mayBeRevoked(i store.Index) bool {
 		if s == nil {
 			return true
 		}
-		n.revocations.signers[i] = signer{version, s.PublicKey}
+		n.revocations.signers[i] = signer{version, s.PublicKey, s.Unvouched}
 	}
-	return list.Revokes(owner, n.revocations.signers[i].key)
+	return n.revocations.signers[i].unvouched || list.Revokes(owner, n.revocations.signers[i].key)
 }
 
 func (n custodyHost) Revoked(i store.Index) bool { return n.mayBeRevoked(i) }

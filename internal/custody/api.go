@@ -24,7 +24,7 @@ type Request struct {
 	OrMatch        []item.Version // further versions that IfMatch accepts
 	IfAbsent       bool
 	IfPresent      bool
-	After          string         // the key of the write that it was made over. The outbox turns that into IfMatch
+	After          string         // the key of the write that it was made over. The outbox turns that into IfMatch, as far as receipts tell
 	Withdrawn      []item.Version // signed for writes that their client took back; over these it goes ahead, whatever its conditions
 	Wait           time.Duration
 	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
@@ -36,7 +36,7 @@ type Request struct {
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	First          bool          // it is known not to be a repeat
 	Abandoned      bool          // its client has hung up, so it is only to be stamped
-	Multiplexed    bool          // it shared its connection, so Arrived may be that of later bytes
+	Multiplexed    bool          // other bytes may have followed it on its connection, and Arrived may be theirs
 	Stamp          history.Stamp // from Meet, if it has waited since
 	Retried        bool          // its sender keeps trying it, and must be able to take it back until it is signed
 }

@@ -270,7 +270,7 @@ func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
 		tookOver = min(tookOver, at)
 	}
 	for n := range saved {
-		saved[n].Revoked, saved[n].Inherited = !a.identity.Signed(saved[n].Commit), saved[n].At < tookOver
+		saved[n].Revoked, saved[n].Inherited = saved[n].Unvouched || !a.identity.Signed(saved[n].Commit), saved[n].At < tookOver
 	}
 	return saved
 }

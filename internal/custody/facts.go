@@ -42,7 +42,7 @@ func (wr *writer) facts(key item.Key) history.Facts {
 	f := history.Facts{
 		List: wr.lists.of[key],
 		Run: history.Run{
-			Number: wr.sendings.run, Began: wr.startedAt, FirstBegan: wr.firstBegan, Now: wr.now, Settled: wr.now > wr.metAt+newsWithin,
+			Number: wr.sendings.run, Began: wr.startedAt, FirstBegan: wr.firstBegan, Now: wr.now, Wall: wr.wall, Settled: wr.now > wr.metAt+newsWithin,
 			Lacks: wr.mayLack(key), Gap: wr.lacksWrites(key), Twin: wr.host.Twin(), Alone: wr.host.Alone(),
 		},
 		News: history.News{Behind: !wr.wasLevel},

@@ -86,6 +86,11 @@ func TestAnUndatedDeletionKeepsTheBodyUntilItsOwnerHasRunForADay(t *testing.T) {
 		}
 	}
 	c.skip(25 * time.Hour)
+	c.expectAnyRole("on a new disk", 0) // the deletion may have been a repeat, so only a person may erase it
+	found, err := owner.Discard(0, owner.Status().Displaced[0].Version)
+	if c.must(err); !found {
+		t.Error("it cannot be discarded")
+	}
 	c.expectAnyRole("on a new disk")
 	deleteAfter("a day later")
 	c.expectAnyRole("a day later")

@@ -369,7 +369,7 @@ func TestAnUndatedWriteWaitsOverAVersionOfFormat1WhoseReceiptIsGone(t *testing.T
 }
 
 // repeatOverAnEditForDays has a wiped owner, which nothing tells of its loss, save an edit and then the repeat of an older write.
-func repeatOverAnEditForDays(t testing.TB, old Request) {
+func repeatOverAnEditForDays(t *testing.T, old Request) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.save("note", "not searched")
@@ -392,7 +392,7 @@ func TestAnEditUnderARepeatOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
 }
 
 func TestAnEditUnderARepeatedDeletionOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
-	repeatOverAnEditForDays(knownbug.Expect(t, 196, "the edit is pinned on"), Request{Name: "note", Delete: true, IdempotencyKey: "old"})
+	repeatOverAnEditForDays(t, Request{Name: "note", Delete: true, IdempotencyKey: "old"})
 }
 
 func TestAReplacedBodyGetsANewHolderWhenItsBackupIsWiped(t *testing.T) {
@@ -456,7 +456,14 @@ func TestAWriteQueuedOnANewDiskIsSavedAfterARestart(t *testing.T) {
 	owner.restart()
 	owner.island = 0
 	owner.expect(Saved, try())
-	c.expectHolders(store.Replaced, "empty", 0, 1) // only a wall clock has shown the order
+	c.run(time.Minute)
+	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
+	c.expectHolders(store.Displaced, "empty", 0, 1) // only wall clocks have shown the order
+	for n, d := range c.devices {
+		if d.Displaced(owner.keyOf(0)) == 0 {
+			t.Errorf("the readers of device %d are not told", n)
+		}
+	}
 }
 
 func TestTheTimeThatClocksRanOrdersWritesAcrossRestarts(t *testing.T) {
@@ -603,27 +610,35 @@ func TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion(t *testing.T)
 }
 
 func TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow(t *testing.T) {
-	tb := knownbug.Expect(t, 248, "is saved above")
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	owner.save("note", "not searched")
-	c.run(10 * time.Second)
-	try := owner.queue(firstTry("empty", "queued"))
-	c.must(owner.store.Sync())
-	owner.kill()
-	owner.disk.Snapshot()
-	owner.disk.Wipe()
-	owner.start()
-	c.run(time.Minute)
-	owner.save("note", "2 trapped")
-	c.run(time.Minute)
-	owner.kill()
-	owner.disk.Rollback()
-	owner.start()
-	c.run(10 * time.Second)
-	queued := try()
-	queued.Waited, queued.Trust = 20*time.Second, history.WallClock // by a clock that has lost two minutes, but has not gone back
-	if result := c.await(owner.begin(queued)); result.Outcome == Saved {
-		tb.Error("the queued write is saved above its correction")
+	for name, how := range map[string]struct {
+		isNew       bool
+		onSpareDisk time.Duration // the clock's error
+	}{"an edit": {}, "a new item": {isNew: true}, "an edit, and the spare disk's clock is slow too": {onSpareDisk: -time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner := c.devices[0]
+			if !how.isNew {
+				owner.save("note", "not searched")
+			}
+			c.run(10 * time.Second)
+			try := owner.queue(firstTry("empty", "queued"))
+			c.must(owner.store.Sync())
+			owner.kill()
+			owner.disk.Snapshot()
+			owner.disk.Wipe()
+			owner.skew = how.onSpareDisk
+			owner.start()
+			c.run(time.Minute)
+			owner.save("note", "2 trapped")
+			c.run(time.Minute)
+			owner.kill()
+			owner.disk.Rollback()
+			owner.skew = -110 * time.Second // it has lost time, but has not gone back
+			owner.start()
+			c.run(10 * time.Second)
+			queued := try()
+			queued.Trust = history.WallClock
+			owner.expectUnconfirmed(OrderUnknown, queued)
+		})
 	}
 }

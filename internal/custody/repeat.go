@@ -9,16 +9,35 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+const aboveAnyVersion = 1 << 63 // in a mark, since a commit of format 1 goes by its number
+
 // identify names a write by its key and its request together, so that another under the same key is not taken for its repeat.
 func (wr *writer) identify(w *write) {
-	const aboveAnyVersion = 1 << 63 // since a commit of format 1 goes by its number
 	if w.IdempotencyKey == "" {
 		w.mark = item.Mark(wr.rand.Uint64() | aboveAnyVersion)
 		return
 	}
-	key := hash([]byte(w.IdempotencyKey))
 	w.receipt, w.request = receiptName(w.IdempotencyKey), w.Identity(wr.identity.Device)
-	w.mark = item.Mark(binary.BigEndian.Uint64(hash(binary.BigEndian.AppendUint64(key, w.request))) | aboveAnyVersion)
+	w.mark = markOf(w.IdempotencyKey, w.request)
+}
+
+func markOf(idempotencyKey string, request uint64) item.Mark {
+	return item.Mark(binary.BigEndian.Uint64(hash(binary.BigEndian.AppendUint64(hash([]byte(idempotencyKey)), request))) | aboveAnyVersion)
+}
+
+// recognizeAfter lets a write pass the held version if that is the write that it was made over, though this disk has no receipt that says so.
+func (wr *writer) recognizeAfter(w *write) {
+	held := wr.heldOf(w.key)
+	if w.After == "" || w.sealed != nil || held.Version == w.IfMatch || held.Version == w.notAfter {
+		return
+	}
+	if s := wr.shelf.read(held); s != nil {
+		if r := requestFor(s); s.Mark == markOf(w.After, r.Identity(wr.identity.Device)) {
+			w.IfMatch = held.Version
+		} else {
+			w.notAfter = held.Version
+		}
+	}
 }
 
 // Identity tells one of an owner's requests from another under the same key.

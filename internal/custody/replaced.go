@@ -30,12 +30,13 @@ func (s *shelf) canKeepOwn() bool {
 }
 
 // hasHadItsTime returns what tells whether a replaced body may go. An owner that finds a repeat out, however late, needs what
-// lies under it. So it keeps its own for as long as it knows of forgotten writes, or has room to spare and no deletion to carry out.
+// lies under it. So it keeps its own for as long as it knows of forgotten writes, or has room to spare.
+// That holds under a deletion too: nothing tells a repeated one from a real one, and people can discard what it keeps.
 func (s *shelf) hasHadItsTime() func(store.Body) bool {
 	own, bytes := s.replacedOf(true, 0)
 	spare := len(own) <= maxReplaced/2 && bytes <= int64(replacedShare*float64(s.budget))
 	return func(b store.Body) bool {
-		return s.aDayHasPassed(b.Since) && !s.lists.gaps.any(s.keyOf(b.Index)) && !(spare && s.owns(b.Index) && !s.store.Entry(b.Index).Deleted)
+		return s.aDayHasPassed(b.Since) && !s.lists.gaps.any(s.keyOf(b.Index)) && !(spare && s.owns(b.Index))
 	}
 }
 

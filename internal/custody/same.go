@@ -12,7 +12,9 @@ func (wr *writer) typeToSign(w *write) string {
 		return w.Type
 	}
 	if w.again != nil {
-		return item.MarkSame(w.Type, w.again.Top.SameAs(0))
+		same := w.again.Top.SameAs(0)
+		same.Restored = w.again.Top.IsRestored()
+		return item.MarkSame(w.Type, same)
 	}
 	if parent := wr.head(w.key); parent != nil && changesOnlyUrgency(&w.Request, parent) {
 		return item.MarkSame(w.Type, parent.SameAs(w.timing.At-wr.shelf.timing(wr.heldOf(w.key)).At))

@@ -102,7 +102,7 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 	return s
 }
 
-// stamp gives a keyed write its place in the order, which no later request moves.
+// stamp gives a keyed write its place in the order, which no later request moves up.
 func (wr *writer) stamp(w *write) {
 	noted := wr.sendings.get(w.mark)
 	if w.Stamp.Run != 0 && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
@@ -111,10 +111,11 @@ func (wr *writer) stamp(w *write) {
 	if run := wr.sendings.run; noted.Run > run || noted.Run == run && (noted.Began != wr.startedAt || noted.To > wr.now+atOnce) {
 		noted.Run = history.InheritedRun // the outbox has outlived the log that counted its runs
 	}
-	sentBefore := w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && w.sentAt()+atOnce < noted.From
+	// A request may have been on its way for any time, so a repeat can show that the one which was noted came late.
+	sentBefore := w.RepeatAfter > 0 && !w.Guessed && w.sentAt()+atOnce < noted.From && noted.Run > 0 && wr.trustSince(noted.Run) != history.SetBack
 	// After a pause, a repeat may be read before its first try, which tells the time better.
 	firstTryIsLate := w.First && noted.Sending == history.Dated && noted.Run == wr.sendings.run && w.arrived < noted.To+atOnce
-	if w.Stamp = noted; noted.Run == 0 || noted.Sending == history.Undated && sentBefore || firstTryIsLate {
+	if w.Stamp = noted; noted.Run == 0 || sentBefore || firstTryIsLate {
 		w.Stamp = history.Stamp{}
 		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() {
 			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)

@@ -79,11 +79,14 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	}
 	clock -= int64((wr.now - d.NumberAt) / time.Second)
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
-	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil { // so that it stays below any later edit that is not known here
-		highest, clock = max(highest, min(same.Version, item.Version(max(clock, 0))<<item.VersionRandomBits)), 0
+	var restore item.Restore
+	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil {
+		highest = max(highest, min(max(same.Version, w.SentOver), item.MaxUnsignedVersion))
+		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
+		restore, clock = item.Restore{Over: highest, Age: w.ageWhenSent()}, 0
 	}
 	c := item.Commit{
-		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(),
+		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(), Restore: restore,
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),
 	}
 	if w.KeepPlace && wr.store.Entry(i).Version != 0 {
@@ -91,13 +94,22 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	}
 	if w.again != nil {
 		history.SignAgain(&c, *w.again)
-	} else if parent := wr.head(w.key); parent != nil {
+	} else if parent := wr.head(w.key); parent != nil && !d.Unseen {
 		if parent.Version == last.Last {
 			c.Line = last.Line
 		}
 		history.Replace(&c, parent, d.Keep)
 	}
 	return c
+}
+
+// ageWhenSent returns the age that a write which restores a version had at its first sending.
+func (w *write) ageWhenSent() time.Duration {
+	sent := w.arrived
+	if !w.Guessed {
+		sent -= w.RepeatAfter
+	}
+	return min(max(sent-w.timing.At, 0), item.MaxRestoredAge).Truncate(time.Millisecond)
 }
 
 // keptPlace returns the place that a write takes over from the item's highest version.

@@ -67,6 +67,7 @@ type write struct {
 	request    uint64 // tells it from another under the same key
 	waiters    []waiter
 	stampedNow bool              // its stamp is of this run
+	notAfter   item.Version      // found not to be the write that After names
 	again      *history.Decision // set if it puts an earlier write back on top
 
 	// What this disk has done with it before, as in history.Write.
@@ -234,6 +235,7 @@ func (wr *writer) step() {
 		}
 		behindUnread := slices.ContainsFunc(wr.unread, func(b store.Body) bool { return wr.keyOf(b.Index) == w.key })
 		if wr.writing(w.key) == w && !behindUnread && !w.flushing && wr.now >= w.notBefore && !wr.awaitsCard(w) {
+			wr.recognizeAfter(w)
 			d := wr.decide(w)
 			goesOn := wr.prepare(w, d)
 			if !goesOn {

@@ -10,7 +10,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/knownbug"
 )
 
 // keepsReading fails unless a read gives this until the owner has had time to meet every version, and to decide.
@@ -33,11 +32,7 @@ func TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 	for _, how := range []string{"vouched", "unknown", "edited at once"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			var tb testing.TB = t
-			if how == "edited at once" {
-				tb = knownbug.Expect(t, 173, "never: ada reads the latest")
-			}
-			f := newField(tb)
+			f := newField(t)
 			ada, bob, base := f.addDevice("ada", "flood"), f.addDevice("bob", "flood"), f.addDevice("base", "flood")
 			f.together([]*device{ada, bob, base})
 			base.saves("rules", "stay together")
@@ -70,6 +65,9 @@ func TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice(t *testing.T) {
 			f.connect(0, [2]string{"spare", "base"}, [2]string{"spare", "bob"}, [2]string{"base", "bob"})
 			spare.keepsReading("ada/gas", http.StatusGone, "")
 			spare.keepsReading("ada/victims", http.StatusOK, "three people, one critical")
+			if !spare.catalog("ada")["victims"].Revoked {
+				t.Error("the lost device's edit has lost its flag")
+			}
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 type Saved struct {
 	*item.Commit
 	Timing
-	Revoked bool // signed with a key that the owner's has replaced
+	Revoked bool // written with a key that the owner's has replaced
 	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
 	Inherited bool
 	rumour    bool // only the news tells of it
@@ -61,11 +61,15 @@ type News struct {
 	Coming   item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
 }
 
+// isAfter reports whether running clocks show that the version was written after a time.
+func (n News) isAfter(t time.Duration) bool { return n.Guess == 0 && n.At > t }
+
 // Run is what the owner knows of itself since its start.
 type Run struct {
 	Number     int64 // as in a Span
 	Began, Now time.Duration
-	Settled    bool // it has been among other devices for long enough to have their news and ages
+	Wall       time.Time // at Now
+	Settled    bool      // it has been among other devices for long enough to have their news and ages
 	// Any start may have been on an old disk. FirstBegan is the earliest of those that led to this one, each within RepeatFor of the last.
 	FirstBegan time.Duration
 	HeldSince  time.Duration // no earlier than when the disk took the item's held version
@@ -74,11 +78,6 @@ type Run struct {
 	Gap        bool          // it knows that, and the write may still be repeated
 	Twin       bool          // another live device has its name
 	Alone      bool          // no other device is in reach
-}
-
-// madeLast reports whether s is the item's last write of this run, and began in it. It is then later than any other, whatever its number.
-func (r Run) madeLast(s Saved) bool {
-	return s.Version == r.Signed && !s.Again && s.Trust == Measured && s.At > r.Began
 }
 
 // Fate is what becomes of a version below the top.
@@ -107,6 +106,7 @@ type Decision struct {
 	Verdict  Verdict
 	SavedAs  item.Version
 	Keep     bool          // it may be a forgotten write's repeat, so what it replaces must stay
+	Unseen   bool          // it may be the earlier, so it must not descend from the held version
 	NumberAt time.Duration // the time by which it is to be numbered
 	MayExist bool          // it may have been saved, by a disk that is gone
 }
@@ -137,7 +137,7 @@ func Decide(f Facts) Decision {
 	}
 	latest := heads[0]
 	for _, s := range heads[1:] {
-		if t.outranks(s, latest, f.Rulings, f.Run) {
+		if t.outranks(s, latest, f.Rulings) {
 			latest = s
 		}
 	}
@@ -212,17 +212,21 @@ func (t *tree) anyFollows(heads []Saved, s Saved) bool {
 }
 
 // outranks reports whether a version belongs above one with a higher number that does not descend from it.
-func (t *tree) outranks(lower, higher Saved, rulings Rulings, run Run) bool {
+func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 	upheld, reversed := rulings[t.order(lower, higher)], rulings[t.order(higher, lower)]
 	switch {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
-	case lower.IsRestored() || higher.IsRestored() && !run.madeLast(lower): // its time is not its write's, but its number is just above all that it was written over
+	case t.passesRestored(higher, lower):
 		return false
-	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey): // signing it again would clear its flag
+	case t.passesRestored(lower, higher):
+		return true
+	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey && !higher.Unvouched): // a finder's must not come back
 		return false
 	case higher.Revoked && !lower.Revoked && !lower.Inherited:
 		return true
+	case t.restoredOver(lower, higher), t.restoredOver(higher, lower):
+		return t.restoredOver(lower, higher)
 	case t.closed(lower, higher, rulings):
 		return false
 	case lower.Trust+higher.Trust <= max(upheld, reversed):

@@ -49,7 +49,7 @@ const (
 	unplaced placing = iota
 	later
 	earlier
-	presumed // later, but only by a wall clock
+	presumed // later, but only by wall clocks, so what it passes is displaced
 )
 
 // IsLater reports whether the facts' write is known to be later than the item's highest version.
@@ -83,11 +83,19 @@ func (f *Facts) place(w *Write) placing {
 		return unplaced
 	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
 		return later
-	case w.Queued && w.Stamp.Sending != Dated && top.Stamp.Run == 0 && !top.Restored && !w.SetBack && top.At < w.At:
-		// It is no repeat, so only a disk that was put back can make it the earlier. The list names it then, if it was ever signed.
+	case f.mayPresume(w):
 		return presumed
 	}
 	return unplaced
+}
+
+// mayPresume reports whether a queued write, which nothing orders, may go on top of a version that this disk has not written. It is no
+// repeat, so it is the earlier only if the disk was taken out and put back. That is how it looks if the disk knew an earlier version.
+// Otherwise the wall clock must call it the later twice: by its age, and by what it showed then against the version's number.
+func (f *Facts) mayPresume(w *Write) bool {
+	top := f.News
+	return w.Queued && w.Stamp.Sending != Dated && w.Stamp.Over == 0 && top.Stamp.Run == 0 && !top.Restored && !w.SetBack &&
+		top.At < w.At && int64(top.Version>>item.VersionRandomBits) <= f.Run.Wall.Add(w.At-f.Run.Now).Unix()
 }
 
 // sent returns the best span of a write for a comparison in this run.

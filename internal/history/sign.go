@@ -41,6 +41,7 @@ func Replace(c, parent *item.Commit, keep bool) {
 // SignAgain records in c, which has its Line, that it is the write that a decision puts back on top.
 func SignAgain(c *item.Commit, d Decision) {
 	c.Mark, c.Parent, c.KeepFrom, c.Again = MarkOf(d.Top.Commit), d.Top.Version, d.Top.KeepFrom, true
+	c.Restore, c.Unvouched = d.Top.Restore, d.Top.Revoked
 	follow(c, append([]*item.Commit{d.Top.Commit}, d.Undone...)...)
 }
 

@@ -43,6 +43,7 @@ func (f *Facts) evidence() []Saved {
 		if s.Version == f.Run.Signed {
 			own = s
 		}
+		s.At += s.Restore.Age
 		if s.Trust != Measured && (s != own || s.Again) { // only a twin can have saved anything else since this run began
 			s.At = min(s.At, f.Run.Began)
 		}
@@ -50,7 +51,7 @@ func (f *Facts) evidence() []Saved {
 	switch highest := f.held().Version; {
 	case highest == f.News.Version:
 		return saved
-	case highest > f.News.Version, own == nil, f.News.Sought <= seekOlderFor, f.News.At >= own.At && f.News.Sought <= seekLaterFor:
+	case highest > f.News.Version, own == nil, f.News.Sought <= seekOlderFor, f.News.isAfter(own.At) && f.News.Sought <= seekLaterFor:
 		return nil
 	}
 	return append(saved, Saved{Commit: &item.Commit{Version: f.News.Version}, Timing: Timing{Trust: SetBack}, rumour: true})
@@ -58,11 +59,12 @@ func (f *Facts) evidence() []Saved {
 
 // byTime compares two writes, and returns 0 where their times cannot tell. A time that was set back may be too
 // late, so it never shows its write to be the later, unless this disk signed that: what a disk signs comes after what it has forgotten.
+// A restored version's time may only look set back, for the age that it was given.
 func (t *tree) byTime(a, b Saved) int {
 	switch order := cmp.Compare(a.At, b.At); {
-	case a.rumour, t.unsure(a) && t.signedHere(b):
+	case a.rumour, t.unsure(a) && t.signedHere(b) && !a.IsRestored():
 		return -1
-	case b.rumour, t.unsure(b) && t.signedHere(a):
+	case b.rumour, t.unsure(b) && t.signedHere(a) && !b.IsRestored():
 		return 1
 	case order > 0 && t.unsure(a), order < 0 && t.unsure(b):
 		return 0
@@ -84,5 +86,5 @@ func (t *tree) older(a, b Saved) bool {
 	case sameWrite && t.signedHere(a) != t.signedHere(b):
 		return t.signedHere(b)
 	}
-	return t.firstNumber(a.Version) < t.firstNumber(b.Version)
+	return max(t.firstNumber(a.Version), a.Restore.Over+1) < max(t.firstNumber(b.Version), b.Restore.Over+1)
 }

@@ -105,7 +105,8 @@ func (f *Facts) judge(w *Write) Decision {
 	// No disk can tell that it is an old one. Only time shows that the held version is older than any forgotten write that may still be repeated.
 	doubtful := w.Sending == Undated && (f.Run.Lacks || f.Run.Now < f.Run.Began+RepeatFor && f.Run.HeldSince > f.Run.FirstBegan)
 	// A date guards newer edits by itself, and keeping guards against wrong times. A deletion goes without that, to erase.
-	d.Keep = (doubtful || f.place(w) == presumed || forgettable && !w.Deletes) && !w.SawHeld
+	d.Keep = (doubtful || forgettable && !w.Deletes) && !w.SawHeld
+	d.Unseen = f.place(w) == presumed
 	return d
 }
 
@@ -121,7 +122,7 @@ func (f *Facts) judgePending(w *Write) Verdict {
 		return Offer
 	case f.News.Version == w.Version:
 		return Stored
-	case w.Again || f.Run.Signed != w.Version || f.Run.Twin || f.News.At > f.Run.Began:
+	case w.Again || f.Run.Signed != w.Version || f.Run.Twin || f.News.isAfter(f.Run.Began):
 		return Superseded
 	}
 	return SignAnew

@@ -62,6 +62,9 @@ func (l List) search(device string) (at int, found bool) {
 	return slices.BinarySearchFunc(l.Revoked, device, func(r Revoked, device string) int { return strings.Compare(r.Device, device) })
 }
 
+// Flags reports whether a version is a revoked key's write.
+func (l List) Flags(c *item.Commit) bool { return c.Unvouched || l.Revokes(c.Owner, c.PublicKey) }
+
 // Revokes reports whether a key that was certified for a name is revoked.
 func (l List) Revokes(device string, key [32]byte) bool {
 	r, listed := l.Find(device)

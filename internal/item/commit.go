@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // Limits on a commit.
@@ -15,13 +16,17 @@ const (
 	// SignatureBytes is the size of the signature that ends an encoded commit.
 	SignatureBytes = 64
 	// MaxHeadBytes bounds the size of an encoded commit.
-	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + placeBytes + MaxAncestors*12 + lineageBytes
+	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + placeBytes + MaxAncestors*12 + lineageBytes + restoreBytes
 	// MaxSealedBytes bounds a commit and its body together.
 	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes
 
 	fixedHeadBytes = 2 + 8 + 4 + 4 + 3 + 1 + 32 + 32 + 64 + SignatureBytes
 	placeBytes     = 6 * 4 // with an extent
 	lineageBytes   = 3 * 8
+	restoreBytes   = 8 + 5
+
+	// MaxRestoredAge bounds Restore.Age.
+	MaxRestoredAge = (1<<40 - 1) * time.Millisecond
 )
 
 const (
@@ -29,6 +34,8 @@ const (
 	flagPlace
 	flagAgain
 	flagExtent
+	flagRestore
+	flagUnvouched
 )
 
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
@@ -41,6 +48,12 @@ type Mark uint64
 type Ancestor struct {
 	Line uint32
 	Last Version
+}
+
+// Restore places a version that brings back an earlier one. Neither its number nor its age, which is that one's, tells when it was written.
+type Restore struct {
+	Over Version       // the highest that its owner knew of, or the one that it brings back if that is higher. 0 if it restores nothing
+	Age  time.Duration // that it had when it was restored, in whole milliseconds
 }
 
 // Commit is an owner's signed statement of one version. Any device of the
@@ -62,6 +75,9 @@ type Commit struct {
 	KeepFrom Version // unless 0, its write may be a mere repeat, so its ancestors from this one up may be needed again
 	Again    bool    // it is its parent's write, signed again
 
+	Restore   Restore
+	Unvouched bool // it is a revoked key's write, signed again only to put it in its place, so it keeps that one's flag
+
 	format1Writes []uint32 // only there for the signature
 
 	PublicKey   [32]byte // the owner's
@@ -74,6 +90,9 @@ func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
 
 // NamesFormat1Writes reports whether the commit is of format 1, and came of writes with keys.
 func (c *Commit) NamesFormat1Writes() bool { return len(c.format1Writes) > 0 }
+
+// IsRestored reports whether c brings back an earlier version with that one's age.
+func (c *Commit) IsRestored() bool { return c.Restore.Over != 0 }
 
 // Follows reports whether the owner had seen old when it signed c.
 func (c *Commit) Follows(old *Commit) bool {
@@ -100,6 +119,8 @@ func (c *Commit) Check() error {
 		return errors.New("the commit's history is too long")
 	case max(c.Parent, c.KeepFrom) >= c.Version:
 		return errors.New("the commit replaces a version that is not below it")
+	case c.Restore.Over > MaxVersion || c.Restore.Age < 0 || c.Restore.Age > MaxRestoredAge:
+		return errors.New("what the commit restores is out of range")
 	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again), c.Mark != 0 && c.format1Writes != nil:
 		return errors.New("the commit mixes two formats")
 	}
@@ -126,12 +147,18 @@ func (c *Commit) flags() (flags byte) {
 	if c.Place.Extent.Known() {
 		flags |= flagExtent
 	}
+	if c.IsRestored() {
+		flags |= flagRestore
+	}
+	if c.Unvouched {
+		flags |= flagUnvouched
+	}
 	return flags
 }
 
 // Append appends the commit's one and only encoding. Numbers are big-endian.
 //
-//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent)
+//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched)
 //	8 + 4 + 4     version, body size, line
 //	1 + n each    owner, name and content type, in UTF-8
 //	4 + 4         if flagged, latitude and longitude in 1e-7 degrees
@@ -140,6 +167,7 @@ func (c *Commit) flags() (flags byte) {
 //	4 + 8 each    up to 8 ancestors: line, last version seen
 //	4 each        format 1: up to 4 hashes of writes
 //	8 + 8 + 8     format 2: the write's mark, parent, first ancestor to keep
+//	8 + 5         if flagged, the version that it was restored over, and its age then in milliseconds
 //	32 + 32 + 64  the body's SHA-256, the owner's Ed25519 key, its certificate
 //	64            signature on the incident's key and the above
 func (c *Commit) Append(b []byte) []byte {
@@ -172,6 +200,10 @@ func (c *Commit) Append(b []byte) []byte {
 			b = binary.BigEndian.AppendUint64(b, field)
 		}
 	}
+	if c.IsRestored() {
+		b = binary.BigEndian.AppendUint64(b, uint64(c.Restore.Over))
+		b = append(b, binary.BigEndian.AppendUint64(nil, uint64(c.Restore.Age.Milliseconds()))[3:]...)
+	}
 	b = append(b, c.Digest[:]...)
 	b = append(b, c.PublicKey[:]...)
 	b = append(b, c.Certificate[:]...)
@@ -190,7 +222,7 @@ func ParseHead(b []byte) (c *Commit, rest []byte, err error) {
 func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	f := fields{rest: b}
 	format, flags := f.number(1), f.number(1)
-	c.Deleted, c.Again = flags&flagDeleted != 0, flags&flagAgain != 0
+	c.Deleted, c.Again, c.Unvouched = flags&flagDeleted != 0, flags&flagAgain != 0, flags&flagUnvouched != 0
 	c.Version, c.Size, c.Line = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
 	c.Owner, c.Name, c.Type = f.text(), f.text(), f.text()
 	if flags&flagPlace != 0 {
@@ -208,6 +240,9 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	}
 	if format == 2 {
 		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
+	}
+	if flags&flagRestore != 0 {
+		c.Restore = Restore{Version(f.number(8)), time.Duration(f.number(5)) * time.Millisecond}
 	}
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))

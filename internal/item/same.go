@@ -17,7 +17,7 @@ type SameAs struct {
 	Version Version       // the first of the versions that are the same
 	Earlier time.Duration // how much older that one is than this one
 	// Restored says that this one has the age of the version that it brings back. That does not tell when it was
-	// written, so its number places it: just above all that its owner knew of, and below any later edit.
+	// written, which only its commit's Restore does.
 	Restored bool
 }
 
@@ -55,9 +55,6 @@ func MarkSame(storedType string, same SameAs) string {
 	}
 	return marked
 }
-
-// IsRestored reports whether c brings back an earlier version with that one's age.
-func (c *Commit) IsRestored() bool { return SameAsOf(c.Type).Restored }
 
 // SameAs returns the mark for a version that repeats c, and is written so much later.
 func (c *Commit) SameAs(later time.Duration) SameAs {

@@ -6,7 +6,7 @@
 
 **Cause.** The restored version's age, which is the export's, was taken for the time of the write.
 
-**Fix.** As for [bug 173](173-restore-on-spare.md): its number places it, and that is above the version that it was written over.
+**Fix.** As for [bug 245](245-restored-text-above-later-edit.md): its commit names the version that it was written over, and it stays above that.
 
 **Cost.** None known.
 

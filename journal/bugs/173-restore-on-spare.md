@@ -6,12 +6,11 @@
 
 **Cause.** The restored version was numbered by the clock, and any version under the spare's key outranked any under the revoked one.
 
-**Fix.** A version that keeps an earlier one's age is marked as restored. It is numbered just above all that its owner knows of, and between it and another version the numbers decide. So an unknown later edit stays on top, with its flag, and the restored version is displaced.
+**Fix.** A restored version is placed by what it was written over, as in [245](245-restored-text-above-later-edit.md), and numbered just above that. So an unknown later edit stays on top, with its flag, and the restored version is displaced.
+An edit that followed the export at once has the very next number, which is below the restored version's. The spare signs that one again, and marks the commit as unvouched, so it keeps its flag.
 
-**Tried.** On paper, letting the later edit win by its time. The spare would then sign a revoked key's text, and clear its flag.
+**Tried.** Going by the restored version's own number, which left edits within two seconds of the export below it. On paper, leaving gaps between quick edits' numbers: edits of the last release have none.
 
 **Cost.** A reader who has seen a later version that is lost, and that the spare never heard of, cannot read the restored one until it is edited.
 
-**Still open.** An edit that is numbered within two seconds of the exported version may be below the restored one. It is then displaced, and readers are told. A quick edit takes the very next number, so none is free between the two. The case "edited at once" of the test is expected to fail.
-
-**Test.** `TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest`, which failed before the fix, and `TestARestoredVersionIsPlacedByItsNumberNotItsAge` in `internal/history`.
+**Test.** `TestRestoringOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest` and `TestAnEditThatFollowedTheExportAtOnceGoesAboveItsRestore` in `internal/custody` failed before the fix.

@@ -6,8 +6,11 @@
 
 **Cause.** What an undated write replaces was kept for a day, on both holders.
 
-**Fix.** In part. The owner keeps it for as long as it has room to spare, and puts it back when it meets a holder. **Under a deletion it is still erased after a day.** To its owner that history looks exactly like a new device's first write and a real deletion, which must erase.
+**Fix.** The owner keeps it for as long as it has room to spare, also under a deletion, and puts it back when it meets a holder.
+To its owner a repeated deletion looks exactly like a real one, so no time can make erasing safe. The body stays listed as displaced, and a person can discard it.
 
-**Cost.** Up to half the copy budget again on the owner's disk, until a later write of the item.
+**Limit.** Beyond 2,048 such bodies, or half the budget, those over a day old go. A finite disk must either do that or refuse undated writes for good, and the last release's programs send them.
 
-**Test.** `TestAnEditUnderARepeatOutlastsDaysWithNoSignOfTheLoss` in `internal/custody` failed before. `TestAnEditUnderARepeatedDeletionOutlastsDaysWithNoSignOfTheLoss` is expected to fail.
+**Cost.** Up to half the copy budget again on the owner's disk. A deletion with a key, no date and no `If-Match`, on the first day after a start, erases the owner's bytes only at a discard. Cairn's own clients date theirs.
+
+**Test.** `TestAnEditUnderARepeatOutlastsDaysWithNoSignOfTheLoss` and `TestAnEditUnderARepeatedDeletionOutlastsDaysWithNoSignOfTheLoss` in `internal/custody` failed before the fix.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [78](78-put-back-replays-deletion.md): no running clock spans a restart, so nothing proved the write later.
 
-**Fix.** A queued write that is no repeat goes ahead if the wall clock calls it the later, and the item's whole list does not name it. What it replaces is kept.
+**Fix.** A queued write that is no repeat goes ahead if the wall clock calls it the later, and the item's whole list does not name it. [248](248-unset-clock-presumes-queued-write-later.md) has narrowed that, and what it passes is displaced.
 
-**Cost.** It waits for the list. A write that was removed from the outbox, comes back with an old folder and meets a wrong clock can go on top.
+**Cost.** It waits for the list.
 
 **Test.** `TestAWriteQueuedOnANewDiskIsSavedAfterARestart` in `internal/custody`. The case on real processes failed before the fix, and holds with it.

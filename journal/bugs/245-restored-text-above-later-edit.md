@@ -6,12 +6,12 @@
 
 **Cause.** Since the fix of [bug 173](173-restore-on-spare.md), numbers alone decided between a restored version and another. A slow clock gives a later edit a lower number.
 
-**Fix.** If the owner made the item's last write in its present run, that is compared with the restored version like any other.
+**Fix.** One rule places a restored version: it stands just above what it was written over. Its commit names that version, and says when the restore took place.
+Another version goes on top if it is numbered above the one named, or else if it was written after the restore. A second signing keeps both facts.
 
-**Still open.** If the owner restarts between its edit and the backup's return, the numbers still decide. The edit is displaced, and readers are told.
+**Tried.** Letting the last write of the owner's present run win. That held only until a restart or a second signing ([253](253-edit-signed-again-under-restored.md)).
+On paper, letting any edit that this disk signed win. An old disk that is put back would then undo a later `restore --overwrite`, as in bug 171.
 
-**Tried.** On paper, letting any edit that this disk signed win. An old disk that is put back would then undo a later `restore --overwrite`, as in bug 171.
+**Cost.** A restored version's commit has 13 more bytes.
 
-**Cost.** None known.
-
-**Test.** `TestAnEditOfThisRunGoesAboveARestoredVersionWithAHigherNumber` in `internal/history` failed before the fix, and the case on real processes holds. `TestAnEditGoesAboveARestoredVersionWithAHigherNumberAfterARestart` is expected to fail.
+**Test.** `TestAnEditAfterARestoreEndsOnTopThoughItsClockWasSlow` in `internal/custody` failed before the fix, and the case on real processes holds. `TestARestoredVersionStandsJustAboveWhatItWasWrittenOver` in `internal/history` has the rule's cases.

@@ -4,12 +4,19 @@
 
 **Showed** when a card was put back after a spare one had been used. All read the older text, and nobody was told.
 
-**Cause.** The fix of bug 210 lets a queued write go ahead if the wall clock calls it the later. It did so even when the device knew that its clock had lost the time switched off, so the write looked seconds old.
+**Cause.** The fix of bug 210 let a queued write go ahead, and descend from the unknown version, if the wall clock called it the later. A clock that had lost the time switched off made it look seconds old.
 
-**Fix.** Such a time shows no order. The write gets `order-unknown`, and stays in the outbox for a person.
+**Fix.** Such a write gets `order-unknown`, and stays in the outbox, on any sign that its disk is an old one:
 
-**Still open.** A clock that has lost time, but not so much that the device notices, is believed. The correction is then kept as replaced, but nobody is told. Refusing every such write would bring bug 210 back.
+- the disk knew an earlier version of the item when the write was queued;
+- the clock is known to have lost time;
+- the clock showed an earlier second at the queuing than the one in the other version's number.
 
-**Cost.** On a board without a clock, the write of bug 210 is refused again, though it was the latest.
+With no such sign it is saved, but does not descend from the other version. So that one is displaced, keeps two holders, and readers are told.
 
-**Test.** `TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion` in `internal/custody`. It failed before the fix, and the case on real processes holds. `TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow` is expected to fail.
+**What no fix can reach.** The item is new to the old card, the spare card's clock was behind the queuing, and the old card's clock has then lost time unnoticed. Every disk and clock then shows what it shows in bug 210, where the write is the later.
+The earlier write ends on top and the later is displaced, as the promises say of several faults.
+
+**Cost.** The write of bug 210 is refused again if the clock is slow, or its disk or client knew an earlier version. Where it is saved, somebody has a displaced version to discard.
+
+**Test.** `TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow` and `TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion` in `internal/custody` failed before the fix. The case on real processes failed before, and holds.

@@ -1,0 +1,29 @@
+package client
+
+import (
+	"crypto/tls"
+	"net"
+	"syscall"
+	"time"
+)
+
+// A device places a write by its arrival, less the wait that it states. So a try that is held up must not arrive as if it were new.
+const (
+	// firstTryWithin is how long a first try may wait for its connection. After that it says how long it has waited, as a repeat does.
+	firstTryWithin = time.Second
+	// deliveredWithin is how long the system may go on resending a try. After that the connection fails, and a dated repeat follows.
+	deliveredWithin = 2 * time.Second
+)
+
+// limitLag applies deliveredWithin to a connection that can lose packets.
+func limitLag(conn net.Conn) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	far, isTCP := conn.RemoteAddr().(*net.TCPAddr)
+	if socket, ok := conn.(syscall.Conn); ok && isTCP && !far.IP.IsLoopback() {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(limitResending) // it fails only on a closed connection
+		}
+	}
+}

@@ -1,0 +1,7 @@
+package client
+
+import "golang.org/x/sys/unix"
+
+func limitResending(socket uintptr) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(deliveredWithin.Milliseconds())) // every TCP socket has it
+}

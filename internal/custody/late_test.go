@@ -1,0 +1,70 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+func TestARepeatsDateCorrectsATryThatCameLate(t *testing.T) {
+	for _, late := range []string{"the first try", "a repeat", "the first try, before a restart"} {
+		t.Run(late, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, abandoned := c.devices[0], firstTry("two people", "a")
+			c.run(time.Second)
+			sent := c.now
+			if c.run(4 * time.Second); late == "a repeat" {
+				abandoned = c.repeatOf(abandoned, sent+3*time.Second)
+			}
+			owner.expect(Saved, firstTry("evacuated", "b"))
+			c.run(10 * time.Second)
+			abandoned.Abandoned = true
+			owner.Meet(owner.clock(), abandoned)
+			if c.must(owner.store.Sync()); late == "the first try, before a restart" {
+				owner.restart()
+			}
+			c.run(8 * time.Second)
+			owner.expect(Unconfirmed, c.repeatOf(keyed("two people", "a"), sent))
+			c.expectHolders(store.Pinned, "evacuated", 0, 1)
+		})
+	}
+}
+
+func TestAHoldersSetBackClockDoesNotSupersedeAPendingWrite(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	backup.kill()
+	c.join("stranger")
+	owner.skew = -time.Hour
+	owner.wipe()
+	c.run(time.Minute)
+	edit := firstTry("2 trapped", "edit")
+	c.lose = losing(opOffer)
+	owner.expect(Unconfirmed, edit)
+	backup.skew = -time.Hour // so what it holds looks a second old
+	backup.start()
+	c.run(time.Second)
+	c.lose = nil
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
+}
+
+func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) {
+	for _, corrected := range []bool{false, true} {
+		t.Run(fmt.Sprint("corrected ", corrected), func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, next, want := c.devices[0], firstTry("2 trapped", "b"), Saved
+			if owner.expect(Saved, firstTry("empty", "a")); corrected {
+				owner.expect(Saved, firstTry("empty", "another"))
+				want = ConditionFailed
+			}
+			owner.wipe()
+			c.run(10 * time.Second)
+			next.After, next.IfMatch = "a", 1 // as the outbox leaves it
+			owner.expect(want, next)
+		})
+	}
+}

@@ -1,0 +1,100 @@
+package custody
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// restoring returns the write that brings back an exported version, which only repeated the first.
+func restoring(body string, first, exported item.Version) Request {
+	r := firstTry(body, "restore "+body)
+	r.Type, r.SentOver = item.MarkSame("", item.SameAs{Version: first, Restored: true}), exported
+	r.Waited, r.Trust = time.Hour, history.WallClock
+	return r
+}
+
+// wipeApart has an owner lose its disk, and meet a stranger while the others are each far away.
+func (d *member) wipeApart(skew time.Duration) {
+	for n, other := range d.crew.devices {
+		if other != d {
+			other.island = n
+		}
+	}
+	d.crew.join("stranger " + d.crew.now.String())
+	d.skew = skew
+	d.wipe()
+	d.crew.run(5 * time.Second)
+}
+
+func (c *crew) expectOnTop(text string) {
+	c.t.Helper()
+	if head := c.devices[0].head(0); head == nil || string(head.Body) != text || len(c.holders(store.Pinned, text)) < 2 {
+		c.t.Errorf("%q is pinned on %v, and displaced on %v", text, c.holders(store.Pinned, text), c.holders(store.Displaced, text))
+	}
+}
+
+func TestAnEditAfterARestoreEndsOnTopThoughItsClockWasSlow(t *testing.T) {
+	for _, between := range []string{"nothing", "a restart", "an older holder"} {
+		t.Run(between, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, older := c.devices[0], c.devices[1]
+			first := owner.save("note", "not searched")
+			older.island = 1
+			c.join("backup")
+			c.run(time.Minute)
+			owner.expect(Saved, Request{Name: "note", Delete: true})
+			owner.expect(Saved, restoring("restored", first, first))
+			owner.wipeApart(-10 * time.Minute)
+			owner.save("note", "2 trapped")
+			switch between {
+			case "a restart":
+				owner.restart()
+			case "an older holder":
+				older.island = 0
+			}
+			c.run(time.Minute)
+			c.devices[2].island = 0
+			c.run(time.Minute)
+			c.expectOnTop("2 trapped")
+		})
+	}
+}
+
+func TestARestoreGoesAboveAllBeforeTheExportWhateverTheClockSays(t *testing.T) {
+	for _, skew := range []time.Duration{0, -time.Hour} {
+		c := newCrew(t, 1, 2)
+		owner, older := c.devices[0], c.devices[1]
+		first := owner.save("note", "gas leak")
+		c.run(10 * time.Second)
+		owner.save("note", "all clear")
+		older.island = 1
+		c.join("backup")
+		c.run(10 * time.Second)
+		exported := owner.expect(Saved, restoring("gas leak", first, first)).Version
+		owner.wipeApart(skew)
+		if again := owner.expect(Saved, restoring("gas leak", first, exported)).Version; again <= exported {
+			t.Errorf("with the clock %v out, version %d is restored as %d", skew, exported, again)
+		}
+		older.island = 0
+		c.run(time.Minute)
+		c.expectOnTop("gas leak")
+	}
+}
+
+func TestAnEditThatFollowedTheExportAtOnceGoesAboveItsRestore(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	exported := owner.save("note", "both well")
+	if edit := owner.save("note", "one critical"); edit != exported+1 {
+		t.Fatalf("version %d follows %d", edit, exported)
+	}
+	owner.wipeApart(0)
+	owner.expect(Saved, restoring("both well", exported, exported))
+	c.devices[1].island = 0
+	c.run(time.Minute)
+	c.expectOnTop("one critical")
+}
