@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"net"
@@ -59,7 +60,7 @@ func TestAWriteIsSavedThoughItsFloorCannotBeKept(t *testing.T) {
 
 // dialling returns a client of the device that makes a new connection for each request, and passes it through a function.
 func (s *scripted) dialling(change func(*net.TCPConn) net.Conn) *client.Client {
-	transport := &http.Transport{DisableKeepAlives: true, Dial: func(network, address string) (net.Conn, error) {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(_ context.Context, network, address string) (net.Conn, error) {
 		return change(must(net.Dial(network, address)).(*net.TCPConn)), nil
 	}}
 	return must(client.New(client.Config{URL: s.server.URL, HTTP: &http.Client{Transport: transport}}))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net"
@@ -42,10 +43,11 @@ type WriteOptions struct {
 	NoExtent bool    // it is only a point
 
 	// These are for a write that only repeats an earlier version.
-	SameAs     *SameAs       // that version, whose follow-ups it keeps
-	Age        time.Duration // which it keeps too; not with Queue
-	AgeAtLeast bool          // Age is only a lower bound
-	SentOver   uint64        // the version that it brings back, or the one that it writes over if that is higher. With Age, any later edit stays on top
+	SameAs         *SameAs       // that version, whose follow-ups it keeps
+	Age            time.Duration // which it keeps too; not with Queue
+	AgeAtLeast     bool          // Age is only a lower bound
+	Restores       uint64        // with Age, the very version that it brings back. Any later one stays on top
+	RestoresCommit []byte        // that version's signed header, from an export's index, so that it is not taken for displaced
 }
 
 // Written is the outcome of a write that did not fail.
@@ -81,7 +83,7 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	first := options.IdempotencyKey == ""
 	if first { // the key carries a version that the write is known to come after, whatever the clocks say later
 		floor, _ := c.raiseFloor(ItemID{device.incident, device.name, name}, 0) // floors that fail are reported once it is saved
-		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), cmp.Or(options.SentOver, floor))
+		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), cmp.Or(options.Restores, floor))
 	}
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
@@ -138,6 +140,9 @@ func (o WriteOptions) request(method, path string) request {
 	if o.Age > 0 || o.AgeAtLeast {
 		r.header.Set(schema.HeaderAge, strconv.FormatInt(o.Age.Milliseconds(), 10))
 		r.header.Set(schema.HeaderAgeAtLeast, strconv.FormatBool(o.AgeAtLeast))
+	}
+	if o.RestoresCommit != nil {
+		r.header.Set(schema.HeaderRestores, base64.StdEncoding.EncodeToString(o.RestoresCommit))
 	}
 	if o.IfVersion != 0 {
 		r.header.Set("If-Match", entityTag(o.IfVersion))

@@ -245,7 +245,7 @@ func (r *restorer) optionsFor(e archive.Entry, listed client.Item, same bool) cl
 	}
 	if e.Version != 0 {
 		options.SameAs, options.Age, options.AgeAtLeast = firstOf(e), age.Duration, age.AtLeast
-		options.SentOver = max(e.Version, options.IfVersion)
+		options.Restores, options.RestoresCommit = e.Version, e.Commit
 	}
 	return options
 }

@@ -155,7 +155,9 @@ func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyStamped(t *testing.
 func TestAHangUpOverTLSIsNotTakenForTheWritesArrival(t *testing.T) {
 	r, scripted := newScripted(t, Access{})
 	d := clocked{scripted, make(chan core.WriteRequest, 1)}
-	New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("DELETE", "https://localhost/v1/items/me/note", nil))
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(gone, "DELETE", "https://localhost/v1/items/me/note", nil))
 	if write := <-d.met; !write.Multiplexed {
 		t.Errorf("it is taken as %+v", write)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/base64"
 	"net/http"
 	"strconv"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
 )
 
 // restore takes this device's own signed versions back from an export.
@@ -35,6 +37,20 @@ func parseAge(r request, write *core.WriteRequest) error {
 	write.Trust = history.WallClock
 	if r.Header.Get(schema.HeaderAgeAtLeast) == "true" {
 		write.Trust = history.SetBack
+	}
+	return parseRestores(r.Header.Get(schema.HeaderRestores), write)
+}
+
+func parseRestores(text string, write *core.WriteRequest) error {
+	if text == "" {
+		return nil
+	}
+	head, err := base64.StdEncoding.DecodeString(text)
+	if err == nil {
+		write.Restores, _, err = item.ParseHead(head)
+	}
+	if err != nil {
+		return badRequest("%s must be a commit from an export's index.", schema.HeaderRestores)
 	}
 	return nil
 }

@@ -34,7 +34,8 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
 	if write.Abandoned = r.abandoned(); write.Abandoned {
-		s.device.Meet(write) // so that a repeat has its place in the order
+		write.Multiplexed = write.Multiplexed || r.TLS != nil // that hang-up has sent bytes too
+		s.device.Meet(write)                                  // so that a repeat has its place in the order
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
 	}
 	if mayQueue {
@@ -70,7 +71,7 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed() || r.TLS != nil} // a hang-up over TLS sends bytes too
+	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed()}
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}

@@ -34,6 +34,7 @@ type Request struct {
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
 	Guessed        bool          // RepeatAfter rests on a wall clock, so it proves no order
 	SentOver       item.Version  // one that the item had before the first sending, or 0
+	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
 	Abandoned      bool          // its client has hung up, so it is only to be stamped
 	Multiplexed    bool          // other bytes may have followed it on its connection, and Arrived may be theirs

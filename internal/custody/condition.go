@@ -17,7 +17,7 @@ func (r *Request) Allows(exists bool, current item.Version) bool {
 		return true
 	}
 	if r.IfMatch != 0 {
-		return exists && (current == r.IfMatch || slices.Contains(r.OrMatch, current))
+		return (exists || r.After != "") && (current == r.IfMatch || slices.Contains(r.OrMatch, current))
 	}
 	return !(r.IfAbsent && exists || r.IfPresent && !exists)
 }

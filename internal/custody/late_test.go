@@ -68,3 +68,43 @@ func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) 
 		})
 	}
 }
+
+func TestADateThatErrsHighLetsNoOlderWritePass(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		owner, old := c.devices[0], firstTry("empty", "old")
+		c.run(time.Minute)
+		sent := owner.refuse(old)
+		c.run(17 * time.Second)
+		owner.expect(Saved, c.repeatOf(keyed("2 trapped", "new"), c.now-30*time.Second))
+		if restarts {
+			owner.restart()
+			c.run(2 * time.Minute)
+		}
+		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(old, sent))
+		owner.expectUnconfirmed(OrderUnknown, keyed("empty", "old"))
+		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(keyed("locked", "never met"), sent))
+	}
+}
+
+func TestAWriteThatMayHaveWaitedOutAPauseHasOnlyALowerBoundForItsAge(t *testing.T) {
+	for _, multiplexed := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		write := firstTry("2 trapped", "a")
+		write.Paused, write.Multiplexed = 10*time.Second, multiplexed
+		c.devices[0].expect(Saved, write)
+		for n, d := range c.devices {
+			if bound := d.store.Guess(0).AtLeast(); bound != multiplexed {
+				t.Errorf("multiplexed %t: on device %d it is a lower bound: %t", multiplexed, n, bound)
+			}
+		}
+	}
+}
+
+func TestAWriteCanBeMadeOverADeletion(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, next := c.devices[0], firstTry("2 trapped", "b")
+	owner.save("note", "empty")
+	next.After, next.IfMatch = "a", owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true}).Version
+	owner.expect(Saved, next)
+}

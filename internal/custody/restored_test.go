@@ -98,3 +98,37 @@ func TestAnEditThatFollowedTheExportAtOnceGoesAboveItsRestore(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("one critical")
 }
+
+func TestARestoreOfTheExportedVersionBuriesNoRestoreOverThat(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	first := owner.save("note", "gas leak")
+	wrong := owner.save("note", "all clear")
+	c.run(20 * time.Second)
+	owner.expect(Saved, restoring("gas leak", first, first))
+	owner.wipeApart(0)
+	owner.expect(Saved, restoring("all clear", wrong, wrong))
+	c.devices[1].island = 0
+	c.run(time.Minute)
+	c.expectOnTop("gas leak")
+}
+
+func TestTheVersionThatWasRestoredIsNotDisplaced(t *testing.T) {
+	for _, restored := range []string{"a name", "another text"} {
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		exported := owner.save("note", "a name")
+		restore := restoring(restored, exported, exported)
+		restore.Restores = commitOf(owner.head(0))
+		owner.wipeApart(0)
+		owner.expect(Saved, restore)
+		owner.expect(Saved, Request{Name: "note", Delete: true})
+		c.devices[1].island = 0
+		c.run(time.Minute)
+		if told := owner.Displaced(owner.keyOf(0)) != 0; told != (restored != "a name") {
+			t.Errorf("with %q restored, readers are told: %t", restored, told)
+		} else if !told {
+			c.expectAnyRole("a name")
+		}
+	}
+}

@@ -45,6 +45,9 @@ func readStamp(note []byte) (s history.Stamp) {
 	r := wire.NewReader(note)
 	s.Run, s.Began, s.To = r.Int(), time.Duration(r.Int()), time.Duration(r.Int())
 	s.From, s.Sending, s.Over = s.To-time.Duration(r.Int()), history.Sending(r.Byte()), readVersion(&r)
+	if r.More() {
+		s.Slack = time.Duration(r.Int())
+	}
 	if !r.OK() {
 		return history.Stamp{}
 	}
@@ -69,6 +72,7 @@ func (ss *sendings) put(mark item.Mark, s history.Stamp) {
 	}
 	w.Byte(byte(s.Sending))
 	writeVersion(&w, s.Over)
+	w.Int(int64(s.Slack))
 	ss.store.SetNote(name, w)
 }
 
@@ -97,7 +101,7 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 	case w.Guessed:
 		s.From, s.To = history.Unknown, w.arrived
 	default:
-		s.From, s.To = w.sentAt()-w.Paused, w.sentAt()
+		s.From, s.To, s.Slack = w.sentAt()-w.Paused, w.sentAt(), w.arrived-w.sentAt()
 	}
 	return s
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"crypto/sha256"
 	"errors"
 	"time"
 
@@ -81,9 +82,10 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
 	var restore item.Restore
 	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil {
-		highest = max(highest, min(max(same.Version, w.SentOver), item.MaxUnsignedVersion))
+		back := min(max(same.Version, w.SentOver), item.MaxUnsignedVersion)
+		restore = item.Restore{Over: max(highest, back), Age: w.ageWhenSent(), Overwrites: highest > back}
 		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
-		restore, clock = item.Restore{Over: highest, Age: w.ageWhenSent()}, 0
+		highest, clock = restore.Over, 0
 	}
 	c := item.Commit{
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(), Restore: restore,
@@ -100,7 +102,16 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		}
 		history.Replace(&c, parent, d.Keep)
 	}
+	if wr.bringsBack(w, &c) {
+		history.BringBack(&c, w.Restores)
+	}
 	return c
+}
+
+// bringsBack reports whether c has the very bytes of the own version that its write says it restores.
+func (wr *writer) bringsBack(w *write, c *item.Commit) bool {
+	old := w.Restores
+	return old != nil && old.Key() == w.key && old.Version <= c.Restore.Over && old.Digest == sha256.Sum256(w.Body) && wr.identity.VerifyCommit(old) == nil
 }
 
 // ageWhenSent returns the age that a write which restores a version had at its first sending.

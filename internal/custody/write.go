@@ -153,6 +153,9 @@ func (wr *writer) newWrite(r Request) *write {
 	if r.Guessed {
 		w.timing.Trust = min(w.timing.Trust, history.WallClock)
 	}
+	if r.Multiplexed && r.Paused > atOnce { // it may have lain in the socket for all of the pause
+		w.timing.Trust = history.SetBack
+	}
 	wr.identify(w)
 	return w
 }

@@ -32,8 +32,15 @@ func (s Span) Before(other Span) bool {
 // Stamp is a write's place in the order. It is fixed when the owner's disk first meets the write, even to refuse it.
 type Stamp struct {
 	Span
-	Sending Sending      // what the request said then. An undated one is taken to be the first
-	Over    item.Version // one that is known to be earlier, or 0
+	Sending Sending       // what the request said then. An undated one is taken to be the first
+	Over    item.Version  // one that is known to be earlier, or 0
+	Slack   time.Duration // how much later than its date it may have been sent, since a date may err high
+}
+
+// Widest returns all the time in which the write may have been sent. Its date counts against it, but lets no other write pass it.
+func (s Stamp) Widest() Span {
+	s.To += s.Slack
+	return s.Span
 }
 
 // isRough reports whether it is of a request's own arrival, which could only be bounded.
@@ -61,7 +68,7 @@ func (f *Facts) place(w *Write) placing {
 	switch {
 	case top.Version == 0, w.SawHeld && !f.lacksHighest(), f.List.firstNumber(w.Stamp.Over) == f.List.firstNumber(top.Version):
 		return later
-	case top.Stamp.Before(w.Stamp.Span):
+	case top.Stamp.Widest().Before(w.Stamp.Span):
 		return later
 	case w.Stamp.Before(top.Stamp.Span):
 		return earlier
@@ -78,8 +85,8 @@ func (f *Facts) place(w *Write) placing {
 		return later
 	case sent.Before(saved):
 		return earlier
-	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.To > w.Stamp.To,
-		top.Stamp.Run == w.Stamp.Run && (top.Stamp.isRough() || w.Stamp.isRough()):
+	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.Widest().To > w.Stamp.To,
+		top.Stamp.Run == w.Stamp.Run && (top.Stamp.isRough() || top.Stamp.Slack > 0 || w.Stamp.isRough()):
 		return unplaced
 	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
 		return later
@@ -110,15 +117,15 @@ func (f *Facts) sent(w *Write) Span {
 func (f *Facts) saved() Span {
 	switch top := f.News; {
 	case top.Stamp.Run == f.Run.Number:
-		return top.Stamp.Span
+		return top.Stamp.Widest()
 	case top.Guess == 0 && !top.Restored:
-		return Span{f.Run.Number, f.Run.Began, top.At, top.At}
+		return Span{f.Run.Number, f.Run.Began, top.At, top.At + top.Stamp.Slack}
 	case top.Version == f.Run.Signed:
 		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Now}
 	case top.Restored:
 		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Began - 1}
 	default:
-		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess, f.Run.Began-1)}
+		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess+top.Stamp.Slack, f.Run.Began-1)}
 	}
 }
 

@@ -6,7 +6,8 @@ package history
 // passesRestored reports whether r is restored, and s is numbered above all that r was written over.
 func (t *tree) passesRestored(s, r Saved) bool {
 	if s.IsRestored() {
-		return r.IsRestored() && s.Restore.Over > r.Restore.Over
+		// Of two over one version, one that only brings that back has the place of that version.
+		return r.IsRestored() && (s.Restore.Over > r.Restore.Over || s.Restore.Over == r.Restore.Over && s.Restore.Overwrites && !r.Restore.Overwrites)
 	}
 	return r.IsRestored() && t.firstNumber(s.Version) > r.Restore.Over
 }

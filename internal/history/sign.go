@@ -38,6 +38,9 @@ func Replace(c, parent *item.Commit, keep bool) {
 	follow(c, parent)
 }
 
+// BringBack records in c that its owner has seen old, though it is not here. That is no parent, or the item's list would lack its writes.
+func BringBack(c, old *item.Commit) { follow(c, old) }
+
 // SignAgain records in c, which has its Line, that it is the write that a decision puts back on top.
 func SignAgain(c *item.Commit, d Decision) {
 	c.Mark, c.Parent, c.KeepFrom, c.Again = MarkOf(d.Top.Commit), d.Top.Version, d.Top.KeepFrom, true

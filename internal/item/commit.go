@@ -36,6 +36,7 @@ const (
 	flagExtent
 	flagRestore
 	flagUnvouched
+	flagOverwrites
 )
 
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
@@ -52,8 +53,9 @@ type Ancestor struct {
 
 // Restore places a version that brings back an earlier one. Neither its number nor its age, which is that one's, tells when it was written.
 type Restore struct {
-	Over Version       // the highest that its owner knew of, or the one that it brings back if that is higher. 0 if it restores nothing
-	Age  time.Duration // that it had when it was restored, in whole milliseconds
+	Over       Version       // the highest that its owner knew of, or the one that it brings back if that is higher. 0 if it restores nothing
+	Age        time.Duration // that it had when it was restored, in whole milliseconds
+	Overwrites bool          // Over is another version than the one that it brings back
 }
 
 // Commit is an owner's signed statement of one version. Any device of the
@@ -150,6 +152,9 @@ func (c *Commit) flags() (flags byte) {
 	if c.IsRestored() {
 		flags |= flagRestore
 	}
+	if c.IsRestored() && c.Restore.Overwrites {
+		flags |= flagOverwrites
+	}
 	if c.Unvouched {
 		flags |= flagUnvouched
 	}
@@ -158,7 +163,7 @@ func (c *Commit) flags() (flags byte) {
 
 // Append appends the commit's one and only encoding. Numbers are big-endian.
 //
-//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched)
+//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched, 64 restored over another)
 //	8 + 4 + 4     version, body size, line
 //	1 + n each    owner, name and content type, in UTF-8
 //	4 + 4         if flagged, latitude and longitude in 1e-7 degrees
@@ -242,7 +247,7 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
 	}
 	if flags&flagRestore != 0 {
-		c.Restore = Restore{Version(f.number(8)), time.Duration(f.number(5)) * time.Millisecond}
+		c.Restore = Restore{Version(f.number(8)), time.Duration(f.number(5)) * time.Millisecond, flags&flagOverwrites != 0}
 	}
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))

@@ -11,6 +11,9 @@ import (
 // HeaderSameAs has a SameAs, on a write or a read.
 const HeaderSameAs = "Cairn-Same-As"
 
+// HeaderRestores has the commit of the version that a write brings back, in base 64.
+const HeaderRestores = "Cairn-Restores"
+
 // SameAs names the version that another only repeats, and whose follow-ups it therefore keeps.
 type SameAs struct {
 	Version   uint64 `json:"version"`
