@@ -42,6 +42,7 @@ type scripted struct {
 	keepErr error
 	signed  custody.Signing
 	met     time.Duration
+	syncs   int
 
 	reads   []core.ReadRequest
 	writes  []core.WriteRequest
@@ -78,6 +79,8 @@ func (d *scripted) Time() time.Duration                            { return 0 }
 func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
 func (d *scripted) Signed(string) custody.Signing                  { return d.signed }
+
+func (d *scripted) Sync(time.Duration) { d.syncs++ }
 
 func (d *scripted) Highest(string) item.Version { return 0 }
 

@@ -23,11 +23,20 @@ var notSavedDetails = map[string]string{
 	custody.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
+// write holds a refusal back until the disk has the write's place in the order.
 func (s *Server) write(w http.ResponseWriter, r request) error {
 	write, err := s.parseWrite(w, r)
 	if err != nil {
 		return err
 	}
+	err = s.carryOut(w, r, write)
+	if within := write.AwaitsNote(s.device.Time() - write.Arrived); err != nil && within > 0 {
+		s.device.Sync(within)
+	}
+	return err
+}
+
+func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequest) error {
 	mayQueue, err := r.option("queue", "ok")
 	if err != nil {
 		return err

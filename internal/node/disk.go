@@ -52,11 +52,16 @@ func (d *Device) endDiskWaits() {
 
 // durably makes a change, and waits until it is durable.
 func (d *Device) durably(change func(core.Clock) error) error {
-	return d.awaitDisk(change, d.core.Flush)
+	return d.awaitDisk(change, d.core.Flush, diskPatience)
+}
+
+// Sync waits until all changes so far are durable, or the disk has failed or taken too long.
+func (d *Device) Sync(within time.Duration) {
+	_ = d.awaitDisk(func(core.Clock) error { return nil }, d.core.Flush, within) // status tells of a bad disk
 }
 
 // awaitDisk makes a change, and unless that fails waits until the function that watch returns says that it has ended.
-func (d *Device) awaitDisk(change func(core.Clock) error, watch func() func() (bool, error)) error {
+func (d *Device) awaitDisk(change func(core.Clock) error, watch func() func() (bool, error), patience time.Duration) error {
 	w := &diskWait{result: make(chan error, 1)}
 	d.do(func(clock core.Clock) {
 		if err := change(clock); err != nil {
@@ -69,7 +74,7 @@ func (d *Device) awaitDisk(change func(core.Clock) error, watch func() func() (b
 	select {
 	case err := <-w.result:
 		return err
-	case <-time.After(diskPatience):
+	case <-time.After(patience):
 		d.do(func(core.Clock) {
 			d.diskWaits = slices.DeleteFunc(d.diskWaits, func(other *diskWait) bool { return other == w })
 		})

@@ -28,7 +28,7 @@ func (d *Device) Import(sealed []byte, age time.Duration, flags ...core.ImportFl
 			return d.core.Flush()
 		}
 		return func() (bool, error) { return d.core.Written(s.Key(), s.Version) }
-	})
+	}, diskPatience)
 	return fresh, err
 }
 
