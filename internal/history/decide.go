@@ -123,6 +123,7 @@ func Decide(f Facts) Decision {
 		return Decision{Open: true}
 	}
 	t := newTree(saved, f.List)
+	t.boundTimes()
 	repeats, heads := versions{}, []Saved(nil)
 	for _, s := range t.saved {
 		if repeats[s.Version] = t.isRepeat(s); !repeats[s.Version] && !t.anyFollows(heads, s) {
@@ -213,7 +214,7 @@ func (t *tree) anyFollows(heads []Saved, s Saved) bool {
 
 // outranks reports whether a version belongs above one with a higher number that does not descend from it.
 func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
-	upheld, reversed := rulings[t.order(lower, higher)], rulings[t.order(higher, lower)]
+	upheld, reversed := t.ruled(lower, higher, rulings), t.ruled(higher, lower, rulings)
 	switch {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
@@ -227,6 +228,8 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 		return true
 	case t.restoredOver(lower, higher), t.restoredOver(higher, lower):
 		return t.restoredOver(lower, higher)
+	case t.oneDiskMade(lower, higher):
+		return t.firstNumber(lower.Version) > t.firstNumber(higher.Version)
 	case t.closed(lower, higher, rulings):
 		return false
 	case lower.Trust+higher.Trust <= max(upheld, reversed):
