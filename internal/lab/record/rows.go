@@ -82,7 +82,7 @@ func OutcomeOf(name string) (Outcome, bool) {
 
 // Op is one operation as its client saw it. Each item that exists at time 0
 // starts with a Saved Write whose times are all 0. A repeat of a write is a
-// row of its own.
+// row of its own, with the Start of the first.
 type Op struct {
 	Version              uint64 // 0 unless OK, Deleted or Saved
 	Min                  uint64 // the floor that a read carried

@@ -38,8 +38,17 @@ type Plan struct {
 // Write is a write or a deletion, which its client may send again with the same key.
 type Write struct {
 	scenario.Op
-	RepeatsAfter []time.Duration
-	Dated        bool // its client says whether each sending is a repeat, and how late
+	Sendings     []Sending // the first, and then the repeats
+	Dated        bool      // its client says whether each sending is a repeat, and how late
+	Guessed      bool      // it admits that it reads that off a wall clock
+	NamesVersion bool      // it says which version the item had before the first sending
+}
+
+// Sending is one request for a write.
+type Sending struct {
+	After       time.Duration // the first
+	Queue       bool          // it may wait in the outbox
+	HangUpAfter time.Duration // if not 0, its client waits no longer
 }
 
 // planner draws a Plan.
@@ -70,6 +79,7 @@ func NewPlan(seed uint64) *Plan {
 	if p.oneIn(4) { // every device has a slow card
 		p.SyncMs = int(p.logUniform(10, 300))
 	}
+	p.drawRepeats()
 	slices.SortStableFunc(p.Writes, func(a, b Write) int { return cmp.Compare(a.At, b.At) })
 	slices.SortStableFunc(p.Faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At, b.At) })
 	return &p.Plan
@@ -185,7 +195,7 @@ func (p *planner) write(at time.Duration, device, n int) bool {
 	if at >= p.Storm {
 		return false
 	}
-	w := Write{Op: scenario.Op{At: at, Kind: scenario.Write, Client: p.IntN(4), Device: device, Item: n}}
+	w := Write{Op: scenario.Op{At: at, Kind: scenario.Write, Client: p.IntN(4), Device: device, Item: n}, Sendings: []Sending{{}}}
 	w.Changed = pick(p, 16, 200, item.MaxBodyBytes)
 	if p.oneIn(12) {
 		w.Kind = scenario.Delete
@@ -198,7 +208,7 @@ func (p *planner) write(at time.Duration, device, n int) bool {
 
 func (p *planner) repeat(write int, at time.Duration) {
 	if w := &p.Writes[write]; w.At < at && at < p.Storm {
-		w.RepeatsAfter = append(w.RepeatsAfter, at-w.At)
+		w.Sendings = append(w.Sendings, Sending{After: at - w.At})
 	}
 }
 

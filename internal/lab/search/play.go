@@ -24,6 +24,8 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 	}
 	defer s.Close()
 	p.playWrites(s)
+	s.RunFor(p.Storm + lastQueued - s.Now())
+	s.QueuesHeld = true // a write that waits for room may be saved at any time, and would end the calm
 	s.RunFor(p.Duration() - s.Now())
 	for n := 0; n < len(p.Items); n += 1 + len(p.Items)/maxAudited {
 		p.readEverywhere(s, n)
@@ -32,35 +34,44 @@ func (p *Plan) Play(dir string) (*report.Report, error) {
 }
 
 func (p *Plan) playWrites(s *sim.Sim) {
-	type sending struct {
+	type request struct {
+		Sending
 		at    time.Duration
 		write int
 	}
-	var sendings []sending
+	var requests []request
 	for n, w := range p.Writes {
-		sendings = append(sendings, sending{w.At, n})
-		for _, after := range w.RepeatsAfter {
-			sendings = append(sendings, sending{w.At + after, n})
+		for _, sending := range w.Sendings {
+			requests = append(requests, request{sending, w.At + sending.After, n})
 		}
 	}
-	slices.SortStableFunc(sendings, func(a, b sending) int { return cmp.Compare(a.at, b.at) })
-	calls := make([]*sim.Call, len(p.Writes))
-	for _, next := range sendings {
+	slices.SortStableFunc(requests, func(a, b request) int { return cmp.Compare(a.at, b.at) })
+	firsts := make([]*sim.Call, len(p.Writes))
+	for _, next := range requests {
 		s.RunFor(next.at - s.Now())
-		w := p.Writes[next.write]
-		switch {
-		case calls[next.write] != nil:
-			if repeat := s.Repeat(calls[next.write]); w.Dated {
-				repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, next.at-w.At
-			}
-			continue
-		case w.Kind == scenario.Delete:
-			calls[next.write] = s.Delete(w.Client, w.Device, w.Item)
-		default:
-			calls[next.write] = s.Write(w.Client, w.Device, w.Item, w.Changed)
+		w, call := p.Writes[next.write], firsts[next.write]
+		if call == nil {
+			call = w.begin(s)
+			firsts[next.write] = call
+		} else if call = s.Repeat(call); w.Dated {
+			call.WriteRequest.First, call.WriteRequest.RepeatAfter, call.WriteRequest.Guessed = false, next.After, w.Guessed
 		}
-		calls[next.write].WriteRequest.First = w.Dated
+		call.Queue, call.HangUpAfter, call.SocketTimed = next.Queue, next.HangUpAfter, true
 	}
+}
+
+// begin sends a write for the first time.
+func (w Write) begin(s *sim.Sim) (call *sim.Call) {
+	if w.Kind == scenario.Delete {
+		call = s.Delete(w.Client, w.Device, w.Item)
+	} else {
+		call = s.Write(w.Client, w.Device, w.Item, w.Changed)
+	}
+	call.WriteRequest.First = w.Dated
+	if node := s.Node(w.Device); node != nil && w.NamesVersion {
+		call.WriteRequest.SentOver = node.Highest(call.WriteRequest.Name)
+	}
+	return call
 }
 
 // readEverywhere reads an item on one running device after another.
@@ -75,6 +86,8 @@ func (p *Plan) readEverywhere(s *sim.Sim, item int) {
 }
 
 const (
+	// lastQueued is how far into the calm the outboxes go on.
+	lastQueued = 20 * time.Second
 	// auditWait is long enough for the largest item to cross the longest chain.
 	auditWait = 20 * time.Second
 	// Of more items than this, the final reads take a sample. The disks are inspected for all.

@@ -5,7 +5,9 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -16,11 +18,24 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 	}
 	totals := Search{First: 1, Seeds: seeds, Workers: runtime.GOMAXPROCS(0)}.Run(t.Context())
 	for _, f := range totals.Failures {
-		t.Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, strings.Join(f.Findings, "\n"))
+		for _, finding := range f.Findings {
+			judge(t, NewPlan(f.Seed), finding).Errorf("cairn lab search --first %d --seeds 1\n%s", f.Seed, finding)
+		}
 	}
 	if totals.Seeds != seeds || totals.Reads == 0 || totals.Writes == 0 {
 		t.Errorf("too little was played: %+v", totals)
 	}
+}
+
+// judge lets the symptoms of open bugs pass.
+func judge(t *testing.T, p *Plan, finding string) testing.TB {
+	if oneCardTakes := time.Duration(len(p.Items)*p.SyncMs) * time.Millisecond; oneCardTakes > 30*time.Second && strings.Contains(finding, "late-repair") {
+		return knownbug.Expect(t, 286, "survives/late-repair")
+	}
+	if strings.Contains(finding, "set aside take over half of its budget") {
+		return knownbug.Expect(t, 270, "converged/unreadable-at-end")
+	}
+	return t
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

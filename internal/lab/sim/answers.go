@@ -13,18 +13,32 @@ import (
 
 // sendCalls hands each new call to the node at the moment when it was made.
 func (d *device) sendCalls(now time.Duration) {
-	from := len(d.waiting)
-	d.waiting = append(d.waiting, d.unsent...)
-	clear(d.unsent)
-	d.unsent = d.unsent[:0]
-	for _, c := range d.waiting[from:] {
+	for _, c := range d.hungUp {
+		if c.WriteRequest.Abandoned {
+			d.node.Meet(d.clock(now), d.requestOf(c, d.clock(now)))
+		} else {
+			d.node.CancelWrite(c.id)
+		}
+	}
+	calls := d.unsent
+	d.waiting, d.unsent, d.hungUp = append(d.waiting, calls...), nil, nil
+	for _, c := range calls {
 		clock := d.clock(max(time.Duration(c.Sent)*time.Millisecond, now-medium.Tick))
 		if c.WriteCall != nil {
-			d.node.Write(clock, c.id, c.WriteRequest)
+			d.sendWrite(clock, c)
 		} else {
 			d.node.Read(clock, c.id, c.ReadRequest)
 		}
 	}
+}
+
+// requestOf returns a write's request, as its device reads it at a time.
+func (d *device) requestOf(c *Call, read core.Clock) core.WriteRequest {
+	request := c.WriteRequest
+	if sent := time.Duration(c.Sent) * time.Millisecond; c.SocketTimed && sent < read.Running {
+		request.Arrived = d.node.TimeAt(sent)
+	}
+	return request
 }
 
 // answered ends the call with this ID, or returns nil if its client has given up.
@@ -61,6 +75,40 @@ func (d *device) readAnswered(result *core.ReadResult) {
 }
 
 func (d *device) writeAnswered(result *core.WriteResult) {
+	if result.ID >= firstTryID {
+		d.tried(result)
+		return
+	}
+	n := slices.IndexFunc(d.waiting, func(c *Call) bool { return c.id == result.ID })
+	if n < 0 {
+		return
+	}
+	c, now := d.waiting[n], d.sim.Now()
+	if within := c.WriteRequest.AwaitsNote(now - time.Duration(c.Sent)*time.Millisecond); within > 0 && result.Outcome != custody.Saved {
+		d.refusals = append(d.refusals, refusal{*result, d.node.Flush(), now + within})
+	} else {
+		d.tell(result)
+	}
+}
+
+// refusal is an answer that waits for the disk, as it does in the API.
+type refusal struct {
+	result core.WriteResult
+	synced func() (bool, error)
+	until  time.Duration
+}
+
+func (d *device) tellRefusals(now time.Duration) {
+	d.refusals = slices.DeleteFunc(d.refusals, func(r refusal) bool {
+		synced, _ := r.synced()
+		if synced = synced || now >= r.until; synced {
+			d.tell(&r.result)
+		}
+		return synced
+	})
+}
+
+func (d *device) tell(result *core.WriteResult) {
 	c := d.answered(result.ID)
 	if c == nil {
 		return
@@ -76,14 +124,32 @@ func (d *device) writeAnswered(result *core.WriteResult) {
 	}
 }
 
-// giveUpCalls ends, as Down, the calls whose clients have lost patience.
+// giveUpCalls ends, as Down, the calls whose clients have lost patience. The node learns that a writer has gone once it runs.
 func (d *device) giveUpCalls(now time.Duration) {
-	overdue := func(c *Call) bool {
-		if now < time.Duration(c.Sent)*time.Millisecond+c.wait()+district.Patience {
-			return false
-		}
-		d.finish(c)
-		return true
+	giveUp := func(calls []*Call, unread bool) []*Call {
+		return slices.DeleteFunc(calls, func(c *Call) bool {
+			if now < time.Duration(c.Sent)*time.Millisecond+c.patience() {
+				return false
+			}
+			if d.finish(c); c.WriteCall != nil {
+				gone := &Call{Op: c.Op, id: c.id, WriteCall: new(*c.WriteCall)}
+				gone.WriteRequest.Abandoned, d.hungUp = unread, append(d.hungUp, gone)
+			}
+			return true
+		})
 	}
-	d.waiting, d.unsent = slices.DeleteFunc(d.waiting, overdue), slices.DeleteFunc(d.unsent, overdue)
+	d.waiting, d.unsent = giveUp(d.waiting, false), giveUp(d.unsent, true)
+}
+
+func (c *Call) patience() time.Duration {
+	if c.WriteCall != nil && c.HangUpAfter > 0 {
+		return c.HangUpAfter
+	}
+	return c.wait() + district.Patience
+}
+
+// impatient reports whether a client will hang up early.
+func (d *device) impatient() bool {
+	early := func(c *Call) bool { return c.WriteCall != nil && c.HangUpAfter > 0 }
+	return slices.ContainsFunc(d.waiting, early) || slices.ContainsFunc(d.unsent, early)
 }

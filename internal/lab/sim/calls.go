@@ -22,13 +22,17 @@ type Call struct {
 	ReadResult  core.ReadResult
 	*WriteCall  // nil for a read
 
-	id uint64
+	id       uint64
+	byOutbox bool // it is a try of a queued write
 }
 
 // WriteCall is the part of a Call that only a write or a deletion has.
 type WriteCall struct {
 	WriteRequest core.WriteRequest
 	WriteResult  core.WriteResult
+	Queue        bool          // it may wait in the outbox, and is then recorded as unconfirmed
+	SocketTimed  bool          // its socket tells how long it waited for a paused device, as on Linux
+	HangUpAfter  time.Duration // if not 0, its client waits no longer
 }
 
 // Tally counts the scenario's reads that have ended so far, scored or not.
@@ -51,9 +55,15 @@ func (s *Sim) Delete(client, device, item int) *Call {
 
 // Repeat sends a write or a deletion again, with the same idempotency key.
 func (s *Sim) Repeat(c *Call) *Call {
-	now := record.MsOf(s.Now())
-	row := record.Op{Kind: c.Kind, Client: c.Client, Device: c.Device, Item: c.Item, Digest: c.Digest, Start: now, Sent: now}
-	return s.dispatch(&Call{Op: row, WriteCall: &WriteCall{WriteRequest: c.WriteRequest}})
+	return s.dispatch(&Call{Op: c.repeated(s.Now()), WriteCall: &WriteCall{WriteRequest: c.WriteRequest}})
+}
+
+func (c *Call) repeated(at time.Duration) record.Op {
+	return record.Op{Kind: c.Kind, Client: c.Client, Device: c.Device, Item: c.Item, Digest: c.Digest, Start: c.Start, Sent: record.MsOf(at)}
+}
+
+func (c *Call) dated() bool {
+	return c.WriteCall != nil && (c.WriteRequest.First || c.WriteRequest.RepeatAfter > 0)
 }
 
 // Await steps until the call has ended, and returns it.
@@ -121,12 +131,14 @@ func (s *Sim) endCalls(d *device) {
 // end dates every answer at the tick, so a local read seems to take up to 20 ms.
 // In return, a floor always covers every answer that ended before its read left.
 func (s *Sim) end(c *Call) {
-	s.open--
+	if !c.byOutbox {
+		s.open--
+	}
 	c.End, c.Done = record.MsOf(s.Now()), true
 	if c.Unrecorded {
 		return
 	}
-	if c.WriteCall != nil && (c.WriteRequest.First || c.WriteRequest.RepeatAfter > 0) {
+	if c.dated() {
 		c.Age = max(record.MsOf(c.WriteRequest.RepeatAfter), 1)
 	}
 	c.Op = s.clients.End(c.Op)

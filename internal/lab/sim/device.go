@@ -30,6 +30,9 @@ type device struct {
 	ears     ears
 	unsent   []*Call
 	waiting  []*Call
+	hungUp   []*Call // writes whose clients have gone, which the node has yet to notice
+	refusals []refusal
+	queue    queue
 	ended    []*Call     // for collect
 	output   core.Output // for collect
 	failure  error       // for collect: errPowerLoss, or a panic
@@ -41,9 +44,10 @@ type device struct {
 	refusal  error // of its last start
 }
 
-func newDevice(s *Sim, index int, disk *fake.Disk) *device {
+func newDevice(s *Sim, index int, pool *fake.Pool) *device {
 	random := rand.New(rand.NewPCG(s.Draw("ears", index, 0), 0))
-	return &device{sim: s, index: index, identity: s.Identities[index], disk: disk, card: card{syncTime: s.SyncTime()}, ears: ears{random: random}}
+	return &device{sim: s, index: index, identity: s.Identities[index], disk: pool.NewDisk(s.Draw("tears", index, 0)), card: card{syncTime: s.SyncTime()},
+		ears: ears{random: random}, queue: queue{folder: pool.NewDisk(s.Draw("tears", index, 1)), calls: map[string]*Call{}}}
 }
 
 func (d *device) clock(now time.Duration) core.Clock {
@@ -92,13 +96,13 @@ func (d *device) tick() {
 	d.listen(now)
 	d.left += air.Left(d.index)
 	fixDue := air.FixDue(d.index)
-	if fixDue { // once a second will do
+	if fixDue || d.impatient() { // once a second will do for the others
 		d.giveUpCalls(now)
 	}
 	if d.paused {
 		return
 	}
-	due := d.card.work != nil && d.workDisk(now) || len(d.unsent) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
+	due := d.card.work != nil && d.workDisk(now) || len(d.unsent)+len(d.hungUp)+len(d.refusals) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
 	if !due && !fixDue {
 		return
 	}
@@ -108,9 +112,10 @@ func (d *device) tick() {
 	if fixDue {
 		d.node.Fix(clock, air.Fix(d.index))
 	}
-	if due {
+	if d.drain(clock) || due {
 		d.step(clock)
 	}
+	d.tellRefusals(now)
 	// Between ticks a script may call the node directly, and an instant disk has then done its part on return.
 	d.node.DriveDisk(d.card.syncTime > 0 || d.card.work != nil)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/store"
@@ -77,6 +78,8 @@ func (s *Sim) handleFailure(d *device) {
 func (s *Sim) kill(d *device) {
 	d.card.abandon()
 	d.disk.Crash()
+	d.queue.folder.Crash()
+	d.hungUp, d.refusals, d.queue = nil, nil, queue{folder: d.queue.folder, calls: d.queue.calls, tries: d.queue.tries}
 	d.doomed = false
 	if d.node == nil {
 		return
@@ -116,15 +119,17 @@ func (s *Sim) swapDisk(d *device, f scenario.Fault) {
 		s.ruin(fmt.Errorf("%s at %v: device %d is running", f.Kind, s.Now(), d.index))
 		return
 	}
-	switch f.Kind {
-	case scenario.Wipe:
-		d.disk.Wipe()
-	case scenario.Snapshot:
-		d.disk.Snapshot()
-	case scenario.Rollback:
-		d.disk.Rollback()
-	case scenario.Become:
-		d.disk.Wipe()
+	for _, folder := range []*fake.Disk{d.disk, d.queue.folder} {
+		switch f.Kind {
+		case scenario.Snapshot:
+			folder.Snapshot()
+		case scenario.Rollback:
+			folder.Rollback()
+		default:
+			folder.Wipe()
+		}
+	}
+	if f.Kind == scenario.Become {
 		d.identity = s.Identities[f.Arg]
 	}
 	s.played(d, string(f.Kind), float64(f.Arg))
@@ -137,9 +142,11 @@ func (s *Sim) harmDisk(d *device, f scenario.Fault) {
 		d.doomed = true
 	case scenario.DiskFull:
 		d.disk.SetFull(true)
+		d.queue.folder.SetFull(true)
 		s.played(d, record.DiskBad, 0)
 	case scenario.FailSync:
 		d.disk.FailSyncs(true)
+		d.queue.folder.FailSyncs(true)
 		s.played(d, record.DiskBad, 0)
 	case scenario.SlowDisk:
 		d.card.setSyncTime(s.Now(), time.Duration(f.Arg)*time.Millisecond)
@@ -149,7 +156,9 @@ func (s *Sim) harmDisk(d *device, f scenario.Fault) {
 	case scenario.DiskOK:
 		d.card.setSyncTime(s.Now(), s.SyncTime())
 		d.disk.SetFull(false)
+		d.queue.folder.SetFull(false)
 		d.disk.FailSyncs(false)
+		d.queue.folder.FailSyncs(false)
 		s.played(d, record.DiskOK, 0)
 	case scenario.Damage, scenario.Lose:
 		if files, _ := d.disk.List(); len(files) > 0 { // a fake disk always lists

@@ -48,6 +48,8 @@ type Sim struct {
 	Drop func(frame medium.Delivery, to int) bool
 	// OnSend, if set, sees every frame that a node hands to its radio.
 	OnSend func(from int, frame core.Frame)
+	// QueuesHeld stops all outboxes from trying their writes.
+	QueuesHeld bool
 
 	options   Options
 	air       *medium.Medium
@@ -108,7 +110,7 @@ func (s *Sim) prepare(goroutines int) error {
 	})
 	pool := fake.NewPool()
 	for i := range s.Devices() {
-		d := newDevice(s, i, pool.NewDisk(s.Draw("tears", i, 0)))
+		d := newDevice(s, i, pool)
 		s.devices = append(s.devices, d)
 		group.Go(func() error {
 			if err := s.Provision(i, d.disk); err != nil {
