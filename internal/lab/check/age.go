@@ -1,7 +1,6 @@
 package check
 
 import (
-	"math"
 	"slices"
 
 	"example.com/cairn/internal/lab/record"
@@ -14,8 +13,6 @@ const (
 	// An age may be off by ageErrorMs plus one part in ageErrorParts.
 	ageErrorMs    = 2000
 	ageErrorParts = 100
-	// noticeMs is how long a running device may take to write down that its wall clock has jumped.
-	noticeMs = 2000
 )
 
 // checkAges bounds each age by when the save and the answer can have happened.
@@ -33,12 +30,12 @@ func (j *judge) checkAges() {
 			saved, known = j.savedWithin(version)
 		}
 		least, most := int64(op.Sent)-int64(saved.To), int64(op.End)-int64(saved.From)
-		off := max(least-least/ageErrorParts-int64(op.Age), int64(op.Age)-most-most/ageErrorParts) - ageErrorMs
-		if !known || off <= 0 {
+		short, long := least-least/ageErrorParts-int64(op.Age)-ageErrorMs, int64(op.Age)-most-most/ageErrorParts-ageErrorMs
+		if !known || short <= 0 && long <= 0 {
 			continue
 		}
 		const detail = "gave version %d an age of %d ms, which was between %d and %d ms"
-		if off > j.clockError(saved.From, op.End) {
+		if back, ahead := j.clockError(saved.From, op.End); short > back || long > ahead || j.wasMeasured(op, saved.From) {
 			j.flag(wrongAge, op.End, op.Device, detail, version, op.Age, max(least, 0), most)
 		} else if !excused { // once an item, or one wrong clock would fill the report
 			excused = true
@@ -70,81 +67,29 @@ func (j *judge) savedWithin(version uint64) (timeline.Period, bool) {
 	return timeline.Period{From: a.firstSent, To: latest}, true
 }
 
-// clockError returns how far wrong wall clocks can have bent an age between two
-// times. Any device may have passed the age on, so all of them count.
-func (j *judge) clockError(from, to record.Ms) (total int64) {
-	for _, b := range j.bends {
-		if b.at >= from && b.at <= to {
-			total += b.ms
+// wasMeasured reports whether a read's device had an age that only running clocks had counted, or had had
+// a minute beside a device with one.
+func (j *judge) wasMeasured(read *record.Op, sent record.Ms) bool {
+	return slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		if s.Version != read.Version || s.From > read.Sent || j.anyStart(sent, s.From) || j.t.Device[s.Device].Session(s.From).To <= read.End {
+			return false
 		}
-	}
-	return total
+		from := read.Sent - convergeMs - j.t.Lag
+		return s.Device == read.Device || s.From <= from && s.To > read.Sent && j.linked(s.Device, read.Device, from, read.Sent)
+	})
 }
 
-// bend is a start at which a device misjudged how long it had been off.
-type bend struct {
-	at record.Ms
-	ms int64
+// anyStart reports whether a device started from `from` to `to`, and so had to guess ages. All start at 0.
+func (j *judge) anyStart(from, to record.Ms) bool {
+	return from <= 0 || slices.ContainsFunc(j.t.Device, func(d timeline.Device) bool { return d.SessionAt(from-j.t.Lag) != d.SessionAt(to+j.t.Lag+1) })
 }
 
-func findBends(t *timeline.Timeline) (bends []bend) {
-	for i := range t.Device {
-		d := &t.Device[i]
-		if low, high := skews(d, timeline.Always, t.Lag); high > low {
-			bends = append(bends, bend{0, high - low}) // the data folder was written by a true clock
-		}
-		written := timeline.Period{From: timeline.Always, To: 0} // when the clock on its disk was last set
-		var snapshot timeline.Period
-		started := timeline.Always
-		for _, f := range d.Faults {
-			switch f.Kind {
-			case record.Kill:
-				written = timeline.Period{From: lastSure(d, f.At, t.Lag), To: f.At + t.Lag}
-				if f.At == started { // that start's bend covers the change so far, whether or not it wrote its clock down
-					written.From = f.At - t.Lag
-				}
-			case record.Snapshot:
-				snapshot = written
-			case record.Rollback:
-				written = snapshot
-			case record.Start:
-				started = f.At
-				lowBefore, highBefore := skews(d, written.From, written.To)
-				lowAfter, highAfter := skews(d, f.At-t.Lag, f.At+t.Lag)
-				if ms := max(highAfter-lowBefore, highBefore-lowAfter); ms > 0 {
-					bends = append(bends, bend{f.At, ms})
-				}
-			}
+// linked reports whether two devices had a good link from `from` to `to` without a break.
+func (j *judge) linked(a, b int32, from, to record.Ms) bool {
+	for second := j.t.SecondOf(from); second <= j.t.SecondOf(to); second++ {
+		if links := j.t.Links(second); !links.Good(a, b) {
+			return false
 		}
 	}
-	return bends
-}
-
-// lastSure returns a time before a kill at which the device had surely written its wall clock down.
-func lastSure(d *timeline.Device, kill, lag record.Ms) record.Ms {
-	if d.BadDisk.Touch(timeline.Always, kill) || slices.ContainsFunc(d.Faults, func(f record.Fault) bool { return f.Kind == record.Damage }) {
-		return timeline.Always
-	}
-	sure := kill - noticeMs - lag
-	for _, p := range slices.Backward(d.Halted) {
-		if p.From < kill && p.To > sure {
-			sure = p.From - noticeMs - lag
-		}
-	}
-	return sure
-}
-
-// skews returns the least and greatest error of a device's wall clock from `from` to `to`, in ms.
-func skews(d *timeline.Device, from, to record.Ms) (low, high int64) {
-	for _, f := range d.Faults {
-		if f.Kind != record.Skew || f.At > to {
-			continue
-		}
-		if ms := int64(math.Round(f.Arg * 1000)); f.At < from {
-			low, high = ms, ms
-		} else {
-			low, high = min(low, ms), max(high, ms)
-		}
-	}
-	return low, high
+	return from >= 0
 }

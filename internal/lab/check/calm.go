@@ -11,7 +11,6 @@ var (
 	outdatedAtEnd   = rule{Converged, "outdated-at-end"}
 	unreadableAtEnd = rule{Converged, "unreadable-at-end"}
 	aloneAtEnd      = rule{Survives, "one-holder-at-end"}
-	latestNotOnTop  = rule{Survives, "latest-not-on-top"}
 )
 
 // checkCalm makes sure that after a calm ending the owner's latest save is the
@@ -97,63 +96,4 @@ func (j *judge) ownerRunsAtEnd() bool {
 func (j *judge) unnoticed(lost loss, survivor int32) bool {
 	from := min(lost.To, j.t.End)
 	return j.t.End-from < (silenceSeconds+repairSeconds)*1000 && !j.hadTime(survivor, lost.Span, from, j.t.End)
-}
-
-// checkTop looks for a saved write that began after the top version's had ended, or had been saved and was only repeated.
-func (j *judge) checkTop(top timeline.Version) {
-	body, known := j.bodyOf[top.Number]
-	if !known {
-		return
-	}
-	const detail = "its write saved as version %d came after the one that ends on top, as version %d"
-	winner := j.attempts[body]
-	op, repeated := j.savedAfter(winner.lastEnd), false
-	if op == nil && body != deletion { // the records do not tell a deletion's repeat from another deletion
-		op, repeated = j.savedAfter(winner.acked), true
-	}
-	if op == nil {
-		return
-	}
-	// An owner whose disk is whole knows the order. Otherwise it takes the holders' disks, and clocks that have not changed.
-	since := min(op.Sent, j.it.Version(op.Version).Acked) // a repeat may be answered for a version that was only got back
-	if repeated {
-		since = winner.firstSent
-	}
-	switch {
-	case !j.soleOwner(op.Device, since):
-		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it had a twin or was lost for good, so nobody knows their order", op.Version, top.Number)
-	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End), j.backupsIntact(winner.firstSent) && j.clockError(winner.firstSent, j.t.End) == 0:
-		j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
-	default:
-		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it lost its disk, and a backup did too or a clock changed, so nobody may know their order", op.Version, top.Number)
-	}
-}
-
-// backupsIntact reports whether no device that has backed the item up since a time has had harm done to its disk.
-func (j *judge) backupsIntact(from record.Ms) bool {
-	return !slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
-		return s.Pinned && s.To >= from && !j.it.Owns(s.Device, s.From) && !j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End)
-	})
-}
-
-// savedAfter returns the last saved write that was first sent after a time, or nil.
-func (j *judge) savedAfter(at record.Ms) *record.Op {
-	for i := range slices.Backward(j.it.Ops) {
-		if op := &j.it.Ops[i]; op.Outcome == record.Saved && j.attempts[bodyOf(op)].firstSent > at {
-			return op
-		}
-	}
-	return nil
-}
-
-// soleOwner reports whether a device ran to the end, and no other had the owner's name after a time.
-func (j *judge) soleOwner(owner int32, from record.Ms) bool {
-	for device, d := range j.t.Device {
-		for _, s := range d.Sessions {
-			if int32(device) != owner && s.RanAs(j.it.Owner) && s.To > from {
-				return false
-			}
-		}
-	}
-	return j.t.RunsAtEnd(owner)
 }

@@ -35,8 +35,8 @@ func New(t *timeline.Timeline) *Checker {
 
 // Visitor returns a visitor for Timeline.EachItem.
 func (c *Checker) Visitor() func(*timeline.Item) {
-	j := &judge{t: c.t, bends: c.bends, attempts: map[record.Digest]*attempts{}, bodyOf: map[uint64]record.Digest{},
-		byDevice: map[int32][]answer{}, byClient: map[int32][]answer{}, bound: map[int32]int64{}}
+	j := &judge{t: c.t, bends: c.bends, attempts: map[record.Digest]*attempts{}, deletions: map[sending]*attempts{}, bodyOf: map[uint64]record.Digest{},
+		byDevice: map[int32][]answer{}, byClient: map[int32][]answer{}, pins: map[int32][]pin{}, bound: map[int32]int64{}}
 	c.judges = append(c.judges, j)
 	return func(it *timeline.Item) {
 		j.it = it
@@ -44,11 +44,13 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkSaved()
 		j.checkAges()
 		j.checkBackwards()
+		j.checkOvertaken()
 		j.checkAnswers()
 		j.checkConverged()
 		j.checkErased()
 		j.checkStarving()
 		j.checkBackups()
+		j.noteRepairs()
 		j.checkDisplaced()
 		j.checkDisks()
 		if survived := j.checkSurvival(); survived && c.t.Calm {
@@ -66,6 +68,7 @@ func (c *Checker) Result() Result {
 		excused.merge(j.excused)
 	}
 	c.judgeRoom(&broken, &excused)
+	c.judgeRepairs(&broken, &excused)
 	r := Result{ByPromise: map[Promise]int{}, Details: broken.earliest(), ExcusedDetails: excused.earliest()}
 	for _, p := range Promises {
 		r.ByPromise[p] = broken.count[p]
@@ -84,9 +87,12 @@ type judge struct {
 	lone            []loneVersion
 	missed          []missedRead
 	needed          []neededBackup
+	repairs         []repair
+	pins            map[int32][]pin // by device
 	bound           map[int32]int64 // by device: bytes that it may not give up after a calm
 
 	attempts           map[record.Digest]*attempts
+	deletions          map[sending]*attempts    // each by itself
 	bodyOf             map[uint64]record.Digest // by version, where known
 	byDevice, byClient map[int32][]answer
 }

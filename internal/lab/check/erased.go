@@ -19,9 +19,8 @@ func (j *judge) checkErased() {
 	for _, b := range j.it.Bodies {
 		d := &j.t.Device[b.Device]
 		deletes := func(s timeline.Span) bool { return s.Version > b.Version && j.it.Version(s.Version).Deletion }
-		// An owner that has lost track of its versions may displace a body, which is then kept.
 		if heldThroughout(j.it.SpansAfter(b.Device, from), from, j.t.End, deletes) && !j.mayBeDeletion(b.Version) &&
-			!d.Halted.Touch(from, j.t.End) && !d.BadDisk.Touch(from, j.t.End) && !j.mayReissue(j.t.End) && !j.keptForARepeat(b, from) {
+			!d.Halted.Touch(from, j.t.End) && !d.BadDisk.Touch(from, j.t.End) && !j.mayBeDisplaced(b.Version, j.it.Held(b.Device, from).Version) && !j.keptForARepeat(b, from) {
 			j.flag(notErased, j.t.End, b.Device, "has version %d of a deleted item on its disk", b.Version)
 		}
 	}
@@ -49,6 +48,9 @@ func (j *judge) mayBeUndated(v timeline.Version) bool {
 		if !made || !op.Kind.Writes() {
 			return false
 		}
-		return op.Age == 0 || op.Kind == record.Write && op.Age > 1 && op.Sent-op.Age < max(j.t.Device[op.Device].Session(op.End).From, 0)+requestLagMs
+		d := &j.t.Device[op.Device]
+		oldRepeat := op.Age > 1 && op.Sent-op.Age < max(d.Session(op.End).From, 0)+requestLagMs
+		mayHaveQueued := op.Outcome == record.Unconfirmed && d.SessionAt(op.End) != d.SessionAt(v.Seen)
+		return op.Age == 0 || op.Kind == record.Write && (oldRepeat || mayHaveQueued)
 	})
 }

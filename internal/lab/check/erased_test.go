@@ -45,6 +45,12 @@ func TestWhatADeletionMayLeave(t *testing.T) {
 			s.pin(520, owner, 10)
 			leaves(10, 900, undated)(s)
 		}},
+		{name: "or has waited in the outbox since before that", play: func(s *script) {
+			s.write(200, 11, record.Unconfirmed).Age = dated
+			s.fault(500, owner, record.Kill, record.Start)
+			s.pin(520, owner, 10)
+			leaves(10, dated, undated)(s)
+		}},
 		{name: "an undated try may have been signed", play: leaves(11, dated, dated, undatedTry(record.Unconfirmed))},
 		{name: "an undated try was refused", broken: stays, play: leaves(11, dated, dated, undatedTry(record.NotSaved))},
 		{name: "for a day", play: leaves(11, dated, undated, lasting(keptMs))},

@@ -148,7 +148,7 @@ func TestSurvives(t *testing.T) {
 			s.report(5000, backup, 10, record.Dropped)
 		}},
 		{name: "stopped for good", play: func(s *script) { s.fault(1000, backup, record.Kill) }},
-		{name: "one disk is lost", play: func(s *script) { s.wipe(1000, owner) }},
+		{name: "one disk is lost", play: func(s *script) { s.wipe(1000, owner); s.pin(5000, owner, 10) }},
 		{name: "a damaged backup is dropped", play: func(s *script) {
 			s.faultWith(1000, backup, record.Damage, 0)
 			s.report(9000, backup, 10, record.Dropped)
@@ -390,7 +390,7 @@ func TestCalmEnding(t *testing.T) {
 			s.pin(9000, spare, 10)
 			s.onDisks(10, 10, owner, backup, spare)
 		}},
-		{name: "a repeat overwrites a newer edit", broken: breaks(latestNotOnTop), play: func(s *script) {
+		{name: "a repeat overwrites a newer edit", broken: breaks(latestNotOnTop, savedOverLater), play: func(s *script) {
 			s.run.Calm = true
 			s.save(1000, 11)
 			s.save(2000, 12)

@@ -10,6 +10,9 @@ import (
 // sealBytes is the least that a digest, a key, a certificate and a signature add to a body.
 const sealBytes = 32 + 32 + 64 + 64
 
+// mostSealBytes is the most that a commit adds.
+const mostSealBytes = 1024
+
 // placed is a newest version, and the running devices that have it pinned after a calm.
 type placed struct {
 	holders []int32
@@ -75,7 +78,7 @@ func (j *judge) countBound(top uint64, holders []int32) {
 	}
 	for _, b := range j.it.Bodies {
 		s := j.it.Held(b.Device, j.t.End)
-		if (s == nil || s.Version != b.Version) && !j.it.Owns(b.Device, j.t.End) && j.mayReissue(j.t.End) {
+		if (s == nil || s.Version != b.Version) && !j.it.Owns(b.Device, j.t.End) && j.lostTrack(j.t.End) {
 			j.bound[b.Device] += j.sealedBytes(b.Version)
 		}
 	}
@@ -136,7 +139,20 @@ func (c *Checker) judgeRoom(broken, excused *findings) {
 			decide(v.Finding, len(v.holders) == 1 && len(free) > 0 && slices.Max(free) < v.bytes, ", and no other's budget has room for it")
 		}
 		for _, read := range j.missed {
+			if c.setAside(read.Device) > c.t.BudgetBytes/2 {
+				read.Detail += ", and bodies that are set aside take over half of its budget"
+			}
 			decide(read.Finding, r.forRead(read) < read.bytes, ", and backups that fit nowhere else leave no room for it")
 		}
 	}
+}
+
+// setAside returns the bytes of other owners' displaced and replaced bodies on a device's disk.
+func (c *Checker) setAside(device int32) (bytes int64) {
+	for b := range c.t.Bodies.All() {
+		if b.Device == device && b.SetAside && c.t.Items[b.Item].Owner != device {
+			bytes += int64(b.Bytes)
+		}
+	}
+	return bytes
 }

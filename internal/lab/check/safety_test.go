@@ -35,7 +35,7 @@ func TestSaved(t *testing.T) {
 			s.write(1000, 11, record.Saved)
 			s.report(1100, owner, 10, record.Retired)
 		}},
-		{name: "the owner's disk fails after it has synced", play: func(s *script) {
+		{name: "the owner's disk fails after it has synced", broken: breaks(ackedEarly), play: func(s *script) {
 			s.fault(1040, owner, record.DiskBad)
 			s.pin(1060, backup, 11)
 			s.write(1000, 11, record.Saved)
@@ -190,7 +190,7 @@ func TestNeverBackwards(t *testing.T) {
 			s.report(2000, reader, 10, record.Retired)
 			s.read(3000, reader, 10, 0)
 		}},
-		{name: "an owner counts down", broken: breaks(savedBelow), play: func(s *script) {
+		{name: "an owner counts down", broken: breaks(savedBelow, savedOverLater), play: func(s *script) {
 			s.save(1000, 12)
 			s.write(2000, 11, record.Saved)
 		}},

@@ -50,16 +50,13 @@ func (j *judge) checkAck(op *record.Op) {
 	}
 	d := &j.t.Device[op.Device]
 	reportLost := j.t.Live && d.Session(op.Sent).To <= j.t.ReportedBy(op.Device, op.End)
-	// The owner syncs a version before it looks for a backup. If its disk then
-	// fails, the version stays pending, which is not reported.
-	stuckPending := d.BadDisk.Touch(j.attempts[bodyOf(op)].firstSent, op.End)
 	// A pin is not reported either under the news of a higher deletion, or if the step that answers finds its file damaged.
 	holds := func(s *timeline.Span) bool {
 		lostJustThen := s.Version == op.Version && s.End == timeline.Lost && s.To == op.End
 		spoiltDeletion := s.Version == op.Version && op.Kind == record.Delete && d.Damaged(j.it.Number, s.From, op.End) // its catalog still holds it
 		return s.Device == op.Device && (s.Pinned || lostJustThen || spoiltDeletion || s.Version > op.Version && j.mayBeDeletion(s.Version))
 	}
-	if !reportLost && !stuckPending && !j.hadBy(op.Version, op.End, holds) {
+	if !reportLost && !j.hadBy(op.Version, op.End, holds) {
 		j.flag(ackedEarly, op.End, op.Device, "answered \"saved\" for version %d without holding it", op.Version)
 	}
 }
@@ -84,19 +81,7 @@ func (j *judge) checkUnread(v timeline.Version, nth int) {
 	for _, a := range j.attempts {
 		open, refused = open+a.open, refused+a.refused
 	}
-	if refused > 0 && nth > open && !j.mayReissue(v.Seen) {
+	if refused > 0 && nth > open && !j.mayReissue(v) {
 		j.flag(notSavedAppeared, v.Seen, j.it.Owner, "version %d is held, and only a write answered \"not saved\" can have made it", v.Number)
 	}
-}
-
-// mayReissue reports whether the owner may by then have lost track of its versions.
-func (j *judge) mayReissue(at record.Ms) bool {
-	for device := range int32(j.t.Devices) {
-		for _, s := range j.t.Device[device].Sessions {
-			if s.RanAs(j.it.Owner) && s.From <= at && !j.t.Device[device].Intact(j.it.Number, timeline.Always, at) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -12,15 +12,6 @@ var (
 	versionLost = rule{Survives, "version-lost"}
 )
 
-const (
-	// repairSeconds is how long a survivor has, with a device in reach, to make a new backup.
-	repairSeconds = 60
-	// meetingSeconds is how long a good link must last for its ends to have exchanged beacons.
-	meetingSeconds = 10
-	// silenceSeconds without word of a holder count as knowing that it is lost.
-	silenceSeconds = 30 * 60
-)
-
 // checkBackups finds an owner or a backup that let go of a version that still depended on it.
 func (j *judge) checkBackups() {
 	for i := range j.it.Spans {
@@ -170,34 +161,4 @@ func (j *judge) lostBothTooSoon(losses []loss) bool {
 
 func (j *judge) hadTimeBetween(first, second loss) bool {
 	return j.hadTime(second.Device, first.Span, max(first.To, second.Since), second.at)
-}
-
-// hadTime reports whether a survivor had 60 s with a device in reach since it could know of a loss.
-func (j *judge) hadTime(survivor int32, lost timeline.Span, from, to record.Ms) bool {
-	loser := lost.Device
-	name := j.t.Device[loser].Session(lost.From).Identity
-	var together, linked, silent, repairing int // unbroken seconds of each
-	knows := false
-	for second := j.t.SecondOf(from+j.t.Lag) + 1; second < j.t.SecondOf(to); second++ {
-		links, islands, at := j.t.Links(second), j.t.Islands(second), record.Ms(second*1000)
-		able := !j.t.Device[survivor].BadDisk.Touch(at, at+999) && !j.t.Device[loser].BadDisk.Touch(at, at+999)
-		// A device that runs under another's name says nothing of its own disk.
-		named := j.t.Device[loser].Session(at).Identity == name
-		oneIsland := named && islands[survivor] != timeline.NoIsland && islands[survivor] == islands[loser]
-		count(&together, able && oneIsland)
-		count(&linked, named && links.Good(survivor, loser))
-		count(&silent, !named || j.t.Device[loser].Halted.Touch(at, at))
-		count(&repairing, able && knows && links.Any(survivor))
-		knows = knows || linked >= meetingSeconds || silent >= silenceSeconds
-		if together >= repairSeconds || repairing >= repairSeconds {
-			return true
-		}
-	}
-	return false
-}
-
-func count(run *int, goesOn bool) {
-	if *run++; !goesOn {
-		*run = 0
-	}
 }

@@ -1,10 +1,7 @@
 package check
 
 import (
-	"math"
-
 	"example.com/cairn/internal/lab/record"
-	"example.com/cairn/internal/lab/timeline"
 )
 
 var (
@@ -17,20 +14,6 @@ var (
 const deletion record.Digest = 0
 
 var emptyBody = record.DigestOf(nil)
-
-// attempts sums up the writes that sent one body: a write and its repeats.
-type attempts struct {
-	firstSent record.Ms
-	lastEnd   record.Ms // Never if a device may still be working on one
-	acked     record.Ms // of the first "saved", or Never
-	lowest    uint64    // of the versions that "saved" came with
-	open      int       // how many ended without a verdict
-	refused   int
-	device    int32
-}
-
-// signed reports whether a commit may exist.
-func (a *attempts) signed() bool { return a.open > 0 || a.acked != timeline.Never }
 
 // initial reports whether op stands for a version saved before the run.
 func initial(op *record.Op) bool { return op.Outcome == record.Saved && op.End <= 0 }
@@ -45,6 +28,7 @@ func bodyOf(op *record.Op) record.Digest {
 // checkWhole ties every version to one body, and that body to a write.
 func (j *judge) checkWhole() {
 	clear(j.attempts)
+	clear(j.deletions)
 	clear(j.bodyOf)
 	for i := range j.it.Ops {
 		if op := &j.it.Ops[i]; op.Kind.Writes() {
@@ -71,30 +55,6 @@ func (j *judge) checkWhole() {
 		if v := j.it.Version(number); v != nil && body == deletion {
 			v.Deletion = true
 		}
-	}
-}
-
-func (j *judge) noteAttempt(op *record.Op) {
-	a := j.attempts[bodyOf(op)]
-	if a == nil {
-		a = &attempts{firstSent: op.Sent, acked: timeline.Never, lowest: math.MaxUint64, device: op.Device}
-		j.attempts[bodyOf(op)] = a
-	}
-	a.firstSent, a.lastEnd = min(a.firstSent, op.Sent), max(a.lastEnd, op.End)
-	switch op.Outcome {
-	case record.Saved:
-		a.acked, a.lowest = min(a.acked, op.End), min(a.lowest, op.Version)
-		if initial(op) {
-			a.firstSent, a.acked = -op.Age, -op.Age
-		}
-		j.pair("saved", op.Version, bodyOf(op), op.End, op.Device)
-	case record.NotSaved:
-		a.refused++
-	case record.Unconfirmed:
-		a.open++
-	default:
-		a.open++
-		a.lastEnd = timeline.Never
 	}
 }
 

@@ -1,0 +1,68 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
+)
+
+// lostTrack reports whether a device with the owner's name has by then had harm done to its disk.
+func (j *judge) lostTrack(at record.Ms) bool {
+	for device := range int32(j.t.Devices) {
+		for _, s := range j.t.Device[device].Sessions {
+			if s.RanAs(j.it.Owner) && s.From <= at && !j.t.Device[device].Intact(j.it.Number, timeline.Always, at) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayReissue reports whether a version may be an earlier write, signed again. Only a fork or a repeat calls for that.
+func (j *judge) mayReissue(v timeline.Version) bool {
+	return j.lostTrack(v.Seen) && !j.oneLine(0, v.Number-1)
+}
+
+// mayBeDisplaced reports whether the owner may have come from one version to a higher without having seen it.
+func (j *judge) mayBeDisplaced(version, by uint64) bool {
+	return j.lostTrack(j.t.End) && !j.oneLine(version, by)
+}
+
+// oneLine reports whether each version from low to high was a new write over the one before.
+func (j *judge) oneLine(low, high uint64) bool {
+	for n := 1; n < len(j.it.Versions); n++ {
+		if parent, v := j.it.Versions[n-1].Number, j.it.Versions[n].Number; parent >= low && v <= high && !j.follows(v, parent) {
+			return false
+		}
+	}
+	return low == 0 || j.it.Version(low) != nil
+}
+
+// follows reports whether a version's write came to a disk that had the parent, and took its place there.
+func (j *judge) follows(version, parent uint64) bool {
+	w := j.madeBy(version)
+	if w == nil || j.versionsOf(w)[0].Number != version {
+		return false
+	}
+	spans := j.it.SpansOf(w.device)
+	n := slices.IndexFunc(spans, func(s timeline.Span) bool { return s.Version == version })
+	if n < 1 || spans[n-1].Version != parent || spans[n-1].End != timeline.Replaced {
+		return false
+	}
+	since := w.firstSent
+	if spans[n-1].Since > since { // it waited for the parent, which must then have been written here
+		before := j.madeBy(parent)
+		if before == nil || before.device != w.device {
+			return false
+		}
+		since = min(since, before.firstSent)
+	}
+	d := &j.t.Device[w.device]
+	return !d.LostDisk(since, spans[n].From) && !d.Damaged(j.it.Number, min(since, spans[n-1].Since), spans[n].From)
+}
+
+// versionsOf returns those that a write is known to have made, lowest first.
+func (j *judge) versionsOf(w *attempts) []timeline.Version {
+	return slices.DeleteFunc(slices.Clone(j.it.Versions), func(v timeline.Version) bool { return j.madeBy(v.Number) != w })
+}

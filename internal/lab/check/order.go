@@ -1,0 +1,134 @@
+package check
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/timeline"
+)
+
+var (
+	savedOverLater = rule{Survives, "saved-over-later"}
+	latestNotOnTop = rule{Survives, "latest-not-on-top"}
+)
+
+// checkOvertaken finds a write that went above a later one, if only for a while, though one disk had met them both.
+func (j *judge) checkOvertaken() {
+	var latest *record.Op // of the saved writes below the version, the one that was first sent last
+	saves := map[uint64]*record.Op{}
+	for i := range j.it.Ops {
+		if op := &j.it.Ops[i]; op.Outcome == record.Saved && saves[op.Version] == nil {
+			saves[op.Version] = op
+		}
+	}
+	for _, v := range j.it.Versions {
+		if w := j.madeBy(v.Number); w != nil && latest != nil && j.metBefore(w, latest, max(v.Seen, latest.End)) {
+			j.flag(savedOverLater, v.Seen, latest.Device, "made version %d of a write that had come before the one saved as version %d", v.Number, latest.Version)
+		}
+		if op := saves[v.Number]; op != nil && (latest == nil || j.writeOf(op).firstSent > j.writeOf(latest).firstSent) {
+			latest = op
+		}
+	}
+}
+
+// metBefore reports whether the owner's disk still knew at a time that a write had come before a saved one.
+func (j *judge) metBefore(w *attempts, saved *record.Op, at record.Ms) bool {
+	d, sent := &j.t.Device[saved.Device], j.writeOf(saved).firstSent
+	if w.firstEnd >= sent || w.device != saved.Device || !d.Intact(j.it.Number, w.firstSent, at) || !j.soleOwner(saved.Device, w.firstSent) {
+		return false
+	}
+	return !w.undated || w.lastEnd < sent || w.acked < sent || slices.ContainsFunc(j.it.Ops, func(op record.Op) bool {
+		if !op.Kind.Writes() || j.writeOf(&op) != w || op.End >= sent || !j.it.Owns(op.Device, op.End) {
+			return false
+		}
+		stopped := d.Session(op.Sent).To
+		// A restart takes what it had not answered, or could not write down.
+		return stopped > saved.End || op.Outcome != record.Down && !d.BadDisk.Touch(op.Sent, stopped)
+	})
+}
+
+// checkTop looks for a saved write that was first sent after the top version's.
+func (j *judge) checkTop(top timeline.Version) {
+	winner := j.madeBy(top.Number)
+	if body, known := j.bodyOf[top.Number]; !known {
+		return
+	} else if winner == nil { // any of the deletions
+		if winner = j.attempts[body]; j.savedAfter(winner.lastEnd) == nil {
+			return
+		}
+	}
+	const detail = "its write saved as version %d came after the one that ends on top, as version %d"
+	op, repeated := j.savedAfter(winner.lastEnd), false
+	if op == nil {
+		op, repeated = j.savedAfter(j.placedBy(winner)), true
+	}
+	if op == nil {
+		return
+	}
+	// An owner whose disk is whole knows the order. Otherwise it takes a holder of each write that knows its time.
+	since := min(op.Sent, j.it.Version(op.Version).Acked) // a repeat may be answered for a version that was only got back
+	if repeated {
+		since = winner.firstSent
+	}
+	later := j.writeOf(op)
+	switch {
+	case !j.soleOwner(op.Device, since) || !j.t.RunsAtEnd(op.Device):
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it had a twin or was lost for good, so nobody knows their order", op.Version, top.Number)
+	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End), j.hasWitness(later, later) && j.hasWitness(winner, later):
+		j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
+	default:
+		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; each holder of one of them has lost its disk, or had its clock changed", op.Version, top.Number)
+	}
+}
+
+// placedBy returns from when on a write's repeats are known to be old even to an owner that has lost its disk:
+// by their dates, or because another device has it.
+func (j *judge) placedBy(w *attempts) record.Ms {
+	if !w.undated {
+		return w.firstEnd
+	}
+	at := w.acked
+	for _, v := range j.versionsOf(w) {
+		at = min(at, v.Seen)
+	}
+	return at
+}
+
+// hasWitness reports whether a device that was bound to keep a write can still tell that it came no later than another:
+// its disk is whole, and no wrong clock has touched the age that it has.
+func (j *judge) hasWitness(w, later *attempts) bool {
+	return slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		made := j.madeBy(s.Version)
+		if made == nil && j.it.Version(s.Version).Deletion {
+			made = j.attempts[deletion]
+		}
+		// An undated repeat has the age of its own sending.
+		tellsTime := w == later || !w.undated || w.lastEnd < later.firstSent || j.it.Version(s.Version).Seen < later.firstSent
+		return made == w && s.Pinned && tellsTime && j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End) &&
+			!slices.ContainsFunc(j.bends, func(b bend) bool {
+				return b.touches(w.firstSent, s.From) || b.device == s.Device && b.touches(w.firstSent, j.t.End)
+			})
+	})
+}
+
+// savedAfter returns the last saved write that was first sent after a time, or nil.
+func (j *judge) savedAfter(at record.Ms) *record.Op {
+	for i := range slices.Backward(j.it.Ops) {
+		if op := &j.it.Ops[i]; op.Outcome == record.Saved && j.writeOf(op).firstSent > at {
+			return op
+		}
+	}
+	return nil
+}
+
+// soleOwner reports whether no other device had the owner's name after a time.
+func (j *judge) soleOwner(owner int32, from record.Ms) bool {
+	for device, d := range j.t.Device {
+		for _, s := range d.Sessions {
+			if int32(device) != owner && s.RanAs(j.it.Owner) && s.To > from {
+				return false
+			}
+		}
+	}
+	return true
+}
