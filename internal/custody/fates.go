@@ -100,7 +100,7 @@ func (s *shelf) apply(b store.Body, fate history.Fate) error {
 		return s.move(b, life.Displace, nil)
 	case history.Replaced:
 		s.date(b, s.timing(b))
-		b.Partner, b.PartnerDisk, b.Since = 0, 0, s.now
+		b.Since = s.now
 		return s.move(b, life.Replace, nil)
 	case history.Repeat:
 		if err := s.unbury(b); err != nil {

@@ -302,7 +302,7 @@ func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
 		c := newCrew(t, 1, 2)
 		owner := c.devices[0]
 		owner.expect(Saved, keyed("zero", "z"))
-		owner.expect(Saved, keyed("one", "a"))
+		owner.expect(Saved, firstTry("one", "a")) // so that no kept body fills the list
 		c.join("stranger")
 		c.run(time.Second)
 		c.lose = losing(opInquiry, opList, opRelay)

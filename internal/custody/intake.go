@@ -49,7 +49,7 @@ type reservation struct {
 	key           item.Key
 	size          int
 	motive        motive
-	keeps         bool // what its write replaces is to stay
+	keeps         bool // what its write replaces is to stay. With forDisplaced, it is such a body
 	stage         stage
 	lapses        time.Duration
 
@@ -210,7 +210,7 @@ func (in *intake) hearOffer(m *heard) {
 		in.refuse(v, refuseSuperseded)
 		return
 	}
-	if v.stage == reserved || v.stage == stored && !in.shelf.bound(in.shelf.find(versionID{v.key, v.version})) {
+	if v.stage == reserved || v.stage == stored && !v.isReplaced() && !in.shelf.bound(in.shelf.find(versionID{v.key, v.version})) {
 		v.stage = reserved
 		in.collect(v)
 	} else if v.stage == collecting { // its request may have been lost
@@ -231,6 +231,9 @@ func (in *intake) wants(v *reservation) bool {
 	}
 	if v.commit == nil || v.commit.Key() != v.key || v.commit.Version != v.version || in.shelf.notices.states[versionID{v.key, v.version}] == discarded {
 		return false
+	}
+	if v.isReplaced() {
+		return in.wantsReplaced(v)
 	}
 	i, known := in.store.Find(v.key)
 	outlives := func(c *item.Commit) bool {
@@ -338,7 +341,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 
 func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 	switch b := in.shelf.find(versionID{v.key, s.Version}); {
-	case err == nil && (b.Role == store.Copy || b.Role == store.Replaced):
+	case err == nil && (b.Role == store.Copy || b.Role == store.Replaced && !v.isReplaced()):
 		in.refuse(v, refuseSuperseded)
 	case err == nil:
 		if _, _, session, _ := in.host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
@@ -363,8 +366,9 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	case s.Version >= highest:
 		err = in.shelf.install(b, life.Place, s)
 	default:
-		err = in.shelf.placeBelow(b, s)
-		in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
+		if err = in.shelf.placeBelow(b, s); in.shelf.stateOf(b.Index, b.Version) != life.Replaced { // which needs no verdict
+			in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
+		}
 	}
 	if err == nil {
 		in.shelf.date(b, t)

@@ -1,0 +1,92 @@
+package custody
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const maxReplacedRepairs = 4
+
+// replacedRepairs gets a replaced body that has lost its second holder another, during its day. That is the other
+// holder of the version above it, since an owner that finds a repeat out asks that one's holders for what lies under it.
+type replacedRepairs struct {
+	*device
+	shelf    *shelf
+	repairs  *repairs
+	underWay []*placement
+	resting  map[versionID]time.Duration // until when, after a failure
+}
+
+func newReplacedRepairs(r *repairs) *replacedRepairs {
+	return &replacedRepairs{device: r.device, shelf: r.shelf, repairs: r, resting: map[versionID]time.Duration{}}
+}
+
+// review leaves the air to other repairs first.
+func (r *replacedRepairs) review() {
+	if r.shelf.bodies(); len(r.repairs.underWay) > 0 || !r.host.Level() {
+		return
+	}
+	for _, b := range r.shelf.replaced {
+		if len(r.underWay) == maxReplacedRepairs {
+			return
+		}
+		begun := slices.ContainsFunc(r.underWay, func(p *placement) bool { return r.idOf(p.body) == r.idOf(b) })
+		if b.Partner != 0 || begun || r.now < r.resting[r.idOf(b)] || r.now > b.Since+history.RepeatFor {
+			continue
+		}
+		if above := r.heldOf(r.keyOf(b.Index)); r.shelf.current(above) && r.peer(above.Partner).Quality >= usableLink {
+			r.start(b, above.Partner)
+		}
+	}
+}
+
+func (r *replacedRepairs) start(b store.Body, to item.DeviceID) {
+	s := r.shelf.read(b)
+	if s == nil {
+		return
+	}
+	p := &placement{key: s.Key(), motive: forDisplaced, keeps: true, suits: func(peer Peer) bool { return peer.ID == to }}
+	p.stored = func(by item.DeviceID, disk uint32) {
+		if b := r.shelf.find(r.idOf(b)); b.Role == store.Replaced {
+			b.Partner, b.PartnerDisk, b.Since = by, disk, r.now
+			r.shelf.setPartner(b)
+		}
+		r.end(p)
+		r.reviewBy(r.now) // the next may start
+	}
+	r.repairs.placer.begin(p)
+	r.repairs.placer.stage(p, b, s, nil)
+	r.underWay = append(r.underWay, p)
+}
+
+func (r *replacedRepairs) step() {
+	for _, p := range r.underWay {
+		if id := r.idOf(p.body); r.shelf.find(id).Role != store.Replaced || !r.repairs.placer.advance(p) {
+			setBounded(r.resting, id, r.now+shunFull)
+			r.end(p)
+		}
+	}
+}
+
+func (r *replacedRepairs) end(p *placement) {
+	r.underWay = without(r.underWay, p)
+	r.repairs.placer.end(p)
+}
+
+// isReplaced reports whether a body is offered as such.
+func (v *reservation) isReplaced() bool { return v.motive == forDisplaced && v.keeps }
+
+// wantsReplaced reports whether the version that is pinned here asks for an offered one to be kept, and there is room for that.
+func (in *intake) wantsReplaced(v *reservation) bool {
+	above := in.heldOf(v.key)
+	if above.Version == 0 || !in.shelf.current(above) {
+		return false
+	}
+	c := in.shelf.commit(above)
+	return c != nil && c.Follows(v.commit) && history.FateUnder(c, v.version) == history.Replaced &&
+		(in.owns(above.Index) || in.shelf.find(versionID{v.key, v.version}).Role == store.Replaced || in.shelf.canKeepOthers(v.size))
+}
