@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/custody/life"
-	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -19,10 +18,6 @@ const (
 	maxWaiters      = 16 // requests that repeat one write
 	maxPlacedAtOnce = 16 // more would share the air so thinly that none ends in time
 
-	// recoverFirst is how long a write waits for the version that it will replace.
-	recoverFirst = 3 * time.Second
-	// neighboursFirst is how long they have to send its list of writes before the whole island is asked.
-	neighboursFirst = 500 * time.Millisecond
 	// putOffFor is how long an unsigned write goes on without its client. Later writes to its item wait behind it.
 	putOffFor = time.Minute
 )
@@ -160,14 +155,6 @@ func (wr *writer) newWrite(r Request) *write {
 	return w
 }
 
-// awaitHistoryFrom starts the wait for the version that a write will replace, and leaves time to save it.
-func (w *write) awaitHistoryFrom(now time.Duration) {
-	w.soughtAt = now
-	for _, waiting := range w.waiters {
-		w.recoverBy = max(w.recoverBy, now+min(recoverFirst, (waiting.deadline-now)*3/5))
-	}
-}
-
 func (wr *writer) begin(id uint64, r Request) {
 	w := wr.newWrite(r)
 	w.waiters = []waiter{{id, wr.now, wr.now + r.Wait}}
@@ -200,27 +187,6 @@ func (wr *writer) signAgain(d history.Decision, s *item.Sealed) {
 // writing returns the first write to an item, for which any others wait.
 func (wr *writer) writing(key item.Key) *write {
 	return first(wr.writes, func(w *write) bool { return w.key == key })
-}
-
-// holdsUpAnother reports whether a write waits for its item's history, while one behind it need not, or is not asked about meanwhile.
-func (wr *writer) holdsUpAnother(w *write) bool {
-	return slices.ContainsFunc(wr.writes, func(other *write) bool {
-		if other == w || other.key != w.key {
-			return false
-		}
-		verdict := wr.decide(w).Verdict
-		return verdict == history.Unlisted || verdict.AwaitsHistory() && (other.sending() != history.Undated || other.IfMatch != 0)
-	})
-}
-
-// placing counts the writes that take the air.
-func (wr *writer) placing() (placing int) {
-	for _, w := range wr.writes {
-		if p := w.placement; p != nil && (p.ticket != 0 || len(w.waiters) > 0) {
-			placing++
-		}
-	}
-	return placing
 }
 
 func (wr *writer) step() {
@@ -257,251 +223,12 @@ func (wr *writer) step() {
 	}
 }
 
-// awaitsCard holds an unsigned write back while the version that it replaces is here, but the card does not give it. It would be written over unseen.
-func (wr *writer) awaitsCard(w *write) bool {
-	held := wr.heldOf(w.key)
-	if w.sealed != nil || held.Version == 0 || wr.shelf.commit(held) != nil && (w.PlaceOver == nil || !w.KeepPlace || wr.shelf.read(held) != nil) {
-		return false
-	}
-	w.behindAt, w.notBefore = wr.now, wr.now+urgentRetry
-	wr.wakeBy(w.notBefore)
-	return true
-}
-
-// prepare ends a write whose fate is already decided, and reports whether it can go on.
-func (wr *writer) prepare(w *write, d history.Decision) bool {
-	switch {
-	case d.Verdict == history.Stored:
-		wr.settle(w)
-	case d.Verdict == history.Offer:
-		return wr.host.Level() && !wr.host.Twin()
-	case w.sealed != nil:
-		wr.overtake(w, d)
-	case wr.host.Twin():
-		wr.finish(w, Result{Outcome: NotSaved, Reason: Twin})
-	case !wr.host.Level():
-		w.awaitHistoryFrom(wr.now)
-		return wr.host.Alone() // then it calls out, in case somebody has just arrived
-	case d.Verdict == history.Unlisted && !wr.host.Alone():
-		wr.stopPlacing(w)
-		wr.lists.fill(anyone, w.question(wr.device).versionID, nil)
-	case d.Verdict == history.AwaitNews, d.Verdict == history.AwaitAge, wr.awaitHistory(w, d):
-	case d.Verdict == history.IsSaved && wr.isUnsynced(w.key): // it is not saved until it is synced here too
-		wr.store.Flush()
-	default:
-		result, decided := wr.precondition(w, d)
-		if decided {
-			wr.finish(w, result)
-		}
-		return !decided
-	}
-	return false
-}
-
-// awaitHistory holds an unsigned write back for a while, to fetch the version that it will replace, and the writes that
-// it may repeat. Where the island's answer or that version must settle it, it waits for as long as its client does.
-func (wr *writer) awaitHistory(w *write, d history.Decision) (waits bool) {
-	if w.again != nil || wr.host.Alone() {
-		return false
-	}
-	asked, lacks := w.question(wr.device), wr.lacksHighest(w.key)
-	if w.placement == nil {
-		wr.lists.fill(anyone, asked.versionID, nil)
-	}
-	if d.Verdict == history.AwaitBody {
-		for _, waiting := range w.waiters {
-			w.recoverBy = max(w.recoverBy, waiting.deadline)
-		}
-	}
-	if d.Verdict == history.AskIsland {
-		if asked.version == 0 || wr.now >= w.soughtAt+neighboursFirst {
-			wr.inquiries.ask(asked)
-		}
-	} else if !lacks || wr.now >= w.recoverBy {
-		return false
-	}
-	wr.stopPlacing(w)
-	if i, _ := wr.store.Find(w.key); lacks && w.hurriedTo < w.recoverBy {
-		w.hurriedTo = w.recoverBy
-		wr.host.Hurry(i, w.recoverBy)
-	}
-	return true
-}
-
 // head returns the commit of an item's held body, or nil.
 func (wr *writer) head(key item.Key) *item.Commit {
 	if held := wr.heldOf(key); held.Version != 0 {
 		return wr.shelf.commit(held)
 	}
 	return nil
-}
-
-// precondition decides an unsigned write that must not go ahead.
-func (wr *writer) precondition(w *write, d history.Decision) (result Result, decided bool) {
-	var e store.Entry
-	if i, ok := wr.store.Find(w.key); ok {
-		e = *wr.store.Entry(i)
-	}
-	fails := !w.Allows(e.Version != 0 && !e.Deleted, e.Version)
-	result, decided = wr.resultOf(w, d)
-	switch {
-	case fails && !w.escaped && !d.MayExist && w.sending() != history.Dated: // it gets the same answer as the first time
-		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
-	case decided, w.again != nil:
-		return result, decided
-	case w.escaped && fails && e.Version > w.over: // the version that has overtaken it
-		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
-	case w.escaped:
-	case fails || w.findsNothing(e) != 0:
-		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
-	case wr.needsRoomToKeep(w, d) && !wr.shelf.canKeepOwn():
-		return Result{Outcome: NotSaved, Reason: NoRoom, Cause: KeptHere}, true
-	}
-	return Result{}, false
-}
-
-// findsNothing returns NotFound for the deletion of a name that has no version, and else 0.
-func (w *write) findsNothing(e store.Entry) Outcome {
-	if w.Delete && e.Version == 0 {
-		return NotFound
-	}
-	return 0
-}
-
-// needsRoomToKeep is false for a deletion, which takes next to none and must not be refused for it.
-func (wr *writer) needsRoomToKeep(w *write, d history.Decision) bool {
-	return d.Keep && !w.Delete && wr.heldOf(w.key).Version != 0
-}
-
-// startPlacing refuses a new write that the air could not carry in time.
-func (wr *writer) startPlacing(w *write, d history.Decision) (started bool) {
-	sends := wr.bytesToSend(w)
-	if len(w.waiters) > 0 && !w.promised() && !wr.host.Carries(wr.now, sends, w.waiters[0].deadline-wr.now) {
-		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
-		if wr.host.Alone() || wr.callsInVain() {
-			refusal.Reason = Alone
-		}
-		wr.finish(w, refusal)
-		return false
-	}
-	last, standsFor := wr.heldOf(w.key), item.Version(0)
-	if w.again != nil { // it cannot be refused like a new write, so it gets room as a repair does
-		last, standsFor = wr.shelf.find(versionID{w.key, w.again.Top.Version}), w.over
-	}
-	w.placement = &placement{
-		key: w.key, size: item.MaxHeadBytes + len(w.Body), sends: sends, motive: forWrite, standsFor: standsFor, keeps: wr.needsRoomToKeep(w, d),
-		preferred: []item.DeviceID{last.Partner, wr.heldOf(w.key).Partner},
-		stored: func(by item.DeviceID, disk uint32) {
-			w.body.Partner, w.body.PartnerDisk = by, disk
-			wr.settle(w)
-		},
-	}
-	if wr.placer.begin(w.placement); w.sealed != nil {
-		wr.stage(w)
-	}
-	return true
-}
-
-// bytesToSend is about what a write takes of the air. An edit goes as a delta if its backup is in reach.
-func (wr *writer) bytesToSend(w *write) int {
-	if held := wr.heldOf(w.key); held.Version != 0 && wr.peer(held.Partner).Quality >= goodLink {
-		if previous := wr.shelf.read(held); previous != nil {
-			if patch := delta.Make(previous.Body, w.Body); patch != nil {
-				return item.MaxHeadBytes + len(patch)
-			}
-		}
-	}
-	return item.MaxHeadBytes + len(w.Body)
-}
-
-func (wr *writer) stage(w *write) {
-	wr.beforeStaging(w.key)
-	var previous *item.Sealed
-	if held := wr.heldOf(w.key); held.Version != 0 {
-		previous = wr.shelf.read(held)
-	}
-	wr.placer.stage(w.placement, w.body, w.sealed, previous)
-}
-
-func (wr *writer) stepPlacing(w *write, d history.Decision) {
-	p := w.placement
-	p.awaited = len(w.waiters) > 0
-	if w.sealed == nil && p.ticket != 0 {
-		if wr.host.Level() && d.Verdict == history.Sign {
-			wr.sign(w, d)
-		} else {
-			w.behindAt = wr.now
-		}
-		return
-	}
-	if wr.placer.advance(p) {
-		return
-	}
-	if refusedByAll := p.refusals > 0 && p.silences == 0; refusedByAll && !w.escaped && w.again == nil {
-		refusal := Result{Outcome: NotSaved, Reason: NoRoom}
-		if p.keeps {
-			refusal.Cause, wr.keptOutUntil = KeptNearby, wr.now+turnedAwayFor
-		}
-		wr.finish(w, refusal)
-	} else {
-		wr.placer.nextRound(p)
-	}
-}
-
-// settle ends a write that is on two devices. If only the news has told so, the search for a backup finds the other.
-func (wr *writer) settle(w *write) {
-	b := w.body
-	if b.Since = wr.now; b.Partner == wr.self {
-		b.Partner = 0
-	}
-	err := wr.shelf.install(b, life.Confirm, w.sealed)
-	wr.shelf.announce(w.sealed, wr.shelf.timing(w.body))
-	entry := history.EntryOf(&w.sealed.Commit)
-	entry.Here = !w.sealed.Again
-	wr.lists.add(w.key, entry)
-	wr.stopPlacing(w)
-	w.flushing = true
-	wr.afterFlush(func(flushErr error) {
-		w.flushing, err = false, cmp.Or(err, flushErr)
-		if err != nil || wr.heldOf(w.key).Version != w.sealed.Version { // it stays unconfirmed until the disk has it pinned
-			wr.shelf.freeDisk(err, 0)
-			w.notBefore, w.body.Partner, w.body.PartnerDisk = wr.now+reviewEvery, wr.self, 0 // nobody watches that partner meanwhile
-			return
-		}
-		wr.counters["writes_saved"]++
-		wr.receipts.markSaved(w.receipt)
-		if at, listed := wr.lists.of[w.key].Search(entry.Parent); listed && entry.Here && wr.lists.of[w.key][at].Mark != w.mark {
-			wr.sendings.forget(wr.lists.of[w.key][at].Mark) // the list answers its repeats
-		}
-		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
-		wr.onSaved(b.Index, &w.sealed.Commit)
-	})
-}
-
-// overtake gives up a signed write that a higher version has overtaken, or has it signed anew.
-func (wr *writer) overtake(w *write, d history.Decision) {
-	b, _ := wr.store.Body(w.body.Index, w.body.Version)
-	if b.Role == store.Pending {
-		wr.shelf.drop(b, life.Withdraw)
-	}
-	if b.Role.SetAside() || d.Verdict != history.SignAnew {
-		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
-		return
-	}
-	// Others may have read it under its first number, which a plain "saved" with the second would deny.
-	if w.placement == nil || len(w.placement.offered) > 0 {
-		wr.answer(w, Result{Outcome: Unconfirmed})
-	}
-	wr.stopPlacing(w)
-	w.sealed, w.recoverBy = nil, wr.now+recoverFirst
-	wr.wakeBy(wr.now)
-}
-
-func (wr *writer) stopPlacing(w *write) {
-	if w.placement != nil {
-		wr.placer.end(w.placement)
-		w.placement = nil
-	}
 }
 
 func (wr *writer) finish(w *write, result Result) {

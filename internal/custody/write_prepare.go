@@ -1,0 +1,141 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/store"
+)
+
+// An unsigned write waits here for its item's history, and ends here if that or its condition rules it out.
+
+const (
+	// recoverFirst is how long a write waits for the version that it will replace.
+	recoverFirst = 3 * time.Second
+	// neighboursFirst is how long they have to send its list of writes before the whole island is asked.
+	neighboursFirst = 500 * time.Millisecond
+)
+
+// awaitHistoryFrom starts the wait for the version that a write will replace, and leaves time to save it.
+func (w *write) awaitHistoryFrom(now time.Duration) {
+	w.soughtAt = now
+	for _, waiting := range w.waiters {
+		w.recoverBy = max(w.recoverBy, now+min(recoverFirst, (waiting.deadline-now)*3/5))
+	}
+}
+
+// holdsUpAnother reports whether a write waits for its item's history, while one behind it need not, or is not asked about meanwhile.
+func (wr *writer) holdsUpAnother(w *write) bool {
+	return slices.ContainsFunc(wr.writes, func(other *write) bool {
+		if other == w || other.key != w.key {
+			return false
+		}
+		verdict := wr.decide(w).Verdict
+		return verdict == history.Unlisted || verdict.AwaitsHistory() && (other.sending() != history.Undated || other.IfMatch != 0)
+	})
+}
+
+// awaitsCard holds an unsigned write back while the version that it replaces is here, but the card does not give it. It would be written over unseen.
+func (wr *writer) awaitsCard(w *write) bool {
+	held := wr.heldOf(w.key)
+	if w.sealed != nil || held.Version == 0 || wr.shelf.commit(held) != nil && (w.PlaceOver == nil || !w.KeepPlace || wr.shelf.read(held) != nil) {
+		return false
+	}
+	w.behindAt, w.notBefore = wr.now, wr.now+urgentRetry
+	wr.wakeBy(w.notBefore)
+	return true
+}
+
+// prepare ends a write whose fate is already decided, and reports whether it can go on.
+func (wr *writer) prepare(w *write, d history.Decision) bool {
+	switch {
+	case d.Verdict == history.Stored:
+		wr.settle(w)
+	case d.Verdict == history.Offer:
+		return wr.host.Level() && !wr.host.Twin()
+	case w.sealed != nil:
+		wr.overtake(w, d)
+	case wr.host.Twin():
+		wr.finish(w, Result{Outcome: NotSaved, Reason: Twin})
+	case !wr.host.Level():
+		w.awaitHistoryFrom(wr.now)
+		return wr.host.Alone() // then it calls out, in case somebody has just arrived
+	case d.Verdict == history.Unlisted && !wr.host.Alone():
+		wr.stopPlacing(w)
+		wr.lists.fill(anyone, w.question(wr.device).versionID, nil)
+	case d.Verdict == history.AwaitNews, d.Verdict == history.AwaitAge, wr.awaitHistory(w, d):
+	case d.Verdict == history.IsSaved && wr.isUnsynced(w.key): // it is not saved until it is synced here too
+		wr.store.Flush()
+	default:
+		result, decided := wr.precondition(w, d)
+		if decided {
+			wr.finish(w, result)
+		}
+		return !decided
+	}
+	return false
+}
+
+// awaitHistory holds an unsigned write back for a while, to fetch the version that it will replace, and the writes that
+// it may repeat. Where the island's answer or that version must settle it, it waits for as long as its client does.
+func (wr *writer) awaitHistory(w *write, d history.Decision) (waits bool) {
+	if w.again != nil || wr.host.Alone() {
+		return false
+	}
+	asked, lacks := w.question(wr.device), wr.lacksHighest(w.key)
+	if w.placement == nil {
+		wr.lists.fill(anyone, asked.versionID, nil)
+	}
+	if d.Verdict == history.AwaitBody {
+		for _, waiting := range w.waiters {
+			w.recoverBy = max(w.recoverBy, waiting.deadline)
+		}
+	}
+	if d.Verdict == history.AskIsland {
+		if asked.version == 0 || wr.now >= w.soughtAt+neighboursFirst {
+			wr.inquiries.ask(asked)
+		}
+	} else if !lacks || wr.now >= w.recoverBy {
+		return false
+	}
+	wr.stopPlacing(w)
+	if i, _ := wr.store.Find(w.key); lacks && w.hurriedTo < w.recoverBy {
+		w.hurriedTo = w.recoverBy
+		wr.host.Hurry(i, w.recoverBy)
+	}
+	return true
+}
+
+// precondition decides an unsigned write that must not go ahead.
+func (wr *writer) precondition(w *write, d history.Decision) (result Result, decided bool) {
+	var e store.Entry
+	if i, ok := wr.store.Find(w.key); ok {
+		e = *wr.store.Entry(i)
+	}
+	fails := !w.Allows(e.Version != 0 && !e.Deleted, e.Version)
+	result, decided = wr.resultOf(w, d)
+	switch {
+	case fails && !w.escaped && !d.MayExist && w.sending() != history.Dated: // it gets the same answer as the first time
+		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
+	case decided, w.again != nil:
+		return result, decided
+	case w.escaped && fails && e.Version > w.over: // the version that has overtaken it
+		return Result{Outcome: Unconfirmed, Reason: Superseded}, true
+	case w.escaped:
+	case fails || w.findsNothing(e) != 0:
+		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
+	case wr.needsRoomToKeep(w, d) && !wr.shelf.canKeepOwn():
+		return Result{Outcome: NotSaved, Reason: NoRoom, Cause: KeptHere}, true
+	}
+	return Result{}, false
+}
+
+// findsNothing returns NotFound for the deletion of a name that has no version, and else 0.
+func (w *write) findsNothing(e store.Entry) Outcome {
+	if w.Delete && e.Version == 0 {
+		return NotFound
+	}
+	return 0
+}
