@@ -88,5 +88,17 @@ func (in *intake) wantsReplaced(v *reservation) bool {
 	}
 	c := in.shelf.commit(above)
 	return c != nil && c.Follows(v.commit) && history.FateUnder(c, v.version) == history.Replaced &&
-		(in.owns(above.Index) || in.shelf.find(versionID{v.key, v.version}).Role == store.Replaced || in.shelf.canKeepOthers(v.size))
+		(in.owns(above.Index) || in.shelf.find(versionID{v.key, v.version}).Role == store.Replaced || in.hasRoomToKeep(v))
+}
+
+// hasRoomToKeep gives a replaced body the room that a write would get, less what it takes to read the largest item.
+func (in *intake) hasRoomToKeep(v *reservation) bool {
+	coming := 0
+	for _, other := range in.reservations {
+		if other == v || other.isReplaced() && other.stage > reserved && other.stage < stored {
+			coming += other.size
+		}
+	}
+	toRead := in.store.LargestSize() + item.MaxHeadBytes
+	return in.shelf.canKeepOthers(coming) && in.hasRoom(v, false, in.shelf.backupBytes()+int64(coming+toRead))
 }

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -44,4 +45,18 @@ func TestAnEditUnderARepeatOutlastsTheDisksOfBothItsHolders(t *testing.T) {
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
+}
+
+func TestRepairedReplacedBodiesStayWithinTheirShare(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		owner.expect(Saved, keyed(strings.Repeat(key, 5000), key))
+	}
+	backup.limit = 30_000
+	backup.wipe()
+	c.run(2 * time.Minute)
+	if bodies, bytes := backup.shelf.replacedOf(false, 0); len(bodies) == 0 || bytes > backup.limit/2 {
+		t.Errorf("it keeps %d bodies, of %d bytes", len(bodies), bytes)
+	}
 }
