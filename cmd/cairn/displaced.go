@@ -14,7 +14,10 @@ import (
 	"example.com/cairn/client"
 )
 
-var errNotDisplaced = badInput(errors.New(`give an item and its displaced version, as "cairn displaced" or "cairn get" shows them`))
+var (
+	errNotDisplaced = badInput(errors.New(`give an item and its displaced version, as "cairn displaced" or "cairn get" shows them`))
+	errNotKeptHere  = &client.Error{Kind: client.ErrNotFound, Detail: "This device has no such displaced body. Two devices keep each one, and their status lists it."}
+)
 
 type displacedOptions struct {
 	file    string
@@ -43,7 +46,7 @@ func (o *displacedOptions) run(s *session, args []string) error {
 	if o.discard && o.file == "" && len(args) == 0 {
 		return badInput(errors.New("name the one to discard, or save them all first with --out FILE"))
 	}
-	chosen, err := s.chooseDisplaced(args)
+	chosen, err := s.chooseDisplaced(args, o.discard && o.file == "")
 	switch {
 	case err != nil:
 		return err
@@ -63,26 +66,29 @@ func (o *displacedOptions) run(s *session, args []string) error {
 }
 
 // chooseDisplaced returns the one that args name, or else all on this device.
-func (s *session) chooseDisplaced(args []string) ([]client.Item, error) {
+func (s *session) chooseDisplaced(args []string, onlyDiscarding bool) ([]client.Item, error) {
 	status, err := s.Status(s.ctx)
 	if err != nil || len(args) == 0 {
 		return status.Displaced, err
 	}
-	named := func(it client.Item) bool {
-		return strings.Join(args, " ") == it.Owner+"/"+it.Name+" "+strconv.FormatUint(it.Version, 10)
-	}
-	for _, it := range status.Displaced {
-		if named(it) {
-			return []client.Item{it}, nil
-		}
-	}
-	// Other devices may keep it, and this one can still discard it.
 	owner, name, _ := strings.Cut(args[0], "/")
 	version, err := strconv.ParseUint(args[len(args)-1], 10, 64)
 	if err != nil || len(args) < 2 {
 		return nil, errNotDisplaced
 	}
-	return []client.Item{{Owner: owner, Name: name, Version: version}}, nil
+	stored, err := s.Entry(s.ctx, owner, name) // the device knows whom "me" and other spellings mean
+	if err != nil {
+		return nil, err
+	}
+	for _, it := range status.Displaced {
+		if it.Owner == stored.Owner && it.Name == stored.Name && it.Version == version {
+			return []client.Item{it}, nil
+		}
+	}
+	if !onlyDiscarding {
+		return nil, errNotKeptHere
+	}
+	return []client.Item{{Owner: owner, Name: name, Version: version}}, nil // other devices may keep it
 }
 
 func (s *session) listDisplaced(items []client.Item) error {

@@ -227,7 +227,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v verdict) error {
 	case p.id != e.OwnerID:
 	case v&unbury != 0:
 		return au.shelf.unbury(b)
-	case v == surplus && unmoved && b.Role == store.Pinned && !au.repairs.onOffer(b): // or whoever takes it would count on this device
+	case v == surplus && unmoved && b.Role == store.Pinned && !au.repairs.onOffer(b) && !au.shelf.isEntrusted(b): // or another device would count on this one
 		if p.releasedUntil = au.now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.askToCompare(b.Partner) // it may count on this device
 		}

@@ -89,7 +89,19 @@ func (s *shelf) lacksJudgement(b store.Body) bool {
 	return s.isDisplaced(b) && s.lacksHighest(s.keyOf(b.Index)) && !s.store.Entry(b.Index).Deleted && s.notices.states[s.idOf(b)] == 0
 }
 
+// A device keeps for a day what a leaving one has asked it about, even if the owner calls that surplus.
+// The owner need not know of the handover, and may be counting on the device that has been switched off.
+
+func (s *shelf) entrust(id versionID) {
+	if id.version == s.highest(id.key) && (!s.entrusted.has[id] || s.now > s.entrusted.since(id)+leavesWithin) {
+		s.entrusted.setSince(id, s.now)
+	}
+}
+
+func (s *shelf) isEntrusted(b store.Body) bool { return s.entrusted.has[s.idOf(b)] }
+
 func (s *shelf) loadHandedOver() {
+	s.entrusted = loadMarks(s.store, "entrusted/")
 	s.extra, s.unjudged = loadMarks(s.store, "extra/"), loadMarks(s.store, "unjudged/")
 	for id := range s.unjudged.has {
 		if b := s.find(id); s.isDisplaced(b) {
@@ -103,6 +115,12 @@ func (s *shelf) reviewHandedOver() {
 	for id := range s.extra.has {
 		if s.find(id).Role != store.Pinned {
 			s.extra.set(id, false)
+		}
+	}
+	for id := range s.entrusted.has {
+		// One that is not here may be on its way.
+		if since := s.entrusted.since(id); s.aDayHasPassed(since) || s.find(id).Role != store.Pinned && s.now > since+2*leavesWithin {
+			s.entrusted.set(id, false)
 		}
 	}
 	for id := range s.unjudged.has {

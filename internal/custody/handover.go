@@ -21,8 +21,6 @@ const (
 	leavesWithin = 30 * time.Minute
 	// namedLeft is how many of the items that are left a report names.
 	namedLeft = 10
-
-	takerNotes = "handed-to/"
 )
 
 // Holdup says what keeps a handover from its end.
@@ -221,29 +219,6 @@ func (h *handover) report() (report Progress) {
 
 func (h *handover) unshown(bodies []store.Body) []store.Body {
 	return slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool { return h.shown[h.idOf(b)] })
-}
-
-// An owner neither releases nor moves the backups on a device that it has handed over to, for a day. It may be switched
-// off at any moment, and so may the other holder that it would count on.
-
-func takerNote(id item.DeviceID) string { return noteName(takerNotes, versionID{key: item.Key(id)}) }
-
-func (h *handover) noteTaker(id item.DeviceID) {
-	if r := wire.NewReader(h.store.Note(takerNote(id))); h.now > time.Duration(r.Int())+leavesWithin || !r.OK() {
-		var w wire.Writer
-		w.Int(int64(h.now))
-		h.store.SetNote(takerNote(id), w)
-		h.store.Flush()
-	}
-}
-
-func (h *handover) wentTo(id item.DeviceID) bool {
-	r := wire.NewReader(h.store.Note(takerNote(id)))
-	if since := time.Duration(r.Int()); r.OK() && !h.aDayHasPassed(since) {
-		return true
-	}
-	h.store.SetNote(takerNote(id), nil)
-	return false
 }
 
 func (h *handover) review() {

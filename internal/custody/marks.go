@@ -1,6 +1,11 @@
 package custody
 
-import "example.com/cairn/internal/store"
+import (
+	"time"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
 
 // marks is a set of versions that is kept in the notes.
 type marks struct {
@@ -27,4 +32,17 @@ func (m marks) set(id versionID, on bool) {
 		delete(m.has, id)
 		m.store.SetNote(noteName(m.prefix, id), nil)
 	}
+}
+
+// setSince marks a version with a time.
+func (m marks) setSince(id versionID, t time.Duration) {
+	var w wire.Writer
+	w.Int(int64(t))
+	m.has[id] = true
+	m.store.SetNote(noteName(m.prefix, id), w)
+}
+
+func (m marks) since(id versionID) time.Duration {
+	r := wire.NewReader(m.store.Note(noteName(m.prefix, id)))
+	return time.Duration(r.Int())
 }

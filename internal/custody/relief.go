@@ -81,7 +81,7 @@ func (r *relief) awaitTurn(moving store.Index) {
 func (r *relief) draw(canAsk func(owner item.DeviceID) bool) (chosen store.Body, found bool) {
 	bytes := 0
 	for _, b := range r.shelf.bodies() {
-		if b.Role != store.Pinned || !canAsk(r.store.Entry(b.Index).OwnerID) || slices.ContainsFunc(r.moving, func(m move) bool { return m.Index == b.Index }) {
+		if b.Role != store.Pinned || r.shelf.isEntrusted(b) || !canAsk(r.store.Entry(b.Index).OwnerID) || slices.ContainsFunc(r.moving, func(m move) bool { return m.Index == b.Index }) {
 			continue
 		}
 		if bytes += b.Bytes; r.rand.IntN(bytes) < b.Bytes {
@@ -101,7 +101,7 @@ func (r *relief) hearMove(m *heard) {
 	if r.repairs.placer.noteCrowded(m.from); m.via != m.from {
 		setBounded(r.afar, m.from, r.now+shunFull)
 	}
-	if held, _ := r.store.Held(i); r.owns(i) && held.Partner == m.from && r.shelf.current(held) && !r.repairs.handover.wentTo(m.from) && len(r.repairs.underWay) < maxMovesAtOnce {
+	if held, _ := r.store.Held(i); r.owns(i) && held.Partner == m.from && r.shelf.current(held) && len(r.repairs.underWay) < maxMovesAtOnce {
 		r.repairs.start(held, &placement{motive: forRelief})
 	}
 }

@@ -22,6 +22,7 @@ type shelf struct {
 	records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
 	extra, unjudged marks  // of bodies that were handed over, see cargo.go
+	entrusted       marks  // likewise
 	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.

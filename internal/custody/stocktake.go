@@ -73,7 +73,6 @@ func (h *handover) ask(s *stocktake) {
 		s.useless = append(s.useless, s.toAsk[0])
 		h.askNext(s, s.toAsk[1:])
 	default:
-		h.noteTaker(s.toAsk[0]) // first, so that no release crosses its answer
 		w := message(opStock, s.toAsk[0], s.token)
 		for _, b := range s.batch {
 			h.idOf(b).write(&w)
@@ -132,6 +131,7 @@ func (h *handover) hearStock(m *heard) {
 		if id.version < h.highest(id.key) && !isKept(b) {
 			setBounded(h.outranked, id, true)
 		}
+		h.shelf.entrust(id)
 		if onDisk, _ := h.store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.read(b) != nil {
 			if pinned |= 1 << n; h.shelf.isExtra(b) {
 				copies |= 1 << n
@@ -140,6 +140,7 @@ func (h *handover) hearStock(m *heard) {
 			copies |= 1 << n
 		}
 	}
+	h.store.Flush()
 	if w := message(opInStock, m.from, m.token); m.OK() {
 		writeFlag(&w, stays)
 		w.Uint(uint64(min(h.shelf.roomForCopies(), math.MaxInt32)))

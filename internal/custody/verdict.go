@@ -130,9 +130,6 @@ func (au *auditor) isSurplus(b store.Body, claimant item.DeviceID) bool {
 	if au.store.Writing(b.Index) {
 		return false // the owner's own body may not be durable yet
 	}
-	if au.repairs.handover.wentTo(claimant) {
-		return false
-	}
 	outsider, needsRoom := au.peer(claimant), au.relief.needsRoom(claimant)
 	// A distant backup serves another place, so it stays unless its holder needs the room.
 	if outsider.ID == 0 && !au.relief.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.repairs.of(au.idOf(b)) != nil {

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing marked a backup as handed over.
 
-**Fix.** Only an owner releases or moves a backup. It now notes on its disk each device that it has handed over to, and does neither there for a day.
+**Fix.** The taker notes on its disk what was handed over, and keeps it for a day. A first fix in the owner covered [too little](258-owner-undoes-handover.md).
 
-**Cost.** For a day, such a device keeps all of that owner's backups, even surplus ones.
+**Cost.** For a day, such a device keeps even surplus backups.
 
 **Test.** `TestWhatWasHandedOverDoesNotMoveBack` in `internal/custody`, with and without a restart. It failed before the fix. Both scripts now hold; only one of them covers the move for room.
