@@ -48,7 +48,7 @@ func (a Access) check(w http.ResponseWriter, r *http.Request, inAPI bool) (answe
 		if allowOrigin(w, r, origin) {
 			return true, nil
 		}
-	case origin != "" && origin != ownOrigin(r):
+	case origin != "" && origin != a.ownOrigin(r):
 		return false, otherSite("origin", "Pages of other sites cannot use this device, unless it is started with --allow-origin.")
 	case fromOtherSite(r) && (inAPI || !isFollowedLink(r)):
 		return false, otherSite("fetch-site", "Pages of other sites cannot load or link to this address.")
@@ -71,8 +71,8 @@ func isLoopbackHost(hostPort string) bool {
 	return err == nil && address.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
-func ownOrigin(r *http.Request) string {
-	if r.TLS != nil {
+func (a Access) ownOrigin(r *http.Request) string {
+	if a.Certificate != nil {
 		return "https://" + r.Host
 	}
 	return "http://" + r.Host

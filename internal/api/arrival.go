@@ -63,6 +63,9 @@ func (c *timedConn) info() (info *unix.TCPInfo) {
 }
 
 func withConn(ctx context.Context, conn net.Conn) context.Context {
+	if outer, ok := conn.(*jsonConn); ok {
+		ctx, conn = context.WithValue(ctx, jsonConnKey{}, outer), outer.Conn
+	}
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}

@@ -51,11 +51,16 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	server := &http.Server{
-		Handler:                      s,
-		BaseContext:                  func(net.Listener) context.Context { return ctx },
-		ConnContext:                  withConn,
-		ConnState:                    connections.track,
-		MaxHeaderBytes:               2 * maxHeaderBytes, // beyond this, net/http refuses in plain text
+		Handler:     notingHandled(s),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: withConn,
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				conn.(*jsonConn).handled.Store(false)
+			}
+			connections.track(conn, state)
+		},
+		MaxHeaderBytes:               2 * maxHeaderBytes, // the API measures them more exactly
 		ReadTimeout:                  stallTimeout,
 		WriteTimeout:                 schema.MaxWait + stallTimeout,
 		IdleTimeout:                  idleTimeout,
@@ -64,11 +69,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	// With HTTP/2, a client that has many reads waiting needs only one connection.
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true) // also within TLS, see jsonListener
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(jsonListener{listener, s.device.Identity().IncidentID}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
