@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"example.com/cairn/client"
-	"example.com/cairn/internal/knownbug"
 )
 
 // wipe starts the device again on an empty disk.
@@ -54,8 +53,8 @@ func TestTheListAndTheItemNeverGoBackOnAnOlderDisk(t *testing.T) {
 	b.seePressed("Urgent")
 	b.reload()
 	b.await(showing("wall falling") + " || " + showing("Nothing listed"))
-	if tb := knownbug.Expect(t, 100, "the Urgent list lacks"); !b.holds(showing("wall falling")) {
-		tb.Errorf("the Urgent list lacks an item that was read as urgent")
+	if !b.holds(showing("wall falling")) {
+		t.Errorf("the Urgent list lacks an item that was read as urgent")
 	}
 }
 

@@ -1,7 +1,7 @@
 // @ts-check
 // The device's HTTP API, which /v1/openapi.yaml describes.
 
-import { atFloor } from "./floors.js";
+import { atFloor, seenUrgent } from "./floors.js";
 import { reasons } from "./reasons.js";
 
 /** @typedef {{lat: number, lon: number}} Place */
@@ -96,7 +96,27 @@ export async function list(query) {
   /** @type {Listing} */
   const listing = json();
   const items = listing.items.map((item) => atFloor({ incident, owner: item.owner, name: query.name ?? item.name }, item));
-  return { ...listing, items: items.filter((item) => !item.deleted || "name" in query) };
+  if (query.urgent && listing.next === undefined) {
+    const missed = await missedUrgent(incident, items, query.search ?? "");
+    for (const item of missed) items.splice(items.findLastIndex((other) => other.name <= item.name) + 1, 0, item);
+  }
+  return { ...listing, items: items.filter((item) => (!item.deleted || "name" in query) && (item.urgent || !query.urgent)) };
+}
+
+/**
+ * The device filters by its own entries. Returns the items that it leaves out, though a later version has been seen to be urgent.
+ * @param {string} incident @param {Item[]} listed @param {string} search
+ */
+async function missedUrgent(incident, listed, search) {
+  const missed = [];
+  for (const id of seenUrgent(incident)) {
+    const isIt = (/** @type {Item} */ item) => item.owner === id.owner && item.name === id.name;
+    if (listed.some(isIt)) continue;
+    /** @type {Listing} */
+    const { items } = (await send("/v1/items", { owner: id.owner, prefix: id.name, search, urgent: "no", limit: "1" })).json();
+    missed.push(...items.filter(isIt).map((item) => atFloor(id, item)));
+  }
+  return missed.filter((item) => item.urgent);
 }
 
 /** Returns the items of every page. @param {Record<string, string>} query @returns {Promise<Item[]>} */

@@ -42,6 +42,17 @@ export function raiseFloor(id, seen) {
 /** As raiseFloor, for the versions that the person has opened. The page also reads some unasked. @param {ItemID} id */
 export const raiseOpened = (id, version = 0) => raise(key("opened", id), version);
 
+/** Returns the items whose highest version seen here is urgent. @param {string} incident @returns {ItemID[]} */
+export function seenUrgent(incident) {
+  const start = `label/${incident}/`;
+  return [...new Set([...Object.keys(localStorage), ...unstored.keys()])]
+    .filter((at) => at.startsWith(start) && JSON.parse(load(at) ?? "{}").urgent)
+    .map((at) => {
+      const [owner, ...name] = at.slice(start.length).split("/");
+      return { incident, owner, name: name.join("/") };
+    });
+}
+
 /** Returns a device's entry, or what this browser knows of a later version. @param {ItemID} id @param {Item} listed @returns {Item} */
 export function atFloor(id, listed) {
   const version = raiseFloor(id);
