@@ -23,6 +23,9 @@ type Device interface {
 	Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error)
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
+	Unnamed() int
+	Secure([]item.Key) error
+	Unbudgeted() int64
 	Revoke(identity.Revocation) (core.Revoking, error)
 }
 

@@ -57,6 +57,7 @@ func surveyGaps(d Device, order Order) *survey {
 	s := &survey{byOwner: map[string]Gap{}, Gaps: Gaps{
 		Device: d.Identity().Device, Prefix: order.Prefix, Owner: order.Owner, HeardOf: []item.DeviceID{},
 		Behind: d.List(core.Query{Limit: 1}).Behind && !order.Stopped, Queued: order.Queued, Displaced: order.Displaced, Damage: order.Damage,
+		Unread: d.Unnamed(),
 	}}
 	for l := range Catalog(d, core.Query{Owner: order.Owner, WithDeleted: true, AnyDisk: true}) {
 		if gap, seen := s.byOwner[l.Owner]; l.Owner != s.Device && (!seen || l.Checked.Milliseconds() < gap.CheckedMs) {

@@ -41,3 +41,5 @@ func TestAnExportNamesTheOwnersNotHeardOfLately(t *testing.T) {
 		}
 	}
 }
+
+func (informed) Unnamed() int { return 0 }

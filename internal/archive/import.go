@@ -16,9 +16,17 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-const maxReasons = 10
+const (
+	maxReasons = 10
+	// securedAtOnce is as many syncs as a slow card makes well within a request's patience.
+	securedAtOnce = 16
+)
 
-var errEvicted = fmt.Errorf("%w: it was evicted for later ones", core.ErrNoRoom)
+var (
+	errEvicted    = fmt.Errorf("%w: it was evicted for later ones", core.ErrNoRoom)
+	errUnbudgeted = errors.New("it is in the folder, but a start with the default --copy-budget would evict as much: start the node with a larger one")
+	errShutOut    = fmt.Errorf("%w here: it revokes this very device, which now reaches no other. NOBODY ELSE HAS BEEN TOLD: import it on a sound device", ErrBadFile)
+)
 
 // Import gives d each revocation, or each version, in a file. A version that d refuses
 // is counted and skipped. If the file turns out bad, the versions before the fault stay.
@@ -41,9 +49,12 @@ type taken struct {
 	owner, name string
 	version     item.Version
 	fresh       bool
+	bytes       int
 }
 
-// importVersions counts a version only if d still has it in the end.
+func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
+
+// importVersions counts a version only if it is on d's disk in the end, and will stay there.
 func importVersions(file *bufio.Reader, d Device, ageOf func(recordHead, time.Time) Age, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
@@ -56,23 +67,47 @@ func importVersions(file *bufio.Reader, d Device, ageOf func(recordHead, time.Ti
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
 		} else if c, _, err := item.ParseHead(sealed); err == nil {
-			all = append(all, taken{c.Owner, c.Name, c.Version, fresh})
+			all = append(all, taken{c.Owner, c.Name, c.Version, fresh, c.Size})
 		}
 		return nil
 	})
-	for _, t := range all {
-		switch {
-		case !d.Has(item.KeyOf(t.owner, t.name), t.version):
-			if result.Refused++; len(result.Reasons) < maxReasons {
-				result.Reasons = append(result.Reasons, fmt.Sprintf("%s/%s: %v", t.owner, t.name, errEvicted))
+	var diskErr error
+	excess := d.Unbudgeted()
+	for some := range slices.Chunk(all, securedAtOnce) {
+		if diskErr == nil { // a stalled disk is waited for only once
+			diskErr = d.Secure(keysOf(some))
+		}
+		for _, t := range some {
+			why := diskErr
+			if why == nil && !d.Has(t.key(), t.version) {
+				why = errEvicted
+			} else if why == nil && excess > 0 && t.bytes > 0 && t.owner != d.Identity().Device {
+				why, excess = errUnbudgeted, excess-int64(t.bytes)
 			}
-		case t.fresh:
-			result.Fresh++
-		default:
-			result.Known++
+			t.count(&result, why)
 		}
 	}
 	return result, err
+}
+
+func keysOf(versions []taken) (keys []item.Key) {
+	for _, t := range versions {
+		keys = append(keys, t.key())
+	}
+	return keys
+}
+
+func (t taken) count(result *schema.Imported, refusal error) {
+	switch {
+	case refusal != nil:
+		if result.Refused++; len(result.Reasons) < maxReasons {
+			result.Reasons = append(result.Reasons, fmt.Sprintf("%s/%s: %v", t.owner, t.name, refusal))
+		}
+	case t.fresh:
+		result.Fresh++
+	default:
+		result.Known++
+	}
 }
 
 // importRevocations takes the longest list first, since that may settle a rivalry of the others.
@@ -91,6 +126,8 @@ func importRevocations(file io.Reader, d Device) (result schema.Imported, err er
 		switch {
 		case errors.Is(err, core.ErrRivalRevocation):
 			failures = append(failures, fmt.Errorf("%w: %w", ErrBadFile, err))
+		case d.Identity().RevokedBy(r.List):
+			failures = append(failures, errShutOut)
 		case err != nil:
 			failures = append(failures, fmt.Errorf("the revocation is in force, but a restart would undo it here: %w", err))
 		case len(outcome.Replaced) > 0:

@@ -20,12 +20,11 @@ func TestAnImportIntoANewFolderCountsOnlyWhatADefaultBudgetKeeps(t *testing.T) {
 		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, item.MaxBodyBytes)).Bytes)
 	}
 	_ = writeEnd(file)
-	open := knownbug.Expect(t, 216, "more than a start")
 	stopped(t, ids[1], t.TempDir(), func(bo *node.Device) {
 		if got, err := Import(file, bo); err != nil {
 			t.Error(err)
 		} else if got.Refused == 0 {
-			open.Errorf("it reports %d maps, more than a start with the default budget keeps", got.Fresh)
+			t.Errorf("it reports %d maps, more than a start with the default budget keeps", got.Fresh)
 		}
 	})
 }

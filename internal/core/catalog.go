@@ -24,7 +24,7 @@ func (n *Node) listed(i store.Index) Listed {
 	if holds && !e.Deleted {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self
 	}
-	l.OneHolder = e.OwnerID == n.self && (!holds || held.Version != e.Version || held.Partner == 0)
+	l.OneHolder = e.OwnerID == n.self && (!holds || held.Version != e.Version || !n.isOnTwoDisks(held))
 	l.InGroup = !e.Deleted && n.inGroup(i)
 	return l
 }

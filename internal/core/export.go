@@ -104,12 +104,30 @@ func (n *Node) lacksOwn(s *item.Sealed) bool {
 // WithoutBackup counts this device's own current versions that have no second holder.
 func (n *Node) WithoutBackup() (count int) {
 	for b := range n.store.Bodies() {
-		if e := n.store.Entry(b.Index); e.OwnerID == n.self && b.Role == store.Pinned && b.Version == e.Version && b.Partner == 0 {
+		if e := n.store.Entry(b.Index); e.OwnerID == n.self && b.Role == store.Pinned && b.Version == e.Version && !n.isOnTwoDisks(b) {
 			count++
 		}
 	}
 	return count
 }
+
+// isOnTwoDisks reports whether a pinned body has a partner, and is past waiting for this device's own disk.
+func (n *Node) isOnTwoDisks(b store.Body) bool {
+	onDisk, _ := n.store.OnDisk(b.Index, b.Version)
+	return b.Partner != 0 && onDisk.Role == store.Pinned
+}
+
+// SyncCopies has the next Flush cover these items' copies too.
+func (n *Node) SyncCopies(keys []item.Key) {
+	for _, key := range keys {
+		if i, known := n.store.Find(key); known {
+			n.store.SyncCopy(i)
+		}
+	}
+}
+
+// Unnamed counts the bodies that the disk fails to read, and of whose items nothing else is known.
+func (n *Node) Unnamed() int { return n.store.Strays() }
 
 // Displaced returns a saved body that its owner wrote over without having seen it.
 func (n *Node) Displaced(owner, name string, version item.Version) (*item.Sealed, bool) {

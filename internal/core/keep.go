@@ -53,6 +53,9 @@ func (n *Node) loadPlans() {
 	if saved := n.savedPlans(); saved.Plans != nil {
 		n.plans.book.Restore(n.now, saved)
 		n.doubtCrewsAge()
+		for _, key := range []string{plansGuessedNote, plansNote, crewNote} {
+			_ = n.store.SetSetting(key, n.store.Note(key)) // in case only the log has them
+		}
 	} else {
 		for key := range n.store.Notes(keepNotes) {
 			n.plans.book.Give(n.now, plan.Keep, Selection{Prefix: strings.TrimPrefix(key, keepNotes)}, 0)
@@ -75,7 +78,7 @@ func (n *Node) savedPlans() plan.Saved {
 func (n *Node) savePlans(saved plan.Saved) error {
 	var guessed wire.Writer
 	guessed.Int(int64(n.store.Guessed()))
-	return errors.Join(n.store.SetNote(plansGuessedNote, guessed), n.store.SetNote(plansNote, saved.Plans), n.store.SetNote(crewNote, saved.Crew))
+	return errors.Join(n.store.SetSetting(plansGuessedNote, guessed), n.store.SetSetting(plansNote, saved.Plans), n.store.SetSetting(crewNote, saved.Crew))
 }
 
 func (n *Node) tickPlans() {

@@ -132,7 +132,7 @@ func Start(c Config, clock Clock) (*Node, error) {
 // assemble joins the mechanisms to one another.
 func (n *Node) assemble() error {
 	c := n.config
-	scratch := min(max(c.BudgetBytes/scratchShare, minScratchBytes), maxScratchBytes, c.BudgetBytes/2)
+	scratch := scratchFor(c.BudgetBytes)
 	n.startRadio()
 	n.links = link.New(n.self, n.rand)
 	n.startRevocations()
@@ -247,6 +247,7 @@ func (n *Node) tick() {
 		n.regroups = n.group.Changes()
 	}
 	n.air.SetApart(len(n.view.Members) > len(n.links.Neighbours()))
+	n.store.AdoptStrays(func(l store.Listing, guess store.Guess) error { return n.news.AnnounceGuessed(now, l, guess) })
 	n.noteNewItems()
 	n.followRemount()
 	n.tickPlans()

@@ -201,7 +201,8 @@ func (h *handover) report() (report Progress) {
 			smallestCopy = min(cmp.Or(smallestCopy, b.Bytes), b.Bytes)
 		}
 	}
-	report.Items, report.Left = max(report.Items, len(left)), len(left)
+	report.Left = len(left) + h.store.Strays()
+	report.Items = max(report.Items, report.Left)
 	for _, peer := range h.host.Peers() {
 		switch a, answered := h.answers[peer.ID]; {
 		case !h.mayStay(peer):

@@ -13,18 +13,21 @@ import (
 // Batch is disk work that shares its syncs. It has at most one change of each
 // item, so that an item's changes reach the disk in order.
 type Batch struct {
-	changes   []*change
-	litter    []string
-	misnamed  []renaming
-	logWork   *logWork // nil if the log is left alone
-	upTo      Ticket   // the tickets that it ends
-	flush     bool     // somebody waits for every name to be durable
-	barrier   bool     // earlier removals must be durable before any file changes its role
-	probe     bool     // find out whether a disk that has failed takes writes again
-	scrubs    []reread // bodies to read back
-	rereads   []reread
-	witness   *witnessWork
-	newFormat []byte // unless nil, it must be in the format file before any record or body is written
+	changes    []*change
+	litter     []string
+	misnamed   []renaming
+	logWork    *logWork // nil if the log is left alone
+	upTo       Ticket   // the tickets that it ends
+	flush      bool     // somebody waits for every name to be durable
+	barrier    bool     // earlier removals must be durable before any file changes its role
+	probe      bool     // find out whether a disk that has failed takes writes again
+	scrubs     []reread // bodies to read back
+	rereads    []reread
+	strayReads []reread
+	syncs      []reread // copies to make durable
+	witness    *witnessWork
+	spare      *spareWork
+	newFormat  []byte // unless nil, it must be in the format file before any record or body is written
 
 	// Run brings these up to date.
 	unsynced   *disk.Names
@@ -54,8 +57,12 @@ func (b *Batch) run(folder disk.FS) {
 		return
 	}
 	if b.err == nil {
+		b.err = b.syncCopies(folder)
+	}
+	if b.err == nil {
 		b.err = b.write(folder)
 	}
+	b.writeSpare(folder)
 	if b.probe {
 		b.probeErr = writeAndSync(folder, tempName, probeBytes[:])
 		_ = b.remove(folder, tempName) // the next write replaces it otherwise
@@ -63,7 +70,8 @@ func (b *Batch) run(folder disk.FS) {
 	for n := range b.scrubs {
 		b.scrubs[n].data, b.scrubs[n].err = folder.Reread(b.scrubs[n].file)
 	}
-	b.runRereads(folder)
+	runRereads(folder, b.rereads)
+	runRereads(folder, b.strayReads)
 	b.space = folder.Space()
 }
 

@@ -20,7 +20,7 @@ type flushes struct {
 // Flush asks for everything so far to be made durable: bodies other than copies,
 // their roles, removals, the catalog and the notes. It does not wait for a driver.
 func (s *Store) Flush() Ticket {
-	if s.settled && s.running == nil && !s.logIsBehind() && !s.looseNames && len(s.queue)+len(s.unlinked)+len(s.litter)+len(s.misnamed) == 0 {
+	if s.settled && s.running == nil && !s.logIsBehind() && !s.looseNames && len(s.queue)+len(s.unlinked)+len(s.litter)+len(s.misnamed)+len(s.toSync) == 0 {
 		return 0
 	}
 	s.flushes.issued++

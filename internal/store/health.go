@@ -85,7 +85,7 @@ func (s *Store) Trouble() string {
 
 // Problems describes, for a person, the damage found since Open and why the device cannot store now.
 func (s *Store) Problems() []string {
-	problems := slices.Clone(s.problems)
+	problems := slices.Concat(s.problems, s.strayProblems())
 	if errors.Is(s.refusal, ErrCatalogFull) {
 		problems = append(problems, fmt.Sprintf("No new item can be saved or listed here, because %v: it has %d items (the limit is %d) of %d owners (%d).",
 			s.refusal, s.count, MaxItems, len(s.ownerIDs), MaxOwners))

@@ -58,6 +58,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s.reportUnreadable(files)
 	s.loadWitness(files)
 	s.judgeLog(log, wholeLog, &found, isNew)
+	s.loadSpare()
 	if err := s.recoverBodies(s.withoutGhosts(files, found.bodies), found.bodies); err != nil {
 		return nil, err
 	}

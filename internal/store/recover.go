@@ -88,10 +88,17 @@ func (s *Store) savedAtOf(file BodyFile) time.Duration {
 	return time.Duration(file.SavedMs-s.header.created.UnixMilli()) * time.Millisecond
 }
 
+func (s *Store) slotFor(file BodyFile) slot {
+	return slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: s.savedAtOf(file)}, file: file.Name}
+}
+
 func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
-	body := slot{Body: Body{Version: file.Version, Bytes: file.Bytes, Role: file.Role, SavedAt: s.savedAtOf(file)}, file: file.Name}
+	body := s.slotFor(file)
 	i, err := s.listBody(&body, file.Key)
-	if errors.Is(err, ErrDamaged) {
+	if disk.IsGone(err) && file.Role != Copy {
+		s.strays, s.hopeSince = append(s.strays, stray{BodyFile: file}), s.epoch
+		return nil
+	} else if errors.Is(err, ErrDamaged) {
 		s.setAside(file.Name, file.Role)
 		return nil
 	} else if errors.Is(err, ErrCatalogFull) {
@@ -139,17 +146,24 @@ func (s *Store) listBody(body *slot, key item.Key) (Index, error) {
 	if err != nil {
 		return 0, err
 	}
-	if body.Role == Pending {
-		return s.Learn(Listing{Owner: sealed.Owner, Name: sealed.Name, Type: sealed.Type, Place: sealed.Place})
-	}
-	i, err := s.Learn(ListingOf(sealed, min(body.SavedAt, s.epoch)))
-	// The log cannot say through which starts its age has come, so it may be wrong by another amount than any other.
-	if err == nil && body.SavedAt > s.epoch+clockJump {
-		s.SetGuess(i, blindGuess+Guess(uint32(key)))
-	} else if err == nil {
-		s.SetGuess(i, 1+Guess(uint16(key)))
+	listing, guess := s.listingOf(body, sealed)
+	i, err := s.Learn(listing)
+	if err == nil && body.Role != Pending {
+		s.SetGuess(i, guess)
 	}
 	return i, err
+}
+
+func (s *Store) listingOf(body *slot, sealed *item.Sealed) (Listing, Guess) {
+	if body.Role == Pending {
+		return Listing{Owner: sealed.Owner, Name: sealed.Name, Type: sealed.Type, Place: sealed.Place}, 0
+	}
+	// The log cannot say through which starts its age has come, so it may be wrong by another amount than any other.
+	guess := 1 + Guess(uint16(sealed.Key()))
+	if body.SavedAt > s.epoch+clockJump {
+		guess = blindGuess + Guess(uint32(sealed.Key()))
+	}
+	return ListingOf(sealed, min(body.SavedAt, s.epoch)), guess
 }
 
 // accountFor deals with a body that is in the log but not on the shelf.

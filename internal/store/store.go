@@ -37,9 +37,11 @@ type Store struct {
 	unread
 	notebook
 	witnesses
+	spareNotes
 	backlog
 	health
 	flushes flushes
+	toSync  []reread // see SyncCopy
 
 	log            logFile
 	newFormat      []byte // what the format file is to say, while it still names an earlier format

@@ -17,6 +17,7 @@ const slowestReread = time.Minute
 // But a loose contact looks like a bad sector, so their files stay, and are tried again until something takes their place.
 type unread struct {
 	unreadBodies []slot // the next to be tried first
+	strays       []stray
 	regained     []Body // those that Regained has yet to return
 	hopeSince    time.Duration
 	rereadAt     time.Duration
@@ -109,9 +110,9 @@ func (s *Store) takeRereads() (rereads []reread) {
 }
 
 // runRereads stops at the first error of the medium.
-func (b *Batch) runRereads(folder disk.FS) {
-	for n := range b.rereads {
-		r := &b.rereads[n]
+func runRereads(folder disk.FS, rereads []reread) {
+	for n := range rereads {
+		r := &rereads[n]
 		if r.data, r.err = folder.Reread(r.file); r.outranked && errors.Is(r.err, fs.ErrNotExist) {
 			r.aside = true
 			r.data, r.err = folder.Reread(r.file + damagedSuffix)
@@ -139,8 +140,12 @@ func (s *Store) finishRereads(b *Batch) {
 		} else {
 			s.unreadBodies = append(slices.Delete(s.unreadBodies, at, at+1), r.slot)
 		}
-		s.rereadAt = s.clock.now + min((s.clock.now-s.hopeSince)/4, slowestReread)
+		s.delayRereads()
 	}
+}
+
+func (s *Store) delayRereads() {
+	s.rereadAt = s.clock.now + min((s.clock.now-s.hopeSince)/4, slowestReread)
 }
 
 func (s *Store) regain(body slot) {
@@ -150,7 +155,7 @@ func (s *Store) regain(body slot) {
 		s.misnamed, s.tidyDue = append(s.misnamed, renaming{body.id(), from, body.file}), true
 	}
 	s.shelve(body)
-	s.hopeSince, s.inspectDue = s.clock.now, len(s.unreadBodies) > 0
+	s.hopeSince, s.inspectDue = s.clock.now, len(s.unreadBodies)+len(s.strays) > 0
 	if body.Role != Copy {
 		s.forgetMissing(body.Index, body.Version, body.Version)
 		s.markBodyUnlogged(body.id())

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/knownbug"
 )
 
 // looseCard fails to read bodies while it has an error.
@@ -152,7 +151,8 @@ func TestABodyThatAStartCanNeitherReadNorFindInTheLogIsTriedAgain(t *testing.T) 
 	s := open(t, card)
 	card.err = nil
 	tickFor(s, time.Minute)
-	if _, known := s.Find(version(0, 1).Key()); !known {
-		knownbug.Expect(t, 234, "the item stays unknown").Error("the item stays unknown")
+	s.AdoptStrays(func(l Listing, _ Guess) error { _, err := s.Learn(l); return err })
+	for _, s := range []*Store{s, open(t, card)} {
+		wantRole(t, s, version(0, 1), Pinned)
 	}
 }

@@ -49,12 +49,15 @@ func (s *Store) Work() *Batch {
 		return b
 	}
 	durable := s.takeChanges(b)
+	b.syncs, s.toSync = s.toSync, nil
 	b.flush = b.upTo > s.flushes.ended || durable && !s.settled
 	if durable || b.flush && s.logIsBehind() {
 		b.logWork = s.takeLogWork(s.log.mustRewrite)
+		b.spare = s.takeSpareWork()
 	}
 	if s.inspectDue {
 		s.inspectDue, b.probe, b.scrubs, b.rereads = false, s.refusing, s.nextToScrub(), s.takeRereads()
+		b.strayReads = s.takeStrayReads()
 	}
 	b.scrubs = append(b.scrubs, s.takeSuspects()...)
 	return b
@@ -105,6 +108,7 @@ func (s *Store) finish(b *Batch) error {
 		for _, c := range b.changes {
 			c.started = false
 		}
+		s.toSync = append(s.toSync, b.syncs...)
 		return nil
 	}
 	err := s.finishChanges(b)
@@ -118,6 +122,9 @@ func (s *Store) finish(b *Batch) error {
 	s.noteHealth(b, err)
 	s.finishScrub(b)
 	s.finishRereads(b)
+	s.finishStrayReads(b)
+	s.finishSyncs(b)
+	s.finishSpare(b)
 	return err
 }
 

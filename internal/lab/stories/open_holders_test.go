@@ -36,7 +36,7 @@ func TestAKeepOutlivesTheLog(t *testing.T) {
 	s.Spoil(colleague, "log", true)
 	s.Play(colleague, scenario.Start)
 	if len(s.Node(colleague).Plans(s.Clock(colleague))) == 0 {
-		knownbug.Expect(t, 65, "the keep is forgotten").Error("the keep is forgotten")
+		t.Error("the keep is forgotten")
 	}
 }
 
