@@ -26,7 +26,9 @@ const (
 	exists       = "exists"      // it has another version, which can be read or is on its way
 	unreachable  = "unreachable" // it has another version, which cannot
 	noFile       = "no-file"
-	badFile      = "bad-file" // it is not the one that was unpacked
+	badFile      = "bad-file"    // it is not the one that was unpacked
+	deleted      = "deleted"     // as in the export, and the device had an earlier version
+	notDeleted   = "not-deleted" // it still has
 	restoreFails = "failed"
 	notTried     = "not-tried"
 )
@@ -53,7 +55,8 @@ ages, urgency and follow-ups. To leave an item out, delete its file.
 
 It leaves alone, and names, the items that have another version. It exits 3 if
 such a version is out of reach, since the item then cannot be read. It exits 1 if
-a file is cut or changed, and leaves that one out.`,
+a file is cut or changed, and leaves that one out. It also brings back the export's
+deletions, and exits 1 if an item stays that one of them had deleted.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -107,7 +110,7 @@ func reportRestored(s *session, folder *unpacked) error {
 		}
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d without a file, %d left.\n", formatCount(len(folder.items), "item"),
-		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile]))
+		len(names[restoreSaved]), len(names[unchanged]), len(names[noFile]), len(names[restoreFails])+len(names[notTried])+len(names[unreachable])+len(names[exists])+len(names[badFile])+len(names[notDeleted]))
 	say := func(names []string, format string) {
 		if len(names) > 0 {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
@@ -115,6 +118,7 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	say(names[oneHolder], "Back, but perhaps on this device only: %s, %s.")
 	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
+	say(names[deleted], "Deleted, as in the export: %s, %s.")
 	say(names[noFile], "NOT restored: %s without a file: %s.")
 	say(names[badFile], "NOT restored: %s whose file is cut or changed: %s.")
 	say(vouched, "Signed by a revoked key in the export, and now by this device, so no longer flagged: %s, %s. Check that the finder wrote none.")
@@ -127,6 +131,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	if lost := names[unreachable]; len(lost) > 0 {
 		return exitError{exitUnreachable, fmt.Errorf("NOT restored: %s with another version, which is out of reach: %s\n"+
 			"If it is lost for good, --overwrite puts the export's in its place", formatCount(len(lost), "item"), firstFew(lost))}
+	}
+	if live := names[notDeleted]; len(live) > 0 {
+		return fmt.Errorf("NOT deleted: %s that the export has a later deletion of: %s\n--overwrite deletes them anew", formatCount(len(live), "item"), firstFew(live))
 	}
 	if len(names[badFile]) > 0 {
 		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")

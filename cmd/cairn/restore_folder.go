@@ -19,16 +19,17 @@ import (
 // unpacked is the part of an unpacked export that is to be restored. The index and
 // the files are read anew for each pass over them, since they may not fit in memory.
 type unpacked struct {
-	root     *os.Root
-	items    []*restored
-	byName   map[string]*restored
-	others   map[string]int // how many of the selected entries each other owner has
-	unsigned bool           // an earlier release unpacked it, without urgency or signatures
+	root      *os.Root
+	items     []*restored
+	byName    map[string]*restored
+	deletions map[string]archive.Entry // the highest of each name
+	others    map[string]int           // how many of the selected entries each other owner has
+	unsigned  bool                     // an earlier release unpacked it, without urgency or signatures
 }
 
 // openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
 func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
-	u := &unpacked{root: root, byName: map[string]*restored{}, others: map[string]int{}}
+	u := &unpacked{root: root, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}}
 	at := 0
 	for e, err := range archive.ReadIndex(root) {
 		switch at++; {
@@ -36,16 +37,20 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 			return nil, fmt.Errorf("%s is no folder as \"cairn unpack\" wrote it: %w", root.Name(), err)
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
-		case len(u.items) > store.MaxItems || len(u.others) > store.MaxOwners:
+		case max(len(u.items), len(u.deletions)) > store.MaxItems || len(u.others) > store.MaxOwners:
 			return nil, fmt.Errorf("%s lists more than any device can hold: %d items, of %d owners", archive.IndexName, store.MaxItems, store.MaxOwners)
-		case e.Deleted || !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
+		case !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
+		case e.Deleted:
+			if item.Look(e.Owner) == item.Look(filter.Owner) && e.Version > u.deletions[e.Name].Version {
+				u.deletions[e.Name] = e
+			}
 		case item.Look(e.Owner) != item.Look(filter.Owner):
 			u.others[e.Owner]++
 		default:
 			u.choose(e, at)
 		}
 	}
-	if len(u.items) == 0 {
+	if len(u.items)+len(u.deletions) == 0 {
 		return nil, fmt.Errorf("%s has no such item of %s; --owner can be one of %q", root.Name(), filter.Owner, u.otherOwners())
 	}
 	return u, u.each(ctx, func(_ *restored, e archive.Entry, _ []byte) error {

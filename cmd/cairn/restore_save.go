@@ -55,6 +55,9 @@ func (r *restorer) restore() error {
 	if err = r.giveBack(); err == nil {
 		err = r.saveAll()
 	}
+	if err == nil {
+		err = r.deleteAgain()
+	}
 	if slices.ContainsFunc(r.folder.items, func(it *restored) bool { return it.needsBackup }) {
 		err = r.awaitBackups(err)
 	}
@@ -138,16 +141,18 @@ func (r *restorer) awaitBackups(failure error) error {
 		}
 		return left, left == 0 || failure != nil || time.Since(movedAt) > patience, err
 	}, func(left int) string { return formatCount(left, "item") + " still on this device only" })
-	if left == 0 {
-		return failure
-	}
+	err = cmp.Or(err, r.list())
+	left = 0
 	for _, it := range r.folder.items {
-		if it.needsBackup {
-			it.Outcome = oneHolder
+		if listed := r.listed(it.Name); it.needsBackup && (!listed.Held || listed.OneHolder) {
+			it.Outcome, left = oneHolder, left+1
 		}
 	}
+	if left == 0 {
+		return cmp.Or(failure, err)
+	}
 	return cmp.Or(failure, err, error(exitError{exitUnconfirmed,
-		fmt.Errorf("%s on this device only so far; it goes on looking for second holders, as \"cairn status\" shows", formatCount(left, "item"))}))
+		fmt.Errorf("%s not on two disks so far; the device goes on trying, and \"cairn status\" says what is in the way", formatCount(left, "item"))}))
 }
 
 // saveAll starts no further item after a failure, and lets those under way finish.
@@ -199,6 +204,8 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	written, err := r.Put(r.ctx, it.Name, body, r.optionsFor(e, listed, same))
 	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Kind == schema.Queued && !r.overwrite {
 		return exists, nil
+	} else if refused && refusal.Reason == schema.ReasonDamaged {
+		return badFile, nil
 	} else if err != nil {
 		return restoreFails, err
 	}

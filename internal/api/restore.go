@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/base64"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 )
 
@@ -51,6 +53,14 @@ func parseRestores(text string, write *core.WriteRequest) error {
 	}
 	if err != nil {
 		return badRequest("%s must be a commit from an export's index.", schema.HeaderRestores)
+	}
+	return nil
+}
+
+// checkRestores keeps a version that was damaged in an export from being signed anew. Another incident's cannot be checked.
+func (s *Server) checkRestores(write *core.WriteRequest) error {
+	if write.Restores != nil && errors.Is(s.device.Identity().VerifyCommit(write.Restores), identity.ErrBadSignature) {
+		return badRequest("The version that this brings back is not as its owner signed it.").because(schema.ReasonDamaged)
 	}
 	return nil
 }

@@ -8,9 +8,9 @@
 //	8 bytes  a version's age at export, in milliseconds
 //	8 bytes  the exporter's wall clock then, in Unix milliseconds
 //	4 bytes  CRC-32 of the above, which no signature covers
-//	         the content: a version's signed commit and its body, or Gaps as JSON and their CRC-32
+//	         the content: a version's signed commit and its body, or Gaps as JSON; then its CRC-32
 //
-// A file of format 1 has only records of kind 0.
+// A file of format 1 has only records of kind 0, whose content has no CRC.
 package archive
 
 import (
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -52,6 +53,8 @@ const (
 var ErrBadFile = errors.New("the file cannot be imported")
 
 var errDamaged = fmt.Errorf("%w: it is damaged", ErrBadFile)
+
+var errRecordDamaged = errors.New("its record is damaged")
 
 var errNoExport = fmt.Errorf("%w: it has something else where %q should be, so it is no export or revocation, or was compressed or changed", ErrBadFile, strings.TrimSpace(magic))
 
@@ -119,6 +122,9 @@ func writeFirstLine(w io.Writer, incidentID string) error {
 }
 
 func writeRecord(w io.Writer, head recordHead, content []byte) error {
+	if len(content) > 0 {
+		content = binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content))
+	}
 	head.KindAndLength = head.kind() | uint32(len(content))
 	head.Sum = head.checksum()
 	if _, err := w.Write(head.encode()); err != nil {
@@ -135,15 +141,13 @@ func writeGaps(w io.Writer, gaps Gaps) error {
 	if err != nil || len(text)+crc32.Size > maxGapsBytes {
 		return errors.Join(errors.New("what the file lacks cannot be noted in it"), err)
 	}
-	return writeRecord(w, recordHead{KindAndLength: kindGaps}, binary.BigEndian.AppendUint32(text, crc32.ChecksumIEEE(text)))
+	return writeRecord(w, recordHead{KindAndLength: kindGaps}, text)
 }
 
-func parseGaps(content []byte) (gaps Gaps, err error) {
-	end := len(content) - crc32.Size
-	if end < 0 || crc32.ChecksumIEEE(content[:end]) != binary.BigEndian.Uint32(content[end:]) || json.Unmarshal(content[:end], &gaps) != nil {
-		return gaps, errDamaged
-	}
-	return gaps, nil
+// cutSum takes the CRC off a record's content, and reports whether that is as it was written.
+func cutSum(content []byte) (_ []byte, intact bool) {
+	end := max(len(content)-crc32.Size, 0)
+	return content[:end], end > 0 && crc32.ChecksumIEEE(content[:end]) == binary.BigEndian.Uint32(content[end:])
 }
 
 // readRecord returns no bytes for the record that ends a file.
@@ -151,7 +155,7 @@ func readRecord(r io.Reader) (head recordHead, content []byte, err error) {
 	if err := binary.Read(r, binary.BigEndian, &head); err != nil {
 		return head, nil, cutShort(err)
 	}
-	if head.Sum != head.checksum() || head.kind() > kindGaps || head.kind() != kindGaps && head.length() > item.MaxSealedBytes {
+	if head.Sum != head.checksum() || head.kind() > kindGaps || head.kind() != kindGaps && head.length() > item.MaxSealedBytes+crc32.Size {
 		return head, nil, errDamaged
 	}
 	content = make([]byte, head.length())
@@ -172,11 +176,14 @@ type Contents struct {
 
 // Read reads a file of any incident to its end. It checks no signature.
 func Read(r io.Reader) (Contents, error) {
-	return readVersions(bufio.NewReader(r), "", func(recordHead, []byte) error { return nil })
+	return readVersions(bufio.NewReader(r), "", func(recordHead, []byte, bool) error { return nil })
 }
 
+// versionTaker is told whether the version is as it was written, as far as the file can show that without a key.
+type versionTaker func(head recordHead, sealed []byte, intact bool) error
+
 // readVersions gives take each version. With no incidentID, the file may be any incident's.
-func readVersions(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) (c Contents, err error) {
+func readVersions(file *bufio.Reader, incidentID string, take versionTaker) (c Contents, err error) {
 	for err == nil {
 		if err = c.readFile(file, incidentID, take); err == nil {
 			if _, err = file.Peek(1); err == io.EOF {
@@ -190,45 +197,49 @@ func readVersions(file *bufio.Reader, incidentID string, take func(recordHead, [
 	return c, err
 }
 
-func (c *Contents) readFile(file *bufio.Reader, incidentID string, take func(recordHead, []byte) error) error {
-	if err := readFirstLine(file, incidentID); err != nil {
+func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionTaker) error {
+	summed, err := readFirstLine(file, incidentID)
+	if err != nil {
 		return err
 	}
 	for c.Files++; ; {
 		head, content, err := readRecord(file)
-		switch {
-		case err != nil || len(content) == 0:
+		if err != nil || len(content) == 0 {
 			return err
-		case head.kind() == kindGaps:
-			gaps, err := parseGaps(content)
-			if err != nil {
-				return err
+		}
+		intact := true
+		if summed {
+			content, intact = cutSum(content)
+		}
+		if head.kind() == kindGaps {
+			var gaps Gaps
+			if !intact || json.Unmarshal(content, &gaps) != nil {
+				return errDamaged
 			}
 			c.Gaps = append(c.Gaps, gaps)
-		default:
-			if err := take(head, content); err != nil {
-				return err
-			}
+		} else if err := take(head, content, intact); err != nil {
+			return err
+		} else {
 			c.Versions++
 		}
 	}
 }
 
-func readFirstLine(r *bufio.Reader, incidentID string) error {
+func readFirstLine(r *bufio.Reader, incidentID string) (summed bool, _ error) {
 	line, err := r.ReadSlice('\n')
 	rest, isExport := strings.CutPrefix(string(line), magic)
 	number, id, _ := strings.Cut(rest, " ")
 	switch {
 	case err != nil && err != io.EOF && err != bufio.ErrBufferFull:
-		return cutShort(err)
+		return false, cutShort(err)
 	case err != nil || !isExport:
-		return errNoExport
+		return false, errNoExport
 	case number != "1" && number+" " != format:
-		return fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
+		return false, fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
 	case strings.HasSuffix(id, "\r\n"):
-		return fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
+		return false, fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
 	case incidentID != "" && id != incidentID+"\n":
-		return fmt.Errorf("%w: it is from another incident", ErrBadFile)
+		return false, fmt.Errorf("%w: it is from another incident", ErrBadFile)
 	}
-	return nil
+	return number != "1", nil
 }

@@ -58,12 +58,16 @@ func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
 func importVersions(file *bufio.Reader, d Device, ageOf func(recordHead, time.Time) Age, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
-	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte) error {
+	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte, intact bool) error {
 		age, flags := ageOf(head, d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)
 		}
-		if fresh, err := d.Import(sealed, age.Duration, flags...); err != nil {
+		fresh, err := false, errRecordDamaged
+		if intact {
+			fresh, err = d.Import(sealed, age.Duration, flags...)
+		}
+		if err != nil {
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
 		} else if c, _, err := item.ParseHead(sealed); err == nil {

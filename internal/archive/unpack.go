@@ -23,17 +23,20 @@ type Unpacked struct {
 }
 
 // Unpack writes each body of an export as a file in folder, and an index of all versions, even if the export turns out bad.
-// It checks each body against its digest. Only with an incident can it check signatures, and mark revoked devices' versions.
+// It checks each body against its digest, and each record against its CRC. Only with an incident can it check signatures, and mark revoked devices' versions.
 func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unpacked, error) {
 	result, index, names := Unpacked{Reasons: []string{}}, []Entry{}, fileNames{}
 	verify, incidentID := verifyDigest, ""
 	if incident != nil {
 		verify, incidentID = incident.Verify, incident.ID
 	}
-	contents, err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte) error {
+	contents, err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte, intact bool) error {
 		s, err := item.Parse(sealed)
 		if err == nil {
 			err = verify(s)
+		}
+		if err == nil && !intact {
+			err = errRecordDamaged
 		}
 		if err != nil {
 			result.Refused++

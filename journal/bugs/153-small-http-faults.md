@@ -6,8 +6,8 @@
 
 **Cause.** The limit on headers was left to `net/http`. The TLS listener offered no protocols. A name in ASCII was taken to have one spelling, but three of its characters have doubles.
 
-**Fix.** The API measures headers itself, TLS offers h2, a watch that reconnects outlasts a 429, and names with those three characters are looked up. **Still open:** `net/http` itself answers malformed HTTP, and headers over about 36 KB, in plain text. It has no hook for that, and the docs now say so.
+**Fix.** The API measures headers itself, TLS offers h2, a watch that reconnects outlasts a 429, and names with those three characters are looked up. `net/http` itself answers malformed HTTP in plain text, and has no hook for that. So the connection replaces what is written while no handler has a request.
 
 **Cost.** None known.
 
-**Test.** `TestLongHeadersAreRefusedInJSON` and `TestHTTP2IsOfferedOverTLS` in `internal/api`; `TestEachSpellingIsFoundUnlessOnlyAnotherMeetsTheFloor` and the test of bug 150 in `client`. They failed before the fix. `TestMalformedHTTPIsRefusedInJSON` is expected to fail.
+**Test.** `TestLongHeadersAreRefusedInJSON` and `TestHTTP2IsOfferedOverTLS` in `internal/api`; `TestEachSpellingIsFoundUnlessOnlyAnotherMeetsTheFloor` and the test of bug 150 in `client`. `TestMalformedHTTPIsRefusedInJSON` covers the last. They all failed before the fix.

@@ -33,3 +33,6 @@ func ParseSameAs(text string) (SameAs, error) {
 
 // String gives the header's form.
 func (s SameAs) String() string { return fmt.Sprintf("%d,%d", s.Version, s.EarlierMs) }
+
+// ReasonDamaged refuses a write whose HeaderRestores has a bad signature.
+const ReasonDamaged = "damaged"
