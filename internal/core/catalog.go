@@ -57,7 +57,7 @@ func (n *Node) List(clock Clock, q Query) Page {
 			break
 		}
 		l := n.listed(i)
-		if at := n.presence.CheckedAt(n.store.Entry(i).OwnerID); q.AnyDisk && at > n.now-l.Checked {
+		if at := n.presence.CheckedAt(n.store.Entry(i).OwnerID); q.AnyDisk && at >= n.now-l.Checked {
 			l.Checked, l.CheckedAtLeast = n.now-at, false
 		}
 		page.Items = append(page.Items, l)

@@ -2,7 +2,7 @@
 
 **Found** by a model testing the operator's tools from outside.
 
-**Showed** on a stalled card, with exit code 0. After a power cut only the neighbour had the record.
+**Showed** on a stalled card, with exit code 0. After a power cut only the neighbour had the record. A lone owner whose card then failed was told the same, with the record nowhere.
 
 **Cause.** A body that only waited for the disk counted as held, and was given a partner from memory. The command then went by a count of all the device's items.
 
