@@ -75,3 +75,25 @@ func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T
 	s.expectToRead(latest, owner, colleague)
 	s.EndTogether()
 }
+
+// The colleague brings the original the news of its twin's write, but not the body, nor any sign of the twin.
+func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
+	const spare = newcomer
+	s := begin(t, crew(4, 5000))
+	s.Save(owner, note)
+	s.walk(hill, owner)
+	s.Drop = func(frame medium.Delivery, to int) bool { return frame.Purpose == "data" && to == colleague }
+	s.become(spare, owner)
+	s.RunFor(time.Minute)
+	latest := s.Save(spare, note)
+	s.RunFor(10 * time.Second)
+	s.Play(colleague, scenario.Kill)
+	s.walk(hill, colleague)
+	s.Play(colleague, scenario.Start)
+	s.Drop = nil
+	s.RunFor(10 * time.Minute)
+	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
+	s.Play(spare, scenario.Kill)
+	s.walk(camp, owner, colleague)
+	s.expectToRead(latest, owner, colleague)
+}
