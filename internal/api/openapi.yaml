@@ -99,7 +99,7 @@ paths:
         - {name: Cairn-Extent, in: header, description: "SOUTH,WEST,NORTH,EAST in degrees, or none. Without it, as for Cairn-Place.", schema: {type: string}}
         - {name: Cairn-Same-As, in: header, description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
         - {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
-        - {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one.", schema: {type: string, format: byte}}
+        - {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}
         - {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
         - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
       requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}

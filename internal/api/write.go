@@ -103,7 +103,7 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if err := s.choosePlace(r.Header, &write); err != nil {
 		return write, err
 	}
-	return write, cmp.Or(parseUrgency(r.Header, &write), parseSameAs(r.Header, &write), parseAge(r, &write))
+	return write, cmp.Or(parseUrgency(r.Header, &write), parseSameAs(r.Header, &write), parseAge(r, &write), s.checkRestores(&write))
 }
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
