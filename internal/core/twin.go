@@ -19,3 +19,5 @@ func (n *Node) hearTwin(h wire.Header, messages []byte) {
 		}
 	}
 }
+
+func (n custodyHost) MayHaveTwin() bool { return n.presence.MayHaveTwin() }

@@ -17,6 +17,8 @@ const (
 	wantedEvery = 2 * time.Second
 	// maxShown bounds the commits of one item that holders have shown.
 	maxShown = 64
+	// twinsNewsFor is how long news that may be of a twin's later write is not taken for false.
+	twinsNewsFor = 30 * time.Minute
 )
 
 // arbiter has package history judge each own item whose past may have forked, and carries out the decision.
@@ -283,6 +285,10 @@ func (a *arbiter) sought(d *dispute, saved []history.Saved) time.Duration {
 	}
 	if d.rumour != highest || a.host.Alone() || a.host.Twin() {
 		d.rumour, d.rumourSince = highest, a.now
+	}
+	// News with a guessed age has come through a restart, which forgets the signs of a twin.
+	if a.now < d.rumourSince+twinsNewsFor && (a.host.MayHaveTwin() || a.store.Guess(d.index) != store.Measured) {
+		return min(a.now-d.rumourSince, history.SeekLaterFor)
 	}
 	return a.now - d.rumourSince
 }

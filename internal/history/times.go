@@ -29,8 +29,8 @@ const (
 	// sameSending is how far apart two devices may date one sending of a write.
 	sameSending = 2 * time.Second
 	// The commit of the highest version is sought for this long if the news calls it older than this run's write,
-	// and else for far longer: it is then a twin's, or false.
-	seekOlderFor, seekLaterFor = 3 * time.Second, 30 * time.Minute
+	// and else for longer: it is then a twin's, or false.
+	seekOlderFor, SeekLaterFor = 3 * time.Second, 30 * time.Second
 )
 
 // evidence returns the saved versions with times that can be right, or nil while the highest's commit must be waited for.
@@ -51,7 +51,7 @@ func (f *Facts) evidence() []Saved {
 	switch highest := f.held().Version; {
 	case highest == f.News.Version:
 		return saved
-	case highest > f.News.Version, own == nil, f.News.Sought <= seekOlderFor, f.News.isAfter(own.At) && f.News.Sought <= seekLaterFor:
+	case highest > f.News.Version, own == nil, f.News.Sought <= seekOlderFor, f.News.At >= own.At && f.News.Sought <= SeekLaterFor:
 		return nil
 	}
 	return append(saved, Saved{Commit: &item.Commit{Version: f.News.Version}, Timing: Timing{Trust: SetBack}, rumour: true})

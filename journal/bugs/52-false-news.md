@@ -6,7 +6,7 @@
 
 **Cause.** Notices are unsigned. An owner cannot tell a false one from news of a write that its disk has lost, so it waits before it signs its own version above.
 
-**Fix.** Only a twin can have written above what the owner has saved since its start. So the owner now overrules such news after 30 s, unless it has had any sign of its name on another disk. Then it still waits 30 minutes.
+**Fix.** Only a twin can have written above what the owner has saved since its start. So the owner now overrules such news after 30 s, unless it has had any sign of its name on another disk, or the news has come through a restart, which forgets such signs. Then it still waits 30 minutes.
 
 **Open** for an item that the owner has not saved since its start, and for an owner with such a sign, as after its own lost disk. No wait can be right there:
 a false notice, and a true one whose holders are away, give the owner the same frames.

@@ -79,9 +79,20 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
 	s.RunFor(time.Minute)
-	open := knownbug.Expect(t, 52, "still unreadable: (no-holder|only-older)$")
 	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
-		open.Errorf("the note is still unreadable: %v", read.Outcome)
+		t.Errorf("the note is still unreadable: %v", read.Outcome)
+	}
+}
+
+func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
+	s := begin(t, crew(4, 5000))
+	write, v := s.Save(owner, note), s.newSpeaker()
+	s.Play(owner, scenario.Kill, scenario.Start)
+	s.RunFor(time.Minute)
+	s.spreadRumour(v, item.Version(write.Version)+1<<30)
+	s.RunFor(time.Minute)
+	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
+		knownbug.Expect(t, 52, "still unreadable: (no-holder|only-older)$").Errorf("the note is still unreadable: %v", read.Outcome)
 	}
 }
 

@@ -76,8 +76,13 @@ func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T
 	s.EndTogether()
 }
 
-// The colleague brings the original the news of its twin's write, but not the body, nor any sign of the twin.
+// The colleague brings the original the news of its twin's write, but not the body.
 func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
+	t.Run("carried", func(t *testing.T) { bringTwinsNews(t, false) })
+	t.Run("through a restart", func(t *testing.T) { bringTwinsNews(t, true) })
+}
+
+func bringTwinsNews(t *testing.T, switchedOff bool) {
 	const spare = newcomer
 	s := begin(t, crew(4, 5000))
 	s.Save(owner, note)
@@ -87,9 +92,12 @@ func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
 	s.RunFor(time.Minute)
 	latest := s.Save(spare, note)
 	s.RunFor(10 * time.Second)
-	s.Play(colleague, scenario.Kill)
-	s.walk(hill, colleague)
-	s.Play(colleague, scenario.Start)
+	if switchedOff {
+		s.Play(colleague, scenario.Kill)
+	}
+	if s.walk(hill, colleague); switchedOff {
+		s.Play(colleague, scenario.Start)
+	}
 	s.Drop = nil
 	s.RunFor(10 * time.Minute)
 	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
