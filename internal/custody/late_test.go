@@ -43,13 +43,15 @@ func TestAHoldersSetBackClockDoesNotSupersedeAPendingWrite(t *testing.T) {
 	c.run(time.Minute)
 	edit := firstTry("2 trapped", "edit")
 	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, edit)
+	waiting := owner.begin(edit)
+	c.run(time.Second)
 	backup.skew = -time.Hour // so what it holds looks a second old
 	backup.start()
-	c.run(time.Second)
+	if got := c.await(waiting); got.Reason != OrderUnknown {
+		t.Errorf("it gets %+v", got)
+	}
 	c.lose = nil
-	c.run(time.Minute)
-	c.expectOnTop("2 trapped")
+	owner.expectUnconfirmed(OrderUnknown, keyed("2 trapped", "edit"))
 }
 
 func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) {

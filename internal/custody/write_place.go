@@ -139,7 +139,11 @@ func (wr *writer) overtake(w *write, d history.Decision) {
 		wr.shelf.drop(b, life.Withdraw)
 	}
 	if b.Role.SetAside() || d.Verdict != history.SignAnew {
-		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
+		result, decided := wr.resultOf(w, d)
+		if !decided {
+			result = Result{Outcome: Unconfirmed, Reason: Superseded}
+		}
+		wr.finish(w, result)
 		return
 	}
 	// Others may have read it under its first number, which a plain "saved" with the second would deny.

@@ -122,8 +122,8 @@ func (f *Facts) judgePending(w *Write) Verdict {
 		return Offer
 	case f.News.Version == w.Version:
 		return Stored
-	case w.Again || f.Run.Signed != w.Version || f.Run.Twin || f.News.isAfter(f.Run.Began):
-		return Superseded
+	case w.Again || f.Run.Signed != w.Version || f.Run.Twin || f.News.At > f.Run.Began:
+		return f.overtaken()
 	}
 	return SignAnew
 }
@@ -137,10 +137,20 @@ func (f *Facts) judgeDropped(w *Write) (Verdict, item.Version) {
 		return AwaitBody, 0
 	case f.isOnTop(w):
 		return IsSaved, f.News.Version
-	case f.News.Version > w.Over || w.Behind:
+	case w.Behind:
 		return Superseded, 0
+	case f.News.Version > w.Over:
+		return f.overtaken(), 0
 	}
 	return Sign, 0
+}
+
+// overtaken gives up a signed write for a higher version. If another disk made that and its age is only a guess, it may be the older.
+func (f *Facts) overtaken() Verdict {
+	if f.News.Guess != 0 && !f.List.SignedHere(f.News.Version) {
+		return Unordered
+	}
+	return Superseded
 }
 
 func (f *Facts) judgeUnsigned(w *Write) (Verdict, item.Version) {
