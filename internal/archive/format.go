@@ -83,11 +83,11 @@ type Age struct {
 	AtLeast bool // it is only a lower bound
 }
 
-// ageAt adds the time that the record spent in the file, unless the clocks cannot tell it.
+// ageAt adds the time that the record spent in the file, unless the clocks cannot tell it. A lower bound does without, to stay true.
 func (h recordHead) ageAt(wall time.Time) Age {
 	atExport := time.Duration(min(max(h.AgeMs, 0), maxAge.Milliseconds())) * time.Millisecond
 	inFile := wall.Sub(time.UnixMilli(h.WallMs))
-	if inFile < -clocksDiffer || inFile >= longestInFile {
+	if inFile < -clocksDiffer || inFile >= longestInFile || inFile > clocksDiffer && h.kind() == kindAgeAtLeast {
 		return Age{atExport, true}
 	}
 	return Age{atExport + max(inFile, 0), h.kind() == kindAgeAtLeast}
@@ -101,11 +101,6 @@ func (h recordHead) ageOnImport(wall time.Time) Age {
 		return Age{h.ageAt(exported).Duration, true}
 	}
 	return h.ageAt(wall)
-}
-
-// ageOnRestore keeps the time in the file, or an old item would look new. It is marked all the same, so that it corrects no other.
-func (h recordHead) ageOnRestore(wall time.Time) Age {
-	return Age{h.ageAt(wall).Duration, h.ageOnImport(wall).AtLeast}
 }
 
 func headOf(age Age, wall time.Time) recordHead {

@@ -40,8 +40,9 @@ func Import(r io.Reader, d Device) (schema.Imported, error) {
 
 // Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has
 // been revoked, if that is the one in the catalog. So an item outlives the loss of all its holders unchanged.
+// It counts the time in the file, or an old item would look new.
 func Restore(r io.Reader, d Device) (schema.Imported, error) {
-	return importVersions(bufio.NewReader(r), d, recordHead.ageOnRestore, core.Vouched)
+	return importVersions(bufio.NewReader(r), d, recordHead.ageAt, core.AgeRough, core.Vouched)
 }
 
 // taken is a version that a device had once it was imported.

@@ -94,12 +94,25 @@ func TestAnExportCountsASavedBodyThatIsKnownToBeLost(t *testing.T) {
 	})
 }
 
-func TestARestoredAgeCorrectsNoOther(t *testing.T) {
-	ada := enroll(t, "ada")[0]
-	stopped(t, ada, t.TempDir(), func(d *node.Device) {
-		_, err := Restore(bytes.NewReader(exportOf(ada, time.Now().Add(-time.Hour))), d)
-		if listed := d.List(core.Query{Limit: 1}).Items; err != nil || listed[0].Age.Round(time.Minute) != 2*time.Hour || !listed[0].AgeAtLeast {
-			t.Errorf("it lists %+v, %v", listed, err)
-		}
-	})
+// The version is an hour old at its export. The restoring device's clock may be a day fast, or a day may have passed.
+func TestARestoredAgeIsAGuessThatCorrectsNoOther(t *testing.T) {
+	ada, exported := enroll(t, "ada")[0], time.Now().Add(-24*time.Hour)
+	for known, want := range map[bool]time.Duration{false: 25 * time.Hour, true: time.Hour} {
+		stopped(t, ada, t.TempDir(), func(d *node.Device) {
+			if known { // with a guess of its own
+				_, _ = Import(bytes.NewReader(exportOf(ada, time.Now())), d)
+			}
+			_, err := Restore(bytes.NewReader(exportOf(ada, exported)), d)
+			if it := d.List(core.Query{Limit: 1}).Items[0]; err != nil || it.Age.Round(time.Hour) != want || it.AgeAtLeast || !it.AgeGuessed {
+				t.Errorf("known %t: it lists %+v, %v", known, it, err)
+			}
+		})
+	}
+}
+
+func TestARestoredLowerBoundIsNeverTooHigh(t *testing.T) {
+	exported := time.Now()
+	if age := headOf(Age{time.Hour, true}, exported).ageAt(exported.Add(24 * time.Hour)); age != (Age{time.Hour, true}) {
+		t.Errorf("it is %+v", age)
+	}
 }

@@ -6,8 +6,11 @@
 
 **Cause.** The fix for 132 left `restore` with the difference of two clocks, as an exact age.
 
-**Fix.** A version that is given back keeps that age, or an old item would look new, but as a lower bound, which corrects no exact age. With a fast clock that bound is too high until a neighbour knows better.
+**Fix.** A version that is given back keeps that age, or an old item would look new. It is marked as a guess, as in bug 62, and as the worst of them, so it gives way to any other.
+An age that was only a lower bound at the export stays one, and leaves the time in the file out.
 
-**Test.** `TestARestoredAgeCorrectsNoOther` in `internal/archive`. It failed before the fix, and the script now holds.
+**Tried.** Marking the sum as a lower bound. With a fast clock that bound was too high, and a fast clock cannot be told from time in the file.
 
-**Open.** `TestARestoredAgeIsNeverTooHigh` is expected to fail. A fast clock cannot be told from time in the file, and leaving that out makes old items look new.
+**Cost.** Devices that know only a lower bound for the same version take the guess.
+
+**Test.** `TestARestoredAgeIsAGuessThatCorrectsNoOther` and `TestARestoredLowerBoundIsNeverTooHigh` in `internal/archive` failed before the fix.
