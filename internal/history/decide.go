@@ -61,9 +61,6 @@ type News struct {
 	Coming   item.Version  // the highest that a neighbour has named, whose news may have yet to arrive
 }
 
-// isAfter reports whether running clocks show that the version was written after a time.
-func (n News) isAfter(t time.Duration) bool { return n.Guess == 0 && n.At > t }
-
 // Run is what the owner knows of itself since its start.
 type Run struct {
 	Number     int64 // as in a Span
