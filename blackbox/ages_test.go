@@ -83,6 +83,12 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.doubt(150, ada, hazard)
 		}},
 		{"but not sooner", "needless-doubt", broken, func(s *sample) { s.leaveUnconfirmed(110, hazard); s.doubt(150, ada, hazard) }},
+		{"no word covers an age that cannot be known", "needless-doubt", kept, func(s *sample) { s.unsetClock(); s.doubt(150, ada, hazard) }},
+		{"until it can", "needless-doubt", broken, func(s *sample) {
+			s.unsetClock()
+			s.get("", 20, ada, hazard, Exchange{Version: 20, Age: 10 * second, Content: sampleBody(1)})
+			s.doubt(195, ada, hazard)
+		}},
 		{"a lost disk does not excuse a false check", "checked-too-lately", broken, func(s *sample) {
 			s.wipe(25, ada)
 			s.serveFirst(40, cy)

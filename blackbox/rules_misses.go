@@ -38,7 +38,7 @@ func (c *checker) checkDoubtedItems() {
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
 			own := x.Device == from.owner
-			if own && x.Reason == "catching-up" && !x.OlderOK && c.mayBeSavedUnknown(served[from], x) {
+			if x.Reason == "catching-up" && !x.OlderOK && (own && c.mayBeSavedUnknown(served[from], x) || c.mayBeOfAnyAge(served[from], x)) {
 				continue
 			}
 			if x.OlderOK || own && !c.lostDisk(x.Device, 0, x.End) {
@@ -68,6 +68,22 @@ func (c *checker) mayBeSavedUnknown(served []*Exchange, x *Exchange) bool {
 		}
 		return w.began < x.End && w.tries[0].Sent+trustedNews < x.End && (w.ack == nil || w.ack.End > x.Sent) && !slices.ContainsFunc(served, known)
 	})
+}
+
+// mayBeOfAnyAge reports whether a device may know only a lower bound for the age of an item, which no owner's word then covers.
+func (c *checker) mayBeOfAnyAge(served []*Exchange, x *Exchange) bool {
+	s, least := c.stories[x.Item], int64(0)
+	for _, read := range served {
+		if read.Item == x.Item && read.End < x.Sent {
+			least = max(least, read.Version)
+		}
+	}
+	for _, v := range s.versions {
+		if v.number >= least && v.write != nil && c.mayNotKnowAge(s, v, x) {
+			return true
+		}
+	}
+	return false
 }
 
 // vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.

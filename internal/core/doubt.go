@@ -29,6 +29,9 @@ func (n *Node) doubts(i store.Index) bool {
 
 func (n *Node) lacksNewsOf(i store.Index) bool {
 	e := n.store.Entry(i)
+	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
+		return n.news.Doubts(e.OwnerID)
+	}
 	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.SavedAt)
 	if e.OwnerID == n.self && e.SavedAt >= n.memory.since {
 		vouchedAt = n.now

@@ -234,7 +234,7 @@ func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Cav
 	return Caveats{
 		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
 		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt),
-		CheckedAtLeast: n.store.Guess(i).AtLeast() && n.levelWithOwnerAt(i) < n.store.Entry(i).SavedAt,
+		CheckedAtLeast: n.store.Guess(i).AtLeast(), // the version may be older than all that its owner vouches for
 	}
 }
 

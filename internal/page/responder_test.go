@@ -39,6 +39,9 @@ func TestEveryReaderIsToldOfADisplacedVersionUntilItIsDiscarded(t *testing.T) {
 	newcomer.see("one more", "Written over unseen")
 	newcomer.look("displaced-elsewhere")
 
+	must(ada.Delete(t.Context(), "victims", client.WriteOptions{Wait: patience}))
+	newcomer.see("Deleted by its owner", "Written over unseen")
+
 	b.tap("Discard")
 	b.await("!" + showing("Written over unseen"))
 	newcomer.await("!" + showing("Written over unseen"))

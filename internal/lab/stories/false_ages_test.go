@@ -176,3 +176,23 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 		t.Error("a minute after it met its backup, the owner served the old version")
 	}
 }
+
+func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	exported := s.Get(owner, note).ReadResult.Sealed
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.Save(owner, note)
+	s.Play(backup, scenario.Kill)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(20 * time.Second)
+	if _, err := s.Node(colleague).Import(s.Clock(colleague), exported.Bytes, time.Second, core.AgeAtLeast); err != nil {
+		t.Fatal(err)
+	}
+	s.RunFor(time.Minute)
+	for _, device := range []int{owner, colleague} {
+		if listed := s.listing(device, note); !listed.CheckedAtLeast {
+			t.Errorf("device %d says that it checked %v ago", device, listed.Checked)
+		}
+	}
+}

@@ -93,7 +93,7 @@ export function itemView(view) {
     followUps?.show(record && "version" in record ? unlessDeleted(atFloor(reader.id, record)) : record, got);
     show(content,
       latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
-      listed?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
+      entry?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
       original && latest && subjectNotice(subjectOf(latest, record)),
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
@@ -103,7 +103,7 @@ export function itemView(view) {
       ...(onlyQueued ? [] : availability(reader, listed, refresh)),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
-      ...(await displaced.of({ owner, name }, listed?.displaced ?? false)));
+      ...(await displaced.of({ owner, name }, entry?.displaced ?? false)));
     showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status()));
     showFacts();
     const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;
