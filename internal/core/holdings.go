@@ -14,6 +14,7 @@ type holdings struct {
 	evicted   []store.Index
 	unwritten []store.Index // to be looked at again in the next step
 	listed    bool          // the first report of this run has been made
+	unchecked []store.Index // planned copies that have yet to be read since the start
 }
 
 func (h *holdings) touch(i store.Index) { h.touched = append(h.touched, i) }

@@ -11,13 +11,19 @@ func (n *Node) inGroup(i store.Index) bool { return n.exchange.InGroup(i) }
 // setKept is called when an item starts or stops being kept, and again when a kept one's version or body has changed.
 func (n *Node) setKept(i store.Index) {
 	if kept := n.plans.kept.has(i) || n.plans.portion.has(i); n.cache.Kept(i) != kept {
-		n.cache.SetKept(i, kept)
+		if n.cache.SetKept(i, kept); kept {
+			n.checkLater(i)
+		}
 	}
 	n.pursue(i, false)
 }
 
 // setExpected is called, on every member, when a forecast starts or stops covering an item.
-func (n *Node) setExpected(i store.Index, expected bool) { n.demand.Expect(int(i), expected) }
+func (n *Node) setExpected(i store.Index, expected bool) {
+	if n.demand.Expect(int(i), expected); expected {
+		n.checkLater(i)
+	}
+}
 
 // roomFor returns how much of the budget a copy of an item's current version takes.
 func (n *Node) roomFor(i store.Index) int64 { return int64(transfer.WholeBytes(n.store.Entry(i).Size)) }

@@ -8,8 +8,12 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-// maxMissing is how many of the items that a crew lacks are named.
-const maxMissing = 10
+const (
+	// maxMissing is how many of the items that a crew lacks are named.
+	maxMissing = 10
+	// The bytes that are read back each second, with a small body counted as a larger one, check a full budget in about a minute.
+	checkedPerTick, leastRead = 1_000_000, 10_000
+)
 
 // Tally counts items and their bytes.
 type Tally struct {
@@ -116,9 +120,24 @@ func (n *Node) canServe(i store.Index) bool {
 	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i)
 }
 
-// followRemount checks the planned copies again, since a card that drops off the bus loses what a power cut would.
+// checkLater has a planned copy from before the start read, so that a torn one is fetched again though nobody asks for it.
+func (n *Node) checkLater(i store.Index) {
+	if held, holds := n.store.Held(i); holds && held.Role == store.Copy && held.Since <= n.startedAt && !n.plans.read.has(i) {
+		n.holdings.unchecked = append(n.holdings.unchecked, i)
+	}
+}
+
+func (n *Node) checkPlannedCopies() {
+	h := &n.holdings
+	for bytes := 0; len(h.unchecked) > 0 && bytes < checkedPerTick; h.unchecked = h.unchecked[1:] {
+		bytes += max(int(n.store.Entry(h.unchecked[0]).Size), leastRead)
+		n.canServe(h.unchecked[0]) // the store drops a damaged body
+	}
+}
+
+// followRemount checks the planned copies of this mounting, and all of them again after the next: a card that drops off the bus loses what a power cut would.
 func (n *Node) followRemount() {
-	if n.remounts == n.store.Remounts() {
+	if n.checkPlannedCopies(); n.remounts == n.store.Remounts() {
 		return
 	}
 	n.remounts, n.plans.read = n.store.Remounts(), nil
