@@ -48,18 +48,15 @@ func (s *Store) SetGuess(i Index, g Guess) {
 	if g != Measured {
 		s.guessedUntil = max(s.guessedUntil, s.Entry(i).SavedAt)
 	}
-	if g.AtLeast() {
-		s.unsureUntil(s.Entry(i).SavedAt)
-	}
 }
 
 // AgeAtLeast reports whether the age of a version that was saved at this time is only a lower bound.
-// Only the catalog's version has a Guess, so any other is in doubt if it is as old as one that ever was.
+// Only the catalog's version has a Guess. Any other is in doubt if it was so then, or is from before a start that no clock could date.
 func (s *Store) AgeAtLeast(i Index, v item.Version, savedAt time.Duration) bool {
 	if v == s.Entry(i).Version {
 		return s.Guess(i).AtLeast()
 	}
-	return savedAt <= s.timeNote(unsureNote)
+	return savedAt <= s.timeNote(unsureNote) || slices.Contains(s.bounds(), versionID{s.Entry(i).Key, v})
 }
 
 // AgeGuessed reports in the same way whether an age that is no lower bound rests on a wall clock, which may have changed while it was off.

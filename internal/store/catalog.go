@@ -69,6 +69,8 @@ type catalog struct {
 	unlogged  []Index
 	refusal   error
 	guessed   Guess // at all starts together
+	// leavingBound is called before an item rises from a version whose age is a lower bound, once the folder is open.
+	leavingBound func(Index)
 }
 
 func newCatalog() catalog {
@@ -228,6 +230,9 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 	e := c.Entry(i)
 	if version <= e.Version {
 		return false
+	}
+	if c.leavingBound != nil && e.Version > 0 && c.Guess(i).AtLeast() {
+		c.leavingBound(i)
 	}
 	if e.Deleted || e.Version > item.MaxUnsignedVersion {
 		delete(c.proofs, i)

@@ -64,6 +64,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	}
 	s.resumeVouchers(found.vouched)
 	s.resumeAges(guess)
+	s.leavingBound = s.noteBound
 	names.Changed(logName) // a killed process may have just replaced it
 	if err := s.repair(format); err != nil && isNew {
 		return nil, fmt.Errorf("starting the data folder: %w", err)
