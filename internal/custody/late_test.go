@@ -89,15 +89,15 @@ func TestADateThatErrsHighLetsNoOlderWritePass(t *testing.T) {
 	}
 }
 
-func TestAWriteThatMayHaveWaitedOutAPauseHasOnlyALowerBoundForItsAge(t *testing.T) {
+func TestAWriteThatMayHaveWaitedOutAPauseHasOnlyAGuessForItsAge(t *testing.T) {
 	for _, multiplexed := range []bool{false, true} {
 		c := newCrew(t, 1, 2)
 		write := firstTry("2 trapped", "a")
 		write.Paused, write.Multiplexed = 10*time.Second, multiplexed
 		c.devices[0].expect(Saved, write)
 		for n, d := range c.devices {
-			if bound := d.store.Guess(0).AtLeast(); bound != multiplexed {
-				t.Errorf("multiplexed %t: on device %d it is a lower bound: %t", multiplexed, n, bound)
+			if guess := d.store.Guess(0); guess.AtLeast() || (guess != store.Measured) != multiplexed {
+				t.Errorf("multiplexed %t: on device %d its guess is %d", multiplexed, n, guess)
 			}
 		}
 	}
