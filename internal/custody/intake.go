@@ -112,6 +112,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseNoRoom
 	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
 		return 0
+	case v.keeps && version == 0 && in.heldOf(v.key).Role == store.Pinned && !in.shelf.canKeepOthers(in.heldOf(v.key).Bytes):
+		return refuseToKeep // it would have to, wherever the write went
 	}
 	before := in.shelf.backupBytes()
 	total := before + int64(v.size)
@@ -169,7 +171,7 @@ func (in *intake) lastResort(from item.DeviceID) bool {
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
-	if in.release(v); why == refuseNoRoom {
+	if in.release(v); why == refuseNoRoom || why == refuseToKeep {
 		in.counters["backups_refused"]++
 	}
 	in.host.Send(append(message(opRefuse, v.from, v.token), byte(why)))

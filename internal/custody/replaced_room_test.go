@@ -33,3 +33,23 @@ func TestNoRepairTakesTheRoomOfAReplacedBody(t *testing.T) {
 		t.Errorf("it has %d backups, and room for its note and four maps", backups)
 	}
 }
+
+func TestAnUndatedWriteIsNotSavedPastABackupThatCannotKeepWhatItReplaces(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, backup, other := c.devices[0], c.devices[1], c.devices[2]
+	other.island = 1
+	for n := range 3 {
+		owner.save(fmt.Sprint("map", n), strings.Repeat(fmt.Sprint(n), 200_000))
+	}
+	other.island = 0
+	c.run(5 * time.Second)
+	for n, outcome := range []Outcome{Saved, Saved, NotSaved} {
+		name := fmt.Sprint("map", n)
+		owner.expect(outcome, Request{Name: name, Body: []byte("what may be a repeat"), IdempotencyKey: name})
+	}
+	c.run(time.Minute)
+	if _, bytes := backup.shelf.replacedOf(false, 0); bytes > backup.limit/2 {
+		t.Errorf("it keeps %d bytes, with a budget of %d", bytes, backup.limit)
+	}
+	owner.save("map2", "a dated write keeps nothing")
+}

@@ -4,9 +4,13 @@
 
 **Showed** as a device that could not read an item of a tenth of its budget, since bodies kept for undated writes filled the rest.
 
-**Cause.** The half is checked only by a device that is asked to take an unsigned write. A backup also becomes a kept body when its successor goes to another device,
-and a write that is already signed may take any room as a last resort.
+**Cause.** The half was checked only by the device that takes an unsigned write. But it is the old backup that keeps the replaced body, wherever the write goes.
 
-**Fix.** **Open.** A kept body may not be dropped, so it would have to move to another device. That needs the partners that [54](54-replaced-body-not-repaired.md) lacks too.
+**Fix**, in part. A backup that cannot keep its version says so, and the write is then not saved (`no-room`). That ended 2 of the 6 cases that were tried.
 
-**Test.** `TestSeedsBreakNoPromise` in `internal/lab/search` lets just this symptom pass.
+**Cost.** An undated edit is refused while its item's backup has its half full, even if others have room.
+
+**Still open.** A backup that is out of reach cannot object, and a write that is already signed, or a repair, may take any room as a last resort.
+A kept body may not be dropped, so the excess would have to move to another device. That was not tried.
+
+**Test.** `TestAnUndatedWriteIsNotSavedPastABackupThatCannotKeepWhatItReplaces` in `internal/custody` failed before. `TestSeedsBreakNoPromise` in `internal/lab/search` lets just this symptom pass.
