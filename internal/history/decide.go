@@ -123,7 +123,7 @@ func Decide(f Facts) Decision {
 	t.boundTimes()
 	repeats, heads := versions{}, []Saved(nil)
 	for _, s := range t.saved {
-		if repeats[s.Version] = t.isRepeat(s); !repeats[s.Version] && !t.anyFollows(heads, s) {
+		if repeats[s.Version] = t.isRepeat(s, f.Rulings); !repeats[s.Version] && !t.anyFollows(heads, s) {
 			heads = append(heads, s)
 		}
 	}

@@ -15,6 +15,14 @@ func (t *tree) ruled(earlier, later Saved, rulings Rulings) (best Trust) {
 	return best
 }
 
+// cameFirst goes by the times, unless a ruling rests on better ones.
+func (t *tree) cameFirst(a, b Saved, rulings Rulings) bool {
+	if upheld, reversed := t.ruled(a, b, rulings), t.ruled(b, a, rulings); a.Trust+b.Trust <= max(upheld, reversed) {
+		return upheld > reversed
+	}
+	return t.older(a, b)
+}
+
 // ledTo reports whether a version is another, or its parent, or that one's, and so on.
 func (t *tree) ledTo(ancestor, v item.Version) bool {
 	for v > ancestor {

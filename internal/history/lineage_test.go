@@ -50,3 +50,15 @@ func expectStays(t *testing.T, d Decision) {
 		t.Errorf("version %d is put on top", d.Top.Version)
 	}
 }
+
+func TestAWorseTimeMakesNoRealWriteOfARepeat(t *testing.T) {
+	// 20 repeats the write of 10, and good times showed that it came after 30. A holder now shows it with a bent one.
+	repeat := savedOver(20, 0, -time.Hour, SetBack)
+	repeat.Mark = 1010
+	expectStays(t, Decide(Facts{
+		Saved:   []Saved{savedOver(30, 10, -time.Minute, Measured), repeat},
+		List:    List{{Version: 10, Mark: 1010}, {Version: 20, Mark: 1010, Here: true}, {Version: 30, Parent: 10, Mark: 1030}},
+		Rulings: Rulings{{Earlier: 30, Later: 20}: Measured + WallClock},
+		News:    News{Version: 30},
+	}))
+}

@@ -85,13 +85,13 @@ func (t *tree) writes(c Saved) map[item.Mark]item.Version {
 }
 
 // isRepeat reports whether c's write had been saved before, which c's signer had forgotten.
-func (t *tree) isRepeat(c Saved) bool {
+func (t *tree) isRepeat(c Saved, rulings Rulings) bool {
 	mark := MarkOf(c.Commit)
 	if t.signings[mark] < 2 {
 		return false
 	}
 	return t.writes(c)[mark] != t.firstNumber(c.Version) || slices.ContainsFunc(t.saved, func(s Saved) bool {
 		first := t.writes(s)[mark]
-		return t.older(s, c) && first != 0 && !t.past(c)[first]
+		return first != 0 && !t.past(c)[first] && t.cameFirst(s, c, rulings)
 	})
 }
