@@ -17,6 +17,8 @@ const (
 	groupsFormIn = 45 * time.Second
 	// A member that has been away for less than matesFor may only be on a break.
 	matesFor, noteMatesEvery = 30 * time.Minute, 5 * time.Second
+	// mateNoteLasts spares the disk a note at each look.
+	mateNoteLasts = time.Minute
 	// leavesWithin is how long a device that has been called safe is expected to be switched off.
 	leavesWithin = 30 * time.Minute
 	// namedLeft is how many of the items that are left a report names.
@@ -36,8 +38,8 @@ type handover struct {
 	shelf *shelf
 
 	until, leavingUntil time.Duration
-	mates               map[item.DeviceID]time.Duration // when each was last of the group or the crew
-	outranked           map[versionID]bool              // that a leaving device has asked about, see takeOutranked
+	mates               marks              // for each device, a time up to which it may have been of the group or the crew
+	outranked           map[versionID]bool // that a leaving device has asked about, see takeOutranked
 	notedMatesAt        time.Duration
 	shift
 }
@@ -61,7 +63,7 @@ type shift struct {
 
 func newHandover(s *shelf) *handover {
 	return &handover{
-		device: s.device, shelf: s, mates: map[item.DeviceID]time.Duration{}, outranked: map[versionID]bool{},
+		device: s.device, shelf: s, mates: loadMarks(s.store, "mate/"), outranked: map[versionID]bool{},
 		until: s.now, leavingUntil: s.now, notedMatesAt: wire.LongAgo,
 	}
 }
@@ -78,7 +80,8 @@ func (k *Keeper) Holdup() Holdup { return k.repairs.handover.holdup }
 
 // GoesWith names a device that leaves with this one, so that a handover counts it only if it is named.
 func (k *Keeper) GoesWith(now time.Duration, id item.DeviceID) {
-	setBounded(k.repairs.handover.mates, id, now)
+	k.now = now
+	k.repairs.handover.noteMate(id)
 }
 
 // Imported has a handover that is under way cover a copy that came from a file.
@@ -110,10 +113,25 @@ func (h *handover) running() bool { return h.now < h.until }
 
 func (h *handover) leaving() bool { return h.running() || h.now < h.leavingUntil }
 
+func mateOf(id item.DeviceID) versionID { return versionID{key: item.Key(id)} }
+
+func (h *handover) noteMate(id item.DeviceID) {
+	if mate := mateOf(id); !h.mates.has[mate] || h.now > h.mates.since(mate) {
+		h.mates.setSince(mate, h.now+mateNoteLasts)
+	}
+}
+
 func (h *handover) noteMates() {
 	for _, peer := range h.host.Peers() {
 		if peer.Member {
-			setBounded(h.mates, peer.ID, h.now)
+			h.noteMate(peer.ID)
+		}
+	}
+	for mate := range h.mates.has {
+		if until := h.mates.since(mate); h.now > until+matesFor {
+			h.mates.set(mate, false)
+		} else if until > h.now+mateNoteLasts { // device time has started again
+			h.mates.setSince(mate, h.now)
 		}
 	}
 	h.notedMatesAt = h.now
@@ -124,8 +142,7 @@ func (h *handover) mayStay(peer Peer) bool {
 	if len(h.to) > 0 {
 		return peer.Quality >= usableLink && slices.Contains(h.to, peer.ID)
 	}
-	last, wasMate := h.mates[peer.ID]
-	return peer.Quality >= usableLink && h.now >= h.startedAt+groupsFormIn && !peer.Member && (!wasMate || h.now > last+matesFor)
+	return peer.Quality >= usableLink && h.now >= h.startedAt+groupsFormIn && !peer.Member && !h.mates.has[mateOf(peer.ID)]
 }
 
 // takes reports whether a peer has said that it stays, and may be given a body beside the copies that are on their way.

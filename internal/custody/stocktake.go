@@ -99,9 +99,12 @@ func (h *handover) nextBatch(s *stocktake) {
 	size := min(len(s.left), claimsPerMessage)
 	s.batch, s.left, s.copyOn = slices.Clone(s.left[:size]), s.left[size:], map[versionID]item.DeviceID{}
 	var toAsk []item.DeviceID
+	strangers := 0 // a few more are asked each time, for as long as a body is lacking
 	for _, peer := range h.host.Peers() {
-		if h.mayStay(peer) && !slices.Contains(s.useless, peer.ID) && (len(toAsk) < volunteers || h.answers[peer.ID].stays) {
-			toAsk = append(toAsk, peer.ID)
+		if stays := h.answers[peer.ID].stays; h.mayStay(peer) && !slices.Contains(s.useless, peer.ID) && (stays || strangers < volunteers) {
+			if toAsk = append(toAsk, peer.ID); !stays {
+				strangers++
+			}
 		}
 	}
 	h.askNext(s, toAsk)

@@ -1,0 +1,63 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+func TestARestartDoesNotTurnAMateIntoADeviceThatStays(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, mate := c.devices[0], c.devices[1]
+	owner.save("note", "own")
+	c.run(groupsFormIn)
+	mate.group = 1
+	owner.restart()
+	if owner.handOver(2 * time.Minute) {
+		t.Error("safe, though only the crew has the note")
+	}
+	c.run(matesFor)
+	owner.mustHandOver()
+}
+
+func TestAHandoverFindsTheOneDeviceWithRoomAmongMany(t *testing.T) {
+	c := newCrew(t, 1, volunteers+4)
+	owner, leaves, roomy := c.devices[0], c.devices[2], len(c.devices)-1
+	for n, d := range c.devices[2:] {
+		if d.island = 1; n > 0 && n+2 != roomy {
+			d.limit = 50_000
+			d.restart()
+		}
+	}
+	body := string(make([]byte, 50_000))
+	owner.save("map", body)
+	leaves.takeCopy(owner, "map")
+	leaves.mustHandOver(c.devices[3:]...)
+	if !slices.Contains(c.holders(store.Pinned, body), roomy) {
+		t.Error("safe, though the device that stays lacks the map")
+	}
+}
+
+func TestAHandoverCoversWhatAnUndatedEditHasReplaced(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, stays := c.devices[0], c.devices[2]
+	stays.island = 1
+	owner.save("note", "first")
+	for _, text := range []string{"second", "third"} {
+		owner.expect(Saved, Request{Name: "note", Body: []byte(text), IdempotencyKey: text})
+	}
+	c.expectHolders(store.Replaced, "first", 0, 1)
+	stays.island = 0
+	owner.mustHandOver(stays)
+	c.run(time.Minute)
+	for _, text := range []string{"first", "second"} {
+		if !slices.Contains(c.holders(store.Replaced, text), 2) {
+			t.Errorf("the device that stays lacks the %s text", text)
+		}
+	}
+	if listed := stays.Status().Displaced; len(listed) > 0 {
+		t.Errorf("people are told of %v", listed)
+	}
+}
