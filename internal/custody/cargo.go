@@ -13,7 +13,7 @@ func (h *handover) cargo() (cargo []store.Body) {
 	h.shelf.changed() // one of those may have been read since the last review
 	kept := h.shelf.bodies()
 	for _, b := range slices.Concat(kept, h.shelf.replaced, h.store.Unread()) {
-		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.notices.states[id] < hidden {
+		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || h.shelf.isUnderEdit(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.notices.states[id] < hidden {
 			cargo = append(cargo, b)
 		}
 	}
@@ -36,7 +36,7 @@ func (h *handover) lackingBeside(repaired func(store.Body) bool) (lacking []stor
 		return nil
 	}
 	for _, b := range h.cargo() {
-		if _, here := h.store.Body(b.Index, b.Version); here && h.needs(b) && !repaired(b) {
+		if _, here := h.store.Body(b.Index, b.Version); here && h.needs(b) && !repaired(b) && !h.shelf.isUnderEdit(b) {
 			b.Partner = h.self
 			lacking = append(lacking, b)
 		}

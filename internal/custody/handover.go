@@ -53,7 +53,7 @@ type shift struct {
 	copies            map[store.Index]store.Body
 	yielding, yielded bool // a backup is taking their room, or may have
 	answers           map[item.DeviceID]answerer
-	shown             map[versionID]bool
+	shown             map[versionID]item.DeviceID // by which
 	lacking           map[versionID]item.DeviceID // by all that stay, with one of them that has a copy, or 0
 
 	stocktake    *stocktake
@@ -95,7 +95,7 @@ func (k *Keeper) Imported(i store.Index) {
 func (k *Keeper) Spares(i store.Index) bool {
 	h := k.repairs.handover
 	_, listed := h.copies[i]
-	return h.running() && !h.yielding && listed && !h.shown[versionID{k.keyOf(i), k.store.Entry(i).Version}]
+	return h.running() && !h.yielding && listed && h.shown[versionID{k.keyOf(i), k.store.Entry(i).Version}] == 0
 }
 
 // Yielding makes room for saved data. If that fails, it tries again with no copy spared.
@@ -169,7 +169,7 @@ func (h *handover) needs(b store.Body) bool {
 func (h *handover) placed(b store.Body, by item.DeviceID) {
 	if a := h.answers[by]; h.running() && a.stays {
 		a.roomForCopies -= b.Bytes
-		h.answers[by], h.shown[h.idOf(b)] = a, true
+		h.answers[by], h.shown[h.idOf(b)] = a, by
 		if delete(h.lacking, h.idOf(b)); len(h.lacking) == 0 {
 			h.stocktakeAt = h.now
 		}
@@ -180,7 +180,7 @@ func (h *handover) placed(b store.Body, by item.DeviceID) {
 func (h *handover) renew(to []item.DeviceID) Progress {
 	if !h.running() || !slices.Equal(to, h.to) {
 		h.shift = shift{
-			to: to, answers: map[item.DeviceID]answerer{}, shown: map[versionID]bool{}, lacking: map[versionID]item.DeviceID{},
+			to: to, answers: map[item.DeviceID]answerer{}, shown: map[versionID]item.DeviceID{}, lacking: map[versionID]item.DeviceID{},
 			stocktakeAt: h.now, checkedUntil: h.now,
 		}
 		h.listCopies()
@@ -236,7 +236,7 @@ func (h *handover) report() (report Progress) {
 }
 
 func (h *handover) unshown(bodies []store.Body) []store.Body {
-	return slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool { return h.shown[h.idOf(b)] })
+	return slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool { return h.shown[h.idOf(b)] != 0 })
 }
 
 func (h *handover) review() {

@@ -35,13 +35,44 @@ func (r *replacedRepairs) review() {
 			return
 		}
 		begun := slices.ContainsFunc(r.underWay, func(p *placement) bool { return r.idOf(p.body) == r.idOf(b) })
-		if b.Partner != 0 || begun || r.now < r.resting[r.idOf(b)] || r.now > b.Since+history.RepeatFor {
+		if begun || r.now < r.resting[r.idOf(b)] || r.now > b.Since+history.RepeatFor {
 			continue
 		}
-		if above := r.heldOf(r.keyOf(b.Index)); r.shelf.current(above) && r.peer(above.Partner).Quality >= usableLink {
-			r.start(b, above.Partner)
+		if to := r.takerOf(b); to != 0 && r.peer(to).Quality >= usableLink {
+			r.start(b, to)
 		}
 	}
+}
+
+// takerOf returns where a body is to go, or 0. In a handover that is the device that has taken the version above it.
+func (r *replacedRepairs) takerOf(b store.Body) item.DeviceID {
+	switch above, h := r.heldOf(r.keyOf(b.Index)), r.repairs.handover; {
+	case !r.shelf.current(above):
+		return 0
+	case h.needs(b) && r.shelf.isUnderEdit(b):
+		return h.shown[r.idOf(above)]
+	case b.Partner == 0:
+		return above.Partner
+	}
+	return 0
+}
+
+// isUnderEdit reports whether a body is replaced, by no deletion, and within its day.
+func (s *shelf) isUnderEdit(b store.Body) bool {
+	return b.Role == store.Replaced && !s.listed(b) && s.now <= b.Since+history.RepeatFor && s.asksToKeep(s.commit(b))
+}
+
+// asksToKeep reports whether the version that is pinned here asks for an earlier one, which may be nil, to be kept.
+func (s *shelf) asksToKeep(old *item.Commit) bool {
+	if old == nil {
+		return false
+	}
+	above := s.heldOf(old.Key())
+	if above.Version == 0 || !s.current(above) {
+		return false
+	}
+	c := s.commit(above)
+	return c != nil && c.Follows(old) && history.FateUnder(c, old.Version) == history.Replaced
 }
 
 func (r *replacedRepairs) start(b store.Body, to item.DeviceID) {
@@ -51,6 +82,7 @@ func (r *replacedRepairs) start(b store.Body, to item.DeviceID) {
 	}
 	p := &placement{key: s.Key(), motive: forDisplaced, keeps: true, suits: func(peer Peer) bool { return peer.ID == to }}
 	p.stored = func(by item.DeviceID, disk uint32) {
+		r.repairs.handover.placed(b, by)
 		if b := r.shelf.find(r.idOf(b)); b.Role == store.Replaced {
 			b.Partner, b.PartnerDisk, b.Since = by, disk, r.now
 			r.shelf.setPartner(b)
@@ -82,13 +114,8 @@ func (v *reservation) isReplaced() bool { return v.motive == forDisplaced && v.k
 
 // wantsReplaced reports whether the version that is pinned here asks for an offered one to be kept, and there is room for that.
 func (in *intake) wantsReplaced(v *reservation) bool {
-	above := in.heldOf(v.key)
-	if above.Version == 0 || !in.shelf.current(above) {
-		return false
-	}
-	c := in.shelf.commit(above)
-	return c != nil && c.Follows(v.commit) && history.FateUnder(c, v.version) == history.Replaced &&
-		(in.owns(above.Index) || in.shelf.find(versionID{v.key, v.version}).Role == store.Replaced || in.hasRoomToKeep(v))
+	return in.shelf.asksToKeep(v.commit) &&
+		(in.owns(in.heldOf(v.key).Index) || in.shelf.find(versionID{v.key, v.version}).Role == store.Replaced || in.hasRoomToKeep(v))
 }
 
 // hasRoomToKeep gives a replaced body the room that a write would get, less what it takes to read the largest item.

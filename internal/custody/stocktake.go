@@ -166,7 +166,7 @@ func (h *handover) hearInStock(m *heard) {
 	for n, b := range s.batch {
 		// An extra gets no second holder, so it stands in for no backup until that has been placed there.
 		if id := h.idOf(b); pinned>>n&1 != 0 && (copies>>n&1 == 0 || h.shelf.isExtra(b)) {
-			h.shown[id] = true
+			h.shown[id] = m.from
 			delete(h.lacking, id)
 		} else if unshown = append(unshown, b); copies>>n&1 != 0 {
 			s.copyOn[id] = m.from

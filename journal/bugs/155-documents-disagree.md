@@ -10,12 +10,14 @@
 and convergence no longer says that the air carries all news. Seven pairs, on dated repeats, stalled cards, `restore`, discards, partners, long lists of writes and final 504s,
 no longer disagree since other fixes rewrote one side. Only the passages were compared, not the behaviour.
 
-**Still open.** Each of these would need a weaker promise, or a fix:
+**Still open.** Three promises say more than can hold. None is weaker than it was in the last release.
 
-- Floors follow a client from device to device, but a browser keeps the page's for each address apart.
-- A fault never costs a right answer, but the same page lists what several faults at once can do.
-- Every reader is told of a displaced version, but only of about 6,000.
+| Promise | Why no fix was found |
+| --- | --- |
+| Floors follow a client from device to device | A browser lets no page read what another address has stored. Sharing would need one address that every device serves, or a third that is always in reach. |
+| A fault never costs a right answer | It holds of one fault. When every disk that knew an order is lost, nothing is left to tell it. |
+| Every reader is told of a displaced version | Their number has no bound, and every table on a device must have one. It is about 6,000, and was 2,000. The holders list them all. |
 
 **Cost.** None.
 
-**Test.** None: these are words.
+**Test.** `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` and `TestReadersAreToldOfEveryDisplacedVersion` in `internal/custody` are expected to fail.

@@ -6,7 +6,9 @@
 
 **Cause.** That command sent no header for "none", and no header now means the file's own place.
 
-**Fix.** None in code. The two requests are the same bytes, so only knowing the old program by its name could tell them apart, which [was rejected](../held-false.md). The upgrade step is to replace the command on every machine.
+**Fix.** None is possible without losing more. That command sends the same bytes for "no place" as for "I say nothing of the place", and the two need opposite answers.
+Taking them as "no place" brings back [edits that drop their place](8-edit-drops-place.md), and layers that silently get none, for every program that sends no header.
+Knowing the old program by its name [was rejected](../held-false.md), and would not tell its two meanings apart. The upgrade step is to replace the command on every machine.
 
 **Cost.** Whoever misses the step gets these results.
 
