@@ -65,14 +65,21 @@ func (n *News) writeAlarm(now time.Duration, w *wire.Writer) {
 	w.Age(a.age(now).Round(time.Second), time.Second)
 	w.Uint(uint64((now - a.at + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
 	w.Uint(uint64(a.lasts / time.Second))
+	writeQuotes(now, w, n.quotes(now))
 	a.aired = a.at
 }
 
-// readAlarm returns a renewal that lasts for no time if there is none.
-func readAlarm(now time.Duration, r *wire.Reader) (raised renewal) {
+// heardAlarm is a neighbour's alarm. It lasts for no time if there is none.
+type heardAlarm struct {
+	renewal
+	quotes []quote
+}
+
+func readAlarm(now time.Duration, r *wire.Reader) (raised heardAlarm) {
 	if age := min(r.Age(time.Second), maxAlarmAge); age > 0 {
 		raised.since, raised.at = now-age, now-time.Duration(r.Uint(uint64(maxRenewalAge/renewalUnit)))*renewalUnit
 		raised.lasts = time.Duration(r.Uint(uint64(alarmLasts/time.Second))) * time.Second
+		raised.quotes = readQuotes(now, r)
 	}
 	return raised
 }
@@ -97,19 +104,20 @@ func (n *News) raise(now time.Duration, raised renewal, until time.Duration) {
 }
 
 // hearAlarm takes up a neighbour's alarm, unless this catalog has old news that the neighbour's lacks. That may be just what it is waiting for.
-func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised renewal, theirs *state) {
+func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised heardAlarm, theirs *state) {
 	if raised.lasts == 0 || !n.Proven(from) {
 		return
 	}
 	missed, includes := n.missedBy(*theirs)
 	if !includes || slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor }) {
+		n.hearQuotes(now, from, raised.quotes)
 		return
 	}
 	until := raised.at + raised.lasts
 	if raised.grave(now) {
 		until = now + 2*raised.lasts // so that a few lost frames do not lift the doubt, however far away its origin is
 	}
-	n.raise(now, raised, until)
+	n.raise(now, raised.renewal, until)
 	if a := &n.alarm; n.Links.Good().Without(n.Links.Covered(from)).Empty() && len(n.start.echoes) == 0 {
 		a.aired, n.levelDue = max(a.aired, raised.at), wire.Never
 	}

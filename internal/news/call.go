@@ -61,6 +61,11 @@ func (e *evidence) callsLeft() int {
 	return unansweredCalls - e.calls
 }
 
+// callPause is the least time between two calls.
+func (n *News) callPause() time.Duration {
+	return time.Duration(float64(wire.Airtime(callBytes, n.BitsPerSecond)) * float64(len(n.Links.Neighbours())+1) / callShare)
+}
+
 // callsLast returns how long a gap will stay open at least, even if its neighbour has left.
 func (n *News) callsLast(now time.Duration, g *gap) time.Duration {
 	if !n.Air.Hushed(now) {
@@ -97,7 +102,7 @@ func (n *News) dueHails(now time.Duration) (hails []hail) {
 	for _, g := range called[:min(len(called), maxNamed)] {
 		hails, g.calls = append(hails, n.hailOf(now, g.peer, true)), g.calls+b2i(n.Air.Hushed(now))
 		c.callers = slices.DeleteFunc(c.callers, func(id item.DeviceID) bool { return id == g.peer })
-		c.nextAt = now + time.Duration(float64(wire.Airtime(callBytes, n.BitsPerSecond))*float64(len(n.Links.Neighbours())+1)/callShare)
+		c.nextAt = now + n.callPause()
 	}
 	for _, id := range c.callers {
 		hails = append(hails, n.hailOf(now, id, false))

@@ -10,6 +10,8 @@ import (
 
 const (
 	maxTries = 4
+	// An unanswered question is not repeated if a link that is so many times better would do.
+	farBetter = 1.5
 	// After a filter that brings fewer notices than this, a sketch may show the rest.
 	fruitfulAnswer = 32
 	// manyDifferences is more differences than are ever just in flight, or than a sketch finds cheaply.
@@ -95,7 +97,7 @@ func (n *News) stepComparison(now time.Duration) {
 	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	if c.tries++; c.tries > maxTries {
+	if c.tries++; c.tries > maxTries || c.tries > 1 && n.outdone(now, c.peer) {
 		n.endComparison(now)
 		return
 	}
@@ -140,7 +142,11 @@ func (n *News) beginQuestion() *wire.Writer {
 
 func (n *News) sendAsk(now time.Duration) {
 	c, w := &n.compare, n.beginQuestion()
-	n.order.write(w, max(n.digestBytes(now), askDigestBytes))
+	digestBytes := max(n.digestBytes(now), askDigestBytes)
+	if n.late() { // it may reach back to what is lacking, and spare the full frames of sketches, which a noisy place loses
+		digestBytes = maxDigestBytes
+	}
+	n.order.write(w, digestBytes)
 	w.Raw([]byte{byte(c.detail), byte(c.unsketched)})
 	sketchBytes := 0
 	for parts := range c.detail.parts {
@@ -259,4 +265,11 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 			n.endComparison(now) // nothing gets through
 		}
 	}
+}
+
+// outdone reports whether a neighbour that surely has news is heard far better than the one that is being asked.
+func (n *News) outdone(now time.Duration, peer item.DeviceID) bool {
+	return slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
+		return g.theirs.mass > n.order.mass && now < g.heardAt+silentAfter && n.reachable(g) > farBetter*n.Links.Quality(peer)
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -207,12 +208,18 @@ func TestNewsKeepsUpBesideBulkSenders(t *testing.T) {
 			channels := c.run()
 			t.Logf("the slowest notice took %v; news filled %.2f channels", c.slowest, channels)
 			if c.slowest > doubtAfter || c.doubted > 0 {
-				var tb testing.TB = t
-				if l.name == "a gathering" && c.slowest < 50*time.Second {
-					tb = knownbug.Expect(t, 67, "in doubt for 0 s in all")
-				}
-				tb.Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
+				t.Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
 			}
 		})
+	}
+}
+
+// An alarm outlasts its last renewal, so one that is answered at about 30 s can still become grave.
+func TestNoAlarmOutlastsItsCauseInAGathering(t *testing.T) {
+	longtest.Only(t, "it plays hundreds of devices")
+	t.Parallel()
+	c := newCrowd(t, 4, loads[slices.IndexFunc(loads, func(l load) bool { return l.name == "a gathering" })])
+	if c.run(); c.doubted > 0 {
+		knownbug.Expect(t, 67, "in doubt for").Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
 	}
 }

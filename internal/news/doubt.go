@@ -135,10 +135,14 @@ func (n *News) sound(l *link.Link) bool { return l.Good() || n.Links.Steady(l) |
 
 // attended reports whether a neighbour that is seldom heard here is better heard by others, who get its news or raise the alarm.
 func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
+	stale := now > g.heardAt+silentAfter
 	if n.Links.Crowded() && n.Air.Hushed(now) {
-		stale := now > g.heardAt+silentAfter
 		// No filter can list a crowd, and no hush hold its calls. But each of its devices is another chance to hear.
 		return !g.richer || stale && (g.theirs.mass <= n.order.mass || l == nil || l.Silent())
+	}
+	// At a crowd's edge few links are good, but calls are still too rare to show in time that one with no more mass has left.
+	if stale && g.theirs.mass <= n.order.mass && n.Air.Hushed(now) && len(n.Links.Neighbours()) > 2*maxNamed && unansweredCalls*n.callPause() > doubtAfter {
+		return true
 	}
 	return (l == nil || !l.Good()) && n.Links.Attended(g.peer, func(via item.DeviceID) bool {
 		return n.gaps.included[via].at > g.heardAt // this device has since had all that it has

@@ -38,9 +38,7 @@ type gap struct {
 	// A mass of the neighbour's that was above this catalog's, and when it was heard.
 	lead   uint64
 	leadAt time.Duration
-	// A late version of the neighbour's that was lacking here, and since when.
-	late     witness
-	lateFrom time.Duration
+	late   []lateVersion // of the neighbour's, that were lacking here
 	evidence
 }
 
@@ -50,6 +48,7 @@ type gaps struct {
 	byPeer   map[item.DeviceID]*gap
 	due      time.Duration
 	included map[item.DeviceID]inclusion
+	hearsays []*hearsay
 }
 
 // inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
@@ -147,6 +146,7 @@ func (n *News) reviewGaps(now time.Duration) {
 	if len(n.gaps.included) > link.MaxLinks {
 		clear(n.gaps.included)
 	}
+	n.weighHearsays(now)
 }
 
 // hasLeft reports whether a gap's neighbour is gone. Silence shows that only of one that did not count anyway.

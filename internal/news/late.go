@@ -2,6 +2,7 @@ package news
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -12,6 +13,9 @@ import (
 // The promised minute runs from when news enters the island, and not anew at each hop. So a notice that is
 // no longer fresh says how long it has been on its way, and a state names one version that came late.
 // The time belongs to the version: on busy air some gap is always open, and the ages of gaps would add up for ever.
+
+// maxLate bounds the late versions that a gap remembers.
+const maxLate = 16
 
 // arrival says when a version came here, and since when it had been in the island.
 type arrival struct{ at, since time.Duration }
@@ -112,10 +116,21 @@ func readWaited(r *wire.Reader) time.Duration {
 	return time.Duration(r.Uint(uint64(maxClaim/time.Second))) * time.Second
 }
 
-// hearWitness follows the state that it came with.
+// lateVersion is a witness that was lacking, and since when.
+type lateVersion struct {
+	witness
+	from time.Duration
+}
+
+// hearWitness follows the state that it came with. Any of those that a neighbour has named may come first, so a gap keeps the oldest few.
 func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
-	if g := n.gaps.byPeer[from]; g != nil && n.lacks(x) && n.Proven(from) {
-		g.late, g.lateFrom = x, min(n.begun(g), max(now-x.waited, n.metAt(now, from)))
+	g := n.gaps.byPeer[from]
+	if g == nil || !n.lacks(x) || !n.Proven(from) {
+		return
+	}
+	g.late = slices.DeleteFunc(g.late, func(v lateVersion) bool { return !n.lacks(v.witness) })
+	if len(g.late) < maxLate && !slices.ContainsFunc(g.late, func(v lateVersion) bool { return v.key == x.key }) {
+		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from))})
 	}
 }
 
@@ -126,8 +141,11 @@ func (n *News) lacks(x witness) bool {
 
 // begun returns when a gap's clock began. A witness sets that back only until it has come: the gap may stay open for fresher news.
 func (n *News) begun(g *gap) time.Duration {
-	if g.late.version == 0 || !n.lacks(g.late) {
-		return g.from
+	from := g.from
+	for _, v := range g.late {
+		if n.lacks(v.witness) {
+			from = min(from, v.from)
+		}
 	}
-	return min(g.from, g.lateFrom)
+	return from
 }

@@ -121,3 +121,43 @@ func TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard(t *testing.T) {
 		}
 	}
 }
+
+func TestAGapKeepsTheAgeOfALateVersionWhenALaterOneComesFirst(t *testing.T) {
+	a := settled(t, 2, catalogOf(10), inChain)
+	a.runFor(time.Minute)
+	a.blocked = func(_, _ int, kind wire.Kind) bool { return kind == wire.Notices }
+	first, second := listing(3, 600), listing(4, 600)
+	a.announce(0, first)
+	a.announce(0, second)
+	a.runFor(5 * time.Second)
+	peer, d := a.devices[0].self, a.devices[1]
+	d.hearWitness(a.now, peer, witness{item.KeyOf(first.Owner, first.Name), first.Version, 35 * time.Second})
+	d.hearWitness(a.now, peer, witness{item.KeyOf(second.Owner, second.Name), second.Version, 32 * time.Second})
+	a.announce(1, second)
+	if a.runFor(10 * time.Second); !d.InDoubt() {
+		t.Error("it would still serve, though it has lacked a version for 45 s")
+	}
+}
+
+// No notice reaches the third of a row. It lacks news from both sides, so neither has its catalog.
+func TestAnAlarmCrossesADeviceThatIsStuckOnBothSides(t *testing.T) {
+	for seed := range uint64(100) {
+		for _, beyond := range []bool{true, false} {
+			a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 6)...)
+			a.loss, a.blocked = 0.05, inChain
+			a.runFor(20 * time.Second)
+			a.blocked = func(from, to int, kind wire.Kind) bool {
+				return inChain(from, to, kind) || to == 2 && kind == wire.Notices
+			}
+			if a.announce(5, listing(4, 600)); beyond {
+				a.announce(0, listing(3, 600))
+			}
+			a.runFor(58 * time.Second)
+			for _, d := range a.devices[3:] {
+				if d.InDoubt() != beyond {
+					t.Fatalf("seed %d: with news beyond it %v, a device's doubt is %v", seed, beyond, d.InDoubt())
+				}
+			}
+		}
+	}
+}

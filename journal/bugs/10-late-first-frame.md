@@ -13,7 +13,12 @@ they had proved to be live, and one was dropped with its link before that. Such 
 
 On most of those seeds the restart that set the reader's clock had torn its old copy, so the counts are too low. With the copy kept, a reviewing model saw 0 of 100 fail with no forced silence (worst 47 s), and 1 of 60 with 25 s.
 
-**Still open.** Nothing can raise a doubt in time if no frame crosses for about 45 s, or no proof for a minute, as in the third. The rule also needs positions, and 32 neighbours at most.
+**Impossible**, for what is left. While no frame crosses, the reader hears exactly what it would if the holders had stayed away. It could then be safe only by refusing all reads for as long as anybody
+writes nearby. And a link that carries nothing joins no island: the checkers count a muted or deaf device as one of its own, and the brief's minute is one in which the network "stays connected".
+The test's 55 s without a frame are such a time.
+
+Between that and a good link there is no sharp edge. With 25 s forced, 2 of about 110 further meetings failed, at 66 and 88 s. In both, no state of the holders' catalogs reached the reader in the first 50 s, and only a few stray frames did.
+Calling such a neighbour at once needs its position, which had not crossed either. The rule also needs 32 neighbours at most.
 
 **Cost.** Reads beside such a neighbour are refused 25 s sooner.
 

@@ -1,22 +1,29 @@
-# 67. Needless `catching-up` in a crowd, and false `channel-busy` after a start
+# 67. Slow news and needless `catching-up` in a crowd, and false `channel-busy` after a start
 
-**Found** by a model that read the journal.
+**Found** by a model that read [the journal](../doubt.md).
 
-**Showed**, by [that record](../doubt.md), as a few seconds of doubt among 400 devices in range, while the slowest notice took 30 s.
+**Showed** on the gathering of `TestNewsKeepsUpBesideBulkSenders`: 320 devices, 220 neighbours and a merge. A notice took 43.7 s. A seed fails if one takes over 40 s, or any device is in doubt.
 
-**Cause.** Not known.
+**Cause.** Traces of the slowest devices showed three.
 
-**Tried**, but not for the false `channel-busy`, which has not been reproduced and has no test.
+- One went on asking a neighbour that it had come to hear badly, while dozens of better ones had the news.
+- One in a noisy place lost most full frames, and so most sketches. Its question's digest did not reach back to what it lacked.
+- One at the crowd's edge could call only every 10 s, so a gap to a neighbour that it no longer heard stayed open past 40 s.
 
-**Measured** on the gathering of `TestNewsKeepsUpBesideBulkSenders`: 320 devices, 220 neighbours and a merge. A seed fails if a notice takes over 40 s, or any device is in doubt.
+**Fix.** An unanswered question goes to a far better link. A device that is late asks with the widest digest. Where calls are that rare, a stale gap to no more mass is left to the others, as it is inside a crowd.
 
-| Code | Fails, of seeds 1 to 13 |
-| --- | --- |
-| e7c6241 | 1 |
-| With the fixes of [47](47-crawling-news.md) and 141, at first | 5 |
-| A late version ages a gap only until it has come; a mended alarm stops ageing; in a crowd it rides in beacons. With the short check of labels, which undoes 63 | 3, and seed 1 passes |
-| The same with 63 fixed, and a device that is surely behind asks again sooner (kept) | 2: seed 1 by a notice of 43.7 s with no doubt, seed 2 by doubt |
+| Code | Seeds | Over 40 s | Needless doubt |
+| --- | --- | --- | --- |
+| Before | 1 to 20 | 2 | 0 |
+| A better link | 1 to 20 | 0 | 2 |
+| And the edge | 1 to 24 | 1, of 78 s | 0 |
+| And the widest digest (kept) | 1 to 24 | 0 | 1 |
+| The same, with quotes encoded a little differently | 25 to 48, not used before | 0 | 1 |
 
-Seed 1 is the test's own. Undoing 63 would have passed it, but only by another draw. Why its slowest device lags was not found.
+**Cost.** A late question grows by 64 bytes, and whoever hears it solves for a wider digest.
 
-**Test.** That case is expected to fail, but only by a notice of under 50 s with no device in doubt.
+**Still open.** An alarm lasts 12 s beyond its last renewal, in case the next are lost. One that is answered at about 30 s can so become grave for a few seconds.
+
+The false `channel-busy` did not show in 432 reads in the 12 s after a start, with holders near, far and absent.
+
+**Test.** The gathering now passes. `TestAnIdleChannelIsNotCalledBusyAfterAStart` guards the other half. `TestNoAlarmOutlastsItsCauseInAGathering` is expected to fail.

@@ -66,6 +66,22 @@ func TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed(t *testing.T) {
 	s.Within(time.Minute, "the doubt has ended", func() bool { return !s.Status(last).Behind })
 }
 
+func TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy(t *testing.T) {
+	const between, reader, mate, mates = 2, 3, 4, 1
+	sc := crew(5, 3000)
+	addItems(sc, mate, "notes/", 1, 3000)
+	s := begin(t, sc)
+	s.Expect(s.ReadPatiently(reader, note), record.OK)
+	s.chain(upTo(0, 5)...)
+	s.RunFor(time.Minute)
+	saved := s.Now()
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == between && s.Now() < saved+90*time.Second && s.carriesNotices(frame)
+	}
+	s.Save(mate, mates) // which is all that its alarm seems to be about
+	s.expectOutdatedToGo(saved, 150*time.Second, s.Save(owner, note), reader)
+}
+
 // The edit is the last to cross, since it is the oldest.
 func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
 	s, edit, readers := mergeWithABacklog(t)
