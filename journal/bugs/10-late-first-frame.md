@@ -17,7 +17,7 @@ On most of those seeds the restart that set the reader's clock had torn its old 
 writes nearby. And a link that carries nothing joins no island: the checkers count a muted or deaf device as one of its own, and the brief's minute is one in which the network "stays connected".
 The test's 55 s without a frame are such a time.
 
-Between that and a good link there is no sharp edge. With 25 s forced, 2 of about 110 further meetings failed, at 66 and 88 s. In both, no state of the holders' catalogs reached the reader in the first 50 s, and only a few stray frames did.
+Between that and a good link there is no sharp edge. With 25 s forced, 3 of 108 further meetings failed, at 65 to 88 s. In the two that we traced, no state of the holders' catalogs reached the reader in the first 50 s, and only a few stray frames did.
 Calling such a neighbour at once needs its position, which had not crossed either. The rule also needs 32 neighbours at most.
 
 **Cost.** Reads beside such a neighbour are refused 25 s sooner.
