@@ -1,9 +1,6 @@
 package custody
 
 import (
-	"cmp"
-	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -320,31 +317,6 @@ func (a *arbiter) putOnTop(d *dispute, decision history.Decision) {
 		}
 	}
 	d.decideAt = a.now + wantedEvery
-}
-
-func rulingsNote(key item.Key) string { return fmt.Sprintf("rulings/%x", key) }
-
-func (a *arbiter) rulings(key item.Key) history.Rulings {
-	rulings := history.Rulings{}
-	for r := wire.NewReader(a.store.Note(rulingsNote(key))); r.More(); {
-		o := history.Order{Earlier: readVersion(&r), Later: readVersion(&r)}
-		rulings[o] = history.Trust(r.Byte())
-	}
-	return rulings
-}
-
-// setRulings keeps those of the highest versions.
-func (a *arbiter) setRulings(key item.Key, rulings history.Rulings) {
-	orders := slices.SortedFunc(maps.Keys(rulings), func(o, p history.Order) int {
-		return cmp.Or(cmp.Compare(p.Later, o.Later), cmp.Compare(p.Earlier, o.Earlier))
-	})
-	var w wire.Writer
-	for _, o := range orders[:min(len(orders), maxShown)] {
-		writeVersion(&w, o.Earlier)
-		writeVersion(&w, o.Later)
-		w.Byte(byte(rulings[o]))
-	}
-	a.store.SetNote(rulingsNote(key), w)
 }
 
 // askFor sends a request for a body, which comes back the same way. A link can carry requests and yet

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/store"
 )
 
@@ -109,4 +110,36 @@ func TestAWriteCanBeMadeOverADeletion(t *testing.T) {
 	owner.save("note", "empty")
 	next.After, next.IfMatch = "a", owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true}).Version
 	owner.expect(Saved, next)
+}
+
+func TestAQueuedWriteIsNeverDatedBeforeTheVersionThatItFollows(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	owner.save("note", "empty")
+	c.run(10 * time.Second)
+	queued := owner.queue(firstTry("2 trapped", "queued"))()
+	queued.Waited, queued.Trust = 13*time.Hour, history.WallClock // as the outbox has it once a clock that was set back has returned
+	owner.expect(Saved, queued)
+	if age := owner.clock() - owner.store.Entry(0).SavedAt; age > c.now {
+		t.Errorf("it is %v old", age)
+	}
+}
+
+func TestAPresumedOrderOutlastsTheCorrectionOfOneAge(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	owner.island = 1
+	owner.wipe()
+	c.run(10 * time.Second)
+	try := owner.queue(firstTry("2 trapped", "queued"))
+	owner.hearNews(backup)
+	c.must(owner.store.Sync())
+	owner.restartWithClock(time.Hour) // which ages both alike
+	owner.island = 0
+	queued := try()
+	queued.Trust = history.WallClock
+	owner.expect(Saved, queued)
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
 }

@@ -29,6 +29,11 @@ func (wr *writer) sign(w *write, d history.Decision) {
 	if (w.stage == history.PutOff || w.stage == history.Dropped) && w.timing.Trust == history.WallClock && wr.store.AgeAtLeast(i, c.Version, w.timing.At) {
 		w.timing.Trust = history.SetBack
 	}
+	if wr.dateAfterParent(w, &c); d.Unseen {
+		rulings := wr.rulings(w.key)
+		rulings.Settle(wr.lists.of[w.key], wr.highest(w.key), c.Version)
+		wr.setRulings(w.key, rulings)
+	}
 	e, s := *wr.store.Entry(i), wr.identity.Seal(c, w.Body)
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.self, SavedAt: w.timing.At}
 	wasEscaped, wasReceipt := w.escaped, wr.store.Note(w.receipt)
@@ -58,6 +63,14 @@ func (wr *writer) sign(w *write, d history.Decision) {
 		}
 		wr.unsign(w, err, wasEscaped)
 	})
+}
+
+// dateAfterParent lets no wall clock make a write older than the version that it is known to follow.
+func (wr *writer) dateAfterParent(w *write, c *item.Commit) {
+	if c.Parent == 0 || c.Again || c.IsRestored() || w.timing.Trust == history.Measured {
+		return
+	}
+	w.timing.At = max(w.timing.At, wr.shelf.timing(wr.heldOf(w.key)).At)
 }
 
 // unsign takes back a commit that the disk did not take, and that no other device has seen.

@@ -105,6 +105,11 @@ func (f *Facts) mayPresume(w *Write) bool {
 		top.At < w.At && int64(top.Version>>item.VersionRandomBits) <= f.Run.Wall.Add(w.At-f.Run.Now).Unix()
 }
 
+// Settle makes a presumed order final. No device can ever correct the later write's time, so a correction of the other's alone would only mislead.
+func (r Rulings) Settle(list List, earlier, later item.Version) {
+	r[Order{list.firstNumber(earlier), later}] = certain
+}
+
 // sent returns the best span of a write for a comparison in this run.
 func (f *Facts) sent(w *Write) Span {
 	if w.Sending != Dated || w.Queued || w.Guessed || w.Stamp.Run == f.Run.Number && w.Stamp.Sending == First {

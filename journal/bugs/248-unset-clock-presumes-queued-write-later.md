@@ -13,6 +13,7 @@
 - the clock showed an earlier second at the queuing than the one in the other version's number.
 
 With no such sign it is saved, but does not descend from the other version. So that one is displaced, keeps two holders, and readers are told.
+That order is final. On one seed of the search, a neighbour later corrected only the other version's age, and that turned a right order round (`TestAPresumedOrderOutlastsTheCorrectionOfOneAge`).
 
 **What no fix can reach.** The item is new to the old card, the spare card's clock was behind the queuing, and the old card's clock has then lost time unnoticed. Every disk and clock then shows what it shows in bug 210, where the write is the later.
 The earlier write ends on top and the later is displaced, as the promises say of several faults.

@@ -1,0 +1,37 @@
+package custody
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+func rulingsNote(key item.Key) string { return fmt.Sprintf("rulings/%x", key) }
+
+func (d *device) rulings(key item.Key) history.Rulings {
+	rulings := history.Rulings{}
+	for r := wire.NewReader(d.store.Note(rulingsNote(key))); r.More(); {
+		o := history.Order{Earlier: readVersion(&r), Later: readVersion(&r)}
+		rulings[o] = history.Trust(r.Byte())
+	}
+	return rulings
+}
+
+// setRulings keeps those of the highest versions.
+func (d *device) setRulings(key item.Key, rulings history.Rulings) {
+	orders := slices.SortedFunc(maps.Keys(rulings), func(o, p history.Order) int {
+		return cmp.Or(cmp.Compare(p.Later, o.Later), cmp.Compare(p.Earlier, o.Earlier))
+	})
+	var w wire.Writer
+	for _, o := range orders[:min(len(orders), maxShown)] {
+		writeVersion(&w, o.Earlier)
+		writeVersion(&w, o.Later)
+		w.Byte(byte(rulings[o]))
+	}
+	d.store.SetNote(rulingsNote(key), w)
+}
