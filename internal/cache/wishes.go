@@ -9,8 +9,8 @@ import (
 
 const (
 	maxWishes = 600
-	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read.
-	refreshReads = 1
+	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read. At 5, harbor refreshed under 99% in a minute.
+	refreshReads = 15
 	// What would save fewer than idleReads is fetched only for free room, or for that of a far worse copy.
 	idleReads = 0.05
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.
@@ -89,10 +89,11 @@ func (c *Cache) rankWishes() {
 	for i := range store.Index(c.store.Len()) {
 		e := c.store.Entry(i)
 		bytes := float32(transfer.WholeBytes(e.Size))
-		if c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self || e.Deleted {
+		held, holds := c.store.Held(i)
+		if held.Version >= e.Version || e.Deleted {
 			continue
 		}
-		if held, _ := c.store.Held(i); held.Version >= e.Version {
+		if !holds && c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self {
 			continue
 		}
 		prospect := c.Prospect(i)
