@@ -65,7 +65,7 @@ func (n *News) writeAlarm(now time.Duration, w *wire.Writer) {
 	w.Age(a.age(now).Round(time.Second), time.Second)
 	w.Uint(uint64((now - a.at + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
 	w.Uint(uint64(a.lasts / time.Second))
-	writeQuotes(now, w, n.quotes(now))
+	n.writeQuotes(now, w)
 	a.aired = a.at
 }
 

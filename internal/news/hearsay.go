@@ -17,17 +17,18 @@ const (
 
 // quote is the state of a device that surely has news which the sender has long lacked.
 type quote struct {
-	peer   item.DeviceID
-	theirs state
-	since  time.Duration
+	peer    item.DeviceID
+	theirs  state
+	since   time.Duration
+	heardAt time.Duration // when a neighbour of that device last quoted it, so that it cannot go round for ever
 }
 
 // hearsay is a gap to a device that is known only from quotes.
 type hearsay struct {
 	quote
-	heardAt time.Duration
-	firstAt time.Duration // when its first quote came
-	clearAt time.Duration // and the last that this catalog included
+	firstAt  time.Duration // when its first quote came
+	clearAt  time.Duration // and the last that this catalog included
+	alarming bool
 }
 
 // quotes returns the oldest such gaps whose neighbours do not hear each other, and so lie on different sides.
@@ -36,24 +37,42 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 		beside := func(q quote) bool { return n.Links.Linked(q.peer, g.peer) }
 		stuck := g.counts && n.start.level && g.theirs.mass > n.order.mass && now < g.heardAt+silentAfter && now > n.begun(g)+alarmAfter
 		if stuck && len(quotes) < maxQuoted && !slices.ContainsFunc(quotes, beside) {
-			quotes = append(quotes, quote{g.peer, g.theirs, n.begun(g)})
+			quotes = append(quotes, quote{g.peer, g.theirs, n.begun(g), now})
 		}
 	}
 	return quotes
 }
 
-func writeQuotes(now time.Duration, w *wire.Writer, quotes []quote) {
-	w.Uint(uint64(len(quotes)))
-	for _, q := range quotes {
+// passedQuotes returns those for which this device has raised the alarm. It may be stuck itself.
+func (n *News) passedQuotes() (quotes []quote) {
+	for _, h := range n.gaps.hearsays {
+		if h.alarming && len(quotes) < maxQuoted {
+			quotes = append(quotes, h.quote)
+		}
+	}
+	return quotes
+}
+
+func (n *News) writeQuotes(now time.Duration, w *wire.Writer) {
+	own, passed := n.quotes(now), n.passedQuotes()
+	w.Byte(byte(len(passed)<<2 | len(own)))
+	for at, q := range append(own, passed...) {
 		w.Fixed(uint64(q.peer), 4)
 		q.theirs.write(w, q.theirs.bytes)
-		w.Age(min(now-q.since, maxClaim), time.Second)
+		if w.Age(min(now-q.since, maxClaim), time.Second); at >= len(own) {
+			w.Age(now-q.heardAt+time.Second, time.Second) // rounded up
+		}
 	}
 }
 
 func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
-	for range r.Uint(maxQuoted) {
-		quotes = append(quotes, quote{item.DeviceID(r.Fixed(4)), readState(r), now - readWaited(r)})
+	counts := int(r.Uint(maxQuoted<<2 | maxQuoted))
+	for at := range counts>>2 + counts&3 {
+		q := quote{item.DeviceID(r.Fixed(4)), readState(r), now - readWaited(r), now}
+		if at >= counts&3 {
+			q.heardAt -= readWaited(r)
+		}
+		quotes = append(quotes, q)
 	}
 	return quotes
 }
@@ -67,10 +86,11 @@ func (n *News) hearQuotes(now time.Duration, from item.DeviceID, quotes []quote)
 		q.since = max(q.since, n.metAt(now, from))
 		if at := slices.IndexFunc(n.gaps.hearsays, func(h *hearsay) bool { return h.peer == q.peer }); at >= 0 {
 			h := n.gaps.hearsays[at]
-			n.reviewHearsay(h)
-			h.quote, h.heardAt = q, now
+			if n.reviewHearsay(h); q.heardAt > h.heardAt {
+				h.quote = q
+			}
 		} else if len(n.gaps.hearsays) < maxHearsays {
-			n.gaps.hearsays = append(n.gaps.hearsays, &hearsay{q, now, now, wire.LongAgo})
+			n.gaps.hearsays = append(n.gaps.hearsays, &hearsay{quote: q, firstAt: q.heardAt, clearAt: wire.LongAgo})
 		}
 	}
 }
@@ -87,7 +107,8 @@ func (n *News) weighHearsays(now time.Duration) {
 	for _, h := range n.gaps.hearsays {
 		n.reviewHearsay(h)
 		since := max(h.since, h.clearAt, n.gaps.included[h.peer].at)
-		if n.start.level && h.heardAt > max(h.firstAt+silentAfter, n.mendedAt) && h.heardAt > since+alarmAfter {
+		h.alarming = n.start.level && h.heardAt > max(h.firstAt+silentAfter, n.mendedAt) && h.heardAt > since+alarmAfter
+		if h.alarming {
 			n.raise(now, renewal{since: since, at: now, lasts: alarmLasts}, h.heardAt+alarmLasts)
 		}
 	}

@@ -161,3 +161,23 @@ func TestAnAlarmCrossesADeviceThatIsStuckOnBothSides(t *testing.T) {
 		}
 	}
 }
+
+// The fourth of the row lacks only what lies beyond it, so its own gaps do not show the news that the third waits for.
+func TestAnAlarmCrossesTwoStuckDevicesAndEnds(t *testing.T) {
+	for seed := range uint64(100) {
+		a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 6)...)
+		a.loss, a.blocked = 0.05, inChain
+		a.runFor(20 * time.Second)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return inChain(from, to, kind) || (to == 2 || to == 3) && kind == wire.Notices
+		}
+		a.announce(3, listing(4, 600))
+		a.announce(5, listing(5, 600))
+		a.announce(0, listing(3, 600))
+		if a.runFor(59 * time.Second); !a.devices[5].InDoubt() {
+			t.Fatalf("seed %d: after a minute the last would still serve", seed)
+		}
+		a.blocked = inChain
+		a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
+	}
+}

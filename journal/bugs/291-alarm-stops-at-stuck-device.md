@@ -6,12 +6,10 @@
 
 **Cause.** A device takes up no alarm from one that lacks some of its own news, since that may be all that the other waits for. One that is stuck on both sides always does.
 
-**Fix.** An alarm quotes the states of up to two neighbours that surely have more, from different sides. A device that cannot explain one by its own catalog for 8 s counts it as a gap of its own, and raises the alarm.
+**Fix.** An alarm quotes the states of up to two neighbours that surely have more, from different sides. A device that cannot explain one by its own catalog for 8 s counts it as a gap of its own, raises the alarm, and passes the quote on.
 
 **Rejected.** Taking up every alarm would let one drowned device stop its island.
 
-**Left.** No quote is passed on, so a second such device in the same row hides the first.
-
 **Cost.** An alarm grows by 20 bytes or more for each quote. Under a backlog, a device can doubt for a quoted neighbour that is merely behind itself.
 
-**Test.** `TestAnAlarmCrossesADeviceThatIsStuckOnBothSides` in `internal/news`, on 100 seeds, and `TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy`. Both failed before.
+**Test.** `TestAnAlarmCrossesADeviceThatIsStuckOnBothSides` and `TestAnAlarmCrossesTwoStuckDevicesAndEnds` in `internal/news`, on 100 seeds each, and `TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy`. All failed before.

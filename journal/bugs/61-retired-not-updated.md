@@ -2,11 +2,19 @@
 
 **Found** by a model reading the figures: 17% of outdated copies on `forks`, and 2 to 3% on `harbor`.
 
-**Cause.** Partly the channel: a minute at 2 Mbit/s carries about 13 MB, and a device holds 50. Also, 45d6ede lowered what a refresh is worth from 5 reads to 1, and an unasked delta from 1 to 0.3.
+**Cause.** 45d6ede lowered what a refresh is worth from 5 reads to 1, and an unasked delta from 1 to 0.3. And with many wishes, a copy that nobody read was passed over before its refresh was counted at all.
 
-**Tried.** With both put back, one run of `harbor --seed 101` refreshed 98.5% and missed 20.0%, where the published figures are 98.0 and 19.2. Other fixes were in that build too.
-That is short of 99%, and within what one run can show, so it was not kept.
+**Fix.** Every outdated copy is ranked. Each row is one run of `harbor --seed 101`.
 
-**Still open.**
+| Refresh; delta, in reads | Refreshed, % | Miss, % | Of that, `catching-up` |
+| --- | --- | --- | --- |
+| 1; 0.3, at 37ca898 | 97.5 | 19.4 | |
+| 5; 1, at an earlier commit | 98.5 | 20.0 | |
+| 5; 1, and every copy ranked | 98.9 | 19.5 | 0.1 |
+| 15; 2, and every copy ranked (kept) | 99.6 | 20.2 | 0.8 |
 
-**Test.** `TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge` is expected to fail.
+**Cost.** Up to 0.8 points of miss. Most of that was three spells of doubt, which we did not trace. The last two builds also had the first form of the fix of [291](291-alarm-stops-at-stuck-device.md).
+
+**Impossible** beyond the channel. One sender carries 218 KB/s, so a minute has 13 MB for all who share the air. The test's new versions are 20 MB of fresh bytes, which take 92 s. `forks` was not run again.
+
+**Test.** `TestAnOutdatedCopyThatNobodyReadsStaysWished`, which failed before. `TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge` is expected to fail.
