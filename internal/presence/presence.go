@@ -30,7 +30,7 @@ type device struct {
 	airedAt   time.Duration // the heardAt that the neighbours have been told
 
 	check   check   // the latest
-	earlier []check // the last few that vouched for more than the next one
+	earlier []check // the latest that vouched for more than the next one
 
 	*direct // nil unless its own frames have been heard
 }

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -10,8 +11,9 @@ import (
 const (
 	vouchUnit = 100 * time.Millisecond
 	// Bounds this close together are taken for one, since word that goes round grows later at every hop.
-	sameBound  = time.Second
-	maxEarlier = 3
+	sameBound = time.Second
+	// Earlier checks are kept for as long as doubt may spare a version by them. The number only bounds false word.
+	earlierFor, maxEarlier = time.Minute, 64
 )
 
 // check is a moment at which this device had all of another's news. That
@@ -37,6 +39,7 @@ func (d *device) noteCheck(c check) {
 	case (c.from - last.from).Abs() <= sameBound:
 		c.from = last.from
 	case last.from < min(c.from, last.at):
+		d.earlier = slices.DeleteFunc(d.earlier, func(old check) bool { return old.at < last.at-earlierFor })
 		d.earlier = append(d.earlier[max(len(d.earlier)+1-maxEarlier, 0):], last)
 	}
 	d.check = c
