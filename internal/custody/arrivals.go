@@ -110,8 +110,10 @@ func (k *Keeper) noticeDamage() {
 	for _, b := range k.store.Lost() {
 		k.shelf.changed()
 		k.counters["bodies_lost"]++
-		if b.Partner != 0 {
-			k.partners.askToCompare(b.Partner)
+		for _, other := range []item.DeviceID{b.Partner, k.store.Entry(b.Index).OwnerID} { // an owner may count on a backup that does not know it
+			if other != 0 && other != k.self {
+				k.partners.askToCompare(other)
+			}
 		}
 		if _, back := k.store.Body(b.Index, b.Version); k.owns(b.Index) {
 			k.Learned(k.now, b.Index)

@@ -73,6 +73,20 @@ func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }
 
+func TestADamagedBackupThatHasNoPartnerTellsItsOwner(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	c.devices[0].save("note", "one")
+	c.run(30 * time.Second)
+	d := c.devices[1]
+	d.partners.orphan(d.shelf.bodies()[0]) // as after a twin's word, while the owner still counts on it
+	files, err := store.BodyFiles(d.disk)
+	c.must(err)
+	d.disk.Damage(files[0].Name)
+	d.head(0)
+	c.run(30 * time.Second)
+	c.expectHolders(store.Pinned, "one", 0, 1)
+}
+
 func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	c.devices[0].save("note", "one")
