@@ -94,6 +94,28 @@ func TestOnlyTheLossOfEveryWitnessExcusesAWrongOrder(t *testing.T) {
 	})
 }
 
+func TestAWriteWaitsAcrossAChangedClock(t *testing.T) {
+	// A wiped owner queues a write at 4 s, which is saved as version 5 after a restart. The forgotten version 10 stays on top.
+	queued := func(skew float64) func(*script) {
+		return func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, owner)
+			s.write(4000, 5, record.Unconfirmed)
+			s.bent(5000, owner, skew)
+			s.pin(7060, spare, 5)
+			s.pin(7100, owner, 5)
+			s.write(7000, 5, record.Saved)
+			s.pin(9000, owner, 10)
+			s.pin(9000, spare, 10)
+			s.onDisks(10, 10, owner, backup, spare)
+		}
+	}
+	tell(t, []story{
+		{name: "that is true", broken: breaks(latestNotOnTop), play: queued(0)},
+		{name: "that is a day ahead", excused: breaks(latestNotOnTop), play: queued(86_400)},
+	})
+}
+
 func TestRepairsAreTimed(t *testing.T) {
 	// The backup is wiped at 10 s, and the spare has a new one at a time.
 	repaired := func(at record.Ms, more ...func(*script)) func(*script) {

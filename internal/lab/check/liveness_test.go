@@ -94,6 +94,15 @@ func TestConverged(t *testing.T) {
 }
 
 func TestSurvives(t *testing.T) {
+	damagedAfterAStart := func(at record.Ms) func(*script) {
+		return func(s *script) {
+			s.restart(1000, backup)
+			s.fault(2000, backup, record.Pause)
+			s.faultWith(at, backup, record.Damage, 0)
+			s.fault(5000, backup, record.Resume)
+			s.report(5020, backup, 0, record.Dropped).Item = 1
+		}
+	}
 	tell(t, []story{
 		{name: "a backup is evicted", broken: breaks(letGoEarly), play: func(s *script) { s.report(1000, backup, 10, record.Evicted) }},
 		{name: "a backup is unpinned", broken: breaks(letGoEarly), play: func(s *script) { s.hold(1000, backup, 10) }},
@@ -117,6 +126,8 @@ func TestSurvives(t *testing.T) {
 			s.pin(3020, owner, 10)
 			s.pin(5000, owner, 11)
 		}},
+		{name: "damaged while its start was paused", play: damagedAfterAStart(3000)},
+		{name: "damaged only once it was missing", broken: breaks(letGoEarly), play: damagedAfterAStart(6000)},
 		{name: "restarts too quick to report", play: func(s *script) {
 			s.restart(1000, backup)
 			s.restart(2010, backup)

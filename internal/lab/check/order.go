@@ -71,10 +71,14 @@ func (j *judge) checkTop(top timeline.Version) {
 		since = winner.firstSent
 	}
 	later := j.writeOf(op)
+	// A write that has waited unsigned across a changed clock looks just like one on an old card that was put back.
+	misdated := slices.ContainsFunc(j.bends, func(b bend) bool {
+		return b.device == op.Device && b.touches(later.firstSent, j.it.Version(op.Version).Seen) && j.lostTrack(later.firstSent)
+	})
 	switch {
 	case !j.soleOwner(op.Device, since) || !j.t.RunsAtEnd(op.Device):
 		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; it had a twin or was lost for good, so nobody knows their order", op.Version, top.Number)
-	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End), j.hasWitness(later, later) && j.hasWitness(winner, later):
+	case j.t.Device[op.Device].Intact(j.it.Number, since, j.t.End) && !misdated, j.hasWitness(later, later) && j.hasWitness(winner, later):
 		j.flag(latestNotOnTop, op.End, op.Device, detail, op.Version, top.Number)
 	default:
 		j.excuse(latestNotOnTop, op.End, op.Device, detail+"; each holder of one of them has lost its disk, or had its clock changed", op.Version, top.Number)

@@ -148,7 +148,12 @@ func (f *follower) outlive(session int, h *record.Holding) {
 			again := s == session && h.At <= sessions[s].Reported+f.it.t.Lag && (h.Version > f.open.Version || h.Version == f.open.Version && !h.Fetched)
 			if !again {
 				f.forgetFetch(sessions[f.session:s]) // the crash may have taken what replaced damaged bytes
+				span := f.open
 				f.close(sessions[s].From, Vanished)
+				// A start that is paused looks at its disk only later.
+				if at := f.device.damagedAt(f.it.Number, sessions[s].From, sessions[s].Reported); at != Never && span.End == Vanished {
+					span.End, span.Damaged = Lost, at
+				}
 			}
 		}
 	}
