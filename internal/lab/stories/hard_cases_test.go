@@ -1,0 +1,38 @@
+package stories
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+)
+
+var large = flag.Bool("large", false, "also play the three hard cases on 640 devices")
+
+func TestTheHardCasesAtFullSize(t *testing.T) {
+	if !*large {
+		t.Skip("takes about 40 minutes on 8 cores; add -large -timeout 0")
+	}
+	for _, name := range []string{"leavers", "forks", "storms"} {
+		t.Run(name, func(t *testing.T) {
+			sc, err := scenario.Load(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			judge := testing.TB(t)
+			if name == "storms" {
+				judge = knownbug.Expect(t, 311, "^converged/starved ")
+			}
+			for _, finding := range result.Details {
+				judge.Error(finding)
+			}
+		})
+	}
+}
