@@ -204,9 +204,9 @@ func (c *Cache) MakeRoom(bytes int64, spare store.Index) bool {
 			reranked = true
 			continue
 		}
-		i := c.victims[len(c.victims)-1].index
-		if c.victims = c.victims[:len(c.victims)-1]; i != spare && c.evictable(i) {
-			c.evict(i)
+		v := c.victims[len(c.victims)-1]
+		if c.victims = c.victims[:len(c.victims)-1]; v.index != spare && c.evictable(v.index) && !c.protectLate(v) {
+			c.evict(v.index)
 		}
 	}
 	return true
@@ -239,6 +239,10 @@ func (c *Cache) Stored(i store.Index) {
 	}
 	r := ranked{i, c.policy.Hold(i)}
 	c.protect(&r)
+	c.enlist(r)
+}
+
+func (c *Cache) enlist(r ranked) {
 	at, _ := slices.BinarySearchFunc(c.victims, r, byFallingRank)
 	c.victims = slices.Insert(c.victims, at, r)
 }

@@ -73,11 +73,25 @@ func (c *Cache) protect(r *ranked) {
 	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
 	if d >= Scarce && bytes <= c.dutyRoom(d) {
 		c.dutyBytes[d] += bytes
-		r.rank = math.MaxFloat32 / float32(2*(duties-d))
+		r.rank = protectedRank(d)
 	}
 }
 
-// protectVictims does so for the copies in order of rank.
+// protectLate does so for a victim that the last ranking did not see in danger, and reports whether it could.
+func (c *Cache) protectLate(r ranked) bool {
+	if r.rank >= protectedRank(Scarce) {
+		return false
+	}
+	if c.protect(&r); r.rank < protectedRank(Scarce) {
+		return false
+	}
+	c.enlist(r)
+	return true
+}
+
+func protectedRank(d Duty) float32 { return math.MaxFloat32 / float32(2*(duties-d)) }
+
+// protectVictims protects the copies in order of rank.
 func (c *Cache) protectVictims() {
 	c.dutyBytes = [duties]int64{}
 	// Only those near the end are in danger. The others would use up the part to no purpose.

@@ -10,6 +10,9 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// adoptAfter surveys in a row must find no pin, since the answers to one may be lost.
+const adoptAfter = 3
+
 // adoption pins the copies of a revoked owner's versions that no neighbour has pinned. Their backups may be gone too,
 // and nobody else would notice. Each then gets a second holder like any backup, until a replacement releases it.
 type adoption struct {
@@ -19,6 +22,7 @@ type adoption struct {
 	surveys  *surveys
 	lookAt   time.Duration
 	asking   []store.Body
+	unpinned map[versionID]int // how many surveys have found no pin
 }
 
 func newAdoption(r *repairs) *adoption {
@@ -29,7 +33,7 @@ func newAdoption(r *repairs) *adoption {
 
 func (a *adoption) review() {
 	if a.now >= a.lookAt && a.host.Level() {
-		a.lookAt, a.asking = a.now+auditEvery, nil
+		a.lookAt, a.asking, a.unpinned = a.now+auditEvery, nil, map[versionID]int{}
 		for b := range a.store.Bodies() {
 			if a.isOwnerless(b) {
 				a.asking = append(a.asking, b)
@@ -42,6 +46,9 @@ func (a *adoption) review() {
 			return false
 		}
 		if delete(a.surveys.findings, a.idOf(b)); !f.isPinned() {
+			if a.unpinned[a.idOf(b)]++; a.unpinned[a.idOf(b)] < adoptAfter {
+				return false
+			}
 			a.adopt(a.shelf.find(a.idOf(b)))
 		}
 		return true
