@@ -49,3 +49,11 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAgeGivesWayAfterManyStartsIn1970(t *testing.T) {
+	for _, f := range (Search{First: 601410, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			knownbug.Expect(t, 313, "^whole/wrong-age ").Error(finding)
+		}
+	}
+}
