@@ -9,8 +9,8 @@ import (
 
 const (
 	maxWishes = 600
-	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read. At 5, harbor refreshed under 99% in a minute.
-	refreshReads = 15
+	// refreshReads is what it is worth, in reads, that a copy stays current even if it is not read. At 5 or more, a read of a large item starved on a slow channel.
+	refreshReads = 1
 	// What would save fewer than idleReads is fetched only for free room, or for that of a far worse copy.
 	idleReads = 0.05
 	// passingShare is the part of its gain that an item keeps if this device would not hold it, since a member may.

@@ -18,7 +18,7 @@ const (
 	// A spent want still shows for this long that the weaker ones passed on from it are echoes.
 	spentFor = 5 * time.Second
 	// An edit is worth impliedReads to each holder of the version before, beyond the reads that it expects.
-	impliedReads = 2
+	impliedReads = 0.3
 )
 
 // HearWants takes a neighbour's list.
