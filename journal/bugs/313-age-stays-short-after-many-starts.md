@@ -8,4 +8,4 @@
 
 **Fix.** **Open**, and no fix was tried.
 
-**Test.** `TestAnAgeGivesWayAfterManyStartsIn1970` in `internal/lab/search` replays the seed, and is expected to fail. A change to the node may redraw it.
+**Test.** `TestSeedsOfOpenBugs` in `internal/lab/search` replays the seed, and is expected to fail. A change to the node may redraw it.

@@ -50,10 +50,22 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-func TestAnAgeGivesWayAfterManyStartsIn1970(t *testing.T) {
-	for _, f := range (Search{First: 601410, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
-		for _, finding := range f.Findings {
-			knownbug.Expect(t, 313, "^whole/wrong-age ").Error(finding)
+// A change to the node may redraw a seed, so one that passes proves no fix.
+func TestSeedsOfOpenBugs(t *testing.T) {
+	for _, open := range []struct {
+		bug     int
+		seed    uint64
+		symptom string
+	}{
+		{313, 601410, "^whole/wrong-age "},
+		{314, 712940, "^survives/latest-not-on-top "},
+		{315, 710594, "^survives/saved-over-later "},
+	} {
+		judge := knownbug.Expect(t, open.bug, open.symptom)
+		for _, f := range (Search{First: open.seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+			for _, finding := range f.Findings {
+				judge.Error(finding)
+			}
 		}
 	}
 }
