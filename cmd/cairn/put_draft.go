@@ -136,5 +136,6 @@ func (d *draft) earlierPlace() item.Place {
 func (d *draft) changesNothing() bool { return d.earlier.Version != 0 && d.repeatsEarlier() }
 
 func (d *draft) repeatsEarlier() bool {
-	return d.hasSameBody() && d.options.Type == d.earlier.Type && d.options.Urgent == d.earlier.Urgent && d.place == d.earlierPlace()
+	sameType := d.options.Type == d.earlier.Type || d.options.Type == item.WithoutAbout(d.earlier.Type)
+	return d.hasSameBody() && sameType && d.options.Urgent == d.earlier.Urgent && d.place == d.earlierPlace()
 }

@@ -157,6 +157,9 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
 	}
+	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
+		return err
+	}
 	written, err := s.Put(s.ctx, f.Name, body, d.options)
 	if err != nil {
 		return err

@@ -53,12 +53,9 @@ func (s *Server) choosePlace(header http.Header, write *core.WriteRequest) error
 	if err != nil {
 		return err
 	}
-	named := whereabouts.Of(write.Body).Place
-	earlier, saved := s.earlier(write)
-	write.Place = whereabouts.Choose(given, named, earlier)
+	write.Place = whereabouts.Choose(given, whereabouts.Of(write.Body).Place, s.earlier(write))
 	// After a lost disk, or behind a write that is under way, the earlier version is known only when this one is signed.
-	// Choosing a file's place again then holds up the radio, so that is spared where the saved version is at hand.
-	write.KeepPlace = given == whereabouts.Given{} && !(named.Known && saved)
+	write.KeepPlace = given == whereabouts.Given{}
 	return nil
 }
 
@@ -85,7 +82,7 @@ func parseGivenPlace(header http.Header) (given whereabouts.Given, err error) {
 
 // earlier returns what a write will replace: the last one of its item in the outbox, or else the saved version.
 // A repeat of a queued write gets that write, and so comes out the same whatever has been queued since.
-func (s *Server) earlier(write *core.WriteRequest) (_ whereabouts.Earlier, isSaved bool) {
+func (s *Server) earlier(write *core.WriteRequest) whereabouts.Earlier {
 	var last uint64
 	for _, queued := range s.outbox.List() {
 		if queued.Write.IdempotencyKey == write.IdempotencyKey {
@@ -97,10 +94,10 @@ func (s *Server) earlier(write *core.WriteRequest) (_ whereabouts.Earlier, isSav
 		}
 	}
 	if queued, err := s.outbox.Read(last); err == nil { // or it has just been saved
-		return whereabouts.Earlier{Place: queued.Place, Body: queued.Body}, false
+		return whereabouts.Earlier{Place: queued.Place, Body: queued.Body}
 	}
 	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
-		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body}, true
+		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body}
 	}
-	return whereabouts.Earlier{}, false
+	return whereabouts.Earlier{}
 }

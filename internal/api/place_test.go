@@ -30,7 +30,7 @@ func TestAWriteSetsKeepsOrRemovesItsPlace(t *testing.T) {
 		{"new", "x", "Cairn-Extent: 1,179,2,-177", over(item.PlaceAt(1.5, -179), block), false},
 		{"new", "x", "Accept: */*", item.Place{}, true},
 		{"new", floodLine, "Accept: */*", over(quay, flood), true},
-		{"old", floodLine, "Accept: */*", over(quay, flood), false},
+		{"old", floodLine, "Accept: */*", over(quay, flood), true},
 		{"new", floodLine, "Cairn-Place: 53.6,9.9", over(gate, flood), false},
 		{"new", floodLine, "Cairn-Place: none", item.Place{}, false},
 		{"old", "x", "Accept: */*", over(gate, block), true},

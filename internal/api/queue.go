@@ -17,7 +17,7 @@ import (
 
 // queue answers a write that may wait in the outbox.
 func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
-	entry, left, err := s.outbox.Write(r.Context(), write, s.device)
+	entry, left, err := s.outbox.WriteAbout(r.Context(), write, s.unnamedSubject(write), s.device)
 	switch {
 	case errors.Is(err, outbox.ErrUnsure):
 		return s.answerUnsure(w, write)
@@ -28,6 +28,16 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
+}
+
+// unnamedSubject returns the own item that a write is a follow-up to, unless it says which version it is about.
+func (s *Server) unnamedSubject(write core.WriteRequest) string {
+	owner, name, follows := item.Followed(write.Name)
+	if !follows || write.Delete || item.WithoutAbout(write.Type) != write.Type || item.Look(owner) != item.Look(s.device.Identity().Device) {
+		return ""
+	}
+	name, _ = s.outbox.Spelling(name)
+	return name
 }
 
 func (s *Server) answerUnsure(w http.ResponseWriter, write core.WriteRequest) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -50,5 +51,25 @@ func TestOnlyAWriteThatRepeatsAVersionKeepsAnAge(t *testing.T) {
 	if plain.Waited != 0 || restored.Waited != time.Minute || restored.Trust != history.WallClock || !item.IsUrgent(restored.Type) || item.SameAsOf(restored.Type).Version != 7 ||
 		repeat.Waited != 61*time.Second || repeat.RepeatAfter != time.Second || repeat.Trust != history.SetBack {
 		t.Errorf("the writes are %+v", d.writes)
+	}
+}
+
+func TestOnlyAFollowUpThatNamesNoVersionRestsOnItsWaitingRecord(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	self := d.id.Device
+	r.want(http.StatusAccepted, "PUT /v1/items/me/victims?queue=ok&wait=0", "two people")
+	for _, c := range []struct {
+		name, contentType string
+		rests             bool
+	}{
+		{"victims/@" + self + "/evacuated", "text/plain", true},
+		{"victims/@" + self + "/seen", "text/plain; about=7", false},
+		{"victims/@other/evacuated", "text/plain", false},
+		{"hazards/@" + self + "/cleared", "text/plain", false},
+	} {
+		got := decode[schema.QueuedWrite](r.want(http.StatusAccepted, "PUT /v1/items/me/"+c.name+"?queue=ok&wait=0", "x", "Content-Type: "+c.contentType))
+		if got.Conditional != c.rests {
+			t.Errorf("%+v is queued as %+v", c, got)
+		}
 	}
 }

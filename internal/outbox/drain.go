@@ -129,11 +129,19 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	undone := o.undoneBy(q)
 	if q.cancels {
 		write.IfPresent = false // it is present in the outbox
-		write = inherit(write, undone)
+		write = inherit(write, undone, host)
 	}
 	write = resolve(write, slices.Concat(o.gone, undone), host)
+	if q.about != "" && !o.stands(q.about, host) {
+		write.IfMatch, write.OrMatch, write.Withdrawn = noVersion, nil, nil
+	}
 	t.needsVersion = write.IfMatch != 0
 	return write, err
+}
+
+// stands reports whether a write that waits no longer was signed, and has been neither refused nor taken back.
+func (o *Outbox) stands(key string, host Host) bool {
+	return host.Signed(key).Version != 0 && !slices.ContainsFunc(slices.Concat(o.queue, o.gone), func(q *queued) bool { return q.Write.IdempotencyKey == key })
 }
 
 // noteDamage refuses a write for good, even if its file can be read later. Should that not reach the disk, its stamp still keeps it below later writes.

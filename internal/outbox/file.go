@@ -77,6 +77,7 @@ type fileHead struct {
 	Identity    uint64        `json:"identity"`
 	LostTime    bool          `json:"lost_time"`
 	Forgettable bool          `json:"forgettable"`
+	About       string        `json:"about"`
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -92,7 +93,7 @@ func encode(write custody.Request, h handover) []byte {
 		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
 		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
 		h.handedOver.guessed, write.KeepPlace, h.UndoesSent, h.resent,
-		write.After, h.stamp, h.identity, h.lostTime, h.forgettable,
+		write.After, h.stamp, h.identity, h.lostTime, h.forgettable, h.about,
 	})
 	content := append(append(head, '\n'), write.Body...)
 	sum := sha256.Sum256(content)
@@ -113,7 +114,7 @@ func decode(file []byte) (write custody.Request, h handover, err error) {
 			IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent, After: head.After,
 		}, handover{
 			moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.LostTime, head.Stamp, head.Identity,
-			head.Cancels, head.UndoesSent, head.Resent, head.Forgettable,
+			head.Cancels, head.UndoesSent, head.Resent, head.Forgettable, head.About,
 		}, nil
 }
 

@@ -120,12 +120,15 @@ func resolve(write custody.Request, takenBack []*queued, host Host) custody.Requ
 }
 
 // inherit gives a deletion the condition of the writes that it undoes, if it was made over the last of them.
-func inherit(deletion custody.Request, undone []*queued) custody.Request {
+// If it was made over anything else, it has not seen that write, and fails as it would with a neighbour in reach.
+func inherit(deletion custody.Request, undone []*queued, host Host) custody.Request {
 	for _, q := range slices.Backward(undone) {
-		if over := q.Write; deletion.After == over.IdempotencyKey {
+		over := q.Write
+		signed := host.Signed(over.IdempotencyKey).Version
+		if deletion.After == over.IdempotencyKey || deletion.IfMatch != 0 && signed != 0 && deletion.Allows(true, signed) {
 			deletion.After, deletion.IfMatch, deletion.OrMatch, deletion.IfAbsent = over.After, over.IfMatch, over.OrMatch, over.IfAbsent
-		} else if deletion.After != "" {
-			deletion.After, deletion.IfMatch = "", noVersion // another has come between
+		} else if deletion.After != "" || deletion.IfMatch != 0 || deletion.IfAbsent {
+			deletion.After, deletion.IfMatch, deletion.OrMatch = "", noVersion, nil
 		}
 	}
 	return deletion

@@ -10,31 +10,54 @@ import (
 // next returns the write to try, or nil. Each item's writes go in order, but
 // one that a later deletion undoes waits to see whether that is refused.
 func (o *Outbox) next() *queued {
-	name := o.nextItem()
-	ofItem := slices.DeleteFunc(slices.Clone(o.queue), func(q *queued) bool { return q.Write.Name != name || q.Refused() })
-	for at, q := range ofItem {
-		if !slices.ContainsFunc(ofItem[at:], func(later *queued) bool { return later.cancels && later.undoes(q) }) {
+	due := o.due()
+	name := nextItem(due)
+	ofItem := slices.DeleteFunc(due, func(q *queued) bool { return q.Write.Name != name })
+	undone := map[*queued]bool{}
+	for _, q := range ofItem {
+		for _, earlier := range o.undoneBy(q) {
+			undone[earlier] = true
+		}
+	}
+	for _, q := range ofItem {
+		if !undone[q] {
 			return q
 		}
 	}
 	return nil
 }
 
+// due returns the waiting writes, but for follow-ups to one of them, and the later writes of those.
+func (o *Outbox) due() (due []*queued) {
+	waits, behind := map[string]bool{}, map[string]bool{}
+	for _, q := range o.queue {
+		if q.Refused() {
+			continue
+		}
+		name := q.Write.Name
+		if behind[name] = behind[name] || q.about != "" && waits[q.about]; !behind[name] {
+			due = append(due, q)
+		}
+		waits[q.Write.IdempotencyKey] = true
+	}
+	return due
+}
+
 // nextItem puts an item first if its first write is urgent, or failing that a later one, since a contact may last only seconds.
 // Items that are held up for reasons of their own come last, and take turns.
-func (o *Outbox) nextItem() string {
+func nextItem(due []*queued) string {
 	var oldest, urgentLater string
 	var heldUp *queued
 	seen, passed := map[string]bool{}, map[string]bool{}
-	for _, q := range o.queue {
-		if q.passed != 0 && !q.Refused() {
+	for _, q := range due {
+		if q.passed != 0 {
 			if passed[q.Write.Name] = true; heldUp == nil || q.passed < heldUp.passed {
 				heldUp = q
 			}
 		}
 	}
-	for _, q := range o.queue {
-		if q.Refused() || passed[q.Write.Name] {
+	for _, q := range due {
+		if passed[q.Write.Name] {
 			continue
 		}
 		name := q.Write.Name
@@ -52,10 +75,27 @@ func (o *Outbox) nextItem() string {
 	return cmp.Or(urgentLater, oldest)
 }
 
-// undoes reports whether q is a deletion that leaves nothing of an earlier write.
-func (q *queued) undoes(earlier *queued) bool {
-	return q.Write.Delete && !q.Write.IfAbsent && !q.Refused() && earlier.stamp.Before(q.stamp.Span) &&
-		!earlier.Write.Delete && !earlier.Refused() && earlier.Write.Name == q.Write.Name
+// undoneAmong returns the writes ahead of q that it leaves nothing of, if it is a deletion.
+// Those are known to be earlier: by their stamps, or because it was made over them.
+func (q *queued) undoneAmong(ahead []*queued) (undone []*queued) {
+	if !q.Write.Delete || q.Write.IfAbsent || q.Refused() {
+		return nil
+	}
+	over := q.Write.After
+	for _, other := range slices.Backward(ahead) {
+		if other.Refused() || other.Write.Name != q.Write.Name {
+			continue
+		}
+		madeOver := over != "" && other.Write.IdempotencyKey == over
+		if madeOver {
+			over = other.Write.After
+		}
+		if !other.Write.Delete && (madeOver || other.stamp.Before(q.stamp.Span)) {
+			undone = append(undone, other)
+		}
+	}
+	slices.Reverse(undone)
+	return undone
 }
 
 // undoneBy returns the queued writes that q undoes, if it succeeds.
@@ -63,7 +103,7 @@ func (o *Outbox) undoneBy(q *queued) []*queued {
 	if !q.cancels {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(o.queue[:slices.Index(o.queue, q)]), func(earlier *queued) bool { return !q.undoes(earlier) })
+	return q.undoneAmong(o.queue[:slices.Index(o.queue, q)])
 }
 
 // dropDeleted removes the writes that a later deletion undoes, so that they are never published.

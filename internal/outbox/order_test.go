@@ -79,7 +79,8 @@ func TestOnlyADeletionThatSucceedsDropsAWaitingEdit(t *testing.T) {
 		drops    bool
 	}{
 		"no condition":            {7, custody.Request{}, true},
-		"the right version":       {7, custody.Request{IfMatch: 7}, true},
+		"the version under it":    {7, custody.Request{IfMatch: 7}, false},
+		"the edit's key":          {7, custody.Request{After: "three people"}, true},
 		"a wrong version":         {7, custody.Request{IfMatch: 5}, false},
 		"any, of a new item":      {0, custody.Request{IfPresent: true}, true},
 		"a version of a new item": {0, custody.Request{IfMatch: 5}, false},

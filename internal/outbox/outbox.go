@@ -71,6 +71,8 @@ type handover struct {
 	resent bool
 	// forgettable says that it may have done so, without saying.
 	forgettable bool
+	// about is the key of the waiting write that it is a follow-up to, if any.
+	about string
 }
 
 // Done reports whether the write has had its effect.
@@ -84,7 +86,7 @@ func (e Entry) Refused() bool {
 }
 
 // MayBeRefused reports whether the write has a condition, or may be older than its item's version.
-func (e Entry) MayBeRefused() bool { return e.Write.IsConditional() || e.resent }
+func (e Entry) MayBeRefused() bool { return e.Write.IsConditional() || e.resent || e.about != "" }
 
 // MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
 func (e Entry) MayBeSaved(host Host) bool {
@@ -143,6 +145,12 @@ func Open(folder disk.FS) (*Outbox, error) {
 // Write queues a write durably, and watches it for up to its Wait while the
 // queue moves. If it was saved or refused by then, it has left the outbox.
 func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
+	return o.WriteAbout(ctx, write, "", host)
+}
+
+// WriteAbout is Write for a follow-up to one of the device's items. If a write of that item waits, the follow-up
+// cannot name its version, so it goes after that write and falls with it.
+func (o *Outbox) WriteAbout(ctx context.Context, write custody.Request, subject string, host Host) (_ Entry, left bool, err error) {
 	type answer struct {
 		Entry
 		left bool
@@ -150,7 +158,7 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 	var stalled atomic.Bool
 	abandoned := func() bool { return ctx.Err() != nil && !stalled.Load() }
 	a, err := unlessStalled(o, func() (a answer, err error) {
-		a.Entry, a.left, err = o.write(ctx, abandoned, write, host)
+		a.Entry, a.left, err = o.write(ctx, abandoned, write, subject, host)
 		return a, err
 	})
 	if stalled.Store(errors.Is(err, ErrStalled)); stalled.Load() {
@@ -159,7 +167,7 @@ func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_
 	return a.Entry, a.left, err
 }
 
-func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody.Request, host Host) (_ Entry, left bool, err error) {
+func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody.Request, subject string, host Host) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.lock()
@@ -172,7 +180,7 @@ func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody
 	if settled := o.recall(write, standing); settled != nil {
 		return *settled, true, nil
 	}
-	q, isRepeat, err := o.add(write, standing, host)
+	q, isRepeat, err := o.add(write, subject, standing, host)
 	if errors.Is(err, errKeyReused) {
 		return Entry{Result: custody.Result{Outcome: custody.KeyReused}}, true, nil
 	}
@@ -196,7 +204,7 @@ func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody
 	return q.Entry, q.Done() || refusedAtOnce, nil
 }
 
-func (o *Outbox) add(write custody.Request, standing custody.Standing, host Host) (q *queued, isRepeat bool, err error) {
+func (o *Outbox) add(write custody.Request, subject string, standing custody.Standing, host Host) (q *queued, isRepeat bool, err error) {
 	now, total := now(host), len(write.Body)
 	for _, q := range o.queue {
 		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
@@ -217,12 +225,14 @@ func (o *Outbox) add(write custody.Request, standing custody.Standing, host Host
 		handedOver: now.earlier(*now.time - standing.Timing.At), lostTime: standing.Timing.Trust == history.SetBack,
 		stamp: standing.Stamp, identity: identityOf(write), resent: write.RepeatAfter > 0 || standing.Signed, forgettable: standing.Forgettable,
 	})
+	if record := o.lastOf(subject); record != nil && !record.Write.Delete {
+		q.about = record.Write.IdempotencyKey
+	}
 	// Under a key that has been used, a deletion is an old one's repeat or will be refused.
-	q.cancels = !standing.Signed && slices.ContainsFunc(o.queue, q.undoes)
-	for _, earlier := range o.queue {
-		if q.cancels && q.undoes(earlier) {
+	if !standing.Signed {
+		for _, earlier := range q.undoneAmong(o.queue) {
 			o.endTry(earlier)
-			q.UndoesSent = q.UndoesSent || earlier.MayBeSaved(host)
+			q.cancels, q.UndoesSent = true, q.UndoesSent || earlier.MayBeSaved(host)
 		}
 	}
 	if err := o.fileWithRoom(q, write.Body, host); err != nil {

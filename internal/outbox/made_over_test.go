@@ -1,0 +1,89 @@
+package outbox
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/item"
+)
+
+func TestADeletionDropsNoWaitingEditThatItWasNotMadeOver(t *testing.T) {
+	stale := edit("stale")
+	stale.IfMatch = 7
+	for name, c := range map[string]struct {
+		between  []custody.Request
+		deletion custody.Request
+	}{
+		"over the version":            {nil, custody.Request{IfMatch: 7}},
+		"over an edit of the version": {[]custody.Request{stale}, custody.Request{After: "stale"}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
+			c.deletion.Name, c.deletion.Delete, c.deletion.IdempotencyKey = "victims", true, "deletion"
+			for _, write := range slices.Concat([]custody.Request{edit("two people")}, c.between, []custody.Request{c.deletion}) {
+				d.queues(t, o, write)
+			}
+			if d.drains(t, o); d.body != "two people" || o.Count() != (Count{Refused: len(c.between) + 1}) {
+				t.Errorf("%s: the item says %q, and the outbox has %+v", name, d.body, o.List())
+			}
+		})
+	}
+}
+
+func TestADeletionOfTheVersionThatAWaitingWriteWasSignedAsSucceeds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
+		d.queues(t, o, edit("two people"))
+		_, _ = d.Write(t.Context(), edit("two people")) // its answer is lost
+		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", IfMatch: 8})
+		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {
+			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.List())
+		}
+	})
+}
+
+func TestADeletionDropsWhatItWasMadeOverThoughNoClockShowsTheOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
+		second := edit("second")
+		second.After = "first"
+		d.queues(t, o, edit("first"))
+		d.queues(t, o, second)
+		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "second", RepeatAfter: time.Hour})
+		if d.drains(t, o); len(d.signed) > 0 || len(o.List()) > 0 {
+			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
+		}
+	})
+}
+
+func TestAFollowUpFallsWithTheWaitingWriteThatItIsAbout(t *testing.T) {
+	for _, fate := range []string{"saved", "discarded", "refused", "deleted"} {
+		synctest.Test(t, func(t *testing.T) {
+			folder, d := fake.NewPool().NewDisk(1), newOwner(7, "three children")
+			o, record := open(t, folder), edit("two people")
+			record.IfAbsent = fate == "refused"
+			id := d.queues(t, o, record).ID
+			followUp := custody.Request{Name: "victims/@ada/evacuated", Type: item.MarkUrgent("text/plain"), Body: []byte("x"), IdempotencyKey: "follow-up"}
+			if _, _, err := o.WriteAbout(t.Context(), followUp, "victims", d); err != nil {
+				t.Fatal(err)
+			}
+			if fate == "discarded" {
+				_, _ = o.Discard(id)
+			} else if fate == "deleted" {
+				d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
+			}
+			folder.Crash()
+			o = open(t, folder)
+			d.drains(t, o)
+			saved := d.Signed("follow-up").Version
+			refused := slices.ContainsFunc(o.List(), func(e Entry) bool { return e.Write.Name == followUp.Name && e.Refused() })
+			if fate == "saved" && saved <= d.Signed("two people").Version || fate != "saved" && (saved != 0 || !refused) {
+				t.Errorf("with its record %s, %v were signed, and the outbox has %+v", fate, d.signed, o.List())
+			}
+		})
+	}
+}
