@@ -82,10 +82,10 @@ func (wr *writer) obstacle(w *write, waited time.Duration) string {
 		return CatchingUp
 	case p == nil && wr.placing() >= maxPlacedAtOnce:
 		return ChannelBusy
-	case ahead.sealed != nil: // an earlier write of the item is on its way
-		return NoTime
 	case p != nil && p.refused && p.ticket == 0:
 		return NoRoom
+	case ahead.sealed != nil: // an earlier write of the item is on its way
+		return NoTime
 	case ahead.behindAt != 0 && wr.now < ahead.behindAt+ampleTime:
 		return CatchingUp
 	case p != nil && p.unanswered, ahead == w && waited >= ampleTime:

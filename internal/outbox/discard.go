@@ -45,6 +45,7 @@ func (o *Outbox) discard(q *queued) error {
 func (o *Outbox) retire(q *queued, state string) error {
 	o.endTry(q)
 	gone := &queued{Entry: q.Entry, state: state}
+	gone.handedOver = q.came // or checkRuns would find a later run under an early ID
 	noteErr := o.createFile(gone, nil)
 	if err := o.remove(q); err != nil {
 		return errors.Join(err, o.removeFile(gone))
@@ -60,9 +61,9 @@ func (o *Outbox) retire(q *queued, state string) error {
 }
 
 // withdrawn returns the versions that were signed for writes since taken back, and without which a write's conditions would hold.
-func withdrawn(write custody.Request, takenBack []*queued, host Host) []item.Version {
+func withdrawn(write custody.Request, gone []*queued, host Host) []item.Version {
 	var signings []custody.Signing
-	for _, q := range takenBack {
+	for _, q := range gone {
 		if q.Write.Name == write.Name {
 			signings = append(signings, host.Signed(q.Write.IdempotencyKey))
 		}

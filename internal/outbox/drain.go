@@ -106,7 +106,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	case <-o.jumped: // this try answers it
 	default:
 	}
-	err = o.dropDeleted()
+	err = errors.Join(o.dropDeleted(), o.refuseBelowEmptied())
 	q := o.next()
 	if q == nil {
 		o.stuck = false
@@ -193,7 +193,11 @@ func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 		done = o.next().passed == 0
 	}
 	o.stuck = !done && o.next() == q
+	o.wakeWriters()
+	return done
+}
+
+func (o *Outbox) wakeWriters() {
 	close(o.tried)
 	o.tried = make(chan struct{})
-	return done
 }

@@ -13,7 +13,10 @@ import (
 // ErrBehind refuses a write that does not go through the outbox, while another of its item waits there.
 var ErrBehind = errors.New("an earlier write of the item waits in the outbox")
 
-const takenBack = "This write, or its item, was deleted while it waited in the outbox, so a repeat does nothing."
+var takenBack = custody.Result{
+	Outcome: custody.Unconfirmed, Reason: custody.Superseded,
+	Cause: "This write, or its item, was deleted while it waited in the outbox, so a repeat does nothing.",
+}
 
 // noVersion is a condition that never holds.
 const noVersion = item.MaxVersion + 1
@@ -90,11 +93,29 @@ func (o *Outbox) recall(write custody.Request, standing custody.Standing) *Entry
 		switch {
 		case same && q.state == emptied:
 			return &Entry{Result: custody.Result{Outcome: custody.NotFound}, handover: handover{cancels: true}}
-		case same, q.state == emptied && q.Write.Name == write.Name && standing.Stamp.Before(q.stamp.Span): // no version records that deletion
-			return &Entry{Result: custody.Result{Outcome: custody.Unconfirmed, Reason: custody.Superseded, Cause: takenBack}}
+		case same:
+			return &Entry{Result: takenBack}
 		}
 	}
+	if refusal, below := o.belowEmptied(write, standing.Stamp); below {
+		return &Entry{Result: refusal}
+	}
 	return nil
+}
+
+// belowEmptied orders a write against the deletions of its item that made no version, of which custody knows nothing.
+func (o *Outbox) belowEmptied(write custody.Request, stamp history.Stamp) (refusal custody.Result, below bool) {
+	namesLater := stamp.Over != 0 || write.IfMatch != 0 || write.After != ""
+	for _, q := range o.gone {
+		switch {
+		case q.state != emptied || q.Write.Name != write.Name:
+		case stamp.Before(q.stamp.Span):
+			return takenBack, true
+		case stamp.Sending == history.Dated && !q.stamp.Before(stamp.Span) && !namesLater:
+			refusal, below = refusals[custody.OrderUnknown], true
+		}
+	}
+	return refusal, below
 }
 
 // lastOf returns the last waiting write of an item, or nil.
@@ -108,14 +129,14 @@ func (o *Outbox) lastOf(name string) *queued {
 }
 
 // resolve states a write's conditions in versions.
-func resolve(write custody.Request, takenBack []*queued, host Host) custody.Request {
+func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
 	if write.After != "" {
 		write.IfMatch = noVersion
 		if over := host.Signed(write.After); over.Version != 0 {
 			write.IfMatch = over.Version
 		}
 	}
-	write.Withdrawn = withdrawn(write, takenBack, host)
+	write.Withdrawn = withdrawn(write, gone, host)
 	return write
 }
 

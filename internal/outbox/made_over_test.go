@@ -87,3 +87,42 @@ func TestAFollowUpFallsWithTheWaitingWriteThatItIsAbout(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T) {
+	for reason, repeat := range map[string]custody.Request{
+		custody.Superseded:   {RepeatAfter: time.Hour},
+		custody.OrderUnknown: {RepeatAfter: time.Hour, Guessed: true},
+		"":                   {},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
+			d.queues(t, o, edit("corrected"))
+			d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
+			repeat.Name, repeat.Body, repeat.IdempotencyKey = "victims", []byte("last"), "last"
+			d.queues(t, o, repeat)
+			d.drains(t, o)
+			if left := o.List(); reason == "" && d.body != "last" || reason != "" && (d.body != "" || len(left) != 1 || !left[0].Refused() || left[0].Result.Reason != reason) {
+				t.Errorf("%+v: the item says %q, and the outbox has %+v", repeat, d.body, left)
+			}
+		})
+	}
+}
+
+func TestDiscardingAWriteBetweenRestartsLeavesTheOthersTheirOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
+		o := open(t, folder)
+		kept, note := d.queues(t, o, edit("correction")), d.queues(t, o, note("unrelated"))
+		d.queues(t, o, edit("later still"))
+		for _, discards := range []bool{true, false} {
+			d.guessed += 1000
+			o = open(t, folder)
+			if o.dateInherited(d); discards {
+				_, _ = o.Discard(note.ID)
+			}
+		}
+		if got := o.List()[0]; got.stamp != kept.stamp || got.lostTime {
+			t.Errorf("%+v has become %+v", kept, got)
+		}
+	})
+}

@@ -121,3 +121,17 @@ func (o *Outbox) dropDeleted() error {
 	}
 	return nil
 }
+
+// refuseBelowEmptied ends the repeats that were queued while a deletion waited, which has since made no version.
+func (o *Outbox) refuseBelowEmptied() error {
+	for _, q := range o.queue {
+		if refusal, below := o.belowEmptied(q.Write, q.stamp); below && !q.Refused() {
+			if err := o.renameFile(q, refusalOf(refusal)); err != nil {
+				return err
+			}
+			q.Result = refusal
+			o.wakeWriters()
+		}
+	}
+	return nil
+}

@@ -99,12 +99,13 @@ func (e Entry) MayBeSaved(host Host) bool {
 type queued struct {
 	Entry
 	state  string // in its file's name
+	came   moment // handedOver as it is in its file, on the clock of its own run
 	wasOff bool   // its device has been off since it came, for a time that only a wall clock can tell
 	passed int    // the count of tries when its last ended, if others need not wait for it
 }
 
 func (q *queued) describe(write custody.Request, h handover) {
-	q.Write, q.Bytes, q.handover = write, len(write.Body), h
+	q.Write, q.Bytes, q.handover, q.came = write, len(write.Body), h, h.handedOver
 	q.Write.Body = nil
 }
 

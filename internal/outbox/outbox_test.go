@@ -36,6 +36,9 @@ func (s saver) Meet(write custody.Request) custody.Standing {
 	if stamp.To = stamp.From; write.RepeatAfter > 0 {
 		stamp.Sending = history.Dated
 	}
+	if write.Guessed {
+		stamp.From, stamp.To = history.Unknown, s.Time()+time.Duration(met.Load())
+	}
 	return custody.Standing{Stamp: stamp, Timing: history.Timing{At: at, Trust: history.Measured}}
 }
 

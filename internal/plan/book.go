@@ -139,16 +139,17 @@ func (b *Book) Withdraw(now time.Duration, id ID) (found bool) {
 // Members that shared a plan give it the same new ID, and so do those that knew of its withdrawal.
 func (b *Book) carryInto(crew ID) {
 	renumber := func(id ID) ID { return ID(item.Rendezvous(item.Key(id), item.DeviceID(crew)) >> 32) }
-	for at := range b.plans {
-		if p := &b.plans[at]; p.Kind != Keep {
-			p.ID = renumber(p.ID)
-		}
-	}
 	withdrawn := b.withdrawn
 	b.withdrawn = nil
 	for _, id := range withdrawn {
 		b.remember(id) // a member that misses this naming takes the old ID into the next
 		b.remember(renumber(id))
+	}
+	for at := range b.plans {
+		if p := &b.plans[at]; p.Kind != Keep {
+			b.remember(p.ID) // and so would bring a second copy of the plan, which no withdrawal names
+			p.ID = renumber(p.ID)
+		}
 	}
 	b.toAsk, b.toTell = nil, nil
 }

@@ -23,6 +23,31 @@ func TestAStoppedPlanStaysStoppedThroughNamingsThatAMemberMissed(t *testing.T) {
 	}
 }
 
+func TestAMemberThatMissedNamingsFollowsAPlanUnlessItWasStoppedAfterThem(t *testing.T) {
+	for namings := range 5 {
+		for _, stopped := range []bool{false, true} {
+			r := newRally(t, 1, 0, 3)
+			r.name(0, 1, 2)
+			r.books[0].Give(r.now, CrewKeep, block, 0)
+			r.run(10 * time.Second)
+			r.away[2] = true
+			for range namings {
+				r.name(0, 1, 2)
+				r.run(10 * time.Second)
+			}
+			followers := []int{0, 1, 2}
+			if stopped {
+				r.books[0].Withdraw(r.now, r.books[0].Plans()[0].ID)
+				followers = nil
+			}
+			r.restartAll()
+			r.away[2] = false
+			r.run(settle)
+			r.expect("after the return", followers...)
+		}
+	}
+}
+
 func TestOneWhoHasLeftItsCrewBringsNoPlanToALargerOne(t *testing.T) {
 	for name, leave := range map[string]func(*rally){"by itself": func(r *rally) { r.name(3) }, "dropped": func(r *rally) { r.name(4, 5) }} {
 		r := newRally(t, 1, 0, 6)
