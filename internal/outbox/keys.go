@@ -111,7 +111,7 @@ func (o *Outbox) belowEmptied(write custody.Request, stamp history.Stamp) (refus
 		case q.state != emptied || q.Write.Name != write.Name:
 		case stamp.Before(q.stamp.Span):
 			return takenBack, true
-		case stamp.Sending == history.Dated && !q.stamp.Before(stamp.Span) && !namesLater:
+		case stamp.Sending == history.Dated && !q.stamp.Widest().Before(stamp.Span) && !namesLater:
 			refusal, below = refusals[custody.OrderUnknown], true
 		}
 	}
@@ -134,6 +134,10 @@ func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
 		write.IfMatch = noVersion
 		if over := host.Signed(write.After); over.Version != 0 {
 			write.IfMatch = over.Version
+		} else if slices.ContainsFunc(gone, func(q *queued) bool {
+			return q.state == emptied && q.Write.IdempotencyKey == write.After && q.Write.Name == write.Name
+		}) {
+			write.IfMatch, write.IfAbsent = 0, true // that deletion has made no version
 		}
 	}
 	write.Withdrawn = withdrawn(write, gone, host)

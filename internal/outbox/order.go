@@ -90,7 +90,7 @@ func (q *queued) undoneAmong(ahead []*queued) (undone []*queued) {
 		if madeOver {
 			over = other.Write.After
 		}
-		if !other.Write.Delete && (madeOver || other.stamp.Before(q.stamp.Span)) {
+		if !other.Write.Delete && (madeOver || other.stamp.Widest().Before(q.stamp.Span)) {
 			undone = append(undone, other)
 		}
 	}

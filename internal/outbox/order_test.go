@@ -220,3 +220,29 @@ func TestAWaitThatNoClockCouldTellIsALowerBound(t *testing.T) {
 		})
 	}
 }
+
+func TestADatedDeletionDropsNoEditWhoseDateMayErrHigh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(3, "not searched")
+		newer, older := edit("2 trapped"), deletion("victims")
+		newer.RepeatAfter, older.RepeatAfter = 30*time.Second, 18*time.Second
+		d.queues(t, o, newer)
+		d.queues(t, o, older)
+		if d.drains(t, o); d.signed[newer.IdempotencyKey].Version == 0 {
+			t.Error("the edit was dropped unpublished")
+		}
+	})
+}
+
+func TestAWriteCanBeMadeOverADeletionThatFoundNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
+		d.queues(t, o, edit("wrong person"))
+		next := edit("right person")
+		next.After = d.queues(t, o, deletion("victims")).Write.IdempotencyKey
+		d.queues(t, o, next)
+		if d.drains(t, o); d.body != "right person" {
+			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.List())
+		}
+	})
+}

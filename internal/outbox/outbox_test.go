@@ -34,7 +34,7 @@ func (s saver) Meet(write custody.Request) custody.Standing {
 	at := s.Time() - write.RepeatAfter
 	stamp := history.Stamp{Span: history.Span{Run: 1, From: at + time.Duration(met.Add(1))}}
 	if stamp.To = stamp.From; write.RepeatAfter > 0 {
-		stamp.Sending = history.Dated
+		stamp.Sending, stamp.Slack = history.Dated, write.RepeatAfter
 	}
 	if write.Guessed {
 		stamp.From, stamp.To = history.Unknown, s.Time()+time.Duration(met.Load())

@@ -6,7 +6,7 @@
 
 **Cause.** A date was taken for the time of sending, though it is only the earliest.
 
-**Fix.** A date counts against its own write, but lets no other pass it. For that, the write may be as late as its arrival.
+**Fix.** A date counts against its own write, but lets no other pass it. For that, the write may be as late as its arrival. The outbox goes by the same rule before a deletion drops a waiting edit.
 
 **Cost.** A write that was first sent between another's date and that one's arrival gets `order-unknown`, even if both dates were exact.
 

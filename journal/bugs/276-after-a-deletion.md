@@ -6,6 +6,6 @@
 
 **Cause.** It was turned into `If-Match`, which no deleted item meets.
 
-**Fix.** It asks only that the named write is on top.
+**Fix.** It asks only that the named write is on top, or that the item is absent if that deletion found only queued writes.
 
 **Test.** `TestAWriteCanBeMadeOverADeletion` in `internal/custody` failed before the fix, and the case on real processes holds.
