@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"example.com/cairn/client"
@@ -12,20 +11,14 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-var (
-	followUpName = regexp.MustCompile(`^(.+)/@([^/]+)/[^/]+$`) // NAME/@OWNER/LABEL
-	aboutInType  = regexp.MustCompile(`;\s*about=\d+`)
-)
-
 // nameSubject has a follow-up say which version it is about, since its item's name may by now be another record's.
 func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWrite) error {
-	parts := followUpName.FindStringSubmatch(d.name)
+	owner, name, isFollowUp := item.Followed(d.name)
 	relabelled := d.hasSameBody() && (d.options.Urgent != d.earlier.Urgent || d.place != d.earlierPlace())
-	if parts == nil || relabelled || aboutInType.MatchString(o.Type) {
+	if !isFollowUp || relabelled || item.WithoutAbout(o.Type) != o.Type {
 		return nil
 	}
-	name, owner := parts[1], parts[2]
-	d.options.Type = aboutInType.ReplaceAllString(d.options.Type, "") // an earlier one's
+	d.options.Type = item.WithoutAbout(d.options.Type) // an earlier one's
 	if slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
 		return q.Owner == owner && item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
 	}) {
@@ -35,10 +28,7 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 	if err != nil || seen == 0 {
 		return err
 	}
-	about := fmt.Sprintf("; about=%d", seen)
-	if d.options.Type += about; len(d.options.Type) > item.MaxGivenTypeBytes {
-		return badInput(fmt.Errorf("a follow-up's content type must leave room for %q: shorten it by %d bytes", about, len(d.options.Type)-item.MaxGivenTypeBytes))
-	}
+	d.options.Type += fmt.Sprintf("; about=%d", seen)
 	return nil
 }
 

@@ -137,7 +137,7 @@ func parseUrgency(header http.Header, write *core.WriteRequest) error {
 		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge,
 			"An urgent item may have up to %d bytes; write a short urgent note that names the large item.", item.MaxUrgentBytes)
 	}
-	if write.Type = item.MarkUrgent(write.Type); len(write.Type) > item.MaxGivenTypeBytes {
+	if write.Type = item.MarkUrgent(write.Type); len(write.Type) > item.RoomForType(write.Type) {
 		return badRequest("An urgent item's content type may have up to %d bytes.", item.MaxGivenTypeBytes-len(item.MarkUrgent("")))
 	}
 	return nil

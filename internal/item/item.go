@@ -11,7 +11,7 @@ import (
 const (
 	MaxBodyBytes  = 262_144
 	MaxNameBytes  = 255
-	MaxTypeBytes  = MaxGivenTypeBytes + sameMarkBytes // as it is stored
+	MaxTypeBytes  = MaxGivenTypeBytes + aboutBytes + sameMarkBytes // as it is stored
 	MaxOwnerBytes = 63
 )
 

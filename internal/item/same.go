@@ -26,8 +26,9 @@ const (
 	restoredSign  = "<" // between the two numbers, in place of a comma
 	sameMarkBytes = 24  // with a version of 11 digits and milliseconds of 9, in base 36
 
-	// MaxGivenTypeBytes bounds the type that a writer gives, with its urgent mark.
+	// MaxGivenTypeBytes bounds the type that a writer gives, with its urgent mark. Up to aboutBytes for a follow-up's version do not count.
 	MaxGivenTypeBytes = 127
+	aboutBytes        = 24 // "; about=" and 16 digits
 )
 
 // CheckGivenType says why a writer cannot give this content type, if it cannot.
@@ -35,7 +36,12 @@ func CheckGivenType(t string) error {
 	if MediaType(t) != t {
 		return errors.New("the content type starts with a mark that only a device may add")
 	}
-	return checkText("the content type", t, MaxGivenTypeBytes)
+	return checkText("the content type", t, RoomForType(t))
+}
+
+// RoomForType returns how many bytes a given type may have.
+func RoomForType(t string) int {
+	return MaxGivenTypeBytes + min(len(t)-len(WithoutAbout(t)), aboutBytes)
 }
 
 // SameAsOf returns the mark in a commit's or a listing's type.

@@ -6,8 +6,8 @@
 
 **Cause.** `; about=VERSION` takes 24 bytes of the type's 127.
 
-**Fix.** The refusal stays, since without `about` the follow-up could head another record. It now says why, and by how much to shorten the type.
+**Fix.** Those bytes no longer count towards the limit. Leaving `about` out would have let the follow-up head another record.
 
-**Cost.** Such a script needs the upgrade step.
+**Cost.** The largest commit grows by 24 bytes.
 
-**Test.** `edits.txtar` in `cmd/cairn`.
+**Test.** `edits.txtar` in `cmd/cairn`, which had asserted the refusal.
