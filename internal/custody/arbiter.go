@@ -215,6 +215,7 @@ func (a *arbiter) decide(d *dispute) {
 	}
 	decision := history.Decide(facts)
 	if a.askUnder(d, decision.Under); decision.Again {
+		a.setRulings(key, decision.Rulings) // synced with the new version, since a restart may bend the times
 		a.putOnTop(d, decision)
 		return
 	}

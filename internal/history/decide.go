@@ -89,7 +89,7 @@ const (
 )
 
 // Decision says what belongs on top. If that is not the highest version, nothing may go until the
-// owner has signed it again, and the decision has neither fates nor rulings.
+// owner has signed it again, and the decision has no fates.
 type Decision struct {
 	Open    bool         // nothing is decided, for want of the highest version's commit or of one under a repeat
 	Under   item.Version // that repeat
@@ -145,7 +145,7 @@ func Decide(f Facts) Decision {
 	// It keeps the time that it came with, which is its age if it is signed again.
 	d := Decision{Top: f.Saved[slices.IndexFunc(f.Saved, func(s Saved) bool { return s.Version == latest.Version })]}
 	if latest.Version != highest.Version {
-		d.Again = true
+		d.Again, d.Rulings = true, t.rule(f.Rulings, heads, latest)
 		for _, s := range t.saved {
 			if repeats[s.Version] && t.ledToAny(s, heads) && t.addsNothing(s, latest, repeats) {
 				d.Undone = append(d.Undone, s.Commit)
@@ -153,14 +153,9 @@ func Decide(f Facts) Decision {
 		}
 		return d
 	}
-	d.Fates, d.Rulings = t.fates(repeats, heads), Rulings{}
-	maps.Copy(d.Rulings, f.Rulings)
-	for _, s := range t.saved {
-		if o := t.order(s, latest); d.Fates[s.Version] == Displaced && o.Earlier != o.Later {
-			d.Rulings[o] = max(d.Rulings[o], s.Trust+latest.Trust)
-			delete(d.Rulings, t.order(latest, s))
-		}
-	}
+	d.Fates = t.fates(repeats, heads)
+	displaced := slices.DeleteFunc(slices.Clone(t.saved), func(s Saved) bool { return d.Fates[s.Version] != Displaced })
+	d.Rulings = t.rule(f.Rulings, displaced, latest)
 	return d
 }
 

@@ -1,6 +1,10 @@
 package history
 
-import "example.com/cairn/internal/item"
+import (
+	"maps"
+
+	"example.com/cairn/internal/item"
+)
 
 // What is known of one write's place in time bounds those that it was made over, and those made over it.
 
@@ -13,6 +17,19 @@ func (t *tree) ruled(earlier, later Saved, rulings Rulings) (best Trust) {
 		}
 	}
 	return best
+}
+
+// rule returns the rulings, with the latest version put after each of some others.
+func (t *tree) rule(earlier Rulings, others []Saved, latest Saved) Rulings {
+	rulings := Rulings{}
+	maps.Copy(rulings, earlier)
+	for _, s := range others {
+		if o := t.order(s, latest); o.Earlier != o.Later {
+			rulings[o] = max(rulings[o], s.Trust+latest.Trust)
+			delete(rulings, t.order(latest, s))
+		}
+	}
+	return rulings
 }
 
 // cameFirst goes by the times, unless a ruling rests on better ones.

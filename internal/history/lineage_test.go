@@ -62,3 +62,10 @@ func TestAWorseTimeMakesNoRealWriteOfARepeat(t *testing.T) {
 		News:    News{Version: 30},
 	}))
 }
+
+func TestADecisionToSignAgainLeavesARuling(t *testing.T) {
+	d := Decide(Facts{Saved: []Saved{savedOver(20, 0, -time.Minute, Measured), savedOver(10, 0, -time.Second, Measured)}, News: News{Version: 20}})
+	if !d.Again || d.Rulings[Order{Earlier: 20, Later: 10}] != 2*Measured {
+		t.Errorf("again: %v, rulings: %v", d.Again, d.Rulings)
+	}
+}

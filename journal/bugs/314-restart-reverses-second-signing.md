@@ -6,6 +6,6 @@
 
 **Cause.** A decision to sign again leaves no ruling. One is made only once the new version is saved, and by then the clock had bent one of the two times.
 
-**Fix.** **Open**, and not reached. The ruling should be stored with the decision.
+**Fix.** The decision makes the ruling, which is synced with the new version.
 
-**Test.** `TestSeedsOfOpenBugs` in `internal/lab/search` replays the seed, and is expected to fail.
+**Test.** `TestADecisionToSignAgainLeavesARuling` in `internal/history`, which failed before.

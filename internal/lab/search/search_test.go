@@ -58,7 +58,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		symptom string
 	}{
 		{313, 601410, "^whole/wrong-age "},
-		{314, 712940, "^survives/latest-not-on-top "},
 		{315, 710594, "^survives/saved-over-later "},
 	} {
 		judge := knownbug.Expect(t, open.bug, open.symptom)
