@@ -71,7 +71,7 @@ func (o *Outbox) dateInherited(clock Clock) {
 	o.checkRuns(clock)
 	now := now(clock)
 	for _, q := range o.queue {
-		q.wasOff = q.handedOver.guessed == nil || *q.handedOver.guessed != *now.guessed
+		q.wasOff = q.wasOff || q.handedOver.guessed == nil || *q.handedOver.guessed != *now.guessed
 		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.lostTime || q.handedOver.losesTime(now)
 		if q.Damaged {
 			o.noteDamage(q)

@@ -221,7 +221,7 @@ func (o *Outbox) add(write custody.Request, subject string, standing custody.Sta
 	}
 	// With the clock in it, an ID does not come round again after a restart.
 	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
-	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting}
+	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting, wasOff: standing.Timing.Trust < history.Measured}
 	q.describe(write, handover{
 		handedOver: now.earlier(*now.time - standing.Timing.At), lostTime: standing.Timing.Trust == history.SetBack,
 		stamp: standing.Stamp, identity: identityOf(write), resent: write.RepeatAfter > 0 || standing.Signed, forgettable: standing.Forgettable,

@@ -58,7 +58,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		symptom string
 	}{
 		{313, 601410, "^whole/wrong-age "},
-		{315, 710594, "^survives/saved-over-later "},
 	} {
 		judge := knownbug.Expect(t, open.bug, open.symptom)
 		for _, f := range (Search{First: open.seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
