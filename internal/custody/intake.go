@@ -318,6 +318,9 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if _, disk, _, ok := in.host.Word(v.from); ok {
 		b.PartnerDisk = disk
 	}
+	if held, _ := in.store.Body(i, s.Version); v.motive == forCopy && (in.owns(i) || in.shelf.bound(held)) {
+		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender may evict its copy, so it is no second holder
+	}
 	if s.Mark != 0 {
 		in.lists.addCommit(&s.Commit)
 	}
