@@ -28,6 +28,9 @@ writes 9%, custody's messages 8%, news and beacons 9%, and backoff and the hush 
 After the round's other fixes, that last form left an owner without 25 items on 1 draw of seed 1 in 7, since many movers shared the air equally with one owner.
 Moving only off a silent partner then took 61 to 64 s on seed 1. Ranking lost items above the moves, which was kept, took 49 to 62 s, and left no item missing in 23 draws of seeds 1 to 4.
 
+Four more changes were tried together, on one draw of eight hard plans: a repair sits out for a more pressing one that it only senses, so do precautions,
+no spare pieces are sent, and an owner is preferred only on a good link. The mean of the longest repairs went from 64.5 to 66.9 s, so none was kept.
+
 Taking the floor from large writes would gain about 3 s, but they already come close to starving.
 
 **Cost.** With the other fixes, seed 1's longest repair is about 7 s longer in the simulator, and seed 3's about 7 s shorter. Seed 4's reads miss about 5 points less.
