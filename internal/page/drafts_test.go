@@ -145,3 +145,19 @@ func TestEachDraftInTheListLeadsToItself(t *testing.T) {
 	b.tap("Cancel")
 	b.see("1 draft still to save", "New item: wires")
 }
+
+func TestAReloadWaitsForItsOldPageToLetGoOfTheDraft(t *testing.T) {
+	ada, _ := newPair(t)
+	b := ada.open("device")
+	form := b.openTab(ada.URL + "/#/write")
+	form.fill("#name", "cellar")
+	form.await(`Object.keys(localStorage).some((key) => key.startsWith("draft/"))`)
+	// Next in line for the lock, this stands in for an old page that is slow to end.
+	b.await(`((key) => key && navigator.locks.request(key, () => new Promise((end) => setTimeout(end, 3000))) && true)(
+		Object.keys(localStorage).find((key) => key.startsWith("draft/")))`)
+	form.reload()
+	form.await(`document.querySelector("#name")`)
+	if !form.holds(`document.querySelector("#name").value === "cellar"`) {
+		t.Error("the form is empty")
+	}
+}

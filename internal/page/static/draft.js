@@ -19,8 +19,12 @@ import { base64, fromBase64 } from "./body.js";
 /** A write whose outcome is not known yet. Its bytes are the draft's file, unless they are given. @typedef {{sending: Sending, write: Omit<Write, "body">, type: string, base64?: string}} Sent */
 /** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
 
-/** A page that is closed or reloaded lets go of its draft within this time. */
+/** A page that is closed lets go of its draft within this time, as a rule. */
 const letGoMs = 500;
+
+/** The draft that this tab had before a reload. Its old page is sure to let go, however busy the device, so that is awaited. */
+let reloadedFrom = performance.getEntriesByType("navigation").some((entry) => "type" in entry && entry.type === "reload") && sessionStorage.getItem("draft");
+const reloadMs = 20_000;
 
 /** This tab's drafts that are being saved, by key. Each stays its form's until that has ended, though the view is left. @type {Map<string, Promise<unknown>>} */
 const saving = new Map();
@@ -41,10 +45,14 @@ export async function leftDrafts(view) {
 /** Keeps other tabs from a draft until the view is left, or reports that one has it. @param {string} key @param {View} view @returns {Promise<boolean>} */
 const hold = (key, { signal }) => new Promise((resolve) => {
   if (!isSecureContext) return resolve(true); // behind a proxy without TLS there are no locks, and tabs share a draft
-  navigator.locks.request(key, { signal: AbortSignal.timeout(letGoMs) }, async () => {
+  const patience = key === reloadedFrom ? reloadMs : letGoMs;
+  navigator.locks.request(key, { signal: AbortSignal.timeout(patience) }, async () => {
     resolve(true);
+    reloadedFrom = false;
+    sessionStorage.setItem("draft", key);
     if (!signal.aborted) await new Promise((left) => signal.addEventListener("abort", left));
     await saving.get(key);
+    if (sessionStorage.getItem("draft") === key) sessionStorage.removeItem("draft");
   }).catch(() => resolve(false));
 });
 

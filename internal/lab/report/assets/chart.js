@@ -104,6 +104,7 @@ function attach(player) {
 
   /** @param {number} second */
   function show(second) {
+    if (misses.length < seed.lines.length) return; // load shows it when it is done
     const end = Math.max(seed.islands.length - 1, 1), span = Math.min(Number(find(".span").value) || end, end);
     slider.max = end;
     slider.value = now = Math.min(Math.max(second, 0), end);

@@ -1,0 +1,13 @@
+# 316. On a busy device a reload opens an empty form beside its draft
+
+**Found** by a model running the page's tests again and again under load, in 1 run of 14.
+
+**Showed** as an empty form. The draft was still stored.
+
+**Cause**, by reading. A form waits half a second for a draft's lock, and then takes it to be another tab's. The page before the reload can take longer to let go.
+
+**Fix.** A tab notes which draft it has, and after a reload waits for that one.
+
+**Cost.** If another tab takes the draft during the reload, the form opens 20 s late.
+
+**Test.** `TestAReloadWaitsForItsOldPageToLetGoOfTheDraft`, in Chromium.

@@ -1,0 +1,12 @@
+# 318. Two real-time tests fail by chance
+
+**Found** by CI, and by a model running those tests again and again under load.
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestNoMetricAppearsOnlyAfterTheStart` | By reading: its helper repeated a write without a key when the first try's 5 s ran out, so two were saved where it counts one. | The helper waits a minute. |
+| `TestTheLiveMapAndTheReportCountTheSameIslands` | The browser came up after the run's 20 s were over. | It is started first. |
+
+Neither assertion changed. The first has since passed 14 runs of 14, at loads of up to 1,000.
+
+**Still open.** `TestAFrameHasLeftWhenTheKernelHasSentIt` measured 660 kbit/s for 500 in 1 of those runs, at a load of about 400. That is not traced.
