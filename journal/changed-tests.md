@@ -159,3 +159,51 @@ Those on real processes and in the browser were only read, but for bug 160's, wh
 a repair takes no replaced body's room (215), a lone owner may answer a bare key with 504 (56), and a repeat may end as `order-unknown`.
 
 Playing the stories of repeats on 30 seeds also found [bug 236](bugs/236-wanted-body-stuck-on-poor-link.md). It and 235 are fixed.
+
+## The fourth review
+
+A model that wrote none of the changes read the changed and deleted lines of tests, checkers, the search and the simulator from 20e40bf to 09e85e6. It changed none of them, so **what is eased below is still eased**.
+"Shown" means that it played a doctored record or the old test. The rest was only read.
+
+### Eased
+
+| Change | What it could hide |
+| --- | --- |
+| `latest-not-on-top` excuses a write that waited across a changed clock, added after a failing seed | A lost order that the owner knew. Any earlier harm to its disk counts, and any change of its clock. Shown: a wiped owner has its version back before the write comes, and then puts the older text on top. That is flagged with a true clock, and excused with one set back by 1 s. It should need the owner not to have met the other write |
+| `needless-doubt` spares an owner that has ever lost a disk, unless it has just shown a check | Needless refusals of its own items for the rest of the run. Shown for a version that the new disk had written 90 s before. [Bug 262](bugs/262-owner-in-doubt-serves-own.md) needs this only for versions from before the loss |
+| `needless-doubt` spares a version whose age may be a lower bound | Needless refusals on every device, once any one has changed its clock in either direction. The rule's own test excuses an owner for another device's clock. [Bug 295](bugs/295-import-looks-checked.md) needs this only where the refusing device has a lower bound |
+| `not-erased` takes an unconfirmed write for undated if its device restarted before the version was seen | Deleted bytes that stay for a day under a dated write that was never queued. The records do not say which writes were queued |
+| `TestSeedsBreakNoPromise` lets bugs 270 and 286 pass | Granted only as marks of open bugs. The first covers any failed final read on a device with half its budget set aside, which failed the test before. The second covers a repair that is never made, under a rule that is new |
+
+### The others
+
+| Change | Verdict |
+| --- | --- |
+| the black box accepts `order-unknown` | Rightly corrected: the documents had it already. No rule asks whether it is true, as `falsely-superseded` does of `superseded`, so a needless one passes |
+| `needless-doubt`: a write that has long been unconfirmed; a new disk's word covers no older version | Rightly corrected: serving those could outlast the minute. Shown: a refused write excuses nothing |
+| `checked-too-lately`; the lab's rules of ages, witnesses, second signings, early acknowledgements and time to repair | As strict, or stricter |
+| damage during a paused start | Rightly corrected, and its near twin is still flagged |
+| outboxes stop 20 s into the calm | As strict, since the search had no outbox. But nothing there asks that a queued write is ever saved, so an outbox that is stuck for good passes |
+| the search's workload | Half of the seeds gain writes and faults, and queue or abandon some of the old ones. Every socket now tells a write's arrival, so a system without that is no longer searched |
+| `restored_test.go` in `internal/history` | Rightly corrected for the rule of bug 245, with more cases. Its table no longer asks that nothing is signed again needlessly |
+| bugs 45, 54, 62, 100, 142, 153, 216 and 234 | As strict, or stricter. The store's test of 234 makes the node's call itself, and `internal/node` has a test of the whole |
+| two tests of inquiries make their second write a first try | Rightly corrected. Shown: the old set-up now saves the write, since the kept bodies of bug 54 fill the list. A real repeat there is `superseded`, after 2, 3 or 6 writes |
+| bug 196: a deleted body stays on its owner | Rightly corrected, at the cost of a weaker erasure |
+| bug 208: 25 hours, marked as a guess, where the marked test asked for at most 2 | Rightly corrected: the two old tests asked opposite things of inputs that cannot be told apart. The number can still be wrong |
+| bug 248 | Stricter. Shown: the old test passes too. What the write of bug 210 passes is now displaced, and readers must be told |
+| bugs 273 and 281, one row each | Rightly corrected: each row asked for the bug |
+| `revoke.txtar` and `revoke_files.txtar` | Rightly corrected (bug 285). The list of the revoked is now read from another device. Only the second checks why the exit code is 2 |
+| bugs 314 and 315: their seeds are no longer replayed | Unit tests replace them. Shown: both seeds pass, with no order excused |
+| the field tests' `saves` waits a minute; the map's browser starts first; `edits.txtar` | Rightly corrected. The limit of 90 s is the same, though the last try may now end a minute after it |
+
+### Promises that became weaker
+
+| Promise | Now |
+| --- | --- |
+| an age is right within 2 s + 1%, unless a clock changed while its device was off | Also excepted: a write over HTTP/2 that waited out a pause (274), though a pause may only cost time. The age is marked as a guess, and is still wrong. So is one after `restore` on a wrong clock (208) |
+| the time since the check | It is no surer than a guessed age, and has no mark of its own for that |
+| what an undated deletion keeps goes after a day | Its owner keeps it while it has room, until a person discards it (196) |
+| a device in doubt serves its own items, and those of owners lately heard from | Not under a long unconfirmed write, from before a lost or copied disk, or with a lower bound for an age. After a start an owner may vouch for nothing for 30 minutes (142, 262, 295) |
+| false news is overruled after 30 minutes | Sooner, which is stronger. But a twin's real write can be overruled after 30 s if no sign of the twin comes with it (52) |
+
+No rule of either checker reads the mark of a guessed age. Only stories and unit tests ask for it.
