@@ -7,3 +7,5 @@
 **Cause.** Only the first error is reported, and a refusal comes sooner than an unconfirmed write gives up.
 
 **Fix.** Not tried.
+
+**Test.** `TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved` is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** The limit refuses a request before it is parsed, so its key is never noted.
 
 **Fix.** Not tried.
+
+**Test.** `TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder` is expected to fail.

@@ -7,3 +7,5 @@
 **Cause.** A deletion that finds no version counts as done, although a write that it dropped may have been saved by the lost disk.
 
 **Fix.** Not tried. It could be signed all the same, or wait for a holder.
+
+**Test.** `TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish` is expected to fail.

@@ -8,3 +8,5 @@ Readers got the older text while the owner stayed away. The edit was displaced, 
 **Cause.** The repeat is numbered from the present wall clock and its date, in whole seconds and with random low bits. A quick edit has only the next number after the first save.
 
 **Fix.** Not tried. Such a repeat could take the lowest number that it can, as a restored version does.
+
+**Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock` is expected to fail. It does not play the quick edit.

@@ -7,3 +7,5 @@
 **Cause**, by reading. A leaver still accepts repairs, so it becomes the owner's partner, and the holder that stays is released.
 
 **Fix.** Not tried.
+
+**Test.** `TestARepairMovesNoBackupOntoADeviceThatWasCalledSafe` is expected to fail.

@@ -45,15 +45,19 @@ export async function leftDrafts(view) {
 /** Keeps other tabs from a draft until the view is left, or reports that one has it. @param {string} key @param {View} view @returns {Promise<boolean>} */
 const hold = (key, { signal }) => new Promise((resolve) => {
   if (!isSecureContext) return resolve(true); // behind a proxy without TLS there are no locks, and tabs share a draft
-  const patience = key === reloadedFrom ? reloadMs : letGoMs;
-  navigator.locks.request(key, { signal: AbortSignal.timeout(patience) }, async () => {
-    resolve(true);
+  /** @param {Lock | null} lock */
+  const keep = async (lock) => {
+    resolve(lock !== null);
+    if (!lock) return;
     reloadedFrom = false;
     sessionStorage.setItem("draft", key);
     if (!signal.aborted) await new Promise((left) => signal.addEventListener("abort", left));
     await saving.get(key);
     if (sessionStorage.getItem("draft") === key) sessionStorage.removeItem("draft");
-  }).catch(() => resolve(false));
+  };
+  navigator.locks.request(key, { signal: AbortSignal.timeout(key === reloadedFrom ? reloadMs : letGoMs) }, keep)
+    .catch(() => navigator.locks.request(key, { ifAvailable: true }, keep)) // a busy browser is slow to grant even a free one
+    .catch(() => resolve(false));
 });
 
 export class Draft {
