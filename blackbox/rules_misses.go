@@ -8,6 +8,9 @@ import (
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
 
+// ownerRestarted begins the evidence of a needless doubt of such an owner's item.
+const ownerRestarted = "of an owner that has restarted:"
+
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
@@ -44,7 +47,11 @@ func (c *checker) checkDoubtedItems() {
 			if x.OlderOK || own && !c.lostDisk(x.Device, 0, x.End) {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
 			} else if last := c.vouching(served[from], x); last != nil {
-				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
+				whose := "of an owner that has run throughout:"
+				if c.session(from.owner, x.End) != c.session(from.owner, 0) {
+					whose = ownerRestarted
+				}
+				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", last)
 			}
 		}
 		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {

@@ -134,7 +134,7 @@ func TestTheLiveMapAndTheReportCountTheSameIslands(t *testing.T) {
 	}
 	_ = run.Wait() // a busy machine voids the run, which changes no island
 
-	tab.Do(chromedp.Navigate("file://" + filepath.Join(out, "report.html")))
+	tab = browsertest.Open(t, "file://"+filepath.Join(out, "report.html"))
 	tab.Await(`(time => (time.value = 12, time.oninput(), document.querySelector(".readout").textContent.includes("At 0:12")))(document.querySelector(".time"))`)
 	if text, err := chromedp.Run(tab.Context, chromedp.Evaluate[string](`document.querySelector(".readout").textContent`)); err != nil || !strings.Contains(text, "islands: 3") {
 		t.Errorf("the report has %q (%v)", text, err)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -157,7 +158,8 @@ func TestAHangUpOverTLSIsNotTakenForTheWritesArrival(t *testing.T) {
 	d := clocked{scripted, make(chan core.WriteRequest, 1)}
 	gone, hangUp := context.WithCancel(t.Context())
 	hangUp()
-	New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(gone, "DELETE", "https://localhost/v1/items/me/note", nil))
+	// The listener hides TLS from net/http, so the request does not show it.
+	New(d, r.server.outbox, Access{Certificate: &tls.Certificate{}}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(gone, "DELETE", "http://localhost/v1/items/me/note", nil))
 	if write := <-d.met; !write.Multiplexed {
 		t.Errorf("it is taken as %+v", write)
 	}

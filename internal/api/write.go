@@ -43,8 +43,8 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
 	if write.Abandoned = r.abandoned(); write.Abandoned {
-		write.Multiplexed = write.Multiplexed || r.TLS != nil // that hang-up has sent bytes too
-		s.device.Meet(write)                                  // so that a repeat has its place in the order
+		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
+		s.device.Meet(write)                                                 // so that a repeat has its place in the order
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
 	}
 	if mayQueue {

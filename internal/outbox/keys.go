@@ -111,7 +111,7 @@ func (o *Outbox) belowEmptied(write custody.Request, stamp history.Stamp) (refus
 		case q.state != emptied || q.Write.Name != write.Name:
 		case stamp.Before(q.stamp.Span):
 			return takenBack, true
-		case stamp.Sending == history.Dated && !q.stamp.Widest().Before(stamp.Span) && !namesLater:
+		case stamp.Run != 0 && !q.stamp.Widest().Before(stamp.Span) && !namesLater:
 			refusal, below = refusals[custody.OrderUnknown], true
 		}
 	}

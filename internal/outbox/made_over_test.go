@@ -126,3 +126,17 @@ func TestDiscardingAWriteBetweenRestartsLeavesTheOthersTheirOrder(t *testing.T) 
 		}
 	})
 }
+
+func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
+		old := edit("old")
+		refused := d.Meet(old)
+		d.queues(t, o, edit("corrected"))
+		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "corrected", RepeatAfter: time.Hour, Guessed: true})
+		d.drains(t, o)
+		if got := o.recall(old, refused); got == nil || got.Result.Reason != custody.OrderUnknown {
+			t.Errorf("its repeat gets %+v", got)
+		}
+	})
+}

@@ -1,4 +1,4 @@
-# 318. Two real-time tests fail by chance
+# 318. Three real-time tests fail by chance
 
 **Found** by CI, and by a model running those tests again and again under load.
 
@@ -6,7 +6,8 @@
 | --- | --- | --- |
 | `TestNoMetricAppearsOnlyAfterTheStart` | By reading: its helper repeated a write without a key when the first try's 5 s ran out, so two were saved where it counts one. | The helper waits a minute. |
 | `TestTheLiveMapAndTheReportCountTheSameIslands` | The browser came up after the run's 20 s were over. | It is started first. |
+| `TestADiscardedWriteMayHaveLeftAndCanBeCorrected` | By reading: it gave a sync 200 ms before the kill. | It waits for an answer that needs the sync. |
 
-Neither assertion changed. The first has since passed 14 runs of 14, at loads of up to 1,000.
+No assertion changed. The first has since passed 14 runs of 14, at loads of up to 1,000.
 
 **Still open.** `TestAFrameHasLeftWhenTheKernelHasSentIt` measured 660 kbit/s for 500 in 1 of those runs, at a load of about 400. That is not traced.
