@@ -133,7 +133,7 @@ func reportRestored(s *session, folder *unpacked) error {
 			"If it is lost for good, --overwrite puts the export's in its place", formatCount(len(lost), "item"), firstFew(lost))}
 	}
 	if live := names[notDeleted]; len(live) > 0 {
-		return fmt.Errorf("NOT deleted: %s that the export has a later deletion of: %s\n--overwrite deletes them anew", formatCount(len(live), "item"), firstFew(live))
+		return fmt.Errorf("NOT deleted: %s that the export has a later deletion of: %s\ncairn rm deletes one anew, also above any later edit that is out of reach", formatCount(len(live), "item"), firstFew(live))
 	}
 	if len(names[badFile]) > 0 {
 		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")

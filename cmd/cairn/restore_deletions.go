@@ -1,7 +1,6 @@
 package main
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -11,7 +10,7 @@ import (
 )
 
 // deleteAgain gives the device the export's deletions as they were signed. Where it cannot take one so,
-// and has a version from before it, that is deleted anew or named.
+// and has a version from before it, that is named. A new deletion would go above any later edit.
 func (r *restorer) deleteAgain() error {
 	var deletions []archive.Entry
 	for _, name := range slices.Sorted(maps.Keys(r.folder.deletions)) {
@@ -36,10 +35,13 @@ func (r *restorer) deleteAgain() error {
 		return refusedVersions(taken.Refused, taken.Reasons)
 	}
 	for _, e := range deletions {
-		it := &restored{Written: client.Written{Owner: r.device.Device, Name: e.Name}, Outcome: notTried}
-		if r.folder.items = append(r.folder.items, it); err == nil {
-			it.Outcome, err = r.delete(it, e)
+		it := &restored{Written: client.Written{Owner: r.device.Device, Name: e.Name}, Outcome: notDeleted}
+		if err != nil {
+			it.Outcome = notTried
+		} else if r.catalog[e.Name].Name != e.Name {
+			it.Outcome, it.Version = deleted, e.Version
 		}
+		r.folder.items = append(r.folder.items, it)
 	}
 	return err
 }
@@ -56,21 +58,4 @@ func (r *restorer) offer(deletions []archive.Entry) (client.Restored, error) {
 			}
 		}
 	})
-}
-
-func (r *restorer) delete(it *restored, e archive.Entry) (outcome string, _ error) {
-	listed := r.catalog[e.Name]
-	switch {
-	case listed.Name != e.Name:
-		it.Version = e.Version
-		return deleted, nil
-	case !r.overwrite:
-		return notDeleted, nil
-	}
-	written, err := r.Delete(r.ctx, e.Name, client.WriteOptions{IfVersion: listed.Version, Wait: r.wait.option()})
-	if err != nil {
-		return restoreFails, fmt.Errorf("%s: %w\nRepeat the command to go on from there", e.Name, err)
-	}
-	it.Written = written
-	return deleted, nil
 }

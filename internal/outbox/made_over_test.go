@@ -140,3 +140,27 @@ func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *test
 		}
 	})
 }
+
+func TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second custody.Request
+		after, want   string
+	}{
+		"rival edits":        {custody.Request{IfMatch: 7}, custody.Request{IfMatch: 7}, "first", "first"},
+		"an edit in between": {custody.Request{IfMatch: 7}, custody.Request{After: "first"}, "first", "second"},
+		"no conditions":      {after: "second"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
+			for n, write := range []custody.Request{c.first, c.second} {
+				key := []string{"first", "second"}[n]
+				write.Name, write.Body, write.IdempotencyKey = "victims", []byte(key), key
+				d.queues(t, o, write)
+			}
+			d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: c.after, RepeatAfter: time.Hour, Guessed: true})
+			if d.drains(t, o); d.body != c.want || c.want == "" && len(d.signed) != 1 {
+				t.Errorf("%s: the item says %q, and %v were signed", name, d.body, d.signed)
+			}
+		})
+	}
+}

@@ -76,22 +76,23 @@ func nextItem(due []*queued) string {
 }
 
 // undoneAmong returns the writes ahead of q that it leaves nothing of, if it is a deletion.
-// Those are known to be earlier: by their stamps, or because it was made over them.
+// Those are known to be earlier: by their stamps, or because it was made over them or a later one.
+// Any that has come between counts too, so that inherit refuses the deletion.
 func (q *queued) undoneAmong(ahead []*queued) (undone []*queued) {
 	if !q.Write.Delete || q.Write.IfAbsent || q.Refused() {
 		return nil
 	}
-	over := q.Write.After
+	over, oldest := q.Write.After, q
 	for _, other := range slices.Backward(ahead) {
 		if other.Refused() || other.Write.Name != q.Write.Name {
 			continue
 		}
-		madeOver := over != "" && other.Write.IdempotencyKey == over
-		if madeOver {
-			over = other.Write.After
-		}
-		if !other.Write.Delete && (madeOver || other.stamp.Widest().Before(q.stamp.Span)) {
+		sent := other.stamp.Widest()
+		if !other.Write.Delete && (over != "" || sent.Before(q.stamp.Span) || sent.Before(oldest.stamp.Span)) {
 			undone = append(undone, other)
+		}
+		if over != "" && other.Write.IdempotencyKey == over {
+			over, oldest = other.Write.After, other
 		}
 	}
 	slices.Reverse(undone)

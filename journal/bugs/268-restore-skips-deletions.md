@@ -6,7 +6,7 @@
 
 **Cause.** It skipped every entry without a file.
 
-**Fix.** Deletions are given back as they were signed. Where the device cannot take one, as on a spare, and has an earlier version, that is named with exit code 1, or deleted anew with `--overwrite`.
+**Fix.** Deletions are given back as they were signed. Where the device cannot take one, as on a spare, and has an earlier version, that is named with exit code 1.
 
 **Cost.** Two more outcomes in `--json`: `deleted` and `not-deleted`.
 
