@@ -10,4 +10,4 @@
 
 **Cost.** None known.
 
-**Test.** `TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother` in `internal/outbox`, whose three cases failed before.
+**Test.** `TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother` in `internal/outbox`, which failed before.
