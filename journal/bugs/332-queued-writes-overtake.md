@@ -1,11 +1,13 @@
-# 332. A deletion sent during a restart lets an item's queued writes overtake each other
+# 332. A deletion that is sent during a restart lets an item's queued writes overtake each other
 
 **Found** by a model testing the fixes on real processes.
 
-**Showed** on a lone owner, with a deletion that had `Cairn-After` and was first sent while the node was down. The second of two rival edits won, or the deletion passed its condition. Refused writes stayed in the outbox.
+**Showed** as the second of two rival edits saved, or a deletion that passed an edit which its sender never saw.
 
-**Cause.** From reading the code: `undoneAmong` returns the named chain although no stamp orders the other waiting writes against the deletion, and `next` takes the first of the rest. It came with the fix of 271.
+**Cause.** The fix of 271 set aside only the writes that the deletion names. The item's others were then tried ahead of those, and not seen to have come between.
 
-**Fix.** Not tried.
+**Fix.** It also goes ahead of the writes in between, which refuse it, and of those that are earlier than one that it names.
 
-**Test.** None yet: it was found too late to write one.
+**Cost.** None known.
+
+**Test.** `TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother` in `internal/outbox`, which failed before.
