@@ -8,4 +8,4 @@
 
 **Fix.** Not tried.
 
-**Test.** None yet: it was found too late to write one.
+**Test.** `TestTheTableOfDisplacedVersionsMarksAGuessedAge` is expected to fail.
