@@ -11,6 +11,9 @@ import (
 	"example.com/cairn/internal/longtest"
 )
 
+// patience only guards against hangs. A run begins once its folders are synced, which a busy disk holds up.
+const patience = 5 * time.Minute
+
 // Tab is a page in Chromium. Its context is for chromedp's own functions.
 type Tab struct {
 	context.Context
@@ -20,7 +23,7 @@ type Tab struct {
 // Open shows a page until the test ends. It skips a test that is not long.
 func Open(t *testing.T, url string) Tab {
 	longtest.Only(t, "needs Chromium")
-	ctx, cancel := context.WithTimeout(context.Background(), 2*time.Minute)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox)...)
 	t.Cleanup(cancel)
@@ -42,7 +45,7 @@ func (tab Tab) Do(steps ...chromedp.Action[chromedp.Void]) {
 // Await runs a JavaScript expression until it is true.
 func (tab Tab) Await(script string) {
 	tab.t.Helper()
-	if _, err := chromedp.Run(tab.Context, chromedp.Poll[bool]("Boolean("+script+")")); err != nil {
+	if _, err := chromedp.Run(tab.Context, chromedp.Poll[bool]("Boolean("+script+")", chromedp.WithPollingTimeout(patience))); err != nil {
 		tab.t.Fatalf("%s: %v", script, err)
 	}
 }

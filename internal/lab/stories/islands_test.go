@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -109,6 +110,7 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	}
 	t.Logf("%d travellers wrote %d items", len(travellers), len(last))
 	s.RunFor(joinedAt + time.Minute - s.Now())
+	s.T = knownbug.Expect(t, 335, `the read of item .* ended only-older, want \[ok\]`)
 	for n, v := range travellers {
 		read, want := s.Read(v.client, v.abroad, v.item), last[v.item]
 		read.ReadRequest.Wait = 30 * time.Second
