@@ -102,7 +102,7 @@ func (s *session) listDisplaced(items []client.Item) error {
 		if it.Deleted {
 			size = "deleted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatBound(it.AgeMs, it.AgeAtLeast), it.Owner, it.Name, it.Version)
+		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatItemAge(it.AgeMs, it.AgeAtLeast, it.AgeGuessed), it.Owner, it.Name, it.Version)
 	}
 	return table.Flush()
 }
@@ -114,7 +114,7 @@ func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {
 			return err
 		}
 		fields := map[string]any{
-			"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs, "age_at_least": it.AgeAtLeast,
+			"owner": it.Owner, "name": it.Name, "version": it.Version, "age_ms": it.AgeMs, "age_at_least": it.AgeAtLeast, "age_guessed": it.AgeGuessed,
 			"place": it.Place, "extent": it.Extent, "urgent": it.Urgent, "same_as": it.SameAs, "deleted": it.Deleted, "revoked": it.Revoked,
 		}
 		addBodyJSON(fields, contentType, body)

@@ -52,7 +52,7 @@ func (s *session) discard(id uint64) error {
 	if w.Delete {
 		what = "the deletion of"
 	}
-	return s.report(map[string]any{"discarded": id, "write": w}, "Discarded %d: %s %s/%s, queued %s ago. %s", id, what, w.Owner, w.Name, formatBound(w.AgeMs, w.AgeAtLeast), w.Detail)
+	return s.report(map[string]any{"discarded": id, "write": w}, "Discarded %d: %s %s/%s, queued %s ago. %s", id, what, w.Owner, w.Name, formatItemAge(w.AgeMs, w.AgeAtLeast, w.AgeGuessed), w.Detail)
 }
 
 func (s *session) listOutbox() error {
@@ -73,7 +73,7 @@ func (s *session) listOutbox() error {
 		if w.MayBeSaved {
 			w.State += ", may be saved"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s/%s\n", w.ID, formatBound(w.AgeMs, w.AgeAtLeast), what, w.State, cmp.Or(w.Reason, "-"), w.Owner, w.Name)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s/%s\n", w.ID, formatItemAge(w.AgeMs, w.AgeAtLeast, w.AgeGuessed), what, w.State, cmp.Or(w.Reason, "-"), w.Owner, w.Name)
 	}
 	return table.Flush()
 }

@@ -97,10 +97,10 @@ paths:
             body names, unless the earlier version corrected its own body's; or else the earlier version's.
           schema: {type: string}
         - {name: Cairn-Extent, in: header, description: "SOUTH,WEST,NORTH,EAST in degrees, or none. Without it, as for Cairn-Place.", schema: {type: string}}
-        - {name: Cairn-Same-As, in: header, description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
-        - {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
-        - {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}
-        - {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
+        - &w_same {name: Cairn-Same-As, in: header, description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
+        - &w_age {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
+        - &w_restores {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}
+        - &w_at_least {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
         - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
       requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}
       responses: &written
@@ -120,7 +120,7 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
         "204": {description: "A queued deletion has dropped the item's queued writes, and no version of it was ever saved."}
         "404": {description: "A deletion of a name that the owner does not know.", content: *error}
-        "409": {description: "An earlier write of this item waits in the outbox. Send queue=ok to follow it.", content: *error}
+        "409": {description: "An earlier write of this item, or of the one that it follows up, waits in the outbox. Send queue=ok to follow it.", content: *error}
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
         "422": {description: The key was used for another body., content: *error}
@@ -134,7 +134,8 @@ paths:
         4XX: *refused
     delete:
       summary: Save a deletion, which is a version
-      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *match]
+      description: With Cairn-Same-As and Cairn-Age-Ms it brings back an export's deletion, even of a name that the owner does not know.
+      parameters: [*queue, *key, *repeat, *guessed, *over, *after, *match, *w_same, *w_age, *w_restores, *w_at_least]
       responses: *written
   /v1/items:
     get:
@@ -583,6 +584,7 @@ components:
         idempotency_key: *text
         age_ms: *count
         age_at_least: *flag
+        age_guessed: *flag
         extent: *extent
         same_as: *same_as
         may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}

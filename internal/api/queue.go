@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/outbox"
 )
@@ -30,10 +31,11 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
 }
 
-// unnamedSubject returns the own item that a write is a follow-up to, unless it says which version it is about.
+// unnamedSubject returns the own item that a write is a follow-up to, unless it says which version it is about, or is an old one from an export.
 func (s *Server) unnamedSubject(write core.WriteRequest) string {
 	owner, name, follows := item.Followed(write.Name)
-	if !follows || write.Delete || item.WithoutAbout(write.Type) != write.Type || item.Look(owner) != item.Look(s.device.Identity().Device) {
+	named := item.WithoutAbout(write.Type) != write.Type || item.SameAsOf(write.Type).Restored
+	if !follows || write.Delete || named || item.Look(owner) != item.Look(s.device.Identity().Device) {
 		return ""
 	}
 	name, _ = s.outbox.Spelling(name)
@@ -55,11 +57,12 @@ func (s *Server) answerEntry(w http.ResponseWriter, write core.WriteRequest, ent
 
 func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	write := entry.Write
-	waited, atLeast := entry.Waited(s.device)
+	waited, trust := entry.Waited(s.device)
 	queued := schema.QueuedWrite{
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
-		AgeMs: waited.Milliseconds(), AgeAtLeast: atLeast, MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent,
+		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock,
+		MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent,
 		Conditional: entry.MayBeRefused(), State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}
 	if queued.MayBeSaved {

@@ -73,3 +73,13 @@ func TestOnlyAFollowUpThatNamesNoVersionRestsOnItsWaitingRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestAFollowUpThatNamesNoVersionDoesNotPassItsWaitingRecord(t *testing.T) {
+	r, d := newScripted(t, Access{})
+	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	const put = "PUT /v1/items/me/victims/@ada/evacuated"
+	r.want(http.StatusAccepted, "PUT /v1/items/me/victims?queue=ok&wait=0", "two people")
+	r.want(http.StatusConflict, put, "x")
+	r.want(http.StatusOK, put, "x", "Content-Type: text/plain; about=7")
+	r.want(http.StatusOK, put, "x", "Cairn-Same-As: 7", "Cairn-Age-Ms: 60000")
+}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"net/http"
@@ -24,13 +25,22 @@ func (s *Server) restore(w http.ResponseWriter, r request) error {
 	return writeJSON(w, http.StatusOK, schema.Restored{Imported: imported, WithoutBackup: s.device.WithoutBackup()})
 }
 
+// restores reports whether a write says that it brings back a version from an export.
+func restores(header http.Header) bool {
+	return header.Get(schema.HeaderAge) != "" && header.Get(schema.HeaderSameAs) != ""
+}
+
+// parseOrigin takes what a write says of the earlier version that it repeats.
+func (s *Server) parseOrigin(r request, write *core.WriteRequest) error {
+	return cmp.Or(parseSameAs(r.Header, write), parseAge(r, write), s.checkRestores(write))
+}
+
 // parseAge gives a write the age of the version that it restores.
 func parseAge(r request, write *core.WriteRequest) error {
-	text := r.Header.Get(schema.HeaderAge)
-	if text == "" || r.Header.Get(schema.HeaderSameAs) == "" {
+	if !restores(r.Header) {
 		return nil
 	}
-	ms, err := strconv.ParseUint(text, 10, 64)
+	ms, err := strconv.ParseUint(r.Header.Get(schema.HeaderAge), 10, 64)
 	if err != nil || r.query.Has("queue") {
 		return badRequest("%s must be a whole number, and cannot wait in the outbox.", schema.HeaderAge)
 	}

@@ -50,9 +50,12 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	if mayQueue {
 		return s.queue(w, r, write)
 	}
-	write, settled, err := s.outbox.Admit(write, s.device)
+	write, settled, err := s.outbox.AdmitAbout(write, s.unnamedSubject(write), s.device)
 	if errors.Is(err, outbox.ErrUnsure) { // it may repeat one that is on its way into the outbox
 		return s.answerUnsure(w, write)
+	} else if errors.Is(err, outbox.ErrSubjectWaits) {
+		return refuse(http.StatusConflict, schema.Queued,
+			"A write of the item that this follows up waits in the outbox; send queue=ok to go after it, or name the saved version with about.")
 	} else if err != nil {
 		return refuse(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
@@ -87,14 +90,17 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if err := parseConditions(r.Header, &write); err != nil {
 		return write, err
 	}
-	// A plain PUT never overwrites a look-alike. Any other write is about the item that a read finds.
-	if queued, waits := s.outbox.Spelling(name); (write.Delete || write.IsConditional()) && !(waits && queued == name) {
+	write.EvenIfUnknown = write.Delete && restores(r.Header)
+	// A plain PUT never overwrites a look-alike, nor does a deletion from an export. Any other write is about the item that a read finds.
+	if queued, waits := s.outbox.Spelling(name); (write.Delete || write.IsConditional()) && !write.EvenIfUnknown && !(waits && queued == name) {
 		_, write.Name = s.storedName(w, self, name)
 	}
 	if err := s.parseKey(r.Header, &write); err != nil {
 		return write, err
 	}
-	if write.Delete {
+	if write.EvenIfUnknown {
+		return write, s.parseOrigin(r, &write)
+	} else if write.Delete {
 		return write, nil
 	}
 	if err := parseContent(w, r, &write); err != nil {
@@ -103,7 +109,7 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if err := s.choosePlace(r.Header, &write); err != nil {
 		return write, err
 	}
-	return write, cmp.Or(parseUrgency(r.Header, &write), parseSameAs(r.Header, &write), parseAge(r, &write), s.checkRestores(&write))
+	return write, cmp.Or(parseUrgency(r.Header, &write), s.parseOrigin(r, &write))
 }
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {

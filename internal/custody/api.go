@@ -19,6 +19,7 @@ type Request struct {
 	KeepPlace      bool                                             // if the item turns out to have a version, it has the place of that one instead
 	PlaceOver      func(earlier item.Place, body []byte) item.Place // if set, KeepPlace goes by this; body is nil if the device lacks it
 	Delete         bool
+	EvenIfUnknown  bool // a deletion is signed though the item has no version here, since a lost disk may have saved one
 	IdempotencyKey string
 	IfMatch        item.Version
 	OrMatch        []item.Version // further versions that IfMatch accepts

@@ -33,6 +33,32 @@ func TestARepeatsDateCorrectsATryThatCameLate(t *testing.T) {
 	}
 }
 
+func TestARepeatsDateCorrectsALateTryThatWaits(t *testing.T) {
+	for _, where := range []string{"in the outbox", "for a neighbour"} {
+		t.Run(where, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, late := c.devices[0], firstTry("two people", "a")
+			c.run(time.Second)
+			sent := c.now
+			c.run(4 * time.Second)
+			owner.expect(Saved, firstTry("evacuated", "b"))
+			c.run(10 * time.Second)
+			try := owner.queue(late)
+			var id uint64
+			if where == "for a neighbour" {
+				id = owner.begin(try())
+			}
+			if owner.Meet(owner.clock(), c.repeatOf(late, sent)); id == 0 {
+				id = owner.begin(try())
+			}
+			if got := c.await(id); got.Reason != Superseded {
+				t.Errorf("it gets %+v", got)
+			}
+			c.expectHolders(store.Pinned, "evacuated", 0, 1)
+		})
+	}
+}
+
 func TestAHoldersSetBackClockDoesNotSupersedeAPendingWrite(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]

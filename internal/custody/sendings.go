@@ -109,7 +109,7 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 // stamp gives a keyed write its place in the order, which no later request moves up.
 func (wr *writer) stamp(w *write) {
 	noted := wr.sendings.get(w.mark)
-	if w.Stamp.Run != 0 && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
+	if w.Stamp.Run != 0 && !noted.Corrects(w.Stamp) && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
 		noted = w.Stamp
 	}
 	if run := wr.sendings.run; noted.Run > run || noted.Run == run && (noted.Began != wr.startedAt || noted.To > wr.now+atOnce) {
@@ -135,7 +135,7 @@ func (wr *writer) stamp(w *write) {
 		}
 	}
 	wr.sendings.put(w.mark, w.Stamp)
-	if repeat := first(wr.writes, func(other *write) bool { return other.mark == w.mark }); repeat != nil && firstTryIsLate {
+	if repeat := first(wr.writes, func(other *write) bool { return other.mark == w.mark }); repeat != nil && (firstTryIsLate || w.Stamp.Corrects(repeat.Stamp)) {
 		repeat.Stamp = w.Stamp
 	}
 }

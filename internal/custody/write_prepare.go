@@ -134,7 +134,7 @@ func (wr *writer) precondition(w *write, d history.Decision) (result Result, dec
 
 // findsNothing returns NotFound for the deletion of a name that has no version, and else 0.
 func (w *write) findsNothing(e store.Entry) Outcome {
-	if w.Delete && e.Version == 0 {
+	if w.Delete && e.Version == 0 && !w.EvenIfUnknown {
 		return NotFound
 	}
 	return 0

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/store"
 )
 
@@ -37,13 +38,21 @@ func (m moment) until(now moment) time.Duration {
 	return min(max(now.wall.Sub(m.wall), 0), schema.MaxRepeatAfter)
 }
 
+// wasOffUntil reports whether the device has started again since.
+func (m moment) wasOffUntil(now moment) bool { return m.guessed == nil || *m.guessed != *now.guessed }
+
 // losesTime reports whether until leaves out a time that no clock could tell.
 func (m moment) losesTime(now moment) bool {
 	return m.guessed != nil && (*now.guessed - *m.guessed).AtLeast()
 }
 
-// Waited returns the time since the write's client first handed it over, and whether that is only a lower bound.
-func (e Entry) Waited(clock Clock) (_ time.Duration, atLeast bool) {
-	now := now(clock)
-	return e.handedOver.until(now), e.lostTime || e.handedOver.losesTime(now)
+// Waited returns the time since the write's client first handed it over, and what that rests on.
+func (e Entry) Waited(clock Clock) (time.Duration, history.Trust) {
+	now, trust := now(clock), history.Measured
+	if e.lostTime || e.handedOver.losesTime(now) {
+		trust = history.SetBack
+	} else if e.wasOff || e.handedOver.wasOffUntil(now) || e.stamp.From == history.Unknown {
+		trust = history.WallClock
+	}
+	return e.handedOver.until(now), trust
 }

@@ -71,7 +71,7 @@ func (o *Outbox) dateInherited(clock Clock) {
 	o.checkRuns(clock)
 	now := now(clock)
 	for _, q := range o.queue {
-		q.wasOff = q.wasOff || q.handedOver.guessed == nil || *q.handedOver.guessed != *now.guessed
+		q.wasOff = q.wasOff || q.handedOver.wasOffUntil(now)
 		q.handedOver, q.lostTime = now.earlier(q.handedOver.until(now)), q.lostTime || q.handedOver.losesTime(now)
 		if q.Damaged {
 			o.noteDamage(q)
@@ -119,16 +119,13 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 		// A folder that takes no note may only be away for a while.
 		q.Damaged = o.noteDamage(q) || errors.Is(err, errDamaged)
 	}
-	waited, atLeast := q.Waited(host)
-	write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true
-	if atLeast {
-		write.Trust = history.SetBack
-	} else if q.wasOff || q.stamp.From == history.Unknown {
-		write.Trust = history.WallClock
+	waited, trust := q.Waited(host)
+	if write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true; trust != history.Measured {
+		write.Trust = trust
 	}
 	undone := o.undoneBy(q)
 	if q.cancels {
-		write.IfPresent = false // it is present in the outbox
+		write.IfPresent, write.EvenIfUnknown = false, q.UndoesSent // it is present in the outbox
 		write = inherit(write, undone, host)
 	}
 	write = resolve(write, slices.Concat(o.gone, undone), host)

@@ -211,6 +211,17 @@ func (o *Outbox) createFile(q *queued, body []byte) (err error) {
 	return err
 }
 
+// replaceFile writes down what has since been learnt of a write. If it fails, the old file stays.
+func (o *Outbox) replaceFile(q *queued) error {
+	write, _, err := o.readFile(q)
+	if err != nil {
+		return err
+	}
+	h := q.handover
+	h.handedOver = q.came
+	return errors.Join(disk.Replace(o.folder, fileName(q.ID, unfinished), fileName(q.ID, q.state), encode(write, h)), o.folder.SyncDir())
+}
+
 // removeFile is durable, so that no crash can replay a write after a later one.
 func (o *Outbox) removeFile(q *queued) error {
 	if err := o.folder.Remove(fileName(q.ID, q.state)); err != nil && !errors.Is(err, fs.ErrNotExist) {

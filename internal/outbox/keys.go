@@ -10,8 +10,11 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// ErrBehind refuses a write that does not go through the outbox, while another of its item waits there.
-var ErrBehind = errors.New("an earlier write of the item waits in the outbox")
+// Why a write is refused that does not go through the outbox.
+var (
+	ErrBehind       = errors.New("an earlier write of the item waits in the outbox")
+	ErrSubjectWaits = errors.New("a write of the item that it follows up waits in the outbox")
+)
 
 var takenBack = custody.Result{
 	Outcome: custody.Unconfirmed, Reason: custody.Superseded,
@@ -26,12 +29,17 @@ func identityOf(write custody.Request) uint64 { return write.Identity("") }
 
 // Admit readies a write that does not go through the outbox. If its key settles it, it returns that entry instead.
 func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
+	return o.AdmitAbout(write, "", host)
+}
+
+// AdmitAbout is Admit for a follow-up, as in WriteAbout. Ahead of its record, it would pass for one about the version before.
+func (o *Outbox) AdmitAbout(write custody.Request, subject string, host Host) (_ custody.Request, settled *Entry, err error) {
 	type answer struct {
 		write   custody.Request
 		settled *Entry
 	}
 	a, err := unlessStalled(o, func() (a answer, err error) {
-		a.write, a.settled, err = o.admit(write, host)
+		a.write, a.settled, err = o.admit(write, subject, host)
 		return a, err
 	})
 	if errors.Is(err, ErrStalled) {
@@ -43,7 +51,7 @@ func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, set
 	return a.write, a.settled, nil
 }
 
-func (o *Outbox) admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
+func (o *Outbox) admit(write custody.Request, subject string, host Host) (_ custody.Request, settled *Entry, err error) {
 	o.lock()
 	defer o.unlock()
 	standing := o.meet(write, host)
@@ -53,12 +61,29 @@ func (o *Outbox) admit(write custody.Request, host Host) (_ custody.Request, set
 	if !standing.Signed && o.lastOf(write.Name) != nil {
 		return write, nil, ErrBehind
 	}
+	if !standing.Signed && o.recordOf(subject) != nil {
+		return write, nil, ErrSubjectWaits
+	}
 	return resolve(write, o.gone, host), nil, nil
 }
 
 func (o *Outbox) meet(write custody.Request, host Host) custody.Standing {
 	o.checkRuns(host)
-	return host.Meet(write)
+	standing := host.Meet(write)
+	q := o.find(func(q *queued) bool { return q.Write.IdempotencyKey == write.IdempotencyKey && !q.Refused() })
+	if q != nil && q.identity == identityOf(write) && standing.Stamp.Corrects(q.stamp) {
+		o.moveBack(q, standing, host)
+	}
+	return standing
+}
+
+// moveBack gives a write that came late the place and the age that its repeat has shown.
+func (o *Outbox) moveBack(q *queued, standing custody.Standing, clock Clock) {
+	waited, _ := q.Waited(clock)
+	by := max(clock.Time()-standing.Timing.At-waited, 0)
+	q.stamp, q.handedOver, q.came = standing.Stamp, q.handedOver.earlier(by), q.came.earlier(by)
+	_ = o.replaceFile(q) // failing that, custody's note has the place
+	o.jump()
 }
 
 // checkRuns looks, once, for stamps from before a loss of the log that counts the runs. They then go by their IDs.
@@ -124,6 +149,14 @@ func (o *Outbox) lastOf(name string) *queued {
 		if q.Write.Name == name && !q.Refused() {
 			return q
 		}
+	}
+	return nil
+}
+
+// recordOf returns the waiting write that a follow-up to an item is about, or nil.
+func (o *Outbox) recordOf(subject string) *queued {
+	if last := o.lastOf(subject); last != nil && !last.Write.Delete {
+		return last
 	}
 	return nil
 }

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestADatedRepeatMovesItsQueuedLateTryBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		known := knownbug.Expect(t, 325, "keeps its late place")
 		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(1, "unsearched")
 		old, sent := edit("empty"), time.Now()
 		time.Sleep(5 * time.Second)
@@ -25,7 +23,30 @@ func TestADatedRepeatMovesItsQueuedLateTryBack(t *testing.T) {
 		d.drains(t, o)
 		// This owner signs whatever it is given. Custody goes by the stamp.
 		if d.body == "empty" && !d.last.Stamp.Before(newer.Span) {
-			known.Errorf("the older write keeps its late place, and is tried with %+v", d.last.Stamp)
+			t.Errorf("the older write keeps its late place, and is tried with %+v", d.last.Stamp)
+		}
+	})
+}
+
+func TestALateTryStaysBelowADeletionOfNoVersionAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
+		o, old, sent := open(t, folder), edit("wrong person"), time.Now()
+		time.Sleep(5 * time.Second)
+		d.queues(t, o, edit("corrected"))
+		d.queues(t, o, deletion("victims"))
+		time.Sleep(4 * time.Second)
+		d.queues(t, o, old)
+		old.RepeatAfter = time.Since(sent)
+		_, _, _ = o.Admit(old, d) // it need not ask to be queued
+		o = reopen(t, folder)
+		d.drains(t, o)
+		left := o.List()
+		if len(d.signed) > 0 || len(left) != 1 || !left[0].Refused() {
+			t.Fatalf("%v were published, and the outbox has %+v", d.signed, left)
+		}
+		if waited, _ := left[0].Waited(d); waited != time.Since(sent) {
+			t.Errorf("it has waited %v of %v", waited, time.Since(sent))
 		}
 	})
 }

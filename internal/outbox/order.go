@@ -27,7 +27,7 @@ func (o *Outbox) next() *queued {
 	return nil
 }
 
-// due returns the waiting writes, but for follow-ups to one of them, and the later writes of those.
+// due returns the waiting writes, but for follow-ups to one of them, the later writes of those, and what such a write would undo.
 func (o *Outbox) due() (due []*queued) {
 	waits, behind := map[string]bool{}, map[string]bool{}
 	for _, q := range o.queue {
@@ -37,6 +37,8 @@ func (o *Outbox) due() (due []*queued) {
 		name := q.Write.Name
 		if behind[name] = behind[name] || q.about != "" && waits[q.about]; !behind[name] {
 			due = append(due, q)
+		} else if undone := o.undoneBy(q); len(undone) > 0 {
+			due = slices.DeleteFunc(due, func(earlier *queued) bool { return slices.Contains(undone, earlier) })
 		}
 		waits[q.Write.IdempotencyKey] = true
 	}

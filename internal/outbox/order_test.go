@@ -42,7 +42,7 @@ func (d *owner) Meet(write custody.Request) custody.Standing {
 func (d *owner) Write(_ context.Context, write custody.Request) (custody.Result, error) {
 	switch d.last = write; {
 	case d.signed[write.IdempotencyKey].Version != 0:
-	case write.Delete && d.version == 0:
+	case write.Delete && d.version == 0 && !write.EvenIfUnknown:
 		return custody.Result{Outcome: custody.NotFound}, nil
 	case !write.Allows(d.body != "", d.version):
 		return custody.Result{Outcome: custody.ConditionFailed}, nil

@@ -54,6 +54,7 @@ type Entry struct {
 	Bytes   int
 	Result  custody.Result // of its last try, if there was one
 	Damaged bool
+	wasOff  bool // its device has been off since it came, for a time that only a wall clock can tell
 	handover
 }
 
@@ -86,7 +87,9 @@ func (e Entry) Refused() bool {
 }
 
 // MayBeRefused reports whether the write has a condition, or may be older than its item's version.
-func (e Entry) MayBeRefused() bool { return e.Write.IsConditional() || e.resent || e.about != "" }
+func (e Entry) MayBeRefused() bool {
+	return e.Write.IsConditional() || e.resent || e.stamp.Sending == history.Dated || e.about != ""
+}
 
 // MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
 func (e Entry) MayBeSaved(host Host) bool {
@@ -100,7 +103,6 @@ type queued struct {
 	Entry
 	state  string // in its file's name
 	came   moment // handedOver as it is in its file, on the clock of its own run
-	wasOff bool   // its device has been off since it came, for a time that only a wall clock can tell
 	passed int    // the count of tries when its last ended, if others need not wait for it
 }
 
@@ -221,19 +223,19 @@ func (o *Outbox) add(write custody.Request, subject string, standing custody.Sta
 	}
 	// With the clock in it, an ID does not come round again after a restart.
 	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
-	q = &queued{Entry: Entry{ID: o.lastID}, state: waiting, wasOff: standing.Timing.Trust < history.Measured}
+	q = &queued{Entry: Entry{ID: o.lastID, wasOff: standing.Timing.Trust < history.Measured}, state: waiting}
 	q.describe(write, handover{
 		handedOver: now.earlier(*now.time - standing.Timing.At), lostTime: standing.Timing.Trust == history.SetBack,
 		stamp: standing.Stamp, identity: identityOf(write), resent: write.RepeatAfter > 0 || standing.Signed, forgettable: standing.Forgettable,
 	})
-	if record := o.lastOf(subject); record != nil && !record.Write.Delete {
+	if record := o.recordOf(subject); record != nil {
 		q.about = record.Write.IdempotencyKey
 	}
 	// Under a key that has been used, a deletion is an old one's repeat or will be refused.
 	if !standing.Signed {
 		for _, earlier := range q.undoneAmong(o.queue) {
 			o.endTry(earlier)
-			q.cancels, q.UndoesSent = true, q.UndoesSent || earlier.MayBeSaved(host)
+			q.cancels, q.UndoesSent = true, q.UndoesSent || earlier.MayBeSaved(host) || earlier.forgettable
 		}
 	}
 	if err := o.fileWithRoom(q, write.Body, host); err != nil {

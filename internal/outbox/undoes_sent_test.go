@@ -7,12 +7,10 @@ import (
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		known := knownbug.Expect(t, 301, "neither saved nor listed")
 		o, wiped := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
 		repeat := edit("one dead")
 		repeat.RepeatAfter = time.Minute
@@ -22,7 +20,27 @@ func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
 		deletion := wiped.queues(t, o, custody.Request{Name: repeat.Name, Delete: true, IdempotencyKey: "deletion"})
 		wiped.drains(t, o)
 		if _, err := o.Read(deletion.ID); err != nil && wiped.Signed("deletion").Version == 0 {
-			known.Errorf("the deletion is neither saved nor listed: %v", err)
+			t.Errorf("the deletion is neither saved nor listed: %v", err)
+		}
+	})
+}
+
+func TestAFollowUpIsNotPublishedWhileItsDeletionWaitsForTheRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
+		follow := func(write custody.Request) {
+			write.Name = "victims/@ada/evacuated"
+			if _, _, err := o.WriteAbout(t.Context(), write, "victims", d); err != nil {
+				t.Fatal(err)
+			}
+		}
+		d.queues(t, o, edit("two people"))
+		follow(edit("wrong"))
+		d.queues(t, o, edit("three people"))
+		follow(after("wrong", edit("wrong and urgent")))
+		d.queues(t, o, after("wrong and urgent", deletion("victims/@ada/evacuated")))
+		if d.drains(t, o); d.Signed("wrong").Version != 0 || d.Signed("three people").Version == 0 || len(o.List()) > 0 {
+			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
 		}
 	})
 }

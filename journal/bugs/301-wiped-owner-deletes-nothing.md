@@ -6,6 +6,10 @@
 
 **Cause.** A deletion that finds no version counts as done, although a write that it dropped may have been saved by the lost disk.
 
-**Fix.** Not tried. It could be signed all the same, or wait for a holder.
+**Fix.** Such a deletion is signed although the item has no version here. So is one that drops a write with an undated key, which may be a repeat too.
 
-**Test.** `TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish` is expected to fail.
+**Tried.** Waiting for a holder was rejected: no device can tell whether there is one.
+
+**Cost.** It gets 202 and waits for a neighbour, where it got 204. Others learn the name of an item that may never have been published.
+
+**Test.** `TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish`, and `TestAWipedOwnersDeletionOfAQueuedRepeatReachesWhatWasSaved` on real processes. Both failed before.

@@ -4,8 +4,10 @@
 
 **Showed** after restarts with the clock a day ahead. `cairn displaced` and the outbox gave 24 h, unmarked, for what was under a minute old.
 
-**Cause.** From reading the code: the table of `displaced` ignores `age_guessed`, and a queued write has no such field.
+**Cause.** The table of `displaced` ignores `age_guessed`, and a queued write has no such field.
 
-**Fix.** Not tried.
+**Fix.** A queued write has `age_guessed`, by the rule that its version will be dated by. The tables and the page mark it, and `displaced --out` saves it.
 
-**Test.** `TestTheTableOfDisplacedVersionsMarksAGuessedAge` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestTheTableOfDisplacedVersionsMarksAGuessedAge`, which failed before. `TestAQueuedTryThatCameLateDoesNotEraseALaterEdit` reads the outbox's table after a restart.

@@ -33,6 +33,7 @@ type QueuedWrite struct {
 	IdempotencyKey string  `json:"idempotency_key"`
 	AgeMs          int64   `json:"age_ms"` // since its client handed it over
 	AgeAtLeast     bool    `json:"age_at_least"`
+	AgeGuessed     bool    `json:"age_guessed,omitempty"`
 	MayBeSaved     bool    `json:"may_be_saved"` // it may have left the device, so others may read it even if it is discarded
 	Conditional    bool    `json:"conditional"`  // it may yet be refused, for its condition or as a repeat
 	State          string  `json:"state"`
