@@ -11,18 +11,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
 	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
-)
-
-// folderWrites is how many small files are saved at once, which hides the radio's round trips.
-// Large ones go in fewer, so that each is across the air within its wait.
-const (
-	folderWrites    = 16
-	folderBodyBytes = 2 * item.MaxBodyBytes
 )
 
 // hiddenElsewhere are what Windows and macOS leave in a folder, unseen by whoever made it.
@@ -63,10 +53,7 @@ func (o *putOptions) putFolder(s *session, prefix, folder string) error {
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d queued, %d left.\n",
 		formatCount(len(files), "file"), counts["saved"], counts["unchanged"], counts["queued"], counts["failed"]+counts["not-tried"])
-	if failure != nil {
-		return fmt.Errorf("%w\nRepeat the command to go on from there", failure)
-	}
-	return nil
+	return goOnFrom(failure)
 }
 
 // listFolder checks every file before any is saved.
@@ -111,7 +98,6 @@ func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*fol
 	return files, errors.Join(append(problems, err)...)
 }
 
-// saveFiles starts no further file after a failure, and lets those under way finish.
 func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 	var done atomic.Int64
 	defer showWaiting(s.rawLog, func() string { return fmt.Sprintf("%d of %d files", done.Load(), len(files)) })()
@@ -119,24 +105,20 @@ func (o *putOptions) saveFiles(s *session, files []*folderFile) error {
 	if err != nil {
 		return err
 	}
-	writes, failed := errgroup.WithContext(s.ctx)
-	room := semaphore.NewWeighted(folderBodyBytes)
+	batch := newWriteBatch(s.ctx)
 	for _, f := range files {
-		share := int64(max(f.bytes, folderBodyBytes/folderWrites))
-		if room.Acquire(failed, share) != nil {
-			break
-		}
-		writes.Go(func() error {
+		if batch.start(f.bytes, func() error {
 			if err := o.saveFile(s, f, ahead); err != nil {
 				f.Outcome, f.Error = "failed", err.Error()
 				return fmt.Errorf("%s: %w", f.File, err)
 			}
 			done.Add(1)
-			room.Release(share)
 			return nil
-		})
+		}) != nil {
+			break
+		}
 	}
-	return cmp.Or(writes.Wait(), s.ctx.Err())
+	return cmp.Or(batch.wait(), s.ctx.Err())
 }
 
 func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) error {

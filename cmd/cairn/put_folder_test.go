@@ -17,7 +17,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/knownbug"
 )
 
 // deserted is a device whose neighbour walks off: the item "sent" has left it, and any other write finds it alone.
@@ -49,7 +48,6 @@ func TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		known := knownbug.Expect(t, 299, `^exit code 3, want 4: .*unsent: `)
 		device, err := client.New(client.Config{HTTP: &http.Client{Transport: deserted{}}})
 		if err != nil {
 			t.Fatal(err)
@@ -58,7 +56,7 @@ func TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved(t *testing.T) {
 		put.add(pflag.NewFlagSet("put", pflag.ContinueOnError))
 		err = explain(put.run(&session{Client: device, ctx: t.Context(), out: io.Discard, log: io.Discard, rawLog: io.Discard}, []string{"notes", folder}))
 		if exit, _ := errors.AsType[exitError](err); exit.code != exitUnconfirmed {
-			known.Errorf("exit code %d, want %d: %v", exit.code, exitUnconfirmed, err)
+			t.Errorf("exit code %d, want %d: %v", exit.code, exitUnconfirmed, err)
 		}
 	})
 }

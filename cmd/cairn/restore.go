@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -26,9 +27,9 @@ const (
 	exists       = "exists"      // it has another version, which can be read or is on its way
 	unreachable  = "unreachable" // it has another version, which cannot
 	noFile       = "no-file"
-	badFile      = "bad-file"    // it is not the one that was unpacked
-	deleted      = "deleted"     // as in the export, and the device had an earlier version
-	notDeleted   = "not-deleted" // it still has
+	badFile      = "bad-file"    // it, or its entry in the index, is not as it was unpacked
+	deleted      = "deleted"     // as in the export, and the device had an earlier version or has signed it anew
+	notDeleted   = "not-deleted" // it still has one
 	restoreFails = "failed"
 	notTried     = "not-tried"
 )
@@ -55,8 +56,9 @@ ages, urgency and follow-ups. To leave an item out, delete its file.
 
 It leaves alone, and names, the items that have another version. It exits 3 if
 such a version is out of reach, since the item then cannot be read. It exits 1 if
-a file is cut or changed, and leaves that one out. It also brings back the export's
-deletions, and exits 1 if an item stays that one of them had deleted.`,
+a file or its entry in the index is cut or changed, and leaves that one out. It also
+brings back the export's deletions, and exits 1 if an item stays that one of them
+had deleted.`,
 		Example: "  cairn restore shift1\n  cairn restore shift1 --owner crew1-ada --prefix victims/ --overwrite",
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
@@ -120,7 +122,8 @@ func reportRestored(s *session, folder *unpacked) error {
 	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
 	say(names[deleted], "Deleted, as in the export: %s, %s.")
 	say(names[noFile], "NOT restored: %s without a file: %s.")
-	say(names[badFile], "NOT restored: %s whose file is cut or changed: %s.")
+	say(slices.DeleteFunc(slices.Clone(names[badFile]), func(name string) bool { return slices.Contains(folder.badEntries, name) }), "NOT restored: %s whose file is cut or changed: %s.")
+	say(folder.badEntries, "NOT restored: %s whose entry in the index is changed: %s.")
 	say(vouched, "Signed by a revoked key in the export, and now by this device, so no longer flagged: %s, %s. Check that the finder wrote none.")
 	if len(folder.others) > 0 {
 		fmt.Fprintf(s.log, "NOT restored: the items of %s. Restore those on their own devices, or here with --owner.\n", firstFew(folder.otherOwners()))

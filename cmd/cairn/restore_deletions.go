@@ -1,16 +1,20 @@
 package main
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/item"
 )
 
-// deleteAgain gives the device the export's deletions as they were signed. Where it cannot take one so,
-// and has a version from before it, that is named. A new deletion would go above any later edit.
+// deleteAgain gives the device the export's deletions as they were signed. Where it cannot take one so, as under a revoked key,
+// and has a version from before it, that is named: the deletion may be a finder's, and the version the last of its kind.
 func (r *restorer) deleteAgain() error {
 	var deletions []archive.Entry
 	for _, name := range slices.Sorted(maps.Keys(r.folder.deletions)) {
@@ -28,6 +32,7 @@ func (r *restorer) deleteAgain() error {
 	if err := r.list(); err != nil {
 		return err
 	}
+	absent := slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return before[e.Name].Name == e.Name })
 	deletions = slices.DeleteFunc(deletions, func(e archive.Entry) bool { return !isBefore(before[e.Name], e) })
 	// A deletion that the disk has refused is in force too, until the next start.
 	taken, err := r.offer(slices.DeleteFunc(slices.Clone(deletions), func(e archive.Entry) bool { return r.catalog[e.Name].Name == e.Name }))
@@ -43,11 +48,47 @@ func (r *restorer) deleteAgain() error {
 		}
 		r.folder.items = append(r.folder.items, it)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.signAnew(absent)
 }
 
+// isBefore goes by what a version says, since one that has been restored may have a higher number than the deletion.
 func isBefore(listed client.Item, deletion archive.Entry) bool {
-	return listed.Name == deletion.Name && listed.Version < deletion.Version
+	return listed.Name == deletion.Name && (listed.Version < deletion.Version || listed.SameAs != nil && listed.SameAs.Version < firstOf(deletion).Version)
+}
+
+// signAnew saves the deletions of absent items that the device has not taken, or an old copy could return.
+// Each stands just above the exported one, so that a later edit which turns up goes on top.
+func (r *restorer) signAnew(deletions []archive.Entry) error {
+	batch := newWriteBatch(r.ctx)
+	for _, e := range deletions {
+		if e.Owner != r.device.Device || r.ahead.has(e.Name) {
+			continue
+		}
+		known, err := r.Entry(r.ctx, client.Me, e.Name)
+		if err != nil {
+			return errors.Join(err, batch.wait())
+		} else if known.Name == e.Name && known.Version >= e.Version {
+			continue
+		}
+		it := &restored{Written: client.Written{Owner: e.Owner, Name: e.Name}, Outcome: notTried}
+		r.folder.items = append(r.folder.items, it)
+		_ = batch.start(0, func() error { // after a failure the rest are still listed
+			written, err := r.Delete(r.ctx, e.Name, r.optionsFor(e, client.Item{}, false))
+			if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == schema.ReasonDamaged {
+				it.Outcome = badFile
+			} else if err != nil {
+				it.Outcome = restoreFails
+				return fmt.Errorf("deleting %s: %w", e.Name, err)
+			} else {
+				it.Written, it.Outcome = written, deleted
+			}
+			return nil
+		})
+	}
+	return cmp.Or(goOnFrom(batch.wait()), r.ctx.Err())
 }
 
 func (r *restorer) offer(deletions []archive.Entry) (client.Restored, error) {

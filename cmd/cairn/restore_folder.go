@@ -19,12 +19,13 @@ import (
 // unpacked is the part of an unpacked export that is to be restored. The index and
 // the files are read anew for each pass over them, since they may not fit in memory.
 type unpacked struct {
-	root      *os.Root
-	items     []*restored
-	byName    map[string]*restored
-	deletions map[string]archive.Entry // the highest of each name
-	others    map[string]int           // how many of the selected entries each other owner has
-	unsigned  bool                     // an earlier release unpacked it, without urgency or signatures
+	root       *os.Root
+	items      []*restored
+	byName     map[string]*restored
+	deletions  map[string]archive.Entry // the highest of each name
+	others     map[string]int           // how many of the selected entries each other owner has
+	badEntries []string                 // the names in entries that have been changed
+	unsigned   bool                     // an earlier release unpacked it, without urgency or signatures
 }
 
 // openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
@@ -39,6 +40,9 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 			return nil, ctx.Err()
 		case max(len(u.items), len(u.deletions)) > store.MaxItems || len(u.others) > store.MaxOwners:
 			return nil, fmt.Errorf("%s lists more than any device can hold: %d items, of %d owners", archive.IndexName, store.MaxItems, store.MaxOwners)
+		case e.IsChanged(): // nor can its owner and name be trusted to leave it out
+			u.items = append(u.items, &restored{Written: client.Written{Name: e.Name}, Outcome: badFile})
+			u.badEntries = append(u.badEntries, e.Name)
 		case !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
 		case e.Deleted:
 			if item.Look(e.Owner) == item.Look(filter.Owner) && e.Version > u.deletions[e.Name].Version {

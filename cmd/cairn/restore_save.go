@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -155,28 +154,20 @@ func (r *restorer) awaitBackups(failure error) error {
 		fmt.Errorf("%s not on two disks so far; the device goes on trying, and \"cairn status\" says what is in the way", formatCount(left, "item"))}))
 }
 
-// saveAll starts no further item after a failure, and lets those under way finish.
 func (r *restorer) saveAll() error {
 	var done atomic.Int64
 	defer showWaiting(r.rawLog, func() string { return fmt.Sprintf("%d of up to %d items", done.Load(), len(r.folder.items)) })()
-	writes, failed := errgroup.WithContext(r.ctx)
-	room := semaphore.NewWeighted(folderBodyBytes)
-	err := r.folder.each(failed, func(it *restored, e archive.Entry, body []byte) error {
-		share := int64(max(len(body), folderBodyBytes/folderWrites))
-		if err := room.Acquire(failed, share); err != nil {
-			return err
-		}
-		writes.Go(func() (err error) {
+	batch := newWriteBatch(r.ctx)
+	err := r.folder.each(batch.failed, func(it *restored, e archive.Entry, body []byte) error {
+		return batch.start(len(body), func() (err error) {
 			if it.Outcome, err = r.save(it, e, body); err != nil {
-				return fmt.Errorf("%s: %w\nRepeat the command to go on from there", it.Name, err)
+				return fmt.Errorf("%s: %w", it.Name, err)
 			}
 			done.Add(1)
-			room.Release(share)
 			return nil
 		})
-		return nil
 	})
-	return cmp.Or(writes.Wait(), err)
+	return cmp.Or(goOnFrom(batch.wait()), err)
 }
 
 func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome string, _ error) {

@@ -55,8 +55,13 @@ func (o *unpackOptions) run(cmd *cobra.Command, args []string) (err error) {
 		}
 	}
 	s.log = textWriter{s.rawLog}
+	defer func() {
+		if errors.Is(err, archive.ErrUnwritten) { // it is this command's own, and would pass for whole or stand in the way of the next try
+			err = errors.Join(fmt.Errorf("nothing was unpacked: %w", err), os.RemoveAll(o.out))
+		}
+	}()
 	unpacked, err := o.unpack(&s, args[0], incident)
-	if err != nil && unpacked.Files+unpacked.Deletions > 0 {
+	if err != nil && !errors.Is(err, archive.ErrUnwritten) && unpacked.Files+unpacked.Deletions > 0 {
 		err = errors.Join(err, o.writeLacks(fmt.Sprintf("This is only part of the export. Unpacking stopped: %v.", err)))
 	}
 	if errors.Is(err, archive.ErrBadFile) {
@@ -68,7 +73,9 @@ func (o *unpackOptions) run(cmd *cobra.Command, args []string) (err error) {
 		fmt.Fprintln(s.rawLog, "Signatures were not checked; --incident does that.")
 	}
 	result := unpackResult{Unpacked: unpacked, MayLack: ownersIn(unpacked.Exports)}
-	err = o.noteGaps(&s, &result)
+	if err = o.noteGaps(&s, &result); errors.Is(err, archive.ErrUnwritten) {
+		return err
+	}
 	err = cmp.Or(err, s.report(result, "Unpacked %s and %s into %s", formatCount(unpacked.Files, "file"), formatCount(unpacked.Deletions, "deletion"), o.out))
 	if unpacked.Refused > 0 {
 		return refusedVersions(unpacked.Refused, unpacked.Reasons)
@@ -106,7 +113,10 @@ func (o *unpackOptions) noteGaps(s *session, result *unpackResult) error {
 }
 
 func (o *unpackOptions) writeLacks(sentences ...string) error {
-	return os.WriteFile(filepath.Join(o.out, "lacks.txt"), []byte(asText(strings.Join(sentences, "\n"))+"\n"), 0o600)
+	if err := os.WriteFile(filepath.Join(o.out, "lacks.txt"), []byte(asText(strings.Join(sentences, "\n"))+"\n"), 0o600); err != nil {
+		return fmt.Errorf("%w: %w", archive.ErrUnwritten, err)
+	}
+	return nil
 }
 
 func (o *unpackOptions) unpack(s *session, path string, incident *identity.Incident) (none archive.Unpacked, _ error) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"reflect"
 	"slices"
 	"time"
 
@@ -40,13 +41,13 @@ type Entry struct {
 	Commit     []byte         `json:"commit"` // the owner's signed header, which with the file makes the version again
 }
 
-func entryOf(s *item.Sealed, head recordHead) Entry {
+func entryOf(s *item.Commit, signed []byte, head recordHead) Entry {
 	exported := time.UnixMilli(head.WallMs)
 	age := head.ageAt(exported)
 	entry := Entry{
 		Owner: s.Owner, Name: s.Name, Version: uint64(s.Version), Type: item.MediaType(s.Type), Bytes: s.Size, Deleted: s.Deleted,
 		Written: exported.Add(-age.Duration).UTC().Format(time.RFC3339), SHA256: hex.EncodeToString(s.Digest[:]),
-		Urgent: item.IsUrgent(s.Type), AgeMs: age.Milliseconds(), AgeAtLeast: age.AtLeast, ExportedMs: head.WallMs, Commit: slices.Clone(s.Head()),
+		Urgent: item.IsUrgent(s.Type), AgeMs: age.Milliseconds(), AgeAtLeast: age.AtLeast, ExportedMs: head.WallMs, Commit: slices.Clone(signed),
 	}
 	entry.Place, entry.Extent = whereabouts.InDegrees(s.Place)
 	if same := item.SameAsOf(s.Type); same.Version != 0 {
@@ -87,11 +88,24 @@ func (e Entry) Describes(body []byte) bool {
 // Signed returns the version as its owner signed it, or nil if the body or the entry has been changed since.
 func (e Entry) Signed(body []byte) *item.Sealed {
 	s, err := item.Parse(slices.Concat(e.Commit, body))
-	if err != nil || verifyDigest(s) != nil || s.Owner != e.Owner || s.Name != e.Name || uint64(s.Version) != e.Version ||
-		item.MediaType(s.Type) != e.Type || item.IsUrgent(s.Type) != e.Urgent || s.Place != whereabouts.FromDegrees(e.Place, e.Extent) {
+	if err != nil || verifyDigest(s) != nil || e.IsChanged() {
 		return nil
 	}
 	return s
+}
+
+// IsChanged reports whether the entry disagrees with its commit, or with itself on the age. An earlier release's has nothing to tell by.
+func (e Entry) IsChanged() bool {
+	if e.Commit == nil {
+		return false
+	}
+	c, _, err := item.ParseHead(e.Commit)
+	if err != nil {
+		return true
+	}
+	unpacked := entryOf(c, e.Commit, e.head())
+	unpacked.File, unpacked.Revoked = e.File, e.Revoked
+	return !reflect.DeepEqual(e, unpacked)
 }
 
 // Repack writes an export of unpacked versions, each with its entry's age.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -11,6 +12,9 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 )
+
+// ErrUnwritten says that the folder did not take a file. What is in it has no index then.
+var ErrUnwritten = errors.New("the folder cannot be written")
 
 // Unpacked counts what became of an export's versions.
 type Unpacked struct {
@@ -43,7 +47,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 			result.Reasons = addReason(result.Reasons, len(index)+result.Refused, sealed, err)
 			return nil
 		}
-		entry := entryOf(s, head)
+		entry := entryOf(&s.Commit, s.Head(), head)
 		if incident != nil {
 			entry.Revoked = new(incident.Revocation.Flags(&s.Commit))
 		}
@@ -52,7 +56,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		} else {
 			entry.File = names.choose(s.Owner, s.Name, entry.Type)
 			if err := writeBody(folder, entry, s.Body); err != nil {
-				return err
+				return fmt.Errorf("%w: %w", ErrUnwritten, err)
 			}
 			result.Files++
 		}
@@ -60,10 +64,13 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		return nil
 	})
 	result.Exports, result.Untold = append([]Gaps{}, contents.Gaps...), contents.Files-len(contents.Gaps)
-	if err != nil && len(index) == 0 {
+	if errors.Is(err, ErrUnwritten) || err != nil && len(index) == 0 {
 		return result, err
 	}
-	return result, errors.Join(err, writeIndex(folder, index))
+	if indexErr := writeIndex(folder, index); indexErr != nil {
+		return result, fmt.Errorf("%w: %w", ErrUnwritten, indexErr)
+	}
+	return result, err
 }
 
 func verifyDigest(s *item.Sealed) error {

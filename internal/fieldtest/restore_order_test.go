@@ -124,3 +124,35 @@ func TestAnOverwriteStaysOnTopWhenTheVersionUnderItReturns(t *testing.T) {
 	})
 	ada.keepsReading("ada/victims", http.StatusOK, "three people")
 }
+
+func TestASpareRestoresTheDeletionOfAnItemThatItHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	f := newField(t)
+	ada, bob, cy, base := f.addDevice("ada", "flood"), f.addDevice("bob", "flood"), f.addDevice("cy", "flood"), f.addDevice("base", "flood")
+	f.together([]*device{ada, bob, base})
+	ada.saves("rules", "stay together")
+	base.reads("ada/rules", "stay together")
+	f.together([]*device{ada, bob})
+	for _, name := range []string{"wrong", "gas"} {
+		ada.saves(name, "old")
+	}
+	f.together([]*device{ada, cy})
+	f.eventually("bob is out of reach", func() bool { near := ada.status().Neighbours; return len(near) == 1 && near[0].Name == "cy" })
+	for _, name := range []string{"wrong", "gas"} {
+		_, err := ada.goClient().Delete(t.Context(), name, client.WriteOptions{Wait: time.Minute})
+		f.check(err)
+	}
+	ada.cairn("export", f.path("shift.cairn"))
+	ada.unpacks("shift.cairn", "shift")
+	ada.saves("gas", "a new leak")
+	ada.killNode()
+
+	f.connect(0, [2]string{"spare", "base"})
+	spare := base.spareFor("ada")
+	spare.expectSaid(spare.cairn("restore", f.path("shift"), "--wait", "1m"), "Deleted, as in the export: 2 items")
+	spare.expectSaid(spare.cairn("restore", f.path("shift"), "--wait", "1m"), "1 item: 0 saved")
+	f.connect(0, [2]string{"spare", "base"}, [2]string{"spare", "bob"}, [2]string{"base", "bob"})
+	bob.keepsReading("ada/wrong", http.StatusGone, "")
+	f.connect(0, [2]string{"spare", "base"}, [2]string{"spare", "cy"}, [2]string{"base", "cy"})
+	spare.keepsReading("ada/gas", http.StatusOK, "a new leak")
+}

@@ -6,6 +6,8 @@
 
 **Cause.** Only the first error is reported, and a refusal comes sooner than an unconfirmed write gives up.
 
-**Fix.** Not tried.
+**Fix.** Every unconfirmed write is reported beside the first failure, so the exit code is 4. `restore` had the same mistake, and now shares the code.
 
-**Test.** `TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved` is expected to fail.
+**Cost.** None.
+
+**Test.** `TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved`, which failed before.

@@ -4,8 +4,10 @@
 
 **Showed** when a spare restored beside a new device. It exited 0 with no word of the deletion, and served the deleted record once a device with a copy returned.
 
-**Cause.** From reading the code: `deleteAgain` keeps only deletions for which the catalog has an earlier version.
+**Cause.** `deleteAgain` keeps only deletions for which the catalog has an earlier version.
 
-**Fix.** Not tried.
+**Fix.** The spare signs such a deletion anew, as a restored version: it stands just above the exported one, so a later edit that turns up goes on top. Where the spare has an earlier version, that is still only named, since the deletion may be a finder's.
 
-**Test.** None yet: it was found too late to write one.
+**Cost.** Each such deletion is a write, and needs a neighbour.
+
+**Test.** `TestASpareRestoresTheDeletionOfAnItemThatItHasNotHeardOf` on real processes, which failed before.
