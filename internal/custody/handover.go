@@ -111,7 +111,9 @@ func (k *Keeper) Yielding(makeRoom func() bool) bool {
 
 func (h *handover) running() bool { return h.now < h.until }
 
-func (h *handover) leaving() bool { return h.running() || h.now < h.leavingUntil }
+func (h *handover) leaving() bool { return h.running() || h.calledSafe() }
+
+func (h *handover) calledSafe() bool { return h.now < h.leavingUntil }
 
 func mateOf(id item.DeviceID) versionID { return versionID{key: item.Key(id)} }
 

@@ -28,6 +28,7 @@ type intake struct {
 	shelf        *shelf
 	lists        *lists
 	onKept       func(store.Index)
+	calledSafe   func() bool // to switch off
 	reservations []*reservation
 	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused for lack of room, and when first
 	fullUntil    time.Duration                   // after it has refused one
@@ -112,6 +113,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseNoRoom
 	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
 		return 0
+	case in.calledSafe() && (v.motive == forRelief || v.motive == forSafety && !in.lastResort(v.from)):
+		return refuseNoRoom
 	case v.keeps && version == 0 && in.heldOf(v.key).Role == store.Pinned && !in.shelf.canKeepOthers(in.heldOf(v.key).Bytes):
 		return refuseToKeep // it would have to, wherever the write went
 	}
@@ -403,5 +406,6 @@ func (in *intake) confirm(v *reservation) {
 	w := message(opStored, v.from, v.token)
 	writeVersion(&w, v.version)
 	in.incarnation().write(&w)
+	writeFlag(&w, in.calledSafe())
 	in.host.Send(w)
 }

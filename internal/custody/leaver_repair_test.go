@@ -5,12 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 )
 
 func TestARepairMovesNoBackupOntoADeviceThatWasCalledSafe(t *testing.T) {
-	known := knownbug.Expect(t, 308, `pinned on devices \[0 2\],`)
 	c := newCrew(t, 1, 3)
 	owner, backup, leaves := c.devices[0], c.devices[1], c.devices[2]
 	leaves.island = 1
@@ -26,6 +24,26 @@ func TestARepairMovesNoBackupOntoADeviceThatWasCalledSafe(t *testing.T) {
 	c.lose = nil
 	c.run(40 * time.Second)
 	if got := c.holders(store.Pinned, "text"); !slices.Contains(got, 0) || !slices.Contains(got, 1) {
-		known.Errorf("the map is pinned on devices %v, want both that stay", got)
+		t.Errorf("the map is pinned on devices %v, want both that stay", got)
 	}
+}
+
+func TestADeviceThatWasCalledSafeTakesARepairOnlyUntilAnotherCan(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, backup, leaves := c.devices[0], c.devices[1], c.devices[2]
+	leaves.island = 1
+	owner.save("map", "text")
+	leaves.takeCopy(owner, "map")
+	leaves.island = 0
+	c.run(time.Minute)
+	leaves.mustHandOver(owner, backup)
+	backup.island = 1
+	owner.wipe()
+	c.run(15 * time.Second)
+	c.expectHolders(store.Pinned, "text", 0, 1)
+	c.run(30 * time.Second)
+	c.expectHolders(store.Pinned, "text", 0, 1, 2)
+	backup.island = 0
+	c.run(15 * time.Minute)
+	c.expectHolders(store.Pinned, "text", 0, 1)
 }

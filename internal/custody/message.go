@@ -19,7 +19,7 @@ const (
 	opRefuse                    // refusal
 	opOffer                     // ticket, version, timing, and for a parcel its key and the commit: come and get it
 	opWorking                   // the body is being collected
-	opStored                    // version, session, disk: it is synced here
+	opStored                    // version, session, disk, whether it is to be switched off: it is synced here
 	opClaim                     // whether to claim back, then the key, version and line of each body held
 	opVerdict                   // session, disk, then a verdict for each, and a signature if any lets a body go
 	opMove                      // key: this device holds too many backups, so move this one

@@ -144,8 +144,12 @@ func (au *auditor) isSurplus(b store.Body, claimant item.DeviceID) bool {
 		}
 		return false
 	}
-	// A backup outside the group is worth more than one within, so the member's goes instead.
-	if au.peer(b.Partner).Member && !outsider.Member && !needsRoom {
+	// A backup outside the group is worth more than one within, so the member's goes instead. So does one on a device that is to be switched off.
+	worthMore := au.peer(b.Partner).Member && !outsider.Member
+	if leaves := au.partners.isLeaving(b.Partner); leaves != au.partners.isLeaving(claimant) {
+		worthMore = leaves
+	}
+	if worthMore && !needsRoom {
 		au.repairs.placeOn(claimant, b)
 		return false
 	}
