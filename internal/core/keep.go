@@ -60,6 +60,9 @@ func (n *Node) loadPlans() {
 		for key := range n.store.Notes(keepNotes) {
 			n.plans.book.Give(n.now, plan.Keep, Selection{Prefix: strings.TrimPrefix(key, keepNotes)}, 0)
 		}
+		if len(n.plans.book.Plans()) > 0 {
+			_ = n.savePlans(n.plans.book.Save(n.now)) // or the next start tries again
+		}
 	}
 	n.plans.book.Changed() // noteNewItems marks every item
 }

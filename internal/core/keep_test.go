@@ -184,6 +184,12 @@ func TestAPrefixThatFormatOneKeptStaysKeptUntilItIsEnded(t *testing.T) {
 		t.Fatal("the folder could not be prepared", err)
 	}
 	s.Play(reader, scenario.Start)
+	s.RunFor(time.Minute)
+	s.Play(reader, scenario.Kill)
+	if err := s.Disk(reader).Remove("log"); err != nil {
+		t.Fatal(err)
+	}
+	s.Play(reader, scenario.Start)
 	kept := plans(s, reader)
 	if len(kept) != 1 || kept[0].Selection != hazards || s.Node(reader).Withdraw(s.Clock(reader), kept[0].ID) != nil {
 		t.Fatalf("keeping %+v", kept)

@@ -25,6 +25,16 @@ func TestANeighbourThatOwnsAnItemIsNamedAsSoonAsItIsHeard(t *testing.T) {
 	}
 }
 
+func TestAPositionDoesNotOutlastAPause(t *testing.T) {
+	s := simtest.Begin(t, simtest.Row(2, simtest.Together))
+	s.RunFor(10 * time.Second)
+	woken := s.Clock(backup)
+	woken.Running += time.Minute
+	if before, after := s.Status(backup).Place, s.Node(backup).Status(woken).Place; !before.Known || after.Known {
+		t.Errorf("it was at %v, and a minute later at %v", before, after)
+	}
+}
+
 // frameOfFormat seals an empty frame as a build that speaks another format would.
 func frameOfFormat(t *testing.T, sender *identity.Identity, format byte) []byte {
 	block, err := aes.NewCipher(sender.RadioKey[:])

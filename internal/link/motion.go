@@ -62,6 +62,9 @@ func (k *track) moveTo(now time.Duration, place item.Place) {
 
 func (k *track) known(now time.Duration) bool { return k.place.Known && now-k.at <= fixLifetime }
 
+// HasFix reports whether the device's last position is still fresh.
+func (t *Table) HasFix(now time.Duration) bool { return t.track.known(now) }
+
 // Fix notes the device's position, about once a second. An unknown place means that there is no fix.
 func (t *Table) Fix(now time.Duration, place item.Place) {
 	k := &t.track

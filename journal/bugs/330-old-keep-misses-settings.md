@@ -4,8 +4,10 @@
 
 **Showed** on upgraded folders of e72f011 and 800e303. After the log was lost, nothing was kept.
 
-**Cause.** From reading the code: `loadPlans` reads the old notes without saving them, so they stay in the log alone until a plan changes.
+**Cause.** `loadPlans` reads the old notes without saving them, so they stay in the log alone until a plan changes.
 
-**Fix.** Not tried.
+**Fix.** They are saved as soon as they are read.
 
-**Test.** None yet: it was found too late to write one.
+**Cost.** None.
+
+**Test.** `TestAPrefixThatFormatOneKeptStaysKeptUntilItIsEnded` now loses the log too, and failed before.

@@ -41,3 +41,27 @@ func TestFixesAreThinnedAndLost(t *testing.T) {
 		}
 	})
 }
+
+func TestReportsThatWaitedOutAPauseAreNoFix(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, daemon := net.Pipe()
+		var got []item.Place
+		reports := make(chan item.Place, 100)
+		go watch(t.Context(), ours, func(place item.Place) { reports <- place })
+		_, _ = bufio.NewReader(daemon).ReadString('\n')
+		const pause = 60
+		time.Sleep(pause * time.Second)
+		for second := range pause + 1 {
+			if second == pause {
+				time.Sleep(time.Second)
+			}
+			fmt.Fprintf(daemon, `{"class":"TPV","mode":3,"lat":%d,"lon":9}`+"\r\n", second)
+		}
+		for synctest.Wait(); len(reports) > 0; {
+			got = append(got, <-reports)
+		}
+		if want := []item.Place{{}, item.PlaceAt(pause, 9)}; !slices.Equal(got, want) {
+			t.Errorf("reported %v", got)
+		}
+	})
+}
