@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -30,6 +31,7 @@ func init() {
 		Long: `Lists the items whose names start with PREFIX, whoever owns them. CHECKED is how
 long ago this device was known to be level with the owner. HERE is yes, group (a
 device of the radio's group has it), older (only an older version is here) or no.
+An item is left out, and named, if you have seen a later version than this device.
 
 It exits 3 if no item at all has that PREFIX, --owner and --near.`,
 		Example: "  cairn ls block7/\n  cairn ls --near me --search hazard\n  cairn ls --owner me",
@@ -64,9 +66,21 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 	if s.asJSON {
 		printItems = printJSONRows
 	}
+	status, err := s.Status(s.ctx)
+	if err != nil {
+		return err
+	}
 	var last client.Listing
+	var outdated []string
 	for page, err := range s.List(s.ctx, query) {
-		if err == nil {
+		page.Items = slices.DeleteFunc(page.Items, func(it client.Item) bool {
+			floor, _ := userFloors{}.Raise(client.ItemID{Incident: status.IncidentID, Owner: it.Owner, Name: it.Name}, 0) // where none can be kept, nothing has been read
+			if it.Version < floor {
+				outdated, page.Behind = append(outdated, it.Owner+"/"+it.Name), true
+			}
+			return it.Version < floor
+		})
+		if err == nil && len(page.Items) > 0 {
 			err = printItems(out, page.Items, count.Load() == 0)
 		}
 		if err != nil {
@@ -76,22 +90,32 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 		page.Behind = page.Behind || last.Behind
 		last = page
 	}
+	if err := printItems(out, nil, count.Load() == 0); err != nil { // an empty list has its start too
+		return err
+	}
 	if stop(); last.Behind {
 		fmt.Fprintln(s.log, behindWarning)
+	}
+	if len(outdated) > 0 {
+		fmt.Fprintf(s.log, "Left out: %s of which you have seen a later version or a deletion: %s.\n", formatCount(len(outdated), "item"), firstFew(outdated))
 	}
 	if last.Unplaced > 0 {
 		fmt.Fprintln(s.log, describeUnplaced(last.Unplaced))
 	}
 	if s.asJSON {
-		unplaced := ""
+		leftOut := ""
 		if query.Near != "" {
-			unplaced = fmt.Sprintf(`"unplaced": %d, `, last.Unplaced)
+			leftOut = fmt.Sprintf(`"unplaced": %d, `, last.Unplaced)
 		}
-		if _, err := fmt.Fprintf(s.out, "\n], %s\"behind\": %t, \"more\": %t, \"cursor\": %q}\n", unplaced, last.Behind, last.Next != "", last.Cursor); err != nil {
+		if len(outdated) > 0 {
+			names, _ := json.Marshal(outdated) // strings always encode
+			leftOut += fmt.Sprintf(`"outdated": %s, `, names)
+		}
+		if _, err := fmt.Fprintf(s.out, "\n], %s\"behind\": %t, \"more\": %t, \"cursor\": %q}\n", leftOut, last.Behind, last.Next != "", last.Cursor); err != nil {
 			return err
 		}
 	}
-	if count.Load() > 0 {
+	if count.Load() > 0 || len(outdated) > 0 {
 		return nil
 	}
 	if !s.asJSON {
