@@ -47,3 +47,10 @@ func (w writesAhead) lastQueued(name string) *client.QueuedWrite {
 }
 
 func (w writesAhead) has(name string) bool { return w.names[item.Look(name)] }
+
+// hasUnqueued reports whether the item's last write is under way outside the outbox, where nothing of it can be read.
+func (w writesAhead) hasUnqueued(name string) bool {
+	return w.has(name) && !slices.ContainsFunc(w.queued, func(q client.QueuedWrite) bool {
+		return item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
+	})
+}

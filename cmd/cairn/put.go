@@ -77,13 +77,13 @@ func (o *putOptions) run(s *session, args []string) error {
 	if name, err = s.StoredName(s.ctx, client.Me, name); err != nil {
 		return err
 	}
-	queued, err := s.Outbox(s.ctx)
+	ahead, err := o.awaitEarlier(s, name)
 	if err != nil {
 		return err
 	}
-	d := draft{name: name, file: file, body: body, earlier: o.earlier(s, name, queued)}
+	d := o.newDraft(s, name, file, body, ahead.queued)
 	o.complete(&d, o.place != "" || o.extent != "" || o.Type != "")
-	if err := o.nameSubject(s, &d, queued); err != nil {
+	if err := cmp.Or(o.guardType(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
 	fmt.Fprint(s.log, o.describePlace(&d))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"mime"
 	"net/http"
 	"path/filepath"
@@ -27,26 +28,35 @@ type draft struct {
 	body       []byte
 	earlier    client.Version // that it replaces: zero if there is none, and without a number if it is queued
 
+	queuedAs string // the key of that one, if it is queued
+
 	options client.WriteOptions
 	found   whereabouts.Finding // in the body
 	place   item.Place          // that the device will choose
 }
 
-// earlier returns the last write of an item in the outbox, or else its saved version.
-// It is zero if that cannot be read, and then the write says why if it matters.
-func (o *putOptions) earlier(s *session, name string, queued []client.QueuedWrite) client.Version {
+// newDraft goes over the last write of an item in the outbox, or else its saved version.
+func (o *putOptions) newDraft(s *session, name, file string, body []byte, queued []client.QueuedWrite) draft {
+	d := draft{name: name, file: file, body: body}
 	for _, q := range slices.Backward(queued) {
 		if q.Name != name || q.State == schema.StateRefused {
 			continue
 		}
 		if q.Delete {
-			return client.Version{}
+			return d
 		}
 		if body, err := s.QueuedBody(s.ctx, q.ID); err == nil { // or it has been saved since
-			return client.Version{Name: name, Body: body, Type: q.Type, Place: q.Place, Extent: q.Extent, Urgent: q.Urgent}
+			d.earlier, d.queuedAs = client.Version{Name: name, Body: body, Type: q.Type, Place: q.Place, Extent: q.Extent, Urgent: q.Urgent}, q.IdempotencyKey
+			return d
 		}
 		break
 	}
+	d.earlier = o.saved(s, name)
+	return d
+}
+
+// saved is zero if the item cannot be read, and then the write says why if it matters.
+func (o *putOptions) saved(s *session, name string) client.Version {
 	saved, err := s.Get(s.ctx, client.Me, name, client.ReadOptions{Wait: client.NoWait})
 	// A device that has lost its disk must fetch it first. A new name should not wait for that.
 	if errors.Is(err, client.ErrUnreachable) && s.listsOwn(name) {
@@ -67,6 +77,15 @@ func (o *putOptions) awaitCatalog(s *session, name string) {
 	}, func(struct{}) string { return "Waiting for the device to catch up" })
 }
 
+// awaitEarlier gives a write of the item that is under way time to end, since only then can its type be read.
+func (o *putOptions) awaitEarlier(s *session, name string) (writesAhead, error) {
+	ahead, _, err := pollUntil(s, time.Duration(o.wait), func() (writesAhead, bool, error) {
+		ahead, err := s.writesAhead()
+		return ahead, o.Type != "" || !ahead.hasUnqueued(name), err
+	}, func(writesAhead) string { return "Waiting for an earlier write of " + name })
+	return ahead, err
+}
+
 func (s *session) listsOwn(name string) bool {
 	listed, _ := s.Entry(s.ctx, client.Me, name) // the write reports any failure
 	return listed.Version != 0 && !listed.Deleted
@@ -85,14 +104,44 @@ func (o *putOptions) complete(d *draft, relabelling bool) {
 func (d *draft) isEdit() bool      { return d.earlier.Name != "" }
 func (d *draft) hasSameBody() bool { return d.isEdit() && bytes.Equal(d.body, d.earlier.Body) }
 
-// contentType keeps the earlier one, which a person may have chosen or put a caption in, unless the file is of another kind.
-func (d *draft) contentType() string {
-	extension := filepath.Ext(d.file)
-	byContent, byName := http.DetectContentType(d.body), cmp.Or(mime.TypeByExtension(extension), mime.TypeByExtension(filepath.Ext(d.name)))
+// guardType lets no caption or other chosen type outlive the write that it was in, or pass one that may have changed it.
+func (o *putOptions) guardType(s *session, d *draft, ahead writesAhead) error {
+	kept := item.WithoutAbout(d.options.Type)
+	if guess, _ := d.guessType(); o.Type != "" || !isChosen(kept, guess) {
+		return nil
+	}
+	if ahead.hasUnqueued(d.name) {
+		return exitError{exitUnreachable, fmt.Errorf("%s is not saved: an earlier write of it is unconfirmed, and may have changed its type from %q; give --type", d.name, kept)}
+	}
+	if d.queuedAs == "" {
+		return nil
+	}
+	listed, err := s.Entry(s.ctx, client.Me, d.name)
+	if item.WithoutAbout(listed.Type) != kept && d.options.IfVersion == 0 && !d.options.IfAbsent {
+		d.options.After = d.queuedAs
+	}
+	return err
+}
+
+// isChosen reports whether a type says more than the file does by itself.
+func isChosen(contentType, guess string) bool {
+	_, parameters, _ := mime.ParseMediaType(contentType) // one that is malformed has none
+	delete(parameters, "charset")
+	return len(parameters) > 0 || baseType(contentType) != baseType(guess) && !slices.Contains(unchosenTypes, contentType)
+}
+
+func (d *draft) guessType() (guess, byName string) {
+	byContent, byName := http.DetectContentType(d.body), cmp.Or(mime.TypeByExtension(filepath.Ext(d.file)), mime.TypeByExtension(filepath.Ext(d.name)))
 	if strings.Contains(byContent, "utf-16") {
 		byName = "" // which would claim UTF-8
 	}
-	guess, earlier := cmp.Or(byName, byContent), d.earlier.Type
+	return cmp.Or(byName, byContent), byName
+}
+
+// contentType keeps the earlier one, which a person may have chosen or put a caption in, unless the file is of another kind.
+func (d *draft) contentType() string {
+	guess, byName := d.guessType()
+	extension, earlier := filepath.Ext(d.file), d.earlier.Type
 	otherExtension := byName != "" && extension != "" && extension != filepath.Ext(d.name) && baseType(byName) != baseType(earlier)
 	if d.hasSameBody() && !otherExtension {
 		return earlier

@@ -129,7 +129,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	if f.Name, err = s.StoredName(s.ctx, client.Me, f.Name); err != nil {
 		return err
 	}
-	d := draft{name: f.Name, file: f.File, body: body, earlier: o.earlier(s, f.Name, ahead.queued)}
+	d := o.newDraft(s, f.Name, f.File, body, ahead.queued)
 	o.complete(&d, true)
 	if o.warn(s, &d); d.changesNothing() && !ahead.has(f.Name) {
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
@@ -139,7 +139,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
 	}
-	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
+	if err := cmp.Or(o.guardType(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
 	written, err := s.Put(s.ctx, f.Name, body, d.options)

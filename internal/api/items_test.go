@@ -133,6 +133,7 @@ func TestAWriteCarriesItsHeaders(t *testing.T) {
 	d.write.Created = true
 	r.want(201, "PUT /v1/items/me/note", "", "If-None-Match: *")
 	want := core.WriteRequest{Name: "note", Body: []byte(body), Type: "text/plain", Place: item.PlaceAt(53.5, -9.25), IdempotencyKey: "k", IfMatch: 4}
+	want.KeepPlace, want.GivenPlace = true, want.Place // its extent is left open
 	if !reflect.DeepEqual(d.writes[0], want) || !d.writes[1].IfAbsent {
 		t.Errorf("the device was asked %.40v", d.writes)
 	}

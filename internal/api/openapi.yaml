@@ -590,6 +590,7 @@ components:
         may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}
         conditional: {type: boolean, description: "It may yet be refused, for its condition or as a repeat."}
         dropped_may_be_saved: {type: boolean, description: The same of a waiting write that this deletion undoes.}
+        follows_queued: {type: boolean, description: "It is a follow-up to a write that waited, and falls with that."}
         state: {type: string, enum: [waiting, refused, discarded]}
         reason: {type: string, description: How its last try ended.}
         detail: *text

@@ -54,8 +54,8 @@ func (s *Server) choosePlace(header http.Header, write *core.WriteRequest) error
 		return err
 	}
 	write.Place = whereabouts.Choose(given, whereabouts.Of(write.Body).Place, s.earlier(write))
-	// After a lost disk, or behind a write that is under way, the earlier version is known only when this one is signed.
-	write.KeepPlace = given == whereabouts.Given{}
+	// After a lost disk, or behind a write that may yet fail, the earlier version is known only when this one is signed.
+	write.KeepPlace, write.GivenPlace, write.NoExtent = given.LeavesOpen(), given.Place, given.NoExtent
 	return nil
 }
 

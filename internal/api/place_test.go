@@ -27,15 +27,15 @@ func TestAWriteSetsKeepsOrRemovesItsPlace(t *testing.T) {
 		want               item.Place
 		keep               bool
 	}{
-		{"new", "x", "Cairn-Extent: 1,179,2,-177", over(item.PlaceAt(1.5, -179), block), false},
+		{"new", "x", "Cairn-Extent: 1,179,2,-177", over(item.PlaceAt(1.5, -179), block), true},
 		{"new", "x", "Accept: */*", item.Place{}, true},
 		{"new", floodLine, "Accept: */*", over(quay, flood), true},
 		{"old", floodLine, "Accept: */*", over(quay, flood), true},
-		{"new", floodLine, "Cairn-Place: 53.6,9.9", over(gate, flood), false},
+		{"new", floodLine, "Cairn-Place: 53.6,9.9", over(gate, flood), true},
 		{"new", floodLine, "Cairn-Place: none", item.Place{}, false},
 		{"old", "x", "Accept: */*", over(gate, block), true},
-		{"old", "x", "Cairn-Place: 53.54,9.98", over(quay, block), false},
-		{"old", "x", "Cairn-Extent: none", gate, false},
+		{"old", "x", "Cairn-Place: 53.54,9.98", over(quay, block), true},
+		{"old", "x", "Cairn-Extent: none", gate, true},
 		{"old", "x", "Cairn-Place: none", item.Place{}, false},
 	} {
 		r.want(http.StatusOK, "PUT /v1/items/me/"+c.name, c.body, c.header)

@@ -62,7 +62,7 @@ func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
 		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock,
-		MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent,
+		MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent, FollowsQueued: entry.FollowsQueued(),
 		Conditional: entry.MayBeRefused(), State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}
 	if queued.MayBeSaved {

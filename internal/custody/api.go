@@ -16,7 +16,9 @@ type Request struct {
 	Body           []byte // never changed afterwards
 	Type           string
 	Place          item.Place
-	KeepPlace      bool                                             // if the item turns out to have a version, it has the place of that one instead
+	KeepPlace      bool       // its place is chosen when it is signed, from that of the item's version then
+	GivenPlace     item.Place // with NoExtent, the part of its place that such a write does give
+	NoExtent       bool
 	PlaceOver      func(earlier item.Place, body []byte) item.Place // if set, KeepPlace goes by this; body is nil if the device lacks it
 	Delete         bool
 	EvenIfUnknown  bool // a deletion is signed though the item has no version here, since a lost disk may have saved one
@@ -27,6 +29,7 @@ type Request struct {
 	IfPresent      bool
 	After          string         // the key of the write that it was made over. The outbox turns that into IfMatch, as far as receipts tell
 	Withdrawn      []item.Version // signed for writes that their client took back; over these it goes ahead, whatever its conditions
+	InPlaceOf      *Undone        // set by the outbox on a deletion that has no other condition left
 	Wait           time.Duration
 	Arrived        time.Duration // the device time at which Waited and RepeatAfter held; now if 0
 	Paused         time.Duration // how much earlier it may have arrived, while the device stood still

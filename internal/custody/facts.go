@@ -80,7 +80,9 @@ func (wr *writer) cameLate() bool {
 }
 
 // decide has history say what is to be done with a write.
-func (wr *writer) decide(w *write) history.Decision { return history.Decide(wr.factsOf(w)) }
+func (wr *writer) decide(w *write) history.Decision {
+	return wr.limitToUndone(w, history.Decide(wr.factsOf(w)))
+}
 
 func (wr *writer) factsOf(w *write) history.Facts {
 	head, ahead := wr.head(w.key), wr.writing(w.key)

@@ -25,5 +25,5 @@ func (wr *writer) typeToSign(w *write) string {
 // changesOnlyUrgency is false for a write that changes nothing: the same words again are news that they still hold.
 func changesOnlyUrgency(r *Request, parent *item.Commit) bool {
 	return item.IsUrgent(r.Type) != item.IsUrgent(parent.Type) && item.SameAsOf(r.Type).Version == 0 && !parent.Deleted &&
-		item.ServedType(r.Type) == item.ServedType(parent.Type) && (r.KeepPlace || r.Place == parent.Place) && sha256.Sum256(r.Body) == parent.Digest
+		item.ServedType(r.Type) == item.ServedType(parent.Type) && r.Place == parent.Place && sha256.Sum256(r.Body) == parent.Digest
 }

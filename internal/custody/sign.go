@@ -100,12 +100,12 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
 		highest, clock = restore.Over, 0
 	}
+	if w.KeepPlace {
+		w.Place = wr.keptPlace(w, i)
+	}
 	c := item.Commit{
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(), Restore: restore,
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),
-	}
-	if w.KeepPlace && wr.store.Entry(i).Version != 0 {
-		c.Place = wr.keptPlace(w, i)
 	}
 	if w.again != nil {
 		history.SignAgain(&c, *w.again)
@@ -138,12 +138,16 @@ func (w *write) ageWhenSent() time.Duration {
 
 // keptPlace returns the place that a write takes over from the item's highest version.
 func (wr *writer) keptPlace(w *write, i store.Index) item.Place {
+	var place item.Place
+	if wr.store.Entry(i).Version != 0 {
+		place = wr.store.Place(i)
+	}
 	if w.PlaceOver == nil {
-		return wr.store.Place(i)
+		return place
 	}
 	var body []byte
 	if earlier := wr.shelf.bodyOf(versionID{w.key, wr.highest(w.key)}); earlier != nil {
 		body = earlier.Body
 	}
-	return w.PlaceOver(wr.store.Place(i), body)
+	return w.PlaceOver(place, body)
 }

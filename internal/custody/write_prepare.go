@@ -96,6 +96,9 @@ func (wr *writer) awaitHistory(w *write, d history.Decision) (waits bool) {
 	if d.Verdict == history.AskIsland {
 		if asked.version == 0 || wr.now >= w.soughtAt+neighboursFirst {
 			wr.inquiries.ask(asked)
+			if undone := wr.undoneOf(w); undone != nil {
+				wr.inquiries.ask(undone.question(wr.device))
+			}
 		}
 	} else if !lacks || wr.now >= w.recoverBy {
 		return false
@@ -119,6 +122,8 @@ func (wr *writer) precondition(w *write, d history.Decision) (result Result, dec
 	switch {
 	case fails && !w.escaped && !d.MayExist && w.sending() != history.Dated: // it gets the same answer as the first time
 		return Result{Outcome: cmp.Or(w.findsNothing(e), ConditionFailed), Version: e.Version}, true
+	case decided && result.Outcome == Unconfirmed && d.Verdict != history.AwaitBody && wr.undoneOf(w) != nil && !d.MayExist:
+		return Result{Outcome: ConditionFailed, Version: e.Version}, true // it falls with the write that it was made over
 	case decided, w.again != nil:
 		return result, decided
 	case w.escaped && fails && e.Version > w.over: // the version that has overtaken it

@@ -57,9 +57,10 @@ func TestARefusedDeletionLeavesTheWaitingEdit(t *testing.T) {
 	if _, err := ada.goClient().Delete(t.Context(), "victims", wrong); !errors.Is(err, client.ErrConditionFailed) {
 		t.Errorf("deleting a wrong version: %v", err)
 	}
-	_, err := ada.goClient().Delete(t.Context(), "cellar", wrong) // which is refused only when its turn comes
-	ada.check(err)
-	if left := ada.queued(); len(left) != 3 {
+	if _, err := ada.goClient().Delete(t.Context(), "cellar", wrong); !errors.Is(err, client.ErrConditionFailed) {
+		t.Errorf("deleting a wrong version behind another item: %v", err)
+	}
+	if left := ada.queued(); len(left) != 2 {
 		t.Fatalf("the outbox has %+v", left)
 	}
 	ada.rejoins(bob)

@@ -18,19 +18,19 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 // Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
 	if request.KeepPlace {
-		request.PlaceOver = placeOver(request.Body)
+		request.PlaceOver = placeOver(whereabouts.Given{Place: request.GivenPlace, NoExtent: request.NoExtent}, request.Body)
 	}
 	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
 }
 
-// placeOver returns how a photo or layer takes its place from an earlier version, or nil for any other body.
-func placeOver(body []byte) func(item.Place, []byte) item.Place {
+// placeOver returns how a write takes its place from an earlier version, or nil if it takes that as it is.
+func placeOver(given whereabouts.Given, body []byte) func(item.Place, []byte) item.Place {
 	named := whereabouts.Of(body).Place
-	if !named.Known {
+	if !named.Known && given == (whereabouts.Given{}) {
 		return nil
 	}
 	return func(earlier item.Place, body []byte) item.Place {
-		return whereabouts.Choose(whereabouts.Given{}, named, whereabouts.Earlier{Place: earlier, Body: body})
+		return whereabouts.Choose(given, named, whereabouts.Earlier{Place: earlier, Body: body})
 	}
 }
 

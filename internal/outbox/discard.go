@@ -35,7 +35,7 @@ func (o *Outbox) Discard(id uint64) (Entry, error) {
 
 // discard takes a write back for good. If it was signed that cannot be called back, and must not get its correction refused.
 func (o *Outbox) discard(q *queued) error {
-	if q.Refused() {
+	if q.Damaged { // its repeat may bring the body back
 		return o.remove(q)
 	}
 	return o.retire(q, discarded)

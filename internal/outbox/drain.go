@@ -106,7 +106,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	case <-o.jumped: // this try answers it
 	default:
 	}
-	err = errors.Join(o.dropDeleted(), o.refuseBelowEmptied())
+	err = errors.Join(o.dropDeleted(), o.refuseHopeless(host))
 	q := o.next()
 	if q == nil {
 		o.stuck = false
@@ -115,6 +115,26 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	if t.queued, o.trying = q, t; err != nil {
 		return write, err
 	}
+	write, err = o.request(q, host)
+	undone := o.undoneBy(q)
+	if q.cancels {
+		write.IfPresent, write.EvenIfUnknown = false, q.UndoesSent // it is present in the outbox
+		var over *queued
+		if write, over = inherit(write, undone, host); over != nil && err == nil {
+			write.InPlaceOf = &custody.Undone{}
+			write.InPlaceOf.Request, err = o.request(over, host)
+		}
+	}
+	write = resolve(write, slices.Concat(o.gone, undone), host)
+	if q.about != "" && !o.stands(q.about, host) {
+		write.IfMatch, write.OrMatch, write.Withdrawn = noVersion, nil, nil
+	}
+	t.needsVersion = write.IfMatch != 0
+	return write, err
+}
+
+// request reads a write for a try.
+func (o *Outbox) request(q *queued, host Host) (write custody.Request, err error) {
 	if write, _, err = o.readFile(q); isDamage(err) {
 		// A folder that takes no note may only be away for a while.
 		q.Damaged = o.noteDamage(q) || errors.Is(err, errDamaged)
@@ -123,16 +143,6 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	if write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true; trust != history.Measured {
 		write.Trust = trust
 	}
-	undone := o.undoneBy(q)
-	if q.cancels {
-		write.IfPresent, write.EvenIfUnknown = false, q.UndoesSent // it is present in the outbox
-		write = inherit(write, undone, host)
-	}
-	write = resolve(write, slices.Concat(o.gone, undone), host)
-	if q.about != "" && !o.stands(q.about, host) {
-		write.IfMatch, write.OrMatch, write.Withdrawn = noVersion, nil, nil
-	}
-	t.needsVersion = write.IfMatch != 0
 	return write, err
 }
 

@@ -78,6 +78,9 @@ type fileHead struct {
 	LostTime    bool          `json:"lost_time"`
 	Forgettable bool          `json:"forgettable"`
 	About       string        `json:"about"`
+
+	GivenPlace item.Place `json:"given_place,omitzero"`
+	NoExtent   bool       `json:"no_extent,omitempty"`
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -94,6 +97,7 @@ func encode(write custody.Request, h handover) []byte {
 		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
 		h.handedOver.guessed, write.KeepPlace, h.UndoesSent, h.resent,
 		write.After, h.stamp, h.identity, h.lostTime, h.forgettable, h.about,
+		write.GivenPlace, write.NoExtent,
 	})
 	content := append(append(head, '\n'), write.Body...)
 	sum := sha256.Sum256(content)
@@ -112,6 +116,7 @@ func decode(file []byte) (write custody.Request, h handover, err error) {
 	return custody.Request{
 			Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
 			IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent, After: head.After,
+			GivenPlace: head.GivenPlace, NoExtent: head.NoExtent,
 		}, handover{
 			moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.LostTime, head.Stamp, head.Identity,
 			head.Cancels, head.UndoesSent, head.Resent, head.Forgettable, head.About,

@@ -179,15 +179,29 @@ func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
 
 // inherit gives a deletion the condition of the writes that it undoes, if it was made over the last of them.
 // If it was made over anything else, it has not seen that write, and fails as it would with a neighbour in reach.
-func inherit(deletion custody.Request, undone []*queued, host Host) custody.Request {
+// Where that leaves no version to name, it returns the write whose place in the order is all that guards later edits.
+func inherit(deletion custody.Request, undone []*queued, host Host) (_ custody.Request, inPlaceOf *queued) {
 	for _, q := range slices.Backward(undone) {
 		over := q.Write
 		signed := host.Signed(over.IdempotencyKey).Version
-		if deletion.After == over.IdempotencyKey || deletion.IfMatch != 0 && signed != 0 && deletion.Allows(true, signed) {
+		switch {
+		case deletion.After == over.IdempotencyKey || deletion.IfMatch != 0 && signed != 0 && deletion.Allows(true, signed):
 			deletion.After, deletion.IfMatch, deletion.OrMatch, deletion.IfAbsent = over.After, over.IfMatch, over.OrMatch, over.IfAbsent
-		} else if deletion.After != "" || deletion.IfMatch != 0 || deletion.IfAbsent {
-			deletion.After, deletion.IfMatch, deletion.OrMatch = "", noVersion, nil
+			if over.After == "" && over.IfMatch == 0 && !over.IfAbsent {
+				inPlaceOf = q
+			}
+		case deletion.After != "" || deletion.IfMatch != 0 || deletion.IfAbsent, inPlaceOf != nil && !q.stamp.Widest().Before(inPlaceOf.stamp.Span):
+			deletion.After, deletion.IfMatch, deletion.OrMatch, inPlaceOf = "", noVersion, nil, nil
 		}
 	}
-	return deletion
+	return deletion, inPlaceOf
+}
+
+// isDoomed reports whether q is a deletion that was not made over the writes ahead of it, and that no disk can have saved.
+func (o *Outbox) isDoomed(q *queued, host Host) bool {
+	if !q.cancels || q.Refused() || q.resent || q.forgettable {
+		return false
+	}
+	deletion, _ := inherit(q.Write, o.undoneBy(q), host)
+	return deletion.IfMatch == noVersion && host.Signed(q.Write.IdempotencyKey).Version == 0
 }

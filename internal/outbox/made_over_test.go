@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -163,4 +164,54 @@ func TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother(t *testing.
 			}
 		})
 	}
+}
+
+func TestADeletionOverARepeatDropsNoLaterEdit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o, repeat := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), edit("nobody here")
+		repeat.RepeatAfter = time.Minute
+		d.queues(t, o, edit("two people"))
+		d.queues(t, o, repeat)
+		d.queues(t, o, after("nobody here", deletion("victims")))
+		if d.drains(t, o); d.Signed("two people").Version == 0 || len(o.List()) != 1 || !o.List()[0].Refused() {
+			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
+		}
+	})
+}
+
+func TestADeletionThatHasNotSeenAWaitingEditIsRefusedWithoutItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, alone := open(t, fake.NewPool().NewDisk(1)), saver(func(context.Context, custody.Request) (custody.Result, error) {
+			return custody.Result{Outcome: custody.NotSaved, Reason: custody.Alone}, nil
+		})
+		go o.Drain(t.Context(), alone)
+		queue(t, o, "other", "victims")
+		if _, _, err := o.Write(t.Context(), edit("three people"), alone); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		late := after("key of victims", deletion("victims"))
+		late.Wait = time.Minute
+		if got, left, err := o.Write(t.Context(), late, alone); !left || err != nil || got.Result.Outcome != custody.ConditionFailed || len(o.List()) != 3 {
+			t.Errorf("it gets %+v, %v, and the outbox has %v", got.Result, err, names(o))
+		}
+	})
+}
+
+func TestTheRepeatOfARefusedFollowUpThatWasRemovedIsNotPublished(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		folder, d := fake.NewPool().NewDisk(1), newOwner(7, "the Meyers")
+		o, followUp := open(t, folder), note("victims/@ada/evacuated")
+		record := d.queues(t, o, edit("the Schulzes"))
+		queued, _, _ := o.WriteAbout(t.Context(), followUp, "victims", d)
+		for _, id := range []uint64{record.ID, queued.ID} {
+			if _, err := o.Discard(id); err != nil {
+				t.Fatal(err)
+			}
+			d.drains(t, o)
+		}
+		if got := d.answers(t, reopen(t, folder), followUp); got.Result.Reason != custody.Superseded {
+			t.Errorf("it gets %+v", got.Result)
+		}
+	})
 }

@@ -91,6 +91,9 @@ func (e Entry) MayBeRefused() bool {
 	return e.Write.IsConditional() || e.resent || e.stamp.Sending == history.Dated || e.about != ""
 }
 
+// FollowsQueued reports whether it is a follow-up to a write that waited when it came, and not to any saved version of then.
+func (e Entry) FollowsQueued() bool { return e.about != "" }
+
 // MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
 func (e Entry) MayBeSaved(host Host) bool {
 	if e.Refused() {
@@ -244,7 +247,7 @@ func (o *Outbox) add(write custody.Request, subject string, standing custody.Sta
 	was := o.next()
 	o.queue = append(o.queue, q)
 	_ = o.dropDeleted() // no try begins until that has worked
-	if o.next() != was {
+	if o.next() != was || o.isDoomed(q, host) {
 		o.jump()
 	}
 	return q, false, nil

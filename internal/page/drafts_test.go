@@ -146,6 +146,23 @@ func TestEachDraftInTheListLeadsToItself(t *testing.T) {
 	b.see("1 draft still to save", "New item: wires")
 }
 
+func TestAReloadKeepsItsOwnDraftThoughANewerOneIsFree(t *testing.T) {
+	ada, _ := newPair(t)
+	first := ada.open("device")
+	one := first.openTab(ada.URL + "/#/write")
+	one.fill("#name", "gas")
+	other := first.openTab(ada.URL + "/#/write")
+	other.seeValue("#name", "")
+	other.fill("#name", "wires")
+	other.await(`Object.keys(localStorage).filter((key) => key.startsWith("draft/")).length === 2`)
+	other.closeTab()
+	one.reload()
+	one.await(`document.querySelector("#name")`)
+	if !one.holds(`document.querySelector("#name").value === "gas"`) {
+		t.Error("the form has another draft")
+	}
+}
+
 func TestAReloadWaitsForItsOldPageToLetGoOfTheDraft(t *testing.T) {
 	ada, _ := newPair(t)
 	b := ada.open("device")

@@ -3,6 +3,7 @@ package page_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -374,5 +375,24 @@ func TestADraftWhoseNameIsTypedOutStaysAboutTheRecordOfThatTime(t *testing.T) {
 			b.see("Follow-up to")
 			ada.seeNotHeaded()
 		})
+	}
+}
+
+func TestAFollowUpThatFellWithItsRecordHeadsNoOtherWhenSavedAgain(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.put("victims", "the Meyers", client.WriteOptions{})
+	bo.MoveTo(1)
+	queued := client.WriteOptions{Queue: true, Wait: client.NoWait}
+	ada.put("victims", "the Schulzes", queued)
+	ada.put("victims/@ada/evacuated", "", queued)
+	must(ada.Withdraw(t.Context(), must(ada.Outbox(t.Context()))[0].ID))
+	bo.MoveTo(0)
+	b := ada.open("outbox")
+	b.tap("Edit and save again")
+	b.fill("#text", "to the school")
+	b.tap("Save")
+	b.see("Saved on two devices")
+	if got := ada.get("victims/@ada/evacuated").Type; !strings.HasSuffix(got, "about=0") {
+		t.Errorf("it is saved as %q", got)
 	}
 }

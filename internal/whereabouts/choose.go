@@ -11,6 +11,9 @@ type Given struct {
 	NoPlace, NoExtent bool // remove them; the first removes both
 }
 
+// LeavesOpen reports whether the point or the extent is to come from elsewhere.
+func (g Given) LeavesOpen() bool { return !g.NoPlace && !(g.Known && (g.Extent.Known() || g.NoExtent)) }
+
 // Earlier is the version that a write replaces. It is zero if there is none.
 type Earlier struct {
 	Place item.Place

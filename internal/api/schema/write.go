@@ -40,7 +40,8 @@ type QueuedWrite struct {
 	Reason         string  `json:"reason"` // how its last try ended, if there was one
 	Detail         string  `json:"detail"`
 
-	DroppedMayBeSaved bool `json:"dropped_may_be_saved"` // it is a deletion, and MayBeSaved held for a waiting write that it undoes
+	DroppedMayBeSaved bool `json:"dropped_may_be_saved"`     // it is a deletion, and MayBeSaved held for a waiting write that it undoes
+	FollowsQueued     bool `json:"follows_queued,omitempty"` // it is a follow-up to a write that waited, and falls with that
 }
 
 // Outbox lists queued writes, oldest first.

@@ -25,7 +25,8 @@ import { reasons } from "./reasons.js";
 /** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**
  * @typedef {Age & Placed & {id: number, owner: string, name: string, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
- *   idempotency_key: string, delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
+ *   idempotency_key: string, delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, follows_queued?: boolean,
+ *   state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**

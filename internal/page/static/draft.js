@@ -67,12 +67,12 @@ export class Draft {
   isKept = true;
 
   /**
-   * Takes up a draft on a subject that no other tab is writing: the one that the address names, or else the newest. Or it starts one.
+   * Takes up a draft on a subject that no other tab is writing: this tab's before a reload, the one that the address names, or else the newest. Or it starts one.
    * @param {View} view @param {string} subject
    */
   static async open(view, subject) {
-    const { named = [], others = [] } = Object.groupBy(storedDrafts(view), ({ key }) => (key === view.parameters.get("draft") ? "named" : "others"));
-    for (const stored of [...named, ...others]) {
+    const rank = (/** @type {Stored} */ { key }) => [view.parameters.get("draft"), reloadedFrom].lastIndexOf(key);
+    for (const stored of storedDrafts(view).sort((a, b) => rank(b) - rank(a))) {
       if (stored.subject === subject && (await hold(stored.key, view))) return new Draft(stored.key, subject);
     }
     const key = keyPrefix(view) + crypto.getRandomValues(new Uint32Array(2)).join("-");

@@ -158,6 +158,7 @@ async function aboutAfterEdit(item, form, refused) {
   const original = parseFollowUp(item.name);
   const said = parameter(start.body?.type ?? "", "about");
   if (!original || (start.body && aboutOf(start.body) !== undefined) || (!refused && form.changesOnlyUrgency())) return said;
+  if (refused?.follows_queued) return "0"; // its record may never have been saved
   const [followUp, record] = await Promise.all([refused ?? standing(item), standing(original)]);
   return followUp && subjectOf(followUp, record) === "current" ? aboutFor(seenOf(record), record) : "0";
 }

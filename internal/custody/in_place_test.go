@@ -1,0 +1,42 @@
+package custody
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) {
+	for _, dated := range []bool{true, false} {
+		for _, corrected := range []bool{true, false} {
+			t.Run(fmt.Sprint("dated ", dated, ", corrected ", corrected), func(t *testing.T) {
+				c := newCrew(t, 1, 2)
+				c.run(time.Second)
+				owner, sent, repeat, want := c.devices[0], c.now, keyed("nobody here", "a"), Saved
+				owner.expect(Saved, firstTry("nobody here", "a"))
+				if c.run(5 * time.Second); corrected {
+					owner.expect(Saved, firstTry("two people", "b"))
+					want = ConditionFailed
+				}
+				c.run(5 * time.Second)
+				owner.island = 1
+				owner.wipe()
+				if c.run(5 * time.Second); dated {
+					repeat = c.repeatOf(repeat, sent)
+				}
+				deletion := firstTry("", "c")
+				deletion.Delete, deletion.EvenIfUnknown = true, true
+				undone, try := owner.queue(repeat), owner.queue(deletion)
+				owner.island = 0
+				deletion = try()
+				deletion.InPlaceOf = &Undone{Request: undone()}
+				if owner.expect(want, deletion); corrected {
+					c.run(time.Minute)
+					c.expectHolders(store.Pinned, "two people", 0, 1)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,24 @@
+package custody
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/knownbug"
+)
+
+func TestADeletionPassesASignedWriteThatFindsNoRoom(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, roomy, small := c.devices[0], c.devices[1], c.devices[2]
+	small.limit, small.island = 50_000, 1
+	small.restart()
+	c.lose = losing(opOffer)
+	owner.expect(Unconfirmed, Request{Name: "photo", Body: []byte(strings.Repeat("p", 100_000))})
+	c.lose, roomy.island, small.island = nil, 1, 0
+	c.run(time.Minute)
+	owner.save("note", "there is room for this")
+	if got := c.await(owner.begin(Request{Name: "photo", Delete: true})); got.Outcome != Saved {
+		knownbug.Expect(t, 350, "refused: no-room").Errorf("the deletion is refused: %s", got.Reason)
+	}
+}
