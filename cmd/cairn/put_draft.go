@@ -81,7 +81,7 @@ func (o *putOptions) awaitCatalog(s *session, name string) {
 func (o *putOptions) awaitEarlier(s *session, name string) (writesAhead, error) {
 	ahead, _, err := pollUntil(s, time.Duration(o.wait), func() (writesAhead, bool, error) {
 		ahead, err := s.writesAhead()
-		return ahead, o.Type != "" || !ahead.hasUnqueued(name), err
+		return ahead, !o.mayKeepType() || !ahead.hasUnqueued(name), err
 	}, func(writesAhead) string { return "Waiting for an earlier write of " + name })
 	return ahead, err
 }
@@ -104,10 +104,13 @@ func (o *putOptions) complete(d *draft, relabelling bool) {
 func (d *draft) isEdit() bool      { return d.earlier.Name != "" }
 func (d *draft) hasSameBody() bool { return d.isEdit() && bytes.Equal(d.body, d.earlier.Body) }
 
+// mayKeepType is false for a repeat too, since the write that is under way may be its own first try.
+func (o *putOptions) mayKeepType() bool { return o.Type == "" && o.IdempotencyKey == "" }
+
 // guardType lets no caption or other chosen type outlive the write that it was in, or pass one that may have changed it.
 func (o *putOptions) guardType(s *session, d *draft, ahead writesAhead) error {
 	kept := item.WithoutAbout(d.options.Type)
-	if guess, _ := d.guessType(); o.Type != "" || !isChosen(kept, guess) {
+	if guess, _ := d.guessType(); !o.mayKeepType() || !isChosen(kept, guess) {
 		return nil
 	}
 	if ahead.hasUnqueued(d.name) {
