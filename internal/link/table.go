@@ -59,6 +59,7 @@ type Link struct {
 	cover    cover
 	reply    reply
 	history  history
+	arrival  arrival
 }
 
 // Table holds one device's links. It is not safe for concurrent use.
@@ -97,7 +98,7 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) {
 	gap := counter - l.counter
 	switch {
 	case !l.up:
-		l.up, l.upSince, l.Age, l.reply = true, now, 0, reply{}
+		l.up, l.upSince, l.Age, l.reply, l.arrival = true, now, 0, reply{}, arrival{}
 		l.delivery = delivery{quality: firstQuality, usualHeard: float64(firstQuality), usualTrials: 1}
 		t.neighbours = append(t.neighbours, l)
 	case gap == 0 || -gap <= maxCounterGap: // a repeat says nothing about the link
@@ -152,6 +153,7 @@ func (t *Table) Tick(now time.Duration) {
 			l.Age, l.delivery.quality = 0, 0
 		}
 		t.good.update(l, t.par)
+		t.noteArrival(now, l)
 		return !l.up
 	})
 	t.updatePar(seconds)

@@ -21,8 +21,8 @@ const (
 	credibleFor = 8 * time.Second
 
 	// unheardFor is how long two devices that are both drowned are taken to have been together before either heard the other.
-	// It is about the walk from the edge of the radio's range to where a neighbour is close.
-	unheardFor = 25 * time.Second
+	// That cannot be known, so it is enough to put them in doubt as soon as their link has shown itself to be drowned.
+	unheardFor = doubtAfter - link.SettlesIn
 )
 
 // evidence is what a gap says about the convergence promise. Its clock runs from the first sign of the gap, or earlier
@@ -34,12 +34,11 @@ type evidence struct {
 	credible  bool          // the link has been sound since then
 	soundAt   time.Duration // when it last was
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
-	counts    bool
-	attended  bool          // others have been seen to do so since its last state
-	calls     int           // unanswered
-	sudden    bool          // its link is new, and it was already close when it was first sighted
-	sightedAt time.Duration // 0 before that
-	drowned   bool          // its frames are known to have been lost to interference
+	counts   bool
+	attended bool // others have been seen to do so since its last state
+	calls    int  // unanswered
+	sudden   bool // it was already close when it was first sighted, and has not been level with this device since
+	drowned  bool // its frames are known to have been lost to interference
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
@@ -102,11 +101,8 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	}
 	regard := l.Regard()
 	g.drowned = g.drowned && !n.Links.Far(l)
-	if l.Located && g.sightedAt == 0 {
-		g.sightedAt = now
-	}
-	newLink := now-l.Age > g.since-overdueAfter
-	g.sudden = g.sudden || newLink && n.Links.Close(l) && now < g.sightedAt+overdueAfter
+	firstHeard, levelAt := now-l.Age, n.gaps.included[g.peer].at
+	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near := regard.Well || n.Links.Close(l)
 	switch {
 	case l.OneWay():
@@ -122,8 +118,8 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 		}
 		g.credible, g.soundAt = true, now
 		// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
-		if g.sudden && n.Links.Close(l) && !l.Good() && now > g.wellFrom+overdueAfter && len(n.Links.Neighbours()) <= 2*maxNamed {
-			g.from = min(g.from, max(g.wellFrom-unheardFor, n.gaps.included[g.peer].at, n.start.at))
+		if g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed {
+			g.from = min(g.from, max(firstHeard-unheardFor, levelAt, n.start.at))
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
 		g.excuse(regard.At)

@@ -98,28 +98,33 @@ func TestANeighbourThatIsStartingIsNotReliedOnToRaiseTheAlarm(t *testing.T) {
 // Nothing crosses for 30 s, and then only states, among many frames that are lost. A third device shows the reader how far frames carry.
 func TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard(t *testing.T) {
 	for seed := range uint64(100) {
-		a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
-		standFor := func(seconds int) {
-			for range seconds {
-				for n, d := range a.devices {
-					d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.001, 0.003}[n], 10))
-					d.counter += []uint64{10, 10, 100}[n]
-				}
-				a.runFor(time.Second)
-			}
-		}
-		heardFrom := wire.Never
-		a.blocked = func(from, to int, kind wire.Kind) bool {
-			return from+to == 2 || from+to == 1 && a.now < heardFrom || from == 0 && kind == wire.Notices
-		}
-		standFor(120)
-		a.announce(0, listing(3, 600))
-		standFor(30)
-		heardFrom = a.now + 30*time.Second
-		if standFor(59); !a.devices[1].InDoubt() {
+		if !doubtsLateNeighbour(t, seed, 0) {
 			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
 		}
 	}
+}
+
+func doubtsLateNeighbour(t *testing.T, seed uint64, statesLateBy time.Duration) bool {
+	a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
+	standFor := func(seconds int) {
+		for range seconds {
+			for n, d := range a.devices {
+				d.Links.Fix(a.now, item.PlaceAt(50+[]float64{0, 0.001, 0.003}[n], 10))
+				d.counter += []uint64{10, 10, 100}[n]
+			}
+			a.runFor(time.Second)
+		}
+	}
+	heardFrom := wire.Never
+	a.blocked = func(from, to int, kind wire.Kind) bool {
+		return from+to == 2 || from+to == 1 && (a.now < heardFrom || kind != wire.Beacon && a.now-statesLateBy < heardFrom) || from == 0 && kind == wire.Notices
+	}
+	standFor(120)
+	a.announce(0, listing(3, 600))
+	standFor(30)
+	heardFrom = a.now + 30*time.Second
+	standFor(59)
+	return a.devices[1].InDoubt()
 }
 
 func TestAGapKeepsTheAgeOfALateVersionWhenALaterOneComesFirst(t *testing.T) {
@@ -179,5 +184,14 @@ func TestAnAlarmCrossesTwoStuckDevicesAndEnds(t *testing.T) {
 		}
 		a.blocked = inChain
 		a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
+	}
+}
+
+// Only bare frames cross at first, so the gap opens when the link is no longer new.
+func TestDoubtCountsFromACloseNeighboursFirstFrameThoughItsStateComesLate(t *testing.T) {
+	for seed := range uint64(100) {
+		if !doubtsLateNeighbour(t, seed, 20*time.Second) {
+			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
+		}
 	}
 }

@@ -7,20 +7,20 @@ With all frames between the two ends lost for the first 25 s, 1 meeting of 48 se
 
 **Cause.** Doubt counted from the first frame that crossed.
 
-**Fix.** A neighbour that is already close when it is first heard, and whose link is still not good 12 s later, is taken to have been there for 25 s before.
-The worst of the same 48 meetings was then 51 s. Of about 120 more, 3 still failed, at 63 to 70 s. In them the holders had less news of other kinds, so their gap counted only once
-they had proved to be live, and one was dropped with its link before that. Such a gap now keeps its clock, which mended two of the three.
+**Fix.** A neighbour that is already close when it is first sighted, and whose link is not good 8 s after its first frame, may have been there for any time. A gap to it is taken to be old enough for doubt at once, until the two have been level.
 
-On most of those seeds the restart that set the reader's clock had torn its old copy, so the counts are too low. With the copy kept, a reviewing model saw 0 of 100 fail with no forced silence (worst 47 s), and 1 of 60 with 25 s.
+**Tried.** First the allowance was 25 s, after a wait of 12 s, and both counted from the neighbour's first state. Traces showed that state coming up to 27 s after the first frame, and links that turned good just before the wait ended.
+
+| Nothing crosses for 25 s; seeds 0 to 119 | Old copy served after 60 s | Latest |
+| --- | --- | --- |
+| From the first state | 3 | 66 s |
+| From the first frame (kept) | 0 | 56 s |
 
 **Impossible**, for what is left. While no frame crosses, the reader hears exactly what it would if the holders had stayed away. It could then be safe only by refusing all reads for as long as anybody
 writes nearby. And a link that carries nothing joins no island: the checkers count a muted or deaf device as one of its own, and the brief's minute is one in which the network "stays connected".
-The test's 55 s without a frame are such a time.
+The test's 55 s without a frame are such a time. Doubt needs the neighbour's position and state, and its proof of being live if it has less news, so a first frame after about 50 s is too late. The rule also needs 32 neighbours at most.
 
-Between that and a good link there is no sharp edge. With 25 s forced, 3 of 108 further meetings failed, at 65 to 88 s. In the two that we traced, no state of the holders' catalogs reached the reader in the first 50 s, and only a few stray frames did.
-Calling such a neighbour at once needs its position, which had not crossed either. The rule also needs 32 neighbours at most.
+**Cost.** Reads beside such a neighbour are refused 32 s sooner.
 
-**Cost.** Reads beside such a neighbour are refused 25 s sooner.
-
-**Test.** `TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard` in `internal/news`, on 100 seeds, which failed before.
+**Test.** `TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard` and `TestDoubtCountsFromACloseNeighboursFirstFrameThoughItsStateComesLate` in `internal/news`, on 100 seeds. Each failed before its part of the fix.
 `TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst` is expected to fail.
