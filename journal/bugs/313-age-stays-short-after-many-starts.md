@@ -1,11 +1,13 @@
 # 313. After many starts in 1970, an age stays short beside a measured one
 
-**Found** by the search, on 1 seed in about 50,000, once a neighbour's measured age ended the excuse of a changed clock.
+**Found** by the search, on 1 seed in about 50,000.
 
-**Showed** as 99.9 s for a version of 103 s, a tenth of a second beyond the allowance. Its owner had restarted over 20 times without a clock, and had then been beside the backup for 65 s.
+**Showed** as 99.9 s for a version of 103 s. Its owner had restarted over 20 times without a clock, and had then been beside the backup for 65 s.
 
-**Cause.** Not traced.
+**Cause.** One neighbour's age corrects all with the same guess, but a difference of under a second was let pass, and the ages called measured. Each start lost less than that, and the samples were younger versions, which had been through fewer starts.
 
-**Fix.** **Open**, and no fix was tried.
+**Fix.** Any difference that drift cannot explain is corrected. A small one renames only the bodies that have strayed by a second.
 
-**Test.** `TestSeedsOfOpenBugs` in `internal/lab/search` replays the seed, and is expected to fail. A change to the node may redraw it.
+**Cost.** None was measured.
+
+**Test.** `TestSmallErrorsOfManyStartsDoNotAddUp`, which failed before. Seed 601410 passes with this change alone.

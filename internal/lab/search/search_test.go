@@ -49,21 +49,3 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
-
-// A change to the node may redraw a seed, so one that passes proves no fix.
-func TestSeedsOfOpenBugs(t *testing.T) {
-	for _, open := range []struct {
-		bug     int
-		seed    uint64
-		symptom string
-	}{
-		{313, 601410, "^whole/wrong-age "},
-	} {
-		judge := knownbug.Expect(t, open.bug, open.symptom)
-		for _, f := range (Search{First: open.seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
-			for _, finding := range f.Findings {
-				judge.Error(finding)
-			}
-		}
-	}
-}

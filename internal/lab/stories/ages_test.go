@@ -149,3 +149,24 @@ func TestAnAgeThatCannotBeKnownIsALowerBoundUntilOneIsMeasured(t *testing.T) {
 		})
 	}
 }
+
+// Each start loses less than ages differ by anyway. Each has a younger version, which the earlier ones have not bent.
+func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
+	const starts = 20
+	sc := crew(3, 3000)
+	addItems(sc, owner, "later/", starts, 100)
+	s := begin(t, sc)
+	s.Save(owner, note)
+	savedAt := s.Now()
+	for n := 1; n <= starts; n++ {
+		s.Save(owner, n)
+		s.Flush(owner)
+		s.restartWithClock(-time.Duration(n)*700*time.Millisecond, owner)
+		s.RunFor(4 * time.Second)
+		if listed := s.listing(owner, note); !listed.AgeGuessed && (listed.Age-(s.Now()-savedAt)).Abs() > time.Second {
+			t.Fatalf("after %d starts and %v, an age of %v is given as measured", n, s.Now()-savedAt, listed.Age)
+		}
+	}
+	s.RunFor(time.Minute)
+	s.expectAge(note, savedAt, owner)
+}
