@@ -28,7 +28,9 @@ type restorer struct {
 
 	catalog  map[string]client.Item // the device's own items, by name and by its look
 	listedAt time.Time
-	ahead    writesAhead
+	// exporterAt is what the exporter's clock showed then, or zero if that cannot be known.
+	exporterAt time.Time
+	ahead      writesAhead
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
@@ -49,6 +51,9 @@ func (r *restorer) restore() error {
 		return err
 	}
 	if err := r.list(); err != nil {
+		return err
+	}
+	if err := r.timeExport(); err != nil {
 		return err
 	}
 	if err = r.giveBack(); err == nil {
@@ -235,7 +240,7 @@ func (r *restorer) optionsFor(e archive.Entry, listed client.Item, same bool) cl
 	if listed.Name == e.Name { // a condition would have it write over a look-alike
 		options.IfVersion = listed.Version
 	}
-	age := e.AgeAt(time.Now())
+	age := r.ageOf(e)
 	if same { // the catalog knows it better than the file does
 		options.Urgent = listed.Urgent
 		e.Version, e.SameAs = listed.Version, listed.SameAs

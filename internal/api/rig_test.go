@@ -82,6 +82,8 @@ func (d *scripted) Signed(string) custody.Signing                  { return d.si
 
 func (d *scripted) Sync(time.Duration) { d.syncs++ }
 
+func (d *scripted) Undatable(core.WriteRequest) bool { return false }
+
 func (d *scripted) Highest(string) item.Version { return 0 }
 
 func (d *scripted) Meet(core.WriteRequest) custody.Standing {

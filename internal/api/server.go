@@ -37,6 +37,7 @@ type Device interface {
 	recordDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
+	Undatable(core.WriteRequest) bool
 	Sync(within time.Duration)
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)

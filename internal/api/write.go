@@ -23,6 +23,9 @@ var notSavedDetails = map[string]string{
 	custody.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
+// An earlier try with the same key may yet be saved, so the answer is not "not saved".
+const pausedDetail = "This device was paused, and cannot tell when the write came; repeat it with the same Idempotency-Key."
+
 // write holds a refusal back until the disk has the write's place in the order.
 func (s *Server) write(w http.ResponseWriter, r request) error {
 	write, err := s.parseWrite(w, r)
@@ -46,6 +49,10 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
 		s.device.Meet(write)                                                 // so that a repeat has its place in the order
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
+	}
+	if write.Multiplexed && s.device.Undatable(write) {
+		s.device.Meet(write)
+		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Cause: pausedDetail})
 	}
 	if mayQueue {
 		return s.queue(w, r, write)

@@ -76,8 +76,17 @@ func (e Entry) head() recordHead {
 	return head
 }
 
-// AgeAt returns the version's age when a wall clock shows this time.
+// AgeAt returns the version's age when the exporter's clock shows this time.
 func (e Entry) AgeAt(wall time.Time) Age { return e.head().ageAt(wall) }
+
+// AgeOnImport returns what is sure of that age when another clock does.
+func (e Entry) AgeOnImport(wall time.Time) Age { return e.head().ageOnImport(wall) }
+
+// ClockAt returns what the exporter's clock shows when the version has this age, if the export can tell.
+func (e Entry) ClockAt(age time.Duration) (wall time.Time, ok bool) {
+	head := e.head()
+	return time.UnixMilli(head.WallMs - head.AgeMs).Add(age), head.kind() != kindAgeAtLeast
+}
 
 // Describes reports whether body is the one that was unpacked.
 func (e Entry) Describes(body []byte) bool {

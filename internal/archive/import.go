@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -35,14 +34,13 @@ func Import(r io.Reader, d Device) (schema.Imported, error) {
 	if start, _ := file.Peek(len(magic)); string(start) != magic {
 		return importRevocations(file, d)
 	}
-	return importVersions(file, d, recordHead.ageOnImport)
+	return importVersions(file, d)
 }
 
 // Restore is Import for a file that a person trusts. It also takes a version of d's own under a key that has
 // been revoked, if that is the one in the catalog. So an item outlives the loss of all its holders unchanged.
-// It counts the time in the file, or an old item would look new.
 func Restore(r io.Reader, d Device) (schema.Imported, error) {
-	return importVersions(bufio.NewReader(r), d, recordHead.ageAt, core.AgeRough, core.Vouched)
+	return importVersions(bufio.NewReader(r), d, core.Vouched)
 }
 
 // taken is a version that a device had once it was imported.
@@ -56,11 +54,11 @@ type taken struct {
 func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
 
 // importVersions counts a version only if it is on d's disk in the end, and will stay there.
-func importVersions(file *bufio.Reader, d Device, ageOf func(recordHead, time.Time) Age, flags ...core.ImportFlag) (result schema.Imported, err error) {
+func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
 	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte, intact bool) error {
-		age, flags := ageOf(head, d.Wall()), flags
+		age, flags := head.ageOnImport(d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)
 		}

@@ -95,15 +95,15 @@ func TestAnExportCountsASavedBodyThatIsKnownToBeLost(t *testing.T) {
 }
 
 // The version is an hour old at its export. The restoring device's clock may be a day fast, or a day may have passed.
-func TestARestoredAgeIsAGuessThatCorrectsNoOther(t *testing.T) {
+func TestARestoreNeverTakesTheDifferenceOfTwoClocksForAge(t *testing.T) {
 	ada, exported := enroll(t, "ada")[0], time.Now().Add(-24*time.Hour)
-	for known, want := range map[bool]time.Duration{false: 25 * time.Hour, true: time.Hour} {
+	for _, known := range []bool{false, true} {
 		stopped(t, ada, t.TempDir(), func(d *node.Device) {
-			if known { // with a guess of its own
+			if known { // with an age that is no lower bound
 				_, _ = Import(bytes.NewReader(exportOf(ada, time.Now())), d)
 			}
 			_, err := Restore(bytes.NewReader(exportOf(ada, exported)), d)
-			if it := d.List(core.Query{Limit: 1}).Items[0]; err != nil || it.Age.Round(time.Hour) != want || it.AgeAtLeast || !it.AgeGuessed {
+			if it := d.List(core.Query{Limit: 1}).Items[0]; err != nil || it.Age.Round(time.Hour) != time.Hour || it.AgeAtLeast == known {
 				t.Errorf("known %t: it lists %+v, %v", known, it, err)
 			}
 		})

@@ -29,16 +29,12 @@ func (n *Node) PinPending(clock Clock) { n.keeper.PinPending(n.at(clock)) }
 // Damage describes what has been found wrong with the folder since the start.
 func (n *Node) Damage() []string { return n.store.Problems() }
 
-// roughAs is a time switched off that no device in use has had.
-const roughAs = 2 * 365 * 24 * time.Hour
-
 // ImportFlag says more about a version that is imported.
 type ImportFlag byte
 
 // The flags.
 const (
 	AgeAtLeast ImportFlag = iota // its age is only a lower bound
-	AgeRough                     // it counts the difference of two wall clocks, so it gives way to any other guess
 	Vouched                      // a person trusts the file, as the source of this device's own items
 )
 
@@ -59,8 +55,6 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	before, guess := n.news.Count(), store.GuessFor(age)
 	if slices.Contains(flags, AgeAtLeast) {
 		guess = store.BlindGuess(n.rand.Uint32())
-	} else if slices.Contains(flags, AgeRough) {
-		guess = store.GuessFor(roughAs) + store.Guess(n.rand.Uint32())
 	}
 	if err := n.news.AnnounceGuessed(now, store.ListingOf(s, now-max(age, 0)), guess); err != nil {
 		return false, err

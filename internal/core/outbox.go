@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"time"
 
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
@@ -34,6 +35,13 @@ func (n *Node) afterPause(r WriteRequest) WriteRequest {
 		r.Paused = max(r.Paused, pausedAfter)
 	}
 	return r
+}
+
+// Undatable reports whether a request may have lain in its socket for so much of a pause that its age would be wrong.
+func (n *Node) Undatable(clock Clock, r WriteRequest) bool {
+	const ageError = 2 * time.Second
+	n.at(clock)
+	return r.Multiplexed && n.afterPause(r).Paused > ageError
 }
 
 // Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.

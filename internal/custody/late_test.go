@@ -116,20 +116,6 @@ func TestADateThatErrsHighLetsNoOlderWritePass(t *testing.T) {
 	}
 }
 
-func TestAWriteThatMayHaveWaitedOutAPauseHasOnlyAGuessForItsAge(t *testing.T) {
-	for _, multiplexed := range []bool{false, true} {
-		c := newCrew(t, 1, 2)
-		write := firstTry("2 trapped", "a")
-		write.Paused, write.Multiplexed = 10*time.Second, multiplexed
-		c.devices[0].expect(Saved, write)
-		for n, d := range c.devices {
-			if guess := d.store.Guess(0); guess.AtLeast() || (guess != store.Measured) != multiplexed {
-				t.Errorf("multiplexed %t: on device %d its guess is %d", multiplexed, n, guess)
-			}
-		}
-	}
-}
-
 func TestAWriteCanBeMadeOverADeletion(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, next := c.devices[0], firstTry("2 trapped", "b")

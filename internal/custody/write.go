@@ -145,7 +145,7 @@ func (wr *writer) newWrite(r Request) *write {
 	}
 	w := &write{Request: r, key: item.KeyOf(wr.identity.Device, r.Name), arrived: min(cmp.Or(r.Arrived, wr.now), wr.now), came: wr.now, hopedAt: wr.now}
 	w.timing = history.Timing{At: w.arrived - max(r.Waited, r.RepeatAfter), Trust: cmp.Or(r.Trust, history.Measured)}
-	if r.Guessed || r.Multiplexed && r.Paused > atOnce { // it may have lain in the socket for all of the pause
+	if r.Guessed {
 		w.timing.Trust = min(w.timing.Trust, history.WallClock)
 	}
 	wr.identify(w)

@@ -13,6 +13,11 @@ func (d *Device) Meet(request core.WriteRequest) custody.Standing {
 	return look(d, func(clock core.Clock) custody.Standing { return d.core.Meet(clock, request) })
 }
 
+// Undatable reports whether the time at which a write came is lost in a pause.
+func (d *Device) Undatable(request core.WriteRequest) bool {
+	return look(d, func(clock core.Clock) bool { return d.core.Undatable(clock, request) })
+}
+
 // Highest returns the highest version known of an own item, or 0.
 func (d *Device) Highest(name string) item.Version {
 	return look(d, func(core.Clock) item.Version { return d.core.Highest(name) })

@@ -4,13 +4,15 @@
 
 **Showed.** A reading of 143 s was given as 68 s on all three devices.
 
-**Cause.** The fix for 132 left `restore` with the difference of two clocks, as an exact age.
+**Cause.** The fix for 132 left `restore` with the difference of two clocks as the time in the file.
 
-**Fix.** A version that is given back keeps that age, or an old item would look new. It is marked as a guess, as in bug 62, and as the worst of them, so it gives way to any other.
-An age that was only a lower bound at the export stays one, and leaves the time in the file out.
+**Fix.** No such difference is used. A version that is given back keeps the catalog's age, or else its age at the export as a lower bound, as in an import.
+For one that is signed again, the time in the file is what an exported version that the device still lists has aged by. If there is none, it gets a lower bound too.
 
-**Tried.** Marking the sum as a lower bound. With a fast clock that bound was too high, and a fast clock cannot be told from time in the file.
+**Tried.** The sum as a lower bound was too high with a fast clock. Marked as a guess, it was still wrong.
 
-**Cost.** Devices that know only a lower bound for the same version take the guess.
+**Left.** A file that joins the exports of several devices is timed by one of their clocks. Those ages are marked as guesses.
 
-**Test.** `TestARestoredAgeIsAGuessThatCorrectsNoOther` and `TestARestoredLowerBoundIsNeverTooHigh` in `internal/archive` failed before the fix.
+**Cost.** With sound clocks too, a device that knows none of the exported versions shows "at least" their ages at the export.
+
+**Test.** `TestARestoreNeverTakesTheDifferenceOfTwoClocksForAge` and `TestARestoredAgeIsRightOrALowerBound`.

@@ -6,10 +6,10 @@
 
 **Cause.** The system only tells when a connection's last bytes came, and that was taken for the write's arrival.
 
-**Fix.** Where such a write may have lain in the socket for over 2 s more, its age is marked as a guess. It is too young by at most the pause.
+**Fix.** Where such a write may have lain in the socket for over 2 s more, it gets its place in the order and is not carried out. The answer is "unconfirmed", since an earlier try may be under way. Its repeat can be dated.
 
-**Tried.** Marking it as a lower bound. That stands for a clock that was set back, so the mark spread to other versions, and the write's time counted for nothing in a fork.
+**Tried.** A lower bound stands for a clock that was set back, so the mark spread to other versions, and the write's time counted for nothing in a fork. A mark as a guess left the age wrong.
 
-**Cost.** It is also marked if it did come late in the pause.
+**Cost.** Writes over HTTP/2 that come during a pause of over 3 s, or in the second after it, must be repeated.
 
-**Test.** `TestAWriteThatMayHaveWaitedOutAPauseHasOnlyAGuessForItsAge` in `internal/custody` failed before the fix. On real processes the age comes with `Cairn-Age-Guessed`.
+**Test.** `TestAWriteThatMayHaveWaitedOutAPauseMustBeRepeated` and `TestOnlyASharedConnectionLosesTheTimeOfAWriteInAPause`. On real processes the age was 5.2 s for 15.2 s before, and the write is not saved now.
