@@ -4,8 +4,21 @@
 
 **Showed** in the simulator, with 600 devices: a minute after the bridge had formed, a traveller's read with a floor ended `only-older` after its 30 s. No answer was wrong.
 
-**Cause.** Not traced. It may be a regression, or an older weakness that another draw of the radio has met.
+**Cause.** The item is 142 KB, and 1 km away. Its holder was found within 2 s, and it was 100 m into the reader's island when the wait ended. In an island of 200, every device passes the want on.
+A sender picks the relay that gains most for each piece, which is one that has overheard most of them already, and so stands close. The item crept across the middle island in 26 s, and all 200 devices got it.
+The other far reads of that run took 2 to 15 s. With ten items of 150 KB and no split before, such reads took up to 29 s.
 
-**Fix.** Not tried.
+**Tried**, on those ten reads, one run each. None is kept.
 
-**Test.** `TestThreeIslandsRejoinOverOneThinBridge` is marked for that outcome of its last reads. It stops there, so its later reads and its final check do not run while the bug shows.
+| Change | Slowest three, s |
+| --- | --- |
+| None | 29, 21, 19 |
+| Send only to the relays that are nearest to the read | 23, 21, 18 |
+| Few relays repeat a want whose way is found | failed, 21, 13 |
+| Both | 23, 21, 18 |
+| Relays repeat more slowly among many | 25, 21, 13 |
+| All three | failed, 21, 11 |
+
+Those gains are within what a new draw changes. A fix needs one route that is chosen for its length, and not each hop for its price.
+
+**Test.** `TestThreeIslandsRejoinOverOneThinBridge` is marked for that outcome of its last reads. Its later reads and its final check run all the same.

@@ -110,11 +110,13 @@ func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
 	}
 	t.Logf("%d travellers wrote %d items", len(travellers), len(last))
 	s.RunFor(joinedAt + time.Minute - s.Now())
-	s.T = knownbug.Expect(t, 335, `the read of item .* ended only-older, want \[ok\]`)
+	slow := knownbug.Expect(t, 335, "read ended only-older$")
 	for n, v := range travellers {
 		read, want := s.Read(v.client, v.abroad, v.item), last[v.item]
 		read.ReadRequest.Wait = 30 * time.Second
-		if s.Expect(read, record.OK); read.Version != want.Version || read.Digest != want.Digest {
+		if s.Await(read); read.Outcome != record.OK {
+			slow.Errorf("traveller %d's read ended %v", n, read.Outcome)
+		} else if read.Version != want.Version || read.Digest != want.Digest {
 			t.Errorf("traveller %d read version %d, and not the bytes saved as %d", n, read.Version, want.Version)
 		}
 	}
