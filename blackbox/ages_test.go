@@ -59,6 +59,13 @@ func (s *sample) serveOther(other int, savedAt Millis) {
 	s.get("", 70, bob, other, Exchange{Version: 85, Age: age, Checked: age, Content: sampleBody(20)})
 }
 
+// restartAda returns a read which shows that she is level again, and gives only its age as the time since a check.
+func (s *sample) restartAda() *Exchange {
+	s.Faults = append(s.Faults, Fault{134 * second, "kill", ada, 0}, Fault{135 * second, "start", ada, 0})
+	s.get("", 140, ada, hazard, Exchange{NoFloor: true, Version: 20, Age: 130 * second, Checked: 130 * second, Content: sampleBody(1)})
+	return s.named[""]
+}
+
 func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 	checkEdges(t, []edge{
 		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
@@ -83,6 +90,16 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.doubt(150, ada, hazard)
 		}},
 		{"but not sooner", "needless-doubt", broken, func(s *sample) { s.leaveUnconfirmed(110, hazard); s.doubt(150, ada, hazard) }},
+		{"an owner that has restarted may await its holders", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.doubt(150, ada, hazard) }},
+		{"until it has vouched for an earlier version", "needless-doubt", broken, func(s *sample) {
+			s.restartAda().Checked = 0
+			s.doubt(199, ada, hazard)
+		}},
+		{"and never for one that it has saved since", "needless-doubt", broken, func(s *sample) {
+			s.restartAda()
+			s.put("", 145, hazard, 20, Exchange{Version: 25})
+			s.doubt(150, ada, hazard)
+		}},
 		{"no word covers an age that cannot be known", "needless-doubt", kept, func(s *sample) { s.unsetClock(); s.doubt(150, ada, hazard) }},
 		{"until it can", "needless-doubt", broken, func(s *sample) {
 			s.unsetClock()

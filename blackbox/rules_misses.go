@@ -8,9 +8,6 @@ import (
 // trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
 const trustedNews = 50 * second
 
-// ownerRestarted begins the evidence of a needless doubt of such an owner's item.
-const ownerRestarted = "of an owner that has restarted:"
-
 // checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
 func (c *checker) checkDoubt(x *Exchange) {
 	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
@@ -41,17 +38,13 @@ func (c *checker) checkDoubtedItems() {
 		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
 		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
 			own := x.Device == from.owner
-			if x.Reason == "catching-up" && !x.OlderOK && (own && c.mayBeSavedUnknown(served[from], x) || c.mayBeOfAnyAge(served[from], x)) {
+			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
 				continue
 			}
 			if x.OlderOK || own && !c.lostDisk(x.Device, 0, x.End) {
 				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
 			} else if last := c.vouching(served[from], x); last != nil {
-				whose := "of an owner that has run throughout:"
-				if c.session(from.owner, x.End) != c.session(from.owner, 0) {
-					whose = ownerRestarted
-				}
-				c.hold("needless-doubt", x.Reason != "catching-up", whose, x, "after", last)
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
 			}
 		}
 		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {
@@ -75,6 +68,21 @@ func (c *checker) mayBeSavedUnknown(served []*Exchange, x *Exchange) bool {
 		}
 		return w.began < x.End && w.tries[0].Sent+trustedNews < x.End && (w.ack == nil || w.ack.End > x.Sent) && !slices.ContainsFunc(served, known)
 	})
+}
+
+// mayAwaitHolders reports whether an owner that has restarted may still lack a holder's news, which alone would show an image that was put back.
+// It has had that once it has vouched for a version from before the start, and needs none for a version that it has saved since.
+func (c *checker) mayAwaitHolders(served []*Exchange, x *Exchange) bool {
+	session := c.session(x.Device, x.Sent)
+	if session == c.session(x.Device, 0) {
+		return false
+	}
+	start := c.lives[x.Device].starts[session-1]
+	saved := func(w *write) bool { return w.began > start && w.ack != nil && w.ack.End < x.Sent }
+	vouched := func(read *Exchange) bool {
+		return read.End < x.Sent && read.Checked < read.Age && read.End-read.Age+ageTolerance(read.Age) < start
+	}
+	return !slices.ContainsFunc(c.stories[x.Item].writes, saved) && !slices.ContainsFunc(served, vouched)
 }
 
 // mayBeOfAnyAge reports whether a device may know only a lower bound for the age of an item, which no owner's word then covers.

@@ -60,7 +60,7 @@ func TestPromises(t *testing.T) {
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
 			late := knownbug.Expect(t, 160, `^broken: slow-repair, in up to \d\d s$`) // late, but made
-			judge(expectDoubt(knownbug.Expect(late, 224, "^broken: class-starved: large and new: [1-9]")), record(t, c), required)
+			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: [1-9]"), record(t, c), required)
 		})
 	}
 }
@@ -88,11 +88,7 @@ func TestDrill(t *testing.T) {
 		judge(t, replayed(t), required)
 		return
 	}
-	judge(expectDoubt(t), record(t, Drill(*binary, *out)), required)
-}
-
-func expectDoubt(t testing.TB) testing.TB {
-	return knownbug.Expect(t, 331, "^broken: needless-doubt: "+ownerRestarted)
+	judge(t, record(t, Drill(*binary, *out)), required)
 }
 
 func judge(t testing.TB, r *Record, required []string) {
@@ -103,7 +99,7 @@ func judge(t testing.TB, r *Record, required []string) {
 			t.Errorf("broken: %s, in up to %d s", rule, verdict[rule].Longest/second)
 			continue
 		}
-		if verdict[rule].Shares == nil && rule != "needless-doubt" {
+		if verdict[rule].Shares == nil {
 			t.Errorf("broken: %s", rule)
 			continue
 		}

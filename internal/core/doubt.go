@@ -32,8 +32,8 @@ func (n *Node) lacksNewsOf(i store.Index) bool {
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
 		return n.news.Doubts(e.OwnerID)
 	}
-	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.SavedAt)
-	if e.OwnerID == n.self && e.SavedAt >= n.memory.since {
+	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.Version, e.SavedAt)
+	if n.knowsLatest(e) {
 		vouchedAt = n.now
 		if at, signed := n.signedAt[i]; signed {
 			vouchedAt = at // a neighbour may have had it since, and so saved it

@@ -52,8 +52,8 @@ type Config struct {
 	Plain         bool   // only the asker keeps a transfer, and nobody yields
 	ClockStops    bool   // the wall clock may not run while the device is off
 	Boot          string // names the machine's present boot, or is empty
-	// Stamp returns a number for a file that no copy of it has, or 0. It is nil if the disk has none.
-	Stamp func(name string) int64
+	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
+	Stamp func(name string) disk.Stamp
 }
 
 // Node is one device.
@@ -109,10 +109,12 @@ func Start(c Config, clock Clock) (*Node, error) {
 	c.BudgetBytes, c.Policy = cmp.Or(c.BudgetBytes, DefaultBudgetBytes), cmp.Or(c.Policy, policy.Default)
 	c.BitsPerSecond = cmp.Or(c.BitsPerSecond, DefaultBitsPerSecond)
 	n := &Node{config: c, self: c.Identity.DeviceID, rand: rand.New(rand.NewChaCha8(c.Seed)), counters: map[string]uint64{}}
+	origin := store.OriginOf(c.Stamp)
 	var err error
 	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {
 		return nil, err
 	}
+	n.store.NoteOrigin(origin)
 	n.store.NoteBoot(c.Boot, c.ClockStops)
 	if c.BudgetBytes == LastBudget {
 		n.config.BudgetBytes = n.lastBudget()

@@ -2,11 +2,21 @@ package disk
 
 import "golang.org/x/sys/unix"
 
-// Stamp returns when a file's inode last changed, or 0. No program can give that time to a copy.
-func (d *Dir) Stamp(name string) int64 {
+// Stamp has a file's times in nanoseconds, each 0 if it is unknown.
+type Stamp struct {
+	Born, Changed int64 // of its inode: no program can give them to a copy
+	Written       int64
+}
+
+// Stamp returns those of a file.
+func (d *Dir) Stamp(name string) (s Stamp) {
 	var info unix.Stat_t
-	if unix.Stat(d.join(name), &info) != nil {
-		return 0
+	if unix.Stat(d.join(name), &info) == nil {
+		s.Changed, s.Written = info.Ctim.Nano(), info.Mtim.Nano()
 	}
-	return info.Ctim.Nano()
+	var more unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, d.join(name), 0, unix.STATX_BTIME, &more) == nil && more.Mask&unix.STATX_BTIME != 0 {
+		s.Born = more.Btime.Sec*1e9 + int64(more.Btime.Nsec)
+	}
+	return s
 }

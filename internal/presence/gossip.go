@@ -24,10 +24,9 @@ const (
 )
 
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
-// The device vouches for its versions that were saved at vouchesFrom or later.
-func (t *Table) AppendBeacon(now, vouchesFrom time.Duration, w *wire.Writer, crowded bool) {
+func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
-	w.Age(now-vouchesFrom, vouchUnit)
+	own.write(now, w)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -90,7 +89,7 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 		w.Uint(0)
 	} else {
 		w.Age(d.heardAt-d.check.at+2*wordUnit, wordUnit)
-		w.Age(now-d.check.from, vouchUnit)
+		d.check.write(now, w)
 	}
 	if d.lostLately(now) {
 		w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -111,7 +110,7 @@ func (t *Table) repeatLosses(now time.Duration) {
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, vouchesFrom, name := readDisk(r), now-r.Age(vouchUnit), r.Bytes(item.MaxOwnerBytes)
+	disk, vouching, name := readDisk(r), readVouching(now, r), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
@@ -120,7 +119,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		t.repeatLosses(now)
 	}
 	if sender.noteDisk(now, sender.session, disk); level {
-		sender.noteCheck(check{vouchesFrom, now})
+		sender.noteCheck(check{vouching, now})
 	}
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -130,7 +129,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		heardAt := now - r.Age(wordUnit)
 		checked := noCheck
 		if unchecked := r.Age(wordUnit); unchecked > 0 {
-			checked = check{now - r.Age(vouchUnit), heardAt - unchecked + wordUnit}
+			checked = check{readVouching(now, r), heardAt - unchecked + wordUnit}
 		}
 		lostAgo := r.Age(wordUnit)
 		if !r.OK() || id == t.self {

@@ -14,7 +14,7 @@ import (
 
 func beacon(from *Table, now time.Duration) wire.Writer {
 	var w wire.Writer
-	from.AppendBeacon(now, 0, &w, false)
+	from.AppendBeacon(now, Vouching{}, &w, false)
 	return w
 }
 

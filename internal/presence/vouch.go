@@ -14,16 +14,35 @@ const (
 	sameBound = time.Second
 	// Earlier checks are kept for as long as doubt may spare a version by them. The number only bounds false word.
 	earlierFor, maxEarlier = time.Minute, 64
+	maxVouchedSecond       = uint64(item.MaxVersion >> item.VersionRandomBits)
 )
 
-// check is a moment at which this device had all of another's news. That
-// one may have forgotten the successors of its versions from before a bound.
-type check struct{ from, at time.Duration }
+// Vouching says of which of its versions an owner knows every successor: those that pass both bounds.
+// A clock that changes while a device is off bends times, but no number that has been signed.
+type Vouching struct {
+	From   time.Duration // saved then or later
+	Lowest item.Version  // and numbered so or higher; it travels without its random bits, rounded up
+}
 
-var noCheck = check{wire.Never, wire.LongAgo}
+func (v Vouching) write(now time.Duration, w *wire.Writer) {
+	w.Age(now-v.From, vouchUnit)
+	w.Uint(min(uint64((v.Lowest+1<<item.VersionRandomBits-1)>>item.VersionRandomBits), maxVouchedSecond))
+}
 
-func (c check) vouchedAt(savedAt time.Duration) time.Duration {
-	if savedAt < c.from {
+func readVouching(now time.Duration, r *wire.Reader) Vouching {
+	return Vouching{now - r.Age(vouchUnit), item.Version(r.Uint(maxVouchedSecond)) << item.VersionRandomBits}
+}
+
+// check is a moment at which this device had all of another's news.
+type check struct {
+	Vouching
+	at time.Duration
+}
+
+var noCheck = check{Vouching{From: wire.Never}, wire.LongAgo}
+
+func (c check) vouchedAt(version item.Version, savedAt time.Duration) time.Duration {
+	if savedAt < c.From || version < c.Lowest {
 		return wire.LongAgo
 	}
 	return c.at
@@ -35,10 +54,10 @@ func (d *device) noteCheck(c check) {
 	if c.at <= last.at {
 		return
 	}
-	switch c.from = max(c.from, d.lostAt); {
-	case (c.from - last.from).Abs() <= sameBound:
-		c.from = last.from
-	case last.from < min(c.from, last.at):
+	switch c.From = max(c.From, d.lostAt); {
+	case (c.From - last.From).Abs() <= sameBound:
+		c.From = last.From
+	case last.From < min(c.From, last.at):
 		d.earlier = slices.DeleteFunc(d.earlier, func(old check) bool { return old.at < last.at-earlierFor })
 		d.earlier = append(d.earlier[max(len(d.earlier)+1-maxEarlier, 0):], last)
 	}
@@ -54,14 +73,14 @@ func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 }
 
 // VouchedAt is CheckedAt for one version of that device's, which was saved at a time. It counts only the checks that cover it.
-func (t *Table) VouchedAt(id item.DeviceID, savedAt time.Duration) time.Duration {
+func (t *Table) VouchedAt(id item.DeviceID, version item.Version, savedAt time.Duration) time.Duration {
 	d := t.byID[id]
 	if d == nil {
 		return wire.LongAgo
 	}
-	at := d.check.vouchedAt(savedAt)
+	at := d.check.vouchedAt(version, savedAt)
 	for _, c := range d.earlier {
-		at = max(at, c.vouchedAt(savedAt))
+		at = max(at, c.vouchedAt(version, savedAt))
 	}
 	return at
 }

@@ -13,9 +13,11 @@ func TestAFolderKnowsFromWhenItIsACopy(t *testing.T) {
 	wholeSince := func(path string, after time.Duration) time.Duration {
 		dir := must(disk.Open(path))
 		defer dir.Close()
+		origin := OriginOf(dir.Stamp)
 		s := must(Open(dir, self, noon.Add(after), 1))
 		defer s.Close()
-		return s.WholeSince(dir.Stamp)
+		s.NoteOrigin(origin)
+		return s.WholeSince()
 	}
 	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
 	if fresh, restarted := wholeSince(first, 0), wholeSince(first, time.Hour); fresh != 0 || restarted != 0 {

@@ -37,6 +37,8 @@ type logWork struct {
 	entries []Index
 	notes   []string
 	bodies  []bodyID
+	stamp   func(name string) disk.Stamp // if the log's birth is to be noted afterwards
+	born    int64
 }
 
 func (s *Store) logIsBehind() bool {
@@ -53,7 +55,8 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 		s.Entry(i).unlogged, s.Entry(i).logging = false, true
 	}
 	if whole {
-		w.frames = s.encodeAll()
+		s.setNote(bornNote, nil)
+		w.frames, w.stamp = s.encodeAll(), s.stamp
 		s.takeVouchers(&w.frames, true)
 		return w
 	}
@@ -128,6 +131,9 @@ func (b *Batch) writeLog(folder disk.FS) (err error) {
 	} else {
 		err = b.log.append(folder, w.frames.finish())
 	}
+	if w.stamp != nil && err == nil {
+		w.born = w.stamp(logName).Born
+	}
 	b.logged, b.wrote = err == nil, b.wrote || err == nil
 	return err
 }
@@ -191,7 +197,9 @@ func (s *Store) finishLog(b *Batch) {
 		s.Entry(i).logging = false
 	}
 	if b.logged {
-		s.checkpoint, s.wantCheckpoint = w.clock, false
+		if s.checkpoint, s.wantCheckpoint = w.clock, false; w.stamp != nil {
+			s.setNumberNote(bornNote, w.born)
+		}
 		return
 	}
 	for _, i := range w.entries {

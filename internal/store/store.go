@@ -28,7 +28,8 @@ type Store struct {
 	OnChange func(i Index)
 
 	fs       disk.FS
-	unsynced *disk.Names // only the running batch uses it, if there is one
+	unsynced *disk.Names                  // only the running batch uses it, if there is one
+	stamp    func(name string) disk.Stamp // nil if the disk has none
 	id       *identity.Identity
 	header   header
 
@@ -47,6 +48,7 @@ type Store struct {
 	newFormat      []byte // what the format file is to say, while it still names an earlier format
 	wantCheckpoint bool
 	compactDue     bool
+	foundCopied    bool
 	guessedUntil   time.Duration // the latest version of this run whose age came as a guess
 
 	driven       bool

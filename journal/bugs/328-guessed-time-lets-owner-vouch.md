@@ -4,8 +4,15 @@
 
 **Showed** when the wiped owner restarted an hour ahead, or the reader's clock lost 40 s while off. A superseded text was served as just checked, with no mark on the check.
 
-**Cause.** From reading the code: an owner vouches for versions younger than its disk, and both ages can rest on a wall clock. The fix of 295 excludes only lower bounds.
+**Cause.** An owner vouched for versions younger than its disk, and both ages can rest on a wall clock.
 
-**Fix.** Not tried.
+**Fix.** Its word also has a lowest version number, which no clock can bend afterwards. That is above every own version that the disk has not signed itself.
+For those that it has yet to hear of, it is also no lower than the clock when the disk was new, or than the disk's own lowest. The owner's own reads go by the number alone.
 
-**Test.** None yet: it was found too late to write one.
+**Rejected.** No word for a guessed age: after a change of batteries in a whole crew, no check would count again.
+
+**Left.** If the lost disk's clock was also ahead of the new one's, a neighbour's check can be wrong for the seconds until the owner has heard of that version. We did not reproduce that.
+
+**Cost.** A beacon grows by up to 5 bytes, and each word of a device in it by as much. After a lost disk whose clock was fast, new items with lower numbers give their age as the time of the last check.
+
+**Test.** `TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot`, which failed before for either clock, and `TestAnOwnerVouchesForWhatItHasSignedWithASlowClock`. On real processes, with the owner an hour ahead, the check was 0 to 2 s before and stands still now.

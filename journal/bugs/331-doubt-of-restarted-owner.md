@@ -4,8 +4,10 @@
 
 **Showed** as `catching-up` 30 s after the device had had that owner's news. No answer was wrong.
 
-**Cause**, by reading only, as the record was not kept: the fix of bug 142. After a start, an owner vouches for no older version until it has heard from all of its holders.
+**Cause.** The record was not kept, but a story shows the same. An owner whose clock missed its time off took its disk for that much younger. Neighbours corrected the ages of its items and not that of its disk, so it no longer vouched for its earliest items.
 
-**Fix.** Not tried.
+**Fix.** The age of the disk follows the corrections of the versions that came after it. An owner that awaits its holders says outright that it vouches for nothing.
 
-**Test.** The rule is unchanged. `TestPromises` and `TestDrill` are marked for a breach that rests on a check with an owner that has restarted, and fail on any other.
+**Cost.** None was measured.
+
+**Test.** `TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt`, which failed before. The black box no longer lets this breach pass.

@@ -196,3 +196,98 @@ func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
 		}
 	}
 }
+
+// Either clock makes the superseded version seem younger than the owner's new disk.
+func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
+	for name, c := range map[string]struct {
+		device int
+		offBy  time.Duration
+	}{"the owner's gains an hour": {owner, time.Hour}, "the reader's loses most of its time off": {colleague, -9 * time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(3, 3000))
+			s.Save(owner, note)
+			s.Get(colleague, note)
+			s.Flush(colleague)
+			s.Play(colleague, scenario.Kill)
+			s.Save(owner, note)
+			editedAt := s.Now()
+			s.Play(backup, scenario.Kill)
+			s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+			s.RunFor(10 * time.Minute)
+			s.Play(c.device, scenario.Kill)
+			s.setClock(c.device, c.offBy)
+			s.Play(owner, scenario.Start)
+			s.Play(colleague, scenario.Start)
+			for range 60 {
+				s.RunFor(time.Second)
+				// A time that is only the version's age is marked with it.
+				if listed := s.listing(colleague, note); listed.Checked < min(s.Now()-editedAt, listed.Age) {
+					t.Fatalf("it checked %v ago, and knows nothing of an edit %v ago", listed.Checked, s.Now()-editedAt)
+				}
+			}
+			if listed := s.listing(owner, note); listed.Checked < min(s.Now()-editedAt, listed.Age) {
+				t.Errorf("the owner checked %v ago, and knows nothing of an edit %v ago", listed.Checked, s.Now()-editedAt)
+			}
+		})
+	}
+}
+
+// The backup has an edit that the image lacks, and its news does not reach the owner.
+func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T) {
+	s := begin(t, crew(2, 3000))
+	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+	s.RunFor(10 * time.Second)
+	edit := s.Save(owner, note)
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.Play(backup, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
+	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == backup && s.bringsNews(frame) }
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	if got := s.Await(s.Read(colleague, owner, note)); got.Outcome == record.OK && got.Version < edit.Version {
+		t.Error("a minute after it met its backup, the owner served the old version")
+	}
+}
+
+// The owner's clock misses its time off, which is longer than its disk was there before the note.
+func TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt(t *testing.T) {
+	const later, doubted = 1, 2
+	sc := crew(4, 3000, 3000)
+	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
+	s := begin(t, sc)
+	s.Save(owner, note)
+	s.RunFor(15 * time.Minute)
+	s.Save(owner, later)
+	for _, n := range []int{note, later, doubted} {
+		s.Get(colleague, n)
+	}
+	s.Play(owner, scenario.Kill)
+	s.RunFor(15 * time.Minute)
+	s.setClock(owner, -24*time.Hour)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return (to == colleague || to == owner) && s.bringsNews(frame)
+	}
+	s.Save(newcomer, doubted)
+	s.RunFor(time.Minute)
+	s.Expect(s.peek(colleague, doubted), record.CatchingUp)
+	for _, device := range []int{colleague, owner} {
+		s.Expect(s.peek(device, later), record.OK)
+		s.Expect(s.peek(device, note), record.OK)
+	}
+}
+
+func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
+	sc := crew(3, 3000)
+	sc.Items[note].Exists = false
+	s := begin(t, sc)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.setClock(owner, -24*time.Hour)
+	write := s.Edit(owner, note)
+	write.WriteRequest.First = true
+	s.Expect(write, record.Saved)
+	if s.RunFor(time.Minute); s.listing(colleague, note).Checked > 15*time.Second {
+		t.Errorf("it last checked %v ago", s.listing(colleague, note).Checked)
+	}
+}
