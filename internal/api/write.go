@@ -52,7 +52,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
 		s.device.Meet(write)
-		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Cause: pausedDetail})
+		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: pausedDetail})
 	}
 	if mayQueue {
 		return s.queue(w, r, write)
