@@ -118,12 +118,17 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 		}
 		g.credible, g.soundAt = true, now
 		// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
-		if g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed {
+		if g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed && !n.heardByOthers(g.peer) {
 			g.from = min(g.from, max(firstHeard-unheardFor, levelAt, n.start.at))
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
 		g.excuse(regard.At)
 	}
+}
+
+// heardByOthers reports whether good neighbours have good links to a device, over which its news has had another way.
+func (n *News) heardByOthers(id item.DeviceID) bool {
+	return n.Links.Attended(id, func(item.DeviceID) bool { return true })
 }
 
 // sound reports whether this device's own measures put a neighbour within the reach of a good link.

@@ -7,9 +7,10 @@ With all frames between the two ends lost for the first 25 s, 1 meeting of 48 se
 
 **Cause.** Doubt counted from the first frame that crossed.
 
-**Fix.** A neighbour that is already close when it is first sighted, and whose link is not good 8 s after its first frame, may have been there for any time. A gap to it is taken to be old enough for doubt at once, until the two have been level.
+**Fix.** A neighbour that is already close when it is first sighted, and whose link is not good 8 s after its first frame, may have been there for any time. A gap to it is taken to be old enough for doubt at once, until the two have been level, unless good neighbours hear it well.
 
 **Tried.** First the allowance was 25 s, after a wait of 12 s, and both counted from the neighbour's first state. Traces showed that state coming up to 27 s after the first frame, and links that turned good just before the wait ended.
+Without the exception for those whom others hear, 64 devices on a slow radio had a false alarm on 6 seeds of 80, and with it on none.
 
 | Nothing crosses for 25 s; seeds 0 to 119 | Old copy served after 60 s | Latest |
 | --- | --- | --- |
