@@ -21,7 +21,7 @@ func TestAWriteThatMayHaveWaitedOutAPauseMustBeRepeated(t *testing.T) {
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	for _, query := range []string{"", "?queue=ok"} {
 		response := must(transport.RoundTrip(must(http.NewRequest("PUT", "http://"+listener.Addr().String()+"/v1/items/me/note"+query, strings.NewReader("x")))))
-		if response.Body.Close(); response.StatusCode != http.StatusGatewayTimeout || len(scripted.writes) > 0 || response.Header.Get("Idempotency-Key") == "" {
+		if response.Body.Close(); response.StatusCode != http.StatusTooManyRequests || len(scripted.writes) > 0 || response.Header.Get("Idempotency-Key") == "" {
 			t.Errorf("%q: it got %s with %v, and the device %d writes", query, response.Status, response.Header, len(scripted.writes))
 		}
 	}

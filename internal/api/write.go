@@ -23,7 +23,7 @@ var notSavedDetails = map[string]string{
 	custody.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
-// An earlier try with the same key may yet be saved, so the answer is not "not saved".
+// pausedDetail goes with the one refusal that says nothing of an earlier try with the same key.
 const pausedDetail = "This device was paused, and cannot tell when the write came; repeat it with the same Idempotency-Key."
 
 // write holds a refusal back until the disk has the write's place in the order.
@@ -52,7 +52,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
 		s.device.Meet(write)
-		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: pausedDetail})
+		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Busy, Cause: pausedDetail})
 	}
 	if mayQueue {
 		return s.queue(w, r, write)
@@ -194,7 +194,7 @@ func writeFailure(result core.WriteResult) *refusal {
 	case custody.DiskFull:
 		return failure(http.StatusInsufficientStorage, schema.DiskFull, "This device's disk is full or failing.")
 	case custody.Busy:
-		return failure(http.StatusTooManyRequests, schema.Busy, "Too many writes are already under way; try again shortly.")
+		return failure(http.StatusTooManyRequests, schema.Busy, cmp.Or(result.Cause, "Too many writes are already under way; try again shortly."))
 	}
 	if result.Cause != "" {
 		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, result.Cause)

@@ -6,9 +6,9 @@
 
 **Cause.** The system only tells when a connection's last bytes came, and that was taken for the write's arrival.
 
-**Fix.** Where such a write may have lain in the socket for over 2 s more, it gets its place in the order and is not carried out. The answer is "unconfirmed", since an earlier try may be under way. Its repeat can be dated.
+**Fix.** Where such a write may have lain in the socket for over 2 s more, it gets its place in the order and is not carried out. The answer is 429, which says nothing of an earlier try. Its repeat can be dated.
 
-**Tried.** A lower bound stands for a clock that was set back, so the mark spread to other versions, and the write's time counted for nothing in a fork. A mark as a guess left the age wrong.
+**Tried.** A lower bound stands for a clock that was set back, so the mark spread to other versions, and the write's time counted for nothing in a fork. A mark as a guess left the age wrong. "Unconfirmed" as the answer failed the black box, since the repeat could then be "not saved".
 
 **Cost.** Writes over HTTP/2 that come during a pause of over 3 s, or in the second after it, must be repeated.
 
