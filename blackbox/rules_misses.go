@@ -78,7 +78,8 @@ func (c *checker) mayAwaitHolders(served []*Exchange, x *Exchange) bool {
 		return false
 	}
 	start := c.lives[x.Device].starts[session-1]
-	saved := func(w *write) bool { return w.began > start && w.ack != nil && w.ack.End < x.Sent }
+	running := c.lives[x.Device].off[session-1].to // a write counts from when it was handed over, which may be before that
+	saved := func(w *write) bool { return w.began >= running && w.ack != nil && w.ack.End < x.Sent }
 	vouched := func(read *Exchange) bool {
 		return read.End < x.Sent && read.Checked < read.Age && read.End-read.Age+ageTolerance(read.Age) < start
 	}

@@ -107,6 +107,7 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
 	n.noteOwnVersion(i)
+	delete(n.doubted, i) // that was of the version before
 	n.output.News = true
 	n.exchange.Learned(now, i)
 	n.inventory.Superseded(i)

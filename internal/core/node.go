@@ -256,8 +256,8 @@ func (n *Node) tick() {
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)
-	n.followDoubt()
 	n.hearOutHolders()
+	n.followDoubt()
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
 		n.reviewDuties()

@@ -291,3 +291,21 @@ func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
 		t.Errorf("it last checked %v ago", s.listing(colleague, note).Checked)
 	}
 }
+
+// Its backup is off, so it cannot vouch for the version from before its start. The doubt itself lasts until the next tick.
+func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
+	const unheardOf = 1
+	sc := crew(4, 3000)
+	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
+	s := begin(t, sc)
+	s.Play(backup, scenario.Kill)
+	s.Play(owner, scenario.Kill, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && s.bringsNews(frame) }
+	s.Save(newcomer, unheardOf)
+	s.RunFor(time.Minute)
+	s.Expect(s.peek(owner, note), record.CatchingUp)
+	s.Drop = nil
+	s.saveFirst(s.Edit(owner, note))
+	s.Expect(s.peek(owner, note), record.OK)
+}
