@@ -5,6 +5,7 @@
 //   - Writes, repairs and news state their needs: so many frames by such a time. A write that cannot be met is refused (need.go).
 //   - Copies nearby leave a need that is behind as many frames as it asks for (tell.go).
 //   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
+//   - Where a crowd's talk jams the channel, each kind of it is held to a share in the same way (jam.go).
 package air
 
 import (
@@ -33,6 +34,7 @@ type Scheduler struct {
 	clock     clock
 	queue     queue
 	load      load
+	jam       jam
 	turn      turn
 	own       []Need
 	writing   int // the frames that all of this device's writes need
@@ -48,7 +50,7 @@ func New(now time.Duration, self item.DeviceID, bitsPerSecond int, plain bool, r
 	s.clock.ahead = wire.Between(random, 0, shortestPeriod) - now
 	s.queue.fastest, s.told.passAt = tick, wire.Never
 	s.load.activeAt, s.turn.sentAt, s.turn.silenced.at = wire.LongAgo, wire.LongAgo, wire.LongAgo
-	s.clock.intrudedAt = wire.LongAgo
+	s.clock.intrudedAt, s.jam.measuredAt = wire.LongAgo, now
 	s.Measure(bitsPerSecond, 0)
 	return s
 }

@@ -41,8 +41,8 @@ func (s *Scheduler) Spend(bytes int) { s.allowance -= float64(bytes) }
 
 // Talked counts a frame of custody's or a pull. Each is repeated until it is answered, so together they could jam the channel.
 func (s *Scheduler) Talked(now time.Duration, airtime time.Duration) {
-	// Its cost is nothing while frames leave at once, and else its sender's part of talkShare.
-	crowding := min(max(float64(s.Pace(now))/float64(tick+2*s.frameTime)-0.5, 0), 1)
+	// Its cost is nothing while frames leave at once and there is no jam, and else its sender's part of talkShare.
+	crowding := min(max(float64(s.Pace(now))/float64(tick+2*s.frameTime)-0.5, s.Jam(now)), 1)
 	cost := time.Duration(crowding * float64(airtime) * float64(s.neighbours) / talkShare)
 	s.talkPaid = min(max(s.talkPaid, now)+cost, now+talkSavings+longestSilence)
 }

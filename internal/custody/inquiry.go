@@ -12,7 +12,7 @@ import (
 const (
 	// A device takes part in so many inquiries at once. Those who call it for another must wait.
 	maxInquiries = 32
-	// An inquiry that has not ended after inquireFor is begun again, if a write still waits. A "no" counts for trustedFor.
+	// An inquiry ends everywhere inquireFor after its owner began it, and is begun again if a write still waits. A "no" counts for trustedFor.
 	inquireFor, trustedFor = time.Minute, 30 * time.Second
 	// After a start a device does not know its neighbours. It waits for a round of beacons, and until
 	// newFor it also calls on anyone who hears, for callAnyoneFor, since a beacon may be lost.
@@ -73,7 +73,7 @@ type inquiry struct {
 	answered    bool            // some device has joined under this one
 	owed        bool            // it has been called, and has yet to answer
 
-	began, joinedAt, sendAt, callAt, toldAt, wantedAt time.Duration
+	began, endsAt, joinedAt, sendAt, callAt, toldAt, wantedAt time.Duration
 }
 
 // acquaintance is what one device knows of another in an inquiry.
@@ -115,7 +115,7 @@ func (in *inquiries) own() *inquiry {
 }
 
 // add looks the questions up. It returns nil if there is no room.
-func (in *inquiries) add(token uint64, questions []question) *inquiry {
+func (in *inquiries) add(token uint64, questions []question, left time.Duration) *inquiry {
 	if len(in.list) >= maxInquiries {
 		idle := first(in.list, func(q *inquiry) bool { return q.part != working })
 		if idle == nil {
@@ -125,7 +125,7 @@ func (in *inquiries) add(token uint64, questions []question) *inquiry {
 	}
 	q := &inquiry{
 		participant: participant{id: in.self}, token: token, questions: questions, found: make([]history.Entry, len(questions)),
-		others: map[item.DeviceID]*acquaintance{}, began: in.now, sendAt: wire.Never, toldAt: wire.LongAgo, wantedAt: in.now,
+		others: map[item.DeviceID]*acquaintance{}, began: in.now, endsAt: in.now + left, sendAt: wire.Never, toldAt: wire.LongAgo, wantedAt: in.now,
 	}
 	for n, asked := range questions {
 		list := in.lists.of[asked.key]
@@ -141,10 +141,10 @@ func (in *inquiries) add(token uint64, questions []question) *inquiry {
 }
 
 func (in *inquiries) step() {
-	// One that has ended is remembered for a while, or a straggler's call would begin it again.
-	in.list = slices.DeleteFunc(in.list, func(q *inquiry) bool { return in.now > q.began+2*inquireFor })
+	// One that is over here is remembered until its end, or a straggler's call would begin it again.
+	in.list = slices.DeleteFunc(in.list, func(q *inquiry) bool { return in.now >= q.endsAt })
 	if len(in.unasked) > 0 {
-		if q := in.add(in.newToken(), in.unasked); q != nil {
+		if q := in.add(in.newToken(), in.unasked, inquireFor); q != nil {
 			q.parent, q.part, q.joinedAt, q.callAt = in.self, working, in.now, in.now
 			in.counters["inquiries"]++
 		}
@@ -156,6 +156,12 @@ func (in *inquiries) step() {
 			if missing = in.advance(q); q.part != working && q.parent != in.self {
 				in.owe(q)
 			}
+		}
+		if at := in.host.MaySayAt(wire.OfInquiries); at > in.now {
+			if in.wakeBy(at); in.isLooking(q) {
+				q.began = in.now // it has yet to call on anyone
+			}
+			continue
 		}
 		if q.part == working && in.now >= q.callAt {
 			in.call(q, missing)
@@ -202,7 +208,7 @@ func (in *inquiries) advance(q *inquiry) (missing []item.DeviceID) {
 	switch {
 	case !slices.Contains(q.found, history.Entry{}):
 		q.part = done
-	case in.now > q.began+inquireFor, slices.ContainsFunc(q.below, lost), q.parent != in.self && q.other(q.parent).part > working:
+	case slices.ContainsFunc(q.below, lost), q.parent != in.self && q.other(q.parent).part > working:
 		q.part = broken
 	case q.parent == in.self && in.now > q.wantedAt+reviewEvery && !slices.ContainsFunc(q.questions, open): // a list has settled it
 		q.part = broken
@@ -243,12 +249,14 @@ func (in *inquiries) call(q *inquiry, missing []item.DeviceID) {
 
 // tell says how far this device has got.
 func (in *inquiries) tell(q *inquiry, r inquiryReport) {
-	r.questions, r.found, r.members = q.questions, q.found, []participant{q.participant}
+	r.left, r.questions, r.found, r.members = q.endsAt-in.now, q.questions, q.found, []participant{q.participant}
 	for _, id := range q.vouched {
 		r.members = append(r.members, q.other(id).participant)
 	}
 	q.toldAt, q.vouched, q.owed, q.sendAt = in.now, nil, false, wire.Never
-	in.host.Send(r.append(message(opInquiry, anyone, q.token)))
+	w := r.append(message(opInquiry, anyone, q.token))
+	in.host.Send(w)
+	in.host.Said(wire.OfInquiries, 1, len(w))
 }
 
 func (in *inquiries) hear(m *heard) {
@@ -257,8 +265,8 @@ func (in *inquiries) hear(m *heard) {
 		return
 	}
 	q := first(in.list, func(q *inquiry) bool { return q.token == m.token })
-	if q == nil {
-		q = in.add(m.token, r.questions)
+	if q == nil && r.left > 0 {
+		q = in.add(m.token, r.questions, r.left)
 	}
 	if q == nil || len(r.found) != len(q.found) {
 		return

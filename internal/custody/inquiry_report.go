@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -10,8 +11,11 @@ import (
 
 const questionsPerInquiry, namesPerMessage = 8, 48
 
+const leftUnit = 100 * time.Millisecond
+
 // inquiryReport is the one message of an inquiry.
 type inquiryReport struct {
+	left      time.Duration // until it ends everywhere
 	questions []question
 	found     []history.Entry
 	members   []participant   // its sender, and those for whom that vouches
@@ -20,6 +24,7 @@ type inquiryReport struct {
 }
 
 func (r inquiryReport) append(w wire.Writer) wire.Writer {
+	w.Uint(uint64(r.left / leftUnit))
 	w.Uint(uint64(len(r.questions)))
 	for n, asked := range r.questions {
 		w.Fixed(uint64(asked.key), 8)
@@ -42,6 +47,7 @@ func (r inquiryReport) append(w wire.Writer) wire.Writer {
 }
 
 func readInquiryReport(r *wire.Reader) (report inquiryReport) {
+	report.left = time.Duration(r.Uint(uint64(inquireFor/leftUnit))) * leftUnit
 	for range r.Uint(questionsPerInquiry) {
 		asked := question{versionID{key: item.Key(r.Fixed(8))}, item.Mark(r.Fixed(8))}
 		e := history.Entry{Version: readVersion(r)}

@@ -53,11 +53,20 @@ func readDevices(r *wire.Reader) (ids []item.DeviceID) {
 }
 
 func (d *device) send(to item.DeviceID, payload []byte, relayed bool) {
-	if relayed {
-		d.relay(route{ahead: []item.DeviceID{to}}, payload)
-	} else {
+	if !relayed {
 		d.host.Send(payload)
+	} else if d.mayRelay(payload) {
+		d.relay(route{ahead: []item.DeviceID{to}}, payload)
 	}
+}
+
+// mayRelay reports whether a message is within the share of relays. If so it counts, with its next hop and the reply.
+func (d *device) mayRelay(message []byte) bool {
+	if d.host.MaySayAt(wire.OfRelays) > d.now {
+		return false
+	}
+	d.host.Said(wire.OfRelays, 3, 3*len(message))
+	return true
 }
 
 // relay sends a message one hop further, if this device knows a way.
@@ -82,7 +91,7 @@ func (d *device) relay(rt route, payload []byte) {
 func (d *device) repeatHops() {
 	d.hops = slices.DeleteFunc(d.hops, func(h *hop) bool {
 		if d.now >= h.sendAt {
-			if d.host.Patience() > urgentRetry { // on a busy channel it may only be waiting
+			if d.host.Patience() > urgentRetry || !d.mayRelay(h.message) { // on a busy channel it may only be waiting
 				return true
 			}
 			d.host.Send(h.message)

@@ -21,8 +21,9 @@ const (
 	impliedReads = 0.3
 )
 
-// HearWants takes a neighbour's list.
-func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Reader) {
+// HearWants takes a neighbour's list. Its times count from toldAt, when it would have come had it not waited in a radio.
+// Those waits would otherwise add up, and keep a want that is passed on alive for minutes.
+func (x *Exchange) HearWants(now, toldAt time.Duration, from item.DeviceID, r *wire.Reader) {
 	if x.audience.byID[from] == nil && now > x.audience.surveyedAt+time.Duration(len(x.audience.listeners))*time.Millisecond {
 		x.survey(now)
 	}
@@ -30,7 +31,7 @@ func (x *Exchange) HearWants(now time.Duration, from item.DeviceID, r *wire.Read
 		x.audience.heardFrontier(now, frontier)
 	}
 	for r.More() {
-		i, w, known := x.readWant(now, r)
+		i, w, known := x.readWant(toldAt, r)
 		if !known || x.table.find(i) == nil && !x.admits(now, i, &w) {
 			continue
 		}

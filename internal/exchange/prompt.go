@@ -75,7 +75,7 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		pause = 2 * x.Air.Period()
 	}
 	// On busy air only a want with a known holder is worth a frame of its own, and only once.
-	allowed := grade >= air.Urgent || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
+	allowed := grade >= air.Urgent && x.Air.MaySayAt(now, wire.OfWants) == now || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
 	same := e.told.stands(now) && e.told.waits(now) == w.waits(now) && e.told.is(sourced) == w.is(sourced)
 	switch again := e.toldAt + pause*(1+time.Duration(e.inVain))/2; {
 	case e.onAir > 0, same && !spare && grade < air.Urgent:

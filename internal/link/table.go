@@ -88,11 +88,12 @@ func New(self item.DeviceID, rng *rand.Rand) *Table {
 }
 
 // Heard notes a frame. A sender's counter rises by one a frame and jumps when it restarts.
-func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) {
+// It returns how many frames of that sender have been lost since its last.
+func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) (lost int) {
 	l := t.byID[from]
 	if l == nil {
 		if l = t.add(from); l == nil {
-			return
+			return 0
 		}
 	}
 	gap := counter - l.counter
@@ -102,13 +103,15 @@ func (t *Table) Heard(now time.Duration, from item.DeviceID, counter uint64) {
 		l.delivery = delivery{quality: firstQuality, usualHeard: float64(firstQuality), usualTrials: 1}
 		t.neighbours = append(t.neighbours, l)
 	case gap == 0 || -gap <= maxCounterGap: // a repeat says nothing about the link
-		return
+		return 0
 	case gap > maxCounterGap:
 		l.delivery.count(1)
 	default:
 		l.delivery.count(int32(gap))
+		lost = int(gap) - 1
 	}
 	l.counter, l.lastHeard = counter, now
+	return lost
 }
 
 func (t *Table) add(id item.DeviceID) *Link {

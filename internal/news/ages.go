@@ -91,7 +91,7 @@ func (n *News) surveyAges(now time.Duration) {
 	}
 	for _, s := range samples {
 		for _, i := range []store.Index{s.youngest, s.oldest, s.drawn} {
-			n.flood.announce(i, now)
+			n.volunteer(now, i, now)
 		}
 	}
 }

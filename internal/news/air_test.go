@@ -110,6 +110,10 @@ func (a *air) start(listings []store.Listing) *device {
 func (a *air) HushEvery() time.Duration  { return 4 * a.period }
 func (a *air) Hushed(time.Duration) bool { return !a.noisy }
 
+func (a *air) Jam(time.Duration) float64                              { return 0 }
+func (a *air) MaySayAt(now time.Duration, _ wire.Topic) time.Duration { return now }
+func (a *air) Said(time.Duration, wire.Topic, int, int)               {}
+
 func (a *air) NextHush(after time.Duration) time.Duration {
 	return after.Truncate(a.HushEvery()) + a.HushEvery() + wire.Between(a.rand, 0, a.period/20)
 }

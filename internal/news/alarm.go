@@ -98,9 +98,14 @@ func (n *News) raise(now time.Duration, raised renewal, until time.Duration) {
 	case now >= a.until || raised.since < a.since:
 		*a = alarm{renewal: raised, until: until, raisedAt: now, aired: wire.LongAgo}
 	}
-	if now < a.until && a.aired < a.at && !n.Links.Crowded() { // in a crowd, some beacon is always about to go
+	if n.owesAlarm(now) {
 		n.levelDue = min(n.levelDue, now+n.turn(0, 1))
 	}
+}
+
+// owesAlarm reports whether a renewal has yet to be passed on. In a crowd, some beacon is always about to do so.
+func (n *News) owesAlarm(now time.Duration) bool {
+	return now < n.alarm.until && n.alarm.aired < n.alarm.at && !n.Links.Crowded()
 }
 
 // hearAlarm takes up a neighbour's alarm, unless this catalog has old news that the neighbour's lacks. That may be just what it is waiting for.

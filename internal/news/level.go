@@ -173,7 +173,7 @@ func (n *News) SendLevel(now time.Duration) {
 	n.Out.Add(wire.Level, *w)
 	// A device that is starting will ask for itself, and calls go alone.
 	if len(n.start.echoes) == 0 && len(hails) == 0 {
-		n.sendReminders(now)
+		n.sendReminders(now, now)
 	}
 	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
 		n.reminders = reminders{}

@@ -25,6 +25,10 @@ type Air interface {
 	HushEvery() time.Duration
 	// Hushed reports whether they have lately kept those pauses, as far as they are heard.
 	Hushed(now time.Duration) bool
+	// Jam is how far talk jams the channel, from 0 to 1. Then each topic has a share.
+	Jam(now time.Duration) float64
+	MaySayAt(now time.Duration, t wire.Topic) time.Duration
+	Said(now time.Duration, t wire.Topic, frames, bytes int)
 }
 
 // Config joins the news to the rest of a device.
@@ -86,6 +90,7 @@ type News struct {
 	levelDue  time.Duration // when the state is told ahead of the next beacon
 	mendedAt  time.Duration // when a version last came that was long overdue
 	recital   recital
+	jam       float64       // as of the last Tick
 	behindFor time.Duration // as of the last Tick
 	inDoubt   bool
 	deafAhead []item.DeviceID // neighbours that have more, and have long been unable to hear a question
@@ -203,7 +208,7 @@ func (n *News) take(now time.Duration, from item.DeviceID, kind wire.Kind, r *wi
 // Idle says that the radio's queue is empty. Nothing else in this package sends, but for SendLevel.
 func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if n.stepStart(now); now >= n.levelDue {
-		n.SendLevel(now)
+		n.tellState(now)
 	}
 	due := wire.Never // without room, the radio brings the next step
 	if frames > 0 {
@@ -248,6 +253,7 @@ func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 
 // Tick brings the slow measures up to date. It is called about once a second.
 func (n *News) Tick(now time.Duration) {
+	n.jam = n.Air.Jam(now)
 	n.reviewGaps(now)
 	n.lateness.sweep(now)
 	n.behindFor = max(n.alarmedFor(now), n.lateness.age(now), n.start.lateBy(now), n.weighGaps(now))

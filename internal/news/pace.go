@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -13,9 +14,12 @@ import (
 // questionShare of the channel would go to questions if a device and all its neighbours asked as often as they may.
 const questionShare = 0.1
 
-// hop is how long a full frame takes from one device's step to another's.
+// stateBytes is about what a state takes, with what rides along.
+const stateBytes = 250
+
+// hop is how long a full frame takes from one device's step to another's. A full jam doubles that.
 func (n *News) hop() time.Duration {
-	return 40*time.Millisecond + wire.Airtime(wire.MaxFrameBytes, n.BitsPerSecond)
+	return time.Duration((1 + n.jam) * float64(40*time.Millisecond+wire.Airtime(wire.MaxFrameBytes, n.BitsPerSecond)))
 }
 
 // round is about how long the neighbours need to settle who sends what any of them could.
@@ -38,6 +42,22 @@ func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerByte
 	n.compare.pause += time.Duration(float64(all) / questionShare)
 	n.compare.askedAt = now
 	n.Out.Add(kind, *w)
+}
+
+// tellState sends the state ahead of the next beacon, within the share for that. An alarm must cross the island whatever the jam.
+func (n *News) tellState(now time.Duration) {
+	if n.levelDue = n.Air.MaySayAt(now, wire.OfStates); n.levelDue == now || n.owesAlarm(now) {
+		n.SendLevel(now)
+		n.Air.Said(now, wire.OfStates, 1, stateBytes)
+	}
+}
+
+// volunteer announces an old version that nobody has asked for, unless a jam leaves no share for that.
+func (n *News) volunteer(now time.Duration, i store.Index, due time.Duration) {
+	if n.Air.MaySayAt(now, wire.OfReminders) == now {
+		n.Air.Said(now, wire.OfReminders, 0, 2*usualNoticeBytes) // with its part of a frame
+		n.flood.announce(i, due)
+	}
 }
 
 // busy reports whether so many versions are in flight that a narrow sketch would show nothing.

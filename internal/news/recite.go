@@ -38,7 +38,7 @@ func (n *News) recite(now time.Duration) {
 	n.recital.nextAt = now + reciteEvery
 	for b := range n.Store.Bodies() {
 		if b.Role == store.Pinned && b.Version == n.order.version(b.Index) {
-			n.flood.announce(b.Index, now)
+			n.volunteer(now, b.Index, now)
 		}
 	}
 }

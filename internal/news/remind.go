@@ -33,12 +33,12 @@ func (n *News) remind(now time.Duration, to item.DeviceID, theirs *state) {
 	l := n.Links.Link(to)
 	unheard := l != nil && n.sound(l) && !l.Regard().Well
 	n.reminders = reminders{slices.Clone(missed[:min(len(missed), backlogNotices)]), unheard, now, now}
-	n.sendReminders(now + n.turn(0, 1))
+	n.sendReminders(now, now+n.turn(0, 1))
 }
 
-func (n *News) sendReminders(due time.Duration) {
+func (n *News) sendReminders(now, due time.Duration) {
 	for _, c := range n.reminders.changes {
-		n.flood.announce(c.index, due)
+		n.volunteer(now, c.index, due)
 	}
 }
 
@@ -50,7 +50,7 @@ func (n *News) stepReminders(now time.Duration) time.Duration {
 		return wire.Never
 	}
 	if now >= r.due {
-		n.sendReminders(now)
+		n.sendReminders(now, now)
 		airtime := wire.Airtime(reminderFrameBytes+usualNoticeBytes*len(r.changes), n.BitsPerSecond)
 		r.due = now + wire.Between(n.Rand, 0, 2*reminderPart*airtime*time.Duration(max(len(n.Links.Neighbours()), 1)))
 		r.due = min(r.due, n.Air.NextHush(now))

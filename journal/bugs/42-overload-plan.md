@@ -4,28 +4,30 @@
 
 **Showed** then as repairs of up to 279 s, and 85 saved versions with no pinned file and no excuse. From about 300 s, when the crews close up, under 15% of writes were saved.
 Half of the audit's reads got `catching-up`, though the load had ended. One wrong answer was traced, which is bug 262.
-In the three items traced for `latest-not-on-top`, the owner had signed again as it should, but no read could get that version.
 
-**Cause.** In the worst places the repairs alone need [89 to 115% of the channel](../outside-check.md). Beyond that, the channel collapses, and stays so after the load. The simulator shows the same.
-Three starts a second greet for up to 10 s each, and every greeting draws about six answers. Then comes talk that keeps to no share of the channel.
+**Cause.** In the worst places the repairs alone need [89 to 115% of the channel](../outside-check.md). Beyond that the channel collapsed, and stayed so after the load, in the simulator too:
 
-| Seconds into the simulated plan | Repairs, % of airtime | Notices and sketches | Inquiries | States and beacons | Wants |
-| --- | --- | --- | --- | --- | --- |
-| 280 | 25 | 14 | 2 | 5 | 1 |
-| 340 | 6 | 29 | 14 | 15 | under 1 |
-| 460, with no load since 401 | 9 | 15 | 36 | 17 | 10 |
+- Each device timed an inquiry from when it first heard of it, and remembers 32. With more in the island, those that it forgot came back as new, for ever.
+- A want's time to live left out its wait in each radio. A waiting write's want outranks all, so it went round for minutes.
+- Reminders, recitals, surveys of ages, echoes of greetings, challenges and relayed audits kept to no share.
+- Collisions looked like senders out of earshot, so four repairs went at once. Whoever lost the speaker's pieces began too.
+- A device that could not get level repaired nothing, and a third of them could not.
 
-**Fix.** **Open.** Nothing below ended the collapse, so none of it was kept.
+**Fix, in part.** An inquiry carries the time that it has left, and a want's times allow for its wait. Each device measures its neighbours' talk, and as that jams the channel,
+each kind of unasked talk is held to a share (`air/jam.go`). In a jam repairs go one at a time. A version with one holder is repaired after 10 s, level or not.
 
-**Tried** on the plan's crowded part, with 100 s of load and 75 s of calm, one draw each. The figures are from 60 s into the calm.
+**Still open.** The plan's losses come faster than the channel repairs them, so repairs are late and versions are lost.
 
-| Change | Versions listed with one holder | Devices in doubt |
-| --- | --- | --- |
-| none | 1,810 | all |
-| a device that lags begins no inquiry, limits its urgent wants, and repairs before it is level; questions slow down with the channel | 1,505 | all |
-| the first and third of those, and no reminders among over 32 neighbours | 1,516 | 94% |
-| all of these, and greetings slow down | 1,182 | half, and all again 10 s later |
+**Tried**, and not kept:
 
-What was left was surveys of guessed ages, which every device repeats each 4 s, and many repairs that speak at once and collide. Those are the next things to try.
+| Change | What happened |
+| --- | --- |
+| Equal shares for all news, answers included | No wiped device got its catalog, which takes one neighbour 3 s of the channel: 128 of 256 stayed unlevel |
+| Shares for questions and for the flood | All 256 ended in doubt, against 52 with no change |
+| A strict 5% for custody, with no limit to its silences | Handshakes lapsed. Half as many writes were saved in the jam, and repairs gained nothing |
+| Lagging devices ask less, and greetings slow down | The collapse stayed |
 
-**Test.** `TestLargePlans/overload`. It needs the machine to itself, so CI does not play it. Its mark names the rules recorded at 41fce4a, and the later run broke more.
+**Cost.** In a jam, inquiries, audits at a distance and corrections of ages are slower. Frames are of a new format.
+
+**Test.** `TestAJamEndsWithItsLoad` plays 256 devices, and is marked for what is left after a minute. `TestInquiriesEndEverywhereAMinuteAfterTheyBegan`, `TestAWantEndsInTimeThoughEachHopDelaysIt`
+and `TestALastCopyIsRepairedThoughItsHolderCannotGetLevel` each failed without their part. `TestLargePlans/overload` needs the machine to itself, so CI does not play it.
