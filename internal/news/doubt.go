@@ -33,6 +33,7 @@ type evidence struct {
 	wellFrom  time.Duration // the same as far as this device hears: what it tells that neighbour
 	credible  bool          // the link has been sound since then
 	soundAt   time.Duration // when it last was
+	live      bool          // it is no recording, which must not stop a whole island
 	// A credible gap counts unless another neighbour stands for it. Who does keeps changing, so that must not reset its age.
 	counts   bool
 	attended bool // others have been seen to do so since its last state
@@ -86,7 +87,7 @@ func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
 		}
 		// An alarm stops a whole island and outlasts its cause, so one for a gap that may be empty, or whose neighbour may have left, waits.
 		unanswered := heard && (g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt)
-		if n.start.level && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
+		if n.start.level && g.live && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
 			lasts := min(alarmLasts, n.callsLast(now, g))
 			n.raise(now, renewal{since: now - age, at: now, lasts: max(lasts, alarmStep)}, now+lasts)
 		}
@@ -103,7 +104,9 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	g.drowned = g.drowned && !n.Links.Far(l)
 	firstHeard, levelAt := now-l.Age, n.gaps.included[g.peer].at
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
-	near := regard.Well || n.Links.Close(l)
+	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
+	// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
+	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed && !n.heardByOthers(g.peer)
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
@@ -112,13 +115,12 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 			g.from, g.credible = now, false
 		}
 	// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
-	case (near || n.sound(l)) && (g.richer || n.Proven(g.peer)):
+	// To disprove that takes frames both ways within a second, for which a smothered one cannot wait.
+	case (near || n.sound(l)) && live || smothered:
 		if !g.credible && !near {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
-		g.credible, g.soundAt = true, now
-		// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
-		if g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed && !n.heardByOthers(g.peer) {
+		if g.credible, g.soundAt, g.live = true, now, g.live || live; smothered {
 			g.from = min(g.from, max(firstHeard-unheardFor, levelAt, n.start.at))
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):

@@ -98,13 +98,13 @@ func TestANeighbourThatIsStartingIsNotReliedOnToRaiseTheAlarm(t *testing.T) {
 // Nothing crosses for 30 s, and then only states, among many frames that are lost. A third device shows the reader how far frames carry.
 func TestDoubtAllowsForTheTimeBeforeACloseNeighbourIsFirstHeard(t *testing.T) {
 	for seed := range uint64(100) {
-		if !doubtsLateNeighbour(t, seed, 0) {
+		if !doubtsLateNeighbour(t, seed, 0, false) {
 			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
 		}
 	}
 }
 
-func doubtsLateNeighbour(t *testing.T, seed uint64, statesLateBy time.Duration) bool {
+func doubtsLateNeighbour(t *testing.T, seed uint64, statesLateBy time.Duration, unproven bool) bool {
 	a := newAir(t, seed, catalogOf(10), catalogOf(10), catalogOf(10))
 	standFor := func(seconds int) {
 		for range seconds {
@@ -117,10 +117,14 @@ func doubtsLateNeighbour(t *testing.T, seed uint64, statesLateBy time.Duration) 
 	}
 	heardFrom := wire.Never
 	a.blocked = func(from, to int, kind wire.Kind) bool {
-		return from+to == 2 || from+to == 1 && (a.now < heardFrom || kind != wire.Beacon && a.now-statesLateBy < heardFrom) || from == 0 && kind == wire.Notices
+		return from+to == 2 || from+to == 1 && (a.now < heardFrom || kind != wire.Beacon && a.now-statesLateBy < heardFrom) || (from == 0 || unproven) && kind == wire.Notices
 	}
 	standFor(120)
 	a.announce(0, listing(3, 600))
+	if unproven {
+		a.devices[1].Proven = func(item.DeviceID) bool { return false }
+		a.announce(1, listing(4, 900))
+	}
 	standFor(30)
 	heardFrom = a.now + 30*time.Second
 	standFor(59)
@@ -190,7 +194,16 @@ func TestAnAlarmCrossesTwoStuckDevicesAndEnds(t *testing.T) {
 // Only bare frames cross at first, so the gap opens when the link is no longer new.
 func TestDoubtCountsFromACloseNeighboursFirstFrameThoughItsStateComesLate(t *testing.T) {
 	for seed := range uint64(100) {
-		if !doubtsLateNeighbour(t, seed, 20*time.Second) {
+		if !doubtsLateNeighbour(t, seed, 20*time.Second, false) {
+			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
+		}
+	}
+}
+
+// The reader has more news, of other items, so its neighbour's state might be a recording.
+func TestDoubtDoesNotWaitForADrownedNeighbourToProveItselfLive(t *testing.T) {
+	for seed := range uint64(100) {
+		if !doubtsLateNeighbour(t, seed, 0, true) {
 			t.Fatalf("seed %d: a minute after they met, the reader would still serve", seed)
 		}
 	}
