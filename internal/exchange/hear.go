@@ -136,7 +136,7 @@ func (x *Exchange) Arrived(now time.Duration, i store.Index) {
 		if e.pursued && now > e.pursuedAt+wantLife {
 			x.telling.metAt = now
 		}
-		e.pursued, e.deadline = false, wire.LongAgo
+		e.pursued, e.deadline, e.hunger = false, wire.LongAgo, hunger{}
 	}
 	if x.offer(e); x.owesWord(now, e) {
 		x.prompt(e, now+x.turnToSpeak())

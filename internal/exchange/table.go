@@ -45,6 +45,7 @@ type entry struct {
 	spreadAt      time.Duration // when a member last sent it
 	waiting       float32       // reads on this device,
 	deadline      time.Duration // until then
+	hunger        hunger
 }
 
 // table holds the entries of the items that anybody nearby wants.
@@ -115,7 +116,7 @@ func (x *Exchange) sweep(now time.Duration) {
 	t.foreign = 0
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
-		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
+		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
 			if !e.pursued && !e.exported {
 				t.foreign++
 			}

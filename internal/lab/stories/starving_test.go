@@ -1,13 +1,16 @@
 package stories
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 )
 
 // Each edit makes the others forget who holds the item. Edits that keep step with a device's ticks must not hide the holders for ever.
@@ -87,4 +90,38 @@ func TestAKeptItemComesWhileReadsWaitInVainOnASlowChannel(t *testing.T) {
 		return len(s.Holds(reader, board)) > 0
 	})
 	s.End()
+}
+
+// Reads of small items are each worth more for their bytes, and never end. The reader misses so many of those that its own count for little.
+func TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd(t *testing.T) {
+	const smallItems = 320
+	sc := crew(0)
+	sc.CopyBudgetBytes = 2_000_000
+	members, reader := addCrew(sc, 32, camp), addCrew(sc, 1, hill)[0]
+	board := addItems(sc, members[0], "board/", 1, 132_000)[0]
+	var small []int
+	for _, device := range members {
+		small = append(small, addItems(sc, device, "notes/", smallItems/len(members), 10_000)...)
+	}
+	s := begin(t, sc)
+	random := rand.New(rand.NewPCG(seed, 1))
+	readFor := func(span time.Duration) {
+		for end := s.Now() + span; s.Now() < end; s.RunFor(500 * time.Millisecond) {
+			for _, device := range append(slices.Repeat([]int{reader}, 5), members...) {
+				s.Read(device, device, small[random.IntN(len(small))])
+			}
+		}
+	}
+	readFor(30 * time.Second)
+	s.Place(reader, camp)
+	readFor(10 * time.Second)
+	var reads []*sim.Call
+	for !slices.ContainsFunc(reads, func(read *sim.Call) bool { return read.Done && read.Outcome == record.OK }) {
+		if len(reads) == 132 {
+			t.Fatal("beside its holder, the reader has missed the board once for each of its kilobytes")
+		}
+		reads = append(reads, s.Read(reader, reader, board))
+		readFor(3 * time.Second)
+	}
+	t.Logf("it took %d reads", len(reads))
 }
