@@ -23,6 +23,7 @@
 **Cost.** A late question grows by 64 bytes, and whoever hears it solves for a wider digest.
 
 **Still open.** An alarm lasts 12 s beyond its last renewal, in case the next are lost. One that is answered at about 30 s can so become grave for a few seconds.
+That cannot be told from lost renewals, and the 20 s after it are already allowed for hops, so we left the refusals rather than risk an old copy.
 
 The false `channel-busy` did not show in 432 reads in the 12 s after a start, with holders near, far and absent.
 

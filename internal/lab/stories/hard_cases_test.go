@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 )
@@ -26,12 +25,8 @@ func TestTheHardCasesAtFullSize(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			judge := testing.TB(t)
-			if name == "storms" {
-				judge = knownbug.Expect(t, 311, "^converged/starved ")
-			}
 			for _, finding := range result.Details {
-				judge.Error(finding)
+				t.Error(finding)
 			}
 		})
 	}
