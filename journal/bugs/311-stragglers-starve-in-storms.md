@@ -11,3 +11,4 @@
 **Cost.** On `storms --crews 10 --seconds 600`, one run each, the miss went from 33.9% to 34.0% with a first form of this rule.
 
 **Test.** `TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd`, which failed before on 6 seeds of 6, and now takes 72 to 74 reads.
+`storms --seconds 900` at full size then broke no promise. Its whole 1,800 s were not played again.
