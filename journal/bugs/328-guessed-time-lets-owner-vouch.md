@@ -11,7 +11,8 @@ For those that it has yet to hear of, it is also no lower than the clock when th
 
 **Rejected.** No word for a guessed age: after a change of batteries in a whole crew, no check would count again.
 
-**Left.** If the lost disk's clock was also ahead of the new one's, a neighbour's check can be wrong for the seconds until the owner has heard of that version. We did not reproduce that.
+**Still open.** If the lost disk's clock was also ahead of the new one's, a check can be wrong until the owner has heard of that version, and its next word has come.
+`TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong` shows that for 1 s, on 3 seeds of 40, and is expected to fail. Not tried: counting no check with an owner that lacks an old version of its own. That would not mend word that is passed on.
 
 **Cost.** A beacon grows by up to 5 bytes, and each word of a device in it by as much. After a lost disk whose clock was fast, new items with lower numbers give their age as the time of the last check.
 
