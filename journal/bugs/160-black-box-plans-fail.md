@@ -31,6 +31,15 @@ Moving only off a silent partner then took 61 to 64 s on seed 1. Ranking lost it
 Four more changes were tried together, on one draw of eight hard plans: a repair sits out for a more pressing one that it only senses, so do precautions,
 no spare pieces are sent, and an owner is preferred only on a good link. The mean of the longest repairs went from 64.5 to 66.9 s, so none was kept.
 
+The channel is not the limit, though it is near. On seed 3 in the simulator, the latest repair's 60 s went so:
+
+| Needed pieces | Spare, lost or abandoned pieces | Writes | Custody's talk | News, beacons, needs | Backoff and idle | Other bulk |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 s | 4 | 6 | 7 | 5 | 6 | 2 |
+
+Holding inquiries, relays and reminders to their [shares of a jam](42-overload-plan.md) beside endangered repairs gave 55 to 60 s in four draws, against 59 to 62 in six.
+That is still late, and inquiries have a minute of their own to keep, so it was not kept.
+
 Taking the floor from large writes would gain about 3 s, but they already come close to starving.
 
 **Cost.** With the other fixes, seed 1's longest repair is about 7 s longer in the simulator, and seed 3's about 7 s shorter. Seed 4's reads miss about 5 points less.
