@@ -16,7 +16,23 @@ Half of the audit's reads got `catching-up`, though the load had ended. One wron
 **Fix, in part.** An inquiry carries the time that it has left, and a want's times allow for its wait. Each device measures its neighbours' talk, and as that jams the channel,
 each kind of unasked talk is held to a share (`air/jam.go`). In a jam repairs go one at a time. A version with one holder is repaired after 10 s, level or not.
 
-**Still open.** The plan's losses come faster than the channel repairs them, so repairs are late and versions are lost.
+The whole plan in the simulator, one draw each, 80 s after its load:
+
+| | 2341221 | With the fix |
+| --- | --- | --- |
+| Devices that are not level; in doubt | 137; 640 | 26; 472 |
+| Versions on one device | 1,662 | 986 |
+| Repairs, % of airtime | 9 | 43 |
+| Versions pinned nowhere, excused or not | 252 | 252 |
+| All violations | 16,960 | 2,132 |
+
+**Still open.** The channel now recovers, but slowly, and **no fewer versions are lost**. The load ends with 86 MB on one device in a single place, which is seven minutes of one channel.
+That excuses late repairs, and neither of these, which are not traced:
+
+- At least 20 versions went without excuse before the jam, when device 340 was wiped 85 s after device 347.
+- Of the violations, 1,050 are of convergence. Outdated copies are on offer from 368 s, so doubt does not always fail safe in the jam. The black box showed that at 41fce4a too; whether the fix made it rarer was not measured.
+
+The plan has not been played on real processes since the fix.
 
 **Tried**, and not kept:
 
@@ -29,5 +45,5 @@ each kind of unasked talk is held to a share (`air/jam.go`). In a jam repairs go
 
 **Cost.** In a jam, inquiries, audits at a distance and corrections of ages are slower. Frames are of a new format.
 
-**Test.** `TestAJamEndsWithItsLoad` plays 256 devices, and is marked for what is left after a minute. `TestInquiriesEndEverywhereAMinuteAfterTheyBegan`, `TestAWantEndsInTimeThoughEachHopDelaysIt`
+**Test.** `TestAJamEndsWithItsLoad` plays 256 devices: beacons and news take 12 s of 40, and 38 without the fix. It is marked for what is left after a minute. `TestInquiriesEndEverywhereAMinuteAfterTheyBegan`, `TestAWantEndsInTimeThoughEachHopDelaysIt`
 and `TestALastCopyIsRepairedThoughItsHolderCannotGetLevel` each failed without their part. `TestLargePlans/overload` needs the machine to itself, so CI does not play it.
