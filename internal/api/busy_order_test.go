@@ -3,13 +3,13 @@ package api
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
-	"example.com/cairn/internal/knownbug"
 )
 
 // congested is a scripted device whose writes never end, and which notes the keys that it has stamped.
@@ -30,7 +30,6 @@ func (congested) Write(ctx context.Context, _ core.WriteRequest) (core.WriteResu
 
 func TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		known := knownbug.Expect(t, 300, "was not stamped")
 		r, scripted := newScripted(t, Access{})
 		d := congested{scripted, map[string]bool{}}
 		r.server = New(d, r.server.outbox, Access{})
@@ -41,7 +40,35 @@ func TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder(t *testing.T) {
 		}
 		r.want(429, "PUT /v1/items/me/victims", "empty", "Idempotency-Key: old")
 		if !d.stamped["old"] {
-			known.Error("the refused write was not stamped, so its repeat would pass a later edit")
+			t.Error("the refused write was not stamped, so its repeat would pass a later edit")
 		}
 	})
+}
+
+func TestAWriteWhoseUploadIsCutOrStallsKeepsItsPlaceInTheOrder(t *testing.T) {
+	for _, cut := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r, scripted := newScripted(t, Access{})
+			d := congested{scripted, map[string]bool{}}
+			r.server = New(d, r.server.outbox, Access{})
+			upload := func() *io.PipeWriter {
+				body, client := io.Pipe()
+				request := httptest.NewRequestWithContext(t.Context(), "PUT", "http://localhost/v1/items/me/map", body)
+				request.Header.Set("Idempotency-Key", "old")
+				go r.server.ServeHTTP(httptest.NewRecorder(), request)
+				t.Cleanup(func() { client.Close() })
+				synctest.Wait()
+				return client
+			}
+			if first := upload(); cut {
+				first.CloseWithError(io.ErrUnexpectedEOF)
+				synctest.Wait()
+			} else {
+				upload()
+			}
+			if !d.stamped["old"] {
+				t.Errorf("cut %t: the first try was not stamped, so its repeat would pass a later edit", cut)
+			}
+		})
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
@@ -62,13 +63,14 @@ type Device interface {
 
 // Server answers the API's requests.
 type Server struct {
-	device Device
-	outbox *outbox.Outbox
-	access Access
-	routes map[string]methods // a path that ends in a slash takes everything below it
-	page   http.Handler       // answers every other path
-	reads  *slots
-	waits  *slots // for the reads that may wait for the radio
+	uploads sync.Map // the head of the earliest write under each key whose body is still coming
+	device  Device
+	outbox  *outbox.Outbox
+	access  Access
+	routes  map[string]methods // a path that ends in a slash takes everything below it
+	page    http.Handler       // answers every other path
+	reads   *slots
+	waits   *slots // for the reads that may wait for the radio
 }
 
 // request is an HTTP request with its parsed query and the path below its route.
@@ -88,7 +90,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s := &Server{device: device, outbox: queued, access: access, reads: newSlots(maxReads), waits: newSlots(maxWaitingReads)}
 	s.page = page.Handler(noSuchPath)
 	writes, others := newSlots(maxWrites), newSlots(maxOthers)
-	read, write := takes("wait min older", s.read), takes("wait queue", writes.limit(s.write))
+	read, write := takes("wait min older", s.read), takes("wait queue", writes.limitNoting(s.write, s.stampWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "HEAD": read, "PUT": write, "DELETE": write},

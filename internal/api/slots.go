@@ -41,8 +41,14 @@ func (s *slots) free() { <-s.taken }
 
 // limit refuses a request only if no slot is free, and none is held by a client that has stalled.
 func (s *slots) limit(handle handler) handler {
+	return s.limitNoting(handle, func(http.ResponseWriter, request) {})
+}
+
+// limitNoting is limit, and calls note before it refuses a request.
+func (s *slots) limitNoting(handle handler, note func(http.ResponseWriter, request)) handler {
 	return func(w http.ResponseWriter, r request) error {
 		if !s.take() && !s.takeOver() {
+			note(w, r)
 			return busy(w, "The device already has %d such requests open; try again shortly.", cap(s.taken))
 		}
 		defer s.free()

@@ -28,15 +28,30 @@ const pausedDetail = "This device was paused, and cannot tell when the write cam
 
 // write holds a refusal back until the disk has the write's place in the order.
 func (s *Server) write(w http.ResponseWriter, r request) error {
-	write, err := s.parseWrite(w, r)
+	head, err := s.parseHead(w, r)
 	if err != nil {
 		return err
 	}
-	err = s.carryOut(w, r, write)
-	if within := write.AwaitsNote(s.device.Time() - write.Arrived); err != nil && within > 0 {
-		s.device.Sync(within)
+	write, err := s.receive(w, r, head)
+	if err == nil {
+		err = s.carryOut(w, r, write)
+	}
+	if err != nil {
+		s.awaitNote(head)
 	}
 	return err
+}
+
+func (s *Server) awaitNote(write core.WriteRequest) {
+	if within := write.AwaitsNote(s.device.Time() - write.Arrived); within > 0 {
+		s.device.Sync(within)
+	}
+}
+
+func (s *Server) noteHangUp(r request, write *core.WriteRequest) {
+	if write.Abandoned = r.abandoned(); write.Abandoned {
+		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
+	}
 }
 
 func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequest) error {
@@ -45,9 +60,8 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 		return err
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
-	if write.Abandoned = r.abandoned(); write.Abandoned {
-		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
-		s.device.Meet(write)                                                 // so that a repeat has its place in the order
+	if s.noteHangUp(r, &write); write.Abandoned {
+		s.device.Meet(write) // so that a repeat has its place in the order
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
@@ -77,7 +91,8 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	return s.answerWrite(w, write, result)
 }
 
-func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
+// parseHead takes what names a write, and dates it.
+func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
 	arrived := s.device.Time() - r.waited()
 	owner, name, err := s.itemOf(r)
 	if err != nil {
@@ -102,21 +117,23 @@ func (s *Server) parseWrite(w http.ResponseWriter, r request) (write core.WriteR
 	if queued, waits := s.outbox.Spelling(name); (write.Delete || write.IsConditional()) && !write.EvenIfUnknown && !(waits && queued == name) {
 		_, write.Name = s.storedName(w, self, name)
 	}
-	if err := s.parseKey(r.Header, &write); err != nil {
-		return write, err
-	}
+	err = s.parseKey(r.Header, &write)
+	return write, err
+}
+
+func (s *Server) parseRest(w http.ResponseWriter, r request, write *core.WriteRequest) error {
 	if write.EvenIfUnknown {
-		return write, s.parseOrigin(r, &write)
+		return s.parseOrigin(r, write)
 	} else if write.Delete {
-		return write, nil
+		return nil
 	}
-	if err := parseContent(w, r, &write); err != nil {
-		return write, err
+	if err := parseContent(w, r, write); err != nil {
+		return err
 	}
-	if err := s.choosePlace(r.Header, &write); err != nil {
-		return write, err
+	if err := s.choosePlace(r.Header, write); err != nil {
+		return err
 	}
-	return write, cmp.Or(parseUrgency(r.Header, &write), s.parseOrigin(r, &write))
+	return cmp.Or(parseUrgency(r.Header, write), s.parseOrigin(r, write))
 }
 
 func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {

@@ -41,6 +41,7 @@ type Request struct {
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
 	Abandoned      bool          // its client has hung up, so it is only to be stamped
+	Unread         bool          // its body has not come, so it is only to be stamped, by its key and name
 	Multiplexed    bool          // other bytes may have followed it on its connection, and Arrived may be theirs
 	Stamp          history.Stamp // from Meet, if it has waited since
 	Retried        bool          // its sender keeps trying it, and must be able to take it back until it is signed

@@ -18,8 +18,13 @@ func (wr *writer) identify(w *write) {
 		return
 	}
 	w.receipt, w.request = receiptName(w.IdempotencyKey), w.Identity(wr.identity.Device)
-	w.mark = markOf(w.IdempotencyKey, w.request)
+	if w.mark = markOf(w.IdempotencyKey, w.request); w.Unread {
+		w.mark = w.unreadMark()
+	}
 }
+
+// unreadMark names a write whatever its body.
+func (w *write) unreadMark() item.Mark { return markOf(w.IdempotencyKey, uint64(w.key)) }
 
 func markOf(idempotencyKey string, request uint64) item.Mark {
 	return item.Mark(binary.BigEndian.Uint64(hash(binary.BigEndian.AppendUint64(hash([]byte(idempotencyKey)), request))) | aboveAnyVersion)

@@ -3,12 +3,9 @@ package custody
 import (
 	"testing"
 	"time"
-
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
-	known := knownbug.Expect(t, 323, "the older write is on top")
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.save("note", "empty")
@@ -23,9 +20,35 @@ func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
 	c.run(10 * time.Second)
 	backup.island = 0
 	c.run(time.Minute)
-	if head := owner.head(0); head != nil && string(head.Body) == "empty" {
-		known.Errorf("the older write is on top")
-		return
+	c.expectOnTop("2 trapped")
+	for range 2 {
+		owner.restart()
+		c.run(time.Minute)
+		c.expectOnTop("2 trapped")
 	}
+}
+
+func TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	exported := owner.save("note", "empty")
+	c.run(time.Minute)
+	owner.kill()
+	owner.disk.Snapshot()
+	owner.start()
+	c.run(5 * time.Second)
+	owner.save("note", "2 trapped")
+	c.run(time.Minute)
+	owner.kill()
+	owner.disk.Rollback()
+	c.devices[1].island = 1
+	c.join("stranger")
+	owner.start()
+	c.run(5 * time.Second)
+	restore := restoring("empty", exported, exported)
+	restore.Waited = time.Second // by a clock that has gone back since the export
+	owner.expect(Saved, restore)
+	c.devices[1].island = 0
+	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 }

@@ -90,7 +90,7 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 	switch {
 	case s.Sending != history.Dated:
 		at := max(w.arrived, ss.startedAt)
-		if latest, any := ss.latest[w.key]; any && !w.Abandoned && at <= latest && latest < at+atOnce {
+		if latest, any := ss.latest[w.key]; any && !w.Abandoned && !w.Unread && at <= latest && latest < at+atOnce {
 			at = latest + 1
 		}
 		setBounded(ss.latest, w.key, max(at, ss.latest[w.key]))
@@ -109,6 +109,9 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 // stamp gives a keyed write its place in the order, which no later request moves up.
 func (wr *writer) stamp(w *write) {
 	noted := wr.sendings.get(w.mark)
+	if noted.Run == 0 {
+		noted = wr.sendings.get(w.unreadMark())
+	}
 	if w.Stamp.Run != 0 && !noted.Corrects(w.Stamp) && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
 		noted = w.Stamp
 	}

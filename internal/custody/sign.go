@@ -87,11 +87,7 @@ func (wr *writer) unsign(w *write, err error, escaped bool) {
 
 // compose returns a write's commit, whose version is 0 if no number is left.
 func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Commit {
-	last, clock := wr.signed[i], wr.wall.Unix()
-	if clock < earliestClockSecond {
-		clock = max(clock, w.placement.clock)
-	}
-	clock -= int64((wr.now - d.NumberAt) / time.Second)
+	last, clock := wr.signed[i], wr.secondToNumber(w, d)
 	highest := max(wr.store.Entry(i).Version, min(w.placement.highest, item.MaxUnsignedVersion), last.Last)
 	var restore item.Restore
 	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil {
@@ -99,6 +95,8 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		restore = item.Restore{Over: max(highest, back), Age: w.ageWhenSent(), Overwrites: highest > back}
 		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
 		highest, clock = restore.Over, 0
+	} else if d.NumberLow {
+		highest = max(highest, min(w.SentOver, item.MaxUnsignedVersion))
 	}
 	if w.KeepPlace {
 		w.Place = wr.keptPlace(w, i)
@@ -119,6 +117,17 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		history.BringBack(&c, w.Restores)
 	}
 	return c
+}
+
+// secondToNumber returns the wall time of a decision's NumberAt, by this device's clock or its backup's.
+func (wr *writer) secondToNumber(w *write, d history.Decision) int64 {
+	clock, backups := wr.wall.Unix(), w.placement.clock
+	if clock < earliestClockSecond {
+		clock = max(clock, backups)
+	} else if d.NumberLow && backups >= earliestClockSecond {
+		clock = min(clock, backups)
+	}
+	return time.Unix(clock, 0).Add(d.NumberAt - wr.now).Unix()
 }
 
 // bringsBack reports whether c has the very bytes of the own version that its write says it restores.

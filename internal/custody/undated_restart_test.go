@@ -3,12 +3,9 @@ package custody
 import (
 	"testing"
 	"time"
-
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
-	known := knownbug.Expect(t, 320, "saved over the newer edit")
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
@@ -26,12 +23,11 @@ func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testin
 	owner.expect(Saved, newer)
 	c.run(3 * time.Second)
 	if result := c.await(owner.begin(old)); result.Outcome == Saved {
-		known.Errorf("the repeat is saved over the newer edit: %+v", result)
+		t.Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
 
 func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
-	known := knownbug.Expect(t, 333, "saved over the newer edit")
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
@@ -50,6 +46,29 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 	owner.expect(Saved, keyed("2 trapped", "new"))
 	c.run(3 * time.Second)
 	if result := c.await(owner.begin(old)); result.Outcome == Saved {
-		known.Errorf("the repeat is saved over the newer edit: %+v", result)
+		t.Errorf("the repeat is saved over the newer edit: %+v", result)
+	}
+}
+
+func TestAWriteWhoseBodyNeverCameKeepsItsPlace(t *testing.T) {
+	for _, corrected := range []bool{true, false} {
+		c := newCrew(t, 1, 2)
+		owner, head := c.devices[0], keyed("", "old")
+		c.run(time.Second)
+		owner.expect(Saved, keyed("unsearched", "base"))
+		c.run(time.Second)
+		head.Unread, head.Arrived = true, owner.clock()
+		c.run(time.Second)
+		if corrected {
+			owner.expect(Saved, keyed("2 trapped", "new"))
+		}
+		owner.Meet(owner.clock(), head)
+		c.must(owner.store.Sync())
+		owner.restart()
+		if corrected {
+			owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+		} else {
+			owner.expect(Saved, keyed("empty", "old"))
+		}
 	}
 }

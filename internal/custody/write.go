@@ -160,7 +160,9 @@ func (wr *writer) begin(id uint64, r Request) {
 		if wr.answerRepeat(w) {
 			return
 		}
-		wr.stamp(w)
+		if wr.stamp(w); w.sending() == history.Undated {
+			wr.store.Flush() // now, since it may wait for long, and after a crash nothing else would show that it is old
+		}
 	}
 	bytes := len(w.Body)
 	for _, other := range wr.writes {

@@ -100,12 +100,13 @@ type Decision struct {
 	Rulings Rulings // to be kept in place of the facts'
 
 	// A decision on a write has only these.
-	Verdict  Verdict
-	SavedAs  item.Version
-	Keep     bool          // it may be a forgotten write's repeat, so what it replaces must stay
-	Unseen   bool          // it may be the earlier, so it must not descend from the held version
-	NumberAt time.Duration // the time by which it is to be numbered
-	MayExist bool          // it may have been saved, by a disk that is gone
+	Verdict   Verdict
+	SavedAs   item.Version
+	Keep      bool          // it may be a forgotten write's repeat, so what it replaces must stay
+	Unseen    bool          // it may be the earlier, so it must not descend from the held version
+	NumberAt  time.Duration // the time by which it is to be numbered
+	NumberLow bool          // it may be older than a forgotten edit, so of two clocks the slower counts
+	MayExist  bool          // it may have been saved, by a disk that is gone
 }
 
 // Decide puts the latest real write on top. A repeat is not a real write. Among the others descent
@@ -210,9 +211,9 @@ func (t *tree) outranks(lower, higher Saved, rulings Rulings) bool {
 	switch {
 	case MarkOf(lower.Commit) == MarkOf(higher.Commit):
 		return false
-	case t.passesRestored(higher, lower):
+	case t.passesRestored(higher, lower, rulings):
 		return false
-	case t.passesRestored(lower, higher):
+	case t.passesRestored(lower, higher, rulings):
 		return true
 	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey && !higher.Unvouched): // a finder's must not come back
 		return false

@@ -93,8 +93,8 @@ func (f *Facts) place(w *Write) placing {
 	case seenFirst && top.Stamp.Run == f.Run.Number && top.Stamp.Widest().To > w.Stamp.To,
 		top.Stamp.Run == w.Stamp.Run && (top.Stamp.isRough() || top.Stamp.Slack > 0 || w.Stamp.isRough()):
 		return unplaced
-	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || !w.Queued):
-		return later
+	case top.Stamp.Run == 0 && seenFirst, w.Sending == First, w.Sending == Undated && (seenFirst || w.Stamp.Run == 0):
+		return later // a request with no date counts as new only in the run that first meets it
 	case f.mayPresume(w):
 		return presumed
 	}

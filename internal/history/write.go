@@ -96,8 +96,9 @@ func (f *Facts) judge(w *Write) Decision {
 		d.Verdict, d.SavedAs = f.judgeUnsigned(w)
 	}
 	forgettable := f.forgettable(w)
-	if d.NumberAt = f.Run.Now; forgettable { // so that it stays below any edit that the owner has forgotten
-		d.NumberAt = w.At
+	// A repeat is numbered below all that may have followed its first save, which is at the next number if it followed at once.
+	if d.NumberAt, d.NumberLow = f.Run.Now, forgettable; forgettable {
+		d.NumberAt = w.At - w.Paused - requestLag
 	}
 	// An owner that has met nobody since its start cannot tell that its disk is not an old one. A twin takes the write for new.
 	unsettled := w.Sending == Undated && !f.Run.Twin && (f.News.Behind || d.Verdict == AskIsland || d.Verdict == AwaitNews || d.Verdict == Unlisted)
