@@ -4,8 +4,10 @@
 
 **Showed** beside 64 open writes: the undated repeat of the refused write was saved above a later edit.
 
-**Cause.** The limit refuses a request before it is parsed, so its key is never noted.
+**Cause.** The limit refused a request before it was parsed, so its key was never noted.
 
-**Fix.** Not tried.
+**Fix.** As for bug 342: it is stamped by its key and name. Its body is not read.
 
-**Test.** `TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder` is expected to fail.
+**Cost.** The 429 of an undated write waits for a sync.
+
+**Test.** `TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder` in `internal/api` failed before the fix.

@@ -5,8 +5,15 @@
 **Showed** with right clocks if the edit had followed within a second, and with a clock 30 s fast. The repeat was saved beside a stranger, who then met the crew.
 Readers got the older text while the owner stayed away. The edit was displaced, and readers were told.
 
-**Cause.** The repeat is numbered from the present wall clock and its date, in whole seconds and with random low bits. A quick edit has only the next number after the first save.
+**Cause.** The repeat was numbered from the owner's wall clock and its date, in whole seconds and with random low bits. A quick edit has only the next number after the first save.
 
-**Fix.** Not tried. Such a repeat could take the lowest number that it can, as a restored version does.
+**Fix, in part.** Such a repeat is numbered 2 s before its first sending, by the slower of its owner's and its backup's clocks, and above the version that it says it was sent over.
 
-**Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock` is expected to fail. It does not play the quick edit.
+**Still open** if both clocks are ahead of the one that numbered the edit, or if the version that it was sent over, its first save and the edit all came within about a second.
+Nothing in reach then differs from the case in which the first try never arrived, and the repeat is the latest write. The lowest number would put that one below every earlier version, with right clocks too.
+A refusal would hit every write that was under way at the loss. The owner puts it right when it meets a holder.
+
+**Cost.** A repeat that is the latest write, and names no version, stays below one from the 3 s before it until its owner meets a holder. A backup's slow clock lengthens that span.
+
+**Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock`, `TestADatedRepeatStaysBelowAnEditThatFollowedAtOnce` and `TestADatedRepeatGoesAboveWhatItWasSentOverWhateverTheClocksSay` in `internal/custody` failed before the fix.
+`TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` is expected to fail.

@@ -4,8 +4,10 @@
 
 **Showed** when the owner was killed 1.5 s into a write's wait for a neighbour. After the start an edit was saved, and the first write's undated repeat overwrote it.
 
-**Cause.** From reading the code: the note of a write's arrival is flushed when it is answered, or up to 10 s later. A flush at arrival would cut the window to one sync.
+**Cause.** The note of a write's arrival was flushed when it was answered, or up to 10 s later.
 
-**Fix.** Not tried.
+**Fix.** An undated write's note is flushed as the write begins. A crash within that one sync is like one before the request was read: no disk has met the write.
 
-**Test.** `TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace` is expected to fail.
+**Cost.** One more sync for each undated write.
+
+**Test.** `TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace` in `internal/custody` failed before the fix. The case on real processes failed before, and holds.
