@@ -11,3 +11,4 @@
 **Cost.** The 429 of an undated write waits for a sync.
 
 **Test.** `TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder` in `internal/api` failed before the fix.
+The case on real processes failed before, and holds.

@@ -17,3 +17,4 @@ A refusal would hit every write that was under way at the loss. The owner puts i
 
 **Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock`, `TestADatedRepeatStaysBelowAnEditThatFollowedAtOnce` and `TestADatedRepeatGoesAboveWhatItWasSentOverWhateverTheClocksSay` in `internal/custody` failed before the fix.
 `TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` is expected to fail.
+The fast clock on real processes failed before, and holds.

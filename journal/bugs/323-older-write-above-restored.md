@@ -11,3 +11,4 @@
 **Limit.** After a second lost disk nothing shows who wrote the text, and numbers decide again. The other version is then displaced.
 
 **Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix. `TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` guards the other side.
+The case on real processes failed before, and holds.
