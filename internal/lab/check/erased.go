@@ -50,7 +50,7 @@ func (j *judge) mayBeUndated(v timeline.Version) bool {
 		}
 		d := &j.t.Device[op.Device]
 		oldRepeat := op.Age > 1 && op.Sent-op.Age < max(d.Session(op.End).From, 0)+requestLagMs
-		mayHaveQueued := op.Outcome == record.Unconfirmed && d.SessionAt(op.End) != d.SessionAt(v.Seen)
-		return op.Age == 0 || op.Kind == record.Write && (oldRepeat || mayHaveQueued)
+		waitedOutAStart := op.Queued && op.Outcome == record.Unconfirmed && d.SessionAt(op.End) != d.SessionAt(v.Seen)
+		return op.Age == 0 || op.Kind == record.Write && (oldRepeat || waitedOutAStart)
 	})
 }

@@ -31,6 +31,15 @@ func TestWhatADeletionMayLeave(t *testing.T) {
 		s.hold(6000, reader, 12)
 		s.onDisks(11, 11, reader)
 	}
+	triedBeforeAStart := func(queued bool) func(*script) {
+		return func(s *script) {
+			try := s.write(200, 11, record.Unconfirmed)
+			try.Age, try.Queued = dated, queued
+			s.fault(500, owner, record.Kill, record.Start)
+			s.pin(520, owner, 10)
+			leaves(10, dated, undated)(s)
+		}
+	}
 	stays := breaks(notErased)
 	tell(t, []story{
 		{name: "an undated one keeps what it deletes", play: leaves(11, dated, undated)},
@@ -45,12 +54,8 @@ func TestWhatADeletionMayLeave(t *testing.T) {
 			s.pin(520, owner, 10)
 			leaves(10, 900, undated)(s)
 		}},
-		{name: "or has waited in the outbox since before that", play: func(s *script) {
-			s.write(200, 11, record.Unconfirmed).Age = dated
-			s.fault(500, owner, record.Kill, record.Start)
-			s.pin(520, owner, 10)
-			leaves(10, dated, undated)(s)
-		}},
+		{name: "or has waited in the outbox since before that", play: triedBeforeAStart(true)},
+		{name: "but not if it was only unconfirmed", broken: stays, play: triedBeforeAStart(false)},
 		{name: "an undated try may have been signed", play: leaves(11, dated, dated, undatedTry(record.Unconfirmed))},
 		{name: "an undated try was refused", broken: stays, play: leaves(11, dated, dated, undatedTry(record.NotSaved))},
 		{name: "for a day", play: leaves(11, dated, undated, lasting(keptMs))},

@@ -114,6 +114,18 @@ func TestAWriteWaitsAcrossAChangedClock(t *testing.T) {
 		{name: "that is true", broken: breaks(latestNotOnTop), play: queued(0)},
 		{name: "that is a day ahead", excused: breaks(latestNotOnTop), play: queued(86_400)},
 	})
+	// The owner has version 10 back when the write comes, and yet signs it again above that write.
+	tell(t, []story{{name: "after the disk had met the other", broken: breaks(latestNotOnTop), play: func(s *script) {
+		s.run.Calm = true
+		s.wipe(1000, owner)
+		s.pin(3000, owner, 10)
+		s.write(4000, 11, record.Unconfirmed)
+		s.bent(5000, owner, -1, 10)
+		s.save(7000, 11)
+		s.pin(9000, owner, 12)
+		s.pin(9000, backup, 12)
+		s.onDisks(12, 10, owner, backup)
+	}}})
 }
 
 func TestRepairsAreTimed(t *testing.T) {

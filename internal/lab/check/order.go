@@ -47,6 +47,14 @@ func (j *judge) metBefore(w *attempts, saved *record.Op, at record.Ms) bool {
 	})
 }
 
+// heldBefore reports whether the owner's last disk had a write's version before a saved write was first sent.
+func (j *judge) heldBefore(w *attempts, saved *record.Op) bool {
+	return slices.ContainsFunc(j.it.Spans, func(s timeline.Span) bool {
+		return s.Device == saved.Device && s.From < j.writeOf(saved).firstSent && j.madeBy(s.Version) == w &&
+			j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End)
+	})
+}
+
 // checkTop looks for a saved write that was first sent after the top version's.
 func (j *judge) checkTop(top timeline.Version) {
 	winner := j.madeBy(top.Number)
@@ -71,8 +79,9 @@ func (j *judge) checkTop(top timeline.Version) {
 		since = winner.firstSent
 	}
 	later := j.writeOf(op)
-	// A write that has waited unsigned across a changed clock looks just like one on an old card that was put back.
-	misdated := slices.ContainsFunc(j.bends, func(b bend) bool {
+	// A write that has waited unsigned across a changed clock looks just like one on an old card that was put back,
+	// unless the disk had met the other write by then.
+	misdated := !j.metBefore(winner, op, j.t.End) && !j.heldBefore(winner, op) && slices.ContainsFunc(j.bends, func(b bend) bool {
 		return b.device == op.Device && b.touches(later.firstSent, j.it.Version(op.Version).Seen) && j.lostTrack(later.firstSent)
 	})
 	switch {

@@ -139,8 +139,8 @@ func (c *Checker) judgeRoom(broken, excused *findings) {
 			decide(v.Finding, len(v.holders) == 1 && len(free) > 0 && slices.Max(free) < v.bytes, ", and no other's budget has room for it")
 		}
 		for _, read := range j.missed {
-			if c.setAside(read.Device) > c.t.BudgetBytes/2 {
-				read.Detail += ", and bodies that are set aside take over half of its budget"
+			if aside := c.setAside(read.Device); aside > c.t.BudgetBytes/2 && r.forRead(read)-aside < read.bytes {
+				read.Detail += ", and bodies that are set aside take over half of its budget and leave no room for it"
 			}
 			decide(read.Finding, r.forRead(read) < read.bytes, ", and backups that fit nowhere else leave no room for it")
 		}

@@ -13,10 +13,15 @@ type format[Row any] struct {
 }
 
 func (f format[Row]) accepts(header string) bool {
-	return header == f.header || f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes")
+	return header == f.header || f.header == opHeader && header == unqueuedOpHeader ||
+		f.file == bodyFormat.file && (header == unsizedBodyHeader || header == unsizedBodyHeader+",bytes")
 }
 
-const opHeader = "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min"
+const (
+	// unqueuedOpHeader is that of the runs of earlier builds, which can still be checked.
+	unqueuedOpHeader = "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min"
+	opHeader         = unqueuedOpHeader + ",queued"
+)
 
 var (
 	historyFormat = format[Op]{"history.csv.gz", opHeader, writeOp, readOp}
@@ -25,12 +30,13 @@ var (
 
 func writeOp(l line, op *Op) line {
 	l = l.text(op.Kind.String()).int(op.Client).int(op.Device).int(op.Item).ms(op.Start).ms(op.End).text(op.Outcome.String())
-	return l.uint(op.Version).digest(op.Digest).ms(op.Age).ms(op.Sent).uint(op.Min)
+	return l.uint(op.Version).digest(op.Digest).ms(op.Age).ms(op.Sent).uint(op.Min).flag(op.Queued)
 }
 
 func readOp(f *fields) Op {
 	return Op{Kind: Kind(f.oneOf(kindNames)), Client: f.int(), Device: f.int(), Item: f.int(), Start: f.ms(), End: f.ms(),
-		Outcome: Outcome(f.oneOf(outcomeNames)), Version: f.uint(), Digest: f.digest(), Age: f.ms(), Sent: f.ms(), Min: f.uint()}
+		Outcome: Outcome(f.oneOf(outcomeNames)), Version: f.uint(), Digest: f.digest(), Age: f.ms(), Sent: f.ms(), Min: f.uint(),
+		Queued: f.more && f.flag()}
 }
 
 var holdingFormat = format[Holding]{"holdings.csv.gz", "ms,device,item,version,state,pinned,fetched",

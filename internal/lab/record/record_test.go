@@ -57,7 +57,7 @@ func TestLoadReturnsWhatWasWritten(t *testing.T) {
 	}
 }
 
-const firstRead = "read,5,1,0,0,9,ok,9007199254740991,00ab000000000000,12,7,3\n"
+const firstRead = "read,5,1,0,0,9,ok,9007199254740991,00ab000000000000,12,7,3,0\n"
 
 func TestHistoryIsPlainGzippedCSV(t *testing.T) {
 	dir, _ := write(t, 1)
@@ -71,7 +71,7 @@ func TestHistoryIsPlainGzippedCSV(t *testing.T) {
 		t.Fatal(err)
 	}
 	text, err := io.ReadAll(unzipped)
-	if want := "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min\n" + firstRead; err != nil || string(text) != want {
+	if want := "op,client,device,item,start_ms,end_ms,outcome,version,digest,age_ms,sent_ms,min,queued\n" + firstRead; err != nil || string(text) != want {
 		t.Errorf("got %q, %v", text, err)
 	}
 }
@@ -86,7 +86,7 @@ func TestLoadNamesWhatIsWrong(t *testing.T) {
 		want    string
 	}{
 		{"history.csv.gz", history("ok", "fine"), `history.csv.gz line 3: column 7: "fine" is not one of`},
-		{"history.csv.gz", history(",7,3", ""), "line 3: column 11 is missing"},
+		{"history.csv.gz", history(",7,3,0", ""), "line 3: column 11 is missing"},
 		{"history.csv.gz", history("00ab", "xyz"), "line 3: column 9"},
 		{"history.csv.gz", history(",9,", ",99999999999,"), "line 3: column 6"},
 		{"history.csv.gz", history("read,5,1", "read,5,2"), "line 3: the run has no such device or item"},
@@ -101,6 +101,19 @@ func TestLoadNamesWhatIsWrong(t *testing.T) {
 		}
 		if _, err := Load(t.Context(), dir); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want %s", err, c.want)
+		}
+	}
+}
+
+func TestQueuedWritesAreLoadedWhereTheyAreTold(t *testing.T) {
+	const row = "write,5,1,0,0,9,unconfirmed,0,,12,7,0"
+	for text, want := range map[string]bool{opHeader + "\n" + row + ",1\n": true, unqueuedOpHeader + "\n" + row + "\n": false} {
+		dir, _ := write(t, 1)
+		if err := os.WriteFile(filepath.Join(dir, historyFormat.file), compress([]byte(text)), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if run, err := Load(t.Context(), dir); err != nil || run.Ops.At(0).Queued != want {
+			t.Errorf("%q is not loaded as queued=%v: %v", text, want, err)
 		}
 	}
 }

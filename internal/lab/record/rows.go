@@ -92,6 +92,7 @@ type Op struct {
 	Client, Device, Item int32
 	Kind                 Kind
 	Outcome              Outcome
+	Queued               bool // the write was allowed to wait in the outbox
 }
 
 // Served reports whether a read got a version, which may be a deletion.

@@ -1,11 +1,12 @@
 package search
 
 import (
+	"fmt"
 	"reflect"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
@@ -29,13 +30,39 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 
 // judge lets the symptoms of open bugs pass.
 func judge(t *testing.T, p *Plan, finding string) testing.TB {
-	if oneCardTakes := time.Duration(len(p.Items)*p.SyncMs) * time.Millisecond; oneCardTakes > 30*time.Second && strings.Contains(finding, "late-repair") {
+	if waitedForACard(p, finding) {
 		return knownbug.Expect(t, 286, "survives/late-repair")
 	}
-	if strings.Contains(finding, "set aside take over half of its budget") {
+	if strings.Contains(finding, "set aside take over half of its budget and leave no room") {
 		return knownbug.Expect(t, 270, "converged/unreadable-at-end")
 	}
 	return t
+}
+
+// waitedForACard reports whether a late repair was made, and no later than one slow card explains.
+func waitedForACard(p *Plan, finding string) bool {
+	var due, made float64
+	var device, item int
+	_, err := fmt.Sscanf(finding, "survives/late-repair at %f s, device %d, item %d: was until %f s", &due, &device, &item, &made)
+	oneCardTakes := float64(len(p.Items)*p.SyncMs) / 1000
+	return err == nil && oneCardTakes > 30 && made <= due+oneCardTakes && made < p.Duration().Seconds()
+}
+
+func TestASlowCardExplainsOnlySoMuch(t *testing.T) {
+	p := NewPlan(1)
+	p.Items = slices.Repeat(p.Items[:1], 160)
+	end := p.Duration().Seconds()
+	for _, c := range []struct {
+		syncMs    int
+		due, made float64
+		want      bool
+	}{{250, 10, 45, true}, {250, 10, 55, false}, {250, end - 10, end, false}, {100, 10, 11, false}} {
+		p.SyncMs = c.syncMs
+		finding := fmt.Sprintf("survives/late-repair at %.3f s, device 1, item 7: was until %.3f s the only holder", c.due, c.made)
+		if waitedForACard(p, finding) != c.want {
+			t.Errorf("%+v is misjudged", c)
+		}
+	}
 }
 
 func TestASeedReplaysExactly(t *testing.T) {

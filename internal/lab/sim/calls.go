@@ -141,6 +141,7 @@ func (s *Sim) end(c *Call) {
 	if c.dated() {
 		c.Age = max(record.MsOf(c.WriteRequest.RepeatAfter), 1)
 	}
+	c.Queued = c.WriteCall != nil && c.Queue
 	c.Op = s.clients.End(c.Op)
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {
