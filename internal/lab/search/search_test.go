@@ -76,3 +76,13 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// A change to the node may redraw the seed, so a pass proves no fix.
+func TestKeptBodiesAndBackupsLeaveRoomForARead(t *testing.T) {
+	marked := knownbug.Expect(t, 270, "^converged/unreadable-at-end .* answered channel-busy")
+	for _, f := range (Search{First: 721244, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			marked.Error(finding)
+		}
+	}
+}
