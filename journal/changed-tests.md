@@ -162,7 +162,7 @@ Playing the stories of repeats on 30 seeds also found [bug 236](bugs/236-wanted-
 
 ## The fourth review
 
-A model that wrote none of the changes read the changed and deleted lines of tests, checkers, the search and the simulator from 20e40bf to 09e85e6. It changed none of them, so **what is eased below is still eased**.
+A model that wrote none of the changes read the changed and deleted lines of tests, checkers, the search and the simulator from 20e40bf to 09e85e6. It changed none of them. [Three were narrowed afterwards](#narrowed-since), and **the two of `needless-doubt` are still eased**.
 "Shown" means that it played a doctored record or the old test. The rest was only read.
 
 ### Eased
@@ -174,6 +174,18 @@ A model that wrote none of the changes read the changed and deleted lines of tes
 | `needless-doubt` spares a version whose age may be a lower bound | Needless refusals on every device, once any one has changed its clock in either direction. The rule's own test excuses an owner for another device's clock. [Bug 295](bugs/295-import-looks-checked.md) needs this only where the refusing device has a lower bound |
 | `not-erased` takes an unconfirmed write for undated if its device restarted before the version was seen | Deleted bytes that stay for a day under a dated write that was never queued. The records do not say which writes were queued |
 | `TestSeedsBreakNoPromise` lets bugs 270 and 286 pass | Granted only as marks of open bugs. The first covers any failed final read on a device with half its budget set aside, which failed the test before. The second covers a repair that is never made, under a rule that is new |
+
+### Narrowed since
+
+| Check | Now | Test |
+| --- | --- | --- |
+| `latest-not-on-top` | A changed clock is no excuse if the owner's disk had met the winning write before the later one was first sent | `TestAWriteWaitsAcrossAChangedClock` |
+| `not-erased` | Only a write that was queued counts as undated after a restart. The history has a column for that, so three expected texts of `record_test.go` gained it | `TestWhatADeletionMayLeave` |
+| the mark of bug 270 | What is set aside must also leave no room for the read | `TestAMissIsBlamedOnWhatIsSetAsideOnlyIfThatLeavesNoRoom` |
+| the mark of bug 286 | The repair must be made, and be late by no more than one card takes for all items | `TestASlowCardExplainsOnlySoMuch` |
+
+The first three tests fail on the old checker. The black box's rules were left, since there was no recorded run to try stricter ones on.
+Nothing asks yet that a queued write is saved, or that `order-unknown` is true.
 
 ### The others
 

@@ -15,4 +15,4 @@ In a crew of six, 400 notes now take about 50 s, where they took 120.
 
 **Cost.** Some backups are made that the owner later releases.
 
-**Test.** `TestRepairsGoToOtherCardsWhileOneIsBackedUp` failed without it. `TestHundredsOfNotesAreRepairedOnOneSlowCard` is marked, and the search lets a late repair pass only on a seed whose items take one card over 30 s.
+**Test.** `TestRepairsGoToOtherCardsWhileOneIsBackedUp` failed without it. `TestHundredsOfNotesAreRepairedOnOneSlowCard` is marked, and the search lets a late repair pass only on a seed whose items take one card over 30 s, and only if it is made within that time of being due.
