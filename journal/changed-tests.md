@@ -219,3 +219,40 @@ Nothing asks yet that a queued write is saved, or that `order-unknown` is true.
 | false news is overruled after 30 minutes | Sooner, which is stronger. But a twin's real write can be overruled after 30 s if no sign of the twin comes with it (52) |
 
 No rule of either checker reads the mark of a guessed age. Only stories and unit tests ask for it.
+
+## The fifth review
+
+A model that wrote none of the changes read the changed and deleted lines of tests, checkers, marks, the search and the simulator from 09e85e6 to c32e2fb. It changed none of them, so **what is eased below is still eased**.
+"Shown" means that it played a doctored record, an old test or a broken build. The rest was only read.
+
+### Eased
+
+| Change | What it could hide |
+| --- | --- |
+| `needless-doubt` spares a restarted owner until it has vouched (`mayAwaitHolders`) | An owner that never stops awaiting its holders. Only the owner's own answers end the excuse: it asks neither whether a holder was away nor whether 30 minutes have passed. Shown: a refusal 64 s after the start, 10 m from the running backup, passes. It should end once the holders have been in reach for long enough |
+| `TestThreeIslandsRejoinOverOneThinBridge` lets `only-older` pass | Granted only as the mark of bug 335. One read showed the bug, but all may now fail that way, and none is tried again. Versions and bytes that are served are still checked |
+| the lab's browser tests wait 5 minutes for each condition, not 30 s | A map or report that takes minutes to show. No assertion changed |
+
+### The others
+
+| Change | Verdict |
+| --- | --- |
+| bug 274: a refusal, where the old test asked for a guessed age | Rightly corrected. Shown: each new test fails without its half of the fix. But `internal/api` passes if the refused write gets no place in the order |
+| bug 208: a lower bound of 1 hour, not a guess of 25 | Rightly corrected. Shown: both tests fail without the fix. But the tests of `restore` in `cmd/cairn` pass if it never calls `ageOf` |
+| bug 327: two ways of putting back the log | Stricter. Shown: the old test, with the new calls, passes too |
+| `TestSeedsOfOpenBugs` is deleted | Granted: a story replaces its only seed. Shown: that seed passes |
+| `place_test.go` and `items_test.go` in `internal/api` | Rightly corrected (bug 338). The table does not check what is handed on for signing. Shown: it passes if `Cairn-Extent: none` is dropped there, but two scripts of `cmd/cairn` fail |
+| `outbox_test.go` in `internal/fieldtest` | Rightly corrected: a wrong deletion is refused at once, and both edits must still arrive. A wait for a sync replaces a sleep |
+| `TestDoubtAllowsForTheTime...`; `crew_test.go` in `internal/custody` | As strict: the same frames are lost, on the same seeds, and the crew's new methods change no old test |
+| the narrowed checks above; the marks that came off; bugs 302, 319 and 323 | As strict, or stricter |
+| the three new tests of `internal/air` | Shown: two fail if no jam is noticed. `TestTalkIsFree...` guards against too much of the fix, and fails without the limit per talker or the threshold |
+
+### Promises
+
+| Promise | Now |
+| --- | --- |
+| a device in doubt serves its own items | Weaker: not those from before its start, until it has its holders' news, for up to 30 minutes |
+| a repair within 60 s, with a device in reach | Two more caveats, each an open bug: slow cards (286) and twins (352) |
+| an age is right within 2 s + 1% | Stronger: the exception for HTTP/2 is gone, at the cost of a 429 |
+| a dated repeat is "never saved above a newer edit" | Says too much: bug 302 is still open, where it is numbered above one |
+| devices with positions "doubt 8 s after the first frame" | Says too much: that needs 32 neighbours at most, and none that hears the other well |
