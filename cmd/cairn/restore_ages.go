@@ -20,7 +20,7 @@ func (r *restorer) timeExport() error {
 			continue
 		}
 		if wall, ok := e.ClockAt(time.Duration(listed.AgeMs) * time.Millisecond); ok {
-			youngest, r.exporterAt = listed.AgeMs, wall
+			youngest, r.exporterAt, r.timedAt = listed.AgeMs, wall, r.listedAt
 		}
 	}
 	return nil
@@ -31,5 +31,5 @@ func (r *restorer) ageOf(e archive.Entry) archive.Age {
 	if r.exporterAt.IsZero() {
 		return e.AgeOnImport(time.Now())
 	}
-	return e.AgeAt(r.exporterAt.Add(time.Since(r.listedAt)))
+	return e.AgeAt(r.exporterAt.Add(time.Since(r.timedAt)))
 }

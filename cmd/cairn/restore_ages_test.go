@@ -29,6 +29,7 @@ func TestARestoredAgeIsRightOrALowerBound(t *testing.T) {
 			listed := client.Item{Version: version, AgeMs: (11 * time.Minute).Milliseconds()}
 			r := restorer{folder: &unpacked{root: root}, catalog: map[string]client.Item{"stays": listed}, listedAt: time.Now()}
 			err := r.timeExport()
+			r.listedAt = time.Now().Add(time.Hour) // a later listing changes no age
 			if age := r.ageOf(lost); err != nil || age.AtLeast != want.AtLeast || age.Round(time.Minute) != want.Duration {
 				t.Errorf("with a clock %v off, and version %d listed: the age is %+v, %v", offBy, version, age, err)
 			}

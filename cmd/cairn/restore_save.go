@@ -28,9 +28,9 @@ type restorer struct {
 
 	catalog  map[string]client.Item // the device's own items, by name and by its look
 	listedAt time.Time
-	// exporterAt is what the exporter's clock showed then, or zero if that cannot be known.
-	exporterAt time.Time
-	ahead      writesAhead
+	// exporterAt is what the exporter's clock showed at timedAt, or zero if that cannot be known.
+	exporterAt, timedAt time.Time
+	ahead               writesAhead
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about

@@ -107,8 +107,10 @@ func (n *Node) vouching() presence.Vouching {
 }
 
 // knowsLatest reports whether an item is the device's own, and no run that it has forgotten can have edited it.
+// The number alone does not show that: this disk may have signed a repeat or a restored version, which is older than the disk.
 func (n *Node) knowsLatest(e *store.Entry) bool {
-	return e.OwnerID == n.self && e.Version > n.memory.inherited && (len(n.memory.unheard) == 0 || e.SavedAt >= n.startedAt)
+	m := &n.memory
+	return e.OwnerID == n.self && e.Version > m.inherited && e.SavedAt >= m.since && (len(m.unheard) == 0 || e.SavedAt >= n.startedAt)
 }
 
 // levelWithOwnerAt returns when an item's version was last known to be its owner's latest.

@@ -16,8 +16,6 @@ const (
 	// surveyEvery is how often some of each guess are, while a neighbour has fewer guessed ages.
 	surveyEvery = 4 * time.Second
 	maxSurveyed = 64 // guesses
-	// hopsBend is how far two ages may differ for having come by different ways.
-	hopsBend = time.Second
 )
 
 // ages is the part of the catalog's ages that running clocks have not measured.
@@ -96,10 +94,10 @@ func (n *News) surveyAges(now time.Duration) {
 	}
 }
 
-// disagreement is how much later a notice dates a version than the catalog does, or 0 if drift and so much slack explain that.
-func (n *News) disagreement(now time.Duration, i store.Index, v *notice, slack time.Duration) time.Duration {
+// disagreement is how much later a notice dates a version than the catalog does, or 0 if hops and drift explain that.
+func (n *News) disagreement(now time.Duration, i store.Index, v *notice) time.Duration {
 	savedAt := n.Store.Entry(i).SavedAt
-	if by := v.SavedAt - savedAt; by.Abs() > slack+(now-max(v.SavedAt, savedAt))/1000 {
+	if by := v.SavedAt - savedAt; by.Abs() > time.Second+(now-max(v.SavedAt, savedAt))/1000 {
 		return by
 	}
 	return 0
@@ -110,7 +108,7 @@ func (n *News) disagreement(now time.Duration, i store.Index, v *notice, slack t
 func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 	mine := n.Store.Guess(i)
 	switch {
-	case v.guess == mine, min(v.guess, mine) != store.Measured && v.guess.AtLeast() == mine.AtLeast() && n.disagreement(now, i, v, hopsBend) == 0:
+	case v.guess == mine, min(v.guess, mine) != store.Measured && v.guess.AtLeast() == mine.AtLeast() && n.disagreement(now, i, v) == 0:
 		return 0
 	case v.guess < mine:
 		return 1
@@ -121,7 +119,7 @@ func (n *News) betterAge(now time.Duration, i store.Index, v *notice) int {
 // takeAge corrects every age that has the same guess as this item's. A better guess corrects none that is
 // younger, since that may have been saved after whatever bent the neighbour's.
 func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
-	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v, 0) // what was let pass would add up over many starts
+	mine, savedAt, by := n.Store.Guess(i), n.Store.Entry(i).SavedAt, n.disagreement(now, i, v)
 	same := func(other store.Index) bool { return n.isGuessed(other) && n.Store.Guess(other) == mine }
 	if n.ages.surveyAt = now; v.guess != store.Measured { // the next beacon shows whether there is more to gain
 		n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= savedAt }, by, v.guess)

@@ -35,6 +35,22 @@ func TestANoticeRunsDownAChainAndKeepsItsAge(t *testing.T) {
 	}
 }
 
+// A neighbour's measured age has the error of its hop, which would add up if each start took it over.
+func TestADelayedNoticeBendsNoAgeAfterAStart(t *testing.T) {
+	a, edit := settled(t, 2, catalogOf(10), inChain), listing(3, 100)
+	edit.SavedAt = a.now - 10*time.Second
+	d := a.devices[0]
+	if err := d.AnnounceGuessed(a.now, edit, store.GuessFor(time.Second)); err != nil {
+		t.Fatal(err)
+	}
+	var delayed notice
+	delayed.SavedAt, delayed.guess = edit.SavedAt+300*time.Millisecond, store.Measured
+	d.takeAge(a.now, 3, &delayed)
+	if off := d.Store.Entry(3).SavedAt - edit.SavedAt; off != 0 || d.Store.Guess(3) != store.Measured {
+		t.Errorf("the age is off by %v, with the guess %d", off, d.Store.Guess(3))
+	}
+}
+
 func TestALowerBoundDoesNotGrowDownAChain(t *testing.T) {
 	catalog := catalogOf(10)
 	a, edit := settled(t, 12, catalog, inChain), listing(3, 100)

@@ -22,9 +22,6 @@ const (
 	// stoodGuess stands for one at which it may have stood still. It is more than any time off that is believed.
 	stoodGuess = blindGuess / 2
 
-	// bodiesStray is how far the time in a body's name may differ from the catalog's, which is the one that readers get.
-	bodiesStray = time.Second
-
 	guessedNote = "guessed"
 	unsureNote  = "unsure-until"
 	bootNote    = "boot"
@@ -116,9 +113,7 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	for i := range Index(s.count) {
 		is[i] = chosen(i)
 	}
-	if by.Abs() <= bodiesStray {
-		s.nudgeTimes(is, by)
-	} else {
+	if by != 0 {
 		runs := s.runs()
 		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool {
 			e := s.Entry(i)
@@ -128,18 +123,6 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 	for i := range Index(s.count) {
 		if is[i] {
 			s.SetGuess(i, g)
-		}
-	}
-}
-
-// nudgeTimes makes a small correction, as follows any start, with few files renamed.
-func (s *Store) nudgeTimes(is []bool, by time.Duration) {
-	for i := range Index(s.count) {
-		if e := s.Entry(i); is[i] && by != 0 {
-			e.SavedAt += by
-			if n := s.slotOf[bodyID{i, e.Version}]; n != 0 && (s.slot(n).SavedAt-e.SavedAt).Abs() > bodiesStray {
-				s.retime(s.slot(n), e.SavedAt)
-			}
 		}
 	}
 }

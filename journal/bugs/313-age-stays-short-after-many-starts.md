@@ -6,8 +6,7 @@
 
 **Cause.** One neighbour's age corrects all with the same guess, but a difference of under a second was let pass, and the ages called measured. Each start lost less than that, and the samples were younger versions, which had been through fewer starts.
 
-**Fix.** Any difference that drift cannot explain is corrected. A small one renames only the bodies that have strayed by a second.
+**Fix.** **Open.** Correcting any difference that drift cannot explain cured it, but caused [bug 354](354-restarts-shrink-ages.md), which needs no wrong clock. That was undone.
+A neighbour's age cannot tell a clock that lost a fraction of a second from a hop that took as long. The owner would have to add up what it has let pass.
 
-**Cost.** None was measured.
-
-**Test.** `TestSmallErrorsOfManyStartsDoNotAddUp`, which failed before. Seed 601410 passes with this change alone.
+**Test.** `TestSmallErrorsOfManyStartsDoNotAddUp` is expected to fail.

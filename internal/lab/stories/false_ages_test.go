@@ -46,6 +46,30 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 	}
 }
 
+// The repeat is signed by the new disk, but stands in the order before it.
+func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	sentAt := s.Now()
+	s.Save(owner, note)
+	s.RunFor(4 * time.Second)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(backup, scenario.Kill)
+	s.RunFor(5 * time.Second)
+	s.Play(owner, scenario.Start)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(10 * time.Second)
+	repeat := s.Edit(owner, note)
+	repeat.WriteRequest.RepeatAfter = s.Now() - sentAt
+	s.Expect(repeat, record.Saved)
+	s.RunFor(20 * time.Second)
+	if checked := s.listing(owner, note).Checked; checked < s.Now()-editedAt {
+		t.Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
+	}
+}
+
 func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 	s := begin(t, crew(3, 3000))
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
