@@ -65,6 +65,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
+		write.Abandoned = true // so its place in the order spans the pause
 		s.device.Meet(write)
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Busy, Cause: pausedDetail})
 	}

@@ -40,7 +40,7 @@ type Request struct {
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat
-	Abandoned      bool          // its client has hung up, so it is only to be stamped
+	Abandoned      bool          // its client has hung up or must repeat it, so it is only to be stamped
 	Unread         bool          // its body has not come, so it is only to be stamped, by its key and name
 	Multiplexed    bool          // other bytes may have followed it on its connection, and Arrived may be theirs
 	Stamp          history.Stamp // from Meet, if it has waited since
