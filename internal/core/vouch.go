@@ -51,7 +51,7 @@ func (n *Node) recall() {
 		}
 	}
 	for b := range n.store.Bodies() {
-		if b.Partner != 0 && n.store.Entry(b.Index).OwnerID == n.self {
+		if b.Partner != 0 && b.Partner != n.self && n.store.Entry(b.Index).OwnerID == n.self {
 			m.unheard[b.Partner] = true
 		}
 	}

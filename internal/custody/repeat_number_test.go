@@ -69,3 +69,23 @@ func TestADatedRepeatGoesAboveWhatItWasSentOverWhateverTheClocksSay(t *testing.T
 		}
 	}
 }
+
+func TestABackupsSlowClockBuriesNoNewWriteThatWaitedOutARestart(t *testing.T) {
+	c := crewWithAStranger(t, 1)
+	owner, mate, stranger := c.devices[0], c.devices[1], c.devices[2]
+	old := owner.save("note", "gate is safe")
+	owner.island, stranger.skew = 2, -10*time.Minute
+	owner.wipe()
+	c.run(20 * time.Second)
+	try := owner.queue(firstTry("gas leak", "queued"))
+	c.must(owner.store.Sync())
+	owner.restart()
+	owner.island = 1
+	c.run(10 * time.Second)
+	owner.expect(Saved, try())
+	stranger.island = 0
+	c.run(time.Minute)
+	if mate.highest(item.KeyOf(owner.id.Device, "note")) == old {
+		t.Error("the older version is on top")
+	}
+}

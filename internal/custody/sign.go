@@ -124,7 +124,7 @@ func (wr *writer) secondToNumber(w *write, d history.Decision) int64 {
 	clock, backups := wr.wall.Unix(), w.placement.clock
 	if clock < earliestClockSecond {
 		clock = max(clock, backups)
-	} else if d.NumberLow && backups >= earliestClockSecond {
+	} else if d.NumberLow && w.Stamp.Sending == history.Dated && backups >= earliestClockSecond { // any other may be new
 		clock = min(clock, backups)
 	}
 	return time.Unix(clock, 0).Add(d.NumberAt - wr.now).Unix()

@@ -333,3 +333,17 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	s.saveFirst(s.Edit(owner, note))
 	s.Expect(s.peek(owner, note), record.OK)
 }
+
+func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
+	const photo = 1
+	for after := 20 * time.Millisecond; after < 2*time.Second; after += after / 2 {
+		s := begin(t, crew(3, 3000, 200_000))
+		s.Edit(owner, photo)
+		s.RunFor(after)
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.RunFor(time.Minute)
+		if checked := s.listing(owner, note).Checked; checked > 15*time.Second {
+			t.Errorf("after a crash %v into the write, it last checked %v ago", after, checked)
+		}
+	}
+}
