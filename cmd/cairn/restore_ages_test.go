@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/knownbug"
 )
 
 // Ten minutes have passed since the export, whatever the two clocks say.
@@ -34,5 +35,15 @@ func TestARestoredAgeIsRightOrALowerBound(t *testing.T) {
 				t.Errorf("with a clock %v off, and version %d listed: the age is %+v, %v", offBy, version, age, err)
 			}
 		}
+	}
+}
+
+// Both exports were made ten minutes ago, and the second device's clock is five minutes fast.
+func TestAnAgeFromASecondExportIsRightOrALowerBound(t *testing.T) {
+	now := time.Now()
+	r := restorer{exporterAt: now.Add(10 * time.Minute), timedAt: now}
+	lost := archive.Entry{Owner: "ada", Name: "lost", Version: 2, AgeMs: time.Hour.Milliseconds(), ExportedMs: now.Add(5 * time.Minute).UnixMilli()}
+	if age := r.ageOf(lost); !age.AtLeast && age.Round(time.Minute) != 70*time.Minute {
+		knownbug.Expect(t, 371, "^the age is").Errorf("the age is %+v", age)
 	}
 }

@@ -18,7 +18,8 @@ import (
 func (r *restorer) deleteAgain() error {
 	var deletions []archive.Entry
 	for _, name := range slices.Sorted(maps.Keys(r.folder.deletions)) {
-		if r.folder.byName[name] == nil { // a file that the folder has is meant to come back
+		// A file that the folder has is meant to come back.
+		if it := r.folder.byName[name]; it == nil || it.Outcome == noFile && it.exported < r.folder.deletions[name].Version {
 			deletions = append(deletions, r.folder.deletions[name])
 		}
 	}

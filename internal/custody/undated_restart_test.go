@@ -3,6 +3,8 @@ package custody
 import (
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/knownbug"
 )
 
 func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
@@ -70,5 +72,40 @@ func TestAWriteWhoseBodyNeverCameKeepsItsPlace(t *testing.T) {
 		} else {
 			owner.expect(Saved, keyed("empty", "old"))
 		}
+	}
+}
+
+func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	owner.expect(Saved, keyed("unsearched", "base"))
+	c.run(15 * time.Second)
+	c.lose = func(sent) bool { return true }
+	owner.begin(firstTry("empty", "old"))
+	c.run(1500 * time.Millisecond)
+	owner.restart()
+	c.lose = nil
+	c.run(3 * time.Second)
+	owner.expect(Saved, keyed("2 trapped", "new"))
+	c.run(3 * time.Second)
+	if result := c.await(owner.begin(keyed("empty", "old"))); result.Outcome == Saved {
+		knownbug.Expect(t, 370, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
+	}
+}
+
+// After a pause, requests are read in any order. Their sockets tell when each came.
+func TestAnUndatedRepeatThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, abandoned, correction, repeat := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
+	owner.expect(Saved, keyed("unsearched", "base"))
+	c.run(20 * time.Second)
+	abandoned.Abandoned = true
+	abandoned.Arrived, correction.Arrived, repeat.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
+	repeated := owner.begin(repeat)
+	owner.Meet(owner.clock(), abandoned)
+	corrected := owner.begin(correction)
+	if old, newer := c.await(repeated), c.await(corrected); old.Outcome == Saved && old.Version > newer.Version {
+		knownbug.Expect(t, 365, "the repeat is on top").Errorf("the repeat is on top: %+v, and the correction got %+v", old, newer)
 	}
 }

@@ -45,7 +45,7 @@ func (s Stamp) Widest() Span {
 
 // Corrects reports whether s is the date of a repeat, which shows that the same write's other stamp is of a request that came late.
 func (s Stamp) Corrects(late Stamp) bool {
-	return s.Sending == Dated && s.From != Unknown && late.Run > 0 && s.Run >= late.Run && s.To < late.From
+	return s.Sending == Dated && s.From != Unknown && late.Run > 0 && s.Run >= late.Run && s.To+requestLag < late.From
 }
 
 // isRough reports whether it is of a request's own arrival, which could only be bounded.

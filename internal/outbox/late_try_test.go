@@ -50,3 +50,17 @@ func TestALateTryStaysBelowADeletionOfNoVersionAfterARestart(t *testing.T) {
 		}
 	})
 }
+
+// After a crash custody stamps the repeat anew, as this owner always does.
+func TestARepeatWhoseDateIsRoundedUpMovesNoQueuedWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d, write := open(t, fake.NewPool().NewDisk(1)), newOwner(1, "unsearched"), edit("2 trapped")
+		d.queues(t, o, write)
+		time.Sleep(5 * time.Second)
+		write.RepeatAfter = 5*time.Second + time.Millisecond
+		d.queues(t, o, write)
+		if d.drains(t, o); d.last.Stamp.Slack != 0 {
+			t.Errorf("it has lost its exact stamp, and is tried with %+v", d.last.Stamp)
+		}
+	})
+}

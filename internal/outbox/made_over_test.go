@@ -215,3 +215,18 @@ func TestTheRepeatOfARefusedFollowUpThatWasRemovedIsNotPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestASecondDeletionIsJudgedInItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(7, "saved"), open(t, fake.NewPool().NewDisk(1))
+		first, anew, second := after("edited", deletion("victims")), edit("wrong house"), after("wrong house", deletion("victims"))
+		edited := edit("edited")
+		edited.IfMatch, anew.After, second.IdempotencyKey = 7, first.IdempotencyKey, "second deletion"
+		for _, write := range []custody.Request{edited, first, anew, second} {
+			d.queues(t, o, write)
+		}
+		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {
+			t.Errorf("%q is on top, and the outbox has %+v", d.body, o.List())
+		}
+	})
+}

@@ -6,8 +6,6 @@
 
 **Cause.** The oldest report that had lain in gpsd's socket passed for fresh, and status gave the last position whatever its age.
 
-**Fix.** Reports that come in the second after a silence are skipped, and status gives no position that is over 5 s old.
+**Fix, in part.** Status gives no position that is over 5 s old, which `TestAPositionDoesNotOutlastAPause` shows. The rest is **open**. Skipping the reports that follow a silence cured it, but caused [bug 359](359-slow-receiver-gives-no-position.md), and was undone. A fix must tell a pause of the program from a silent receiver.
 
-**Cost.** After a silence of gpsd the fix comes a second later.
-
-**Test.** `TestReportsThatWaitedOutAPauseAreNoFix` and `TestAPositionDoesNotOutlastAPause`. Both failed before.
+**Test.** `TestReportsThatWaitedOutAPauseAreNoFix` is expected to fail.

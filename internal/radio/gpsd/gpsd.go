@@ -48,17 +48,9 @@ func watch(ctx context.Context, conn net.Conn, report func(item.Place)) {
 	defer lose()
 	stale := time.AfterFunc(staleAfter, lose)
 	defer stale.Stop()
-	var last, backlogUntil time.Time
-	heard := time.Now()
+	var last time.Time
 	var chosen string
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
-		// What follows a silence may have lain in the socket while this program stood still.
-		if time.Since(heard) >= staleAfter {
-			backlogUntil = time.Now().Add(minGap)
-		}
-		if heard = time.Now(); heard.Before(backlogUntil) {
-			continue
-		}
 		place, receiver := parse(lines.Bytes())
 		// Two receivers disagree by metres, and to alternate between them would look like movement.
 		if gap := time.Since(last); place.Known && (gap >= staleAfter || gap >= minGap && receiver == chosen) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 )
 
 func TestFixesAreThinnedAndLost(t *testing.T) {
@@ -61,7 +62,25 @@ func TestReportsThatWaitedOutAPauseAreNoFix(t *testing.T) {
 			got = append(got, <-reports)
 		}
 		if want := []item.Place{{}, item.PlaceAt(pause, 9)}; !slices.Equal(got, want) {
-			t.Errorf("reported %v", got)
+			knownbug.Expect(t, 349, "^reported").Errorf("reported %v", got)
+		}
+	})
+}
+
+func TestASlowReceiverGivesAPosition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ours, daemon := net.Pipe()
+		reports := make(chan item.Place, 100)
+		go watch(t.Context(), ours, func(place item.Place) { reports <- place })
+		_, _ = bufio.NewReader(daemon).ReadString('\n')
+		time.Sleep(2 * staleAfter)
+		fmt.Fprint(daemon, `{"class":"TPV","mode":3,"lat":53,"lon":9}`+"\r\n")
+		var last item.Place
+		for synctest.Wait(); len(reports) > 0; {
+			last = <-reports
+		}
+		if last != item.PlaceAt(53, 9) {
+			t.Errorf("the position is %v", last)
 		}
 	})
 }
