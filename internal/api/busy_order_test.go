@@ -56,7 +56,10 @@ func TestAWriteWhoseUploadIsCutOrStallsKeepsItsPlaceInTheOrder(t *testing.T) {
 				request := httptest.NewRequestWithContext(t.Context(), "PUT", "http://localhost/v1/items/me/map", body)
 				request.Header.Set("Idempotency-Key", "old")
 				go r.server.ServeHTTP(httptest.NewRecorder(), request)
-				t.Cleanup(func() { client.Close() })
+				t.Cleanup(func() {
+					client.Close()
+					synctest.Wait() // the scripted device takes one request at a time
+				})
 				synctest.Wait()
 				return client
 			}
