@@ -75,3 +75,18 @@ func TestAWriteWhoseUploadIsCutOrStallsKeepsItsPlaceInTheOrder(t *testing.T) {
 		})
 	}
 }
+
+func TestAWriteHasItsPlaceInTheOrderBeforeItsBodyComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, scripted := newScripted(t, Access{})
+		d := congested{scripted, map[string]bool{}}
+		body, client := io.Pipe()
+		defer client.Close()
+		request := httptest.NewRequestWithContext(t.Context(), "PUT", "http://localhost/v1/items/me/map", body)
+		request.Header.Set("Idempotency-Key", "old")
+		go New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), request)
+		if synctest.Wait(); !d.stamped["old"] {
+			t.Error("it is not stamped, so after a crash its repeat would pass a later edit")
+		}
+	})
+}

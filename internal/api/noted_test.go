@@ -8,7 +8,7 @@ import (
 	"example.com/cairn/internal/custody"
 )
 
-func TestAnUndatedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
+func TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	refuses := func(status, syncs int, line string, headers ...string) {
 		t.Helper()
@@ -19,7 +19,7 @@ func TestAnUndatedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
 	}
 	d.write = core.WriteResult{Outcome: custody.NotSaved, Reason: custody.Alone}
 	refuses(http.StatusServiceUnavailable, 1, "PUT /v1/items/me/note", "Idempotency-Key: a")
-	refuses(http.StatusServiceUnavailable, 0, "PUT /v1/items/me/note", "Idempotency-Key: b", "Cairn-Repeat-After-Ms: 0")
+	refuses(http.StatusServiceUnavailable, 1, "PUT /v1/items/me/note", "Idempotency-Key: b", "Cairn-Repeat-After-Ms: 0")
 	refuses(http.StatusServiceUnavailable, 0, "PUT /v1/items/me/note")
 
 	r.want(http.StatusAccepted, "PUT /v1/items/me/note?queue=ok&wait=0", "2 trapped")

@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
@@ -63,14 +62,13 @@ type Device interface {
 
 // Server answers the API's requests.
 type Server struct {
-	uploads sync.Map // the head of the earliest write under each key whose body is still coming
-	device  Device
-	outbox  *outbox.Outbox
-	access  Access
-	routes  map[string]methods // a path that ends in a slash takes everything below it
-	page    http.Handler       // answers every other path
-	reads   *slots
-	waits   *slots // for the reads that may wait for the radio
+	device Device
+	outbox *outbox.Outbox
+	access Access
+	routes map[string]methods // a path that ends in a slash takes everything below it
+	page   http.Handler       // answers every other path
+	reads  *slots
+	waits  *slots // for the reads that may wait for the radio
 }
 
 // request is an HTTP request with its parsed query and the path below its route.

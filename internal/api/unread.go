@@ -9,12 +9,9 @@ import (
 
 // A keyed write has its place in the order from when its head arrives, whatever becomes of the rest.
 
-// receive completes a write from its head. It stamps one that it must refuse, and an earlier try that is still on its way.
+// receive completes a write from its head.
 func (s *Server) receive(w http.ResponseWriter, r request, head core.WriteRequest) (core.WriteRequest, error) {
-	s.stampStalled(head.IdempotencyKey)
-	if _, taken := s.uploads.LoadOrStore(head.IdempotencyKey, head); !taken {
-		defer s.uploads.Delete(head.IdempotencyKey)
-	}
+	s.stampHead(r, head)
 	write := head
 	err := s.parseRest(w, r, &write)
 	if err != nil {
@@ -25,26 +22,23 @@ func (s *Server) receive(w http.ResponseWriter, r request, head core.WriteReques
 
 func (s *Server) stampWithoutSlot(w http.ResponseWriter, r request) {
 	if head, err := s.parseHead(w, r); err == nil {
-		s.stampStalled(head.IdempotencyKey)
 		s.stampRefused(r, head)
-		s.awaitNote(head)
-	}
-}
-
-func (s *Server) stampStalled(key string) {
-	if head, stalled := s.uploads.Load(key); stalled {
-		s.stampUnread(head.(core.WriteRequest))
+		s.awaitNote(r, head)
 	}
 }
 
 func (s *Server) stampRefused(r request, head core.WriteRequest) {
-	if r.Header.Get(schema.HeaderIdempotency) != "" { // else its client has no key to repeat it with
+	if r.hasKey() {
 		s.noteHangUp(r, &head)
-		s.stampUnread(head)
+		s.stampHead(r, head)
 	}
 }
 
-func (s *Server) stampUnread(head core.WriteRequest) {
-	head.Unread = true
-	s.device.Meet(head)
+func (s *Server) stampHead(r request, head core.WriteRequest) {
+	if head.Unread = true; r.hasKey() {
+		s.outbox.Stamp(head, s.device)
+	}
 }
+
+// hasKey reports whether the client has chosen the key. It learns any other only from the answer, and that one dates its repeats.
+func (r request) hasKey() bool { return r.Header.Get(schema.HeaderIdempotency) != "" }

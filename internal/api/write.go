@@ -37,13 +37,13 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		err = s.carryOut(w, r, write)
 	}
 	if err != nil {
-		s.awaitNote(head)
+		s.awaitNote(r, head)
 	}
 	return err
 }
 
-func (s *Server) awaitNote(write core.WriteRequest) {
-	if within := write.AwaitsNote(s.device.Time() - write.Arrived); within > 0 {
+func (s *Server) awaitNote(r request, write core.WriteRequest) {
+	if within := write.AwaitsNote(s.device.Time() - write.Arrived); within > 0 && r.hasKey() {
 		s.device.Sync(within)
 	}
 }
@@ -61,12 +61,12 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
 	if s.noteHangUp(r, &write); write.Abandoned {
-		s.device.Meet(write) // so that a repeat has its place in the order
+		s.outbox.Stamp(write, s.device) // so that a repeat has its place in the order
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
 		write.Abandoned = true // so its place in the order spans the pause
-		s.device.Meet(write)
+		s.outbox.Stamp(write, s.device)
 		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Busy, Cause: pausedDetail})
 	}
 	if mayQueue {

@@ -84,6 +84,18 @@ func (ss *sendings) forget(mark item.Mark) {
 	}
 }
 
+// noted returns the earliest stamp that a write's requests have left, whole or not. This request's own head only held its place until now.
+func (ss *sendings) noted(w *write) (noted history.Stamp, ownHead bool) {
+	head := ss.get(w.unreadMark())
+	if ownHead = head.Run == ss.run && head.Widest().To == w.arrived; ownHead {
+		head = history.Stamp{}
+	}
+	if noted = ss.get(w.mark); w.Unread || noted.Run == 0 || head.CameBefore(noted) {
+		noted = head
+	}
+	return noted, ownHead
+}
+
 // stampOf returns what a request shows by itself.
 func (ss *sendings) stampOf(w *write) history.Stamp {
 	s := history.Stamp{Span: history.Span{Run: ss.run, Began: ss.startedAt}, Sending: w.sending(), Over: w.SentOver}
@@ -93,7 +105,6 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 		if latest, any := ss.latest[w.key]; any && !w.Abandoned && !w.Unread && at <= latest && latest < at+atOnce {
 			at = latest + 1
 		}
-		setBounded(ss.latest, w.key, max(at, ss.latest[w.key]))
 		s.From, s.To = at, at
 		if w.Abandoned && w.Multiplexed { // its client may have given it up at any time in the pause
 			s.From = max(at-w.Paused, ss.startedAt)
@@ -106,12 +117,10 @@ func (ss *sendings) stampOf(w *write) history.Stamp {
 	return s
 }
 
-// stamp gives a keyed write its place in the order, which no later request moves up.
+// stamp gives a keyed write its place in the order: that of its earliest request, whichever is read first.
 func (wr *writer) stamp(w *write) {
-	noted := wr.sendings.get(w.mark)
-	if noted.Run == 0 {
-		noted = wr.sendings.get(w.unreadMark())
-	}
+	noted, ownHead := wr.sendings.noted(w)
+	isNew := noted.Run == 0 && !ownHead
 	if w.Stamp.Run != 0 && !noted.Corrects(w.Stamp) && (w.Stamp.Sending != history.Dated || noted.Sending != history.First || noted.Run == 0) {
 		noted = w.Stamp
 	}
@@ -122,10 +131,14 @@ func (wr *writer) stamp(w *write) {
 	sentBefore := w.RepeatAfter > 0 && !w.Guessed && w.sentAt()+atOnce < noted.From && noted.Run > 0 && wr.trustSince(noted.Run) != history.SetBack
 	// After a pause, a repeat may be read before its first try, which tells the time better.
 	firstTryIsLate := w.First && noted.Sending == history.Dated && noted.Run == wr.sendings.run && w.arrived < noted.To+atOnce
-	if w.Stamp = noted; noted.Run == 0 || sentBefore || firstTryIsLate {
+	cameBefore := w.Stamp.Run == 0 && wr.sendings.stampOf(w).CameBefore(noted)
+	if w.Stamp = noted; noted.Run == 0 || sentBefore || firstTryIsLate || cameBefore {
 		w.Stamp = history.Stamp{}
 		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() {
 			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)
+		}
+		if w.Stamp.Sending != history.Dated {
+			setBounded(wr.sendings.latest, w.key, max(w.Stamp.To, wr.sendings.latest[w.key]))
 		}
 	} else if w.Guessed && noted.From != history.Unknown {
 		w.timing = history.Timing{At: noted.To - w.keptAge(), Trust: cmp.Or(w.Trust, wr.trustSince(noted.Run))}
@@ -137,9 +150,18 @@ func (wr *writer) stamp(w *write) {
 			w.Stamp.Over = e.Version
 		}
 	}
-	wr.sendings.put(w.mark, w.Stamp)
-	if repeat := first(wr.writes, func(other *write) bool { return other.mark == w.mark }); repeat != nil && (firstTryIsLate || w.Stamp.Corrects(repeat.Stamp)) {
-		repeat.Stamp = w.Stamp
+	if wr.sendings.put(w.mark, w.Stamp); ownHead && !w.Unread {
+		wr.sendings.forget(w.unreadMark())
+	}
+	if isNew || sentBefore || cameBefore {
+		wr.store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
+	}
+	for _, other := range wr.writes {
+		if other.mark == w.mark && (firstTryIsLate || w.Stamp.Corrects(other.Stamp)) ||
+			w.Unread && other.unreadMark() == w.mark && w.Stamp.CameBefore(other.Stamp) {
+			other.Stamp = w.Stamp
+			wr.sendings.put(other.mark, w.Stamp)
+		}
 	}
 }
 
@@ -172,7 +194,7 @@ func (k *Keeper) Meet(now time.Duration, r Request) Standing {
 	wr := k.writer
 	w := wr.newWrite(r)
 	switch signed, known := wr.receipts.get(w.receipt); {
-	case known && signed.request != w.request:
+	case known && signed.request != w.request && !w.Unread:
 		return Standing{Result: Result{Outcome: KeyReused}, Signed: true}
 	case known && signed.saved:
 		return Standing{Result: Result{Outcome: Saved, Version: signed.version, Created: signed.created}, Signed: true}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/history"
 )
 
 func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
@@ -90,7 +90,7 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 	owner.expect(Saved, keyed("2 trapped", "new"))
 	c.run(3 * time.Second)
 	if result := c.await(owner.begin(keyed("empty", "old"))); result.Outcome == Saved {
-		knownbug.Expect(t, 370, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
+		t.Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
 
@@ -106,6 +106,65 @@ func TestAnUndatedRepeatThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *test
 	owner.Meet(owner.clock(), abandoned)
 	corrected := owner.begin(correction)
 	if old, newer := c.await(repeated), c.await(corrected); old.Outcome == Saved && old.Version > newer.Version {
-		knownbug.Expect(t, 365, "the repeat is on top").Errorf("the repeat is on top: %+v, and the correction got %+v", old, newer)
+		t.Errorf("the repeat is on top: %+v, and the correction got %+v", old, newer)
+	}
+}
+
+func TestAFirstTryFromAPauseMovesItsRepeatBackHoweverItIsRead(t *testing.T) {
+	for _, first := range []string{"abandoned", "cut", "waiting", "dated"} {
+		for _, repeat := range []string{"direct", "queued"} {
+			t.Run(first+" "+repeat, func(t *testing.T) {
+				c := newCrew(t, 1, 2)
+				owner, old, correction, again := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
+				owner.expect(Saved, keyed("unsearched", "base"))
+				c.run(20 * time.Second)
+				old.Arrived, correction.Arrived, again.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
+				old.Abandoned, old.Unread, old.First, again.Paused = first != "waiting", first == "cut", first == "dated", 8*time.Second
+				owner.expect(Saved, correction)
+				var id uint64
+				if again.Stamp = owner.Meet(owner.clock(), again).Stamp; repeat == "direct" {
+					again.Stamp = history.Stamp{}
+					id = owner.begin(again)
+				}
+				c.run(backlogReadIn / 2)
+				if owner.Meet(owner.clock(), old); repeat == "queued" {
+					again.Retried, again.Arrived = true, 0
+					id = owner.begin(again)
+				}
+				if got := c.await(id); got.Reason != Superseded {
+					t.Errorf("the repeat gets %+v", got)
+				}
+			})
+		}
+	}
+}
+
+func TestAHeadKeepsItsPlaceThroughACrashInMidUpload(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, head := c.devices[0], keyed("", "old")
+	owner.expect(Saved, keyed("unsearched", "base"))
+	c.run(15 * time.Second)
+	head.Unread = true
+	owner.Meet(owner.clock(), head)
+	c.run(time.Second)
+	owner.restart()
+	c.run(3 * time.Second)
+	owner.expect(Saved, keyed("2 trapped", "new"))
+	owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+}
+
+// A socket tells the time only to some milliseconds, so a write can seem to have come before the one that it followed.
+func TestAWritesOwnHeadDoesNotPutItBelowTheOneBefore(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, next := c.devices[0], firstTry("2 trapped", "new")
+	c.run(time.Second)
+	next.Arrived = owner.clock() - time.Millisecond
+	owner.expect(Saved, firstTry("empty", "old"))
+	head := next
+	head.Body, head.Unread = nil, true
+	owner.Meet(owner.clock(), head)
+	owner.expect(Saved, next)
+	if notes := len(owner.writer.sendings.names); notes != 1 {
+		t.Errorf("%d notes are left", notes)
 	}
 }

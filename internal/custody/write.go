@@ -160,9 +160,7 @@ func (wr *writer) begin(id uint64, r Request) {
 		if wr.answerRepeat(w) {
 			return
 		}
-		if wr.stamp(w); w.sending() == history.Undated {
-			wr.store.Flush() // now, since it may wait for long, and after a crash nothing else would show that it is old
-		}
+		wr.stamp(w)
 	}
 	bytes := len(w.Body)
 	for _, other := range wr.writes {

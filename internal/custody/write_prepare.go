@@ -16,6 +16,8 @@ const (
 	recoverFirst = 3 * time.Second
 	// neighboursFirst is how long they have to send its list of writes before the whole island is asked.
 	neighboursFirst = 500 * time.Millisecond
+	// backlogReadIn is how long the requests from a pause may take to be read.
+	backlogReadIn = time.Second
 )
 
 // awaitHistoryFrom starts the wait for the version that a write will replace, and leaves time to save it.
@@ -62,6 +64,8 @@ func (wr *writer) prepare(w *write, d history.Decision) bool {
 	case !wr.host.Level():
 		w.awaitHistoryFrom(wr.now)
 		return wr.host.Alone() // then it calls out, in case somebody has just arrived
+	case w.Paused > 0 && w.sending() == history.Undated && wr.now < w.came+backlogReadIn: // its first try may be among them
+		wr.wakeBy(w.came + backlogReadIn)
 	case d.Verdict == history.Unlisted && !wr.host.Alone():
 		wr.stopPlacing(w)
 		wr.lists.fill(anyone, w.question(wr.device).versionID, nil)

@@ -43,9 +43,14 @@ func (s Stamp) Widest() Span {
 	return s.Span
 }
 
-// Corrects reports whether s is the date of a repeat, which shows that the same write's other stamp is of a request that came late.
+// Corrects reports whether s shows that the same write's other stamp is too late, by a repeat's date or by an earlier arrival.
 func (s Stamp) Corrects(late Stamp) bool {
-	return s.Sending == Dated && s.From != Unknown && late.Run > 0 && s.Run >= late.Run && s.To+requestLag < late.From
+	return s.CameBefore(late) || s.Sending == Dated && s.From != Unknown && late.Run > 0 && s.Run >= late.Run && s.To+requestLag < late.From
+}
+
+// CameBefore reports whether s is of a request that arrived before the same write's other stamp. After a pause they are read in any order.
+func (s Stamp) CameBefore(late Stamp) bool {
+	return s.Sending != Dated && s.Run > 0 && s.Run == late.Run && s.Began == late.Began && s.From < late.From && s.To < late.To
 }
 
 // isRough reports whether it is of a request's own arrival, which could only be bounded.

@@ -10,7 +10,10 @@ import (
 
 // Meet says what this disk knows of a write, and fixes its place in the order if that is new.
 func (d *Device) Meet(request core.WriteRequest) custody.Standing {
-	return look(d, func(clock core.Clock) custody.Standing { return d.core.Meet(clock, request) })
+	return look(d, func(clock core.Clock) custody.Standing {
+		defer d.startDiskWork()
+		return d.core.Meet(clock, request)
+	})
 }
 
 // Undatable reports whether the time at which a write came is lost in a pause.

@@ -67,18 +67,36 @@ func (o *Outbox) admit(write custody.Request, subject string, host Host) (_ cust
 	return resolve(write, o.gone, host), nil, nil
 }
 
+// Stamp fixes the place in the order of a request that is not carried out, or not yet. A repeat of it may be queued already.
+func (o *Outbox) Stamp(write custody.Request, host Host) {
+	standing := host.Meet(write)
+	_, _ = unlessStalled(o, func() (none struct{}, _ error) { // failing that, custody's note has the place
+		o.lock()
+		defer o.unlock()
+		o.checkRuns(host)
+		o.moveBack(write, standing, host)
+		return none, nil
+	})
+}
+
 func (o *Outbox) meet(write custody.Request, host Host) custody.Standing {
 	o.checkRuns(host)
 	standing := host.Meet(write)
-	q := o.find(func(q *queued) bool { return q.Write.IdempotencyKey == write.IdempotencyKey && !q.Refused() })
-	if q != nil && q.identity == identityOf(write) && standing.Stamp.Corrects(q.stamp) {
-		o.moveBack(q, standing, host)
-	}
+	o.moveBack(write, standing, host)
 	return standing
 }
 
-// moveBack gives a write that came late the place and the age that its repeat has shown.
-func (o *Outbox) moveBack(q *queued, standing custody.Standing, clock Clock) {
+// moveBack gives a queued write the earlier place and age that another of its requests has shown, if it has.
+func (o *Outbox) moveBack(write custody.Request, standing custody.Standing, clock Clock) {
+	q := o.find(func(q *queued) bool { return q.Write.IdempotencyKey == write.IdempotencyKey && !q.Refused() })
+	switch {
+	case q == nil:
+		return
+	case write.Unread && (q.Write.Name != write.Name || !standing.Stamp.CameBefore(q.stamp)):
+		return
+	case !write.Unread && (q.identity != identityOf(write) || !standing.Stamp.Corrects(q.stamp)):
+		return
+	}
 	waited, _ := q.Waited(clock)
 	by := max(clock.Time()-standing.Timing.At-waited, 0)
 	q.stamp, q.handedOver, q.came = standing.Stamp, q.handedOver.earlier(by), q.came.earlier(by)

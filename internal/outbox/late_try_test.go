@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 )
 
@@ -63,4 +64,35 @@ func TestARepeatWhoseDateIsRoundedUpMovesNoQueuedWrite(t *testing.T) {
 			t.Errorf("it has lost its exact stamp, and is tried with %+v", d.last.Stamp)
 		}
 	})
+}
+
+// paused is an owner that stamps each request with its arrival.
+type paused struct{ *owner }
+
+func (d paused) Meet(write custody.Request) custody.Standing {
+	standing := d.owner.Meet(write)
+	standing.Stamp.From, standing.Stamp.To = write.Arrived, write.Arrived
+	return standing
+}
+
+func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			o, d := open(t, fake.NewPool().NewDisk(1)), paused{newOwner(0, "")}
+			first, earlier, deleted, repeat := edit("wrong person"), edit("unsearched"), deletion("victims"), edit("wrong person")
+			earlier.Arrived, first.Arrived, deleted.Arrived, repeat.Arrived = time.Second, 2*time.Second, 5*time.Second, 8*time.Second
+			for _, write := range []custody.Request{earlier, deleted, repeat} {
+				if _, left, err := o.Write(t.Context(), write, d); left || err != nil {
+					t.Fatal(left, err)
+				}
+			}
+			if first.Abandoned, first.Unread = true, cut; cut {
+				first.Body = nil
+			}
+			o.Stamp(first, d)
+			if d.drains(t, o); len(d.signed) > 0 {
+				t.Errorf("cut %t: %v were published", cut, d.signed)
+			}
+		})
+	}
 }
