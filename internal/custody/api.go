@@ -28,6 +28,7 @@ type Request struct {
 	IfAbsent       bool
 	IfPresent      bool
 	After          string         // the key of the write that it was made over. The outbox turns that into IfMatch, as far as receipts tell
+	OrAfter        []string       // set by the outbox: the keys of the queued writes that a deletion was made over, each over the next
 	Withdrawn      []item.Version // signed for writes that their client took back; over these it goes ahead, whatever its conditions
 	InPlaceOf      *Undone        // set by the outbox on a deletion that has no other condition left
 	Wait           time.Duration

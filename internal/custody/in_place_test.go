@@ -40,3 +40,16 @@ func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) 
 		}
 	}
 }
+
+func TestADeletionGoesOverAnyQueuedWriteUnderItThatALostDiskHasSaved(t *testing.T) {
+	for top, want := range map[string]Outcome{"note": Saved, "edit": Saved, "correction": ConditionFailed} {
+		c := newCrew(t, 1, 2)
+		owner, deletion := c.devices[0], firstTry("", "deletion")
+		owner.expect(Saved, firstTry("nobody here", "note"))
+		owner.expect(Saved, firstTry("nobody here", top))
+		owner.wipe()
+		c.run(10 * time.Second)
+		deletion.Delete, deletion.IfAbsent, deletion.OrAfter = true, true, []string{"edit", "note"} // as the outbox leaves it
+		owner.expect(want, deletion)
+	}
+}

@@ -3,6 +3,7 @@ package custody
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
@@ -30,15 +31,17 @@ func markOf(idempotencyKey string, request uint64) item.Mark {
 	return item.Mark(binary.BigEndian.Uint64(hash(binary.BigEndian.AppendUint64(hash([]byte(idempotencyKey)), request))) | aboveAnyVersion)
 }
 
-// recognizeAfter lets a write pass the held version if that is the write that it was made over, though this disk has no receipt that says so.
+// recognizeAfter lets a write pass the held version if that is a write that it was made over, though this disk has no receipt that says so.
 func (wr *writer) recognizeAfter(w *write) {
 	held := wr.heldOf(w.key)
-	if w.After == "" || w.sealed != nil || held.Version == w.IfMatch || held.Version == w.notAfter {
+	if w.After == "" && w.OrAfter == nil || w.sealed != nil || held.Version == w.IfMatch || held.Version == w.notAfter {
 		return
 	}
 	if s := wr.shelf.read(held); s != nil {
-		if r := requestFor(s); s.Mark == markOf(w.After, r.Identity(wr.identity.Device)) {
-			w.IfMatch = held.Version
+		r := requestFor(s)
+		request := r.Identity(wr.identity.Device)
+		if isHeld := func(key string) bool { return s.Mark == markOf(key, request) }; isHeld(w.After) || slices.ContainsFunc(w.OrAfter, isHeld) {
+			w.IfMatch, w.InPlaceOf = held.Version, nil
 		} else {
 			w.notAfter = held.Version
 		}

@@ -127,7 +127,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	}
 	write = resolve(write, slices.Concat(o.gone, undone), host)
 	if q.about != "" && !o.stands(q.about, host) {
-		write.IfMatch, write.OrMatch, write.Withdrawn = noVersion, nil, nil
+		write = doom(write)
 	}
 	t.needsVersion = write.IfMatch != 0
 	return write, err

@@ -205,14 +205,21 @@ func inherit(deletion custody.Request, undone []*queued, host Host) (_ custody.R
 		switch {
 		case deletion.After == over.IdempotencyKey || deletion.IfMatch != 0 && signed != 0 && deletion.Allows(true, signed):
 			deletion.After, deletion.IfMatch, deletion.OrMatch, deletion.IfAbsent = over.After, over.IfMatch, over.OrMatch, over.IfAbsent
+			deletion.OrAfter = append(deletion.OrAfter, over.IdempotencyKey) // a disk that is gone may have saved it
 			if over.After == "" && over.IfMatch == 0 && !over.IfAbsent {
 				inPlaceOf = q
 			}
 		case deletion.After != "" || deletion.IfMatch != 0 || deletion.IfAbsent, inPlaceOf != nil && !q.stamp.Widest().Before(inPlaceOf.stamp.Span):
-			deletion.After, deletion.IfMatch, deletion.OrMatch, inPlaceOf = "", noVersion, nil, nil
+			deletion, inPlaceOf = doom(deletion), nil
 		}
 	}
 	return deletion, inPlaceOf
+}
+
+// doom gives a write a condition that no version meets.
+func doom(write custody.Request) custody.Request {
+	write.IfMatch, write.OrMatch, write.After, write.OrAfter, write.Withdrawn = noVersion, nil, "", nil, nil
+	return write
 }
 
 // isDoomed reports whether q is a deletion that was not made over the writes ahead of it, and that no disk can have saved.

@@ -230,3 +230,31 @@ func TestASecondDeletionIsJudgedInItsTurn(t *testing.T) {
 		}
 	})
 }
+
+func TestADeletionNamesTheWritesThatItWasMadeOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o, first := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), edit("note")
+		first.IfAbsent = true
+		d.queues(t, o, first)
+		d.queues(t, o, after("note", edit("edit")))
+		d.queues(t, o, after("edit", deletion("victims")))
+		if d.drains(t, o); !d.last.IfAbsent || !slices.Equal(d.last.OrAfter, []string{"edit", "note"}) {
+			t.Errorf("it is tried as %+v", d.last)
+		}
+	})
+}
+
+// Custody lets a write pass the one that it names, whatever version the outbox has put for that.
+func TestAFollowUpThatFallsWithItsRecordNamesNoWriteToGoOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(7, "the Meyers"), open(t, fake.NewPool().NewDisk(1))
+		record := d.queues(t, o, edit("the Schulzes"))
+		_, _, _ = o.WriteAbout(t.Context(), after("an earlier follow-up", note("victims/@ada/evacuated")), "victims", d)
+		if _, err := o.Discard(record.ID); err != nil {
+			t.Fatal(err)
+		}
+		if d.drains(t, o); d.last.IfMatch != noVersion || d.last.After != "" {
+			t.Errorf("it is tried as %+v", d.last)
+		}
+	})
+}
