@@ -129,7 +129,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 	if q.about != "" && !o.stands(q.about, host) {
 		write = doom(write)
 	}
-	t.needsVersion = write.IfMatch != 0
+	t.needsVersion = write.IfMatch != 0 && !slices.Contains(write.OrMatch, 0)
 	return write, err
 }
 

@@ -188,7 +188,7 @@ func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
 		} else if slices.ContainsFunc(gone, func(q *queued) bool {
 			return q.state == emptied && q.Write.IdempotencyKey == write.After && q.Write.Name == write.Name
 		}) {
-			write.IfMatch, write.IfAbsent = 0, true // that deletion has made no version
+			write.OrMatch = []item.Version{0} // that deletion has made no version, so any has come between
 		}
 	}
 	write.Withdrawn = withdrawn(write, gone, host)

@@ -258,3 +258,19 @@ func TestAFollowUpThatFallsWithItsRecordNamesNoWriteToGoOver(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteOverADeletionThatMadeNoVersionPassesNoLaterDeletion(t *testing.T) {
+	for _, between := range []item.Version{0, 2} {
+		synctest.Test(t, func(t *testing.T) {
+			d, o, first := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), deletion("victims")
+			d.queues(t, o, edit("wrong person"))
+			d.queues(t, o, first)
+			d.drains(t, o)
+			d.version = between // an edit, and its deletion
+			d.queues(t, o, after(first.IdempotencyKey, edit("right person")))
+			if d.drains(t, o); (d.body != "") != (between == 0) {
+				t.Errorf("at version %d the item says %q, and the outbox has %+v", between, d.body, o.List())
+			}
+		})
+	}
+}
