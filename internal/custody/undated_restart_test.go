@@ -179,6 +179,6 @@ func TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testin
 	owner.wipe()
 	c.run(time.Minute)
 	if result := c.await(owner.begin(old)); result.Outcome == Saved {
-		knownbug.Expect(t, 999, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
+		knownbug.Expect(t, 381, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }

@@ -7,9 +7,7 @@ An upload that only stalled did the same.
 
 **Cause.** A write's stamp went by its key and its body, so a request without a whole body got none.
 
-**Fix.** A keyed write that is refused after its head is stamped by its key and name, and its repeat takes that stamp over. So is one whose body is still coming when its key comes again.
-
-**Limit.** If the owner crashes in mid-upload, no disk has met the write, and its undated repeat counts as new.
+**Fix.** A keyed write that is refused after its head is stamped by its key and name, and its repeat takes that stamp over. Bug 367 extends that to every head, as it arrives.
 
 **Cost.** A key that got 400 or 413 for its body or place keeps its place too.
 

@@ -4,8 +4,11 @@
 
 **Showed** in 6 runs of 6. On a lone owner, send a write with a key and `Cairn-Repeat-After-Ms: 0`. Kill the owner 1.5 s later, start it, rejoin, and save a correction. Repeat the first write with no date. The older text is on top.
 
-**Cause.** `begin` in `custody/write.go` and `AwaitsNote` flush only the stamp of an undated write. Both assume that a dated first try has dated repeats.
+**Cause.** Only an undated write's stamp was flushed, as if a dated first try always had dated repeats.
 
-**Fix.** **Open**, and none was tried. Every keyed write's stamp could be flushed, at the cost of a sync.
+**Fix.** Every new stamp is flushed as it is made, and the refusal of any write with its client's key waits for that.
 
-**Test.** `TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace` in `internal/custody` is expected to fail.
+**Cost.** One more sync for each write, beside its search for a neighbour. On a stalled card such a refusal takes its wait, or 2 s.
+
+**Test.** `TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace` in `internal/custody` and `TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt` in `internal/api` failed before the fix.
+The second used to demand that a dated write's refusal wait for no sync. The case holds on real processes, also after a 409.
