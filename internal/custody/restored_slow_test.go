@@ -3,6 +3,9 @@ package custody
 import (
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/store"
 )
 
 func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
@@ -51,4 +54,28 @@ func TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore(t *testing.T) {
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
+}
+
+func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, backup := c.devices[0], c.devices[1]
+	owner.save("note", "empty")
+	c.run(time.Minute)
+	owner.wipeApart(-10 * time.Minute)
+	exported := owner.save("note", "2 trapped")
+	c.run(5 * time.Second)
+	owner.expect(Saved, Request{Name: "note", Delete: true})
+	restore := restoring("2 trapped", exported, exported)
+	restore.Waited = 5 * time.Second
+	owner.expect(Saved, restore)
+	c.run(10 * time.Second)
+	owner.wipe()
+	c.run(time.Minute)
+	backup.island = 0
+	c.run(time.Minute)
+	if head := owner.head(0); head != nil && string(head.Body) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
+		knownbug.Expect(t, 323, "older text is on top").Error("the older text is on top")
+	} else {
+		c.expectOnTop("2 trapped")
+	}
 }

@@ -8,7 +8,7 @@
 
 **Fix.** If this disk wrote the restored text, a version that does not descend from that text, and is older than it, does not pass by its number.
 
-**Limit.** After a second lost disk nothing shows who wrote the text, and numbers decide again. The other version is then displaced.
+**Left, and open.** After a second lost disk nothing shows who wrote the text, and numbers decide again. The other version is then displaced.
 
 **Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix. `TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` guards the other side.
-The case on real processes failed before, and holds.
+The case on real processes failed before, and holds. `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` is expected to fail.
