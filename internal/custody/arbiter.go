@@ -265,12 +265,9 @@ func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
 			saved[at].Timing = s.Timing
 		}
 	}
-	tookOver := a.writer.firstBegan // either time may be too late, after a long run or a further revocation
-	if at := a.host.RevokedAt(a.self); at > wire.LongAgo {
-		tookOver = min(tookOver, at)
-	}
-	for n := range saved {
-		saved[n].Revoked, saved[n].Inherited = saved[n].Unvouched || !a.identity.Signed(saved[n].Commit), saved[n].At < tookOver
+	tookOver, _ := a.writer.tookOver()
+	for n, s := range saved {
+		saved[n].Revoked, saved[n].Inherited = s.Unvouched || !a.identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
 	}
 	return saved
 }

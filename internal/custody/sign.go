@@ -10,6 +10,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // A wall clock before this second, in 2020, has not been set.
@@ -105,6 +106,9 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.mark, Line: wr.rand.Uint32(), Restore: restore,
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.rand.Uint64()),
 	}
+	if at, replaces := wr.tookOver(); replaces {
+		c.Supplants = w.timing.At >= at
+	}
 	if w.again != nil {
 		history.SignAgain(&c, *w.again)
 	} else if parent := wr.head(w.key); parent != nil && !d.Unseen {
@@ -117,6 +121,15 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		history.BringBack(&c, w.Restores)
 	}
 	return c
+}
+
+// tookOver returns a time by which this device had its name, and whether it replaces a revoked one.
+// The time may be too late, after a long run, a further revocation or a lost disk, so commits record what it has shown.
+func (wr *writer) tookOver() (at time.Duration, replaces bool) {
+	if at := wr.host.RevokedAt(wr.self); at > wire.LongAgo {
+		return min(wr.firstBegan, at), true
+	}
+	return wr.firstBegan, false
 }
 
 // secondToNumber returns the wall time of a decision's NumberAt, by this device's clock or its backup's.

@@ -44,7 +44,7 @@ func BringBack(c, old *item.Commit) { follow(c, old) }
 // SignAgain records in c, which has its Line, that it is the write that a decision puts back on top.
 func SignAgain(c *item.Commit, d Decision) {
 	c.Mark, c.Parent, c.KeepFrom, c.Again = MarkOf(d.Top.Commit), d.Top.Version, d.Top.KeepFrom, true
-	c.Restore, c.Unvouched = d.Top.Restore, d.Top.Revoked
+	c.Restore, c.Unvouched, c.Supplants = d.Top.Restore, d.Top.Revoked, d.Top.Supplants
 	follow(c, append([]*item.Commit{d.Top.Commit}, d.Undone...)...)
 }
 

@@ -37,6 +37,7 @@ const (
 	flagRestore
 	flagUnvouched
 	flagOverwrites
+	flagSupplants
 )
 
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
@@ -79,6 +80,7 @@ type Commit struct {
 
 	Restore   Restore
 	Unvouched bool // it is a revoked key's write, signed again only to put it in its place, so it keeps that one's flag
+	Supplants bool // it is a replacement's write, first sent after it took the lost device's place
 
 	format1Writes []uint32 // only there for the signature
 
@@ -158,12 +160,15 @@ func (c *Commit) flags() (flags byte) {
 	if c.Unvouched {
 		flags |= flagUnvouched
 	}
+	if c.Supplants {
+		flags |= flagSupplants
+	}
 	return flags
 }
 
 // Append appends the commit's one and only encoding. Numbers are big-endian.
 //
-//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched, 64 restored over another)
+//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched, 64 restored over another, 128 supplants)
 //	8 + 4 + 4     version, body size, line
 //	1 + n each    owner, name and content type, in UTF-8
 //	4 + 4         if flagged, latitude and longitude in 1e-7 degrees
@@ -228,6 +233,7 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	f := fields{rest: b}
 	format, flags := f.number(1), f.number(1)
 	c.Deleted, c.Again, c.Unvouched = flags&flagDeleted != 0, flags&flagAgain != 0, flags&flagUnvouched != 0
+	c.Supplants = flags&flagSupplants != 0
 	c.Version, c.Size, c.Line = Version(f.number(8)), int(f.number(4)), uint32(f.number(4))
 	c.Owner, c.Name, c.Type = f.text(), f.text(), f.text()
 	if flags&flagPlace != 0 {

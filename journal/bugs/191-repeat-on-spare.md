@@ -7,7 +7,12 @@
 **Cause.** Any version under the spare's key outranked any under the revoked one, even a write first sent before both the edit and the revocation.
 
 **Fix.** That holds only for writes first sent since the spare took over. Earlier ones are placed by their times.
+At first only the spare's disk knew which were which. After its loss, a finder's later version that only then arrived stayed on top of the spare's write, as a story showed. The commit now says so itself, in a flag.
 
-**Cost.** A spare that loses its disk forgets when it took over. A finder's later version that only then arrives can stay on top, flagged, with the spare's displaced.
+**Cost.** Earlier builds cannot read a commit with that flag.
 
-**Test.** `TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest`, which failed before the fix, and `TestARepeatOnASpareIsPlacedByWhenItWasFirstSent` in `internal/history`.
+**Left, and open.** A write that was not saved before the spare lost its disk, and is repeated afterwards, seems to be from before the takeover. A finder's later version then stays on top, flagged, with the repeat displaced.
+The new disk would need the time of the takeover, which no file or device has: each knows only when it heard of the revocation.
+
+**Test.** `TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest` and `TestASparesWriteStaysAboveAFindersLaterOne` failed before their fixes. `TestARepeatOnASpareIsPlacedByWhenItWasFirstSent` has the rule.
+`TestARepeatOnAWipedSpareStaysAboveAFindersLaterWrite` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Fix.** A revoked key's version never outranks a higher one under another key.
 
-**Cost.** Between two versions under one revoked key times still decide, and signing the later again clears its flag.
+**Cost.** Between two versions under one revoked key times still decide, since nothing tells a finder's write from the owner's. The later keeps its flag when it is signed again.
 
-**Test.** `TestOneRevokedKeysWriteIsNeverSignedAboveAnothers` in `internal/history`. It failed before the fix.
+**Test.** `TestOneRevokedKeysWriteIsNeverSignedAboveAnothers` in `internal/history`. It failed before the fix. `TestALostDevicesWriteKeepsItsFlagWhenASpareSignsItAgain` shows the flag.
