@@ -22,7 +22,8 @@ func TestAFrameHasLeftWhenTheKernelHasSentIt(t *testing.T) {
 	if os.Getenv(inside) == "" {
 		t.Parallel()
 		f := newField(t, "tc")
-		t.Log(f.run("ip", "netns", "exec", f.namespace(), "env", inside+"=1", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$"))
+		// Unlike air, tbf saves up the time that a sender waits for a core, so on a busy machine the next frame would seem fast.
+		t.Log(f.run("ip", "netns", "exec", f.namespace(), "nice", "-n", "-39", "env", inside+"=1", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$"))
 		return
 	}
 	f := &field{TB: t}
