@@ -66,6 +66,21 @@ func (s *sample) restartAda() *Exchange {
 	return s.named[""]
 }
 
+// awaitBobUntil has ada restart without her backup, and vouch for nothing until she refuses her item.
+func (s *sample) awaitBobUntil(at Millis) {
+	s.restartAda()
+	s.leave(120, bob)
+	s.named["final"].Checked = s.named["final"].Age
+	s.doubt(at, ada, hazard)
+}
+
+// checkAfterUnsetClock has a device show at 140 s that it has just been level with ada, by an item that is younger than cy's start.
+func (s *sample) checkAfterUnsetClock(device int) {
+	s.unsetClock()
+	s.put("", 135, closed, 20, Exchange{Status: http.StatusCreated, Version: 85})
+	s.get("", 140, device, closed, Exchange{NoFloor: true, Version: 85, Age: 5 * second, Checked: second, Content: sampleBody(20)})
+}
+
 func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 	checkEdges(t, []edge{
 		{"a check outlasts the disk that it was made with", "needless-doubt", broken, func(s *sample) {
@@ -85,7 +100,18 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.doubt(80, bob, other)
 		}},
 		{"an owner may doubt what it had before its disk", "needless-doubt", kept, func(s *sample) { s.doubt(150, dee, s.checkWithDee()) }},
-		{"and an item whose write has long been unconfirmed", "needless-doubt", kept, func(s *sample) {
+		{"but not what its new disk has saved", "needless-doubt", broken, func(s *sample) { s.doubt(150, dee, forked) }},
+		{"unless a lost version has a higher number", "needless-doubt", kept, func(s *sample) {
+			s.poll("", 44, bob, nil, backup(s.checkWithDee(), 81))
+			s.doubt(150, dee, forked)
+		}},
+		{"or the write was first sent before the loss", "needless-doubt", kept, func(s *sample) {
+			s.put("", 52, forked, 6, Exchange{})
+			s.named[""].Status = noAnswer
+			s.get("", 70, dee, hazard, Exchange{NoFloor: true, Version: 20, Age: 60 * second, Content: sampleBody(1)})
+			s.doubt(150, dee, forked)
+		}},
+		{"it may doubt an item whose write has long been unconfirmed", "needless-doubt", kept, func(s *sample) {
 			s.leaveUnconfirmed(90, hazard)
 			s.doubt(150, ada, hazard)
 		}},
@@ -93,19 +119,32 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 		{"an owner that has restarted may await its holders", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.doubt(150, ada, hazard) }},
 		{"until it has vouched for an earlier version", "needless-doubt", broken, func(s *sample) {
 			s.restartAda().Checked = 0
-			s.doubt(199, ada, hazard)
+			s.doubt(150, ada, hazard)
 		}},
+		{"or has been for 60 s with its holders", "needless-doubt", broken, func(s *sample) { s.restartAda(); s.doubt(205, ada, hazard) }},
+		{"all of them", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.leave(120, bob); s.doubt(205, ada, hazard) }},
+		{"and with its last neighbours", "needless-doubt", kept, func(s *sample) { s.restartAda(); s.leave(136, cy); s.doubt(205, ada, hazard) }},
+		{"but no others", "needless-doubt", broken, func(s *sample) { s.restartAda(); s.leave(120, cy); s.doubt(205, ada, hazard) }},
+		{"or has waited for 30 minutes", "needless-doubt", broken, func(s *sample) { s.awaitBobUntil(1950) }},
+		{"but no less", "needless-doubt", kept, func(s *sample) { s.awaitBobUntil(1930) }},
 		{"and never for one that it has saved since", "needless-doubt", broken, func(s *sample) {
 			s.restartAda()
 			s.put("", 145, hazard, 20, Exchange{Version: 25})
 			s.doubt(150, ada, hazard)
 		}},
-		{"no word covers an age that cannot be known", "needless-doubt", kept, func(s *sample) { s.unsetClock(); s.doubt(150, ada, hazard) }},
+		{"no word covers an age that cannot be known", "needless-doubt", kept, func(s *sample) { s.checkAfterUnsetClock(cy); s.doubt(150, cy, hazard) }},
 		{"until it can", "needless-doubt", broken, func(s *sample) {
 			s.unsetClock()
 			s.get("", 20, ada, hazard, Exchange{Version: 20, Age: 10 * second, Content: sampleBody(1)})
 			s.doubt(195, ada, hazard)
 		}},
+		{"or the device has given it", "needless-doubt", broken, func(s *sample) {
+			s.checkAfterUnsetClock(cy)
+			s.get("", 145, cy, hazard, Exchange{Version: 20, Age: 135 * second, Checked: 135 * second, Content: sampleBody(1)})
+			s.doubt(150, cy, hazard)
+		}},
+		{"another device may have taken the bound", "needless-doubt", kept, func(s *sample) { s.checkAfterUnsetClock(dee); s.doubt(150, dee, hazard) }},
+		{"but not one that had the version before", "needless-doubt", broken, func(s *sample) { s.unsetClock(); s.doubt(150, ada, hazard) }},
 		{"a lost disk does not excuse a false check", "checked-too-lately", broken, func(s *sample) {
 			s.wipe(25, ada)
 			s.serveFirst(40, cy)

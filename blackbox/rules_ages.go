@@ -1,6 +1,9 @@
 package blackbox
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // ageTolerance is the promised 2 s + 1%.
 func ageTolerance(age Millis) Millis { return 2*second + age/100 }
@@ -53,24 +56,33 @@ func (c *checker) checkedIsBound(x *Exchange) bool {
 		slices.ContainsFunc(c.lives, func(l life) bool { return overlaps(l.clockChanges(), span{0, x.End}) })
 }
 
-// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off. It no longer
-// does once that device has been for 60 s with a holder that ran throughout. Until then, others may take their copy from it.
+// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off.
 func (c *checker) mayNotKnowAge(s *story, v *version, x *Exchange) bool {
-	for device := range c.lives {
-		for _, off := range c.lives[device].clockChanges() {
-			if v.write.began > off.from+faultLag || x.End < off.to {
-				continue
-			}
-			told := slices.ContainsFunc(s.holdings, func(h *holding) bool {
-				return h.Version == v.number && h.from <= off.from && c.running(h.device, span{off.from, x.Sent}) &&
-					c.together(device, h.device, span{off.to, min(h.to, x.Sent)})
-			})
-			if !told {
-				return true
+	for range c.unknownTimes(s, v, x) {
+		return true
+	}
+	return false
+}
+
+// unknownTimes gives each device and time off whose changed clock a read's age can rest on. It no longer
+// does once that device has been for 60 s with a holder that ran throughout. Until then, others may take their copy from it.
+func (c *checker) unknownTimes(s *story, v *version, x *Exchange) iter.Seq2[int, span] {
+	return func(yield func(int, span) bool) {
+		for device := range c.lives {
+			for _, off := range c.lives[device].clockChanges() {
+				if v.write.began > off.from+faultLag || x.End < off.to {
+					continue
+				}
+				told := slices.ContainsFunc(s.holdings, func(h *holding) bool {
+					return h.Version == v.number && h.from <= off.from && c.running(h.device, span{off.from, x.Sent}) &&
+						c.together(device, h.device, span{off.to, min(h.to, x.Sent)})
+				})
+				if !told && !yield(device, off) {
+					return
+				}
 			}
 		}
 	}
-	return false
 }
 
 // handedOver gives the times from which a version's age may count: when a try that can have made it reached the owner,

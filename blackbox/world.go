@@ -150,6 +150,11 @@ func (w *world) session(device int, at Millis) int {
 	return n
 }
 
+// runningSince is when the process that a device has at a time, which must not be its first, had surely started.
+func (w *world) runningSince(device int, at Millis) Millis {
+	return w.lives[device].off[w.session(device, at)-1].to
+}
+
 func (w *world) lostDisk(device int, from, to Millis) bool {
 	return w.disk(device, from) != w.disk(device, to)
 }

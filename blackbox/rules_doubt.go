@@ -1,0 +1,203 @@
+package blackbox
+
+import (
+	"cmp"
+	"slices"
+)
+
+// trustedNews is how long after it had all of an owner's news a device surely does not doubt that owner's items.
+const trustedNews = 50 * second
+
+// holdersAwaited is how long after its start an owner may wait for the news of a holder.
+const holdersAwaited = 30 * 60 * second
+
+// checkDoubt: the air carries all news in 60 s, so after the calm no device is catching up or in doubt.
+func (c *checker) checkDoubt(x *Exchange) {
+	if x.Kind == kindRead && x.Status != noAnswer && x.Sent >= c.AuditAt {
+		c.hold("still-catching-up", x.Reason != "catching-up", x)
+	}
+}
+
+// showsLevel reports whether only a process that has got level can have given an answer.
+func (c *checker) showsLevel(x *Exchange) bool {
+	return x.servedVersion() && x.NoFloor || x.saved() && c.stories[x.Item].isFirstTry(x)
+}
+
+// checkDoubtedItems: a process that has got level doubts only what it must. That is never a read with older=ok,
+// its own items if it knows all their versions, or those of an owner that it has lately been level with. After a pause it has to get level again.
+// Nor does it refuse a write as catching up, unless it has lost a disk.
+func (c *checker) checkDoubtedItems() {
+	type process struct{ device, session, pauses int }
+	type source struct {
+		process
+		owner int
+	}
+	level, served := map[process]*Exchange{}, map[source][]*Exchange{}
+	for _, x := range c.Exchanges {
+		if x.Item == noItem || x.Status == noAnswer || overlaps(c.lives[x.Device].paused, span{x.Sent, x.End}) {
+			continue
+		}
+		pauses, _ := slices.BinarySearchFunc(c.lives[x.Device].paused, x.Sent, func(p span, at Millis) int { return cmp.Compare(p.from, at) })
+		from := source{process{x.Device, c.session(x.Device, x.Sent), pauses}, c.Items[x.Item].Owner}
+		if proof := level[from.process]; x.Kind == kindRead && proof != nil && proof.End < x.Sent {
+			own := x.Device == from.owner
+			if x.Reason == "catching-up" && !x.OlderOK && (own && (c.mayBeSavedUnknown(served[from], x) || c.mayAwaitHolders(served[from], x)) || c.mayBeOfAnyAge(served[from], x)) {
+				continue
+			}
+			if x.OlderOK || own && c.diskKnowsLatest(x) {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", proof)
+			} else if last := c.vouching(served[from], x); last != nil {
+				c.hold("needless-doubt", x.Reason != "catching-up", x, "after", last)
+			}
+		}
+		if proof := level[from.process]; x.notSaved() && proof != nil && proof.End < x.Sent && !c.lostDisk(x.Device, 0, x.End) {
+			c.hold("falsely-behind", x.Reason != "catching-up", x, "after", proof)
+		}
+		if level[from.process] == nil && c.showsLevel(x) {
+			level[from.process] = x
+		}
+		if x.servedVersion() && x.SupersededBy == 0 {
+			served[from] = append(served[from], x)
+		}
+	}
+}
+
+// diskKnowsLatest reports whether no disk that an owner has lost can have edited the item that x reads. That is so
+// once its present disk has saved a new write of it, numbered above all versions of the owner's that may be from the lost ones.
+func (c *checker) diskKnowsLatest(x *Exchange) bool {
+	if !c.lostDisk(x.Device, 0, x.End) {
+		return true
+	}
+	running := c.runningSince(x.Device, c.lastLoss(x.Device, x.End).to)
+	isNew := func(w *write) bool { return w != nil && w.tries[0].Sent >= running }
+	var saved int64
+	for _, w := range c.stories[x.Item].writes {
+		if isNew(w) && w.ack != nil && w.ack.End < x.Sent {
+			saved = max(saved, w.ack.Version)
+		}
+	}
+	mayBeLost := func(s *story, number int64) bool {
+		v := s.versions[number]
+		return number >= saved && (v == nil || !isNew(v.write))
+	}
+	if saved == 0 {
+		return false
+	}
+	for _, s := range c.stories {
+		if s.Owner != x.Device {
+			continue
+		}
+		for number, v := range s.versions {
+			if v.first.End < x.End && mayBeLost(s, number) {
+				return false
+			}
+		}
+		if slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.maybeFrom < x.End && mayBeLost(s, h.Version) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// mayBeSavedUnknown reports whether an owner's own item has long had a write of which it may not know that a neighbour has saved it.
+func (c *checker) mayBeSavedUnknown(served []*Exchange, x *Exchange) bool {
+	s := c.stories[x.Item]
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		known := func(read *Exchange) bool {
+			return read.Item == x.Item && read.End < x.Sent && s.versions[read.Version].write == w
+		}
+		return w.began < x.End && w.tries[0].Sent+trustedNews < x.End && (w.ack == nil || w.ack.End > x.Sent) && !slices.ContainsFunc(served, known)
+	})
+}
+
+// mayAwaitHolders reports whether an owner that has restarted may still lack a holder's news, which alone would show an image that was put back.
+// It has had that once it has vouched for a version from before the start, or has been for 60 s with each holder. It needs none for a version that it has saved since.
+func (c *checker) mayAwaitHolders(served []*Exchange, x *Exchange) bool {
+	session := c.session(x.Device, x.Sent)
+	if session == c.session(x.Device, 0) {
+		return false
+	}
+	start := c.lives[x.Device].starts[session-1]
+	running := c.runningSince(x.Device, x.Sent) // a write counts from when it was handed over, which may be before that
+	saved := func(w *write) bool { return w.began >= running && w.ack != nil && w.ack.End < x.Sent }
+	vouched := func(read *Exchange) bool {
+		return read.End < x.Sent && read.Checked < read.Age && read.End-read.Age+ageTolerance(read.Age) < start
+	}
+	if x.Sent > running+holdersAwaited+faultLag || slices.ContainsFunc(c.stories[x.Item].writes, saved) || slices.ContainsFunc(served, vouched) {
+		return false
+	}
+	unheard := func(holder int) bool { return !c.together(x.Device, holder, span{running, x.Sent}) }
+	return slices.ContainsFunc(c.possibleHolders(x.Device, c.lives[x.Device].off[session-1]), unheard)
+}
+
+// possibleHolders returns the devices that an owner's disk may name as holders at the end of a time off:
+// those that have ever listed a backup of its items, and its last neighbours, to which one may have been on its way.
+func (c *checker) possibleHolders(owner int, off span) (holders []int) {
+	for _, s := range c.stories {
+		for _, pin := range s.pins {
+			if s.Owner == owner && pin.maybeFrom <= off.to {
+				holders = append(holders, pin.device)
+			}
+		}
+	}
+	for device, track := range c.Tracks {
+		if c.near(placeAt(track, off.from), placeAt(c.Tracks[owner], off.from)) {
+			holders = append(holders, device)
+		}
+	}
+	slices.Sort(holders)
+	return slices.DeleteFunc(slices.Compact(holders), func(device int) bool { return device == owner })
+}
+
+// mayBeOfAnyAge reports whether a device may know only a lower bound for the age of an item, which no owner's word then covers.
+// A bound replaces no better age: not one that this process has given, nor, if it is another device's, one that this disk had before.
+func (c *checker) mayBeOfAnyAge(served []*Exchange, x *Exchange) bool {
+	s, least, dated := c.stories[x.Item], int64(0), int64(0)
+	for _, read := range served {
+		if read.Item == x.Item && read.End < x.Sent {
+			if least = max(least, read.Version); !read.AgeAtLeast {
+				dated = max(dated, read.Version)
+			}
+		}
+	}
+	heldSince := map[int64]Millis{}
+	for _, h := range slices.Backward(s.holdings) {
+		if h.device == x.Device && h.from < x.Sent && !c.lostDisk(x.Device, h.maybeFrom, x.End) {
+			least, heldSince[h.Version] = max(least, h.Version), h.from
+		}
+	}
+	for _, v := range s.versions {
+		if v.number < least || v.number == dated || v.write == nil {
+			continue
+		}
+		since, held := heldSince[v.number]
+		for device, off := range c.unknownTimes(s, v, x) {
+			if device == x.Device || !held || since >= off.to {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.
+// A disk that came after a loss may know nothing of the successors of older versions, so its word covers only those as young as its own.
+func (c *checker) vouching(served []*Exchange, x *Exchange) *Exchange {
+	for _, last := range slices.Backward(served) {
+		if last.Sent+trustedNews < x.End {
+			break
+		}
+		// A time that is only the version's age says nothing of the owner's other items.
+		if last.End >= x.Sent || last.Checked >= last.Age || c.checkedIsBound(last) || x.End >= last.Sent-last.Checked+trustedNews {
+			continue
+		}
+		s := c.stories[last.Item]
+		asYoung := func(own *Exchange) bool {
+			return own.Item == x.Item && own.End < x.Sent && (own == last || own.Sent-own.Age-ageTolerance(own.Age) > last.End-last.Age)
+		}
+		if !c.lostDisk(s.Owner, 0, s.versions[last.Version].first.End) || slices.ContainsFunc(served, asYoung) {
+			return last
+		}
+	}
+	return nil
+}
