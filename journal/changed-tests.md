@@ -162,7 +162,7 @@ Playing the stories of repeats on 30 seeds also found [bug 236](bugs/236-wanted-
 
 ## The fourth review
 
-A model that wrote none of the changes read the changed and deleted lines of tests, checkers, the search and the simulator from 20e40bf to 09e85e6. It changed none of them. [Three were narrowed afterwards](#narrowed-since), and **the two of `needless-doubt` are still eased**.
+A model that wrote none of the changes read the changed and deleted lines of tests, checkers, the search and the simulator from 20e40bf to 09e85e6. It changed none of them. [Three were narrowed afterwards](#narrowed-since), and [the two of `needless-doubt` later](#needless-doubt-narrowed).
 "Shown" means that it played a doctored record or the old test. The rest was only read.
 
 ### Eased
@@ -222,7 +222,7 @@ No rule of either checker reads the mark of a guessed age. Only stories and unit
 
 ## The fifth review
 
-A model that wrote none of the changes read the changed and deleted lines of tests, checkers, marks, the search and the simulator from 09e85e6 to c32e2fb. It changed none of them, so **what is eased below is still eased**.
+A model that wrote none of the changes read the changed and deleted lines of tests, checkers, marks, the search and the simulator from 09e85e6 to c32e2fb. It changed none of them. `mayAwaitHolders` has [since been narrowed](#needless-doubt-narrowed).
 "Shown" means that it played a doctored record, an old test or a broken build. The rest was only read.
 
 ### Eased
@@ -256,3 +256,29 @@ A model that wrote none of the changes read the changed and deleted lines of tes
 | an age is right within 2 s + 1% | Stronger: the exception for HTTP/2 is gone, at the cost of a 429 |
 | a dated repeat is "never saved above a newer edit" | Says too much: bug 302 is still open, where it is numbered above one |
 | devices with positions "doubt 8 s after the first frame" | Says too much: that needs 32 neighbours at most, and none that hears the other well |
+
+## The sixth review
+
+A model that wrote none of the changes read every changed line of existing tests from b51697c to 8a644b8. No checker changed.
+
+| Change | Verdict |
+| --- | --- |
+| `TestSmallErrorsOfManyStartsDoNotAddUp` is marked for bug 313 | Eased, and granted only as the mark of a bug that was open again. It covered an error of any size, and ended the story after 2 of its 20 starts |
+| `TestReportsThatWaitedOutAPauseAreNoFix` is marked for bug 349 | The same. It covered any wrong reports, even none |
+| `paused_test.go` in `internal/api`; `TestARestoredAgeIsRightOrALowerBound` | Stricter. Shown: each fails with its fix taken out |
+| `restore_deletions.txtar` | Stricter: it only gains a case |
+| `busy_order_test.go` waits between its two clean-ups | As strict: that comes after every assertion |
+
+## `needless-doubt`, narrowed
+
+The sixth reviewer narrowed its three excuses. Each has doctored records in `TestEdgesOfWhatAnOwnerVouchesFor` that the old rule let pass, and near twins that still pass.
+
+| Excuse | Now ends |
+| --- | --- |
+| an owner awaits its holders after a start | after 30 minutes, or 60 s in one island with each device that has had a backup of its items or was its neighbour when it stopped |
+| an owner has lost a disk | for an item that the new disk has saved, under a number above all that may be from the lost ones |
+| an age may be a lower bound | once the process has given that age unmarked. Another device's clock is no excuse if the disk had the version before that device started |
+
+Three records of 8a644b8 (seeds 1 and 2, and the drill) still pass, and one of 640 devices has the same five breaches as before.
+Refusals are rare, so the rules were also held against the reads that were served. In all 5,906 that a restarted owner served of its own items with neither of the first two excuses, it vouched for the item.
+All 53 ages that were lower bounds had the third.
