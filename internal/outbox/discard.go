@@ -29,6 +29,10 @@ func (o *Outbox) Discard(id uint64) (Entry, error) {
 				deleted.Result = refusals[custody.Superseded]
 			}
 		}
+		key := q.Write.IdempotencyKey
+		if o.find(func(later *queued) bool { return later.Write.After == key || later.about == key }) != nil {
+			o.jump() // so that what falls with it is refused now
+		}
 		return q.Entry, o.discard(q)
 	})
 }

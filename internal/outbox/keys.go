@@ -221,18 +221,3 @@ func doom(write custody.Request) custody.Request {
 	write.IfMatch, write.OrMatch, write.After, write.OrAfter, write.Withdrawn = noVersion, nil, "", nil, nil
 	return write
 }
-
-// isDoomed reports whether q is a deletion that was not made over the writes ahead of it, and that no disk can have saved.
-func (o *Outbox) isDoomed(q *queued, host Host) bool {
-	if !q.cancels || q.Refused() || q.resent || q.forgettable {
-		return false
-	}
-	deletes := func(other *queued) bool {
-		return other.Write.Delete && other.Write.Name == q.Write.Name && !other.Refused()
-	}
-	if slices.ContainsFunc(o.queue[:slices.Index(o.queue, q)], deletes) { // that one may yet drop the writes ahead of it
-		return false
-	}
-	deletion, _ := inherit(q.Write, o.undoneBy(q), host)
-	return deletion.IfMatch == noVersion && host.Signed(q.Write.IdempotencyKey).Version == 0
-}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 )
 
@@ -121,25 +120,6 @@ func (o *Outbox) dropDeleted() error {
 			if err := o.discard(earlier); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// refuseHopeless ends the writes that need no try, so that none passes for waiting behind other items. Those are the repeats that
-// were queued while a deletion waited, which has since made no version, and the deletions that would leave the writes ahead of them.
-func (o *Outbox) refuseHopeless(host Host) error {
-	for _, q := range o.queue {
-		refusal, hopeless := o.belowEmptied(q.Write, q.stamp)
-		if !hopeless && o.isDoomed(q, host) {
-			refusal, hopeless = custody.Result{Outcome: custody.ConditionFailed}, true
-		}
-		if hopeless && !q.Refused() {
-			if err := o.renameFile(q, refusalOf(refusal)); err != nil {
-				return err
-			}
-			q.Result = refusal
-			o.wakeWriters()
 		}
 	}
 	return nil

@@ -127,7 +127,7 @@ func TestAQueuedEditThatIsRefusedCanBeSavedAgain(t *testing.T) {
 	ada.put("blocker", "", client.WriteOptions{Queue: true})
 	ada.put("victims", "three people", client.WriteOptions{Queue: true, IfVersion: stale})
 	bo.MoveTo(0)
-	b.see("Not saved", "The item was changed in the meantime.")
+	b.see("Not saved", "The item was changed in the meantime, or this was made over a write that was not saved.")
 	b.look("refused")
 	b.tap("Edit and save again")
 	b.see("It now says", "four people")

@@ -6,6 +6,6 @@
 
 **Cause.** The deletion was judged on arrival, against an edit that the earlier deletion had yet to drop.
 
-**Fix.** Behind another deletion of its item, it is judged in its turn. The cost is that its refusal then comes later.
+**Fix.** Behind another deletion of its item, it was judged only in its turn. That caused bug 376, so it is now judged at once against the writes since that deletion.
 
 **Test.** `TestASecondDeletionIsJudgedInItsTurn` in `internal/outbox` failed before the fix.

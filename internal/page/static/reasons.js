@@ -15,7 +15,7 @@ export const reasons = new Map(Object.entries({
   "no-fix": "This device has no position yet.",
   "superseded": "The item has changed since.",
   "order-unknown": "This device cannot tell whether the item has changed since.",
-  "condition-failed": "The item was changed in the meantime.",
+  "condition-failed": "The item was changed in the meantime, or this was made over a write that was not saved.",
   "not-found": "It is no longer there.",
   "disk-full": "This device's storage is full or failing.",
   "damaged": "This device's storage has damaged it.",
