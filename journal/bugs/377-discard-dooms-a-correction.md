@@ -10,4 +10,4 @@
 
 **Cost.** A further write over such a one gets 412 where it got 202.
 
-**Test.** `TestWhatWasMadeOverADiscardedWriteIsRefusedWithoutItsTurn` in `internal/outbox` failed before the fix. The case holds in a browser.
+**Test.** `TestWhatWasMadeOverADiscardedWriteIsRefusedWithoutItsTurn` in `internal/outbox` failed before the fix. The case holds in a browser, with "Edit and save again" for its last edit.
