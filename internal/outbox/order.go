@@ -11,7 +11,7 @@ import (
 // one that a later deletion undoes waits to see whether that is refused.
 func (o *Outbox) next() *queued {
 	due := o.due()
-	name := nextItem(due)
+	name := nextItem(due, o.aheadOfUrgent())
 	ofItem := slices.DeleteFunc(due, func(q *queued) bool { return q.Write.Name != name })
 	undone := map[*queued]bool{}
 	for _, q := range ofItem {
@@ -45,9 +45,20 @@ func (o *Outbox) due() (due []*queued) {
 	return due
 }
 
-// nextItem puts an item first if its first write is urgent, or failing that a later one, since a contact may last only seconds.
+// aheadOfUrgent returns the items that an urgent write waits for: its own, and that of the waiting write which it follows up.
+func (o *Outbox) aheadOfUrgent() map[string]bool {
+	names, awaited := map[string]bool{}, map[string]bool{}
+	for _, q := range slices.Backward(o.queue) {
+		if name := q.Write.Name; !q.Refused() && (names[name] || item.IsUrgent(q.Write.Type) || awaited[q.Write.IdempotencyKey]) {
+			names[name], awaited[q.about] = true, q.about != ""
+		}
+	}
+	return names
+}
+
+// nextItem puts an item first if its first write is urgent, or failing that if an urgent one waits for it, since a contact may last only seconds.
 // Items that are held up for reasons of their own come last, and take turns.
-func nextItem(due []*queued) string {
+func nextItem(due []*queued, aheadOfUrgent map[string]bool) string {
 	var oldest, urgentLater string
 	var heldUp *queued
 	seen, passed := map[string]bool{}, map[string]bool{}
@@ -63,10 +74,10 @@ func nextItem(due []*queued) string {
 			continue
 		}
 		name := q.Write.Name
-		if item.IsUrgent(q.Write.Type) {
-			if !seen[name] {
-				return name
-			}
+		if item.IsUrgent(q.Write.Type) && !seen[name] {
+			return name
+		}
+		if aheadOfUrgent[name] {
 			urgentLater = cmp.Or(urgentLater, name)
 		}
 		oldest, seen[name] = cmp.Or(oldest, name), true

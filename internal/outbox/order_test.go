@@ -246,3 +246,22 @@ func TestAWriteCanBeMadeOverADeletionThatFoundNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUrgentFollowUpTakesItsWaitingRecordAheadOfOtherItems(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
+		followUp, laterEdit := urgentNote("victims/@ada/gas"), edit("three people")
+		d.queues(t, o, note("photo"))
+		d.queues(t, o, edit("two people"))
+		if _, _, err := o.WriteAbout(t.Context(), followUp, "victims", d); err != nil {
+			t.Fatal(err)
+		}
+		d.queues(t, o, laterEdit)
+		d.drains(t, o)
+		for n, key := range []string{"two people", followUp.IdempotencyKey, note("photo").IdempotencyKey, laterEdit.IdempotencyKey} {
+			if d.Signed(key).Version != item.Version(n+1) {
+				t.Fatalf("they were signed as %v", d.signed)
+			}
+		}
+	})
+}
