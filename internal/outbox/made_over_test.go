@@ -249,7 +249,9 @@ func TestAFollowUpThatFallsWithItsRecordNamesNoWriteToGoOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, o := newOwner(7, "the Meyers"), open(t, fake.NewPool().NewDisk(1))
 		record := d.queues(t, o, edit("the Schulzes"))
-		_, _, _ = o.WriteAbout(t.Context(), after("an earlier follow-up", note("victims/@ada/evacuated")), "victims", d)
+		followUp := after("an earlier follow-up", note("victims/@ada/evacuated"))
+		followUp.RepeatAfter = time.Second // or it would be refused without a try
+		_, _, _ = o.WriteAbout(t.Context(), followUp, "victims", d)
 		if _, err := o.Discard(record.ID); err != nil {
 			t.Fatal(err)
 		}
