@@ -26,19 +26,20 @@ const (
 type shun struct {
 	bytes int
 	until time.Duration
+	write bool // only that was refused, and a repair has more claim
 }
 
-const bestRank = 4
+const leaverRank, unwillingRank, bestRank = 1, 2, 5
 
 // rank prefers a member, who will stay in reach for audits and later edits.
 func (p Peer) rank() int {
 	switch {
 	case p.Quality < goodLink:
-		return 2
+		return bestRank - 2
 	case p.Member:
 		return bestRank
 	}
-	return 3
+	return bestRank - 1
 }
 
 // choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
@@ -47,14 +48,17 @@ func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bo
 	best, lightest := 0, 0
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
-		unwilling := peer.Quality < usableLink || s.until > pl.now && p.size >= s.bytes || p.motive == forRelief && pl.isCrowded(peer.ID)
+		shunned := s.until > pl.now && p.size >= s.bytes
+		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.motive == forRelief && pl.isCrowded(peer.ID)
 		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.awaited {
 			continue
 		}
 		rank := peer.rank()
 		switch place := slices.Index(p.preferred, peer.ID); {
-		case unwilling:
-			rank = 1
+		case p.isRepair() && pl.partners.isLeaving(peer.ID):
+			rank = leaverRank
+		case unwilling || shunned:
+			rank = unwillingRank
 		case place >= 0 && (peer.Quality >= goodLink || p.motive != forWrite):
 			rank = bestRank + len(p.preferred) - place
 		}
@@ -68,9 +72,7 @@ func (pl *placer) choose(p *placement, peers []Peer) (id item.DeviceID, found bo
 // drawn reports whether this device is among the volunteers.
 func (d *device) drawn() bool { return d.rand.IntN(len(d.host.Peers())+1) < volunteers }
 
-func (pl *placer) shun(id item.DeviceID, bytes int, d time.Duration) {
-	setBounded(pl.shunned, id, shun{bytes, pl.now + d})
-}
+func (pl *placer) shun(id item.DeviceID, s shun) { setBounded(pl.shunned, id, s) }
 
 func (pl *placer) noteCrowded(id item.DeviceID) { setBounded(pl.crowded, id, pl.now+shunFull) }
 

@@ -51,6 +51,7 @@ type reservation struct {
 	size          int
 	motive        motive
 	keeps         bool // what its write replaces is to stay. With forDisplaced, it is such a body
+	insists       bool // its sender knows that this device may be switched off, and has found no other
 	stage         stage
 	lapses        time.Duration
 
@@ -72,12 +73,12 @@ func (in *intake) reservationOf(m *heard) *reservation {
 
 func (in *intake) hearAsk(m *heard) {
 	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
-	keeps, v := readFlag(&m.Reader), in.reservationOf(m)
+	keeps, insists, v := readFlag(&m.Reader), readFlag(&m.Reader), in.reservationOf(m)
 	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && !in.drawn()) {
 		return
 	}
 	if v == nil {
-		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive, keeps: keeps}
+		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive, keeps: keeps, insists: insists}
 		if why := in.refusalOf(v, id.version); why != 0 {
 			if m.to != anyone {
 				in.refuse(v, why)
@@ -109,12 +110,16 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	switch {
 	case v.superseded(version, in.highest(v.key)):
 		return refuseSuperseded
-	case in.now < in.restUntil || in.host.Twin() || in.store.Hung():
+	case in.now < in.restUntil || in.store.Hung(), in.host.Twin() && v.motive != forSafety && v.motive != forDisplaced:
 		return refuseNoRoom
+	case in.host.Twin() && !v.insists:
+		return refuseLeaving
 	case known && in.owns(i), in.shelf.bound(in.shelf.find(versionID{v.key, version})):
 		return 0
-	case in.calledSafe() && (v.motive == forRelief || v.motive == forSafety && !in.lastResort(v.from)):
+	case in.calledSafe() && v.motive == forRelief:
 		return refuseNoRoom
+	case in.calledSafe() && v.motive == forSafety && !v.insists:
+		return refuseLeaving
 	case v.keeps && version == 0 && in.heldOf(v.key).Role == store.Pinned && !in.shelf.canKeepOthers(in.heldOf(v.key).Bytes):
 		return refuseToKeep // it would have to, wherever the write went
 	}
@@ -174,7 +179,7 @@ func (in *intake) lastResort(from item.DeviceID) bool {
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
-	if in.release(v); why == refuseNoRoom || why == refuseToKeep {
+	if in.release(v); why == refuseNoRoom || why == refuseToKeep || why == refuseLeaving {
 		in.counters["backups_refused"]++
 	}
 	in.host.Send(append(message(opRefuse, v.from, v.token), byte(why)))
@@ -406,6 +411,6 @@ func (in *intake) confirm(v *reservation) {
 	w := message(opStored, v.from, v.token)
 	writeVersion(&w, v.version)
 	in.incarnation().write(&w)
-	writeFlag(&w, in.calledSafe())
+	writeFlag(&w, in.calledSafe() || in.host.Twin())
 	in.host.Send(w)
 }

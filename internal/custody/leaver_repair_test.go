@@ -2,6 +2,7 @@ package custody
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,4 +47,47 @@ func TestADeviceThatWasCalledSafeTakesARepairOnlyUntilAnotherCan(t *testing.T) {
 	backup.island = 0
 	c.run(15 * time.Minute)
 	c.expectHolders(store.Pinned, "text", 0, 1)
+}
+
+func TestALaterRepairAvoidsADeviceThatWasCalledSafeToo(t *testing.T) {
+	for name, meanwhile := range map[string]func(*member){"running on": func(*member) {}, "restarted": (*member).restart} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 3)
+			owner, leaves, backup := c.devices[0], c.devices[1], c.devices[2]
+			leaves.island = 1
+			owner.save("map", "text")
+			leaves.island = 0
+			c.run(time.Minute)
+			leaves.mustHandOver(backup)
+			for range 3 {
+				backup.wipe()
+				c.run(40 * time.Second)
+				c.expectHolders(store.Pinned, "text", 0, 2)
+				meanwhile(owner)
+				c.run(10 * time.Second)
+			}
+		})
+	}
+}
+
+// Either twin may be the one that is switched off. The writes that it refuses must not keep the repair away.
+func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
+	for name, others := range map[string]int{"alone": 0, "beside another": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 2+others)
+			owner, twin := c.devices[0], c.devices[1]
+			owner.save("map", strings.Repeat("text", 1000))
+			c.run(10 * time.Second)
+			twin.wipe()
+			twin.twin = true
+			for range 5 {
+				owner.begin(Request{Name: "note", Body: []byte("new")})
+				c.run(10 * time.Second)
+			}
+			c.expectHolders(store.Pinned, strings.Repeat("text", 1000), 0, 1+others)
+			if slices.Contains(c.holders(store.Pinned, "new"), 1) {
+				t.Error("the twin has taken a write")
+			}
+		})
+	}
 }

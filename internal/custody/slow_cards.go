@@ -40,7 +40,7 @@ func (r *repairs) deal(p *placement, peers []Peer) bool {
 	for _, other := range r.underWay {
 		dealt[other.peer]++
 	}
-	peers = slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return peer.Quality < goodLink })
+	peers = slices.DeleteFunc(slices.Clone(peers), func(peer Peer) bool { return peer.Quality < goodLink || r.partners.isLeaving(peer.ID) })
 	part := max(maxRepairsAtOnce*smallPerRepair/max(len(peers), 1), cardQueue)
 	id, found := r.placer.choose(p, slices.DeleteFunc(peers, func(peer Peer) bool { return dealt[peer.ID] >= part }))
 	if found {

@@ -13,7 +13,7 @@ import (
 
 const (
 	// frameFormat rises when messages change their meaning. The envelope stays, so that any build can tell which format it hears.
-	frameFormat = 7
+	frameFormat = 8
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
 	stampBytes  = 3
 	tagBytes    = 12

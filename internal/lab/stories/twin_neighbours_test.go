@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -22,6 +21,5 @@ func TestARepairIsMadeBesideNothingButTwins(t *testing.T) {
 	s.RunFor(20 * time.Second)
 	s.Play(owner, scenario.Resume)
 	s.RunFor(2 * time.Minute)
-	s.T = knownbug.Expect(t, 352, "survives/late-repair")
 	s.End()
 }
