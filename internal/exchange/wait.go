@@ -23,6 +23,9 @@ const (
 // waitReads is what a waiting read counts for. It is certain, where the reads to come are only expected.
 const waitReads = 4
 
+// mostReads bounds the reads that wait for one item, so that those of all neighbours together never pass for a write's want.
+const mostReads = leastVital / (2 * maxWants)
+
 // waits counts this device's latest reads that could not be answered at once.
 type waits struct {
 	count float64
@@ -41,7 +44,7 @@ func (x *Exchange) Await(now time.Duration, i store.Index, deadline time.Duratio
 	if now < e.deadline {
 		reads += e.waiting
 	}
-	x.await(now, e, reads, deadline)
+	x.await(now, e, min(reads, mostReads), deadline)
 }
 
 // GiveUp says that no read waits for an item any longer.

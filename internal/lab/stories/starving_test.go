@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/wire"
 )
 
 // Each edit makes the others forget who holds the item. Edits that keep step with a device's ticks must not hide the holders for ever.
@@ -124,4 +126,38 @@ func TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd(t *testing.T) {
 		readFor(3 * time.Second)
 	}
 	t.Logf("it took %d reads", len(reads))
+}
+
+// Each of them counts for more than the last, and they add up while any waits.
+func TestReadsThatAreMissedAgainAndAgainNeverOutrankRepairs(t *testing.T) {
+	sc := crew(0)
+	members := addCrew(sc, 6, camp)
+	readers := addCrew(sc, 4, hill)
+	boards := addItems(sc, members[3], "board/", len(readers), mapBytes)
+	addMaps(sc, owner, 170)
+	s := begin(t, sc)
+	s.Play(slices.IndexFunc(members, func(device int) bool { return s.Status(device).Backups > 100 }), scenario.Kill, scenario.Wipe, scenario.Start)
+	s.walk(camp, readers...)
+	asWrites := 0
+	s.OnSend = func(_ int, frame core.Frame) {
+		_, messages := s.open(frame.Bytes)
+		for kind, payload := range wire.Messages(messages) {
+			r := wire.NewReader(payload)
+			r.Fixed(8) // the key
+			r.Version()
+			r.Fixed(7) // the shape
+			if kind == wire.Piece && air.Grade(r.Byte()) >= air.Write {
+				asWrites++
+			}
+		}
+	}
+	for range 240 {
+		for n, reader := range readers {
+			s.ReadPatiently(reader, boards[n])
+		}
+		s.RunFor(time.Second / 2)
+	}
+	if made := s.Counters()["backups_made"]; made > 165 || asWrites > 0 {
+		t.Errorf("nobody writes, but %d pieces went as writes, beside repairs of which %d of 170 have ended", asWrites, made)
+	}
 }
