@@ -16,7 +16,7 @@ import (
 const (
 	auditor    = -1000 // a client whose reads carry the highest version that the audit has seen
 	auditTries = 4
-	auditTime  = 60 * second // after this the audit's reads no longer wait, so that a jammed district still gets its verdict
+	auditTime  = 60 * second // after this the audit's reads of own items no longer wait, so that a jammed district still gets its verdict
 )
 
 func (c *client) eachDevice(do func(device int)) {
@@ -34,7 +34,7 @@ func (c *client) insist(kind string, device, item int) (x *Exchange, body []byte
 			c.sleepUntil(x.Sent + x.Wait)
 		}
 		x = &Exchange{Kind: kind, Method: http.MethodGet, Client: auditor, Device: device, Item: item, Wait: defaultWait}
-		if c.now() > c.record.AuditAt+auditTime {
+		if c.now() > c.record.AuditAt+auditTime && c.record.Items[item].Owner == device {
 			x.Wait = 0
 		}
 		if body = c.read(x); x.servedVersion() || x.Reason == "unknown-item" {

@@ -21,7 +21,7 @@ var (
 	seeds    = flag.String("seed", "1,2,3", "`seeds` of the scenario, the faults and the requests, played side by side")
 	budget   = flag.Int64("budget", 10_000_000, "each device's copy budget in bytes, small so that a short run evicts; harbor has 50000000")
 	district = flag.Bool("district", false, "give the whole district the writes and faults of 64 devices; with 40 crews that is harbor's own load")
-	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several seeds, in one below it for each")
+	out      = flag.String("out", "", "keep the scenario, the logs and record.jsonl.gz in this new `folder`; with several plans, in one below it for each")
 	binary   = flag.String("cairn", "", "run this built `binary` instead of building one")
 	large    = flag.Bool("large", false, "play the plans of 640 devices, which need the machine to themselves")
 	replay   = flag.String("replay", "", "check this `record` again instead of making one")
@@ -54,8 +54,8 @@ func TestPromises(t *testing.T) {
 			t.Fatalf("-seed: %v", err)
 		}
 		c := Config{Binary: *binary, Folder: *out, Crews: *crews, Seed: seed, Load: *load, BudgetBytes: *budget, District: *district}
-		if *out != "" && len(list) > 1 {
-			c.Folder = filepath.Join(*out, text)
+		if len(list) > 1 {
+			c.Folder = below(*out, text)
 		}
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
@@ -65,16 +65,24 @@ func TestPromises(t *testing.T) {
 	}
 }
 
+// below names the folder of one of several plans, if they are to be kept.
+func below(folder, plan string) string {
+	if folder == "" {
+		return ""
+	}
+	return filepath.Join(folder, plan)
+}
+
 func TestLargePlans(t *testing.T) {
 	if !*large {
 		t.Skip("takes 30 minutes and 25 GB of disk; add -args -large")
 	}
 	t.Run("harbor", func(t *testing.T) {
-		c := Config{Binary: *binary, Crews: 40, Seed: 21, Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
-		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end|not-kept|refused-appeared|repeat-forgotten|falsely-superseded)$"), record(t, c), nil)
+		c := Config{Binary: *binary, Folder: below(*out, "harbor"), Crews: 40, Seed: 21, Load: 10 * time.Minute, BudgetBytes: 50_000_000, District: true}
+		judge(knownbug.Expect(t, 161, "^broken: (unreadable-at-end|not-kept)$"), record(t, c), nil)
 	})
 	t.Run("overload", func(t *testing.T) {
-		c := Config{Binary: *binary, Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
+		c := Config{Binary: *binary, Folder: below(*out, "overload"), Crews: 40, Seed: 7, Load: 6 * time.Minute, BudgetBytes: 50_000_000}
 		judge(knownbug.Expect(t, 42, "^broken: (slow-repair, .*|still-serving|phantom-version|displaced-lost|latest-not-on-top|wrong-age)$"), record(t, c), nil)
 	})
 }

@@ -3,6 +3,7 @@ package blackbox
 import (
 	"math"
 	"slices"
+	"strings"
 )
 
 const (
@@ -43,23 +44,37 @@ func newWorld(r *Record) *world {
 	for _, f := range r.Faults {
 		w.lives[f.Device].play(f)
 	}
-	answered := make([][]*Exchange, len(r.Devices))
+	sent := make([][]*Exchange, len(r.Devices))
 	for _, x := range r.Exchanges {
-		if x.Status != noAnswer {
-			answered[x.Device] = append(answered[x.Device], x)
-		}
+		sent[x.Device] = append(sent[x.Device], x)
 	}
 	for device, l := range w.lives {
 		for i, start := range l.starts {
-			if first := slices.IndexFunc(answered[device], func(x *Exchange) bool { return x.Sent >= start }); first >= 0 {
-				l.off[i].to = min(answered[device][first].Sent, start+startLimit)
-			}
+			l.off[i].to = min(listensAfter(sent[device], start), start+startLimit)
 		}
 	}
 	for at := Millis(0); at <= r.AuditAt; at += second {
 		w.islands = append(w.islands, w.findIslands(r, at))
 	}
 	return w
+}
+
+// listensAfter returns when the first request left that a started device answered. A request may connect
+// later than one that left after it, so those that were refused before any answer had come still found it off.
+func listensAfter(sent []*Exchange, start Millis) Millis {
+	at, answeredAt := never, never
+	for _, x := range sent {
+		switch {
+		case x.Sent < start:
+		case x.Sent > answeredAt:
+			return at
+		case x.Status != noAnswer:
+			at, answeredAt = min(at, x.Sent), min(answeredAt, x.End)
+		case at != never && strings.HasSuffix(x.Error, "connection refused"):
+			at = x.Sent
+		}
+	}
+	return at
 }
 
 // startLimit is how long a start may take before the device counts as running all the same.

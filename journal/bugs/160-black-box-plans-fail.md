@@ -37,6 +37,9 @@ The channel is not the limit, though it is near. On seed 3 in the simulator, the
 | --- | --- | --- | --- | --- | --- | --- |
 | 30 s | 4 | 6 | 7 | 5 | 6 | 2 |
 
+At 8a644b8, where seed 3 took 62 s, custody's talk was 2.1 s of inquiries, 1.9 of audits and their relays, 1.6 of handshakes and 0.6 of surveys. Large writes had 3.3 s and notes 2.4.
+Reads took under half a second, so [bug 372](372-missed-reads-outrank-repairs.md) is not the cause here.
+
 Holding inquiries, relays and reminders to their [shares of a jam](42-overload-plan.md) beside endangered repairs gave 55 to 60 s in four draws, against 59 to 62 in six.
 That is still late, and inquiries have a minute of their own to keep, so it was not kept.
 

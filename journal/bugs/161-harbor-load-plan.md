@@ -1,13 +1,19 @@
-# 161. Harbor's own load at 640 devices breaks five rules
+# 161. Harbor's own load at 640 devices leaves reads and a keep unfinished
 
 **Found** by the black box at 41fce4a, in one run.
 
-**Showed** as `unreadable-at-end` twice, and `not-kept`, `refused-appeared`, `repeat-forgotten` and `falsely-superseded` once each. Nothing was lost.
+**Showed** then as `unreadable-at-end`, `not-kept`, `refused-appeared`, `repeat-forgotten` and `falsely-superseded`. The last three held at b333c48 and at 8a644b8, after the fix of bug 56.
+No run lost anything. At 8a644b8 the longest repair took 43 s, and these broke, on a machine that stalled for up to 25 s:
 
-**Cause.** Two are one repeat of a saved write that was told "not saved", which is bug 56. The others are not traced.
+| Rule | Times | Cause |
+| --- | --- | --- |
+| `overdue`, `needless-doubt` | 51, 5 | Those that were printed fell in the stall. A device that has not run must get level again, and the checker knows only of the pauses that it planned. |
+| `no-answer` | 1 | The checker's. A start took 14 s, and a request that was refused had left 46 ms after one that connected later. |
+| `unreadable-at-end` | 117 | In part the audit's. Its listings and own items took 54 of its 60 s, so the reads from afar waited on only one or two of their four tries. Of 640 sent at once, 454 were answered on the first. |
+| `not-kept` | 1 | Not traced. A keep of every note in the district lacked 19 after 135 s together, with half of the budget free. Its progress had stopped for 10 s at a time. |
 
-**Fix.** Only that of 56. At b333c48 the last four rules held in one run, and the longest repair took 54 s.
-`unreadable-at-end` broke 304 times, all in reads that did not wait, since the audit had passed its 60 s on a loaded machine.
-`overdue` and `still-catching-up` broke twice each, in answers that took 1 to 3 s. A run on a quiet machine has yet to confirm that the load was the cause.
+**Fix, in part.** The checker counts a device as off while its port refuses and it has answered nothing. The audit's one read from afar always has its four waits. The plan has not been played since.
 
-**Test.** `TestLargePlans/harbor`, marked for those five rules. It needs the machine to itself, so CI does not play it.
+**Still open.** Whether four tries are enough for 640 far reads at once, and why the keep is so slow. Neither is a wrong answer: the reads got `channel-busy` or `no-holder`, and the keep said what it lacked.
+
+**Test.** `TestADeviceRunsOnlyOnceItsPortTakesRequests`. `TestLargePlans/harbor` is marked for the last two rules. It needs the machine to itself, so CI does not play it.
