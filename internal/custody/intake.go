@@ -73,12 +73,13 @@ func (in *intake) reservationOf(m *heard) *reservation {
 
 func (in *intake) hearAsk(m *heard) {
 	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
-	keeps, insists, v := readFlag(&m.Reader), readFlag(&m.Reader), in.reservationOf(m)
+	terms, v := m.Byte(), in.reservationOf(m)
 	if !m.OK() || v == nil && (in.openFor(m.from) >= maxOpenPerSender || m.to == anyone && !in.drawn()) {
 		return
 	}
 	if v == nil {
-		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive, keeps: keeps, insists: insists}
+		v = &reservation{from: m.from, token: m.token, ticket: in.newToken(), key: id.key, size: size, motive: motive}
+		v.keeps, v.insists = terms&termKeeps != 0, terms&termInsists != 0
 		if why := in.refusalOf(v, id.version); why != 0 {
 			if m.to != anyone {
 				in.refuse(v, why)

@@ -14,7 +14,7 @@ import (
 type op byte
 
 const (
-	opAsk         op = iota + 1 // key, version (0 if not yet signed), size, motive, whether it keeps, whether a leaver will do: is there room?
+	opAsk         op = iota + 1 // key, version (0 if not yet signed), size, motive, terms: is there room?
 	opAccept                    // ticket, highest version known, wall clock: room is reserved
 	opRefuse                    // refusal
 	opOffer                     // ticket, version, timing, and for a parcel its key and the commit: come and get it
