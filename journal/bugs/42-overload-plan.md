@@ -27,10 +27,12 @@ The whole plan in the simulator, one draw each, 80 s after its load:
 | All violations | 16,960 | 2,132 |
 
 **Still open.** The channel now recovers, but slowly, and **no fewer versions are lost**. The load ends with 86 MB on one device in a single place, which is seven minutes of one channel.
-That excuses late repairs, and neither of these, which are not traced:
+That excuses late repairs, and neither of these:
 
-- At least 20 versions went without excuse before the jam, when device 340 was wiped 85 s after device 347.
-- Of the violations, 1,050 are of convergence. Outdated copies are on offer from 368 s, so doubt does not always fail safe in the jam. The black box showed that at 41fce4a too; whether the fix made it rarer was not measured.
+- At least 20 versions went without excuse before the jam, when device 340 was wiped 85 s after device 347. In the simulator that is [a late repair](160-black-box-plans-fail.md), and no fault of custody.
+  Device 340 knew of the loss and needed 12 s of air, but had 2.8 in its 66 s. Other repairs took 24 s, nearly all from senders that it sensed but could not hear. News and beacons took 14 s, writes 7, precautions 5 and copies 2.
+  Repairs make no room for one out of earshot: that was tried for bug 160, and left the air idle.
+- Of the violations, 1,050 are of convergence, and not traced. Outdated copies are on offer from 368 s, so doubt does not always fail safe in the jam. The black box showed that at 41fce4a too; whether the fix made it rarer was not measured.
 
 The plan has not been played on real processes since the fix.
 
