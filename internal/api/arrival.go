@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/radio"
 )
 
@@ -17,7 +18,10 @@ type timedListener struct{ *net.TCPListener }
 
 type timedConn struct {
 	*net.TCPConn
-	arrived atomic.Int64 // the uptime at which the bytes of the last read came
+	arrived atomic.Int64 // the uptime at which the last bytes had come, as of the last read
+	spread  atomic.Int64 // how much earlier the first of them may have come
+	// The segments so far: those that had come by the last answer and by the last read, and those sent. Reads never overlap.
+	answered, received, sent uint32
 	// backlog is closed, and set to nil, when the server has dealt with all that has come and asks for more.
 	backlog atomic.Pointer[chan struct{}]
 }
@@ -42,8 +46,20 @@ func (c *timedConn) Read(p []byte) (int, error) {
 	}
 	if info := c.info(); n > 0 && info != nil {
 		c.arrived.Store(int64(radio.Uptime() - time.Duration(info.Last_data_recv)*time.Millisecond))
+		c.spread.Store(int64(c.spreadOf(info)))
 	}
 	return n, err
+}
+
+// spreadOf bounds how long a request took to come. The system keeps no time of its first segment, but that followed the connection's opening or its last answer.
+func (c *timedConn) spreadOf(info *unix.TCPInfo) time.Duration {
+	if info.Data_segs_out != c.sent {
+		c.answered, c.sent = c.received, info.Data_segs_out
+	}
+	if c.received = info.Data_segs_in; c.received-c.answered <= 1 {
+		return 0
+	}
+	return (time.Duration(info.Last_data_sent) - time.Duration(info.Last_data_recv)) * time.Millisecond
 }
 
 // unread returns how many bytes lie in the socket.
@@ -78,6 +94,12 @@ func (r request) waited() time.Duration {
 		return max(radio.Uptime()-time.Duration(conn.arrived.Load()), 0)
 	}
 	return 0
+}
+
+// mayHaveComeSlowly reports whether the request's head may be much older than waited says, if it lay unread while its body came.
+func (r request) mayHaveComeSlowly() bool {
+	conn, ok := r.Context().Value(connKey{}).(*timedConn)
+	return ok && time.Duration(conn.spread.Load()) > core.AgeError
 }
 
 // abandoned reports whether the client has hung up. It asks the kernel, since the request's context ends only a moment later.

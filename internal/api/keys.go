@@ -45,6 +45,9 @@ func (s *Server) parseKey(header http.Header, write *core.WriteRequest) error {
 		write.IdempotencyKey, write.First = schema.NodeKeys.NewOver(wall, uint64(s.device.Highest(write.Name))), true
 	}
 	write.Waited, write.Guessed = write.RepeatAfter, write.RepeatAfter > 0 && (write.Guessed || schema.NodeKeys.Made(key))
+	if write.Guessed {
+		write.SentWall = schema.MadeAt(key)
+	}
 	return nil
 }
 

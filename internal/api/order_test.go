@@ -69,7 +69,7 @@ func TestAWriteSaysWhatItComesAfter(t *testing.T) {
 	for _, bad := range [][]string{{"Cairn-After: k", "If-Match: 3"}, {"Cairn-Sent-Over: x"}, {"Cairn-Repeat-After-Guessed: perhaps"}} {
 		r.want(400, put, "x", bad...)
 	}
-	if w := d.writes; w[0].IfMatch != 9 || !w[1].Guessed || w[1].First || w[1].SentOver != 7 || !w[2].Guessed || w[2].SentOver != 8 {
+	if w := d.writes; w[0].IfMatch != 9 || !w[1].Guessed || w[1].First || w[1].SentOver != 7 || !w[2].Guessed || w[2].SentOver != 8 || w[2].SentWall.IsZero() {
 		t.Errorf("the writes are %+v", w)
 	}
 }

@@ -1,9 +1,13 @@
 package api
 
 import (
+	"bufio"
+	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/custody"
@@ -39,3 +43,36 @@ func TestAWriteThatMayHaveWaitedOutAPauseMustBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUploadThatCameSlowlyInAPauseMustBeRepeated(t *testing.T) {
+	for name, c := range map[string]struct {
+		parts  []string
+		status int
+	}{
+		"slowly":                      {[]string{keyedHead, "", "x"}, http.StatusTooManyRequests},
+		"whole, on an old connection": {[]string{"", keyedHead + "x"}, http.StatusOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, scripted := newScripted(t, Access{})
+			scripted.write = core.WriteResult{Outcome: custody.Saved, Version: 1}
+			listener, stamped := must(Listen("127.0.0.1:0", Access{})), make(chan core.WriteRequest, 10)
+			conn := must(net.Dial("tcp", listener.Addr().String()))
+			defer conn.Close()
+			for _, part := range c.parts {
+				if fmt.Fprint(conn, part); part == "" {
+					time.Sleep(core.AgeError + time.Second/2)
+				}
+			}
+			go New(resumed{scripted, stamped}, r.server.outbox, Access{}).Serve(t.Context(), listener)
+			if got := must(http.ReadResponse(bufio.NewReader(conn), nil)).StatusCode; got != c.status {
+				t.Errorf("it got %d", got)
+			}
+			if head := <-stamped; head.Abandoned != (c.status != http.StatusOK) || head.Multiplexed != head.Abandoned {
+				t.Errorf("its head was stamped as %+v", head)
+			}
+		})
+	}
+}
+
+const keyedHead = "PUT /v1/items/me/map HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: a\r\nContent-Length: 1\r\n\r\n"

@@ -36,6 +36,7 @@ func (s *Server) stampRefused(r request, head core.WriteRequest) {
 
 func (s *Server) stampHead(r request, head core.WriteRequest) {
 	if head.Unread = true; r.hasKey() {
+		head.Abandoned = head.Abandoned || head.Multiplexed && s.device.Undatable(head) // so its place spans the pause
 		s.outbox.Stamp(head, s.device)
 	}
 }

@@ -107,6 +107,9 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
 	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed()}
+	if !write.Multiplexed && r.mayHaveComeSlowly() { // that hides its head's arrival only in a pause
+		write.Multiplexed = s.device.Undatable(core.WriteRequest{Arrived: arrived, Multiplexed: true})
+	}
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}

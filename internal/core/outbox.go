@@ -9,6 +9,9 @@ import (
 	"example.com/cairn/internal/store"
 )
 
+// AgeError is how far out an age may be.
+const AgeError = 2 * time.Second
+
 // Signed says what this disk last signed under an idempotency key.
 func (n *Node) Signed(idempotencyKey string) custody.Signing { return n.keeper.Signed(idempotencyKey) }
 
@@ -39,9 +42,8 @@ func (n *Node) afterPause(r WriteRequest) WriteRequest {
 
 // Undatable reports whether a request may have lain in its socket for so much of a pause that its age would be wrong.
 func (n *Node) Undatable(clock Clock, r WriteRequest) bool {
-	const ageError = 2 * time.Second
 	n.at(clock)
-	return r.Multiplexed && n.afterPause(r).Paused > ageError
+	return r.Multiplexed && n.afterPause(r).Paused > AgeError
 }
 
 // Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.

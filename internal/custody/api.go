@@ -38,6 +38,7 @@ type Request struct {
 	Trust          history.Trust // what Waited rests on, if not on running clocks
 	RepeatAfter    time.Duration // since it was first sent, if it says that it is a repeat; else 0
 	Guessed        bool          // RepeatAfter rests on a wall clock, so it proves no order
+	SentWall       time.Time     // what a wall clock showed at its first sending, if that is known
 	SentOver       item.Version  // one that the item had before the first sending, or 0
 	Restores       *item.Commit  // that it says it brings back, unverified, or nil
 	First          bool          // it is known not to be a repeat

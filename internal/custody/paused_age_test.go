@@ -21,3 +21,18 @@ func TestTheRepeatOfAWriteThatWasLostInAPauseIsNotTooYoung(t *testing.T) {
 		knownbug.Expect(t, 274, "too young").Errorf("its age is %v too young", late)
 	}
 }
+
+func TestADateNarrowsThePlaceOfAWriteThatWasLostInAPause(t *testing.T) {
+	for sentAgo, want := range map[time.Duration]Outcome{4 * time.Second: Saved, 9 * time.Second: Unconfirmed} {
+		c := newCrew(t, 1, 2)
+		owner, other, lost := c.devices[0], firstTry("gate is safe", "a"), firstTry("gas leak", "b")
+		c.run(20 * time.Second)
+		sent := c.now - sentAgo
+		other.Arrived = owner.clock() - 7*time.Second
+		lost.Arrived, lost.Paused, lost.Abandoned, lost.Multiplexed = owner.clock(), 10*time.Second, true, true
+		owner.Meet(owner.clock(), lost)
+		owner.expect(Saved, other)
+		c.run(2 * time.Second)
+		owner.expect(want, c.repeatOf(keyed("gas leak", "b"), sent))
+	}
+}

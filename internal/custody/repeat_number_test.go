@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
@@ -86,6 +88,99 @@ func TestABackupsSlowClockBuriesNoNewWriteThatWaitedOutARestart(t *testing.T) {
 	stranger.island = 0
 	c.run(time.Minute)
 	if mate.highest(item.KeyOf(owner.id.Device, "note")) == old {
+		t.Error("the older version is on top")
+	}
+}
+
+// saveAndCorrect has a write saved and corrected, and its owner then leave for the stranger.
+func saveAndCorrect(c *crew, old Request) {
+	owner := c.devices[0]
+	owner.expect(Saved, old)
+	c.run(5 * time.Second)
+	owner.expect(Saved, firstTry("gas leak", "new"))
+	c.run(30 * time.Second)
+	owner.island = 1
+}
+
+func expectCorrectionOnTop(c *crew) {
+	c.t.Helper()
+	key := item.KeyOf(c.devices[0].id.Device, "note")
+	if repeat, correction := c.devices[2].highest(key), c.devices[1].highest(key); repeat == 0 || repeat >= correction {
+		c.t.Errorf("the repeat is version %d, and the correction %d", repeat, correction)
+	}
+}
+
+const unsetClock = -1_799_999_000 * time.Second
+
+func TestAnOutboxThatWasPutBackStaysBelowACorrection(t *testing.T) {
+	for name, s := range map[string]struct {
+		before, after time.Duration
+		foundCopied   bool
+	}{
+		"an image, and a clock set ahead": {0, 10 * time.Minute, false},
+		"a copy, and a start in 1970":     {0, unsetClock, true},
+		"a copy, and never a clock":       {unsetClock, unsetClock, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := crewWithAStranger(t, 1)
+			owner, old := c.devices[0], firstTry("gate is safe", "old")
+			owner.skew = s.before
+			old.SentWall = owner.wall()
+			try := owner.queue(old)
+			owner.kill()
+			owner.disk.Snapshot()
+			owner.start()
+			c.run(5 * time.Second)
+			saveAndCorrect(c, try())
+			owner.kill()
+			if owner.disk.Rollback(); s.foundCopied {
+				owner.skew = s.after
+				owner.start()
+				for changed := range int64(2) { // as files that have been written anew
+					owner.store.NoteOrigin(store.OriginOf(func(string) disk.Stamp { return disk.Stamp{Changed: 1 + changed} }))
+				}
+			} else {
+				owner.start()
+				owner.skew = s.after
+			}
+			c.run(10 * time.Second)
+			replay := try()
+			if s.foundCopied {
+				replay.Waited, replay.Trust = 10*time.Second, history.SetBack
+			}
+			owner.expect(Saved, replay)
+			expectCorrectionOnTop(c)
+		})
+	}
+}
+
+func TestAKeysTimeKeepsItsRepeatBelowACorrectionAfterAStartIn1970(t *testing.T) {
+	c := crewWithAStranger(t, 1)
+	owner, repeat := c.devices[0], keyed("gate is safe", "old")
+	repeat.SentWall, repeat.RepeatAfter, repeat.Guessed = owner.wall(), time.Millisecond, true
+	saveAndCorrect(c, firstTry("gate is safe", "old"))
+	owner.skew = unsetClock
+	owner.wipe()
+	c.run(10 * time.Second)
+	owner.expect(Saved, repeat)
+	if expectCorrectionOnTop(c); !owner.store.Guess(0).AtLeast() {
+		t.Error("its age is not marked as a lower bound")
+	}
+}
+
+func TestAClockThatHasBeenPutRightBuriesNoNewQueuedWrite(t *testing.T) {
+	c := crewWithAStranger(t, 1)
+	owner, stranger, write := c.devices[0], c.devices[2], firstTry("gas leak", "queued")
+	old := owner.save("note", "gate is safe")
+	owner.island, owner.skew = 2, -10*time.Minute
+	owner.wipe()
+	c.run(20 * time.Second)
+	write.SentWall = owner.wall()
+	try := owner.queue(write)
+	owner.restart()
+	owner.island, owner.skew = 1, 0
+	c.run(10 * time.Second)
+	if owner.expect(Saved, try()); stranger.highest(item.KeyOf(owner.id.Device, "note")) < old {
 		t.Error("the older version is on top")
 	}
 }

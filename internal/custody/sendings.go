@@ -140,6 +140,8 @@ func (wr *writer) stamp(w *write) {
 		if w.Stamp.Sending != history.Dated {
 			setBounded(wr.sendings.latest, w.key, max(w.Stamp.To, wr.sendings.latest[w.key]))
 		}
+	} else if w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && noted.Sending != history.Dated {
+		w.Stamp.From = min(max(noted.From, w.sentAt()-w.Paused), noted.To) // its date narrows a place that spans a pause
 	} else if w.Guessed && noted.From != history.Unknown {
 		w.timing = history.Timing{At: noted.To - w.keptAge(), Trust: cmp.Or(w.Trust, wr.trustSince(noted.Run))}
 	}

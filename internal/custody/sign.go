@@ -13,9 +13,6 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// A wall clock before this second, in 2020, has not been set.
-const earliestClockSecond = 1_600_000_000
-
 // sign makes a write's commit, and offers it once it is synced as pending.
 func (wr *writer) sign(w *write, d history.Decision) {
 	i, err := wr.index(&item.Commit{Owner: wr.identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
@@ -93,7 +90,7 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	var restore item.Restore
 	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil {
 		back := min(max(same.Version, w.SentOver), item.MaxUnsignedVersion)
-		restore = item.Restore{Over: max(highest, back), Age: w.ageWhenSent(), Overwrites: highest > back}
+		restore = item.Restore{Over: max(highest, back), Age: w.ageWhenSent(), Overwrites: highest > back, Own: wr.lists.of[w.key].SignedHere(same.Version)}
 		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
 		highest, clock = restore.Over, 0
 	} else if d.NumberLow {
@@ -130,17 +127,6 @@ func (wr *writer) tookOver() (at time.Duration, replaces bool) {
 		return min(wr.firstBegan, at), true
 	}
 	return wr.firstBegan, false
-}
-
-// secondToNumber returns the wall time of a decision's NumberAt, by this device's clock or its backup's.
-func (wr *writer) secondToNumber(w *write, d history.Decision) int64 {
-	clock, backups := wr.wall.Unix(), w.placement.clock
-	if clock < earliestClockSecond {
-		clock = max(clock, backups)
-	} else if d.NumberLow && w.Stamp.Sending == history.Dated && backups >= earliestClockSecond { // any other may be new
-		clock = min(clock, backups)
-	}
-	return time.Unix(clock, 0).Add(d.NumberAt - wr.now).Unix()
 }
 
 // bringsBack reports whether c has the very bytes of the own version that its write says it restores.

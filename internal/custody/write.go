@@ -148,6 +148,9 @@ func (wr *writer) newWrite(r Request) *write {
 	if r.Guessed {
 		w.timing.Trust = min(w.timing.Trust, history.WallClock)
 	}
+	if r.Guessed && r.RepeatAfter <= time.Millisecond && wr.wall.Add(atOnce).Before(r.SentWall) { // the clock has gone back to before its key was made
+		w.timing.Trust = history.SetBack
+	}
 	wr.identify(w)
 	return w
 }

@@ -17,10 +17,10 @@ func (t *tree) passesRestored(s, r Saved, rulings Rulings) bool {
 	return t.firstNumber(s.Version) > r.Restore.Over
 }
 
-// precedesContent reports whether r brings back what this disk wrote after it had forgotten s. It may have numbered that by any clock.
+// precedesContent reports whether r brings back what this disk, or its signer, wrote after it had forgotten s. It may have numbered that by any clock.
 func (t *tree) precedesContent(s, r Saved, rulings Rulings) bool {
 	content := t.firstNumber(item.SameAsOf(r.Type).Version)
-	if s.rumour || !t.entries[content].Here || t.signedHere(s) || t.ledTo(content, s.Version) {
+	if s.rumour || !t.entries[content].Here && !r.Restore.Own || t.signedHere(s) || t.ledTo(content, s.Version) {
 		return false
 	}
 	r.At -= r.Restore.Age

@@ -40,6 +40,9 @@ const (
 	flagSupplants
 )
 
+// restoreOwn shares the field of Restore.Over, since the flags are all taken.
+const restoreOwn = 1 << 63
+
 // ErrMalformed means that bytes are not a commit, or not one with its whole body.
 var ErrMalformed = errors.New("malformed commit")
 
@@ -57,6 +60,7 @@ type Restore struct {
 	Over       Version       // the highest that its owner knew of, or the one that it brings back if that is higher. 0 if it restores nothing
 	Age        time.Duration // that it had when it was restored, in whole milliseconds
 	Overwrites bool          // Over is another version than the one that it brings back
+	Own        bool          // the disk that signed it had also written what it brings back
 }
 
 // Commit is an owner's signed statement of one version. Any device of the
@@ -177,7 +181,7 @@ func (c *Commit) flags() (flags byte) {
 //	4 + 8 each    up to 8 ancestors: line, last version seen
 //	4 each        format 1: up to 4 hashes of writes
 //	8 + 8 + 8     format 2: the write's mark, parent, first ancestor to keep
-//	8 + 5         if flagged, the version that it was restored over, and its age then in milliseconds
+//	8 + 5         if flagged, the version that it was restored over (top bit: by the disk that wrote it), and its age then in milliseconds
 //	32 + 32 + 64  the body's SHA-256, the owner's Ed25519 key, its certificate
 //	64            signature on the incident's key and the above
 func (c *Commit) Append(b []byte) []byte {
@@ -211,7 +215,11 @@ func (c *Commit) Append(b []byte) []byte {
 		}
 	}
 	if c.IsRestored() {
-		b = binary.BigEndian.AppendUint64(b, uint64(c.Restore.Over))
+		over := uint64(c.Restore.Over)
+		if c.Restore.Own {
+			over |= restoreOwn
+		}
+		b = binary.BigEndian.AppendUint64(b, over)
 		b = append(b, binary.BigEndian.AppendUint64(nil, uint64(c.Restore.Age.Milliseconds()))[3:]...)
 	}
 	b = append(b, c.Digest[:]...)
@@ -253,7 +261,8 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
 	}
 	if flags&flagRestore != 0 {
-		c.Restore = Restore{Version(f.number(8)), time.Duration(f.number(5)) * time.Millisecond, flags&flagOverwrites != 0}
+		over := f.number(8)
+		c.Restore = Restore{Version(over &^ restoreOwn), time.Duration(f.number(5)) * time.Millisecond, flags&flagOverwrites != 0, over&restoreOwn != 0}
 	}
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))

@@ -11,7 +11,7 @@ func largestCommit() Commit {
 	return Commit{
 		Owner: strings.Repeat("o", MaxOwnerBytes), Name: strings.Repeat("n", MaxNameBytes), Type: strings.Repeat("t", MaxTypeBytes),
 		Place: Place{-339e6, -706e6, true, Extent{-34e7, -71e7, -33e7, -70e7}}, Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Line: 2,
-		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Mark: 5, Parent: 9, KeepFrom: 8, Again: true, Restore: Restore{MaxVersion, MaxRestoredAge, true}, Unvouched: true, Supplants: true,
+		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Mark: 5, Parent: 9, KeepFrom: 8, Again: true, Restore: Restore{MaxVersion, MaxRestoredAge, true, true}, Unvouched: true, Supplants: true,
 		PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
 	}
 }

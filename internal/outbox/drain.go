@@ -139,6 +139,7 @@ func (o *Outbox) request(q *queued, host Host) (write custody.Request, err error
 		// A folder that takes no note may only be away for a while.
 		q.Damaged = o.noteDamage(q) || errors.Is(err, errDamaged)
 	}
+	write.SentWall = q.came.wall
 	waited, trust := q.Waited(host)
 	if write.Wait, write.Waited, write.Stamp, write.Retried = tryFor, waited, q.stamp, true; trust != history.Measured {
 		write.Trust = trust

@@ -11,7 +11,7 @@ import (
 const MaxRepeatAfter = 20 * 365 * 24 * time.Hour
 
 // KeyMaker makes idempotency keys that carry the time of their first use, so that a repeat
-// by a person can be dated. Only a maker reads its own keys, since the time is by its clock.
+// by a person can be dated. Only a maker takes an age from its own keys, since the time is by its clock.
 type KeyMaker string
 
 // The makers of keys.
@@ -39,6 +39,15 @@ func (m KeyMaker) NewOver(wall time.Time, version uint64) string {
 func (m KeyMaker) Made(key string) bool {
 	_, _, ok := m.parse(key)
 	return ok
+}
+
+// MadeAt returns what the wall clock of a key's maker showed, or the zero time if it is neither's.
+func MadeAt(key string) time.Time {
+	made, _, ok := NodeKeys.parse(key)
+	if !ok {
+		made, _, _ = ClientKeys.parse(key)
+	}
+	return made
 }
 
 // Over returns the version that a key was made over, or 0.
