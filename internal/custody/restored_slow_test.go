@@ -3,9 +3,6 @@ package custody
 import (
 	"testing"
 	"time"
-
-	"example.com/cairn/internal/knownbug"
-	"example.com/cairn/internal/store"
 )
 
 func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
@@ -73,9 +70,5 @@ func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
 	c.run(time.Minute)
 	backup.island = 0
 	c.run(time.Minute)
-	if head := owner.head(0); head != nil && string(head.Body) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
-		knownbug.Expect(t, 323, "older text is on top").Error("the older text is on top")
-	} else {
-		c.expectOnTop("2 trapped")
-	}
+	c.expectOnTop("2 trapped")
 }

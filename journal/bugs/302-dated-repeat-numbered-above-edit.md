@@ -11,6 +11,7 @@ Readers got the older text while the owner stayed away. The edit was displaced, 
 
 **Still open** if both clocks are ahead of the one that numbered the edit, or if the version that it was sent over, its first save and the edit all came within about a second.
 Nothing in reach then differs from the case in which the first try never arrived, and the repeat is the latest write. The lowest number would put that one below every earlier version, with right clocks too.
+Numbering it just above what it was sent over would do the same whenever its client had missed a version. A key's own time (bug 378) is by one of the same clocks.
 A refusal would hit every write that was under way at the loss. The owner puts it right when it meets a holder.
 
 **Cost.** A repeat that is the latest write, and names no version, stays below one from the 3 s before it until its owner meets a holder. A backup's slow clock lengthens that span.

@@ -6,9 +6,12 @@
 
 **Cause.** `passesRestored` took a higher number for a later write, though the new disk had numbered its own writes knowing nothing of that one.
 
-**Fix.** If this disk wrote the restored text, a version that does not descend from that text, and is older than it, does not pass by its number.
+**Fix, in part.** If the disk that restores a text also wrote it, a version that does not descend from that text, and is older than it, does not pass by its number.
+The commit says so in one more bit, so this outlasts a further lost disk.
 
-**Left, and open.** After a second lost disk nothing shows who wrote the text, and numbers decide again. The other version is then displaced.
+**Still open** if the second disk is lost before the restore, or if it is lost after one whose age is only a lower bound. The older text is then on top, and the other is displaced.
+The numbers and the ages are then the same as if the exported text were the earlier, and only the restore had a slow clock. There the numbers are right, so going by the ages would only swap the victim.
 
-**Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix. `TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` guards the other side.
-The case on real processes failed before, and holds. `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` is expected to fail.
+**Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` and `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix, as did both cases on real processes.
+`TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` and `TestALaterEditGoesAboveWhatASlowClockRestoresOnAnotherDisk` guard the other side.
+`TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores` is expected to fail.

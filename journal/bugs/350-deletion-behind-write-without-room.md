@@ -6,6 +6,7 @@
 
 **Cause.** An item's writes go in order, and a signed one is given up only for a higher version.
 
-**Fix.** Not tried.
+**Fix.** Not tried. The deletion would have to be signed above the pending write, and descend from it in case a neighbour has that.
+Writing, staging and resuming all assume one pending version of an item, and the refusal loses nothing.
 
 **Test.** `TestADeletionPassesASignedWriteThatFindsNoRoom` is expected to fail.
