@@ -35,8 +35,10 @@ func (s *Store) NoteOrigin(o Origin) {
 	}
 	differs := func(note string, is int64) bool { return is != 0 && s.numberNote(note, is) != is }
 	// An append sets both times. A tool that overwrites a file in place then puts one back.
-	backdated := s.Note(bornNote) != nil && o.log.Changed > o.log.Written+int64(coarsestTime)
-	if differs(stampNote, o.format.Changed) || differs(bornNote, o.log.Born) || backdated {
+	backdated := o.log.Changed > o.log.Written+int64(coarsestTime)
+	// An earlier release's log, or one that has just been written afresh, cannot show that it is no copy.
+	untold := o.log.Changed != 0 && s.Note(bornNote) == nil
+	if differs(stampNote, o.format.Changed) || differs(bornNote, o.log.Born) || backdated || untold {
 		s.foundCopied = true
 		s.setNumberNote(copiedNote, int64(s.epoch))
 	}

@@ -49,3 +49,36 @@ func TestAFolderKnowsThatItsChangedFilesWerePutBack(t *testing.T) {
 		}
 	}
 }
+
+// A copy of a log that does not say when its file was made would look just like it.
+func TestALogThatCannotShowItsOriginCountsAsACopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		run    func(*Store, Origin)
+		copied bool
+	}{
+		"of an earlier release": {func(s *Store, _ Origin) { ok(t, s.Close()) }, true},
+		"just written afresh": {func(s *Store, o Origin) {
+			s.NoteOrigin(o)
+			s.log.mustRewrite = true
+			ok(t, s.Sync())
+		}, true},
+		"that was compacted": {func(s *Store, o Origin) {
+			s.NoteOrigin(o)
+			s.compactDue = true
+			ok(t, s.Sync())
+		}, false},
+	} {
+		dir := must(disk.Open(filepath.Join(t.TempDir(), "data")))
+		defer dir.Close()
+		origin := OriginOf(dir.Stamp)
+		c.run(must(Open(dir, self, noon, 1)), origin)
+		for start, want := range []bool{c.copied, false} {
+			origin = OriginOf(dir.Stamp)
+			s := must(Open(dir, self, noon.Add(time.Hour), 1))
+			if s.NoteOrigin(origin); s.FoundCopied() != want {
+				t.Errorf("at start %d, a log %s counts as a copy: %v", start+1, name, !want)
+			}
+			ok(t, s.Close())
+		}
+	}
+}
