@@ -6,6 +6,11 @@
 
 **Cause.** The oldest report that had lain in gpsd's socket passed for fresh, and status gave the last position whatever its age.
 
-**Fix, in part.** Status gives no position that is over 5 s old, which `TestAPositionDoesNotOutlastAPause` shows. The rest is **open**. Skipping the reports that follow a silence cured it, but caused [bug 359](359-slow-receiver-gives-no-position.md), and was undone. A fix must tell a pause of the program from a silent receiver.
+**Fix.** Status gives no position that is over 5 s old. The reader looks at the clock every second while it waits, so a gap of over 3 s is a pause of the program. It then leaves that connection, with all that lies in it, and makes a new one.
 
-**Test.** `TestReportsThatWaitedOutAPauseAreNoFix` is expected to fail.
+**Tried.** Skipping the reports that follow any silence caused [bug 359](359-slow-receiver-gives-no-position.md).
+
+**Cost.** After a pause there is no position until the receiver's next report.
+
+**Test.** `TestAPositionDoesNotOutlastAPause`, `TestReportsThatWaitedOutAPauseAreNoFix` and `TestThePositionIsAskedForAnewAfterAPause`. The last two failed before.
+The second used to play the pause as a silence of gpsd, which `TestASlowReceiverGivesAPosition` must answer the other way. It now stops the reader itself.

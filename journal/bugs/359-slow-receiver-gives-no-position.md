@@ -6,6 +6,6 @@
 
 **Cause.** Reports were skipped after any silence, whether or not the program had stood still.
 
-**Fix.** That fix was undone, so bug 349 is open again.
+**Fix.** That fix was undone. [Bug 349](349-position-from-before-a-pause.md) has another now.
 
 **Test.** `TestASlowReceiverGivesAPosition` fails with that fix.

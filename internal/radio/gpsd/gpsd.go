@@ -27,7 +27,9 @@ func Follow(ctx context.Context, address string, report func(item.Place)) {
 	dialer := net.Dialer{Timeout: redialAfter}
 	for {
 		if conn, err := dialer.DialContext(ctx, "tcp", address); err == nil {
-			watch(ctx, conn, report)
+			if paused := watch(ctx, conn, report); paused {
+				continue
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -37,12 +39,12 @@ func Follow(ctx context.Context, address string, report func(item.Place)) {
 	}
 }
 
-// watch reads reports until conn or ctx ends.
-func watch(ctx context.Context, conn net.Conn, report func(item.Place)) {
+// watch reads reports until conn or ctx ends, or the program has been paused. Those that lay in the socket meanwhile would pass for fresh.
+func watch(ctx context.Context, conn net.Conn, report func(item.Place)) (paused bool) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	if _, err := io.WriteString(conn, watchCommand); err != nil {
-		return
+		return false
 	}
 	lose := func() { report(item.Place{}) }
 	defer lose()
@@ -50,7 +52,8 @@ func watch(ctx context.Context, conn net.Conn, report func(item.Place)) {
 	defer stale.Stop()
 	var last time.Time
 	var chosen string
-	for lines := bufio.NewScanner(conn); lines.Scan(); {
+	reader := &wakefulReader{conn, time.Now()}
+	for lines := bufio.NewScanner(reader); lines.Scan() && !reader.wasPaused(); {
 		place, receiver := parse(lines.Bytes())
 		// Two receivers disagree by metres, and to alternate between them would look like movement.
 		if gap := time.Since(last); place.Known && (gap >= staleAfter || gap >= minGap && receiver == chosen) {
@@ -59,4 +62,5 @@ func watch(ctx context.Context, conn net.Conn, report func(item.Place)) {
 			report(place)
 		}
 	}
+	return reader.wasPaused()
 }

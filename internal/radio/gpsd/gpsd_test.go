@@ -2,15 +2,17 @@ package gpsd
 
 import (
 	"bufio"
+	"context"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestFixesAreThinnedAndLost(t *testing.T) {
@@ -43,28 +45,65 @@ func TestFixesAreThinnedAndLost(t *testing.T) {
 	})
 }
 
+// pausedConn is the socket of a program that stands still for a minute in its first read, while gpsd writes to it.
+type pausedConn struct {
+	net.Conn
+	waited *strings.Reader
+}
+
+func (c *pausedConn) Read(p []byte) (int, error) {
+	if c.waited == nil {
+		time.Sleep(time.Minute)
+		c.waited = strings.NewReader(strings.Repeat(`{"class":"TPV","mode":3,"lat":53,"lon":9}`+"\r\n", 60))
+	}
+	return c.waited.Read(p)
+}
+
 func TestReportsThatWaitedOutAPauseAreNoFix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, daemon := net.Pipe()
-		var got []item.Place
-		reports := make(chan item.Place, 100)
-		go watch(t.Context(), ours, func(place item.Place) { reports <- place })
-		_, _ = bufio.NewReader(daemon).ReadString('\n')
-		const pause = 60
-		time.Sleep(pause * time.Second)
-		for second := range pause + 1 {
-			if second == pause {
-				time.Sleep(time.Second)
+		go io.Copy(io.Discard, daemon)
+		watch(t.Context(), &pausedConn{Conn: ours}, func(place item.Place) {
+			if place.Known {
+				t.Errorf("reported %v", place)
 			}
-			fmt.Fprintf(daemon, `{"class":"TPV","mode":3,"lat":%d,"lon":9}`+"\r\n", second)
+		})
+	})
+}
+
+// The first connection is left behind, with all that lies in it.
+func TestThePositionIsAskedForAnewAfterAPause(t *testing.T) {
+	daemon, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer daemon.Close()
+	go func() {
+		for lat := 1; ; lat++ {
+			conn, err := daemon.Accept()
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			fmt.Fprintf(conn, strings.Repeat(`{"class":"TPV","mode":3,"lat":%[1]d,"lon":9}`+"\r\n", 2), lat)
 		}
-		for synctest.Wait(); len(reports) > 0; {
-			got = append(got, <-reports)
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute) // only keeps a broken test from hanging
+	defer cancel()
+	var got []item.Place
+	Follow(ctx, daemon.Addr().String(), func(place item.Place) {
+		if !place.Known {
+			return
 		}
-		if want := []item.Place{{}, item.PlaceAt(pause, 9)}; !slices.Equal(got, want) {
-			knownbug.Expect(t, 349, "^reported").Errorf("reported %v", got)
+		if got = append(got, place); len(got) > 1 {
+			cancel()
+		} else {
+			time.Sleep(pausedAfter + lookEvery)
 		}
 	})
+	if len(got) != 2 || got[0] == got[1] {
+		t.Errorf("reported %v", got)
+	}
 }
 
 func TestASlowReceiverGivesAPosition(t *testing.T) {
