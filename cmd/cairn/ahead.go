@@ -33,17 +33,21 @@ func (s *session) writesAhead() (writesAhead, error) {
 	return ahead, err
 }
 
-// lastQueued returns the item's last waiting write, if nothing can keep that from being saved.
-func (w writesAhead) lastQueued(name string) *client.QueuedWrite {
+// lastQueued returns the item's last waiting write, if nothing can keep that from being saved, or a new one would fall with it.
+func (w writesAhead) lastQueued(name, after string) *client.QueuedWrite {
 	for _, q := range slices.Backward(w.queued) {
 		if q.Name == name && q.State == schema.StateWaiting {
-			if q.Conditional {
+			if q.Conditional && q.IdempotencyKey != after {
 				return nil
 			}
 			return &q
 		}
 	}
 	return nil
+}
+
+func (w writesAhead) hasKey(key string) bool {
+	return slices.ContainsFunc(w.queued, func(q client.QueuedWrite) bool { return q.IdempotencyKey == key && q.State == schema.StateWaiting })
 }
 
 func (w writesAhead) has(name string) bool { return w.names[item.Look(name)] }

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +26,7 @@ type session struct {
 	out, log       io.Writer // both keep what they are given as text
 	in             io.Reader
 	rawOut, rawLog io.Writer
+	floors         commandFloors
 }
 
 // addClientCommand adds a command that talks to a device, and returns it for further flags.
@@ -50,7 +50,7 @@ func addClientCommand(command *cobra.Command, run func(s *session, args []string
 }
 
 func (s *session) connect(url, tokenFile string) (err error) {
-	config := client.Config{URL: url, Floors: userFloors{}}
+	config := client.Config{URL: url, Floors: &s.floors}
 	if tokenFile != "" {
 		if config.Token, err = readToken(tokenFile); err != nil {
 			return err
@@ -58,21 +58,6 @@ func (s *session) connect(url, tokenFile string) (err error) {
 	}
 	s.Client, err = client.New(config)
 	return err
-}
-
-// userFloors are the floors of whoever runs the command.
-type userFloors struct{}
-
-func (userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
-	state := os.Getenv("XDG_STATE_HOME")
-	if state == "" {
-		home, err := os.UserHomeDir()
-		if err != nil {
-			return 0, fmt.Errorf("set XDG_STATE_HOME: %w", err)
-		}
-		state = filepath.Join(home, ".local", "state")
-	}
-	return client.FolderFloors(filepath.Join(state, "cairn", "floors")).Raise(id, version)
 }
 
 // explain gives a client's error its exit code.

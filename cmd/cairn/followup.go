@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"mime"
 	"slices"
+	"strconv"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -14,33 +16,51 @@ import (
 // nameSubject has a follow-up say which version it is about, since its item's name may by now be another record's.
 func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWrite) error {
 	owner, name, isFollowUp := item.Followed(d.name)
-	relabelled := d.hasSameBody() && (d.options.Urgent != d.earlier.Urgent || d.place != d.earlierPlace())
-	if !isFollowUp || relabelled || item.WithoutAbout(o.Type) != o.Type {
+	if !isFollowUp || item.WithoutAbout(o.Type) != o.Type {
 		return nil
 	}
 	d.options.Type = item.WithoutAbout(d.options.Type) // an earlier one's
-	if slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
+	moved, otherUrgency := d.place != d.earlierPlace(), d.options.Urgent != d.earlier.Urgent
+	if d.hasSameBody() && otherUrgency && !moved && d.options.Type == item.WithoutAbout(d.earlier.Type) {
+		d.options.Type = d.earlier.Type // the device then takes it for the same version
+		return nil
+	}
+	var seen uint64
+	var read bool
+	// A waiting write has no version yet, and on one device the ages tell.
+	if !slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
 		return q.Owner == owner && item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
 	}) {
-		return nil // it has no version yet, and on one device the ages tell
+		var err error
+		if seen, read, err = s.lastSeen(owner, name); err != nil {
+			return err
+		}
 	}
-	seen, err := s.lastSeen(owner, name)
-	if err != nil || seen == 0 {
-		return err
+	// A correction moves on only to a version that this user has read.
+	if said, ok := aboutOf(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency) && (!read || seen < said) {
+		seen = said
+	} else if seen == 0 {
+		return nil
 	}
 	d.options.Type += fmt.Sprintf("; about=%d", seen)
 	return nil
 }
 
+func aboutOf(contentType string) (version uint64, ok bool) {
+	_, parameters, _ := mime.ParseMediaType(contentType) // one that is malformed has none
+	version, err := strconv.ParseUint(parameters["about"], 10, 64)
+	return version, err == nil
+}
+
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
-func (s *session) lastSeen(owner, name string) (uint64, error) {
+func (s *session) lastSeen(owner, name string) (version uint64, read bool, _ error) {
 	status, err := s.Status(s.ctx)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	listed, err := s.Entry(s.ctx, owner, name)
 	if err != nil {
-		return 0, err
+		return 0, false, err
 	}
 	if listed.Version != 0 {
 		owner, name = listed.Owner, listed.Name
@@ -55,16 +75,16 @@ func (s *session) lastSeen(owner, name string) (uint64, error) {
 	id := client.ItemID{Incident: status.IncidentID, Owner: owner, Name: name}
 	floor, _ := userFloors{}.Raise(id, 0) // where no floor can be kept, nothing has been read
 	if floor == 0 || floor == listed.Version {
-		return first, nil
+		return first, floor != 0, nil
 	}
 	seen, err := userFloors{}.Raise(firstOfVersion(id, floor), 0)
 	if seen = cmp.Or(seen, floor); seen == first {
-		return first, err
+		return first, true, err
 	}
 	if floor < listed.Version {
 		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will not head the new one.\n", owner, name)
 	}
-	return seen, err
+	return seen, true, err
 }
 
 // Get also notes which version the one that was read only repeats. The catalog tells that of the latest alone.
@@ -75,7 +95,7 @@ func (s *session) Get(ctx context.Context, owner, name string, options client.Re
 	}
 	status, err := s.Status(ctx)
 	if err == nil {
-		_, err = userFloors{}.Raise(firstOfVersion(client.ItemID{Incident: status.IncidentID, Owner: got.Owner, Name: got.Name}, got.Version), got.SameAs.Version)
+		_, err = s.floors.Raise(firstOfVersion(client.ItemID{Incident: status.IncidentID, Owner: got.Owner, Name: got.Name}, got.Version), got.SameAs.Version)
 	}
 	return got, err
 }

@@ -43,6 +43,7 @@ devices have it. A FOLDER's files become NAME/PATH; unchanged ones are skipped.`
 }
 
 func (o *putOptions) run(s *session, args []string) error {
+	s.floors.optional = true
 	name, err := s.ownName(args[0])
 	if err != nil {
 		return err
@@ -82,8 +83,8 @@ func (o *putOptions) run(s *session, args []string) error {
 		return err
 	}
 	d := o.newDraft(s, name, file, body, ahead.queued)
-	o.complete(&d, o.place != "" || o.extent != "" || o.Type != "")
-	if err := cmp.Or(o.guardType(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
+	o.complete(&d, o.relabels())
+	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
 		return err
 	}
 	fmt.Fprint(s.log, o.describePlace(&d))
@@ -96,6 +97,7 @@ func (o *putOptions) run(s *session, args []string) error {
 }
 
 func (o *putOptions) urgencyGiven() bool { return o.given("urgent") }
+func (o *putOptions) relabels() bool     { return o.place != "" || o.extent != "" || o.Type != "" }
 
 func readBodyArgument(s *session, name, file string) ([]byte, error) {
 	if file != "-" {

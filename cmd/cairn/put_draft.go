@@ -107,20 +107,28 @@ func (d *draft) hasSameBody() bool { return d.isEdit() && bytes.Equal(d.body, d.
 // mayKeepType is false for a repeat too, since the write that is under way may be its own first try.
 func (o *putOptions) mayKeepType() bool { return o.Type == "" && o.IdempotencyKey == "" }
 
-// guardType lets no caption or other chosen type outlive the write that it was in, or pass one that may have changed it.
-func (o *putOptions) guardType(s *session, d *draft, ahead writesAhead) error {
+// guardKept lets no caption, other chosen type or urgency outlive the write that it was in, and no type pass one that may have changed it.
+func (o *putOptions) guardKept(s *session, d *draft, ahead writesAhead) error {
 	kept := item.WithoutAbout(d.options.Type)
-	if guess, _ := d.guessType(); !o.mayKeepType() || !isChosen(kept, guess) {
-		return nil
-	}
-	if ahead.hasUnqueued(d.name) {
+	guess, _ := d.guessType()
+	keepsType := o.Type == "" && isChosen(kept, guess)
+	if keepsType && o.mayKeepType() && ahead.hasUnqueued(d.name) {
 		return exitError{exitUnreachable, fmt.Errorf("%s is not saved: an earlier write of it is unconfirmed, and may have changed its type from %q; give --type", d.name, kept)}
 	}
-	if d.queuedAs == "" {
+	if d.queuedAs == "" || ahead.hasKey(o.IdempotencyKey) || !keepsType && d.options.Urgent == o.Urgent {
 		return nil
 	}
 	listed, err := s.Entry(s.ctx, client.Me, d.name)
-	if item.WithoutAbout(listed.Type) != kept && d.options.IfVersion == 0 && !d.options.IfAbsent {
+	switch {
+	case err != nil:
+	case (!keepsType || item.WithoutAbout(listed.Type) == kept) && (d.options.Urgent == o.Urgent || listed.Urgent):
+	case o.IfAbsent: // with a condition of its own, it is saved only if the queued write is not
+		*d = draft{name: d.name, file: d.file, body: d.body}
+		o.complete(d, false)
+	case o.IfVersion != 0:
+		*d = o.newDraft(s, d.name, d.file, d.body, nil)
+		o.complete(d, o.relabels())
+	default:
 		d.options.After = d.queuedAs
 	}
 	return err

@@ -53,6 +53,9 @@ func (o *putOptions) putFolder(s *session, prefix, folder string) error {
 	}
 	fmt.Fprintf(s.log, "%s: %d saved, %d unchanged, %d queued, %d left.\n",
 		formatCount(len(files), "file"), counts["saved"], counts["unchanged"], counts["queued"], counts["failed"]+counts["not-tried"])
+	if failure == nil && counts["saved"] > 0 {
+		return s.floors.unkept()
+	}
 	return goOnFrom(failure)
 }
 
@@ -135,11 +138,14 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
 		return nil
 	}
-	if q := ahead.lastQueued(f.Name); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() {
+	if err := o.guardKept(s, &d, ahead); err != nil {
+		return err
+	}
+	if q := ahead.lastQueued(f.Name, d.options.After); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() {
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
 	}
-	if err := cmp.Or(o.guardType(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
+	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
 		return err
 	}
 	written, err := s.Put(s.ctx, f.Name, body, d.options)

@@ -42,6 +42,7 @@ type restored struct {
 
 	exported    uint64 // its version in the index
 	indexAt     int
+	deletion    bool
 	needsBackup bool // it was given back as its owner signed it, now or earlier
 }
 
@@ -71,6 +72,7 @@ had deleted.`,
 }
 
 func (o *restoreOptions) run(s *session, args []string) error {
+	s.floors.optional = true
 	status, err := s.Status(s.ctx)
 	if err != nil {
 		return err
@@ -102,10 +104,13 @@ func (o *restoreOptions) run(s *session, args []string) error {
 // reportRestored accounts for all that is in the folder. It fails if an item is left that cannot be read.
 func reportRestored(s *session, folder *unpacked) error {
 	names := map[string][]string{}
-	var vouched []string
+	var vouched, deletedHere []string
 	for _, it := range folder.items {
 		if names[it.Outcome] = append(names[it.Outcome], it.Name); it.Outcome == restoreSaved && !s.asJSON {
 			fmt.Fprintln(s.out, describeWrite("Saved", it.Written))
+		}
+		if it.deletion && it.Outcome == oneHolder {
+			deletedHere = append(deletedHere, it.Name)
 		}
 		if it.Vouched {
 			vouched = append(vouched, it.Name)
@@ -118,7 +123,8 @@ func reportRestored(s *session, folder *unpacked) error {
 			fmt.Fprintf(s.log, format+"\n", formatCount(len(names), "item"), firstFew(names))
 		}
 	}
-	say(names[oneHolder], "Back, but perhaps on this device only: %s, %s.")
+	say(deletedHere, "Deleted, but perhaps on this device only: %s, %s.")
+	say(slices.DeleteFunc(names[oneHolder], func(name string) bool { return slices.Contains(deletedHere, name) }), "Back, but perhaps on this device only: %s, %s.")
 	say(names[exists], "NOT restored: %s with another version, which --overwrite writes over: %s.")
 	say(names[deleted], "Deleted, as in the export: %s, %s.")
 	say(names[noFile], "NOT restored: %s without a file: %s.")
@@ -140,6 +146,9 @@ func reportRestored(s *session, folder *unpacked) error {
 	}
 	if len(names[badFile]) > 0 {
 		return errors.New("not every file is as the export had it: unpack it again, or save an edited one with \"cairn put\"")
+	}
+	if len(names[restoreSaved])+len(names[deleted]) > 0 {
+		return s.floors.unkept()
 	}
 	return nil
 }

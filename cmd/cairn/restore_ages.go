@@ -1,26 +1,32 @@
 package main
 
 import (
-	"math"
 	"time"
 
 	"example.com/cairn/internal/archive"
 )
 
-// timeExport finds the time since the export without a wall clock, which may be wrong at either end. A version that
+// exporterClock is what the clock of an export's device showed when a version of that export was listed with this age.
+type exporterClock struct {
+	showed, at time.Time
+	ageMs      int64
+}
+
+// timeExport finds the time since each export without a wall clock, which may be wrong at either end. A version that
 // the device still lists has aged by just that. The youngest has had the least drift.
 func (r *restorer) timeExport() error {
-	youngest := int64(math.MaxInt64)
+	r.clocks = map[int]exporterClock{}
 	for e, err := range archive.ReadIndex(r.folder.root) {
 		if err != nil {
 			return err
 		}
 		listed := r.listed(e.Name)
-		if listed.Version == 0 || listed.Version != e.Version || listed.AgeAtLeast || listed.AgeMs >= youngest || e.IsChanged() {
+		clock, timed := r.clocks[e.Export]
+		if listed.Version == 0 || listed.Version != e.Version || listed.AgeAtLeast || timed && listed.AgeMs >= clock.ageMs || e.IsChanged() {
 			continue
 		}
 		if wall, ok := e.ClockAt(time.Duration(listed.AgeMs) * time.Millisecond); ok {
-			youngest, r.exporterAt, r.timedAt = listed.AgeMs, wall, r.listedAt
+			r.clocks[e.Export] = exporterClock{wall, r.listedAt, listed.AgeMs}
 		}
 	}
 	return nil
@@ -28,8 +34,9 @@ func (r *restorer) timeExport() error {
 
 // ageOf returns the age of an exported version, or a lower bound.
 func (r *restorer) ageOf(e archive.Entry) archive.Age {
-	if r.exporterAt.IsZero() {
+	clock, timed := r.clocks[e.Export]
+	if !timed {
 		return e.AgeOnImport(time.Now())
 	}
-	return e.AgeAt(r.exporterAt.Add(time.Since(r.timedAt)))
+	return e.AgeAt(clock.showed.Add(time.Since(clock.at)))
 }

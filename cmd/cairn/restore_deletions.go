@@ -41,11 +41,11 @@ func (r *restorer) deleteAgain() error {
 		return refusedVersions(taken.Refused, taken.Reasons)
 	}
 	for _, e := range deletions {
-		it := &restored{Written: client.Written{Owner: r.device.Device, Name: e.Name}, Outcome: notDeleted}
+		it := &restored{Written: client.Written{Owner: r.device.Device, Name: e.Name}, Outcome: notDeleted, deletion: true}
 		if err != nil {
 			it.Outcome = notTried
 		} else if r.catalog[e.Name].Name != e.Name {
-			it.Outcome, it.Version = deleted, e.Version
+			it.Outcome, it.Version, it.needsBackup = deleted, e.Version, true
 		}
 		r.folder.items = append(r.folder.items, it)
 	}
@@ -63,18 +63,30 @@ func isBefore(listed client.Item, deletion archive.Entry) bool {
 // signAnew saves the deletions of absent items that the device has not taken, or an old copy could return.
 // Each stands just above the exported one, so that a later edit which turns up goes on top.
 func (r *restorer) signAnew(deletions []archive.Entry) error {
+	var unsettled []string
 	batch := newWriteBatch(r.ctx)
 	for _, e := range deletions {
-		if e.Owner != r.device.Device || r.ahead.has(e.Name) {
+		if e.Owner != r.device.Device {
 			continue
 		}
 		known, err := r.Entry(r.ctx, client.Me, e.Name)
 		if err != nil {
 			return errors.Join(err, batch.wait())
-		} else if known.Name == e.Name && known.Version >= e.Version {
+		}
+		it := &restored{Written: client.Written{Owner: e.Owner, Name: e.Name}, Outcome: notTried, deletion: true}
+		if known.Name == e.Name && known.Version >= e.Version {
+			if known.Deleted && known.OneHolder {
+				it.Outcome, it.Version, it.needsBackup = deleted, known.Version, true
+				r.folder.items = append(r.folder.items, it)
+			}
 			continue
 		}
-		it := &restored{Written: client.Written{Owner: e.Owner, Name: e.Name}, Outcome: notTried}
+		if r.ahead.hasUnqueued(e.Name) { // perhaps this very deletion, from the last restore
+			r.folder.items, unsettled = append(r.folder.items, it), append(unsettled, e.Name)
+		}
+		if r.ahead.has(e.Name) {
+			continue
+		}
 		r.folder.items = append(r.folder.items, it)
 		_ = batch.start(0, func() error { // after a failure the rest are still listed
 			written, err := r.Delete(r.ctx, e.Name, r.optionsFor(e, client.Item{}, false))
@@ -89,7 +101,11 @@ func (r *restorer) signAnew(deletions []archive.Entry) error {
 			return nil
 		})
 	}
-	return cmp.Or(goOnFrom(batch.wait()), r.ctx.Err())
+	err := batch.wait()
+	if err == nil && len(unsettled) > 0 {
+		err = exitError{exitUnconfirmed, fmt.Errorf("perhaps not deleted: %s with an earlier write that is unconfirmed: %s", formatCount(len(unsettled), "item"), firstFew(unsettled))}
+	}
+	return cmp.Or(goOnFrom(err), r.ctx.Err())
 }
 
 func (r *restorer) offer(deletions []archive.Entry) (client.Restored, error) {

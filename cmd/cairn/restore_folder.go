@@ -31,7 +31,7 @@ type unpacked struct {
 // openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
 func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
 	u := &unpacked{root: root, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}}
-	at := 0
+	at, changed := 0, map[string]uint64{}
 	for e, err := range archive.ReadIndex(root) {
 		switch at++; {
 		case err != nil:
@@ -43,6 +43,11 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 		case e.IsChanged(): // nor can its owner and name be trusted to leave it out
 			u.items = append(u.items, &restored{Written: client.Written{Name: e.Name}, Outcome: badFile})
 			u.badEntries = append(u.badEntries, e.Name)
+			for _, was := range e.Readings() {
+				if !was.Deleted && item.Look(was.Owner) == item.Look(filter.Owner) {
+					changed[was.Name] = max(changed[was.Name], was.Version)
+				}
+			}
 		case !strings.HasPrefix(item.Look(e.Name), item.Look(filter.Prefix)):
 		case e.Deleted:
 			if item.Look(e.Owner) == item.Look(filter.Owner) && e.Version > u.deletions[e.Name].Version {
@@ -54,6 +59,7 @@ func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*un
 			u.choose(e, at)
 		}
 	}
+	u.leaveOutBelow(changed)
 	if len(u.items)+len(u.deletions) == 0 {
 		return nil, fmt.Errorf("%s has no such item of %s; --owner can be one of %q", root.Name(), filter.Owner, u.otherOwners())
 	}
@@ -72,6 +78,17 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 	if e.Version >= it.exported {
 		it.exported, it.indexAt = e.Version, at
 	}
+}
+
+// leaveOutBelow lets no earlier version or deletion of an item stand in for a version whose entry has been changed.
+func (u *unpacked) leaveOutBelow(changed map[string]uint64) {
+	isBelow := func(it *restored) bool { return it.Outcome == notTried && it.exported < changed[it.Name] }
+	for name, version := range changed {
+		if it := u.byName[name]; it == nil || isBelow(it) {
+			u.byName[name] = &restored{Outcome: badFile, exported: version}
+		}
+	}
+	u.items = slices.DeleteFunc(u.items, isBelow)
 }
 
 func (u *unpacked) otherOwners() []string { return slices.Sorted(maps.Keys(u.others)) }

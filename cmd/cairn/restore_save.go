@@ -28,9 +28,8 @@ type restorer struct {
 
 	catalog  map[string]client.Item // the device's own items, by name and by its look
 	listedAt time.Time
-	// exporterAt is what the exporter's clock showed at timedAt, or zero if that cannot be known.
-	exporterAt, timedAt time.Time
-	ahead               writesAhead
+	clocks   map[int]exporterClock // by export, where it can be known
+	ahead    writesAhead
 }
 
 // restore first gives the device the versions that it lacks as they were signed, which changes nothing about
@@ -148,7 +147,14 @@ func (r *restorer) awaitBackups(failure error) error {
 	err = cmp.Or(err, r.list())
 	left = 0
 	for _, it := range r.folder.items {
-		if listed := r.listed(it.Name); it.needsBackup && (!listed.Held || listed.OneHolder) {
+		if !it.needsBackup {
+			continue
+		}
+		listed := r.listed(it.Name)
+		if it.deletion && err == nil { // which no listing has
+			listed, err = r.Entry(r.ctx, client.Me, it.Name)
+		}
+		if listed.Version == 0 || listed.OneHolder {
 			it.Outcome, left = oneHolder, left+1
 		}
 	}
@@ -178,9 +184,8 @@ func (r *restorer) saveAll() error {
 func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome string, _ error) {
 	listed := r.listed(it.Name)
 	same, err := r.isSame(listed, e, body)
-	if errors.Is(err, client.ErrUnreachable) { // its bytes have turned out to be damaged
-		listed.Held, listed.Reach = false, schema.OutOfReach
-		same, err = r.isSame(listed, e, body)
+	if errors.Is(err, client.ErrUnreachable) {
+		listed, same, err = r.judgeUnread(listed, e, body)
 	}
 	switch {
 	case err != nil:
@@ -207,6 +212,19 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	}
 	it.Written, it.Vouched = written, e.Revoked != nil && *e.Revoked
 	return restoreSaved, nil
+}
+
+// judgeUnread asks the catalog whether a held version that could not be read was damaged. Doubt and the user's floor refuse
+// sound ones too, and to sign such a one again would lift it above later edits.
+func (r *restorer) judgeUnread(listed client.Item, e archive.Entry, body []byte) (_ client.Item, same bool, _ error) {
+	unread := listed
+	unread.Held = false
+	same, _ = r.isSame(unread, e, body) // which reads nothing then
+	now, err := r.Entry(r.ctx, client.Me, listed.Name)
+	if now.Version == listed.Version {
+		listed.Held, listed.Reach = now.Held, now.Reach
+	}
+	return listed, same, err
 }
 
 // isSame reports whether the item's version is the entry's, or says the same.

@@ -15,6 +15,7 @@ func init() {
 		Long:  "Saves a deletion on two devices. Every device that learns of it erases the item's bytes,\nexcept those that \"cairn displaced\" lists.",
 		Args:  cobra.ExactArgs(1),
 	}, func(s *session, args []string) error {
+		s.floors.optional = true
 		name, err := s.ownName(args[0])
 		if err != nil {
 			return err

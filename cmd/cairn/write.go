@@ -77,7 +77,7 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 	refusal, refused := errors.AsType[*client.Error](err)
 	switch {
 	case written.Version != 0:
-		return errors.Join(s.report(written, "%s", describeWrite(done, written)), err)
+		return errors.Join(s.report(written, "%s", describeWrite(done, written)), err, s.floors.unkept())
 	case written.Queued != nil && written.Queued.State == schema.StateRefused:
 		kind := client.ErrNotSaved
 		if written.Queued.MayBeSaved {

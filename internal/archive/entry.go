@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"iter"
 	"reflect"
@@ -38,7 +39,9 @@ type Entry struct {
 	AgeMs      int64          `json:"age_ms"`       // at the export
 	AgeAtLeast bool           `json:"age_at_least"` // it may have been written earlier
 	ExportedMs int64          `json:"exported_unix_ms"`
-	Commit     []byte         `json:"commit"` // the owner's signed header, which with the file makes the version again
+	Commit     []byte         `json:"commit"`           // the owner's signed header, which with the file makes the version again
+	Export     int            `json:"export,omitempty"` // which of the joined files it was in, from 1: each has its own clock
+	Check      uint32         `json:"check,omitempty"`  // of what no signature covers
 }
 
 func entryOf(s *item.Commit, signed []byte, head recordHead) Entry {
@@ -83,9 +86,10 @@ func (e Entry) AgeAt(wall time.Time) Age { return e.head().ageAt(wall) }
 func (e Entry) AgeOnImport(wall time.Time) Age { return e.head().ageOnImport(wall) }
 
 // ClockAt returns what the exporter's clock shows when the version has this age, if the export can tell.
+// An earlier release's index does not say whose clock an entry has.
 func (e Entry) ClockAt(age time.Duration) (wall time.Time, ok bool) {
 	head := e.head()
-	return time.UnixMilli(head.WallMs - head.AgeMs).Add(age), head.kind() != kindAgeAtLeast
+	return time.UnixMilli(head.WallMs - head.AgeMs).Add(age), head.kind() != kindAgeAtLeast && e.Export != 0
 }
 
 // Describes reports whether body is the one that was unpacked.
@@ -103,7 +107,7 @@ func (e Entry) Signed(body []byte) *item.Sealed {
 	return s
 }
 
-// IsChanged reports whether the entry disagrees with its commit, or with itself on the age. An earlier release's has nothing to tell by.
+// IsChanged reports whether the entry disagrees with its commit, or with its checksum. An earlier release's has nothing to tell by.
 func (e Entry) IsChanged() bool {
 	if e.Commit == nil {
 		return false
@@ -113,8 +117,23 @@ func (e Entry) IsChanged() bool {
 		return true
 	}
 	unpacked := entryOf(c, e.Commit, e.head())
-	unpacked.File, unpacked.Revoked = e.File, e.Revoked
+	unpacked.File, unpacked.Revoked, unpacked.Export = e.File, e.Revoked, e.Export
+	if e.Export != 0 {
+		unpacked.Check = e.checksum()
+	}
 	return !reflect.DeepEqual(e, unpacked)
+}
+
+func (e Entry) checksum() uint32 {
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, e.File, e.Export, e.AgeMs, e.AgeAtLeast, e.ExportedMs, e.Revoked != nil && *e.Revoked))
+}
+
+// Readings returns what a changed entry may have been: damage to one of its fields leaves the commit right, and the other way round.
+func (e Entry) Readings() []Entry {
+	if c, _, err := item.ParseHead(e.Commit); err == nil {
+		return []Entry{e, entryOf(c, e.Commit, e.head())}
+	}
+	return []Entry{e}
 }
 
 // Repack writes an export of unpacked versions, each with its entry's age.

@@ -171,11 +171,11 @@ type Contents struct {
 
 // Read reads a file of any incident to its end. It checks no signature.
 func Read(r io.Reader) (Contents, error) {
-	return readVersions(bufio.NewReader(r), "", func(recordHead, []byte, bool) error { return nil })
+	return readVersions(bufio.NewReader(r), "", func(int, recordHead, []byte, bool) error { return nil })
 }
 
-// versionTaker is told whether the version is as it was written, as far as the file can show that without a key.
-type versionTaker func(head recordHead, sealed []byte, intact bool) error
+// versionTaker is told which of the joined files the version is in, from 1, and whether it is as it was written, as far as that shows without a key.
+type versionTaker func(file int, head recordHead, sealed []byte, intact bool) error
 
 // readVersions gives take each version. With no incidentID, the file may be any incident's.
 func readVersions(file *bufio.Reader, incidentID string, take versionTaker) (c Contents, err error) {
@@ -212,7 +212,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 				return errDamaged
 			}
 			c.Gaps = append(c.Gaps, gaps)
-		} else if err := take(head, content, intact); err != nil {
+		} else if err := take(c.Files, head, content, intact); err != nil {
 			return err
 		} else {
 			c.Versions++

@@ -57,7 +57,7 @@ func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
 func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (result schema.Imported, err error) {
 	result.Reasons = []string{}
 	var all []taken
-	_, err = readVersions(file, d.Identity().IncidentID, func(head recordHead, sealed []byte, intact bool) error {
+	_, err = readVersions(file, d.Identity().IncidentID, func(_ int, head recordHead, sealed []byte, intact bool) error {
 		age, flags := head.ageOnImport(d.Wall()), flags
 		if age.AtLeast {
 			flags = append(slices.Clip(flags), core.AgeAtLeast)

@@ -34,7 +34,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 	if incident != nil {
 		verify, incidentID = incident.Verify, incident.ID
 	}
-	contents, err := readVersions(bufio.NewReader(export), incidentID, func(head recordHead, sealed []byte, intact bool) error {
+	contents, err := readVersions(bufio.NewReader(export), incidentID, func(file int, head recordHead, sealed []byte, intact bool) error {
 		s, err := item.Parse(sealed)
 		if err == nil {
 			err = verify(s)
@@ -60,6 +60,8 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 			}
 			result.Files++
 		}
+		entry.Export = file
+		entry.Check = entry.checksum()
 		index = append(index, entry)
 		return nil
 	})

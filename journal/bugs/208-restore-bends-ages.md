@@ -11,8 +11,6 @@ For one that is signed again, the time in the file is what an exported version t
 
 **Tried.** The sum as a lower bound was too high with a fast clock. Marked as a guess, it was still wrong.
 
-**Left.** A file that joins the exports of several devices is timed by one of their clocks. Those ages are marked as guesses.
-
 **Cost.** With sound clocks too, a device that knows none of the exported versions shows "at least" their ages at the export.
 
 **Test.** `TestARestoreNeverTakesTheDifferenceOfTwoClocksForAge` and `TestARestoredAgeIsRightOrALowerBound`.

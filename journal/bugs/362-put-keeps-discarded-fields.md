@@ -6,6 +6,9 @@
 
 **Cause.** `mayKeepType` drops the condition for any `--key`, and `complete` copies urgency with none. The fix of bug 347 caused the last part: it adds `Cairn-After`, and `lastQueued` passes over conditional writes.
 
-**Fix.** **Open**, and none was tried.
+**Fix.** A `put` that takes a chosen type or urgency from a waiting write alone is conditional on that write, unless its own key waits already.
+One with `--if-version` or `--if-absent` is saved only if the waiting write is not, so it takes neither from that. A file is not queued behind the same write if it would only fall with it.
 
-**Test.** None yet.
+**Cost.** Such a `put` is refused if that write is discarded, and stays in the outbox.
+
+**Test.** `discarded.txtar` in `cmd/cairn`, which failed before.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of bug 208 works out one exporter's clock, and uses it for every entry.
 
-**Fix.** **Open**, and none was tried. Each export needs its own time.
+**Fix.** `unpack` numbers the joined files in the index, and `restore` times each by a listed version of its own. An export without one gives lower bounds.
 
-**Test.** `TestAnAgeFromASecondExportIsRightOrALowerBound` in `cmd/cairn` is expected to fail.
+**Cost.** A folder that an earlier release unpacked does not say whose clock an entry has, so what is signed anew from it gets a lower bound.
+
+**Test.** `TestAnAgeFromASecondExportIsRightOrALowerBound` in `cmd/cairn`. Its first form, which failed, set the one clock by hand; it now reads both from an index.
