@@ -25,7 +25,9 @@ func newCrew(t *testing.T) func(name string, island int) member {
 	t.Cleanup(crew.Close)
 	return func(name string, island int) member {
 		device := crew.Add(name, island)
-		return member{device, must(client.New(client.Config{URL: device.URL})), t}
+		// These tests restart devices faster than a busy client sees its idle connection close, and an upload is not tried again.
+		fresh := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+		return member{device, must(client.New(client.Config{URL: device.URL, HTTP: fresh})), t}
 	}
 }
 
