@@ -10,3 +10,6 @@
 | `TestAFrameHasLeftWhenTheKernelHasSentIt` | `tbf` saves up tokens while the sender waits for a core, so the next frame seems fast, which on real air it would not. | It measures at the highest priority. |
 
 No assertion changed. The first has since passed 14 runs of 14, at loads of up to 1,000. Side by side under `-race`, at a load of over 100, the last failed 8 runs of 8 at a low priority, and none with the fix.
+
+**Left.** `TestRunPlaysEveryFaultAndRecordsEveryOperation` and `TestPartDiesAndRejoinsWithItsDisks` in `internal/lab/emu` need restarted devices to serve within seconds of real time.
+Under `-race` they passed 27 runs of 27 at loads of 100 to 200, three of them on one core, but failed with four copies of the package on one core. A higher priority for the lab only starved the test instead.

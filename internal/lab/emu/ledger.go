@@ -1,6 +1,7 @@
 package emu
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/lab/district"
@@ -15,6 +16,8 @@ type ledger struct {
 	clients *district.Clients
 	open    []entry // from the oldest operation without an answer
 	written int     // the number of open[0]
+	// overrun has what a part sent past the end of an interrupted run, before it had heard of that end.
+	overrun []answer
 }
 
 type entry struct {
@@ -35,6 +38,9 @@ func (l *ledger) advance(t time.Duration) {
 // answer enters an outcome, and reports whether its operation was open.
 func (l *ledger) answer(a answer) bool {
 	i := a.Number - l.written
+	if i >= len(l.open) {
+		l.overrun = append(l.overrun, a)
+	}
 	if i < 0 || i >= len(l.open) || l.open[i].answered {
 		return false
 	}
@@ -48,5 +54,13 @@ func (l *ledger) settle(giveUp func(*record.Op) bool, write func(record.Op)) {
 	for len(l.open) > 0 && (l.open[0].answered || giveUp(&l.open[0].row)) {
 		write(l.open[0].row)
 		l.open, l.written = l.open[1:], l.written+1
+	}
+}
+
+// settleOverrun passes on the last rows, once every part has sent its own.
+func (l *ledger) settleOverrun(write func(record.Op)) {
+	slices.SortFunc(l.overrun, func(a, b answer) int { return a.Number - b.Number })
+	for _, a := range l.overrun {
+		write(a.Op)
 	}
 }

@@ -88,6 +88,10 @@ func (h *hub) finish() (*report.Report, error) {
 	if r == nil {
 		return nil, err
 	}
+	r.ledger.settleOverrun(func(op record.Op) {
+		r.Op(op)
+		r.end = max(r.end, time.Duration(op.End)*time.Millisecond)
+	})
 	ending := record.Ending{
 		End:       record.MsOf(r.end),
 		LateP99Ms: float64(r.late()) / float64(time.Millisecond),
