@@ -279,6 +279,6 @@ The sixth reviewer narrowed its three excuses. Each has doctored records in `Tes
 | an owner has lost a disk | for an item that the new disk has saved, under a number above all that may be from the lost ones |
 | an age may be a lower bound | once the process has given that age unmarked. Another device's clock is no excuse if the disk had the version before that device started |
 
-Three records of 8a644b8 (seeds 1 and 2, and the drill) still pass, and one of 640 devices has the same five breaches as before.
-Refusals are rare, so the rules were also held against the reads that were served. In all 5,906 that a restarted owner served of its own items with neither of the first two excuses, it vouched for the item.
+Five records of 8a644b8 (seeds 1 to 4, and the drill) keep the rule, and one of 640 devices has five breaches, as before.
+Refusals are rare, so the rules were also held against the reads that were served. In all 7,675 that a restarted owner served of its own items with neither of the first two excuses, it vouched for the item.
 All 53 ages that were lower bounds had the third.

@@ -11,4 +11,4 @@ The repeat of the refused write then went above it. On real processes, one `kill
 
 **Cost.** Such a refusal takes one sync longer. On a card that has stalled it takes the rest of its wait, and at least 2 s, and then leaves unnoted.
 
-**Test.** `TestAnUndatedWriteIsRefusedOnlyOnceTheDiskHasNotedIt` in `internal/api`, which failed before. The simulator holds refusals back in the same way.
+**Test.** `TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt` in `internal/api`, which failed before. The simulator holds refusals back in the same way.
