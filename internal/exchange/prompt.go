@@ -71,14 +71,18 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return 0
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
+	// On busy air a want has a frame of its own only once, and only if a holder is known. But
+	// while the lists leave their allowance unspent, no read is missed for a want that was lost or never told.
+	unspent := w.waits(now) && x.Air.Allowance(now) >= worthAFrame
 	if !spare && grade != air.Urgent {
-		pause = 2 * x.Air.Period()
+		if pause = 2 * x.Air.Period(); unspent {
+			pause = x.Air.Period()
+		}
 	}
-	// On busy air only a want with a known holder is worth a frame of its own, and only once.
-	allowed := grade >= air.Urgent && x.Air.MaySayAt(now, wire.OfWants) == now || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
+	allowed := (grade >= air.Urgent || unspent) && x.Air.MaySayAt(now, wire.OfWants) == now || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
 	same := e.told.stands(now) && e.told.waits(now) == w.waits(now) && e.told.is(sourced) == w.is(sourced)
 	switch again := e.toldAt + pause*(1+time.Duration(e.inVain))/2; {
-	case e.onAir > 0, same && !spare && grade < air.Urgent:
+	case e.onAir > 0, same && !spare && !unspent && grade < air.Urgent:
 	case same && now < again:
 		return again
 	case allowed && x.affordable(now, e, &w, from) && (x.prospect(now, e, &w, from) > 0 || x.worthRetrying(now, e, &w)):
