@@ -26,8 +26,13 @@ type memory struct {
 	since time.Duration
 	first item.Version
 
-	dated   []store.Index          // its items at the start that were saved after since, which follows the corrections of their ages
+	dated   []ownVersion           // those at the start that were saved after since, which follows the corrections of their ages
 	unheard map[item.DeviceID]bool // holders of its items whose news it has not had since the start
+}
+
+type ownVersion struct {
+	index   store.Index
+	version item.Version
 }
 
 // recall runs at each start. A copy of a folder shows, but an image of a whole card does not: only its holders can tell that it is old.
@@ -47,7 +52,7 @@ func (n *Node) recall() {
 		case fresh || !note.OK() && e.SavedAt < m.since:
 			m.inherited = max(m.inherited, e.Version)
 		case e.SavedAt >= m.since:
-			m.dated = append(m.dated, i)
+			m.dated = append(m.dated, ownVersion{i, e.Version})
 		}
 	}
 	for b := range n.store.Bodies() {
@@ -81,10 +86,11 @@ func (n *Node) noteOwnVersion(i store.Index) {
 }
 
 // followAges moves since back with the versions that came after it, once neighbours have told of time that the clock missed.
+// A successor shows nothing: it may be an old text that has been signed again.
 func (n *Node) followAges() {
 	m := &n.memory
-	for _, i := range m.dated {
-		if e := n.store.Entry(i); e.Version > m.inherited && e.SavedAt-agesDiffer < m.since {
+	for _, d := range m.dated {
+		if e := n.store.Entry(d.index); e.Version == d.version && e.Version > m.inherited && e.SavedAt-agesDiffer < m.since {
 			m.since = e.SavedAt - agesDiffer
 			n.noteMemory()
 		}

@@ -70,6 +70,48 @@ func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 	}
 }
 
+// The other item's age grows because its older text is put back on top, and not because a clock missed that time.
+func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
+	const other = 1
+	s := begin(t, crew(4, 3000, 3000))
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	s.Play(newcomer, scenario.Kill)
+	first := s.Save(owner, other)
+	s.Save(owner, other)
+	s.Flush(backup)
+	s.Play(backup, scenario.Kill)
+	s.Play(newcomer, scenario.Start)
+	s.RunFor(20 * time.Second)
+	sentAt := s.Now()
+	s.Save(owner, note)
+	s.RunFor(4 * time.Second)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Play(newcomer, scenario.Kill)
+	s.RunFor(5 * time.Second)
+	s.Play(owner, scenario.Start)
+	s.Play(colleague, scenario.Start)
+	s.RunFor(10 * time.Second)
+	dated := s.Edit(owner, note)
+	dated.WriteRequest.RepeatAfter = s.Now() - sentAt
+	s.Expect(dated, record.Saved)
+	s.Expect(s.Repeat(first), record.Saved)
+	s.Flush(owner)
+	s.Play(owner, scenario.Kill, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Play(backup, scenario.Start)
+	s.RunFor(time.Minute)
+	if age := s.listing(owner, other).Age; age < s.Now()-sentAt {
+		t.Fatalf("the repeat is still on top, with an age of %v", age)
+	}
+	for _, device := range []int{owner, colleague} {
+		if checked := s.listing(device, note).Checked; checked < s.Now()-editedAt {
+			t.Errorf("device %d checked %v ago, and knows nothing of an edit %v ago", device, checked, s.Now()-editedAt)
+		}
+	}
+}
+
 func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 	s := begin(t, crew(3, 3000))
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
