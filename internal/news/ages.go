@@ -16,6 +16,8 @@ const (
 	// surveyEvery is how often some of each guess are, while a neighbour has fewer guessed ages.
 	surveyEvery = 4 * time.Second
 	maxSurveyed = 64 // guesses
+	// oldestAwaitedFor is the time for a few surveys, after which no neighbour is taken to have measured the oldest.
+	oldestAwaitedFor = 3 * surveyEvery
 )
 
 // ages is the part of the catalog's ages that running clocks have not measured.
@@ -23,6 +25,7 @@ type ages struct {
 	guessed            big.Int // a bit for each item
 	count              int
 	sampleAt, surveyAt time.Duration
+	awaited            map[store.Guess]time.Duration // since when a measured age for the oldest of each
 }
 
 func (a *ages) note(i store.Index, guessed bool) {
@@ -128,8 +131,29 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 	if by != 0 {
 		n.Store.Redate(same, by, mine)
 	}
+	if n.awaitsOldest(now, i, same) {
+		return
+	}
 	// The drift of two clocks over a long age is too much for a far shorter one.
 	vouchedUpTo := max(now-(now-v.SavedAt)/4, n.Store.Entry(i).SavedAt)
 	n.Store.Redate(func(other store.Index) bool { return same(other) && n.Store.Entry(other).SavedAt <= vouchedUpTo }, 0, v.guess)
 	n.noteGuesses()
+}
+
+// awaitsOldest reports whether an item's age is not yet to vouch for those with the same guess. An older one has been
+// through more starts, and the errors of those add up, though each was too small to be told from a hop's.
+func (n *News) awaitsOldest(now time.Duration, i store.Index, same func(store.Index) bool) bool {
+	guess, older := n.Store.Guess(i), false
+	for other := range store.Index(n.Store.Len()) {
+		older = older || same(other) && n.Store.Entry(other).SavedAt < n.Store.Entry(i).SavedAt
+	}
+	since, awaited := n.ages.awaited[guess]
+	switch {
+	case !older:
+		delete(n.ages.awaited, guess)
+		return false
+	case !awaited:
+		since, n.ages.awaited[guess] = now, now
+	}
+	return now < since+oldestAwaitedFor
 }

@@ -104,6 +104,7 @@ func New(c Config, now time.Duration) *News {
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, last: arrival{wire.LongAgo, wire.LongAgo}}
+	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.noteGuesses()
 	return n
 }

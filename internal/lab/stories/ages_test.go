@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -165,8 +164,7 @@ func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
 		s.restartWithClock(-time.Duration(n)*700*time.Millisecond, owner)
 		s.RunFor(4 * time.Second)
 		if listed := s.listing(owner, note); !listed.AgeGuessed && (listed.Age-(s.Now()-savedAt)).Abs() > time.Second {
-			knownbug.Expect(t, 313, "is given as measured").Errorf("after %d starts and %v, an age of %v is given as measured", n, s.Now()-savedAt, listed.Age)
-			return
+			t.Fatalf("after %d starts and %v, an age of %v is given as measured", n, s.Now()-savedAt, listed.Age)
 		}
 	}
 	s.RunFor(time.Minute)
