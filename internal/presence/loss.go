@@ -28,7 +28,7 @@ func readDisk(r *wire.Reader) Disk { return Disk{uint32(r.Fixed(4)), uint16(r.Fi
 // noteDisk takes word of a device's disk. A device cannot tell that its own is old,
 // but whoever knew it can: it has started again, and its count has not risen.
 func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
-	replaced := d.disk != 0 && d.disk != disk.ID
+	replaced := d.lastDisk != 0 && d.lastDisk != disk.ID
 	rewound := disk.Starts != 0 && d.starts != 0 && session != d.countedIn && int16(disk.Starts-d.starts) <= 0
 	if replaced || rewound {
 		d.lostAt = max(d.lostAt, at)
@@ -36,7 +36,7 @@ func (d *device) noteDisk(at time.Duration, session uint32, disk Disk) {
 	if session != d.countedIn && disk.Starts != 0 {
 		d.sessionAirings = 0
 	}
-	if d.disk = disk.ID; replaced || disk.Starts != 0 {
+	if d.disk, d.lastDisk = disk.ID, disk.ID; replaced || disk.Starts != 0 {
 		d.starts, d.countedIn = disk.Starts, session
 	}
 }

@@ -17,6 +17,7 @@ const MaxDevices = 8192
 type device struct {
 	id            item.DeviceID
 	session, disk uint32
+	lastDisk      uint32 // disk, also while that of a new session is not yet known
 	countedIn     uint32 // the session that had the count of starts
 	starts        uint16 // see Disk
 

@@ -389,3 +389,47 @@ func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
 		}
 	}
 }
+
+// checkedAfterTwoWrongClocks returns for how long a reader takes a superseded version for checked, when its own news is slow to cross.
+// The lost disk's clock was fast, so the old version passes the bound on numbers, and the restart bends the one on time.
+func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, readerRestarts bool) (wrongFor time.Duration) {
+	sc := crew(4, 3000)
+	sc.Seed = seed
+	s := begin(t, sc)
+	s.Play(newcomer, scenario.Kill)
+	s.setClock(owner, 24*time.Hour)
+	s.Save(owner, note)
+	s.Get(colleague, note)
+	s.walk(hill, colleague)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(backup, scenario.Kill)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.setClock(owner, 0)
+	s.Play(owner, scenario.Start)
+	s.Play(newcomer, scenario.Start)
+	s.RunFor(time.Minute)
+	s.restartWithClock(time.Hour, owner)
+	s.RunFor(time.Minute)
+	if readerRestarts {
+		s.Play(colleague, scenario.Kill, scenario.Start)
+		s.RunFor(10 * time.Second)
+	}
+	slowUntil := s.Now() + 15*time.Second
+	s.Drop = func(frame medium.Delivery, _ int) bool {
+		return s.Now() < slowUntil && frame.From == colleague && s.bringsNews(frame)
+	}
+	s.Place(colleague, beside(camp, colleague))
+	for range 600 {
+		if s.RunFor(100 * time.Millisecond); s.listing(colleague, note).Checked < s.Now()-editedAt {
+			wrongFor += 100 * time.Millisecond
+		}
+	}
+	return wrongFor
+}
+
+func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testing.T) {
+	if wrongFor := checkedAfterTwoWrongClocks(t, seed, false); wrongFor > 0 {
+		t.Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
+	}
+}

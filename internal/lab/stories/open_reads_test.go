@@ -82,32 +82,13 @@ func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
 	}
 }
 
-// The lost disk's clock was fast, so the old version passes the bound on numbers, and the restart bends the one on time.
-func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testing.T) {
-	s := begin(t, crew(4, 3000))
-	s.Play(newcomer, scenario.Kill)
-	s.setClock(owner, 24*time.Hour)
-	s.Save(owner, note)
-	s.Get(colleague, note)
-	s.walk(hill, colleague)
-	s.Save(owner, note)
-	editedAt := s.Now()
-	s.Play(backup, scenario.Kill)
-	s.Play(owner, scenario.Kill, scenario.Wipe)
-	s.setClock(owner, 0)
-	s.Play(owner, scenario.Start)
-	s.Play(newcomer, scenario.Start)
-	s.RunFor(time.Minute)
-	s.restartWithClock(time.Hour, owner)
-	s.RunFor(time.Minute)
-	s.Place(colleague, beside(camp, colleague))
-	var wrongFor time.Duration
-	for range 600 {
-		if s.RunFor(100 * time.Millisecond); s.listing(colleague, note).Checked < s.Now()-editedAt {
-			wrongFor += 100 * time.Millisecond
+// The reader has forgotten which disk the owner had.
+func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *testing.T) {
+	const rounds = 20
+	for round := range uint64(rounds) {
+		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, true); wrongFor > 0 {
+			knownbug.Expect(t, 328, "knew nothing of an edit").Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
+			return
 		}
-	}
-	if wrongFor > 0 {
-		knownbug.Expect(t, 328, "knew nothing of an edit").Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
 	}
 }
