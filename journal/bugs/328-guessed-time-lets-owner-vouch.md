@@ -11,9 +11,13 @@ For those that it has yet to hear of, it is also no lower than the clock when th
 
 **Rejected.** No word for a guessed age: after a change of batteries in a whole crew, no check would count again.
 
-**Still open.** If the lost disk's clock was also ahead of the new one's, a check can be wrong until the owner has heard of that version, and its next word has come.
-`TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong` shows that for 1 s, on 3 seeds of 40, and is expected to fail. Not tried: counting no check with an owner that lacks an old version of its own. That would not mend word that is passed on.
+**A second cause.** With two wrong clocks both bounds fail. The reader should still have seen that the disk was another, but it forgot a device's disk at the first frame of each new session.
+So a neighbour noticed a wipe only if the new disk had had no more starts than the old one. It now remembers the last disk.
+
+**Still open** for a reader that has not heard of the old disk since its own start, if the lost disk's clock was fast and a clock then changes while its device is off. The check is wrong until the owner has heard of that version, and its next word has come.
+`TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo` is expected to fail. Judged on paper: a highest number in the owner's word would only narrow that, since the forgotten version can lie among those that the new disk has signed.
 
 **Cost.** A beacon grows by up to 5 bytes, and each word of a device in it by as much. After a lost disk whose clock was fast, new items with lower numbers give their age as the time of the last check.
 
 **Test.** `TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot`, which failed before for either clock, and `TestAnOwnerVouchesForWhatItHasSignedWithASlowClock`. On real processes, with the owner an hour ahead, the check was 0 to 2 s before and stands still now.
+`TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong` failed on 10 seeds of 10 with the second cause, and passes on 40.

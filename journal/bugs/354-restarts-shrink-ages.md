@@ -8,6 +8,6 @@
 
 **Fix.** That fix was undone, so a difference of under a second changes no age.
 
-**Cost.** Bug 313 is open again.
+**Cost.** Bug 313 was open again, until another fix.
 
 **Test.** `TestADelayedNoticeBendsNoAgeAfterAStart` in `internal/news` fails with that fix.
