@@ -26,13 +26,8 @@ type memory struct {
 	since time.Duration
 	first item.Version
 
-	dated   []ownVersion           // those at the start that were saved after since, which follows the corrections of their ages
+	dated   []store.Index          // its items at the start that were saved after since, which follows the corrections of their ages
 	unheard map[item.DeviceID]bool // holders of its items whose news it has not had since the start
-}
-
-type ownVersion struct {
-	index   store.Index
-	version item.Version
 }
 
 // recall runs at each start. A copy of a folder shows, but an image of a whole card does not: only its holders can tell that it is old.
@@ -52,7 +47,7 @@ func (n *Node) recall() {
 		case fresh || !note.OK() && e.SavedAt < m.since:
 			m.inherited = max(m.inherited, e.Version)
 		case e.SavedAt >= m.since:
-			m.dated = append(m.dated, ownVersion{i, e.Version})
+			m.dated = append(m.dated, i)
 		}
 	}
 	for b := range n.store.Bodies() {
@@ -72,12 +67,13 @@ func (n *Node) noteMemory() {
 }
 
 // noteOwnVersion follows a rise in the catalog. A version that this disk has signed is on it before any device can tell of it.
+// But a repeat, a restored version or an old text that is signed again is from before the disk, and later only its number shows that for sure.
 func (n *Node) noteOwnVersion(i store.Index) {
 	m, e := &n.memory, n.store.Entry(i)
 	if e.OwnerID != n.self {
 		return
 	}
-	if _, signed := n.store.Body(i, e.Version); signed {
+	if _, signed := n.store.Body(i, e.Version); signed && e.SavedAt >= m.since {
 		m.first = min(m.first, e.Version>>item.VersionRandomBits<<item.VersionRandomBits)
 	} else {
 		m.inherited = max(m.inherited, e.Version)
@@ -86,11 +82,10 @@ func (n *Node) noteOwnVersion(i store.Index) {
 }
 
 // followAges moves since back with the versions that came after it, once neighbours have told of time that the clock missed.
-// A successor shows nothing: it may be an old text that has been signed again.
 func (n *Node) followAges() {
 	m := &n.memory
-	for _, d := range m.dated {
-		if e := n.store.Entry(d.index); e.Version == d.version && e.Version > m.inherited && e.SavedAt-agesDiffer < m.since {
+	for _, i := range m.dated {
+		if e := n.store.Entry(i); e.Version > m.inherited && e.SavedAt-agesDiffer < m.since {
 			m.since = e.SavedAt - agesDiffer
 			n.noteMemory()
 		}
@@ -113,7 +108,7 @@ func (n *Node) vouching() presence.Vouching {
 }
 
 // knowsLatest reports whether an item is the device's own, and no run that it has forgotten can have edited it.
-// The number alone does not show that: this disk may have signed a repeat or a restored version, which is older than the disk.
+// The number alone does not show that where an earlier release has signed a repeat or a restored version.
 func (n *Node) knowsLatest(e *store.Entry) bool {
 	m := &n.memory
 	return e.OwnerID == n.self && e.Version > m.inherited && e.SavedAt >= m.since && (len(m.unheard) == 0 || e.SavedAt >= n.startedAt)

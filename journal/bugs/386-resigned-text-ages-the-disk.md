@@ -6,8 +6,6 @@
 
 **Cause.** After a start, the time from which a disk vouches follows the corrected ages of the items that it has saved. It followed the items, and so took a successor's older age for time that the clock had missed.
 
-**Fix.** It follows only the versions that the start found.
-
-**Cost.** If all of those are edited before a neighbour corrects the clock, that time stays too late, which only withholds checks.
+**Fix**, shared with [391](391-fast-start-lets-owner-vouch-for-repeat.md), which has the cost. Such a successor counts as inherited from before the disk, and inherited versions are not followed.
 
 **Test.** `TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder` failed before the fix.

@@ -68,6 +68,16 @@ func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 	if checked := s.listing(owner, note).Checked; checked < s.Now()-editedAt {
 		t.Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
 	}
+
+	// The neighbour corrects the repeat's age, but not the disk's.
+	s.Flush(owner)
+	s.restartWithClock(10*time.Minute, owner)
+	s.RunFor(30 * time.Second)
+	for _, device := range []int{owner, colleague} {
+		if checked := s.listing(device, note).Checked; checked < s.Now()-editedAt {
+			t.Errorf("after a start with a fast clock, device %d checked %v ago", device, checked)
+		}
+	}
 }
 
 // The other item's age grows because its older text is put back on top, and not because a clock missed that time.
