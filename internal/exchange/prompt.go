@@ -71,9 +71,9 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 		return 0
 	}
 	grade, pause := x.grade(now, e, &w, from), x.Air.Period()/2
-	// On busy air a want has a frame of its own only once, and only if a holder is known. But
-	// while the lists leave their allowance unspent, no read is missed for a want that was lost or never told.
-	unspent := w.waits(now) && x.Air.Allowance(now) >= worthAFrame
+	// On busy air a want has a frame of its own only once, and only if a holder is known. But while few
+	// reads miss and the lists leave their allowance unspent, none is missed for a want that was lost or never told.
+	unspent := w.waits(now) && x.waits.count < fewWaits && x.Air.Allowance(now) >= worthAFrame
 	if !spare && grade != air.Urgent {
 		if pause = 2 * x.Air.Period(); unspent {
 			pause = x.Air.Period()

@@ -7,7 +7,9 @@
 **Cause.** To spare the lists' allowance, a want on busy air had a frame of its own only once, and only if a holder was known. One frame lost to a hidden sender lost the read, and a want with no known holder waited for a list.
 Yet the readers' allowances were nearly full. Without the hazards, that seed misses 2 reads instead of 22, probably because more has been fetched ahead by then.
 
-**Fix.** While the allowance has enough for a list, a waiting read's want is told whether or not a holder is known, and again until the item is on the air.
+**Fix.** On a device that seldom misses, and while the allowance has enough for a list, a waiting read's want is told whether or not a holder is known, and again until the item is on the air.
+
+**Tried.** The same on every device doubled the air for wants on `small --seconds 420`, to 5.1%, and the miss went from 25.0 to 25.5%, in one run each.
 
 **Cost.** Wants take 1.1 to 1.2% of the channel in that story, from 1.0%. While its six writes a second last, they still go first, and most reads miss.
 
