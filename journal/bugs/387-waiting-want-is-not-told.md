@@ -11,6 +11,6 @@ Yet the readers' allowances were nearly full. Without the hazards, that seed mis
 
 **Tried.** The same on every device doubled the air for wants on `small --seconds 420`, to 5.1%, and the miss went from 25.0 to 25.5%, in one run each.
 
-**Cost.** Wants take 1.1 to 1.2% of the channel in that story, from 1.0%. While its six writes a second last, they still go first, and most reads miss.
+**Cost.** Wants take 1.1 to 1.2% of the channel in that story, from 1.0%. That run of `small` keeps its figures. While the story's six writes a second last, they still go first, and most reads miss.
 
-**Test.** That story misses 5 to 11 reads on seeds 1 to 6. Seeds 1 and 2 went from 17 and 22 to 9 and 5.
+**Test.** That story misses 3 to 11 reads on seeds 1 to 8. Seeds 1 and 2 went from 17 and 22 to 9 and 5.

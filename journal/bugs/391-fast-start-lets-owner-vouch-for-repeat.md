@@ -10,4 +10,4 @@
 
 **Cost.** The owner's other versions with lower numbers then give their age as the time of the last check, until they are edited.
 
-**Test.** `TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk` now goes on to such a start, which failed before the fix.
+**Test.** `TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk` now goes on to such a start, which failed before the fix. The script that found it now passes on real processes.
