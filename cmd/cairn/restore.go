@@ -42,6 +42,7 @@ type restored struct {
 
 	exported    uint64 // its version in the index
 	indexAt     int
+	hasFile     bool // of any version
 	deletion    bool
 	needsBackup bool // it was given back as its owner signed it, now or earlier
 }

@@ -19,7 +19,7 @@ func (r *restorer) deleteAgain() error {
 	var deletions []archive.Entry
 	for _, name := range slices.Sorted(maps.Keys(r.folder.deletions)) {
 		// A file that the folder has is meant to come back.
-		if it := r.folder.byName[name]; it == nil || it.Outcome == noFile && it.exported < r.folder.deletions[name].Version {
+		if it := r.folder.byName[name]; it == nil || it.Outcome == noFile && !it.hasFile && it.exported < r.folder.deletions[name].Version {
 			deletions = append(deletions, r.folder.deletions[name])
 		}
 	}
@@ -55,9 +55,9 @@ func (r *restorer) deleteAgain() error {
 	return r.signAnew(absent)
 }
 
-// isBefore goes by what a version says, since one that has been restored may have a higher number than the deletion.
-func isBefore(listed client.Item, deletion archive.Entry) bool {
-	return listed.Name == deletion.Name && (listed.Version < deletion.Version || listed.SameAs != nil && listed.SameAs.Version < firstOf(deletion).Version)
+// isBefore goes by what a version says, since one that has been restored may have a higher number than the entry.
+func isBefore(listed client.Item, e archive.Entry) bool {
+	return listed.Name == e.Name && (listed.Version < e.Version || listed.SameAs != nil && listed.SameAs.Version < firstOf(e).Version)
 }
 
 // signAnew saves the deletions of absent items that the device has not taken, or an old copy could return.

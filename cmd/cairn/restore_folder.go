@@ -28,9 +28,9 @@ type unpacked struct {
 	unsigned   bool                     // an earlier release unpacked it, without urgency or signatures
 }
 
-// openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that has a body.
+// openUnpacked reads every file before any is saved. Of several versions of an item it takes the highest that is no deletion, from any of its files.
 func openUnpacked(ctx context.Context, root *os.Root, filter client.Filter) (*unpacked, error) {
-	u := &unpacked{root: root, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}}
+	u := &unpacked{root: root, items: []*restored{}, byName: map[string]*restored{}, others: map[string]int{}, deletions: map[string]archive.Entry{}}
 	at, changed := 0, map[string]uint64{}
 	for e, err := range archive.ReadIndex(root) {
 		switch at++; {
@@ -75,7 +75,10 @@ func (u *unpacked) choose(e archive.Entry, at int) {
 		it = &restored{Written: client.Written{Name: e.Name}, Outcome: notTried}
 		u.byName[e.Name], u.items = it, append(u.items, it)
 	}
-	if e.Version >= it.exported {
+	_, err := u.root.Stat(e.File)
+	hasFile := !errors.Is(err, fs.ErrNotExist) // reading it reports any other failure
+	it.hasFile = it.hasFile || hasFile
+	if it.indexAt == 0 || e.Version > it.exported || e.Version == it.exported && hasFile {
 		it.exported, it.indexAt = e.Version, at
 	}
 }

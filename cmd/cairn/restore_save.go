@@ -227,7 +227,7 @@ func (r *restorer) judgeUnread(listed client.Item, e archive.Entry, body []byte)
 	return listed, same, err
 }
 
-// isSame reports whether the item's version is the entry's, or says the same.
+// isSame reports whether the item's version is the entry's, or a later one that says the same.
 func (r *restorer) isSame(listed client.Item, e archive.Entry, body []byte) (bool, error) {
 	switch {
 	case listed.Name != e.Name || listed.Bytes != len(body):
@@ -235,6 +235,8 @@ func (r *restorer) isSame(listed client.Item, e archive.Entry, body []byte) (boo
 	case listed.Version == e.Version && !listed.Held:
 		return true, nil
 	case listed.Version == e.Version: // it is read, since only that shows that the bytes are sound
+	case e.Owner == r.device.Device && isBefore(listed, e): // whatever it says, an edit between the two would go on top of it
+		return false, nil
 	case listed.Type != e.Type || listed.Urgent != e.Urgent && e.Commit != nil ||
 		whereabouts.FromDegrees(listed.Place, listed.Extent) != whereabouts.FromDegrees(e.Place, e.Extent):
 		return false, nil
