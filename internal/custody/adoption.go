@@ -35,8 +35,13 @@ func (a *adoption) review() {
 	if a.now >= a.lookAt && a.host.Level() {
 		a.lookAt, a.asking, a.unpinned = a.now+auditEvery, nil, map[versionID]int{}
 		for b := range a.store.Bodies() {
-			if a.isOwnerless(b) {
+			switch {
+			case !a.shelf.isExtra(b) || !a.isOwnerless(b):
+			case b.Role == store.Copy:
 				a.asking = append(a.asking, b)
+			case b.Role == store.Pinned: // a handed-over copy, which others take for a backup. Its repair will find any real one
+				a.partners.orphan(b)
+				a.shelf.noteExtra(b, false)
 			}
 		}
 	}
@@ -60,13 +65,13 @@ func (a *adoption) review() {
 
 func (a *adoption) isOwnerless(b store.Body) bool {
 	e := a.store.Entry(b.Index)
-	return b.Role == store.Copy && b.Version == e.Version && !e.Deleted &&
+	return b.Version == e.Version && !e.Deleted &&
 		a.host.RevokedAt(e.OwnerID) > wire.LongAgo && !a.partners.heardOfLately(e.OwnerID) && a.host.Revoked(b.Index)
 }
 
 // adopt leaves new writes their room, as a handover does.
 func (a *adoption) adopt(b store.Body) {
-	if !a.isOwnerless(b) || int64(b.Bytes) > a.shelf.roomForCopies() {
+	if b.Role != store.Copy || !a.isOwnerless(b) || int64(b.Bytes) > a.shelf.roomForCopies() {
 		return
 	}
 	if s := a.shelf.read(b); s != nil && a.shelf.install(store.Body{Index: b.Index, Since: a.now}, life.Place, s) == nil {

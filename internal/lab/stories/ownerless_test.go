@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -16,6 +17,21 @@ func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
 	}
 	b.revoke(owner, colleague)
 	b.Within(10*time.Minute, "the note is pinned on two devices", func() bool { return b.Status(colleague).Backups+b.Status(newcomer).Backups == 2 })
+}
+
+func TestAHandedOverCopyGetsASecondHolderOnceItsOwnerIsRevoked(t *testing.T) {
+	const leaves, stays, other = 2, 3, 4
+	b := begin(t, crew(5, 3000)).withBase()
+	b.Get(leaves, note)
+	for _, lost := range []int{owner, backup} {
+		b.Play(lost, scenario.Kill, scenario.Wipe)
+	}
+	b.Within(time.Minute, "the copy is handed over", func() bool {
+		return b.Node(leaves).Handover(b.Clock(leaves), []item.DeviceID{b.Identities[stays].DeviceID}).Left == 0
+	})
+	b.Play(leaves, scenario.Kill)
+	b.revoke(owner, stays)
+	b.Within(6*time.Minute, "the note is pinned on two devices", func() bool { return b.Status(stays).Backups+b.Status(other).Backups == 2 })
 }
 
 func TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups(t *testing.T) {
