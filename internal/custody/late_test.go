@@ -155,3 +155,27 @@ func TestAPresumedOrderOutlastsTheCorrectionOfOneAge(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 }
+
+// A clock that loses time while its device is off makes a right date look early.
+func TestARightDateAfterARestartCostsAWriteOnlyWhatTheClockHasLost(t *testing.T) {
+	for lost, want := range map[time.Duration]string{5 * time.Second: "", 15 * time.Second: OrderUnknown, time.Hour: ""} {
+		c := newCrew(t, 1, 2)
+		owner, correction := c.devices[0], firstTry("gas leak", "b")
+		c.run(time.Second)
+		earlier := owner.queue(firstTry("gate is safe", "a"))
+		c.run(10 * time.Second)
+		sent, later := c.now, owner.queue(correction)
+		owner.kill()
+		c.run(20 * time.Second)
+		owner.skew = -lost
+		owner.start()
+		c.run(5 * time.Second)
+		owner.Meet(owner.clock(), c.repeatOf(correction, sent))
+		first, second := earlier(), later()
+		first.Trust, second.Trust = history.WallClock, history.WallClock // as the outbox has them after a restart
+		owner.expect(Saved, first)
+		if got := c.await(owner.begin(second)); got.Reason != want {
+			t.Errorf("with %v lost it gets %+v", lost, got)
+		}
+	}
+}

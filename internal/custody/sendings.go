@@ -131,13 +131,18 @@ func (wr *writer) stamp(w *write) {
 	sentBefore := w.RepeatAfter > 0 && !w.Guessed && w.sentAt()+atOnce < noted.From && noted.Run > 0 && wr.trustSince(noted.Run) != history.SetBack
 	// After a pause, a repeat may be read before its first try, which tells the time better.
 	firstTryIsLate := w.First && noted.Sending == history.Dated && noted.Run == wr.sendings.run && w.arrived < noted.To+atOnce
-	cameBefore := w.Stamp.Run == 0 && wr.sendings.stampOf(w).CameBefore(noted)
+	cameBefore := !w.Retried && wr.sendings.stampOf(w).CameBefore(noted)
 	if w.Stamp = noted; noted.Run == 0 || sentBefore || firstTryIsLate || cameBefore {
-		w.Stamp = history.Stamp{}
-		if w.Stamp = wr.sendings.stampOf(w); wr.factsOf(w).IsLater() {
+		if sentBefore && noted.Run != wr.sendings.run { // or the clock lost time while off, so either may be right
+			w.Stamp.From, w.Stamp.Over = w.sentAt()-w.Paused, w.SentOver
+		} else {
+			w.Stamp = history.Stamp{}
+			w.Stamp = wr.sendings.stampOf(w)
+		}
+		if wr.factsOf(w).IsLater() {
 			w.Stamp.Over = max(wr.highest(w.key), w.SentOver)
 		}
-		if w.Stamp.Sending != history.Dated {
+		if w.Stamp.Sending != history.Dated && !sentBefore {
 			setBounded(wr.sendings.latest, w.key, max(w.Stamp.To, wr.sendings.latest[w.key]))
 		}
 	} else if w.RepeatAfter > 0 && !w.Guessed && noted.Run == wr.sendings.run && noted.Sending != history.Dated {

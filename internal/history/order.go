@@ -45,7 +45,19 @@ func (s Stamp) Widest() Span {
 
 // Corrects reports whether s shows that the same write's other stamp is too late, by a repeat's date or by an earlier arrival.
 func (s Stamp) Corrects(late Stamp) bool {
-	return s.CameBefore(late) || s.Sending == Dated && s.From != Unknown && late.Run > 0 && s.Run >= late.Run && s.To+requestLag < late.From
+	if s.CameBefore(late) {
+		return true
+	}
+	widened := s.Run == late.Run && s.To == late.To && s.From+requestLag < late.From // by a date in a later run
+	return s.From != Unknown && late.Run > 0 && (widened || s.Sending == Dated && s.Run >= late.Run && s.To+requestLag < late.From)
+}
+
+// leeway is how much later than its age says a write may have been sent.
+func (s Stamp) leeway() time.Duration {
+	if s.From == Unknown {
+		return s.Slack
+	}
+	return s.Widest().To - s.From
 }
 
 // CameBefore reports whether s is of a request that arrived before the same write's other stamp. After a pause they are read in any order.
@@ -134,13 +146,13 @@ func (f *Facts) saved() Span {
 	case top.Stamp.Run == f.Run.Number:
 		return top.Stamp.Widest()
 	case top.Guess == 0 && !top.Restored:
-		return Span{f.Run.Number, f.Run.Began, top.At, top.At + top.Stamp.Slack}
+		return Span{f.Run.Number, f.Run.Began, top.At, top.At + top.Stamp.leeway()}
 	case top.Version == f.Run.Signed:
 		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Now}
 	case top.Restored:
 		return Span{f.Run.Number, f.Run.Began, Unknown, f.Run.Began - 1}
 	default:
-		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess+top.Stamp.Slack, f.Run.Began-1)}
+		return Span{f.Run.Number, f.Run.Began, Unknown, min(top.At+top.Guess+top.Stamp.leeway(), f.Run.Began-1)}
 	}
 }
 

@@ -81,14 +81,21 @@ func (o *Outbox) Stamp(write custody.Request, host Host) {
 
 func (o *Outbox) meet(write custody.Request, host Host) custody.Standing {
 	o.checkRuns(host)
+	if q := o.waitingUnder(write.IdempotencyKey); q != nil && q.identity == identityOf(write) {
+		write.Stamp = q.stamp // custody may have lost its note, and only it knows what the clock is worth since
+	}
 	standing := host.Meet(write)
 	o.moveBack(write, standing, host)
 	return standing
 }
 
+func (o *Outbox) waitingUnder(key string) *queued {
+	return o.find(func(q *queued) bool { return q.Write.IdempotencyKey == key && !q.Refused() })
+}
+
 // moveBack gives a queued write the earlier place and age that another of its requests has shown, if it has.
 func (o *Outbox) moveBack(write custody.Request, standing custody.Standing, clock Clock) {
-	q := o.find(func(q *queued) bool { return q.Write.IdempotencyKey == write.IdempotencyKey && !q.Refused() })
+	q := o.waitingUnder(write.IdempotencyKey)
 	switch {
 	case q == nil:
 		return

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +96,24 @@ func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testi
 			}
 		})
 	}
+}
+
+// noteless is an owner that has lost its notes, and so has only the stamp that it is handed.
+type noteless struct{ *owner }
+
+func (d noteless) Meet(write custody.Request) custody.Standing {
+	standing := d.owner.Meet(write)
+	standing.Stamp = cmp.Or(write.Stamp, standing.Stamp)
+	return standing
+}
+
+func TestCustodyJudgesARepeatsDateAgainstTheQueuedStamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o, d, write := open(t, fake.NewPool().NewDisk(1)), newOwner(1, "unsearched"), edit("2 trapped")
+		first := d.queues(t, o, write)
+		write.RepeatAfter = time.Minute
+		if got, _, _ := o.Write(t.Context(), write, noteless{d}); got.stamp != first.stamp {
+			t.Errorf("its stamp has become %+v", got.stamp)
+		}
+	})
 }
