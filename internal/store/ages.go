@@ -114,11 +114,14 @@ func (s *Store) Redate(chosen func(Index) bool, by time.Duration, g Guess) {
 		is[i] = chosen(i)
 	}
 	if by != 0 {
-		runs := s.runs()
+		runs, bounds := s.runs(), s.outdatedBounds()
 		s.shiftTimes(func(i Index, v item.Version, _ time.Duration) bool {
 			e := s.Entry(i)
 			return is[i] && (v == e.Version || v < e.Version && slices.Contains(runs, e.measuredAt))
 		}, by)
+		for _, body := range bounds {
+			s.keepBound(body)
+		}
 	}
 	for i := range Index(s.count) {
 		if is[i] {

@@ -165,3 +165,32 @@ func TestAClockThatWasNeverSetTellsNoTimeOff(t *testing.T) {
 		t.Errorf("the guess is %d", s.Guess(i))
 	}
 }
+
+func TestAnOutdatedBodyStaysALowerBoundWhenItsItemsAgeIsCorrected(t *testing.T) {
+	for _, count := range []int{1, 2 * maxBounds} {
+		d := newDisk(1)
+		s := open(t, d)
+		restart := func(wall time.Duration) {
+			ok(t, s.Close())
+			s = must(Open(d, self, noon.Add(wall), 1))
+		}
+		var old []Body
+		for n := range count {
+			old = append(old, put(t, s, version(n, 1), Displaced))
+		}
+		restart(-time.Hour)
+		for _, b := range old {
+			s.Raise(b.Index, 2, 0, s.Epoch()+time.Second)
+		}
+		restart(time.Minute)
+		s.Redate(func(Index) bool { return true }, time.Hour, Measured)
+		for range 2 {
+			for _, b := range old {
+				if b, held := s.Body(b.Index, 1); !held || !s.AgeAtLeast(b.Index, 1, b.SavedAt) || b.SavedAt > s.Epoch() {
+					t.Fatalf("of %d bodies, one has the age %v, marked %v", count, s.Epoch()-b.SavedAt, s.AgeAtLeast(b.Index, 1, b.SavedAt))
+				}
+			}
+			restart(2 * time.Minute)
+		}
+	}
+}

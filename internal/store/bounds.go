@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
@@ -19,20 +20,43 @@ func (s *Store) bounds() (ids []versionID) {
 
 func (s *Store) noteBound(i Index) {
 	e := s.Entry(i)
-	if _, held := s.Body(i, e.Version); !held || e.SavedAt <= s.timeNote(unsureNote) {
-		return
+	if _, held := s.Body(i, e.Version); held && e.SavedAt > s.timeNote(unsureNote) {
+		s.markBound(versionID{e.Key, e.Version}, e.SavedAt)
 	}
+}
+
+// outdatedBounds returns the bodies below their item's version whose ages are lower bounds.
+func (s *Store) outdatedBounds() (bodies []*slot) {
+	for n := range s.slots {
+		if b := &s.slots[n]; b.file != "" && b.Version < s.Entry(b.Index).Version && s.AgeAtLeast(b.Index, b.Version, b.SavedAt) {
+			bodies = append(bodies, b)
+		}
+	}
+	return bodies
+}
+
+// keepBound marks a body again after its time was moved. A lower bound may have left out the very time that has now been taken off.
+func (s *Store) keepBound(b *slot) {
+	if b.SavedAt > s.clock.now {
+		s.retime(b, s.clock.now)
+	}
+	if !s.AgeAtLeast(b.Index, b.Version, b.SavedAt) {
+		s.markBound(versionID{s.Entry(b.Index).Key, b.Version}, b.SavedAt)
+	}
+}
+
+func (s *Store) markBound(bound versionID, savedAt time.Duration) {
 	ids := slices.DeleteFunc(s.bounds(), func(id versionID) bool {
 		other, known := s.Find(id.key)
 		_, held := s.Body(other, id.version)
 		return !known || !held
 	})
 	var w wire.Writer
-	for _, id := range append(ids, versionID{e.Key, e.Version}) {
+	for _, id := range append(ids, bound) {
 		w.Fixed(uint64(id.key), 8)
 		w.Fixed(uint64(id.version), 8)
 	}
 	if len(ids) >= maxBounds || s.SetNote(boundsNote, w) != nil {
-		s.unsureUntil(e.SavedAt)
+		s.unsureUntil(savedAt)
 	}
 }
