@@ -27,6 +27,7 @@ type session struct {
 	in             io.Reader
 	rawOut, rawLog io.Writer
 	floors         commandFloors
+	unseen         *client.Client // for reads that the user is not shown, and that must not count as theirs
 }
 
 // addClientCommand adds a command that talks to a device, and returns it for further flags.
@@ -50,12 +51,16 @@ func addClientCommand(command *cobra.Command, run func(s *session, args []string
 }
 
 func (s *session) connect(url, tokenFile string) (err error) {
-	config := client.Config{URL: url, Floors: &s.floors}
+	config := client.Config{URL: url}
 	if tokenFile != "" {
 		if config.Token, err = readToken(tokenFile); err != nil {
 			return err
 		}
 	}
+	if s.unseen, err = client.New(config); err != nil {
+		return err
+	}
+	config.Floors = &s.floors
 	s.Client, err = client.New(config)
 	return err
 }
