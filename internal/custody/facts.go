@@ -103,6 +103,7 @@ func (wr *writer) factsOf(w *write) history.Facts {
 	if head != nil {
 		f.Saved = []history.Saved{{Commit: head}}
 		f.Write.SawHeld = w.IfMatch == head.Version || slices.Contains(w.OrMatch, head.Version)
+		f.Write.Passed = w.isPassedBy(head)
 	}
 	if w.sealed != nil {
 		f.Write.Stage, f.Write.Version = history.Pending, w.sealed.Version

@@ -21,9 +21,10 @@ const (
 // sendings are the durable stamps of the writes that this disk has met, from the first request until a later write is saved over them.
 type sendings struct {
 	*device
-	run    int64
-	names  []string                   // oldest first
-	latest map[item.Key]time.Duration // that a first sending has been stamped with in this run
+	run     int64
+	names   []string                   // oldest first
+	undated map[string]undatedWrite    // by name
+	latest  map[item.Key]time.Duration // that a first sending has been stamped with in this run
 }
 
 func sendingName(mark item.Mark) string { return sendingNotes + strconv.FormatUint(uint64(mark), 36) }
@@ -31,8 +32,12 @@ func sendingName(mark item.Mark) string { return sendingNotes + strconv.FormatUi
 func loadSendings(d *device) *sendings {
 	// Each start adds to the store's guess, and has that synced.
 	ss, stamps := &sendings{device: d, run: int64(d.store.Guessed()) + 1, latest: map[item.Key]time.Duration{}}, map[string]history.Stamp{}
+	ss.undated = map[string]undatedWrite{}
 	for name, note := range d.store.Notes(sendingNotes) {
-		ss.names, stamps[name] = append(ss.names, name), readStamp(note)
+		stamp, of := readStamp(note)
+		if ss.names, stamps[name] = append(ss.names, name), stamp; of.mark != 0 {
+			ss.undated[name] = of
+		}
 	}
 	slices.SortStableFunc(ss.names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(stamps[a].Run, stamps[b].Run), cmp.Compare(stamps[a].To, stamps[b].To))
@@ -40,29 +45,34 @@ func loadSendings(d *device) *sendings {
 	return ss
 }
 
-// readStamp returns the zero Stamp for no note.
-func readStamp(note []byte) (s history.Stamp) {
+// readStamp returns the zero Stamp for no note. Only an undated write's note names it.
+func readStamp(note []byte) (s history.Stamp, of undatedWrite) {
 	r := wire.NewReader(note)
 	s.Run, s.Began, s.To = r.Int(), time.Duration(r.Int()), time.Duration(r.Int())
 	s.From, s.Sending, s.Over = s.To-time.Duration(r.Int()), history.Sending(r.Byte()), readVersion(&r)
 	if r.More() {
 		s.Slack = time.Duration(r.Int())
 	}
-	if !r.OK() {
-		return history.Stamp{}
+	if r.More() {
+		of = undatedWrite{item.Key(r.Fixed(8)), item.Mark(r.Fixed(8))}
 	}
-	return s
+	if !r.OK() {
+		return history.Stamp{}, undatedWrite{}
+	}
+	return s, of
 }
 
 func (ss *sendings) get(mark item.Mark) history.Stamp {
-	return readStamp(ss.store.Note(sendingName(mark)))
+	s, _ := readStamp(ss.store.Note(sendingName(mark)))
+	return s
 }
 
-func (ss *sendings) put(mark item.Mark, s history.Stamp) {
+func (ss *sendings) put(key item.Key, mark item.Mark, s history.Stamp) {
 	name := sendingName(mark)
 	if ss.store.Note(name) == nil {
 		if ss.names = append(ss.names, name); len(ss.names) > maxReceipts {
 			ss.store.SetNote(ss.names[0], nil)
+			delete(ss.undated, ss.names[0])
 			ss.names = ss.names[1:]
 		}
 	}
@@ -73,6 +83,11 @@ func (ss *sendings) put(mark item.Mark, s history.Stamp) {
 	w.Byte(byte(s.Sending))
 	writeVersion(&w, s.Over)
 	w.Int(int64(s.Slack))
+	if delete(ss.undated, name); s.Sending == history.Undated {
+		ss.undated[name] = undatedWrite{key, mark}
+		w.Fixed(uint64(key), 8)
+		w.Fixed(uint64(mark), 8)
+	}
 	ss.store.SetNote(name, w)
 }
 
@@ -80,6 +95,7 @@ func (ss *sendings) forget(mark item.Mark) {
 	name := sendingName(mark)
 	if at := slices.Index(ss.names, name); at >= 0 {
 		ss.store.SetNote(name, nil)
+		delete(ss.undated, name)
 		ss.names = slices.Delete(ss.names, at, at+1)
 	}
 }
@@ -157,7 +173,7 @@ func (wr *writer) stamp(w *write) {
 			w.Stamp.Over = e.Version
 		}
 	}
-	if wr.sendings.put(w.mark, w.Stamp); ownHead && !w.Unread {
+	if wr.sendings.put(w.key, w.mark, w.Stamp); ownHead && !w.Unread {
 		wr.sendings.forget(w.unreadMark())
 	}
 	if isNew || sentBefore || cameBefore {
@@ -167,7 +183,7 @@ func (wr *writer) stamp(w *write) {
 		if other.mark == w.mark && (firstTryIsLate || w.Stamp.Corrects(other.Stamp)) ||
 			w.Unread && other.unreadMark() == w.mark && w.Stamp.CameBefore(other.Stamp) {
 			other.Stamp = w.Stamp
-			wr.sendings.put(other.mark, w.Stamp)
+			wr.sendings.put(other.key, other.mark, w.Stamp)
 		}
 	}
 }

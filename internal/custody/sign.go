@@ -117,6 +117,7 @@ func (wr *writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 	if wr.bringsBack(w, &c) {
 		history.BringBack(&c, w.Restores)
 	}
+	wr.namePassed(w, &c)
 	return c
 }
 

@@ -88,6 +88,8 @@ func (f Facts) IsLater() bool { return f.place(f.Write) == later }
 func (f *Facts) place(w *Write) placing {
 	top := f.News
 	switch {
+	case w.Passed && !w.SawHeld:
+		return earlier
 	case top.Version == 0, w.SawHeld && !f.lacksHighest(), f.List.firstNumber(w.Stamp.Over) == f.List.firstNumber(top.Version):
 		return later
 	case top.Stamp.Widest().Before(w.Stamp.Span):

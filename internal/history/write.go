@@ -49,6 +49,7 @@ type Write struct {
 	Deletes     bool
 	Queued      bool // it has waited on this disk
 	SawHeld     bool // its condition names the held version
+	Passed      bool // the held version names it as an earlier write
 	Asked       bool // the whole island has been asked about it
 	Behind      bool // another write to the item is under way
 

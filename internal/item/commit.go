@@ -11,6 +11,7 @@ import (
 // Limits on a commit.
 const (
 	MaxAncestors     = 8
+	MaxPassed        = 15
 	maxFormat1Writes = 4
 
 	// SignatureBytes is the size of the signature that ends an encoded commit.
@@ -76,11 +77,12 @@ type Commit struct {
 	Line     uint32     // shared by versions that one run of the owner signed, each over the last
 	Ancestry []Ancestor // newest first, at most MaxAncestors
 
-	// A commit with no Mark is of format 1, and has none of these four.
+	// A commit with no Mark is of format 1, and has none of these five.
 	Mark     Mark
-	Parent   Version // that it replaces, or 0
-	KeepFrom Version // unless 0, its write may be a mere repeat, so its ancestors from this one up may be needed again
-	Again    bool    // it is its parent's write, signed again
+	Parent   Version  // that it replaces, or 0
+	KeepFrom Version  // unless 0, its write may be a mere repeat, so its ancestors from this one up may be needed again
+	Again    bool     // it is its parent's write, signed again
+	Passed   []uint32 // the low bits of the marks of earlier writes that were never saved, newest first
 
 	Restore   Restore
 	Unvouched bool // it is a revoked key's write, signed again only to put it in its place, so it keeps that one's flag
@@ -98,6 +100,16 @@ func (c *Commit) Key() Key { return KeyOf(c.Owner, c.Name) }
 
 // NamesFormat1Writes reports whether the commit is of format 1, and came of writes with keys.
 func (c *Commit) NamesFormat1Writes() bool { return len(c.format1Writes) > 0 }
+
+// Pass adds a write to Passed, if the commit has room. It is called once the other fields are set.
+func (c *Commit) Pass(mark Mark) {
+	if len(c.Passed) < MaxPassed && !c.Passes(mark) && len(c.Append(nil))-len(c.Owner)+MaxOwnerBytes+4 <= MaxHeadBytes {
+		c.Passed = append(c.Passed, uint32(mark))
+	}
+}
+
+// Passes reports whether the commit names a write as an earlier one that was never saved.
+func (c *Commit) Passes(mark Mark) bool { return slices.Contains(c.Passed, uint32(mark)) }
 
 // IsRestored reports whether c brings back an earlier version with that one's age.
 func (c *Commit) IsRestored() bool { return c.Restore.Over != 0 }
@@ -123,13 +135,14 @@ func (c *Commit) Check() error {
 		return errors.New("a deletion has a body")
 	case c.Place.Extent.Known() && !c.Place.Known:
 		return errors.New("the commit has an extent but no place")
-	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes:
+	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes,
+		len(c.Passed) > MaxPassed, len(c.Passed) > 0 && len(c.Append(nil)) > MaxHeadBytes:
 		return errors.New("the commit's history is too long")
 	case max(c.Parent, c.KeepFrom) >= c.Version:
 		return errors.New("the commit replaces a version that is not below it")
 	case c.Restore.Over > MaxVersion || c.Restore.Age < 0 || c.Restore.Age > MaxRestoredAge:
 		return errors.New("what the commit restores is out of range")
-	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again), c.Mark != 0 && c.format1Writes != nil:
+	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again || c.Passed != nil), c.Mark != 0 && c.format1Writes != nil:
 		return errors.New("the commit mixes two formats")
 	}
 	return errors.Join(CheckOwner(c.Owner), CheckName(c.Name), CheckType(c.Type))
@@ -179,7 +192,7 @@ func (c *Commit) flags() (flags byte) {
 //	4 each        if flagged, south, west, north and east likewise
 //	1             counts of ancestors (high 4 bits) and hashes
 //	4 + 8 each    up to 8 ancestors: line, last version seen
-//	4 each        format 1: up to 4 hashes of writes
+//	4 each        format 1: up to 4 hashes of writes; format 2: up to 15 of passed writes
 //	8 + 8 + 8     format 2: the write's mark, parent, first ancestor to keep
 //	8 + 5         if flagged, the version that it was restored over (top bit: by the disk that wrote it), and its age then in milliseconds
 //	32 + 32 + 64  the body's SHA-256, the owner's Ed25519 key, its certificate
@@ -201,12 +214,13 @@ func (c *Commit) Append(b []byte) []byte {
 			b = binary.BigEndian.AppendUint32(b, uint32(edge))
 		}
 	}
-	b = append(b, byte(len(c.Ancestry)<<4|len(c.format1Writes)))
+	hashes := slices.Concat(c.format1Writes, c.Passed)
+	b = append(b, byte(len(c.Ancestry)<<4|len(hashes)))
 	for _, a := range c.Ancestry {
 		b = binary.BigEndian.AppendUint32(b, a.Line)
 		b = binary.BigEndian.AppendUint64(b, uint64(a.Last))
 	}
-	for _, w := range c.format1Writes {
+	for _, w := range hashes {
 		b = binary.BigEndian.AppendUint32(b, w)
 	}
 	if c.format() == 2 {
@@ -258,6 +272,7 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 		c.format1Writes = append(c.format1Writes, uint32(f.number(4)))
 	}
 	if format == 2 {
+		c.Passed, c.format1Writes = c.format1Writes, nil
 		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
 	}
 	if flags&flagRestore != 0 {

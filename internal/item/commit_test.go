@@ -18,9 +18,10 @@ func largestCommit() Commit {
 
 func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
 	for headBytes, c := range map[int]Commit{
-		MaxHeadBytes:       largestCommit(),
-		fixedHeadBytes + 2: {Owner: "o", Name: "n", Version: 1, Deleted: true},
-		fixedHeadBytes + 6: {Owner: "o", Name: "n", Version: 1, format1Writes: []uint32{5}},
+		MaxHeadBytes:                       largestCommit(),
+		fixedHeadBytes + 2:                 {Owner: "o", Name: "n", Version: 1, Deleted: true},
+		fixedHeadBytes + 6:                 {Owner: "o", Name: "n", Version: 1, format1Writes: []uint32{5}},
+		fixedHeadBytes + lineageBytes + 10: {Owner: "o", Name: "n", Version: 1, Mark: 1, Passed: []uint32{5, 6}},
 	} {
 		b := append(c.Append(nil), "body"[:c.Size]...)
 		s, err := Parse(b)
@@ -35,6 +36,24 @@ func TestCommitsComeBackWholeOrNotAtAll(t *testing.T) {
 		if _, err := Parse(append(b, 0)); err == nil {
 			t.Error("a byte too many parsed")
 		}
+	}
+}
+
+func TestACommitPassesOnlyAsManyWritesAsItHasRoomFor(t *testing.T) {
+	for shorter, want := range map[int]int{0: 0, 7: 1, 100: MaxPassed} {
+		c := largestCommit()
+		c.Name = c.Name[shorter:]
+		for n := range Mark(100) {
+			c.Pass(n / 2)
+		}
+		if _, _, err := ParseHead(c.Append(nil)); err != nil || len(c.Passed) != want {
+			t.Errorf("with %d bytes to spare it passes %v: %v", shorter, c.Passed, err)
+		}
+	}
+	c := largestCommit()
+	c.Passed = []uint32{1}
+	if _, _, err := ParseHead(c.Append(nil)); err == nil {
+		t.Error("a commit over the limit parsed")
 	}
 }
 
