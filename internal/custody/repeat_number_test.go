@@ -184,3 +184,26 @@ func TestAClockThatHasBeenPutRightBuriesNoNewQueuedWrite(t *testing.T) {
 		t.Error("the older version is on top")
 	}
 }
+
+func TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection(t *testing.T) {
+	c := crewWithAStranger(t, 1)
+	owner, old := c.devices[0], firstTry("gate is safe", "old")
+	owner.skew = unsetClock
+	old.SentWall = owner.wall()
+	try := owner.queue(old)
+	owner.kill()
+	owner.disk.Snapshot()
+	owner.start()
+	c.run(5 * time.Second)
+	saveAndCorrect(c, try())
+	owner.kill()
+	owner.disk.Rollback()
+	owner.skew = unsetClock - c.now // it starts at the same time as before
+	owner.start()
+	c.run(10 * time.Second)
+	replay := try()
+	replay.Waited, replay.Trust = 10*time.Second, history.SetBack
+	if saved := owner.expect(Saved, replay); saved.Version > c.devices[1].highest(item.KeyOf(owner.id.Device, "note")) {
+		knownbug.Expect(t, 302, "the replay is on top").Error("the replay is on top of the correction")
+	}
+}

@@ -3,6 +3,10 @@ package custody
 import (
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/store"
 )
 
 func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
@@ -53,7 +57,8 @@ func TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore(t *testing.T) {
 	c.expectOnTop("2 trapped")
 }
 
-func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
+// restoreBetweenTwoLostDisks ends when the holder of "empty", which is from before both, has come back.
+func restoreBetweenTwoLostDisks(t *testing.T, trust history.Trust) *crew {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.save("note", "empty")
@@ -63,12 +68,25 @@ func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
 	c.run(5 * time.Second)
 	owner.expect(Saved, Request{Name: "note", Delete: true})
 	restore := restoring("2 trapped", exported, exported)
-	restore.Waited = 5 * time.Second
+	restore.Waited, restore.Trust = 5*time.Second, trust
 	owner.expect(Saved, restore)
 	c.run(10 * time.Second)
 	owner.wipe()
 	c.run(time.Minute)
 	backup.island = 0
 	c.run(time.Minute)
-	c.expectOnTop("2 trapped")
+	return c
+}
+
+func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
+	restoreBetweenTwoLostDisks(t, history.WallClock).expectOnTop("2 trapped")
+}
+
+func TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound(t *testing.T) {
+	c := restoreBetweenTwoLostDisks(t, history.SetBack)
+	if string(c.devices[0].head(0).Body) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
+		knownbug.Expect(t, 323, "older text is on top").Error("the older text is on top")
+	} else {
+		c.expectOnTop("2 trapped")
+	}
 }
