@@ -104,6 +104,9 @@ func (wr *writer) factsOf(w *write) history.Facts {
 		f.Saved = []history.Saved{{Commit: head}}
 		f.Write.SawHeld = w.IfMatch == head.Version || slices.Contains(w.OrMatch, head.Version)
 		f.Write.Passed = w.isPassedBy(head)
+		if head.NamesFormat1Writes() && w.Stamp.Run > 0 && w.Stamp.Sending == history.First { // it was first sent after the upgrade, so the cut cannot hide it
+			f.Run.Gap = wr.lists.gaps.mayBeRepeated(w.key)
+		}
 	}
 	if w.sealed != nil {
 		f.Write.Stage, f.Write.Version = history.Pending, w.sealed.Version

@@ -1,0 +1,59 @@
+package custody
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/store"
+)
+
+// meetFormat1 has an owner on an empty disk queue a write, restart, and get back a version of format 1. It returns the write's next try.
+func meetFormat1(t *testing.T, r Request) (*member, Request) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Minute)
+	savedAt := owner.clock() - 30*time.Second
+	try := owner.queue(r)
+	c.must(owner.store.Sync())
+	owner.restart()
+	const afterHashes = 32 + 32 + 64 + item.SignatureBytes
+	bare := (&item.Commit{Owner: owner.id.Device, Name: "note", Version: 7}).Append(nil)
+	counts := len(bare) - afterHashes - 1
+	named, _, err := item.ParseHead(slices.Concat(bare[:counts], []byte{1, 0xa, 0xb, 0xc, 0xd}, bare[counts+1:])) // one write's hash
+	c.must(err)
+	head := owner.id.Seal(*named, []byte("empty"))
+	owner.Announce(store.ListingOf(head, savedAt), store.Measured)
+	c.must(owner.Admit(owner.clock(), 0, head))
+	c.run(5 * time.Second)
+	return owner, try()
+}
+
+func TestANewQueuedWriteAwaitsNoListOfFormat1(t *testing.T) {
+	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
+	owner.expect(Saved, queued)
+	owner.crew.run(time.Minute)
+	owner.crew.expectOnTop("2 trapped")
+	owner.expect(Unconfirmed, keyed("empty", "old"))
+}
+
+func TestAnUndatedQueuedWriteMayBeOneOfFormat1(t *testing.T) {
+	owner, queued := meetFormat1(t, keyed("2 trapped", "old"))
+	if r := owner.expect(Unconfirmed, queued); r.Cause != NoList {
+		t.Errorf("it got %+v", r)
+	}
+}
+
+func TestAWriteThatAnEarlierReleaseQueuedIsSavedOverAVersionOfFormat1(t *testing.T) {
+	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
+	queued.Stamp.Run = history.InheritedRun
+	owner.writer.sendings.forget(owner.writer.newWrite(queued).mark)
+	if r := owner.crew.await(owner.begin(queued)); r.Cause == NoList {
+		knownbug.Expect(t, 396, "waits for a list").Errorf("it waits for a list: %+v", r)
+	} else if r.Outcome != Saved {
+		t.Errorf("it got %+v", r)
+	}
+}
