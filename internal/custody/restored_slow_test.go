@@ -9,9 +9,10 @@ import (
 	"example.com/cairn/internal/store"
 )
 
-func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
+// restoreAfterALostDisk has an owner write "empty", lose its disk, and write, delete and restore "2 trapped" by a slow clock.
+func restoreAfterALostDisk(t *testing.T, trust history.Trust) *crew {
 	c := newCrew(t, 1, 2)
-	owner, backup := c.devices[0], c.devices[1]
+	owner := c.devices[0]
 	owner.save("note", "empty")
 	c.run(time.Minute)
 	owner.wipeApart(-10 * time.Minute)
@@ -19,9 +20,15 @@ func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
 	c.run(5 * time.Second)
 	owner.expect(Saved, Request{Name: "note", Delete: true})
 	restore := restoring("2 trapped", exported, exported)
-	restore.Waited = 5 * time.Second
+	restore.Waited, restore.Trust = 5*time.Second, trust
 	owner.expect(Saved, restore)
 	c.run(10 * time.Second)
+	return c
+}
+
+func TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne(t *testing.T) {
+	c := restoreAfterALostDisk(t, history.WallClock)
+	owner, backup := c.devices[0], c.devices[1]
 	backup.island = 0
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
@@ -59,18 +66,8 @@ func TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore(t *testing.T) {
 
 // restoreBetweenTwoLostDisks ends when the holder of "empty", which is from before both, has come back.
 func restoreBetweenTwoLostDisks(t *testing.T, trust history.Trust) *crew {
-	c := newCrew(t, 1, 2)
+	c := restoreAfterALostDisk(t, trust)
 	owner, backup := c.devices[0], c.devices[1]
-	owner.save("note", "empty")
-	c.run(time.Minute)
-	owner.wipeApart(-10 * time.Minute)
-	exported := owner.save("note", "2 trapped")
-	c.run(5 * time.Second)
-	owner.expect(Saved, Request{Name: "note", Delete: true})
-	restore := restoring("2 trapped", exported, exported)
-	restore.Waited, restore.Trust = 5*time.Second, trust
-	owner.expect(Saved, restore)
-	c.run(10 * time.Second)
 	owner.wipe()
 	c.run(time.Minute)
 	backup.island = 0
