@@ -17,5 +17,5 @@ A refusal would hit every write that was under way at the loss. The owner puts i
 **Cost.** A repeat that is the latest write, and names no version, stays below one from the 3 s before it until its owner meets a holder. A backup's slow clock lengthens that span.
 
 **Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock`, `TestADatedRepeatStaysBelowAnEditThatFollowedAtOnce` and `TestADatedRepeatGoesAboveWhatItWasSentOverWhateverTheClocksSay` in `internal/custody` failed before the fix.
-`TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` is expected to fail.
+`TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` is expected to fail, as is `TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection`, for what bug 373 left.
 The fast clock on real processes failed before, and holds.

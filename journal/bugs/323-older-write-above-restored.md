@@ -14,4 +14,4 @@ The numbers and the ages are then the same as if the exported text were the earl
 
 **Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` and `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix, as did both cases on real processes.
 `TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` and `TestALaterEditGoesAboveWhatASlowClockRestoresOnAnotherDisk` guard the other side.
-`TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores` is expected to fail.
+`TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores` and `TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound` are expected to fail.

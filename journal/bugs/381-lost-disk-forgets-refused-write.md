@@ -5,9 +5,16 @@
 **Showed** when a lone owner refused a write with a key and no date, saved an edit beside a neighbour, and lost its disk. It got the edit back, and saved the undated repeat over it.
 Readers were not told. With the disk intact the repeat is `superseded`.
 
-**Cause.** Only the owner's disk notes a write that is never saved. Without that note, the request and every device in reach are as they would be for a new write with an undated key.
+**Cause.** Only the owner's disk noted a write that was never saved.
 
-**Fix.** **Open.** Refusing such a write over any version from a lost disk would refuse every edit of a released program for a day. Listing that version as displaced would leave the older text on top.
-A fix needs each save to carry the keys of its item's refused writes to the backup, and back again. That changes the lists and the protocol, and was not tried.
+**Fix, in part.** A commit names the undated writes of its item that came before it and were never saved, and those that its parent names. An owner that has the version back calls their repeats `superseded`.
+The item's list would not do: an owner takes the newest entry from the commit, and asks nobody for it. The hashes use the field that format 1 had for its writes, so stored commits read as before.
+An owner that cannot get the version back may save the repeat. The edit is then displaced, and readers are told.
 
-**Test.** `TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk` in `internal/custody` is expected to fail.
+**Still open** for all but an item's last 15 such writes, which is what the field holds; a commit near its limit in size holds fewer. Also for a write that only an earlier release noted, or whose first try was dated,
+and once a wiped owner has written over a version that it could not get back. Refusing every undated write over a full commit would stop a released program's edits after a lost disk.
+
+**Cost.** 4 bytes for each such write, in every later version of its item. Earlier builds cannot read such a commit.
+
+**Test.** `TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk` in `internal/custody` failed before the fix, as did the case on real processes, which now holds. The tests beside it guard the other side.
+`TestTheEarliestOfManyRefusedWritesStaysBelowAnEditAfterALostDisk` is expected to fail.
