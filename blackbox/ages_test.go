@@ -138,6 +138,12 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 			s.get("", 20, ada, hazard, Exchange{Version: 20, Age: 10 * second, Content: sampleBody(1)})
 			s.doubt(195, ada, hazard)
 		}},
+		{"also on the device whose clock it was", "needless-doubt", broken, func(s *sample) {
+			s.poll("", 24, cy, nil, Entry{Item: hazard, Version: 20})
+			s.checkAfterUnsetClock(cy)
+			s.get("", 190, cy, closed, Exchange{Version: 85, Age: 55 * second, Checked: second, Content: sampleBody(20)})
+			s.doubt(195, cy, hazard)
+		}},
 		{"or the device has given it", "needless-doubt", broken, func(s *sample) {
 			s.checkAfterUnsetClock(cy)
 			s.get("", 145, cy, hazard, Exchange{Version: 20, Age: 135 * second, Checked: 135 * second, Content: sampleBody(1)})

@@ -46,17 +46,15 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 	}
 }
 
-// The repeat is signed by the new disk, but stands in the order before it.
-func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
-	s := begin(t, crew(3, 3000))
-	s.Play(colleague, scenario.Kill, scenario.Wipe)
+// repeatUnderForgottenEdit has the owner save and edit the note, lose its disk and the holder, and save a dated repeat of the first write.
+func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 	sentAt := s.Now()
 	s.Save(owner, note)
 	s.RunFor(4 * time.Second)
 	s.Save(owner, note)
-	editedAt := s.Now()
+	editedAt = s.Now()
 	s.Play(owner, scenario.Kill, scenario.Wipe)
-	s.Play(backup, scenario.Kill)
+	s.Play(holder, scenario.Kill)
 	s.RunFor(5 * time.Second)
 	s.Play(owner, scenario.Start)
 	s.Play(colleague, scenario.Start)
@@ -64,6 +62,14 @@ func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 	repeat := s.Edit(owner, note)
 	repeat.WriteRequest.RepeatAfter = s.Now() - sentAt
 	s.Expect(repeat, record.Saved)
+	return editedAt
+}
+
+// The repeat is signed by the new disk, but stands in the order before it.
+func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.Play(colleague, scenario.Kill, scenario.Wipe)
+	editedAt := s.repeatUnderForgottenEdit(backup)
 	s.RunFor(20 * time.Second)
 	if checked := s.listing(owner, note).Checked; checked < s.Now()-editedAt {
 		t.Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
@@ -93,19 +99,7 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 	s.Play(newcomer, scenario.Start)
 	s.RunFor(20 * time.Second)
 	sentAt := s.Now()
-	s.Save(owner, note)
-	s.RunFor(4 * time.Second)
-	s.Save(owner, note)
-	editedAt := s.Now()
-	s.Play(owner, scenario.Kill, scenario.Wipe)
-	s.Play(newcomer, scenario.Kill)
-	s.RunFor(5 * time.Second)
-	s.Play(owner, scenario.Start)
-	s.Play(colleague, scenario.Start)
-	s.RunFor(10 * time.Second)
-	dated := s.Edit(owner, note)
-	dated.WriteRequest.RepeatAfter = s.Now() - sentAt
-	s.Expect(dated, record.Saved)
+	editedAt := s.repeatUnderForgottenEdit(newcomer)
 	s.Expect(s.Repeat(first), record.Saved)
 	s.Flush(owner)
 	s.Play(owner, scenario.Kill, scenario.Start)
@@ -400,9 +394,9 @@ func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
 	}
 }
 
-// checkedAfterTwoWrongClocks returns for how long a reader takes a superseded version for checked, when its own news is slow to cross.
+// checkedAfterTwoWrongClocks returns for how long a reader takes a superseded version for checked, if its own news does not cross at first.
 // The lost disk's clock was fast, so the old version passes the bound on numbers, and the restart bends the one on time.
-func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, readerRestarts bool) (wrongFor time.Duration) {
+func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, slowFor time.Duration, readerRestarts bool) (wrongFor time.Duration) {
 	sc := crew(4, 3000)
 	sc.Seed = seed
 	s := begin(t, sc)
@@ -425,7 +419,7 @@ func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, readerRestarts bool) 
 		s.Play(colleague, scenario.Kill, scenario.Start)
 		s.RunFor(10 * time.Second)
 	}
-	slowUntil := s.Now() + 15*time.Second
+	slowUntil := s.Now() + slowFor
 	s.Drop = func(frame medium.Delivery, _ int) bool {
 		return s.Now() < slowUntil && frame.From == colleague && s.bringsNews(frame)
 	}
@@ -439,7 +433,9 @@ func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, readerRestarts bool) 
 }
 
 func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testing.T) {
-	if wrongFor := checkedAfterTwoWrongClocks(t, seed, false); wrongFor > 0 {
-		t.Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
+	for _, slowFor := range []time.Duration{0, 15 * time.Second} {
+		if wrongFor := checkedAfterTwoWrongClocks(t, seed, slowFor, false); wrongFor > 0 {
+			t.Errorf("with its news %v late, it had just checked for %v, and knew nothing of an edit", slowFor, wrongFor)
+		}
 	}
 }

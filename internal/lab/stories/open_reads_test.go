@@ -86,7 +86,7 @@ func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
 func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *testing.T) {
 	const rounds = 20
 	for round := range uint64(rounds) {
-		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, true); wrongFor > 0 {
+		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, 15*time.Second, true); wrongFor > 0 {
 			knownbug.Expect(t, 328, "knew nothing of an edit").Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
 			return
 		}

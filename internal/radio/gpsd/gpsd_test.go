@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,11 +64,15 @@ func TestReportsThatWaitedOutAPauseAreNoFix(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, daemon := net.Pipe()
 		go io.Copy(io.Discard, daemon)
-		watch(t.Context(), &pausedConn{Conn: ours}, func(place item.Place) {
-			if place.Known {
+		var lost atomic.Bool
+		paused := watch(t.Context(), &pausedConn{Conn: ours}, func(place item.Place) {
+			if lost.Store(true); place.Known {
 				t.Errorf("reported %v", place)
 			}
 		})
+		if !paused || !lost.Load() {
+			t.Errorf("the pause was noticed: %v; the position was given up: %v", paused, lost.Load())
+		}
 	})
 }
 
