@@ -282,3 +282,36 @@ The sixth reviewer narrowed its three excuses. Each has doctored records in `Tes
 Five records of 8a644b8 (seeds 1 to 4, and the drill) keep the rule, and one of 640 devices has five breaches, as before.
 Refusals are rare, so the rules were also held against the reads that were served. In all 7,675 that a restarted owner served of its own items with neither of the first two excuses, it vouched for the item.
 All 53 ages that were lower bounds had the third.
+
+## The seventh review
+
+A model that wrote none of the changes read every changed line of existing tests, harnesses and checkers from 8a644b8 to 70adb7a. "Shown" means that it played a doctored record or a broken build.
+
+### Looser
+
+| Change | What it could hide |
+| --- | --- |
+| `TestPromises` is marked for bug 393 | One last read in each plan that ends as `channel-busy`, for any cause: also a slow refusal, or an owner's of its own item. The bug showed on seed 4, which CI does not play |
+| the audit's read from afar waits on all four tries, even after 60 s | Nothing that is promised, since with `wait=0` a device answers alone. But a long audit now gives that read as much time as a short one |
+| a started device counts as off while its port refuses and it has answered nothing | A port that closes again before its first answer. The limit of 15 s stays |
+| the page's test clients keep no connection open | The Go client's handling of a connection that a restart has closed, which these tests met only by chance |
+| `TestARestoredAgeIsRightOrALowerBound` numbers its export | A folder that an earlier build unpacked now gets a lower bound where it had the age. That is the cost of bug 371, and is asserted beside it |
+
+### Restored
+
+| Change | What had gone |
+| --- | --- |
+| the narrowed `needless-doubt` | "Until it can" now breaks the rule for another reason. Shown: it passed when the excuse for an unknown age never ended. A new record fails then |
+| `TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong` holds back the reader's news | The story on undisturbed air. Both are played |
+| `TestReportsThatWaitedOutAPauseAreNoFix` stops the reader, not gpsd | Rightly replaced, but it no longer asked that the position is given up. Shown: it and its companion fail if no pause is noticed |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| `rules_doubt.go`, `rules_ages.go` | Stricter. Shown: of the old doctored records only one changes its verdict, from kept to broken |
+| `TestLargePlans/harbor`; the marks of bugs 313, 349, 352, 365, 370 and 371 | Stricter: three rules leave the first mark, and the others are gone |
+| `restore_deletions.txtar` asks for exit code 4 | Rightly corrected: that device is alone. `restore_lone_deletion.txtar` asks for 0 beside a neighbour |
+| `noted_test.go` and `order_test.go` in `internal/api`; `commit_test.go`; `writing_test.go` | Stricter: one more sync, field, flag and clause are demanded |
+| `TestAFrameHasLeftWhenTheKernelHasSentIt` runs at the highest priority | As strict: no limit changed |
+| the lab records what was sent past an interrupted run's end | As strict: those rows were dropped, and are now checked |
