@@ -30,7 +30,7 @@ type intake struct {
 	onKept       func(store.Index)
 	calledSafe   func() bool // to switch off
 	reservations []*reservation
-	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused for lack of room, and when first
+	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused, and when first
 	fullUntil    time.Duration                   // after it has refused one
 	restUntil    time.Duration                   // after a disk error
 }
@@ -170,18 +170,24 @@ func (v *reservation) superseded(version, highest item.Version) bool {
 }
 
 // lastResort reports whether a sender was refused here a while ago, so that the others must have refused it too.
-func (in *intake) lastResort(from item.DeviceID) bool {
+func (in *intake) lastResort(from item.DeviceID) bool { return in.now >= in.turnAway(from)+shunFull/2 }
+
+// turnAway notes that a sender is refused, and returns since when it has been.
+func (in *intake) turnAway(from item.DeviceID) time.Duration {
 	since, refused := in.turnedAway[from]
 	if !refused || in.now > since+turnedAwayFor {
 		since = in.now
 		setBounded(in.turnedAway, from, since)
 	}
-	return in.now >= since+shunFull/2
+	return since
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
 	if in.release(v); why == refuseNoRoom || why == refuseToKeep || why == refuseLeaving {
 		in.counters["backups_refused"]++
+	}
+	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
+		in.turnAway(v.from)
 	}
 	in.host.Send(append(message(opRefuse, v.from, v.token), byte(why)))
 }

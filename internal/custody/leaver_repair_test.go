@@ -91,3 +91,15 @@ func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
 		})
 	}
 }
+
+func TestATwinThatIsPastItsShareMakesARepairWaitOnlyOnce(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, twin, text := c.devices[0], c.devices[1], strings.Repeat("text", 20_000)
+	owner.save("map", text)
+	c.run(10 * time.Second)
+	twin.limit = 100_000
+	twin.wipe()
+	twin.twin = true
+	c.run(50 * time.Second)
+	c.expectHolders(store.Pinned, text, 0, 1)
+}
