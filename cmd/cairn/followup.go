@@ -29,16 +29,20 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 	var seen uint64
 	var read bool
 	// A waiting write has no version yet, and on one device the ages tell.
-	if !slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
+	waits := slices.ContainsFunc(queued, func(q client.QueuedWrite) bool {
 		return q.Owner == owner && item.Look(q.Name) == item.Look(name) && q.State == schema.StateWaiting
-	}) {
+	})
+	if !waits {
 		var err error
 		if seen, read, err = s.lastSeen(owner, name); err != nil {
 			return err
 		}
 	}
-	// A correction moves on only to a version that this user has read.
-	if said, ok := aboutOf(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency) && (!read || seen < said) {
+	// The same words move on only to a version that this user has read, or that waits here.
+	if said, ok := aboutOf(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency || !waits) && (!read || seen < said) {
+		if !read && seen > said {
+			fmt.Fprintf(s.log, "%s/%s has changed since this follow-up was written. Get it first, if the follow-up is to head the new version.\n", owner, name)
+		}
 		seen = said
 	} else if seen == 0 {
 		return nil
