@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/mobility"
@@ -146,5 +147,27 @@ func TestARunTooLongToCheckIsRefusedAtItsStart(t *testing.T) {
 		if _, err := d.NewRecorder("", "cairn", false, false); (err != nil) != wantRefusal {
 			t.Errorf("%d days: %v", days, err)
 		}
+	}
+}
+
+// An owner vouches for nothing that it finds in a copy.
+func TestAProvisionedFolderIsNoCopy(t *testing.T) {
+	d := threeInLine(t)
+	folder, err := disk.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer folder.Close()
+	if err := d.Provision(0, folder); err != nil {
+		t.Fatal(err)
+	}
+	origin := store.OriginOf(folder.Stamp)
+	s, err := store.Open(folder, d.Identities[0], Wall(0), 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if s.NoteOrigin(origin); s.FoundCopied() {
+		t.Error("the first start takes the folder for a copy")
 	}
 }

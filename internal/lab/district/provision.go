@@ -68,11 +68,16 @@ func (d *District) listFirstWrites() (rows []record.Op) {
 // Provision fills a device's empty data folder as it is at time 0: the whole
 // catalog, its own items, and backups for the devices to which it is nearest.
 func (d *District) Provision(device int, folder disk.FS) (err error) {
+	var origin store.Origin
+	if stamped, ok := folder.(interface{ Stamp(string) disk.Stamp }); ok {
+		origin = store.OriginOf(stamped.Stamp)
+	}
 	s, err := d.catalog.Open(folder, d.Identities[device], Wall(-HeadStart), d.Draw("disk", device, 0))
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, s.Close()) }()
+	s.NoteOrigin(origin) // or the node would take the folder for a copy, and vouch for none of its items
 	for index, i := range d.existing {
 		listing, owner := &d.listings[index], d.Items[i].Owner
 		partner := owner

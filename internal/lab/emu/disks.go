@@ -61,7 +61,7 @@ func (p *part) prepareDisks(ctx context.Context, w welcome) (release func(), err
 }
 
 // unsynced leaves durability to one syncFileSystem, in place of two waits for the disk for each item.
-type unsynced struct{ disk.FS }
+type unsynced struct{ *disk.Dir }
 
 func (unsynced) Sync(string) error { return nil }
 func (unsynced) SyncDir() error    { return nil }
