@@ -97,8 +97,8 @@ type Node struct {
 	revocations revocations
 
 	startedAt, tickDue, dutiesDue time.Duration
-	pausedAt, resumedAt           time.Duration // the last time
-	items                         int           // that demand and keeps have been told of
+	pauses                        []pause // oldest first
+	items                         int     // that demand and keeps have been told of
 	regroups                      int
 	counters                      map[string]uint64
 	output, delivered             Output
@@ -177,7 +177,7 @@ func (n *Node) at(clock Clock) time.Duration {
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
 		n.air.Paused(now - n.now)
-		n.pausedAt, n.resumedAt = n.now, now
+		n.notePause(pause{n.now, now})
 		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall

@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/custody"
@@ -29,10 +30,22 @@ func (n *Node) Meet(clock Clock, r WriteRequest) custody.Standing {
 	return n.keeper.Meet(n.now, n.afterPause(r))
 }
 
-// afterPause counts the last pause against a request that may have lain unread during it.
+type pause struct{ from, to time.Duration }
+
+// notePause keeps more than the last, since an upload can outlast several. Beyond maxPauses the oldest two count as one.
+func (n *Node) notePause(p pause) {
+	const maxPauses = 64
+	if n.pauses = append(n.pauses, p); len(n.pauses) > maxPauses {
+		n.pauses[1].from = n.pauses[0].from
+		n.pauses = n.pauses[1:]
+	}
+}
+
+// afterPause counts a pause against a request that may have lain unread during it.
 func (n *Node) afterPause(r WriteRequest) WriteRequest {
-	if arrived := cmp.Or(r.Arrived, n.now); n.resumedAt > n.pausedAt && arrived < n.resumedAt+tickEvery {
-		r.Paused = max(arrived-n.pausedAt, 0)
+	arrived := cmp.Or(r.Arrived, n.now)
+	if at := slices.IndexFunc(n.pauses, func(p pause) bool { return arrived < p.to+tickEvery }); at >= 0 {
+		r.Paused = max(arrived-n.pauses[at].from, 0)
 	}
 	if r.Abandoned && r.Multiplexed { // a shorter pause goes unnoticed
 		r.Paused = max(r.Paused, pausedAfter)

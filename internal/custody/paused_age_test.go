@@ -36,3 +36,20 @@ func TestADateNarrowsThePlaceOfAWriteThatWasLostInAPause(t *testing.T) {
 		owner.expect(want, c.repeatOf(keyed("gas leak", "b"), sent))
 	}
 }
+
+// Both came in several segments on idle connections, so either may have begun at any time in the pause.
+func TestTheLaterOfTwoUndatedEditsThatWereLostInAPauseIsSaved(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, edits := c.devices[0], []Request{keyed("gate is safe", "a"), keyed("gas leak", "b")}
+	c.run(20 * time.Second)
+	for n, lost := range edits {
+		lost.Paused = time.Duration(3+4*n) * time.Second
+		lost.Arrived, lost.Abandoned, lost.Multiplexed = owner.clock()-10*time.Second+lost.Paused, true, true
+		owner.Meet(owner.clock(), lost)
+	}
+	c.run(2 * time.Second)
+	owner.expect(Saved, edits[0])
+	if got := c.await(owner.begin(edits[1])); got.Outcome != Saved {
+		knownbug.Expect(t, 405, OrderUnknown).Errorf("it gets %s", got.Reason)
+	}
+}
