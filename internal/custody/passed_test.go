@@ -117,3 +117,18 @@ func TestTheEarliestOfManyRefusedWritesStaysBelowAnEditAfterALostDisk(t *testing
 		knownbug.Expect(t, 381, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
+
+func TestTheHeadsOfSavedWritesCrowdOutNoRefusedOne(t *testing.T) {
+	c, owner, old := crewWithARefusal(t)
+	for n := range item.MaxPassed + 1 {
+		edit := keyed("2 trapped", fmt.Sprint(n))
+		cutOff := edit
+		cutOff.Unread = true
+		owner.Meet(owner.clock(), cutOff)
+		c.run(3 * time.Second)
+		owner.expect(Saved, edit)
+	}
+	owner.wipe()
+	c.run(time.Minute)
+	owner.expectUnconfirmed(Superseded, old)
+}

@@ -124,6 +124,7 @@ func (wr *writer) settle(w *write) {
 		}
 		wr.counters["writes_saved"]++
 		wr.receipts.markSaved(w.receipt)
+		wr.sendings.forget(w.unreadMark()) // or a request that was cut off would pass for a write that was never saved
 		if at, listed := wr.lists.of[w.key].Search(entry.Parent); listed && entry.Here && wr.lists.of[w.key][at].Mark != w.mark {
 			wr.sendings.forget(wr.lists.of[w.key][at].Mark) // the list answers its repeats
 		}
