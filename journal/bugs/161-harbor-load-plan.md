@@ -10,7 +10,7 @@ No run lost anything. At 8a644b8 the longest repair took 43 s, and these broke, 
 | `overdue`, `needless-doubt` | 51, 5 | Those that were printed fell in the stall. A device that has not run must get level again, and the checker knows only of the pauses that it planned. |
 | `no-answer` | 1 | The checker's. A start took 14 s, and a request that was refused had left 46 ms after one that connected later. |
 | `unreadable-at-end` | 117 | In part the audit's. Its listings and own items took 54 of its 60 s, so the reads from afar waited on only one or two of their four tries. Of 640 sent at once, 454 were answered on the first. |
-| `not-kept` | 1 | Not traced. A keep of every note in the district lacked 19 after 135 s together, with half of the budget free. Its progress had stopped for 10 s at a time. |
+| `not-kept` | 1 | Not traced to a cause. A keep of every note in the district lacked 69 after 70 s together, and 19 after 135 s, with half of the budget free. Its progress had stopped for 10 s at a time. Each of the 69 was on 18 devices or more, the nearest 15 to 195 m away. Bug 393's precautions are not taken among so many neighbours. |
 
 **Fix, in part.** The checker counts a device as off while its port refuses and it has answered nothing. The audit's one read from afar always has its four waits. The plan has not been played since.
 
