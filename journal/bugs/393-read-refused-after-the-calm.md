@@ -2,7 +2,7 @@
 
 **Found** by the black box, on seed 4 at 8a644b8.
 
-**Showed** once. 92 s after all had gathered, one device read a note of 4 KB four times in 15 s, and got `channel-busy` within 31 ms each time. 57 other devices held the note.
+**Showed** once. 92 s after all had gathered, one device read a note of 4 KB four times in 15 s, and got `channel-busy` within 31 ms each time. 58 other devices held the note.
 
 **Cause.** The folders show a new backup of 80 to 200 KB about every second to the end, 140 s after the last lost disk. That is how precautions move backups off a burdened member.
 Such moves have no deadline, but rank above every copy. So the price stood above any worth that a read can have, even one that has been missed for a minute.
