@@ -110,6 +110,21 @@ func expectCorrectionOnTop(c *crew) {
 	}
 }
 
+// putBackOutbox leaves the owner stopped, with a write back in its outbox that has since been saved and corrected.
+func putBackOutbox(c *crew) (try func() Request) {
+	owner, old := c.devices[0], firstTry("gate is safe", "old")
+	old.SentWall = owner.wall()
+	try = owner.queue(old)
+	owner.kill()
+	owner.disk.Snapshot()
+	owner.start()
+	c.run(5 * time.Second)
+	saveAndCorrect(c, try())
+	owner.kill()
+	owner.disk.Rollback()
+	return try
+}
+
 const unsetClock = -1_799_999_000 * time.Second
 
 func TestAnOutboxThatWasPutBackStaysBelowACorrection(t *testing.T) {
@@ -123,17 +138,10 @@ func TestAnOutboxThatWasPutBackStaysBelowACorrection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := crewWithAStranger(t, 1)
-			owner, old := c.devices[0], firstTry("gate is safe", "old")
+			owner := c.devices[0]
 			owner.skew = s.before
-			old.SentWall = owner.wall()
-			try := owner.queue(old)
-			owner.kill()
-			owner.disk.Snapshot()
-			owner.start()
-			c.run(5 * time.Second)
-			saveAndCorrect(c, try())
-			owner.kill()
-			if owner.disk.Rollback(); s.foundCopied {
+			try := putBackOutbox(c)
+			if s.foundCopied {
 				owner.skew = s.after
 				owner.start()
 				for changed := range int64(2) { // as files that have been written anew
@@ -187,17 +195,9 @@ func TestAClockThatHasBeenPutRightBuriesNoNewQueuedWrite(t *testing.T) {
 
 func TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection(t *testing.T) {
 	c := crewWithAStranger(t, 1)
-	owner, old := c.devices[0], firstTry("gate is safe", "old")
+	owner := c.devices[0]
 	owner.skew = unsetClock
-	old.SentWall = owner.wall()
-	try := owner.queue(old)
-	owner.kill()
-	owner.disk.Snapshot()
-	owner.start()
-	c.run(5 * time.Second)
-	saveAndCorrect(c, try())
-	owner.kill()
-	owner.disk.Rollback()
+	try := putBackOutbox(c)
 	owner.skew = unsetClock - c.now // it starts at the same time as before
 	owner.start()
 	c.run(10 * time.Second)
