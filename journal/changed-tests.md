@@ -285,13 +285,12 @@ All 53 ages that were lower bounds had the third.
 
 ## The seventh review
 
-A model that wrote none of the changes read every changed line of existing tests, harnesses and checkers from 8a644b8 to 70adb7a. "Shown" means that it played a doctored record or a broken build.
+A model that wrote none of the changes read every changed line of existing tests, harnesses and checkers from 8a644b8 to 1ec49b2. "Shown" means that it played a doctored record or a broken build.
 
 ### Looser
 
 | Change | What it could hide |
 | --- | --- |
-| `TestPromises` is marked for bug 393 | One last read in each plan that ends as `channel-busy`, for any cause: also a slow refusal, or an owner's of its own item. The bug showed on seed 4, which CI does not play |
 | the audit's read from afar waits on all four tries, even after 60 s | Nothing that is promised, since with `wait=0` a device answers alone. But a long audit now gives that read as much time as a short one |
 | a started device counts as off while its port refuses and it has answered nothing | A port that closes again before its first answer. The limit of 15 s stays |
 | the page's test clients keep no connection open | The Go client's handling of a connection that a restart has closed, which these tests met only by chance |
@@ -315,3 +314,6 @@ A model that wrote none of the changes read every changed line of existing tests
 | `noted_test.go` and `order_test.go` in `internal/api`; `commit_test.go`; `writing_test.go` | Stricter: one more sync, field, flag and clause are demanded |
 | `TestAFrameHasLeftWhenTheKernelHasSentIt` runs at the highest priority | As strict: no limit changed |
 | the lab records what was sent past an interrupted run's end | As strict: those rows were dropped, and are now checked |
+| `TestPromises` was marked for bug 393 | As strict again: the mark, which let any one last read end as `channel-busy`, went with the fix |
+| the test of bug 381 has moved to `passed_test.go`; those of bug 323 share their set-up | Stricter, and as strict: the first has lost its mark and gained five cases |
+| the lab notes the origin of the folders that it fills | Rightly corrected: a node does the same on a new folder, and no rule changed |
