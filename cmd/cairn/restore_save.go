@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/whereabouts"
 )
@@ -187,6 +188,9 @@ func (r *restorer) save(it *restored, e archive.Entry, body []byte) (outcome str
 	if errors.Is(err, client.ErrUnreachable) {
 		listed, same, err = r.judgeUnread(listed, e, body)
 	}
+	if err == nil && same && !listed.Held && listed.Reach != schema.OutOfReach {
+		listed, err = r.fetch(listed)
+	}
 	switch {
 	case err != nil:
 		return restoreFails, err
@@ -225,6 +229,17 @@ func (r *restorer) judgeUnread(listed client.Item, e archive.Entry, body []byte)
 		listed.Held, listed.Reach = now.Held, now.Reach
 	}
 	return listed, same, err
+}
+
+// fetch asks for a version that the device lacks, since its reach is only a hint that another has the bytes.
+func (r *restorer) fetch(listed client.Item) (client.Item, error) {
+	_, err := r.unseen.Get(r.ctx, client.Me, listed.Name, client.ReadOptions{})
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == core.NoHolder {
+		listed.Reach = schema.OutOfReach
+	} else if !errors.Is(err, client.ErrUnreachable) {
+		return listed, err
+	}
+	return listed, nil
 }
 
 // isSame reports whether the item's version is the entry's, or a later one that says the same.

@@ -6,6 +6,8 @@
 
 **Cause.** After a refused read, `judgeUnread` goes by the catalog's reach. That is only a hint that the backup has the body, and nothing fetches it to see.
 
-**Fix.** **Open**, and none was tried. A second `restore`, once reads have failed, saves the items.
+**Fix.** An unchanged item that the device lacks is read from its neighbours. If none has it, it is saved again.
 
-**Test.** None yet.
+**Cost.** Up to 5 s for each such item, several at a time.
+
+**Test.** `restore_both_damaged.txtar` in `cmd/cairn` failed before the fix. The case holds on real processes, also with the backup lost or wiped.

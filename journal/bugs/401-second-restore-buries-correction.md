@@ -7,6 +7,9 @@ Once its holder returned, all devices served the older text. The correction was 
 
 **Cause.** The second restore stands above the listed version, which is the first restore, and not above the exported one. That ranks it above the correction.
 
-**Fix.** **Open**, and none was tried. A restore of a restored version would have to inherit its rank.
+**Fix.** **Open.** The second restore would have to inherit the first one's rank, but that is in the lost commit, and the catalog lists only its number.
 
-**Test.** None yet.
+**Tried.** Ranking the second restore just above the exported version. The correction then stays on top. But if the first restore had written over a wrong edit, that edit now goes on top instead.
+A fix needs the rank in the news of each restored version, which was not built.
+
+**Test.** `TestASecondRestoreOfALostOneBuriesNoCorrection` in `internal/custody` is expected to fail. `TestASecondRestoreOfALostOneStaysAboveWhatThatWroteOver` is the other side, which that attempt broke.
