@@ -314,6 +314,6 @@ A model that wrote none of the changes read every changed line of existing tests
 | `noted_test.go` and `order_test.go` in `internal/api`; `commit_test.go`; `writing_test.go` | Stricter: one more sync, field, flag and clause are demanded |
 | `TestAFrameHasLeftWhenTheKernelHasSentIt` runs at the highest priority | As strict: no limit changed |
 | the lab records what was sent past an interrupted run's end | As strict: those rows were dropped, and are now checked |
-| `TestPromises` was marked for bug 393 | As strict again: the mark, which let any one last read end as `channel-busy`, went with the fix |
+| `TestPromises` was marked for bug 393 | Looser: the mark lets any one last read end as `channel-busy`. It went with the fix, and came back when that was taken out |
 | the test of bug 381 has moved to `passed_test.go`; those of bug 323 share their set-up | Stricter, and as strict: the first has lost its mark and gained five cases |
 | the lab notes the origin of the folders that it fills | Rightly corrected: a node does the same on a new folder, and no rule changed |

@@ -109,9 +109,6 @@ func (x *Exchange) weigh(now time.Duration, e *entry, base transfer.Base, bytes 
 		}
 		p.grade = hazardGrade(x.Air.UrgentRoom(now), p.grade)
 	}
-	if p.waited && p.grade > 0 && p.grade < air.Urgent && x.Air.Moving(now) {
-		p.grade = air.Precaution
-	}
 	return p
 }
 

@@ -116,7 +116,7 @@ func (x *Exchange) affordable(now time.Duration, e *entry, w *want, from source)
 	if !w.is(sourced) && grade < int(air.Urgent) {
 		grade -= blindMargin
 	}
-	return x.Plain || max(grade, 1) >= int(x.Air.Price(now)) || w.waits(now) && x.Air.Moving(now)
+	return x.Plain || max(grade, 1) >= int(x.Air.Price(now))
 }
 
 // Missing returns how many more pieces a waiting read needs, as far as is known.

@@ -7,13 +7,16 @@
 **Cause.** The folders show a new backup of 80 to 200 KB about every second to the end, 140 s after the last lost disk. That is how precautions move backups off a burdened member.
 Such moves have no deadline, but rank above every copy. So the price stood above any worth that a read can have, even one that has been missed for a minute.
 
-**Fix.** While over half of the latest pieces only move backups, a waiting read is not refused for the price, and its item goes ahead of the moves.
-What the reads take counts against that half. Repairs, and precautions for a silent partner, still go first.
+**Fix.** **Open.** One was made and taken out again.
 
-On ten real processes, with 30 MB of backups on one and a disk lost beside it, 7 of 8 reads of a note got `channel-busy` at 8a644b8. With the fix all 8 came within a second.
-Seed 4 then had every last read answered, in one run, which broke another rule ([bug 403](403-filled-folders-count-as-copies.md)).
+**Tried.** While over half of the latest pieces only moved backups, a waiting read went ahead of the moves. On ten real processes, all 8 reads of a note then came within a second, where 7 had been refused.
+But beside endless reads the moves went at half their speed, and the black box's seed 1 got worse. All runs were on a loaded machine, and all but one were played side by side:
 
-**Cost.** Beside endless reads, moves go at half their speed: 17 to 21 where 37 or 38 went, on ten seeds. That includes a handover's.
-Keeps and fetching ahead still wait for the moves, and a read still competes with fetching ahead by its worth.
+| Seed 1, real processes | Runs | Longest repair, s | The slowest wiped owner had its items back at, s (audit at 246) | Unmarked rules broken |
+| --- | --- | --- | --- | --- |
+| With the change | 8 | 55 to 67 | 215 to over 246 | `owner-lacks-item` once, `not-kept` once |
+| Without it | 6 | 52 to 64 | 206 to 222 | none |
 
-**Test.** `TestReadsDoNotWaitForBackupsThatAreOnlyMoved` failed before. `TestEndlessReadsLeaveMovedBackupsTheirShare` guards the moves. `TestPromises` is no longer marked for it.
+Those are few runs, but late repairs ([bug 160](160-black-box-plans-fail.md)) can lose data, and a refused read cannot.
+
+**Test.** `TestReadsDoNotWaitForBackupsThatAreOnlyMoved` is expected to fail. `TestPromises` is marked for a single last read that gets `channel-busy`; a second one, or any other answer, still fails it.
