@@ -233,13 +233,12 @@ func (r *restorer) judgeUnread(listed client.Item, e archive.Entry, body []byte)
 
 // fetch asks for a version that the device lacks, since its reach is only a hint that another has the bytes.
 func (r *restorer) fetch(listed client.Item) (client.Item, error) {
-	_, err := r.unseen.Get(r.ctx, client.Me, listed.Name, client.ReadOptions{})
+	const patience = 15 * time.Second // a read that waits 5 s or less is refused at once on busy air
+	_, err := r.unseen.Get(r.ctx, client.Me, listed.Name, client.ReadOptions{Wait: patience})
 	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == core.NoHolder {
-		listed.Reach = schema.OutOfReach
-	} else if !errors.Is(err, client.ErrUnreachable) {
-		return listed, err
+		listed.Reach, err = schema.OutOfReach, nil
 	}
-	return listed, nil
+	return listed, err
 }
 
 // isSame reports whether the item's version is the entry's, or a later one that says the same.

@@ -8,6 +8,6 @@
 
 **Fix.** An unchanged item that the device lacks is read from its neighbours. If none has it, it is saved again.
 
-**Cost.** Up to 5 s for each such item, several at a time.
+**Cost.** Up to 15 s for each such item, several at a time.
 
 **Test.** `restore_both_damaged.txtar` in `cmd/cairn` failed before the fix. The case holds on real processes, also with the backup lost or wiped.
