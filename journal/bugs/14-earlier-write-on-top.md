@@ -10,4 +10,4 @@
 
 **Cost.** None was measured.
 
-**Test.** `TestTheOnlyHolderOfTheLatestWriteStartsIn1970` and `TestAnOwnerGetsItsListWhileARepeatIsPending`. `earlier_write_on_top` failed at 41fce4a, and holds now.
+**Test.** `TestTheOnlyHolderOfTheLatestWriteStartsIn1970` and `TestAnOwnerGetsItsListWhileARepeatIsPending`. `earlier_write_on_top` failed at 41fce4a and held at 8a644b8. Its first seed now fails again, which is [bug 408](408-earlier-write-after-three-lost-disks.md).

@@ -86,3 +86,13 @@ func TestKeptBodiesAndBackupsLeaveRoomForARead(t *testing.T) {
 		}
 	}
 }
+
+// This too may be redrawn.
+func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) {
+	marked := knownbug.Expect(t, 408, "^survives/latest-not-on-top .* device 1, item 7:")
+	for _, f := range (Search{First: 8805723, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			marked.Error(finding)
+		}
+	}
+}

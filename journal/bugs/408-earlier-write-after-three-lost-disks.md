@@ -1,0 +1,13 @@
+# 408. After three lost disks and wrong clocks, an earlier write ends on top
+
+**Found** by replaying the search seed of [bug 14](14-earlier-write-on-top.md), 8805723, on the last fixes. It has not been shown on real processes.
+
+**Showed** when an owner had lost its disk three times in 80 s, once with a clock 18 minutes slow, and the others had lost or put back theirs and started with wrong clocks.
+A write of 83 s was signed again above the repeat of one of 131 s. The later write was displaced, on two devices.
+
+**Cause.** Not traced. The seed passes at 8a644b8 and first fails with the fix of [bug 313](313-age-stays-short-after-many-starts.md), which leaves ages guessed for 12 s longer.
+That fix also changes what a seed plays, so it may be the cause or only the occasion. None of 12,000 fresh seeds failed this way.
+
+**Fix.** **Open**, and none was tried.
+
+**Test.** `TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks` in `internal/lab/search` is expected to fail.
