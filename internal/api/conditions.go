@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"example.com/cairn/internal/api/schema"
@@ -14,6 +15,8 @@ type tags struct {
 	sent, any    bool
 	strong, weak []item.Version
 }
+
+func (t tags) match(version item.Version) bool { return t.any || slices.Contains(t.strong, version) }
 
 // parseTags takes versions with or without their quotes.
 func parseTags(header http.Header, name string) (t tags, _ error) {

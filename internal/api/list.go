@@ -78,15 +78,15 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 	return query, after.Cursor, nil
 }
 
-// either parses a filter that is on, off, or with NAME=no turned round.
+// either parses a filter that is true, false (also spelled no), or absent for all items.
 func (r request) either(name string) (only, not bool, err error) {
 	if r.query.Get(name) == "no" {
 		return false, true, nil
 	}
 	if only, err = r.flag(name); err != nil {
-		err = badRequest("%s must be true, false for all items, or no for the other items.", name)
+		return false, false, err
 	}
-	return only, false, err
+	return only, !only && r.query.Has(name), nil
 }
 
 func formatCursor(cursor core.Cursor) string {

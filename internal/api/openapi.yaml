@@ -5,7 +5,7 @@ info:
   description: >-
     One device's view of the incident's items. Every answer has Cairn-Incident, the incident's ID.
     Every answer from 400 up has an Error body. Any request may get 400, 401, 403 or 429.
-    An unknown or repeated query parameter gets 400.
+    An unknown or repeated query parameter gets 400. Every path that takes GET takes HEAD.
 servers:
   - url: http://127.0.0.1:7440
 security: [{}, {bearer: []}, {basic: []}]
@@ -30,6 +30,7 @@ paths:
           description: Accept this device's last version although a newer one is known. Never below the floor.
           schema: {type: string, enum: [ok]}
         - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
+        - {name: If-Match, in: header, description: Any other version gets 412. It sets no floor., schema: {type: string}}
       responses:
         "200":
           description: The version's body, with the type that it was saved with.
@@ -145,9 +146,9 @@ paths:
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
         - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
-        - {name: held, in: query, description: "Only items whose bytes are here, or with no only the others. False lists all.", schema: &either {type: string, enum: ["true", "false", "no"]}}
+        - {name: held, in: query, description: "Only items whose bytes are here, or with false or no only the others.", schema: &either {type: string, enum: ["true", "false", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
-        - {name: urgent, in: query, description: "Only urgent items, or with no only the others. False lists all.", schema: *either}
+        - {name: urgent, in: query, description: "Only urgent items, or with false or no only the others.", schema: *either}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
         - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}

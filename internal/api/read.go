@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"net/http"
-	"slices"
 	"strconv"
 	"time"
 
@@ -24,6 +23,10 @@ var unreachableDetails = map[string]string{
 
 func (s *Server) read(w http.ResponseWriter, r request) error {
 	read, cached, err := s.parseRead(r)
+	if err != nil {
+		return err
+	}
+	wanted, err := parseTags(r.Header, "If-Match")
 	if err != nil {
 		return err
 	}
@@ -74,7 +77,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	switch {
 	case sealed.Deleted:
 		return refuse(http.StatusGone, schema.Deleted, "Its owner deleted this item.")
-	case cached.any || slices.Contains(cached.strong, sealed.Version):
+	case wanted.sent && !wanted.match(sealed.Version):
+		return refuse(http.StatusPreconditionFailed, schema.ConditionFailed, "The version here is %d, which If-Match does not name.", sealed.Version)
+	case cached.match(sealed.Version):
 		w.WriteHeader(http.StatusNotModified)
 	default:
 		writeBody(w, sealed.Type, sealed.Body)

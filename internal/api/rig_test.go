@@ -231,6 +231,7 @@ func TestOpenAPIIsValidAndListsExactlyTheServersRoutes(t *testing.T) {
 		}
 	}
 	for route, methods := range r.server.routes {
+		delete(methods, http.MethodHead) // described once, for every path with GET
 		for method := range methods {
 			t.Errorf("%s %s is not described", method, route)
 		}

@@ -91,7 +91,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	read, write := takes("wait min older", s.read), takes("wait queue", writes.limitNoting(s.write, s.stampWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
-		"/v1/items/": {"GET": read, "HEAD": read, "PUT": write, "DELETE": write},
+		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},
 		"/v1/items":  {"GET": other(selectionParams+" name search held urgent reach order limit page", s.list)},
 		"/v1/watch":  {"GET": takes("prefix owner since", newSlots(maxWatches).limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
@@ -114,6 +114,11 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/status":       {"GET": other("", s.status)},
 		"/v1/openapi.yaml": {"GET": other("", describe)},
 		"/metrics":         {"GET": other("", s.metrics())},
+	}
+	for _, allowed := range s.routes {
+		if get, ok := allowed["GET"]; ok {
+			allowed["HEAD"] = get // net/http leaves out the body
+		}
 	}
 	return s
 }

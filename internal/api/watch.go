@@ -20,6 +20,10 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	since := cmp.Or(r.Header.Get("Last-Event-ID"), r.query.Get("since"))
 	cursor := parseCursor(since)
 	w.Header().Set("Content-Type", "text/event-stream")
+	w.Header().Set("X-Accel-Buffering", "no") // or nginx holds events back until its buffer is full
+	if r.Method == http.MethodHead {
+		return nil
+	}
 	events := stream{w, r.Request}
 	if since == "" {
 		// A browser that reconnects before the first event goes on from here. With no data it is no event.

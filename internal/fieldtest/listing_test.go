@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestAFilterOnHeldGivesNoWrongList(t *testing.T) {
@@ -25,7 +24,7 @@ func TestAFilterOnHeldGivesNoWrongList(t *testing.T) {
 	for query, want := range map[string]int{
 		"held=no": 1, "held=no&limit=9&owner=base&prefix=maps/": 1,
 		"limit=5000&owner=&prefix=&search=": 2, "limit=1000&owner=base&prefix=maps%2F&search=l": 2,
-		"held=true&limit=5000&owner=&prefix=&search=": 1, "held=false&limit=5000&owner=&prefix=&search=": 2,
+		"held=true&limit=5000&owner=&prefix=&search=": 1, "held=false&limit=5000&owner=&prefix=&search=": 1,
 	} {
 		if listed := ada.listedNames(query); len(listed) != want {
 			t.Errorf("%s lists %q", query, listed)
@@ -37,7 +36,7 @@ func TestAFilterOnHeldGivesNoWrongList(t *testing.T) {
 		}
 	}
 	if listed := ada.listedNames("held=false"); len(listed) != 1 {
-		knownbug.Expect(t, 24, "^held=false lists").Errorf("held=false lists %q", listed)
+		t.Errorf("held=false lists %q", listed)
 	}
 }
 

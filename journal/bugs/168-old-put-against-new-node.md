@@ -12,4 +12,6 @@ Knowing the old program by its name [was rejected](../held-false.md), and would 
 
 **Cost.** Whoever misses the step gets these results.
 
-**Test.** `TestTheFirstReleasesWriteWithoutAPlaceGetsNone` in `internal/api` is expected to fail.
+**Closed** by that step, which the changelog has. The only other fix is code that serves old programs alone.
+
+**Test.** `TestAWriteSetsKeepsOrRemovesItsPlace` has both meanings: no header takes the file's place, and `Cairn-Place: none` gives none. The test that was expected to fail asked for the opposite answer to the first of those requests, and is removed.

@@ -6,10 +6,10 @@
 
 **Cause.** The limit also applied to keeps heard from members. `held=false` was ignored.
 
-**Fix.** The limit holds only for giving. `held=no` and `ls --held=false` list the others. **Over HTTP, `held=false` still lists all**, since the released Go client sends it with every listing.
+**Fix.** The limit holds only for giving. `held=false`, `held=no` and `ls --held=false` list the others, and so for `urgent`.
 
 **Tried.** Dropping the surplus would end confirmed keeps. [`held=false`](../held-false.md) has the options for the listing.
 
-**Cost.** None was measured.
+**Cost.** A program built on the Go client of 41fce4a or earlier lists too little until it is built anew.
 
-**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps` and `TestAFilterOnHeldGivesNoWrongList`, whose last step is expected to fail.
+**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps`, `TestAFilterThatIsFalseListsTheOtherItems` and `TestAFilterOnHeldGivesNoWrongList`.
