@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/writing"
 )
 
 // congested is a scripted device whose writes never end, and which notes the keys that it has stamped.
@@ -18,7 +18,7 @@ type congested struct {
 	stamped map[string]bool
 }
 
-func (d congested) Meet(write core.WriteRequest) custody.Standing {
+func (d congested) Meet(write core.WriteRequest) writing.Standing {
 	d.stamped[write.IdempotencyKey] = true
 	return d.scripted.Meet(write)
 }

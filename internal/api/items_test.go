@@ -11,8 +11,8 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 func TestAReadCarriesItsVersionAndCannotRunAsAPage(t *testing.T) {
@@ -84,7 +84,7 @@ func TestReadsWithoutABody(t *testing.T) {
 
 func TestNamesReachTheDeviceUnchanged(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Saved, Version: 1}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 1}
 	for _, name := range []string{"../x", "a//b", "/a/", "a/./b", "50%2F50 ?#+", "straße/地図", `a\b"`, strings.Repeat("n", 255)} {
 		escaped := url.PathEscape(name)
 		for _, path := range []string{escaped, strings.ReplaceAll(escaped, "%2F", "/")} {
@@ -103,15 +103,15 @@ func TestWriteOutcomes(t *testing.T) {
 		status int
 		kind   string
 	}{
-		{core.WriteResult{Outcome: custody.Saved, Version: 5, Created: true}, 200, ""}, // deleting twice creates nothing
-		{core.WriteResult{Outcome: custody.Saved, Version: 5}, 200, ""},
-		{core.WriteResult{Outcome: custody.NotSaved, Reason: custody.Alone}, 503, "not saved"},
-		{core.WriteResult{Outcome: custody.Unconfirmed}, 504, "unconfirmed"},
-		{core.WriteResult{Outcome: custody.NotFound}, 404, "not found"},
-		{core.WriteResult{Outcome: custody.ConditionFailed}, 412, "condition failed"},
-		{core.WriteResult{Outcome: custody.KeyReused}, 422, "key reused"},
-		{core.WriteResult{Outcome: custody.DiskFull}, 507, "disk full"},
-		{core.WriteResult{Outcome: custody.Busy}, 429, "busy"},
+		{core.WriteResult{Outcome: writing.Saved, Version: 5, Created: true}, 200, ""}, // deleting twice creates nothing
+		{core.WriteResult{Outcome: writing.Saved, Version: 5}, 200, ""},
+		{core.WriteResult{Outcome: writing.NotSaved, Reason: writing.Alone}, 503, "not saved"},
+		{core.WriteResult{Outcome: writing.Unconfirmed}, 504, "unconfirmed"},
+		{core.WriteResult{Outcome: writing.NotFound}, 404, "not found"},
+		{core.WriteResult{Outcome: writing.ConditionFailed}, 412, "condition failed"},
+		{core.WriteResult{Outcome: writing.KeyReused}, 422, "key reused"},
+		{core.WriteResult{Outcome: writing.DiskFull}, 507, "disk full"},
+		{core.WriteResult{Outcome: writing.Busy}, 429, "busy"},
 	} {
 		r, d := newScripted(t, Access{})
 		d.write = c.result
@@ -127,7 +127,7 @@ func TestWriteOutcomes(t *testing.T) {
 
 func TestAWriteCarriesItsHeaders(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Saved, Version: 5}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 5}
 	body := strings.Repeat("x", item.MaxBodyBytes)
 	r.want(200, "PUT /v1/items/me/note?wait=0", body, "Content-Type: text/plain", "Cairn-Place: 53.5, -9.25", "Idempotency-Key: k", `If-Match: "4"`)
 	d.write.Created = true
@@ -141,7 +141,7 @@ func TestAWriteCarriesItsHeaders(t *testing.T) {
 
 func TestARepeatIsDatedByItsHeaderOrByTheNodesOwnKey(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Unconfirmed}
+	d.write = core.WriteResult{Outcome: writing.Unconfirmed}
 	made := r.want(504, "PUT /v1/items/me/note", "").Header().Get("Idempotency-Key")
 	if first := d.writes[0].RepeatAfter; first != 0 || !d.writes[0].First || schema.NodeKeys.Age(made, d.Wall()) == 0 {
 		t.Errorf("the first request is dated %v, and got the key %q", first, made)
@@ -252,7 +252,7 @@ func TestKeepingTooMuchIsRefused(t *testing.T) {
 func TestIfMatchTakesAStarAndListsButNoWeakTag(t *testing.T) {
 	for header, want := range map[string][]item.Version{"*": {4, 5, 6}, `"4", W/"5",, "6"`: {4, 6}, `"0", "5"`: {5}, "5": {5}} {
 		r, d := newScripted(t, Access{})
-		d.write = core.WriteResult{Outcome: custody.Saved, Version: 9}
+		d.write = core.WriteResult{Outcome: writing.Saved, Version: 9}
 		r.want(200, "PUT /v1/items/me/note", "", "If-Match: "+header)
 		allowed := slices.DeleteFunc([]item.Version{4, 5, 6}, func(v item.Version) bool { return !d.writes[0].Allows(true, v) })
 		if !slices.Equal(allowed, want) || d.writes[0].Allows(false, 0) {
@@ -263,7 +263,7 @@ func TestIfMatchTakesAStarAndListsButNoWeakTag(t *testing.T) {
 
 func TestAQuotedKeyIsTheSameKey(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Unconfirmed}
+	d.write = core.WriteResult{Outcome: writing.Unconfirmed}
 	for at, key := range []string{`a"b`, `"a\"b"`} {
 		got := decode[schema.Error](r.want(504, "PUT /v1/items/me/note", "", "Idempotency-Key: "+key))
 		if d.writes[at].IdempotencyKey != `a"b` || got.IdempotencyKey != key {

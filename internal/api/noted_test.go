@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/writing"
 )
 
 func TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
@@ -17,7 +17,7 @@ func TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
 			t.Errorf("%s %q: the answer waited for %d syncs, want %d", line, headers, d.syncs, syncs)
 		}
 	}
-	d.write = core.WriteResult{Outcome: custody.NotSaved, Reason: custody.Alone}
+	d.write = core.WriteResult{Outcome: writing.NotSaved, Reason: writing.Alone}
 	refuses(http.StatusServiceUnavailable, 1, "PUT /v1/items/me/note", "Idempotency-Key: a")
 	refuses(http.StatusServiceUnavailable, 1, "PUT /v1/items/me/note", "Idempotency-Key: b", "Cairn-Repeat-After-Ms: 0")
 	refuses(http.StatusServiceUnavailable, 0, "PUT /v1/items/me/note")

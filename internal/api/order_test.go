@@ -17,8 +17,8 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/radio"
+	"example.com/cairn/internal/writing"
 )
 
 // clocked is a scripted device whose time runs, and which hands its writes to a test.
@@ -29,9 +29,9 @@ type clocked struct {
 
 func (clocked) Time() time.Duration { return radio.Uptime() }
 
-func (d clocked) Meet(write core.WriteRequest) custody.Standing {
+func (d clocked) Meet(write core.WriteRequest) writing.Standing {
 	d.met <- write
-	return custody.Standing{Result: custody.Result{Outcome: custody.Saved, Version: 1}}
+	return writing.Standing{Result: writing.Result{Outcome: writing.Saved, Version: 1}}
 }
 
 func TestAWriteIsDatedFromWhenItsHeadReachedTheMachine(t *testing.T) {
@@ -61,7 +61,7 @@ func TestAWriteIsDatedFromWhenItsHeadReachedTheMachine(t *testing.T) {
 
 func TestAWriteSaysWhatItComesAfter(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write, d.signed = core.WriteResult{Outcome: custody.Saved, Version: 10}, custody.Signing{Version: 9}
+	d.write, d.signed = core.WriteResult{Outcome: writing.Saved, Version: 10}, writing.Signing{Version: 9}
 	const put = "PUT /v1/items/me/note"
 	r.want(200, put, "x", "Cairn-After: earlier")
 	r.want(200, put, "x", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0", "Cairn-Repeat-After-Guessed: true", "Cairn-Sent-Over: 7")

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/writing"
 )
 
 // resumed is a scripted device that has just been paused.
@@ -19,9 +19,9 @@ type resumed struct {
 	stamped chan core.WriteRequest
 }
 
-func (d resumed) Meet(write core.WriteRequest) custody.Standing {
+func (d resumed) Meet(write core.WriteRequest) writing.Standing {
 	d.stamped <- write
-	return custody.Standing{}
+	return writing.Standing{}
 }
 
 func (resumed) Undatable(core.WriteRequest) bool { return true }
@@ -55,7 +55,7 @@ func TestAnUploadThatCameSlowlyInAPauseMustBeRepeated(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r, scripted := newScripted(t, Access{})
-			scripted.write = core.WriteResult{Outcome: custody.Saved, Version: 1}
+			scripted.write = core.WriteResult{Outcome: writing.Saved, Version: 1}
 			listener, stamped := must(Listen("127.0.0.1:0", Access{})), make(chan core.WriteRequest, 10)
 			conn := must(net.Dial("tcp", listener.Addr().String()))
 			defer conn.Close()

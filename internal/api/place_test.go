@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 const floodLine = `{"type": "LineString", "coordinates": [[9.97, 53.53], [9.99, 53.55]]}`
@@ -21,7 +21,7 @@ func TestAWriteSetsKeepsOrRemovesItsPlace(t *testing.T) {
 	over := func(place item.Place, extent item.Extent) item.Place { place.Extent = extent; return place }
 	gate, quay := item.PlaceAt(53.6, 9.9), item.PlaceAt(53.54, 9.98)
 	block, flood := item.ExtentOf(1, 179, 2, -177), item.ExtentOf(53.53, 9.97, 53.55, 9.99)
-	d.read.Sealed, d.write.Outcome, d.write.Version = d.id.Seal(item.Commit{Name: "old", Place: over(gate, block), Version: 7}, nil), custody.Saved, 8
+	d.read.Sealed, d.write.Outcome, d.write.Version = d.id.Seal(item.Commit{Name: "old", Place: over(gate, block), Version: 7}, nil), writing.Saved, 8
 	for _, c := range []struct {
 		name, body, header string
 		want               item.Place

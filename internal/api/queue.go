@@ -10,10 +10,10 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/writing"
 )
 
 // queue answers a write that may wait in the outbox.
@@ -43,12 +43,12 @@ func (s *Server) unnamedSubject(write core.WriteRequest) string {
 }
 
 func (s *Server) answerUnsure(w http.ResponseWriter, write core.WriteRequest) error {
-	return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed, Reason: custody.InProgress})
+	return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Unconfirmed, Reason: writing.InProgress})
 }
 
 // answerEntry answers a write that is no longer in the outbox.
 func (s *Server) answerEntry(w http.ResponseWriter, write core.WriteRequest, entry outbox.Entry) error {
-	if entry.Done() && entry.Result.Outcome != custody.Saved {
+	if entry.Done() && entry.Result.Outcome != writing.Saved {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
@@ -71,8 +71,8 @@ func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 	if entry.Result.Outcome != 0 && !entry.Done() {
 		last := writeFailure(entry.Result).body
 		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
-		if custody.Delayed(last.Reason) && entry.Result.Outcome == custody.Unconfirmed {
-			queued.Reason = custody.InProgress // the outbox repeats it
+		if writing.Delayed(last.Reason) && entry.Result.Outcome == writing.Unconfirmed {
+			queued.Reason = writing.InProgress // the outbox repeats it
 		}
 		if entry.Refused() {
 			queued.State, queued.Detail = schema.StateRefused, "On this device only, and no longer tried. "+last.Detail

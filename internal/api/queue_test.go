@@ -8,20 +8,20 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADiscardSaysWhatItDroppedAndADirectCorrectionPassesOverIt(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	queued := decode[schema.QueuedWrite](r.want(202, "PUT /v1/items/me/photo?queue=ok&wait=0", "wrong"))
-	d.signed = custody.Signing{Version: 9, Created: true}
+	d.signed = writing.Signing{Version: 9, Created: true}
 	dropped := decode[schema.QueuedWrite](r.want(200, fmt.Sprint("DELETE /v1/outbox/", queued.ID), "", "Prefer: return=representation"))
 	if queued.MayBeSaved || !dropped.MayBeSaved || dropped.Name != "photo" || dropped.Bytes != 5 || dropped.State != schema.StateDiscarded {
 		t.Errorf("queued %+v, dropped %+v", queued, dropped)
 	}
-	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
 	if r.want(200, "PUT /v1/items/me/photo", "right", "If-None-Match: *"); !d.writes[0].Allows(true, 9) || d.writes[0].Allows(true, 8) {
 		t.Errorf("the correction is %+v", d.writes[0])
 	}
@@ -40,7 +40,7 @@ func TestADeletionSaysWhetherWhatItDropsMayHaveLeft(t *testing.T) {
 
 func TestOnlyAWriteThatRepeatsAVersionKeepsAnAge(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
 	const put, same, age = "PUT /v1/items/me/victims", "Cairn-Same-As: 7", "Cairn-Age-Ms: 60000"
 	r.want(200, put, "x", age)
 	r.want(200, put, "x", same, age, "Cairn-Urgent: true")
@@ -76,7 +76,7 @@ func TestOnlyAFollowUpThatNamesNoVersionRestsOnItsWaitingRecord(t *testing.T) {
 
 func TestAFollowUpThatNamesNoVersionDoesNotPassItsWaitingRecord(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: custody.Saved, Version: 10}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
 	const put = "PUT /v1/items/me/victims/@ada/evacuated"
 	r.want(http.StatusAccepted, "PUT /v1/items/me/victims?queue=ok&wait=0", "two people")
 	r.want(http.StatusConflict, put, "x")

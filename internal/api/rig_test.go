@@ -19,7 +19,6 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/identity"
@@ -28,6 +27,7 @@ import (
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // scripted is a device that answers as a test tells it to, and notes what it was asked.
@@ -40,7 +40,7 @@ type scripted struct {
 	page    core.Page
 	status  node.Status
 	keepErr error
-	signed  custody.Signing
+	signed  writing.Signing
 	met     time.Duration
 	syncs   int
 
@@ -78,7 +78,7 @@ func (d *scripted) Plans() []core.Plan                             { return nil 
 func (d *scripted) Time() time.Duration                            { return 0 }
 func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
-func (d *scripted) Signed(string) custody.Signing                  { return d.signed }
+func (d *scripted) Signed(string) writing.Signing                  { return d.signed }
 
 func (d *scripted) Sync(time.Duration) { d.syncs++ }
 
@@ -86,9 +86,9 @@ func (d *scripted) Undatable(core.WriteRequest) bool { return false }
 
 func (d *scripted) Highest(string) item.Version { return 0 }
 
-func (d *scripted) Meet(core.WriteRequest) custody.Standing {
+func (d *scripted) Meet(core.WriteRequest) writing.Standing {
 	d.met++
-	return custody.Standing{Stamp: history.Stamp{Span: history.Span{Run: 1, From: d.met, To: d.met}}}
+	return writing.Standing{Stamp: history.Stamp{Span: history.Span{Run: 1, From: d.met, To: d.met}}}
 }
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {

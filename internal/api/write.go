@@ -9,18 +9,18 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/writing"
 )
 
 var notSavedDetails = map[string]string{
-	custody.Alone:       "No other device is in reach to hold the second copy.",
-	custody.NoRoom:      "No device in reach has room for the second copy.",
-	custody.CatchingUp:  "The wait ended before this device had caught up with its neighbours; try again, or wait longer.",
-	custody.NoTime:      "The wait ended before a neighbour could take the second copy; wait longer, or send queue=ok.",
-	custody.ChannelBusy: "The radio cannot carry it within the wait; try again, wait longer, or send queue=ok.",
-	custody.Twin:        "Another running device has this one's name; switch one of them off.",
+	writing.Alone:       "No other device is in reach to hold the second copy.",
+	writing.NoRoom:      "No device in reach has room for the second copy.",
+	writing.CatchingUp:  "The wait ended before this device had caught up with its neighbours; try again, or wait longer.",
+	writing.NoTime:      "The wait ended before a neighbour could take the second copy; wait longer, or send queue=ok.",
+	writing.ChannelBusy: "The radio cannot carry it within the wait; try again, wait longer, or send queue=ok.",
+	writing.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
 // pausedDetail goes with the one refusal that says nothing of an earlier try with the same key.
@@ -62,12 +62,12 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
 	if s.noteHangUp(r, &write); write.Abandoned {
 		s.outbox.Stamp(write, s.device) // so that a repeat has its place in the order
-		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Unconfirmed})
+		return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Unconfirmed})
 	}
 	if write.Multiplexed && s.device.Undatable(write) {
 		write.Abandoned = true // so its place in the order spans the pause
 		s.outbox.Stamp(write, s.device)
-		return s.answerWrite(w, write, core.WriteResult{Outcome: custody.Busy, Cause: pausedDetail})
+		return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Busy, Cause: pausedDetail})
 	}
 	if mayQueue {
 		return s.queue(w, r, write)
@@ -87,7 +87,7 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 	}
 	result, err := s.device.Write(r.Context(), write)
 	if err != nil {
-		result.Outcome = custody.Unconfirmed
+		result.Outcome = writing.Unconfirmed
 	}
 	return s.answerWrite(w, write, result)
 }
@@ -178,14 +178,14 @@ func parseUrgency(header http.Header, write *core.WriteRequest) error {
 }
 
 func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, result core.WriteResult) error {
-	if result.Outcome != custody.Saved {
+	if result.Outcome != writing.Saved {
 		failure := writeFailure(result)
 		switch result.Outcome {
-		case custody.NotSaved:
+		case writing.NotSaved:
 			failure.body.Detail = s.withCause(failure.body.Detail)
-		case custody.Unconfirmed:
+		case writing.Unconfirmed:
 			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), w.Header().Get(schema.HeaderIdempotency)
-		case custody.Busy:
+		case writing.Busy:
 			w.Header().Set("Retry-After", "1")
 		}
 		return failure
@@ -204,23 +204,23 @@ func writeFailure(result core.WriteResult) *refusal {
 		return refuse(status, kind, "%s", detail).because(result.Reason)
 	}
 	switch result.Outcome {
-	case custody.NotSaved:
+	case writing.NotSaved:
 		return failure(http.StatusServiceUnavailable, schema.NotSaved, cmp.Or(result.Cause, notSavedDetails[result.Reason]))
-	case custody.NotFound:
+	case writing.NotFound:
 		return failure(http.StatusNotFound, schema.NotFound, "This device has no item of that name to delete.")
-	case custody.ConditionFailed:
+	case writing.ConditionFailed:
 		return failure(http.StatusPreconditionFailed, schema.ConditionFailed, "The item's version is not the one that the write expects; read it again.")
-	case custody.KeyReused:
+	case writing.KeyReused:
 		return failure(http.StatusUnprocessableEntity, schema.KeyReused, "This Idempotency-Key was already used for another write.")
-	case custody.DiskFull:
+	case writing.DiskFull:
 		return failure(http.StatusInsufficientStorage, schema.DiskFull, "This device's disk is full or failing.")
-	case custody.Busy:
+	case writing.Busy:
 		return failure(http.StatusTooManyRequests, schema.Busy, cmp.Or(result.Cause, "Too many writes are already under way; try again shortly."))
 	}
 	if result.Cause != "" {
 		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, result.Cause)
 	}
-	if result.Reason == custody.Superseded {
+	if result.Reason == writing.Superseded {
 		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, "This write may have been saved, but the item has changed since, so a repeat does nothing; read it again.")
 	}
 	return failure(http.StatusGatewayTimeout, schema.Unconfirmed, "This write may or may not be saved; repeat it with the same Idempotency-Key to settle it.")

@@ -3,9 +3,10 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 // Clock is the time as the driver sees it.
@@ -171,10 +172,10 @@ type Status struct {
 }
 
 // HandoverProgress says how much that only this device's group holds is still to be copied out.
-type HandoverProgress = custody.Progress
+type HandoverProgress = holding.Progress
 
 // WriteRequest asks for a new version of one of this device's items.
-type WriteRequest = custody.Request
+type WriteRequest = writing.Request
 
 // WriteResult answers the write with the same ID.
-type WriteResult = custody.Result
+type WriteResult = writing.Result

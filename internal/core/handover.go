@@ -1,12 +1,12 @@
 package core
 
 import (
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 )
 
 // Holdup says what keeps a handover from its end.
-type Holdup = custody.Holdup
+type Holdup = holding.Holdup
 
 // Handover has devices of other groups and crews, or the given devices, pin all that this one holds.
 // It is called repeatedly, until nothing is left.

@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/exchange"
 	"example.com/cairn/internal/group"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/inventory"
 	"example.com/cairn/internal/item"
@@ -162,7 +163,7 @@ func (n *Node) assemble() error {
 		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven, Telling: n.telling,
 	}, n.now)
 	n.assembleExchange(int(scratch))
-	n.keeper = custody.New(custody.Config{
+	n.keeper = custody.New(holding.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(),
 	}, n.now)
@@ -209,7 +210,7 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 // Write starts a write. Its result comes from a later Step.
 func (n *Node) Write(clock Clock, id uint64, r WriteRequest) {
 	n.store.Tick(n.at(clock), n.wall)
-	n.keeper.Write(n.now, id, n.afterPause(r))
+	n.keeper.Writer.Write(n.now, id, n.afterPause(r))
 }
 
 // Step does what the calls since the last one, and the time, have made due.
@@ -225,7 +226,7 @@ func (n *Node) Step(clock Clock) *Output {
 	n.reportHoldings()
 	n.flagReads()
 
-	n.output.Writes = append(n.output.Writes, n.keeper.Results()...)
+	n.output.Writes = append(n.output.Writes, n.keeper.Writer.Results()...)
 	n.output.Wake = max(wake, now+time.Millisecond) - n.offset
 	last := n.delivered
 	clear(last.Frames)

@@ -5,16 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // AgeError is how far out an age may be.
 const AgeError = 2 * time.Second
 
 // Signed says what this disk last signed under an idempotency key.
-func (n *Node) Signed(idempotencyKey string) custody.Signing { return n.keeper.Signed(idempotencyKey) }
+func (n *Node) Signed(idempotencyKey string) writing.Signing {
+	return n.keeper.Writer.Signed(idempotencyKey)
+}
 
 // Highest returns the highest version known of an own item, or 0.
 func (n *Node) Highest(name string) item.Version {
@@ -25,9 +27,9 @@ func (n *Node) Highest(name string) item.Version {
 }
 
 // Meet says what this disk knows of a write, and fixes its place in the order if that is new.
-func (n *Node) Meet(clock Clock, r WriteRequest) custody.Standing {
+func (n *Node) Meet(clock Clock, r WriteRequest) writing.Standing {
 	n.store.Tick(n.at(clock), n.wall)
-	return n.keeper.Meet(n.now, n.afterPause(r))
+	return n.keeper.Writer.Meet(n.now, n.afterPause(r))
 }
 
 type pause struct{ from, to time.Duration }

@@ -37,7 +37,7 @@ func (n *Node) Status(clock Clock) Status {
 		s.Place = n.beacons.place
 	}
 	maps.Copy(s.Counters, custody.Counters)
-	s.Unsettled = n.keeper.Unsettled()
+	s.Unsettled = n.keeper.Writer.Unsettled()
 	s.Revoked, s.Risks = n.revocations.List().Revoked, append(n.revocations.Risks(now), s.Risks...)
 	if n.presence.HasTwin(now) {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")

@@ -3,6 +3,9 @@ package custody
 import (
 	"strings"
 	"testing"
+
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/writing"
 )
 
 func TestASignedWriteThatNoNeighbourHasRoomForHoldsUpNoOther(t *testing.T) {
@@ -13,11 +16,11 @@ func TestASignedWriteThatNoNeighbourHasRoomForHoldsUpNoOther(t *testing.T) {
 	owner.save("note", "one")
 	photo := keyed(strings.Repeat("x", 100_000), "photo")
 	photo.Retried = true
-	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, photo)
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, photo)
 	c.lose, roomy.island = nil, 1
-	owner.expect(Unconfirmed, photo) // in which it gives up on the one that has gone
-	if got := owner.expect(Unconfirmed, photo); got.Reason != NoRoom || !got.Apart {
+	owner.expect(writing.Unconfirmed, photo) // in which it gives up on the one that has gone
+	if got := owner.expect(writing.Unconfirmed, photo); got.Reason != writing.NoRoom || !got.Apart {
 		t.Errorf("%+v", got)
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/custody/life"
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -53,7 +54,7 @@ func TestARepairLeavesAPeerThatGetsNowhere(t *testing.T) {
 			c.run(time.Second)
 			fail(owner)
 			c.run(14 * time.Second)
-			if held := c.devices[2].shelf.bodies(); len(held) != 1 {
+			if held := c.devices[2].Shelf.Bodies(); len(held) != 1 {
 				t.Errorf("after 15 s, the third device has %d backups", len(held))
 			}
 		})
@@ -64,12 +65,12 @@ func TestABackupThatIsPlacedAgainBeforeItsLossIsNoticedStays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	c.devices[0].save("note", "one")
 	d := c.devices[1]
-	b, s := d.shelf.bodies()[0], d.head(0)
+	b, s := d.Shelf.Bodies()[0], d.head(0)
 	files, err := store.BodyFiles(d.disk)
 	c.must(err)
 	d.disk.Damage(files[0].Name)
-	c.must(d.shelf.install(b, life.Place, s))
-	d.noticeDamage()
+	c.must(d.Shelf.Install(b, life.Place, s))
+	d.NoticeDamage()
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }
 
@@ -78,7 +79,7 @@ func TestADamagedBackupThatHasNoPartnerTellsItsOwner(t *testing.T) {
 	c.devices[0].save("note", "one")
 	c.run(30 * time.Second)
 	d := c.devices[1]
-	d.partners.orphan(d.shelf.bodies()[0]) // as after a twin's word, while the owner still counts on it
+	d.Partners.Orphan(d.Shelf.Bodies()[0]) // as after a twin's word, while the owner still counts on it
 	files, err := store.BodyFiles(d.disk)
 	c.must(err)
 	d.disk.Damage(files[0].Name)
@@ -113,7 +114,7 @@ func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "one", 0, 1)
 	surplus := func() bool {
-		return owner.auditor.isSurplus(owner.heldOf(item.KeyOf(owner.id.Device, "note")), claimant.self)
+		return owner.Auditor.IsSurplus(owner.HeldOf(item.KeyOf(owner.id.Device, "note")), claimant.Self)
 	}
 	if !surplus() {
 		t.Error("a third backup would stay beside a partner that is at hand")
@@ -184,13 +185,13 @@ func TestDiscardTakesOnlyADisplacedBodyThatHasBeenReplaced(t *testing.T) {
 	if discard() {
 		t.Fatal("a pinned body was discarded")
 	}
-	held, _ := owner.store.Held(0)
+	held, _ := owner.Store.Held(0)
 	held.Role = store.Displaced
-	if owner.shelf.update(held); discard() {
+	if owner.Shelf.Update(held); discard() {
 		t.Fatal("the highest version was discarded")
 	}
-	if owner.store.Raise(0, version+1, 3, 0); !discard() || owner.store.UsedBytes() != 0 {
-		t.Errorf("%d bytes are still in use", owner.store.UsedBytes())
+	if owner.Store.Raise(0, version+1, 3, 0); !discard() || owner.Store.UsedBytes() != 0 {
+		t.Errorf("%d bytes are still in use", owner.Store.UsedBytes())
 	}
 }
 
@@ -212,7 +213,7 @@ func TestAnOldDiskDoesNotBringAnOldBodyBack(t *testing.T) {
 func TestHandoverToNamedDevicesIgnoresGroups(t *testing.T) {
 	c := newCrew(t, 1, 4)
 	c.devices[3].group = 1
-	owner, stays := c.devices[0], c.devices[2].self
+	owner, stays := c.devices[0], c.devices[2].Self
 	owner.save("note", "own")
 	c.expectHolders(store.Pinned, "own", 0, 1)
 	if p := owner.Handover(owner.clock(), stays); p.Left != 1 || p.Outsiders != 1 {
@@ -222,7 +223,7 @@ func TestHandoverToNamedDevicesIgnoresGroups(t *testing.T) {
 	if p := owner.Handover(owner.clock(), stays); p.Left != 0 {
 		t.Fatalf("in the end the progress is %+v", p)
 	}
-	if p := owner.Handover(owner.clock(), c.devices[3].self); p.Left != 1 {
+	if p := owner.Handover(owner.clock(), c.devices[3].Self); p.Left != 1 {
 		t.Errorf("a device that is no longer named still counts: %+v", p)
 	}
 	if !slices.Contains(c.holders(store.Pinned, "own"), 2) {
@@ -239,7 +240,7 @@ func TestHandoverCopiesOutOfTheGroup(t *testing.T) {
 	if p := owner.Handover(owner.clock()); p.Left != 2 || p.Outsiders != 0 {
 		t.Fatalf("before groups can have formed the progress is %+v", p)
 	}
-	c.run(groupsFormIn)
+	c.run(holding.GroupsFormIn)
 	c.devices[1].island = 1 // out of reach is not outside
 	if p := owner.Handover(owner.clock()); p.Left != 2 || p.Outsiders != 1 {
 		t.Fatalf("at first the progress is %+v", p)
@@ -318,6 +319,6 @@ func TestARepairThatStallsTurnsToANeighbourWhoHasOverheardIt(t *testing.T) {
 	c.devices[1].wipe()
 	c.run(3 * time.Second)
 	c.must(listener.Admit(listener.clock(), 0, owner.head(0)))
-	c.run(repairWithin - 3*time.Second)
+	c.run(holding.RepairWithin - 3*time.Second)
 	c.expectHolders(store.Pinned, "one", 0, 3)
 }

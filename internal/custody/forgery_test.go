@@ -6,23 +6,24 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
 // answerFor has a forger answer every claim that is meant for an owner, with one verdict for all, signed as it can.
-func (c *crew) answerFor(owner, forger *member, v verdict, lasts time.Duration) (answered int) {
+func (c *crew) answerFor(owner, forger *member, v holding.Verdict, lasts time.Duration) (answered int) {
 	c.lose = func(s sent) bool {
-		m := readHead(s.from.self, s.payload)
-		if m.op != opClaim || m.to != owner.self {
+		m := holding.ReadHead(s.from.Self, s.payload)
+		if m.Op != holding.OpClaim || m.To != owner.Self {
 			return false
 		}
-		readFlag(&m.Reader)
+		holding.ReadFlag(&m.Reader)
 		claims, verdicts := m.Rest(), []byte{byte(v)}
-		w := message(opVerdict, m.from, m.token)
-		owner.incarnation().write(&w)
+		w := holding.Message(holding.OpVerdict, m.From, m.Token)
+		owner.Incarnation().Write(&w)
 		w.Raw(verdicts)
-		forger.id.Attest(&w, ruling(m.from, m.token, claims, verdicts))
+		forger.id.Attest(&w, holding.Ruling(m.From, m.Token, claims, verdicts))
 		c.air, answered = append(c.air, sent{owner, w}), answered+1
 		return true
 	}
@@ -36,8 +37,8 @@ func TestOnlyTheOwnerReleasesABackup(t *testing.T) {
 		c := newCrew(t, 1, 3)
 		owner := c.devices[0]
 		owner.save("note", "own")
-		c.devices[1].partners.askToCompare(owner.self)
-		if c.answerFor(owner, c.devices[signer], surplus, 4*time.Second) == 0 {
+		c.devices[1].Partners.AskToCompare(owner.Self)
+		if c.answerFor(owner, c.devices[signer], holding.Surplus, 4*time.Second) == 0 {
 			t.Fatal("the backup made no claim")
 		}
 		c.expectHolders(store.Pinned, "own", want...)
@@ -60,7 +61,7 @@ func (c *crew) displace(text string) (store.Index, item.Version) {
 	if !slices.Contains(c.holders(store.Displaced, text), 1) {
 		c.t.Fatal("nothing is displaced")
 	}
-	i, _ := holder.store.Find(item.KeyOf(owner.id.Device, "note"))
+	i, _ := holder.Store.Find(item.KeyOf(owner.id.Device, "note"))
 	return i, version
 }
 
@@ -68,8 +69,8 @@ func TestAForgedVerdictErasesNoDisplacedVersion(t *testing.T) {
 	c := newCrew(t, 1, 4)
 	c.displace("unseen")
 	before := c.holders(store.Displaced, "unseen")
-	c.devices[1].partners.askToCompare(c.devices[0].self)
-	if c.answerFor(c.devices[0], c.devices[3], verdict(history.Spent), 20*time.Second) == 0 {
+	c.devices[1].Partners.AskToCompare(c.devices[0].Self)
+	if c.answerFor(c.devices[0], c.devices[3], holding.Verdict(history.Spent), 20*time.Second) == 0 {
 		t.Fatal("the holder made no claim")
 	}
 	c.expectHolders(store.Displaced, "unseen", before...)
@@ -78,9 +79,9 @@ func TestAForgedVerdictErasesNoDisplacedVersion(t *testing.T) {
 func TestOnlyTheOwnersDiscardErasesABodyElsewhere(t *testing.T) {
 	c := newCrew(t, 1, 4)
 	i, version := c.displace("unseen")
-	before, key := c.holders(store.Displaced, "unseen"), c.devices[1].keyOf(i)
+	before, key := c.holders(store.Displaced, "unseen"), c.devices[1].KeyOf(i)
 	discardOn := func(d *member) {
-		i, _ := d.store.Find(key)
+		i, _ := d.Store.Find(key)
 		if found, err := d.Discard(i, version); !found || err != nil {
 			t.Fatalf("discarding gave %v, %v", found, err)
 		}
@@ -103,8 +104,8 @@ func TestADiscardThatAnEarlierReleaseNotedOnTheOwnerStillErases(t *testing.T) {
 	c := newCrew(t, 1, 4)
 	i, version := c.displace("unseen")
 	owner := c.devices[0]
-	c.must(owner.store.SetNote(noteName(noticeNotes, versionID{c.devices[1].keyOf(i), version}), []byte{3}))
-	c.must(owner.store.Sync())
+	c.must(owner.Store.SetNote(holding.NoteName(holding.NoticeNotes, holding.VersionID{Key: c.devices[1].KeyOf(i), Version: version}), []byte{3}))
+	c.must(owner.Store.Sync())
 	owner.restart()
 	c.run(time.Minute)
 	c.expectAnyRole("unseen")

@@ -9,16 +9,17 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // meetFormat1 has an owner on an empty disk queue a write, restart, and get back a version of format 1. It returns the write's next try.
-func meetFormat1(t *testing.T, r Request) (*member, Request) {
+func meetFormat1(t *testing.T, r writing.Request) (*member, writing.Request) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Minute)
 	savedAt := owner.clock() - 30*time.Second
 	try := owner.queue(r)
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restart()
 	const afterHashes = 32 + 32 + 64 + item.SignatureBytes
 	bare := (&item.Commit{Owner: owner.id.Device, Name: "note", Version: 7}).Append(nil)
@@ -34,15 +35,15 @@ func meetFormat1(t *testing.T, r Request) (*member, Request) {
 
 func TestANewQueuedWriteAwaitsNoListOfFormat1(t *testing.T) {
 	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
-	owner.expect(Saved, queued)
+	owner.expect(writing.Saved, queued)
 	owner.crew.run(time.Minute)
 	owner.crew.expectOnTop("2 trapped")
-	owner.expect(Unconfirmed, keyed("empty", "old"))
+	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
 }
 
 func TestAnUndatedQueuedWriteMayBeOneOfFormat1(t *testing.T) {
 	owner, queued := meetFormat1(t, keyed("2 trapped", "old"))
-	if r := owner.expect(Unconfirmed, queued); r.Cause != NoList {
+	if r := owner.expect(writing.Unconfirmed, queued); r.Cause != writing.NoList {
 		t.Errorf("it got %+v", r)
 	}
 }
@@ -50,10 +51,10 @@ func TestAnUndatedQueuedWriteMayBeOneOfFormat1(t *testing.T) {
 func TestAWriteThatAnEarlierReleaseQueuedIsSavedOverAVersionOfFormat1(t *testing.T) {
 	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
 	queued.Stamp.Run = history.InheritedRun
-	owner.writer.sendings.forget(owner.writer.newWrite(queued).mark)
-	if r := owner.crew.await(owner.begin(queued)); r.Cause == NoList {
+	owner.Writer.Sendings.Forget(owner.Writer.NewWrite(queued).Mark)
+	if r := owner.crew.await(owner.begin(queued)); r.Cause == writing.NoList {
 		knownbug.Expect(t, 396, "waits for a list").Errorf("it waits for a list: %+v", r)
-	} else if r.Outcome != Saved {
+	} else if r.Outcome != writing.Saved {
 		t.Errorf("it got %+v", r)
 	}
 }

@@ -16,7 +16,7 @@ func TestAnOwnerDoesNotCountOnTheCopyThatWasHandedOverToIt(t *testing.T) {
 	backup.kill()
 	owner.island = 1
 	owner.wipe()
-	for end := c.now + time.Minute; leaves.Handover(leaves.clock(), owner.self).Left > 0 && c.now < end; c.step() {
+	for end := c.now + time.Minute; leaves.Handover(leaves.clock(), owner.Self).Left > 0 && c.now < end; c.step() {
 		owner.wanted = nil // the handover is quicker than its own fetch
 	}
 	leaves.kill()

@@ -7,15 +7,17 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // handOver asks as the command does, and reports whether the device was called safe in time.
 func (d *member) handOver(limit time.Duration, to ...*member) bool {
 	var ids []item.DeviceID
 	for _, other := range to {
-		ids = append(ids, other.self)
+		ids = append(ids, other.Self)
 	}
 	for end := d.crew.now + limit; d.crew.now < end; d.crew.run(time.Second / 2) {
 		if d.Handover(d.clock(), ids...).Left == 0 {
@@ -36,7 +38,7 @@ func (d *member) mustHandOver(to ...*member) {
 func (d *member) takeCopy(owner *member, name string) {
 	d.hearNews(owner)
 	key := item.KeyOf(owner.id.Device, name)
-	i, _ := d.store.Find(key)
+	i, _ := d.Store.Find(key)
 	d.crew.must(d.Admit(d.clock(), i, owner.headOf(key)))
 }
 
@@ -44,7 +46,7 @@ func TestAMateOnABreakIsNoDeviceThatStays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, mate := c.devices[0], c.devices[1]
 	owner.save("note", "own")
-	c.run(groupsFormIn)
+	c.run(holding.GroupsFormIn)
 	mate.group = 1 // as after half a minute out of reach
 	if owner.handOver(time.Minute) {
 		t.Error("safe, though only the crew has the note")
@@ -92,8 +94,8 @@ func TestAHandoverTakesNobodysHoldingsOnTrust(t *testing.T) {
 	for name, harm := range map[string]func(*member){
 		"wiped": (*member).wipe,
 		"damaged": func(d *member) {
-			for b := range d.store.Bodies() {
-				d.crew.must(d.store.Remove(b.Index, b.Version))
+			for b := range d.Store.Bodies() {
+				d.crew.must(d.Store.Remove(b.Index, b.Version))
 			}
 		},
 	} {
@@ -189,7 +191,7 @@ func TestAHandoverCoversWhatADeletionHasYetToErase(t *testing.T) {
 	owner, stays := c.devices[0], c.devices[2]
 	stays.island = 1
 	owner.save("note", "own")
-	owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "undated"})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "undated"})
 	c.expectHolders(store.Replaced, "own", 0, 1)
 	stays.island = 0
 	owner.mustHandOver(stays)

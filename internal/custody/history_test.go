@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestOnlyACommitThatTheOwnerSignedUndoesAWrite(t *testing.T) {
@@ -17,16 +19,16 @@ func TestOnlyACommitThatTheOwnerSignedUndoesAWrite(t *testing.T) {
 		c := newCrew(t, 1, 2)
 		owner, holder := c.devices[0], c.devices[1]
 		c.run(time.Second)
-		owner.expect(Saved, keyed("edit", "edit"))
-		owner.expect(Saved, keyed("repeat", "repeat"))
+		owner.expect(writing.Saved, keyed("edit", "edit"))
+		owner.expect(writing.Saved, keyed("repeat", "repeat"))
 
 		forgotten := owner.head(0).Commit
 		forgotten.Version, forgotten.Line, forgotten.Parent, forgotten.KeepFrom = 1, forgotten.Line+1, 0, 0
 		if signed {
 			forgotten = *owner.id.Sign(forgotten)
 		}
-		shown := message(opShow, owner.self, 1)
-		holder.writeTiming(&shown, history.Timing{At: holder.clock() - time.Hour, Trust: history.Measured})
+		shown := holding.Message(holding.OpShow, owner.Self, 1)
+		holder.WriteTiming(&shown, history.Timing{At: holder.clock() - time.Hour, Trust: history.Measured})
 		holder.Send(forgotten.Append(shown))
 		c.run(10 * time.Second)
 		c.expectHolders(store.Pinned, want, 0, 1)
@@ -43,8 +45,8 @@ func (c *crew) skip(d time.Duration) {
 func TestWhatAnUndatedWriteReplacesStaysOnTwoDisksForADay(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("one", "a"))
-	owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("two", "b"))
 	c.skip(23 * time.Hour)
 	c.expectAnyRole("one", 0, 1)
 	if status := owner.Status(); len(status.Displaced)+len(status.Risks) > 0 {
@@ -61,11 +63,11 @@ func TestWhatAnUndatedWriteReplacesStaysOnTwoDisksForADay(t *testing.T) {
 func TestAWriteThatIsSurelyNewErasesAllThatWasKept(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("one", "a"))
-	owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("two", "b"))
 	fresh := keyed("three", "c")
 	fresh.First = true
-	owner.expect(Saved, fresh)
+	owner.expect(writing.Saved, fresh)
 	c.expectAnyRole("one")
 	c.expectAnyRole("two")
 }
@@ -74,8 +76,8 @@ func TestAnUndatedDeletionKeepsTheBodyUntilItsOwnerHasRunForADay(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	deleteAfter := func(text string) {
-		owner.expect(Saved, keyed(text, text))
-		owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "delete " + text})
+		owner.expect(writing.Saved, keyed(text, text))
+		owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "delete " + text})
 		c.run(time.Second)
 	}
 	deleteAfter("on a new disk")
@@ -95,10 +97,10 @@ func TestAnUndatedDeletionKeepsTheBodyUntilItsOwnerHasRunForADay(t *testing.T) {
 	deleteAfter("a day later")
 	c.expectAnyRole("a day later")
 
-	owner.expect(Saved, keyed("from before the restart", "before"))
+	owner.expect(writing.Saved, keyed("from before the restart", "before"))
 	c.run(time.Minute)
 	owner.restart()
-	owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "delete before"})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "delete before"})
 	c.expectAnyRole("from before the restart")
 	c.run(time.Minute)
 	deleteAfter("on a disk that may be old")
@@ -106,32 +108,34 @@ func TestAnUndatedDeletionKeepsTheBodyUntilItsOwnerHasRunForADay(t *testing.T) {
 }
 
 func TestADeletionThatCanHideNoEditErases(t *testing.T) {
-	for name, say := range map[string]func(*Request, item.Version){
-		"a first try":    func(r *Request, _ item.Version) { r.First = true },
-		"a dated repeat": func(r *Request, _ item.Version) { r.RepeatAfter = time.Second },
-		"a condition":    func(r *Request, held item.Version) { r.IfMatch = held },
+	for name, say := range map[string]func(*writing.Request, item.Version){
+		"a first try":    func(r *writing.Request, _ item.Version) { r.First = true },
+		"a dated repeat": func(r *writing.Request, _ item.Version) { r.RepeatAfter = time.Second },
+		"a condition":    func(r *writing.Request, held item.Version) { r.IfMatch = held },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 2)
-			owner, deletion := c.devices[0], Request{Name: "note", Delete: true, IdempotencyKey: "delete"}
-			owner.expect(Saved, keyed("one", "a"))
-			say(&deletion, owner.expect(Saved, keyed("two", "b")).Version)
+			owner, deletion := c.devices[0], writing.Request{Name: "note", Delete: true, IdempotencyKey: "delete"}
+			owner.expect(writing.Saved, keyed("one", "a"))
+			say(&deletion, owner.expect(writing.Saved, keyed("two", "b")).Version)
 			c.run(2 * time.Second)
-			owner.expect(Saved, deletion)
+			owner.expect(writing.Saved, deletion)
 			c.expectAnyRole("one")
 			c.expectAnyRole("two")
 		})
 	}
 }
 
-func bulky(n int) Request { return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n)) }
+func bulky(n int) writing.Request {
+	return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n))
+}
 
 // writeUntilRefused returns how many bulky writes were saved.
 func (d *member) writeUntilRefused(cause string) (saved int) {
 	d.crew.t.Helper()
 	for ; saved < 100; saved++ {
-		if r := d.crew.await(d.begin(bulky(saved))); r.Outcome != Saved {
-			if r.Outcome != NotSaved || r.Reason != NoRoom || r.Cause != cause || len(d.Status().Risks) == 0 {
+		if r := d.crew.await(d.begin(bulky(saved))); r.Outcome != writing.Saved {
+			if r.Outcome != writing.NotSaved || r.Reason != writing.NoRoom || r.Cause != cause || len(d.Status().Risks) == 0 {
 				d.crew.t.Fatalf("the refusal is %+v, and the risks are %q", r, d.Status().Risks)
 			}
 			break
@@ -143,13 +147,13 @@ func (d *member) writeUntilRefused(cause string) (saved int) {
 func TestAnUndatedWriteIsRefusedBeforeAReplacedBodyIsDropped(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, holder := c.devices[0], c.devices[1]
-	saved := owner.writeUntilRefused(KeptNearby)
-	if want := 1 + int(replacedShare*float64(holder.limit))/101_000; saved != want {
+	saved := owner.writeUntilRefused(writing.KeptNearby)
+	if want := 1 + int(holding.ReplacedShare*float64(holder.limit))/101_000; saved != want {
 		t.Fatalf("%d writes were saved, want %d", saved, want)
 	}
 
 	// Other writes still fit, and take no replaced body's room.
-	for n := 0; c.await(owner.begin(Request{Name: fmt.Sprint("other", n), Body: bulky(100 + n).Body})).Outcome == Saved; n++ {
+	for n := 0; c.await(owner.begin(writing.Request{Name: fmt.Sprint("other", n), Body: bulky(100 + n).Body})).Outcome == writing.Saved; n++ {
 		c.run(2 * time.Second)
 	}
 	if backups := holder.Status().Backups; backups < 4 {
@@ -159,11 +163,11 @@ func TestAnUndatedWriteIsRefusedBeforeAReplacedBodyIsDropped(t *testing.T) {
 		c.expectAnyRole(string(bulky(n).Body), 0, 1)
 	}
 
-	owner.expect(Saved, Request{Name: "other0", Delete: true})
+	owner.expect(writing.Saved, writing.Request{Name: "other0", Delete: true})
 	fresh := bulky(200)
 	fresh.First = true
-	owner.expect(Saved, fresh)
-	owner.expect(Saved, bulky(201))
+	owner.expect(writing.Saved, fresh)
+	owner.expect(writing.Saved, bulky(201))
 }
 
 // The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.
@@ -174,9 +178,9 @@ func TestAnOwnerThatLacksItsListSavesNoUndatedWrite(t *testing.T) {
 	for n := range writes {
 		first := bulky(n)
 		first.First = true
-		owner.expect(Saved, first)
+		owner.expect(writing.Saved, first)
 	}
-	owner.expect(Saved, keyed("latest", "latest"))
+	owner.expect(writing.Saved, keyed("latest", "latest"))
 	c.join("reader")
 	reader := c.devices[2]
 	reader.limit = 8_000_000
@@ -189,34 +193,34 @@ func TestAnOwnerThatLacksItsListSavesNoUndatedWrite(t *testing.T) {
 	c.run(2 * time.Second)
 
 	for n := range writes {
-		if r := owner.expect(Unconfirmed, bulky(n)); r.Cause != NoList {
+		if r := owner.expect(writing.Unconfirmed, bulky(n)); r.Cause != writing.NoList {
 			t.Fatalf("repeat %d got %+v", n, r)
 		}
 	}
 	c.expectHolders(store.Pinned, "latest", 0, 1, 2)
 	backup.island = 0
 	c.run(time.Minute)
-	if r := owner.expect(Unconfirmed, bulky(0)); r.Reason != Superseded {
+	if r := owner.expect(writing.Unconfirmed, bulky(0)); r.Reason != writing.Superseded {
 		t.Fatalf("once the list has come, a repeat gets %+v", r)
 	}
 	c.run(5 * time.Minute) // the holders' next comparison releases the surplus backup
 	if holders := c.holders(store.Pinned, "latest"); len(holders) != 2 {
 		t.Fatalf("the latest edit is pinned on %v", holders)
 	}
-	owner.expect(Saved, keyed("next", "next"))
+	owner.expect(writing.Saved, keyed("next", "next"))
 }
 
 func TestAnOwnerAsksAgainForAListThatNeverCame(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	for _, text := range []string{"one", "two", "three"} {
-		owner.expect(Saved, keyed(text, text))
+		owner.expect(writing.Saved, keyed(text, text))
 	}
 	c.devices[1].island = 1
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(Saved, keyed("one", "one"))
-	c.lose, c.devices[1].island = losing(opList, opRelay), 0
+	owner.expect(writing.Saved, keyed("one", "one"))
+	c.lose, c.devices[1].island = losing(holding.OpList, holding.OpRelay), 0
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "three")
 	c.lose = nil
@@ -231,15 +235,15 @@ func TestANewBackupGetsTheWholeListOfWrites(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]
 	for n := range writes {
-		owner.expect(Saved, keyed(fmt.Sprint(n), fmt.Sprint(n)))
+		owner.expect(writing.Saved, keyed(fmt.Sprint(n), fmt.Sprint(n)))
 	}
 	c.devices[1].kill()
-	owner.expect(Saved, keyed("last", "last"))
+	owner.expect(writing.Saved, keyed("last", "last"))
 	c.devices[2].restart()
 	owner.wipe()
-	owner.expect(Unconfirmed, keyed("0", "0"))
+	owner.expect(writing.Unconfirmed, keyed("0", "0"))
 	c.run(time.Second)
-	if listed := len(owner.lists.of[item.KeyOf(owner.id.Device, "note")]); listed != writes+1 {
+	if listed := len(owner.Lists.Of[item.KeyOf(owner.id.Device, "note")]); listed != writes+1 {
 		t.Errorf("the owner has got %d of its %d writes back", listed, writes+1)
 	}
 	c.expectHolders(store.Pinned, "last", 0, 2)
@@ -249,8 +253,8 @@ func TestAWriteIsRefusedUnsignedIfTheAirCannotCarryIt(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	owner.airIsFull = true
-	if r := owner.expect(NotSaved, keyed("one", "a")); r.Reason != ChannelBusy || owner.store.Len() != 0 {
-		t.Errorf("the reason is %q, and the catalog has %d items", r.Reason, owner.store.Len())
+	if r := owner.expect(writing.NotSaved, keyed("one", "a")); r.Reason != writing.ChannelBusy || owner.Store.Len() != 0 {
+		t.Errorf("the reason is %q, and the catalog has %d items", r.Reason, owner.Store.Len())
 	}
 }
 
@@ -258,7 +262,7 @@ func TestARepeatThatIsRefusedUnsignedIsNotCalledInProgress(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, repeat := c.devices[0], keyed("one", "a")
 	owner.airIsFull, repeat.RepeatAfter = true, time.Minute
-	if r := owner.expect(Unconfirmed, repeat); r.Reason != ChannelBusy {
+	if r := owner.expect(writing.Unconfirmed, repeat); r.Reason != writing.ChannelBusy {
 		t.Errorf("the reason is %q", r.Reason)
 	}
 }
@@ -267,12 +271,12 @@ func TestACancelledWriteNeverAppearsUnlessItWasSigned(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	if !owner.Cancel(owner.begin(keyed("one", "a"))) {
+	if !owner.Writer.Cancel(owner.begin(keyed("one", "a"))) {
 		t.Error("an unsigned write could not be called off")
 	}
-	c.lose = losing(opOffer)
+	c.lose = losing(holding.OpOffer)
 	id := owner.begin(keyed("two", "b"))
-	if c.run(time.Second); owner.Cancel(id) {
+	if c.run(time.Second); owner.Writer.Cancel(id) {
 		t.Error("a signed write was said never to appear")
 	}
 	c.lose = nil
@@ -289,10 +293,10 @@ func TestAnOwnerKeepsOnlySoManyReplacedBodies(t *testing.T) {
 		d.restart()
 	}
 	owner := c.devices[0]
-	for n := range maxReplaced + 1 {
-		owner.expect(Saved, keyed(fmt.Sprint(n), fmt.Sprint(n)))
+	for n := range holding.MaxReplaced + 1 {
+		owner.expect(writing.Saved, keyed(fmt.Sprint(n), fmt.Sprint(n)))
 	}
-	if r := owner.expect(NotSaved, keyed("more", "more")); r.Cause != KeptHere || len(owner.Status().Risks) == 0 {
+	if r := owner.expect(writing.NotSaved, keyed("more", "more")); r.Cause != writing.KeptHere || len(owner.Status().Risks) == 0 {
 		t.Errorf("the refusal is %+v, and the risks are %q", r, owner.Status().Risks)
 	}
 }
@@ -301,15 +305,15 @@ func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
 	for retried, holders := range map[bool][]int{false: {0, 1}, true: nil} {
 		c := newCrew(t, 1, 2)
 		owner := c.devices[0]
-		owner.expect(Saved, keyed("zero", "z"))
-		owner.expect(Saved, firstTry("one", "a")) // so that no kept body fills the list
+		owner.expect(writing.Saved, keyed("zero", "z"))
+		owner.expect(writing.Saved, firstTry("one", "a")) // so that no kept body fills the list
 		c.join("stranger")
 		c.run(time.Second)
-		c.lose = losing(opInquiry, opList, opRelay)
+		c.lose = losing(holding.OpInquiry, holding.OpList, holding.OpRelay)
 		owner.wipe()
 		next := keyed("two", "b")
 		next.Retried = retried
-		owner.expect(Unconfirmed, next)
+		owner.expect(writing.Unconfirmed, next)
 		c.lose = nil
 		c.run(time.Minute)
 		c.expectAnyRole("two", holders...)
@@ -319,13 +323,13 @@ func TestAWriteThatItsSenderRetriesIsNeverSignedBehindItsBack(t *testing.T) {
 func TestAnOwnerThatKnowsOfForgottenWritesKeepsAnEditUnderARepeatForDays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	owner.expect(Saved, keyed("first", "a"))
+	owner.expect(writing.Saved, keyed("first", "a"))
 	backup.island = 1
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(Saved, keyed("edit", "b"))
-	owner.expect(Saved, keyed("first", "a"))
-	c.lose, backup.island = losing(opList, opShow, opRelay), 0 // only its claim crosses
+	owner.expect(writing.Saved, keyed("edit", "b"))
+	owner.expect(writing.Saved, keyed("first", "a"))
+	c.lose, backup.island = losing(holding.OpList, holding.OpShow, holding.OpRelay), 0 // only its claim crosses
 	c.run(20 * time.Second)
 	c.lose, backup.island = nil, 1
 	owner.limit = 100 // with room to spare it would keep the edit anyway
@@ -344,8 +348,8 @@ func TestAnOwnerThatKnowsOfForgottenWritesKeepsAnEditUnderARepeatForDays(t *test
 func TestAWriteThatWasPutOffIsGivenUpIfNobodyHasRoomForIt(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("one", "a"))
-	owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("two", "b"))
 	c.join("reader")
 	reader := c.devices[2]
 	reader.limit = 50_000
@@ -353,16 +357,16 @@ func TestAWriteThatWasPutOffIsGivenUpIfNobodyHasRoomForIt(t *testing.T) {
 	c.run(time.Second)
 	reader.Recover(0)
 	c.run(time.Second)
-	c.lose = losing(opInquiry, opAsk, opList, opRelay)
+	c.lose = losing(holding.OpInquiry, holding.OpAsk, holding.OpList, holding.OpRelay)
 	owner.wipe()
-	owner.expect(Unconfirmed, bulky(1))
-	c.lose = losing(opAsk)
+	owner.expect(writing.Unconfirmed, bulky(1))
+	c.lose = losing(holding.OpAsk)
 	c.run(2 * time.Second) // the list comes
 	c.devices[1].kill()
 	c.lose = nil
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "two", 0, 2)
-	if r := owner.expect(Unconfirmed, bulky(1)); r.Reason != NoRoom {
+	if r := owner.expect(writing.Unconfirmed, bulky(1)); r.Reason != writing.NoRoom {
 		t.Errorf("its repeat is unconfirmed as %q", r.Reason)
 	}
 }
@@ -371,17 +375,17 @@ func TestAWriteThatWasPutOffIsGivenUpIfNobodyHasRoomForIt(t *testing.T) {
 func TestAWriteThatWasPutOffHoldsUpLaterOnesForAMinuteAtMost(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("one", "a"))
 	c.join("stranger")
 	c.run(time.Second)
 	c.devices[1].kill()
-	c.lose = losing(opInquiry)
+	c.lose = losing(holding.OpInquiry)
 	owner.wipe()
-	owner.expect(Unconfirmed, keyed("two", "b"))
+	owner.expect(writing.Unconfirmed, keyed("two", "b"))
 	c.run(time.Minute)
 	owner.save("note", "three")
 	c.lose = nil
-	if r := owner.expect(Unconfirmed, keyed("two", "b")); r.Reason != Superseded {
+	if r := owner.expect(writing.Unconfirmed, keyed("two", "b")); r.Reason != writing.Superseded {
 		t.Errorf("its repeat is unconfirmed as %q", r.Reason)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) {
@@ -14,11 +15,11 @@ func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) 
 			t.Run(fmt.Sprint("dated ", dated, ", corrected ", corrected), func(t *testing.T) {
 				c := newCrew(t, 1, 2)
 				c.run(time.Second)
-				owner, sent, repeat, want := c.devices[0], c.now, keyed("nobody here", "a"), Saved
-				owner.expect(Saved, firstTry("nobody here", "a"))
+				owner, sent, repeat, want := c.devices[0], c.now, keyed("nobody here", "a"), writing.Saved
+				owner.expect(writing.Saved, firstTry("nobody here", "a"))
 				if c.run(5 * time.Second); corrected {
-					owner.expect(Saved, firstTry("two people", "b"))
-					want = ConditionFailed
+					owner.expect(writing.Saved, firstTry("two people", "b"))
+					want = writing.ConditionFailed
 				}
 				c.run(5 * time.Second)
 				owner.island = 1
@@ -31,7 +32,7 @@ func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) 
 				undone, try := owner.queue(repeat), owner.queue(deletion)
 				owner.island = 0
 				deletion = try()
-				deletion.InPlaceOf = &Undone{Request: undone()}
+				deletion.InPlaceOf = &writing.Undone{Request: undone()}
 				if owner.expect(want, deletion); corrected {
 					c.run(time.Minute)
 					c.expectHolders(store.Pinned, "two people", 0, 1)
@@ -42,11 +43,11 @@ func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) 
 }
 
 func TestADeletionGoesOverAnyQueuedWriteUnderItThatALostDiskHasSaved(t *testing.T) {
-	for top, want := range map[string]Outcome{"note": Saved, "edit": Saved, "correction": ConditionFailed} {
+	for top, want := range map[string]writing.Outcome{"note": writing.Saved, "edit": writing.Saved, "correction": writing.ConditionFailed} {
 		c := newCrew(t, 1, 2)
 		owner, deletion := c.devices[0], firstTry("", "deletion")
-		owner.expect(Saved, firstTry("nobody here", "note"))
-		owner.expect(Saved, firstTry("nobody here", top))
+		owner.expect(writing.Saved, firstTry("nobody here", "note"))
+		owner.expect(writing.Saved, firstTry("nobody here", top))
 		owner.wipe()
 		c.run(10 * time.Second)
 		deletion.Delete, deletion.IfAbsent, deletion.OrAfter = true, true, []string{"edit", "note"} // as the outbox leaves it

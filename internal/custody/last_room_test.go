@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/cairn/internal/writing"
 )
 
 func TestManyRepairsIntoTheLastOfABudgetEndInTheMinute(t *testing.T) {
@@ -37,9 +39,9 @@ func TestADeviceThatIsOverALoweredBudgetTakesDeletions(t *testing.T) {
 	}
 	backup.limit = 350_000
 	backup.restart()
-	owner.expect(NotSaved, Request{Name: "note", Body: []byte("text")})
+	owner.expect(writing.NotSaved, writing.Request{Name: "note", Body: []byte("text")})
 	for n := range 4 {
-		owner.expect(Saved, Request{Name: fmt.Sprint("photo", n), Delete: true})
+		owner.expect(writing.Saved, writing.Request{Name: fmt.Sprint("photo", n), Delete: true})
 	}
 	owner.save("note", "text")
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestARepeatsDateCorrectsATryThatCameLate(t *testing.T) {
@@ -19,15 +21,15 @@ func TestARepeatsDateCorrectsATryThatCameLate(t *testing.T) {
 			if c.run(4 * time.Second); late == "a repeat" {
 				abandoned = c.repeatOf(abandoned, sent+3*time.Second)
 			}
-			owner.expect(Saved, firstTry("evacuated", "b"))
+			owner.expect(writing.Saved, firstTry("evacuated", "b"))
 			c.run(10 * time.Second)
 			abandoned.Abandoned = true
-			owner.Meet(owner.clock(), abandoned)
-			if c.must(owner.store.Sync()); late == "the first try, before a restart" {
+			owner.Writer.Meet(owner.clock(), abandoned)
+			if c.must(owner.Store.Sync()); late == "the first try, before a restart" {
 				owner.restart()
 			}
 			c.run(8 * time.Second)
-			owner.expect(Unconfirmed, c.repeatOf(keyed("two people", "a"), sent))
+			owner.expect(writing.Unconfirmed, c.repeatOf(keyed("two people", "a"), sent))
 			c.expectHolders(store.Pinned, "evacuated", 0, 1)
 		})
 	}
@@ -41,17 +43,17 @@ func TestARepeatsDateCorrectsALateTryThatWaits(t *testing.T) {
 			c.run(time.Second)
 			sent := c.now
 			c.run(4 * time.Second)
-			owner.expect(Saved, firstTry("evacuated", "b"))
+			owner.expect(writing.Saved, firstTry("evacuated", "b"))
 			c.run(10 * time.Second)
 			try := owner.queue(late)
 			var id uint64
 			if where == "for a neighbour" {
 				id = owner.begin(try())
 			}
-			if owner.Meet(owner.clock(), c.repeatOf(late, sent)); id == 0 {
+			if owner.Writer.Meet(owner.clock(), c.repeatOf(late, sent)); id == 0 {
 				id = owner.begin(try())
 			}
-			if got := c.await(id); got.Reason != Superseded {
+			if got := c.await(id); got.Reason != writing.Superseded {
 				t.Errorf("it gets %+v", got)
 			}
 			c.expectHolders(store.Pinned, "evacuated", 0, 1)
@@ -69,26 +71,26 @@ func TestAHoldersSetBackClockDoesNotSupersedeAPendingWrite(t *testing.T) {
 	owner.wipe()
 	c.run(time.Minute)
 	edit := firstTry("2 trapped", "edit")
-	c.lose = losing(opOffer)
+	c.lose = losing(holding.OpOffer)
 	waiting := owner.begin(edit)
 	c.run(time.Second)
 	backup.skew = -time.Hour // so what it holds looks a second old
 	backup.start()
-	if got := c.await(waiting); got.Reason != OrderUnknown {
+	if got := c.await(waiting); got.Reason != writing.OrderUnknown {
 		t.Errorf("it gets %+v", got)
 	}
 	c.lose = nil
-	owner.expectUnconfirmed(OrderUnknown, keyed("2 trapped", "edit"))
+	owner.expectUnconfirmed(writing.OrderUnknown, keyed("2 trapped", "edit"))
 }
 
 func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) {
 	for _, corrected := range []bool{false, true} {
 		t.Run(fmt.Sprint("corrected ", corrected), func(t *testing.T) {
 			c := newCrew(t, 1, 2)
-			owner, next, want := c.devices[0], firstTry("2 trapped", "b"), Saved
-			if owner.expect(Saved, firstTry("empty", "a")); corrected {
-				owner.expect(Saved, firstTry("empty", "another"))
-				want = ConditionFailed
+			owner, next, want := c.devices[0], firstTry("2 trapped", "b"), writing.Saved
+			if owner.expect(writing.Saved, firstTry("empty", "a")); corrected {
+				owner.expect(writing.Saved, firstTry("empty", "another"))
+				want = writing.ConditionFailed
 			}
 			owner.wipe()
 			c.run(10 * time.Second)
@@ -105,14 +107,14 @@ func TestADateThatErrsHighLetsNoOlderWritePass(t *testing.T) {
 		c.run(time.Minute)
 		sent := owner.refuse(old)
 		c.run(17 * time.Second)
-		owner.expect(Saved, c.repeatOf(keyed("2 trapped", "new"), c.now-30*time.Second))
+		owner.expect(writing.Saved, c.repeatOf(keyed("2 trapped", "new"), c.now-30*time.Second))
 		if restarts {
 			owner.restart()
 			c.run(2 * time.Minute)
 		}
-		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(old, sent))
-		owner.expectUnconfirmed(OrderUnknown, keyed("empty", "old"))
-		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(keyed("locked", "never met"), sent))
+		owner.expectUnconfirmed(writing.OrderUnknown, c.repeatOf(old, sent))
+		owner.expectUnconfirmed(writing.OrderUnknown, keyed("empty", "old"))
+		owner.expectUnconfirmed(writing.OrderUnknown, c.repeatOf(keyed("locked", "never met"), sent))
 	}
 }
 
@@ -120,8 +122,8 @@ func TestAWriteCanBeMadeOverADeletion(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, next := c.devices[0], firstTry("2 trapped", "b")
 	owner.save("note", "empty")
-	next.After, next.IfMatch = "a", owner.expect(Saved, Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true}).Version
-	owner.expect(Saved, next)
+	next.After, next.IfMatch = "a", owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true}).Version
+	owner.expect(writing.Saved, next)
 }
 
 func TestAQueuedWriteIsNeverDatedBeforeTheVersionThatItFollows(t *testing.T) {
@@ -131,8 +133,8 @@ func TestAQueuedWriteIsNeverDatedBeforeTheVersionThatItFollows(t *testing.T) {
 	c.run(10 * time.Second)
 	queued := owner.queue(firstTry("2 trapped", "queued"))()
 	queued.Waited, queued.Trust = 13*time.Hour, history.WallClock // as the outbox has it once a clock that was set back has returned
-	owner.expect(Saved, queued)
-	if age := owner.clock() - owner.store.Entry(0).SavedAt; age > c.now {
+	owner.expect(writing.Saved, queued)
+	if age := owner.clock() - owner.Store.Entry(0).SavedAt; age > c.now {
 		t.Errorf("it is %v old", age)
 	}
 }
@@ -146,19 +148,19 @@ func TestAPresumedOrderOutlastsTheCorrectionOfOneAge(t *testing.T) {
 	c.run(10 * time.Second)
 	try := owner.queue(firstTry("2 trapped", "queued"))
 	owner.hearNews(backup)
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restartWithClock(time.Hour) // which ages both alike
 	owner.island = 0
 	queued := try()
 	queued.Trust = history.WallClock
-	owner.expect(Saved, queued)
+	owner.expect(writing.Saved, queued)
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")
 }
 
 // A clock that loses time while its device is off makes a right date look early.
 func TestARightDateAfterARestartCostsAWriteOnlyWhatTheClockHasLost(t *testing.T) {
-	for lost, want := range map[time.Duration]string{5 * time.Second: "", 15 * time.Second: OrderUnknown, time.Hour: ""} {
+	for lost, want := range map[time.Duration]string{5 * time.Second: "", 15 * time.Second: writing.OrderUnknown, time.Hour: ""} {
 		c := newCrew(t, 1, 2)
 		owner, correction := c.devices[0], firstTry("gas leak", "b")
 		c.run(time.Second)
@@ -170,10 +172,10 @@ func TestARightDateAfterARestartCostsAWriteOnlyWhatTheClockHasLost(t *testing.T)
 		owner.skew = -lost
 		owner.start()
 		c.run(5 * time.Second)
-		owner.Meet(owner.clock(), c.repeatOf(correction, sent))
+		owner.Writer.Meet(owner.clock(), c.repeatOf(correction, sent))
 		first, second := earlier(), later()
 		first.Trust, second.Trust = history.WallClock, history.WallClock // as the outbox has them after a restart
-		owner.expect(Saved, first)
+		owner.expect(writing.Saved, first)
 		if got := c.await(owner.begin(second)); got.Reason != want {
 			t.Errorf("with %v lost it gets %+v", lost, got)
 		}

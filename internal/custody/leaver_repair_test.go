@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestARepairMovesNoBackupOntoADeviceThatWasCalledSafe(t *testing.T) {
@@ -81,7 +82,7 @@ func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
 			twin.wipe()
 			twin.twin = true
 			for range 5 {
-				owner.begin(Request{Name: "note", Body: []byte("new")})
+				owner.begin(writing.Request{Name: "note", Body: []byte("new")})
 				c.run(10 * time.Second)
 			}
 			c.expectHolders(store.Pinned, strings.Repeat("text", 1000), 0, 1+others)

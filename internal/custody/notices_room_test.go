@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADiscardOfAllThatADeletionHasKeptReachesTheOtherHolder(t *testing.T) {
@@ -14,9 +16,9 @@ func TestADiscardOfAllThatADeletionHasKeptReachesTheOtherHolder(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	for n := range edits {
-		owner.expect(Saved, Request{Name: "victim", Body: fmt.Append(nil, "edit ", n), IdempotencyKey: fmt.Sprint(n)})
+		owner.expect(writing.Saved, writing.Request{Name: "victim", Body: fmt.Append(nil, "edit ", n), IdempotencyKey: fmt.Sprint(n)})
 	}
-	owner.expect(Saved, Request{Name: "victim", Delete: true, IdempotencyKey: "last"})
+	owner.expect(writing.Saved, writing.Request{Name: "victim", Delete: true, IdempotencyKey: "last"})
 	if listed := len(backup.Status().Displaced); listed != edits {
 		t.Fatalf("the backup lists %d bodies", listed)
 	}
@@ -31,16 +33,16 @@ func TestADiscardOfAllThatADeletionHasKeptReachesTheOtherHolder(t *testing.T) {
 }
 
 func TestOneItemsNoticesLeaveRoomForOthers(t *testing.T) {
-	n := newCrew(t, 1, 1).devices[0].notices
-	var others []versionID
+	n := newCrew(t, 1, 1).devices[0].Notices
+	var others []holding.VersionID
 	for key := range item.Key(256) {
-		others = append(others, versionID{key, 1})
-		n.set(versionID{key, 1}, kept)
+		others = append(others, holding.VersionID{Key: key, Version: 1})
+		n.Set(holding.VersionID{Key: key, Version: 1}, holding.Kept)
 	}
-	for v := range item.Version(maxReplaced) {
-		n.set(versionID{0, 2 + v}, discarded)
+	for v := range item.Version(holding.MaxReplaced) {
+		n.Set(holding.VersionID{Key: 0, Version: 2 + v}, holding.Discarded)
 	}
-	if slices.ContainsFunc(others, func(id versionID) bool { return n.states[id] != kept }) || len(n.states) != len(others)+maxReplaced {
-		t.Errorf("%d notices are left of %d", len(n.states), len(others)+maxReplaced)
+	if slices.ContainsFunc(others, func(id holding.VersionID) bool { return n.States[id] != holding.Kept }) || len(n.States) != len(others)+holding.MaxReplaced {
+		t.Errorf("%d notices are left of %d", len(n.States), len(others)+holding.MaxReplaced)
 	}
 }

@@ -8,35 +8,37 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
-func firstTry(body, key string) Request {
+func firstTry(body, key string) writing.Request {
 	r := keyed(body, key)
 	r.First = true
 	return r
 }
 
 // repeatOf dates a request that was first sent at a time of the crew's.
-func (c *crew) repeatOf(r Request, sent time.Duration) Request {
+func (c *crew) repeatOf(r writing.Request, sent time.Duration) writing.Request {
 	r.First, r.RepeatAfter = false, c.now-sent
 	return r
 }
 
 // refuse has a lone owner turn a first try down, and returns when.
-func (d *member) refuse(r Request) (sent time.Duration) {
+func (d *member) refuse(r writing.Request) (sent time.Duration) {
 	d.crew.t.Helper()
 	d.island, sent = 1, d.crew.now
-	d.expect(NotSaved, r)
+	d.expect(writing.NotSaved, r)
 	d.island = 0
 	d.crew.run(time.Second)
 	return sent
 }
 
-func (d *member) expectUnconfirmed(reason string, r Request) {
+func (d *member) expectUnconfirmed(reason string, r writing.Request) {
 	d.crew.t.Helper()
-	if got := d.expect(Unconfirmed, r); got.Reason != reason {
+	if got := d.expect(writing.Unconfirmed, r); got.Reason != reason {
 		d.crew.t.Fatalf("writing %.20q gave %+v, want %q", r.Body, got, reason)
 	}
 }
@@ -49,9 +51,9 @@ func (d *member) restartWithClock(skew time.Duration) {
 }
 
 // queue stamps a write as the outbox does, and returns what makes a try of it.
-func (d *member) queue(r Request) func() Request {
-	standing := d.Meet(d.clock(), r)
-	return func() Request {
+func (d *member) queue(r writing.Request) func() writing.Request {
+	standing := d.Writer.Meet(d.clock(), r)
+	return func() writing.Request {
 		r.First, r.RepeatAfter, r.Waited, r.Stamp, r.Retried = false, 0, d.clock()-standing.Timing.At, standing.Stamp, true
 		return r
 	}
@@ -62,7 +64,7 @@ func onEveryClock(t *testing.T, tell func(c *crew, owner *member, skew time.Dura
 		t.Run(fmt.Sprint(skew), func(t *testing.T) {
 			c := newCrew(t, 1, 2)
 			c.run(time.Second)
-			c.devices[0].expect(Saved, firstTry("not searched", "base"))
+			c.devices[0].expect(writing.Saved, firstTry("not searched", "base"))
 			c.run(10 * time.Second)
 			tell(c, c.devices[0], skew)
 		})
@@ -74,11 +76,11 @@ func TestARefusedWriteKeepsItsPlaceInTheOrderWhateverTheClockSays(t *testing.T) 
 		old, between, last := firstTry("empty", "old"), firstTry("locked", "between"), firstTry("2 trapped", "last")
 		sent := []time.Duration{owner.refuse(old), owner.refuse(between), owner.refuse(last)}
 		owner.restartWithClock(skew)
-		owner.expect(Saved, c.repeatOf(between, sent[1]))
+		owner.expect(writing.Saved, c.repeatOf(between, sent[1]))
 		owner.restartWithClock(2 * max(skew, 0))
-		owner.expectUnconfirmed(Superseded, c.repeatOf(old, sent[0]))
-		owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
-		owner.expect(Saved, c.repeatOf(last, sent[2]))
+		owner.expectUnconfirmed(writing.Superseded, c.repeatOf(old, sent[0]))
+		owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
+		owner.expect(writing.Saved, c.repeatOf(last, sent[2]))
 		c.expectHolders(store.Pinned, "2 trapped", 0, 1)
 	})
 }
@@ -87,7 +89,7 @@ func TestAGuessedAgeNeitherLetsARepeatThroughNorCallsItSuperseded(t *testing.T) 
 	onEveryClock(t, func(c *crew, owner *member, skew time.Duration) {
 		before := c.now // neither first try arrives
 		c.run(5 * time.Second)
-		over := owner.expect(Saved, firstTry("2 trapped", "edit")).Version
+		over := owner.expect(writing.Saved, firstTry("2 trapped", "edit")).Version
 		c.run(5 * time.Second)
 		after := c.now
 		owner.kill()
@@ -95,45 +97,45 @@ func TestAGuessedAgeNeitherLetsARepeatThroughNorCallsItSuperseded(t *testing.T) 
 		owner.skew = skew
 		owner.start()
 		old, last := keyed("empty", "old"), keyed("3 trapped", "last")
-		for _, r := range []Request{c.repeatOf(old, before), c.repeatOf(last, after)} {
-			owner.expectUnconfirmed(CatchingUp, r) // a neighbour may have measured the age
+		for _, r := range []writing.Request{c.repeatOf(old, before), c.repeatOf(last, after)} {
+			owner.expectUnconfirmed(writing.CatchingUp, r) // a neighbour may have measured the age
 		}
 		c.run(time.Minute)
-		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(old, before))
-		owner.expectUnconfirmed(OrderUnknown, c.repeatOf(last, after))
+		owner.expectUnconfirmed(writing.OrderUnknown, c.repeatOf(old, before))
+		owner.expectUnconfirmed(writing.OrderUnknown, c.repeatOf(last, after))
 		last.SentOver = over
-		owner.expect(Saved, c.repeatOf(last, after))
+		owner.expect(writing.Saved, c.repeatOf(last, after))
 	})
 }
 
 func TestAGuessedDateProvesNothingAndAStampGivesTheAge(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, firstTry("2 trapped", "edit"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
 	c.run(time.Minute)
-	deletion := Request{Name: "note", Delete: true, IdempotencyKey: "old", RepeatAfter: time.Second, Guessed: true}
-	owner.expectUnconfirmed(OrderUnknown, deletion)
+	deletion := writing.Request{Name: "note", Delete: true, IdempotencyKey: "old", RepeatAfter: time.Second, Guessed: true}
+	owner.expectUnconfirmed(writing.OrderUnknown, deletion)
 
 	refused := firstTry("3 trapped", "last")
 	sent := owner.refuse(refused)
 	refused.First, refused.RepeatAfter, refused.Guessed = false, 1000*time.Hour, true
-	owner.expect(Saved, refused)
-	if at := owner.store.Entry(0).SavedAt - owner.offset; (at - sent).Abs() > time.Second {
+	owner.expect(writing.Saved, refused)
+	if at := owner.Store.Entry(0).SavedAt - owner.offset; (at - sent).Abs() > time.Second {
 		t.Errorf("it was first sent at %v, and is dated %v", sent, at)
 	}
 }
 
 func TestEveryWaitCountsAgainstAWrite(t *testing.T) {
 	for name, c := range map[string]struct {
-		change func(r *Request, arrived time.Duration)
+		change func(r *writing.Request, arrived time.Duration)
 		reason string
 	}{
-		"a repeat's upload": {func(r *Request, arrived time.Duration) {
+		"a repeat's upload": {func(r *writing.Request, arrived time.Duration) {
 			r.Arrived, r.RepeatAfter = arrived+6*time.Second, 6*time.Second
-		}, Superseded},
-		"a first try's upload": {func(r *Request, arrived time.Duration) { r.Arrived, r.First = arrived, true }, Superseded},
-		"a pause":              {func(r *Request, _ time.Duration) { r.RepeatAfter, r.Paused = 6*time.Second, 20*time.Second }, OrderUnknown},
-		"a kept age":           {func(r *Request, _ time.Duration) { r.RepeatAfter, r.Waited = 26*time.Second, time.Hour }, Superseded},
+		}, writing.Superseded},
+		"a first try's upload": {func(r *writing.Request, arrived time.Duration) { r.Arrived, r.First = arrived, true }, writing.Superseded},
+		"a pause":              {func(r *writing.Request, _ time.Duration) { r.RepeatAfter, r.Paused = 6*time.Second, 20*time.Second }, writing.OrderUnknown},
+		"a kept age":           {func(r *writing.Request, _ time.Duration) { r.RepeatAfter, r.Waited = 26*time.Second, time.Hour }, writing.Superseded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			crew := newCrew(t, 1, 2)
@@ -141,7 +143,7 @@ func TestEveryWaitCountsAgainstAWrite(t *testing.T) {
 			crew.run(time.Second)
 			sent := owner.clock()
 			crew.run(5 * time.Second)
-			owner.expect(Saved, firstTry("2 trapped", "edit"))
+			owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
 			crew.run(20 * time.Second)
 			c.change(&old, sent)
 			owner.expectUnconfirmed(c.reason, old)
@@ -156,23 +158,23 @@ func TestARestoredVersionIsLaterThanItsAge(t *testing.T) {
 	sent := c.now
 	c.run(time.Second)
 	restored.Waited, restored.Trust = time.Hour, history.WallClock
-	owner.expect(Saved, restored)
-	owner.expectUnconfirmed(Superseded, c.repeatOf(keyed("empty", "old"), sent))
+	owner.expect(writing.Saved, restored)
+	owner.expectUnconfirmed(writing.Superseded, c.repeatOf(keyed("empty", "old"), sent))
 }
 
 func TestQueuedWritesKeepTheOrderOfTheirFirstSendings(t *testing.T) {
 	onEveryClock(t, func(c *crew, owner *member, skew time.Duration) {
 		sent := c.now
 		c.run(5 * time.Second)
-		owner.expect(Saved, firstTry("2 trapped", "edit"))
-		old := []func() Request{owner.queue(c.repeatOf(keyed("locked", "a"), sent)), owner.queue(c.repeatOf(keyed("empty", "b"), sent+time.Second))}
-		fresh := []func() Request{owner.queue(firstTry("3 trapped", "c")), owner.queue(firstTry("4 trapped", "d"))}
+		owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
+		old := []func() writing.Request{owner.queue(c.repeatOf(keyed("locked", "a"), sent)), owner.queue(c.repeatOf(keyed("empty", "b"), sent+time.Second))}
+		fresh := []func() writing.Request{owner.queue(firstTry("3 trapped", "c")), owner.queue(firstTry("4 trapped", "d"))}
 		owner.restartWithClock(skew)
 		for _, try := range old {
-			owner.expectUnconfirmed(Superseded, try())
+			owner.expectUnconfirmed(writing.Superseded, try())
 		}
 		for _, try := range fresh {
-			owner.expect(Saved, try())
+			owner.expect(writing.Saved, try())
 			owner.restart()
 		}
 	})
@@ -181,23 +183,23 @@ func TestQueuedWritesKeepTheOrderOfTheirFirstSendings(t *testing.T) {
 func TestAQueuedWriteFromAnEarlierRunPassesNoVersionThatItsDiskHasNotSigned(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, firstTry("empty", "base"))
-	deletion := owner.queue(Request{Name: "note", Delete: true, IdempotencyKey: "old", First: true})
+	owner.expect(writing.Saved, firstTry("empty", "base"))
+	deletion := owner.queue(writing.Request{Name: "note", Delete: true, IdempotencyKey: "old", First: true})
 	c.run(10 * time.Second)
 	owner.save("note", "3 people") // with no stamp, as on a folder that was put back and given the edit by an import
 	owner.restartWithClock(time.Hour)
-	owner.expectUnconfirmed(OrderUnknown, deletion())
+	owner.expectUnconfirmed(writing.OrderUnknown, deletion())
 }
 
 func TestAnUndatedWriteStaysUndatedInTheOutbox(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(Saved, firstTry("2 trapped", "edit"))
-	deletion := owner.queue(Request{Name: "note", Delete: true, IdempotencyKey: "bare"})
+	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
+	deletion := owner.queue(writing.Request{Name: "note", Delete: true, IdempotencyKey: "bare"})
 	c.run(10 * time.Second)
 	owner.restart()
-	owner.expect(Saved, deletion())
+	owner.expect(writing.Saved, deletion())
 	c.expectAnyRole("2 trapped", 0, 1)
 }
 
@@ -212,8 +214,8 @@ func TestAnOvertakenWriteKeepsItsCondition(t *testing.T) {
 	owner.wipe()
 	c.run(5 * time.Second)
 	blank := firstTry("blank form", "blank")
-	blank.IfAbsent, c.lose = true, losing(opOffer)
-	owner.expect(Unconfirmed, blank)
+	blank.IfAbsent, c.lose = true, losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, blank)
 	c.devices[2].island, backup.island = 1, 0
 	c.run(time.Second)
 	c.lose = nil
@@ -227,14 +229,14 @@ func TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel(t *testing.T) {
 	owner.save("note", "a name")
 	owner.wipe()
 	c.lastID++
-	owner.Write(owner.clock(), c.lastID, Request{Name: "note", Delete: true, Wait: 30 * time.Second})
+	owner.Writer.Write(owner.clock(), c.lastID, writing.Request{Name: "note", Delete: true, Wait: 30 * time.Second})
 	for range 250 { // the catalog takes five seconds
 		c.now += tick
 		owner.Step(owner.clock(), owner.wall())
 	}
 	owner.hearNews(backup)
 	owner.Step(owner.clock(), owner.wall())
-	if w := owner.writer.writes[0]; w.placement != nil {
+	if w := owner.Writer.Writes[0]; w.Placement != nil {
 		t.Error("it goes ahead without the version that it replaces")
 	}
 	c.await(c.lastID)
@@ -245,16 +247,16 @@ func TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel(t *testing.T) {
 func TestALoneOwnerOnANewDiskDoesNotDisownAnUndatedWrite(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("two people", "a"))
+	owner.expect(writing.Saved, keyed("two people", "a"))
 	owner.island = 1
 	owner.wipe()
-	owner.expectUnconfirmed(Alone, keyed("two people", "a"))
+	owner.expectUnconfirmed(writing.Alone, keyed("two people", "a"))
 }
 
 func (c *crew) fillLists(key item.Key, above item.Version) {
-	for n := range item.Version(maxEntries - 2) {
+	for n := range item.Version(holding.MaxEntries - 2) {
 		for _, d := range c.devices {
-			d.lists.add(key, history.Entry{Version: above + n + 1, Parent: above + n})
+			d.Lists.Add(key, history.Entry{Version: above + n + 1, Parent: above + n})
 		}
 	}
 }
@@ -262,39 +264,39 @@ func (c *crew) fillLists(key item.Key, above item.Version) {
 func TestOtherOwnersWritesCutNoOwnList(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("empty", "a"))
-	owner.expect(Saved, keyed("locked", "b"))
+	owner.expect(writing.Saved, keyed("empty", "a"))
+	owner.expect(writing.Saved, keyed("locked", "b"))
 	c.fillLists(1, 0)
 	c.fillLists(2, 0)
-	owner.expect(Saved, keyed("2 trapped", "c"))
+	owner.expect(writing.Saved, keyed("2 trapped", "c"))
 }
 
 func TestAListThatHasLostAWriteToItsLimitTakesNoUndatedOneForADay(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("empty", "old"))
-	owner.expect(Saved, keyed("2 trapped", "edit"))
-	owner.store.SetNote(receiptName("old"), nil)
+	owner.expect(writing.Saved, keyed("empty", "old"))
+	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
+	owner.Store.SetNote(writing.ReceiptName("old"), nil)
 	base := owner.save("position", "here")
 	c.fillLists(item.KeyOf(owner.id.Device, "position"), base)
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restartWithClock(48 * time.Hour)
-	owner.expect(Unconfirmed, keyed("empty", "old"))
-	owner.expect(Saved, firstTry("3 trapped", "new"))
+	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
+	owner.expect(writing.Saved, firstTry("3 trapped", "new"))
 	c.skip(25 * time.Hour)
-	owner.expect(Saved, keyed("4 trapped", "later"))
+	owner.expect(writing.Saved, keyed("4 trapped", "later"))
 }
 
 func TestAnEarlierReleasesFolderMayHaveBeenWipedLately(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(Saved, firstTry("2 trapped", "edit"))
-	owner.store.SetNote(startsNote, nil)
-	c.must(owner.store.Sync())
+	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
+	owner.Store.SetNote(writing.StartsNote, nil)
+	c.must(owner.Store.Sync())
 	c.run(10 * time.Second)
 	owner.restart()
-	owner.expect(Saved, keyed("empty", "bare"))
+	owner.expect(writing.Saved, keyed("empty", "bare"))
 	c.expectAnyRole("2 trapped", 0, 1)
 }
 
@@ -302,11 +304,11 @@ func TestAWriteThatWasPutOffCanBeTakenBackOnceItIsQueued(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, write := c.devices[0], keyed("wrong", "a")
 	owner.island = 1
-	owner.expect(Unconfirmed, write)
-	if !owner.Meet(owner.clock(), write).Signed {
+	owner.expect(writing.Unconfirmed, write)
+	if !owner.Writer.Meet(owner.clock(), write).Signed {
 		t.Error("it is said never to leave the device")
 	}
-	owner.Cancel(owner.begin(owner.queue(write)()))
+	owner.Writer.Cancel(owner.begin(owner.queue(write)()))
 	owner.island = 0
 	c.run(time.Minute)
 	c.expectAnyRole("wrong")
@@ -315,11 +317,11 @@ func TestAWriteThatWasPutOffCanBeTakenBackOnceItIsQueued(t *testing.T) {
 func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, firstTry("2 trapped", "a"))
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, firstTry("2 trapped", "a"))
 	owner.restart()
 	c.lose, owner.hiccups.reads = nil, 1
-	owner.Keeper = New(Config{Store: owner.store, Identity: owner.id, Host: owner, Rand: rand.New(rand.NewPCG(1, 0)), Budget: owner.limit, Session: 1}, owner.clock())
+	owner.Keeper = New(holding.Config{Store: owner.Store, Identity: owner.id, Host: owner, Rand: rand.New(rand.NewPCG(1, 0)), Budget: owner.limit, Session: 1}, owner.clock())
 	c.run(30 * time.Second)
 	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
 }
@@ -328,8 +330,8 @@ func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
 func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	owner.expect(Saved, keyed("empty", "old"))
-	owner.expect(Saved, keyed("2 trapped", "edit"))
+	owner.expect(writing.Saved, keyed("empty", "old"))
+	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
 	c.join("reader")
 	c.run(time.Second)
 	c.devices[2].Recover(0)
@@ -338,12 +340,12 @@ func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	for range 2 {
 		owner.wipe()
 		c.run(5 * time.Second)
-		owner.expectUnconfirmed(CatchingUp, keyed("empty", "old"))
+		owner.expectUnconfirmed(writing.CatchingUp, keyed("empty", "old"))
 	}
 	backup.restart()
 	backup.island = 0
 	c.run(time.Minute)
-	owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 	c.expectHolders(store.Pinned, "empty")
 }
 
@@ -360,24 +362,24 @@ func TestAnUndatedWriteWaitsOverAVersionOfFormat1WhoseReceiptIsGone(t *testing.T
 	owner.Announce(store.ListingOf(head, owner.clock()), store.Measured)
 	c.must(owner.Admit(owner.clock(), 0, head))
 	c.run(5 * time.Second)
-	if r := owner.expect(Unconfirmed, keyed("empty", "old")); r.Cause != NoList {
+	if r := owner.expect(writing.Unconfirmed, keyed("empty", "old")); r.Cause != writing.NoList {
 		t.Errorf("it got %+v", r)
 	}
-	owner.expect(Saved, firstTry("3 trapped", "new"))
-	owner.expect(Unconfirmed, keyed("empty", "old"))
+	owner.expect(writing.Saved, firstTry("3 trapped", "new"))
+	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
 }
 
 // repeatOverAnEditForDays has a wiped owner, which nothing tells of its loss, save an edit and then the repeat of an older write.
-func repeatOverAnEditForDays(t *testing.T, old Request) {
+func repeatOverAnEditForDays(t *testing.T, old writing.Request) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.save("note", "not searched")
-	owner.expect(Saved, old)
+	owner.expect(writing.Saved, old)
 	backup.island = 1
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(Saved, keyed("2 trapped", "edit"))
-	owner.expect(Saved, old)
+	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
+	owner.expect(writing.Saved, old)
 	c.skip(50 * time.Hour)
 	backup.island = 0
 	c.run(time.Minute)
@@ -391,7 +393,7 @@ func TestAnEditUnderARepeatOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
 }
 
 func TestAnEditUnderARepeatedDeletionOutlastsDaysWithNoSignOfTheLoss(t *testing.T) {
-	repeatOverAnEditForDays(t, Request{Name: "note", Delete: true, IdempotencyKey: "old"})
+	repeatOverAnEditForDays(t, writing.Request{Name: "note", Delete: true, IdempotencyKey: "old"})
 }
 
 func TestAnOutboxThatOutlivesTheLogHoldsUpNoLaterWrite(t *testing.T) {
@@ -401,25 +403,25 @@ func TestAnOutboxThatOutlivesTheLogHoldsUpNoLaterWrite(t *testing.T) {
 	c.run(time.Minute)
 	try := owner.queue(firstTry("2 trapped", "queued"))
 	owner.wipe()
-	owner.expect(Saved, try())
-	owner.expect(Saved, firstTry("3 trapped", "next"))
+	owner.expect(writing.Saved, try())
+	owner.expect(writing.Saved, firstTry("3 trapped", "next"))
 }
 
 func TestAVersionThatWasSignedAgainIsNotDisplacedByItsOwnSuccessor(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, first := c.devices[0], c.devices[1]
-	owner.expect(Saved, keyed("one", "a"))
-	owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("two", "b"))
 	first.island = 1
 	c.join("second")
 	second := c.devices[2]
 	c.run(time.Second)
-	owner.expect(Saved, keyed("three", "c"))
+	owner.expect(writing.Saved, keyed("three", "c"))
 	c.run(5 * time.Second)
 	second.island = 2
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("one", "a"))
 	for _, holder := range []*member{first, second} {
 		holder.island = 0
 		c.run(time.Minute)
@@ -438,15 +440,15 @@ func TestAWriteQueuedOnANewDiskIsSavedAfterARestart(t *testing.T) {
 	owner.wipe()
 	c.run(10 * time.Second)
 	try := owner.queue(firstTry("2 trapped", "queued"))
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restart()
 	owner.island = 0
-	owner.expect(Saved, try())
+	owner.expect(writing.Saved, try())
 	c.run(time.Minute)
 	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
 	c.expectHolders(store.Displaced, "empty", 0, 1) // only wall clocks have shown the order
 	for n, d := range c.devices {
-		if d.Displaced(owner.keyOf(0)) == 0 {
+		if d.Displaced(owner.KeyOf(0)) == 0 {
 			t.Errorf("the readers of device %d are not told", n)
 		}
 	}
@@ -458,23 +460,23 @@ func TestTheTimeThatClocksRanOrdersWritesAcrossRestarts(t *testing.T) {
 	c.run(time.Second)
 	first := owner.queue(firstTry("empty", "a"))
 	c.run(8 * time.Second)
-	c.must(owner.store.Close())
+	c.must(owner.Store.Close())
 	owner.kill()
 	sent := c.now
 	c.run(time.Second)
 	owner.start()
 	second := owner.queue(c.repeatOf(keyed("2 trapped", "b"), sent))
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restart()
-	owner.expect(Saved, first())
-	owner.expect(Saved, second())
+	owner.expect(writing.Saved, first())
+	owner.expect(writing.Saved, second())
 }
 
 func TestAFirstTryThatIsReadAfterItsRepeatStillDatesIt(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, correction := c.devices[0], firstTry("2 trapped", "b")
 	c.run(time.Second)
-	owner.expect(Saved, firstTry("empty", "a"))
+	owner.expect(writing.Saved, firstTry("empty", "a"))
 	c.run(3 * time.Second)
 	sent := c.now
 	correction.Arrived, correction.Abandoned = owner.clock(), true
@@ -482,7 +484,7 @@ func TestAFirstTryThatIsReadAfterItsRepeatStillDatesIt(t *testing.T) {
 	repeat := c.repeatOf(keyed("2 trapped", "b"), sent)
 	repeat.Paused = 6 * time.Second
 	id := owner.begin(repeat)
-	if owner.Meet(owner.clock(), correction); c.await(id).Outcome != Saved {
+	if owner.Writer.Meet(owner.clock(), correction); c.await(id).Outcome != writing.Saved {
 		t.Errorf("the repeat got %+v", c.await(id))
 	}
 }
@@ -493,20 +495,20 @@ func TestAnAbandonedWriteIsStampedByItsArrivalAlone(t *testing.T) {
 	c.run(time.Second)
 	abandoned.Arrived, abandoned.Abandoned = owner.clock(), true
 	c.run(time.Second)
-	owner.expect(Saved, firstTry("2 trapped", "b"))
-	owner.Meet(owner.clock(), abandoned)
-	owner.expectUnconfirmed(Superseded, keyed("empty", "a"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "b"))
+	owner.Writer.Meet(owner.clock(), abandoned)
+	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "a"))
 }
 
 func TestAFirstTryDoesNotWaitBehindAnInquiry(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("zero", "z"))
-	owner.expect(Saved, firstTry("one", "a")) // so that no kept body fills the list
-	c.lose = losing(opInquiry, opList, opRelay)
+	owner.expect(writing.Saved, keyed("zero", "z"))
+	owner.expect(writing.Saved, firstTry("one", "a")) // so that no kept body fills the list
+	c.lose = losing(holding.OpInquiry, holding.OpList, holding.OpRelay)
 	owner.wipe()
-	owner.expect(Unconfirmed, keyed("two", "b"))
-	owner.expect(Saved, firstTry("three", "c"))
+	owner.expect(writing.Unconfirmed, keyed("two", "b"))
+	owner.expect(writing.Saved, firstTry("three", "c"))
 }
 
 func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
@@ -517,8 +519,8 @@ func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
 	c.run(8 * time.Second)
 	correction := keyed("right person", "correction")
 	correction.RepeatAfter, correction.Paused = 4*time.Second, 8*time.Second
-	owner.expect(Saved, correction)
-	owner.expectUnconfirmed(OrderUnknown, edit)
+	owner.expect(writing.Saved, correction)
+	owner.expectUnconfirmed(writing.OrderUnknown, edit)
 }
 
 func TestAListIsNotWholeWhileItsHolderKnowsOfLaterWrites(t *testing.T) {
@@ -529,50 +531,50 @@ func TestAListIsNotWholeWhileItsHolderKnowsOfLaterWrites(t *testing.T) {
 	c.join("reader")
 	c.run(time.Second)
 	c.devices[2].island = 1
-	owner.expect(Saved, keyed("empty", "old"))
-	owner.expect(Saved, keyed("2 trapped", "edit"))
+	owner.expect(writing.Saved, keyed("empty", "old"))
+	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
 	owner.island = 1
 	owner.wipe()
-	owner.expect(Unconfirmed, keyed("empty", "old"))
-	key := owner.keyOf(0)
+	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
+	key := owner.KeyOf(0)
 	for range 100 { // the two exchange the list, and no news
 		c.now, c.air = c.now+tick, nil
 		owner.Step(owner.clock(), owner.wall())
 		for _, from := range []*member{owner, backup} {
 			for _, m := range c.air {
-				if o := op(m.payload[0]); m.from == from && o == opAskList {
-					backup.Hear(backup.clock(), owner.self, m.payload)
-				} else if m.from == from && o == opList {
-					owner.Hear(owner.clock(), backup.self, m.payload)
+				if o := holding.Op(m.payload[0]); m.from == from && o == holding.OpAskList {
+					backup.Hear(backup.clock(), owner.Self, m.payload)
+				} else if m.from == from && o == holding.OpList {
+					owner.Hear(owner.clock(), backup.Self, m.payload)
 				}
 			}
 		}
 	}
-	if owner.lists.of[key].Gap(owner.highest(key)) != 0 || !owner.writer.lacksWrites(key) {
-		t.Errorf("it has %d entries, and lacks writes: %v", len(owner.lists.of[key]), owner.writer.lacksWrites(key))
+	if owner.Lists.Of[key].Gap(owner.Highest(key)) != 0 || !owner.Writer.LacksWrites(key) {
+		t.Errorf("it has %d entries, and lacks writes: %v", len(owner.Lists.Of[key]), owner.Writer.LacksWrites(key))
 	}
 }
 
 func TestAWriteAbandonedOnASharedConnectionMayBeAsOldAsThePause(t *testing.T) {
 	dated := keyed("empty", "a")
 	dated.RepeatAfter = 8 * time.Second
-	for name, tries := range map[string][2]Request{"dated": {firstTry("empty", "a"), dated}, "bare": {keyed("empty", "a"), keyed("empty", "a")}} {
+	for name, tries := range map[string][2]writing.Request{"dated": {firstTry("empty", "a"), dated}, "bare": {keyed("empty", "a"), keyed("empty", "a")}} {
 		for _, corrected := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " corrected ", corrected), func(t *testing.T) {
 				c := newCrew(t, 1, 2)
 				owner, abandoned, correction := c.devices[0], tries[0], firstTry("2 trapped", "b")
-				owner.expect(Saved, firstTry("unsearched", "z"))
+				owner.expect(writing.Saved, firstTry("unsearched", "z"))
 				c.run(10 * time.Second)
 				correction.Arrived = owner.clock()
 				c.run(3 * time.Second)
 				abandoned.Arrived, abandoned.Paused, abandoned.Abandoned, abandoned.Multiplexed = owner.clock(), 8*time.Second, true, true
 				if corrected {
-					owner.expect(Saved, correction)
+					owner.expect(writing.Saved, correction)
 				}
-				if owner.Meet(owner.clock(), abandoned); corrected {
-					owner.expectUnconfirmed(OrderUnknown, tries[1])
+				if owner.Writer.Meet(owner.clock(), abandoned); corrected {
+					owner.expectUnconfirmed(writing.OrderUnknown, tries[1])
 				} else {
-					owner.expect(Saved, tries[1])
+					owner.expect(writing.Saved, tries[1])
 				}
 			})
 		}
@@ -587,12 +589,12 @@ func TestAQueuedWriteWhoseWaitNoClockCanTellPassesNoUnknownVersion(t *testing.T)
 	owner.wipe()
 	c.run(10 * time.Second)
 	try := owner.queue(firstTry("empty", "queued"))
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restart()
 	owner.island = 0
 	queued := try()
 	queued.Trust = history.SetBack // so it may have come with an old disk, from any time before
-	owner.expectUnconfirmed(OrderUnknown, queued)
+	owner.expectUnconfirmed(writing.OrderUnknown, queued)
 }
 
 func TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow(t *testing.T) {
@@ -608,7 +610,7 @@ func TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow(t *tes
 			}
 			c.run(10 * time.Second)
 			try := owner.queue(firstTry("empty", "queued"))
-			c.must(owner.store.Sync())
+			c.must(owner.Store.Sync())
 			owner.kill()
 			owner.disk.Snapshot()
 			owner.disk.Wipe()
@@ -624,7 +626,7 @@ func TestAQueuedWriteOnAnOldDiskStaysBelowACorrectionThoughTheClockIsSlow(t *tes
 			c.run(10 * time.Second)
 			queued := try()
 			queued.Trust = history.WallClock
-			owner.expectUnconfirmed(OrderUnknown, queued)
+			owner.expectUnconfirmed(writing.OrderUnknown, queued)
 		})
 	}
 }

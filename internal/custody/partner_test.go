@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -11,8 +12,8 @@ import (
 func TestAPartnerIsWatchedHoweverManyOthersThereAre(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	for id := range item.DeviceID(maxPartners) {
-		owner.partners.askToCompare(id + 1)
+	for id := range item.DeviceID(holding.MaxPartners) {
+		owner.Partners.AskToCompare(id + 1)
 	}
 	owner.save("note", "text")
 	c.run(2 * time.Second)

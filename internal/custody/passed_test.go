@@ -8,25 +8,26 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // crewWithARefusal returns a crew whose first device has refused an undated write.
-func crewWithARefusal(t *testing.T) (c *crew, owner *member, old Request) {
+func crewWithARefusal(t *testing.T) (c *crew, owner *member, old writing.Request) {
 	c, old = newCrew(t, 1, 2), keyed("empty", "old")
 	owner = c.devices[0]
-	owner.expect(Saved, firstTry("unsearched", "base"))
+	owner.expect(writing.Saved, firstTry("unsearched", "base"))
 	owner.refuse(old)
 	return c, owner, old
 }
 
 func TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testing.T) {
-	edit := func(d *member) { d.expect(Saved, firstTry("2 trapped", "new")) }
+	edit := func(d *member) { d.expect(writing.Saved, firstTry("2 trapped", "new")) }
 	loseDisk := func(d *member) { d.wipe(); d.crew.run(time.Minute) }
 	for name, steps := range map[string][]func(*member){
 		"an edit":                      {edit},
-		"an undated edit":              {func(d *member) { d.expect(Saved, keyed("2 trapped", "new")) }},
+		"an undated edit":              {func(d *member) { d.expect(writing.Saved, keyed("2 trapped", "new")) }},
 		"an edit with no key":          {func(d *member) { d.save("note", "2 trapped") }},
-		"a deletion":                   {func(d *member) { d.expect(Saved, Request{Name: "note", Delete: true}) }},
+		"a deletion":                   {func(d *member) { d.expect(writing.Saved, writing.Request{Name: "note", Delete: true}) }},
 		"a restart and an edit":        {(*member).restart, edit},
 		"an edit on each of two disks": {edit, loseDisk, func(d *member) { d.save("note", "3 trapped") }},
 	} {
@@ -36,9 +37,9 @@ func TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testin
 				step(owner)
 			}
 			loseDisk(owner)
-			owner.expectUnconfirmed(Superseded, old)
-			owner.expect(Saved, keyed("all out", "newest"))
-			owner.expectUnconfirmed(Superseded, old)
+			owner.expectUnconfirmed(writing.Superseded, old)
+			owner.expect(writing.Saved, keyed("all out", "newest"))
+			owner.expectUnconfirmed(writing.Superseded, old)
 		})
 	}
 }
@@ -47,11 +48,11 @@ func TestAWriteWhoseBodyNeverCameStaysBelowAnEditAfterALostDisk(t *testing.T) {
 	c, owner, _ := crewWithARefusal(t)
 	head := keyed("", "cut")
 	head.Unread = true
-	owner.Meet(owner.clock(), head)
+	owner.Writer.Meet(owner.clock(), head)
 	c.run(time.Second)
 	owner.save("note", "2 trapped")
 	owner.wipe()
-	owner.expectUnconfirmed(Superseded, keyed("empty", "cut"))
+	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "cut"))
 }
 
 func TestARefusedWriteThatIsTheLatestIsSavedAfterALostDisk(t *testing.T) {
@@ -59,13 +60,13 @@ func TestARefusedWriteThatIsTheLatestIsSavedAfterALostDisk(t *testing.T) {
 	owner.save("other", "2 trapped")
 	owner.wipe()
 	c.run(time.Minute)
-	owner.expect(Saved, old)
+	owner.expect(writing.Saved, old)
 }
 
 func TestAWriteThatWaitsBehindAnEditIsNotPassedByIt(t *testing.T) {
 	c, owner, _ := crewWithARefusal(t)
 	first, second := owner.begin(keyed("2 trapped", "first")), owner.begin(keyed("3 trapped", "second"))
-	if a, b := c.await(first), c.await(second); a.Outcome != Saved || b.Outcome != Saved {
+	if a, b := c.await(first), c.await(second); a.Outcome != writing.Saved || b.Outcome != writing.Saved {
 		t.Errorf("they get %+v and %+v", a, b)
 	}
 	if passed := owner.headOf(item.KeyOf(owner.id.Device, "note")).Passed; len(passed) != 1 {
@@ -80,7 +81,7 @@ func TestAPassedWriteIsSavedOnceIfItNamesTheEdit(t *testing.T) {
 	for n := range versions {
 		owner.wipe()
 		c.run(time.Minute)
-		versions[n] = owner.expect(Saved, old).Version
+		versions[n] = owner.expect(writing.Saved, old).Version
 	}
 	if versions[0] != versions[1] {
 		t.Errorf("it is saved as %v", versions)
@@ -94,7 +95,7 @@ func TestAnEditThatARefusedWritePassesOutOfItsReachIsDisplaced(t *testing.T) {
 	c.join("stranger")
 	owner.wipe()
 	c.run(time.Minute)
-	owner.expect(Saved, old)
+	owner.expect(writing.Saved, old)
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	if holders := c.holders(store.Displaced, "2 trapped"); len(holders) < 2 {
@@ -111,9 +112,9 @@ func TestTheEarliestOfManyRefusedWritesStaysBelowAnEditAfterALostDisk(t *testing
 	owner.wipe()
 	c.run(time.Minute)
 	for n := range item.MaxPassed {
-		owner.expectUnconfirmed(Superseded, keyed("empty", fmt.Sprint(n)))
+		owner.expectUnconfirmed(writing.Superseded, keyed("empty", fmt.Sprint(n)))
 	}
-	if result := c.await(owner.begin(old)); result.Outcome == Saved {
+	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved {
 		knownbug.Expect(t, 381, "saved over the newer edit").Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
@@ -124,11 +125,11 @@ func TestTheHeadsOfSavedWritesCrowdOutNoRefusedOne(t *testing.T) {
 		edit := keyed("2 trapped", fmt.Sprint(n))
 		cutOff := edit
 		cutOff.Unread = true
-		owner.Meet(owner.clock(), cutOff)
+		owner.Writer.Meet(owner.clock(), cutOff)
 		c.run(3 * time.Second)
-		owner.expect(Saved, edit)
+		owner.expect(writing.Saved, edit)
 	}
 	owner.wipe()
 	c.run(time.Minute)
-	owner.expectUnconfirmed(Superseded, old)
+	owner.expectUnconfirmed(writing.Superseded, old)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/wire"
 )
 
@@ -16,8 +17,8 @@ func TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds(t *testing.T) {
 	c.join("stranger")
 	member, stranger := c.devices[2], c.devices[3]
 	member.stalled, stranger.group = true, 1
-	owner.repairs.lostNearbyAt = owner.clock()
-	owner.placer.burdens[heavy.self] = burden{bytes: 100_000_000, shared: 100_000, silentAt: wire.Never}
+	owner.Repairs.LostNearbyAt = owner.clock()
+	owner.Placer.Burdens[heavy.Self] = holding.Burden{Bytes: 100_000_000, Shared: 100_000, SilentAt: wire.Never}
 
 	c.run(10 * time.Second)
 	for range owner.Placings() {

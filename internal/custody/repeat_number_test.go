@@ -9,20 +9,21 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // repeatBesideAStranger has an owner lose its disk and repeat a write. It returns the devices that hold the repeat
 // as the highest version, once the stranger who took it has met the owner's earlier backup.
-func repeatBesideAStranger(c *crew, r Request, sent, ownSkew, strangersSkew time.Duration) []int {
+func repeatBesideAStranger(c *crew, r writing.Request, sent, ownSkew, strangersSkew time.Duration) []int {
 	owner, mate, stranger := c.devices[0], c.devices[1], c.devices[2]
 	owner.island, owner.skew, stranger.skew = 1, ownSkew, strangersSkew
 	owner.wipe()
 	c.run(10 * time.Second)
-	owner.expect(Saved, c.repeatOf(r, sent))
+	owner.expect(writing.Saved, c.repeatOf(r, sent))
 	stranger.island = 0
 	c.run(time.Minute)
 	key := item.KeyOf(owner.id.Device, r.Name)
-	return c.find(string(r.Body), func(_ *member, b store.Body) bool { return b.Version == mate.highest(key) })
+	return c.find(string(r.Body), func(_ *member, b store.Body) bool { return b.Version == mate.Highest(key) })
 }
 
 func crewWithAStranger(t *testing.T, seed uint64) *crew {
@@ -35,9 +36,9 @@ func crewWithAStranger(t *testing.T, seed uint64) *crew {
 func repeatUnderAnEdit(t *testing.T, seed uint64, editAfter, ownSkew, strangersSkew time.Duration) (onTop []int) {
 	c := crewWithAStranger(t, seed)
 	old, sent := firstTry("empty", "old"), c.now
-	c.devices[0].expect(Saved, old) // the client misses the answer
+	c.devices[0].expect(writing.Saved, old) // the client misses the answer
 	c.run(editAfter)
-	c.devices[0].expect(Saved, firstTry("2 trapped", "new"))
+	c.devices[0].expect(writing.Saved, firstTry("2 trapped", "new"))
 	return repeatBesideAStranger(c, old, sent, ownSkew, strangersSkew)
 }
 
@@ -80,24 +81,24 @@ func TestABackupsSlowClockBuriesNoNewWriteThatWaitedOutARestart(t *testing.T) {
 	owner.wipe()
 	c.run(20 * time.Second)
 	try := owner.queue(firstTry("gas leak", "queued"))
-	c.must(owner.store.Sync())
+	c.must(owner.Store.Sync())
 	owner.restart()
 	owner.island = 1
 	c.run(10 * time.Second)
-	owner.expect(Saved, try())
+	owner.expect(writing.Saved, try())
 	stranger.island = 0
 	c.run(time.Minute)
-	if mate.highest(item.KeyOf(owner.id.Device, "note")) == old {
+	if mate.Highest(item.KeyOf(owner.id.Device, "note")) == old {
 		t.Error("the older version is on top")
 	}
 }
 
 // saveAndCorrect has a write saved and corrected, and its owner then leave for the stranger.
-func saveAndCorrect(c *crew, old Request) {
+func saveAndCorrect(c *crew, old writing.Request) {
 	owner := c.devices[0]
-	owner.expect(Saved, old)
+	owner.expect(writing.Saved, old)
 	c.run(5 * time.Second)
-	owner.expect(Saved, firstTry("gas leak", "new"))
+	owner.expect(writing.Saved, firstTry("gas leak", "new"))
 	c.run(30 * time.Second)
 	owner.island = 1
 }
@@ -105,13 +106,13 @@ func saveAndCorrect(c *crew, old Request) {
 func expectCorrectionOnTop(c *crew) {
 	c.t.Helper()
 	key := item.KeyOf(c.devices[0].id.Device, "note")
-	if repeat, correction := c.devices[2].highest(key), c.devices[1].highest(key); repeat == 0 || repeat >= correction {
+	if repeat, correction := c.devices[2].Highest(key), c.devices[1].Highest(key); repeat == 0 || repeat >= correction {
 		c.t.Errorf("the repeat is version %d, and the correction %d", repeat, correction)
 	}
 }
 
 // putBackOutbox leaves the owner stopped, with a write back in its outbox that has since been saved and corrected.
-func putBackOutbox(c *crew) (try func() Request) {
+func putBackOutbox(c *crew) (try func() writing.Request) {
 	owner, old := c.devices[0], firstTry("gate is safe", "old")
 	old.SentWall = owner.wall()
 	try = owner.queue(old)
@@ -145,7 +146,7 @@ func TestAnOutboxThatWasPutBackStaysBelowACorrection(t *testing.T) {
 				owner.skew = s.after
 				owner.start()
 				for changed := range int64(2) { // as files that have been written anew
-					owner.store.NoteOrigin(store.OriginOf(func(string) disk.Stamp { return disk.Stamp{Changed: 1 + changed} }))
+					owner.Store.NoteOrigin(store.OriginOf(func(string) disk.Stamp { return disk.Stamp{Changed: 1 + changed} }))
 				}
 			} else {
 				owner.start()
@@ -156,7 +157,7 @@ func TestAnOutboxThatWasPutBackStaysBelowACorrection(t *testing.T) {
 			if s.foundCopied {
 				replay.Waited, replay.Trust = 10*time.Second, history.SetBack
 			}
-			owner.expect(Saved, replay)
+			owner.expect(writing.Saved, replay)
 			expectCorrectionOnTop(c)
 		})
 	}
@@ -170,8 +171,8 @@ func TestAKeysTimeKeepsItsRepeatBelowACorrectionAfterAStartIn1970(t *testing.T) 
 	owner.skew = unsetClock
 	owner.wipe()
 	c.run(10 * time.Second)
-	owner.expect(Saved, repeat)
-	if expectCorrectionOnTop(c); !owner.store.Guess(0).AtLeast() {
+	owner.expect(writing.Saved, repeat)
+	if expectCorrectionOnTop(c); !owner.Store.Guess(0).AtLeast() {
 		t.Error("its age is not marked as a lower bound")
 	}
 }
@@ -188,7 +189,7 @@ func TestAClockThatHasBeenPutRightBuriesNoNewQueuedWrite(t *testing.T) {
 	owner.restart()
 	owner.island, owner.skew = 1, 0
 	c.run(10 * time.Second)
-	if owner.expect(Saved, try()); stranger.highest(item.KeyOf(owner.id.Device, "note")) < old {
+	if owner.expect(writing.Saved, try()); stranger.Highest(item.KeyOf(owner.id.Device, "note")) < old {
 		t.Error("the older version is on top")
 	}
 }
@@ -203,7 +204,7 @@ func TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection(t *testing.T) {
 	c.run(10 * time.Second)
 	replay := try()
 	replay.Waited, replay.Trust = 10*time.Second, history.SetBack
-	if saved := owner.expect(Saved, replay); saved.Version > c.devices[1].highest(item.KeyOf(owner.id.Device, "note")) {
+	if saved := owner.expect(writing.Saved, replay); saved.Version > c.devices[1].Highest(item.KeyOf(owner.id.Device, "note")) {
 		knownbug.Expect(t, 302, "the replay is on top").Error("the replay is on top of the correction")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestNoRepairTakesTheRoomOfAReplacedBody(t *testing.T) {
@@ -15,7 +16,7 @@ func TestNoRepairTakesTheRoomOfAReplacedBody(t *testing.T) {
 	other.island, lost.island = 1, 1
 	edit := strings.Repeat("e", 190_000)
 	owner.save("note", edit)
-	owner.expect(Saved, Request{Name: "note", Body: []byte("what may be a repeat"), IdempotencyKey: "undated"})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Body: []byte("what may be a repeat"), IdempotencyKey: "undated"})
 	lost.limit *= 2
 	lost.restart()
 	for n := range 5 { // which fit the backup's budget only without the replaced body
@@ -43,12 +44,12 @@ func TestAnUndatedWriteIsNotSavedPastABackupThatCannotKeepWhatItReplaces(t *test
 	}
 	other.island = 0
 	c.run(5 * time.Second)
-	for n, outcome := range []Outcome{Saved, Saved, NotSaved} {
+	for n, outcome := range []writing.Outcome{writing.Saved, writing.Saved, writing.NotSaved} {
 		name := fmt.Sprint("map", n)
-		owner.expect(outcome, Request{Name: name, Body: []byte("what may be a repeat"), IdempotencyKey: name})
+		owner.expect(outcome, writing.Request{Name: name, Body: []byte("what may be a repeat"), IdempotencyKey: name})
 	}
 	c.run(time.Minute)
-	if _, bytes := backup.shelf.replacedOf(false, 0); bytes > backup.limit/2 {
+	if _, bytes := backup.Shelf.ReplacedOf(false, 0); bytes > backup.limit/2 {
 		t.Errorf("it keeps %d bytes, with a budget of %d", bytes, backup.limit)
 	}
 	owner.save("map2", "a dated write keeps nothing")

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // restoreOnAThirdDisk has an owner write one text, lose its disk, and write another. It loses that disk too,
@@ -13,7 +14,7 @@ import (
 func restoreOnAThirdDisk(t *testing.T, exportedIsLater bool) *crew {
 	c := newCrew(t, 1, 2)
 	owner, otherHolder := c.devices[0], 1
-	var restore Request
+	var restore writing.Request
 	if exportedIsLater {
 		owner.save("note", "other")
 		c.run(time.Minute)
@@ -30,7 +31,7 @@ func restoreOnAThirdDisk(t *testing.T, exportedIsLater bool) *crew {
 	}
 	owner.wipeApart(-10 * time.Minute)
 	restore.Waited = 5 * time.Second
-	owner.expect(Saved, restore)
+	owner.expect(writing.Saved, restore)
 	c.devices[otherHolder].island = 0
 	c.run(time.Minute)
 	return c

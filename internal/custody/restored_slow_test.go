@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // restoreAfterALostDisk has an owner write "empty", lose its disk, and write, delete and restore "2 trapped" by a slow clock.
@@ -18,10 +19,10 @@ func restoreAfterALostDisk(t *testing.T, trust history.Trust) *crew {
 	owner.wipeApart(-10 * time.Minute)
 	exported := owner.save("note", "2 trapped")
 	c.run(5 * time.Second)
-	owner.expect(Saved, Request{Name: "note", Delete: true})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
 	restore := restoring("2 trapped", exported, exported)
 	restore.Waited, restore.Trust = 5*time.Second, trust
-	owner.expect(Saved, restore)
+	owner.expect(writing.Saved, restore)
 	c.run(10 * time.Second)
 	return c
 }
@@ -58,7 +59,7 @@ func TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore(t *testing.T) {
 	c.run(5 * time.Second)
 	restore := restoring("empty", exported, exported)
 	restore.Waited = time.Second // by a clock that has gone back since the export
-	owner.expect(Saved, restore)
+	owner.expect(writing.Saved, restore)
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	c.expectOnTop("2 trapped")

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // restoring returns the write that brings back an exported version, which only repeated the first.
-func restoring(body string, first, exported item.Version) Request {
+func restoring(body string, first, exported item.Version) writing.Request {
 	r := firstTry(body, "restore "+body)
 	r.Type, r.SentOver = item.MarkSame("", item.SameAs{Version: first, Restored: true}), exported
 	r.Waited, r.Trust = time.Hour, history.WallClock
@@ -46,8 +48,8 @@ func TestAnEditAfterARestoreEndsOnTopThoughItsClockWasSlow(t *testing.T) {
 			older.island = 1
 			c.join("backup")
 			c.run(time.Minute)
-			owner.expect(Saved, Request{Name: "note", Delete: true})
-			owner.expect(Saved, restoring("restored", first, first))
+			owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+			owner.expect(writing.Saved, restoring("restored", first, first))
 			owner.wipeApart(-10 * time.Minute)
 			owner.save("note", "2 trapped")
 			switch between {
@@ -74,9 +76,9 @@ func TestARestoreGoesAboveAllBeforeTheExportWhateverTheClockSays(t *testing.T) {
 		older.island = 1
 		c.join("backup")
 		c.run(10 * time.Second)
-		exported := owner.expect(Saved, restoring("gas leak", first, first)).Version
+		exported := owner.expect(writing.Saved, restoring("gas leak", first, first)).Version
 		owner.wipeApart(skew)
-		if again := owner.expect(Saved, restoring("gas leak", first, exported)).Version; again <= exported {
+		if again := owner.expect(writing.Saved, restoring("gas leak", first, exported)).Version; again <= exported {
 			t.Errorf("with the clock %v out, version %d is restored as %d", skew, exported, again)
 		}
 		older.island = 0
@@ -93,7 +95,7 @@ func TestAnEditThatFollowedTheExportAtOnceGoesAboveItsRestore(t *testing.T) {
 		t.Fatalf("version %d follows %d", edit, exported)
 	}
 	owner.wipeApart(0)
-	owner.expect(Saved, restoring("both well", exported, exported))
+	owner.expect(writing.Saved, restoring("both well", exported, exported))
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	c.expectOnTop("one critical")
@@ -105,9 +107,9 @@ func TestARestoreOfTheExportedVersionBuriesNoRestoreOverThat(t *testing.T) {
 	first := owner.save("note", "gas leak")
 	wrong := owner.save("note", "all clear")
 	c.run(20 * time.Second)
-	owner.expect(Saved, restoring("gas leak", first, first))
+	owner.expect(writing.Saved, restoring("gas leak", first, first))
 	owner.wipeApart(0)
-	owner.expect(Saved, restoring("all clear", wrong, wrong))
+	owner.expect(writing.Saved, restoring("all clear", wrong, wrong))
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	c.expectOnTop("gas leak")
@@ -119,13 +121,13 @@ func TestTheVersionThatWasRestoredIsNotDisplaced(t *testing.T) {
 		owner := c.devices[0]
 		exported := owner.save("note", "a name")
 		restore := restoring(restored, exported, exported)
-		restore.Restores = commitOf(owner.head(0))
+		restore.Restores = holding.CommitOf(owner.head(0))
 		owner.wipeApart(0)
-		owner.expect(Saved, restore)
-		owner.expect(Saved, Request{Name: "note", Delete: true})
+		owner.expect(writing.Saved, restore)
+		owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
 		c.devices[1].island = 0
 		c.run(time.Minute)
-		if told := owner.Displaced(owner.keyOf(0)) != 0; told != (restored != "a name") {
+		if told := owner.Displaced(owner.KeyOf(0)) != 0; told != (restored != "a name") {
 			t.Errorf("with %q restored, readers are told: %t", restored, told)
 		} else if !told {
 			c.expectAnyRole("a name")

@@ -6,6 +6,7 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/writing"
 )
 
 // restoreTwice has an owner restore a text, lose that with its disk and its backup, and restore it again, as the command
@@ -15,12 +16,12 @@ func restoreTwice(t *testing.T, text string, history func(owner *member) (first,
 	owner := c.devices[0]
 	first, over := history(owner)
 	owner.wipeApart(0)
-	lost := owner.expect(Saved, restoring(text, first, over)).Version
+	lost := owner.expect(writing.Saved, restoring(text, first, over)).Version
 	c.run(20 * time.Second)
 	owner.wipeApart(0)
 	again := restoring(text, first, lost)
 	again.IdempotencyKey = "again"
-	owner.expect(Saved, again)
+	owner.expect(writing.Saved, again)
 	c.devices[1].island = 0
 	c.run(time.Minute)
 	return c
@@ -31,7 +32,7 @@ func TestASecondRestoreOfALostOneBuriesNoCorrection(t *testing.T) {
 		first := owner.save("note", "gas leak")
 		wrong := owner.save("note", "all clear")
 		owner.crew.run(20 * time.Second)
-		owner.expect(Saved, restoring("gas leak", first, first))
+		owner.expect(writing.Saved, restoring("gas leak", first, first))
 		return wrong, wrong
 	})
 	if top := string(c.devices[0].head(0).Body); top != "gas leak" {

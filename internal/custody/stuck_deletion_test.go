@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/knownbug"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADeletionPassesASignedWriteThatFindsNoRoom(t *testing.T) {
@@ -13,12 +15,12 @@ func TestADeletionPassesASignedWriteThatFindsNoRoom(t *testing.T) {
 	owner, roomy, small := c.devices[0], c.devices[1], c.devices[2]
 	small.limit, small.island = 50_000, 1
 	small.restart()
-	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, Request{Name: "photo", Body: []byte(strings.Repeat("p", 100_000))})
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, writing.Request{Name: "photo", Body: []byte(strings.Repeat("p", 100_000))})
 	c.lose, roomy.island, small.island = nil, 1, 0
 	c.run(time.Minute)
 	owner.save("note", "there is room for this")
-	if got := c.await(owner.begin(Request{Name: "photo", Delete: true})); got.Outcome != Saved {
+	if got := c.await(owner.begin(writing.Request{Name: "photo", Delete: true})); got.Outcome != writing.Saved {
 		knownbug.Expect(t, 350, "refused: no-room").Errorf("the deletion is refused: %s", got.Reason)
 	}
 }

@@ -5,25 +5,27 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 func TestARestartDoesNotTurnAMateIntoADeviceThatStays(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, mate := c.devices[0], c.devices[1]
 	owner.save("note", "own")
-	c.run(groupsFormIn)
+	c.run(holding.GroupsFormIn)
 	mate.group = 1
 	owner.restart()
 	if owner.handOver(2 * time.Minute) {
 		t.Error("safe, though only the crew has the note")
 	}
-	c.run(matesFor)
+	c.run(holding.MatesFor)
 	owner.mustHandOver()
 }
 
 func TestAHandoverFindsTheOneDeviceWithRoomAmongMany(t *testing.T) {
-	c := newCrew(t, 1, volunteers+4)
+	c := newCrew(t, 1, holding.Volunteers+4)
 	owner, leaves, roomy := c.devices[0], c.devices[2], len(c.devices)-1
 	for n, d := range c.devices[2:] {
 		if d.island = 1; n > 0 && n+2 != roomy {
@@ -46,7 +48,7 @@ func TestAHandoverCoversWhatAnUndatedEditHasReplaced(t *testing.T) {
 	stays.island = 1
 	owner.save("note", "first")
 	for _, text := range []string{"second", "third"} {
-		owner.expect(Saved, Request{Name: "note", Body: []byte(text), IdempotencyKey: text})
+		owner.expect(writing.Saved, writing.Request{Name: "note", Body: []byte(text), IdempotencyKey: text})
 	}
 	c.expectHolders(store.Replaced, "first", 0, 1)
 	stays.island = 0

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/writing"
 )
 
 func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	base := owner.expect(Saved, firstTry("unsearched", "base")).Version
+	base := owner.expect(writing.Saved, firstTry("unsearched", "base")).Version
 	old := keyed("empty", "old")
 	owner.refuse(old)
 	owner.kill()
@@ -22,9 +23,9 @@ func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testin
 	c.run(3 * time.Second)
 	newer := c.repeatOf(keyed("2 trapped", "new"), sent)
 	newer.SentOver = base
-	owner.expect(Saved, newer)
+	owner.expect(writing.Saved, newer)
 	c.run(3 * time.Second)
-	if result := c.await(owner.begin(old)); result.Outcome == Saved {
+	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved {
 		t.Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
@@ -33,7 +34,7 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, keyed("unsearched", "base"))
 	c.run(15 * time.Second)
 	old := keyed("empty", "old")
 	c.lose = func(sent) bool { return true }
@@ -45,9 +46,9 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 	owner.restart()
 	c.lose = nil
 	c.run(3 * time.Second)
-	owner.expect(Saved, keyed("2 trapped", "new"))
+	owner.expect(writing.Saved, keyed("2 trapped", "new"))
 	c.run(3 * time.Second)
-	if result := c.await(owner.begin(old)); result.Outcome == Saved {
+	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved {
 		t.Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
@@ -57,20 +58,20 @@ func TestAWriteWhoseBodyNeverCameKeepsItsPlace(t *testing.T) {
 		c := newCrew(t, 1, 2)
 		owner, head := c.devices[0], keyed("", "old")
 		c.run(time.Second)
-		owner.expect(Saved, keyed("unsearched", "base"))
+		owner.expect(writing.Saved, keyed("unsearched", "base"))
 		c.run(time.Second)
 		head.Unread, head.Arrived = true, owner.clock()
 		c.run(time.Second)
 		if corrected {
-			owner.expect(Saved, keyed("2 trapped", "new"))
+			owner.expect(writing.Saved, keyed("2 trapped", "new"))
 		}
-		owner.Meet(owner.clock(), head)
-		c.must(owner.store.Sync())
+		owner.Writer.Meet(owner.clock(), head)
+		c.must(owner.Store.Sync())
 		owner.restart()
 		if corrected {
-			owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+			owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 		} else {
-			owner.expect(Saved, keyed("empty", "old"))
+			owner.expect(writing.Saved, keyed("empty", "old"))
 		}
 	}
 }
@@ -79,7 +80,7 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, keyed("unsearched", "base"))
 	c.run(15 * time.Second)
 	c.lose = func(sent) bool { return true }
 	owner.begin(firstTry("empty", "old"))
@@ -87,9 +88,9 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 	owner.restart()
 	c.lose = nil
 	c.run(3 * time.Second)
-	owner.expect(Saved, keyed("2 trapped", "new"))
+	owner.expect(writing.Saved, keyed("2 trapped", "new"))
 	c.run(3 * time.Second)
-	if result := c.await(owner.begin(keyed("empty", "old"))); result.Outcome == Saved {
+	if result := c.await(owner.begin(keyed("empty", "old"))); result.Outcome == writing.Saved {
 		t.Errorf("the repeat is saved over the newer edit: %+v", result)
 	}
 }
@@ -98,14 +99,14 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 func TestAnUndatedRepeatThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, abandoned, correction, repeat := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
-	owner.expect(Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, keyed("unsearched", "base"))
 	c.run(20 * time.Second)
 	abandoned.Abandoned = true
 	abandoned.Arrived, correction.Arrived, repeat.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
 	repeated := owner.begin(repeat)
-	owner.Meet(owner.clock(), abandoned)
+	owner.Writer.Meet(owner.clock(), abandoned)
 	corrected := owner.begin(correction)
-	if old, newer := c.await(repeated), c.await(corrected); old.Outcome == Saved && old.Version > newer.Version {
+	if old, newer := c.await(repeated), c.await(corrected); old.Outcome == writing.Saved && old.Version > newer.Version {
 		t.Errorf("the repeat is on top: %+v, and the correction got %+v", old, newer)
 	}
 }
@@ -116,22 +117,22 @@ func TestAFirstTryFromAPauseMovesItsRepeatBackHoweverItIsRead(t *testing.T) {
 			t.Run(first+" "+repeat, func(t *testing.T) {
 				c := newCrew(t, 1, 2)
 				owner, old, correction, again := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
-				owner.expect(Saved, keyed("unsearched", "base"))
+				owner.expect(writing.Saved, keyed("unsearched", "base"))
 				c.run(20 * time.Second)
 				old.Arrived, correction.Arrived, again.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
 				old.Abandoned, old.Unread, old.First, again.Paused = first != "waiting", first == "cut", first == "dated", 8*time.Second
-				owner.expect(Saved, correction)
+				owner.expect(writing.Saved, correction)
 				var id uint64
-				if again.Stamp = owner.Meet(owner.clock(), again).Stamp; repeat == "direct" {
+				if again.Stamp = owner.Writer.Meet(owner.clock(), again).Stamp; repeat == "direct" {
 					again.Stamp = history.Stamp{}
 					id = owner.begin(again)
 				}
-				c.run(backlogReadIn / 2)
-				if owner.Meet(owner.clock(), old); repeat == "queued" {
+				c.run(writing.BacklogReadIn / 2)
+				if owner.Writer.Meet(owner.clock(), old); repeat == "queued" {
 					again.Retried, again.Arrived = true, 0
 					id = owner.begin(again)
 				}
-				if got := c.await(id); got.Reason != Superseded {
+				if got := c.await(id); got.Reason != writing.Superseded {
 					t.Errorf("the repeat gets %+v", got)
 				}
 			})
@@ -142,15 +143,15 @@ func TestAFirstTryFromAPauseMovesItsRepeatBackHoweverItIsRead(t *testing.T) {
 func TestAHeadKeepsItsPlaceThroughACrashInMidUpload(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, head := c.devices[0], keyed("", "old")
-	owner.expect(Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, keyed("unsearched", "base"))
 	c.run(15 * time.Second)
 	head.Unread = true
-	owner.Meet(owner.clock(), head)
+	owner.Writer.Meet(owner.clock(), head)
 	c.run(time.Second)
 	owner.restart()
 	c.run(3 * time.Second)
-	owner.expect(Saved, keyed("2 trapped", "new"))
-	owner.expectUnconfirmed(Superseded, keyed("empty", "old"))
+	owner.expect(writing.Saved, keyed("2 trapped", "new"))
+	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 }
 
 // A socket tells the time only to some milliseconds, so a write can seem to have come before the one that it followed.
@@ -159,12 +160,12 @@ func TestAWritesOwnHeadDoesNotPutItBelowTheOneBefore(t *testing.T) {
 	owner, next := c.devices[0], firstTry("2 trapped", "new")
 	c.run(time.Second)
 	next.Arrived = owner.clock() - time.Millisecond
-	owner.expect(Saved, firstTry("empty", "old"))
+	owner.expect(writing.Saved, firstTry("empty", "old"))
 	head := next
 	head.Body, head.Unread = nil, true
-	owner.Meet(owner.clock(), head)
-	owner.expect(Saved, next)
-	if notes := len(owner.writer.sendings.names); notes != 1 {
+	owner.Writer.Meet(owner.clock(), head)
+	owner.expect(writing.Saved, next)
+	if notes := len(owner.Writer.Sendings.Names); notes != 1 {
 		t.Errorf("%d notes are left", notes)
 	}
 }

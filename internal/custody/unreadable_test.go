@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // badReads fails to read bodies while it has an error: all reads, or only those past the system's cache.
@@ -47,12 +48,12 @@ func TestAWriteWaitsForTheVersionThatAStalledCardDoesNotGive(t *testing.T) {
 	backup.island = 1
 	owner.restart()
 	card := owner.failReads(disk.ErrStalled, false)
-	clear(owner.shelf.records)
-	owner.shelf.changed()
-	write := owner.begin(Request{Name: "note", Body: []byte("two")})
+	clear(owner.Shelf.Records)
+	owner.Shelf.Changed()
+	write := owner.begin(writing.Request{Name: "note", Body: []byte("two")})
 	c.run(4 * time.Second)
 	card.err = nil
-	if result := c.await(write); result.Outcome != Saved {
+	if result := c.await(write); result.Outcome != writing.Saved {
 		t.Errorf("the write gave %+v", result)
 	}
 	backup.island = 0
@@ -95,7 +96,7 @@ func TestABackupThatWasOutrankedWhileUnreadableIsJudgedOnceItReads(t *testing.T)
 			owner.save("note", "two")
 			later := owner.head(0)
 			card := backup.failReads(syscall.EIO, false)
-			if _, err := backup.store.Get(0, old); !errors.Is(err, store.ErrDamaged) {
+			if _, err := backup.Store.Get(0, old); !errors.Is(err, store.ErrDamaged) {
 				t.Fatal(err)
 			}
 			backup.Announce(store.ListingOf(later, backup.clock()), store.Measured)

@@ -6,14 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
-func losing(kinds ...op) func(sent) bool {
+func losing(kinds ...holding.Op) func(sent) bool {
 	return func(m sent) bool {
 		for _, kind := range kinds {
-			if op(m.payload[0]) == kind {
+			if holding.Op(m.payload[0]) == kind {
 				return true
 			}
 		}
@@ -21,20 +23,20 @@ func losing(kinds ...op) func(sent) bool {
 	}
 }
 
-func keyed(body, key string) Request {
-	return Request{Name: "note", Body: []byte(body), IdempotencyKey: key}
+func keyed(body, key string) writing.Request {
+	return writing.Request{Name: "note", Body: []byte(body), IdempotencyKey: key}
 }
 
 func TestSavedMeansSyncedOnTwoDevices(t *testing.T) {
 	c := newCrew(t, 1, 3)
-	if r := c.devices[0].expect(Saved, keyed("one", "")); !r.Created {
+	if r := c.devices[0].expect(writing.Saved, keyed("one", "")); !r.Created {
 		t.Error("a first write was not reported as creating the item")
 	}
 	for _, d := range c.devices {
 		d.restart()
 	}
 	c.expectHolders(store.Pinned, "one", 0, 1)
-	if r := c.devices[0].expect(Saved, keyed("two", "")); r.Created {
+	if r := c.devices[0].expect(writing.Saved, keyed("two", "")); r.Created {
 		t.Error("an edit was reported as creating the item")
 	}
 	c.expectAnyRole("one")
@@ -42,18 +44,18 @@ func TestSavedMeansSyncedOnTwoDevices(t *testing.T) {
 
 func TestNotSavedLeavesNoTrace(t *testing.T) {
 	for reason, arrange := range map[string]func(owner, peer *member){
-		Alone:  func(_, peer *member) { peer.island = 1 },
-		Twin:   func(owner, _ *member) { owner.twin = true },
-		NoRoom: func(_, peer *member) { peer.limit = 100; peer.restart() },
+		writing.Alone:  func(_, peer *member) { peer.island = 1 },
+		writing.Twin:   func(owner, _ *member) { owner.twin = true },
+		writing.NoRoom: func(_, peer *member) { peer.limit = 100; peer.restart() },
 	} {
 		c := newCrew(t, 1, 2)
 		arrange(c.devices[0], c.devices[1])
 		write := keyed("one", "a")
-		write.First = reason == Alone // a bare key may be a repeat there
-		if r := c.devices[0].expect(NotSaved, write); r.Reason != reason {
+		write.First = reason == writing.Alone // a bare key may be a repeat there
+		if r := c.devices[0].expect(writing.NotSaved, write); r.Reason != reason {
 			t.Errorf("the reason is %q, want %q", r.Reason, reason)
 		}
-		if n := c.devices[0].store.Len(); n != 0 {
+		if n := c.devices[0].Store.Len(); n != 0 {
 			t.Errorf("%s: the catalog has %d items", reason, n)
 		}
 	}
@@ -63,10 +65,10 @@ func TestFullDisks(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]
 	owner.disk.SetFull(true)
-	owner.expect(DiskFull, keyed("one", "a"))
+	owner.expect(writing.DiskFull, keyed("one", "a"))
 	owner.disk.SetFull(false)
 	c.devices[1].disk.SetFull(true)
-	owner.expect(Saved, keyed("two", "a"))
+	owner.expect(writing.Saved, keyed("two", "a"))
 	c.expectHolders(store.Pinned, "two", 0, 2)
 }
 
@@ -74,21 +76,21 @@ func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	first := owner.save("note", "one")
-	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, keyed("two", "a"))
-	owner.expect(NotSaved, keyed("three", "b"))
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, keyed("two", "a"))
+	owner.expect(writing.NotSaved, keyed("three", "b"))
 	owner.restart()
-	if got := owner.highest(item.KeyOf(owner.id.Device, "note")); got != first {
+	if got := owner.Highest(item.KeyOf(owner.id.Device, "note")); got != first {
 		t.Fatalf("the catalog has version %d before it is saved", got)
 	}
 	c.lose = nil
-	owner.expect(KeyReused, keyed("other", "a"))
-	settled := owner.expect(Saved, keyed("two", "a"))
+	owner.expect(writing.KeyReused, keyed("other", "a"))
+	settled := owner.expect(writing.Saved, keyed("two", "a"))
 	c.expectHolders(store.Pinned, "two", 0, 1)
 
 	owner.save("note", "four")
 	owner.restart()
-	if r := owner.expect(Saved, keyed("two", "a")); r.Version != settled.Version {
+	if r := owner.expect(writing.Saved, keyed("two", "a")); r.Version != settled.Version {
 		t.Errorf("a late repeat got version %d, want %d", r.Version, settled.Version)
 	}
 	c.expectHolders(store.Pinned, "four", 0, 1)
@@ -96,7 +98,7 @@ func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
 
 func TestNewsSettlesAWriteWhoseAcknowledgementIsLost(t *testing.T) {
 	c := newCrew(t, 1, 3)
-	c.lose = losing(opStored)
+	c.lose = losing(holding.OpStored)
 	c.devices[0].save("note", "one")
 	c.lose = nil
 	c.run(10 * time.Second)
@@ -119,20 +121,20 @@ func TestARepeatIsNotSavedUntilTheOwnerHasTheBodyBack(t *testing.T) {
 	owner.disk.Lose(files[0].Name)
 	owner.start()
 	owner.hearNews(c.devices[1])
-	owner.expect(Unconfirmed, keyed("one", "a"))
+	owner.expect(writing.Unconfirmed, keyed("one", "a"))
 	c.run(time.Second)
-	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("one", "a"))
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }
 
 func TestRepeatAfterTheDiskIsLost(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(Saved, keyed("one", "a"))
-	second := owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("one", "a"))
+	second := owner.expect(writing.Saved, keyed("two", "b"))
 	owner.wipe()
-	owner.expect(Unconfirmed, keyed("one", "a"))
-	if r := owner.expect(Saved, keyed("two", "b")); r.Version != second.Version {
+	owner.expect(writing.Unconfirmed, keyed("one", "a"))
+	if r := owner.expect(writing.Saved, keyed("two", "b")); r.Version != second.Version {
 		t.Errorf("the repeat got version %d, want %d", r.Version, second.Version)
 	}
 	c.expectHolders(store.Pinned, "two", 0, 1)
@@ -142,39 +144,39 @@ func TestRepeatOfAWriteThatTheOwnerWroteOverUnseen(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]
 	c.devices[2].island = 1
-	owner.expect(Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, keyed("one", "a"))
 	c.run(5 * time.Second)
 	owner.island = 1
 	owner.wipe()
-	owner.expect(Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, keyed("two", "b"))
 	c.devices[1].island = 1
 	c.run(20 * time.Second)
 	owner.restart()
-	owner.expect(Unconfirmed, keyed("one", "a"))
+	owner.expect(writing.Unconfirmed, keyed("one", "a"))
 	c.expectHolders(store.Pinned, "two", 0, 2)
 }
 
 func TestConditions(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(NotFound, Request{Name: "note", Delete: true})
-	version := owner.expect(Saved, Request{Name: "note", IfAbsent: true}).Version
-	owner.expect(ConditionFailed, Request{Name: "note", IfAbsent: true})
+	owner.expect(writing.NotFound, writing.Request{Name: "note", Delete: true})
+	version := owner.expect(writing.Saved, writing.Request{Name: "note", IfAbsent: true}).Version
+	owner.expect(writing.ConditionFailed, writing.Request{Name: "note", IfAbsent: true})
 
-	edit := Request{Name: "note", IfMatch: version}
+	edit := writing.Request{Name: "note", IfMatch: version}
 	first, second := owner.begin(edit), owner.begin(edit)
-	if a, b := c.await(first), c.await(second); a.Outcome != Saved || b.Outcome != ConditionFailed {
+	if a, b := c.await(first), c.await(second); a.Outcome != writing.Saved || b.Outcome != writing.ConditionFailed {
 		t.Errorf("two edits of one version gave %+v and %+v", a, b)
 	}
-	owner.expect(Saved, Request{Name: "note", Delete: true})
-	owner.expect(Saved, Request{Name: "note", IfAbsent: true})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+	owner.expect(writing.Saved, writing.Request{Name: "note", IfAbsent: true})
 }
 
 func TestDeletionErasesAnAbsentBackup(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	c.devices[0].save("note", "hazard")
 	c.devices[1].island = 1
-	c.devices[0].expect(Saved, Request{Name: "note", Delete: true})
+	c.devices[0].expect(writing.Saved, writing.Request{Name: "note", Delete: true})
 	c.run(time.Second)
 	c.devices[0].kill()
 	c.devices[1].island = 0
@@ -184,10 +186,10 @@ func TestDeletionErasesAnAbsentBackup(t *testing.T) {
 
 func TestWritesBeyondTheLimitAreBusy(t *testing.T) {
 	c := newCrew(t, 1, 2)
-	for n := range maxWrites {
-		c.devices[0].begin(Request{Name: fmt.Sprint(n)})
+	for n := range writing.MaxWrites {
+		c.devices[0].begin(writing.Request{Name: fmt.Sprint(n)})
 	}
-	c.devices[0].expect(Busy, Request{Name: "one more"})
+	c.devices[0].expect(writing.Busy, writing.Request{Name: "one more"})
 }
 
 func TestBackupsKeepToTheirShareOfTheBudget(t *testing.T) {
@@ -195,13 +197,13 @@ func TestBackupsKeepToTheirShareOfTheBudget(t *testing.T) {
 	c.run(time.Second)
 	var ids []uint64
 	for n := range 8 {
-		ids = append(ids, c.devices[0].begin(Request{Name: fmt.Sprint(n), Body: []byte(strings.Repeat("x", 250_000))}))
+		ids = append(ids, c.devices[0].begin(writing.Request{Name: fmt.Sprint(n), Body: []byte(strings.Repeat("x", 250_000))}))
 	}
-	outcomes := map[Outcome]int{}
+	outcomes := map[writing.Outcome]int{}
 	for _, id := range ids {
 		outcomes[c.await(id).Outcome]++
 	}
-	if outcomes[Saved] != 3 || outcomes[NotSaved] != 5 {
+	if outcomes[writing.Saved] != 3 || outcomes[writing.NotSaved] != 5 {
 		t.Errorf("the outcomes are %v, want 3 saved and 5 not", outcomes)
 	}
 }
@@ -224,13 +226,13 @@ func TestAWriteIsAnsweredInTimeWhileTheDeviceKeepsOffTheAir(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	c.run(time.Second)
 	d := c.devices[0]
-	id, deadline := d.begin(Request{Name: "note", Body: []byte("gas")}), c.now+5*time.Second
+	id, deadline := d.begin(writing.Request{Name: "note", Body: []byte("gas")}), c.now+5*time.Second
 	c.air = nil
 	for c.now < deadline {
 		c.now = min(d.Idle(d.clock(), d.wall())-d.offset, deadline+time.Second)
 	}
 	d.Idle(d.clock(), d.wall())
-	if got := d.Results(); len(got) != 1 || got[0].ID != id || got[0].Outcome != NotSaved || c.now > deadline+pollEvery || len(c.air) > 0 {
+	if got := d.Writer.Results(); len(got) != 1 || got[0].ID != id || got[0].Outcome != writing.NotSaved || c.now > deadline+writing.PollEvery || len(c.air) > 0 {
 		t.Errorf("at %v, after %d messages: %+v", c.now, len(c.air), got)
 	}
 }
@@ -242,16 +244,16 @@ func TestAWriteThatMustBeSignedAgainOutlastsALackOfRoom(t *testing.T) {
 	owner.save("note", "one")
 	owner.island, owner.skew = 1, -time.Hour
 	owner.wipe()
-	c.lose = losing(opOffer)
-	owner.expect(Unconfirmed, keyed("two", "a"))
+	c.lose = losing(holding.OpOffer)
+	owner.expect(writing.Unconfirmed, keyed("two", "a"))
 
 	c.devices[1].island = 1
 	for _, d := range c.devices[1:] {
-		d.intake.restUntil = d.clock() + 10*time.Second
+		d.Intake.RestUntil = d.clock() + 10*time.Second
 	}
 	c.run(5 * time.Second)
 	c.lose = nil
-	c.run(shunFull + 5*time.Second)
+	c.run(holding.ShunFull + 5*time.Second)
 	if head := owner.headOf(item.KeyOf(owner.id.Device, "note")); string(head.Body) != "two" {
 		t.Errorf("the owner ends with %q", head.Body)
 	}

@@ -13,7 +13,7 @@ import (
 // A write should end in writeTime, unless its owner has begun more than one part in writeShares of the channel carries in that time.
 const writeTime, writeShares = 5 * time.Second, 4
 
-// Placing is a version that this device is getting onto another. It is custody.Placing, which describes the fields.
+// Placing is a version that this device is getting onto another. It is holding.Placing, which describes the fields.
 type Placing struct {
 	Key            item.Key
 	Bytes          int

@@ -10,7 +10,7 @@ var (
 	// protocol is what only core may drive.
 	protocol = internal("news presence air transfer exchange cache inventory revoke")
 	// logic is the node's state machine. It runs unchanged in a process and in the simulator.
-	logic = slices.Concat(protocol, internal("core custody custody/life history plan link group demand policy store wire item erasure delta"))
+	logic = slices.Concat(protocol, internal("core custody writing holding holding/life history plan link group demand policy store wire item erasure delta"))
 	// ports are how the logic reaches keys and files that its driver has opened.
 	ports = internal("identity disk")
 	judge = internal("lab/check lab/timeline lab/record lab/report")
@@ -28,7 +28,7 @@ type rule struct {
 var rules = []rule{
 	{packages: logic, only: slices.Concat(logic, ports),
 		why: "the node's logic knows nothing of what drives it"},
-	{packages: internal("policy"), never: slices.Concat(protocol, internal("custody wire")),
+	{packages: internal("policy"), never: slices.Concat(protocol, internal("custody writing holding wire")),
 		why: "a policy chooses what to hold, and leaves the protocol alone"},
 	{packages: []string{"cmd/...", "internal/..."}, except: logic, never: protocol,
 		why: "drivers go through core"},

@@ -2,15 +2,15 @@ package node
 
 import (
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // Meet says what this disk knows of a write, and fixes its place in the order if that is new.
-func (d *Device) Meet(request core.WriteRequest) custody.Standing {
-	return look(d, func(clock core.Clock) custody.Standing {
+func (d *Device) Meet(request core.WriteRequest) writing.Standing {
+	return look(d, func(clock core.Clock) writing.Standing {
 		defer d.startDiskWork()
 		return d.core.Meet(clock, request)
 	})
@@ -27,8 +27,8 @@ func (d *Device) Highest(name string) item.Version {
 }
 
 // Signed says what this disk last signed under an idempotency key. Only that can have left the device.
-func (d *Device) Signed(idempotencyKey string) custody.Signing {
-	return look(d, func(core.Clock) custody.Signing { return d.core.Signed(idempotencyKey) })
+func (d *Device) Signed(idempotencyKey string) writing.Signing {
+	return look(d, func(core.Clock) writing.Signing { return d.core.Signed(idempotencyKey) })
 }
 
 // Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.

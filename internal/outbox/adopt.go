@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/writing"
 )
 
 // Adopt moves the writes of an earlier outbox, which could not be read for a while, into the folder that stood in for it.
@@ -17,7 +17,7 @@ func Adopt(folder, earlier disk.FS) error {
 	for _, file := range files {
 		if id, state, ok := parseFileName(file.Name); ok && state != unfinished {
 			if state == waiting {
-				state = custody.OrderUnknown
+				state = writing.OrderUnknown
 			}
 			err = errors.Join(err, moveFile(earlier, file.Name, folder, id, state))
 		}

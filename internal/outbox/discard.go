@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 // maxGone is how many writes are remembered after they have left unsaved. The oldest goes first.
@@ -23,10 +23,10 @@ func (o *Outbox) Discard(id uint64) (Entry, error) {
 		}
 		if q.forgettable && !q.MayBeRefused() { // they have only stayed in case it was an old deletion's repeat
 			for _, deleted := range o.undoneBy(q) {
-				if err := o.renameFile(deleted, custody.Superseded); err != nil {
+				if err := o.renameFile(deleted, writing.Superseded); err != nil {
 					return q.Entry, err
 				}
-				deleted.Result = refusals[custody.Superseded]
+				deleted.Result = refusals[writing.Superseded]
 			}
 		}
 		key := q.Write.IdempotencyKey
@@ -65,14 +65,14 @@ func (o *Outbox) retire(q *queued, state string) error {
 }
 
 // withdrawn returns the versions that were signed for writes since taken back, and without which a write's conditions would hold.
-func withdrawn(write custody.Request, gone []*queued, host Host) []item.Version {
-	var signings []custody.Signing
+func withdrawn(write writing.Request, gone []*queued, host Host) []item.Version {
+	var signings []writing.Signing
 	for _, q := range gone {
 		if q.Write.Name == write.Name {
 			signings = append(signings, host.Signed(q.Write.IdempotencyKey))
 		}
 	}
-	slices.SortFunc(signings, func(a, b custody.Signing) int { return cmp.Compare(a.Version, b.Version) }) // one may lie over another
+	slices.SortFunc(signings, func(a, b writing.Signing) int { return cmp.Compare(a.Version, b.Version) }) // one may lie over another
 	for _, s := range signings {
 		if s.Version != 0 && write.Allows(!s.Created, s.Over) {
 			write.Withdrawn = append(write.Withdrawn, s.Version)

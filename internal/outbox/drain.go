@@ -6,15 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/writing"
 )
 
 // Device saves writes.
 type Device interface {
 	Host
 	// Write fails only if ctx ends first. A write that is not yet signed then never will be.
-	Write(context.Context, custody.Request) (custody.Result, error)
+	Write(context.Context, writing.Request) (writing.Result, error)
 }
 
 // try is an attempt to save a write.
@@ -88,7 +88,7 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 	if t.queued == nil {
 		return false, false
 	}
-	result := custody.Result{Outcome: custody.DiskFull}
+	result := writing.Result{Outcome: writing.DiskFull}
 	if err == nil {
 		result, err = device.Write(ctx, write)
 	}
@@ -99,7 +99,7 @@ func (o *Outbox) tryNext(ctx context.Context, device Device) (tried, done bool) 
 	return true, o.settle(t, result, device)
 }
 
-func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
+func (o *Outbox) begin(t *try, host Host) (write writing.Request, err error) {
 	o.lock()
 	defer o.unlock()
 	select {
@@ -121,7 +121,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 		write.IfPresent, write.EvenIfUnknown = false, q.UndoesSent // it is present in the outbox
 		var over *queued
 		if write, over = inherit(write, undone, host); over != nil && err == nil {
-			write.InPlaceOf = &custody.Undone{}
+			write.InPlaceOf = &writing.Undone{}
 			write.InPlaceOf.Request, err = o.request(over, host)
 		}
 	}
@@ -134,7 +134,7 @@ func (o *Outbox) begin(t *try, host Host) (write custody.Request, err error) {
 }
 
 // request reads a write for a try.
-func (o *Outbox) request(q *queued, host Host) (write custody.Request, err error) {
+func (o *Outbox) request(q *queued, host Host) (write writing.Request, err error) {
 	if write, _, err = o.readFile(q); isDamage(err) {
 		// A folder that takes no note may only be away for a while.
 		q.Damaged = o.noteDamage(q) || errors.Is(err, errDamaged)
@@ -168,18 +168,18 @@ func (o *Outbox) holdsUpForList(q *queued) bool {
 }
 
 // settle records how a try ended, and reports whether the next write may follow.
-func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
+func (o *Outbox) settle(t *try, result writing.Result, host Host) (done bool) {
 	o.lock()
 	defer o.unlock()
 	q := t.queued
-	if t.needsVersion && result.Outcome == custody.NotFound && (q.cancels || q.Write.After != "") {
-		result.Outcome = custody.ConditionFailed // the item is in the outbox, and has no such version
+	if t.needsVersion && result.Outcome == writing.NotFound && (q.cancels || q.Write.After != "") {
+		result.Outcome = writing.ConditionFailed // the item is in the outbox, and has no such version
 	}
-	if q.forgettable && result.Outcome == custody.Saved && host.Signed(q.Write.IdempotencyKey).Version == 0 {
+	if q.forgettable && result.Outcome == writing.Saved && host.Signed(q.Write.IdempotencyKey).Version == 0 {
 		q.cancels = false // it has turned out to be an old one's repeat
 	}
-	if result.Cause == custody.NoList && o.holdsUpForList(q) {
-		result = refusals[custody.OrderUnknown] // it might wait for a day, and a later write need not
+	if result.Cause == writing.NoList && o.holdsUpForList(q) {
+		result = refusals[writing.OrderUnknown] // it might wait for a day, and a later write need not
 	}
 	o.tries++
 	if q.Result, q.passed = result, 0; result.Apart {
@@ -188,14 +188,14 @@ func (o *Outbox) settle(t *try, result custody.Result, host Host) (done bool) {
 	switch {
 	case !slices.Contains(o.queue, q), q.Damaged:
 		done = true
-	case q.Done() && result.Outcome == custody.NotFound:
+	case q.Done() && result.Outcome == writing.NotFound:
 		done = o.dropDeleted() == nil && o.retire(q, emptied) == nil
 	case q.Done():
 		done = o.dropDeleted() == nil && o.remove(q) == nil
 	case q.Refused():
 		// Unless the refusal is on disk, a restart would try it again after later writes.
 		if done = o.renameFile(q, refusalOf(result)) == nil; !done {
-			q.Result = custody.Result{Outcome: custody.DiskFull}
+			q.Result = writing.Result{Outcome: writing.DiskFull}
 		}
 	case result.Apart:
 		done = o.next().passed == 0

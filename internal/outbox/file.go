@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // Each write is one file: a SHA-256 of the rest, a line of JSON, and the body.
@@ -32,16 +32,16 @@ const (
 )
 
 // refusals gives the result that has ended a write's tries, by its state.
-var refusals = map[string]custody.Result{
-	"not-found":          {Outcome: custody.NotFound},
-	"condition-failed":   {Outcome: custody.ConditionFailed},
-	"key-reused":         {Outcome: custody.KeyReused},
-	custody.Superseded:   {Outcome: custody.Unconfirmed, Reason: custody.Superseded},
-	custody.OrderUnknown: {Outcome: custody.Unconfirmed, Reason: custody.OrderUnknown, Cause: custody.NoProof},
+var refusals = map[string]writing.Result{
+	"not-found":          {Outcome: writing.NotFound},
+	"condition-failed":   {Outcome: writing.ConditionFailed},
+	"key-reused":         {Outcome: writing.KeyReused},
+	writing.Superseded:   {Outcome: writing.Unconfirmed, Reason: writing.Superseded},
+	writing.OrderUnknown: {Outcome: writing.Unconfirmed, Reason: writing.OrderUnknown, Cause: writing.NoProof},
 }
 
 // refusalOf returns the state of a write that can never be saved, or else nothing.
-func refusalOf(result custody.Result) string {
+func refusalOf(result writing.Result) string {
 	for state, r := range refusals {
 		if r.Outcome == result.Outcome && (r.Reason == "" || r.Reason == result.Reason) {
 			return state
@@ -91,7 +91,7 @@ func parseFileName(name string) (id uint64, state string, ok bool) {
 	return id, state, err == nil && name == fileName(id, state)
 }
 
-func encode(write custody.Request, h handover) []byte {
+func encode(write writing.Request, h handover) []byte {
 	head, _ := json.Marshal(fileHead{ // plain fields always encode
 		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
 		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
@@ -104,7 +104,7 @@ func encode(write custody.Request, h handover) []byte {
 	return append(sum[:], content...)
 }
 
-func decode(file []byte) (write custody.Request, h handover, err error) {
+func decode(file []byte) (write writing.Request, h handover, err error) {
 	if len(file) < sha256.Size || sha256.Sum256(file[sha256.Size:]) != [sha256.Size]byte(file) {
 		return write, h, errDamaged
 	}
@@ -113,7 +113,7 @@ func decode(file []byte) (write custody.Request, h handover, err error) {
 	if json.Unmarshal(line, &head) != nil {
 		return write, h, errDamaged
 	}
-	return custody.Request{
+	return writing.Request{
 			Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
 			IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent, After: head.After,
 			GivenPlace: head.GivenPlace, NoExtent: head.NoExtent,
@@ -183,7 +183,7 @@ func (o *Outbox) load() error {
 
 func isDamage(err error) bool { return errors.Is(err, errDamaged) || disk.IsGone(err) }
 
-func (o *Outbox) readFile(q *queued) (write custody.Request, h handover, err error) {
+func (o *Outbox) readFile(q *queued) (write writing.Request, h handover, err error) {
 	file, err := o.folder.ReadFile(fileName(q.ID, q.state))
 	if err != nil {
 		return write, h, err

@@ -3,15 +3,15 @@ package outbox
 import (
 	"testing"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/writing"
 )
 
 // restarted is a disk that met each write in an earlier run, so that only a wall clock tells how long ago.
 type restarted struct{ saver }
 
-func (d restarted) Meet(write custody.Request) custody.Standing {
+func (d restarted) Meet(write writing.Request) writing.Standing {
 	standing := d.saver.Meet(write)
 	standing.Timing.Trust = history.WallClock
 	return standing

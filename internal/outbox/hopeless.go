@@ -3,7 +3,7 @@ package outbox
 import (
 	"slices"
 
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/writing"
 )
 
 // refuseHopeless ends the writes that need no try, so that none passes for waiting behind other items. Those are the repeats that
@@ -12,7 +12,7 @@ func (o *Outbox) refuseHopeless(host Host) error {
 	for _, q := range o.queue {
 		refusal, hopeless := o.belowEmptied(q.Write, q.stamp)
 		if !hopeless && o.isDoomed(q, host) {
-			refusal, hopeless = custody.Result{Outcome: custody.ConditionFailed}, true
+			refusal, hopeless = writing.Result{Outcome: writing.ConditionFailed}, true
 		}
 		if hopeless && !q.Refused() {
 			if err := o.renameFile(q, refusalOf(refusal)); err != nil {

@@ -7,16 +7,16 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/writing"
 )
 
-var loneDevice = saver(func(context.Context, custody.Request) (custody.Result, error) {
-	return custody.Result{Outcome: custody.NotSaved, Reason: custody.Alone}, nil
+var loneDevice = saver(func(context.Context, writing.Request) (writing.Result, error) {
+	return writing.Result{Outcome: writing.NotSaved, Reason: writing.Alone}, nil
 })
 
 // stuckBehindAnotherItem returns an outbox in which no write of "victims" gets a turn.
-func stuckBehindAnotherItem(t *testing.T, writes ...custody.Request) *Outbox {
+func stuckBehindAnotherItem(t *testing.T, writes ...writing.Request) *Outbox {
 	o := open(t, fake.NewPool().NewDisk(1))
 	go o.Drain(t.Context(), loneDevice)
 	queue(t, o, "other")
@@ -72,7 +72,7 @@ func TestWhatWasMadeOverADiscardedWriteIsRefusedWithoutItsTurn(t *testing.T) {
 		discard("by itself", "house 21", "house 21, cellar", followUp.IdempotencyKey)
 		late := after("house 21, cellar", edit("three people"))
 		late.Wait = time.Minute
-		if got, _, err := o.Write(t.Context(), late, loneDevice); err != nil || got.Result.Outcome != custody.ConditionFailed {
+		if got, _, err := o.Write(t.Context(), late, loneDevice); err != nil || got.Result.Outcome != writing.ConditionFailed {
 			t.Errorf("a further edit gets %+v, %v", got.Result, err)
 		}
 	})

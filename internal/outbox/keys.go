@@ -5,9 +5,9 @@ import (
 	"errors"
 	"slices"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 // Why a write is refused that does not go through the outbox.
@@ -16,8 +16,8 @@ var (
 	ErrSubjectWaits = errors.New("a write of the item that it follows up waits in the outbox")
 )
 
-var takenBack = custody.Result{
-	Outcome: custody.Unconfirmed, Reason: custody.Superseded,
+var takenBack = writing.Result{
+	Outcome: writing.Unconfirmed, Reason: writing.Superseded,
 	Cause: "This write, or its item, was deleted while it waited in the outbox, so a repeat does nothing.",
 }
 
@@ -25,17 +25,17 @@ var takenBack = custody.Result{
 const noVersion = item.MaxVersion + 1
 
 // identityOf tells requests under one key apart, as custody does. All of an outbox's have one owner.
-func identityOf(write custody.Request) uint64 { return write.Identity("") }
+func identityOf(write writing.Request) uint64 { return write.Identity("") }
 
 // Admit readies a write that does not go through the outbox. If its key settles it, it returns that entry instead.
-func (o *Outbox) Admit(write custody.Request, host Host) (_ custody.Request, settled *Entry, err error) {
+func (o *Outbox) Admit(write writing.Request, host Host) (_ writing.Request, settled *Entry, err error) {
 	return o.AdmitAbout(write, "", host)
 }
 
 // AdmitAbout is Admit for a follow-up, as in WriteAbout. Ahead of its record, it would pass for one about the version before.
-func (o *Outbox) AdmitAbout(write custody.Request, subject string, host Host) (_ custody.Request, settled *Entry, err error) {
+func (o *Outbox) AdmitAbout(write writing.Request, subject string, host Host) (_ writing.Request, settled *Entry, err error) {
 	type answer struct {
-		write   custody.Request
+		write   writing.Request
 		settled *Entry
 	}
 	a, err := unlessStalled(o, func() (a answer, err error) {
@@ -51,7 +51,7 @@ func (o *Outbox) AdmitAbout(write custody.Request, subject string, host Host) (_
 	return a.write, a.settled, nil
 }
 
-func (o *Outbox) admit(write custody.Request, subject string, host Host) (_ custody.Request, settled *Entry, err error) {
+func (o *Outbox) admit(write writing.Request, subject string, host Host) (_ writing.Request, settled *Entry, err error) {
 	o.lock()
 	defer o.unlock()
 	standing := o.meet(write, host)
@@ -68,7 +68,7 @@ func (o *Outbox) admit(write custody.Request, subject string, host Host) (_ cust
 }
 
 // Stamp fixes the place in the order of a request that is not carried out, or not yet. A repeat of it may be queued already.
-func (o *Outbox) Stamp(write custody.Request, host Host) {
+func (o *Outbox) Stamp(write writing.Request, host Host) {
 	standing := host.Meet(write)
 	_, _ = unlessStalled(o, func() (none struct{}, _ error) { // failing that, custody's note has the place
 		o.lock()
@@ -79,7 +79,7 @@ func (o *Outbox) Stamp(write custody.Request, host Host) {
 	})
 }
 
-func (o *Outbox) meet(write custody.Request, host Host) custody.Standing {
+func (o *Outbox) meet(write writing.Request, host Host) writing.Standing {
 	o.checkRuns(host)
 	if q := o.waitingUnder(write.IdempotencyKey); q != nil && q.identity == identityOf(write) {
 		write.Stamp = q.stamp // custody may have lost its note, and only it knows what the clock is worth since
@@ -94,7 +94,7 @@ func (o *Outbox) waitingUnder(key string) *queued {
 }
 
 // moveBack gives a queued write the earlier place and age that another of its requests has shown, if it has.
-func (o *Outbox) moveBack(write custody.Request, standing custody.Standing, clock Clock) {
+func (o *Outbox) moveBack(write writing.Request, standing writing.Standing, clock Clock) {
 	q := o.waitingUnder(write.IdempotencyKey)
 	switch {
 	case q == nil:
@@ -133,7 +133,7 @@ func (o *Outbox) checkRuns(clock Clock) {
 }
 
 // recall returns the answer to a write that has been saved, or that has left the outbox unsaved.
-func (o *Outbox) recall(write custody.Request, standing custody.Standing) *Entry {
+func (o *Outbox) recall(write writing.Request, standing writing.Standing) *Entry {
 	if standing.Result.Outcome != 0 {
 		return &Entry{Result: standing.Result}
 	}
@@ -142,7 +142,7 @@ func (o *Outbox) recall(write custody.Request, standing custody.Standing) *Entry
 		same := q.Write.IdempotencyKey == write.IdempotencyKey && q.identity == identity
 		switch {
 		case same && q.state == emptied:
-			return &Entry{Result: custody.Result{Outcome: custody.NotFound}, handover: handover{cancels: true}}
+			return &Entry{Result: writing.Result{Outcome: writing.NotFound}, handover: handover{cancels: true}}
 		case same:
 			return &Entry{Result: takenBack}
 		}
@@ -154,7 +154,7 @@ func (o *Outbox) recall(write custody.Request, standing custody.Standing) *Entry
 }
 
 // belowEmptied orders a write against the deletions of its item that made no version, of which custody knows nothing.
-func (o *Outbox) belowEmptied(write custody.Request, stamp history.Stamp) (refusal custody.Result, below bool) {
+func (o *Outbox) belowEmptied(write writing.Request, stamp history.Stamp) (refusal writing.Result, below bool) {
 	namesLater := stamp.Over != 0 || write.IfMatch != 0 || write.After != ""
 	for _, q := range o.gone {
 		switch {
@@ -162,7 +162,7 @@ func (o *Outbox) belowEmptied(write custody.Request, stamp history.Stamp) (refus
 		case stamp.Before(q.stamp.Span):
 			return takenBack, true
 		case stamp.Run != 0 && !q.stamp.Widest().Before(stamp.Span) && !namesLater:
-			refusal, below = refusals[custody.OrderUnknown], true
+			refusal, below = refusals[writing.OrderUnknown], true
 		}
 	}
 	return refusal, below
@@ -187,7 +187,7 @@ func (o *Outbox) recordOf(subject string) *queued {
 }
 
 // resolve states a write's conditions in versions.
-func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
+func resolve(write writing.Request, gone []*queued, host Host) writing.Request {
 	if write.After != "" {
 		write.IfMatch = noVersion
 		if over := host.Signed(write.After); over.Version != 0 {
@@ -205,7 +205,7 @@ func resolve(write custody.Request, gone []*queued, host Host) custody.Request {
 // inherit gives a deletion the condition of the writes that it undoes, if it was made over the last of them.
 // If it was made over anything else, it has not seen that write, and fails as it would with a neighbour in reach.
 // Where that leaves no version to name, it returns the write whose place in the order is all that guards later edits.
-func inherit(deletion custody.Request, undone []*queued, host Host) (_ custody.Request, inPlaceOf *queued) {
+func inherit(deletion writing.Request, undone []*queued, host Host) (_ writing.Request, inPlaceOf *queued) {
 	for _, q := range slices.Backward(undone) {
 		over := q.Write
 		signed := host.Signed(over.IdempotencyKey).Version
@@ -224,7 +224,7 @@ func inherit(deletion custody.Request, undone []*queued, host Host) (_ custody.R
 }
 
 // doom gives a write a condition that no version meets.
-func doom(write custody.Request) custody.Request {
+func doom(write writing.Request) writing.Request {
 	write.IfMatch, write.OrMatch, write.After, write.OrAfter, write.Withdrawn = noVersion, nil, "", nil, nil
 	return write
 }

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 // reopen loses the power, and starts again.
@@ -23,7 +23,7 @@ func reopen(t *testing.T, folder *fake.Disk) *Outbox {
 }
 
 // answers sends a write that must not be queued.
-func (d *owner) answers(t *testing.T, o *Outbox, write custody.Request) Entry {
+func (d *owner) answers(t *testing.T, o *Outbox, write writing.Request) Entry {
 	t.Helper()
 	entry, left, err := o.Write(t.Context(), write, d)
 	if !left || err != nil {
@@ -38,9 +38,9 @@ func (d *owner) answers(t *testing.T, o *Outbox, write custody.Request) Entry {
 // settledKeys is an owner that has saved a deletion.
 type settledKeys struct{ *owner }
 
-func (d settledKeys) Meet(write custody.Request) custody.Standing {
+func (d settledKeys) Meet(write writing.Request) writing.Standing {
 	if write.Delete {
-		return custody.Standing{Result: custody.Result{Outcome: custody.Saved, Version: 3}, Signed: true}
+		return writing.Standing{Result: writing.Result{Outcome: writing.Saved, Version: 3}, Signed: true}
 	}
 	return d.owner.Meet(write)
 }
@@ -70,8 +70,8 @@ func TestARepeatDoesNotBringBackWhatWasDroppedOrRemoved(t *testing.T) {
 		}
 		for range 2 { // while the deletion waits, and when it has found nothing
 			o = reopen(t, folder)
-			for _, repeat := range []custody.Request{edit("wrong person"), note("removed")} {
-				if entry := d.answers(t, o, repeat); entry.Result.Reason != custody.Superseded {
+			for _, repeat := range []writing.Request{edit("wrong person"), note("removed")} {
+				if entry := d.answers(t, o, repeat); entry.Result.Reason != writing.Superseded {
 					t.Errorf("%q got %+v", repeat.Body, entry.Result)
 				}
 			}
@@ -95,7 +95,7 @@ func TestARepeatIsToldByItsNameAndBodyAlone(t *testing.T) {
 	}
 }
 
-func after(earlier string, write custody.Request) custody.Request {
+func after(earlier string, write writing.Request) writing.Request {
 	write.After = earlier
 	return write
 }
@@ -105,17 +105,17 @@ func TestAWriteFallsWithTheOneThatItWasMadeOver(t *testing.T) {
 	created.IfAbsent = true
 	for name, c := range map[string]struct {
 		was    string
-		writes []custody.Request
+		writes []writing.Request
 		is     string
 		stay   int
 	}{
-		"edits of a new item":         {"", []custody.Request{created, after("new", edit("b")), after("b", edit("c"))}, "c", 0},
-		"edits of one that exists":    {"old", []custody.Request{created, after("new", edit("b")), after("b", edit("c"))}, "old", 3},
-		"the deletion of a new item":  {"", []custody.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "", 0},
-		"that of one that exists":     {"old", []custody.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "old", 3},
-		"an edit that another passed": {"", []custody.Request{created, edit("newer"), after("new", edit("b"))}, "newer", 1},
-		"a deletion that an edit did": {"", []custody.Request{created, edit("newer"), after("new", deletion("victims"))}, "newer", 1},
-		"an edit of an unknown write": {"", []custody.Request{after("removed", edit("b"))}, "", 1},
+		"edits of a new item":         {"", []writing.Request{created, after("new", edit("b")), after("b", edit("c"))}, "c", 0},
+		"edits of one that exists":    {"old", []writing.Request{created, after("new", edit("b")), after("b", edit("c"))}, "old", 3},
+		"the deletion of a new item":  {"", []writing.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "", 0},
+		"that of one that exists":     {"old", []writing.Request{created, after("new", edit("b")), after("b", deletion("victims"))}, "old", 3},
+		"an edit that another passed": {"", []writing.Request{created, edit("newer"), after("new", edit("b"))}, "newer", 1},
+		"a deletion that an edit did": {"", []writing.Request{created, edit("newer"), after("new", deletion("victims"))}, "newer", 1},
+		"an edit of an unknown write": {"", []writing.Request{after("removed", edit("b"))}, "", 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			folder, d := fake.NewPool().NewDisk(1), newOwner(item.Version(len(c.was)), c.was)
@@ -210,11 +210,11 @@ func TestAWriteThatWaitsForItsItemsHistoryHoldsUpNoOtherItem(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		tries := map[string]int{}
-		o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+		o.Drain(ctx, saver(func(_ context.Context, write writing.Request) (writing.Result, error) {
 			if tries[write.IdempotencyKey]++; write.Name != "note" {
-				return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.InProgress, Apart: true}, nil
+				return writing.Result{Outcome: writing.Unconfirmed, Reason: writing.InProgress, Apart: true}, nil
 			}
-			return custody.Result{Outcome: custody.Saved}, nil
+			return writing.Result{Outcome: writing.Saved}, nil
 		}))
 		if tries["key of note"] != 1 || tries["later"] != 0 || min(tries["key of map"], tries["key of plan"]) < 10 {
 			t.Errorf("tried %v", tries)
@@ -228,15 +228,15 @@ type forgetful struct {
 	wasRepeat bool
 }
 
-func (d forgetful) Meet(write custody.Request) custody.Standing {
+func (d forgetful) Meet(write writing.Request) writing.Standing {
 	standing := d.owner.Meet(write)
 	standing.Forgettable = true
 	return standing
 }
 
-func (d forgetful) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
+func (d forgetful) Write(ctx context.Context, write writing.Request) (writing.Result, error) {
 	if write.Delete && d.wasRepeat {
-		return custody.Result{Outcome: custody.Saved, Version: d.version}, nil
+		return writing.Result{Outcome: writing.Saved, Version: d.version}, nil
 	}
 	return d.owner.Write(ctx, write)
 }
@@ -263,7 +263,7 @@ func TestAnUndatedDeletionDropsNothingUntilItHasTurnedOutToBeNew(t *testing.T) {
 // counted is an owner whose runs are numbered as custody's are.
 type counted struct{ *owner }
 
-func (d counted) Meet(write custody.Request) custody.Standing {
+func (d counted) Meet(write writing.Request) writing.Standing {
 	standing := d.owner.Meet(write)
 	standing.Stamp.Run = int64(d.guessed) + 1
 	return standing
@@ -272,7 +272,7 @@ func (d counted) Meet(write custody.Request) custody.Standing {
 func TestStampsFromBeforeALostLogComeBeforeAllLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		folder, d := fake.NewPool().NewDisk(1), counted{newOwner(0, "")}
-		send := func(o *Outbox, write custody.Request) Entry {
+		send := func(o *Outbox, write writing.Request) Entry {
 			entry, left, err := o.Write(t.Context(), write, d)
 			if left || err != nil {
 				t.Fatalf("%q got %+v, %v", write.Body, entry.Result, err)
@@ -304,9 +304,9 @@ func TestAWriteThatWaitsForAListGivesWayToALaterFirstTry(t *testing.T) {
 		o.queue[0].stamp.Sending = history.Undated
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		o.Drain(ctx, saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+		o.Drain(ctx, saver(func(ctx context.Context, write writing.Request) (writing.Result, error) {
 			if write.Stamp.Sending == history.Undated {
-				return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: custody.NoList, Apart: true}, nil
+				return writing.Result{Outcome: writing.Unconfirmed, Reason: writing.CatchingUp, Cause: writing.NoList, Apart: true}, nil
 			}
 			return d.Write(ctx, write)
 		}))
@@ -337,9 +337,9 @@ func TestAFolderThatIsAwayForAWhileRefusesNothing(t *testing.T) {
 		o, card := openFailing(t, fake.NewPool().NewDisk(1))
 		queue(t, o, "a", "b", "c")
 		card.reads, card.readOnly = true, true
-		drain(t, o, always(custody.Saved))
+		drain(t, o, always(writing.Saved))
 		card.reads, card.readOnly = false, false
-		if saved := drain(t, o, always(custody.Saved)); !slices.Equal(saved, []string{"a", "b", "c"}) {
+		if saved := drain(t, o, always(writing.Saved)); !slices.Equal(saved, []string{"a", "b", "c"}) {
 			t.Errorf("saved %v, left %+v", saved, o.Count())
 		}
 	})
@@ -351,7 +351,7 @@ type meeting struct {
 	keys *[]string
 }
 
-func (d meeting) Meet(write custody.Request) custody.Standing {
+func (d meeting) Meet(write writing.Request) writing.Standing {
 	*d.keys = append(*d.keys, write.IdempotencyKey)
 	return d.saver.Meet(write)
 }
@@ -376,9 +376,9 @@ func TestFirstTriesFromBeforeARestartWaitForTheirList(t *testing.T) {
 			listComes := time.Now().Add(25 * time.Second)
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			o.Drain(ctx, saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+			o.Drain(ctx, saver(func(ctx context.Context, write writing.Request) (writing.Result, error) {
 				if time.Now().Before(listComes) {
-					return custody.Result{Outcome: custody.Unconfirmed, Reason: custody.CatchingUp, Cause: custody.NoList, Apart: true}, nil
+					return writing.Result{Outcome: writing.Unconfirmed, Reason: writing.CatchingUp, Cause: writing.NoList, Apart: true}, nil
 				}
 				return d.Write(ctx, write)
 			}))

@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADatedRepeatMovesItsQueuedLateTryBack(t *testing.T) {
@@ -70,7 +70,7 @@ func TestARepeatWhoseDateIsRoundedUpMovesNoQueuedWrite(t *testing.T) {
 // paused is an owner that stamps each request with its arrival.
 type paused struct{ *owner }
 
-func (d paused) Meet(write custody.Request) custody.Standing {
+func (d paused) Meet(write writing.Request) writing.Standing {
 	standing := d.owner.Meet(write)
 	standing.Stamp.From, standing.Stamp.To = write.Arrived, write.Arrived
 	return standing
@@ -82,7 +82,7 @@ func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testi
 			o, d := open(t, fake.NewPool().NewDisk(1)), paused{newOwner(0, "")}
 			first, earlier, deleted, repeat := edit("wrong person"), edit("unsearched"), deletion("victims"), edit("wrong person")
 			earlier.Arrived, first.Arrived, deleted.Arrived, repeat.Arrived = time.Second, 2*time.Second, 5*time.Second, 8*time.Second
-			for _, write := range []custody.Request{earlier, deleted, repeat} {
+			for _, write := range []writing.Request{earlier, deleted, repeat} {
 				if _, left, err := o.Write(t.Context(), write, d); left || err != nil {
 					t.Fatal(left, err)
 				}
@@ -101,7 +101,7 @@ func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testi
 // noteless is an owner that has lost its notes, and so has only the stamp that it is handed.
 type noteless struct{ *owner }
 
-func (d noteless) Meet(write custody.Request) custody.Standing {
+func (d noteless) Meet(write writing.Request) writing.Standing {
 	standing := d.owner.Meet(write)
 	standing.Stamp = cmp.Or(write.Stamp, standing.Stamp)
 	return standing

@@ -7,25 +7,25 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADeletionDropsNoWaitingEditThatItWasNotMadeOver(t *testing.T) {
 	stale := edit("stale")
 	stale.IfMatch = 7
 	for name, c := range map[string]struct {
-		between  []custody.Request
-		deletion custody.Request
+		between  []writing.Request
+		deletion writing.Request
 	}{
-		"over the version":            {nil, custody.Request{IfMatch: 7}},
-		"over an edit of the version": {[]custody.Request{stale}, custody.Request{After: "stale"}},
+		"over the version":            {nil, writing.Request{IfMatch: 7}},
+		"over an edit of the version": {[]writing.Request{stale}, writing.Request{After: "stale"}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
 			c.deletion.Name, c.deletion.Delete, c.deletion.IdempotencyKey = "victims", true, "deletion"
-			for _, write := range slices.Concat([]custody.Request{edit("two people")}, c.between, []custody.Request{c.deletion}) {
+			for _, write := range slices.Concat([]writing.Request{edit("two people")}, c.between, []writing.Request{c.deletion}) {
 				d.queues(t, o, write)
 			}
 			if d.drains(t, o); d.body != "two people" || o.Count() != (Count{Refused: len(c.between) + 1}) {
@@ -40,7 +40,7 @@ func TestADeletionOfTheVersionThatAWaitingWriteWasSignedAsSucceeds(t *testing.T)
 		d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
 		d.queues(t, o, edit("two people"))
 		_, _ = d.Write(t.Context(), edit("two people")) // its answer is lost
-		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", IfMatch: 8})
+		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", IfMatch: 8})
 		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {
 			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.List())
 		}
@@ -54,7 +54,7 @@ func TestADeletionDropsWhatItWasMadeOverThoughNoClockShowsTheOrder(t *testing.T)
 		second.After = "first"
 		d.queues(t, o, edit("first"))
 		d.queues(t, o, second)
-		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "second", RepeatAfter: time.Hour})
+		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "second", RepeatAfter: time.Hour})
 		if d.drains(t, o); len(d.signed) > 0 || len(o.List()) > 0 {
 			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
 		}
@@ -68,14 +68,14 @@ func TestAFollowUpFallsWithTheWaitingWriteThatItIsAbout(t *testing.T) {
 			o, record := open(t, folder), edit("two people")
 			record.IfAbsent = fate == "refused"
 			id := d.queues(t, o, record).ID
-			followUp := custody.Request{Name: "victims/@ada/evacuated", Type: item.MarkUrgent("text/plain"), Body: []byte("x"), IdempotencyKey: "follow-up"}
+			followUp := writing.Request{Name: "victims/@ada/evacuated", Type: item.MarkUrgent("text/plain"), Body: []byte("x"), IdempotencyKey: "follow-up"}
 			if _, _, err := o.WriteAbout(t.Context(), followUp, "victims", d); err != nil {
 				t.Fatal(err)
 			}
 			if fate == "discarded" {
 				_, _ = o.Discard(id)
 			} else if fate == "deleted" {
-				d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
+				d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
 			}
 			folder.Crash()
 			o = open(t, folder)
@@ -90,15 +90,15 @@ func TestAFollowUpFallsWithTheWaitingWriteThatItIsAbout(t *testing.T) {
 }
 
 func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T) {
-	for reason, repeat := range map[string]custody.Request{
-		custody.Superseded:   {RepeatAfter: time.Hour},
-		custody.OrderUnknown: {RepeatAfter: time.Hour, Guessed: true},
+	for reason, repeat := range map[string]writing.Request{
+		writing.Superseded:   {RepeatAfter: time.Hour},
+		writing.OrderUnknown: {RepeatAfter: time.Hour, Guessed: true},
 		"":                   {},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
 			d.queues(t, o, edit("corrected"))
-			d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
+			d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
 			repeat.Name, repeat.Body, repeat.IdempotencyKey = "victims", []byte("last"), "last"
 			d.queues(t, o, repeat)
 			d.drains(t, o)
@@ -134,9 +134,9 @@ func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *test
 		old := edit("old")
 		refused := d.Meet(old)
 		d.queues(t, o, edit("corrected"))
-		d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "corrected", RepeatAfter: time.Hour, Guessed: true})
+		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "corrected", RepeatAfter: time.Hour, Guessed: true})
 		d.drains(t, o)
-		if got := o.recall(old, refused); got == nil || got.Result.Reason != custody.OrderUnknown {
+		if got := o.recall(old, refused); got == nil || got.Result.Reason != writing.OrderUnknown {
 			t.Errorf("its repeat gets %+v", got)
 		}
 	})
@@ -144,21 +144,21 @@ func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *test
 
 func TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother(t *testing.T) {
 	for name, c := range map[string]struct {
-		first, second custody.Request
+		first, second writing.Request
 		after, want   string
 	}{
-		"rival edits":        {custody.Request{IfMatch: 7}, custody.Request{IfMatch: 7}, "first", "first"},
-		"an edit in between": {custody.Request{IfMatch: 7}, custody.Request{After: "first"}, "first", "second"},
+		"rival edits":        {writing.Request{IfMatch: 7}, writing.Request{IfMatch: 7}, "first", "first"},
+		"an edit in between": {writing.Request{IfMatch: 7}, writing.Request{After: "first"}, "first", "second"},
 		"no conditions":      {after: "second"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
-			for n, write := range []custody.Request{c.first, c.second} {
+			for n, write := range []writing.Request{c.first, c.second} {
 				key := []string{"first", "second"}[n]
 				write.Name, write.Body, write.IdempotencyKey = "victims", []byte(key), key
 				d.queues(t, o, write)
 			}
-			d.queues(t, o, custody.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: c.after, RepeatAfter: time.Hour, Guessed: true})
+			d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: c.after, RepeatAfter: time.Hour, Guessed: true})
 			if d.drains(t, o); d.body != c.want || c.want == "" && len(d.signed) != 1 {
 				t.Errorf("%s: the item says %q, and %v were signed", name, d.body, d.signed)
 			}
@@ -181,8 +181,8 @@ func TestADeletionOverARepeatDropsNoLaterEdit(t *testing.T) {
 
 func TestADeletionThatHasNotSeenAWaitingEditIsRefusedWithoutItsTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o, alone := open(t, fake.NewPool().NewDisk(1)), saver(func(context.Context, custody.Request) (custody.Result, error) {
-			return custody.Result{Outcome: custody.NotSaved, Reason: custody.Alone}, nil
+		o, alone := open(t, fake.NewPool().NewDisk(1)), saver(func(context.Context, writing.Request) (writing.Result, error) {
+			return writing.Result{Outcome: writing.NotSaved, Reason: writing.Alone}, nil
 		})
 		go o.Drain(t.Context(), alone)
 		queue(t, o, "other", "victims")
@@ -192,7 +192,7 @@ func TestADeletionThatHasNotSeenAWaitingEditIsRefusedWithoutItsTurn(t *testing.T
 		synctest.Wait()
 		late := after("key of victims", deletion("victims"))
 		late.Wait = time.Minute
-		if got, left, err := o.Write(t.Context(), late, alone); !left || err != nil || got.Result.Outcome != custody.ConditionFailed || len(o.List()) != 3 {
+		if got, left, err := o.Write(t.Context(), late, alone); !left || err != nil || got.Result.Outcome != writing.ConditionFailed || len(o.List()) != 3 {
 			t.Errorf("it gets %+v, %v, and the outbox has %v", got.Result, err, names(o))
 		}
 	})
@@ -210,7 +210,7 @@ func TestTheRepeatOfARefusedFollowUpThatWasRemovedIsNotPublished(t *testing.T) {
 			}
 			d.drains(t, o)
 		}
-		if got := d.answers(t, reopen(t, folder), followUp); got.Result.Reason != custody.Superseded {
+		if got := d.answers(t, reopen(t, folder), followUp); got.Result.Reason != writing.Superseded {
 			t.Errorf("it gets %+v", got.Result)
 		}
 	})
@@ -222,7 +222,7 @@ func TestASecondDeletionIsJudgedInItsTurn(t *testing.T) {
 		first, anew, second := after("edited", deletion("victims")), edit("wrong house"), after("wrong house", deletion("victims"))
 		edited := edit("edited")
 		edited.IfMatch, anew.After, second.IdempotencyKey = 7, first.IdempotencyKey, "second deletion"
-		for _, write := range []custody.Request{edited, first, anew, second} {
+		for _, write := range []writing.Request{edited, first, anew, second} {
 			d.queues(t, o, write)
 		}
 		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // owner is a device with one item, which it signs as custody does.
@@ -21,39 +21,39 @@ type owner struct {
 	saver
 	version item.Version
 	body    string // empty if the item does not exist
-	signed  map[string]custody.Signing
+	signed  map[string]writing.Signing
 	guessed store.Guess
-	last    custody.Request
+	last    writing.Request
 }
 
 func newOwner(version item.Version, body string) *owner {
-	return &owner{version: version, body: body, signed: map[string]custody.Signing{}}
+	return &owner{version: version, body: body, signed: map[string]writing.Signing{}}
 }
 
 func (d *owner) Guessed() store.Guess              { return d.guessed }
-func (d *owner) Signed(key string) custody.Signing { return d.signed[key] }
+func (d *owner) Signed(key string) writing.Signing { return d.signed[key] }
 
-func (d *owner) Meet(write custody.Request) custody.Standing {
+func (d *owner) Meet(write writing.Request) writing.Standing {
 	standing := d.saver.Meet(write)
 	standing.Signed = d.signed[write.IdempotencyKey].Version != 0
 	return standing
 }
 
-func (d *owner) Write(_ context.Context, write custody.Request) (custody.Result, error) {
+func (d *owner) Write(_ context.Context, write writing.Request) (writing.Result, error) {
 	switch d.last = write; {
 	case d.signed[write.IdempotencyKey].Version != 0:
 	case write.Delete && d.version == 0 && !write.EvenIfUnknown:
-		return custody.Result{Outcome: custody.NotFound}, nil
+		return writing.Result{Outcome: writing.NotFound}, nil
 	case !write.Allows(d.body != "", d.version):
-		return custody.Result{Outcome: custody.ConditionFailed}, nil
+		return writing.Result{Outcome: writing.ConditionFailed}, nil
 	default:
-		d.signed[write.IdempotencyKey] = custody.Signing{Version: d.version + 1, Over: d.version, Created: d.body == ""}
+		d.signed[write.IdempotencyKey] = writing.Signing{Version: d.version + 1, Over: d.version, Created: d.body == ""}
 		d.version, d.body = d.version+1, string(write.Body)
 	}
-	return custody.Result{Outcome: custody.Saved}, nil
+	return writing.Result{Outcome: writing.Saved}, nil
 }
 
-func (d *owner) queues(t *testing.T, o *Outbox, write custody.Request) Entry {
+func (d *owner) queues(t *testing.T, o *Outbox, write writing.Request) Entry {
 	t.Helper()
 	entry, left, err := o.Write(t.Context(), write, d)
 	if left || err != nil {
@@ -68,29 +68,29 @@ func (d *owner) drains(t *testing.T, o *Outbox) {
 	o.Drain(ctx, d)
 }
 
-func edit(body string) custody.Request {
-	return custody.Request{Name: "victims", Body: []byte(body), IdempotencyKey: body}
+func edit(body string) writing.Request {
+	return writing.Request{Name: "victims", Body: []byte(body), IdempotencyKey: body}
 }
 
 func TestOnlyADeletionThatSucceedsDropsAWaitingEdit(t *testing.T) {
 	for name, c := range map[string]struct {
 		version  item.Version
-		deletion custody.Request
+		deletion writing.Request
 		drops    bool
 	}{
-		"no condition":            {7, custody.Request{}, true},
-		"the version under it":    {7, custody.Request{IfMatch: 7}, false},
-		"the edit's key":          {7, custody.Request{After: "three people"}, true},
-		"a wrong version":         {7, custody.Request{IfMatch: 5}, false},
-		"any, of a new item":      {0, custody.Request{IfPresent: true}, true},
-		"a version of a new item": {0, custody.Request{IfMatch: 5}, false},
-		"only if absent":          {0, custody.Request{IfAbsent: true}, false},
-		"a key used before":       {7, custody.Request{IdempotencyKey: "used"}, false},
+		"no condition":            {7, writing.Request{}, true},
+		"the version under it":    {7, writing.Request{IfMatch: 7}, false},
+		"the edit's key":          {7, writing.Request{After: "three people"}, true},
+		"a wrong version":         {7, writing.Request{IfMatch: 5}, false},
+		"any, of a new item":      {0, writing.Request{IfPresent: true}, true},
+		"a version of a new item": {0, writing.Request{IfMatch: 5}, false},
+		"only if absent":          {0, writing.Request{IfAbsent: true}, false},
+		"a key used before":       {7, writing.Request{IdempotencyKey: "used"}, false},
 	} {
 		for _, restart := range []bool{false, true} {
 			synctest.Test(t, func(t *testing.T) {
 				folder, d := fake.NewPool().NewDisk(1), newOwner(c.version, "two people"[:c.version])
-				d.signed["used"] = custody.Signing{Version: 3}
+				d.signed["used"] = writing.Signing{Version: 3}
 				o := open(t, folder)
 				d.queues(t, o, edit("three people"))
 				c.deletion.Name, c.deletion.Delete = "victims", true
@@ -110,13 +110,13 @@ func TestOnlyADeletionThatSucceedsDropsAWaitingEdit(t *testing.T) {
 func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T) {
 	for name, c := range map[string]struct {
 		version    item.Version
-		correction custody.Request
+		correction writing.Request
 		saved      bool
 	}{
-		"of a new item":       {0, custody.Request{IfAbsent: true}, true},
-		"of an edit":          {7, custody.Request{IfMatch: 7}, true},
-		"of an older version": {7, custody.Request{IfMatch: 6}, false},
-		"as if it were new":   {7, custody.Request{IfAbsent: true}, false},
+		"of a new item":       {0, writing.Request{IfAbsent: true}, true},
+		"of an edit":          {7, writing.Request{IfMatch: 7}, true},
+		"of an older version": {7, writing.Request{IfMatch: 6}, false},
+		"as if it were new":   {7, writing.Request{IfAbsent: true}, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			folder, d := fake.NewPool().NewDisk(1), newOwner(c.version, "two people"[:c.version])
@@ -141,7 +141,7 @@ func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T)
 	}
 }
 
-func urgentNote(name string) custody.Request {
+func urgentNote(name string) writing.Request {
 	write := note(name)
 	write.Type = item.MarkUrgent("text/plain")
 	return write
@@ -150,12 +150,12 @@ func urgentNote(name string) custody.Request {
 func TestAnUrgentWriteCutsShortTheTryOfAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o := open(t, fake.NewPool().NewDisk(1))
-		go o.Drain(t.Context(), saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+		go o.Drain(t.Context(), saver(func(ctx context.Context, write writing.Request) (writing.Result, error) {
 			if write.Name == "photo" {
 				<-ctx.Done()
-				return custody.Result{}, ctx.Err()
+				return writing.Result{}, ctx.Err()
 			}
-			return custody.Result{Outcome: custody.Saved}, nil
+			return writing.Result{Outcome: writing.Saved}, nil
 		}))
 		queue(t, o, "photo")
 		synctest.Wait()
@@ -171,7 +171,7 @@ func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 	for seed := range uint64(200) {
 		synctest.Test(t, func(t *testing.T) {
 			o, random := open(t, fake.NewPool().NewDisk(1)), rand.New(rand.NewPCG(seed, 0))
-			var left []custody.Request
+			var left []writing.Request
 			for n := range 12 {
 				write := note(fmt.Sprint(random.IntN(6)))
 				if random.IntN(4) == 0 {
@@ -182,11 +182,11 @@ func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 				left = append(left, write)
 			}
 			firstOf := func(name string) int {
-				return slices.IndexFunc(left, func(w custody.Request) bool { return w.Name == name })
+				return slices.IndexFunc(left, func(w writing.Request) bool { return w.Name == name })
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+			o.Drain(ctx, saver(func(_ context.Context, write writing.Request) (writing.Result, error) {
 				at := firstOf(write.Name)
 				var anyUrgent, urgentIsFree, leadsToUrgent bool
 				for n, w := range left {
@@ -198,7 +198,7 @@ func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 					t.Errorf("seed %d: tried %+v of %+v", seed, write, left)
 				}
 				left = slices.Delete(left, at, at+1)
-				return custody.Result{Outcome: custody.Saved}, nil
+				return writing.Result{Outcome: writing.Saved}, nil
 			}))
 			if len(left) > 0 {
 				t.Errorf("seed %d: never tried %+v", seed, left)

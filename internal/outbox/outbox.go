@@ -11,9 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/writing"
 )
 
 // What the outbox can hold.
@@ -40,9 +40,9 @@ var errKeyReused = errors.New("another queued write has this idempotency key")
 type Host interface {
 	Clock
 	// Signed says what the disk last signed under an idempotency key. Only that can have left the device.
-	Signed(idempotencyKey string) custody.Signing
+	Signed(idempotencyKey string) writing.Signing
 	// Meet says what the disk knows of a write, and fixes its place in the order if that is new.
-	Meet(custody.Request) custody.Standing
+	Meet(writing.Request) writing.Standing
 	// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
 	Evict(bytes int) bool
 }
@@ -50,9 +50,9 @@ type Host interface {
 // Entry describes a queued write.
 type Entry struct {
 	ID      uint64
-	Write   custody.Request // without its body
+	Write   writing.Request // without its body
 	Bytes   int
-	Result  custody.Result // of its last try, if there was one
+	Result  writing.Result // of its last try, if there was one
 	Damaged bool
 	wasOff  bool // its device has been off since it came, for a time that only a wall clock can tell
 	handover
@@ -78,7 +78,7 @@ type handover struct {
 
 // Done reports whether the write has had its effect.
 func (e Entry) Done() bool {
-	return e.Result.Outcome == custody.Saved || e.cancels && e.Result.Outcome == custody.NotFound
+	return e.Result.Outcome == writing.Saved || e.cancels && e.Result.Outcome == writing.NotFound
 }
 
 // Refused reports whether the write can never be saved. It then stays for a person to look at.
@@ -97,9 +97,9 @@ func (e Entry) FollowsQueued() bool { return e.about != "" }
 // MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
 func (e Entry) MayBeSaved(host Host) bool {
 	if e.Refused() {
-		return e.Damaged || e.Result.Outcome == custody.Unconfirmed
+		return e.Damaged || e.Result.Outcome == writing.Unconfirmed
 	}
-	return e.resent || e.Result.Reason == custody.InProgress || host.Signed(e.Write.IdempotencyKey).Version != 0
+	return e.resent || e.Result.Reason == writing.InProgress || host.Signed(e.Write.IdempotencyKey).Version != 0
 }
 
 type queued struct {
@@ -109,7 +109,7 @@ type queued struct {
 	passed int    // the count of tries when its last ended, if others need not wait for it
 }
 
-func (q *queued) describe(write custody.Request, h handover) {
+func (q *queued) describe(write writing.Request, h handover) {
 	q.Write, q.Bytes, q.handover, q.came = write, len(write.Body), h, h.handedOver
 	q.Write.Body = nil
 }
@@ -150,13 +150,13 @@ func Open(folder disk.FS) (*Outbox, error) {
 
 // Write queues a write durably, and watches it for up to its Wait while the
 // queue moves. If it was saved or refused by then, it has left the outbox.
-func (o *Outbox) Write(ctx context.Context, write custody.Request, host Host) (_ Entry, left bool, err error) {
+func (o *Outbox) Write(ctx context.Context, write writing.Request, host Host) (_ Entry, left bool, err error) {
 	return o.WriteAbout(ctx, write, "", host)
 }
 
 // WriteAbout is Write for a follow-up to one of the device's items. If a write of that item waits, the follow-up
 // cannot name its version, so it goes after that write and falls with it.
-func (o *Outbox) WriteAbout(ctx context.Context, write custody.Request, subject string, host Host) (_ Entry, left bool, err error) {
+func (o *Outbox) WriteAbout(ctx context.Context, write writing.Request, subject string, host Host) (_ Entry, left bool, err error) {
 	type answer struct {
 		Entry
 		left bool
@@ -173,7 +173,7 @@ func (o *Outbox) WriteAbout(ctx context.Context, write custody.Request, subject 
 	return a.Entry, a.left, err
 }
 
-func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody.Request, subject string, host Host) (_ Entry, left bool, err error) {
+func (o *Outbox) write(ctx context.Context, abandoned func() bool, write writing.Request, subject string, host Host) (_ Entry, left bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, write.Wait)
 	defer cancel()
 	o.lock()
@@ -181,14 +181,14 @@ func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody
 	write.Abandoned = abandoned()
 	standing := o.meet(write, host)
 	if write.Abandoned {
-		return Entry{Result: custody.Result{Outcome: custody.Unconfirmed}}, true, nil
+		return Entry{Result: writing.Result{Outcome: writing.Unconfirmed}}, true, nil
 	}
 	if settled := o.recall(write, standing); settled != nil {
 		return *settled, true, nil
 	}
 	q, isRepeat, err := o.add(write, subject, standing, host)
 	if errors.Is(err, errKeyReused) {
-		return Entry{Result: custody.Result{Outcome: custody.KeyReused}}, true, nil
+		return Entry{Result: writing.Result{Outcome: writing.KeyReused}}, true, nil
 	}
 	if err != nil {
 		return Entry{}, false, err
@@ -202,7 +202,7 @@ func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody
 		}
 		o.lock()
 	}
-	if settled := o.recall(write, custody.Standing{}); settled != nil { // it has been dropped meanwhile
+	if settled := o.recall(write, writing.Standing{}); settled != nil { // it has been dropped meanwhile
 		return *settled, true, nil
 	}
 	// A client that was once told "queued" may no longer have the body, so that one stays.
@@ -210,7 +210,7 @@ func (o *Outbox) write(ctx context.Context, abandoned func() bool, write custody
 	return q.Entry, q.Done() || refusedAtOnce, nil
 }
 
-func (o *Outbox) add(write custody.Request, subject string, standing custody.Standing, host Host) (q *queued, isRepeat bool, err error) {
+func (o *Outbox) add(write writing.Request, subject string, standing writing.Standing, host Host) (q *queued, isRepeat bool, err error) {
 	now, total := now(host), len(write.Body)
 	for _, q := range o.queue {
 		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
@@ -270,8 +270,8 @@ func (o *Outbox) find(match func(*queued) bool) *queued {
 }
 
 // Read returns a queued write with its body.
-func (o *Outbox) Read(id uint64) (custody.Request, error) {
-	return unlessStalled(o, func() (write custody.Request, err error) {
+func (o *Outbox) Read(id uint64) (writing.Request, error) {
+	return unlessStalled(o, func() (write writing.Request, err error) {
 		o.lock()
 		defer o.unlock()
 		q := o.find(func(q *queued) bool { return q.ID == id })

@@ -10,27 +10,27 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // saver is a device whose clocks are true.
-type saver func(context.Context, custody.Request) (custody.Result, error)
+type saver func(context.Context, writing.Request) (writing.Result, error)
 
 func (saver) Wall() time.Time     { return time.Now() }
 func (saver) Time() time.Duration { return time.Since(time.Unix(0, 0)) }
 
 func (saver) Evict(int) bool                { return false }
 func (saver) Guessed() store.Guess          { return 0 }
-func (saver) Signed(string) custody.Signing { return custody.Signing{} }
+func (saver) Signed(string) writing.Signing { return writing.Signing{} }
 
 // met makes each stamp later than the last.
 var met atomic.Int64
 
 // Meet is that of a disk that knows no write.
-func (s saver) Meet(write custody.Request) custody.Standing {
+func (s saver) Meet(write writing.Request) writing.Standing {
 	at := s.Time() - write.RepeatAfter
 	stamp := history.Stamp{Span: history.Span{Run: 1, From: at + time.Duration(met.Add(1))}}
 	if stamp.To = stamp.From; write.RepeatAfter > 0 {
@@ -39,10 +39,10 @@ func (s saver) Meet(write custody.Request) custody.Standing {
 	if write.Guessed {
 		stamp.From, stamp.To = history.Unknown, s.Time()+time.Duration(met.Load())
 	}
-	return custody.Standing{Stamp: stamp, Timing: history.Timing{At: at, Trust: history.Measured}}
+	return writing.Standing{Stamp: stamp, Timing: history.Timing{At: at, Trust: history.Measured}}
 }
 
-func (s saver) Write(ctx context.Context, write custody.Request) (custody.Result, error) {
+func (s saver) Write(ctx context.Context, write writing.Request) (writing.Result, error) {
 	return s(ctx, write)
 }
 
@@ -55,8 +55,8 @@ func open(t *testing.T, folder *fake.Disk) *Outbox {
 	return o
 }
 
-func note(name string) custody.Request {
-	return custody.Request{Name: name, Body: []byte("about\n" + name), IdempotencyKey: "key of " + name}
+func note(name string) writing.Request {
+	return writing.Request{Name: name, Body: []byte("about\n" + name), IdempotencyKey: "key of " + name}
 }
 
 func queue(t *testing.T, o *Outbox, names ...string) {
@@ -76,15 +76,15 @@ func names(o *Outbox) (names []string) {
 }
 
 // drain runs Drain for a minute, and returns the names that it saved.
-func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcome) (saved []string) {
+func drain(t *testing.T, o *Outbox, outcome func(writing.Request) writing.Outcome) (saved []string) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	o.Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+	o.Drain(ctx, saver(func(_ context.Context, write writing.Request) (writing.Result, error) {
 		if want := note(write.Name); string(write.Body) != string(want.Body) || write.IdempotencyKey != want.IdempotencyKey {
 			t.Errorf("tried %+v", write)
 		}
-		result := custody.Result{Outcome: outcome(write)}
-		if result.Outcome == custody.Saved {
+		result := writing.Result{Outcome: outcome(write)}
+		if result.Outcome == writing.Saved {
 			saved = append(saved, write.Name)
 		}
 		return result, nil
@@ -92,8 +92,8 @@ func drain(t *testing.T, o *Outbox, outcome func(custody.Request) custody.Outcom
 	return saved
 }
 
-func always(outcome custody.Outcome) func(custody.Request) custody.Outcome {
-	return func(custody.Request) custody.Outcome { return outcome }
+func always(outcome writing.Outcome) func(writing.Request) writing.Outcome {
+	return func(writing.Request) writing.Outcome { return outcome }
 }
 
 func TestWritesAreSavedInOrderWhenANeighbourAppears(t *testing.T) {
@@ -102,8 +102,8 @@ func TestWritesAreSavedInOrderWhenANeighbourAppears(t *testing.T) {
 		queue(t, open(t, folder), "c", "a", "b")
 		folder.Crash()
 		o := open(t, folder)
-		tries := []custody.Outcome{custody.NotSaved, custody.Saved, custody.Unconfirmed, custody.Busy, custody.Saved, custody.Saved}
-		saved := drain(t, o, func(custody.Request) (outcome custody.Outcome) {
+		tries := []writing.Outcome{writing.NotSaved, writing.Saved, writing.Unconfirmed, writing.Busy, writing.Saved, writing.Saved}
+		saved := drain(t, o, func(writing.Request) (outcome writing.Outcome) {
 			outcome, tries = tries[0], tries[1:]
 			return outcome
 		})
@@ -120,12 +120,12 @@ func TestRefusedAndDamagedWritesStayButBlockNothing(t *testing.T) {
 		o := open(t, folder)
 		queue(t, o, "refused", "damaged", "good")
 		folder.Damage(fileName(o.List()[1].ID, waiting))
-		saved := drain(t, o, func(write custody.Request) custody.Outcome {
-			return map[string]custody.Outcome{"refused": custody.ConditionFailed, "good": custody.Saved}[write.Name]
+		saved := drain(t, o, func(write writing.Request) writing.Outcome {
+			return map[string]writing.Outcome{"refused": writing.ConditionFailed, "good": writing.Saved}[write.Name]
 		})
 		folder.Crash()
 		o = open(t, folder)
-		saved = append(saved, drain(t, o, always(custody.Saved))...)
+		saved = append(saved, drain(t, o, always(writing.Saved))...)
 		if !slices.Equal(saved, []string{"good"}) || o.Count() != (Count{Refused: 2}) {
 			t.Errorf("saved %v, left %+v", saved, o.List())
 		}
@@ -136,7 +136,7 @@ func TestRefusedAndDamagedWritesStayButBlockNothing(t *testing.T) {
 }
 
 func TestAWaitingClientHearsTheOutcome(t *testing.T) {
-	for outcome, leaves := range map[custody.Outcome]bool{custody.Saved: true, custody.ConditionFailed: true, custody.NotSaved: false} {
+	for outcome, leaves := range map[writing.Outcome]bool{writing.Saved: true, writing.ConditionFailed: true, writing.NotSaved: false} {
 		synctest.Test(t, func(t *testing.T) {
 			o := open(t, fake.NewPool().NewDisk(1))
 			go drain(t, o, always(outcome))
@@ -165,9 +165,9 @@ func TestEveryTryCarriesTheStampThatItsWriteGotWhenItWasQueued(t *testing.T) {
 		time.Sleep(time.Hour)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		open(t, folder).Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+		open(t, folder).Drain(ctx, saver(func(_ context.Context, write writing.Request) (writing.Result, error) {
 			got = append(got, write.Stamp)
-			return custody.Result{Outcome: custody.Saved}, nil
+			return writing.Result{Outcome: writing.Saved}, nil
 		}))
 		if !slices.Equal(got, want) || !got[1].Before(got[0].Span) || got[1].Sending != history.Dated {
 			t.Errorf("tried %+v, want %+v", got, want)
@@ -180,7 +180,7 @@ func TestARepeatedKeyQueuesOnce(t *testing.T) {
 	queue(t, o, "a", "a")
 	other := note("a")
 	other.Body = nil
-	if entry, left, err := o.Write(t.Context(), other, saver(nil)); !left || entry.Result.Outcome != custody.KeyReused || len(o.List()) != 1 {
+	if entry, left, err := o.Write(t.Context(), other, saver(nil)); !left || entry.Result.Outcome != writing.KeyReused || len(o.List()) != 1 {
 		t.Errorf("%v, queued %v", err, names(o))
 	}
 }
@@ -253,9 +253,9 @@ func TestAWriteKeepsItsAgeAcrossARestartAndAJumpOfTheWallClock(t *testing.T) {
 		var waited []time.Duration
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		o.Drain(ctx, setClock{func(_ context.Context, write custody.Request) (custody.Result, error) {
+		o.Drain(ctx, setClock{func(_ context.Context, write writing.Request) (writing.Result, error) {
 			waited = append(waited, write.Waited)
-			return custody.Result{Outcome: custody.Saved}, nil
+			return writing.Result{Outcome: writing.Saved}, nil
 		}})
 		if !slices.Equal(waited, []time.Duration{66 * time.Minute, 6 * time.Minute, time.Minute}) {
 			t.Errorf("they waited %v", waited)
@@ -263,25 +263,25 @@ func TestAWriteKeepsItsAgeAcrossARestartAndAJumpOfTheWallClock(t *testing.T) {
 	})
 }
 
-func deletion(name string) custody.Request {
-	return custody.Request{Name: name, Delete: true, IdempotencyKey: "deletion of " + name}
+func deletion(name string) writing.Request {
+	return writing.Request{Name: name, Delete: true, IdempotencyKey: "deletion of " + name}
 }
 
 func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, neighbour := open(t, fake.NewPool().NewDisk(1)), make(chan struct{})
 		var saved []string
-		go o.Drain(t.Context(), saver(func(ctx context.Context, write custody.Request) (custody.Result, error) {
+		go o.Drain(t.Context(), saver(func(ctx context.Context, write writing.Request) (writing.Result, error) {
 			select {
 			case <-ctx.Done():
-				return custody.Result{}, ctx.Err()
+				return writing.Result{}, ctx.Err()
 			case <-neighbour:
 			}
 			if write.Delete {
-				return custody.Result{Outcome: custody.NotFound}, nil
+				return writing.Result{Outcome: writing.NotFound}, nil
 			}
 			saved = append(saved, write.Name)
-			return custody.Result{Outcome: custody.Saved}, nil
+			return writing.Result{Outcome: writing.Saved}, nil
 		}))
 		queue(t, o, "deleted", "removed", "stays")
 		synctest.Wait()
@@ -313,9 +313,9 @@ func TestPowerLossNeverLeavesADeletedWriteToBeSavedFirst(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			open(t, folder).Drain(ctx, saver(func(_ context.Context, write custody.Request) (custody.Result, error) {
+			open(t, folder).Drain(ctx, saver(func(_ context.Context, write writing.Request) (writing.Result, error) {
 				tried = append(tried, write.Delete)
-				return custody.Result{Outcome: custody.Saved}, nil
+				return writing.Result{Outcome: writing.Saved}, nil
 			}))
 		})
 		if len(tried) != 1 {

@@ -3,7 +3,7 @@ package outbox
 import (
 	"time"
 
-	"example.com/cairn/internal/custody"
+	"example.com/cairn/internal/writing"
 )
 
 // Steps drains an outbox as Drain does, for a driver that keeps the time itself and never blocks.
@@ -22,7 +22,7 @@ func (o *Outbox) Steps(host Host) *Steps {
 
 // Next returns a write to try, if one is due. Its try ends with Settle, or with a call of cancel,
 // after which nothing more may be signed for it.
-func (s *Steps) Next(cancel func()) (write custody.Request, due bool) {
+func (s *Steps) Next(cancel func()) (write writing.Request, due bool) {
 	if s.trying != nil || s.host.Time() < s.rests && len(s.outbox.jumped) == 0 {
 		return write, false
 	}
@@ -39,13 +39,13 @@ func (s *Steps) Next(cancel func()) (write custody.Request, due bool) {
 		return write, false
 	}
 	if s.trying = t; err != nil {
-		s.Settle(custody.Result{Outcome: custody.DiskFull})
+		s.Settle(writing.Result{Outcome: writing.DiskFull})
 	}
 	return write, err == nil
 }
 
 // Settle takes the result of the try.
-func (s *Steps) Settle(result custody.Result) {
+func (s *Steps) Settle(result writing.Result) {
 	t := s.trying
 	if s.trying = nil; !s.outbox.settle(t, result, s.host) {
 		s.rests = s.host.Time() + retryAfter

@@ -5,8 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/writing"
 )
 
 func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
@@ -17,7 +17,7 @@ func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
 		if !wiped.queues(t, o, repeat).MayBeSaved(wiped) {
 			t.Fatal("the repeat is not taken for one that may be saved")
 		}
-		deletion := wiped.queues(t, o, custody.Request{Name: repeat.Name, Delete: true, IdempotencyKey: "deletion"})
+		deletion := wiped.queues(t, o, writing.Request{Name: repeat.Name, Delete: true, IdempotencyKey: "deletion"})
 		wiped.drains(t, o)
 		if _, err := o.Read(deletion.ID); err != nil && wiped.Signed("deletion").Version == 0 {
 			t.Errorf("the deletion is neither saved nor listed: %v", err)
@@ -28,7 +28,7 @@ func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
 func TestAFollowUpIsNotPublishedWhileItsDeletionWaitsForTheRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		o, d := open(t, fake.NewPool().NewDisk(1)), newOwner(0, "")
-		follow := func(write custody.Request) {
+		follow := func(write writing.Request) {
 			write.Name = "victims/@ada/evacuated"
 			if _, _, err := o.WriteAbout(t.Context(), write, "victims", d); err != nil {
 				t.Fatal(err)

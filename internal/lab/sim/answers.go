@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/writing"
 )
 
 // sendCalls hands each new call to the node at the moment when it was made.
@@ -84,7 +84,7 @@ func (d *device) writeAnswered(result *core.WriteResult) {
 		return
 	}
 	c, now := d.waiting[n], d.sim.Now()
-	if within := c.WriteRequest.AwaitsNote(now - time.Duration(c.Sent)*time.Millisecond); within > 0 && result.Outcome != custody.Saved {
+	if within := c.WriteRequest.AwaitsNote(now - time.Duration(c.Sent)*time.Millisecond); within > 0 && result.Outcome != writing.Saved {
 		d.refusals = append(d.refusals, refusal{*result, d.node.Flush(), now + within})
 	} else {
 		d.tell(result)
@@ -115,9 +115,9 @@ func (d *device) tell(result *core.WriteResult) {
 	}
 	c.WriteResult = *result
 	switch result.Outcome {
-	case custody.Saved:
+	case writing.Saved:
 		c.Outcome, c.Version = record.Saved, uint64(result.Version)
-	case custody.Unconfirmed:
+	case writing.Unconfirmed:
 		c.Outcome = record.Unconfirmed
 	default:
 		c.Outcome = record.NotSaved

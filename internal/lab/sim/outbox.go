@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // firstTryID is above the ID of any call.
@@ -33,9 +33,9 @@ func (h outboxHost) now() core.Clock                         { return h.clock(h.
 func (h outboxHost) Wall() time.Time                         { return h.now().Wall }
 func (h outboxHost) Time() time.Duration                     { return h.node.TimeAt(h.sim.Now()) }
 func (h outboxHost) Guessed() store.Guess                    { return h.node.Guessed() }
-func (h outboxHost) Signed(key string) custody.Signing       { return h.node.Signed(key) }
+func (h outboxHost) Signed(key string) writing.Signing       { return h.node.Signed(key) }
 func (h outboxHost) Evict(bytes int) bool                    { return h.node.Evict(bytes) }
-func (h outboxHost) Meet(r custody.Request) custody.Standing { return h.node.Meet(h.now(), r) }
+func (h outboxHost) Meet(r writing.Request) writing.Standing { return h.node.Meet(h.now(), r) }
 
 func (d *device) openOutbox() {
 	if q := &d.queue; q.box == nil {
@@ -58,7 +58,7 @@ func (d *device) sendWrite(clock core.Clock, c *Call) {
 		return
 	}
 	d.openOutbox()
-	result := core.WriteResult{Outcome: custody.NotSaved}
+	result := core.WriteResult{Outcome: writing.NotSaved}
 	var err error
 	if c.Queue {
 		request.Wait = 0
@@ -67,7 +67,7 @@ func (d *device) sendWrite(clock core.Clock, c *Call) {
 		if entry, left, err = q.box.Write(context.Background(), request, outboxHost{d}); left {
 			result = entry.Result
 		} else if err == nil {
-			result.Outcome = custody.Unconfirmed
+			result.Outcome = writing.Unconfirmed
 		}
 	} else {
 		var settled *outbox.Entry
@@ -79,7 +79,7 @@ func (d *device) sendWrite(clock core.Clock, c *Call) {
 		}
 	}
 	if result.ID = c.id; errors.Is(err, outbox.ErrUnsure) {
-		result.Outcome = custody.Unconfirmed
+		result.Outcome = writing.Unconfirmed
 	}
 	d.writeAnswered(&result)
 }
@@ -113,7 +113,7 @@ func (d *device) tried(result *core.WriteResult) {
 		return
 	}
 	q.trying = nil
-	if q.steps.Settle(*result); result.Outcome == custody.Saved {
+	if q.steps.Settle(*result); result.Outcome == writing.Saved {
 		c.Outcome, c.Version = record.Saved, uint64(result.Version)
 		d.finish(c)
 	}

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/writing"
 )
 
 // expectQuickRefusals checks that writes which have just been sent are all told within a second that the owner is alone.
@@ -16,7 +16,7 @@ func (s story) expectQuickRefusals(writes ...*sim.Call) {
 	s.T.Helper()
 	began := s.Now()
 	for n, write := range writes {
-		if reason := s.Expect(write, record.NotSaved).WriteResult.Reason; reason != custody.Alone || s.Now() > began+time.Second {
+		if reason := s.Expect(write, record.NotSaved).WriteResult.Reason; reason != writing.Alone || s.Now() > began+time.Second {
 			s.T.Fatalf("write %d was refused as %q after %v", n, reason, s.Now()-began)
 		}
 	}

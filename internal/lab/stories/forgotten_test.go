@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
@@ -15,6 +14,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/wire"
+	"example.com/cairn/internal/writing"
 )
 
 const opInquiry = 19
@@ -41,7 +41,7 @@ func forgetFarFromTheBackup(t *testing.T, hops int, loss scenario.FaultKind) (s 
 func (s story) expectNoSecondSave(first *sim.Call) {
 	s.T.Helper()
 	for range 12 {
-		if s.Expect(s.Repeat(first), record.Unconfirmed).WriteResult.Reason == custody.Superseded {
+		if s.Expect(s.Repeat(first), record.Unconfirmed).WriteResult.Reason == writing.Superseded {
 			return
 		}
 	}
@@ -197,7 +197,7 @@ func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
 			s.Expect(s.Repeat(first), record.Saved)
 			refused := 0
 			for n := range 80 {
-				if s.Await(s.Write(owner, owner, maps[n%len(maps)], 200_000)).WriteResult.Reason == custody.NoRoom {
+				if s.Await(s.Write(owner, owner, maps[n%len(maps)], 200_000)).WriteResult.Reason == writing.NoRoom {
 					refused++
 				}
 				s.RunFor(time.Second)

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/writing"
 )
 
 // forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version whose list of writes it lacks.
@@ -40,13 +40,13 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first, second := s.Save(owner, note), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(second))
+		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(second))
 		s.RunFor(15 * time.Minute)
-		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(first))
+		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(first))
 		s.meetAtTheCamp()
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
-		if again := s.Await(s.Repeat(first)); again.WriteResult.Reason != custody.Superseded {
+		if again := s.Await(s.Repeat(first)); again.WriteResult.Reason != writing.Superseded {
 			s.T.Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
 		}
 		if again := s.Expect(s.Repeat(second), record.Saved); again.Version != second.Version {
@@ -61,7 +61,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenDeletion(t *testing
 		first := s.Save(owner, note)
 		s.Expect(s.Delete(owner, owner, note), record.Saved)
 		s.wakeAtTheHarbour(f)
-		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(first))
+		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(first))
 		s.meetAtTheCamp()
 		for device := range s.Devices() {
 			s.Expect(s.Read(device, device, note), record.Deleted)
@@ -75,10 +75,10 @@ func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T)
 		deletion, forgotten := s.Expect(s.Delete(owner, owner, note), record.Saved), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(deletion))
+		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(deletion))
 		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 		s.RunFor(time.Minute)
-		s.expectUnconfirmed(custody.CatchingUp, s.Repeat(deletion))
+		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(deletion))
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
@@ -94,7 +94,7 @@ func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-		s.expectUnconfirmed(custody.Superseded, s.datedRepeat(first))
+		s.expectUnconfirmed(writing.Superseded, s.datedRepeat(first))
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
@@ -108,7 +108,7 @@ func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
 	s.Play(owner, scenario.Mute)
 	s.RunFor(26 * time.Second)
 	began := s.Now()
-	if s.expectUnconfirmed(custody.Alone, s.Edit(owner, note)); s.Now() > began+time.Second {
+	if s.expectUnconfirmed(writing.Alone, s.Edit(owner, note)); s.Now() > began+time.Second {
 		t.Errorf("it took %v", s.Now()-began)
 	}
 	s.End()

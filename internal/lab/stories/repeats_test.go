@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/writing"
 )
 
 // starveTheOwner lets no piece of any body reach it, as on a channel that is full of more pressing ones.
@@ -20,7 +20,7 @@ func (s story) starveTheOwner() {
 // expectToKnowRepeat checks that a starved owner does not take a saved write for a new one, and settles it once it has the body.
 func (s story) expectToKnowRepeat(saved *sim.Call) {
 	s.T.Helper()
-	if reason := s.Expect(s.Repeat(saved), record.Unconfirmed).WriteResult.Reason; reason != custody.InProgress {
+	if reason := s.Expect(s.Repeat(saved), record.Unconfirmed).WriteResult.Reason; reason != writing.InProgress {
 		s.T.Errorf("the repeat is unconfirmed as %q", reason)
 	}
 	s.Drop = nil

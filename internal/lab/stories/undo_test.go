@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/writing"
 )
 
 // forgetting is a way for an owner to lose the keys of its last writes.
@@ -217,7 +217,7 @@ func TestADatedRepeatOverwritesNothing(t *testing.T) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
-		if reason := s.Expect(s.datedRepeat(first), record.Unconfirmed).WriteResult.Reason; reason != custody.Superseded {
+		if reason := s.Expect(s.datedRepeat(first), record.Unconfirmed).WriteResult.Reason; reason != writing.Superseded {
 			s.T.Errorf("the repeat is unconfirmed as %q", reason)
 		}
 		s.expectToRead(newer, colleague)
@@ -290,7 +290,7 @@ func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
 
 // stamp is what the owner's outbox would keep with a write that it queued now.
 func (s story) stamp(key string) history.Stamp {
-	return s.Node(owner).Meet(s.Clock(owner), custody.Request{Name: s.Items[note].Name, IdempotencyKey: key, First: true}).Stamp
+	return s.Node(owner).Meet(s.Clock(owner), writing.Request{Name: s.Items[note].Name, IdempotencyKey: key, First: true}).Stamp
 }
 
 // queued makes a call the try of a write that an earlier run has left in the outbox.

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/writing"
 )
 
 var writers = []struct {
@@ -145,7 +145,7 @@ func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
 	hers, his = s.Write(anna, owner, note, 100), s.Write(ben, owner, note, 100)
 	hers.WriteRequest.IfMatch, his.WriteRequest.IfMatch = edited, edited
 	s.Expect(hers, record.Saved)
-	if result := s.Expect(his, record.NotSaved).WriteResult; result.Outcome != custody.ConditionFailed {
+	if result := s.Expect(his, record.NotSaved).WriteResult; result.Outcome != writing.ConditionFailed {
 		t.Errorf("the second write got %+v", result)
 	}
 	s.RunFor(5 * time.Second)
@@ -170,7 +170,7 @@ func TestBackupsFillANeighboursBudget(t *testing.T) {
 		saved = append(saved, refused)
 		refused = s.Await(s.Edit(owner, len(saved)))
 	}
-	if result := refused.WriteResult; len(saved) == 0 || result.Outcome != custody.NotSaved || result.Reason != custody.NoRoom {
+	if result := refused.WriteResult; len(saved) == 0 || result.Outcome != writing.NotSaved || result.Reason != writing.NoRoom {
 		t.Fatalf("after %d photos, a write got %+v", len(saved), result)
 	}
 	if status := s.Status(backup); status.Backups != len(saved) || status.UsedBytes > status.BudgetBytes {

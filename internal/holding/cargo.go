@@ -1,0 +1,135 @@
+package holding
+
+import (
+	"maps"
+	"slices"
+
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// cargo lists what is to be handed over, copies last. It has the bodies that the disk fails to read too, since they may be sound.
+func (h *handover) cargo() (cargo []store.Body) {
+	h.shelf.Changed() // one of those may have been read since the last review
+	kept := h.shelf.Bodies()
+	for _, b := range slices.Concat(kept, h.shelf.replaced, h.Store.Unread()) {
+		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || h.shelf.isUnderEdit(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.Notices.States[id] < hidden {
+			cargo = append(cargo, b)
+		}
+	}
+	for _, i := range slices.Sorted(maps.Keys(h.copies)) {
+		b, holds := h.Store.Held(i)
+		if !holds && h.yielded {
+			b = h.copies[i] // it stays left, so that a person hears of it
+		}
+		if h.isCurrentCopy(b) {
+			cargo = append(cargo, b)
+		}
+	}
+	return cargo
+}
+
+// lackingBeside lists what is to be placed and that no repair is about. Each gets
+// this device as its partner, so that none passes for a body that has lost its own.
+func (h *handover) lackingBeside(repaired func(store.Body) bool) (lacking []store.Body) {
+	if !h.running() {
+		return nil
+	}
+	for _, b := range h.cargo() {
+		if _, here := h.Store.Body(b.Index, b.Version); here && h.needs(b) && !repaired(b) && !h.shelf.isUnderEdit(b) {
+			b.Partner = h.Self
+			lacking = append(lacking, b)
+		}
+	}
+	return lacking
+}
+
+func (h *handover) isCurrentCopy(b store.Body) bool {
+	return b.Version != 0 && b.Role == store.Copy && b.Version == h.Store.Entry(b.Index).Version
+}
+
+func (h *handover) listCopies() {
+	h.yielded, h.copies = false, map[store.Index]store.Body{}
+	for b := range h.Store.Bodies() {
+		if b.Role == store.Copy {
+			h.copies[b.Index] = b
+		}
+	}
+}
+
+// A copy that is handed over is pinned as an extra. It was no backup, so it needs no second holder, until one counts on it.
+
+func (s *Shelf) isExtra(b store.Body) bool { return b.Role == store.Copy || s.extra.has[s.idOf(b)] }
+
+// noteExtra comes before a body is placed here.
+func (s *Shelf) noteExtra(b store.Body, wasCopy bool) {
+	here, _ := s.Store.Body(b.Index, b.Version)
+	s.extra.set(s.idOf(b), wasCopy && !s.Owns(b.Index) && (here.Role == store.Copy || s.isExtra(here)))
+}
+
+// A backup that is handed over though only news has outranked it is set aside here, unjudged. Most
+// likely its owner has just edited it, so people are not told of it until something shows more.
+
+func (h *handover) takeOutranked(i store.Index) {
+	for _, b := range h.shelf.Of(i) {
+		if id := h.idOf(b); h.outranked[id] && h.shelf.isDisplaced(b) {
+			delete(h.outranked, id)
+			h.shelf.awaitJudgement(b)
+		}
+	}
+}
+
+func (s *Shelf) awaitJudgement(b store.Body) {
+	if s.unjudged.set(s.idOf(b), s.lacksJudgement(b)); s.lacksJudgement(b) {
+		s.record(b).descent = descent{from: s.Store.Entry(b.Index).Version, quietUntil: wire.Never, askAt: s.Now}
+	}
+}
+
+func (s *Shelf) lacksJudgement(b store.Body) bool {
+	return s.isDisplaced(b) && s.LacksHighest(s.KeyOf(b.Index)) && !s.Store.Entry(b.Index).Deleted && s.Notices.States[s.idOf(b)] == 0
+}
+
+// A device keeps for a day what a leaving one has asked it about, even if the owner calls that surplus.
+// The owner need not know of the handover, and may be counting on the device that has been switched off.
+
+func (s *Shelf) entrust(id VersionID) {
+	if id.Version == s.Highest(id.Key) && (!s.entrusted.has[id] || s.Now > s.entrusted.since(id)+leavesWithin) {
+		s.entrusted.setSince(id, s.Now)
+	}
+}
+
+func (s *Shelf) isEntrusted(b store.Body) bool { return s.entrusted.has[s.idOf(b)] }
+
+func (s *Shelf) loadHandedOver() {
+	s.entrusted = loadMarks(s.Store, "entrusted/")
+	s.extra, s.unjudged = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/")
+	for id := range s.unjudged.has {
+		if b := s.Find(id); s.isDisplaced(b) {
+			s.awaitJudgement(b)
+		}
+	}
+}
+
+// reviewHandedOver takes the marks off the bodies that have gone, or have been judged.
+func (s *Shelf) reviewHandedOver() {
+	for id := range s.extra.has {
+		if s.Find(id).Role != store.Pinned {
+			s.extra.set(id, false)
+		}
+	}
+	for id := range s.entrusted.has {
+		// One that is not here may be on its way.
+		if since := s.entrusted.since(id); s.aDayHasPassed(since) || s.Find(id).Role != store.Pinned && s.Now > since+2*leavesWithin {
+			s.entrusted.set(id, false)
+		}
+	}
+	for id := range s.unjudged.has {
+		b := s.Find(id)
+		if s.isDisplaced(b) && !s.lacksJudgement(b) {
+			s.record(b).descent.quietUntil = s.Now
+		}
+		if !s.awaitsEvidence(b) {
+			s.unjudged.set(id, false)
+		}
+	}
+}

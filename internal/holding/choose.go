@@ -1,0 +1,79 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+)
+
+const (
+	// shareStep keeps placements with one peer for a while, so that their messages share frames.
+	shareStep = 500_000
+
+	// About this many answer a call to anyone. A whole crowd's answers would drown each other.
+	Volunteers = 8
+
+	GoodLink   = 0.7
+	usableLink = 0.3
+
+	// Placements that nobody waits for leave a peer in peace for a while.
+	ShunFull   = 30 * time.Second
+	shunSilent = 5 * time.Second
+)
+
+// shun is a peer that is not to be asked for this many bytes or more until a time.
+type shun struct {
+	bytes int
+	until time.Duration
+	write bool // only that was refused, and a repair has more claim
+}
+
+const leaverRank, unwillingRank, bestRank = 1, 2, 5
+
+// rank prefers a member, who will stay in reach for audits and later edits.
+func (p Peer) rank() int {
+	switch {
+	case p.Quality < GoodLink:
+		return bestRank - 2
+	case p.Member:
+		return bestRank
+	}
+	return bestRank - 1
+}
+
+// choose prefers a device that is likely to hold the item. Of the others that rank alike it takes
+// the least burdened, so that no lost disk leaves much to repair.
+func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bool) {
+	best, lightest := 0, 0
+	for _, peer := range peers {
+		s := pl.shunned[peer.ID]
+		shunned := s.until > pl.Now && p.Size >= s.bytes
+		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.Motive == forRelief && pl.isCrowded(peer.ID)
+		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
+			continue
+		}
+		rank := peer.rank()
+		switch place := slices.Index(p.Preferred, peer.ID); {
+		case p.isRepair() && pl.partners.isLeaving(peer.ID):
+			rank = leaverRank
+		case unwilling || shunned:
+			rank = unwillingRank
+		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):
+			rank = bestRank + len(p.Preferred) - place
+		}
+		if share := pl.burden(peer.ID) / shareStep; rank > best || rank == best && share < lightest {
+			id, best, lightest = peer.ID, rank, share
+		}
+	}
+	return id, best > 0
+}
+
+// drawn reports whether this device is among the volunteers.
+func (d *Device) drawn() bool { return d.Rand.IntN(len(d.Host.Peers())+1) < Volunteers }
+
+func (pl *Placer) shun(id item.DeviceID, s shun) { SetBounded(pl.shunned, id, s) }
+
+func (pl *Placer) noteCrowded(id item.DeviceID) { SetBounded(pl.crowded, id, pl.Now+ShunFull) }
+
+func (pl *Placer) isCrowded(id item.DeviceID) bool { return pl.Now < pl.crowded[id] }

@@ -1,0 +1,162 @@
+package holding
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// Device is what all parts of holding and writing share: the node around them, and the time.
+type Device struct {
+	Store           *store.Store
+	Identity        *identity.Identity
+	Host            Host
+	owner           Owner
+	Rand            *rand.Rand
+	budget, reserve int64
+	Self            item.DeviceID
+	session         uint32
+
+	Now, StartedAt time.Duration
+	Wall           time.Time
+	wake, reviewAt time.Duration
+	flushes        []flush // oldest first
+	hops           []*hop
+	Counters       map[string]uint64
+}
+
+// flush is something that waits for the disk.
+type flush struct {
+	ticket store.Ticket
+	then   func(error)
+}
+
+// AfterFlush has a later step go on, once all changes so far are durable or have failed.
+func (d *Device) AfterFlush(then func(error)) {
+	d.flushes = append(d.flushes, flush{d.Store.Flush(), then})
+}
+
+// EndFlushes reports whether any had ended.
+func (d *Device) EndFlushes() (ended bool) {
+	for len(d.flushes) > 0 {
+		first := d.flushes[0]
+		done, err := d.Store.Flushed(first.ticket)
+		if !done {
+			break
+		}
+		d.flushes, ended = d.flushes[1:], true
+		first.then(d.counted(err))
+		d.WakeBy(d.Now)
+	}
+	return ended
+}
+
+func (d *Device) counted(err error) error {
+	if err != nil {
+		d.Counters["disk_errors"]++
+	}
+	return err
+}
+
+func (d *Device) WakeBy(t time.Duration) { d.wake = min(d.wake, t) }
+
+func (d *Device) reviewBy(t time.Duration) {
+	d.reviewAt = min(d.reviewAt, t)
+	d.WakeBy(t)
+}
+
+// aDayHasPassed waits for an hour of running too, since a wall clock that was wrong at the start makes days pass at once.
+func (d *Device) aDayHasPassed(since time.Duration) bool {
+	if since > d.Now { // device time has started again
+		since = d.StartedAt
+	}
+	return d.Now > max(d.StartedAt+time.Hour, since+history.RepeatFor)
+}
+
+// airtime is how long the radio needs for this many bytes, with the air to itself.
+func (d *Device) airtime(bytes int) time.Duration {
+	return time.Duration(bytes) * 8 * time.Second / time.Duration(d.Host.BitsPerSecond())
+}
+
+// After spreads retries, so that devices that collided once do not again.
+func (d *Device) After(about time.Duration) time.Duration {
+	return d.Now + wire.Between(d.Rand, about*3/4, about*5/4)
+}
+
+func (d *Device) NewToken() uint64 { return max(d.Rand.Uint64(), 1) }
+
+func (d *Device) Owns(i store.Index) bool { return d.Store.Entry(i).OwnerID == d.Self }
+
+func (d *Device) KeyOf(i store.Index) item.Key { return d.Store.Entry(i).Key }
+
+// Highest returns the highest version known of an item, or 0.
+func (d *Device) Highest(key item.Key) item.Version {
+	if i, ok := d.Store.Find(key); ok {
+		return d.Store.Entry(i).Version
+	}
+	return 0
+}
+
+// HeldOf returns an item's Copy or Pinned body, or the zero Body.
+func (d *Device) HeldOf(key item.Key) (held store.Body) {
+	if i, ok := d.Store.Find(key); ok {
+		held, _ = d.Store.Held(i)
+	}
+	return held
+}
+
+func (d *Device) LacksHighest(key item.Key) bool { return d.HeldOf(key).Version < d.Highest(key) }
+
+// Enter returns an item's place in the catalog, and enters its name if that is new.
+func (d *Device) Enter(c *item.Commit) (store.Index, error) {
+	if i, ok := d.Store.Find(c.Key()); ok {
+		return i, nil
+	}
+	return d.Store.Learn(store.Listing{Owner: c.Owner, Name: c.Name, Type: c.Type, Place: c.Place})
+}
+
+// Peer returns a device in direct reach, or the zero Peer.
+func (d *Device) Peer(id item.DeviceID) Peer { return findPeer(d.Host.Peers(), id) }
+
+func findPeer(peers []Peer, id item.DeviceID) Peer {
+	if n := slices.IndexFunc(peers, func(p Peer) bool { return p.ID == id }); n >= 0 {
+		return peers[n]
+	}
+	return Peer{}
+}
+
+// VersionID names one version of one item.
+type VersionID struct {
+	Key     item.Key
+	Version item.Version
+}
+
+func (d *Device) idOf(b store.Body) VersionID { return VersionID{d.KeyOf(b.Index), b.Version} }
+
+// Without returns a new slice, so that a loop over the old one can go on.
+func Without[T comparable](list []T, gone T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(v T) bool { return v == gone })
+}
+
+func First[T any](list []*T, suits func(*T) bool) *T {
+	if n := slices.IndexFunc(list, suits); n >= 0 {
+		return list[n]
+	}
+	return nil
+}
+
+const maxHints = 4096
+
+// SetBounded sets an entry of a table of hints, which is forgotten whole once it is full.
+func SetBounded[K comparable, V any](table map[K]V, key K, value V) {
+	if len(table) >= maxHints {
+		clear(table)
+	}
+	table[key] = value
+}

@@ -1,0 +1,187 @@
+package holding
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding/life"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// Install makes a version the held body of its item. The store puts it in the place of one that is spent, in one step.
+func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
+	b.Version = sealed.Version
+	if err := s.sortOut(b.Index, &sealed.Commit); err != nil {
+		return err
+	}
+	if err := s.Move(b, e, sealed); err != nil {
+		return err
+	}
+	if e != life.Fetch && b.Version == s.Store.Entry(b.Index).Version {
+		s.Date(b, s.Timing(b))
+	}
+	return nil
+}
+
+// supersede acts on the sight of a commit that this device does not keep as a backup.
+func (s *Shelf) supersede(i store.Index, c *item.Commit) {
+	if s.sortOut(i, c) != nil {
+		return // the owner's word, or the next recheck, does the same
+	}
+	if held, holds := s.Store.Held(i); holds && held.Version < c.Version && (held.Role == store.Pinned || c.Deleted) {
+		s.letGo(held)
+	}
+}
+
+// sortOut gives an item's bodies the fates that their commits, and another, call for.
+// It leaves a pinned body that is spent to the caller, who may have its successor.
+func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
+	bodies := s.Of(i)
+	if len(bodies) == 0 {
+		return nil
+	}
+	if held, holds := s.Store.Held(i); other == nil && holds {
+		other = s.Commit(held)
+	}
+	fates := history.Fates(s.commits(bodies, s.withDescent(other, bodies)))
+	for _, b := range bodies {
+		fate, judged := fates[b.Version]
+		if !judged && b.Role == store.Pinned && other != nil && b.Version < other.Version {
+			fate = history.Displaced // it cannot be read just now
+		}
+		if c := s.Commit(b); judged && b.Role == store.Pinned && other != nil && c.Line != other.Line && c.Mark != 0 && !s.Owns(i) {
+			s.toName = append(s.toName, c)
+		}
+		if fate != history.Spent || b.Role != store.Pinned {
+			err = errors.Join(err, s.Apply(b, fate))
+		} else {
+			s.Notices.clear(s.idOf(b))
+		}
+	}
+	return err
+}
+
+// commits returns those of the bodies that can be read, and another, which may be nil or among them.
+func (s *Shelf) commits(bodies []store.Body, other *item.Commit) (commits []*item.Commit) {
+	for _, b := range bodies {
+		if c := s.Commit(b); c != nil && (other == nil || c.Version != other.Version) {
+			commits = append(commits, c)
+		}
+	}
+	if other != nil {
+		commits = append(commits, other)
+	}
+	return commits
+}
+
+// Apply carries out a body's fate, if it has one.
+func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
+	b, here := s.Store.Body(b.Index, b.Version)
+	if !here || fate == 0 || fate == history.Displaced && s.isDisplaced(b) || fate == history.Replaced && b.Role == store.Replaced {
+		return nil
+	}
+	if b.Role == store.Pinned && s.Read(b) == nil && s.Find(s.idOf(b)).Version == 0 {
+		return nil // it has turned out to be damaged
+	}
+	if fate != history.Displaced {
+		if s.Notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
+			s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
+		}
+	}
+	switch fate {
+	case history.Displaced:
+		owner := s.Store.Entry(b.Index).OwnerID
+		if b.Role == store.Replaced || b.Partner == owner { // an owner that writes over a version unseen has lost it
+			b.Partner, b.PartnerDisk, b.Since = 0, 0, s.Now
+		}
+		s.toCompare = append(s.toCompare, owner)
+		return s.Move(b, life.Displace, nil)
+	case history.Replaced:
+		s.Date(b, s.Timing(b))
+		b.Since = s.Now
+		return s.Move(b, life.Replace, nil)
+	case history.Repeat:
+		if err := s.unbury(b); err != nil {
+			return err
+		}
+		s.letGo(b)
+		return s.sortOut(b.Index, nil) // another body may have replaced that one too
+	}
+	s.letGo(b)
+	return nil
+}
+
+// unbury has what a repeat replaced count as displaced, so that its owner is shown it.
+func (s *Shelf) unbury(repeat store.Body) error {
+	if c := s.Commit(repeat); c != nil && s.StateOf(repeat.Index, c.Parent) == life.Replaced {
+		return s.Apply(store.Body{Index: repeat.Index, Version: c.Parent}, history.Displaced)
+	}
+	return nil
+}
+
+// letGo frees a body that has been outlived. A disk error leaves it to the next audit.
+func (s *Shelf) letGo(b store.Body) {
+	switch {
+	case b.Role == store.Copy:
+		s.Drop(b, life.Evict)
+	case b.Role == store.Pinned && !s.Store.Entry(b.Index).Deleted:
+		s.unpin(b, life.Spend)
+	default:
+		s.Drop(b, life.Erase)
+	}
+}
+
+// release frees a surplus backup. Of a deletion the catalog has all there is.
+func (s *Shelf) release(b store.Body) {
+	if s.unpin(b, life.Release); s.Store.Entry(b.Index).Deleted && s.StateOf(b.Index, b.Version) == life.Copy {
+		s.Drop(b, life.Evict)
+	}
+}
+
+func (s *Shelf) unpin(b store.Body, e life.Event) {
+	_ = s.Move(store.Body{Index: b.Index, Version: b.Version}, e, nil) // the next audit tries again
+	s.Counters["backups_released"]++
+}
+
+// discard removes a displaced body, along with what it had replaced and nobody is shown.
+func (s *Shelf) discard(id VersionID) error {
+	b := s.Find(id)
+	if !b.Role.SetAside() || id.Version >= s.Highest(id.Key) {
+		return nil
+	}
+	if !s.Store.Entry(b.Index).Deleted {
+		s.dropReplacedBy(b, life.Discard)
+	}
+	return s.Move(b, life.Discard, nil)
+}
+
+func (s *Shelf) dropReplacedBy(b store.Body, e life.Event) {
+	c := s.Commit(b)
+	for _, older := range s.Of(b.Index) {
+		if o := s.Commit(older); c != nil && o != nil && c.Follows(o) && older.Role == store.Replaced {
+			s.Drop(older, e)
+		}
+	}
+}
+
+// review makes the displaced bodies known, and drops what has been discarded or has had its time.
+func (s *Shelf) review() {
+	for _, b := range s.Bodies() {
+		if b.Role != store.Displaced || b.Version >= s.Store.Entry(b.Index).Version {
+			continue
+		}
+		if s.askForEvidence(b); s.StateOf(b.Index, b.Version) == life.Displaced && !s.awaitsEvidence(b) {
+			s.Notices.Set(s.idOf(b), Kept)
+		}
+	}
+	hasHadItsTime := s.hasHadItsTime()
+	for _, b := range slices.Concat(s.kept, s.replaced) {
+		if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
+			_ = s.discard(s.idOf(b)) // it is gone even so
+		} else if s.StateOf(b.Index, b.Version) == life.Replaced && hasHadItsTime(b) {
+			s.Drop(b, life.Expire)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package holding
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// Host is what custody needs from the rest of the node. Its methods may call
+// back into the Holder.
+type Host interface {
+	// Send broadcasts one wire.Custody message at once. It may be lost. The
+	// payload is never changed afterwards.
+	Send(payload []byte)
+	// Peers lists the neighbours, best first.
+	Peers() []Peer
+	// Neighbours lists every device that has lately been heard, however seldom.
+	Neighbours() []Neighbour
+	// Toward returns the neighbour that is most likely the next hop to a device, other than those passed.
+	Toward(id item.DeviceID, passed []item.DeviceID) (next item.DeviceID, found bool)
+	// Holder returns a neighbour that has lately listed the catalog's version among its copies, or 0.
+	Holder(i store.Index) item.DeviceID
+	// Word gives the latest news of any device, direct or passed on.
+	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
+	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that
+	// is unknown, and about when it was last found with an empty or old disk.
+	Starts(id item.DeviceID) (count uint16, lostAt time.Duration)
+	// RevokedAt gives the time up to which a revoked device's disk counts as lost, or wire.LongAgo.
+	RevokedAt(id item.DeviceID) time.Duration
+	// Revoked reports whether the catalog's version may have been signed under a key that is now revoked.
+	Revoked(i store.Index) bool
+	// Level reports whether the catalog has been levelled since the start.
+	Level() bool
+	// Doubts reports whether a newer version of an item may long have been in the island.
+	Doubts(i store.Index) bool
+	// Alone reports whether nobody was heard soon after the start, or lately.
+	Alone() bool
+	// Twin reports whether another live device has this one's name.
+	Twin() bool
+	// MayHaveTwin reports whether there has been any sign since the start of this device's name on another disk.
+	MayHaveTwin() bool
+	// Stage lets a device that names this exact version pull it, as a delta
+	// from previous if it can. Previous may be nil.
+	Stage(s, previous *item.Sealed)
+	Unstage(key item.Key)
+	// Pulled reports whether a device that is to keep an item has a request for it here.
+	Pulled(key item.Key) bool
+	// Collect pulls a staged version, until it ends in Holder.Collected or is abandoned.
+	Collect(key item.Key, version item.Version, from item.DeviceID)
+	Abandon(key item.Key)
+	// Recover fetches the catalog's version from anywhere, and ends in Holder.Admit.
+	Recover(i store.Index)
+	// Hurry does the same until a deadline, for a write, which comes before all reads and repairs.
+	Hurry(i store.Index, deadline time.Duration)
+	// Announce learns a saved version, calls Holder.Learned and spreads the news.
+	Announce(store.Listing, store.Guess)
+	// BitsPerSecond is the channel's present rate.
+	BitsPerSecond() int
+	// Patience is the least time between repeats of a message that the channel can bear at present.
+	Patience() time.Duration
+	// MaySayAt returns now, unless a jam has used up a topic's share. Said counts talk against that.
+	MaySayAt(t wire.Topic) time.Duration
+	Said(t wire.Topic, frames, bytes int)
+	// Carries reports whether a new write that sends so many bytes could end while its client waits.
+	Carries(now time.Duration, bytes int, wait time.Duration) bool
+	// MakeRoom evicts copies so that a backup of this size fits the budget.
+	MakeRoom(bytes int) bool
+	// Evict frees at least so much of a full disk, if it has that in copies. It reports whether it evicted any.
+	Evict(bytes int) bool
+}
+
+// Peer is a device in direct reach.
+type Peer struct {
+	ID      item.DeviceID
+	Quality float64 // the chance that a frame gets across, as a share of that on the closest links
+	Member  bool    // of this device's group
+}
+
+// Neighbour is a device that has lately been heard.
+type Neighbour struct {
+	ID     item.DeviceID
+	Steady bool // it is of this device's island
+	Near   bool // it lately was, or may be
+}
+
+// Config is what a Holder works with.
+type Config struct {
+	Store    *store.Store
+	Identity *identity.Identity
+	Host     Host
+	Rand     *rand.Rand // seeded afresh at every start
+	Budget   int64      // bytes for copies and backups together
+	Reserve  int64      // of those, for transfers: backups take it only as a last resort
+	Session  uint32     // this device's, as its peers see it
+}
+
+// Displaced is a saved version that its owner wrote over without having seen it, or that a deletion has yet to erase.
+type Displaced struct {
+	Index store.Index
+	*item.Commit
+	At time.Duration // when it was handed over
+}
+
+// Status describes what is in this device's custody.
+type Status struct {
+	Backups   int // of other owners' items
+	Displaced []Displaced
+	Risks     []string // sentences, one for each thing that puts a promise at risk
+	Counters  map[string]uint64
+}

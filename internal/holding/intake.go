@@ -1,0 +1,423 @@
+package holding
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding/life"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const (
+	// maxOpenPerSender is more than one device places at once. No sender's burst takes another's turn.
+	maxOpenPerSender = 64
+	// A reservation lapses when its placement has been silent this long.
+	askLapse   = 2 * time.Second
+	offerLapse = 10 * time.Second
+	// diskRest is how long a device takes no backups after its disk refused one.
+	diskRest      = 10 * time.Second
+	TurnedAwayFor = 5 * time.Minute
+)
+
+// intake is the receiving end of placements.
+type intake struct {
+	*Device
+	shelf        *Shelf
+	lists        *Lists
+	onKept       func(store.Index)
+	calledSafe   func() bool // to switch off
+	reservations []*reservation
+	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused, and when first
+	fullUntil    time.Duration                   // after it has refused one
+	RestUntil    time.Duration                   // after a disk error
+}
+
+type stage byte
+
+const (
+	reserved stage = iota
+	collecting
+	storing
+	stored // it lingers to answer repeats of the offer
+)
+
+type reservation struct {
+	from          item.DeviceID
+	token, ticket uint64
+	key           item.Key
+	size          int
+	motive        motive
+	keeps         bool // what its write replaces is to stay. With forDisplaced, it is such a body
+	insists       bool // its sender knows that this device may be switched off, and has found no other
+	stage         stage
+	lapses        time.Duration
+
+	// From the offer.
+	session uint32 // of its sender, as far as this device had word
+	version item.Version
+	timing  history.Timing
+	pulled  item.Key     // the item's key, or its parcel's
+	commit  *item.Commit // of what is in the parcel
+}
+
+func newIntake(s *Shelf, l *Lists) *intake {
+	return &intake{Device: s.Device, shelf: s, lists: l, turnedAway: map[item.DeviceID]time.Duration{}, fullUntil: s.Now, RestUntil: s.Now}
+}
+
+func (in *intake) reservationOf(m *Heard) *reservation {
+	return First(in.reservations, func(v *reservation) bool { return v.from == m.From && v.token == m.Token })
+}
+
+func (in *intake) hearAsk(m *Heard) {
+	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
+	terms, v := m.Byte(), in.reservationOf(m)
+	if !m.OK() || v == nil && (in.openFor(m.From) >= maxOpenPerSender || m.To == Anyone && !in.drawn()) {
+		return
+	}
+	if v == nil {
+		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
+		v.keeps, v.insists = terms&termKeeps != 0, terms&termInsists != 0
+		if why := in.refusalOf(v, id.Version); why != 0 {
+			if m.To != Anyone {
+				in.refuse(v, why)
+			}
+			return
+		}
+		in.reservations = append(in.reservations, v)
+	}
+	v.lapses = max(v.lapses, in.Now+askLapse)
+	w := Message(opAccept, v.from, v.token)
+	w.Fixed(v.ticket, 8)
+	WriteVersion(&w, in.Highest(v.key))
+	w.Uint(uint64(min(max(in.Wall.Unix(), 0), item.LatestClockSecond)))
+	in.Host.Send(w)
+}
+
+func (in *intake) openFor(from item.DeviceID) (count int) {
+	for _, v := range in.reservations {
+		if v.from == from && v.stage != stored {
+			count++
+		}
+	}
+	return count
+}
+
+// refusalOf says why a version cannot be taken, or makes room for it and returns 0. The version is 0 while it is unsigned.
+func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
+	i, known := in.Store.Find(v.key)
+	switch {
+	case v.superseded(version, in.Highest(v.key)):
+		return refuseSuperseded
+	case in.Now < in.RestUntil || in.Store.Hung(), in.Host.Twin() && v.motive != forSafety && v.motive != forDisplaced:
+		return refuseNoRoom
+	case in.Host.Twin() && !v.insists:
+		return refuseLeaving
+	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):
+		return 0
+	case in.calledSafe() && v.motive == forRelief:
+		return refuseNoRoom
+	case in.calledSafe() && v.motive == forSafety && !v.insists:
+		return refuseLeaving
+	case v.keeps && version == 0 && in.HeldOf(v.key).Role == store.Pinned && !in.shelf.canKeepOthers(in.HeldOf(v.key).Bytes):
+		return refuseToKeep // it would have to, wherever the write went
+	}
+	before := in.shelf.backupBytes()
+	total := before + int64(v.size)
+	if held := in.HeldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced && (!v.keeps || version != 0) {
+		total -= int64(held.Bytes) // which the new version replaces
+	}
+	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
+	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
+	for _, other := range in.reservations {
+		if other.key != v.key && other.stage < storing {
+			total += int64(other.size)
+		}
+	}
+	if !frees && !in.hasRoom(v, version != 0, total) || !in.makeRoom(v, v.size) {
+		if v.motive != forRelief {
+			in.fullUntil = in.Now + TurnedAwayFor
+		}
+		return refuseNoRoom
+	}
+	return 0
+}
+
+// makeRoom lets a version fit the budget, if evictions can. A device that is over a lowered one still takes the deletion of a backup.
+func (in *intake) makeRoom(v *reservation, bytes int) bool {
+	return in.Host.MakeRoom(bytes) ||
+		in.Store.UsedBytes() > in.budget && v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
+}
+
+// hasRoom reports whether backups may take so much in all. A new write leaves the replaced bodies their room too.
+func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
+	allowance := in.shelf.backupAllowance()
+	if signed {
+		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.from)
+	}
+	if v.keeps {
+		_, replaced := in.shelf.ReplacedOf(false, 0)
+		return in.shelf.canKeepOthers(v.size) && backups+replaced <= min(allowance, in.budget-in.reserve)
+	}
+	_, replaced := in.shelf.ReplacedOf(false, v.key) // the write frees its own item's
+	return backups <= allowance && backups+replaced <= in.budget-in.reserve
+}
+
+func (v *reservation) superseded(version, highest item.Version) bool {
+	return version != 0 && version < highest && v.motive != forDisplaced
+}
+
+// lastResort reports whether a sender was refused here a while ago, so that the others must have refused it too.
+func (in *intake) lastResort(from item.DeviceID) bool { return in.Now >= in.turnAway(from)+ShunFull/2 }
+
+// turnAway notes that a sender is refused, and returns since when it has been.
+func (in *intake) turnAway(from item.DeviceID) time.Duration {
+	since, refused := in.turnedAway[from]
+	if !refused || in.Now > since+TurnedAwayFor {
+		since = in.Now
+		SetBounded(in.turnedAway, from, since)
+	}
+	return since
+}
+
+func (in *intake) refuse(v *reservation, why refusal) {
+	if in.release(v); why == refuseNoRoom || why == refuseToKeep || why == refuseLeaving {
+		in.Counters["backups_refused"]++
+	}
+	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
+		in.turnAway(v.from)
+	}
+	in.Host.Send(append(Message(opRefuse, v.from, v.token), byte(why)))
+}
+
+func (in *intake) release(v *reservation) {
+	if in.reservations = Without(in.reservations, v); v.stage == collecting {
+		in.Host.Abandon(v.pulled)
+	}
+}
+
+func (in *intake) step() {
+	in.reservations = slices.DeleteFunc(in.reservations, func(v *reservation) bool {
+		if in.Now >= v.lapses && v.stage == collecting {
+			in.Host.Abandon(v.pulled)
+		}
+		return in.Now >= v.lapses
+	})
+}
+
+func (in *intake) hearOffer(m *Heard) {
+	ticket, version, timing := m.Fixed(8), ReadVersion(&m.Reader), in.readTiming(&m.Reader)
+	v := in.reservationOf(m)
+	if !m.OK() || version == 0 {
+		return
+	}
+	if v == nil || v.ticket != ticket {
+		in.refuse(&reservation{from: m.From, token: m.Token}, refuseUnknownTicket)
+		return
+	}
+	if v.lapses = in.Now + offerLapse; v.stage == reserved {
+		_, _, v.session, _ = in.Host.Word(v.from)
+		if v.version, v.timing, v.pulled = version, timing, v.key; v.motive == forDisplaced {
+			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
+		}
+	}
+	if !in.wants(v) {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	if v.stage == reserved || v.stage == stored && !v.isReplaced() && !in.shelf.Bound(in.shelf.Find(VersionID{v.key, v.version})) {
+		v.stage = reserved
+		in.collect(v)
+	} else if v.stage == collecting { // its request may have been lost
+		in.Host.Collect(v.pulled, v.version, v.from)
+	}
+	if v.stage == stored {
+		in.confirm(v)
+	} else {
+		in.Host.Send(Message(opWorking, v.from, v.token))
+	}
+}
+
+// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it,
+// unless that is a deletion which keeps it.
+func (in *intake) wants(v *reservation) bool {
+	if v.motive != forDisplaced {
+		return !v.superseded(v.version, in.Highest(v.key))
+	}
+	if v.commit == nil || v.commit.Key() != v.key || v.commit.Version != v.version || in.shelf.Notices.States[VersionID{v.key, v.version}] == Discarded {
+		return false
+	}
+	if v.isReplaced() {
+		return in.wantsReplaced(v)
+	}
+	i, known := in.Store.Find(v.key)
+	outlives := func(c *item.Commit) bool {
+		return c.Follows(v.commit) && !(c.Deleted && history.FateUnder(c, v.version) == history.Replaced)
+	}
+	return !known || in.Owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.Of(i), nil), outlives)
+}
+
+// collecting returns the reservation for which an item or a parcel is being pulled, if any.
+func (in *intake) collecting(key item.Key) *reservation {
+	return First(in.reservations, func(v *reservation) bool { return v.stage == collecting && v.pulled == key })
+}
+
+// collect pulls a version, unless it is here. An item has one transfer at a time: a higher version takes it
+// over, as does a sender that has begun again. Any other offer is repeated until it has ended.
+func (in *intake) collect(v *reservation) {
+	if s := in.shelf.BodyOf(VersionID{v.key, v.version}); s != nil {
+		in.take(v, s)
+		return
+	}
+	if other := in.collecting(v.pulled); other != nil {
+		if other.version > v.version || other.version == v.version && other.from != v.from {
+			return
+		}
+		in.release(other)
+	}
+	v.stage = collecting
+	in.Host.Collect(v.pulled, v.version, v.from)
+}
+
+func (in *intake) collected(s *item.Sealed) {
+	v := in.collecting(s.Key())
+	if v == nil || v.version != s.Version {
+		return
+	}
+	if v.stage = reserved; v.commit != nil {
+		if s = WithBody(v.commit, s); s == nil {
+			in.refuse(v, refuseSuperseded)
+			return
+		}
+	}
+	in.take(v, s)
+}
+
+// WithBody joins a verified commit to the body of another version, or returns nil if that has other bytes.
+func WithBody(c *item.Commit, other *item.Sealed) *item.Sealed {
+	if other == nil || other.Digest != c.Digest {
+		return nil
+	}
+	s, _ := item.Parse(append(c.Append(nil), other.Body...)) // nil if the size is another
+	return s
+}
+
+// take stores a version along with the list of the writes before it.
+func (in *intake) take(v *reservation, s *item.Sealed) {
+	if v.motive == ForWrite && item.IDOf(s.Owner) != v.from {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	if parent := in.shelf.Find(VersionID{v.key, s.Parent}); parent.Role == store.Pinned && in.shelf.Commit(parent) != nil {
+		in.lists.AddCommit(in.shelf.Commit(parent))
+	}
+	v.stage = storing
+	in.lists.Fill(v.from, VersionID{v.key, s.Parent}, func() { in.save(v, s) })
+}
+
+// save puts a version on the disk, and says so once it is synced. A new one is pending until
+// then, since nobody may learn of it, and its forerunner may not go, before two disks have it.
+func (in *intake) save(v *reservation, s *item.Sealed) {
+	if v.superseded(s.Version, in.Highest(v.key)) {
+		in.refuse(v, refuseSuperseded)
+		return
+	}
+	i, err := in.Enter(&s.Commit)
+	b := store.Body{Index: i, Version: s.Version, Partner: v.from, Since: in.Now, SavedAt: v.timing.At}
+	if _, here := in.Store.Body(i, s.Version); err != nil || !here && !in.Owns(i) && !in.makeRoom(v, len(s.Bytes)) {
+		in.refuse(v, refuseNoRoom)
+		return
+	}
+	if _, disk, _, ok := in.Host.Word(v.from); ok {
+		b.PartnerDisk = disk
+	}
+	if held, _ := in.Store.Body(i, s.Version); v.motive == forCopy && (in.Owns(i) || in.shelf.Bound(held)) {
+		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender may evict its copy, so it is no second holder
+	}
+	if s.Mark != 0 {
+		in.lists.AddCommit(&s.Commit)
+	}
+	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
+	in.shelf.noteExtra(b, v.motive == forCopy)
+	isNew := v.motive == ForWrite && s.Version > in.Highest(v.key)
+	if isNew {
+		err = in.shelf.Move(b, life.Receive, s)
+		in.shelf.Date(b, v.timing)
+	} else {
+		err = in.keep(b, s, v.timing)
+	}
+	in.AfterFlush(func(flushErr error) {
+		if err = cmp.Or(err, flushErr); err == nil && isNew && in.shelf.Read(b) == nil && in.shelf.Find(in.idOf(b)).Version == 0 {
+			in.save(v, s) // it has been damaged already
+			return
+		} else if err == nil && isNew {
+			err = in.keep(b, s, v.timing)
+		}
+		in.saved(v, s, err)
+	})
+}
+
+func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
+	switch b := in.shelf.Find(VersionID{v.key, s.Version}); {
+	case err == nil && (b.Role == store.Copy || b.Role == store.Replaced && !v.isReplaced()):
+		in.refuse(v, refuseSuperseded)
+	case err == nil:
+		if _, _, session, _ := in.Host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
+			in.shelf.toCompare = append(in.shelf.toCompare, v.from)
+		}
+		v.stage = stored
+		in.Counters["backups_taken"]++
+		in.confirm(v)
+	case in.shelf.FreeDisk(err, len(s.Bytes)):
+		in.save(v, s)
+	default:
+		in.RestUntil = in.Now + diskRest
+		in.refuse(v, refuseNoRoom)
+	}
+}
+
+// keep pins a saved version, or sets it aside if a higher one is known.
+func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err error) {
+	switch highest := in.Highest(s.Key()); {
+	case s.Version > highest && in.shelf.StateOf(b.Index, b.Version) == life.Pending && !in.Owns(b.Index):
+		err = in.shelf.Install(b, life.Acknowledge, s)
+	case s.Version >= highest:
+		err = in.shelf.Install(b, life.Place, s)
+	default:
+		if err = in.shelf.placeBelow(b, s); in.shelf.StateOf(b.Index, b.Version) != life.Replaced { // which needs no verdict
+			in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
+		}
+	}
+	if err == nil {
+		in.shelf.Date(b, t)
+		in.shelf.Announce(s, t)
+		in.onKept(b.Index)
+	}
+	return err
+}
+
+// resume keeps another owner's write that a crash or a disk error has left pending here. The owner may have been told that it is stored.
+func (in *intake) resume(b store.Body) {
+	keep := func(err error) {
+		if b, _ := in.Store.Body(b.Index, b.Version); err == nil && b.Role == store.Pending {
+			if s := in.shelf.Read(b); s != nil {
+				_ = in.keep(b, s, in.shelf.Timing(b)) // the next recheck tries again
+			}
+		}
+	}
+	if in.shelf.record(b).atStart {
+		keep(nil)
+	} else {
+		in.AfterFlush(keep)
+	}
+}
+
+func (in *intake) confirm(v *reservation) {
+	w := Message(OpStored, v.from, v.token)
+	WriteVersion(&w, v.version)
+	in.Incarnation().Write(&w)
+	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
+	in.Host.Send(w)
+}

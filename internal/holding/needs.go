@@ -1,0 +1,49 @@
+package holding
+
+import (
+	"iter"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+// Undoing a repeat takes two steps in its minute, a parcel and a write, and each gets writeWithin.
+const WriteWithin = RepairWithin / 3
+
+// Placing is a version that is on its way to another device.
+type Placing struct {
+	Key       item.Key      // under which it is pulled
+	Bytes     int           // that it is likely to send
+	Write     bool          // its owner has signed it, or may have to sign it again
+	Awaited   bool          // by a client
+	Since, By time.Duration // By is wire.Never if nothing is promised
+	Risk      time.Duration // if its partner is silent, the air that the loss would take
+}
+
+// Placings lists what needs the air now.
+func (h *Holder) Placings() iter.Seq[Placing] {
+	return func(yield func(Placing) bool) {
+		for placing := range h.owner.Placings {
+			if !yield(placing) {
+				return
+			}
+		}
+		for _, p := range h.Repairs.underWay {
+			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, By: wire.Never}
+			if b := h.Shelf.Find(h.idOf(p.body)); b.Partner == 0 {
+				placing.Since, placing.By = b.Since, b.Since+RepairWithin
+			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top
+				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
+			} else if p.against != 0 && h.Repairs.silent(p.against) { // a move off a live partner must not delay an owner's lost items
+				placing.Risk, placing.Since, placing.By = h.Repairs.risk(p.against), p.Began, p.Began // the loss may show at any moment
+			}
+			if !yield(placing) {
+				return
+			}
+		}
+	}
+}
+
+// Backlog is the bytes of the repairs that have yet to begin, and that no neighbour's copy will spare.
+func (h *Holder) Backlog() int { return h.Repairs.backlog }

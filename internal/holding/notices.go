@@ -1,0 +1,224 @@
+package holding
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	NoticeNotes = "displaced/"
+	// Notices travel by shares, each of which fills at most one message. A full one forgets its lowest version.
+	// Together they have room for twice the replaced bodies that a device may keep, even if all are of one item.
+	noticeShares, noticesPerShare = 2 * MaxReplaced / 64, 64
+	// A device that has notices sums them up for its neighbours, less often while all agree.
+	soonestSummary, latestSummary = 2 * time.Second, 16 * time.Second
+	// It lets others go first for up to shareDelay, since one device's sending serves all who hear it.
+	shareDelay = time.Second
+)
+
+// notice is the state of a displaced version. Of two states the higher holds.
+type notice byte
+
+const (
+	Kept      notice = iota + 1
+	cleared          // it has turned out that nothing was written over unseen
+	hidden           // a person has discarded it, says a neighbour
+	Discarded        // one has here, or on its owner, so its body goes. To others that is only hidden
+)
+
+// swapped turns a state into its number in a note, and back. Folders of format 2 have 3 for discarded.
+func (s notice) swapped() notice {
+	if s == hidden || s == Discarded {
+		return hidden + Discarded - s
+	}
+	return s
+}
+
+// notices are a set on which all devices come to agree. While it is empty, it takes no air.
+type notices struct {
+	*Device
+	States map[VersionID]notice
+	KeptOf map[item.Key][]item.Version // those in that state
+	shares [noticeShares]share
+
+	summaryAt, summaryEvery time.Duration
+	agreeing                int           // neighbours' summaries since the last was due
+	askAt, askEvery         time.Duration // see askOwners
+	toSign                  []VersionID   // just discarded here
+}
+
+type share struct {
+	ids    []VersionID // highest version first
+	sum    uint16
+	sendAt time.Duration
+}
+
+func newNotices(d *Device) *notices {
+	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
+	for note, value := range d.Store.Notes(NoticeNotes) {
+		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 {
+			n.Set(id, notice(value[0]).swapped())
+		}
+	}
+	for at := range n.shares {
+		n.shares[at].sendAt = wire.Never
+	}
+	n.toSign = nil
+	return n
+}
+
+func NoteName(prefix string, id VersionID) string {
+	return fmt.Sprintf("%s%x/%x", prefix, id.Key, id.Version)
+}
+
+func parseNoteName(prefix, note string) (id VersionID, ok bool) {
+	_, err := fmt.Sscanf(note[len(prefix):], "%x/%x", &id.Key, &id.Version)
+	return id, err == nil
+}
+
+func (n *notices) shareOf(id VersionID) *share {
+	const spread = 0x9e3779b97f4a7c15
+	return &n.shares[(uint64(id.Key)+uint64(id.Version)*spread>>32)%noticeShares]
+}
+
+func (n *notices) highestKept(key item.Key) (highest item.Version) {
+	for _, version := range n.KeptOf[key] {
+		if version < n.Highest(key) {
+			highest = max(highest, version)
+		}
+	}
+	return highest
+}
+
+// record notes a notice's state, or forgets it if that is 0.
+func (n *notices) record(id VersionID, state notice) {
+	if n.KeptOf[id.Key] = Without(n.KeptOf[id.Key], id.Version); state == Kept {
+		n.KeptOf[id.Key] = append(n.KeptOf[id.Key], id.Version)
+	} else if len(n.KeptOf[id.Key]) == 0 {
+		delete(n.KeptOf, id.Key)
+	}
+	if state == 0 {
+		delete(n.States, id)
+		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
+	} else {
+		n.States[id] = state
+		n.Store.SetNote(NoteName(NoticeNotes, id), []byte{byte(state.swapped())})
+	}
+}
+
+func (n *notices) clear(id VersionID) {
+	if n.States[id] == Kept {
+		n.Set(id, cleared)
+	}
+}
+
+// Set raises a notice's state, and passes that on.
+func (n *notices) Set(id VersionID, state notice) {
+	s := n.shareOf(id)
+	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
+		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
+	})
+	if state <= n.States[id] || state > Discarded || at == noticesPerShare {
+		return
+	}
+	if !found {
+		s.ids = slices.Insert(s.ids, at, id)
+	}
+	if len(s.ids) > noticesPerShare {
+		n.record(s.ids[noticesPerShare], 0)
+		s.ids = s.ids[:noticesPerShare]
+	}
+	if n.record(id, state); state == hidden {
+		n.askSoon()
+	} else if state == Discarded {
+		n.toSign = append(n.toSign, id)
+	}
+	s.sum = uint16(crc32.ChecksumIEEE(n.encode(s))) | 1
+	n.sendSoon(s)
+	n.summarizeSoon()
+}
+
+func (n *notices) encode(s *share) (w wire.Writer) {
+	for _, id := range s.ids {
+		id.Write(&w)
+		w.Byte(byte(min(n.States[id], hidden)))
+	}
+	return w
+}
+
+func (n *notices) sendSoon(s *share) {
+	if s.sendAt == wire.Never {
+		s.sendAt = n.Now + wire.Between(n.Rand, 0, shareDelay)
+	}
+	n.WakeBy(s.sendAt)
+}
+
+func (n *notices) summarizeSoon() {
+	if n.summaryEvery != soonestSummary {
+		n.summaryEvery, n.summaryAt, n.agreeing = soonestSummary, n.After(soonestSummary), 0
+	}
+}
+
+func (n *notices) step() {
+	for at := range n.shares {
+		s := &n.shares[at]
+		if n.Now >= s.sendAt {
+			s.sendAt = wire.Never
+			n.Host.Send(append(append(Message(opNotices, Anyone, 0), byte(at)), n.encode(s)...))
+		}
+		n.WakeBy(s.sendAt)
+	}
+	n.signDiscards(n.toSign, Anyone, n.Host.Send)
+	if n.toSign = nil; n.Now >= n.askAt {
+		n.askOwners()
+	}
+	if n.Now < n.summaryAt {
+		return
+	}
+	if n.agreeing < 2 {
+		w := Message(opSummary, Anyone, 0)
+		for _, s := range n.shares {
+			w.Uint(uint64(s.sum))
+		}
+		n.Host.Send(w)
+	}
+	n.summaryEvery, n.agreeing = min(2*n.summaryEvery, latestSummary), 0
+	if n.summaryAt = n.After(n.summaryEvery); len(n.States) == 0 {
+		n.summaryAt = wire.Never
+	}
+}
+
+// hearSummary sends the shares that differ, even if they are empty here: that makes the other send its own.
+func (n *notices) hearSummary(m *Heard) {
+	agrees := true
+	for at := range n.shares {
+		if s, sum := &n.shares[at], m.Uint(1<<16); m.OK() && sum != uint64(s.sum) {
+			agrees = false
+			n.sendSoon(s)
+		}
+	}
+	if agrees {
+		n.agreeing++
+	}
+}
+
+func (n *notices) hearShare(m *Heard) {
+	s, theirs := &n.shares[m.Byte()%noticeShares], m.Rest()
+	before := s.sum
+	for r := wire.NewReader(theirs); r.More(); {
+		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s {
+			n.Set(id, min(state, hidden))
+		}
+	}
+	if !slices.Equal(n.encode(s), theirs) {
+		n.sendSoon(s)
+	} else if s.sum == before {
+		s.sendAt = wire.Never
+	}
+}

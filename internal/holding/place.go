@@ -1,0 +1,338 @@
+package holding
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// Messages are repeated about this often, since a busy channel loses many.
+	UrgentRetry = 160 * time.Millisecond
+	calmRetry   = 800 * time.Millisecond
+	// A placement that drags on repeats itself less often, or the repeats of many would be all that the air carries.
+	retriesPerAge = 4
+	SlowestRetry  = 1400 * time.Millisecond // within askLapse
+	// patientRetry is for a peer that only waits for the air.
+	patientRetry = 4 * time.Second // well within offerLapse
+	// A peer is given up after this many repeats without a reply.
+	AskRetries     = 3
+	offerRetries   = 8
+	patientRetries = 4
+	// So is one that says that it is collecting, but has had no request here for this long.
+	unpulledFor = 7 * time.Second
+	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
+	callOutAfter = 2
+)
+
+// Motive says why a version is to be taken.
+type motive byte
+
+const (
+	ForWrite     motive = iota // it is not saved until then
+	forSafety                  // it needs a second holder
+	forCopy                    // it is only a copy on a device that leaves
+	forRelief                  // its backup is crowded
+	forDisplaced               // it needs a second holder, or its owner needs it, though a higher version exists
+)
+
+// The terms of a request for room, which reservation describes.
+const termKeeps, termInsists = 1, 2
+
+type refusal byte
+
+const (
+	refuseNoRoom refusal = iota + 1
+	refuseSuperseded
+	refuseUnknownTicket
+	refuseToKeep  // it has the version that a write would replace, and no room to keep that
+	refuseLeaving // it was called safe or hears a twin, so it may soon be switched off
+)
+
+// Placer gets versions onto other devices.
+type Placer struct {
+	*Device
+	shelf             *Shelf
+	partners          *Partners
+	active            map[uint64]*Placement // by token
+	shunned           map[item.DeviceID]shun
+	crowded           map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
+	Burdens           map[item.DeviceID]Burden
+	beat, patientBeat wire.Beat
+}
+
+// Placement asks a peer for room, offers a version once the peer accepts, and ends when any peer has stored it.
+type Placement struct {
+	Key       item.Key
+	Size      int
+	Sends     int  // bytes that a write is likely to take of the air, since it may go as a delta
+	Keeps     bool // what its write replaces is to stay
+	Motive    motive
+	StandsFor item.Version                // a saved version whose claim to room an unsigned write has
+	Awaited   bool                        // a client waits for it
+	Preferred []item.DeviceID             // best first
+	suits     func(Peer) bool             // nil if any peer will do
+	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
+	against   item.DeviceID               // whose loss it is a precaution against, or 0
+
+	token  uint64
+	Began  time.Duration
+	body   store.Body   // set with staged
+	Staged *item.Sealed // nil while a write is unsigned
+	head   []byte       // the real commit, if a parcel is staged
+
+	turn // the peer of the moment
+
+	// A round asks each peer once.
+	tried              []item.DeviceID
+	Refusals, Silences int
+	unkept             bool // the backup of what its write replaces cannot keep that, so no other peer would do
+
+	sendAt     time.Duration
+	Refused    bool            // for lack of room, in any round
+	Unanswered bool            // by some peer, in any round
+	Offered    []item.DeviceID // peers that may have stored it
+}
+
+// turn is a placement's exchange with one peer.
+type turn struct {
+	peer       item.DeviceID
+	engaged    bool
+	Ticket     uint64       // 0 until it accepts
+	working    bool         // it has said that it is collecting
+	Highest    item.Version // that it knows of
+	Clock      int64        // its wall clock, in Unix seconds
+	retries    int          // left before it counts as silent
+	collectBy  time.Duration
+	answeredAt time.Duration // when it last said that it is collecting
+	pulledAt   time.Duration // when it accepted, or was last found to have a request here
+}
+
+func newPlacer(s *Shelf, partners *Partners) *Placer {
+	return &Placer{
+		Device: s.Device, shelf: s, partners: partners,
+		active: map[uint64]*Placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
+		Burdens: map[item.DeviceID]Burden{},
+	}
+}
+
+func (pl *Placer) Begin(p *Placement) {
+	p.token, p.Began, p.sendAt = pl.NewToken(), pl.Now, pl.Now
+	pl.active[p.token] = p
+	pl.WakeBy(pl.Now)
+}
+
+// Stage lets the peer pull a body, as a delta from previous if it can. Previous may be nil.
+// No device sends a version that it knows is superseded, so a displaced one travels in a parcel:
+// its bytes under a commit of this device's own, which is never saved.
+func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
+	p.body, p.Staged, p.Size = b, s, len(s.Bytes)
+	if p.Motive == forDisplaced {
+		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.Key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
+		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body), s.Head()
+	}
+	if p.needsStaging() {
+		pl.Host.Stage(p.Staged, previous)
+	}
+	pl.startClock(p)
+}
+
+func (p *Placement) isRepair() bool { return p.Motive == forSafety || p.Motive == forDisplaced }
+
+// needsStaging is false for the catalog's version, which anybody may pull. So it can be repaired beside a write of the same item.
+func (p *Placement) needsStaging() bool { return p.Motive == ForWrite || p.Motive == forDisplaced }
+
+// End also has the peers that lost the race compare, so that they can be released.
+func (pl *Placer) End(p *Placement) {
+	if delete(pl.active, p.token); p.Staged == nil {
+		return
+	}
+	if p.needsStaging() {
+		pl.Host.Unstage(p.Staged.Key())
+	}
+	b, _ := pl.Store.Body(p.body.Index, p.body.Version)
+	for _, id := range p.Offered {
+		if id != b.Partner {
+			pl.partners.AskToCompare(id)
+		}
+	}
+}
+
+// Advance sends what is due. It reports false when a round has ended without success.
+func (pl *Placer) Advance(p *Placement) bool {
+	if pl.Now < p.sendAt {
+		pl.WakeBy(p.sendAt)
+		return true
+	}
+	if pl.WaitsForAir(p) {
+		p.collectBy = max(p.collectBy, pl.Now+SlowestRetry)
+		if pl.Now < p.answeredAt+patientRetry {
+			p.sendAt = pl.After(UrgentRetry)
+			pl.WakeBy(p.sendAt)
+			return true
+		}
+	}
+	if p.engaged && (p.retries == 0 || p.Ticket != 0 && pl.Now >= p.collectBy) {
+		if p.engaged = false; p.peer != Anyone {
+			p.Silences, p.Unanswered = p.Silences+1, true
+			pl.shun(p.peer, shun{until: pl.Now + shunSilent})
+		}
+	}
+	if !p.engaged && (p.unkept || !pl.engageNext(p)) {
+		return false
+	}
+	pl.Host.Send(pl.request(p))
+	p.retries--
+	p.sendAt = pl.repeatAt(p)
+	pl.WakeBy(p.sendAt)
+	return true
+}
+
+// WaitsForAir reports whether a write only needs its turn to be sent, which neither a repeat nor another peer would hasten.
+func (pl *Placer) WaitsForAir(p *Placement) bool {
+	return p.Motive == ForWrite && p.engaged && p.working && pl.Host.Pulled(p.Staged.Key()) && pl.Peer(p.peer).Quality >= GoodLink
+}
+
+// repeatAt returns when a placement sends its request again.
+func (pl *Placer) repeatAt(p *Placement) time.Duration {
+	retry := calmRetry
+	if p.Motive == ForWrite {
+		retry = UrgentRetry
+	}
+	slowest := SlowestRetry
+	if p.Awaited && pl.Now < p.Began+retriesPerAge*SlowestRetry {
+		slowest /= 2 // its few seconds must hold several tries
+	}
+	if retry = min(max(retry, (pl.Now-p.Began)/retriesPerAge, pl.Host.Patience()), slowest); retry < calmRetry {
+		return pl.After(retry)
+	}
+	return pl.beat.After(pl.Now, retry, pl.Rand)
+}
+
+func (pl *Placer) request(p *Placement) []byte {
+	if p.Ticket == 0 {
+		w := Message(OpAsk, p.peer, p.token)
+		VersionID{p.Key, cmp.Or(p.body.Version, p.StandsFor)}.Write(&w)
+		w.Uint(uint64(p.Size))
+		w.Byte(byte(p.Motive))
+		var terms byte
+		if p.Keeps {
+			terms |= termKeeps
+		}
+		if pl.partners.isLeaving(p.peer) { // choose has then found no other
+			terms |= termInsists
+		}
+		w.Byte(terms)
+		return w
+	}
+	if !slices.Contains(p.Offered, p.peer) {
+		p.Offered = append(p.Offered, p.peer)
+	}
+	w := Message(OpOffer, p.peer, p.token)
+	w.Fixed(p.Ticket, 8)
+	WriteVersion(&w, p.body.Version)
+	pl.WriteTiming(&w, pl.shelf.Timing(p.body))
+	if p.head != nil {
+		w.Fixed(uint64(p.Staged.Key()), 8)
+		w.Raw(p.head)
+	}
+	return w
+}
+
+func (pl *Placer) engageNext(p *Placement) bool {
+	id, found := pl.choose(p, pl.Host.Peers())
+	if p.Awaited && pl.Host.Alone() {
+		found = false // links outlast a silence, and asking each in turn would take seconds
+	}
+	if p.Awaited && !slices.Contains(p.tried, Anyone) && (!found || p.Silences >= callOutAfter) {
+		id, found = Anyone, true
+	}
+	if p.Ticket, p.working = 0, false; found {
+		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries}, append(p.tried, id)
+		if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
+			p.retries *= 2 // any other would need the whole body instead of a delta
+		}
+	}
+	return found
+}
+
+func (pl *Placer) NextRound(p *Placement) {
+	p.tried, p.Refusals, p.Silences, p.unkept, p.sendAt = nil, 0, 0, false, pl.After(calmRetry)
+	pl.WakeBy(p.sendAt)
+}
+
+func (pl *Placer) hear(m *Heard) {
+	p := pl.active[m.Token]
+	if p == nil {
+		return
+	}
+	switch fromPeer := p.engaged && m.From == p.peer; {
+	case m.Op == opAccept && p.Ticket == 0:
+		if ticket, highest, clock := m.Fixed(8), ReadVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
+			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries}
+			pl.startClock(p)
+		}
+	case m.Op == opRefuse && fromPeer:
+		pl.hearRefusal(p, refusal(m.Byte()))
+	case m.Op == opWorking && fromPeer && p.Staged != nil:
+		pl.hearWorking(p)
+	case m.Op == OpStored && p.Staged != nil:
+		if version, in, leaves := ReadVersion(&m.Reader), readIncarnation(&m.Reader), ReadFlag(&m.Reader); m.OK() && version == p.body.Version {
+			pl.partners.met(m.From, in, leaves)
+			p.Stored(m.From, in.Disk)
+		}
+	}
+}
+
+// startClock sets when the peer of the moment counts as too slow.
+func (pl *Placer) startClock(p *Placement) {
+	allowed := 40*time.Second + 20*pl.airtime(p.Size) // smaller repairs go first
+	if p.Motive == ForWrite {
+		allowed = 3*time.Second + 4*pl.airtime(p.Size)
+	}
+	p.sendAt, p.pulledAt = pl.Now, pl.Now
+	p.collectBy = pl.Now + allowed + min(pl.Now-p.Began, time.Minute) // another peer would only start again on the same busy air
+}
+
+// hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
+func (pl *Placer) hearWorking(p *Placement) {
+	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited {
+		return
+	}
+	p.retries = patientRetries
+	if p.Motive != ForWrite || pl.Now > p.Began+retriesPerAge*calmRetry {
+		p.sendAt = pl.patientBeat.After(pl.Now, patientRetry, pl.Rand)
+	}
+	if pl.Host.Pulled(p.Staged.Key()) {
+		p.pulledAt = pl.Now
+	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
+		p.collectBy, p.sendAt = pl.Now, pl.Now
+	}
+}
+
+func (pl *Placer) hearRefusal(p *Placement, why refusal) {
+	switch p.Ticket, p.working = 0, false; why {
+	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
+		return
+	case refuseLeaving:
+		pl.partners.noteLeaving(p.peer)
+		fallthrough
+	case refuseNoRoom, refuseToKeep:
+		p.Refusals, p.Refused, p.sendAt = p.Refusals+1, true, pl.Now
+		p.unkept = p.unkept || why == refuseToKeep && slices.Contains(p.Preferred, p.peer)
+		if p.Motive == forRelief { // it may still have room for what must go somewhere
+			pl.noteCrowded(p.peer)
+		} else {
+			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite})
+		}
+	default:
+		p.sendAt = pl.Now + calmRetry // the news of the newer version is on its way, and will end this placement
+	}
+	p.engaged = false
+}

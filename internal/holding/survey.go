@@ -1,0 +1,116 @@
+package holding
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+const (
+	// surveyWait is how long a repair waits for the first answers.
+	surveyWait = 200 * time.Millisecond
+	// A survey is repeated at doubling intervals, since frames are lost and neighbours change.
+	soonestSurvey = time.Second
+	latestSurvey  = 30 * time.Second
+
+	bodiesPerSurvey = 64
+	// maxSurveys may be sent at a time, and await their answers.
+	maxSurveys  = 4
+	maxFindings = 4096
+)
+
+// surveys ask the neighbours which of some bodies they have. Such a copy becomes a backup without a transfer.
+type surveys struct {
+	*Device
+	shelf    *Shelf
+	latest   []*survey
+	findings map[VersionID]finding
+}
+
+type survey struct {
+	token uint64
+	ids   []VersionID
+	// It is sent twice within the wait, since one lost frame would turn all of its pins into transfers.
+	message []byte
+	againAt time.Duration
+}
+
+// finding is the best neighbour that has said that it has a body, if any.
+type finding struct {
+	holder             item.DeviceID
+	rank               int
+	waitUntil, expires time.Duration
+}
+
+func (f finding) isPinned() bool { return f.rank > bestRank }
+
+// ask asks about the bodies that have not been asked about lately.
+func (ss *surveys) ask(bodies []store.Body) {
+	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
+	for _, s := range ss.latest {
+		if s.message != nil && ss.Now >= s.againAt {
+			ss.Host.Send(s.message)
+			s.message = nil
+			ss.reviewBy(ss.Now + surveyWait/2)
+		} else if s.message != nil {
+			ss.reviewBy(s.againAt)
+		}
+	}
+	due := slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool {
+		f, asked := ss.findings[ss.idOf(b)]
+		return asked && ss.Now < f.expires || !asked && len(ss.findings) >= maxFindings
+	})
+	for batch := range slices.Chunk(due[:min(len(due), maxSurveys*bodiesPerSurvey)], bodiesPerSurvey) {
+		s := &survey{token: ss.NewToken()}
+		w := Message(opSurvey, Anyone, s.token)
+		for _, b := range batch {
+			ss.idOf(b).Write(&w)
+			s.ids = append(s.ids, ss.idOf(b))
+			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey)}
+			if ss.shelf.current(b) {
+				f.holder = ss.Host.Holder(b.Index) // in case its answers are lost
+			}
+			ss.findings[ss.idOf(b)] = f
+		}
+		ss.Host.Send(w)
+		ss.latest = append(ss.latest[max(len(ss.latest)+1-maxSurveys, 0):], s)
+		s.message, s.againAt = w, ss.Now+surveyWait/2
+		ss.reviewBy(s.againAt)
+	}
+}
+
+func (ss *surveys) hearSurvey(m *Heard) {
+	var here, bound uint64
+	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
+		if b := ss.shelf.Find(readVersionID(&m.Reader)); ss.shelf.Bound(b) {
+			here, bound = here|1<<n, bound|1<<n
+		} else if b.Version != 0 && b.Role == store.Copy {
+			here |= 1 << n
+		}
+	}
+	if m.OK() && here != 0 && !ss.Store.Hung() && (bound != 0 || ss.Peer(m.From).Member || ss.drawn()) {
+		w := Message(opCopies, m.From, m.Token)
+		w.Fixed(here, 8)
+		w.Fixed(bound, 8)
+		m.reply(w)
+	}
+}
+
+// hearCopies prefers a device that has the body pinned already, which is the owner or a backup that was forgotten.
+func (ss *surveys) hearCopies(m *Heard) {
+	here, bound := m.Fixed(8), m.Fixed(8)
+	s, peer := First(ss.latest, func(s *survey) bool { return s.token == m.Token }), ss.Peer(m.From)
+	if !m.OK() || s == nil || peer.Quality < usableLink {
+		return
+	}
+	for n, id := range s.ids {
+		rank := peer.rank() + int(bound>>n&1)*bestRank
+		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank {
+			f.holder, f.rank = m.From, rank
+			ss.findings[id] = f
+		}
+	}
+}

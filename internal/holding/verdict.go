@@ -1,0 +1,143 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// A surplus backup goes only on recent word of the partner, which may since have lost its disk. Older word does if the room is needed.
+	confirmedFor, confirmedInNeedFor = 10 * time.Second, 2 * time.Minute
+	// That word must also have come settledAfter it took the body, in case storing was the last thing that it did.
+	settledAfter = 4 * time.Second
+)
+
+// Verdict answers the claim to hold one body. It is a history.Fate, or 0, and any of these. All but lacking are the owner's word.
+type Verdict byte
+
+const (
+	StillHeld Verdict = 0
+	Lacking   Verdict = 1 << (2 + iota) // the claimant has no second holder here
+	Surplus                             // another device has it
+	Show                                // the owner needs the commit and its time
+	Unbury                              // it is a repeat, and the owner needs the version that it replaced
+)
+
+func (v Verdict) fate() history.Fate { return history.Fate(v % Lacking) }
+
+// binds reports whether a verdict may cost a body or its place, so that it counts only under the owner's signature.
+func binds(v byte) bool { return Verdict(v)&^(Lacking|Show) != 0 }
+
+// Ruling is what an owner signs. It has the claims too, or a false one could fetch a signed verdict for a true one.
+func Ruling(claimant item.DeviceID, token uint64, claims, verdicts []byte) []byte {
+	w := Message(OpVerdict, claimant, token)
+	w.Bytes(claims)
+	return append(w, verdicts...)
+}
+
+// isGenuine takes the rest of an answer, and reports whether its sender has signed it where it must.
+func (au *auditor) isGenuine(m *Heard, claims, verdicts []byte) bool {
+	if !slices.ContainsFunc(verdicts, binds) {
+		return true
+	}
+	signer, ok := au.Identity.ReadAttested(&m.Reader, Ruling(au.Self, m.Token, claims, verdicts))
+	return ok && item.IDOf(signer) == m.From
+}
+
+func (au *auditor) hearClaim(m *Heard) {
+	if ReadFlag(&m.Reader) {
+		p := au.partners.compareSoon(m.From)
+		p.audited, p.calledAt = false, au.Now // so the claims go back even if the two part first
+	}
+	var verdicts []byte
+	rest := m.Reader
+	for m.More() && len(verdicts) < claimsPerMessage {
+		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
+			verdicts = append(verdicts, byte(au.judge(m.From, id, line)))
+		}
+	}
+	au.answer(m, rest.Rest(), verdicts)
+}
+
+// hearShow takes a whole commit. A claim is unsigned, and must not be able to change which version is on top.
+func (au *auditor) hearShow(m *Heard) {
+	timing, c := au.readTiming(&m.Reader), au.readCommit(&m.Reader)
+	if c == nil {
+		return
+	}
+	if i, known := au.Store.Find(c.Key()); known && au.Owns(i) {
+		au.owner.Shown(i, m.From, c, timing)
+	}
+	var claim wire.Writer
+	writeClaim(&claim, c)
+	au.answer(m, claim, []byte{byte(au.judge(m.From, VersionID{c.Key(), c.Version}, c.Line))})
+}
+
+func (au *auditor) answer(m *Heard, claims, verdicts []byte) {
+	if w := Message(OpVerdict, m.From, m.Token); m.OK() {
+		au.Incarnation().Write(&w)
+		if w.Raw(verdicts); slices.ContainsFunc(verdicts, binds) {
+			au.Identity.Attest(&w, Ruling(m.From, m.Token, claims, verdicts))
+		}
+		m.reply(w)
+	}
+}
+
+// judge answers one claim, which may be a replay. It reads the body, and so finds damage too.
+func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verdict {
+	b, v := au.shelf.Find(id), Lacking
+	if b.Role == store.Pending {
+		return StillHeld
+	}
+	if au.shelf.Bound(b) && !au.Store.Hung() {
+		if s := au.shelf.Read(b); s != nil {
+			v = StillHeld
+			au.lists.Fill(claimant, VersionID{id.Key, s.Parent}, nil)
+		}
+	}
+	i, known := au.Store.Find(id.Key)
+	if !known || !au.Owns(i) || au.Host.Twin() {
+		return v
+	}
+	v, final := au.owner.Rule(claimant, i, id, line, v)
+	if !final && v&^Show == StillHeld && au.shelf.current(b) && au.IsSurplus(b, claimant) {
+		return Surplus
+	}
+	return v
+}
+
+// IsSurplus reports whether the owner can do without a claimant's backup of a body.
+func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
+	if au.Store.Writing(b.Index) {
+		return false // the owner's own body may not be durable yet
+	}
+	outsider, needsRoom := au.Peer(claimant), au.relief.needsRoom(claimant)
+	// A distant backup serves another place, so it stays unless its holder needs the room.
+	if outsider.ID == 0 && !au.relief.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.repairs.of(au.idOf(b)) != nil {
+		return false
+	}
+	p := au.partners.get(b.Partner)
+	last, disk, session, ok := au.Host.Word(p.id)
+	recent := au.Now-last <= confirmedFor || au.Now-last <= confirmedInNeedFor && needsRoom
+	if !ok || !p.audited || p.known != (Incarnation{session, disk}) || !recent || last < b.Since+settledAfter {
+		if au.Now < b.Since+2*auditGap {
+			au.partners.AskToCompare(claimant) // the new partner will soon have been heard again
+		}
+		return false
+	}
+	// A backup outside the group is worth more than one within, so the member's goes instead. So does one on a device that is to be switched off.
+	worthMore := au.Peer(b.Partner).Member && !outsider.Member
+	if leaves := au.partners.isLeaving(b.Partner); leaves != au.partners.isLeaving(claimant) {
+		worthMore = leaves
+	}
+	if worthMore && !needsRoom {
+		au.repairs.placeOn(claimant, b)
+		return false
+	}
+	return true
+}
