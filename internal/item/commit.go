@@ -17,7 +17,7 @@ const (
 	// SignatureBytes is the size of the signature that ends an encoded commit.
 	SignatureBytes = 64
 	// MaxHeadBytes bounds the size of an encoded commit.
-	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + placeBytes + MaxAncestors*12 + lineageBytes + restoreBytes
+	MaxHeadBytes = fixedHeadBytes + MaxOwnerBytes + MaxNameBytes + MaxTypeBytes + placeBytes + MaxAncestors*12 + lineageBytes + restoreBytes + 1 + maxExtraBytes
 	// MaxSealedBytes bounds a commit and its body together.
 	MaxSealedBytes = MaxHeadBytes + MaxBodyBytes
 
@@ -80,13 +80,14 @@ type Commit struct {
 	// A commit with no Mark is of format 1, and has none of these five.
 	Mark     Mark
 	Parent   Version  // that it replaces, or 0
-	KeepFrom Version  // unless 0, its write may be a mere repeat, so its ancestors from this one up may be needed again
+	KeepFrom Version  // set only by earlier releases, which kept its ancestors from this one up for a day
 	Again    bool     // it is its parent's write, signed again
-	Passed   []uint32 // the low bits of the marks of earlier writes that were never saved, newest first
+	Passed   []uint32 // the low bits of the marks of the writes that it has taken the place of, newest first
 
 	Restore   Restore
 	Unvouched bool // it is a revoked key's write, signed again only to put it in its place, so it keeps that one's flag
 	Supplants bool // it is a replacement's write, first sent after it took the lost device's place
+	Extra     Extra
 
 	format1Writes []uint32 // only there for the signature
 
@@ -108,7 +109,7 @@ func (c *Commit) Pass(mark Mark) {
 	}
 }
 
-// Passes reports whether the commit names a write as an earlier one that was never saved.
+// Passes reports whether the commit names a write as one that it has taken the place of.
 func (c *Commit) Passes(mark Mark) bool { return slices.Contains(c.Passed, uint32(mark)) }
 
 // IsRestored reports whether c brings back an earlier version with that one's age.
@@ -138,21 +139,26 @@ func (c *Commit) Check() error {
 	case len(c.Ancestry) > MaxAncestors || len(c.format1Writes) > maxFormat1Writes,
 		len(c.Passed) > MaxPassed, len(c.Passed) > 0 && len(c.Append(nil)) > MaxHeadBytes:
 		return errors.New("the commit's history is too long")
+	case !c.Extra.isWhole():
+		return errors.New("the commit's further fields are cut short or too long")
 	case max(c.Parent, c.KeepFrom) >= c.Version:
 		return errors.New("the commit replaces a version that is not below it")
 	case c.Restore.Over > MaxVersion || c.Restore.Age < 0 || c.Restore.Age > MaxRestoredAge:
 		return errors.New("what the commit restores is out of range")
-	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again || c.Passed != nil), c.Mark != 0 && c.format1Writes != nil:
+	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again || c.Passed != nil || c.Extra != ""), c.Mark != 0 && c.format1Writes != nil:
 		return errors.New("the commit mixes two formats")
 	}
 	return errors.Join(CheckOwner(c.Owner), CheckName(c.Name), CheckType(c.Type))
 }
 
 func (c *Commit) format() byte {
-	if c.Mark == 0 {
+	switch {
+	case c.Mark == 0:
 		return 1
+	case c.Extra == "":
+		return 2
 	}
-	return 2
+	return 3
 }
 
 func (c *Commit) flags() (flags byte) {
@@ -185,16 +191,17 @@ func (c *Commit) flags() (flags byte) {
 
 // Append appends the commit's one and only encoding. Numbers are big-endian.
 //
-//	1 + 1         format (1 or 2); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched, 64 restored over another, 128 supplants)
+//	1 + 1         format (1 to 3); flags (1 deletion, 2 place, 4 signed again, 8 extent, 16 restored, 32 unvouched, 64 restored over another, 128 supplants)
 //	8 + 4 + 4     version, body size, line
 //	1 + n each    owner, name and content type, in UTF-8
 //	4 + 4         if flagged, latitude and longitude in 1e-7 degrees
 //	4 each        if flagged, south, west, north and east likewise
 //	1             counts of ancestors (high 4 bits) and hashes
 //	4 + 8 each    up to 8 ancestors: line, last version seen
-//	4 each        format 1: up to 4 hashes of writes; format 2: up to 15 of passed writes
-//	8 + 8 + 8     format 2: the write's mark, parent, first ancestor to keep
+//	4 each        format 1: up to 4 hashes of writes; from 2: up to 15 of passed writes
+//	8 + 8 + 8     from format 2: the write's mark, parent, first ancestor to keep
 //	8 + 5         if flagged, the version that it was restored over (top bit: by the disk that wrote it), and its age then in milliseconds
+//	1 + n         format 3: further fields, each a tag, a length and so many bytes
 //	32 + 32 + 64  the body's SHA-256, the owner's Ed25519 key, its certificate
 //	64            signature on the incident's key and the above
 func (c *Commit) Append(b []byte) []byte {
@@ -223,7 +230,7 @@ func (c *Commit) Append(b []byte) []byte {
 	for _, w := range hashes {
 		b = binary.BigEndian.AppendUint32(b, w)
 	}
-	if c.format() == 2 {
+	if c.format() >= 2 {
 		for _, field := range [...]uint64{uint64(c.Mark), uint64(c.Parent), uint64(c.KeepFrom)} {
 			b = binary.BigEndian.AppendUint64(b, field)
 		}
@@ -235,6 +242,9 @@ func (c *Commit) Append(b []byte) []byte {
 		}
 		b = binary.BigEndian.AppendUint64(b, over)
 		b = append(b, binary.BigEndian.AppendUint64(nil, uint64(c.Restore.Age.Milliseconds()))[3:]...)
+	}
+	if c.format() == 3 {
+		b = append(append(b, byte(len(c.Extra))), c.Extra...)
 	}
 	b = append(b, c.Digest[:]...)
 	b = append(b, c.PublicKey[:]...)
@@ -271,13 +281,16 @@ func (c *Commit) parse(b []byte) (rest []byte, err error) {
 	for range counts & 15 {
 		c.format1Writes = append(c.format1Writes, uint32(f.number(4)))
 	}
-	if format == 2 {
+	if format >= 2 {
 		c.Passed, c.format1Writes = c.format1Writes, nil
 		c.Mark, c.Parent, c.KeepFrom = Mark(f.number(8)), Version(f.number(8)), Version(f.number(8))
 	}
 	if flags&flagRestore != 0 {
 		over := f.number(8)
 		c.Restore = Restore{Version(over &^ restoreOwn), time.Duration(f.number(5)) * time.Millisecond, flags&flagOverwrites != 0, over&restoreOwn != 0}
+	}
+	if format == 3 {
+		c.Extra = Extra(f.text())
 	}
 	for _, field := range [...][]byte{c.Digest[:], c.PublicKey[:], c.Certificate[:], c.Signature[:]} {
 		copy(field, f.take(len(field)))

@@ -12,7 +12,7 @@ func largestCommit() Commit {
 		Owner: strings.Repeat("o", MaxOwnerBytes), Name: strings.Repeat("n", MaxNameBytes), Type: strings.Repeat("t", MaxTypeBytes),
 		Place: Place{-339e6, -706e6, true, Extent{-34e7, -71e7, -33e7, -70e7}}, Version: MaxVersion, Size: 4, Digest: [32]byte{1}, Line: 2,
 		Ancestry: []Ancestor{MaxAncestors - 1: {3, 4}}, Mark: 5, Parent: 9, KeepFrom: 8, Again: true, Restore: Restore{MaxVersion, MaxRestoredAge, true, true}, Unvouched: true, Supplants: true,
-		PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
+		Extra: Extra("").With(200, strings.Repeat("x", maxExtraBytes-2)), PublicKey: [32]byte{6}, Certificate: [64]byte{7}, Signature: [64]byte{8},
 	}
 }
 
@@ -54,6 +54,21 @@ func TestACommitPassesOnlyAsManyWritesAsItHasRoomFor(t *testing.T) {
 	c.Passed = []uint32{1}
 	if _, _, err := ParseHead(c.Append(nil)); err == nil {
 		t.Error("a commit over the limit parsed")
+	}
+}
+
+func TestACommitKeepsFieldsThatThisBuildDoesNotKnow(t *testing.T) {
+	c := Commit{Owner: "o", Name: "n", Version: 1, Mark: 1, Extra: Extra("").With(200, "later").With(TagUndated, "").With(201, "x")}
+	b := c.Append(nil)
+	got, _, err := ParseHead(b)
+	if err != nil || !bytes.Equal(got.Append(nil), b) || !got.Extra.Has(TagUndated) || got.Extra.Has('l') {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	for _, bad := range []Extra{"", "a", c.Extra.With(202, strings.Repeat("x", maxExtraBytes))} {
+		c.Extra = bad
+		if _, _, err := ParseHead(c.Append(nil)); err == nil {
+			t.Errorf("%q parsed", bad)
+		}
 	}
 }
 

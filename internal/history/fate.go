@@ -1,0 +1,30 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cairn/internal/item"
+)
+
+// Outlives reports whether a saved commit leaves nothing of a lower one to keep: it descends from that
+// one, or from another signing of the same write, or is such a signing itself.
+func Outlives(c, old *item.Commit) bool {
+	mark := MarkOf(old)
+	restoredTwice := c.IsRestored() && old.IsRestored() && c.Digest == old.Digest && item.SameAsOf(c.Type).Version == item.SameAsOf(old.Type).Version
+	return c.Version > old.Version && (c.Follows(old) || MarkOf(c) == mark || c.Passes(mark) || restoredTwice)
+}
+
+// FatesOf returns what becomes of each of an item's saved versions but the highest. It rests on signatures alone, so any device may act on it.
+func FatesOf(commits []*item.Commit) map[item.Version]Fate {
+	commits = slices.SortedFunc(slices.Values(commits), func(a, b *item.Commit) int { return cmp.Compare(b.Version, a.Version) })
+	fates := map[item.Version]Fate{}
+	for n, old := range commits {
+		if slices.ContainsFunc(commits[:n], func(c *item.Commit) bool { return Outlives(c, old) }) {
+			fates[old.Version] = Spent
+		} else if n > 0 {
+			fates[old.Version] = Displaced
+		}
+	}
+	return fates
+}

@@ -1,0 +1,38 @@
+package item
+
+// maxExtraBytes has room for a hash and some numbers, and leaves a commit within one frame.
+const maxExtraBytes = 64
+
+// Extra is a commit's further fields: each a tag, a length and so many bytes. A build skips the tags that it does
+// not know, but keeps their bytes, so it can check and pass on what a later release has signed.
+type Extra string
+
+// Tag names one of those fields. Numbers are never used again.
+type Tag byte
+
+// TagUndated has no value. It says that the write's request had no date, so the write may be older than its age.
+const TagUndated Tag = 1
+
+// With returns e with one more field.
+func (e Extra) With(tag Tag, value string) Extra {
+	return e + Extra([]byte{byte(tag), byte(len(value))}) + Extra(value)
+}
+
+// Has reports whether e has a field with this tag.
+func (e Extra) Has(tag Tag) bool {
+	for f := (fields{rest: []byte(e)}); len(f.rest) > 0; f.text() {
+		if Tag(f.number(1)) == tag {
+			return true
+		}
+	}
+	return false
+}
+
+func (e Extra) isWhole() bool {
+	f := fields{rest: []byte(e)}
+	for len(f.rest) > 0 {
+		f.number(1)
+		f.text()
+	}
+	return !f.short && len(e) <= maxExtraBytes
+}

@@ -1,0 +1,120 @@
+package order
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+)
+
+// Saved is a version of an own item whose commit is at hand.
+type Saved struct {
+	*item.Commit
+	history.Timing
+	Ticket  *Ticket // of its write, or of the one that it only restores, if this disk has signed that
+	Revoked bool    // written with a key that the owner's has replaced
+	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
+	Inherited bool
+}
+
+// Resolution says which of an item's versions belongs on top.
+type Resolution struct {
+	Top   Saved
+	Again bool // it is not the highest, so the owner must sign it again. Until then nothing may go, and the rest is unset
+	Fates map[item.Version]history.Fate
+	// Earlier has the displaced versions that are proven to be earlier than the top. The others are conflicts.
+	Earlier []item.Version
+}
+
+// Resolve puts the latest write on top, given at least one version. Where nothing tells, the higher number stays.
+func Resolve(run Run, saved []Saved) Resolution {
+	saved = slices.SortedFunc(slices.Values(saved), func(a, b Saved) int { return cmp.Compare(b.Version, a.Version) })
+	commits := make([]*item.Commit, len(saved))
+	for n, s := range saved {
+		commits[n] = s.Commit
+	}
+	r := Resolution{Top: saved[0], Fates: history.FatesOf(commits)}
+	rivals := slices.DeleteFunc(saved[1:], func(s Saved) bool { return r.Fates[s.Version] != history.Displaced })
+	for _, s := range rivals {
+		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(s, r.Top) {
+			r = Resolution{Top: s, Again: true}
+		}
+	}
+	for _, s := range rivals {
+		// A finder's write is never the last word on one that is not.
+		if !r.Again && prove(run, s, r.Top) == earlier && (s.Revoked || !r.Top.Revoked) {
+			r.Earlier = append(r.Earlier, s.Version)
+		}
+	}
+	return r
+}
+
+// prove places a version against one with a higher number that does not descend from it.
+func prove(run Run, lower, higher Saved) placing {
+	switch {
+	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey && !higher.Unvouched): // a finder's must not come back
+		if higher.Inherited && !higher.Revoked {
+			return unproven
+		}
+		return earlier
+	case higher.Revoked && !lower.Revoked && !lower.Inherited && !onlyRestores(lower), lower.Passes(history.MarkOf(higher.Commit)):
+		return later
+	case higher.IsRestored() && higher.Restore.Over == lower.Version:
+		return earlier
+	}
+	switch l, h := lower.Ticket, higher.Ticket; {
+	case l != nil && h != nil && h.Before(*l):
+		return later
+	case l != nil && h != nil && l.Before(*h):
+		return earlier
+	case l != nil && h != nil:
+		return unproven
+	case isMeasured(lower) && isMeasured(higher) && (lower.At-higher.At).Abs() > lag:
+		return placing(cmp.Compare(lower.At, higher.At))
+	case l != nil && l.IsNewIn(run) && !isTwins(run, higher):
+		return later
+	case h != nil && h.IsNewIn(run) && !isTwins(run, lower):
+		return earlier
+	}
+	return unproven
+}
+
+// isMeasured reports whether running clocks have timed a version since its first sending.
+func isMeasured(s Saved) bool {
+	return s.Trust == history.Measured && !s.IsRestored() && !s.Extra.Has(item.TagUndated)
+}
+
+// isTwins reports whether a version that this disk did not sign was written during this run.
+func isTwins(run Run, s Saved) bool { return s.Trust == history.Measured && s.At > run.Began }
+
+// onlyRestores reports whether a version has the place of the one that it brings back.
+func onlyRestores(s Saved) bool { return s.IsRestored() && !s.Restore.Overwrites }
+
+// outranks reports whether the lower of two versions in conflict is the one for readers to get. Numbers come from wall
+// clocks too, so they give way where the ages and a second sign both speak against them. It stays a conflict.
+func outranks(lower, higher Saved) bool {
+	written := higher.At + higher.Restore.Age
+	switch {
+	case lower.Revoked && !higher.Revoked, lower.Ticket != nil && higher.Ticket != nil:
+		return false
+	case isMeasured(lower) && isMeasured(higher):
+		return lower.At > written && !higher.Again
+	case onlyRestores(lower):
+		return lower.Restore.Own && !higher.Again && lower.Trust > history.SetBack && lower.At > written && !sawContent(higher, lower)
+	case onlyRestores(higher) && !higher.Again && lower.Version > higher.Restore.Over: // earlier releases left no step above a version
+		return true
+	case lower.Extra.Has(item.TagUndated) && len(higher.Passed) == item.MaxPassed: // it may repeat a write that the other had no room to name
+		return false
+	}
+	// What a disk signs comes after what it has forgotten, unless it was taken out and put back. A second signing is not undone by a guess.
+	return lower.Ticket != nil && !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack)
+}
+
+// sawContent reports whether a version descends from the one that another restores.
+func sawContent(s, restored Saved) bool {
+	content := item.SameAsOf(restored.Type).Version
+	return slices.ContainsFunc(append([]item.Ancestor{{Line: restored.Line}}, restored.Ancestry...), func(a item.Ancestor) bool {
+		return s.Follows(&item.Commit{Line: a.Line, Version: content})
+	})
+}
