@@ -15,10 +15,11 @@ import (
 const (
 	maxConnections = 2048 // above the sum of the request limits, so that those refuse first
 	maxHeaderBytes = 16 << 10
-	// stallTimeout bounds how long a client may take over a request, an answer or one part of a stream.
-	stallTimeout = 30 * time.Second
-	idleTimeout  = 5 * time.Minute
-	stopTimeout  = time.Second
+	// stallTimeout bounds how long a client may make no progress with a request or an answer.
+	stallTimeout  = 30 * time.Second
+	answerTimeout = schema.MaxWait + stallTimeout // from a request's end to its answer's start
+	idleTimeout   = 5 * time.Minute
+	stopTimeout   = time.Second
 )
 
 // ErrBadAddress means that an address is malformed, or too open for its Access.
@@ -37,42 +38,42 @@ func Listen(address string, access Access) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener := timedListener{tcp}
+	listener := socketListener{tcp}
 	if access.Certificate != nil {
 		return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{*access.Certificate}, NextProtos: []string{"h2", "http/1.1"}}), nil
 	}
 	return listener, nil
 }
 
-// Serve answers requests until ctx ends, and then tells those that still wait.
+// Serve answers the requests of a listener from Listen until ctx ends, and then tells those that still wait.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	connections, err := newConnections()
 	if err != nil {
 		return err
 	}
 	server := &http.Server{
-		Handler:     notingHandled(s),
+		Handler:     attending(ctx, s),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: withConn,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateIdle {
-				conn.(*jsonConn).handled.Store(false)
+				conn.(*clientConn).handled.Store(false)
 			}
 			connections.track(conn, state)
 		},
 		MaxHeaderBytes:               2 * maxHeaderBytes, // the API measures them more exactly
 		ReadTimeout:                  stallTimeout,
-		WriteTimeout:                 schema.MaxWait + stallTimeout,
+		WriteTimeout:                 answerTimeout,
 		IdleTimeout:                  idleTimeout,
 		DisableGeneralOptionsHandler: true,
 	}
 	// With HTTP/2, a client that has many reads waiting needs only one connection.
 	server.Protocols = new(http.Protocols)
 	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true) // also within TLS, see jsonListener
+	server.Protocols.SetUnencryptedHTTP2(true) // also within TLS, see clientConn
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes}
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(jsonListener{listener, s.device.Identity().IncidentID}) }()
+	go func() { failed <- server.Serve(clientListener{listener, s.device.Identity().IncidentID}) }()
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())
@@ -84,26 +85,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return server.Close()
 	}
 	return nil
-}
-
-// stream is a long answer or request, which may go on while it makes progress.
-type stream struct {
-	w http.ResponseWriter
-	r *http.Request
-}
-
-// extend fails only for a connection that has closed, which the next read or write finds.
-func (s stream) extend() {
-	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(stallTimeout))
-}
-
-func (s stream) Write(b []byte) (int, error) {
-	s.extend()
-	return s.w.Write(b)
-}
-
-func (s stream) Read(b []byte) (int, error) {
-	s.extend()
-	_ = http.NewResponseController(s.w).SetReadDeadline(time.Now().Add(stallTimeout))
-	return s.r.Body.Read(b)
 }

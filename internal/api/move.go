@@ -28,7 +28,7 @@ func (s *Server) export(w http.ResponseWriter, r request) error {
 	w.Header().Set("Content-Type", archive.MediaType)
 	w.Header().Set("Content-Disposition", `attachment; filename="items.cairn"`)
 	// Otherwise it fails only if the client has gone, and the file then lacks its end.
-	if err := archive.Export(stream{w, r.Request}, s.device, order); errors.Is(err, archive.ErrNoMatch) {
+	if err := archive.Export(w, s.device, order); errors.Is(err, archive.ErrNoMatch) {
 		w.Header().Del("Content-Disposition")
 		return refuse(http.StatusNotFound, schema.NotFound, "This device knows of no item or deletion with that prefix and owner.").because("no-match")
 	}
@@ -36,7 +36,7 @@ func (s *Server) export(w http.ResponseWriter, r request) error {
 }
 
 func (s *Server) importFile(w http.ResponseWriter, r request) error {
-	imported, err := archive.Import(stream{w, r.Request}, s.device)
+	imported, err := archive.Import(r.Body, s.device)
 	if err != nil {
 		return badRequest("Stopped because %v.", err)
 	}

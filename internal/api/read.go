@@ -42,7 +42,6 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 		read.Wait = 0
 	}
 	result, err := s.readAnySpelling(w, r, read)
-	stream{w, r.Request}.extend()
 	if !mayWait && result.Sealed == nil {
 		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
 	}

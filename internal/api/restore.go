@@ -18,7 +18,7 @@ import (
 
 // restore takes this device's own signed versions back from an export.
 func (s *Server) restore(w http.ResponseWriter, r request) error {
-	imported, err := archive.Restore(stream{w, r.Request}, s.device)
+	imported, err := archive.Restore(r.Body, s.device)
 	if err != nil {
 		return badRequest("Stopped because %v.", err)
 	}

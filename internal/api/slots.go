@@ -115,7 +115,7 @@ func (w watchedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w watchedWriter) Write(p []byte) (int, error) {
 	defer w.slots.await(http.NewResponseController(w.ResponseWriter).SetWriteDeadline)()
-	return stream{w: w.ResponseWriter}.Write(p)
+	return w.ResponseWriter.Write(p)
 }
 
 // FlushError is what http.ResponseController calls.

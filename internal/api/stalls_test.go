@@ -27,7 +27,7 @@ type narrow struct{ net.Listener }
 func (n narrow) Accept() (net.Conn, error) {
 	conn, err := n.Listener.Accept()
 	if err == nil {
-		err = conn.(*timedConn).SetWriteBuffer(4096)
+		err = conn.(*socket).SetWriteBuffer(4096)
 	}
 	return conn, err
 }

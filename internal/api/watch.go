@@ -13,7 +13,10 @@ import (
 	"example.com/cairn/internal/node"
 )
 
-const watchBatch = 256
+const (
+	watchBatch   = 256
+	watchComment = ": waiting\n\n"
+)
 
 func (s *Server) watch(w http.ResponseWriter, r request) error {
 	prefix, owner := s.filter(r)
@@ -24,17 +27,17 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 	if r.Method == http.MethodHead {
 		return nil
 	}
-	events := stream{w, r.Request}
 	if since == "" {
 		// A browser that reconnects before the first event goes on from here. With no data it is no event.
 		cursor = s.device.Changes(core.Cursor{}, prefix, owner, 1).Next
-		fmt.Fprintf(events, "id: %s\n\n", formatCursor(cursor))
+		fmt.Fprintf(w, "id: %s\n\n", formatCursor(cursor))
 	}
 	heartbeat := time.NewTicker(schema.WatchHeartbeat) // so that either end notices if the other has gone
 	defer heartbeat.Stop()
+	inputEnd := r.inputEnd()
 	for {
 		changes := s.device.Changes(cursor, prefix, owner, watchBatch)
-		if writeEvents(events, changes) != nil || http.NewResponseController(w).Flush() != nil {
+		if writeEvents(w, changes) != nil || http.NewResponseController(w).Flush() != nil {
 			return nil
 		}
 		if changes.Next != cursor {
@@ -45,8 +48,11 @@ func (s *Server) watch(w http.ResponseWriter, r request) error {
 		case <-r.Context().Done():
 			return nil
 		case <-changes.More:
+		case <-inputEnd:
+			inputEnd = nil
+			fmt.Fprint(w, watchComment)
 		case <-heartbeat.C:
-			fmt.Fprintf(events, ": waiting\n\n")
+			fmt.Fprint(w, watchComment)
 		}
 	}
 }

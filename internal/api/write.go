@@ -49,7 +49,7 @@ func (s *Server) awaitNote(r request, write core.WriteRequest) {
 }
 
 func (s *Server) noteHangUp(r request, write *core.WriteRequest) {
-	if write.Abandoned = r.abandoned(); write.Abandoned {
+	if write.Abandoned = r.hasHungUp(); write.Abandoned {
 		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
 	}
 }
