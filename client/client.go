@@ -115,6 +115,7 @@ type request struct {
 	body         io.Reader
 	// connected is called, if set, when it is about to be written to a connection. It may change the header.
 	connected func(net.Conn, http.Header)
+	moved     func() // is called, if set, as its body goes
 }
 
 // send returns the device's answer, whatever its status.
@@ -124,6 +125,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 		return nil, err
 	}
 	out.URL.RawQuery = r.query.Encode()
+	if r.moved != nil && out.ContentLength > 0 {
+		out.Body = movingBody{out.Body, r.moved}
+	}
 	if r.header != nil {
 		out.Header = r.header.Clone()
 	}
@@ -167,15 +171,33 @@ type answer struct {
 	body   []byte
 }
 
-// exchange gives up on a device that takes much longer than it was told to wait.
-func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, wait+answerGrace)
-	defer cancel()
-	response, err := c.send(ctx, r)
-	if err != nil {
-		return answer{}, err
+// exchange gives up on a device that makes no progress for much longer than it was told to wait.
+func (c *Client) exchange(ctx context.Context, r request, wait time.Duration) (a answer, err error) {
+	watched, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	stall := time.AfterFunc(wait+answerGrace, giveUp)
+	defer stall.Stop()
+	r.moved = func() { stall.Reset(wait + answerGrace) }
+	response, err := c.send(watched, r)
+	if err == nil {
+		response.Body = movingBody{response.Body, r.moved}
+		a, err = c.readAnswer(response)
 	}
-	return c.readAnswer(response)
+	if err != nil && watched.Err() != nil && ctx.Err() == nil {
+		err = c.noAnswer(context.DeadlineExceeded)
+	}
+	return a, err
+}
+
+// movingBody reports each part of a body that goes or comes.
+type movingBody struct {
+	io.ReadCloser
+	moved func()
+}
+
+func (b movingBody) Read(p []byte) (int, error) {
+	defer b.moved()
+	return b.ReadCloser.Read(p)
 }
 
 func (c *Client) readAnswer(response *http.Response) (answer, error) {

@@ -23,6 +23,7 @@ type scripted struct {
 	server *httptest.Server
 
 	mu       sync.Mutex
+	tip      uint64
 	answers  []http.HandlerFunc
 	requests []*http.Request
 	bodies   []string
@@ -38,6 +39,10 @@ func script(t *testing.T, floors client.Floors, answers ...http.HandlerFunc) *sc
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
+		if r.URL.Query().Has("name") {
+			json.NewEncoder(w).Encode(schema.Listing{Tip: s.tip})
+			return
+		}
 		s.requests, s.bodies = append(s.requests, r), append(s.bodies, string(must(io.ReadAll(r.Body))))
 		s.answers[min(len(s.requests), len(s.answers))-1](w, r)
 	}))

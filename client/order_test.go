@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net"
 	"net/http"
@@ -38,12 +39,32 @@ func TestARepeatSaysWhatItWasFirstSentOverAndWhetherItsTimeIsAGuess(t *testing.T
 	}
 }
 
-func TestACallersOwnKeyIsNeverDated(t *testing.T) {
-	device := script(t, nil, hangUp, version(5))
-	must(device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: "mine", After: "earlier"}))
-	dates, after := device.sent(header(schema.HeaderRepeatAfter)), device.sent(header(schema.HeaderAfter))
-	if !slices.Equal(dates, []string{"", ""}) || !slices.Equal(after, []string{"earlier", "earlier"}) {
-		t.Errorf("dated %q, after %q", dates, after)
+func TestAWriteIsMadeOverTheTipOfItsFirstTry(t *testing.T) {
+	var device *scripted
+	device = script(t, nil, func(w http.ResponseWriter, r *http.Request) { device.tip = 9; hangUp(w, r) }, version(8))
+	device.tip = 7
+	must(device.Put(t.Context(), "map", nil, client.WriteOptions{}))
+	if over, key := device.sent(header(schema.HeaderSentOver)), device.sent(keyOf)[0]; !slices.Equal(over, []string{"7", "7"}) || schema.ClientKeys.Over(key) != 7 {
+		t.Errorf("sent over %q, with the key %s", over, key)
+	}
+}
+
+func TestACallersOwnKeyIsARepeatThatProvesNothingUnlessItIsCalledAFirstTry(t *testing.T) {
+	for _, first := range []bool{false, true} {
+		device := script(t, nil, hangUp, version(8))
+		device.tip = 7
+		must(device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: "mine", FirstTry: first, After: "earlier"}))
+		got := device.sent(func(r *http.Request) string {
+			return fmt.Sprintf("%s after %s over %q new %t guessed %q", keyOf(r), r.Header.Get(schema.HeaderAfter),
+				r.Header.Get(schema.HeaderSentOver), r.Header.Get(schema.HeaderRepeatAfter) == "0", r.Header.Get(schema.HeaderRepeatGuessed))
+		})
+		want := slices.Repeat([]string{`mine after earlier over "" new false guessed "true"`}, 2)
+		if first {
+			want = []string{`mine after earlier over "7" new true guessed ""`, `mine after earlier over "7" new false guessed ""`}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("first try %t: it sent %q", first, got)
+		}
 	}
 }
 

@@ -33,6 +33,7 @@ type Version struct {
 	Extent         *Extent
 	SameAs         *SameAs // the version that this one only repeats, which is the one for a follow-up to name
 	Displaced      uint64  // a saved version that the owner wrote over unseen, so this may not be the whole story
+	Conflict       bool    // nothing shows whether this version or Displaced was written later; the owner's next write settles it
 	Urgent         bool
 	Age            time.Duration // since its writer handed it over
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
@@ -164,6 +165,7 @@ func (a answer) version(name string) (v Version, err error) {
 		AgeAtLeast:     a.header.Get(schema.HeaderAgeAtLeast) != "",
 		AgeGuessed:     a.header.Get(schema.HeaderAgeGuessed) != "",
 		CheckedAtLeast: a.header.Get(schema.HeaderCheckedAtLeast) != "",
+		Conflict:       a.header.Get(schema.HeaderConflict) != "",
 		Urgent:         a.header.Get(schema.HeaderUrgent) != "",
 		Revoked:        a.header.Get(schema.HeaderRevoked) != "",
 		Unchanged:      a.status == http.StatusNotModified,

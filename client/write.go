@@ -35,6 +35,7 @@ type WriteOptions struct {
 	Wait           time.Duration // for a second device, on each try; 5 s if 0
 	Settle         time.Duration // how long an unconfirmed write is repeated; DefaultSettle if 0, not at all if NoWait
 	IdempotencyKey string        // of an unconfirmed write, to go on settling it; a new one if empty
+	FirstTry       bool          // IdempotencyKey is the caller's own, and has never been sent
 
 	// What these leave open comes from the body if that is a photo or a map layer, or else from the earlier version.
 	Place    *Place  // that the item is about
@@ -79,24 +80,14 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	if err != nil {
 		return Written{}, err
 	}
-	keyAge := schema.ClientKeys.Age(options.IdempotencyKey, time.Now())
-	first := options.IdempotencyKey == ""
-	if first { // the key carries a version that the write is known to come after, whatever the clocks say later
-		floor, _ := c.raiseFloor(ItemID{device.incident, device.name, name}, 0) // floors that fail are reported once it is saved
-		options.IdempotencyKey = schema.ClientKeys.NewOver(time.Now(), cmp.Or(options.Restores, floor))
-	}
+	// As on the device, only a plain Put takes its name as it is spelled.
+	anySpelling := method == http.MethodDelete || options.IfVersion != 0 || options.IfAbsent || options.After != ""
+	sent := c.sendingOf(ctx, ItemID{device.incident, device.name, name}, anySpelling, options)
+	options.IdempotencyKey = sent.key
 	// Naming the owner keeps a repeat from being saved by another device that has taken over the URL.
 	written := Written{Owner: device.name, Name: name}
 	r := options.request(method, schema.ItemPath(device.name, name))
-	if first {
-		r.header.Set(schema.HeaderRepeatAfter, "0")
-	} else if keyAge > 0 {
-		r.header.Set(schema.HeaderRepeatGuessed, "true")
-	}
-	if over := schema.ClientKeys.Over(options.IdempotencyKey); over != 0 {
-		r.header.Set(schema.HeaderSentOver, strconv.FormatUint(over, 10))
-	}
-	a, err := c.settle(ctx, r, body, options, keyAge)
+	a, err := c.settle(ctx, r, body, options, sent)
 	switch {
 	case err != nil:
 		c.known.Store(nil)
@@ -161,18 +152,14 @@ func (o WriteOptions) request(method, path string) request {
 
 // settle sends a write until its outcome is known. Once a try has left it in doubt, only
 // success ends the doubt: a device that has lost its disk cannot vouch for "not saved".
-// A key has an age if an earlier call ended in that doubt.
-func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, keyAge time.Duration) (answer, error) {
+func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, sent sending) (answer, error) {
 	began := time.Now()
 	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
-	dated := keyAge > 0 || r.header.Get(schema.HeaderRepeatAfter) != "" // a caller's own key may have been sent at any time
 	var connected atomic.Bool
-	for inDoubt := keyAge > 0; ; inDoubt = true {
+	for inDoubt := sent.repeats; ; inDoubt = true {
 		date := func(header http.Header) {
 			elapsed := max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a suspension
-			if dated && (inDoubt || elapsed > firstTryWithin) {
-				header.Set(schema.HeaderRepeatAfter, strconv.FormatInt(max((keyAge+elapsed).Milliseconds(), 1), 10))
-			}
+			sent.describe(header, elapsed, !inDoubt)
 		}
 		date(r.header) // for a transport that copies the request, or does not report its connection
 		r.body, r.connected = bytes.NewReader(body), func(conn net.Conn, header http.Header) {
@@ -188,7 +175,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		}
 		refusal, answered := errors.AsType[*Error](err)
 		unknown := errors.Is(err, ErrUnconfirmed) || a.status == http.StatusInternalServerError || !answered && connected.Load()
-		if !inDoubt && !unknown || keyAge > 0 && answered && refusal.Kind == schema.KeyReused {
+		if !inDoubt && !unknown || sent.repeats && answered && refusal.Kind == schema.KeyReused {
 			return a, err
 		}
 		doubt := &Error{Kind: ErrUnconfirmed, IdempotencyKey: options.IdempotencyKey, Status: a.status, Detail: "This write may or may not be saved."}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,8 @@ type session struct {
 	in             io.Reader
 	rawOut, rawLog io.Writer
 	floors         commandFloors
-	unseen         *client.Client // for reads that the user is not shown, and that must not count as theirs
+	device         atomic.Pointer[client.Status] // as first asked, for its name and incident
+	unseen         *client.Client                // for reads that the user is not shown, and that must not count as theirs
 }
 
 // addClientCommand adds a command that talks to a device, and returns it for further flags.

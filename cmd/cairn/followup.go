@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
-	"crypto/sha256"
 	"fmt"
 	"mime"
 	"slices"
@@ -93,55 +91,4 @@ func (s *session) lastSeen(owner, name string) (version uint64, read bool, _ err
 		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will not head the new one.\n", owner, name)
 	}
 	return seen, true, err
-}
-
-// Get also notes which version the one that was read only repeats. The catalog tells that of the latest alone.
-func (s *session) Get(ctx context.Context, owner, name string, options client.ReadOptions) (client.Version, error) {
-	got, err := s.Client.Get(ctx, owner, name, options)
-	if err != nil || got.SameAs == nil {
-		return got, err
-	}
-	status, err := s.Status(ctx)
-	if err == nil {
-		_, err = s.floors.Raise(firstOfVersion(client.ItemID{Incident: status.IncidentID, Owner: got.Owner, Name: got.Name}, got.Version), got.SameAs.Version)
-	}
-	return got, err
-}
-
-// Put also notes what the user has queued, since that gets its version, which would raise the floor, only later.
-func (s *session) Put(ctx context.Context, name string, body []byte, options client.WriteOptions) (client.Written, error) {
-	written, err := s.Client.Put(ctx, name, body, options)
-	if written.Queued == nil {
-		return written, err
-	}
-	// It is queued whatever fails here. Without the note, a follow-up names the version before, and says so.
-	if status, err := s.Status(ctx); err == nil {
-		id := client.ItemID{Incident: status.IncidentID, Owner: written.Queued.Owner, Name: written.Queued.Name}
-		if floor, _ := (userFloors{}).Raise(id, 0); floor != 0 {
-			_, _ = userFloors{}.Raise(queuedOver(id, body), floor)
-		}
-	}
-	return written, err
-}
-
-// wasQueued reports whether an own item's version has the body that the user has queued since their floor last rose.
-func (s *session) wasQueued(id client.ItemID, version, floor uint64) bool {
-	got, err := s.unseen.Get(s.ctx, id.Owner, id.Name, client.ReadOptions{Wait: client.NoWait})
-	if err != nil || got.Version != version {
-		return false
-	}
-	over, _ := userFloors{}.Raise(queuedOver(id, got.Body), 0)
-	return over == floor
-}
-
-// queuedOver names the note of the floor at which a body was queued.
-func queuedOver(id client.ItemID, body []byte) client.ItemID {
-	id.Name += fmt.Sprintf("\nqueued %x", sha256.Sum256(body))
-	return id
-}
-
-// firstOfVersion names Get's note among the floors. No item's name has a line break.
-func firstOfVersion(id client.ItemID, version uint64) client.ItemID {
-	id.Name += fmt.Sprintf("\n%d", version)
-	return id
 }

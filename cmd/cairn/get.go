@@ -104,7 +104,9 @@ func describeVersion(v client.Version) string {
 	if v.SupersededBy != 0 {
 		text += fmt.Sprintf("; OUTDATED, superseded by version %d", v.SupersededBy)
 	}
-	if v.Displaced != 0 {
+	if v.Conflict {
+		text += fmt.Sprintf(`; in CONFLICT with version %d, which may be the later one: see "cairn displaced"`, v.Displaced)
+	} else if v.Displaced != 0 {
 		text += fmt.Sprintf(`; its owner wrote over version %d UNSEEN: see "cairn displaced"`, v.Displaced)
 	}
 	if v.Urgent {
@@ -124,7 +126,7 @@ func versionJSON(v client.Version, deleted bool) map[string]any {
 		"owner": v.Owner, "name": v.Name, "version": v.Version,
 		"age_ms": v.Age.Milliseconds(), "age_at_least": v.AgeAtLeast, "age_guessed": v.AgeGuessed,
 		"checked_ms": v.Checked.Milliseconds(), "checked_at_least": v.CheckedAtLeast,
-		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced, "same_as": v.SameAs,
+		"place": v.Place, "extent": v.Extent, "deleted": deleted, "unchanged": v.Unchanged, "superseded_by": v.SupersededBy, "revoked": v.Revoked, "urgent": v.Urgent, "displaced": v.Displaced, "conflict": v.Conflict, "same_as": v.SameAs,
 	}
 	if !deleted && !v.Unchanged {
 		addBodyJSON(fields, v.Type, v.Body)

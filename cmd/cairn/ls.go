@@ -187,7 +187,9 @@ func printRows(out *bufio.Writer, items []client.Item, first bool) error {
 // describeItem gives an item's full name, and whatever its reader must not overlook.
 func describeItem(it client.Item) string {
 	text := it.Owner + "/" + it.Name
-	if it.Displaced {
+	if it.Conflict {
+		text += fmt.Sprintf("  (in CONFLICT with version %d)", it.DisplacedVersion)
+	} else if it.Displaced {
 		text += "  (has a DISPLACED version)"
 	}
 	if it.Urgent {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
 )
 
@@ -82,6 +84,9 @@ func (o *putOptions) run(s *session, args []string) error {
 	if err != nil {
 		return err
 	}
+	if err := o.guardUnseen(s, name, content{body: body}, ahead.queued); err != nil {
+		return s.failedOn(client.Me, name, err)
+	}
 	d := o.newDraft(s, name, file, body, ahead.queued)
 	o.complete(&d, o.relabels())
 	if err := cmp.Or(o.guardKept(s, &d, ahead), o.nameSubject(s, &d, ahead.queued)); err != nil {
@@ -92,6 +97,10 @@ func (o *putOptions) run(s *session, args []string) error {
 	o.unplaced.report(s)
 	stop := s.waiting("Saving " + name)
 	written, err := s.Put(s.ctx, name, body, d.options)
+	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == schema.ReasonOtherLabels && o.place == "here" {
+		d.options.Place = nil // "here" is where the first try was made
+		written, err = s.Put(s.ctx, name, body, d.options)
+	}
 	stop()
 	return s.reportWrite("Saved", written, err)
 }

@@ -105,7 +105,7 @@ func (d *draft) isEdit() bool      { return d.earlier.Name != "" }
 func (d *draft) hasSameBody() bool { return d.isEdit() && bytes.Equal(d.body, d.earlier.Body) }
 
 // mayKeepType is false for a repeat too, since the write that is under way may be its own first try.
-func (o *putOptions) mayKeepType() bool { return o.Type == "" && o.IdempotencyKey == "" }
+func (o *putOptions) mayKeepType() bool { return o.Type == "" && !o.isRepeat() }
 
 // guardKept lets no caption, other chosen type or urgency outlive the write that it was in, and no type pass one that may have changed it.
 func (o *putOptions) guardKept(s *session, d *draft, ahead writesAhead) error {

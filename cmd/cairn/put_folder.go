@@ -136,7 +136,7 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	o.complete(&d, true)
 	if o.warn(s, &d); d.changesNothing() && !ahead.has(f.Name) {
 		f.Owner, f.Version, f.Outcome = d.earlier.Owner, d.earlier.Version, "unchanged"
-		return nil
+		return s.noteSeen(d.earlier)
 	}
 	if err := o.guardKept(s, &d, ahead); err != nil {
 		return err
@@ -144,6 +144,9 @@ func (o *putOptions) saveFile(s *session, f *folderFile, ahead writesAhead) erro
 	if q := ahead.lastQueued(f.Name, d.options.After); q != nil && o.Queue && d.earlier.Version == 0 && d.repeatsEarlier() {
 		f.Owner, f.Queued, f.Outcome = q.Owner, q, "queued"
 		return nil
+	}
+	if err := o.guardUnseen(s, f.Name, content{body: body}, ahead.queued); err != nil {
+		return err
 	}
 	if err := o.nameSubject(s, &d, ahead.queued); err != nil {
 		return err

@@ -54,7 +54,7 @@ func TestAFolderWithAnUnconfirmedFileIsNotCalledNotSaved(t *testing.T) {
 		}
 		var put putOptions
 		put.add(pflag.NewFlagSet("put", pflag.ContinueOnError))
-		err = explain(put.run(&session{Client: device, ctx: t.Context(), out: io.Discard, log: io.Discard, rawLog: io.Discard}, []string{"notes", folder}))
+		err = explain(put.run(&session{Client: device, unseen: device, ctx: t.Context(), out: io.Discard, log: io.Discard, rawLog: io.Discard}, []string{"notes", folder}))
 		if exit, _ := errors.AsType[exitError](err); exit.code != exitUnconfirmed {
 			t.Errorf("exit code %d, want %d: %v", exit.code, exitUnconfirmed, err)
 		}

@@ -26,8 +26,16 @@ func init() {
 		if err := flags.check(s, name); err != nil {
 			return err
 		}
-		// This raises the floor, which the write's key carries as proof of what it came after. The deletion reports any failure.
-		_, _ = s.Get(s.ctx, client.Me, name, client.ReadOptions{Wait: client.NoWait})
+		if name, err = s.StoredName(s.ctx, client.Me, name); err != nil {
+			return err
+		}
+		queued, err := s.Outbox(s.ctx)
+		if err != nil {
+			return err
+		}
+		if err := flags.guardUnseen(s, name, content{deleted: true}, queued); err != nil {
+			return s.failedOn(client.Me, name, err)
+		}
 		stop := s.waiting("Saving the deletion of " + name)
 		written, err := s.Delete(s.ctx, name, flags.options())
 		stop()

@@ -17,6 +17,7 @@ import (
 type writeFlags struct {
 	client.WriteOptions
 	wait, settle waitFlag
+	overwrite    bool
 	given        func(flag string) bool
 }
 
@@ -27,7 +28,11 @@ func (w *writeFlags) add(flags *pflag.FlagSet) {
 	flags.Var(&w.settle, "settle", "how long to repeat an unconfirmed write")
 	flags.Uint64Var(&w.IfVersion, "if-version", 0, "write only if the item is at this `version`")
 	flags.StringVar(&w.IdempotencyKey, "key", "", "the idempotency `key` of an unconfirmed write, to settle it")
+	flags.BoolVar(&w.FirstTry, "first-try", false, "the --key is your own, and has never been sent")
+	flags.BoolVar(&w.overwrite, "overwrite", false, "write even if the item has changed since you last read or wrote it")
 }
+
+func (w *writeFlags) isRepeat() bool { return w.IdempotencyKey != "" && !w.FirstTry }
 
 // check refuses the values that package client would take for a flag that was left out, as a script's unset variable gives them.
 func (w *writeFlags) check(s *session, name string) error {
@@ -93,6 +98,8 @@ func (s *session) reportWrite(done string, written client.Written, err error) er
 	switch {
 	case refused && refusal.Kind == client.ErrUnconfirmed && !refusal.IsFinal():
 		return fmt.Errorf("%w\nTo settle it, repeat the command with --key %s", err, refusal.IdempotencyKey)
+	case refused && refusal.Reason == schema.ReasonOrderUnknown && schema.MadeAt(refusal.IdempotencyKey).IsZero():
+		return fmt.Errorf("%w\nA new write with a key of your own takes --first-try, and a key that has never been sent", err)
 	case refused && (refusal.Reason == "alone" || refusal.Kind == schema.Queued):
 		return fmt.Errorf("%w\n--queue keeps it in this device's outbox until it can be saved", err)
 	}

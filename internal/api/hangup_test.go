@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/writing"
 )
 
 // unhurried is a scripted device whose reads and writes take a while, as those over the radio do.
@@ -38,7 +38,7 @@ func (d unhurried) Read(ctx context.Context, _ core.ReadRequest) (core.ReadResul
 }
 
 func (d unhurried) Write(ctx context.Context, _ core.WriteRequest) (core.WriteResult, error) {
-	return core.WriteResult{Outcome: custody.Saved, Version: 8}, d.wait(ctx)
+	return core.WriteResult{Outcome: writing.Saved, Version: 8}, d.wait(ctx)
 }
 
 func (unhurried) Changes(core.Cursor, string, string, int) node.Changes { return node.Changes{} }

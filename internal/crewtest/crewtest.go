@@ -113,7 +113,7 @@ func (d *Device) Start() {
 // listen outwaits a program that a test is starting, which shares the last run's socket until it has been loaded.
 func (d *Device) listen() net.Listener {
 	for giveUp := time.Now().Add(patience); ; time.Sleep(10 * time.Millisecond) {
-		listener, err := net.Listen("tcp", d.port.Address())
+		listener, err := api.Listen(d.port.Address(), d.Access)
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(giveUp) {
 			return must(listener, err)
 		}

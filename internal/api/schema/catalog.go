@@ -20,6 +20,7 @@ type Item struct {
 	HeldVersion      uint64  `json:"held_version,omitempty"` // may be an older one, for older=ok
 	Displaced        bool    `json:"displaced"`              // its owner wrote over a saved version unseen, which is kept
 	DisplacedVersion uint64  `json:"displaced_version,omitempty"`
+	Conflict         bool    `json:"conflict,omitempty"`   // nothing shows which of the two was written later
 	SameAs           *SameAs `json:"same_as,omitempty"`    // the version that this one only repeats
 	OneHolder        bool    `json:"one_holder,omitempty"` // it is this device's own, and two holders of this version are not known
 	Reach            string  `json:"reach"`
@@ -42,6 +43,7 @@ type Listing struct {
 	Unplaced     int    `json:"unplaced"`                // left out of an area only for having no place
 	UnknownOwner bool   `json:"unknown_owner,omitempty"` // no such device has been heard of, so it may be mistyped
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
+	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
 	Cursor       string `json:"cursor"`                  // send as since= to watch
 }
 

@@ -9,3 +9,6 @@ const (
 
 // ReasonOrderUnknown is why a write is unconfirmed if the device cannot tell whether it is older than the item's version.
 const ReasonOrderUnknown = "order-unknown"
+
+// ReasonOtherLabels is why a key counts as reused if its write has the same body, but another urgency, type or place.
+const ReasonOtherLabels = "other-labels"

@@ -20,6 +20,7 @@ const (
 	HeaderPlace          = "Cairn-Place"
 	HeaderExtent         = "Cairn-Extent" // SOUTH,WEST,NORTH,EAST
 	HeaderDisplaced      = "Cairn-Displaced"
+	HeaderConflict       = "Cairn-Conflict" // "true" if the displaced version may be the later one
 	HeaderUrgent         = "Cairn-Urgent"
 	HeaderStoredAs       = "Content-Location" // the item's path, if it is spelled otherwise than the request's
 	HeaderSupersededBy   = "Cairn-Superseded-By"
@@ -52,6 +53,7 @@ const (
 	ConditionFailed  = "condition failed"
 	TooLarge         = "too large"
 	KeyReused        = "key reused"
+	DateRequired     = "date required"
 	Busy             = "busy"
 	Internal         = "internal error"
 	Unreachable      = "unreachable in this island"
