@@ -88,6 +88,7 @@ func (c *client) request(ctx context.Context, d *device, number int, row record.
 		return nil, err
 	}
 	request.Header.Set("Idempotency-Key", fmt.Sprint("lab-", number))
+	request.Header.Set("Cairn-Repeat-After-Ms", "0")
 	if row.Kind == record.Write {
 		request.Method = http.MethodPut
 		request.Header.Set("Content-Type", district.ContentType)

@@ -39,7 +39,7 @@ type Plan struct {
 type Write struct {
 	scenario.Op
 	Sendings     []Sending // the first, and then the repeats
-	Dated        bool      // its client says whether each sending is a repeat, and how late
+	Dated        bool      // its repeats say how late they are. Every first sending says that it is one
 	Guessed      bool      // it admits that it reads that off a wall clock
 	NamesVersion bool      // it says which version the item had before the first sending
 }

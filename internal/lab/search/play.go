@@ -54,7 +54,9 @@ func (p *Plan) playWrites(s *sim.Sim) {
 			call = w.begin(s)
 			firsts[next.write] = call
 		} else if call = s.Repeat(call); w.Dated {
-			call.WriteRequest.First, call.WriteRequest.RepeatAfter, call.WriteRequest.Guessed = false, next.After, w.Guessed
+			call.WriteRequest.Guessed = w.Guessed
+		} else {
+			call.WriteRequest.RepeatAfter = 0
 		}
 		call.Queue, call.HangUpAfter, call.SocketTimed = next.Queue, next.HangUpAfter, true
 	}
@@ -67,9 +69,8 @@ func (w Write) begin(s *sim.Sim) (call *sim.Call) {
 	} else {
 		call = s.Write(w.Client, w.Device, w.Item, w.Changed)
 	}
-	call.WriteRequest.First = w.Dated
-	if node := s.Node(w.Device); node != nil && w.NamesVersion {
-		call.WriteRequest.SentOver = node.Highest(call.WriteRequest.Name)
+	if !w.NamesVersion {
+		call.WriteRequest.SentOver = 0
 	}
 	return call
 }

@@ -53,9 +53,11 @@ func (s *Sim) Delete(client, device, item int) *Call {
 	return s.begin(scenario.Op{At: s.Now(), Kind: scenario.Delete, Client: client, Device: device, Item: item})
 }
 
-// Repeat sends a write or a deletion again, with the same idempotency key.
+// Repeat sends a write or a deletion again, with the same idempotency key and the time since its first sending.
 func (s *Sim) Repeat(c *Call) *Call {
-	return s.dispatch(&Call{Op: c.repeated(s.Now()), WriteCall: &WriteCall{WriteRequest: c.WriteRequest}})
+	request := c.WriteRequest
+	request.First, request.RepeatAfter = false, max(s.Now()-time.Duration(c.Start)*time.Millisecond, time.Millisecond)
+	return s.dispatch(&Call{Op: c.repeated(s.Now()), WriteCall: &WriteCall{WriteRequest: request}})
 }
 
 func (c *Call) repeated(at time.Duration) record.Op {
@@ -85,10 +87,14 @@ func (s *Sim) begin(op scenario.Op) *Call {
 		return s.dispatch(s.newRead(row, s.ReadDeadline()))
 	}
 	it := s.Items[op.Item]
-	return s.dispatch(&Call{Op: row, WriteCall: &WriteCall{WriteRequest: core.WriteRequest{
+	request := core.WriteRequest{
 		Name: it.Name, Body: body, Type: s.StoredType(op.Item), Place: it.Place(), Delete: op.Kind == scenario.Delete,
-		IdempotencyKey: fmt.Sprint("call-", s.calls), Wait: district.WriteWait,
-	}}})
+		IdempotencyKey: fmt.Sprint("call-", s.calls), First: true, Wait: district.WriteWait,
+	}
+	if node := s.devices[op.Device].node; node != nil { // as Cairn's clients look it up
+		request.SentOver = node.Highest(it.Name)
+	}
+	return s.dispatch(&Call{Op: row, WriteCall: &WriteCall{WriteRequest: request}})
 }
 
 func (s *Sim) newRead(row record.Op, wait time.Duration) *Call {

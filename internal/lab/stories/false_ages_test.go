@@ -60,7 +60,7 @@ func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 	s.Play(colleague, scenario.Start)
 	s.RunFor(10 * time.Second)
 	repeat := s.Edit(owner, note)
-	repeat.WriteRequest.RepeatAfter = s.Now() - sentAt
+	repeat.WriteRequest.First, repeat.WriteRequest.RepeatAfter = false, s.Now()-sentAt
 	s.Expect(repeat, record.Saved)
 	return editedAt
 }

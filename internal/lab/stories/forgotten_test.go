@@ -5,19 +5,14 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
-	"example.com/cairn/internal/wire"
 	"example.com/cairn/internal/writing"
 )
-
-const opInquiry = 19
 
 // forgetFarFromTheBackup saves two writes, which only the backup knows of, and has the owner lose them at the far end of a chain.
 func forgetFarFromTheBackup(t *testing.T, hops int, loss scenario.FaultKind) (s story, first, edit *sim.Call) {
@@ -38,62 +33,68 @@ func forgetFarFromTheBackup(t *testing.T, hops int, loss scenario.FaultKind) (s 
 }
 
 // expectNoSecondSave repeats an overwritten write until that is settled. No answer may deny or undo the first save.
-func (s story) expectNoSecondSave(first *sim.Call) {
+func (s story) expectNoSecondSave(r repeater, first *sim.Call) {
 	s.T.Helper()
 	for range 12 {
-		if s.Expect(s.Repeat(first), record.Unconfirmed).WriteResult.Reason == writing.Superseded {
+		if repeat := s.repeatInVain(r, first); needsDate(repeat) || repeat.WriteResult.Reason == writing.Superseded {
 			return
 		}
 	}
 	s.T.Fatal("the repeat was never settled")
 }
 
-func TestAnOwnerThatHasForgottenAsksItsWholeIsland(t *testing.T) {
-	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
-		for _, hops := range []int{2, 6} {
-			t.Run(fmt.Sprint(loss, hops), func(t *testing.T) {
-				s, first, edit := forgetFarFromTheBackup(t, hops, loss)
-				s.expectNoSecondSave(first)
-				s.expectToRead(edit, owner, backup)
-				s.EndTogether()
-			})
+func TestAnOwnerThatHasForgottenSavesNoRepeatOverAnEditManyHopsAway(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
+			for _, hops := range []int{2, 6} {
+				t.Run(fmt.Sprint(loss, hops), func(t *testing.T) {
+					s, first, edit := forgetFarFromTheBackup(t, hops, loss)
+					s.expectNoSecondSave(r, first)
+					s.expectToRead(edit, owner, backup)
+					s.EndTogether()
+				})
+			}
 		}
-	}
+	})
 }
 
 // The edit hides the forgotten versions from the catalog, and the restart whatever the owner had in mind.
-func TestAnOwnerStillAsksItsIslandAfterABlindEditAndARestart(t *testing.T) {
-	s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
-	s.Drop = func(frame medium.Delivery, to int) bool {
-		return to == owner && (frame.Purpose == "data" || s.carries(frame.Bytes, opRelay))
-	}
-	s.RunFor(5 * time.Second)
-	blind := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-	s.Play(owner, scenario.Kill, scenario.Start)
-	s.expectNoSecondSave(first)
-	s.Drop = nil
-	s.expectToRead(blind, owner)
-	s.EndTogether()
+func TestARepeatPassesNoBlindEditAfterARestart(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
+		s.Drop = func(frame medium.Delivery, to int) bool {
+			return to == owner && (frame.Purpose == "data" || s.carries(frame.Bytes, opRelay))
+		}
+		s.RunFor(5 * time.Second)
+		blind := s.Save(owner, note)
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.expectNoSecondSave(r, first)
+		s.Drop = nil
+		s.expectToRead(blind, owner)
+		s.EndTogether()
+	})
 }
 
 func (s story) silenceTheBackup() {
 	s.Drop = func(frame medium.Delivery, _ int) bool {
-		return frame.From == backup && s.carries(frame.Bytes, opInquiry, opRelay)
+		return frame.From == backup && (frame.Purpose == "data" || s.carries(frame.Bytes, opRelay))
 	}
 }
 
 func TestSilenceDoesNotTellAnOwnerThatAWriteIsNew(t *testing.T) {
-	s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
-	s.silenceTheBackup()
-	for range 10 {
-		s.Expect(s.Repeat(first), record.Unconfirmed)
-	}
-	s.Drop = nil
-	s.expectNoSecondSave(first)
-	s.EndTogether()
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
+		s.silenceTheBackup()
+		for range 10 {
+			s.repeatInVain(r, first)
+		}
+		s.Drop = nil
+		s.expectNoSecondSave(r, first)
+		s.EndTogether()
+	})
 }
 
-func TestAnOwnerAsksAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
+func TestAWipedOwnerWritesInAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
 	sc := crew(2, 3000, 3000)
 	sc.Items[note].Exists, sc.Items[1].Owner = false, backup
 	for site := range 4 {
@@ -104,27 +105,16 @@ func TestAnOwnerAsksAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
 	s.walk(harbour, owner)
 	s.Play(owner, scenario.Start)
 	s.RunFor(20 * time.Second)
-	var sent time.Duration
-	s.OnSend = func(_ int, frame core.Frame) {
-		if s.carries(frame.Bytes, opInquiry) {
-			sent += wire.Airtime(len(frame.Bytes), sc.Radio.BitsPerS)
-		}
-	}
-	saved := s.Save(owner, note)
-	if t.Logf("the inquiry took %v of air, and the write %d ms", sent, saved.End-saved.Sent); sent == 0 || sent > time.Second/7 {
-		t.Fail()
-	}
+	s.Save(owner, note)
 	s.End()
 }
 
-func putOff(t *testing.T) (s story, write *sim.Call) {
-	s, _, _ = forgetFarFromTheBackup(t, 3, scenario.Wipe)
+func TestASilentBackupPutsOffNoNewWrite(t *testing.T) {
+	s, _, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 	s.silenceTheBackup()
-	return s, s.Expect(s.Edit(owner, note), record.Unconfirmed)
-}
-
-func TestAWriteThatWasPutOffIsSavedOnceTheIslandHasAnswered(t *testing.T) {
-	s, write := putOff(t)
+	write := s.Edit(owner, note)
+	write.WriteRequest.Wait = 30 * time.Second
+	s.Expect(write, record.Saved)
 	s.Drop = nil
 	s.RunFor(30 * time.Second)
 	s.expectToRead(write, owner)
@@ -133,38 +123,44 @@ func TestAWriteThatWasPutOffIsSavedOnceTheIslandHasAnswered(t *testing.T) {
 }
 
 // Nothing was signed for them, so only a note can keep their order across the restart.
-func TestAWriteThatWasPutOffDoesNotPassALaterOne(t *testing.T) {
-	s, earlier := putOff(t)
-	between, later := s.Expect(s.Edit(owner, note), record.Unconfirmed), s.Expect(s.Edit(owner, note), record.Unconfirmed)
-	s.RunFor(time.Second)
-	s.Play(owner, scenario.Kill, scenario.Start)
-	s.Drop = nil
-	s.RunFor(20 * time.Second)
-	s.Expect(s.Repeat(between), record.Saved)
-	s.expectNoSecondSave(earlier)
-	s.walk(hill, owner)
-	s.RunFor(15 * time.Second)
-	s.Expect(s.Repeat(later), record.Unconfirmed) // though a lone owner calls a new write not saved
-	s.walk(camp, owner)
-	s.Expect(s.Repeat(later), record.Saved)
-	s.End()
+func TestARefusedWriteDoesNotPassALaterOne(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s, _, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
+		s.RunFor(20 * time.Second)
+		s.leaveTheOwnerAlone()
+		refused := func() *sim.Call { return s.Expect(s.Edit(owner, note), record.NotSaved) }
+		earlier, between, later := refused(), refused(), refused()
+		s.RunFor(time.Second)
+		s.Play(owner, scenario.Kill, scenario.Unmute, scenario.Start)
+		s.RunFor(20 * time.Second)
+		s.Expect(s.repeat(r, between), record.Saved)
+		s.expectUnconfirmed(writing.Superseded, s.repeat(r, earlier))
+		s.walk(hill, owner)
+		s.RunFor(15 * time.Second)
+		s.Expect(s.repeat(r, later), record.Unconfirmed) // though a lone owner calls a new write not saved
+		s.walk(camp, owner)
+		s.Expect(s.repeat(r, later), record.Saved)
+		s.End()
+	})
 }
 
 // The only device that knows of the deletion has never met another, so nothing tells the owner that its disk is old.
 func TestAnEditOutlivesARepeatedDeletionAfterAnUnnoticedRollback(t *testing.T) {
-	sc := crew(3, 3000)
-	sc.Movement[colleague] = mobility.Still(hill)[0]
-	s := begin(t, sc)
-	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
-	s.walk(hill, owner)
-	deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
-	s.Play(owner, scenario.Kill, scenario.Rollback)
-	s.walk(camp, owner)
-	s.Play(owner, scenario.Start)
-	s.RunFor(10 * time.Minute)
-	edit := s.Save(owner, note)
-	s.Expect(s.Repeat(deletion), record.Saved)
-	s.meetWithin(colleague, edit)
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		sc := crew(3, 3000)
+		sc.Movement[colleague] = mobility.Still(hill)[0]
+		s := begin(t, sc)
+		s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+		s.walk(hill, owner)
+		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
+		s.Play(owner, scenario.Kill, scenario.Rollback)
+		s.walk(camp, owner)
+		s.Play(owner, scenario.Start)
+		s.RunFor(10 * time.Minute)
+		edit := s.Save(owner, note)
+		s.repeatInVain(r, deletion)
+		s.meetWithin(colleague, edit)
+	})
 }
 
 // meetWithin brings the holder of the forgotten writes to the owner, which must have an edit on top within the promised time.
@@ -176,7 +172,7 @@ func (s story) meetWithin(holder int, edit *sim.Call) {
 	s.EndTogether()
 }
 
-func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
+func TestAnEditOutlivesARepeatAndMoreWritesThanABudgetHolds(t *testing.T) {
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			sc := crew(3, 3000)
@@ -194,7 +190,7 @@ func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
 			s.walk(hill, owner)
 			s.Play(owner, scenario.Start)
 			edit := s.Save(owner, note)
-			s.Expect(s.Repeat(first), record.Saved)
+			s.repeatInVain(undated, first)
 			refused := 0
 			for n := range 80 {
 				if s.Await(s.Write(owner, owner, maps[n%len(maps)], 200_000)).WriteResult.Reason == writing.NoRoom {
@@ -202,7 +198,7 @@ func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
 				}
 				s.RunFor(time.Second)
 			}
-			if holders := s.Holders(note, edit.Version); refused == 0 || refused > 50 || len(holders) != 2 {
+			if holders := s.Holders(note, edit.Version); refused > 0 || len(holders) != 2 {
 				t.Errorf("%d writes were refused, and the edit is on %v", refused, holders)
 			}
 			s.meetWithin(colleague, edit)
@@ -210,7 +206,7 @@ func TestAnEditUnderARepeatOutlivesMoreWritesThanThereIsRoomFor(t *testing.T) {
 	}
 }
 
-// regainFromACopy has a wiped owner get its last edit back without the list, which is on the hill with the backup.
+// regainFromACopy has a wiped owner get its last edit back from a reader, while its backup is on the hill.
 func regainFromACopy(t *testing.T) (s story, first, edit *sim.Call) {
 	s = begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
@@ -225,13 +221,15 @@ func regainFromACopy(t *testing.T) (s story, first, edit *sim.Call) {
 }
 
 // Seed 9906694 of the search.
-func TestAnOwnerGetsItsListWhileARepeatIsPending(t *testing.T) {
-	s, first, edit := regainFromACopy(t)
-	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == owner && frame.Purpose == "data" }
-	s.Expect(s.Repeat(first), record.Unconfirmed)
-	s.walk(camp, backup)
-	s.Drop = nil
-	s.meetWithin(colleague, edit)
+func TestARepeatPassesNoEditThatCameBackFromACopy(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s, first, edit := regainFromACopy(t)
+		s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == owner && frame.Purpose == "data" }
+		s.repeatInVain(r, first)
+		s.walk(camp, backup)
+		s.Drop = nil
+		s.meetWithin(colleague, edit)
+	})
 }
 
 // Seed 8805723. A time that may be too late says nothing against the numbers.
@@ -256,31 +254,31 @@ func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
 	s.meetWithin(colleague, latest)
 }
 
-// The owner gets the repeat back from its holder, and must ask that one for what lies under it.
-func TestAnOwnerIsWipedAgainBeforeARepeatIsFoundOut(t *testing.T) {
-	s := begin(t, crew(3, 3000))
-	s.walk(hill, colleague)
-	first := s.Save(owner, note)
-	s.Save(owner, note)
-	s.Play(owner, scenario.Kill, scenario.Wipe)
-	s.makeStrangers(colleague)
-	s.walk(hill, owner)
-	s.Play(owner, scenario.Start)
-	s.RunFor(10 * time.Second)
-	edit := s.Save(owner, note)
-	s.Expect(s.Repeat(first), record.Saved)
-	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.RunFor(30 * time.Second)
-	s.meetWithin(colleague, edit)
+func TestAnOwnerIsWipedAgainAfterARepeat(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s := begin(t, crew(3, 3000))
+		s.walk(hill, colleague)
+		first := s.Save(owner, note)
+		s.Save(owner, note)
+		s.Play(owner, scenario.Kill, scenario.Wipe)
+		s.makeStrangers(colleague)
+		s.walk(hill, owner)
+		s.Play(owner, scenario.Start)
+		s.RunFor(10 * time.Second)
+		edit := s.Save(owner, note)
+		s.repeatInVain(r, first)
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(30 * time.Second)
+		s.meetWithin(colleague, edit)
+	})
 }
 
 // The device between them has only just come, and no news gets through to it.
-func TestAWipedOwnerAsksItsIslandAboutANameThatItHasNotHeardOf(t *testing.T) {
-	t.Run("undated", func(t *testing.T) { repeatUnheardOf(t, story.Repeat) })
-	t.Run("dated", func(t *testing.T) { repeatUnheardOf(t, story.datedRepeat) })
+func TestAWipedOwnerGetsARepeatForANameThatItHasNotHeardOf(t *testing.T) {
+	forEachRepeater(t, repeatUnheardOf)
 }
 
-func repeatUnheardOf(t *testing.T, repeat func(story, *sim.Call) *sim.Call) {
+func repeatUnheardOf(t *testing.T, r repeater) {
 	sc := crew(3, 3000, 3000)
 	sc.Items[1].Owner = backup
 	sc.Items[note].Exists, sc.Movement[colleague] = false, mobility.Still(hill)[0]
@@ -292,10 +290,12 @@ func repeatUnheardOf(t *testing.T, repeat func(story, *sim.Call) *sim.Call) {
 	s.chain(backup, colleague, owner)
 	s.RunFor(5 * time.Second)
 	s.Play(owner, scenario.Start)
-	s.Expect(repeat(s, deletion), record.Unconfirmed, record.Saved)
+	if repeat := s.Await(s.repeat(r, deletion)); r != undated || !needsDate(repeat) {
+		s.Expect(repeat, record.Unconfirmed, record.Saved)
+	}
 	s.Drop = nil
 	s.RunFor(20 * time.Second)
-	if again := s.Expect(repeat(s, deletion), record.Saved); again.Version != deletion.Version {
+	if again := s.Expect(s.repeat(r, deletion), record.Saved); again.Version != deletion.Version {
 		t.Errorf("the deletion was saved as version %d, and again as %d", deletion.Version, again.Version)
 	}
 	s.EndTogether()
@@ -303,25 +303,29 @@ func repeatUnheardOf(t *testing.T, repeat func(story, *sim.Call) *sim.Call) {
 
 func TestADatedRepeatStaysBelowAnEditThatIsOutOfReach(t *testing.T) {
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
-		t.Run(fmt.Sprint(loss), func(t *testing.T) {
-			s := begin(t, crew(4, 600))
-			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
-			s.walk(harbour, colleague, newcomer)
-			over, first := s.knows(owner, note), s.Save(owner, note)
-			s.RunFor(3 * time.Second)
-			edit := s.Save(owner, note)
-			s.wakeAtTheHarbour(forgetting{disk: loss})
-			repeat := s.datedRepeat(first)
-			repeat.WriteRequest.SentOver = item.Version(over) // no running clock has measured that one's age
-			if s.Expect(repeat, record.Saved); repeat.Version > edit.Version {
-				t.Errorf("the repeat has version %d, above the edit's %d", repeat.Version, edit.Version)
-			}
-			s.meetAtTheCamp()
-			s.expectToRead(edit, owner, backup, colleague, newcomer)
-			s.expectNothingDisplaced()
-			s.expectReadersToBeTold(0, owner, backup, colleague, newcomer)
-			s.EndTogether()
-		})
+		for name, c := range map[string]struct{ gap, clocks time.Duration }{
+			"right clocks": {gap: 3 * time.Second},
+			"fast clocks":  {gap: 3 * time.Second, clocks: time.Hour},
+			"a burst":      {},
+		} {
+			t.Run(fmt.Sprint(loss, ", ", name), func(t *testing.T) {
+				s := begin(t, crew(4, 600))
+				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+				s.walk(harbour, colleague, newcomer)
+				s.setClock(colleague, c.clocks)
+				s.setClock(newcomer, c.clocks)
+				first := s.Save(owner, note)
+				s.RunFor(c.gap)
+				edit := s.Save(owner, note)
+				s.wakeAtTheHarbour(forgetting{disk: loss, clock: c.clocks})
+				s.expectNotAbove(edit, s.repeatForgotten(based, first))
+				s.meetAtTheCamp()
+				s.expectToRead(edit, owner, backup, colleague, newcomer)
+				s.expectNothingDisplaced()
+				s.expectReadersToBeTold(0, owner, backup, colleague, newcomer)
+				s.EndTogether()
+			})
+		}
 	}
 }
 

@@ -23,13 +23,15 @@ func TestARetryAfterAWipeErasesNoneOfManyLaterEdits(t *testing.T) {
 			newest = s.Save(owner, note)
 		}
 		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
-		s.Expect(s.Repeat(first), record.Unconfirmed)
+		for _, r := range []repeater{undated, dated, based} {
+			s.repeatInVain(r, first)
+		}
 		s.expectToRead(newest, owner, backup, colleague)
 		s.EndTogether()
 	}
 }
 
-func TestARepeatHidesAnEditForLongAndThroughARestart(t *testing.T) {
+func TestARepeatLongAfterTheLossHidesNoEdit(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		for range 10 {
@@ -38,7 +40,7 @@ func TestARepeatHidesAnEditForLongAndThroughARestart(t *testing.T) {
 		s.wakeAtTheHarbour(f)
 		s.RunFor(15 * time.Minute)
 		newer := s.Save(owner, note)
-		s.Expect(s.Repeat(first), record.Saved)
+		s.repeatInVain(f.by, first)
 		s.Play(owner, scenario.Kill, scenario.Start)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
@@ -46,12 +48,12 @@ func TestARepeatHidesAnEditForLongAndThroughARestart(t *testing.T) {
 	})
 }
 
-func TestARepeatedDeletionHidesAnEditThatOutlivesASecondWipe(t *testing.T) {
+func TestAnEditOutlivesARepeatedDeletionAndASecondWipe(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
-		s.Expect(s.Repeat(deletion), record.Saved)
+		s.repeatInVain(f.by, deletion)
 		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 		s.RunFor(time.Minute)
 		s.meetAtTheCamp()
@@ -179,7 +181,7 @@ func TestAWipedOwnerThatStartsIn1970NumbersItsWritesByItsNeighboursClock(t *test
 	s := begin(t, crew(4, 300))
 	s.walk(harbour, colleague, newcomer)
 	forgotten := s.Save(owner, note)
-	s.wakeAtTheHarbour(forgetting{scenario.Wipe, time.Unix(0, 0).Sub(district.Wall(s.Now()))})
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe, clock: time.Unix(0, 0).Sub(district.Wall(s.Now()))})
 	for range 20 {
 		if saved := s.Save(owner, note); saved.Version <= forgotten.Version {
 			t.Fatalf("version %d came after %d", saved.Version, forgotten.Version)

@@ -12,19 +12,21 @@ import (
 	"example.com/cairn/internal/writing"
 )
 
-// forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version whose list of writes it lacks.
+// forEachKnownLoss is forEachForgetting with a harbour that tells the wiped owner of a version, and holds none.
 func forEachKnownLoss(t *testing.T, tell func(story, forgetting)) {
 	for _, clock := range []time.Duration{0, -5 * time.Hour} {
 		t.Run(fmt.Sprint("the clock is off by ", clock), func(t *testing.T) {
-			s := begin(t, crew(4, 50_000))
-			s.Drop = func(frame medium.Delivery, to int) bool { return to != backup && s.carries(frame.Bytes, opAsk) } // so that no other gets the list
-			for range 5 {
-				s.Save(owner, note)
-			}
-			s.Drop = nil
-			s.Play(owner, scenario.Kill, scenario.Start)
-			s.walk(harbour, colleague, newcomer)
-			tell(s, forgetting{scenario.Wipe, clock})
+			forEachRepeater(t, func(t *testing.T, r repeater) {
+				s := begin(t, crew(4, 50_000))
+				s.Drop = func(frame medium.Delivery, to int) bool { return to != backup && s.carries(frame.Bytes, opAsk) }
+				for range 5 {
+					s.Save(owner, note)
+				}
+				s.Drop = nil
+				s.Play(owner, scenario.Kill, scenario.Start)
+				s.walk(harbour, colleague, newcomer)
+				tell(s, forgetting{scenario.Wipe, clock, r})
+			})
 		})
 	}
 }
@@ -36,20 +38,27 @@ func (s story) expectUnconfirmed(reason string, write *sim.Call) {
 	}
 }
 
+func (s story) expectNotAbove(forgotten, repeat *sim.Call) {
+	s.T.Helper()
+	if repeat.Version > forgotten.Version {
+		s.T.Errorf("the repeat has version %d, above the forgotten %d", repeat.Version, forgotten.Version)
+	}
+}
+
 func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) {
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first, second := s.Save(owner, note), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(second))
+		s.expectNotAbove(second, s.repeatForgotten(f.by, second))
 		s.RunFor(15 * time.Minute)
-		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(first))
+		s.repeatInVain(f.by, first)
 		s.meetAtTheCamp()
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
-		if again := s.Await(s.Repeat(first)); again.WriteResult.Reason != writing.Superseded {
+		if again := s.repeatInVain(f.by, first); f.by != undated && again.WriteResult.Reason != writing.Superseded {
 			s.T.Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
 		}
-		if again := s.Expect(s.Repeat(second), record.Saved); again.Version != second.Version {
+		if again := s.Expect(s.repeat(f.by, second), record.Saved); again.Version != second.Version {
 			s.T.Errorf("the write was saved as version %d, and again as %d", second.Version, again.Version)
 		}
 		s.EndTogether()
@@ -59,9 +68,9 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenDeletion(t *testing.T) {
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
-		s.Expect(s.Delete(owner, owner, note), record.Saved)
+		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
 		s.wakeAtTheHarbour(f)
-		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(first))
+		s.expectNotAbove(deletion, s.repeatForgotten(f.by, first))
 		s.meetAtTheCamp()
 		for device := range s.Devices() {
 			s.Expect(s.Read(device, device, note), record.Deleted)
@@ -74,11 +83,11 @@ func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T)
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		deletion, forgotten := s.Expect(s.Delete(owner, owner, note), record.Saved), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(deletion))
+		newer := s.Save(owner, note)
+		s.repeatInVain(f.by, deletion)
 		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 		s.RunFor(time.Minute)
-		s.expectUnconfirmed(writing.CatchingUp, s.Repeat(deletion))
+		s.repeatInVain(f.by, deletion)
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
@@ -93,8 +102,8 @@ func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		newer := s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-		s.expectUnconfirmed(writing.Superseded, s.datedRepeat(first))
+		newer := s.Save(owner, note)
+		s.expectUnconfirmed(writing.Superseded, s.repeat(dated, first))
 		s.expectToRead(newer, colleague)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
@@ -108,8 +117,10 @@ func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
 	s.Play(owner, scenario.Mute)
 	s.RunFor(26 * time.Second)
 	began := s.Now()
-	if s.expectUnconfirmed(writing.Alone, s.Edit(owner, note)); s.Now() > began+time.Second {
-		t.Errorf("it took %v", s.Now()-began)
+	bare := s.Edit(owner, note)
+	bare.WriteRequest.First, bare.WriteRequest.SentOver = false, 0
+	if !needsDate(s.Await(bare)) || s.Now() > began+time.Second {
+		t.Errorf("after %v it gets %+v", s.Now()-began, bare.WriteResult)
 	}
 	s.End()
 }
@@ -124,7 +135,7 @@ func TestADatedRepeatThatNamesNoVersionPassesNoEditOutOfReach(t *testing.T) {
 			s.RunFor(3 * time.Second)
 			edit := s.Save(owner, note)
 			s.wakeAtTheHarbour(forgetting{disk: loss})
-			s.Expect(s.datedRepeat(first), record.Unconfirmed)
+			s.Expect(s.repeat(dated, first), record.Unconfirmed)
 			s.meetAtTheCamp()
 			s.expectToRead(edit, owner, backup, colleague, newcomer)
 			s.expectNothingDisplaced()

@@ -1,7 +1,6 @@
 package stories
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
-	"example.com/cairn/internal/lab/sim"
 )
 
 func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
@@ -79,28 +77,20 @@ func TestANewDeviceJoinsWithNothing(t *testing.T) {
 
 // A commit has room to name only so many of its owner's earlier runs. The backup must do what it would do if there were room.
 func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
-	for _, mayBeRepeats := range []bool{false, true} {
-		s := begin(t, crew(3, 3000))
-		save := func(write *sim.Call) {
-			write.WriteRequest.First = !mayBeRepeats
-			s.Expect(write, record.Saved)
-		}
-		save(s.Edit(owner, note))
-		s.walk(hill, backup)
-		for range item.MaxAncestors + 2 {
-			s.Play(owner, scenario.Kill, scenario.Start)
-			save(s.Edit(owner, note))
-		}
-		save(s.Delete(owner, owner, note))
-		s.walk(camp, backup)
-		for _, kept := range s.Status(backup).Displaced {
-			if !slices.ContainsFunc(s.Status(owner).Displaced, func(l core.Listed) bool { return mayBeRepeats && l.Version == kept.Version }) {
-				t.Errorf("%v is kept, though its owner had seen it and has no use for it", kept)
-			}
-		}
-		if s.risks(backup, "without having seen") {
-			t.Errorf("the backup takes it for displaced: %q", s.Status(backup).Risks)
-		}
-		s.EndTogether()
+	s := begin(t, crew(3, 3000))
+	s.Save(owner, note)
+	s.walk(hill, backup)
+	for range item.MaxAncestors + 2 {
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.Save(owner, note)
 	}
+	s.Expect(s.Delete(owner, owner, note), record.Saved)
+	s.walk(camp, backup)
+	if kept := s.Status(backup).Displaced; len(kept) > 0 {
+		t.Errorf("%v is kept, though its owner had seen it", kept)
+	}
+	if s.risks(backup, "without having seen") {
+		t.Errorf("the backup takes it for displaced: %q", s.Status(backup).Risks)
+	}
+	s.EndTogether()
 }

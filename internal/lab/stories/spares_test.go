@@ -63,6 +63,7 @@ func TestARepeatOnAWipedSpareStaysAboveAFindersLaterWrite(t *testing.T) {
 	b.Play(spare, scenario.Kill, scenario.Wipe, scenario.Start)
 	b.RunFor(time.Minute)
 	repeat := b.Edit(spare, note)
+	repeat.WriteRequest.First = false
 	repeat.WriteRequest.RepeatAfter, repeat.WriteRequest.SentOver = b.Now()-sentAt, item.Version(sentOver)
 	b.Expect(repeat, record.Saved)
 	b.expectAboveFinders(knownbug.Expect(t, 191, "finder's version is on top"), repeat)

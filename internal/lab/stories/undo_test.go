@@ -1,10 +1,10 @@
 package stories
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -17,33 +17,36 @@ import (
 type forgetting struct {
 	disk  scenario.FaultKind
 	clock time.Duration
+	by    repeater // that then sends them again
 }
 
 // forEachForgetting begins a story whose item has a long history, and whose harbour will miss what the camp writes next.
 // Nothing there tells the owner what it has forgotten.
 func forEachForgetting(t *testing.T, tell func(story, forgetting)) {
 	for name, f := range map[string]forgetting{
-		"wiped":                         {scenario.Wipe, 0},
-		"rolled back":                   {scenario.Rollback, 0},
-		"wiped, with a slow clock":      {scenario.Wipe, -5 * time.Hour},
-		"rolled back with a slow clock": {scenario.Rollback, -5 * time.Hour},
+		"wiped":                         {disk: scenario.Wipe},
+		"rolled back":                   {disk: scenario.Rollback},
+		"wiped, with a slow clock":      {disk: scenario.Wipe, clock: -5 * time.Hour},
+		"rolled back with a slow clock": {disk: scenario.Rollback, clock: -5 * time.Hour},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := begin(t, crew(4, 50_000))
-			for range 5 {
-				s.Save(owner, note)
-			}
-			s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
-			s.walk(harbour, colleague, newcomer)
-			if f.disk == scenario.Wipe {
-				s.makeStrangers(colleague, newcomer)
-			}
-			tell(s, f)
+			forEachRepeater(t, func(t *testing.T, r repeater) {
+				s := begin(t, crew(4, 50_000))
+				for range 5 {
+					s.Save(owner, note)
+				}
+				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
+				s.walk(harbour, colleague, newcomer)
+				if f.disk == scenario.Wipe {
+					s.makeStrangers(colleague, newcomer)
+				}
+				tell(s, forgetting{f.disk, f.clock, r})
+			})
 		})
 	}
 }
 
-// makeStrangers has devices forget every item. An owner that they told of a version which it lacks would refuse undated writes.
+// makeStrangers has devices forget every item.
 func (s story) makeStrangers(devices ...int) {
 	for _, kind := range []scenario.FaultKind{scenario.Kill, scenario.Wipe, scenario.Start} {
 		for _, device := range devices {
@@ -77,54 +80,43 @@ func (s story) expectNothingDisplaced() {
 	s.Within(time.Minute, "nothing is reported as displaced", func() bool { return s.displaced() == 0 })
 }
 
-// firstSending has a write say that it is no repeat, as Cairn's clients do.
-func firstSending(c *sim.Call) *sim.Call {
-	c.WriteRequest.First = true
-	return c
-}
-
-// datedRepeat is a repeat that says when it was first sent, as Cairn's clients do.
-func (s story) datedRepeat(first *sim.Call) *sim.Call {
-	repeat := s.Repeat(first)
-	repeat.WriteRequest.RepeatAfter = s.Now() - time.Duration(first.Sent)*time.Millisecond
-	return repeat
-}
-
-func TestARepeatHasOverwrittenAnEditThatItsOwnerForgot(t *testing.T) {
+func TestARepeatLosesToAnEditThatItsOwnerForgot(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		newer := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.Expect(s.Repeat(first), record.Saved)
+		s.repeatForgotten(f.by, first)
 		s.meetAtTheCamp()
 		s.expectToRead(newer, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
-		s.Await(s.Repeat(first))
+		s.Await(s.repeat(f.by, first))
 		s.expectToRead(newer, owner)
 		s.EndTogether()
 	})
 }
 
-func TestAnOwnerRestartsAfterARepeatHasOverwrittenAnEdit(t *testing.T) {
-	s := begin(t, crew(4, 5000))
-	s.walk(harbour, colleague, newcomer)
-	first := s.Save(owner, note)
-	newer := s.Save(owner, note)
-	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
-	s.Expect(s.Repeat(first), record.Saved)
-	s.Play(owner, scenario.Kill, scenario.Start)
-	s.meetAtTheCamp()
-	s.expectToRead(newer, owner, backup, colleague, newcomer)
-	s.expectNothingDisplaced()
-	s.EndTogether()
+func TestAnOwnerRestartsAfterItHasSavedARepeatBesideAForgottenEdit(t *testing.T) {
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		s := begin(t, crew(4, 5000))
+		s.walk(harbour, colleague, newcomer)
+		first := s.Save(owner, note)
+		newer := s.Save(owner, note)
+		s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+		s.repeatForgotten(r, first)
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.meetAtTheCamp()
+		s.expectToRead(newer, owner, backup, colleague, newcomer)
+		s.expectNothingDisplaced()
+		s.EndTogether()
+	})
 }
 
-func TestARepeatHasUndoneADeletionThatItsOwnerForgot(t *testing.T) {
+func TestARepeatLosesToADeletionThatItsOwnerForgot(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.Expect(s.Delete(owner, owner, note), record.Saved)
 		s.wakeAtTheHarbour(f)
-		s.Expect(s.Repeat(first), record.Saved)
+		s.repeatForgotten(f.by, first)
 		s.meetAtTheCamp()
 		for device := range s.Devices() {
 			s.Expect(s.Read(device, device, note), record.Deleted)
@@ -138,8 +130,8 @@ func TestTwoRepeatsComeInTheWrongOrder(t *testing.T) {
 		first := s.Save(owner, note)
 		second := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.Expect(s.Repeat(second), record.Saved)
-		s.Expect(s.Repeat(first), record.Saved)
+		s.repeatForgotten(f.by, second)
+		s.repeatInVain(f.by, first)
 		s.meetAtTheCamp()
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.EndTogether()
@@ -150,7 +142,7 @@ func TestAWriteThatWasSavedTwiceDisplacesNothing(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		only := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.Expect(s.Repeat(only), record.Saved)
+		s.repeatForgotten(f.by, only)
 		s.meetAtTheCamp()
 		s.expectToRead(only, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
@@ -158,13 +150,13 @@ func TestAWriteThatWasSavedTwiceDisplacesNothing(t *testing.T) {
 	})
 }
 
-func TestARepeatHasOverwrittenAnEditThatWasMadeAfterTheLoss(t *testing.T) {
+func TestARepeatOverwritesNoEditThatWasMadeAfterTheLoss(t *testing.T) {
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
-		s.Expect(s.Repeat(first), record.Saved)
+		s.repeatInVain(f.by, first)
 
 		// The backup of the forgotten writes stays two hops from the owner.
 		s.Place(colleague, mobility.Point{X: 95})
@@ -195,21 +187,23 @@ func TestAnotherBodyUnderAForgottenKeyIsNoRepeat(t *testing.T) {
 
 // Here the owner's write is the original, and the spare's is the repeat.
 func TestASpareSavesARepeatWhileTheOwnerIsAway(t *testing.T) {
-	const spare = newcomer
-	s := begin(t, crew(4, 5000))
-	s.walk(harbour, colleague, spare)
-	s.Save(owner, note)
-	latest := s.Save(owner, note)
-	s.become(spare, owner)
-	s.RunFor(10 * time.Second)
-	repeat := *latest
-	repeat.Device = spare
-	s.Expect(s.Repeat(&repeat), record.Saved)
-	s.Play(spare, scenario.Kill)
-	s.walk(camp, colleague)
-	s.RunFor(2 * time.Minute)
-	s.expectToRead(latest, owner, backup, colleague)
-	s.End()
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		const spare = newcomer
+		s := begin(t, crew(4, 5000))
+		s.walk(harbour, colleague, spare)
+		s.Save(owner, note)
+		latest := s.Save(owner, note)
+		s.become(spare, owner)
+		s.RunFor(10 * time.Second)
+		repeat := *latest
+		repeat.Device = spare
+		s.repeatForgotten(r, &repeat)
+		s.Play(spare, scenario.Kill)
+		s.walk(camp, colleague)
+		s.RunFor(2 * time.Minute)
+		s.expectToRead(latest, owner, backup, colleague)
+		s.End()
+	})
 }
 
 func TestADatedRepeatOverwritesNothing(t *testing.T) {
@@ -217,7 +211,7 @@ func TestADatedRepeatOverwritesNothing(t *testing.T) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
-		if reason := s.Expect(s.datedRepeat(first), record.Unconfirmed).WriteResult.Reason; reason != writing.Superseded {
+		if reason := s.repeatInVain(f.by, first).WriteResult.Reason; f.by != undated && reason != writing.Superseded {
 			s.T.Errorf("the repeat is unconfirmed as %q", reason)
 		}
 		s.expectToRead(newer, colleague)
@@ -235,7 +229,7 @@ func TestADatedRepeatIsOlderThanTheKeysThatAVersionNames(t *testing.T) {
 	}
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(20 * time.Second)
-	s.Expect(s.datedRepeat(first), record.Unconfirmed)
+	s.Expect(s.repeat(dated, first), record.Unconfirmed)
 	s.expectToRead(newest, owner, backup)
 	s.EndTogether()
 }
@@ -247,14 +241,14 @@ func TestALoneOwnerDoesNotDisownADatedRepeat(t *testing.T) {
 	s.walk(hill, owner)
 	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
-	s.Expect(s.datedRepeat(first), record.Unconfirmed)
+	s.Expect(s.repeat(dated, first), record.Unconfirmed)
 
 	// What was first sent in this run it can vouch for.
-	refused := s.Expect(firstSending(s.Edit(owner, note)), record.NotSaved)
-	s.Expect(s.datedRepeat(refused), record.NotSaved)
+	refused := s.Expect(s.Edit(owner, note), record.NotSaved)
+	s.Expect(s.repeat(dated, refused), record.NotSaved)
 
 	s.walk(camp, owner)
-	if repeat := s.Expect(s.datedRepeat(first), record.Saved); repeat.Version != first.Version {
+	if repeat := s.Expect(s.repeat(dated, first), record.Saved); repeat.Version != first.Version {
 		t.Errorf("the write was saved as version %d, and again as %d", first.Version, repeat.Version)
 	}
 	s.EndTogether()
@@ -267,18 +261,18 @@ func TestADatedRepeatOfAWriteThatNeverArrivedIsSaved(t *testing.T) {
 	lost := s.Expect(s.Edit(owner, note), record.Down)
 	s.Play(owner, scenario.Start)
 	s.RunFor(10 * time.Second)
-	s.Expect(s.datedRepeat(lost), record.Saved)
+	s.Expect(s.repeat(dated, lost), record.Saved)
 	s.expectToRead(lost, owner, backup)
 	s.EndTogether()
 }
 
-// A slow clock gives the repeat a lower number than the forgotten edit, which arrives before any neighbour has stored the repeat.
+// The forgotten edit arrives before any neighbour has stored the repeat.
 func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
 	s := begin(t, crew(4, 5000))
 	s.walk(harbour, colleague, newcomer)
 	first := s.Save(owner, note)
 	newer := s.Save(owner, note)
-	s.wakeAtTheHarbour(forgetting{scenario.Wipe, -5 * time.Hour})
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe, clock: -5 * time.Hour})
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == owner && frame.Purpose == "data" }
 	s.Expect(s.Repeat(first), record.Unconfirmed)
 	s.walk(camp, owner)
@@ -288,46 +282,67 @@ func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
 	s.EndTogether()
 }
 
-// stamp is what the owner's outbox would keep with a write that it queued now.
-func (s story) stamp(key string) history.Stamp {
-	return s.Node(owner).Meet(s.Clock(owner), writing.Request{Name: s.Items[note].Name, IdempotencyKey: key, First: true}).Stamp
+// queue hands an edit to the outbox of an owner that nobody hears.
+func (s story) queue() *sim.Call {
+	s.T.Helper()
+	write := s.Edit(owner, note)
+	write.Queue = true
+	return s.Expect(write, record.Unconfirmed)
 }
 
-// queued makes a call the try of a write that an earlier run has left in the outbox.
-func (s story) queued(c *sim.Call, at time.Duration, stamp history.Stamp) *sim.Call {
-	c.WriteRequest.RepeatAfter, c.WriteRequest.Retried, c.WriteRequest.Stamp = s.Now()-at, true, stamp
-	return c
+func (s story) leaveTheOwnerAlone() {
+	s.Play(owner, scenario.Mute)
+	s.RunFor(26 * time.Second)
 }
 
 func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
 	s := begin(t, crew(3, 5000))
 	s.Save(owner, note)
-	queuedAt, stamps := s.Now(), []history.Stamp{s.stamp("first"), s.stamp("second")}
-	s.Play(owner, scenario.Kill)
-	first, second := s.Expect(s.Edit(owner, note), record.Down), s.Expect(s.Edit(owner, note), record.Down) // so that the checker knows their age
-	s.Play(owner, scenario.Start)
-	s.Expect(s.queued(s.Repeat(first), queuedAt, stamps[0]), record.Saved)
-	s.Expect(s.queued(s.Repeat(second), queuedAt, stamps[1]), record.Saved)
+	s.leaveTheOwnerAlone()
+	first, second := s.queue(), s.queue()
+	s.Play(owner, scenario.Kill, scenario.Unmute, scenario.Start)
+	s.RunFor(20 * time.Second)
+	s.expectToRead(second, owner, backup)
+	if a, b := s.Expect(s.Repeat(first), record.Saved), s.Expect(s.Repeat(second), record.Saved); a.Version >= b.Version {
+		t.Errorf("they were saved as versions %d and %d", a.Version, b.Version)
+	}
 	s.EndTogether()
 }
 
 func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
-	s := begin(t, crew(3, 5000))
-	queuedAt, stamp := s.Now(), s.stamp("first")
-	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
-	first := s.Save(owner, note)
-	var newest *sim.Call
-	for range 5 {
-		newest = s.Save(owner, note)
+	for name, wakesAt := range map[string]mobility.Point{"beside its backup": camp, "among strangers": harbour} {
+		for _, clock := range []time.Duration{0, 5 * time.Hour} {
+			t.Run(fmt.Sprint(name, ", with a clock that is off by ", clock), func(t *testing.T) {
+				s := begin(t, crew(4, 5000))
+				s.walk(harbour, colleague, newcomer)
+				s.leaveTheOwnerAlone()
+				first := s.queue()
+				s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Unmute, scenario.Start)
+				s.RunFor(20 * time.Second)
+				s.expectToRead(first, backup)
+				var newest *sim.Call
+				for range 5 {
+					newest = s.Save(owner, note)
+				}
+				s.Play(owner, scenario.Kill, scenario.Rollback)
+				s.setClock(owner, clock)
+				s.Place(owner, wakesAt)
+				s.Play(owner, scenario.Start)
+				s.RunFor(30 * time.Second)
+				if replayed := s.knows(owner, note); replayed > newest.Version {
+					t.Errorf("it is saved again as version %d, above the edit's %d", replayed, newest.Version)
+				}
+				s.meetAtTheCamp()
+				s.expectToRead(newest, owner, backup, colleague, newcomer)
+				s.expectNothingDisplaced()
+				s.EndTogether()
+			})
+		}
 	}
-	s.Play(owner, scenario.Kill, scenario.Rollback, scenario.Start)
-	s.Expect(s.queued(s.Repeat(first), queuedAt, stamp), record.Unconfirmed)
-	s.expectToRead(newest, owner, backup)
-	s.EndTogether()
 }
 
 // A small version reaches a backup that reads it together with its news.
-func TestASlowClockHasARepeatWrittenAgainAboveWhatItsOwnerForgot(t *testing.T) {
+func TestASmallRepeatMeetsWhatItsOwnerForgot(t *testing.T) {
 	for seed := range uint64(12) {
 		sc := crew(4, 600)
 		sc.Seed = seed
@@ -340,11 +355,45 @@ func TestASlowClockHasARepeatWrittenAgainAboveWhatItsOwnerForgot(t *testing.T) {
 		if seed%2 == 1 {
 			latest = s.Save(owner, note)
 		}
-		s.wakeAtTheHarbour(forgetting{scenario.Rollback, -5 * time.Hour})
-		s.Expect(s.Repeat(first), record.Saved)
+		s.wakeAtTheHarbour(forgetting{disk: scenario.Rollback, clock: -5 * time.Hour})
+		s.repeatForgotten(based, first)
 		s.meetAtTheCamp()
 		s.expectToRead(latest, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
 		s.EndTogether()
+	}
+}
+
+// The item already has a displaced version when a repeat is saved below its own first save.
+func TestARepeatBelowItsFirstSaveLeavesNoBodyUntoldOrOnOneDevice(t *testing.T) {
+	const stranger = 4
+	for name, ownerGoes := range map[string]mobility.Point{"with the owner": camp, "without it": harbour} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(5, 600))
+			s.walk(harbour, colleague, newcomer)
+			unseen := s.Save(owner, note)
+			s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe})
+			s.Save(owner, note)
+			s.meetAtTheCamp()
+			s.walk(hill, stranger)
+			first := s.Save(owner, note)
+			s.Play(owner, scenario.Kill, scenario.Wipe)
+			s.walk(hill, owner)
+			s.Play(owner, scenario.Start)
+			s.RunFor(10 * time.Second)
+			repeat := s.repeatForgotten(based, first)
+			if repeat.Version >= first.Version {
+				t.Fatalf("the repeat has version %d, and the first save %d", repeat.Version, first.Version)
+			}
+			s.walk(ownerGoes, owner)
+			s.walk(camp, stranger)
+			s.RunFor(time.Minute)
+			s.expectToRead(first, backup, colleague, newcomer, stranger)
+			s.expectReadersToBeTold(unseen.Version, backup, colleague, newcomer, stranger)
+			if again, older := s.keepers(repeat.Version), s.keepers(unseen.Version); len(again) > 0 || len(older) < 2 {
+				t.Errorf("the repeat is listed as displaced on %v, and the version that was written over on %v", again, older)
+			}
+			s.End()
+		})
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Eight crews stand 98 m apart and read all the time, so that the links between them lose much.
-func TestAnInquiryEndsInALargeIslandOnBusyAir(t *testing.T) {
+func TestAWipedOwnerWritesInALargeIslandOnBusyAir(t *testing.T) {
 	longtest.Only(t, "plays a large district")
 	const devices, items = 60, 1000
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -41,11 +41,8 @@ func TestAnInquiryEndsInALargeIslandOnBusyAir(t *testing.T) {
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.RunFor(20 * time.Second)
 	write := s.Await(s.Edit(owner, note))
-	s.Within(2*time.Minute+10*time.Second, "the whole island has answered", func() bool {
+	s.Within(2*time.Minute+10*time.Second, "the write is saved", func() bool {
 		write = s.Await(s.Repeat(write))
-		return write.Outcome == record.Saved || s.Status(owner).Counters["questions_cleared"] > 0
+		return write.Outcome == record.Saved
 	})
-	if inquiries := s.Status(owner).Counters["inquiries"]; inquiries > 2 {
-		t.Errorf("it took %d inquiries, though no device failed", inquiries)
-	}
 }
