@@ -34,14 +34,14 @@ const (
 )
 
 func (w *world) checkVerdict(n int, verdict order.Verdict) {
-	top, ticket := w.versions[w.highest(w.disk.holds)].write, w.disk.receipts[n].ticket
+	tip, top, ticket := w.tip(), w.versions[w.highest(w.disk.holds)].write, w.disk.receipts[n].ticket
 	switch {
 	case verdict == order.Over || n <= top:
 	case w.writes[n].sent == w.now && w.writes[n].run == w.run.ID:
 		w.fail(firstTryRefused)
 	case verdict == order.Superseded:
 		w.fail(falselySuperseded)
-	case w.losses == 0 && (ticket.Kind == order.First || ticket.Base == w.tip().Version):
+	case w.losses == 0 && (ticket.Kind == order.First && tip.Ticket.Kind == order.First || ticket.Base == tip.Version):
 		w.fail(needlessRefusal)
 	}
 }
@@ -59,7 +59,8 @@ func (w *world) checkSigning(n int) {
 		if v.number == other.number {
 			w.fail(sameNumber)
 		}
-		if !w.commits[n].Again && other.asNew && other.write > v.write && other.saw.has(v.write) && v.number > other.number && w.tip().Version < other.number {
+		// After two lost disks, a slow clock may have numbered the edit, and a right one the first try.
+		if (w.losses < 2 || w.clocks == rightClocks) && !w.commits[n].Again && other.asNew && other.write > v.write && other.saw.has(v.write) && v.number > other.number && w.tip().Version < other.number {
 			w.fail(repeatAboveEdit)
 		}
 	}
@@ -103,7 +104,7 @@ func (w world) checkEnding() {
 		if v.asNew && w.writes[v.write].run == w.run.ID {
 			w.fail(underThisRun)
 		}
-		if v.asNew && w.clocks == [3]time.Duration{} {
+		if v.asNew && w.clocks == rightClocks {
 			w.fail(underRightClocks)
 		}
 		if losers.has(n) && !w.guessed && !v.bent && !top.bent && w.client != conditional && w.gap > time.Second {
@@ -120,7 +121,10 @@ type event struct {
 
 func (w *world) canSign() bool { return w.disk.queued == 0 && w.nSigned < maxVersions-5 }
 
-func (w *world) canSend() bool { return w.nWrites < maxWrites && w.nSigned < maxVersions-5 }
+func (w *world) canSend() bool {
+	nothingToDelete := w.nWrites+1 == w.deletion && w.client == conditional && w.tip().Version == 0
+	return w.nWrites < maxWrites && w.nSigned < maxVersions-5 && !nothingToDelete
+}
 
 var (
 	writing = event{"write", func(w *world) bool {
@@ -132,9 +136,11 @@ var (
 		w.takeTurn(n, order.Unknown, false)
 		return true
 	}}
-	losingATry = event{"try-lost", func(w *world) bool { return w.canSend() && w.client != resending && w.client != undated && w.send() > 0 }}
-	refusal    = event{"try-refused", func(w *world) bool { return w.canSend() && w.meet(w.send(), w.try(w.nWrites, true)) }}
-	queueing   = event{"queue", func(w *world) bool {
+	losingATry = event{"try-lost", func(w *world) bool {
+		return w.canSend() && w.client != resending && w.client != undated && w.send() > 0
+	}}
+	refusal  = event{"try-refused", func(w *world) bool { return w.canSend() && w.meet(w.send(), w.try(w.nWrites, true)) }}
+	queueing = event{"queue", func(w *world) bool {
 		if w.client == conditional && w.disk.queued != 0 || !refusal.do(w) {
 			return false
 		}
@@ -230,9 +236,10 @@ func moves() (all []event) {
 const slow, fast = -time.Hour, time.Hour
 
 var (
-	clients = []client{based, dated, guessing, conditional, undated, resending}
-	clocks  = [][3]time.Duration{{}, {0, slow, slow}, {0, fast, 0}}
-	gaps    = []time.Duration{5 * time.Second, 50 * time.Millisecond}
+	clients     = []client{based, dated, guessing, conditional, undated, resending}
+	rightClocks [3]time.Duration
+	clocks      = [][3]time.Duration{rightClocks, {0, slow, slow}, {0, fast, 0}}
+	gaps        = []time.Duration{5 * time.Second, 50 * time.Millisecond}
 
 	stretches = []event{stretching("many-edits", item.MaxPassed+1, false), stretching("many-runs", item.MaxAncestors+1, true)}
 )
@@ -309,7 +316,7 @@ func TestEveryShortStory(t *testing.T) {
 		clients     []client
 		quick, long int
 	}{
-		{"repeats", append(repeats(), losingATry, refusal), clients, 4, 5},
+		{"repeats", append(repeats(), losingATry, refusal), clients, 4, 6},
 		{"the outbox", []event{queueing, draining}, []client{based, conditional}, 4, 6},
 		{"restores", []event{export, givingBack, restoring}, []client{based}, 5, 7},
 		{"long histories", append(repeats(), stretches...), []client{based, conditional}, 4, 5},

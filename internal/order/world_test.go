@@ -36,7 +36,7 @@ const (
 type setting struct {
 	client   client
 	gap      time.Duration    // between requests
-	clocks   [3]time.Duration // the owner's is off by the first, and by the next after each lost disk
+	clocks   [3]time.Duration // the owner's is off by the first, and by the next after each start
 	guessed  bool             // the islands' ages rest on wall clocks, which are right
 	newsOnly bool             // a write meets only the number of a version that another disk has signed
 	oldWins  bool             // earlier signings draw higher numbers within their step
@@ -240,13 +240,16 @@ func (w *world) takeTurn(n int, since time.Duration, queued bool) {
 	w.save(&c, v, &turn.Ticket)
 }
 
+// scatter keeps the draws of two branches from adding up to the same number.
+var scatter = [maxVersions + 1]uint64{0, 2, 6, 14, 30, 62, 126, 254, 510, 384, 192, 96, 48, 24, 12, 4}
+
 func (w *world) signing() order.Signing {
 	draw := uint64(w.nSigned + 1)
 	if w.oldWins {
 		draw = maxVersions + 1 - draw
 	}
-	// The same fraction of a wide step and of a narrow one.
-	return order.Signing{Highest: w.versions[w.highest(w.disk.holds)].number, Last: w.lastSigned, Wall: w.trueWall(), Random: uint64(w.nSigned+1)<<32 | draw<<14 | draw<<9}
+	random := uint64(w.nSigned+1)<<32 | draw<<14 | draw<<9 | scatter[draw] // the same fraction of a wide step and of a narrow one
+	return order.Signing{Highest: w.versions[w.highest(w.disk.holds)].number, Last: w.lastSigned, Wall: w.trueWall(), Random: random}
 }
 
 func (w *world) save(c *item.Commit, v version, ticket *order.Ticket) {
@@ -372,7 +375,7 @@ func (w *world) stop() { w.disk.stopped = w.now }
 // start has the disk guess from the wall clock how long it was off.
 func (w *world) start() {
 	w.now += timeOff
-	d, skew := &w.disk, w.clocks[min(w.losses, len(w.clocks)-1)]
+	d, skew := &w.disk, w.clocks[min(int(w.run.ID), len(w.clocks)-1)]
 	off, trust := w.now-d.stopped+skew-d.skew, history.OwnClock
 	if off < 0 {
 		off, trust = 0, history.SetBack
