@@ -64,6 +64,7 @@ type ReadResult struct {
 	Caveats
 	SupersededBy item.Version
 	Displaced    item.Version // a saved version that the owner wrote over unseen, and that is kept; else 0
+	Conflict     bool         // nothing proves that this version is later than every such one
 	Revoked      bool         // Sealed is signed by a key that has been revoked since
 	Reason       string
 	Detail       string // sentences for a person, if there is more to say than the Reason
@@ -97,6 +98,7 @@ type Listed struct {
 	Version           item.Version
 	Held              item.Version // the version whose bytes are here, or 0
 	Displaced         item.Version // see ReadResult
+	Conflict          bool         // likewise. A displaced version has it if it may be the later
 	Bytes             int
 	InGroup           bool // another member holds Version
 	Arrived           bool // among changes: its body has come, after the news of it

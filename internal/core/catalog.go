@@ -16,7 +16,7 @@ func (n *Node) listed(i store.Index) Listed {
 	e, revoked := n.store.Entry(i), n.mayBeRevoked(i)
 	held, holds := n.store.Held(i)
 	l := Listed{
-		Revoked: revoked, Displaced: n.keeper.Displaced(e.Key),
+		Revoked: revoked, Displaced: n.keeper.Displaced(e.Key), Conflict: n.keeper.Notices.Conflict(e.Key),
 		Owner: n.store.Owner(i), Name: n.store.Name(i), Type: n.store.Type(i), Place: n.store.Place(i),
 		Version: e.Version, Bytes: int(e.Size), Deleted: e.Deleted, Age: max(n.now-e.SavedAt, 0), Checked: n.checked(i),
 		Caveats: n.caveats(i, e.Version, e.SavedAt),

@@ -9,12 +9,27 @@ import (
 // rememberedArrivals is how far a watch may fall behind before it is reset.
 const rememberedArrivals = 4096
 
-// arrivals lists the bodies that came after the news of their versions.
+// arrivals lists the bodies that came after the news of their versions, and the items of whose displaced versions there is news.
 type arrivals struct {
-	items []store.Index // a ring
+	items []arrival // a ring
 	count uint64
 	held  flags  // the current version's body was here at the end of the last step
 	news  uint64 // how many changes of the catalog held takes into account
+}
+
+type arrival struct {
+	index store.Index
+	body  bool
+}
+
+func (n *Node) addArrival(next arrival) {
+	a := &n.arrivals
+	if len(a.items) < rememberedArrivals {
+		a.items = append(a.items, next)
+	}
+	a.items[a.count%rememberedArrivals] = next
+	a.count++
+	n.output.News = true
 }
 
 func (n *Node) noteArrivals(touched []store.Index) {
@@ -26,12 +41,12 @@ func (n *Node) noteArrivals(touched []store.Index) {
 	}
 	for _, i := range touched {
 		if held := n.holdsCurrent(i); a.held.set(i, held) && held {
-			if len(a.items) < rememberedArrivals {
-				a.items = append(a.items, i)
-			}
-			a.items[a.count%rememberedArrivals] = i
-			a.count++
-			n.output.News = true
+			n.addArrival(arrival{i, true})
+		}
+	}
+	for _, key := range n.keeper.Notices.Changed() {
+		if i, known := n.store.Find(key); known && n.store.Entry(i).Version != 0 {
+			n.addArrival(arrival{index: i})
 		}
 	}
 }
@@ -54,7 +69,8 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 		arrived := next.Count == present.Count
 		switch {
 		case arrived:
-			i = n.arrivals.items[next.Arrivals%rememberedArrivals]
+			a := n.arrivals.items[next.Arrivals%rememberedArrivals]
+			i, arrived = a.index, a.body
 			next.Arrivals++
 		case remembered:
 			next.Count++

@@ -98,8 +98,7 @@ type Node struct {
 	revocations revocations
 
 	startedAt, tickDue, dutiesDue time.Duration
-	pauses                        []pause // oldest first
-	items                         int     // that demand and keeps have been told of
+	items                         int // that demand and keeps have been told of
 	regroups                      int
 	counters                      map[string]uint64
 	output, delivered             Output
@@ -178,7 +177,6 @@ func (n *Node) at(clock Clock) time.Duration {
 	if now > n.now+pausedAfter {
 		n.radio.heardAt += now - n.now // a device that was not listening has heard no silence
 		n.air.Paused(now - n.now)
-		n.notePause(pause{n.now, now})
 		n.news.Resume(now)
 	}
 	n.now, n.wall = now, clock.Wall
@@ -205,12 +203,6 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 	n.beacons.place, n.view.Place = place, place
 	n.links.Fix(n.at(clock), place)
 	n.demand.Fix(n.now, place)
-}
-
-// Write starts a write. Its result comes from a later Step.
-func (n *Node) Write(clock Clock, id uint64, r WriteRequest) {
-	n.store.Tick(n.at(clock), n.wall)
-	n.keeper.Writer.Write(n.now, id, n.afterPause(r))
 }
 
 // Step does what the calls since the last one, and the time, have made due.

@@ -150,29 +150,3 @@ func TestOnlyASharedConnectionLosesTheTimeOfAWriteInAPause(t *testing.T) {
 		t.Error("a repeat is refused too")
 	}
 }
-
-func TestASecondPauseDoesNotHideTheOneThatAWriteWaitedOut(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(2, simtest.Together, 5000))
-	pause := func() {
-		s.Play(owner, scenario.Pause)
-		s.RunFor(10 * time.Second)
-		s.Play(owner, scenario.Resume)
-	}
-	arrives := func() core.WriteRequest {
-		return core.WriteRequest{Multiplexed: true, Arrived: s.Node(owner).Time(s.Clock(owner))}
-	}
-	pause()
-	during := arrives()
-	s.RunFor(5 * time.Second)
-	between := arrives()
-	s.RunFor(time.Second)
-	for n := range 100 {
-		if pause(); !s.Node(owner).Undatable(s.Clock(owner), during) {
-			t.Fatalf("after %d more pauses it passes for dated", n+1)
-		}
-		if n == 0 && s.Node(owner).Undatable(s.Clock(owner), between) {
-			t.Error("one that came between the pauses is refused")
-		}
-		s.RunFor(2 * time.Second)
-	}
-}

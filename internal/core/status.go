@@ -66,6 +66,7 @@ func (n *Node) Status(clock Clock) Status {
 		l.Version, l.Held, l.Age = b.Version, b.Version, max(now-b.At, 0)
 		l.Caveats = n.caveats(b.Index, b.Version, b.At)
 		l.Bytes, l.Deleted, l.Type, l.Place = b.Size, b.Deleted, b.Type, b.Place
+		l.Conflict = b.Conflict
 		s.Displaced = append(s.Displaced, l)
 	}
 	return s

@@ -1,3 +1,5 @@
+// Package history says what any device can tell of an item's past: which saved versions a commit has outlived,
+// and how good the time of one is. It is pure.
 package history
 
 import (
@@ -7,6 +9,18 @@ import (
 	"example.com/cairn/internal/item"
 )
 
+// Fate is what becomes of a version below the highest.
+type Fate uint8
+
+// The fates.
+const (
+	Displaced Fate = iota + 1 // written over unseen: it keeps two holders, and readers are told
+	Spent                     // it may go
+)
+
+// MarkOf names the write that made a commit. One of format 1 goes by its number.
+func MarkOf(c *item.Commit) item.Mark { return cmp.Or(c.Mark, item.Mark(c.Version)) }
+
 // Outlives reports whether a saved commit leaves nothing of a lower one to keep: it descends from that
 // one, or from another signing of the same write, or is such a signing itself.
 func Outlives(c, old *item.Commit) bool {
@@ -15,8 +29,8 @@ func Outlives(c, old *item.Commit) bool {
 	return c.Version > old.Version && (c.Follows(old) || MarkOf(c) == mark || c.Passes(mark) || restoredTwice)
 }
 
-// FatesOf returns what becomes of each of an item's saved versions but the highest. It rests on signatures alone, so any device may act on it.
-func FatesOf(commits []*item.Commit) map[item.Version]Fate {
+// Fates returns what becomes of each of an item's saved versions but the highest. It rests on signatures alone, so any device may act on it.
+func Fates(commits []*item.Commit) map[item.Version]Fate {
 	commits = slices.SortedFunc(slices.Values(commits), func(a, b *item.Commit) int { return cmp.Compare(b.Version, a.Version) })
 	fates := map[item.Version]Fate{}
 	for n, old := range commits {

@@ -98,7 +98,6 @@ func (h *Holder) regain(i store.Index) {
 		return // the news settles or overtakes that write first
 	}
 	if s := h.Shelf.BodyOf(VersionID{e.Key, e.Version}); s == nil {
-		h.owner.NoteLoss()
 		h.Host.Recover(i)
 	} else if h.Shelf.Install(store.Body{Index: i, Since: h.Now}, life.Regain, s) == nil {
 		h.Counters["items_recovered"]++
@@ -129,7 +128,7 @@ func (h *Holder) NoticeDamage() {
 			h.Partners.Orphan(b) // nobody has watched its partner meanwhile; a survey finds it again
 		}
 		if b := h.Shelf.Find(h.idOf(was)); h.Shelf.isDisplaced(b) && !h.Owns(b.Index) && h.Notices.States[h.idOf(b)] == 0 {
-			h.Shelf.seekEvidence(b, h.Store.Entry(b.Index).Version, nil) // it was outranked while it could not be read
+			h.Shelf.seekEvidence(b) // it was outranked while it could not be read
 			h.Partners.AskToCompare(h.Store.Entry(b.Index).OwnerID)
 		}
 		h.reconcile(was.Index)

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/history"
-	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -27,7 +25,6 @@ const (
 type auditor struct {
 	*Device
 	shelf    *Shelf
-	lists    *Lists
 	partners *Partners
 	repairs  *repairs
 	relief   *relief
@@ -36,7 +33,6 @@ type auditor struct {
 // audit is one such telling, a message at a time.
 type audit struct {
 	left, sent    []store.Body
-	named         int          // of the partner's toName
 	toShow        []store.Body // whose commits the owner has asked for
 	showing       *item.Commit // the one that is being sent, or nil
 	token         uint64
@@ -120,11 +116,6 @@ func (au *auditor) next(p *partner) {
 			a.skipped = true
 		}
 	}
-	for ; a.showing == nil && a.named < len(p.toName) && len(a.sent) < claimsPerMessage; a.named++ {
-		c := p.toName[a.named]
-		writeClaim(&w, c)
-		a.sent = append(a.sent, store.Body{}) // it is no longer held, so the verdict does not matter
-	}
 	a.claims, a.claimBack = w, au.partners.asked(p)
 }
 
@@ -196,7 +187,7 @@ func (au *auditor) hearVerdict(m *Heard) {
 	switch a.answerer = answerer; {
 	case restarted:
 		p.audit, p.audited, p.auditAt = nil, false, au.Now
-	case len(a.left)+len(a.toShow) > 0 || a.named < len(p.toName):
+	case len(a.left)+len(a.toShow) > 0:
 		au.next(p)
 	case a.skipped:
 		p.audit, p.audited, p.restUntil = nil, false, au.Now+auditGap
@@ -205,7 +196,7 @@ func (au *auditor) hearVerdict(m *Heard) {
 			p.askedAt = wire.LongAgo
 		}
 		p.audit, p.audited, p.known, p.heard = nil, p.calledAt <= a.began, answerer, au.Now
-		p.restUntil, p.noteIsOld, p.toName, p.answered = au.Now+auditGap, false, nil, 0
+		p.restUntil, p.noteIsOld, p.answered = au.Now+auditGap, false, 0
 		au.partners.note(p)
 		au.Counters["audits"]++
 	}
@@ -223,17 +214,12 @@ func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 	}
 	switch e := au.Store.Entry(b.Index); {
 	case p.id != e.OwnerID:
-	case v&Unbury != 0:
-		return au.shelf.unbury(b)
 	case v == Surplus && unmoved && b.Role == store.Pinned && !au.repairs.onOffer(b) && !au.shelf.isEntrusted(b): // or another device would count on this one
 		if p.releasedUntil = au.Now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.AskToCompare(b.Partner) // it may count on this device
 		}
 		au.shelf.release(b)
 	case b.Version < e.Version:
-		if v.fate() == history.Spent {
-			au.shelf.dropReplacedBy(b, life.Erase)
-		}
 		return au.shelf.Apply(b, v.fate())
 	}
 	return nil

@@ -12,8 +12,8 @@ import (
 func (h *handover) cargo() (cargo []store.Body) {
 	h.shelf.Changed() // one of those may have been read since the last review
 	kept := h.shelf.Bodies()
-	for _, b := range slices.Concat(kept, h.shelf.replaced, h.Store.Unread()) {
-		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || h.shelf.isUnderEdit(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.Notices.States[id] < hidden {
+	for _, b := range slices.Concat(kept, h.Store.Unread()) {
+		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.Notices.States[id] < hidden {
 			cargo = append(cargo, b)
 		}
 	}
@@ -36,7 +36,7 @@ func (h *handover) lackingBeside(repaired func(store.Body) bool) (lacking []stor
 		return nil
 	}
 	for _, b := range h.cargo() {
-		if _, here := h.Store.Body(b.Index, b.Version); here && h.needs(b) && !repaired(b) && !h.shelf.isUnderEdit(b) {
+		if _, here := h.Store.Body(b.Index, b.Version); here && h.needs(b) && !repaired(b) {
 			b.Partner = h.Self
 			lacking = append(lacking, b)
 		}
@@ -81,7 +81,7 @@ func (h *handover) takeOutranked(i store.Index) {
 
 func (s *Shelf) awaitJudgement(b store.Body) {
 	if s.unjudged.set(s.idOf(b), s.lacksJudgement(b)); s.lacksJudgement(b) {
-		s.record(b).descent = descent{from: s.Store.Entry(b.Index).Version, quietUntil: wire.Never, askAt: s.Now}
+		s.record(b).descent = descent{sought: true, quietUntil: wire.Never, askAt: s.Now}
 	}
 }
 

@@ -19,6 +19,9 @@ func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	if err := s.Move(b, e, sealed); err != nil {
 		return err
 	}
+	if e != life.Fetch {
+		s.witnesses.consider(sealed)
+	}
 	if e != life.Fetch && b.Version == s.Store.Entry(b.Index).Version {
 		s.Date(b, s.Timing(b))
 	}
@@ -45,14 +48,19 @@ func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 	if held, holds := s.Store.Held(i); other == nil && holds {
 		other = s.Commit(held)
 	}
-	fates := history.Fates(s.commits(bodies, s.withDescent(other, bodies)))
+	fates := history.Fates(s.commits(bodies, other))
 	for _, b := range bodies {
 		fate, judged := fates[b.Version]
 		if !judged && b.Role == store.Pinned && other != nil && b.Version < other.Version {
 			fate = history.Displaced // it cannot be read just now
 		}
-		if c := s.Commit(b); judged && b.Role == store.Pinned && other != nil && c.Line != other.Line && c.Mark != 0 && !s.Owns(i) {
-			s.toName = append(s.toName, c)
+		if b.Role == store.Replaced && (fate != history.Spent || other == nil || other.KeepFrom != 0) {
+			continue // it waits out its day, or a write of this release
+		}
+		if judged && fate == history.Displaced && s.Commit(b) != nil && s.witnesses.over(s.KeyOf(i), s.Commit(b)) != nil {
+			fate = history.Spent
+		} else if fate == history.Displaced && other != nil && len(other.Ancestry) == item.MaxAncestors {
+			s.seekEvidence(b)
 		}
 		if fate != history.Spent || b.Role != store.Pinned {
 			err = errors.Join(err, s.Apply(b, fate))
@@ -79,45 +87,24 @@ func (s *Shelf) commits(bodies []store.Body, other *item.Commit) (commits []*ite
 // Apply carries out a body's fate, if it has one.
 func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
 	b, here := s.Store.Body(b.Index, b.Version)
-	if !here || fate == 0 || fate == history.Displaced && s.isDisplaced(b) || fate == history.Replaced && b.Role == store.Replaced {
+	if !here || fate == 0 || fate == history.Displaced && b.Role.SetAside() {
 		return nil
 	}
 	if b.Role == store.Pinned && s.Read(b) == nil && s.Find(s.idOf(b)).Version == 0 {
 		return nil // it has turned out to be damaged
 	}
-	if fate != history.Displaced {
-		if s.Notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
-			s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
-		}
-	}
-	switch fate {
-	case history.Displaced:
+	if fate == history.Displaced {
 		owner := s.Store.Entry(b.Index).OwnerID
-		if b.Role == store.Replaced || b.Partner == owner { // an owner that writes over a version unseen has lost it
+		if b.Partner == owner { // an owner that writes over a version unseen has lost it
 			b.Partner, b.PartnerDisk, b.Since = 0, 0, s.Now
 		}
 		s.toCompare = append(s.toCompare, owner)
 		return s.Move(b, life.Displace, nil)
-	case history.Replaced:
-		s.Date(b, s.Timing(b))
-		b.Since = s.Now
-		return s.Move(b, life.Replace, nil)
-	case history.Repeat:
-		if err := s.unbury(b); err != nil {
-			return err
-		}
-		s.letGo(b)
-		return s.sortOut(b.Index, nil) // another body may have replaced that one too
+	}
+	if s.Notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
+		s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
 	}
 	s.letGo(b)
-	return nil
-}
-
-// unbury has what a repeat replaced count as displaced, so that its owner is shown it.
-func (s *Shelf) unbury(repeat store.Body) error {
-	if c := s.Commit(repeat); c != nil && s.StateOf(repeat.Index, c.Parent) == life.Replaced {
-		return s.Apply(store.Body{Index: repeat.Index, Version: c.Parent}, history.Displaced)
-	}
 	return nil
 }
 
@@ -145,42 +132,31 @@ func (s *Shelf) unpin(b store.Body, e life.Event) {
 	s.Counters["backups_released"]++
 }
 
-// discard removes a displaced body, along with what it had replaced and nobody is shown.
+// discard removes a displaced body.
 func (s *Shelf) discard(id VersionID) error {
 	b := s.Find(id)
 	if !b.Role.SetAside() || id.Version >= s.Highest(id.Key) {
 		return nil
 	}
-	if !s.Store.Entry(b.Index).Deleted {
-		s.dropReplacedBy(b, life.Discard)
-	}
 	return s.Move(b, life.Discard, nil)
-}
-
-func (s *Shelf) dropReplacedBy(b store.Body, e life.Event) {
-	c := s.Commit(b)
-	for _, older := range s.Of(b.Index) {
-		if o := s.Commit(older); c != nil && o != nil && c.Follows(o) && older.Role == store.Replaced {
-			s.Drop(older, e)
-		}
-	}
 }
 
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
 func (s *Shelf) review() {
+	var displaced []store.Body
 	for _, b := range s.Bodies() {
 		if b.Role != store.Displaced || b.Version >= s.Store.Entry(b.Index).Version {
 			continue
 		}
-		if s.askForEvidence(b); s.StateOf(b.Index, b.Version) == life.Displaced && !s.awaitsEvidence(b) {
+		if displaced = append(displaced, b); !s.awaitsEvidence(b) {
 			s.Notices.Set(s.idOf(b), Kept)
 		}
 	}
-	hasHadItsTime := s.hasHadItsTime()
+	s.askForEvidence(displaced)
 	for _, b := range slices.Concat(s.kept, s.replaced) {
 		if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so
-		} else if s.StateOf(b.Index, b.Version) == life.Replaced && hasHadItsTime(b) {
+		} else if s.StateOf(b.Index, b.Version) == life.Replaced && s.aDayHasPassed(b.Since) {
 			s.Drop(b, life.Expire)
 		}
 	}

@@ -20,18 +20,16 @@ const (
 // Holder keeps one device's saved versions on two devices. Every body that is not a mere copy enters and leaves the store through it.
 type Holder struct {
 	*Device
-	Notices  *notices         // tell every device of displaced versions
-	Shelf    *Shelf           // gives each body its role
-	Lists    *Lists           // remember each item's writes
-	Partners *Partners        // hold the other copies
-	Placer   *Placer          // gets a version onto another device
-	Intake   *intake          // takes one from another device
-	Repairs  *repairs         // find second holders
-	replaced *replacedRepairs // do so for replaced bodies
-	mending  *mending         // fetches damaged backups again
-	adoption *adoption        // pins what a revoked owner has left
-	relief   *relief          // has backups moved off a full device
-	Auditor  *auditor         // compares holdings with partners
+	Notices  *notices  // tell every device of displaced versions
+	Shelf    *Shelf    // gives each body its role
+	Partners *Partners // hold the other copies
+	Placer   *Placer   // gets a version onto another device
+	Intake   *intake   // takes one from another device
+	Repairs  *repairs  // find second holders
+	mending  *mending  // fetches damaged backups again
+	adoption *adoption // pins what a revoked owner has left
+	relief   *relief   // has backups moved off a full device
+	Auditor  *auditor  // compares holdings with partners
 
 	learned   []store.Index   // items whose news awaits the next step
 	relayed   map[uint64]bool // the tokens of hops that have been taken
@@ -46,18 +44,17 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 		Self: item.IDOf(c.Identity.Device), session: c.Session,
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},
 	}
-	h := &Holder{Device: d, Notices: newNotices(d), Lists: newLists(d), relayed: map[uint64]bool{}, recheckAt: now}
-	h.Shelf = newShelf(d, h.Notices, h.Lists)
+	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now}
+	h.Shelf = newShelf(d, h.Notices)
 	h.Partners = newPartners(h.Shelf)
 	h.Placer = newPlacer(h.Shelf, h.Partners)
-	h.Intake = newIntake(h.Shelf, h.Lists)
+	h.Intake = newIntake(h.Shelf)
 	h.owner = newOwner(h)
 	h.Repairs = newRepairs(h.Shelf, h.Partners, h.Placer)
-	h.replaced = newReplacedRepairs(h.Repairs)
 	h.mending = &mending{Device: d, shelf: h.Shelf, partners: h.Partners, damaged: map[store.Index]store.Body{}}
 	h.adoption = newAdoption(h.Repairs)
 	h.relief = newRelief(h.Shelf, h.Partners, h.Repairs)
-	h.Auditor = &auditor{Device: d, shelf: h.Shelf, lists: h.Lists, partners: h.Partners, repairs: h.Repairs, relief: h.relief}
+	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, repairs: h.Repairs, relief: h.relief}
 	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.Repairs.handover.calledSafe
 	for i := range store.Index(h.Store.Len()) {
 		if e := h.Store.Entry(i); e.Deleted || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
@@ -82,9 +79,7 @@ func (h *Holder) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 	h.owner.Advance()
 	h.Repairs.handover.step()
 	h.Repairs.step()
-	h.replaced.step()
 	h.Auditor.step()
-	h.Lists.step()
 	h.repeatHops()
 	h.Notices.step()
 	h.Intake.step()
@@ -114,10 +109,8 @@ func (h *Holder) review() {
 	h.Shelf.review()
 	h.Partners.review()
 	h.Auditor.review()
-	h.Lists.review()
 	h.Repairs.handover.review()
 	h.Repairs.review()
-	h.replaced.review()
 	h.mending.review()
 	h.adoption.review()
 	h.relief.review()
@@ -136,7 +129,7 @@ func (h *Holder) Displaced(key item.Key) item.Version { return h.Notices.highest
 // Discard erases a displaced version at a person's word, and reports whether there was one. Other holders erase it only if this is its owner.
 func (h *Holder) Discard(i store.Index, version item.Version) (found bool, err error) {
 	id := VersionID{h.KeyOf(i), version}
-	if b, _ := h.Store.Body(i, version); version >= h.Highest(id.Key) || !h.Shelf.listed(b) && h.Notices.States[id] != Kept && h.Notices.States[id] != hidden {
+	if b, _ := h.Store.Body(i, version); version >= h.Highest(id.Key) || !h.Shelf.listed(b) && !h.Notices.States[id].isTold() && h.Notices.States[id] != hidden {
 		return false, nil
 	}
 	h.Notices.Set(id, Discarded)

@@ -18,8 +18,6 @@ type Host interface {
 	Send(payload []byte)
 	// Peers lists the neighbours, best first.
 	Peers() []Peer
-	// Neighbours lists every device that has lately been heard, however seldom.
-	Neighbours() []Neighbour
 	// Toward returns the neighbour that is most likely the next hop to a device, other than those passed.
 	Toward(id item.DeviceID, passed []item.DeviceID) (next item.DeviceID, found bool)
 	// Holder returns a neighbour that has lately listed the catalog's version among its copies, or 0.
@@ -80,13 +78,6 @@ type Peer struct {
 	Member  bool    // of this device's group
 }
 
-// Neighbour is a device that has lately been heard.
-type Neighbour struct {
-	ID     item.DeviceID
-	Steady bool // it is of this device's island
-	Near   bool // it lately was, or may be
-}
-
 // Config is what a Holder works with.
 type Config struct {
 	Store    *store.Store
@@ -98,11 +89,12 @@ type Config struct {
 	Session  uint32     // this device's, as its peers see it
 }
 
-// Displaced is a saved version that its owner wrote over without having seen it, or that a deletion has yet to erase.
+// Displaced is a saved version that its owner wrote over without having seen it, or that an earlier release has kept.
 type Displaced struct {
 	Index store.Index
 	*item.Commit
-	At time.Duration // when it was handed over
+	At       time.Duration // when it was handed over
+	Conflict bool          // it may be later than the highest version
 }
 
 // Status describes what is in this device's custody.

@@ -26,7 +26,6 @@ const (
 type intake struct {
 	*Device
 	shelf        *Shelf
-	lists        *Lists
 	onKept       func(store.Index)
 	calledSafe   func() bool // to switch off
 	reservations []*reservation
@@ -50,7 +49,6 @@ type reservation struct {
 	key           item.Key
 	size          int
 	motive        motive
-	keeps         bool // what its write replaces is to stay. With forDisplaced, it is such a body
 	insists       bool // its sender knows that this device may be switched off, and has found no other
 	stage         stage
 	lapses        time.Duration
@@ -63,8 +61,8 @@ type reservation struct {
 	commit  *item.Commit // of what is in the parcel
 }
 
-func newIntake(s *Shelf, l *Lists) *intake {
-	return &intake{Device: s.Device, shelf: s, lists: l, turnedAway: map[item.DeviceID]time.Duration{}, fullUntil: s.Now, RestUntil: s.Now}
+func newIntake(s *Shelf) *intake {
+	return &intake{Device: s.Device, shelf: s, turnedAway: map[item.DeviceID]time.Duration{}, fullUntil: s.Now, RestUntil: s.Now}
 }
 
 func (in *intake) reservationOf(m *Heard) *reservation {
@@ -79,7 +77,7 @@ func (in *intake) hearAsk(m *Heard) {
 	}
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
-		v.keeps, v.insists = terms&termKeeps != 0, terms&termInsists != 0
+		v.insists = terms&termInsists != 0
 		if why := in.refusalOf(v, id.Version); why != 0 {
 			if m.To != Anyone {
 				in.refuse(v, why)
@@ -121,12 +119,10 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseNoRoom
 	case in.calledSafe() && v.motive == forSafety && !v.insists:
 		return refuseLeaving
-	case v.keeps && version == 0 && in.HeldOf(v.key).Role == store.Pinned && !in.shelf.canKeepOthers(in.HeldOf(v.key).Bytes):
-		return refuseToKeep // it would have to, wherever the write went
 	}
 	before := in.shelf.backupBytes()
 	total := before + int64(v.size)
-	if held := in.HeldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced && (!v.keeps || version != 0) {
+	if held := in.HeldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
@@ -151,18 +147,13 @@ func (in *intake) makeRoom(v *reservation, bytes int) bool {
 		in.Store.UsedBytes() > in.budget && v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
 }
 
-// hasRoom reports whether backups may take so much in all. A new write leaves the replaced bodies their room too.
+// hasRoom reports whether backups may take so much in all.
 func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 	allowance := in.shelf.backupAllowance()
 	if signed {
 		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.from)
 	}
-	if v.keeps {
-		_, replaced := in.shelf.ReplacedOf(false, 0)
-		return in.shelf.canKeepOthers(v.size) && backups+replaced <= min(allowance, in.budget-in.reserve)
-	}
-	_, replaced := in.shelf.ReplacedOf(false, v.key) // the write frees its own item's
-	return backups <= allowance && backups+replaced <= in.budget-in.reserve
+	return backups <= allowance && backups <= in.budget-in.reserve
 }
 
 func (v *reservation) superseded(version, highest item.Version) bool {
@@ -183,7 +174,7 @@ func (in *intake) turnAway(from item.DeviceID) time.Duration {
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
-	if in.release(v); why == refuseNoRoom || why == refuseToKeep || why == refuseLeaving {
+	if in.release(v); why == refuseNoRoom || why == refuseLeaving {
 		in.Counters["backups_refused"]++
 	}
 	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
@@ -227,7 +218,7 @@ func (in *intake) hearOffer(m *Heard) {
 		in.refuse(v, refuseSuperseded)
 		return
 	}
-	if v.stage == reserved || v.stage == stored && !v.isReplaced() && !in.shelf.Bound(in.shelf.Find(VersionID{v.key, v.version})) {
+	if v.stage == reserved || v.stage == stored && !in.shelf.Bound(in.shelf.Find(VersionID{v.key, v.version})) {
 		v.stage = reserved
 		in.collect(v)
 	} else if v.stage == collecting { // its request may have been lost
@@ -240,8 +231,7 @@ func (in *intake) hearOffer(m *Heard) {
 	}
 }
 
-// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it,
-// unless that is a deletion which keeps it.
+// wants reports whether an offered version is still of use. A displaced one is not, if a version here descends from it.
 func (in *intake) wants(v *reservation) bool {
 	if v.motive != forDisplaced {
 		return !v.superseded(v.version, in.Highest(v.key))
@@ -249,13 +239,8 @@ func (in *intake) wants(v *reservation) bool {
 	if v.commit == nil || v.commit.Key() != v.key || v.commit.Version != v.version || in.shelf.Notices.States[VersionID{v.key, v.version}] == Discarded {
 		return false
 	}
-	if v.isReplaced() {
-		return in.wantsReplaced(v)
-	}
 	i, known := in.Store.Find(v.key)
-	outlives := func(c *item.Commit) bool {
-		return c.Follows(v.commit) && !(c.Deleted && history.FateUnder(c, v.version) == history.Replaced)
-	}
+	outlives := func(c *item.Commit) bool { return history.Outlives(c, v.commit) }
 	return !known || in.Owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.Of(i), nil), outlives)
 }
 
@@ -304,17 +289,14 @@ func WithBody(c *item.Commit, other *item.Sealed) *item.Sealed {
 	return s
 }
 
-// take stores a version along with the list of the writes before it.
+// take stores a version, unless it is offered as a write by another than its owner.
 func (in *intake) take(v *reservation, s *item.Sealed) {
 	if v.motive == ForWrite && item.IDOf(s.Owner) != v.from {
 		in.refuse(v, refuseSuperseded)
 		return
 	}
-	if parent := in.shelf.Find(VersionID{v.key, s.Parent}); parent.Role == store.Pinned && in.shelf.Commit(parent) != nil {
-		in.lists.AddCommit(in.shelf.Commit(parent))
-	}
 	v.stage = storing
-	in.lists.Fill(v.from, VersionID{v.key, s.Parent}, func() { in.save(v, s) })
+	in.save(v, s)
 }
 
 // save puts a version on the disk, and says so once it is synced. A new one is pending until
@@ -335,9 +317,6 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	}
 	if held, _ := in.Store.Body(i, s.Version); v.motive == forCopy && (in.Owns(i) || in.shelf.Bound(held)) {
 		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender may evict its copy, so it is no second holder
-	}
-	if s.Mark != 0 {
-		in.lists.AddCommit(&s.Commit)
 	}
 	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	in.shelf.noteExtra(b, v.motive == forCopy)
@@ -361,7 +340,7 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 
 func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 	switch b := in.shelf.Find(VersionID{v.key, s.Version}); {
-	case err == nil && (b.Role == store.Copy || b.Role == store.Replaced && !v.isReplaced()):
+	case err == nil && b.Role == store.Copy:
 		in.refuse(v, refuseSuperseded)
 	case err == nil:
 		if _, _, session, _ := in.Host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
@@ -386,9 +365,8 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	case s.Version >= highest:
 		err = in.shelf.Install(b, life.Place, s)
 	default:
-		if err = in.shelf.placeBelow(b, s); in.shelf.StateOf(b.Index, b.Version) != life.Replaced { // which needs no verdict
-			in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
-		}
+		err = in.shelf.placeBelow(b, s)
+		in.shelf.toCompare = append(in.shelf.toCompare, item.IDOf(s.Owner))
 	}
 	if err == nil {
 		in.shelf.Date(b, t)

@@ -28,11 +28,10 @@ const (
 	OpRelay                     // a route, and a message for a device out of direct reach
 	OpShow                      // timing and commit of a claimed body, for one more verdict
 	OpWanted                    // key, version: its owner needs this displaced body
-	OpAskList                   // key, missing version and next lower known one of each gap in a list of writes
-	OpList                      // the entries between them, for each
+	opAskWitness                // key, version and line of each displaced body: who has a commit that follows it?
+	opWitness                   // such a commit
 	opSummary                   // a checksum of each share of the notices
 	opNotices                   // one share: its number, then each key, version and state
-	OpInquiry                   // see inquiryReport
 	opRelayed                   // an opRelay has come this far
 	opStock                     // key and version of each body: which have you pinned, and do you stay?
 	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
@@ -88,8 +87,10 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSummary(&m)
 	case opNotices:
 		h.Notices.hearShare(&m)
-	case OpInquiry:
-		h.owner.HearInquiry(&m)
+	case opAskWitness:
+		h.Shelf.hearAskWitness(&m)
+	case opWitness:
+		h.Shelf.hearWitness(&m)
 	case opRelayed:
 		h.hearRelayed(&m)
 	case OpRelay:
@@ -116,10 +117,6 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 		h.Notices.hearAskDiscards(m)
 	case opDiscards:
 		h.Notices.hearDiscards(m)
-	case OpAskList:
-		h.Lists.hearAsk(m)
-	case OpList:
-		h.Lists.hearList(m)
 	}
 }
 

@@ -14,8 +14,7 @@ import (
 const (
 	NoticeNotes = "displaced/"
 	// Notices travel by shares, each of which fills at most one message. A full one forgets its lowest version.
-	// Together they have room for twice the replaced bodies that a device may keep, even if all are of one item.
-	noticeShares, noticesPerShare = 2 * MaxReplaced / 64, 64
+	noticeShares, noticesPerShare = 128, 64
 	// A device that has notices sums them up for its neighbours, less often while all agree.
 	soonestSummary, latestSummary = 2 * time.Second, 16 * time.Second
 	// It lets others go first for up to shareDelay, since one device's sending serves all who hear it.
@@ -26,26 +25,25 @@ const (
 type notice byte
 
 const (
-	Kept      notice = iota + 1
-	cleared          // it has turned out that nothing was written over unseen
-	hidden           // a person has discarded it, says a neighbour
-	Discarded        // one has here, or on its owner, so its body goes. To others that is only hidden
+	Kept      notice = iota + 1 // it may be later than the version above it, so the two are in conflict
+	Settled                     // it is kept, and its owner has proof that it is the earlier
+	cleared                     // it has turned out that nothing was written over unseen
+	hidden                      // a person has discarded it, says a neighbour
+	Discarded                   // one has here, or on its owner, so its body goes. To others that is only hidden
 )
 
-// swapped turns a state into its number in a note, and back. Folders of format 2 have 3 for discarded.
-func (s notice) swapped() notice {
-	if s == hidden || s == Discarded {
-		return hidden + Discarded - s
-	}
-	return s
-}
+// noted gives the state that each number in a note stands for.
+var noted = []notice{0, Kept, cleared, Discarded, hidden, Settled}
+
+func (s notice) isTold() bool { return s == Kept || s == Settled }
 
 // notices are a set on which all devices come to agree. While it is empty, it takes no air.
 type notices struct {
 	*Device
-	States map[VersionID]notice
-	KeptOf map[item.Key][]item.Version // those in that state
-	shares [noticeShares]share
+	States  map[VersionID]notice
+	KeptOf  map[item.Key][]item.Version // those of which readers are told
+	changed []item.Key                  // items of which readers are now told something else
+	shares  [noticeShares]share
 
 	summaryAt, summaryEvery time.Duration
 	agreeing                int           // neighbours' summaries since the last was due
@@ -62,14 +60,14 @@ type share struct {
 func newNotices(d *Device) *notices {
 	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	for note, value := range d.Store.Notes(NoticeNotes) {
-		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 {
-			n.Set(id, notice(value[0]).swapped())
+		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
+			n.Set(id, noted[value[0]])
 		}
 	}
 	for at := range n.shares {
 		n.shares[at].sendAt = wire.Never
 	}
-	n.toSign = nil
+	n.toSign, n.changed = nil, nil
 	return n
 }
 
@@ -96,9 +94,32 @@ func (n *notices) highestKept(key item.Key) (highest item.Version) {
 	return highest
 }
 
+// Conflict reports whether an item has a displaced version that may be later than its highest.
+func (n *notices) Conflict(key item.Key) bool {
+	return slices.ContainsFunc(n.KeptOf[key], func(v item.Version) bool { return v < n.Highest(key) && n.States[VersionID{key, v}] == Kept })
+}
+
+// Settle ends an item's conflicts below a version that is known to be later than them all.
+func (n *notices) Settle(below VersionID) {
+	for _, version := range n.KeptOf[below.Key] {
+		if version < below.Version {
+			n.Set(VersionID{below.Key, version}, Settled)
+		}
+	}
+}
+
+// Changed returns the items whose displaced versions or conflicts have changed since the last call.
+func (n *notices) Changed() (keys []item.Key) {
+	keys, n.changed = n.changed, nil
+	return keys
+}
+
 // record notes a notice's state, or forgets it if that is 0.
 func (n *notices) record(id VersionID, state notice) {
-	if n.KeptOf[id.Key] = Without(n.KeptOf[id.Key], id.Version); state == Kept {
+	if (state.isTold() || n.States[id].isTold()) && !slices.Contains(n.changed, id.Key) {
+		n.changed = append(n.changed, id.Key)
+	}
+	if n.KeptOf[id.Key] = Without(n.KeptOf[id.Key], id.Version); state.isTold() {
 		n.KeptOf[id.Key] = append(n.KeptOf[id.Key], id.Version)
 	} else if len(n.KeptOf[id.Key]) == 0 {
 		delete(n.KeptOf, id.Key)
@@ -108,12 +129,12 @@ func (n *notices) record(id VersionID, state notice) {
 		n.Store.SetNote(NoteName(NoticeNotes, id), nil)
 	} else {
 		n.States[id] = state
-		n.Store.SetNote(NoteName(NoticeNotes, id), []byte{byte(state.swapped())})
+		n.Store.SetNote(NoteName(NoticeNotes, id), []byte{byte(slices.Index(noted, state))})
 	}
 }
 
 func (n *notices) clear(id VersionID) {
-	if n.States[id] == Kept {
+	if n.States[id].isTold() {
 		n.Set(id, cleared)
 	}
 }

@@ -18,15 +18,11 @@ type Owner interface {
 	UnderWay(key item.Key) (written, signed bool)
 	// AboutToReplace reports whether a write will soon spare the repair of an item's version.
 	AboutToReplace(key item.Key) bool
-	// NoteLoss says that the disk lacks a version of an own item.
-	NoteLoss()
 	// Reconsider says that an own item's catalog entry or bodies have changed.
 	Reconsider(i store.Index)
 	// Shown gives the verified commit of an own item's version that another device holds.
 	Shown(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing)
 	// Rule adds the owner's word to the verdict on a claim. If it is final, the claim is not weighed as a backup.
 	Rule(claimant item.DeviceID, i store.Index, id VersionID, line uint32, v Verdict) (ruled Verdict, final bool)
-	HearInquiry(m *Heard)
 	Placings(yield func(Placing) bool)
-	Risks() []string
 }

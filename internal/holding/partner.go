@@ -46,8 +46,7 @@ type partner struct {
 	noteIsOld    bool // it is known only from this device's disk, which may be old
 
 	audit         *audit
-	toName        []*item.Commit // see shelf
-	audited       bool           // it has answered for all that they share, in its present run
+	audited       bool // it has answered for all that they share, in its present run
 	auditAt       time.Duration
 	restUntil     time.Duration // after its last audit
 	askedAt       time.Duration // when this device last came to need its claims, or wire.LongAgo
@@ -156,11 +155,6 @@ func (ps *Partners) needed() map[*partner]bool {
 			needed[ps.getOrKeep(b.Partner, true)] = true
 		}
 	}
-	for _, b := range ps.shelf.replaced {
-		if b.Partner != 0 {
-			needed[ps.getOrKeep(b.Partner, true)] = true
-		}
-	}
 	return needed
 }
 
@@ -171,13 +165,7 @@ func (ps *Partners) review() {
 		ps.AskToCompare(id)
 	}
 	ps.tellOfHang()
-	for _, c := range ps.shelf.toName {
-		if p := ps.get(item.IDOf(c.Owner)); len(p.toName) < maxHints {
-			p.toName = append(p.toName, c)
-			ps.AskToCompare(p.id)
-		}
-	}
-	ps.shelf.toCompare, ps.shelf.toName = nil, nil
+	ps.shelf.toCompare = nil
 	needed := ps.needed()
 	for _, p := range ps.list {
 		if !needed[p] && !ps.asked(p) && ps.Now >= p.releasedUntil {
@@ -261,7 +249,7 @@ func (p *partner) doubt(now time.Duration) { p.audited, p.calledAt = false, now 
 
 func (ps *Partners) giveUp(p *partner, lost func(store.Body) bool) {
 	kept := ps.shelf.Bodies()
-	for _, b := range slices.Concat(kept, ps.shelf.replaced) {
+	for _, b := range kept {
 		if b.Role != store.Pending && b.Partner == p.id && lost(b) {
 			ps.Orphan(b)
 		}
@@ -270,8 +258,6 @@ func (ps *Partners) giveUp(p *partner, lost func(store.Body) bool) {
 
 // Orphan records that a body has no second holder.
 func (ps *Partners) Orphan(b store.Body) {
-	if b.Partner, b.PartnerDisk = 0, 0; b.Role != store.Replaced { // whose day goes on
-		b.Since = ps.Now
-	}
+	b.Partner, b.PartnerDisk, b.Since = 0, 0, ps.Now
 	ps.shelf.setPartner(b)
 }

@@ -43,7 +43,7 @@ const (
 )
 
 // The terms of a request for room, which reservation describes.
-const termKeeps, termInsists = 1, 2
+const termInsists = 2
 
 type refusal byte
 
@@ -51,7 +51,6 @@ const (
 	refuseNoRoom refusal = iota + 1
 	refuseSuperseded
 	refuseUnknownTicket
-	refuseToKeep  // it has the version that a write would replace, and no room to keep that
 	refuseLeaving // it was called safe or hears a twin, so it may soon be switched off
 )
 
@@ -71,8 +70,7 @@ type Placer struct {
 type Placement struct {
 	Key       item.Key
 	Size      int
-	Sends     int  // bytes that a write is likely to take of the air, since it may go as a delta
-	Keeps     bool // what its write replaces is to stay
+	Sends     int // bytes that a write is likely to take of the air, since it may go as a delta
 	Motive    motive
 	StandsFor item.Version                // a saved version whose claim to room an unsigned write has
 	Awaited   bool                        // a client waits for it
@@ -92,7 +90,6 @@ type Placement struct {
 	// A round asks each peer once.
 	tried              []item.DeviceID
 	Refusals, Silences int
-	unkept             bool // the backup of what its write replaces cannot keep that, so no other peer would do
 
 	sendAt     time.Duration
 	Refused    bool            // for lack of room, in any round
@@ -184,7 +181,7 @@ func (pl *Placer) Advance(p *Placement) bool {
 			pl.shun(p.peer, shun{until: pl.Now + shunSilent})
 		}
 	}
-	if !p.engaged && (p.unkept || !pl.engageNext(p)) {
+	if !p.engaged && !pl.engageNext(p) {
 		return false
 	}
 	pl.Host.Send(pl.request(p))
@@ -222,9 +219,6 @@ func (pl *Placer) request(p *Placement) []byte {
 		w.Uint(uint64(p.Size))
 		w.Byte(byte(p.Motive))
 		var terms byte
-		if p.Keeps {
-			terms |= termKeeps
-		}
 		if pl.partners.isLeaving(p.peer) { // choose has then found no other
 			terms |= termInsists
 		}
@@ -263,7 +257,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 }
 
 func (pl *Placer) NextRound(p *Placement) {
-	p.tried, p.Refusals, p.Silences, p.unkept, p.sendAt = nil, 0, 0, false, pl.After(calmRetry)
+	p.tried, p.Refusals, p.Silences, p.sendAt = nil, 0, 0, pl.After(calmRetry)
 	pl.WakeBy(p.sendAt)
 }
 
@@ -323,9 +317,8 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 	case refuseLeaving:
 		pl.partners.noteLeaving(p.peer)
 		fallthrough
-	case refuseNoRoom, refuseToKeep:
+	case refuseNoRoom:
 		p.Refusals, p.Refused, p.sendAt = p.Refusals+1, true, pl.Now
-		p.unkept = p.unkept || why == refuseToKeep && slices.Contains(p.Preferred, p.peer)
 		if p.Motive == forRelief { // it may still have room for what must go somewhere
 			pl.noteCrowded(p.peer)
 		} else {

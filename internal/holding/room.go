@@ -18,10 +18,9 @@ func (s *Shelf) roomForCopies() int64 {
 
 func (s *Shelf) backupAllowance() int64 { return int64(backupShare * float64(s.budget)) }
 
-// uncrowdedBytes is how much backups may take, beside the replaced bodies, and still let the largest item arrive for a read.
+// uncrowdedBytes is how much backups may take, and still let the largest item arrive for a read.
 func (s *Shelf) uncrowdedBytes() int64 {
-	_, replaced := s.ReplacedOf(false, 0)
-	return s.budget - replaced - min(int64(s.Store.LargestSize()+item.MaxHeadBytes), s.reserve)
+	return s.budget - min(int64(s.Store.LargestSize()+item.MaxHeadBytes), s.reserve)
 }
 
 func (s *Shelf) backupBytes() (bytes int64) {

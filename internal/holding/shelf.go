@@ -18,7 +18,7 @@ const setBackNotes = "set-back/"
 type Shelf struct {
 	*Device
 	Notices         *notices
-	lists           *Lists
+	witnesses       *witnesses
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
 	extra, unjudged marks  // of bodies that were handed over, see cargo.go
@@ -27,12 +27,11 @@ type Shelf struct {
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
-	kept, replaced []store.Body
+	kept, replaced []store.Body          // only earlier releases have made replaced ones
 	shared         map[item.DeviceID]int // bytes among the kept, by partner
 
 	// For the next review of partners.
 	toCompare []item.DeviceID
-	toName    []*item.Commit // of backups that another run of their owner has replaced: it may lack the writes before them
 }
 
 // record is what this run knows of a body, beyond what the store does.
@@ -45,8 +44,8 @@ type record struct {
 	atStart bool // it was on the disk when this run began
 }
 
-func newShelf(d *Device, notices *notices, l *Lists) *Shelf {
-	s := &Shelf{Device: d, Notices: notices, lists: l, Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
+func newShelf(d *Device, notices *notices) *Shelf {
+	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.
@@ -127,9 +126,9 @@ func (s *Shelf) isDisplaced(b store.Body) bool { return b.Role == store.Displace
 
 func (s *Shelf) HasDisplaced(i store.Index) bool { return slices.ContainsFunc(s.Of(i), s.isDisplaced) }
 
-// listed reports whether people are shown a body as displaced. So is any that a deletion has not erased.
+// listed reports whether people are shown a body as displaced. So is one that an earlier release has kept under a write.
 func (s *Shelf) listed(b store.Body) bool {
-	return s.isDisplaced(b) && !s.unjudged.has[s.idOf(b)] || b.Role == store.Replaced && s.Store.Entry(b.Index).Deleted && b.Version < s.Store.Entry(b.Index).Version
+	return s.isDisplaced(b) && !s.unjudged.has[s.idOf(b)] || b.Role == store.Replaced && b.Version < s.Store.Entry(b.Index).Version
 }
 
 // current reports whether b is pinned and the highest version known.

@@ -14,7 +14,7 @@ func (h *Holder) Status() Status {
 	var pending, single, missing, displaced int
 	for _, b := range slices.Concat(h.Shelf.Bodies(), h.Shelf.replaced) {
 		if h.Shelf.listed(b) && h.Shelf.Commit(b) != nil {
-			status.Displaced = append(status.Displaced, Displaced{b.Index, h.Shelf.Commit(b), h.Shelf.Timing(b).At})
+			status.Displaced = append(status.Displaced, Displaced{b.Index, h.Shelf.Commit(b), h.Shelf.Timing(b).At, h.Shelf.isDisplaced(b) && h.Notices.States[h.idOf(b)] <= Kept})
 		}
 		if h.Shelf.isDisplaced(b) && h.Shelf.listed(b) {
 			displaced++
@@ -43,10 +43,6 @@ func (h *Holder) Status() Status {
 	risk(single, "Saved versions with no second holder known")
 	risk(missing, "Items of this device's own whose latest version it has yet to get back")
 	risk(displaced, "Saved versions that their owner wrote over without having seen them, and that are kept here")
-	if !h.Shelf.CanKeepOwn() {
-		status.Risks = append(status.Risks, "What writes with undated keys have replaced fills its room here, so this device refuses further ones.")
-	}
-	status.Risks = append(status.Risks, h.owner.Risks()...)
 	if h.Now < h.Intake.fullUntil || h.Shelf.backupBytes() > h.Shelf.backupAllowance() {
 		status.Risks = append(status.Risks, "Backups have filled their share of the copy budget, so this device turns others away.")
 	}

@@ -25,7 +25,6 @@ const (
 	Lacking   Verdict = 1 << (2 + iota) // the claimant has no second holder here
 	Surplus                             // another device has it
 	Show                                // the owner needs the commit and its time
-	Unbury                              // it is a repeat, and the owner needs the version that it replaced
 )
 
 func (v Verdict) fate() history.Fate { return history.Fate(v % Lacking) }
@@ -94,11 +93,8 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	if b.Role == store.Pending {
 		return StillHeld
 	}
-	if au.shelf.Bound(b) && !au.Store.Hung() {
-		if s := au.shelf.Read(b); s != nil {
-			v = StillHeld
-			au.lists.Fill(claimant, VersionID{id.Key, s.Parent}, nil)
-		}
+	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.Read(b) != nil {
+		v = StillHeld
 	}
 	i, known := au.Store.Find(id.Key)
 	if !known || !au.Owns(i) || au.Host.Twin() {

@@ -91,7 +91,9 @@ func place(run Run, w Write, tip Tip) placing {
 			return earlier
 		}
 	}
-	if w.Creates && tip.Deleted && t.Kind == Undated && t.Run == run { // its condition is all that it says, and that holds
+	// An undated write says nothing but its condition, which holds over a deletion that came before the owner met it.
+	cameBefore := tip.Ticket == nil && tip.Commit != nil || tip.Ticket != nil && tip.Ticket.Seq < t.Seq
+	if w.Creates && tip.Deleted && t.Kind == Undated && t.Run == run && cameBefore {
 		return later
 	}
 	if t.Run == run {
@@ -112,7 +114,7 @@ func place(run Run, w Write, tip Tip) placing {
 // is reports whether a number stands for the tip's write.
 func (tip Tip) is(v item.Version) bool {
 	again := tip.Commit != nil && tip.Commit.Again && (v == tip.Commit.Parent || v == tip.Same.Version && !tip.Same.Restored && tip.Same.Earlier == 0)
-	return v != 0 && (v == tip.Version || again || tip.Ticket != nil && v == tip.Ticket.Ceiling())
+	return v != 0 && (v == tip.Version || again || tip.Ticket != nil && v == tip.Ticket.Ceiling() && tip.Ticket.Kind == First)
 }
 
 // written bounds when the tip's write was first sent, by running clocks alone.

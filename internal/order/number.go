@@ -14,9 +14,9 @@ import (
 //
 // Each draws its number at random within one step, so that an owner does not use a number that it has forgotten.
 const (
-	// wideStep is a quarter of a second on the clock. So an edit runs ahead of the clock by less than a start takes.
+	// wideStep is a quarter of a second on the clock. So an edit runs ahead of the clock by no more than a start takes.
 	wideStep item.Version = 1 << (item.VersionRandomBits - 2)
-	// narrowStep lets 25 edits a second keep pace with the clock. It lies above odd numbers, which only a burst makes.
+	// narrowStep lets 20 edits a second keep pace with the clock. It lies above odd numbers, which only a burst makes.
 	narrowStep item.Version = 1 << 13
 
 	// A wall clock before this second, in 2020, has not been set.

@@ -34,7 +34,7 @@ func Resolve(run Run, saved []Saved) Resolution {
 	for n, s := range saved {
 		commits[n] = s.Commit
 	}
-	r := Resolution{Top: saved[0], Fates: history.FatesOf(commits)}
+	r := Resolution{Top: saved[0], Fates: history.Fates(commits)}
 	rivals := slices.DeleteFunc(saved[1:], func(s Saved) bool { return r.Fates[s.Version] != history.Displaced })
 	for _, s := range rivals {
 		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(s, r.Top) {
@@ -48,6 +48,12 @@ func Resolve(run Run, saved []Saved) Resolution {
 		}
 	}
 	return r
+}
+
+// Overrules reports whether a write of this run belongs above a version of which only the unsigned news tells.
+// An earlier run's never does, since the news may be true.
+func Overrules(run Run, own Saved, news Tip) bool {
+	return own.Ticket != nil && own.Ticket.Run == run && (own.Ticket.IsNewIn(run) && news.Ticket == nil || place(run, Write{Ticket: *own.Ticket, Since: Unknown}, news) == later)
 }
 
 // prove places a version against one with a higher number that does not descend from it.

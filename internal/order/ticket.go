@@ -45,6 +45,8 @@ type Try struct {
 	After   time.Duration // since the first try, if it is Dated
 	Wall    time.Time     // the owner's clock
 	Creates bool          // its condition is that the item does not exist
+	Blind   bool          // no clock could tell how long the owner was off since it met the write
+	Random  uint64
 	// Restores is the first number of the content that it brings back from an export, or 0. Exported is its number there.
 	Restores, Exported item.Version
 }
@@ -79,6 +81,7 @@ func Admit(run Run, try Try, tip Tip, last Ticket) Ticket {
 		t.From = againFrom(max(over, believed(try.Restores), believed(try.Exported)))
 	case t.IsNewIn(run):
 		t.From = newFrom(max(over, tip.Version, believed(try.Exported), last.Ceiling()), last.Seq != 0 && last.Run == run, try.Wall)
+		t.From = max(t.From, draw(t.From, try.Random)) // clients may name the ticket by it
 	default:
 		t.From = repeatFrom(over)
 	}
@@ -114,8 +117,11 @@ func (t Ticket) Retried(run Run, try Try) Ticket {
 			t.Base = try.Base
 		}
 		t.Kind, t.Earliest, t.Sent, t.Latest = First, shown.Earliest, shown.Sent, shown.Latest
-	case try.Kind == Dated && shown.Sent+lag < t.Earliest:
-		t.Kind, t.Earliest, t.Sent, t.Base = Dated, shown.Earliest, shown.Sent, try.Base
+	case try.Kind == Dated && shown.Sent+lag < t.Earliest && !try.Blind:
+		// Across runs the clock may only have lost time, so either may be right.
+		if t.Kind, t.Earliest, t.Base = Dated, shown.Earliest, try.Base; t.Run == run {
+			t.Sent = shown.Sent
+		}
 		if !t.IsNewIn(t.Run) && !t.Restore {
 			t.From = repeatFrom(believed(try.Base))
 		}

@@ -1,12 +1,13 @@
 package writing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/wire"
 )
 
@@ -22,12 +23,19 @@ const (
 type waiter struct {
 	id              uint64
 	since, deadline time.Duration
+	drains          bool // it is no client, but a try of a queued write
+}
+
+func (wr *Writer) await(w *write, by waiter) {
+	w.waiters, w.hopedAt = append(w.waiters, by), wr.Now
+	w.awaitTipFrom(wr.Now)
+	wr.WakeBy(wr.Now)
 }
 
 // Idle only answers the requests whose time is up, and returns when to do so again.
 func (wr *Writer) Idle() (wake time.Duration) {
 	wake = wire.Never
-	for _, w := range wr.Writes {
+	for _, w := range wr.writes {
 		if wr.expireWaiters(w); len(w.waiters) > 0 {
 			wake = wr.Now + PollEvery
 		}
@@ -41,7 +49,7 @@ func (wr *Writer) expireWaiters(w *write) {
 		return
 	}
 	wr.WakeBy(wr.Now + PollEvery)
-	if p := wr.writing(w.key).Placement; !wr.Host.Alone() || w.sealed != nil || p != nil && p.Ticket != 0 {
+	if p := cmp.Or(wr.underWay(w.key), w).placement; !wr.Host.Alone() || w.sealed != nil || p != nil && p.Ticket != 0 {
 		w.hopedAt = wr.Now
 	}
 	wr.dropWaiters(w, func(waiting waiter) bool {
@@ -49,33 +57,44 @@ func (wr *Writer) expireWaiters(w *write) {
 		if wr.Now < min(waiting.deadline, w.hopedAt+callOutFor) {
 			return false
 		}
-		wr.putOff(w)
-		wr.report(w, waiting.id, Result{Outcome: NotSaved, Reason: wr.obstacle(w, wr.Now-waiting.since)})
+		wr.report(w, waiting, Result{Outcome: NotSaved, Reason: wr.obstacle(w, wr.Now-waiting.since)})
 		return true
 	})
 }
 
 func (wr *Writer) dropWaiters(w *write, drops func(waiter) bool) {
-	if w.waiters = slices.DeleteFunc(w.waiters, drops); len(w.waiters) == 0 && !w.promised() {
+	switch w.waiters = slices.DeleteFunc(w.waiters, drops); {
+	case len(w.waiters) > 0 || w.sealed != nil:
+	case w.queued:
+		wr.stopPlacing(w)
+	case !w.escaped:
 		wr.finish(w, Result{})
+	}
+}
+
+// putOff answers an unsigned write that cannot be saved now. Only a queued one stays.
+func (wr *Writer) putOff(w *write, result Result) {
+	wr.answer(w, result)
+	if wr.stopPlacing(w); !w.queued {
+		wr.finish(w, result)
 	}
 }
 
 // Cancel drops a request, which then gets no Result. It reports whether its write will never appear.
 func (wr *Writer) Cancel(id uint64) (neverSigned bool) {
-	cancelled := func(waiting waiter) bool { return waiting.id == id }
-	w := holding.First(wr.Writes, func(w *write) bool { return slices.ContainsFunc(w.waiters, cancelled) })
+	cancelled := func(waiting waiter) bool { return waiting.id == id && !waiting.drains }
+	w := holding.First(wr.writes, func(w *write) bool { return slices.ContainsFunc(w.waiters, cancelled) })
 	if w == nil {
 		return false
 	}
 	wr.dropWaiters(w, cancelled)
-	return len(w.waiters) == 0 && !w.promised() && !wr.listed(w)
+	return w.ended && !w.escaped && !wr.isPassed(w)
 }
 
 // obstacle names what has kept a write from being saved so far.
 func (wr *Writer) obstacle(w *write, waited time.Duration) string {
-	ahead := wr.writing(w.key)
-	switch p := ahead.Placement; {
+	ahead := cmp.Or(wr.underWay(w.key), w)
+	switch p := ahead.placement; {
 	case wr.Host.Twin():
 		return Twin
 	case wr.Host.Alone(), wr.callsInVain():
@@ -100,8 +119,8 @@ func (wr *Writer) obstacle(w *write, waited time.Duration) string {
 // Links outlast their device by many seconds, in which stranded writes must not pass for a busy channel.
 func (wr *Writer) callsInVain() bool {
 	began := wr.Now
-	for _, w := range wr.Writes {
-		if p := w.Placement; p != nil && (p.Ticket == 0 || p.Staged != nil) && !wr.placer.WaitsForAir(p) {
+	for _, w := range wr.writes {
+		if p := w.placement; p != nil && (p.Ticket == 0 || p.Staged != nil) && !wr.placer.WaitsForAir(p) {
 			began = min(began, p.Began)
 		}
 	}
@@ -116,29 +135,32 @@ func (wr *Writer) heardSince(id item.DeviceID, since time.Duration) bool {
 
 func (wr *Writer) answer(w *write, result Result) {
 	for _, waiting := range w.waiters {
-		wr.report(w, waiting.id, result)
+		wr.report(w, waiting, result)
 	}
 	w.waiters = nil
 }
 
 // report gives one waiter its answer. It never says that nothing changed once a commit exists, or may.
-func (wr *Writer) report(w *write, id uint64, result Result) {
-	var waitsFor history.Verdict
-	if (result.Outcome == NotSaved || result.Outcome == Unconfirmed) && wr.Host.Level() && !wr.Host.Alone() {
-		waitsFor = wr.decide(w).Verdict
-	}
-	if w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && wr.mayExist(w) {
+func (wr *Writer) report(w *write, to waiter, result Result) {
+	if result.Outcome != Unconfirmed && (w.escaped && result.Outcome != Saved || result.Outcome == NotSaved && wr.mayExist(w)) {
 		// Only a write that exists is in progress. Any other needs its client to repeat it.
-		delayed := Delayed(result.Reason) && (w.escaped || wr.listed(w))
-		if waitsFor == history.Unlisted {
-			result.Cause = NoList
-		} else if result.Reason != OrderUnknown {
-			result.Cause = ""
-		}
-		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason, Cause: result.Cause}); result.Reason == "" || delayed {
+		if result = (Result{Outcome: Unconfirmed, Reason: result.Reason}); result.Reason == "" || Delayed(result.Reason) && w.escaped {
 			result.Reason = InProgress
 		}
 	}
-	result.ID, result.Apart = id, w.Retried && (result.Reason == NoRoom || waitsFor.AwaitsHistory())
+	if to.drains {
+		wr.tried(w, result)
+		return
+	}
+	result.ID = to.id
 	wr.results = append(wr.results, result)
+}
+
+// mayExist reports whether an unsigned write may have been saved all the same, by a disk that is gone.
+// An undated one has a condition, which the news of that would have failed.
+func (wr *Writer) mayExist(w *write) bool {
+	if w.ticket.Kind == order.Undated && w.ticket.Run == wr.run {
+		return !wr.hasMet || wr.LacksHighest(w.key)
+	}
+	return !w.ticket.IsNewIn(wr.run)
 }

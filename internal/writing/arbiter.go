@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -15,15 +16,17 @@ const (
 	wantedEvery = 2 * time.Second
 	// maxShown bounds the commits of one item that holders have shown.
 	maxShown = 64
+	// The commit of the highest version is sought for this long if the news calls it older than this run's write,
+	// and else for longer: it is then a twin's, or false.
+	seekOlderFor, seekLaterFor = 3 * time.Second, 30 * time.Second
 	// twinsNewsFor is how long news that may be of a twin's later write is not taken for false.
 	twinsNewsFor = 30 * time.Minute
 )
 
-// arbiter has package history judge each own item whose past may have forked, and carries out the decision.
+// arbiter has package order judge each own item whose past may have forked, and carries out the decision.
 type arbiter struct {
 	*holding.Device
 	shelf    *holding.Shelf
-	lists    *holding.Lists
 	partners *holding.Partners
 	writer   *Writer
 	disputes map[store.Index]*dispute
@@ -36,7 +39,6 @@ type dispute struct {
 	shown    []shown
 	fates    map[item.Version]history.Fate // nil while it is undecided
 	waiting  []item.DeviceID               // holders that have been told so
-	listing  int                           // lists of writes that are on their way
 	due      bool
 	decideAt time.Duration
 
@@ -45,20 +47,18 @@ type dispute struct {
 
 	wantedSince, wantedAt time.Duration // the first and the latest of a run of requests for a body
 
-	under item.Version // a repeat whose holders are to show what it replaced
-
 	rumour      item.Version // the highest version, while its commit is unseen
 	rumourSince time.Duration
 }
 
 // shown is a commit whose body another device has.
 type shown struct {
-	history.Saved
+	order.Saved
 	holder item.DeviceID
 }
 
-func newArbiter(s *holding.Shelf, l *holding.Lists, partners *holding.Partners, w *Writer) *arbiter {
-	return &arbiter{Device: s.Device, shelf: s, lists: l, partners: partners, writer: w, disputes: map[store.Index]*dispute{}}
+func newArbiter(h *holding.Holder, w *Writer) *arbiter {
+	return &arbiter{Device: h.Device, shelf: h.Shelf, partners: h.Partners, writer: w, disputes: map[store.Index]*dispute{}}
 }
 
 // open has an item decided anew at the next step.
@@ -77,7 +77,7 @@ func (a *arbiter) open(i store.Index) *dispute {
 
 // reconsider follows a change of an own item.
 func (a *arbiter) reconsider(i store.Index) {
-	if !a.forked(i) && !a.LacksHighest(a.KeyOf(i)) && !a.mayBeRepeat(i) {
+	if !a.forked(i) && !a.LacksHighest(a.KeyOf(i)) {
 		if d := a.disputes[i]; d == nil || len(d.waiting) == 0 {
 			return
 		}
@@ -88,37 +88,6 @@ func (a *arbiter) reconsider(i store.Index) {
 			d.await(b.Partner) // it may know the time better
 		}
 	}
-}
-
-// listed follows new entries in an item's list of writes, which may show that an own write was a repeat.
-func (a *arbiter) listed(key item.Key) {
-	if i, known := a.Store.Find(key); known && a.Owns(i) && (len(a.shelf.Of(i)) > 1 || a.mayBeRepeat(i)) {
-		a.open(i)
-	}
-}
-
-// mayBeRepeat reports whether the held version's write is in the list twice.
-func (a *arbiter) mayBeRepeat(i store.Index) bool {
-	key := a.KeyOf(i)
-	held := a.HeldOf(key).Version
-	if _, listed := a.lists.Of[key].Search(held); !listed && len(a.lists.Of[key]) > 0 {
-		if head := a.writer.head(key); head != nil { // it has been got back
-			a.lists.AddCommit(head)
-		}
-	}
-	at, listed := a.lists.Of[key].Search(held)
-	return listed && a.lists.Of[key].Repeats(a.lists.Of[key][at].Mark)
-}
-
-// wantsUnder reports whether a decision waits for the version that this one replaced.
-func (a *arbiter) wantsUnder(i store.Index, version item.Version) bool {
-	return a.disputes[i] != nil && a.disputes[i].under == version
-}
-
-// seeks reports whether a decision needs an ancestor of the held version that is not here, since the writes above it may be repeats.
-func (a *arbiter) seeks(i store.Index, version item.Version) bool {
-	_, here := a.Store.Body(i, version)
-	return !here && a.disputes[i] != nil && a.disputes[i].fates == nil && a.mayBeRepeat(i)
 }
 
 // forked reports whether an item has a version, here or shown, that is not known to be an ancestor of the held one.
@@ -138,8 +107,6 @@ func (a *arbiter) verdictOn(i store.Index, version item.Version, claimant item.D
 		return holding.Show
 	case history.Displaced:
 		return holding.Verdict(fate) | holding.Show // the claimant may know its time better
-	case history.Replaced:
-		return holding.Verdict(history.Spent) // the claimant could not tell from the commits what it is kept for
 	default:
 		return holding.Verdict(fate)
 	}
@@ -153,41 +120,43 @@ func (d *dispute) await(holder item.DeviceID) {
 
 // show takes a commit that a holder has, with its time by that holder, and decides what it can.
 func (a *arbiter) show(i store.Index, holder item.DeviceID, c *item.Commit, t history.Timing) {
+	if held := a.HeldOf(c.Key()); held.Version == c.Version && a.shelf.Commit(held) != nil && a.shelf.Commit(held).Line != c.Line {
+		a.separate(held)
+		return
+	}
 	d := a.open(i)
 	if b, here := a.Store.Body(i, c.Version); here && t.Trust > a.shelf.Timing(b).Trust {
 		a.shelf.Date(b, t)
 	}
-	s := shown{history.Saved{Commit: c, Timing: t}, holder}
+	s := shown{order.Saved{Commit: c, Timing: t}, holder}
 	if at := slices.IndexFunc(d.shown, func(old shown) bool { return old.Version == c.Version }); at < 0 {
 		d.shown = append(d.shown[max(len(d.shown)+1-maxShown, 0):], s)
 	} else if d.shown[at].holder = holder; t.Trust > d.shown[at].Trust {
 		d.shown[at].Timing = t
 	}
-	a.lists.AddCommit(c)
-	a.fillList(d, holder, c)
 	a.decide(d)
 }
 
-func (a *arbiter) fillList(d *dispute, holder item.DeviceID, c *item.Commit) {
-	d.listing++
-	a.lists.Fill(holder, holding.VersionID{Key: c.Key(), Version: c.Parent}, func() {
-		d.listing--
-		a.open(d.index)
-	})
+// separate gives the held body a new number, since another has drawn the same. That one is then a fork like any other.
+func (a *arbiter) separate(held store.Body) {
+	if s := a.shelf.Read(held); s != nil && !a.Host.Twin() && !a.LacksHighest(s.Key()) && a.writer.underWay(s.Key()) == nil {
+		a.writer.signAgain(a.describe(order.Saved{Commit: holding.CommitOf(s), Timing: a.shelf.Timing(held)}), s)
+	}
 }
 
 // written follows a saved write.
-func (a *arbiter) written(i store.Index, c *item.Commit) {
-	if rulings := a.rulings(c.Key()); len(rulings) > 0 && !c.Again {
-		rulings.Close(c.Version)
-		a.setRulings(c.Key(), rulings)
+func (a *arbiter) written(i store.Index, w *write) {
+	c, notices := &w.sealed.Commit, a.shelf.Notices
+	seen := c.Parent >= w.over || slices.ContainsFunc(c.Ancestry, func(line item.Ancestor) bool { return line.Last == w.over })
+	if !seen && !c.Again {
+		notices.Set(holding.VersionID{Key: w.key, Version: w.over}, holding.Kept) // its holders may be away for long
+	}
+	if w.ticket.IsNewIn(a.writer.run) && !w.ticket.Restore && !w.beside {
+		notices.Settle(holding.VersionID{Key: w.key, Version: c.Version})
 	}
 	if d := a.disputes[i]; d != nil {
 		if d.fates = nil; !c.Again {
 			d.signPause = 0
-		}
-		if history.WroteOver(c, d.rumour) { // its holders may be away for long
-			a.shelf.Notices.Set(holding.VersionID{Key: c.Key(), Version: d.rumour}, holding.Kept)
 		}
 	}
 	a.reconsider(i)
@@ -209,26 +178,31 @@ func (a *arbiter) step() {
 func (a *arbiter) decide(d *dispute) {
 	key := a.KeyOf(d.index)
 	d.decideAt = a.Now + holding.ReviewEvery
-	facts := a.writer.facts(key)
-	facts.Saved, facts.Rulings = a.atHand(d), a.rulings(key)
-	if facts.News.Sought = a.sought(d, facts.Saved); d.listing > 0 || a.Host.Twin() || a.writer.writing(key) != nil {
+	saved := a.atHand(d)
+	sought := a.sought(d, saved)
+	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil {
 		return
 	}
-	decision := history.Decide(facts)
-	if a.askUnder(d, decision.Under); decision.Again {
-		a.setRulings(key, decision.Rulings) // synced with the new version, since a restart may bend the times
-		a.putOnTop(d, decision)
+	decision := order.Resolve(a.writer.run, saved)
+	switch {
+	case slices.ContainsFunc(saved, func(s order.Saved) bool { return s.Version > a.Highest(key) }): // its news is on the way
 		return
-	}
-	if decision.Open || a.LacksHighest(key) {
-		return // an older body is all that this device has
+	case d.rumour != 0 && !a.overrules(decision.Top, sought):
+		return
+	case d.rumour != 0 || decision.Again:
+		a.putOnTop(d, decision.Top)
+		return
+	case a.LacksHighest(key): // an older body is all that this device has
+		return
 	}
 	for _, b := range a.shelf.Of(d.index) {
 		if a.shelf.Apply(b, decision.Fates[b.Version]) != nil {
 			return
 		}
 	}
-	a.setRulings(key, decision.Rulings)
+	for _, version := range decision.Earlier {
+		a.shelf.Notices.Set(holding.VersionID{Key: key, Version: version}, holding.Settled)
+	}
 	d.shown = slices.DeleteFunc(d.shown, func(s shown) bool { return decision.Fates[s.Version] != history.Displaced })
 	for _, holder := range d.waiting {
 		a.partners.AskToCompare(holder)
@@ -236,47 +210,50 @@ func (a *arbiter) decide(d *dispute) {
 	d.fates, d.waiting, d.decideAt = decision.Fates, nil, wire.Never
 }
 
-// askUnder has the known holders of a repeat claim it, so that the verdict can ask for what it replaced.
-func (a *arbiter) askUnder(d *dispute, repeat item.Version) {
-	if repeat == d.under {
-		return
-	}
-	d.under = repeat
-	if b, _ := a.Store.Body(d.index, repeat); a.shelf.Bound(b) && b.Partner != 0 {
-		a.partners.AskToCompare(b.Partner)
-	}
-	for _, s := range d.shown {
-		if s.Version == repeat {
-			a.partners.AskToCompare(s.holder)
-		}
-	}
-}
-
 // atHand returns the commits of the item that are here or have been shown.
-func (a *arbiter) atHand(d *dispute) (saved []history.Saved) {
+func (a *arbiter) atHand(d *dispute) (saved []order.Saved) {
 	for _, b := range a.shelf.Of(d.index) {
 		if c := a.shelf.Commit(b); c != nil {
-			saved = append(saved, history.Saved{Commit: c, Timing: a.shelf.Timing(b)})
+			saved = append(saved, order.Saved{Commit: c, Timing: a.shelf.Timing(b)})
 		}
 	}
 	for _, s := range d.shown {
-		if at := slices.IndexFunc(saved, func(own history.Saved) bool { return own.Version == s.Version }); at < 0 {
+		if at := slices.IndexFunc(saved, func(own order.Saved) bool { return own.Version == s.Version }); at < 0 {
 			saved = append(saved, s.Saved)
 		} else if s.Trust > saved[at].Trust {
 			saved[at].Timing = s.Timing
 		}
 	}
-	tookOver, _ := a.writer.tookOver()
 	for n, s := range saved {
-		saved[n].Revoked, saved[n].Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
+		saved[n] = a.describe(s)
 	}
 	return saved
 }
 
+// describe adds what only the owner knows of a version.
+func (a *arbiter) describe(s order.Saved) order.Saved {
+	tookOver, _ := a.writer.tookOver()
+	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
+	r := a.writer.receipts.byMark[s.Mark]
+	if s.IsRestored() && !s.Restore.Overwrites {
+		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]
+	}
+	if r != nil && r.version != 0 {
+		s.Ticket = &r.ticket
+	}
+	return s
+}
+
+// overrules reports whether a write goes above the highest version, whose commit has been sought in vain for a time.
+func (a *arbiter) overrules(own order.Saved, sought time.Duration) bool {
+	news := a.writer.tip(own.Key()).Tip
+	return (sought > seekLaterFor || sought > seekOlderFor && news.At < own.At) && order.Overrules(a.writer.run, own, news)
+}
+
 // sought returns for how long the commit of the highest version has been lacking, with other devices in reach.
-func (a *arbiter) sought(d *dispute, saved []history.Saved) time.Duration {
+func (a *arbiter) sought(d *dispute, saved []order.Saved) time.Duration {
 	highest := a.Store.Entry(d.index).Version
-	if slices.ContainsFunc(saved, func(s history.Saved) bool { return s.Version >= highest }) {
+	if slices.ContainsFunc(saved, func(s order.Saved) bool { return s.Version >= highest }) {
 		highest = 0
 	}
 	if d.rumour != highest || a.Host.Alone() || a.Host.Twin() {
@@ -284,14 +261,14 @@ func (a *arbiter) sought(d *dispute, saved []history.Saved) time.Duration {
 	}
 	// News with a guessed age has come through a restart, which forgets the signs of a twin.
 	if a.Now < d.rumourSince+twinsNewsFor && (a.Host.MayHaveTwin() || a.Store.Guess(d.index) != store.Measured) {
-		return min(a.Now-d.rumourSince, history.SeekLaterFor)
+		return min(a.Now-d.rumourSince, seekLaterFor)
 	}
 	return a.Now - d.rumourSince
 }
 
 // putOnTop signs a write again, once its body is here.
-func (a *arbiter) putOnTop(d *dispute, decision history.Decision) {
-	top := decision.Top.Commit
+func (a *arbiter) putOnTop(d *dispute, latest order.Saved) {
+	top := latest.Commit
 	s := &item.Sealed{Commit: *top}
 	if top.Size > 0 {
 		s = nil
@@ -304,7 +281,7 @@ func (a *arbiter) putOnTop(d *dispute, decision history.Decision) {
 	if s != nil {
 		if a.Now >= d.signAt {
 			d.signAt, d.signPause = a.Now+d.signPause, max(2*d.signPause, holding.ReviewEvery)
-			a.writer.signAgain(decision, s)
+			a.writer.signAgain(latest, s)
 		}
 		return
 	}

@@ -9,17 +9,10 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Write starts a write, which ends in one Result with the same id. The caller
-// has checked the request against the limits of package item.
-func (wr *Writer) Write(now time.Duration, id uint64, r Request) {
-	wr.Now = now
-	wr.begin(id, r)
-}
-
-// Signed says what this disk last signed under an idempotency key. That is noted before any other device can see it.
-func (wr *Writer) Signed(idempotencyKey string) Signing {
-	r, _ := wr.receipts.get(ReceiptName(idempotencyKey))
-	return Signing{Version: r.version, Over: r.over, Created: r.created}
+// At gives the writer the time of the call that follows.
+func (wr *Writer) At(now time.Duration, wall time.Time) *Writer {
+	wr.Now, wr.Wall = now, wall
+	return wr
 }
 
 // Results returns the answers since the last call.
@@ -31,8 +24,10 @@ func (wr *Writer) Results() (results []Result) {
 // Unsettled names the items that have a write under way, which may yet land above the version that a read gives.
 func (wr *Writer) Unsettled() []string {
 	var names []string
-	for _, w := range wr.Writes {
-		names = append(names, w.Name)
+	for _, w := range wr.writes {
+		if w.isDriven() {
+			names = append(names, w.Name)
+		}
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
@@ -40,8 +35,8 @@ func (wr *Writer) Unsettled() []string {
 
 // Placings lists the writes that need the air now.
 func (wr *Writer) Placings(yield func(holding.Placing) bool) {
-	for _, w := range wr.Writes {
-		if w.Placement != nil && !yield(wr.placingOf(w)) {
+	for _, w := range wr.writes {
+		if w.placement != nil && !yield(wr.placingOf(w)) {
 			return
 		}
 	}
@@ -49,7 +44,7 @@ func (wr *Writer) Placings(yield func(holding.Placing) bool) {
 
 // placingOf gives a write the deadline of the promise that hangs on it, if any.
 func (wr *Writer) placingOf(w *write) holding.Placing {
-	p := w.Placement
+	p := w.placement
 	placing := holding.Placing{Key: p.Key, Bytes: p.Sends, Write: true, Awaited: p.Awaited, Since: p.Began, By: wire.Never}
 	if held := wr.HeldOf(w.key); held.Role == store.Pinned && held.Partner == 0 { // it stands in for that repair
 		placing.By = held.Since + holding.RepairWithin
@@ -57,12 +52,4 @@ func (wr *Writer) placingOf(w *write) holding.Placing {
 		placing.By = p.Began + holding.WriteWithin
 	}
 	return placing
-}
-
-// Risks gives a sentence for each thing that keeps writes from being saved.
-func (wr *Writer) Risks() []string {
-	if wr.Now < wr.keptOutUntil {
-		return []string{"Writes with undated keys have lately been refused, since no device in reach has room for what they replace."}
-	}
-	return nil
 }

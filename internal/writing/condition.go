@@ -2,22 +2,103 @@ package writing
 
 import (
 	"slices"
+	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
+	"example.com/cairn/internal/store"
 )
 
-// IsConditional reports whether the request has a condition.
-func (r *Request) IsConditional() bool {
-	return r.IfMatch != 0 || r.IfAbsent || r.IfPresent || r.After != ""
+// longestGuess keeps sums of times from overflowing.
+const longestGuess = store.Guess(50 * 365 * 24 * time.Hour / time.Millisecond)
+
+// tip is what a write is judged against, and its conditions too.
+type tip struct {
+	order.Tip
+	exists  bool
+	receipt *receipt // of its write, or nil
 }
 
-// Allows reports whether the request's conditions hold for an item at its current version.
-func (r *Request) Allows(exists bool, current item.Version) bool {
-	if slices.Contains(r.Withdrawn, current) {
+// tip returns an item's highest version. If it has none, a deletion that needed none stands for that.
+func (wr *Writer) tip(key item.Key) (t tip) {
+	i, known := wr.Store.Find(key)
+	if !known || wr.Store.Entry(i).Version == 0 {
+		if r := wr.receipts.emptied[key]; r != nil {
+			t.Deleted, t.Ticket, t.receipt = true, &r.ticket, r
+		}
+		return t
+	}
+	e := wr.Store.Entry(i)
+	t.Tip = order.Tip{
+		Version: e.Version, Deleted: e.Deleted, Same: item.SameAsOf(wr.Store.Type(i)),
+		At: e.SavedAt, Guess: time.Duration(min(wr.Store.Guess(i), longestGuess)) * time.Millisecond,
+	}
+	t.exists, t.receipt = !e.Deleted, wr.receipts.byVersion[holding.VersionID{Key: key, Version: e.Version}]
+	if head := wr.head(key); head != nil && head.Version == t.Version {
+		// A repeat's ticket says less than the age of a version that another disk has signed.
+		if t.Commit, t.receipt = head, wr.receipts.byMark[head.Mark]; t.receipt != nil && t.receipt.version == 0 && t.receipt.mayHaveLeft() {
+			return t
+		}
+	}
+	if t.receipt != nil {
+		t.Ticket = &t.receipt.ticket
+	}
+	return t
+}
+
+// asTip returns the tip that a write will be once it is saved.
+func (w *write) asTip() tip {
+	return tip{order.Tip{Version: w.version, Deleted: w.Delete, Ticket: &w.ticket}, !w.Delete, w.receipt}
+}
+
+// meets reports whether a write's conditions hold over a tip, and whether they name that very one.
+func (wr *Writer) meets(w *write, t tip) (holds, names bool) {
+	if about := wr.receiptOf(w.about); about != nil && about.ending != saved {
+		return false, false
+	}
+	for {
+		switch {
+		case w.After != "":
+			names = wr.isAfter(w, t)
+			holds = names
+		case w.IfMatch != 0:
+			names = t.exists && (t.Version == w.IfMatch || slices.Contains(w.OrMatch, t.Version))
+			holds = names
+		default:
+			holds = !(w.IfAbsent && t.exists || w.IfPresent && !t.exists && !w.cancels)
+		}
+		// A write that was signed cannot be called back, and must not get its correction refused.
+		r := t.receipt
+		if holds || r == nil || r.ending != takenBack || r.version == 0 {
+			return holds, names
+		}
+		t = tip{order.Tip{Version: r.over}, !r.created, wr.receipts.byVersion[holding.VersionID{Key: r.key, Version: r.over}]}
+	}
+}
+
+// isAfter reports whether a tip is the write that another names by its key. Without a receipt, only the tip's body can tell.
+func (wr *Writer) isAfter(w *write, t tip) bool {
+	name := hashKey(w.After)
+	if r := wr.receiptOf(name); r != nil && (r == t.receipt || r.version != 0 && r.version == t.Version && r.key == 0) {
 		return true
 	}
-	if r.IfMatch != 0 {
-		return (exists || r.After != "") && (current == r.IfMatch || slices.Contains(r.OrMatch, current))
+	if t.Commit != nil && w.afterChecked != t.Version {
+		if s := wr.shelf.Read(wr.HeldOf(w.key)); s != nil {
+			w.afterChecked, w.afterMatches = t.Version, s.Mark == markOf(name, identity(w.key, s.Deleted, s.Body))
+		}
 	}
-	return !(r.IfAbsent && exists || r.IfPresent && !exists)
+	return t.Commit != nil && w.afterChecked == t.Version && w.afterMatches
+}
+
+// Tip returns the number that stands for an item's last write, saved or not, or 0.
+func (wr *Writer) Tip(name string) item.Version {
+	key := wr.keyOfName(name)
+	number := wr.Highest(key)
+	for _, w := range wr.queues[key] {
+		if w.queued || w.escaped { // any other goes with its client
+			number = max(number, w.ticket.Ceiling())
+		}
+	}
+	return number
 }

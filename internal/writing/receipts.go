@@ -2,12 +2,16 @@ package writing
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -15,90 +19,216 @@ const (
 	receiptNotes = "write/"
 	// maxReceipts is how many idempotency keys a device remembers. The oldest goes first.
 	maxReceipts = 16_384
+
+	aboveAnyVersion = 1 << 63 // in a mark, since a commit of format 1 goes by its number
 )
 
-// receipts are the durable notes of what this disk has signed for each idempotency key.
-type receipts struct {
-	*holding.Device
-	names []string // oldest first
-}
+// keyHash stands for an idempotency key.
+type keyHash [8]byte
 
+// ending is how a write has left its item's queue.
+type ending byte
+
+const (
+	open      ending = iota // it has not, or a repeat may bring it back
+	saved                   // as its receipt's version
+	refused                 // from the outbox
+	takenBack               // by a person, or by a deletion
+	emptied                 // it is a deletion that found only queued writes, and made no version
+)
+
+// receipt is what this disk knows of the write under one key.
 type receipt struct {
-	at             time.Duration
-	request        uint64
-	version, over  item.Version // the one signed, or 0 if it was put off, and the highest known at the time
-	created, saved bool
+	name          keyHash
+	at            time.Duration // when it was first noted
+	request       uint64        // tells it from another write under the key; 0 until it has come whole
+	version, over item.Version  // the last that was signed for it, or 0, and the item's highest until then
+	created       bool          // the item did not exist until then
+	ending        ending
+
+	// An earlier release noted none of these.
+	key        item.Key
+	ticket     order.Ticket
+	guessed    store.Guess // the store's, in the ticket's run
+	about      keyHash     // the queued write that it follows up, if any
+	cancels    bool        // it is a deletion that has dropped queued writes
+	undoesSent bool        // one of those may have left the device
 }
 
-func ReceiptName(idempotencyKey string) string {
-	return receiptNotes + hex.EncodeToString(hash([]byte(idempotencyKey)))
+// receipts are durable. The maps may lack those of earlier releases.
+type receipts struct {
+	store     *store.Store
+	all       []*receipt // oldest first
+	byName    map[keyHash]*receipt
+	byMark    map[item.Mark]*receipt
+	byVersion map[holding.VersionID]*receipt
+	emptied   map[item.Key]*receipt     // the latest with that ending
+	last      map[item.Key]order.Ticket // as order.Admit takes it
 }
 
-func loadReceipts(d *holding.Device) *receipts {
-	rs, at := &receipts{Device: d}, map[string]time.Duration{}
-	for name := range d.Store.Notes(receiptNotes) {
-		r, _ := rs.get(name)
-		rs.names, at[name] = append(rs.names, name), r.at
+func hash(parts ...[]byte) (sum [8]byte) {
+	h := sha256.New()
+	for _, part := range parts {
+		h.Write(part)
 	}
-	slices.SortStableFunc(rs.names, func(a, b string) int { return cmp.Compare(at[a], at[b]) })
+	return [8]byte(h.Sum(nil))
+}
+
+func hashKey(idempotencyKey string) keyHash { return hash([]byte(idempotencyKey)) }
+
+// identity tells one of an item's requests from another under the same key.
+func identity(key item.Key, deletes bool, body []byte) uint64 {
+	var head wire.Writer
+	head.Fixed(uint64(key), 8)
+	holding.WriteFlag(&head, deletes)
+	sum := hash(head, body)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// markOf names a write by its key and its request together, so that another under the same key is not taken for its repeat.
+func markOf(name keyHash, request uint64) item.Mark {
+	sum := hash(binary.BigEndian.AppendUint64(name[:], request))
+	return item.Mark(binary.BigEndian.Uint64(sum[:]) | aboveAnyVersion)
+}
+
+func (r *receipt) mark() item.Mark { return markOf(r.name, r.request) }
+
+// mayHaveLeft reports whether this disk has signed the write, or one that is gone may have.
+func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewIn(r.ticket.Run) }
+
+func loadReceipts(s *store.Store) *receipts {
+	rs := &receipts{
+		store: s, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
+		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{},
+	}
+	for name, note := range s.Notes(receiptNotes) {
+		r := &receipt{}
+		if sum, err := hex.DecodeString(name[len(receiptNotes):]); err == nil && copy(r.name[:], sum) == len(r.name) && r.decode(note) {
+			rs.all = append(rs.all, r)
+		}
+	}
+	slices.SortStableFunc(rs.all, func(a, b *receipt) int { return cmp.Compare(a.at, b.at) })
+	for _, r := range rs.all {
+		rs.index(r)
+	}
 	return rs
 }
 
-func (rs *receipts) giveKeysBack(resumed []*write) {
-	for _, w := range resumed {
-		for _, name := range rs.names {
-			if r, _ := rs.get(name); w.sealed.Version == r.version && r.request == w.Identity(rs.Identity.Device) {
-				w.receipt, w.request, w.created = name, r.request, r.created
-			}
-		}
-	}
-}
-
-func (rs *receipts) get(name string) (_ receipt, found bool) {
-	r := wire.NewReader(rs.Store.Note(name))
-	got := receipt{time.Duration(r.Int()), r.Fixed(8), holding.ReadVersion(&r), holding.ReadVersion(&r), holding.ReadFlag(&r), holding.ReadFlag(&r)}
-	return got, r.OK()
-}
-
-// name reports whether this disk has the receipt of a version.
-func (rs *receipts) name(v item.Version) bool {
-	return slices.ContainsFunc(rs.names, func(name string) bool {
-		r, _ := rs.get(name)
-		return r.version == v
-	})
-}
-
-// put does nothing for the empty name of a write without a key.
-func (rs *receipts) put(name string, r receipt) {
-	if name == "" {
+func (rs *receipts) index(r *receipt) {
+	if rs.byName[r.name] = r; r.ticket.Seq == 0 {
 		return
 	}
-	if rs.Store.Note(name) == nil {
-		if rs.names = append(rs.names, name); len(rs.names) > maxReceipts {
-			rs.Store.SetNote(rs.names[0], nil)
-			rs.names = rs.names[1:]
+	if r.request != 0 {
+		rs.byMark[r.mark()] = r
+	}
+	if r.version != 0 {
+		rs.byVersion[r.signed()] = r
+	}
+	if r.ending == emptied {
+		rs.emptied[r.key] = r
+	}
+	last := rs.last[r.key]
+	if r.ticket.Ceiling() > last.Ceiling() {
+		last.From = r.ticket.From
+	}
+	if r.ticket.Seq > last.Seq {
+		last.Seq, last.Run = r.ticket.Seq, r.ticket.Run
+	}
+	rs.last[r.key] = last
+}
+
+func (r *receipt) signed() holding.VersionID {
+	return holding.VersionID{Key: r.key, Version: r.version}
+}
+
+// put notes a new or changed receipt, in the place of any other under its key.
+func (rs *receipts) put(r *receipt) {
+	if r.name == (keyHash{}) {
+		return
+	}
+	if old := rs.byName[r.name]; old != r {
+		if old != nil {
+			rs.forget(old)
+		}
+		if rs.all = append(rs.all, r); len(rs.all) > maxReceipts {
+			rs.forget(rs.all[0])
 		}
 	}
-	var w wire.Writer
+	rs.index(r)
+	rs.store.SetNote(r.noteName(), r.encode())
+}
+
+// sign notes the version of a write. It is 0 once that has been taken back unseen.
+func (rs *receipts) sign(r *receipt, version item.Version) {
+	delete(rs.byVersion, r.signed())
+	r.version = version
+	rs.put(r)
+}
+
+func (rs *receipts) forget(r *receipt) {
+	at := slices.Index(rs.all, r)
+	rs.all = slices.Delete(rs.all, at, at+1)
+	delete(rs.byName, r.name)
+	delete(rs.byMark, r.mark())
+	delete(rs.byVersion, r.signed())
+	if rs.emptied[r.key] == r {
+		delete(rs.emptied, r.key)
+	}
+	if rs.last[r.key].Seq == r.ticket.Seq && at == 0 { // so the item has no other
+		delete(rs.last, r.key)
+	}
+	rs.store.SetNote(r.noteName(), nil)
+}
+
+func (r *receipt) noteName() string { return receiptNotes + hex.EncodeToString(r.name[:]) }
+
+func (r *receipt) times() []*time.Duration {
+	return []*time.Duration{&r.ticket.Run.Began, &r.ticket.Earliest, &r.ticket.Sent, &r.ticket.Latest}
+}
+
+func (r *receipt) flags() []*bool {
+	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent}
+}
+
+func (r *receipt) encode() (w wire.Writer) {
 	w.Int(int64(r.at))
 	w.Fixed(r.request, 8)
 	holding.WriteVersion(&w, r.version)
 	holding.WriteVersion(&w, r.over)
 	holding.WriteFlag(&w, r.created)
-	holding.WriteFlag(&w, r.saved)
-	rs.Store.SetNote(name, w)
+	w.Byte(byte(r.ending))
+
+	w.Fixed(uint64(r.key), 8)
+	w.Fixed(uint64(r.ticket.Run.ID), 4)
+	w.Uint(r.ticket.Seq)
+	w.Byte(byte(r.ticket.Kind))
+	holding.WriteVersion(&w, min(r.ticket.Base, item.MaxVersion))
+	holding.WriteVersion(&w, min(r.ticket.From, item.MaxVersion))
+	w.Int(int64(r.guessed))
+	for _, t := range r.times() {
+		w.Int(int64(*t - r.at))
+	}
+	for _, flag := range r.flags() {
+		holding.WriteFlag(&w, *flag)
+	}
+	w.Raw(r.about[:])
+	return w
 }
 
-func (rs *receipts) markSaved(name string) {
-	if r, found := rs.get(name); found {
-		r.saved = true
-		rs.put(name, r)
+func (r *receipt) decode(note []byte) (ok bool) {
+	in := wire.NewReader(note)
+	r.at, r.request, r.version, r.over = time.Duration(in.Int()), in.Fixed(8), holding.ReadVersion(&in), holding.ReadVersion(&in)
+	if r.created, r.ending = holding.ReadFlag(&in), ending(in.Byte()); !in.More() {
+		return in.OK()
 	}
-}
-
-// restore takes back a put, given the note from before it.
-func (rs *receipts) restore(name string, note []byte) {
-	if rs.Store.SetNote(name, note); note == nil {
-		rs.names = holding.Without(rs.names, name)
+	r.key, r.ticket.Run.ID, r.ticket.Seq, r.ticket.Kind = item.Key(in.Fixed(8)), uint32(in.Fixed(4)), in.Uint(1<<62), order.Kind(in.Byte())
+	r.ticket.Base, r.ticket.From, r.guessed = holding.ReadVersion(&in), holding.ReadVersion(&in), store.Guess(in.Int())
+	for _, t := range r.times() {
+		*t = r.at + time.Duration(in.Int())
 	}
+	for _, flag := range r.flags() {
+		*flag = holding.ReadFlag(&in)
+	}
+	copy(r.about[:], in.Raw(len(r.about)))
+	return in.OK()
 }

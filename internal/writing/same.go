@@ -12,8 +12,8 @@ func (wr *Writer) typeToSign(w *write) string {
 		return w.Type
 	}
 	if w.again != nil {
-		same := w.again.Top.SameAs(0)
-		same.Restored = w.again.Top.IsRestored()
+		same := w.again.SameAs(0)
+		same.Restored = w.again.IsRestored()
 		return item.MarkSame(w.Type, same)
 	}
 	if parent := wr.head(w.key); parent != nil && changesOnlyUrgency(&w.Request, parent) {

@@ -3,6 +3,7 @@ package writing
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -10,43 +11,38 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/wire"
 )
 
 // sign makes a write's commit, and offers it once it is synced as pending.
-func (wr *Writer) sign(w *write, d history.Decision) {
+func (wr *Writer) sign(t turn) {
+	w := t.write
 	i, err := wr.Enter(&item.Commit{Owner: wr.Identity.Device, Name: w.Name, Type: w.Type, Place: w.Place})
-	var c item.Commit
-	if err == nil {
-		c = wr.compose(w, i, d)
-	}
-	if c.Version == 0 {
-		wr.finish(w, Result{Outcome: NotSaved, Reason: NoRoom})
+	if err != nil {
+		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's catalog is full, so it takes no new item; those that it lists can still be edited."})
 		return
 	}
-	if (w.stage == history.PutOff || w.stage == history.Dropped) && w.timing.Trust == history.WallClock && wr.Store.AgeAtLeast(i, c.Version, w.timing.At) {
-		w.timing.Trust = history.SetBack
+	c := wr.compose(t, i)
+	if c.Version == 0 {
+		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This item has no version number left; write it under another name."})
+		return
 	}
-	if wr.dateAfterParent(w, &c); d.Unseen {
-		rulings := wr.arbiter.rulings(w.key)
-		rulings.Settle(wr.lists.Of[w.key], wr.Highest(w.key), c.Version)
-		wr.arbiter.setRulings(w.key, rulings)
-	}
+	wr.dateAfterParent(w, &c)
 	e, s := *wr.Store.Entry(i), wr.Identity.Seal(c, w.Body)
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, SavedAt: w.timing.At}
-	wasEscaped, wasReceipt := w.escaped, wr.Store.Note(w.receipt)
+	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
 		w.over = e.Version
 	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
 	}
-	wr.receipts.put(w.receipt, receipt{at: wr.Now, request: w.request, version: s.Version, over: e.Version, created: w.created})
+	wr.receipts.sign(w.receipt, s.Version)
 	err = wr.shelf.Move(b, life.Sign, s)
 	wr.shelf.Date(b, w.timing)
-	wr.signed[i] = item.Ancestor{Line: c.Line, Last: c.Version}
-	w.sealed, w.body, w.escaped, w.flushing = s, b, true, true
+	wr.signed[w.key] = item.Ancestor{Line: c.Line, Last: c.Version}
+	w.sealed, w.body, w.escaped, w.flushing, w.beside = s, b, true, true, t.verdict == order.Beside
 	wr.AfterFlush(func(flushErr error) {
 		if err == nil && flushErr == nil {
 			w.flushing = false
@@ -56,7 +52,7 @@ func (wr *Writer) sign(w *write, d history.Decision) {
 		err = errors.Join(err, flushErr)
 		_, taken := wr.Store.Body(i, s.Version) // so the flush failed for another change's sake
 		if neverOnDisk := !taken && (disk.IsFull(err) || errors.Is(err, store.ErrBusy)); neverOnDisk && !wasEscaped {
-			wr.receipts.restore(w.receipt, wasReceipt)
+			wr.receipts.sign(w.receipt, wasVersion)
 		} else if !neverOnDisk {
 			wasEscaped = true // a restart may find the commit
 		}
@@ -79,71 +75,61 @@ func (wr *Writer) unsign(w *write, err error, escaped bool) {
 	wr.AfterFlush(func(error) {
 		w.sealed, w.escaped, w.flushing = nil, escaped, false
 		if !again && !errors.Is(err, store.ErrBusy) || len(w.waiters) == 0 {
-			wr.finish(w, Result{Outcome: DiskFull})
+			wr.putOff(w, Result{Outcome: DiskFull})
 		}
 	})
 }
 
 // compose returns a write's commit, whose version is 0 if no number is left.
-func (wr *Writer) compose(w *write, i store.Index, d history.Decision) item.Commit {
-	last, clock := wr.signed[i], wr.secondToNumber(w, d)
-	highest := max(wr.Store.Entry(i).Version, min(w.Placement.Highest, item.MaxUnsignedVersion), last.Last)
-	var restore item.Restore
-	if same := item.SameAsOf(w.Type); same.Restored && w.again == nil {
-		back := min(max(same.Version, w.SentOver), item.MaxUnsignedVersion)
-		restore = item.Restore{Over: max(highest, back), Age: w.ageWhenSent(), Overwrites: highest > back, Own: wr.lists.Of[w.key].SignedHere(same.Version)}
-		// Its number is the lowest that will do, so that a later edit which is not known here seldom needs signing again.
-		highest, clock = restore.Over, 0
-	} else if d.NumberLow {
-		highest = max(highest, min(w.SentOver, item.MaxUnsignedVersion))
+func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
+	w := t.write
+	s := order.Signing{
+		Highest: max(t.tip.Version, min(w.placement.Highest, item.MaxUnsignedVersion)), Last: wr.signed[w.key],
+		Wall: time.Unix(w.placement.Clock, 0), Random: wr.Rand.Uint64(),
+	}
+	var parents []*item.Commit
+	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too
+		if s.Highest = max(s.Highest, p.version, p.ticket.Ceiling()); p.sealed != nil {
+			parents = append(parents, &p.sealed.Commit)
+		}
+	}
+	if w.again != nil {
+		c, parents = order.Again(w.again.Commit, s), []*item.Commit{w.again.Commit}
+		c.Unvouched = w.again.Revoked
+	} else {
+		if head := wr.head(w.key); head != nil && t.verdict == order.Over {
+			parents = append(parents, head)
+		}
+		c = order.Compose(wr.run, w.forOrder(), s, parents...)
+		at, replaces := wr.tookOver()
+		c.Supplants = replaces && w.timing.At >= at
+		wr.markRestored(w, &c, s.Highest)
 	}
 	if w.KeepPlace {
 		w.Place = wr.keptPlace(w, i)
 	}
-	c := item.Commit{
-		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.Mark, Line: wr.Rand.Uint32(), Restore: restore,
-		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.Rand.Uint64()),
+	c.Name, c.Type, c.Place, c.Deleted = w.Name, wr.typeToSign(w), w.Place, w.Delete
+	for _, p := range slices.Backward(t.passed) {
+		c.Pass(p.mark())
 	}
-	if at, replaces := wr.tookOver(); replaces {
-		c.Supplants = w.timing.At >= at
-	}
-	if w.again != nil {
-		history.SignAgain(&c, *w.again)
-	} else if parent := wr.head(w.key); parent != nil && !d.Unseen {
-		if parent.Version == last.Last {
-			c.Line = last.Line
-		}
-		history.Replace(&c, parent, d.Keep)
-	}
-	if wr.bringsBack(w, &c) {
-		history.BringBack(&c, w.Restores)
-	}
-	wr.namePassed(w, &c)
+	order.Pass(&c, parents...)
 	return c
 }
 
-// tookOver returns a time by which this device had its name, and whether it replaces a revoked one.
-// The time may be too late, after a long run, a further revocation or a lost disk, so commits record what it has shown.
-func (wr *Writer) tookOver() (at time.Duration, replaces bool) {
-	if at := wr.Host.RevokedAt(wr.Self); at > wire.LongAgo {
-		return min(wr.firstBegan, at), true
+// markRestored records in c what its write brings back, if anything.
+func (wr *Writer) markRestored(w *write, c *item.Commit, highest item.Version) {
+	same := item.SameAsOf(w.Type)
+	if !same.Restored {
+		return
 	}
-	return wr.firstBegan, false
-}
-
-// bringsBack reports whether c has the very bytes of the own version that its write says it restores.
-func (wr *Writer) bringsBack(w *write, c *item.Commit) bool {
-	old := w.Restores
-	return old != nil && old.Key() == w.key && old.Version <= c.Restore.Over && old.Digest == sha256.Sum256(w.Body) && wr.Identity.VerifyCommit(old) == nil
-}
-
-// ageWhenSent returns the age that a write which restores a version had at its first sending.
-func (w *write) ageWhenSent() time.Duration {
-	sent := w.arrived
-	if !w.Guessed {
-		sent -= w.RepeatAfter
+	c.Restore = item.Restore{
+		Over: max(highest, min(max(same.Version, w.SentOver), item.MaxUnsignedVersion)), Age: min(w.keptAge(), item.MaxRestoredAge).Truncate(time.Millisecond),
+		Overwrites: !w.ticket.Restore, Own: wr.receipts.byVersion[holding.VersionID{Key: w.key, Version: same.Version}] != nil,
 	}
-	return min(max(sent-w.timing.At, 0), item.MaxRestoredAge).Truncate(time.Millisecond)
+	// With the very bytes of an own version, it has seen that one.
+	if old := w.Restores; old != nil && old.Key() == w.key && old.Version < c.Version && old.Digest == sha256.Sum256(w.Body) && wr.Identity.VerifyCommit(old) == nil {
+		order.Follow(c, old)
+	}
 }
 
 // keptPlace returns the place that a write takes over from the item's highest version.

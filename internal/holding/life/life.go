@@ -12,7 +12,7 @@ const (
 	Pending         // is not known to be on two disks, so nobody may learn of it
 	Pinned          // an own item or a backup
 	Displaced       // was written over unseen: it keeps two holders, and readers are told
-	Replaced        // was written over by what may be a repeat: it stays where it is, for a day
+	Replaced        // an earlier release has kept it under a write: it stays where it is, for a day
 
 	anyState = Absent | Copy | Pending | Pinned | Displaced | Replaced
 )
@@ -35,8 +35,7 @@ const (
 	Regain                   // its owner has it back
 	Reinstate                // the version that it was set aside for has not come after all
 	Displace                 // it is not known to have been written over knowingly, or by a real write
-	Replace                  // a successor asks for it to be kept
-	Spend                    // a successor does not, and its bytes may serve as a base
+	Spend                    // it has a successor, and its bytes may serve as a base
 	Erase                    // the same, and they are of no use
 	Release                  // its owner has enough other holders
 	Expire                   // its day is over
@@ -64,8 +63,7 @@ const (
 	saved               // two disks have had it
 	onTwoOthers         // two other disks have it, and are bound to keep it
 	overtaken           // a higher version is saved that does not descend from it
-	succeeded           // a version that descends from it is saved
-	outlived            // that one is no repeat, or can no longer be found to be one
+	outlived            // a version that descends from it is saved
 	unwanted            // a person has said so
 )
 
@@ -88,8 +86,7 @@ var table = [...]transition{
 	Evict:       {either, Copy, Absent, 0},
 	Regain:      {Owner, anyState, Pinned, saved},
 	Reinstate:   {either, Displaced | Replaced, Pinned, 0},
-	Displace:    {either, Pinned | Replaced, Displaced, 0},
-	Replace:     {either, Pinned | Displaced, Replaced, succeeded},
+	Displace:    {either, Pinned, Displaced, 0},
 	Spend:       {either, Pinned, Copy, outlived},
 	Erase:       {either, Pinned | Displaced | Replaced, Absent, outlived},
 	Release:     {Holder, Pinned, Copy, onTwoOthers},

@@ -2,56 +2,50 @@ package writing
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/cairn/internal/delta"
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
 )
 
 // A write that may go ahead is taken from here to its second device.
 
 // placing counts the writes that take the air.
 func (wr *Writer) placing() (placing int) {
-	for _, w := range wr.Writes {
-		if p := w.Placement; p != nil && (p.Ticket != 0 || len(w.waiters) > 0) {
+	for _, w := range wr.writes {
+		if p := w.placement; p != nil && (p.Ticket != 0 || len(w.waiters) > 0) {
 			placing++
 		}
 	}
 	return placing
 }
 
-// needsRoomToKeep is false for a deletion, which takes next to none and must not be refused for it.
-func (wr *Writer) needsRoomToKeep(w *write, d history.Decision) bool {
-	return d.Keep && !w.Delete && wr.HeldOf(w.key).Version != 0
-}
-
-// startPlacing refuses a new write that the air could not carry in time.
-func (wr *Writer) startPlacing(w *write, d history.Decision) (started bool) {
+// startPlacing refuses a new write that the air could not carry in time, unless it is urgent.
+func (wr *Writer) startPlacing(w *write) (started bool) {
 	sends := wr.bytesToSend(w)
-	if len(w.waiters) > 0 && !w.promised() && !wr.Host.Carries(wr.Now, sends, w.waiters[0].deadline-wr.Now) {
+	if len(w.waiters) > 0 && !w.escaped && !item.IsUrgent(w.Type) && !wr.Host.Carries(wr.Now, sends, w.waiters[0].deadline-wr.Now) {
 		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
 		if wr.Host.Alone() || wr.callsInVain() {
 			refusal.Reason = Alone
 		}
-		wr.finish(w, refusal)
+		wr.putOff(w, refusal)
 		return false
 	}
 	last, standsFor := wr.HeldOf(w.key), item.Version(0)
 	if w.again != nil { // it cannot be refused like a new write, so it gets room as a repair does
-		last, standsFor = wr.shelf.Find(holding.VersionID{Key: w.key, Version: w.again.Top.Version}), w.over
+		last, standsFor = wr.shelf.Find(holding.VersionID{Key: w.key, Version: w.again.Version}), w.over
 	}
-	w.Placement = &holding.Placement{
-		Key: w.key, Size: item.MaxHeadBytes + len(w.Body), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor, Keeps: wr.needsRoomToKeep(w, d),
+	w.placement = &holding.Placement{
+		Key: w.key, Size: item.MaxHeadBytes + len(w.Body), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
 		Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
 		Stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk
 			wr.settle(w)
 		},
 	}
-	if wr.placer.Begin(w.Placement); w.sealed != nil {
+	if wr.placer.Begin(w.placement); w.sealed != nil {
 		wr.stage(w)
 	}
 	return true
@@ -75,15 +69,17 @@ func (wr *Writer) stage(w *write) {
 	if held := wr.HeldOf(w.key); held.Version != 0 {
 		previous = wr.shelf.Read(held)
 	}
-	wr.placer.Stage(w.Placement, w.body, w.sealed, previous)
+	wr.placer.Stage(w.placement, w.body, w.sealed, previous)
 }
 
-func (wr *Writer) stepPlacing(w *write, d history.Decision) {
-	p := w.Placement
+func (wr *Writer) stepPlacing(t turn) {
+	w, p := t.write, t.placement
 	p.Awaited = len(w.waiters) > 0
 	if w.sealed == nil && p.Ticket != 0 {
-		if wr.Host.Level() && d.Verdict == history.Sign {
-			wr.sign(w, d)
+		// The neighbour may know of a version that rules the write out. A client's deadline ends the wait for that news.
+		awaitsNews := p.Highest > t.tip.Version && p.Awaited && !w.escaped && (w.IsConditional() || !w.ticket.IsNewIn(wr.run))
+		if wr.Host.Level() && t.goes() && !awaitsNews {
+			wr.sign(t)
 		} else {
 			w.behindAt = wr.Now
 		}
@@ -93,11 +89,7 @@ func (wr *Writer) stepPlacing(w *write, d history.Decision) {
 		return
 	}
 	if refusedByAll := p.Refusals > 0 && p.Silences == 0; refusedByAll && !w.escaped && w.again == nil {
-		refusal := Result{Outcome: NotSaved, Reason: NoRoom}
-		if p.Keeps {
-			refusal.Cause, wr.keptOutUntil = KeptNearby, wr.Now+holding.TurnedAwayFor
-		}
-		wr.finish(w, refusal)
+		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom})
 	} else {
 		wr.placer.NextRound(p)
 	}
@@ -111,9 +103,6 @@ func (wr *Writer) settle(w *write) {
 	}
 	err := wr.shelf.Install(b, life.Confirm, w.sealed)
 	wr.shelf.Announce(w.sealed, wr.shelf.Timing(w.body))
-	entry := history.EntryOf(&w.sealed.Commit)
-	entry.Here = !w.sealed.Again
-	wr.lists.Add(w.key, entry)
 	wr.stopPlacing(w)
 	w.flushing = true
 	wr.AfterFlush(func(flushErr error) {
@@ -124,32 +113,34 @@ func (wr *Writer) settle(w *write) {
 			return
 		}
 		wr.Counters["writes_saved"]++
-		wr.receipts.markSaved(w.receipt)
-		wr.Sendings.Forget(w.unreadMark()) // or a request that was cut off would pass for a write that was never saved
-		if at, listed := wr.lists.Of[w.key].Search(entry.Parent); listed && entry.Here && wr.lists.Of[w.key][at].Mark != w.Mark {
-			wr.Sendings.Forget(wr.lists.Of[w.key][at].Mark) // the list answers its repeats
+		if w.ending != takenBack {
+			w.ending = saved
+			wr.receipts.put(w.receipt)
+		}
+		if w.Delete {
+			wr.drop(slices.DeleteFunc(wr.ahead(w), func(p *write) bool { return p.Delete }), w)
 		}
 		wr.finish(w, Result{Outcome: Saved, Version: w.sealed.Version, Created: w.created})
-		wr.arbiter.written(b.Index, &w.sealed.Commit)
+		wr.arbiter.written(b.Index, w)
 	})
 }
 
-// overtake gives up a signed write that a higher version has overtaken, or has it signed anew.
-func (wr *Writer) overtake(w *write, d history.Decision) {
-	b, _ := wr.Store.Body(w.body.Index, w.body.Version)
-	if b.Role == store.Pending {
-		wr.shelf.Drop(b, life.Withdraw)
+// withdrawBody removes the pending version of a write, if it has one.
+func (wr *Writer) withdrawBody(w *write) {
+	if w.sealed != nil && wr.shelf.StateOf(w.body.Index, w.body.Version) == life.Pending {
+		wr.shelf.Drop(w.body, life.Withdraw)
 	}
-	if b.Role.SetAside() || d.Verdict != history.SignAnew {
-		result, decided := wr.resultOf(w, d)
-		if !decided {
-			result = Result{Outcome: Unconfirmed, Reason: Superseded}
-		}
-		wr.finish(w, result)
+}
+
+// overtake has a signed write judged anew, since a higher version has turned up.
+func (wr *Writer) overtake(w *write) {
+	b, _ := wr.Store.Body(w.body.Index, w.body.Version)
+	if wr.withdrawBody(w); b.Role.SetAside() || w.again != nil || wr.Host.Twin() {
+		wr.finish(w, Result{Outcome: Unconfirmed, Reason: Superseded})
 		return
 	}
 	// Others may have read it under its first number, which a plain "saved" with the second would deny.
-	if w.Placement == nil || len(w.Placement.Offered) > 0 {
+	if w.placement == nil || len(w.placement.Offered) > 0 {
 		wr.answer(w, Result{Outcome: Unconfirmed})
 	}
 	wr.stopPlacing(w)
@@ -158,8 +149,8 @@ func (wr *Writer) overtake(w *write, d history.Decision) {
 }
 
 func (wr *Writer) stopPlacing(w *write) {
-	if w.Placement != nil {
-		wr.placer.End(w.Placement)
-		w.Placement = nil
+	if w.placement != nil {
+		wr.placer.End(w.placement)
+		w.placement = nil
 	}
 }

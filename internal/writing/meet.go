@@ -1,0 +1,228 @@
+package writing
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
+)
+
+// A request is answered here from its receipt, or gets its ticket and its place in its item's queue.
+
+// ageError is how far out an age may be.
+const ageError = 2 * time.Second
+
+// Write starts a write, which ends in one Result with the same id. The caller
+// has checked the request against the limits of package item.
+func (wr *Writer) Write(id uint64, r Request) {
+	w, result := wr.meet(r)
+	waiting := waiter{id: id, since: wr.Now, deadline: wr.Now + r.Wait}
+	entered := w != nil && wr.byName[w.name] == w
+	switch {
+	case w == nil:
+	case !w.escaped && wr.lastQueued(w.key) != nil:
+		result.Outcome = Behind
+	case !w.escaped && wr.subjectOf(r) != nil:
+		result.Outcome = SubjectWaits
+	case entered && len(w.waiters) >= maxWaiters, !entered && !wr.hasRoomFor(w):
+		result.Outcome = Busy
+	default:
+		if wr.await(w, waiting); !entered {
+			wr.enterInOrder(w)
+		}
+		return
+	}
+	result.ID = id
+	wr.results = append(wr.results, result)
+	wr.WakeBy(wr.Now)
+}
+
+// Note gives a ticket to a request that is not carried out, so that the same request passes no later write if it comes again.
+func (wr *Writer) Note(r Request) {
+	if r.IdempotencyKey == "" {
+		return
+	}
+	key, known := wr.keyOfName(r.Name), wr.receiptOf(hashKey(r.IdempotencyKey))
+	if known == nil && !r.needsDate() {
+		known = &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: key}
+	}
+	if known != nil && known.key == key && known.ending == open {
+		wr.ticket(known, r)
+	}
+}
+
+func (wr *Writer) keyOfName(name string) item.Key { return item.KeyOf(wr.Identity.Device, name) }
+
+// receiptOf returns nil for an unknown key. A write keeps its receipt for as long as it waits.
+func (wr *Writer) receiptOf(name keyHash) *receipt {
+	if w := wr.byName[name]; w != nil {
+		return w.receipt
+	}
+	return wr.receipts.byName[name]
+}
+
+// meet returns the write of a request, which may be in its queue already, or else the request's answer.
+func (wr *Writer) meet(r Request) (*write, Result) {
+	if r.Delete {
+		r.Body = nil
+	}
+	fresh := &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: wr.keyOfName(r.Name)}
+	if fresh.request = identity(fresh.key, r.Delete, r.Body); r.IdempotencyKey == "" {
+		binary.BigEndian.PutUint64(fresh.name[:], wr.NewToken())
+	}
+	known, w := wr.receiptOf(fresh.name), wr.byName[fresh.name]
+	if known != nil && known.request == 0 && (known.key == fresh.key || known.ending == takenBack) {
+		known.request = fresh.request
+	}
+	switch {
+	case known != nil && known.request != fresh.request && (known.version != 0 || w != nil):
+		return nil, Result{Outcome: KeyReused}
+	case known == nil || known.request != fresh.request:
+		if head := wr.head(fresh.key); r.needsDate() && (head == nil || head.Mark != fresh.mark() && !head.Passes(fresh.mark())) {
+			return nil, Result{Outcome: NeedsDate}
+		}
+		known = fresh
+	case known.ending == saved:
+		return nil, Result{Outcome: Saved, Version: known.version, Created: known.created}
+	case known.ending == emptied:
+		return nil, Result{Outcome: Emptied}
+	case known.ending == takenBack:
+		return nil, wasTakenBack
+	}
+	known.key, known.ending = fresh.key, open
+	hadTicket := known.ticket.Seq != 0
+	if wr.ticket(known, r); w == nil {
+		w = &write{Request: r, receipt: known, since: order.Unknown, timing: wr.timingOf(r), escaped: known.version != 0}
+	} else if w.IdempotencyKey == "" { // it was resumed from its commit, which has no conditions
+		w.Request = r
+	}
+	if wr.date(w, r, hadTicket); r.Ticket.Seq == 0 && !r.Inherited {
+		w.since = max(w.since, wr.tryOf(r).Since())
+	}
+	return w, Result{}
+}
+
+// ticket gives a write its ticket, or corrects that by one more request.
+func (wr *Writer) ticket(known *receipt, r Request) {
+	before := known.ticket
+	switch try := wr.tryOf(r); {
+	case before.Seq != 0:
+		if r.Ticket.Seq == 0 && !r.Inherited {
+			try.Blind = (wr.Store.Guessed() - known.guessed).AtLeast()
+			known.ticket = before.Retried(wr.run, try)
+		}
+	case r.Ticket.Seq != 0: // the outbox has outlived the receipt
+		known.ticket = r.Ticket
+	case r.Inherited:
+		known.ticket = wr.inheritedTicket(known.key, r)
+	default:
+		if known.version != 0 { // by an earlier release
+			try.Kind, try.Base = max(try.Kind, order.Guessed), max(try.Base, known.over)
+		}
+		try.Random = wr.Rand.Uint64()
+		known.ticket, known.guessed = order.Admit(wr.run, try, wr.tip(known.key).Tip, wr.receipts.last[known.key]), wr.Store.Guessed()
+	}
+	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
+		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
+	}
+	if w := wr.byName[known.name]; w != nil && w.sealed == nil && known.ticket != before {
+		rest := slices.DeleteFunc(slices.Clone(wr.queues[w.key]), func(other *write) bool { return other == w })
+		wr.queues[w.key], wr.changed = slices.Insert(rest, placeIn(rest, w), w), true
+	}
+}
+
+// inheritedTicket puts the writes that an earlier release has queued in their order, in a run of their own. Each
+// was made over the version that the disk has, unless that is younger: both ages have come through the same starts.
+func (wr *Writer) inheritedTicket(key item.Key, r Request) order.Ticket {
+	last, tip := wr.receipts.last[key], wr.tip(key).Tip
+	try := order.Try{Kind: order.Guessed, Base: r.SentOver, Arrived: wr.Now - r.Waited, Wall: wr.Wall.Add(-r.Waited - ageError), Random: wr.Rand.Uint64()}
+	if r.First {
+		try.Kind = order.First
+	}
+	if r.SentWall.Before(try.Wall) {
+		try.Wall = r.SentWall
+	}
+	if ahead := wr.lastQueued(key); ahead != nil {
+		try.Arrived = max(try.Arrived, ahead.ticket.Latest+1)
+	}
+	if tip.At <= try.Arrived && tip.Version == wr.HeldOf(key).Version {
+		try.Base = max(try.Base, tip.Version)
+	}
+	return order.Admit(order.Run{Began: order.Unknown}, try, order.Tip{Version: try.Base}, last)
+}
+
+func (wr *Writer) tryOf(r Request) order.Try {
+	try := order.Try{
+		Kind: r.kind(), Base: r.SentOver, Arrived: min(cmp.Or(r.Arrived, wr.Now), wr.Now), Unseen: r.Unseen, After: r.RepeatAfter,
+		Wall: wr.Wall, Creates: r.IfAbsent,
+	}
+	if same := item.SameAsOf(r.Type); same.Restored {
+		if try.Restores = same.Version; r.Restores != nil && r.Restores.Key() == wr.keyOfName(r.Name) {
+			try.Exported = r.Restores.Version
+		}
+	}
+	return try
+}
+
+// timingOf returns when a request says that its write was handed over.
+func (wr *Writer) timingOf(r Request) history.Timing {
+	t := history.Timing{At: wr.tryOf(r).Arrived - max(r.Waited, r.RepeatAfter), Trust: cmp.Or(r.Trust, history.Measured)}
+	if r.Guessed {
+		t.Trust = min(t.Trust, history.WallClock)
+	}
+	wentBack := r.Guessed && r.RepeatAfter <= time.Millisecond && wr.Wall.Add(ageError).Before(r.SentWall) // to before its key was made
+	if wentBack || r.Unseen > ageError {
+		t.Trust = history.SetBack
+	}
+	return t
+}
+
+// date gives a repeat the time of its first try, where the ticket tells that better than the request.
+func (wr *Writer) date(w *write, r Request, hadTicket bool) {
+	t := w.ticket
+	if !hadTicket || t.Kind == order.Guessed || t.Run.ID == 0 || w.sealed != nil {
+		return
+	}
+	noted := history.Timing{At: t.Sent - r.keptAge(), Trust: cmp.Or(r.Trust, history.Measured)}
+	if guess := wr.Store.Guessed() - w.guessed; guess.AtLeast() || t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError {
+		noted.Trust = history.SetBack
+	} else if t.Run != wr.run {
+		noted.Trust = min(noted.Trust, history.WallClock)
+	}
+	switch given := wr.timingOf(r); {
+	case r.Ticket.Seq != 0:
+		if w.timing.At > noted.At+ageError { // its first try came before it was queued
+			w.timing = noted
+		}
+	case r.kind() == order.Dated && given.Trust >= noted.Trust:
+		w.timing = given
+	default:
+		w.timing = noted
+	}
+}
+
+func (wr *Writer) hasRoomFor(w *write) bool {
+	count, bytes := 0, len(w.Body)
+	for _, other := range wr.writes {
+		if !other.queued {
+			count, bytes = count+1, bytes+len(other.Body)
+		}
+	}
+	return count < MaxWrites && bytes <= maxWriteBytes
+}
+
+func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key], w)) }
+
+// placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
+func placeIn(queue []*write, w *write) (at int) {
+	for at = len(queue); at > 0; at-- {
+		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued) || !w.ticket.Before(next.ticket) {
+			break
+		}
+	}
+	return at
+}

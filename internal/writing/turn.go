@@ -1,0 +1,216 @@
+package writing
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
+	"example.com/cairn/internal/store"
+)
+
+// A write is judged here when its turn has come, and waits, ends or goes ahead.
+
+const (
+	// recoverFirst is how long a write waits for the version that it will replace.
+	recoverFirst = 3 * time.Second
+	// newsWithin is how soon a device has the news of its whole island.
+	newsWithin = time.Minute
+)
+
+// turn is the write of an item that is next, and the ruling on it.
+type turn struct {
+	*write
+	tip     tip
+	verdict order.Verdict
+	holds   bool     // its conditions do
+	passed  []*write // the writes ahead of a deletion, which it spares the air
+}
+
+func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
+
+func (wr *Writer) judge(w *write, over tip) turn {
+	t := turn{write: w, tip: over, verdict: order.Over, holds: true}
+	switch {
+	case w.sealed != nil && over.Version == w.sealed.Version:
+		t.verdict = order.IsTip
+	case w.sealed != nil && over.Version > w.sealed.Version, w.again != nil && over.Version > w.over:
+		t.verdict = order.Superseded
+	case w.sealed == nil && w.again == nil:
+		judged := w.forOrder()
+		t.holds, judged.Names = wr.meets(w, over)
+		t.verdict = order.Judge(wr.run, judged, over.Tip)
+	}
+	return t
+}
+
+func (w *write) forOrder() order.Write {
+	return order.Write{Mark: w.mark(), Ticket: w.ticket, Since: w.since, Creates: w.IfAbsent, Queued: w.queued}
+}
+
+// turnOf returns the first write of an item's queue, or a deletion that would go ahead once those before it had.
+func (wr *Writer) turnOf(key item.Key) turn {
+	queue := wr.queues[key]
+	first := wr.judge(queue[0], wr.tip(key))
+	if !first.goes() || !slices.ContainsFunc(queue[1:], func(w *write) bool { return w.Delete }) {
+		return first
+	}
+	last, passed := first, []*write{first.write}
+	for _, w := range queue[1:] {
+		if !last.mayBePassed() || w.held {
+			break
+		}
+		switch next := wr.judge(w, last.asTip()); {
+		case next.goes() && w.Delete:
+			next.tip, next.passed = first.tip, passed
+			if first.verdict == order.Beside {
+				next.verdict = order.Beside
+			}
+			return next
+		case next.goes():
+			last, passed = next, append(passed, w)
+		}
+	}
+	return first
+}
+
+// mayBePassed is false for a write that a client waits for, or that a neighbour is taking.
+func (w *write) mayBePassed() bool {
+	taken := w.sealed != nil && w.placement != nil && w.placement.Ticket != 0
+	return !w.Delete && w.again == nil && !w.held && !w.flushing && !taken && !slices.ContainsFunc(w.waiters, func(by waiter) bool { return !by.drains })
+}
+
+// advance does what is due for an item's queue.
+func (wr *Writer) advance(key item.Key) {
+	queue := wr.queues[key]
+	if !slices.ContainsFunc(queue, (*write).isDriven) || slices.ContainsFunc(queue, func(w *write) bool { return w.flushing }) ||
+		slices.ContainsFunc(wr.unread, func(b store.Body) bool { return wr.KeyOf(b.Index) == key }) {
+		return
+	}
+	t := wr.turnOf(key)
+	for _, other := range queue {
+		if other != t.write {
+			wr.stopPlacing(other)
+		}
+	}
+	switch {
+	case !t.isDriven() || wr.Now < t.notBefore || wr.awaitsCard(t.write):
+	case !wr.prepare(t):
+		t.behindAt = wr.Now
+	case t.placement != nil || wr.placing() < maxPlacedAtOnce && wr.startPlacing(t.write):
+		wr.stepPlacing(t)
+	}
+}
+
+// isDriven is false for a queued write between its tries.
+func (w *write) isDriven() bool { return len(w.waiters) > 0 || w.sealed != nil || !w.queued }
+
+// awaitsCard holds an unsigned write back while the version that it replaces is here, but the card does not give it. It would be written over unseen.
+func (wr *Writer) awaitsCard(w *write) bool {
+	held := wr.HeldOf(w.key)
+	needsBody := w.PlaceOver != nil && w.KeepPlace || w.After != ""
+	if w.sealed != nil || held.Version == 0 || wr.shelf.Commit(held) != nil && (!needsBody || wr.shelf.Read(held) != nil) {
+		return false
+	}
+	w.behindAt, w.notBefore = wr.Now, wr.Now+holding.UrgentRetry
+	wr.WakeBy(w.notBefore)
+	return true
+}
+
+// prepare ends a write whose fate is already decided, and reports whether it can go on.
+func (wr *Writer) prepare(t turn) bool {
+	switch w := t.write; {
+	case w.sealed != nil && t.verdict == order.IsTip: // the news shows that another device has it
+		wr.settle(w)
+	case w.sealed != nil && t.verdict == order.Superseded:
+		wr.overtake(w)
+	case w.sealed != nil:
+		return wr.Host.Level() && !wr.Host.Twin()
+	case wr.Host.Twin():
+		wr.putOff(w, Result{Outcome: NotSaved, Reason: Twin})
+	case !wr.Host.Level():
+		w.awaitTipFrom(wr.Now)
+		return wr.Host.Alone() // then it calls out, in case somebody has just arrived
+	case w.again == nil && wr.awaitsTip(t):
+	case t.verdict == order.IsTip && wr.isUnsynced(w.key): // it is not saved until it is synced here too
+		wr.Store.Flush()
+	default:
+		return !wr.conclude(t)
+	}
+	return false
+}
+
+// awaitTipFrom starts the wait for the version that a write will replace, and leaves time to save it.
+func (w *write) awaitTipFrom(now time.Duration) {
+	for _, waiting := range w.waiters {
+		w.recoverBy = max(w.recoverBy, now+min(recoverFirst, (waiting.deadline-now)*3/5))
+	}
+}
+
+// mayLearn reports whether a write lacks a proof that the neighbours may yet bring: the tip's commit, a better age of it, or the write's base.
+func (wr *Writer) mayLearn(t turn) bool {
+	lacksNews := t.tip.Guess != 0 && t.since != order.Unknown || t.tip.Version < t.ticket.Base
+	return t.verdict == order.AwaitTip || t.verdict == order.Unordered && lacksNews && wr.Now < wr.aloneAt+newsWithin
+}
+
+// awaitsTip holds an unsigned write back for a while, to fetch the version that it will replace.
+// Where only that or the news can settle it, it waits for as long as its client does.
+func (wr *Writer) awaitsTip(t turn) (waits bool) {
+	w, lacks := t.write, wr.LacksHighest(t.key)
+	last := wr.queues[w.key][len(wr.queues[w.key])-1]
+	holdsUpNew := w.heldUpAt != 0 && last.ticket.IsNewIn(wr.run)
+	switch {
+	case wr.mayLearn(t) && len(w.waiters) > 0 && !holdsUpNew:
+		for _, waiting := range w.waiters {
+			w.recoverBy = max(w.recoverBy, waiting.deadline)
+		}
+	case !lacks || wr.Now >= w.recoverBy || wr.Host.Alone():
+		return false
+	}
+	wr.stopPlacing(w)
+	if i, _ := wr.Store.Find(w.key); lacks && w.hurriedTo < w.recoverBy && !wr.Host.Alone() {
+		w.hurriedTo = w.recoverBy
+		wr.Host.Hurry(i, w.recoverBy)
+	}
+	return true
+}
+
+// isUnsynced reports whether the disk has yet to take what this device holds of an item.
+func (wr *Writer) isUnsynced(key item.Key) bool {
+	i, known := wr.Store.Find(key)
+	return known && wr.Store.Writing(i)
+}
+
+// conclude ends an unsigned write that must not go ahead, and reports whether it was one.
+func (wr *Writer) conclude(t turn) bool {
+	w, result := t.write, Result{Outcome: ConditionFailed, Version: t.tip.Version}
+	findsNothing := w.Delete && t.tip.Version == 0 && !w.EvenIfUnknown && !w.escaped && !w.undoesSent &&
+		!slices.ContainsFunc(t.passed, func(p *write) bool { return p.mayHaveLeft() })
+	// A condition's failure says that nothing changed, which is not known of a write that may have been saved before.
+	failsAsNew := !t.holds && !w.escaped && (w.ticket.IsNewIn(wr.run) || w.ticket.Kind == order.Undated) && !wr.isPassed(w)
+	switch {
+	case t.verdict == order.IsTip:
+		result = Result{Outcome: Saved, Version: t.tip.Version, Created: w.created}
+	case t.verdict == order.Superseded && !failsAsNew, w.escaped && !t.holds:
+		result = Result{Outcome: Unconfirmed, Reason: Superseded}
+	case (t.verdict == order.Unordered || t.verdict == order.AwaitTip) && !failsAsNew:
+		result = Result{Outcome: Unconfirmed, Reason: OrderUnknown, Cause: NoProof}
+	case findsNothing && t.holds && (w.cancels || len(t.passed) > 0):
+		wr.drop(t.passed, w)
+		w.ending, result = emptied, Result{Outcome: Emptied}
+		wr.receipts.put(w.receipt)
+	case findsNothing && w.After == "":
+		result = Result{Outcome: NotFound}
+	case t.holds:
+		return false
+	}
+	wr.finish(w, result)
+	return true
+}
+
+// isPassed reports whether the held version has taken a write's place.
+func (wr *Writer) isPassed(w *write) bool {
+	head := wr.head(w.key)
+	return head != nil && head.Passes(w.mark())
+}
