@@ -13,6 +13,7 @@ type Signing struct {
 	Highest item.Version  // that the owner or that neighbour knows of
 	Last    item.Ancestor // the item's last version that this run has signed
 	Wall    time.Time     // the neighbour's clock
+	Sent    time.Time     // when the write was queued, by the slower of that clock and the owner's as they are now
 	Random  uint64
 }
 
@@ -24,6 +25,8 @@ func Compose(run Run, w Write, s Signing, parents ...*item.Commit) item.Commit {
 	switch {
 	case t.Restore:
 		from = max(from, againFrom(s.Highest))
+	case !t.IsNewIn(run) && w.Queued && t.Kind == First && t.Base == 0: // only its number can put it above a past that the disk never knew
+		from = max(from, repeatFrom(s.Highest), clockNumber(s.Sent.Add(-lag))&^1)
 	case !t.IsNewIn(run):
 		from = max(from, repeatFrom(s.Highest))
 	case t.Unset:

@@ -31,7 +31,8 @@ type Write struct {
 	Since   time.Duration // Try.Since of its latest request in this run, or Unknown
 	Names   bool          // its condition names the tip
 	Creates bool          // as in Try
-	Queued  bool          // it has waited in the outbox
+	Queued  bool          // it has waited in the outbox, for a time that some clock can tell
+	Repeat  bool          // its client has given up an earlier try
 }
 
 // Verdict says what is to be done with a write.
@@ -143,7 +144,7 @@ func seemsLater(run Run, w Write, tip Tip) bool {
 		return false
 	}
 	if tip.Ticket != nil { // both have waited out one pause
-		return tip.Ticket.Run == t.Run && tip.Ticket.Kind == First
+		return !w.Repeat && tip.Ticket.Run == t.Run && tip.Ticket.Kind == First
 	}
 	// A disk that knew an earlier version, and not this one, has been taken out and put back.
 	return w.Queued && t.Run != run && t.Base == 0 && !tip.Same.Restored && t.From > tip.Version && t.Sent > tip.At

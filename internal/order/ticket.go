@@ -23,6 +23,7 @@ const (
 type Run struct {
 	ID    uint32 // random. 0 stands for those of earlier releases
 	Began time.Duration
+	Off   int64 // milliseconds for which no clock has run on its disk, summed over all starts
 }
 
 // Kind is what a request says of earlier ones.
@@ -46,6 +47,7 @@ type Try struct {
 	Wall    time.Time     // the owner's clock
 	Creates bool          // its condition is that the item does not exist
 	Blind   bool          // no clock could tell how long the owner was off since it met the write
+	Noted   bool          // it is not carried out
 	Random  uint64
 	// Restores is the first number of the content that it brings back from an export, or 0. Exported is its number there.
 	Restores, Exported item.Version
@@ -70,7 +72,7 @@ func Admit(run Run, try Try, tip Tip, last Ticket) Ticket {
 	t.Seq, t.Restore = last.Seq+1, try.Restores != 0 && !tip.isOtherThan(try)
 	t.Unset = try.Wall.Unix() < earliestClockSecond
 	// Requests that come at once are read in any order, and their clients can expect none.
-	if over := tip.Ticket; over != nil && over.Run == run && t.Kind == First && try.Unseen == 0 && t.Latest <= over.Latest && over.Latest < t.Latest+lag {
+	if over := tip.Ticket; over != nil && over.Run == run && t.Kind == First && try.Unseen == 0 && !try.Noted && t.Latest <= over.Latest && over.Latest < t.Latest+lag {
 		t.Earliest, t.Sent, t.Latest = over.Latest+1, over.Latest+1, over.Latest+1
 	}
 	if place(run, Write{Ticket: t, Since: Unknown, Creates: try.Creates}, tip) == later {
@@ -141,5 +143,7 @@ func (t Ticket) Before(other Ticket) bool {
 	if t.Run == other.Run {
 		return t.Latest < other.Earliest || t.Latest == other.Earliest && t.Seq < other.Seq
 	}
-	return t.Seq < other.Seq && other.IsNewIn(other.Run)
+	off := other.Run.Off - t.Run.Off
+	ranBetween := t.Run.ID != 0 && off > 0 && other.Earliest != Unknown && (other.Earliest-t.Latest).Milliseconds() > off
+	return t.Seq < other.Seq && (other.IsNewIn(other.Run) || ranBetween)
 }

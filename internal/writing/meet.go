@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/order"
+	"example.com/cairn/internal/store"
 )
 
 // A request is answered here from its receipt, or gets its ticket and its place in its item's queue.
@@ -76,7 +77,9 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	}
 	known, w := wr.receiptOf(fresh.name), wr.byName[fresh.name]
 	if known != nil && known.request == 0 && (known.key == fresh.key || known.ending == takenBack) {
-		known.request = fresh.request
+		if known.request = fresh.request; known.ticket.Run == wr.run && known.ticket.Latest == r.Arrived { // its own head has only held its place
+			known.ticket = order.Ticket{}
+		}
 	}
 	switch {
 	case known != nil && known.request != fresh.request && (known.version != 0 || w != nil):
@@ -96,7 +99,7 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	known.key, known.ending = fresh.key, open
 	hadTicket := known.ticket.Seq != 0
 	if wr.ticket(known, r); w == nil {
-		w = &write{Request: r, receipt: known, since: order.Unknown, timing: wr.timingOf(r), escaped: known.version != 0}
+		w = &write{Request: r, receipt: known, since: order.Unknown, timing: wr.timingOf(r), escaped: known.version != 0, repeat: hadTicket && r.Ticket.Seq == 0}
 	} else if w.IdempotencyKey == "" { // it was resumed from its commit, which has no conditions
 		w.Request = r
 	}
@@ -112,7 +115,7 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 	switch try := wr.tryOf(r); {
 	case before.Seq != 0:
 		if r.Ticket.Seq == 0 && !r.Inherited {
-			try.Blind = (wr.Store.Guessed() - known.guessed).AtLeast()
+			try.Blind = wr.isBlindSince(before.Run)
 			known.ticket = before.Retried(wr.run, try)
 		}
 	case r.Ticket.Seq != 0: // the outbox has outlived the receipt
@@ -123,8 +126,8 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		if known.version != 0 { // by an earlier release
 			try.Kind, try.Base = max(try.Kind, order.Guessed), max(try.Base, known.over)
 		}
-		try.Random = wr.Rand.Uint64()
-		known.ticket, known.guessed = order.Admit(wr.run, try, wr.tip(known.key).Tip, wr.receipts.last[known.key]), wr.Store.Guessed()
+		try.Random, try.Noted = wr.Rand.Uint64(), known.request == 0
+		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, wr.receipts.last[known.key])
 	}
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
 		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old
@@ -187,8 +190,9 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 	if !hadTicket || t.Kind == order.Guessed || t.Run.ID == 0 || w.sealed != nil {
 		return
 	}
+	bounded := t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError
 	noted := history.Timing{At: t.Sent - r.keptAge(), Trust: cmp.Or(r.Trust, history.Measured)}
-	if guess := wr.Store.Guessed() - w.guessed; guess.AtLeast() || t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError {
+	if wr.isBlindSince(t.Run) || bounded {
 		noted.Trust = history.SetBack
 	} else if t.Run != wr.run {
 		noted.Trust = min(noted.Trust, history.WallClock)
@@ -203,6 +207,11 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 	default:
 		w.timing = noted
 	}
+}
+
+// isBlindSince reports whether the device has since been off for a time that no clock could tell.
+func (wr *Writer) isBlindSince(run order.Run) bool {
+	return wr.run.Off < run.Off || store.Guess(wr.run.Off-run.Off).AtLeast()
 }
 
 func (wr *Writer) hasRoomFor(w *write) bool {

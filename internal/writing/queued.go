@@ -132,7 +132,7 @@ func (wr *Writer) endQueued(w *write, result Result) {
 	if !w.queued || w.held {
 		return
 	}
-	if w.ending == open && result.Outcome != Saved {
+	if w.ending == open && result.Outcome != Saved && result.Outcome != Unconfirmed {
 		w.ending = refused
 		wr.receipts.put(w.receipt)
 	}

@@ -32,7 +32,7 @@ type ending byte
 const (
 	open      ending = iota // it has not, or a repeat may bring it back
 	saved                   // as its receipt's version
-	refused                 // from the outbox
+	refused                 // from the outbox, for its condition
 	takenBack               // by a person, or by a deletion
 	emptied                 // it is a deletion that found only queued writes, and made no version
 )
@@ -49,10 +49,9 @@ type receipt struct {
 	// An earlier release noted none of these.
 	key        item.Key
 	ticket     order.Ticket
-	guessed    store.Guess // the store's, in the ticket's run
-	about      keyHash     // the queued write that it follows up, if any
-	cancels    bool        // it is a deletion that has dropped queued writes
-	undoesSent bool        // one of those may have left the device
+	about      keyHash // the queued write that it follows up, if any
+	cancels    bool    // it is a deletion that has dropped queued writes
+	undoesSent bool    // one of those may have left the device
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
@@ -204,7 +203,7 @@ func (r *receipt) encode() (w wire.Writer) {
 	w.Byte(byte(r.ticket.Kind))
 	holding.WriteVersion(&w, min(r.ticket.Base, item.MaxVersion))
 	holding.WriteVersion(&w, min(r.ticket.From, item.MaxVersion))
-	w.Int(int64(r.guessed))
+	w.Int(r.ticket.Run.Off)
 	for _, t := range r.times() {
 		w.Int(int64(*t - r.at))
 	}
@@ -222,7 +221,7 @@ func (r *receipt) decode(note []byte) (ok bool) {
 		return in.OK()
 	}
 	r.key, r.ticket.Run.ID, r.ticket.Seq, r.ticket.Kind = item.Key(in.Fixed(8)), uint32(in.Fixed(4)), in.Uint(1<<62), order.Kind(in.Byte())
-	r.ticket.Base, r.ticket.From, r.guessed = holding.ReadVersion(&in), holding.ReadVersion(&in), store.Guess(in.Int())
+	r.ticket.Base, r.ticket.From, r.ticket.Run.Off = holding.ReadVersion(&in), holding.ReadVersion(&in), in.Int()
 	for _, t := range r.times() {
 		*t = r.at + time.Duration(in.Int())
 	}

@@ -24,6 +24,11 @@ func (r *Request) IsConditional() bool {
 	return r.IfMatch != 0 || r.IfAbsent || r.IfPresent || r.After != ""
 }
 
+// Identity tells one of an owner's requests from another under the same key.
+func (r *Request) Identity(owner string) uint64 {
+	return identity(item.KeyOf(owner, r.Name), r.Delete, r.Body)
+}
+
 func (r *Request) kind() order.Kind {
 	switch {
 	case r.IdempotencyKey == "" || r.First && r.RepeatAfter == 0:

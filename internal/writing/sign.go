@@ -86,6 +86,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	s := order.Signing{
 		Highest: max(t.tip.Version, min(w.placement.Highest, item.MaxUnsignedVersion)), Last: wr.signed[w.key],
 		Wall: time.Unix(w.placement.Clock, 0), Random: wr.Rand.Uint64(),
+		Sent: time.Unix(min(w.placement.Clock, wr.Wall.Unix()), 0).Add(w.timing.At - wr.Now),
 	}
 	var parents []*item.Commit
 	for _, p := range slices.Backward(t.passed) { // a disk that is gone may have saved those too

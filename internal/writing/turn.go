@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/order"
@@ -46,7 +47,7 @@ func (wr *Writer) judge(w *write, over tip) turn {
 }
 
 func (w *write) forOrder() order.Write {
-	return order.Write{Mark: w.mark(), Ticket: w.ticket, Since: w.since, Creates: w.IfAbsent, Queued: w.queued}
+	return order.Write{Mark: w.mark(), Ticket: w.ticket, Since: w.since, Creates: w.IfAbsent, Repeat: w.repeat, Queued: w.queued && w.timing.Trust != history.SetBack}
 }
 
 // turnOf returns the first write of an item's queue, or a deletion that would go ahead once those before it had.

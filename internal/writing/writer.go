@@ -52,6 +52,7 @@ type write struct {
 	*receipt // one without a name is not noted
 	timing   history.Timing
 	since    time.Duration // as in order.Write
+	repeat   bool          // likewise
 	again    *order.Saved  // set if it puts an earlier write back on top
 	waiters  []waiter
 	queueing
@@ -78,7 +79,7 @@ type write struct {
 func New(h *holding.Holder) *Writer {
 	wr := &Writer{
 		Device: h.Device, shelf: h.Shelf, placer: h.Placer, beforeStaging: h.EndRepairs, receipts: loadReceipts(h.Store),
-		run: order.Run{ID: max(h.Rand.Uint32(), 1), Began: h.Now}, aloneAt: h.Now,
+		run: order.Run{ID: max(h.Rand.Uint32(), 1), Began: h.Now, Off: int64(h.Store.Guessed())}, aloneAt: h.Now,
 		queues: map[item.Key][]*write{}, byName: map[keyHash]*write{}, signed: map[item.Key]item.Ancestor{},
 	}
 	wr.arbiter, wr.firstBegan = newArbiter(h, wr), wr.noteStart()

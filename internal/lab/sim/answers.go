@@ -8,14 +8,21 @@ import (
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/writing"
 )
+
+// hangUp is a write whose client has gone.
+type hangUp struct {
+	*Call
+	unread bool // it still lay in the socket
+}
 
 // sendCalls hands each new call to the node at the moment when it was made.
 func (d *device) sendCalls(now time.Duration) {
 	for _, c := range d.hungUp {
-		if c.WriteRequest.Abandoned {
-			d.node.Meet(d.clock(now), d.requestOf(c, d.clock(now)))
+		if c.unread {
+			d.node.Note(d.clock(now), d.requestOf(c.Call, d.clock(now)))
 		} else {
 			d.node.CancelWrite(c.id)
 		}
@@ -75,7 +82,7 @@ func (d *device) readAnswered(result *core.ReadResult) {
 }
 
 func (d *device) writeAnswered(result *core.WriteResult) {
-	if result.ID >= firstTryID {
+	if outbox.Owns(*result) {
 		d.tried(result)
 		return
 	}
@@ -133,7 +140,7 @@ func (d *device) giveUpCalls(now time.Duration) {
 			}
 			if d.finish(c); c.WriteCall != nil {
 				gone := &Call{Op: c.Op, id: c.id, WriteCall: new(*c.WriteCall)}
-				gone.WriteRequest.Abandoned, d.hungUp = unread, append(d.hungUp, gone)
+				d.hungUp = append(d.hungUp, hangUp{gone, unread})
 			}
 			return true
 		})

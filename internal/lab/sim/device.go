@@ -30,7 +30,7 @@ type device struct {
 	ears     ears
 	unsent   []*Call
 	waiting  []*Call
-	hungUp   []*Call // writes whose clients have gone, which the node has yet to notice
+	hungUp   []hangUp // that the node has yet to notice
 	refusals []refusal
 	queue    queue
 	ended    []*Call     // for collect
@@ -112,7 +112,7 @@ func (d *device) tick() {
 	if fixDue {
 		d.node.Fix(clock, air.Fix(d.index))
 	}
-	if d.drain(clock) || due {
+	if d.tendOutbox() || due {
 		d.step(clock)
 	}
 	d.tellRefusals(now)

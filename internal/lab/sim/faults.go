@@ -79,7 +79,7 @@ func (s *Sim) kill(d *device) {
 	d.card.abandon()
 	d.disk.Crash()
 	d.queue.folder.Crash()
-	d.hungUp, d.refusals, d.queue = nil, nil, queue{folder: d.queue.folder, calls: d.queue.calls, tries: d.queue.tries}
+	d.hungUp, d.refusals, d.queue = nil, nil, queue{folder: d.queue.folder, calls: d.queue.calls}
 	d.doomed = false
 	if d.node == nil {
 		return

@@ -3,39 +3,56 @@ package sim
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
-
-// firstTryID is above the ID of any call.
-const firstTryID = 1 << 62
 
 // queue is a device's real outbox. It is opened only once a client has asked to queue a write there.
 type queue struct {
 	folder *fake.Disk
 	calls  map[string]*Call // the first that was queued under each key
 	box    *outbox.Outbox   // nil until this run needs it
-	steps  *outbox.Steps
-	tries  uint64
-	trying *Call
+	handed map[uint64]*Call // to the node in this run, by the ID of their results
+	untidy bool             // the folder has yet to show a result
 }
 
 // outboxHost is the node as its outbox sees it.
 type outboxHost struct{ *device }
 
-func (h outboxHost) now() core.Clock                         { return h.clock(h.sim.Now()) }
-func (h outboxHost) Wall() time.Time                         { return h.now().Wall }
-func (h outboxHost) Time() time.Duration                     { return h.node.TimeAt(h.sim.Now()) }
-func (h outboxHost) Guessed() store.Guess                    { return h.node.Guessed() }
-func (h outboxHost) Signed(key string) writing.Signing       { return h.node.Signed(key) }
-func (h outboxHost) Evict(bytes int) bool                    { return h.node.Evict(bytes) }
-func (h outboxHost) Meet(r writing.Request) writing.Standing { return h.node.Meet(h.now(), r) }
+func (h outboxHost) now() core.Clock                    { return h.clock(h.sim.Now()) }
+func (h outboxHost) Wall() time.Time                    { return h.now().Wall }
+func (h outboxHost) Time() time.Duration                { return h.node.TimeAt(h.sim.Now()) }
+func (h outboxHost) Guessed() store.Guess               { return h.node.Guessed() }
+func (h outboxHost) Evict(bytes int) bool               { return h.node.Evict(bytes) }
+func (h outboxHost) Note(r writing.Request)             { h.node.Note(h.now(), r) }
+func (h outboxHost) Waiting(key string) writing.Waiting { return h.node.Waiting(key) }
+func (h outboxHost) Sync(time.Duration)                 { h.node.Flush() }
+
+func (h outboxHost) Withdraw(key string, forGood bool) writing.Waiting {
+	return h.node.Unqueue(key, forGood)
+}
+
+func (h outboxHost) Accept(r writing.Request) (order.Ticket, writing.Result) {
+	return h.node.Accept(h.now(), r)
+}
+
+func (h outboxHost) Queue(id uint64, r writing.Request) {
+	first := h.queue.calls[r.IdempotencyKey]
+	c := &Call{Op: first.repeated(h.sim.Now()), id: id, byOutbox: true, WriteCall: &WriteCall{WriteRequest: first.WriteRequest}}
+	if h.queue.handed[id] = c; first.dated() {
+		c.WriteRequest.RepeatAfter = time.Duration(c.Sent-first.Start) * time.Millisecond
+	}
+	h.node.Queue(h.now(), id, r)
+}
 
 func (d *device) openOutbox() {
 	if q := &d.queue; q.box == nil {
@@ -43,7 +60,8 @@ func (d *device) openOutbox() {
 		if q.box, err = outbox.Open(q.folder); err != nil {
 			panic(err) // a fake disk reads every file that it lists
 		}
-		q.steps = q.box.Steps(outboxHost{d})
+		q.handed = map[uint64]*Call{}
+		q.box.Resume(outboxHost{d})
 	}
 }
 
@@ -53,67 +71,47 @@ func (d *device) sendWrite(clock core.Clock, c *Call) {
 	if c.Queue && q.calls[request.IdempotencyKey] == nil {
 		q.calls[request.IdempotencyKey] = c
 	}
-	if len(q.calls) == 0 {
+	if len(q.calls) > 0 {
+		d.openOutbox()
+	}
+	if !c.Queue {
 		d.node.Write(clock, c.id, request)
 		return
 	}
-	d.openOutbox()
+	request.Wait = 0
 	result := core.WriteResult{Outcome: writing.NotSaved}
-	var err error
-	if c.Queue {
-		request.Wait = 0
-		var entry outbox.Entry
-		var left bool
-		if entry, left, err = q.box.Write(context.Background(), request, outboxHost{d}); left {
-			result = entry.Result
-		} else if err == nil {
-			result.Outcome = writing.Unconfirmed
-		}
-	} else {
-		var settled *outbox.Entry
-		if request, settled, err = q.box.Admit(request, outboxHost{d}); settled != nil {
-			result = settled.Result
-		} else if err == nil {
-			d.node.Write(clock, c.id, request)
-			return
-		}
-	}
-	if result.ID = c.id; errors.Is(err, outbox.ErrUnsure) {
+	if entry, left, err := q.box.Write(context.Background(), request); left {
+		result = entry.Result
+	} else if err == nil || errors.Is(err, outbox.ErrUnsure) {
 		result.Outcome = writing.Unconfirmed
 	}
+	result.ID = c.id
 	d.writeAnswered(&result)
 }
 
-// drain starts the next try of a queued write, and reports whether one was due.
-func (d *device) drain(clock core.Clock) (began bool) {
+// tendOutbox hands the node its queued writes after a start, and reports whether it has just done so.
+func (d *device) tendOutbox() (opened bool) {
 	q := &d.queue
-	if len(q.calls) == 0 || d.sim.QueuesHeld {
-		return false
+	if q.untidy {
+		q.untidy = !q.box.Settle()
 	}
-	d.openOutbox()
-	id := firstTryID + q.tries
-	request, due := q.steps.Next(func() { d.node.CancelWrite(id); q.trying = nil })
-	if !due {
-		return false
+	if d.sim.QueuesHeld {
+		for _, id := range slices.Sorted(maps.Keys(q.handed)) {
+			d.node.Unqueue(q.handed[id].WriteRequest.IdempotencyKey, false)
+		}
+		clear(q.handed)
+	} else if opened = q.box == nil && len(q.calls) > 0; opened {
+		d.openOutbox()
 	}
-	first := q.calls[request.IdempotencyKey]
-	q.trying = &Call{Op: first.repeated(d.sim.Now()), id: id, byOutbox: true, WriteCall: &WriteCall{WriteRequest: first.WriteRequest}}
-	if q.tries++; first.dated() {
-		q.trying.WriteRequest.RepeatAfter = time.Duration(q.trying.Sent-first.Start) * time.Millisecond
-	}
-	d.node.Write(clock, id, request)
-	return true
+	return opened
 }
 
-// tried takes the result of a try. One that is saved goes into the history, as if its client had asked again.
+// tried takes the result of a queued write. One that is saved goes into the history, as if its client had asked again.
 func (d *device) tried(result *core.WriteResult) {
 	q := &d.queue
-	c := q.trying
-	if c == nil || c.id != result.ID {
-		return
-	}
-	q.trying = nil
-	if q.steps.Settle(*result); result.Outcome == writing.Saved {
+	c := q.handed[result.ID]
+	delete(q.handed, result.ID)
+	if q.untidy = !q.box.Settle(*result); c != nil && result.Outcome == writing.Saved {
 		c.Outcome, c.Version = record.Saved, uint64(result.Version)
 		d.finish(c)
 	}
