@@ -104,6 +104,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		return err
 	}
 	defer folder.Close()
+	queued.Resume(device)
 	listener, err := api.Listen(o.listen, o.access)
 	if err != nil {
 		return blameInput(err, api.ErrBadAddress)

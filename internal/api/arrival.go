@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -55,18 +56,51 @@ func (a *arrival) awaitBacklog(ctx context.Context) {
 	}
 }
 
-// waited returns how long ago the request's head reached the machine; if it is multiplexed, at least how long. It must be called before the body is read.
-func (r request) waited() time.Duration {
-	if conn := r.conn(); conn != nil && conn.socket.arrived.Load() != 0 {
-		return max(radio.Uptime()-time.Duration(conn.socket.arrived.Load()), 0)
+// waited returns how long ago a request's head reached the machine at least, and by how much more it may have.
+// It must be called before the body is read.
+func (s *Server) waited(r request) (atLeast, unseen time.Duration) {
+	conn := r.conn()
+	if conn == nil || conn.socket.arrived.Load() == 0 {
+		return 0, 0
+	}
+	now, arrived := radio.Uptime(), time.Duration(conn.socket.arrived.Load())
+	if unseen = s.standstill.before(arrived, now); !conn.multiplexed.Load() {
+		unseen = min(unseen, time.Duration(conn.socket.spread.Load()))
+	}
+	if unseen <= core.AgeError {
+		unseen = 0
+	}
+	return max(now-arrived, 0), unseen
+}
+
+const (
+	pulseEvery = core.AgeError / 4
+	// backlogReadIn is how long the requests from a standstill may take to be read, while more bytes come on their connections.
+	backlogReadIn = time.Second
+)
+
+// standstill is the last time in which the process read nothing, as uptimes. The kernel dates only a connection's
+// last bytes. Those are a request's head while the process runs, but after a standstill the head may be much older.
+type standstill struct {
+	mu              sync.Mutex
+	ranAt, from, to time.Duration
+}
+
+// running says that the process is.
+func (s *standstill) running(now time.Duration) (from, to time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now-s.ranAt > core.AgeError {
+		s.from, s.to = s.ranAt, now
+	}
+	s.ranAt = max(s.ranAt, now)
+	return s.from, s.to
+}
+
+// before returns for how long bytes may have lain unread before others that arrived at this time.
+func (s *standstill) before(arrived, now time.Duration) time.Duration {
+	if from, to := s.running(now); arrived < to+backlogReadIn {
+		return arrived - from
 	}
 	return 0
 }
-
-// mayHaveComeSlowly reports whether the request's head may be much older than waited says, if it lay unread while its body came.
-func (r request) mayHaveComeSlowly() bool {
-	conn := r.conn()
-	return conn != nil && time.Duration(conn.socket.spread.Load()) > core.AgeError
-}
-
-func (r request) multiplexed() bool { return r.ProtoMajor > 1 }

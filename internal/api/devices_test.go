@@ -68,6 +68,7 @@ func runDevice(t *testing.T, name string, link *cable) (rig, string) {
 		BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond,
 	}))
 	queued := must(outbox.Open(fake.NewPool().NewDisk(1)))
+	queued.Resume(device)
 	server, listener := New(device, queued, Access{}), must(Listen("127.0.0.1:0", Access{}))
 	check := func(err error) {
 		if err != nil {

@@ -62,3 +62,6 @@ func keyIn(header http.Header, name string) (string, error) {
 	}
 	return key, nil
 }
+
+// hasKey reports whether the client has chosen the key.
+func (r request) hasKey() bool { return r.Header.Get(schema.HeaderIdempotency) != "" }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/radio"
 )
 
 const (
@@ -74,10 +75,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	server.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxHeaderBytes}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(clientListener{listener, s.device.Identity().IncidentID}) }()
-	select {
-	case err := <-failed:
-		return errors.Join(err, server.Close())
-	case <-ctx.Done():
+	for pulse := time.Tick(pulseEvery); ctx.Err() == nil; {
+		select {
+		case err := <-failed:
+			return errors.Join(err, server.Close())
+		case <-pulse:
+			s.standstill.running(radio.Uptime())
+		case <-ctx.Done():
+		}
 	}
 	patience, cancel := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancel()

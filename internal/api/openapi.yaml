@@ -48,6 +48,7 @@ paths:
             Cairn-Extent: {description: "SOUTH,WEST,NORTH,EAST in degrees.", schema: {type: string}}
             Cairn-Same-As: {description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
             Cairn-Displaced: {description: "A saved version that the owner wrote over unseen, and that is kept.", schema: {type: integer, format: int64}}
+            Cairn-Conflict: {description: "Nothing shows which of the two was written later. The owner's next new write settles it.", schema: {type: string, enum: ["true"]}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
@@ -80,10 +81,10 @@ paths:
         - &repeat
           name: Cairn-Repeat-After-Ms
           in: header
-          description: The time since the write was first sent, or 0 on the first try. A repeat is then never saved above a later version.
+          description: 0 on a first try, and on a repeat the time since then, erring high. A key of your own needs it, unless the write names what it was made over.
           schema: {type: integer, minimum: 0}
         - &guessed {name: Cairn-Repeat-After-Guessed, in: header, description: "That time rests on a wall clock, so it gives only the age.", schema: {type: boolean}}
-        - &over {name: Cairn-Sent-Over, in: header, description: "A version that the item had before the first try. A repeat is later than that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
+        - &over {name: Cairn-Sent-Over, in: header, description: "The item's tip before the first try. A repeat may go over that one, whatever the clocks say.", schema: {type: integer, format: int64, minimum: 0}}
         - &after
           name: Cairn-After
           in: header
@@ -124,7 +125,8 @@ paths:
         "409": {description: "An earlier write of this item, or of the one that it follows up, waits in the outbox. Send queue=ok to follow it.", content: *error}
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
-        "422": {description: The key was used for another body., content: *error}
+        "422": {description: "The key was used for another name or body. With the reason other-labels, its write is saved or queued, but with another urgency, type, place or extent.", content: *error}
+        "428": {description: "The key is unknown, and the write has no Cairn-Repeat-After-Ms and names nothing that it was made over.", content: *error}
         "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, no-time, catching-up or twin.", content: *error}
         "504":
           description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it, unless the reason is superseded or order-unknown.
@@ -488,6 +490,7 @@ components:
         one_holder: {type: boolean, description: "It is this device's own, and two holders of this version are not known."}
         displaced: {type: boolean, description: "Its owner wrote over a saved version unseen, which is kept."}
         displaced_version: *v
+        conflict: {type: boolean, description: "Nothing shows whether the displaced version or the item's was written later."}
         reach: {type: string, enum: [device, group, out-of-reach], description: "Where this version's bytes are. The group is the radio's, not the crew."}
         urgent: &flag {type: boolean}
         deleted: *flag
@@ -501,6 +504,7 @@ components:
         unknown_owner: {type: boolean, description: "No device of the owner's name has been heard of, so it may be mistyped."}
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
+        tip: {type: integer, format: int64, description: "With name, for an own item: what a write would go over, which may still wait. It is for Cairn-Sent-Over, and no floor or If-Match."}
         cursor: {type: string, description: "For watch. Every page repeats the first one's, so there is no gap."}
     Crew:
       type: object

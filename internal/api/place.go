@@ -3,6 +3,7 @@ package api
 import (
 	"io"
 	"net/http"
+	"slices"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
@@ -81,20 +82,11 @@ func parseGivenPlace(header http.Header) (given whereabouts.Given, err error) {
 }
 
 // earlier returns what a write will replace: the last one of its item in the outbox, or else the saved version.
-// A repeat of a queued write gets that write, and so comes out the same whatever has been queued since.
 func (s *Server) earlier(write *core.WriteRequest) whereabouts.Earlier {
-	var last uint64
-	for _, queued := range s.outbox.List() {
-		if queued.Write.IdempotencyKey == write.IdempotencyKey {
-			last = queued.ID
-			break
-		}
+	for _, queued := range slices.Backward(s.outbox.List()) {
 		if queued.Write.Name == write.Name && !queued.Refused() {
-			last = queued.ID
+			return whereabouts.Earlier{Place: queued.Write.Place, Body: queued.Write.Body}
 		}
-	}
-	if queued, err := s.outbox.Read(last); err == nil { // or it has just been saved
-		return whereabouts.Earlier{Place: queued.Place, Body: queued.Body}
 	}
 	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
 		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body}

@@ -18,14 +18,17 @@ import (
 
 // queue answers a write that may wait in the outbox.
 func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest) error {
-	entry, left, err := s.outbox.WriteAbout(r.Context(), write, s.unnamedSubject(write), s.device)
+	entry, left, err := s.outbox.Write(r.Context(), write)
 	switch {
 	case errors.Is(err, outbox.ErrUnsure):
-		return s.answerUnsure(w, write)
+		return s.answerWrite(w, r, write, core.WriteResult{Outcome: writing.Unconfirmed, Reason: writing.InProgress})
 	case err != nil:
 		return diskFull(err)
 	case left:
-		return s.answerEntry(w, write, entry)
+		return s.answerWrite(w, r, write, entry.Result)
+	}
+	if err := checkLabels(r, write, entry.Write.Type, entry.Write.Place, "is in the outbox"); err != nil {
+		return err
 	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
@@ -42,49 +45,47 @@ func (s *Server) unnamedSubject(write core.WriteRequest) string {
 	return name
 }
 
-func (s *Server) answerUnsure(w http.ResponseWriter, write core.WriteRequest) error {
-	return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Unconfirmed, Reason: writing.InProgress})
-}
-
-// answerEntry answers a write that is no longer in the outbox.
-func (s *Server) answerEntry(w http.ResponseWriter, write core.WriteRequest, entry outbox.Entry) error {
-	if entry.Done() && entry.Result.Outcome != writing.Saved {
-		w.WriteHeader(http.StatusNoContent)
-		return nil
-	}
-	return s.answerWrite(w, write, entry.Result)
-}
-
 func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
+	return s.standingJSON(entry, s.device.Waiting(entry.Write.IdempotencyKey))
+}
+
+func (s *Server) standingJSON(entry outbox.Entry, stands writing.Waiting) schema.QueuedWrite {
 	write := entry.Write
 	waited, trust := entry.Waited(s.device)
 	queued := schema.QueuedWrite{
 		ID: entry.ID, Owner: s.device.Identity().Device, Name: write.Name, Bytes: entry.Bytes, Type: item.MediaType(write.Type), Urgent: item.IsUrgent(write.Type),
 		Place: placeJSON(write.Place), Extent: extentJSON(write.Place), SameAs: sameAsJSON(write.Type), Delete: write.Delete, IdempotencyKey: write.IdempotencyKey,
 		AgeMs: waited.Milliseconds(), AgeAtLeast: trust == history.SetBack, AgeGuessed: trust == history.WallClock,
-		MayBeSaved: entry.MayBeSaved(s.device), DroppedMayBeSaved: entry.UndoesSent, FollowsQueued: entry.FollowsQueued(),
-		Conditional: entry.MayBeRefused(), State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
+		MayBeSaved: stands.MayBeSaved, DroppedMayBeSaved: stands.UndoesSent, FollowsQueued: stands.FollowsQueued,
+		Conditional: stands.MayBeRefused, State: schema.StateWaiting, Detail: "On this device only, until a neighbour takes the second copy.",
 	}
-	if queued.MayBeSaved {
-		queued.Detail = "It may have reached another device, but none has confirmed it. This device keeps trying."
-	}
-	if entry.Result.Outcome != 0 && !entry.Done() {
-		last := writeFailure(entry.Result).body
-		queued.Reason = cmp.Or(last.Reason, strings.ReplaceAll(last.Error, " ", "-"))
-		if writing.Delayed(last.Reason) && entry.Result.Outcome == writing.Unconfirmed {
-			queued.Reason = writing.InProgress // the outbox repeats it
+	switch {
+	case entry.Damaged:
+		queued.State, queued.Reason, queued.MayBeSaved, queued.Detail = schema.StateRefused, "damaged", true, "Its file on this device is damaged."
+	case entry.Refused():
+		queued.State, queued.Reason, queued.Detail = schema.StateRefused, reasonOf(entry.Result), "On this device only, and no longer tried. "
+		if queued.MayBeSaved = entry.Result.Outcome == writing.Unconfirmed; queued.MayBeSaved {
+			queued.Detail = "No longer tried. "
 		}
-		if entry.Refused() {
-			queued.State, queued.Detail = schema.StateRefused, "On this device only, and no longer tried. "+last.Detail
-			if queued.MayBeSaved {
-				queued.Detail = "No longer tried. " + last.Detail
-			}
+		queued.Detail += writeFailure(entry.Result).body.Detail
+	default:
+		if queued.Reason = reasonOf(stands.Last); queued.MayBeSaved {
+			queued.Detail = "It may have reached another device, but none has confirmed it. This device keeps trying."
 		}
-	}
-	if entry.Damaged {
-		queued.State, queued.Reason, queued.Detail = schema.StateRefused, "damaged", "Its file on this device is damaged."
 	}
 	return queued
+}
+
+// reasonOf says in a word what has held up or ended a queued write, if anything has.
+func reasonOf(result core.WriteResult) string {
+	if result.Outcome == 0 {
+		return ""
+	}
+	if result.Outcome == writing.Unconfirmed && writing.Delayed(result.Reason) {
+		return writing.InProgress
+	}
+	failure := writeFailure(result).body
+	return cmp.Or(failure.Reason, strings.ReplaceAll(failure.Error, " ", "-"))
 }
 
 func (s *Server) listQueued(w http.ResponseWriter, _ request) error {
@@ -116,7 +117,7 @@ func (s *Server) readQueued(w http.ResponseWriter, r request) error {
 
 // removeQueued says what it dropped only on request (RFC 7240), since programs expect 204.
 func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
-	entry, err := s.outbox.Discard(r.queuedID())
+	entry, stood, err := s.outbox.Discard(r.queuedID())
 	switch {
 	case errors.Is(err, outbox.ErrNotQueued):
 		return notQueued()
@@ -128,7 +129,7 @@ func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}
-	dropped := s.queuedJSON(entry)
+	dropped := s.standingJSON(entry, stood)
 	if dropped.State, dropped.Detail = schema.StateDiscarded, "It never left this device."; dropped.MayBeSaved {
 		dropped.Detail = "It may have left this device, so others may read it even so."
 	}

@@ -70,6 +70,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if result.Displaced != 0 {
 		header.Set(schema.HeaderDisplaced, formatVersion(result.Displaced))
 	}
+	if result.Conflict {
+		header.Set(schema.HeaderConflict, "true")
+	}
 	if result.SupersededBy != 0 {
 		header.Set(schema.HeaderSupersededBy, formatVersion(result.SupersededBy))
 	}

@@ -18,6 +18,7 @@ import (
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/page"
 	"example.com/cairn/internal/plan"
+	"example.com/cairn/internal/radio"
 )
 
 // How many requests of each kind may be open at once. More are refused.
@@ -37,8 +38,7 @@ type Device interface {
 	recordDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
-	Undatable(core.WriteRequest) bool
-	Sync(within time.Duration)
+	Tip(name string) item.Version
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)
 	Changes(since core.Cursor, prefix, owner string, limit int) node.Changes
@@ -69,6 +69,8 @@ type Server struct {
 	page   http.Handler       // answers every other path
 	reads  *slots
 	waits  *slots // for the reads that may wait for the radio
+
+	standstill standstill
 }
 
 // request is an HTTP request with its parsed query and the path below its route.
@@ -86,9 +88,10 @@ type methods map[string]endpoint
 // New returns the API of a device.
 func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s := &Server{device: device, outbox: queued, access: access, reads: newSlots(maxReads), waits: newSlots(maxWaitingReads)}
+	s.standstill.ranAt = radio.Uptime()
 	s.page = page.Handler(noSuchPath)
 	writes, others := newSlots(maxWrites), newSlots(maxOthers)
-	read, write := takes("wait min older", s.read), takes("wait queue", writes.limitNoting(s.write, s.stampWithoutSlot))
+	read, write := takes("wait min older", s.read), takes("wait queue", writes.limitNoting(s.write, s.noteWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},

@@ -67,8 +67,12 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	if owner == "" || len(r.query) != 2 {
 		return badRequest("name= comes with owner= and nothing else.")
 	}
-	owner, name := s.device.StoredName(owner, r.query.Get("name"))
+	owner, name := s.storedName(w, owner, r.query.Get("name"))
 	page := s.spellings(owner, name)
 	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return l.Owner != owner || l.Name != name })
-	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)})
+	listing := schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)}
+	if owner == s.device.Identity().Device {
+		listing.Tip = uint64(s.device.Tip(name))
+	}
+	return writeJSON(w, http.StatusOK, listing)
 }

@@ -10,7 +10,6 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/writing"
 )
 
@@ -23,17 +22,15 @@ var notSavedDetails = map[string]string{
 	writing.Twin:        "Another running device has this one's name; switch one of them off.",
 }
 
-// pausedDetail goes with the one refusal that says nothing of an earlier try with the same key.
-const pausedDetail = "This device was paused, and cannot tell when the write came; repeat it with the same Idempotency-Key."
-
 // write holds a refusal back until the disk has the write's place in the order.
 func (s *Server) write(w http.ResponseWriter, r request) error {
 	head, err := s.parseHead(w, r)
 	if err != nil {
 		return err
 	}
-	write, err := s.receive(w, r, head)
-	if err == nil {
+	s.note(r, head)
+	write := head
+	if err = s.parseRest(w, r, &write); err == nil {
 		err = s.carryOut(w, r, write)
 	}
 	if err != nil {
@@ -42,15 +39,24 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 	return err
 }
 
+// note gives a write its place from when its head arrives, whatever becomes of the rest, since some clients resend a first
+// try as it is. A key that the device has made needs none: its client learns it only from the answer, and it names its base.
+func (s *Server) note(r request, head core.WriteRequest) {
+	if r.hasKey() && !restores(r.Header) {
+		s.device.Note(head)
+	}
+}
+
 func (s *Server) awaitNote(r request, write core.WriteRequest) {
 	if within := write.AwaitsNote(s.device.Time() - write.Arrived); within > 0 && r.hasKey() {
 		s.device.Sync(within)
 	}
 }
 
-func (s *Server) noteHangUp(r request, write *core.WriteRequest) {
-	if write.Abandoned = r.hasHungUp(); write.Abandoned {
-		write.Multiplexed = write.Multiplexed || s.access.Certificate != nil // that hang-up has sent bytes too
+func (s *Server) noteWithoutSlot(w http.ResponseWriter, r request) {
+	if head, err := s.parseHead(w, r); err == nil {
+		s.note(r, head)
+		s.awaitNote(r, head)
 	}
 }
 
@@ -60,41 +66,23 @@ func (s *Server) carryOut(w http.ResponseWriter, r request, write core.WriteRequ
 		return err
 	}
 	w.Header().Set(schema.HeaderIdempotency, cmp.Or(r.Header.Get(schema.HeaderIdempotency), write.IdempotencyKey))
-	if s.noteHangUp(r, &write); write.Abandoned {
-		s.outbox.Stamp(write, s.device) // so that a repeat has its place in the order
-		return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Unconfirmed})
+	if r.hasHungUp() {
+		return s.answerWrite(w, r, write, core.WriteResult{Outcome: writing.Unconfirmed})
 	}
-	if write.Multiplexed && s.device.Undatable(write) {
-		write.Abandoned = true // so its place in the order spans the pause
-		s.outbox.Stamp(write, s.device)
-		return s.answerWrite(w, write, core.WriteResult{Outcome: writing.Busy, Cause: pausedDetail})
-	}
-	if mayQueue {
+	if write.Subject = s.unnamedSubject(write); mayQueue {
 		return s.queue(w, r, write)
-	}
-	write, settled, err := s.outbox.AdmitAbout(write, s.unnamedSubject(write), s.device)
-	if errors.Is(err, outbox.ErrUnsure) { // it may repeat one that is on its way into the outbox
-		return s.answerUnsure(w, write)
-	} else if errors.Is(err, outbox.ErrSubjectWaits) {
-		return refuse(http.StatusConflict, schema.Queued,
-			"A write of the item that this follows up waits in the outbox; send queue=ok to go after it, or name the saved version with about.")
-	} else if err != nil {
-		return refuse(http.StatusConflict, schema.Queued,
-			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
-	}
-	if settled != nil {
-		return s.answerEntry(w, write, *settled)
 	}
 	result, err := s.device.Write(r.Context(), write)
 	if err != nil {
 		result.Outcome = writing.Unconfirmed
 	}
-	return s.answerWrite(w, write, result)
+	return s.answerWrite(w, r, write, result)
 }
 
 // parseHead takes what names a write, and dates it.
 func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRequest, err error) {
-	arrived := s.device.Time() - r.waited()
+	waited, unseen := s.waited(r)
+	arrived := s.device.Time() - waited
 	owner, name, err := s.itemOf(r)
 	if err != nil {
 		return write, err
@@ -106,10 +94,7 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 	if name == "." || name == ".." {
 		return write, badRequest("An item's name cannot be one or two dots, which browsers drop from an address.")
 	}
-	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Multiplexed: r.multiplexed()}
-	if !write.Multiplexed && r.mayHaveComeSlowly() { // that hides its head's arrival only in a pause
-		write.Multiplexed = s.device.Undatable(core.WriteRequest{Arrived: arrived, Multiplexed: true})
-	}
+	write = core.WriteRequest{Name: name, Delete: r.Method == http.MethodDelete, Arrived: arrived, Unseen: unseen}
 	if write.Wait, err = r.wait(); err != nil {
 		return write, err
 	}
@@ -177,7 +162,11 @@ func parseUrgency(header http.Header, write *core.WriteRequest) error {
 	return nil
 }
 
-func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, result core.WriteResult) error {
+func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteRequest, result core.WriteResult) error {
+	if result.Outcome == writing.Emptied {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
 	if result.Outcome != writing.Saved {
 		failure := writeFailure(result)
 		switch result.Outcome {
@@ -189,6 +178,9 @@ func (s *Server) answerWrite(w http.ResponseWriter, write core.WriteRequest, res
 			w.Header().Set("Retry-After", "1")
 		}
 		return failure
+	}
+	if err := s.checkSavedLabels(r, write, result.Version); err != nil {
+		return err
 	}
 	owner, status := s.device.Identity().Device, http.StatusOK
 	if result.Created && !write.Delete {
@@ -215,7 +207,19 @@ func writeFailure(result core.WriteResult) *refusal {
 	case writing.DiskFull:
 		return failure(http.StatusInsufficientStorage, schema.DiskFull, "This device's disk is full or failing.")
 	case writing.Busy:
-		return failure(http.StatusTooManyRequests, schema.Busy, cmp.Or(result.Cause, "Too many writes are already under way; try again shortly."))
+		return failure(http.StatusTooManyRequests, schema.Busy, "Too many writes are already under way; try again shortly.")
+	case writing.NeedsDate:
+		return failure(http.StatusPreconditionRequired, schema.DateRequired, "This device does not know this Idempotency-Key, so the write may be new or an old one's repeat. "+
+			"Add "+schema.HeaderRepeatAfter+": 0 on a first try, and the milliseconds since then on a repeat.")
+	case writing.Behind:
+		return failure(http.StatusConflict, schema.Queued,
+			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
+	case writing.SubjectWaits:
+		return failure(http.StatusConflict, schema.Queued,
+			"A write of the item that this follows up waits in the outbox; send queue=ok to go after it, or name the saved version with about.")
+	case writing.Dropped:
+		return failure(http.StatusGatewayTimeout, schema.Unconfirmed,
+			"This write, or its item, was deleted while it waited in the outbox, so a repeat does nothing.").because(writing.Superseded)
 	}
 	if result.Cause != "" {
 		return failure(http.StatusGatewayTimeout, schema.Unconfirmed, result.Cause)

@@ -15,6 +15,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/radio"
 )
 
@@ -64,6 +65,8 @@ type Device struct {
 	lastID    uint64
 	reads     map[uint64]chan core.ReadResult
 	writes    map[uint64]chan core.WriteResult
+	settled   []core.WriteResult // of queued writes
+	settling  chan struct{}      // has a token if there are new ones
 	diskWaits []*diskWait
 	imported  bool
 	news      chan struct{} // closed when there is news; nil if nobody waits for it
@@ -85,7 +88,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	}
 	d := &Device{
 		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew,
-		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{},
+		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{}, settling: make(chan struct{}, 1),
 	}
 	d.hasty.FS = d.folder
 	start := core.Config{
@@ -228,7 +231,11 @@ func (d *Device) step(clock core.Clock) {
 		answer(d.reads, result.ID, result)
 	}
 	for _, result := range out.Writes {
-		answer(d.writes, result.ID, result)
+		if outbox.Owns(result) {
+			d.settle(result)
+		} else {
+			answer(d.writes, result.ID, result)
+		}
 	}
 	if out.News && d.news != nil {
 		close(d.news)

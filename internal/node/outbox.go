@@ -1,34 +1,73 @@
 package node
 
 import (
+	"context"
+
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
-// Meet says what this disk knows of a write, and fixes its place in the order if that is new.
-func (d *Device) Meet(request core.WriteRequest) writing.Standing {
-	return look(d, func(clock core.Clock) writing.Standing {
-		defer d.startDiskWork()
-		return d.core.Meet(clock, request)
+// Note fixes the place in the order of a write that is not carried out.
+func (d *Device) Note(request core.WriteRequest) {
+	d.do(func(clock core.Clock) { d.core.Note(clock, request) })
+}
+
+// Accept gives a write that is to be queued its ticket, or else its answer.
+func (d *Device) Accept(request core.WriteRequest) (ticket order.Ticket, result core.WriteResult) {
+	request = withPlaceOver(request)
+	d.do(func(clock core.Clock) { ticket, result = d.core.Accept(clock, request) })
+	return ticket, result
+}
+
+// Queue has an accepted write tried until it has a result, which Settled gives.
+func (d *Device) Queue(id uint64, request core.WriteRequest) {
+	request = withPlaceOver(request)
+	d.do(func(clock core.Clock) { d.core.Queue(clock, id, request) })
+}
+
+// Settled waits for results of queued writes. It returns none if ctx ends first.
+func (d *Device) Settled(ctx context.Context) []core.WriteResult {
+	select {
+	case <-d.settling:
+	case <-ctx.Done():
+	}
+	return look(d, func(core.Clock) (results []core.WriteResult) {
+		results, d.settled = d.settled, nil
+		return results
 	})
 }
 
-// Undatable reports whether the time at which a write came is lost in a pause.
-func (d *Device) Undatable(request core.WriteRequest) bool {
-	return look(d, func(clock core.Clock) bool { return d.core.Undatable(clock, request) })
+func (d *Device) settle(result core.WriteResult) {
+	d.settled = append(d.settled, result)
+	select {
+	case d.settling <- struct{}{}:
+	default:
+	}
+}
+
+// Waiting says how a queued write stands.
+func (d *Device) Waiting(idempotencyKey string) writing.Waiting {
+	return look(d, func(core.Clock) writing.Waiting { return d.core.Waiting(idempotencyKey) })
+}
+
+// Unqueue ends the tries of a queued write. If that is for good, its repeats do nothing.
+func (d *Device) Unqueue(idempotencyKey string, forGood bool) (was writing.Waiting) {
+	d.do(func(core.Clock) { was = d.core.Unqueue(idempotencyKey, forGood) })
+	return was
+}
+
+// Tip returns the version that a write of an own item would go over, which may still wait, or 0.
+func (d *Device) Tip(name string) item.Version {
+	return look(d, func(core.Clock) item.Version { return d.core.Tip(name) })
 }
 
 // Highest returns the highest version known of an own item, or 0.
 func (d *Device) Highest(name string) item.Version {
 	return look(d, func(core.Clock) item.Version { return d.core.Highest(name) })
-}
-
-// Signed says what this disk last signed under an idempotency key. Only that can have left the device.
-func (d *Device) Signed(idempotencyKey string) writing.Signing {
-	return look(d, func(core.Clock) writing.Signing { return d.core.Signed(idempotencyKey) })
 }
 
 // Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.

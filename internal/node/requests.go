@@ -17,10 +17,15 @@ func (d *Device) Read(ctx context.Context, request core.ReadRequest) (core.ReadR
 
 // Write waits for the core's answer. It fails only if ctx ends first. A write that is not yet signed then never will be.
 func (d *Device) Write(ctx context.Context, request core.WriteRequest) (core.WriteResult, error) {
+	request = withPlaceOver(request)
+	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
+}
+
+func withPlaceOver(request core.WriteRequest) core.WriteRequest {
 	if request.KeepPlace {
 		request.PlaceOver = placeOver(whereabouts.Given{Place: request.GivenPlace, NoExtent: request.NoExtent}, request.Body)
 	}
-	return await(ctx, d, d.writes, func(clock core.Clock, id uint64) { d.core.Write(clock, id, request) }, func(id uint64) { d.core.CancelWrite(id) })
+	return request
 }
 
 // placeOver returns how a write takes its place from an earlier version, or nil if it takes that as it is.

@@ -1,11 +1,15 @@
 package outbox
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // Clock is the device's.
@@ -46,13 +50,66 @@ func (m moment) losesTime(now moment) bool {
 	return m.guessed != nil && (*now.guessed - *m.guessed).AtLeast()
 }
 
-// Waited returns the time since the write's client first handed it over, and what that rests on.
-func (e Entry) Waited(clock Clock) (time.Duration, history.Trust) {
-	now, trust := now(clock), history.Measured
-	if e.lostTime || e.handedOver.losesTime(now) {
-		trust = history.SetBack
-	} else if e.wasOff || e.handedOver.wasOffUntil(now) || e.stamp.From == history.Unknown {
+// handover is when a write's client first handed it over.
+type handover struct {
+	came       moment // on the clocks of the run that queued it, as in its file
+	handedOver moment // on this run's
+	guessed    bool   // only a wall clock tells how long ago
+	lostTime   bool   // no clock tells all of that time
+}
+
+// handoverOf dates a write that has its ticket, which knows of any earlier request for it.
+func (o *Outbox) handoverOf(write writing.Request) handover {
+	now := now(o.host)
+	stated := cmp.Or(write.Arrived, *now.time) - max(write.Waited, write.RepeatAfter)
+	sent, trust := stated, history.Measured
+	if write.Guessed {
 		trust = history.WallClock
 	}
-	return e.handedOver.until(now), trust
+	if t := write.Ticket; t.Kind != order.Guessed && (t.Sent < stated || write.Guessed) {
+		if sent, trust = t.Sent, history.Measured; t.Latest < o.began {
+			trust = history.WallClock
+		}
+	}
+	came := now.earlier(max(*now.time-sent, 0))
+	return handover{came, came, trust < history.Measured, trust == history.SetBack || write.Unseen > 0}
+}
+
+func (h *handover) moveBack(by time.Duration) {
+	h.came, h.handedOver = h.came.earlier(by), h.handedOver.earlier(by)
+}
+
+// dateEarlierRuns puts the writes from before this start on its clock.
+func (o *Outbox) dateEarlierRuns() {
+	now := now(o.host)
+	later, logLost := *now.guessed, false
+	for _, q := range slices.Backward(o.queue) {
+		if guessed := q.came.guessed; guessed != nil { // which only grows, unless the device's time has started again
+			logLost, later = logLost || *guessed > later, *guessed
+		}
+		q.guessed = q.guessed || q.came.wasOffUntil(now)
+		q.lostTime = q.lostTime || logLost || q.came.losesTime(now)
+		q.handedOver = now.earlier(q.came.until(now))
+	}
+}
+
+// Waited returns the time since the write's client first handed it over, and what that rests on.
+func (e Entry) Waited(clock Clock) (time.Duration, history.Trust) {
+	trust := history.Measured
+	if e.lostTime {
+		trust = history.SetBack
+	} else if e.guessed {
+		trust = history.WallClock
+	}
+	return e.handedOver.until(now(clock)), trust
+}
+
+// dated returns the write with its age as of now.
+func (e Entry) dated(clock Clock) writing.Request {
+	write := e.Write
+	waited, trust := e.Waited(clock)
+	if write.SentWall, write.Waited = e.came.wall, waited; trust != history.Measured {
+		write.Trust = trust
+	}
+	return write
 }

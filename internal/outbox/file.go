@@ -2,20 +2,19 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -26,9 +25,6 @@ const (
 	unfinished = "new"
 	waiting    = "waiting"
 	damaged    = "damaged" // an empty file beside that of a write which could not be read
-	// These have left the outbox, and have no body.
-	discarded = "discarded"
-	emptied   = "emptied" // a deletion that found only queued writes
 )
 
 // refusals gives the result that has ended a write's tries, by its state.
@@ -53,34 +49,58 @@ func refusalOf(result writing.Result) string {
 var errDamaged = errors.New("the queued write's file is damaged")
 
 type fileHead struct {
-	Name     string       `json:"name"`
-	Type     string       `json:"type"`
-	Place    item.Place   `json:"place"`
-	Delete   bool         `json:"delete"`
-	Key      string       `json:"idempotency_key"`
-	IfMatch  item.Version `json:"if_match"`
-	IfAbsent bool         `json:"if_absent"`
-	QueuedMs int64        `json:"queued_unix_ms"`
+	Key    string        `json:"idempotency_key"`
+	Ticket *order.Ticket `json:"ticket"`
 
-	QueuedAt  *time.Duration `json:"queued_device_ns"`
-	OrMatch   []item.Version `json:"or_match"`
-	IfPresent bool           `json:"if_present"`
-	Cancels   bool           `json:"cancels"`
-
-	Guessed    *store.Guess `json:"guessed_ms"`
-	KeepPlace  bool         `json:"keep_place"`
-	UndoesSent bool         `json:"undoes_sent"`
-	Resent     bool         `json:"resent"`
-
-	After       string        `json:"after"`
-	Stamp       history.Stamp `json:"stamp"`
-	Identity    uint64        `json:"identity"`
-	LostTime    bool          `json:"lost_time"`
-	Forgettable bool          `json:"forgettable"`
-	About       string        `json:"about"`
-
+	Name       string     `json:"name"`
+	Delete     bool       `json:"delete"`
+	Type       string     `json:"type"`
+	Place      item.Place `json:"place"`
+	KeepPlace  bool       `json:"keep_place"`
 	GivenPlace item.Place `json:"given_place,omitzero"`
 	NoExtent   bool       `json:"no_extent,omitempty"`
+
+	IfMatch       item.Version   `json:"if_match"`
+	OrMatch       []item.Version `json:"or_match"`
+	IfAbsent      bool           `json:"if_absent"`
+	IfPresent     bool           `json:"if_present"`
+	EvenIfUnknown bool           `json:"even_if_unknown,omitempty"`
+	After         string         `json:"after"`
+	Subject       string         `json:"subject,omitempty"`
+
+	QueuedMs   int64          `json:"queued_unix_ms"`
+	QueuedAt   *time.Duration `json:"queued_device_ns"`
+	Guessed    *store.Guess   `json:"guessed_ms"`
+	AgeGuessed bool           `json:"age_guessed,omitempty"`
+	LostTime   bool           `json:"lost_time"`
+
+	oldHead
+}
+
+func headOf(w writing.Request, h handover) fileHead {
+	return fileHead{
+		Key: w.IdempotencyKey, Ticket: &w.Ticket,
+		Name: w.Name, Delete: w.Delete, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
+		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Subject: w.Subject,
+		QueuedMs: h.came.wall.UnixMilli(), QueuedAt: h.came.time, Guessed: h.came.guessed, AgeGuessed: h.guessed, LostTime: h.lostTime,
+	}
+}
+
+func (h fileHead) queued(id uint64, state string, body []byte) *queued {
+	write := writing.Request{
+		IdempotencyKey: h.Key, Body: body,
+		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent,
+		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Subject: h.Subject,
+	}
+	came := moment{time.UnixMilli(h.QueuedMs), h.QueuedAt, h.Guessed}
+	q := &queued{
+		Entry: Entry{ID: id, Write: write, Bytes: len(body), handover: handover{came, came, h.AgeGuessed || h.Stamp.From == oldUnknown, h.LostTime}},
+		state: state, digest: sha256.Sum256(body), inherited: h.Ticket == nil, old: h.oldHead,
+	}
+	if h.Ticket != nil {
+		q.Write.Ticket = *h.Ticket
+	}
+	return q
 }
 
 func fileName(id uint64, state string) string { return fmt.Sprintf("%016d.%s", id, state) }
@@ -91,46 +111,24 @@ func parseFileName(name string) (id uint64, state string, ok bool) {
 	return id, state, err == nil && name == fileName(id, state)
 }
 
-func encode(write writing.Request, h handover) []byte {
-	head, _ := json.Marshal(fileHead{ // plain fields always encode
-		write.Name, write.Type, write.Place, write.Delete, write.IdempotencyKey, write.IfMatch, write.IfAbsent, h.handedOver.wall.UnixMilli(),
-		h.handedOver.time, write.OrMatch, write.IfPresent, h.cancels,
-		h.handedOver.guessed, write.KeepPlace, h.UndoesSent, h.resent,
-		write.After, h.stamp, h.identity, h.lostTime, h.forgettable, h.about,
-		write.GivenPlace, write.NoExtent,
-	})
-	content := append(append(head, '\n'), write.Body...)
+func encode(q *queued) []byte {
+	head := headOf(q.Write, q.handover)
+	head.oldHead = q.old
+	line, _ := json.Marshal(head) // plain fields always encode
+	content := append(append(line, '\n'), q.Write.Body...)
 	sum := sha256.Sum256(content)
 	return append(sum[:], content...)
 }
 
-func decode(file []byte) (write writing.Request, h handover, err error) {
+func decode(file []byte) (head fileHead, body []byte, err error) {
 	if len(file) < sha256.Size || sha256.Sum256(file[sha256.Size:]) != [sha256.Size]byte(file) {
-		return write, h, errDamaged
+		return head, nil, errDamaged
 	}
 	line, body, _ := bytes.Cut(file[sha256.Size:], []byte("\n"))
-	var head fileHead
 	if json.Unmarshal(line, &head) != nil {
-		return write, h, errDamaged
+		return fileHead{}, nil, errDamaged
 	}
-	return writing.Request{
-			Name: head.Name, Body: body, Type: head.Type, Place: head.Place, KeepPlace: head.KeepPlace, Delete: head.Delete,
-			IdempotencyKey: head.Key, IfMatch: head.IfMatch, IfAbsent: head.IfAbsent, OrMatch: head.OrMatch, IfPresent: head.IfPresent, After: head.After,
-			GivenPlace: head.GivenPlace, NoExtent: head.NoExtent,
-		}, handover{
-			moment{time.UnixMilli(head.QueuedMs), head.QueuedAt, head.Guessed}, head.LostTime, head.Stamp, head.Identity,
-			head.Cancels, head.UndoesSent, head.Resent, head.Forgettable, head.About,
-		}, nil
-}
-
-// inheritedStamp puts the writes that an earlier release queued in their order, before all others.
-// That release did not note whether they were first tries, which only the keys of Cairn's own making show.
-func inheritedStamp(id uint64, key string) history.Stamp {
-	stamp := history.Stamp{Span: history.Span{Run: history.InheritedRun, From: time.Duration(id), To: time.Duration(id)}, Sending: history.Undated}
-	if schema.NodeKeys.Made(key) || schema.ClientKeys.Made(key) {
-		stamp.Sending = history.First
-	}
-	return stamp
+	return head, body, nil
 }
 
 // load reads the folder. A damaged file is listed as such, and never erased.
@@ -156,52 +154,43 @@ func (o *Outbox) load() error {
 		if state == damaged {
 			continue
 		}
-		q := &queued{Entry: Entry{ID: id, Result: refusals[state]}, state: state}
-		write, h, err := o.readFile(q)
+		q, err := o.readFile(id, state)
 		if q.Damaged = names[fileName(id, damaged)] || isDamage(err); err != nil && !q.Damaged {
 			return err
 		}
-		if h.stamp.Run == 0 {
-			h.stamp, h.identity = inheritedStamp(id, write.IdempotencyKey), identityOf(write)
+		if q.Result = cmp.Or(refusals[state], writing.Result{Outcome: oldEnds[state]}); !q.waits() {
+			q.Write.Body = nil
 		}
-		if q.describe(write, h); state == discarded || state == emptied {
-			o.gone = append(o.gone, q)
-		} else {
-			o.queue = append(o.queue, q)
-		}
+		o.queue = append(o.queue, q)
 	}
-	// A crash may have come between a write's note and its removal.
-	o.queue = slices.DeleteFunc(o.queue, func(q *queued) bool {
-		noted := slices.ContainsFunc(o.gone, func(gone *queued) bool { return gone.ID == q.ID })
-		if noted {
-			_ = o.removeFile(q) // the next start tries again
-		}
-		return noted
-	})
 	return nil
 }
 
 func isDamage(err error) bool { return errors.Is(err, errDamaged) || disk.IsGone(err) }
 
-func (o *Outbox) readFile(q *queued) (write writing.Request, h handover, err error) {
-	file, err := o.folder.ReadFile(fileName(q.ID, q.state))
-	if err != nil {
-		return write, h, err
+// readFile returns an empty write with any error.
+func (o *Outbox) readFile(id uint64, state string) (*queued, error) {
+	file, err := o.folder.ReadFile(fileName(id, state))
+	head, body, damage := decode(file)
+	return head.queued(id, state, body), cmp.Or(err, damage)
+}
+
+// noteDamage refuses a write for good, even if its file can be read later. Should that not reach the disk, its ticket still keeps it below later writes.
+func (o *Outbox) noteDamage(q *queued) {
+	if o.folder.WriteFile(fileName(q.ID, damaged), nil) == nil {
+		_ = o.folder.SyncDir()
 	}
-	return decode(file)
 }
 
 // createFile fails with ErrUnsure if the file may yet turn up after a restart.
-func (o *Outbox) createFile(q *queued, body []byte) (err error) {
+func (o *Outbox) createFile(q *queued) (err error) {
 	draft := fileName(q.ID, unfinished)
 	defer func() {
 		if err != nil {
 			_ = o.folder.Remove(draft) // or the next start does
 		}
 	}()
-	write := q.Write
-	write.Body = body
-	if err := o.folder.WriteFile(draft, encode(write, q.handover)); err != nil {
+	if err := o.folder.WriteFile(draft, encode(q)); err != nil {
 		return err
 	}
 	if err := o.folder.Sync(draft); err != nil {
@@ -216,15 +205,9 @@ func (o *Outbox) createFile(q *queued, body []byte) (err error) {
 	return err
 }
 
-// replaceFile writes down what has since been learnt of a write. If it fails, the old file stays.
+// replaceFile writes down what has since been learnt of a waiting write. If it fails, the old file stays.
 func (o *Outbox) replaceFile(q *queued) error {
-	write, _, err := o.readFile(q)
-	if err != nil {
-		return err
-	}
-	h := q.handover
-	h.handedOver = q.came
-	return errors.Join(disk.Replace(o.folder, fileName(q.ID, unfinished), fileName(q.ID, q.state), encode(write, h)), o.folder.SyncDir())
+	return errors.Join(disk.Replace(o.folder, fileName(q.ID, unfinished), fileName(q.ID, q.state), encode(q)), o.folder.SyncDir())
 }
 
 // removeFile is durable, so that no crash can replay a write after a later one.

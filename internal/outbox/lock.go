@@ -13,11 +13,14 @@ var ErrStalled = fmt.Errorf("%w: it has stalled", ErrUnsure)
 
 func (o *Outbox) lock() {
 	o.mu.Lock()
-	o.lockedAt.Store(new(time.Now()))
+	o.progress()
 }
 
+// progress says that the holder of the lock begins another change.
+func (o *Outbox) progress() { o.lockedAt.Store(new(time.Now())) }
+
 func (o *Outbox) unlock() {
-	o.recount()
+	o.relist()
 	o.lockedAt.Store(nil)
 	o.mu.Unlock()
 }

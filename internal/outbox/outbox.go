@@ -1,9 +1,9 @@
-// Package outbox keeps writes that cannot be saved yet on this device's disk,
-// and saves them once a neighbour can take the second copy: urgent ones first, and otherwise in order.
+// Package outbox keeps the writes that cannot be saved yet on this device's disk, each with the ticket
+// that is its place in the order. The core orders and saves them, and is handed them again at each start.
 package outbox
 
 import (
-	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
-	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/writing"
 )
 
@@ -22,10 +22,8 @@ const (
 	MaxBytes  = 32_000_000
 )
 
-const (
-	tryFor     = 5 * time.Second
-	retryAfter = time.Second
-)
+// Folder is where the outbox lies within a data folder.
+const Folder = "outbox"
 
 // Why a request was refused.
 var (
@@ -34,15 +32,17 @@ var (
 	ErrNotQueued = errors.New("no such queued write")
 )
 
-var errKeyReused = errors.New("another queued write has this idempotency key")
-
-// Host is the device, as far as the outbox needs it outside a try.
+// Host is the device. core.Node describes its methods.
 type Host interface {
 	Clock
-	// Signed says what the disk last signed under an idempotency key. Only that can have left the device.
-	Signed(idempotencyKey string) writing.Signing
-	// Meet says what the disk knows of a write, and fixes its place in the order if that is new.
-	Meet(writing.Request) writing.Standing
+	Note(writing.Request)
+	Accept(writing.Request) (order.Ticket, writing.Result)
+	// Queue leads to one result with that ID, which is for Settle.
+	Queue(id uint64, write writing.Request)
+	Waiting(idempotencyKey string) writing.Waiting
+	Unqueue(idempotencyKey string, forGood bool) writing.Waiting
+	// Sync waits until the core's changes so far are durable, or its disk has failed or taken too long.
+	Sync(within time.Duration)
 	// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
 	Evict(bytes int) bool
 }
@@ -50,217 +50,84 @@ type Host interface {
 // Entry describes a queued write.
 type Entry struct {
 	ID      uint64
-	Write   writing.Request // without its body
+	Write   writing.Request // with its body only while it waits
 	Bytes   int
-	Result  writing.Result // of its last try, if there was one
+	Result  writing.Result // its final one, if it has had that
 	Damaged bool
-	wasOff  bool // its device has been off since it came, for a time that only a wall clock can tell
 	handover
 }
 
-// handover is what the outbox knows of a write beside the request.
-type handover struct {
-	handedOver moment
-	lostTime   bool // see Waited
-	stamp      history.Stamp
-	identity   uint64 // of the request
-	// cancels says that it is a deletion, which came after queued writes of its item. It may find nothing to delete.
-	cancels bool
-	// UndoesSent says that one of those may have left the device.
-	UndoesSent bool
-	// resent says that its client had sent it before, perhaps to a disk that is gone.
-	resent bool
-	// forgettable says that it may have done so, without saying.
-	forgettable bool
-	// about is the key of the waiting write that it is a follow-up to, if any.
-	about string
-}
-
-// Done reports whether the write has had its effect.
+// Done reports whether the write needs no person's look any more.
 func (e Entry) Done() bool {
-	return e.Result.Outcome == writing.Saved || e.cancels && e.Result.Outcome == writing.NotFound
+	return e.Result.Outcome == writing.Saved || e.Result.Outcome == writing.Emptied || e.Result.Outcome == writing.Dropped
 }
 
 // Refused reports whether the write can never be saved. It then stays for a person to look at.
-func (e Entry) Refused() bool {
-	return e.Damaged || refusalOf(e.Result) != "" && !e.Done()
-}
+func (e Entry) Refused() bool { return e.Damaged || e.Result.Outcome != 0 && !e.Done() }
 
-// MayBeRefused reports whether the write has a condition, or may be older than its item's version.
-func (e Entry) MayBeRefused() bool {
-	return e.Write.IsConditional() || e.resent || e.stamp.Sending == history.Dated || e.about != ""
-}
-
-// FollowsQueued reports whether it is a follow-up to a write that waited when it came, and not to any saved version of then.
-func (e Entry) FollowsQueued() bool { return e.about != "" }
-
-// MayBeSaved reports whether the write may have left the device, so that others may read it whatever becomes of it here.
-func (e Entry) MayBeSaved(host Host) bool {
-	if e.Refused() {
-		return e.Damaged || e.Result.Outcome == writing.Unconfirmed
-	}
-	return e.resent || e.Result.Reason == writing.InProgress || host.Signed(e.Write.IdempotencyKey).Version != 0
-}
+func (e Entry) waits() bool { return !e.Damaged && e.Result.Outcome == 0 }
 
 type queued struct {
 	Entry
-	state  string // in its file's name
-	came   moment // handedOver as it is in its file, on the clock of its own run
-	passed int    // the count of tries when its last ended, if others need not wait for it
+	state     string            // in its file's name, which lags behind Result while the disk fails
+	digest    [sha256.Size]byte // of its body
+	inherited bool              // an earlier release has queued it, and it has no ticket yet
+	old       oldHead
 }
 
-func (q *queued) describe(write writing.Request, h handover) {
-	q.Write, q.Bytes, q.handover, q.came = write, len(write.Body), h, h.handedOver
-	q.Write.Body = nil
+// isRepeatedBy reports whether a request under its key is for the same write.
+func (q *queued) isRepeatedBy(write writing.Request) bool {
+	return write.Name == q.Write.Name && write.Delete == q.Write.Delete && sha256.Sum256(write.Body) == q.digest
 }
-
-// Folder is where the outbox lies within a data folder.
-const Folder = "outbox"
 
 // Outbox is safe for concurrent use.
 type Outbox struct {
 	folder disk.FS
-	jumped chan struct{}            // a new write has changed which is the next to try
-	count  atomic.Pointer[Count]    // as of the last unlock
-	names  atomic.Pointer[[]string] // of the waiting writes, likewise
-	listed atomic.Pointer[[]Entry]  // likewise
+	host   Host                    // from Resume on
+	began  time.Duration           // the device time then
+	listed atomic.Pointer[[]Entry] // as of the last unlock
 
 	lockedAt atomic.Pointer[time.Time] // nil while mu is free
 
-	mu          sync.Mutex
-	queue       []*queued
-	gone        []*queued // writes that have left unsaved, oldest first
-	tries       int
-	runsChecked bool
-	lastID      uint64
-	trying      *try          // the latest
-	stuck       bool          // the last try must be repeated
-	tried       chan struct{} // closed after the next try
+	mu      sync.Mutex
+	queue   []*queued
+	lastID  uint64
+	settled chan struct{} // closed at the next result
 }
 
-// Open reads the writes that are queued in folder.
+// Open reads the writes that are queued in folder. Until Resume they can only be looked at.
 func Open(folder disk.FS) (*Outbox, error) {
-	o := &Outbox{folder: folder, jumped: make(chan struct{}, 1), tried: make(chan struct{})}
+	o := &Outbox{folder: folder, settled: make(chan struct{})}
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("reading the outbox: %w", err)
 	}
-	o.recount()
+	o.relist()
 	return o, nil
 }
 
-// Write queues a write durably, and watches it for up to its Wait while the
-// queue moves. If it was saved or refused by then, it has left the outbox.
-func (o *Outbox) Write(ctx context.Context, write writing.Request, host Host) (_ Entry, left bool, err error) {
-	return o.WriteAbout(ctx, write, "", host)
-}
-
-// WriteAbout is Write for a follow-up to one of the device's items. If a write of that item waits, the follow-up
-// cannot name its version, so it goes after that write and falls with it.
-func (o *Outbox) WriteAbout(ctx context.Context, write writing.Request, subject string, host Host) (_ Entry, left bool, err error) {
-	type answer struct {
-		Entry
-		left bool
-	}
-	var stalled atomic.Bool
-	abandoned := func() bool { return ctx.Err() != nil && !stalled.Load() }
-	a, err := unlessStalled(o, func() (a answer, err error) {
-		a.Entry, a.left, err = o.write(ctx, abandoned, write, subject, host)
-		return a, err
-	})
-	if stalled.Store(errors.Is(err, ErrStalled)); stalled.Load() {
-		host.Meet(write) // so that its repeat passes no later write
-	}
-	return a.Entry, a.left, err
-}
-
-func (o *Outbox) write(ctx context.Context, abandoned func() bool, write writing.Request, subject string, host Host) (_ Entry, left bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, write.Wait)
-	defer cancel()
+// Resume hands the waiting writes to a device that has just started, before that takes any other.
+func (o *Outbox) Resume(host Host) {
 	o.lock()
 	defer o.unlock()
-	write.Abandoned = abandoned()
-	standing := o.meet(write, host)
-	if write.Abandoned {
-		return Entry{Result: writing.Result{Outcome: writing.Unconfirmed}}, true, nil
-	}
-	if settled := o.recall(write, standing); settled != nil {
-		return *settled, true, nil
-	}
-	q, isRepeat, err := o.add(write, subject, standing, host)
-	if errors.Is(err, errKeyReused) {
-		return Entry{Result: writing.Result{Outcome: writing.KeyReused}}, true, nil
-	}
-	if err != nil {
-		return Entry{}, false, err
-	}
-	for slices.Contains(o.queue, q) && !q.Done() && !q.Refused() && !o.stuck && ctx.Err() == nil {
-		tried := o.tried
-		o.unlock()
-		select {
-		case <-tried:
-		case <-ctx.Done():
-		}
-		o.lock()
-	}
-	if settled := o.recall(write, writing.Standing{}); settled != nil { // it has been dropped meanwhile
-		return *settled, true, nil
-	}
-	// A client that was once told "queued" may no longer have the body, so that one stays.
-	refusedAtOnce := q.Refused() && !q.Damaged && !isRepeat && o.remove(q) == nil
-	return q.Entry, q.Done() || refusedAtOnce, nil
-}
-
-func (o *Outbox) add(write writing.Request, subject string, standing writing.Standing, host Host) (q *queued, isRepeat bool, err error) {
-	now, total := now(host), len(write.Body)
+	o.host, o.began = host, host.Time()
+	o.dateEarlierRuns()
+	o.inheritWithdrawals()
 	for _, q := range o.queue {
-		if q.Write.IdempotencyKey == write.IdempotencyKey && !q.Damaged {
-			if q.identity != identityOf(write) {
-				err = errKeyReused
-			}
-			return q, true, err
+		if q.Damaged {
+			o.noteDamage(q)
 		}
-		total += q.Bytes
-	}
-	if len(o.queue) >= MaxWrites || total > MaxBytes {
-		return nil, false, ErrFull
-	}
-	// With the clock in it, an ID does not come round again after a restart.
-	o.lastID = max(o.lastID+1, uint64(max(now.wall.UnixMilli(), 0)))
-	q = &queued{Entry: Entry{ID: o.lastID, wasOff: standing.Timing.Trust < history.Measured}, state: waiting}
-	q.describe(write, handover{
-		handedOver: now.earlier(*now.time - standing.Timing.At), lostTime: standing.Timing.Trust == history.SetBack,
-		stamp: standing.Stamp, identity: identityOf(write), resent: write.RepeatAfter > 0 || standing.Signed, forgettable: standing.Forgettable,
-	})
-	if record := o.recordOf(subject); record != nil {
-		q.about = record.Write.IdempotencyKey
-	}
-	// Under a key that has been used, a deletion is an old one's repeat or will be refused.
-	if !standing.Signed {
-		for _, earlier := range q.undoneAmong(o.queue) {
-			o.endTry(earlier)
-			q.cancels, q.UndoesSent = true, q.UndoesSent || earlier.MayBeSaved(host) || earlier.forgettable
+		if q.waits() && q.inherited {
+			o.inherit(q)
+		}
+		if q.waits() {
+			o.hand(q)
 		}
 	}
-	if err := o.fileWithRoom(q, write.Body, host); err != nil {
-		return nil, false, err
-	}
-	was := o.next()
-	o.queue = append(o.queue, q)
-	_ = o.dropDeleted() // no try begins until that has worked
-	if o.next() != was || o.isDoomed(q, host) {
-		o.jump()
-	}
-	return q, false, nil
+	o.tidy()
 }
 
-func (o *Outbox) remove(q *queued) error {
-	o.endTry(q)
-	if err := o.removeFile(q); err != nil {
-		return err
-	}
-	o.queue = slices.DeleteFunc(o.queue, func(other *queued) bool { return other == q })
-	return nil
-}
+// hand has the core save a write whose file is durable.
+func (o *Outbox) hand(q *queued) { o.host.Queue(resultIDs|q.ID, q.dated(o.host)) }
 
 func (o *Outbox) find(match func(*queued) bool) *queued {
 	if i := slices.IndexFunc(o.queue, match); i >= 0 {
@@ -269,16 +136,23 @@ func (o *Outbox) find(match func(*queued) bool) *queued {
 	return nil
 }
 
+func (o *Outbox) withID(id uint64) *queued {
+	return o.find(func(q *queued) bool { return q.ID == id && !q.Done() })
+}
+
 // Read returns a queued write with its body.
 func (o *Outbox) Read(id uint64) (writing.Request, error) {
 	return unlessStalled(o, func() (write writing.Request, err error) {
 		o.lock()
 		defer o.unlock()
-		q := o.find(func(q *queued) bool { return q.ID == id })
-		if q == nil {
+		switch q := o.withID(id); {
+		case q == nil:
 			return write, ErrNotQueued
+		case q.waits():
+			return q.Write, nil
+		default:
+			stored, err := o.readFile(q.ID, q.state)
+			return stored.Write, err
 		}
-		write, _, err = o.readFile(q)
-		return write, err
 	})
 }

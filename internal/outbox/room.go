@@ -14,7 +14,7 @@ const logBytes, logBytesPerWrite = 64 << 10, 1 << 10
 var errNoRoomToSave = fmt.Errorf("%w, beyond what saving the queued writes will take", syscall.ENOSPC)
 
 // fileWithRoom is createFile for a new write. It has copies evicted for it, and leaves the room without which the outbox could never drain.
-func (o *Outbox) fileWithRoom(q *queued, body []byte, host Host) (err error) {
+func (o *Outbox) fileWithRoom(q *queued) (err error) {
 	largest := q.Bytes
 	for _, other := range o.queue {
 		largest = max(largest, other.Bytes)
@@ -22,9 +22,9 @@ func (o *Outbox) fileWithRoom(q *queued, body []byte, host Host) (err error) {
 	needed := q.Bytes + largest + logBytes + len(o.queue)*logBytesPerWrite
 	for {
 		if err = errNoRoomToSave; q.Write.Delete || o.folder.Space().Bytes >= int64(needed) { // a deletion may free room
-			err = o.createFile(q, body)
+			err = o.createFile(q)
 		}
-		if !disk.IsFull(err) || errors.Is(err, ErrUnsure) || !host.Evict(needed) {
+		if !disk.IsFull(err) || errors.Is(err, ErrUnsure) || !o.host.Evict(needed) {
 			return err
 		}
 	}
