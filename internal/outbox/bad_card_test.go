@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
@@ -10,32 +11,54 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/writing"
 )
 
-// card is a folder on a small disk that also has copies, and that may stall or refuse removals.
+// card is a folder on a small disk that also has copies, and that fails as a test says.
 type card struct {
 	disk.FS
-	saver
-	free, copies int
-	stall        chan struct{}
-	readOnly     bool
+	free, copies                   int
+	stall                          chan struct{}
+	readOnly, unreadable, lastSync bool
 }
 
-func newCard(free, copies int) *card {
-	return &card{FS: fake.NewPool().NewDisk(1), free: free, copies: copies}
+func ownerWithCard(t *testing.T, free, copies int) (*owner, *card) {
+	d := newOwner(t)
+	c := &card{FS: d.files, free: free, copies: copies}
+	d.card = c
+	d.restart()
+	return d, c
 }
 
 func (c *card) Space() disk.Space { return disk.Space{Bytes: int64(c.free), Files: disk.Unlimited} }
 
+func (c *card) ReadFile(name string) ([]byte, error) {
+	if c.unreadable {
+		return nil, syscall.EIO
+	}
+	return c.FS.ReadFile(name)
+}
+
 func (c *card) WriteFile(name string, data []byte) error {
 	if c.stall != nil {
 		<-c.stall
+	}
+	if c.readOnly {
+		return syscall.EROFS
 	}
 	if len(data) > c.free {
 		return syscall.ENOSPC
 	}
 	c.free -= len(data)
 	return c.FS.WriteFile(name, data)
+}
+
+func (c *card) SyncDir() error {
+	if c.lastSync {
+		c.readOnly = true
+		return syscall.EIO
+	}
+	return c.FS.SyncDir()
 }
 
 func (c *card) Remove(name string) error {
@@ -45,69 +68,177 @@ func (c *card) Remove(name string) error {
 	return c.FS.Remove(name)
 }
 
-func (c *card) Evict(bytes int) bool {
+func (c *card) evict(bytes int) bool {
 	bytes = min(bytes, c.copies)
 	c.free, c.copies = c.free+bytes, c.copies-bytes
 	return bytes > 0
 }
 
-func (c *card) open(t *testing.T) *Outbox {
-	t.Helper()
-	o, err := Open(c)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return o
-}
-
 func TestQueuedWritesTakeTheRoomOfCopiesButNotThatForSavingThem(t *testing.T) {
 	const photoBytes = 200_000
-	c := newCard(100_000, 3_000_000)
-	o := c.open(t)
+	d, c := ownerWithCard(t, 100_000, 3_000_000)
 	var err error
 	for n := 'a'; err == nil; n++ {
 		photo := note(string(n))
 		photo.Body = make([]byte, photoBytes)
-		_, _, err = o.Write(t.Context(), photo, c)
+		_, _, err = d.Write(t.Context(), photo)
 	}
 	if !disk.IsFull(err) || c.copies > 0 || c.free < photoBytes || c.free > 3*photoBytes {
-		t.Errorf("after %d photos, with %d bytes of copies and %d free: %v", len(o.List()), c.copies, c.free, err)
+		t.Errorf("after %d photos, with %d bytes of copies and %d free: %v", len(d.List()), c.copies, c.free, err)
+	}
+}
+
+func TestAFullOutboxOrDiskRefusesAndKeepsTheRest(t *testing.T) {
+	d := newOwner(t)
+	for _, fault := range []func(bool){d.files.SetFull, d.files.FailSyncs} {
+		fault(true)
+		if _, _, err := d.Write(t.Context(), note("lost")); err == nil {
+			t.Error("a failing disk queued a write")
+		}
+		fault(false)
+	}
+	d.queues(note("kept"))
+	d.ends(texts{"kept"})
+	for i := range MaxWrites + 1 {
+		if _, _, err := d.Write(t.Context(), note(fmt.Sprint(i))); errors.Is(err, ErrFull) != (i == MaxWrites) {
+			t.Fatalf("write %d: %v", i, err)
+		}
+	}
+	if d.restart(); len(d.List()) != MaxWrites || d.List()[0].Write.Name != "0" {
+		t.Errorf("it has %d writes", len(d.List()))
+	}
+}
+
+// losingPower runs until the disk of the outbox loses its power, and then restarts.
+func (d *owner) losingPower(afterOps int, run func()) {
+	defer d.restart()
+	defer func() {
+		if cause := recover(); cause != nil && cause != (fake.PowerLoss{}) {
+			panic(cause)
+		}
+	}()
+	d.files.CrashAfter(afterOps)
+	run()
+}
+
+// newSeededOwner has an outbox whose disk keeps other unsynced changes for each seed.
+func newSeededOwner(t *testing.T, seed int) *owner {
+	d := newOwner(t)
+	d.files = fake.NewPool().NewDisk(uint64(seed))
+	d.card = d.files
+	d.restart()
+	return d
+}
+
+func TestPowerLossKeepsEveryAcceptedWriteWhole(t *testing.T) {
+	for seed := range 200 {
+		d := newSeededOwner(t, seed)
+		var accepted []string
+		d.losingPower(seed%13, func() {
+			for _, name := range []string{"a", "b", "c"} {
+				d.queues(note(name))
+				accepted = append(accepted, name)
+			}
+		})
+		if left := d.keys(false); len(left) < len(accepted) || !slices.Equal(left[:len(accepted)], accepted) || d.Count().Refused > 0 {
+			t.Fatalf("seed %d: accepted %v, found %+v", seed, accepted, d.List())
+		}
+	}
+}
+
+func TestPowerLossNeverLeavesADeletedWriteToBeSavedFirst(t *testing.T) {
+	for seed := range 60 {
+		d := newSeededOwner(t, seed)
+		d.queues(edit("wrong"))
+		d.losingPower(seed%8, func() { d.queues(deletion("deleted")) })
+		if slices.Equal(d.keys(false), texts{"wrong"}) {
+			d.ends(texts{"wrong"})
+		} else {
+			d.ends(nil)
+		}
+	}
+}
+
+func TestRefusedAndDamagedWritesStayButBlockNothing(t *testing.T) {
+	d := newOwner(t)
+	d.queues(over(5, note("refused")), note("damaged"), note("good"))
+	d.files.Damage(fileName(d.List()[1].ID, waiting))
+	for range 2 {
+		d.restart()
+		d.ends(texts{"good"}, "refused", "")
+	}
+	if write, err := d.Read(d.List()[0].ID); err != nil || string(write.Body) != "refused" {
+		t.Errorf("the refused write reads %q, %v", write.Body, err)
+	}
+}
+
+func TestAWriteThatWasRefusedAsDamagedStaysRefused(t *testing.T) {
+	d, c := ownerWithCard(t, 1_000_000, 0)
+	id := d.queues(edit("nobody found")).ID
+	for _, c.unreadable = range []bool{true, false} {
+		if d.restart(); d.Count() != (Count{Refused: 1}) {
+			t.Errorf("the outbox has %+v", d.List())
+		}
+	}
+	if write, err := d.Read(id); err != nil || string(write.Body) != "nobody found" {
+		t.Errorf("it reads %q, %v", write.Body, err)
+	}
+}
+
+func TestAFolderThatIsAwayForAWhileRefusesNothingAndSavesNothingTwice(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		d, c := ownerWithCard(t, 1_000_000, 0)
+		d.queues(edit("a"), edit("b"), note("c"))
+		c.unreadable, c.readOnly = true, true
+		d.meet()
+		if c.unreadable, c.readOnly = false, false; restart {
+			d.restart()
+		}
+		if d.ends(texts{"a", "b", "c"}); !d.Settle() || len(must(c.List())) > 0 {
+			t.Errorf("the folder has %v", must(c.List()))
+		}
+	}
+}
+
+func TestAWriteThatMayBeOnTheDiskIsNotCalledRefused(t *testing.T) {
+	d, c := ownerWithCard(t, 1_000_000, 0)
+	c.lastSync = true
+	if _, _, err := d.Write(t.Context(), deletion("deleted")); !errors.Is(err, ErrUnsure) {
+		t.Errorf("got %v", err)
 	}
 }
 
 func TestAHalfWrittenFileOnAReadOnlyCardStopsNoStart(t *testing.T) {
-	c := newCard(1_000_000, 0)
-	queue(t, c.open(t), "whole")
-	if err := c.WriteFile(fileName(1, unfinished), []byte("half")); err != nil {
+	d, c := ownerWithCard(t, 1_000_000, 0)
+	d.queues(note("whole"))
+	if err := errors.Join(c.WriteFile(fileName(1, unfinished), []byte("half")), c.SyncDir()); err != nil {
 		t.Fatal(err)
 	}
 	c.readOnly = true
-	if left := names(c.open(t)); !slices.Equal(left, []string{"whole"}) {
-		t.Errorf("the outbox has %v", left)
-	}
+	d.restart()
+	d.ends(texts{"whole"})
 }
 
 func TestAStalledCardHoldsUpNoListAndNoRequestForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newCard(1_000_000, 0)
-		o := c.open(t)
-		queue(t, o, "before")
+		d, c := ownerWithCard(t, 1_000_000, 0)
+		d.queues(note("before"))
 		c.stall = make(chan struct{})
 		began := time.Now()
-		_, _, err := o.Write(t.Context(), note("during"), c)
-		if took := time.Since(began); !errors.Is(err, ErrUnsure) || took > 15*time.Second {
-			t.Errorf("after %v the write gave %v", took, err)
+		for _, write := range []writing.Request{note("during"), edit("old")} {
+			if _, _, err := d.Write(t.Context(), write); !errors.Is(err, ErrUnsure) || time.Since(began) > 15*time.Second {
+				t.Errorf("after %v the write gave %v", time.Since(began), err)
+			}
 		}
-		if listed := names(o); !slices.Equal(listed, []string{"before"}) {
+		if listed := d.keys(false); !slices.Equal(listed, texts{"before"}) {
 			t.Errorf("the list is %v", listed)
-		}
-		if _, _, err := o.Admit(note("during"), c); !errors.Is(err, ErrUnsure) {
-			t.Errorf("its repeat gave %v", err)
 		}
 		close(c.stall)
 		synctest.Wait()
-		if listed := names(o); !slices.Equal(listed, []string{"before", "during"}) {
-			t.Errorf("after the stall the list is %v", listed)
+		// The write that was never begun has its place too.
+		d.queues(edit("new"), edit("old"))
+		if d.meet(); d.says("during") == "" || d.says("victims") != "new" {
+			t.Errorf("%q were published", d.published)
 		}
 	})
 }

@@ -1,278 +1,169 @@
 package outbox
 
 import (
-	"context"
+	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/writing"
 )
 
-func TestADeletionDropsNoWaitingEditThatItWasNotMadeOver(t *testing.T) {
-	stale := edit("stale")
-	stale.IfMatch = 7
+// itsVersion, as a condition, stands for the item's saved version.
+const itsVersion = 7
+
+func TestQueuedWritesEndAsTheirConditionsSay(t *testing.T) {
+	type writes = []writing.Request
+	ifPresent := deletion("d")
+	ifPresent.IfPresent = true
+	chain := writes{ifAbsent(edit("a")), after("a", edit("b"))}
 	for name, c := range map[string]struct {
-		between  []writing.Request
-		deletion writing.Request
+		was                string
+		writes             writes
+		published, refused texts
 	}{
-		"over the version":            {nil, writing.Request{IfMatch: 7}},
-		"over an edit of the version": {[]writing.Request{stale}, writing.Request{After: "stale"}},
+		"a deletion drops an edit":              {"old", writes{edit("a"), deletion("d")}, texts{"deletion"}, nil},
+		"one after the edit does":               {"old", writes{edit("a"), after("a", deletion("d"))}, texts{"deletion"}, nil},
+		"one of the version under it does not":  {"old", writes{edit("a"), over(itsVersion, deletion("d"))}, texts{"a"}, texts{"d"}},
+		"nor one of a wrong version":            {"old", writes{edit("a"), over(5, deletion("d"))}, texts{"a"}, texts{"d"}},
+		"nor one after a stale edit":            {"old", writes{edit("a"), over(itsVersion, edit("b")), after("b", deletion("d"))}, texts{"a"}, texts{"b", "d"}},
+		"a new item is dropped":                 {"", writes{edit("a"), deletion("d"), note("other")}, texts{"other"}, nil},
+		"it counts as present":                  {"", writes{edit("a"), ifPresent}, nil, nil},
+		"it has no version":                     {"", writes{edit("a"), over(5, deletion("d"))}, texts{"a"}, texts{"d"}},
+		"it is not absent":                      {"", writes{edit("a"), ifAbsent(deletion("d"))}, texts{"a"}, texts{"d"}},
+		"edits of a new item":                   {"", append(chain[:2:2], after("b", edit("c"))), texts{"a", "b", "c"}, nil},
+		"edits of one that exists":              {"old", append(chain[:2:2], after("b", edit("c"))), nil, texts{"a", "b", "c"}},
+		"the deletion of a new item":            {"", append(chain[:2:2], after("b", deletion("d"))), nil, nil},
+		"that of one that exists":               {"old", append(chain[:2:2], after("b", deletion("d"))), nil, texts{"a", "b", "d"}},
+		"an edit that another passed":           {"", writes{edit("a"), edit("b"), after("a", edit("c"))}, texts{"a", "b"}, texts{"c"}},
+		"a deletion that an edit did":           {"", writes{edit("a"), edit("b"), after("a", deletion("d"))}, texts{"a", "b"}, texts{"d"}},
+		"an edit of an unknown write":           {"", writes{after("removed", edit("b"))}, nil, texts{"b"}},
+		"an edit after a deletion of nothing":   {"", writes{edit("a"), deletion("d"), after("d", edit("b"))}, texts{"b"}, nil},
+		"a deletion that is dated too early":    {"", writes{edit("a"), after("a", edit("b")), dated(time.Hour, after("b", deletion("d")))}, nil, nil},
+		"an unplaced deletion and rival edits":  {"old", writes{over(itsVersion, edit("a")), over(itsVersion, edit("b")), guessed(after("a", deletion("d")))}, texts{"a"}, texts{"b", "d"}},
+		"one with an edit in between":           {"old", writes{over(itsVersion, edit("a")), after("a", edit("b")), guessed(after("a", deletion("d")))}, texts{"a", "b"}, texts{"d"}},
+		"one after edits without conditions":    {"old", writes{edit("a"), edit("b"), guessed(after("b", deletion("d")))}, texts{"deletion"}, nil},
+		"a second deletion":                     {"old", writes{over(itsVersion, edit("a")), after("a", deletion("d")), after("d", edit("b")), after("b", deletion("e"))}, texts{"deletion", "deletion"}, nil},
+		"a follow-up goes after its record":     {"old", writes{note("photo"), edit("a"), urgent(followUp(edit("f"))), edit("b")}, texts{"a", "f", "photo", "b"}, nil},
+		"it falls if that is refused":           {"old", writes{note("photo"), ifAbsent(edit("a")), urgent(followUp(edit("f")))}, texts{"photo"}, texts{"a", "f"}},
+		"it falls if that is deleted":           {"old", writes{edit("a"), urgent(followUp(edit("f"))), deletion("d")}, texts{"deletion"}, texts{"f"}},
+		"its deletion needs no wait for either": {"", writes{edit("a"), followUp(edit("f")), edit("b"), followUp(after("f", edit("g"))), of("victims/@ada/evacuated", after("g", deletion("d")))}, texts{"a", "b"}, nil},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
-			c.deletion.Name, c.deletion.Delete, c.deletion.IdempotencyKey = "victims", true, "deletion"
-			for _, write := range slices.Concat([]writing.Request{edit("two people")}, c.between, []writing.Request{c.deletion}) {
-				d.queues(t, o, write)
-			}
-			if d.drains(t, o); d.body != "two people" || o.Count() != (Count{Refused: len(c.between) + 1}) {
-				t.Errorf("%s: the item says %q, and the outbox has %+v", name, d.body, o.List())
-			}
-		})
-	}
-}
-
-func TestADeletionOfTheVersionThatAWaitingWriteWasSignedAsSucceeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
-		d.queues(t, o, edit("two people"))
-		_, _ = d.Write(t.Context(), edit("two people")) // its answer is lost
-		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", IfMatch: 8})
-		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {
-			t.Errorf("the item says %q, and the outbox has %+v", d.body, o.List())
+		for _, restart := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", restart ", restart), func(t *testing.T) {
+				d := newOwner(t)
+				version := d.saved(c.was)
+				for _, write := range c.writes {
+					if write.IfMatch == itsVersion {
+						write.IfMatch = version
+					}
+					d.queues(write)
+				}
+				if restart {
+					d.restart()
+				}
+				d.ends(c.published, c.refused...)
+			})
 		}
-	})
-}
-
-func TestADeletionDropsWhatItWasMadeOverThoughNoClockShowsTheOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
-		second := edit("second")
-		second.After = "first"
-		d.queues(t, o, edit("first"))
-		d.queues(t, o, second)
-		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "second", RepeatAfter: time.Hour})
-		if d.drains(t, o); len(d.signed) > 0 || len(o.List()) > 0 {
-			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
-		}
-	})
-}
-
-func TestAFollowUpFallsWithTheWaitingWriteThatItIsAbout(t *testing.T) {
-	for _, fate := range []string{"saved", "discarded", "refused", "deleted"} {
-		synctest.Test(t, func(t *testing.T) {
-			folder, d := fake.NewPool().NewDisk(1), newOwner(7, "three children")
-			o, record := open(t, folder), edit("two people")
-			record.IfAbsent = fate == "refused"
-			id := d.queues(t, o, record).ID
-			followUp := writing.Request{Name: "victims/@ada/evacuated", Type: item.MarkUrgent("text/plain"), Body: []byte("x"), IdempotencyKey: "follow-up"}
-			if _, _, err := o.WriteAbout(t.Context(), followUp, "victims", d); err != nil {
-				t.Fatal(err)
-			}
-			if fate == "discarded" {
-				_, _ = o.Discard(id)
-			} else if fate == "deleted" {
-				d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
-			}
-			folder.Crash()
-			o = open(t, folder)
-			d.drains(t, o)
-			saved := d.Signed("follow-up").Version
-			refused := slices.ContainsFunc(o.List(), func(e Entry) bool { return e.Write.Name == followUp.Name && e.Refused() })
-			if fate == "saved" && saved <= d.Signed("two people").Version || fate != "saved" && (saved != 0 || !refused) {
-				t.Errorf("with its record %s, %v were signed, and the outbox has %+v", fate, d.signed, o.List())
-			}
-		})
-	}
-}
-
-func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T) {
-	for reason, repeat := range map[string]writing.Request{
-		writing.Superseded:   {RepeatAfter: time.Hour},
-		writing.OrderUnknown: {RepeatAfter: time.Hour, Guessed: true},
-		"":                   {},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
-			d.queues(t, o, edit("corrected"))
-			d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion"})
-			repeat.Name, repeat.Body, repeat.IdempotencyKey = "victims", []byte("last"), "last"
-			d.queues(t, o, repeat)
-			d.drains(t, o)
-			if left := o.List(); reason == "" && d.body != "last" || reason != "" && (d.body != "" || len(left) != 1 || !left[0].Refused() || left[0].Result.Reason != reason) {
-				t.Errorf("%+v: the item says %q, and the outbox has %+v", repeat, d.body, left)
-			}
-		})
-	}
-}
-
-func TestDiscardingAWriteBetweenRestartsLeavesTheOthersTheirOrder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		folder, d := fake.NewPool().NewDisk(1), newOwner(0, "")
-		o := open(t, folder)
-		kept, note := d.queues(t, o, edit("correction")), d.queues(t, o, note("unrelated"))
-		d.queues(t, o, edit("later still"))
-		for _, discards := range []bool{true, false} {
-			d.guessed += 1000
-			o = open(t, folder)
-			if o.dateInherited(d); discards {
-				_, _ = o.Discard(note.ID)
-			}
-		}
-		if got := o.List()[0]; got.stamp != kept.stamp || got.lostTime {
-			t.Errorf("%+v has become %+v", kept, got)
-		}
-	})
-}
-
-func TestAWriteThatWasMetBeforeIsNotPublishedPastADeletionThatMayBeLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1))
-		old := edit("old")
-		refused := d.Meet(old)
-		d.queues(t, o, edit("corrected"))
-		d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: "corrected", RepeatAfter: time.Hour, Guessed: true})
-		d.drains(t, o)
-		if got := o.recall(old, refused); got == nil || got.Result.Reason != writing.OrderUnknown {
-			t.Errorf("its repeat gets %+v", got)
-		}
-	})
-}
-
-func TestADeletionThatNoClockPlacesLetsNoWaitingWriteOvertakeAnother(t *testing.T) {
-	for name, c := range map[string]struct {
-		first, second writing.Request
-		after, want   string
-	}{
-		"rival edits":        {writing.Request{IfMatch: 7}, writing.Request{IfMatch: 7}, "first", "first"},
-		"an edit in between": {writing.Request{IfMatch: 7}, writing.Request{After: "first"}, "first", "second"},
-		"no conditions":      {after: "second"},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			d, o := newOwner(7, "nobody"), open(t, fake.NewPool().NewDisk(1))
-			for n, write := range []writing.Request{c.first, c.second} {
-				key := []string{"first", "second"}[n]
-				write.Name, write.Body, write.IdempotencyKey = "victims", []byte(key), key
-				d.queues(t, o, write)
-			}
-			d.queues(t, o, writing.Request{Name: "victims", Delete: true, IdempotencyKey: "deletion", After: c.after, RepeatAfter: time.Hour, Guessed: true})
-			if d.drains(t, o); d.body != c.want || c.want == "" && len(d.signed) != 1 {
-				t.Errorf("%s: the item says %q, and %v were signed", name, d.body, d.signed)
-			}
-		})
 	}
 }
 
 func TestADeletionOverARepeatDropsNoLaterEdit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o, repeat := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), edit("nobody here")
-		repeat.RepeatAfter = time.Minute
-		d.queues(t, o, edit("two people"))
-		d.queues(t, o, repeat)
-		d.queues(t, o, after("nobody here", deletion("victims")))
-		if d.drains(t, o); d.Signed("two people").Version == 0 || len(o.List()) != 1 || !o.List()[0].Refused() {
-			t.Errorf("%v were published, and the outbox has %+v", d.signed, o.List())
-		}
-	})
+	d := newOwner(t)
+	d.queues(edit("two people"), dated(time.Minute, edit("nobody here")), after("nobody here", deletion("deleted")))
+	if d.meet(); d.says("victims") != "two people" || !slices.Contains(d.keys(true), "deleted") {
+		t.Errorf("%q were published, and %q refused", d.published, d.keys(true))
+	}
 }
 
-func TestADeletionThatHasNotSeenAWaitingEditIsRefusedWithoutItsTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		o, alone := open(t, fake.NewPool().NewDisk(1)), saver(func(context.Context, writing.Request) (writing.Result, error) {
-			return writing.Result{Outcome: writing.NotSaved, Reason: writing.Alone}, nil
-		})
-		go o.Drain(t.Context(), alone)
-		queue(t, o, "other", "victims")
-		if _, _, err := o.Write(t.Context(), edit("three people"), alone); err != nil {
-			t.Fatal(err)
+func TestAWriteThatWasSignedMayBeSavedAndDoesNotBlockItsCorrection(t *testing.T) {
+	for name, c := range map[string]struct {
+		was        string
+		correction writing.Request
+		saved      bool
+	}{
+		"of a new item":       {"", ifAbsent(edit("right")), true},
+		"of an edit":          {"old", over(itsVersion, edit("right")), true},
+		"of an older version": {"old", over(6, edit("right")), false},
+		"as if it were new":   {"old", ifAbsent(edit("right")), false},
+	} {
+		d := newOwner(t)
+		if version := d.saved(c.was); c.correction.IfMatch == itsVersion {
+			c.correction.IfMatch = version
 		}
-		synctest.Wait()
-		late := after("key of victims", deletion("victims"))
-		late.Wait = time.Minute
-		if got, left, err := o.Write(t.Context(), late, alone); !left || err != nil || got.Result.Outcome != writing.ConditionFailed || len(o.List()) != 3 {
-			t.Errorf("it gets %+v, %v, and the outbox has %v", got.Result, err, names(o))
+		d.queues(edit("wrong"), edit("unsent"))
+		for d.linked = true; !d.node.Waiting("wrong").MayBeSaved; {
+			d.run(time.Millisecond)
 		}
-	})
-}
-
-func TestTheRepeatOfARefusedFollowUpThatWasRemovedIsNotPublished(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		folder, d := fake.NewPool().NewDisk(1), newOwner(7, "the Meyers")
-		o, followUp := open(t, folder), note("victims/@ada/evacuated")
-		record := d.queues(t, o, edit("the Schulzes"))
-		queued, _, _ := o.WriteAbout(t.Context(), followUp, "victims", d)
-		for _, id := range []uint64{record.ID, queued.ID} {
-			if _, err := o.Discard(id); err != nil {
-				t.Fatal(err)
-			}
-			d.drains(t, o)
+		d.linked = false
+		d.run(time.Second)
+		if d.restart(); !d.discards("wrong").MayBeSaved || d.discards("unsent").MayBeSaved {
+			t.Errorf("the correction %s: the discards do not say which write may be saved", name)
 		}
-		if got := d.answers(t, reopen(t, folder), followUp); got.Result.Reason != writing.Superseded {
-			t.Errorf("it gets %+v", got.Result)
+		d.restart()
+		d.queues(c.correction)
+		if d.meet(); (d.says("victims") == "right") != c.saved || (len(d.List()) == 0) != c.saved {
+			t.Errorf("the correction %s: %q were published, and %q refused", name, d.published, d.keys(true))
 		}
-	})
-}
-
-func TestASecondDeletionIsJudgedInItsTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o := newOwner(7, "saved"), open(t, fake.NewPool().NewDisk(1))
-		first, anew, second := after("edited", deletion("victims")), edit("wrong house"), after("wrong house", deletion("victims"))
-		edited := edit("edited")
-		edited.IfMatch, anew.After, second.IdempotencyKey = 7, first.IdempotencyKey, "second deletion"
-		for _, write := range []writing.Request{edited, first, anew, second} {
-			d.queues(t, o, write)
-		}
-		if d.drains(t, o); d.body != "" || len(o.List()) > 0 {
-			t.Errorf("%q is on top, and the outbox has %+v", d.body, o.List())
-		}
-	})
-}
-
-func TestADeletionNamesTheWritesThatItWasMadeOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o, first := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), edit("note")
-		first.IfAbsent = true
-		d.queues(t, o, first)
-		d.queues(t, o, after("note", edit("edit")))
-		d.queues(t, o, after("edit", deletion("victims")))
-		if d.drains(t, o); !d.last.IfAbsent || !slices.Equal(d.last.OrAfter, []string{"edit", "note"}) {
-			t.Errorf("it is tried as %+v", d.last)
-		}
-	})
-}
-
-// Custody lets a write pass the one that it names, whatever version the outbox has put for that.
-func TestAFollowUpThatFallsWithItsRecordNamesNoWriteToGoOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, o := newOwner(7, "the Meyers"), open(t, fake.NewPool().NewDisk(1))
-		record := d.queues(t, o, edit("the Schulzes"))
-		followUp := after("an earlier follow-up", note("victims/@ada/evacuated"))
-		followUp.RepeatAfter = time.Second // or it would be refused without a try
-		_, _, _ = o.WriteAbout(t.Context(), followUp, "victims", d)
-		if _, err := o.Discard(record.ID); err != nil {
-			t.Fatal(err)
-		}
-		if d.drains(t, o); d.last.IfMatch != noVersion || d.last.After != "" {
-			t.Errorf("it is tried as %+v", d.last)
-		}
-	})
+	}
 }
 
 func TestAWriteOverADeletionThatMadeNoVersionPassesNoLaterDeletion(t *testing.T) {
-	for _, between := range []item.Version{0, 2} {
-		synctest.Test(t, func(t *testing.T) {
-			d, o, first := newOwner(0, ""), open(t, fake.NewPool().NewDisk(1)), deletion("victims")
-			d.queues(t, o, edit("wrong person"))
-			d.queues(t, o, first)
-			d.drains(t, o)
-			d.version = between // an edit, and its deletion
-			d.queues(t, o, after(first.IdempotencyKey, edit("right person")))
-			if d.drains(t, o); (d.body != "") != (between == 0) {
-				t.Errorf("at version %d the item says %q, and the outbox has %+v", between, d.body, o.List())
-			}
-		})
+	d := newOwner(t)
+	d.queues(edit("wrong person"), deletion("first"))
+	d.ends(nil)
+	d.saved("somebody")
+	d.queues(deletion("second"))
+	d.meet()
+	d.queues(after("first", edit("right person")))
+	d.ends(texts{"deletion"}, "right person")
+}
+
+func TestTheRepeatOfARefusedFollowUpThatWasRemovedIsNotPublished(t *testing.T) {
+	d := newOwner(t)
+	d.saved("the Meyers")
+	d.queues(edit("the Schulzes"), followUp(edit("evacuated")))
+	d.discards("the Schulzes")
+	d.restart()
+	d.ends(nil, "evacuated")
+	d.discards("evacuated")
+	d.restart()
+	if got := d.answers(followUp(edit("evacuated"))); got.Reason != writing.Superseded {
+		t.Errorf("it gets %+v", got)
 	}
+}
+
+// In the rest the owner is alone, and another item has the turn.
+
+func (d *owner) hasRefused(keys ...string) {
+	d.t.Helper()
+	if !slices.Equal(d.keys(true), keys) {
+		d.t.Errorf("%q are refused, want %q", d.keys(true), keys)
+	}
+}
+
+func TestADeletionThatHasNotSeenAWaitingEditIsRefusedWithoutItsTurn(t *testing.T) {
+	d := newOwner(t)
+	d.queues(note("other"), edit("wrong house"), edit("wrong street"), after("wrong house", deletion("stale")))
+	d.hasRefused("stale")
+	d.queues(after("wrong street", deletion("first")), after("first", edit("anew")), after("anew", edit("three people")))
+	d.queues(after("anew", deletion("stale again")), after("three people", deletion("second")))
+	d.hasRefused("stale", "stale again")
+}
+
+func TestWhatWasMadeOverADiscardedWriteIsRefusedWithoutItsTurn(t *testing.T) {
+	d := newOwner(t)
+	d.queues(note("other"), edit("12"), after("12", edit("21")), after("21", edit("cellar")), edit("by itself"), followUp(edit("evacuated")))
+	d.discards("12")
+	d.hasRefused("21", "cellar")
+	d.discards("by itself")
+	d.queues(after("cellar", edit("late")))
+	d.hasRefused("21", "cellar", "evacuated", "late")
+}
+
+func TestWhatWasMadeOverADiscardedRepeatWaitsForItsTurn(t *testing.T) {
+	d := newOwner(t)
+	d.queues(note("other"), dated(time.Minute, edit("12")), after("12", edit("21"))) // a lost disk may have saved it
+	d.discards("12")
+	d.hasRefused()
 }
