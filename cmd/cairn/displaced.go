@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -32,6 +33,9 @@ func init() {
 		Long: `An owner that has lost its disk may write an item before it has got the earlier
 version back. That version is then displaced: two devices keep it, within their
 copy budgets, until somebody discards it. With an item this prints the body.
+
+It is in CONFLICT with the item's version if nothing shows which was written later.
+The owner settles that by saving the right text with "cairn put".
 
 After a discard on any device, readers are no longer told. Another holder erases
 its body only for a discard on the owner, or on that holder itself.`,
@@ -102,9 +106,22 @@ func (s *session) listDisplaced(items []client.Item) error {
 		if it.Deleted {
 			size = "deleted"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d\n", size, formatItemAge(it.AgeMs, it.AgeAtLeast, it.AgeGuessed), it.Owner, it.Name, it.Version)
+		fmt.Fprintf(table, "%s\t%s\t%s/%s\t%d", size, formatItemAge(it.AgeMs, it.AgeAtLeast, it.AgeGuessed), it.Owner, it.Name, it.Version)
+		if it.Conflict {
+			top, err := s.Entry(s.ctx, it.Owner, it.Name)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(table, "  in CONFLICT with %d, which readers get (age %s)", top.Version, formatItemAge(top.AgeMs, top.AgeAtLeast, top.AgeGuessed))
+		}
+		fmt.Fprintln(table)
 	}
-	return table.Flush()
+	err := table.Flush()
+	if slices.ContainsFunc(items, func(it client.Item) bool { return it.Conflict }) {
+		fmt.Fprintln(s.log, `In a CONFLICT either version may be the later. "cairn displaced OWNER/NAME VERSION" and "cairn get" print the two.`+"\n"+
+			`To settle it, save the right text on its owner with "cairn put".`)
+	}
+	return err
 }
 
 func (s *session) writeDisplaced(out io.Writer, items []client.Item) error {

@@ -9,19 +9,15 @@ import (
 	"testing/synctest"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/writing"
 )
 
-// congested is a scripted device whose writes never end, and which notes the keys that it has stamped.
+// congested is a scripted device whose writes never end.
 type congested struct {
 	*scripted
-	stamped map[string]bool
+	noted map[string]bool
 }
 
-func (d congested) Meet(write core.WriteRequest) writing.Standing {
-	d.stamped[write.IdempotencyKey] = true
-	return d.scripted.Meet(write)
-}
+func (d congested) Note(write core.WriteRequest) { d.noted[write.IdempotencyKey] = true }
 
 func (congested) Write(ctx context.Context, _ core.WriteRequest) (core.WriteResult, error) {
 	<-ctx.Done()
@@ -39,8 +35,8 @@ func TestAWriteThatFindsNoSlotKeepsItsPlaceInTheOrder(t *testing.T) {
 			synctest.Wait()
 		}
 		r.want(429, "PUT /v1/items/me/victims", "empty", "Idempotency-Key: old")
-		if !d.stamped["old"] {
-			t.Error("the refused write was not stamped, so its repeat would pass a later edit")
+		if !d.noted["old"] {
+			t.Error("the refused write was not noted, so its repeat would pass a later edit")
 		}
 	})
 }
@@ -69,8 +65,8 @@ func TestAWriteWhoseUploadIsCutOrStallsKeepsItsPlaceInTheOrder(t *testing.T) {
 			} else {
 				upload()
 			}
-			if !d.stamped["old"] {
-				t.Errorf("cut %t: the first try was not stamped, so its repeat would pass a later edit", cut)
+			if !d.noted["old"] {
+				t.Errorf("cut %t: the first try was not noted, so its repeat would pass a later edit", cut)
 			}
 		})
 	}
@@ -85,8 +81,8 @@ func TestAWriteHasItsPlaceInTheOrderBeforeItsBodyComes(t *testing.T) {
 		request := httptest.NewRequestWithContext(t.Context(), "PUT", "http://localhost/v1/items/me/map", body)
 		request.Header.Set("Idempotency-Key", "old")
 		go New(d, r.server.outbox, Access{}).ServeHTTP(httptest.NewRecorder(), request)
-		if synctest.Wait(); !d.stamped["old"] {
-			t.Error("it is not stamped, so after a crash its repeat would pass a later edit")
+		if synctest.Wait(); !d.noted["old"] {
+			t.Error("it is not noted, so after a crash its repeat would pass a later edit")
 		}
 	})
 }

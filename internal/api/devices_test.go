@@ -83,6 +83,12 @@ func runDevice(t *testing.T, name string, link *cable) (rig, string) {
 	return rig{t, server}, "http://" + listener.Addr().String()
 }
 
+func loneDevice(t *testing.T) rig {
+	end, _ := newCable()
+	r, _ := runDevice(t, "ada", end)
+	return r
+}
+
 // watch returns a function that gives the next event's lines.
 func watch(t *testing.T, url string) func() string {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

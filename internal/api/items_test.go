@@ -250,13 +250,13 @@ func TestKeepingTooMuchIsRefused(t *testing.T) {
 }
 
 func TestIfMatchTakesAStarAndListsButNoWeakTag(t *testing.T) {
-	for header, want := range map[string][]item.Version{"*": {4, 5, 6}, `"4", W/"5",, "6"`: {4, 6}, `"0", "5"`: {5}, "5": {5}} {
+	for header, want := range map[string][]item.Version{"*": {0}, `"4", W/"5",, "6"`: {4, 6}, `"0", "5"`: {5}, "5": {5}} {
 		r, d := newScripted(t, Access{})
 		d.write = core.WriteResult{Outcome: writing.Saved, Version: 9}
 		r.want(200, "PUT /v1/items/me/note", "", "If-Match: "+header)
-		allowed := slices.DeleteFunc([]item.Version{4, 5, 6}, func(v item.Version) bool { return !d.writes[0].Allows(true, v) })
-		if !slices.Equal(allowed, want) || d.writes[0].Allows(false, 0) {
-			t.Errorf("If-Match: %s allows %v, and no item: %v", header, allowed, d.writes[0].Allows(false, 0))
+		w := d.writes[0]
+		if named := append([]item.Version{w.IfMatch}, w.OrMatch...); !slices.Equal(named, want) || w.IfPresent != (header == "*") {
+			t.Errorf("If-Match: %s is taken as %+v", header, w)
 		}
 	}
 }

@@ -4,11 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,10 +28,12 @@ type clocked struct {
 
 func (clocked) Time() time.Duration { return radio.Uptime() }
 
-func (d clocked) Meet(write core.WriteRequest) writing.Standing {
+func (d clocked) Write(_ context.Context, write core.WriteRequest) (core.WriteResult, error) {
 	d.met <- write
-	return writing.Standing{Result: writing.Result{Outcome: writing.Saved, Version: 1}}
+	return core.WriteResult{Outcome: writing.Saved, Version: 1}, nil
 }
+
+func (d clocked) Sync(time.Duration) { close(d.met) } // which ends a keyed write that is not saved
 
 func TestAWriteIsDatedFromWhenItsHeadReachedTheMachine(t *testing.T) {
 	const delay = 1500 * time.Millisecond
@@ -61,7 +62,7 @@ func TestAWriteIsDatedFromWhenItsHeadReachedTheMachine(t *testing.T) {
 
 func TestAWriteSaysWhatItComesAfter(t *testing.T) {
 	r, d := newScripted(t, Access{})
-	d.write, d.signed = core.WriteResult{Outcome: writing.Saved, Version: 10}, writing.Signing{Version: 9}
+	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
 	const put = "PUT /v1/items/me/note"
 	r.want(200, put, "x", "Cairn-After: earlier")
 	r.want(200, put, "x", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0", "Cairn-Repeat-After-Guessed: true", "Cairn-Sent-Over: 7")
@@ -69,14 +70,13 @@ func TestAWriteSaysWhatItComesAfter(t *testing.T) {
 	for _, bad := range [][]string{{"Cairn-After: k", "If-Match: 3"}, {"Cairn-Sent-Over: x"}, {"Cairn-Repeat-After-Guessed: perhaps"}} {
 		r.want(400, put, "x", bad...)
 	}
-	if w := d.writes; w[0].IfMatch != 9 || !w[1].Guessed || w[1].First || w[1].SentOver != 7 || !w[2].Guessed || w[2].SentOver != 8 || w[2].SentWall.IsZero() {
+	if w := d.writes; w[0].After != "earlier" || !w[1].Guessed || w[1].First || w[1].SentOver != 7 || !w[2].Guessed || w[2].SentOver != 8 || w[2].SentWall.IsZero() {
 		t.Errorf("the writes are %+v", w)
 	}
 }
 
 func TestANameFindsAnItemThatIsOnlyInTheOutbox(t *testing.T) {
-	r, d := newScripted(t, Access{})
-	d.read = core.ReadResult{Reason: core.NoHolder}
+	r := loneDevice(t)
 	const composed, decomposed = "/v1/items/ada/M%C3%BCller", "/v1/items/ada/Mu%CC%88ller"
 	r.want(202, "PUT "+composed+"?queue=ok&wait=0", "wrong person")
 	if found := r.want(503, "GET "+decomposed+"?wait=0", "").Header().Get(schema.HeaderStoredAs); found != composed {
@@ -111,26 +111,26 @@ func TestAWriteWhoseClientHasGoneIsNeverSigned(t *testing.T) {
 	}
 }
 
-func TestAWriteWhoseClientHungUpBeforeItWasReadIsOnlyStamped(t *testing.T) {
+func TestAWriteWhoseClientHungUpBeforeItWasReadIsOnlyNoted(t *testing.T) {
 	r, scripted := newScripted(t, Access{})
 	d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
 	conn := must(net.Dial("tcp", listener.Addr().String()))
-	fmt.Fprint(conn, "PUT /v1/items/me/note?queue=ok HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nx")
+	fmt.Fprint(conn, "PUT /v1/items/me/note HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\nContent-Length: 1\r\n\r\nx")
 	conn.(*net.TCPConn).SetLinger(60) // Close then returns once the other end has taken it
 	conn.Close()
 	go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
-	if write := <-d.met; !write.Abandoned {
+	if write, written := <-d.met; written {
 		t.Errorf("it is taken for a waiting client's: %+v", write)
 	}
 }
 
-func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyStamped(t *testing.T) {
+func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyNoted(t *testing.T) {
 	for _, cancelled := range []bool{true, false} {
 		r, scripted := newScripted(t, Access{})
 		d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
 		var head, sent bytes.Buffer
 		fields := hpack.NewEncoder(&head)
-		for _, f := range [][2]string{{":method", "DELETE"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", "/v1/items/me/note"}} {
+		for _, f := range [][2]string{{":method", "DELETE"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", "/v1/items/me/note"}, {"idempotency-key", "k"}} {
 			fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
 		}
 		sent.WriteString(http2.ClientPreface)
@@ -147,20 +147,38 @@ func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyStamped(t *testing.
 		defer conn.Close()
 		must(conn.Write(sent.Bytes()))
 		go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
-		if write := <-d.met; write.Abandoned != cancelled || !write.Multiplexed {
+		if write, written := <-d.met; written == cancelled {
 			t.Errorf("cancelled %v: it is taken as %+v", cancelled, write)
 		}
 	}
 }
 
-func TestAHangUpOverTLSIsNotTakenForTheWritesArrival(t *testing.T) {
-	r, scripted := newScripted(t, Access{})
-	d := clocked{scripted, make(chan core.WriteRequest, 1)}
-	gone, hangUp := context.WithCancel(t.Context())
-	hangUp()
-	// The listener hides TLS from net/http, so the request does not show it.
-	New(d, r.server.outbox, Access{Certificate: &tls.Certificate{}}).ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(gone, "DELETE", "http://localhost/v1/items/me/note", nil))
-	if write := <-d.met; !write.Multiplexed {
-		t.Errorf("it is taken as %+v", write)
+func TestAKeyOfTheClientsOwnNeedsADateOrWhatItsWriteWasMadeOver(t *testing.T) {
+	r := loneDevice(t)
+	for n, c := range []struct {
+		header string
+		status int
+	}{
+		{"Accept: */*", 428}, {"If-Match: *", 428},
+		{"Cairn-Repeat-After-Ms: 0", 202}, {"Cairn-Repeat-After-Ms: 900", 202}, {"If-Match: 7", 202}, {"If-None-Match: *", 202}, {"Cairn-Sent-Over: 7", 202}, {"Cairn-After: k", 202},
+	} {
+		put, key := fmt.Sprintf("PUT /v1/items/me/%d?wait=0&queue=ok", n), fmt.Sprint("Idempotency-Key: ", n)
+		if got := r.want(c.status, put, "x", key, c.header); c.status == 428 && !strings.Contains(got.Body.String(), schema.HeaderRepeatAfter) {
+			t.Errorf("the refusal names no header: %s", got.Body)
+		}
+		r.want(c.status, put, "x", key) // a key is known only once a write has been taken under it
+	}
+	r.want(428, "DELETE /v1/items/me/other?wait=0", "", "Idempotency-Key: direct")
+}
+
+func TestAnItemsTipCountsItsWaitingWrites(t *testing.T) {
+	r, last := loneDevice(t), uint64(0)
+	for range 2 {
+		r.want(202, "PUT /v1/items/me/note?wait=0&queue=ok", "x")
+		tip := decode[schema.Listing](r.want(200, "GET /v1/items?owner=me&name=note", "")).Tip
+		if tip <= last {
+			t.Errorf("the tip is %d after %d", tip, last)
+		}
+		last = tip
 	}
 }

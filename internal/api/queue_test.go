@@ -13,23 +13,19 @@ import (
 	"example.com/cairn/internal/writing"
 )
 
-func TestADiscardSaysWhatItDroppedAndADirectCorrectionPassesOverIt(t *testing.T) {
+func TestADiscardSaysWhatItDropped(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	queued := decode[schema.QueuedWrite](r.want(202, "PUT /v1/items/me/photo?queue=ok&wait=0", "wrong"))
-	d.signed = writing.Signing{Version: 9, Created: true}
+	d.waiting.MayBeSaved = true
 	dropped := decode[schema.QueuedWrite](r.want(200, fmt.Sprint("DELETE /v1/outbox/", queued.ID), "", "Prefer: return=representation"))
 	if queued.MayBeSaved || !dropped.MayBeSaved || dropped.Name != "photo" || dropped.Bytes != 5 || dropped.State != schema.StateDiscarded {
 		t.Errorf("queued %+v, dropped %+v", queued, dropped)
-	}
-	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
-	if r.want(200, "PUT /v1/items/me/photo", "right", "If-None-Match: *"); !d.writes[0].Allows(true, 9) || d.writes[0].Allows(true, 8) {
-		t.Errorf("the correction is %+v", d.writes[0])
 	}
 }
 
 func TestADeletionSaysWhetherWhatItDropsMayHaveLeft(t *testing.T) {
 	for _, resent := range []bool{false, true} {
-		r, _ := newScripted(t, Access{})
+		r := loneDevice(t)
 		after := map[bool]string{false: "0", true: "5000"}[resent]
 		r.want(202, "PUT /v1/items/me/photo?queue=ok&wait=0", "x", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: "+after)
 		if deletion := decode[schema.QueuedWrite](r.want(202, "DELETE /v1/items/me/photo?queue=ok&wait=0", "")); deletion.DroppedMayBeSaved != resent {
@@ -55,8 +51,7 @@ func TestOnlyAWriteThatRepeatsAVersionKeepsAnAge(t *testing.T) {
 }
 
 func TestOnlyAFollowUpThatNamesNoVersionRestsOnItsWaitingRecord(t *testing.T) {
-	r, d := newScripted(t, Access{})
-	self := d.id.Device
+	r, self := loneDevice(t), "ada"
 	r.want(http.StatusAccepted, "PUT /v1/items/me/victims?queue=ok&wait=0", "two people")
 	for _, c := range []struct {
 		name, contentType string
@@ -75,11 +70,10 @@ func TestOnlyAFollowUpThatNamesNoVersionRestsOnItsWaitingRecord(t *testing.T) {
 }
 
 func TestAFollowUpThatNamesNoVersionDoesNotPassItsWaitingRecord(t *testing.T) {
-	r, d := newScripted(t, Access{})
-	d.write = core.WriteResult{Outcome: writing.Saved, Version: 10}
-	const put = "PUT /v1/items/me/victims/@ada/evacuated"
+	r := loneDevice(t)
+	const put = "PUT /v1/items/me/victims/@ada/evacuated?wait=0"
 	r.want(http.StatusAccepted, "PUT /v1/items/me/victims?queue=ok&wait=0", "two people")
 	r.want(http.StatusConflict, put, "x")
-	r.want(http.StatusOK, put, "x", "Content-Type: text/plain; about=7")
-	r.want(http.StatusOK, put, "x", "Cairn-Same-As: 7", "Cairn-Age-Ms: 60000")
+	r.want(http.StatusServiceUnavailable, put, "x", "Content-Type: text/plain; about=7")
+	r.want(http.StatusServiceUnavailable, put, "x", "Cairn-Same-As: 7", "Cairn-Age-Ms: 60000")
 }

@@ -20,10 +20,10 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk/fake"
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
@@ -40,8 +40,7 @@ type scripted struct {
 	page    core.Page
 	status  node.Status
 	keepErr error
-	signed  writing.Signing
-	met     time.Duration
+	waiting writing.Waiting
 	syncs   int
 
 	reads   []core.ReadRequest
@@ -78,17 +77,16 @@ func (d *scripted) Plans() []core.Plan                             { return nil 
 func (d *scripted) Time() time.Duration                            { return 0 }
 func (d *scripted) Evict(int) bool                                 { return false }
 func (d *scripted) Guessed() store.Guess                           { return 0 }
-func (d *scripted) Signed(string) writing.Signing                  { return d.signed }
+func (d *scripted) Sync(time.Duration)                             { d.syncs++ }
+func (d *scripted) Highest(string) item.Version                    { return 0 }
+func (d *scripted) Tip(string) item.Version                        { return 0 }
+func (d *scripted) Note(core.WriteRequest)                         {}
+func (d *scripted) Queue(uint64, core.WriteRequest)                {}
+func (d *scripted) Waiting(string) writing.Waiting                 { return d.waiting }
+func (d *scripted) Unqueue(string, bool) writing.Waiting           { return d.waiting }
 
-func (d *scripted) Sync(time.Duration) { d.syncs++ }
-
-func (d *scripted) Undatable(core.WriteRequest) bool { return false }
-
-func (d *scripted) Highest(string) item.Version { return 0 }
-
-func (d *scripted) Meet(core.WriteRequest) writing.Standing {
-	d.met++
-	return writing.Standing{Stamp: history.Stamp{Span: history.Span{Run: 1, From: d.met, To: d.met}}}
+func (d *scripted) Accept(core.WriteRequest) (order.Ticket, core.WriteResult) {
+	return order.Ticket{Seq: 1}, core.WriteResult{}
 }
 
 func (d *scripted) Displaced(_, _ string, version item.Version) (*item.Sealed, bool) {
@@ -118,7 +116,9 @@ func newScripted(t *testing.T, access Access) (rig, *scripted) {
 	d := &scripted{id: must(incident.Enroll("ada", rand.Reader))}
 	d.read.Sealed = d.id.Seal(item.Commit{Name: "map", Type: "text/html", Version: 7}, []byte("<script>"))
 	d.status.Counters = map[string]uint64{}
-	return rig{t, New(d, must(outbox.Open(fake.NewPool().NewDisk(1))), access)}, d
+	queued := must(outbox.Open(fake.NewPool().NewDisk(1)))
+	queued.Resume(d)
+	return rig{t, New(d, queued, access)}, d
 }
 
 type answer struct {

@@ -40,7 +40,7 @@ func TestQueuedWritesEndAsTheirConditionsSay(t *testing.T) {
 		"an edit of an unknown write":           {"", writes{after("removed", edit("b"))}, nil, texts{"b"}},
 		"an edit after a deletion of nothing":   {"", writes{edit("a"), deletion("d"), after("d", edit("b"))}, texts{"b"}, nil},
 		"a deletion that is dated too early":    {"", writes{edit("a"), after("a", edit("b")), dated(time.Hour, after("b", deletion("d")))}, nil, nil},
-		"an unplaced deletion and rival edits":  {"old", writes{over(itsVersion, edit("a")), over(itsVersion, edit("b")), guessed(after("a", deletion("d")))}, texts{"a"}, texts{"b", "d"}},
+		"an unplaced deletion and rival edits":  {"old", writes{note("photo"), over(itsVersion, edit("a")), over(itsVersion, edit("b")), guessed(after("a", deletion("d")))}, texts{"photo", "a"}, texts{"b", "d"}},
 		"one with an edit in between":           {"old", writes{over(itsVersion, edit("a")), after("a", edit("b")), guessed(after("a", deletion("d")))}, texts{"a", "b"}, texts{"d"}},
 		"one after edits without conditions":    {"old", writes{edit("a"), edit("b"), guessed(after("b", deletion("d")))}, texts{"deletion"}, nil},
 		"a second deletion":                     {"old", writes{over(itsVersion, edit("a")), after("a", deletion("d")), after("d", edit("b")), after("b", deletion("e"))}, texts{"deletion", "deletion"}, nil},

@@ -1,7 +1,6 @@
 package outbox
 
 import (
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
@@ -24,10 +23,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-var (
-	incident = must(identity.NewIncident("flood", rand.Reader))
-	ada, bo  = must(incident.Enroll("ada", rand.Reader)), must(incident.Enroll("bo", rand.Reader))
-)
+var ada, bo = must(identity.Load("testdata/d3c70b5/ada.id")), must(identity.Load("testdata/d3c70b5/bo.id"))
 
 // owner is a real core with its outbox, in virtual time. It is alone until it meets its neighbour.
 type owner struct {
