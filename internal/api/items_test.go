@@ -226,15 +226,15 @@ func TestLaterPagesKeepTheFirstCursor(t *testing.T) {
 }
 
 func TestAQueuedWriteCanBeSeenAndRemovedButNotOvertaken(t *testing.T) {
-	r, _ := newScripted(t, Access{})
-	place := r.want(202, "PUT /v1/items/me/victim?queue=ok&wait=0", "cellar", "Idempotency-Key: k").Header().Get("Location")
+	r := loneDevice(t)
+	place := r.want(202, "PUT /v1/items/me/victim?queue=ok&wait=0", "cellar", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0").Header().Get("Location")
 	r.want(422, "PUT /v1/items/me/victim?queue=ok&wait=0", "attic", "Idempotency-Key: k")
 	r.want(409, "PUT /v1/items/me/victim", "attic")
 	listed := decode[schema.Outbox](r.want(200, "GET /v1/outbox", "")).Writes
 	if len(listed) != 1 || listed[0].State != "waiting" || r.want(200, "GET "+place, "").Body.String() != "cellar" {
 		t.Errorf("queued %+v", listed)
 	}
-	if status := decode[schema.Status](r.want(200, "GET /v1/status", "")); len(status.Risks) != 1 {
+	if status := decode[schema.Status](r.want(200, "GET /v1/status", "")); !strings.Contains(strings.Join(status.Risks, ""), "wait in the outbox") {
 		t.Errorf("risks %q", status.Risks)
 	}
 	r.want(204, "DELETE "+place, "")

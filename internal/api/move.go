@@ -17,6 +17,7 @@ const maxHandoverTo = 64
 type recordDevice interface {
 	archive.Device
 	outbox.Host
+	outbox.Results
 	WithoutBackup() int
 	Holdup() core.Holdup
 }

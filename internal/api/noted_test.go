@@ -22,6 +22,6 @@ func TestAKeyedWriteIsRefusedOnlyOnceTheDiskHasNotedIt(t *testing.T) {
 	refuses(http.StatusServiceUnavailable, 1, "PUT /v1/items/me/note", "Idempotency-Key: b", "Cairn-Repeat-After-Ms: 0")
 	refuses(http.StatusServiceUnavailable, 0, "PUT /v1/items/me/note")
 
-	r.want(http.StatusAccepted, "PUT /v1/items/me/note?queue=ok&wait=0", "2 trapped")
+	d.write = core.WriteResult{Outcome: writing.Behind}
 	refuses(http.StatusConflict, 1, "PUT /v1/items/me/note", "Idempotency-Key: c")
 }

@@ -31,17 +31,17 @@ func TestAWriteThatWaitedOutAPauseIsCarriedOutWithAllThatIsKnownOfItsArrival(t *
 			d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
 			server, conn := New(d, r.server.outbox, Access{}), must(net.Dial("tcp", listener.Addr().String()))
 			defer conn.Close()
-			if c.before+c.after == "" {
-				transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}
-				transport.Protocols.SetUnencryptedHTTP2(true)
-				go transport.RoundTrip(must(http.NewRequestWithContext(t.Context(), "PUT", "http://"+listener.Addr().String()+"/v1/items/me/map", nil)))
-			}
 			fmt.Fprint(conn, c.before)
 			sent := radio.Uptime()
 			if time.Sleep(gap); c.after == head+"x" {
 				sent = radio.Uptime()
 			}
 			fmt.Fprint(conn, c.after)
+			if c.before+c.after == "" {
+				transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}
+				transport.Protocols.SetUnencryptedHTTP2(true)
+				go transport.RoundTrip(must(http.NewRequestWithContext(t.Context(), "PUT", "http://"+listener.Addr().String()+"/v1/items/me/map", nil)))
+			}
 			serve(t, server, listener)
 			if got := <-d.met; (got.Unseen > 0) != c.unseen || sent > got.Arrived+time.Second || sent < got.Arrived-got.Unseen-time.Second {
 				t.Errorf("sent at %v, it is dated up to %v before %v", sent, got.Unseen, got.Arrived)

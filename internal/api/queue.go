@@ -30,6 +30,9 @@ func (s *Server) queue(w http.ResponseWriter, r request, write core.WriteRequest
 	if err := checkLabels(r, write, entry.Write.Type, entry.Write.Place, "is in the outbox"); err != nil {
 		return err
 	}
+	if write.Delete {
+		s.outbox.CatchUp(s.device)
+	}
 	w.Header().Set("Location", fmt.Sprintf("/v1/outbox/%d", entry.ID))
 	return writeJSON(w, http.StatusAccepted, s.queuedJSON(entry))
 }
@@ -125,7 +128,9 @@ func (s *Server) removeQueued(w http.ResponseWriter, r request) error {
 		return refuse(http.StatusGatewayTimeout, schema.Unconfirmed, "The disk has stalled. The write may yet be removed, or be saved: look at the outbox again.")
 	case err != nil:
 		return diskFull(err)
-	case !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody):
+	}
+	s.outbox.CatchUp(s.device)
+	if !strings.Contains(strings.Join(r.Header.Values("Prefer"), ","), schema.PreferBody) {
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}

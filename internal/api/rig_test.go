@@ -82,6 +82,7 @@ func (d *scripted) Highest(string) item.Version                    { return 0 }
 func (d *scripted) Tip(string) item.Version                        { return 0 }
 func (d *scripted) Note(core.WriteRequest)                         {}
 func (d *scripted) Queue(uint64, core.WriteRequest)                {}
+func (d *scripted) Settled() []core.WriteResult                    { return nil }
 func (d *scripted) Waiting(string) writing.Waiting                 { return d.waiting }
 func (d *scripted) Unqueue(string, bool) writing.Waiting           { return d.waiting }
 

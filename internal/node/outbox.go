@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
@@ -29,12 +27,11 @@ func (d *Device) Queue(id uint64, request core.WriteRequest) {
 	d.do(func(clock core.Clock) { d.core.Queue(clock, id, request) })
 }
 
-// Settled waits for results of queued writes. It returns none if ctx ends first.
-func (d *Device) Settled(ctx context.Context) []core.WriteResult {
-	select {
-	case <-d.settling:
-	case <-ctx.Done():
-	}
+// Settling has a token when Settled may have more.
+func (d *Device) Settling() <-chan struct{} { return d.settling }
+
+// Settled returns the new results of queued writes.
+func (d *Device) Settled() []core.WriteResult {
 	return look(d, func(core.Clock) (results []core.WriteResult) {
 		results, d.settled = d.settled, nil
 		return results

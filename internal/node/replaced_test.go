@@ -3,16 +3,18 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 )
 
 // Format 2 had a replaced body as a displaced one whose partner was its own device. Two real nodes
 // of that release each edited an item twice with undated keys, and one deleted another.
-func TestReplacedBodiesOfFormat2StayReplaced(t *testing.T) {
+func TestReplacedBodiesOfFormat2OpenAsDisplacedButAlarmNobody(t *testing.T) {
 	home := t.TempDir()
 	if err := os.CopyFS(home, os.DirFS("testdata/41fce4a-edits")); err != nil {
 		t.Fatal(err)
@@ -20,7 +22,9 @@ func TestReplacedBodiesOfFormat2StayReplaced(t *testing.T) {
 	for range 2 { // the first opening raises the format
 		d := must(OpenStopped(must(identity.Load(filepath.Join(home, "ada.id"))), filepath.Join(home, "data")))
 		status := d.Status()
-		if len(status.Displaced) != 1 || status.Displaced[0].Name != "gone" || status.Backups != 2 || strings.Contains(strings.Join(status.Risks, ""), "wrote over") {
+		conflict := slices.ContainsFunc(status.Displaced, func(l core.Listed) bool { return l.Conflict })
+		told := slices.ContainsFunc(d.List(core.Query{}).Items, func(l core.Listed) bool { return l.Displaced != 0 })
+		if len(status.Displaced) != 5 || conflict || told || status.Backups != 2 || strings.Contains(strings.Join(status.Risks, ""), "wrote over") {
 			t.Errorf("the status is %+v", status)
 		}
 		for path, top := range map[string]item.Version{"ada/note": 1886623936578589, "bo/report": 1886623936586870} {

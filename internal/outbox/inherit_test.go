@@ -72,7 +72,8 @@ func TestAWriteOfFormat1Or2IsSavedOverTheVersionBeforeIt(t *testing.T) {
 			d.files, d.card = old, old
 			d.restart()
 			d.ends(texts{"earlier", "written alone"})
-			if l := d.neighbour.List(d.clock(), core.Query{}).Items[0]; !l.AgeAtLeast && (l.Age-d.clock().Wall.Sub(note.came.wall)).Abs() > 2*time.Second {
+			// Format 2 dates it by the device time of its own disk, which this is not.
+			if l := d.neighbour.List(d.clock(), core.Query{}).Items[0]; note.came.time == nil && (l.Age-d.clock().Wall.Sub(note.came.wall)).Abs() > 2*time.Second {
 				t.Errorf("%s, disk lost %t: it is saved as %+v", release, diskLost, l)
 			}
 		}

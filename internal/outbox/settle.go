@@ -19,28 +19,43 @@ func Owns(result writing.Result) bool { return result.ID&resultIDs != 0 }
 
 // Results gives the results of queued writes.
 type Results interface {
-	// Settled waits for the next ones. It returns none if ctx ends first.
-	Settled(context.Context) []writing.Result
+	// Settled returns those that are new.
+	Settled() []writing.Result
+	// Settling has a token when there may be some.
+	Settling() <-chan struct{}
 }
 
 // Drain settles the queued writes as the device is done with them, until ctx ends.
 func (o *Outbox) Drain(ctx context.Context, device Results) {
-	for tidy := o.Settle(); ctx.Err() == nil; {
-		next, cancel := ctx, func() {}
-		if !tidy {
-			next, cancel = context.WithTimeout(ctx, retryAfter)
+	for ctx.Err() == nil {
+		var retry <-chan time.Time
+		if !o.settle(device.Settled) {
+			retry = time.After(retryAfter)
 		}
-		tidy = o.Settle(device.Settled(next)...)
-		cancel()
+		select {
+		case <-device.Settling():
+		case <-retry:
+		case <-ctx.Done():
+		}
 	}
+}
+
+// CatchUp is for after a deletion or a discard, so that its client finds no write listed as waiting that it has ended.
+func (o *Outbox) CatchUp(device Results) {
+	o.host.Sync(stalledAfter)                                                              // results wait for that
+	_, _ = unlessStalled(o, func() (bool, error) { return o.settle(device.Settled), nil }) // failing that, Drain does it
 }
 
 // Settle takes the results of queued writes, if any. It reports whether the folder now shows all results so far.
 // Until then a restart hands such a write on again, and its receipt or its ticket gives it the same end.
 func (o *Outbox) Settle(results ...writing.Result) (tidy bool) {
+	return o.settle(func() []writing.Result { return results })
+}
+
+func (o *Outbox) settle(results func() []writing.Result) (tidy bool) {
 	o.lock()
 	defer o.unlock()
-	for _, result := range results {
+	for _, result := range results() {
 		if q := o.withID(result.ID &^ resultIDs); q != nil {
 			o.end(q, result)
 		}
