@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/writing"
@@ -151,5 +152,16 @@ func TestAWriteThatWasFirstMetBeforeAStartIsNotCalledMeasured(t *testing.T) {
 	d.restart()
 	if _, trust := d.queues(edit("cellar")).Waited(host{d}); trust != history.WallClock {
 		t.Errorf("its trust is %d", trust)
+	}
+}
+
+func TestAWriteThatFindsNoRoomHoldsUpNoOtherItem(t *testing.T) {
+	d, photo := newOwner(t), note("photo")
+	d.neighbour = d.start(bo, fake.NewPool().NewDisk(1), 100_000)
+	photo.Body = make([]byte, 200_000)
+	d.queues(photo, of("photo", edit("later")), note("note"))
+	d.linked = true
+	if d.run(time.Minute); !slices.Equal(d.keys(false), texts{"photo", "later"}) || d.says("note") == "" {
+		t.Errorf("%q wait", d.keys(false))
 	}
 }

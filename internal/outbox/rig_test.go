@@ -44,7 +44,7 @@ type owner struct {
 func newOwner(t *testing.T) *owner {
 	pool := fake.NewPool()
 	d := &owner{t: t, data: pool.NewDisk(1), files: pool.NewDisk(2), now: time.Hour}
-	d.card, d.neighbour = d.files, d.start(bo, pool.NewDisk(3))
+	d.card, d.neighbour = d.files, d.start(bo, pool.NewDisk(3), core.DefaultBudgetBytes)
 	d.cursor = d.neighbour.List(d.clock(), core.Query{}).Cursor
 	d.restart()
 	d.run(3 * time.Second)
@@ -55,10 +55,10 @@ func (d *owner) clock() core.Clock {
 	return core.Clock{Running: d.now, Wall: time.Unix(1_800_000_000, 0).Add(d.now + d.skew)}
 }
 
-func (d *owner) start(id *identity.Identity, data disk.FS) *core.Node {
+func (d *owner) start(id *identity.Identity, data disk.FS, budgetBytes int64) *core.Node {
 	d.starts++
 	return must(core.Start(core.Config{
-		Identity: id, Disk: data, BudgetBytes: core.DefaultBudgetBytes, BitsPerSecond: core.DefaultBitsPerSecond, Boot: fmt.Sprint(d.starts), Seed: [32]byte{d.starts},
+		Identity: id, Disk: data, BudgetBytes: budgetBytes, BitsPerSecond: core.DefaultBitsPerSecond, Boot: fmt.Sprint(d.starts), Seed: [32]byte{d.starts},
 	}, d.clock()))
 }
 
@@ -67,7 +67,7 @@ func (d *owner) restart() {
 	d.data.Crash()
 	d.files.Crash()
 	d.now += time.Second
-	d.node, d.Outbox = d.start(ada, d.data), must(Open(d.card))
+	d.node, d.Outbox = d.start(ada, d.data, core.DefaultBudgetBytes), must(Open(d.card))
 	d.Resume(host{d})
 }
 
