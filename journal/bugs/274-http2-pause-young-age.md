@@ -6,12 +6,10 @@
 
 **Cause.** The system only tells when a connection's last bytes came, and that was taken for the write's arrival.
 
-**Fix.** Where such a write may have lain in the socket for over 2 s more, it gets its place in the order and is not carried out. The answer is 429, which says nothing of an earlier try. Its repeat can be dated.
+**Fix.** The write is saved, and its age is marked as a lower bound. The API gives the core the span in which it arrived, and the core knows nothing of pauses.
+The API still notes the last time in which its process stood still, for this bound alone. Without it, every upload on an idle connection would have such an age.
 
-**Still open.** A repeat that its client has not dated, or that has the key which the device made, is still too young by up to the pause, and is not marked. `TestTheRepeatOfAWriteThatWasLostInAPauseIsNotTooYoung` is expected to fail.
+**Tried.** The first fix gave such a write its place in the order and answered 429, so that its repeat could be dated. A repeat that its client had not dated, or that had the device's own key, was still too young, and unmarked.
+A lower bound was rejected then, since the mark spread to other versions and the write's time counted for nothing in a fork. Its ticket now orders it. A mark as a guess left the age wrong. "Unconfirmed" as the answer failed the black box, since the repeat could then be "not saved".
 
-**Tried.** A lower bound stands for a clock that was set back, so the mark spread to other versions, and the write's time counted for nothing in a fork. A mark as a guess left the age wrong. "Unconfirmed" as the answer failed the black box, since the repeat could then be "not saved".
-
-**Cost.** Writes over HTTP/2 that come during a pause of over 3 s, or in the second after it, must be repeated.
-
-**Test.** `TestAWriteThatMayHaveWaitedOutAPauseMustBeRepeated` and `TestOnlyASharedConnectionLosesTheTimeOfAWriteInAPause`. On real processes the age was 5.2 s for 15.2 s before, and the write is not saved now.
+**Test.** `TestAWriteThatWaitedOutAPauseIsCarriedOutWithAllThatIsKnownOfItsArrival` in `internal/api`. On real processes, a write 1 s into a pause of 10 s, with a ping 7 s after it, was saved and read with `Cairn-Age-At-Least` in 4 cases of 4.

@@ -6,9 +6,8 @@
 
 **Cause.** A version of format 1 cuts its item's list for a day (bug 85), and a queued write that only wall clocks call the later waits for a whole list.
 
-**Fix, in part.** That cut does not count for a write that was sent as a first try after the upgrade, since no release of format 1 can have saved it.
+**Fix.** The lists are gone. A write that an earlier release queued gets a ticket at the first start, in the order of the files, and is judged like any other.
 
-**Still open** for a write that an earlier release queued. Its folder may have been put back, so it may be among the writes that format 1 has not listed. It waits for up to a day, and is not lost.
+**Tried.** The first fix let the cut pass only for writes sent after the upgrade. One queued before it still waited for a day, since its folder may have been put back.
 
-**Test.** `TestANewQueuedWriteAwaitsNoListOfFormat1` in `internal/custody` failed before the fix. On real processes the edit is now saved in about 4 s.
-`TestAnUndatedQueuedWriteMayBeOneOfFormat1` guards the other side. `TestAWriteThatAnEarlierReleaseQueuedIsSavedOverAVersionOfFormat1` is expected to fail.
+**Test.** `TestAWriteOfFormat1Or2IsSavedOverTheVersionBeforeIt` and `TestAnOutboxOfFormat3EndsAsItWouldHave` in `internal/outbox`, on files that real nodes of those releases wrote.
