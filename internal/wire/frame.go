@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// frameFormat rises when messages change their meaning. The envelope stays, so that any build can tell which format it hears.
-	frameFormat = 8
+	// frameFormat parts builds that cannot share the air. A fleet is not upgraded in one moment, so
+	// it stays: a release adds to frames as Kind says. Any build can tell which format it hears.
+	frameFormat = 9
 	headerBytes = 1 + 4 + 8 // format, then the nonce: sender and counter
 	stampBytes  = 3
 	tagBytes    = 12
