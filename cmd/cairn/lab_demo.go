@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/internal/lab/emu"
+	"example.com/cairn/internal/lab/machine"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -47,7 +50,7 @@ func (r *liveRun) demo(cmd *cobra.Command, _ []string) (err error) {
 	// All of it is scored, so that there is a report however soon it is stopped.
 	r.overrides.MeasureFromS = cmp.Or(r.overrides.MeasureFromS, new(0))
 	if r.overrides.Crews == nil {
-		if err := r.sizeToMachine(); err != nil {
+		if err := r.sizeToMachine(cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 	}
@@ -64,16 +67,21 @@ func (r *liveRun) demo(cmd *cobra.Command, _ []string) (err error) {
 	return err
 }
 
-// sizeToMachine takes half of what would fit, which leaves room for a browser.
-func (r *liveRun) sizeToMachine() error {
+// sizeToMachine takes half of what would fit on the idle cores, which leaves room for a browser.
+func (r *liveRun) sizeToMachine(progress io.Writer) error {
+	idle := int(math.Round(machine.IdleCores()))
 	r.overrides.Crews = new(demoMostCrews)
 	if err := r.load(demoScenario); err != nil {
 		return err
 	}
-	machine, err := emu.ThisMachine(&r.Config)
+	here, err := emu.ThisMachine(&r.Config)
 	if err != nil {
 		return badInput(err)
 	}
-	r.overrides.Crews = new(min(max(machine.Holds(r.Scenario)/2/scenario.CrewSize, demoLeastCrews), demoMostCrews))
+	if idle < here.Cores {
+		fmt.Fprintf(progress, "other programs keep %d of %d cores busy, so the demo counts on the rest\n", here.Cores-idle, here.Cores)
+		here.Cores = idle
+	}
+	r.overrides.Crews = new(min(max(here.Holds(r.Scenario)/2/scenario.CrewSize, demoLeastCrews), demoMostCrews))
 	return nil
 }

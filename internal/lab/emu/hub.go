@@ -84,6 +84,12 @@ func (h *hub) now() time.Duration { return h.clock() - h.schedule.Zero }
 
 func (h *hub) begun() bool { return h.schedule.Zero != 0 }
 
+// behind is how much of the air is due and has not been played.
+func (h *hub) behind() time.Duration { return h.now() - h.air.Now() }
+
+// hopelesslyLate reports whether reads end before the air has come to their start. Their figures then say nothing of Cairn.
+func (h *hub) hopelesslyLate() bool { return !h.over && h.behind() > h.district.ReadDeadline() }
+
 // play returns when every part that is present has sent its last records.
 func (h *hub) play(ctx context.Context, interrupt <-chan struct{}) error {
 	defer func() {
@@ -108,6 +114,10 @@ func (h *hub) play(ctx context.Context, interrupt <-chan struct{}) error {
 			h.admit(ctx, c)
 		case <-interrupt:
 			if interrupt = nil; !h.begun() {
+				return ErrInterrupted
+			}
+			if h.records != nil && h.hopelesslyLate() {
+				h.say("stopping with no report, since the lab is %.0f s behind", h.behind().Seconds())
 				return ErrInterrupted
 			}
 			h.say("stopping")

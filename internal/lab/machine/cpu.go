@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"math/big"
+	"runtime"
 	"strings"
+	"time"
 )
 
 // CPU is the time for which cores have been busy so far, in the kernel's clock ticks.
@@ -16,6 +18,15 @@ type CPU struct {
 
 // BusyTime returns the CPU time of this process, and of all that run on its cores.
 func BusyTime() CPU { return busyTime(root) }
+
+// IdleCores watches the machine for a moment, and returns how many of this process's cores nobody was using.
+func IdleCores() float64 {
+	const clockTick = 10 * time.Millisecond
+	began, before := time.Now(), BusyTime()
+	time.Sleep(500 * time.Millisecond)
+	busy := float64(time.Duration(BusyTime().All-before.All)*clockTick) / float64(time.Since(began))
+	return min(max(float64(runtime.NumCPU())-busy, 0), float64(runtime.GOMAXPROCS(0)))
+}
 
 // busyTime sums user and system time, whose fields proc(5) lists.
 func busyTime(root fs.FS) CPU {
