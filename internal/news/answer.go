@@ -98,9 +98,9 @@ func (n *News) hearWant(now time.Duration, from item.DeviceID, r *wire.Reader) {
 }
 
 // offer sends a neighbour the versions that its sketch lacks.
-func (n *News) offer(now time.Duration, to item.DeviceID, hashes []uint32) {
-	for _, s := range n.order.withHashes(hashes) {
-		n.flood.addAsked(s.index, now, to, false, false)
+func (n *News) offer(now time.Duration, to item.DeviceID, items []store.Index) {
+	for _, i := range items {
+		n.flood.addAsked(i, now, to, false, false)
 	}
 }
 

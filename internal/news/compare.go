@@ -49,6 +49,7 @@ type comparison struct {
 	unsketched partMask // the parts whose sketches have yet to be read
 	blurred    bool     // a sketch has had too many differences
 	lacked     []lacked
+	lackedIDs  uint64   // the XOR of the IDs of what the sketched parts have, and this catalog still lacks
 	unnamed    []lacked // notices of the answer that were of no use without their names
 	sketchMass uint64
 
@@ -160,6 +161,7 @@ func (n *News) sendAsk(now time.Duration) {
 // turnToDigest goes on with a digest, and sketches of at least the given detail.
 func (c *comparison) turnToDigest(least detail) {
 	c.method, c.unsketched, c.lacked, c.blurred, c.detail = byDigest, allParts, nil, false, max(c.detail, least)
+	c.lackedIDs = 0
 }
 
 func (n *News) sendWant(now time.Duration, wanted []lacked) {
@@ -203,9 +205,25 @@ func (n *News) askBack(now time.Duration, peer item.DeviceID) {
 
 // received notes a notice that a sketch may have shown to be missing.
 func (c *comparison) received(v *notice) {
-	if len(c.lacked) > 0 {
-		hash := hashOf(v.key, v.Version)
-		c.lacked = slices.DeleteFunc(c.lacked, func(l lacked) bool { return l.hash == hash })
+	hash := hashOf(v.key, v.Version)
+	c.lacked = slices.DeleteFunc(c.lacked, func(l lacked) bool {
+		if l.hash == hash {
+			c.lackedIDs ^= idOf(v.key, v.Version)
+		}
+		return l.hash == hash
+	})
+}
+
+// endSketch follows the arrival of all that the sketches have shown. If the IDs do not
+// add up, a short hash has stood for another version, and filters look for the right one.
+func (n *News) endSketch(now time.Duration) {
+	switch c := &n.compare; {
+	case c.lackedIDs == 0:
+		n.closeGap(now, c.peer, c.sketchMass)
+	case c.filtered:
+		n.endComparison(now) // the next has other salts
+	default:
+		c.beginFilters(now)
 	}
 }
 
@@ -215,7 +233,7 @@ func (n *News) afterNotices(now time.Duration, from item.DeviceID, fed bool, unn
 	switch {
 	case c.due == wire.Never:
 	case c.method == byHashes && len(c.lacked) == 0:
-		n.closeGap(now, c.peer, c.sketchMass)
+		n.endSketch(now)
 	case from == c.peer:
 		if c.tries > 0 && fed {
 			c.due = max(c.due, now+2*n.patience()) // the answer is still coming

@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	minDigestBytes, maxDigestBytes = 6, 128
+	minDigestBytes, maxDigestBytes = 10, 128
 	digestWords                    = maxDigestBytes / 8
-	// So many bits of a digest are left over to check an explanation. Each of the others can account for one change.
-	checkBits = 32
+	// So many bits of a digest are left over to check an explanation, which makes it as sure as an item's key.
+	// Each of the others can account for one change.
+	checkBits = 64
 )
 
 // digest is the XOR of a random pattern for each version in a catalog. Any number of its first bytes is a digest too.
@@ -24,12 +25,17 @@ func scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
+// idOf stands for a version as surely as a key does for an item. No two versions of one item have the same.
+func idOf(key item.Key, version item.Version) uint64 {
+	return scramble(uint64(key) ^ scramble(uint64(version)))
+}
+
 // toggle adds a version or takes it out. Version 0 stands for none.
 func (d *digest) toggle(key item.Key, version item.Version) {
 	if version == 0 {
 		return
 	}
-	seed := scramble(uint64(key) ^ scramble(uint64(version)))
+	seed := idOf(key, version)
 	for word := range d {
 		d[word] ^= scramble(seed + uint64(word)*0x9e3779b97f4a7c15)
 	}

@@ -28,26 +28,28 @@ type filter struct {
 	bits []byte
 }
 
-func (f filter) probe(s slot, number int) (at int, bit byte) {
-	place := scramble(uint64(s.hash)<<32|uint64(f.salt+uint32(number))) % uint64(8*len(f.bits))
+func (f filter) probe(id uint64, number int) (at int, bit byte) {
+	place := scramble(id+uint64(f.salt)+uint64(number)) % uint64(8*len(f.bits))
 	return int(place / 8), 1 << (place % 8)
 }
 
-func (f filter) add(s slot) {
+func (f filter) add(id uint64) {
 	for number := range filterProbes {
-		at, bit := f.probe(s, number)
+		at, bit := f.probe(id, number)
 		f.bits[at] |= bit
 	}
 }
 
-func (f filter) has(s slot) bool {
+func (f filter) has(id uint64) bool {
 	for number := range filterProbes {
-		if at, bit := f.probe(s, number); f.bits[at]&bit == 0 {
+		if at, bit := f.probe(id, number); f.bits[at]&bit == 0 {
 			return false
 		}
 	}
 	return true
 }
+
+func (n *News) idIn(s slot) uint64 { return idOf(n.Store.Entry(s.index).Key, s.version) }
 
 // sendFilter says which versions this device has, from where the last answer ended down to as far as one frame reaches.
 func (n *News) sendFilter(now time.Duration) {
@@ -61,7 +63,7 @@ func (n *News) sendFilter(now time.Duration) {
 	listed := 0
 	for _, s := range slots {
 		if s.index != superseded {
-			f.add(s)
+			f.add(n.idIn(s))
 			listed++
 		}
 	}
@@ -93,7 +95,7 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 		}
 		switch {
 		case s.index == superseded:
-		case f.has(s):
+		case f.has(n.idIn(s)):
 			unmatched--
 		default:
 			lacked = append(lacked, s.index)

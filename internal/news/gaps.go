@@ -62,7 +62,7 @@ func newGaps() gaps {
 }
 
 // fingerprint is what all digests of one state have in common.
-func (s *state) fingerprint() uint64 { return s.digest[0]<<(64-8*minDigestBytes) ^ s.mass }
+func (s *state) fingerprint() uint64 { return s.digest[0] ^ s.mass }
 
 // account takes a neighbour's state, and reports whether this catalog includes it.
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {

@@ -29,6 +29,7 @@ type order struct {
 	dead     int
 }
 
+// hashOf is short, so several versions may have the same. It says what to ask for, and never that something has come.
 func hashOf(key item.Key, version item.Version) uint32 {
 	h := (uint64(key) ^ uint64(version)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 	return uint32((h^h>>29)*0x94d049bb133111eb>>32) &^ 1
@@ -53,7 +54,7 @@ func (o *order) count(i store.Index, e *store.Entry) slot {
 	s := slot{e.Version, hashOf(e.Key, e.Version), i}
 	o.versions[i] = e.Version
 	o.digest.toggle(e.Key, e.Version)
-	o.sketches[partOf(e.Key)].add(markOf(e.Key, s.hash), plus)
+	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
 	o.mass += uint64(e.Version >> item.VersionRandomBits)
 	return s
 }
@@ -76,7 +77,7 @@ func (o *order) raise(i store.Index, e *store.Entry) {
 			at++
 		}
 		o.digest.toggle(e.Key, old)
-		o.sketches[partOf(e.Key)].add(markOf(e.Key, o.slots[at].hash), minus)
+		o.sketches[partOf(e.Key)].count(e.Key, old, minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
 		o.slots[at] = slot{version: old, index: superseded}
 		if o.dead++; o.dead > len(o.slots)/16 {
@@ -97,16 +98,16 @@ func (o *order) between(low, high item.Version) []slot { return o.slots[o.from(l
 // items returns how many items have a version.
 func (o *order) items() int { return len(o.slots) - o.dead }
 
-// withHashes returns the items whose versions have one of the hashes, newest first.
+// withHashes returns all items whose versions have one of the hashes, newest first.
 func (o *order) withHashes(hashes []uint32) (found []slot) {
+	if len(hashes) == 0 {
+		return nil
+	}
 	var likely [1 << 12]bool
 	for _, hash := range hashes {
 		likely[hash>>20] = true
 	}
 	for _, s := range slices.Backward(o.slots) {
-		if len(found) == len(hashes) {
-			break
-		}
 		if likely[s.hash>>20] && s.index != superseded && slices.Contains(hashes, s.hash) {
 			found = append(found, s)
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -86,19 +87,15 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 		return
 	}
 	own := n.order.sketchOf(parts, theirs.width)
-	ours, others, ok := own.compare(&theirs)
-	var missing []lacked
-	var surplus []uint32
-	if ok {
-		missing, surplus = n.sortOut(ours, others)
-	}
+	d, ok := n.sortOut(&own, &theirs)
 	if !asked {
 		switch {
-		case ok && len(missing) == 0:
+		case ok && d.ids == 0:
 			n.closeGap(now, from, mass)
-		case ok && n.late() && (c.due == wire.Never || c.method == byDigest):
+		case len(d.missing) > 0 && n.late() && (c.due == wire.Never || c.method == byDigest):
 			// In a jam, somebody else's answer may come long before this device's own.
-			c.peer, c.method, c.due, c.tries, c.lacked, c.sketchMass = from, byHashes, now, 0, missing, mass
+			c.peer, c.method, c.due, c.tries, c.sketchMass = from, byHashes, now, 0, mass
+			c.lacked, c.lackedIDs = d.missing, d.ids
 		}
 		return
 	}
@@ -111,14 +108,15 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 		c.sketchMass = mass
 	}
 	if ok {
-		n.offer(now, from, surplus)
-		c.lacked, c.unsketched, c.tries = append(c.lacked, missing...), c.unsketched&^parts, 0
+		n.offer(now, from, d.surplus)
+		c.lacked, c.lackedIDs = append(c.lacked, d.missing...), c.lackedIDs^d.ids
+		c.unsketched, c.tries = c.unsketched&^parts, 0
 	} else {
 		c.blurred = true
 	}
 	switch {
 	case c.unsketched == 0 && len(c.lacked) == 0:
-		n.closeGap(now, from, c.sketchMass)
+		n.endSketch(now)
 	case c.unsketched == 0:
 		c.method, c.due = byHashes, now
 	case bits.Len8(uint8(c.unsketched)) <= bits.Len8(uint8(parts)):
@@ -128,14 +126,26 @@ func (n *News) hearSketch(now time.Duration, from item.DeviceID, r *wire.Reader)
 	}
 }
 
-// sortOut tells what each side of a comparison lacks. Of two versions of an
-// item, the other's counts as the newer unless this device remembers replacing it.
-func (n *News) sortOut(ours, theirs []mark) (missing []lacked, surplus []uint32) {
+// difference is what each side of a comparison lacks.
+type difference struct {
+	missing []lacked
+	surplus []store.Index
+	ids     uint64 // the XOR of the IDs of all that is missing, whether or not the sketch has shown it
+}
+
+// sortOut reads the difference of two sketches, unless it is too large. Of two versions
+// of an item, the other's counts as the newer unless this device remembers replacing it.
+func (n *News) sortOut(own, other *sketch) (d difference, ok bool) {
+	ours, theirs, ok := own.compare(other)
+	if !ok {
+		return d, false
+	}
+	d.ids = own.ids ^ other.ids
 	for _, c := range n.changes {
 		if len(theirs) > 0 && c.from != 0 {
 			key := n.Store.Entry(c.index).Key
 			if at := slices.Index(theirs, markOf(key, hashOf(key, c.from))); at >= 0 {
-				theirs = slices.Delete(theirs, at, at+1)
+				theirs, d.ids = slices.Delete(theirs, at, at+1), d.ids^idOf(key, c.from)
 			}
 		}
 	}
@@ -143,12 +153,18 @@ func (n *News) sortOut(ours, theirs []mark) (missing []lacked, surplus []uint32)
 		return slices.ContainsFunc(among, func(m mark) bool { return m.keyTop() == of.keyTop() })
 	}
 	for _, m := range theirs {
-		missing = append(missing, lacked{m.hash(), !rival(m, ours)})
+		d.missing = append(d.missing, lacked{m.hash(), !rival(m, ours)})
 	}
-	for _, m := range ours {
-		if !rival(m, theirs) {
-			surplus = append(surplus, m.hash())
+	hashes := make([]uint32, len(ours))
+	for at, m := range ours {
+		hashes[at] = m.hash()
+	}
+	for _, s := range n.order.withHashes(hashes) {
+		if m := markOf(n.Store.Entry(s.index).Key, s.hash); slices.Contains(ours, m) {
+			if d.ids ^= n.idIn(s); !rival(m, theirs) {
+				d.surplus = append(d.surplus, s.index)
+			}
 		}
 	}
-	return missing, surplus
+	return d, true
 }

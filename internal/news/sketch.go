@@ -32,6 +32,14 @@ func (m mark) cell(row, width int) int { return int(uint16(scramble(uint64(m))>>
 type sketch struct {
 	cells [sketchRows][wideSketch]mark // sums
 	width int
+	// ids is the XOR of its versions' IDs. Marks that are alike cancel, so only this proves that all differences were found.
+	ids uint64
+}
+
+// count adds a version or takes it out.
+func (s *sketch) count(key item.Key, version item.Version, sign mark) {
+	s.add(markOf(key, hashOf(key, version)), sign)
+	s.ids ^= idOf(key, version)
 }
 
 func (s *sketch) add(m, sign mark) {
@@ -44,6 +52,7 @@ const plus, minus mark = 1, 1<<64 - 1
 
 // merge adds a sketch that is at least as wide.
 func (s *sketch) merge(other *sketch) {
+	s.ids ^= other.ids
 	for row := range s.cells {
 		for at, sum := range other.cells[row] {
 			s.cells[row][at%s.width] += sum
@@ -52,6 +61,7 @@ func (s *sketch) merge(other *sketch) {
 }
 
 func (s sketch) write(w *wire.Writer) {
+	w.Fixed(s.ids, 8)
 	for row := range s.cells {
 		for _, sum := range s.cells[row][:s.width] {
 			w.Fixed(uint64(sum), markBytes)
@@ -61,6 +71,7 @@ func (s sketch) write(w *wire.Writer) {
 
 // readSketch takes the rest of a message.
 func readSketch(r *wire.Reader) (s sketch) {
+	s.ids = r.Fixed(8)
 	if s.width = r.Len() / (markBytes * sketchRows); s.width != wideSketch && s.width != narrowSketch {
 		r.Fail()
 		return sketch{}
@@ -87,7 +98,7 @@ func (s *sketch) swamps(other *sketch) bool {
 
 // compare returns the marks that only this sketch has, and those that only the other has. It fails if there are too many.
 func (s sketch) compare(other *sketch) (ours, theirs []mark, ok bool) {
-	rest := s
+	rest := sketch{cells: s.cells, width: s.width}
 	for row := range rest.cells {
 		for at := range rest.width {
 			rest.cells[row][at] -= other.cells[row][at]
