@@ -21,6 +21,8 @@ func (d *device) interfaceRisks() []string {
 	return slices.DeleteFunc(d.status().Risks, func(risk string) bool { return !strings.Contains(risk, "radio0") })
 }
 
+const loseRoute = "ip -6 route delete multicast ff00::/8 dev radio0 table local"
+
 func firewall(hook string) string {
 	return fmt.Sprintf("nft 'table inet wall { chain frames { type filter hook %s priority 0; udp dport 7440 drop; }; }'", hook)
 }
@@ -37,6 +39,7 @@ func TestStatusAndRequestsNameWhatCutsADeviceOff(t *testing.T) {
 		"dormant":    {down + "ip link set radio0 mode dormant;" + up, down + "ip link set radio0 mode default;" + up, "is dormant"},
 		"IPv6 off":   {"echo 1 >" + settings + "disable_ipv6", "echo 0 >" + settings + "disable_ipv6", "IPv6 switched off"},
 		"no address": {"ip -6 address flush dev radio0", down + up, "no link-local IPv6 address"},
+		"no route":   {loseRoute, down + up, "no route for multicast"},
 		"twin address": {
 			"ip -n $AIR address add fe80::ff:fe00:1/64 dev air nodad;" + down + "ip link set radio0 address 02:00:00:00:00:01;" + up,
 			down + "ip link set radio0 address 02:00:00:00:00:02;" + up, "duplicate",

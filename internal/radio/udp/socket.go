@@ -24,6 +24,9 @@ const (
 	neededMTU   = radio.MaxFrameBytes + headerBytes
 	// Frames carry the rare ECN mark ECT(1), as the kernel counts such packets before any firewall sees them.
 	trafficClass = 1
+	// priority puts frames ahead of other programs' packets in the interface's queue, which holds only one frame at a time.
+	// It is the highest that needs no privilege, and does not change how Wi-Fi contends for the air.
+	priority = 6
 )
 
 // everyone is the all-nodes group. Every IPv6 interface is in it without being
@@ -54,6 +57,7 @@ func openSocket(iface *net.Interface) (*socket, error) {
 		return errors.Join(
 			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MULTICAST_LOOP, 0),
 			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_TCLASS, trafficClass),
+			unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY, priority),
 			// Without this, a frame that the interface's queue drops counts as sent.
 			unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_RECVERR, 1),
 		)

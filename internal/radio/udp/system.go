@@ -21,7 +21,7 @@ type interfaceState struct {
 	addressFlags                       []uint64 // of each link-local address
 
 	sent, dropped   uint64 // packets of all programs, on their way out
-	marked, stopped uint64 // on their way in: those with the frames' traffic class, and those that reached no protocol
+	marked, stopped uint64 // on their way in: those with the frames' traffic class, and those that had a route but reached no protocol
 }
 
 func readInterface(name string) (s interfaceState) {
@@ -48,7 +48,8 @@ func readInterface(name string) (s interfaceState) {
 	for _, row := range readRows("/proc/net/dev_snmp6/" + name) {
 		counts[row[0]] = number(row[len(row)-1], 10)
 	}
-	s.marked, s.stopped = counts["Ip6InECT1Pkts"], counts["Ip6InReceives"]-min(counts["Ip6InDelivers"], counts["Ip6InReceives"])
+	received, explained := counts["Ip6InReceives"], counts["Ip6InDelivers"]+counts["Ip6InNoRoutes"]
+	s.marked, s.stopped = counts["Ip6InECT1Pkts"], received-min(explained, received)
 	return s
 }
 
