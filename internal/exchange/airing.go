@@ -102,13 +102,9 @@ func (x *Exchange) noteEdit(now time.Duration, a transfer.Airing) {
 	}
 }
 
-// reaches reports whether what one device sends probably gets to another.
+// reaches reports whether what one device sends probably gets to another. Being in one group does not say so: it may stand in a line.
 func (x *Exchange) reaches(sender, id item.DeviceID) bool {
-	if sender == x.Self {
-		return true
-	}
-	s, l := x.audience.byID[sender], x.audience.byID[id]
-	return sender == id || s != nil && l != nil && s.group == l.group || x.Links.Linked(sender, id) || x.Links.Linked(id, sender)
+	return sender == x.Self || sender == id || x.Links.Linked(sender, id) || x.Links.Linked(id, sender)
 }
 
 // covers reports whether a transfer probably gets to a device, or was meant for its group.

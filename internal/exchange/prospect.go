@@ -38,12 +38,13 @@ func (x *Exchange) prospect(now time.Duration, e *entry, w *want, from source) f
 	}
 	for at := range e.wants {
 		other := &e.wants[at]
-		if !x.speaksFor(now, other, w) {
+		// A teller that has the item by now asks for nothing, though the frame that said so may be lost.
+		if l := a.byID[other.from]; l != nil && l.holds(e.index) || !x.speaksFor(now, other, w) {
 			continue
 		}
 		unreached = unreached.Without(x.Links.Covered(other.from))
-		if member := a.member(other.from); member || other.once <= w.once+sameWorth {
-			if tellers++; from.best != nil && (from.inGroup && member || x.reaches(other.from, from.best.id)) {
+		if a.member(other.from) || other.once <= w.once+sameWorth {
+			if tellers++; from.best != nil && x.reaches(other.from, from.best.id) {
 				return 0
 			}
 		}
