@@ -110,12 +110,16 @@ func (s *Scheduler) Full(now time.Duration) bool {
 // Admits reports whether a write of so many pieces can have the air within its wait, and leave the repairs theirs.
 // If so it counts as begun.
 func (s *Scheduler) Admits(now time.Duration, pieces int, wait time.Duration) bool {
-	ahead := s.ahead(now, Write)
+	grade := WriteGrade(pieces)
+	if grade < Note { // such writes rise as they wait, so any of them may come first
+		grade = Write
+	}
+	ahead := s.ahead(now, grade)
 	air := 2 * time.Duration(ahead+pieces) * s.frameTime // handshakes, losses and strangers take as much again
 	if ahead > ownerFrames && (Need{Since: now, By: now + wait}).overHalf(now, air) {
 		return false
 	}
-	if WriteGrade(pieces) < Note { // a note goes ahead of this device's other writes, and delays no repair
+	if grade < Note { // a note goes ahead of this device's other writes, and delays no repair
 		behindOwn := s.writing > 0 && time.Duration(s.writing+pieces)*s.frameTime > wait
 		if behindOwn || now < s.load.newWritesPaid && s.repairsEndangered(now) {
 			return false
