@@ -23,7 +23,7 @@ const (
 func (x *Exchange) Pursue(now time.Duration, i store.Index) {
 	e := x.table.entry(i)
 	if !e.pursued {
-		e.pursued, e.pursuedAt = true, now
+		e.pursued, e.pursuedAt, e.inVain = true, now, 0 // tries at a lower worth say nothing of this one
 	}
 	if x.pressing(e) {
 		x.prompt(e, now+x.turnToSpeak())
