@@ -15,7 +15,7 @@ import (
 var update = flag.Bool("update", false, "write counters.txt again")
 
 func TestEveryCounterInTheSourceIsScrapedAtZeroFromTheStart(t *testing.T) {
-	counting := regexp.MustCompile(`(?:\b[cC]ount\w*\(|\bcounters\[)"(\w+)"`)
+	counting := regexp.MustCompile(`(?:\b[cC]ount\w*\(|\b[cC]ounters\[)"(\w+)"`)
 	var names []string
 	for _, path := range must(filepath.Glob("../*/*.go")) {
 		if !strings.HasSuffix(path, "_test.go") {
