@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -31,6 +32,9 @@ type layer struct {
 	unfixed  int // at 0,0, which is what programs write for no position
 	unusable int
 	why      error // of the first of those
+
+	wraps    int    // archives around what is being read
+	unpacked uint64 // bytes, from all of them
 }
 
 type position struct {
@@ -76,20 +80,21 @@ func (l *layer) finding() Finding {
 	if err := l.check(); err != nil {
 		return Finding{Remark: err.Error()}
 	}
-	isAstray := astrayAmong(l.positions)
-	var covered, bulk []position
-	for i, p := range l.positions {
+	positions := withoutWorld(l.positions)
+	isAstray := astrayAmong(positions)
+	var covered []position
+	for i, p := range positions {
 		// A shape keeps its far corners, since it may truly reach there.
-		inShape := p.joined || i+1 < len(l.positions) && l.positions[i+1].joined
+		inShape := p.joined || i+1 < len(positions) && positions[i+1].joined
 		if inShape || !isAstray(p) {
 			covered = append(covered, p)
 		}
-		if !isAstray(p) {
-			p.joined = p.joined && !isAstray(l.positions[i-1])
-			bulk = append(bulk, p)
-		}
 	}
-	place := boxAround(bulk).Middle()
+	subject, masked := subjectOf(positions)
+	if !masked {
+		subject = boxAround(bulkOf(positions, isAstray))
+	}
+	place := subject.Middle()
 	if box := boxAround(covered); box.South != box.North || box.West != box.East {
 		place.Extent = box
 	}
@@ -97,7 +102,10 @@ func (l *layer) finding() Finding {
 	for _, kind := range []struct {
 		count int
 		where string
-	}{{l.unfixed, "at 0,0"}, {l.unusable, "not in degrees"}, {len(l.positions) - len(covered), "far from all the rest"}} {
+	}{
+		{l.unfixed, "at 0,0"}, {l.unusable, "not in degrees"},
+		{len(positions) - len(covered), "far from all the rest"}, {len(l.positions) - len(positions), "of a mask around the world"},
+	} {
 		if kind.count > 0 {
 			omitted = append(omitted, fmt.Sprint(kind.count, " ", kind.where))
 		}
@@ -106,6 +114,16 @@ func (l *layer) finding() Finding {
 		return Finding{Place: place}
 	}
 	return Finding{place, "stray positions were left out: " + strings.Join(omitted, ", ")}
+}
+
+func bulkOf(positions []position, isAstray func(position) bool) (bulk []position) {
+	for i, p := range positions {
+		if !isAstray(p) {
+			p.joined = p.joined && !isAstray(positions[i-1])
+			bulk = append(bulk, p)
+		}
+	}
+	return bulk
 }
 
 func (l *layer) check() error {
@@ -147,11 +165,12 @@ type span struct{ west, east float64 }
 
 // boxAround returns the narrowest extent that holds all shapes, by leaving out the widest gap between them.
 func boxAround(positions []position) item.Extent {
-	south, north := 90.0, -90.0
-	for _, p := range positions {
-		south, north = min(south, p.lat), max(north, p.lat)
+	south, north := latitudesOf(positions)
+	var spans []span
+	for shape := range shapesOf(positions) {
+		spans = append(spans, spanOf(shape))
 	}
-	spans, reached := spansOf(positions), math.Inf(-1)
+	reached := math.Inf(-1)
 	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.west, b.west) })
 	for _, s := range spans {
 		reached = max(reached, s.east-360)
@@ -170,16 +189,26 @@ func boxAround(positions []position) item.Extent {
 	return item.ExtentOf(south, west, north, east)
 }
 
-// spansOf returns each shape's span.
-func spansOf(positions []position) (spans []span) {
-	for len(positions) > 0 {
-		n := 1
-		for n < len(positions) && positions[n].joined {
-			n++
-		}
-		spans, positions = append(spans, spanOf(positions[:n])), positions[n:]
+func latitudesOf(positions []position) (south, north float64) {
+	south, north = 90, -90
+	for _, p := range positions {
+		south, north = min(south, p.lat), max(north, p.lat)
 	}
-	return spans
+	return south, north
+}
+
+// shapesOf gives each marker, line and outline.
+func shapesOf(positions []position) iter.Seq[[]position] {
+	return func(yield func([]position) bool) {
+		for start, end := 0, 1; start < len(positions); start, end = end, end+1 {
+			for end < len(positions) && positions[end].joined {
+				end++
+			}
+			if !yield(positions[start:end]) {
+				return
+			}
+		}
+	}
 }
 
 // spanOf returns a span that starts from -180 up to 180.

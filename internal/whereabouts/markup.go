@@ -15,9 +15,16 @@ import (
 // maxTokenBytes bounds a tag or a text. Only a packed file can have more.
 const maxTokenBytes = 2 << 20
 
-// markup reads KML or GPX.
+// formats are named by a file's first element. Programs leave out KML's own, and start at any of its features.
+var formats = map[string]string{
+	"kml": "KML", "document": "KML", "folder": "KML", "placemark": "KML", "groundoverlay": "KML",
+	"gpx": "GPX", "event": cursorOnTarget, "events": cursorOnTarget,
+}
+
+// markup reads KML, GPX or Cursor on Target.
 type markup struct {
 	*layer
+	root    string
 	text    []byte             // since the last tag
 	numbers map[string]float64 // the parts of a KML box or location
 }
@@ -25,7 +32,17 @@ type markup struct {
 // readMarkup uses HTML's tokenizer, which passes over what XML forbids and files still
 // have: a bare & or <, control characters, and text in another encoding than is declared.
 func (l *layer) readMarkup(r io.Reader) (isLayer bool, _ error) {
-	m, tokens, root := markup{layer: l}, html.NewTokenizer(r), ""
+	seen := func() int { return len(l.positions) + l.unfixed + l.unusable }
+	m, before := markup{layer: l}, seen()
+	err := m.read(html.NewTokenizer(r))
+	// Other XML has documents and events too, but no positions.
+	if m.root != "kml" && m.root != "gpx" && seen() == before {
+		return false, nil
+	}
+	return true, err
+}
+
+func (m *markup) read(tokens *html.Tokenizer) error {
 	tokens.AllowCDATA(true)
 	tokens.SetMaxBuf(maxTokenBytes)
 	for ended := false; ; {
@@ -33,30 +50,30 @@ func (l *layer) readMarkup(r io.Reader) (isLayer bool, _ error) {
 		switch kind := tokens.Next(); kind {
 		case html.ErrorToken:
 			if err = tokens.Err(); err == io.EOF && ended {
-				return true, nil
+				return nil
 			} else if err == io.EOF {
 				err = errors.New("the file is cut short")
 			}
-			return root != "", fmt.Errorf("its %s cannot be read: %w", strings.ToUpper(root), err)
+			return fmt.Errorf("its %s cannot be read: %w", formats[m.root], err)
 		case html.TextToken:
 			m.text = append(m.text, tokens.Text()...)
 			m.text = m.text[:min(len(m.text), maxTokenBytes)]
 		case html.StartTagToken, html.SelfClosingTagToken:
 			tokens.NextIsNotRawText() // KML's Style is not HTML's
 			name := localName(tokens)
-			if root == "" && name != "kml" && name != "gpx" {
-				return false, nil
-			} else if root == "" {
-				root, ended = name, kind == html.SelfClosingTagToken
+			if m.root == "" && formats[name] == "" {
+				return nil
+			} else if m.root == "" {
+				m.root, ended = name, kind == html.SelfClosingTagToken
 			}
 			err = m.open(name, tokens)
 		case html.EndTagToken:
 			name := localName(tokens)
-			ended = ended || root != "" && name == root
+			ended = ended || m.root != "" && name == m.root
 			err = m.close(name)
 		}
 		if err != nil {
-			return root != "", err
+			return err
 		}
 	}
 }
@@ -68,7 +85,10 @@ func localName(tokens *html.Tokenizer) string {
 }
 
 func (m *markup) open(name string, tokens *html.Tokenizer) error {
-	switch m.text = m.text[:0]; name {
+	if m.text = m.text[:0]; formats[m.root] == cursorOnTarget {
+		return m.openInEvent(name, tokens)
+	}
+	switch name {
 	case "coordinates", "track", "trkseg", "rte":
 		m.begin()
 	case "latlonbox", "location":
@@ -120,22 +140,28 @@ func parseDegrees(text string) (_ float64, ok bool) {
 	return degrees, true
 }
 
-// addAttributes takes a point of GPX. One that is left blank counts as 0,0.
+// addAttributes takes a point of GPX or Cursor on Target. One that is left blank counts as 0,0.
 func (m *markup) addAttributes(tokens *html.Tokenizer) error {
-	var lat, lon []byte
-	for more := true; more; {
-		var key, value []byte
-		switch key, value, more = tokens.TagAttr(); string(key) {
-		case "lat":
-			lat = value
-		case "lon":
-			lon = value
-		}
-	}
-	if len(lat) == 0 || len(lon) == 0 {
+	degrees := attributes(tokens, "lat", "lon")
+	if degrees[0] == "" || degrees[1] == "" {
 		return m.add(0, 0)
 	}
-	return m.addText(string(lat), string(lon))
+	return m.addText(degrees[0], degrees[1])
+}
+
+// attributes returns the values that the present tag has for these keys.
+func attributes(tokens *html.Tokenizer, keys ...string) []string {
+	values := make([]string, len(keys))
+	for more := true; more; {
+		var key, value []byte
+		key, value, more = tokens.TagAttr()
+		for i := range keys {
+			if keys[i] == string(key) {
+				values[i] = string(value)
+			}
+		}
+	}
+	return values
 }
 
 func (m *markup) addText(latText, lonText string) error {

@@ -19,7 +19,8 @@ type Finding struct {
 	Remark string // for a person: why there is no place, or what was left out of it
 }
 
-// Of reads a JPEG, PNG, WebP, TIFF, HEIF or AVIF photo of any size, or a GeoJSON, KML, KMZ or GPX layer that fits in an item.
+// Of reads a JPEG, PNG, WebP, TIFF, HEIF or AVIF photo of any size, or a layer that fits in an item:
+// GeoJSON, KML, GPX or Cursor on Target, bare or packed, as in a KMZ or a TAK data package.
 func Of(file []byte) Finding {
 	if isPhoto(file) {
 		place, err := ofPhoto(file)
@@ -43,17 +44,19 @@ func Of(file []byte) Finding {
 
 // read goes by a file's content, since an item's name and type may say anything.
 func (l *layer) read(file []byte) (isLayer bool, _ error) {
-	if bytes.HasPrefix(file, []byte("PK\x03\x04")) {
-		return l.readKMZ(file)
+	if isPacked(file) {
+		return l.readPacked(file)
 	}
 	text, _ := io.ReadAll(withoutBOM(bytes.NewReader(file))) // bad UTF-16 is replaced, not refused
-	if bytes.HasPrefix(bytes.TrimLeft(text, spaces), []byte("<")) {
+	if isMarkup(text) {
 		return l.readMarkup(bytes.NewReader(text))
 	}
 	return l.readGeoJSON(text)
 }
 
 const spaces = " \t\r\n"
+
+func isMarkup(text []byte) bool { return bytes.HasPrefix(bytes.TrimLeft(text, spaces), []byte("<")) }
 
 // withoutBOM also turns UTF-16 into UTF-8. Other encodings can stay, since only ASCII matters.
 func withoutBOM(r io.Reader) io.Reader {

@@ -58,6 +58,11 @@ func TestNoFileHangsOrExhaustsTheReader(t *testing.T) {
 		"wide JSON":             {`{"type": "Feature", "features": [` + fill("{},", item.MaxBodyBytes) + "{}]}", "no positions"},
 		"a zip bomb":            {zipped("doc.kml", fill(" ", 100_000_000)), "unpacks to over"},
 		"a bomb in parts":       {zipped(slices.Repeat([]string{"doc.kml", kml(fill(" ", 1_000_000))}, 100)...), "unpacks to over"},
+		"a bomb in archives":    {zipped(slices.Repeat([]string{"a.kmz", zipped("doc.kml", kml(fill(" ", 1_000_000)))}, 100)...), "unpacks to over"},
+		"endless members":       {zipped("a.kmz", zipped(slices.Repeat([]string{"a.kml", ""}, 10_000)...)), "unpacks to over"},
+		"deep archives":         {zipped("a.kmz", zipped("a.kmz", zipped("a.kmz", zipped("doc.kml", floodKML)))), "packed over 3 times"},
+		"wide JSON, packed":     {gzipped(`{"type": "Feature", "features": [` + fill("{},", maxWholeBytes) + "{}]}"), "no positions"},
+		"a gzip bomb":           {gzipped(point + fill(" ", maxUnpackedBytes)), "unpacks to over"},
 		"deep KML":              {packed("<a>"), "no positions"},
 		"one endless tag":       {zipped("doc.kml", "<kml><wpt "+fill("a ", maxUnpackedBytes)), "cannot be read"},
 		"long tags":             {zipped("doc.kml", "<kml>"+strings.Repeat("<wpt "+fill("a ", maxTokenBytes)+">", 7)+"</kml>"), "0,0"},
@@ -80,6 +85,7 @@ func FuzzAnyFileGivesAPlaceOnEarthOrNone(f *testing.F) {
 	for _, file := range []string{
 		atQuay.jpeg(), string(atQuay.tiff()), backwardsHEIC, collection("EPSG:4326", feature(point), feature(floodGeo)), floodKML, floodGPX,
 		overlay("<north>2</north><south>1</south><east>-179</east><west>179</west><rotation>9</rotation>"), zipped("doc.kml", floodKML), utf16(point),
+		zipped("1.cot", event(`<ellipse major="9"/><link point="1,2"/>`), "a.kmz", zipped("doc.kml", floodKML)), gzipped(floodGPX), masked(rectangle(-180, -90, 180, 90)),
 	} {
 		f.Add([]byte(file))
 	}

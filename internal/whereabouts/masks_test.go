@@ -1,0 +1,42 @@
+package whereabouts
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/cairn/internal/item"
+)
+
+func rectangle(west, south, east, north float64) string {
+	return fmt.Sprintf("[[%[1]v, %[2]v], [%[3]v, %[2]v], [%[3]v, %[4]v], [%[1]v, %[4]v], [%[1]v, %[2]v]]", west, south, east, north)
+}
+
+// masked has the flood as its hole.
+func masked(outline string) string {
+	return geometry("Polygon", "["+outline+","+rectangle(9.97, 53.53, 9.99, 53.55)+"]")
+}
+
+func TestAMaskAroundTheWorldIsNoPartOfALayer(t *testing.T) {
+	const world = "<Placemark><LinearRing><coordinates>-180,90 0,90 180,90 180,0 180,-90 0,-90 -180,-90 -180,0 -180,90</coordinates></LinearRing></Placemark>"
+	halves := geometry("MultiPolygon", "[["+rectangle(-180, -90, 0, 90)+"], ["+rectangle(0, -90, 180, 90)+"]]")
+	expectPlaces(t, "of a mask around the world", map[string]layerCase{
+		"to the poles":     {masked(rectangle(-180, -90, 180, 90)), flood},
+		"of a web map":     {masked(rectangle(-179.9, -85.05, 179.9, 85.05)), flood},
+		"twice round":      {masked(rectangle(-360, -89, 360, 89)), flood},
+		"from 0 to 360":    {masked(rectangle(0, -90, 360, 90)), flood},
+		"halves, below it": {collection("", halves, feature(floodGeo)), flood},
+		"in KML":           {strings.Replace(floodKML, "<Placemark>", world+"<Placemark>", 1), flood},
+		"around a country": {geometry("Polygon", "["+rectangle(-180, -90, 180, 90)+","+rectangle(-74, -34, -34, 6)+"]"), over(-34, -74, 6, -34)},
+	})
+}
+
+func TestAVastOutlineDoesNotMoveWhatItSurrounds(t *testing.T) {
+	inEurope := flood
+	inEurope.Extent = item.ExtentOf(35, -10, 70, 40)
+	expectPlaces(t, "", map[string]layerCase{
+		"a mask over a continent":   {masked(rectangle(-10, 35, 40, 70)), inEurope},
+		"a country with an enclave": {geometry("Polygon", "["+rectangle(16, -35, 33, -22)+","+rectangle(27, -31, 29, -28)+"]"), over(-35, 16, -22, 33)},
+		"a district with a hole":    {masked(rectangle(9, 53, 10, 54)), over(53, 9, 54, 10)},
+	})
+}
