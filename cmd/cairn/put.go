@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -98,51 +96,3 @@ func (o *putOptions) run(s *session, args []string) error {
 
 func (o *putOptions) urgencyGiven() bool { return o.given("urgent") }
 func (o *putOptions) relabels() bool     { return o.place != "" || o.extent != "" || o.Type != "" }
-
-func readBodyArgument(s *session, name, file string) ([]byte, error) {
-	if file != "-" {
-		return readBodyFile(s.ctx, file)
-	}
-	// "cairn put map.png" is an easy slip, and must not blank the item.
-	_, missing := os.Stat(name)
-	slip := fmt.Errorf("the item's name comes first, then the file: cairn put %s %[1]s", name)
-	if isTerminal(s.in) {
-		if missing == nil {
-			return nil, slip
-		}
-		fmt.Fprintln(s.log, "Type the body, and end it with Ctrl-D.")
-	}
-	body, err := readBody(s.input(), "the input")
-	if err == nil && len(body) == 0 && missing == nil {
-		return nil, slip
-	}
-	return body, err
-}
-
-// readBodyFile gives way to an interrupt, even if the file is a pipe or on a card that has stalled.
-func readBodyFile(ctx context.Context, path string) ([]byte, error) {
-	var body []byte
-	done := make(chan error, 1)
-	go func() {
-		file, err := os.Open(path)
-		if err == nil {
-			defer file.Close()
-			body, err = readBody(file, path)
-		}
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return body, err
-	case <-ctx.Done():
-		return nil, errInterrupted
-	}
-}
-
-func readBody(r io.Reader, what string) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(r, item.MaxBodyBytes+1))
-	if len(body) > item.MaxBodyBytes {
-		return nil, fmt.Errorf("%s is too large: an item holds up to %d bytes, so shrink it or cut it into tiles", what, item.MaxBodyBytes)
-	}
-	return body, err
-}

@@ -8,6 +8,7 @@ import (
 	"mime"
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -94,7 +95,7 @@ func (s *session) listsOwn(name string) bool {
 // complete fills in what the flags leave open. If relabelling, the same body again is no edit, and stays urgent.
 func (o *putOptions) complete(d *draft, relabelling bool) {
 	d.options = o.options()
-	d.options.Type = cmp.Or(o.Type, d.contentType())
+	d.options.Type = cmp.Or(o.Type, withoutFalseCharset(d.contentType(), d.body))
 	if relabelling && d.hasSameBody() && !o.urgencyGiven() {
 		d.options.Urgent = d.earlier.Urgent
 	}
@@ -160,8 +161,21 @@ func (d *draft) contentType() string {
 	if otherExtension || slices.Contains(unchosenTypes, earlier) || kindOf(d.body) != kindOf(d.earlier.Body) || misreads(earlier, d.body) {
 		return guess
 	}
+	if earlier == baseType(guess) && !utf8.Valid(d.earlier.Body) { // it lacks a charset only for that body's sake
+		return guess
+	}
 	return earlier
 }
+
+// withoutFalseCharset drops a claim of UTF-8 that the body does not bear out. Which other encoding it has, no program can tell.
+func withoutFalseCharset(contentType string, body []byte) string {
+	if utf8.Valid(body) {
+		return contentType
+	}
+	return utf8Claim.ReplaceAllString(contentType, "") // package mime would respell a caption
+}
+
+var utf8Claim = regexp.MustCompile(`(?i);\s*charset=(utf-?8|"utf-?8")`)
 
 // kindOf also tells markup, such as SVG, and JSON from plain words, which net/http does not.
 func kindOf(body []byte) string {

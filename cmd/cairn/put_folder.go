@@ -7,16 +7,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
 )
-
-// hiddenElsewhere are what Windows and macOS leave in a folder, unseen by whoever made it.
-var hiddenElsewhere = []string{"Thumbs.db", "desktop.ini", "__MACOSX"}
 
 // folderFile is one file of a folder, and what became of it.
 type folderFile struct {
@@ -68,7 +64,7 @@ func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*fol
 		if err != nil || path == "." {
 			return err
 		}
-		if strings.HasPrefix(entry.Name(), ".") || slices.Contains(hiddenElsewhere, entry.Name()) {
+		if isHidden(entry.Name()) {
 			if fmt.Fprintf(s.log, "Skipped %s, which is hidden.\n", file); entry.IsDir() {
 				return fs.SkipDir
 			}
@@ -79,6 +75,10 @@ func (o *putOptions) listFolder(s *session, prefix, folder string) (files []*fol
 		}
 		if info, err := os.Stat(file); err == nil && !info.Mode().IsRegular() {
 			fmt.Fprintf(s.log, "Skipped %s, which is neither a file nor a link to one.\n", file)
+			return nil
+		}
+		if servesDatabase(file) {
+			fmt.Fprintf(s.log, "Skipped %s, which is SQLite's own.\n", file)
 			return nil
 		}
 		body, err := readBodyFile(s.ctx, file)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -22,7 +23,7 @@ const firstFixWait = 3 * time.Second
 const filesOwn = "file"
 
 // mapExtensions are of files that are likely to be maps, whether or not their place can be read.
-var mapExtensions = []string{".geojson", ".kml", ".kmz", ".gpx", ".shp", ".gpkg", ".mbtiles", ".pmtiles", ".gml", ".topojson", ".pdf"}
+var mapExtensions = []string{".geojson", ".kml", ".kmz", ".gpx", ".cot", ".zip", ".gz", ".dpk", ".shp", ".gpkg", ".mbtiles", ".pmtiles", ".gml", ".topojson", ".pdf"}
 
 // parsePlace turns --place and --extent into degrees.
 func (o *putOptions) parsePlace(s *session) error {
@@ -98,6 +99,9 @@ func (o *putOptions) warn(s *session, d *draft) {
 	if d.earlier.Urgent && !d.options.Urgent && !o.urgencyGiven() {
 		fmt.Fprintf(s.log, "%s will no longer be urgent. --urgent keeps it so.\n", d.name)
 	}
+	if o.Type == "" && strings.HasPrefix(d.options.Type, "text/") && !strings.Contains(d.options.Type, "charset=") && !utf8.Valid(d.body) && !d.changesNothing() {
+		fmt.Fprintf(s.log, "%s is not in UTF-8, so readers may see wrong letters. Save it as UTF-8, or name its charset in --type.\n", d.name)
+	}
 	isMap := strings.HasPrefix(d.options.Type, "image/") || slices.ContainsFunc([]string{d.file, d.name}, func(name string) bool {
 		return slices.Contains(mapExtensions, strings.ToLower(filepath.Ext(name)))
 	})
@@ -115,7 +119,7 @@ func (o *putOptions) warn(s *session, d *draft) {
 	case !d.place.Known && remark != "":
 		o.unplaced.add(d.name, remark+". --place LAT,LON gives it one")
 	case !d.place.Known && isMap:
-		o.unplaced.add(d.name, "it is not GeoJSON, KML, KMZ, GPX or a photo with EXIF. --place LAT,LON gives it one")
+		o.unplaced.add(d.name, "it is not GeoJSON, KML, KMZ, GPX or a photo with EXIF, and holds no such layer or TAK marker. --place LAT,LON gives it one")
 	case remark != "" && !strings.HasPrefix(d.options.Type, "image/") && o.extent == "" && !d.changesNothing():
 		fmt.Fprintf(s.log, "%s gets no extent from its file: %s.\n", d.name, remark)
 	}

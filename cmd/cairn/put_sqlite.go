@@ -1,0 +1,69 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+)
+
+// A GeoPackage, an MBTiles file or any other SQLite database keeps edits in files beside it, while it is open and after a crash.
+
+const (
+	sqliteMagic = "SQLite format 3\x00"
+
+	walSuffix     = "-wal"     // edits that the database may not have yet
+	journalSuffix = "-journal" // what undoes an edit of which the database has only a part
+	indexSuffix   = "-shm"
+)
+
+// checkDatabase refuses a database that is not whole without a file beside it.
+func checkDatabase(file *os.File) error {
+	if headOf(file) != sqliteMagic {
+		return nil
+	}
+	// This finds the file behind a link or the standard input.
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	if err != nil {
+		path = file.Name()
+	}
+	for _, suffix := range []string{walSuffix, journalSuffix} {
+		// SQLite is done with one that it has emptied, or whose head it has zeroed.
+		if head, err := headAt(path + suffix); err != nil {
+			return err
+		} else if strings.Trim(head, "\x00") != "" {
+			return fmt.Errorf("%s may not be whole without the edits in %[1]s%s: close it in the program that has it open, or open and close it once", path, suffix)
+		}
+	}
+	return nil
+}
+
+// servesDatabase reports whether a file is one of those. A reader's SQLite would apply it to any later version of the database.
+func servesDatabase(path string) bool {
+	for _, suffix := range []string{walSuffix, journalSuffix, indexSuffix} {
+		if database, ok := strings.CutSuffix(path, suffix); ok {
+			head, _ := headAt(database) // its own turn reports that
+			return head == sqliteMagic
+		}
+	}
+	return false
+}
+
+// headAt returns "" if there is no such file.
+func headAt(path string) (string, error) {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return "", nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	return headOf(file), nil
+}
+
+func headOf(file io.ReaderAt) string {
+	head := make([]byte, len(sqliteMagic))
+	size, _ := file.ReadAt(head, 0) // a file may be shorter
+	return string(head[:size])
+}
