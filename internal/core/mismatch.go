@@ -3,6 +3,8 @@ package core
 import (
 	"fmt"
 	"time"
+
+	"example.com/cairn/internal/item"
 )
 
 // mismatchFor is how long a device of another radio format is reported after its last frame.
@@ -35,6 +37,11 @@ func (n *Node) mismatchRisks() []string {
 	if m.Theirs > m.Ours {
 		older = "this device"
 	}
-	return []string{fmt.Sprintf("%s is in range but speaks radio format %d, and this device speaks format %d, so they share nothing. Upgrade Cairn on %s.",
-		n.nameOf(m.From), m.Theirs, m.Ours, older)}
+	// Of a frame of another format only the sender's ID can be read.
+	name, hint := n.bestName(m.From, n.noteOfDevice(heardNote(m.From)).name), ""
+	if item.IDOf(name) != m.From {
+		name, hint = "A device that this one has never met", fmt.Sprintf(" Its name is in the incident's folder, in the file devices/%08x.", uint32(m.From))
+	}
+	return []string{fmt.Sprintf("%s is in range but speaks radio format %d, and this device speaks format %d, so they share nothing.%s Upgrade Cairn on %s.",
+		name, m.Theirs, m.Ours, hint, older)}
 }

@@ -1,0 +1,11 @@
+# 430. The warning to upgrade names "#9250b991"
+
+**Cause.** Of a frame of another format only the sender's ID can be read. Its name was looked for among the live neighbours and the catalog's owners, so a
+device that owned nothing had none after the restart for an upgrade.
+
+**Fix.** The notes of who has been heard of have the name too. For a device that was never met, the warning says so, and gives the file in the incident's
+folder that holds its name.
+
+**Not chosen.** A name in the envelope costs air in every frame, and released builds would not send it.
+
+**Test.** `TestADeviceOfAnotherFormatThatOwnsNothingCanBeFound`.
