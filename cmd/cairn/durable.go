@@ -3,22 +3,43 @@ package main
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
-	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/internal/disk"
 )
 
-// createDurably leaves no file unless it is whole and on the disk, which may be a stick about to be pulled.
+// createDurably is disk.Create, and blames the command line for a file that cannot even be begun.
 func createDurably(path string, fill func(io.Writer) error) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	begun := false
+	err := disk.Create(path, func(file io.Writer) error { begun = true; return fill(file) })
+	if !begun {
 		return badInput(err)
 	}
-	if err = errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
+	return err
+}
+
+// syncRedirected makes output durable that the shell has sent to a file.
+func syncRedirected(out io.Writer) error {
+	if file, ok := out.(*os.File); ok {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file.Sync()
+		}
 	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
+	return nil
+}
+
+// syncLabResults makes durable what a lab command has left in its --out. The lab's packages write it without waiting for the disk.
+func syncLabResults(command *cobra.Command) error {
+	const devicesData = "part-*" // which is no result, and can take gigabytes
+	out := command.Flags().Lookup("out")
+	if command.Parent() != labCommand || out == nil || out.Value.String() == "" {
+		return nil
+	}
+	if err := disk.SyncTree(out.Value.String(), devicesData); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return nil // it wrote nothing, or another part of the run has renamed a file
 }

@@ -57,7 +57,7 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 		return badInput(errors.New("name a FILE, or send the output to a pipe"))
 	} else {
 		s.out = s.log // the file has the output to itself
-		err = fill(s.rawOut)
+		err = cmp.Or(fill(s.rawOut), syncRedirected(s.rawOut))
 	}
 	if errors.Is(err, archive.ErrNoMatch) || errors.Is(err, client.ErrNotFound) {
 		return exitError{exitUnreachable, fmt.Errorf("nothing was exported: %w", archive.ErrNoMatch)}

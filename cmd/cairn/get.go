@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/disk"
 )
 
 type getOptions struct {
@@ -63,7 +64,7 @@ func (o *getOptions) run(s *session, args []string) error {
 	case got.Unchanged:
 		return nil
 	case o.file != "":
-		return replaceFile(o.file, got.Body)
+		return disk.SetContent(o.file, got.Body)
 	case s.asJSON:
 		return nil
 	}

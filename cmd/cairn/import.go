@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/store"
 )
@@ -80,6 +81,9 @@ func (s *session) importFile(stopped stoppedDevice, path string) (imported clien
 		return s.Import(s.ctx, metered)
 	}
 	err = stopped.open(node.OpenStopped, func(device *node.Device) (err error) {
+		if disk.InMemory(stopped.dataDir) {
+			fmt.Fprintln(s.log, node.InMemoryRisk)
+		}
 		imported, err = archive.Import(metered, device)
 		return err
 	})

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,9 @@ func run() int {
 		return err
 	}
 	command, err := rootCommand.ExecuteContextC(ctx)
+	if accepted { // a run that has broken a promise fails, and its records matter most
+		err = cmp.Or(err, syncLabResults(command))
+	}
 	if labPulse.stop(); err == nil {
 		return 0
 	}

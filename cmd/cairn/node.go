@@ -124,6 +124,9 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		scheme = "https"
 	}
 	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())
+	if o.labRadio == "" && device.InMemory() {
+		fmt.Fprintln(log, node.InMemoryRisk)
+	}
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/cairn/internal/archive"
+	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 )
 
@@ -62,7 +63,7 @@ func (o *unpackOptions) run(cmd *cobra.Command, args []string) (err error) {
 	}()
 	unpacked, err := o.unpack(&s, args[0], incident)
 	if err != nil && !errors.Is(err, archive.ErrUnwritten) && unpacked.Files+unpacked.Deletions > 0 {
-		err = errors.Join(err, o.writeLacks(fmt.Sprintf("This is only part of the export. Unpacking stopped: %v.", err)))
+		err = errors.Join(err, o.finish(fmt.Sprintf("This is only part of the export. Unpacking stopped: %v.", err)))
 	}
 	if errors.Is(err, archive.ErrBadFile) {
 		return badInput(err)
@@ -106,14 +107,15 @@ func (o *unpackOptions) noteGaps(s *session, result *unpackResult) error {
 	if result.Refused > 0 && result.Files+result.Deletions > 0 { // the command's error says it too
 		sentences = append(sentences, fmt.Sprintf("NOT in this folder: %s. %s", formatCount(result.Refused, "damaged version"), strings.Join(result.Reasons, "; ")))
 	}
-	if len(sentences) == 0 {
-		return nil
-	}
-	return o.writeLacks(sentences...)
+	return o.finish(sentences...)
 }
 
-func (o *unpackOptions) writeLacks(sentences ...string) error {
-	if err := os.WriteFile(filepath.Join(o.out, "lacks.txt"), []byte(asText(strings.Join(sentences, "\n"))+"\n"), 0o600); err != nil {
+// finish notes what the folder lacks, if anything, and makes all of it durable.
+func (o *unpackOptions) finish(lacks ...string) (err error) {
+	if len(lacks) > 0 {
+		err = os.WriteFile(filepath.Join(o.out, "lacks.txt"), []byte(asText(strings.Join(lacks, "\n"))+"\n"), 0o600)
+	}
+	if err = cmp.Or(err, disk.SyncTree(o.out, "")); err != nil {
 		return fmt.Errorf("%w: %w", archive.ErrUnwritten, err)
 	}
 	return nil

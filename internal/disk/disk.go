@@ -85,7 +85,8 @@ type Dir struct {
 
 // Open makes the folder if need be, and locks it until Close or the end of the process.
 func Open(dir string) (*Dir, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	// The folder's own name is synced when it is claimed.
+	if err := cmp.Or(MakeFolder(filepath.Join(dir, "..")), os.MkdirAll(dir, 0o700)); err != nil {
 		return nil, err
 	}
 	m, err := openMount(dir)
@@ -117,24 +118,12 @@ func (d *Dir) claim() error {
 		return err
 	}
 	// The sync keeps a power loss from taking the whole new folder. A disk that takes no changes must still be read.
-	if err = d.handle.Chmod(0o700); err == nil {
+	// Only its owner may set a folder's mode. In another's, the files are private all the same.
+	if err = d.handle.Chmod(0o700); err == nil || errors.Is(err, fs.ErrPermission) {
 		err = SyncName(d.path)
 	}
 	if errors.Is(err, syscall.EROFS) || isDamage(err) {
 		d.unnamed = true
-		return nil
-	}
-	return err
-}
-
-// SyncName makes the name of a new file or folder durable. It leaves that to the system
-// in a folder that this user may enter but not read, or whose file system syncs no folders.
-func SyncName(path string) error {
-	parent, err := os.Open(filepath.Join(path, ".."))
-	if err == nil {
-		err = errors.Join(parent.Sync(), parent.Close())
-	}
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) {
 		return nil
 	}
 	return err

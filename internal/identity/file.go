@@ -67,7 +67,7 @@ func (r Revocation) fields() revocationFields {
 // Save writes the incident's keys into dir, for this user alone. If there are
 // keys already, the error wraps fs.ErrExist.
 func (in *Incident) Save(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeFolder(dir); err != nil {
 		return err
 	}
 	file := keyFile{Kind: incidentKind, Incident: in.Name, SigningKey: in.key.Seed(), RadioKey: in.radioKey[:]}
@@ -179,13 +179,8 @@ func createJSON(path string, file any) error {
 
 // createPrivate durably writes a file that must not exist yet.
 func createPrivate(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
+	return disk.Create(path, func(file io.Writer) error {
+		_, err := file.Write(data)
 		return err
-	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close(), disk.SyncName(path)); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	})
 }

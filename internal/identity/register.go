@@ -222,10 +222,7 @@ func writeRecord(folder, device string, generation int) (path string, err error)
 	if path = filepath.Join(folder, recordID(device)); generation > 1 {
 		path += fmt.Sprint(".", generation)
 	}
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return "", err
-	}
-	if err := disk.SyncName(folder); err != nil {
+	if err := disk.MakeFolder(folder); err != nil {
 		return "", err
 	}
 	return path, createPrivate(path, []byte(device))

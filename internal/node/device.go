@@ -50,6 +50,7 @@ type Device struct {
 	folder   disk.FS    // the view of dir that the core has
 	hasty    disk.Hasty // the same for the core, which reads under the lock
 	writer   sync.WaitGroup
+	inMemory bool
 
 	mu        sync.Mutex
 	core      *core.Node
@@ -71,7 +72,11 @@ type Device struct {
 
 // Open locks a data folder and starts the core on it.
 func Open(config Config) (*Device, error) {
-	return open(config, bootID(), asItIs)
+	d, err := open(config, bootID(), asItIs)
+	if err == nil {
+		d.inMemory = disk.InMemory(config.DataDir)
+	}
+	return d, err
 }
 
 func asItIs(folder disk.FS) disk.FS {

@@ -12,6 +12,9 @@ import (
 // than the time for which a silent device still counts as a neighbour.
 const heardLately = 12 * time.Second
 
+// InMemoryRisk is the risk of a data folder on tmpfs, on a RAM disk, or in an overlay over either.
+const InMemoryRisk = "The data folder is only in memory, so switching off loses this device's items, backups and outbox, even those called saved. Give --data a folder on a disk."
+
 // Status is the core's status, with what only the driver knows.
 type Status struct {
 	core.Status
@@ -29,9 +32,15 @@ func (d *Device) Status() Status {
 		if d.radio != nil {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
+		if d.inMemory {
+			status.Risks = append(status.Risks, InMemoryRisk)
+		}
 		if status.WrongKey {
 			status.Risks = append(status.Risks, "Other radios are in range, but this incident's key opens none of their frames: unless one side is revoked, check that every device was enrolled from the same incident folder.")
 		}
 		return status
 	})
 }
+
+// InMemory reports whether the device runs InMemoryRisk.
+func (d *Device) InMemory() bool { return d.inMemory }

@@ -1,0 +1,124 @@
+package disk
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// errIrreplaceable says that no new file could be what the old one is, apart from its content.
+var errIrreplaceable = errors.New("no other file can take its place")
+
+// SetContent durably changes the content of a user's file and nothing else, or makes the file. If it fails, the old content stays.
+func SetContent(path string, content []byte) error {
+	old, err := os.Stat(path)
+	if err != nil {
+		return swap(path, content, nil)
+	}
+	if !old.Mode().IsRegular() { // a pipe or a device has no content to lose
+		return os.WriteFile(path, content, 0)
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	// A folder may be closed to a user who can write the file, and a file that is mounted into a container is busy.
+	if err = swap(path, content, old); errors.Is(err, errIrreplaceable) || IsReadOnly(err) || errors.Is(err, syscall.EBUSY) {
+		return overwrite(path, content)
+	}
+	return err
+}
+
+// swap puts a new file in the old one's place, so that a reader or a power cut finds one of the two whole.
+func swap(path string, content []byte, old fs.FileInfo) error {
+	mode := fs.FileMode(0o666)
+	if old != nil {
+		mode = 0o600 // until it has the old one's
+	}
+	draft, err := os.OpenFile(filepath.Join(filepath.Dir(path), ".cairn-"+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if _, err = draft.Write(content); err == nil && old != nil && !makeAlike(draft, path, old) {
+		err = errIrreplaceable
+	}
+	if err = errors.Join(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	return SyncName(path)
+}
+
+// makeAlike gives a draft the owner, group, mode and extended attributes of a file, and reports whether it can then stand for it.
+// It sets only what differs, since a file system such as FAT refuses the rest.
+func makeAlike(draft *os.File, path string, old fs.FileInfo) bool {
+	made, err := draft.Stat()
+	if err != nil {
+		return false
+	}
+	has, wants := made.Sys().(*syscall.Stat_t), old.Sys().(*syscall.Stat_t)
+	return wants.Nlink == 1 && // its other names would keep the old content
+		(has.Uid == wants.Uid && has.Gid == wants.Gid || draft.Chown(int(wants.Uid), int(wants.Gid)) == nil) &&
+		copyAttributes(draft.Name(), path) == nil &&
+		(made.Mode() == old.Mode() || draft.Chmod(old.Mode()) == nil)
+}
+
+// copyAttributes carries over access lists and security labels, and takes away those that came from the folder.
+func copyAttributes(to, from string) (err error) {
+	has, wants := attributesOf(to), attributesOf(from)
+	for name := range has {
+		if _, wanted := wants[name]; !wanted {
+			err = errors.Join(err, unix.Removexattr(to, name))
+		}
+	}
+	for name, value := range wants {
+		if had, ok := has[name]; !ok || !bytes.Equal(had, value) {
+			err = errors.Join(err, unix.Setxattr(to, name, value, 0))
+		}
+	}
+	return err
+}
+
+// attributesOf returns the extended attributes that this user can read. Many file systems have none.
+func attributesOf(path string) map[string][]byte {
+	const most = 64 << 10 // Linux's limit for the list, and for a value
+	attributes, buffer := map[string][]byte{}, make([]byte, most)
+	size, err := unix.Listxattr(path, buffer)
+	if err != nil {
+		return nil
+	}
+	for name := range strings.SplitSeq(string(buffer[:size]), "\x00") {
+		if size, err := unix.Getxattr(path, name, buffer); err == nil {
+			attributes[name] = bytes.Clone(buffer[:size])
+		}
+	}
+	return attributes
+}
+
+// overwrite works in the file itself. It puts the old content back after a failure, but a power cut can leave a part of each.
+func overwrite(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	covered, readErr := io.ReadAll(io.LimitReader(file, int64(len(content))))
+	oldSize, err := file.Seek(0, io.SeekEnd)
+	if err = errors.Join(readErr, err); err != nil {
+		return err
+	}
+	if _, err = file.WriteAt(content, 0); err != nil {
+		_, undoErr := file.WriteAt(covered, 0)
+		return errors.Join(err, undoErr, file.Truncate(oldSize), file.Sync())
+	}
+	return errors.Join(file.Truncate(int64(len(content))), file.Sync())
+}
