@@ -33,6 +33,7 @@ type Version struct {
 	Extent         *Extent
 	SameAs         *SameAs // the version that this one only repeats, which is the one for a follow-up to name
 	Displaced      uint64  // a saved version that the owner wrote over unseen, so this may not be the whole story
+	FollowUps      int     // how many the item has; Entry lists them
 	Urgent         bool
 	Age            time.Duration // since its writer handed it over
 	AgeAtLeast     bool          // Age is only a lower bound, since no clock could tell how long a device was off
@@ -173,6 +174,9 @@ func (a answer) version(name string) (v Version, err error) {
 	}
 	if a.header.Get(schema.HeaderDisplaced) != "" {
 		v.Displaced = number(schema.HeaderDisplaced)
+	}
+	if a.header.Get(schema.HeaderFollowUps) != "" {
+		v.FollowUps = int(number(schema.HeaderFollowUps))
 	}
 	if a.header.Get(schema.HeaderSupersededBy) != "" {
 		v.SupersededBy = number(schema.HeaderSupersededBy)

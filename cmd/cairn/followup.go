@@ -5,9 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"mime"
 	"slices"
-	"strconv"
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
@@ -39,22 +37,16 @@ func (o *putOptions) nameSubject(s *session, d *draft, queued []client.QueuedWri
 		}
 	}
 	// The same words move on only to a version that this user has read, or that waits here.
-	if said, ok := aboutOf(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency || !waits) && (!read || seen < said) {
-		if !read && seen > said {
-			fmt.Fprintf(s.log, "%s/%s has changed since this follow-up was written. Get it first, if the follow-up is to head the new version.\n", owner, name)
+	if said, ok := item.About(d.earlier.Type); ok && d.hasSameBody() && (moved || otherUrgency || !waits) && (!read || seen < uint64(said)) {
+		if !read && seen > uint64(said) {
+			fmt.Fprintf(s.log, "%s/%s has changed since this follow-up was written. Get it first, if the follow-up is about the new version.\n", owner, name)
 		}
-		seen = said
+		seen = uint64(said)
 	} else if seen == 0 {
 		return nil
 	}
 	d.options.Type += fmt.Sprintf("; about=%d", seen)
 	return nil
-}
-
-func aboutOf(contentType string) (version uint64, ok bool) {
-	_, parameters, _ := mime.ParseMediaType(contentType) // one that is malformed has none
-	version, err := strconv.ParseUint(parameters["about"], 10, 64)
-	return version, err == nil
 }
 
 // lastSeen returns the version of an item that this user last read or wrote, or else the one that the device lists, or 0.
@@ -90,7 +82,7 @@ func (s *session) lastSeen(owner, name string) (version uint64, read bool, _ err
 		return first, true, err
 	}
 	if floor < listed.Version {
-		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will not head the new one.\n", owner, name)
+		fmt.Fprintf(s.log, "%s/%s has changed since you read it. This follow-up is about the version that you read, and will be shown as that.\n", owner, name)
 	}
 	return seen, true, err
 }

@@ -51,8 +51,11 @@ func (o *getOptions) run(s *session, args []string) error {
 	if err != nil && !errors.Is(err, client.ErrDeleted) {
 		return s.advise(args[0], s.failedOn(owner, name, err))
 	}
+	followUps := s.followUpsOf(got)
 	if s.asJSON {
-		if err := printJSON(s.out, versionJSON(got, err != nil)); err != nil {
+		fields := versionJSON(got, err != nil)
+		fields["follow_ups"] = followUps
+		if err := printJSON(s.out, fields); err != nil {
 			return err
 		}
 	}
@@ -60,6 +63,7 @@ func (o *getOptions) run(s *session, args []string) error {
 		return fmt.Errorf("%s/%s was %w by its owner: %s", got.Owner, name, client.ErrDeleted, describeVersion(got))
 	}
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
+	s.tellFollowUps(followUps)
 	switch {
 	case got.Unchanged:
 		return nil

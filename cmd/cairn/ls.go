@@ -80,6 +80,9 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 			}
 			return it.Version < floor
 		})
+		for i, it := range page.Items {
+			page.Items[i].FollowUps = notBelowFloors(status.IncidentID, it.FollowUps)
+		}
 		if err == nil && len(page.Items) > 0 {
 			err = printItems(out, page.Items, count.Load() == 0)
 		}
@@ -199,7 +202,7 @@ func describeItem(it client.Item) string {
 	if it.Extent != nil {
 		text += fmt.Sprintf("  (covers %s)", it.Extent)
 	}
-	return text
+	return text + describeThread(it.Thread)
 }
 
 // explainEmptyList catches a prefix that starts with an owner, as get's argument does.

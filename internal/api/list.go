@@ -29,12 +29,16 @@ func (s *Server) list(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	page := s.device.List(query)
-	listing := schema.Listing{Items: each(page.Items, itemJSON), Unplaced: page.Unplaced, Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
+	inText, err := r.flag("text")
+	if err != nil {
+		return err
+	}
+	page, unsearched := s.search(r, query, inText)
+	listing := schema.Listing{Items: each(page.Items, s.threads().itemJSON), Unsearched: unsearched, Unplaced: page.Unplaced, Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
 	listing.UnknownOwner = len(page.Items) == 0 && query.Owner != "" && query.Owner != s.device.Identity().Device && !s.device.HasHeardOf(query.Owner)
 	if page.More {
 		last := page.Items[len(page.Items)-1]
-		token, _ := json.Marshal(bookmark{listing.Cursor, last.Owner, last.Name, query.Near, core.Selection{Near: query.Near}.Distance(last.Place)})
+		token, _ := json.Marshal(bookmark{listing.Cursor, last.Owner, last.Name, query.Near, last.DistanceM})
 		listing.Next = base64.RawURLEncoding.EncodeToString(token)
 	}
 	return writeJSON(w, http.StatusOK, listing)

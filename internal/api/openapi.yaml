@@ -48,6 +48,7 @@ paths:
             Cairn-Extent: {description: "SOUTH,WEST,NORTH,EAST in degrees.", schema: {type: string}}
             Cairn-Same-As: {description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
             Cairn-Displaced: {description: "A saved version that the owner wrote over unseen, and that is kept.", schema: {type: integer, format: int64}}
+            Cairn-Follow-Ups: {description: "How many follow-ups the item has, if any. Its entry in a listing has them.", schema: {type: integer}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
@@ -146,6 +147,7 @@ paths:
         - &owner {name: owner, in: query, description: A device's name or me., schema: {type: string}}
         - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
+        - {name: text, in: query, description: "The words may also be in a caption, or in a body of up to 32,000 bytes that is here.", schema: {type: boolean}}
         - {name: held, in: query, description: "Only items whose bytes are here, or with false or no only the others.", schema: &either {type: string, enum: ["true", "false", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
         - {name: urgent, in: query, description: "Only urgent items, or with false or no only the others.", schema: *either}
@@ -371,6 +373,7 @@ paths:
                   place: {$ref: "#/components/schemas/Place"}
                   extent: {$ref: "#/components/schemas/Extent"}
                   detail: {type: string, description: "For a person: why it has no place, or what was left out. May be empty."}
+                  taken: {type: string, description: "When a photo was taken, by its camera's clock: as in RFC 3339, but perhaps without an offset."}
         4XX: *refused
   /v1/handover:
     post:
@@ -492,12 +495,36 @@ components:
         urgent: &flag {type: boolean}
         deleted: *flag
         revoked: {type: boolean, description: "Its key has been revoked since, or it is not here and its owner has had one revoked."}
+        follow_ups: &follow_ups
+          type: array
+          description: In a listing, the item's follow-ups, the newest first.
+          items: {$ref: "#/components/schemas/FollowUp"}
+        bearing: &bearing
+          type: object
+          description: In a listing, what a follow-up means for its record, or for the last write of that in the outbox.
+          required: [subject, counts]
+          properties: &bears
+            subject: {type: string, enum: [current, earlier, newer, unknown], description: "The version that its writer saw, beside the record's. Unknown is current or earlier."}
+            counts: {type: boolean, description: "It is about this record, perhaps before an edit, and not about another of the same name."}
+            record_version: {type: integer, format: int64, description: "The saved version that it was judged by, unless it is listed under that."}
+    FollowUp:
+      type: object
+      description: It has an item, or is queued on this device.
+      required: [label, subject, counts, latest]
+      properties:
+        <<: *bears
+        label: *text
+        latest: {type: boolean, description: "It counts, and no other is known to outdate it. Several may be."}
+        item: {$ref: "#/components/schemas/Item"}
+        queued: {$ref: "#/components/schemas/QueuedWrite"}
     Listing:
       type: object
       required: [items, unplaced, behind, cursor]
       properties:
         items: &items {type: array, items: {$ref: "#/components/schemas/Item"}}
         unplaced: &unplaced {type: integer, description: "With near, the items that were left out only for having no place."}
+        unsearched: {type: integer, description: "With text, the items up to the end of this page whose bodies could not be searched. Images do not count."}
+        follow_ups: {<<: *follow_ups, description: "With name, if that has no entry: the follow-ups that have come ahead of it."}
         unknown_owner: {type: boolean, description: "No device of the owner's name has been heard of, so it may be mistyped."}
         next: {type: string, description: Absent on the last page.}
         behind: {type: boolean, description: "The catalog is known to lack news, or has not been compared with another."}
@@ -588,6 +615,8 @@ components:
         age_guessed: *flag
         extent: *extent
         same_as: *same_as
+        follow_ups: *follow_ups
+        bearing: *bearing
         may_be_saved: {type: boolean, description: "It may have left this device, so others may read it even if it is removed."}
         conditional: {type: boolean, description: "It may yet be refused, for its condition or as a repeat."}
         dropped_may_be_saved: {type: boolean, description: The same of a waiting write that this deletion undoes.}

@@ -37,7 +37,7 @@ func locate(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return badRequest("The file did not arrive whole: %v.", err)
 	}
-	found, answer := whereabouts.Of(file), schema.Whereabouts{}
+	found, answer := whereabouts.Of(file), schema.Whereabouts{Taken: whereabouts.Taken(file)}
 	answer.Place, answer.Extent = whereabouts.InDegrees(found.Place)
 	if found.Remark != "" && found.Place.Known {
 		answer.Detail = "The file has a place, but " + found.Remark + "."

@@ -88,7 +88,7 @@ func (s *Server) queuedJSON(entry outbox.Entry) schema.QueuedWrite {
 }
 
 func (s *Server) listQueued(w http.ResponseWriter, _ request) error {
-	return writeJSON(w, http.StatusOK, schema.Outbox{Writes: each(s.outbox.List(), s.queuedJSON)})
+	return writeJSON(w, http.StatusOK, schema.Outbox{Writes: each(s.outbox.List(), s.threads().queuedJSON)})
 }
 
 // queuedID returns 0, which no write has, for anything but a number.

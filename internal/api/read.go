@@ -54,6 +54,7 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	}
 	sealed, header := result.Sealed, w.Header()
 	describeCommit(header, &sealed.Commit)
+	s.threads().describe(header, &sealed.Commit)
 	header.Set(schema.HeaderAge, strconv.FormatInt(result.Age.Milliseconds(), 10))
 	header.Set(schema.HeaderChecked, strconv.FormatInt(result.Checked.Milliseconds(), 10))
 	if result.AgeAtLeast {

@@ -176,6 +176,9 @@ var spec = sync.OnceValue(func() *openapi3.T {
 })
 
 func forbidExtras(s *openapi3.Schema) {
+	if has := s.AdditionalProperties.Has; has != nil && !*has {
+		return // items and their follow-ups hold each other
+	}
 	if s.Items != nil {
 		forbidExtras(s.Items.Value)
 	}

@@ -35,6 +35,7 @@ var openAPI []byte
 // Device is what the API asks of a node.Device.
 type Device interface {
 	recordDevice
+	threadDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
 	Undatable(core.WriteRequest) bool
@@ -69,6 +70,7 @@ type Server struct {
 	page   http.Handler       // answers every other path
 	reads  *slots
 	waits  *slots // for the reads that may wait for the radio
+	texts  texts
 }
 
 // request is an HTTP request with its parsed query and the path below its route.
@@ -92,7 +94,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
 		"/v1/items/": {"GET": read, "PUT": write, "DELETE": write},
-		"/v1/items":  {"GET": other(selectionParams+" name search held urgent reach order limit page", s.list)},
+		"/v1/items":  {"GET": other(selectionParams+" name search text held urgent reach order limit page", s.list)},
 		"/v1/watch":  {"GET": takes("prefix owner since", newSlots(maxWatches).limit(s.watch))},
 		"/v1/crew":   {"GET": other("", s.crew), "PUT": other("member", s.nameCrew), "DELETE": other("", s.endCrew)},
 		"/v1/ready":  {"GET": other(selectionParams, s.ready)},

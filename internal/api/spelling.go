@@ -70,5 +70,9 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	owner, name := s.device.StoredName(owner, r.query.Get("name"))
 	page := s.spellings(owner, name)
 	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return l.Owner != owner || l.Name != name })
-	return writeJSON(w, http.StatusOK, schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)})
+	listing := schema.Listing{Items: each(page.Items, s.threads().itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)}
+	if len(page.Items) == 0 {
+		listing.FollowUps = s.threads().toUnknown(owner, name)
+	}
+	return writeJSON(w, http.StatusOK, listing)
 }

@@ -98,8 +98,9 @@ type Listed struct {
 	Held              item.Version // the version whose bytes are here, or 0
 	Displaced         item.Version // see ReadResult
 	Bytes             int
-	InGroup           bool // another member holds Version
-	Arrived           bool // among changes: its body has come, after the news of it
+	DistanceM         float64 // in a page with the nearest first, by which it is sorted
+	InGroup           bool    // another member holds Version
+	Arrived           bool    // among changes: its body has come, after the news of it
 	Deleted, Backup   bool
 	OneHolder         bool // it is this device's own, and no second holder of Version is known
 	Revoked           bool // its key has been revoked since, or it is not here and its owner has had one revoked

@@ -33,7 +33,7 @@ func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() }
 
 // selects reports whether a canonical selection picks an item.
 func (n *Node) selects(s Selection, i store.Index) bool {
-	return s.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
+	return s.Covers(n.store.Owner(i), n.store.Name(i), n.placeFor(s, i))
 }
 
 // List returns a page of the catalog.
@@ -60,6 +60,9 @@ func (n *Node) List(clock Clock, q Query) Page {
 		if at := n.presence.CheckedAt(n.store.Entry(i).OwnerID); q.AnyDisk && at >= n.now-l.Checked {
 			l.Checked, l.CheckedAtLeast = n.now-at, false
 		}
+		if q.NearestFirst {
+			l.DistanceM = selection.Distance(n.placeFor(selection, i))
+		}
 		page.Items = append(page.Items, l)
 	}
 	return page
@@ -80,7 +83,7 @@ func (n *Node) matches(q *Query, words search, i store.Index) bool {
 
 // byDistance sorts the items of an area that lie beyond afterM, or exactly so far and from first on in the index.
 func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first int) (sorted []store.Index) {
-	distance := func(i store.Index) float64 { return area.Distance(n.store.Place(i)) }
+	distance := func(i store.Index) float64 { return area.Distance(n.placeFor(area, i)) }
 	for at, i := range index {
 		if metres := distance(i); metres <= area.WithinM && (metres > afterM || metres == afterM && at >= first) {
 			sorted = append(sorted, i)

@@ -181,7 +181,12 @@ func (n *Node) covered(i store.Index) (kept, expected bool) {
 	if n.plans.book.Empty() {
 		return false, false
 	}
-	return n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
+	kept, expected = n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
+	if place := n.recordPlace(i); place.Known {
+		keptThere, expectedThere := n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), place)
+		return kept || keptThere, expected || expectedThere
+	}
+	return kept, expected
 }
 
 func (n *Node) coveredByKeep(i store.Index) bool {
@@ -214,6 +219,9 @@ func (n *Node) followChanges(touched []store.Index) {
 	for _, i := range touched {
 		if n.mark(i); n.cache.Kept(i) {
 			n.setKept(i)
+		}
+		for _, followUp := range n.followUpsTo(n.store.Name(i)) {
+			n.mark(followUp)
 		}
 	}
 	n.noteArrivals(touched)

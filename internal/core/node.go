@@ -91,6 +91,7 @@ type Node struct {
 	undos    []undo
 	holdings holdings
 	index    nameIndex
+	threads  followUpIndex
 	plans    planning
 	arrivals arrivals
 	memory   memory

@@ -65,7 +65,7 @@ func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	}
 	if s.Near.Known {
 		slices.SortStableFunc(missing, func(a, b store.Index) int {
-			return cmp.Compare(s.Distance(n.store.Place(a)), s.Distance(n.store.Place(b)))
+			return cmp.Compare(s.Distance(n.placeFor(s, a)), s.Distance(n.placeFor(s, b)))
 		})
 	}
 	for _, i := range missing[:min(len(missing), maxMissing)] {
@@ -96,7 +96,7 @@ func (n *Node) unplaced(s Selection, wanted func(store.Index) bool) (count int) 
 	}
 	anywhere := Selection{Prefix: s.Prefix, Owner: s.Owner}
 	for _, i := range n.withPrefix(s.Prefix) {
-		if !n.store.Place(i).Known && n.exists(i) && n.selects(anywhere, i) && wanted(i) {
+		if !n.placeFor(s, i).Known && n.exists(i) && n.selects(anywhere, i) && wanted(i) {
 			count++
 		}
 	}

@@ -1,19 +1,38 @@
 package item
 
-import "regexp"
+import (
+	"regexp"
+	"strconv"
+	"strings"
+)
 
 var (
 	followUpName = regexp.MustCompile(`(?s)^(.+)/@([^/]+)/[^/]+$`) // NAME/@OWNER/LABEL
 	aboutInType  = regexp.MustCompile(`;\s*about=\d+`)
+	parameter    = regexp.MustCompile(`;\s*([\w-]+)=(?:"((?:[^"\\]|\\.)*)"|([^;\s]*))`)
 )
 
 // Followed returns the item that one of this name is a follow-up to, if it is one.
 func Followed(followUp string) (owner, name string, ok bool) {
+	if !strings.Contains(followUp, "/@") { // whole catalogs come by here
+		return "", "", false
+	}
 	parts := followUpName.FindStringSubmatch(followUp)
 	if parts == nil {
 		return "", "", false
 	}
 	return parts[2], parts[1], true
+}
+
+// About returns the version that a follow-up's type says it is about. That is 0 for no record at all.
+func About(contentType string) (_ Version, named bool) {
+	for _, found := range parameter.FindAllStringSubmatch(contentType, -1) {
+		if strings.EqualFold(found[1], "about") {
+			version, err := strconv.ParseUint(found[2]+found[3], 10, 64)
+			return Version(version), err == nil
+		}
+	}
+	return 0, false
 }
 
 // WithoutAbout returns a follow-up's type without the version that it says it is about.

@@ -52,7 +52,7 @@ func SameAsOf(storedType string) SameAs {
 
 // MarkSame returns a stored type with this mark in place of any that it had.
 func MarkSame(storedType string, same SameAs) string {
-	marked := MediaType(storedType)
+	_, marked := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
 	if same.Version != 0 {
 		marked = same.mark() + marked
 	}

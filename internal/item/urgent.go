@@ -20,7 +20,8 @@ func MarkUrgent(mediaType string) string { return urgentMark + mediaType }
 
 // MediaType returns a stored type as its writer gave it.
 func MediaType(storedType string) string {
-	_, given := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
+	_, rest := cutSameMark(strings.TrimPrefix(storedType, urgentMark))
+	_, given := cutRecordMark(rest)
 	return given
 }
 

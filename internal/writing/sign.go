@@ -104,6 +104,9 @@ func (wr *Writer) compose(w *write, i store.Index, d history.Decision) item.Comm
 		Name: w.Name, Type: wr.typeToSign(w), Place: w.Place, Deleted: w.Delete, Mark: w.Mark, Line: wr.Rand.Uint32(), Restore: restore,
 		Version: history.NextVersion(highest, highest != 0 && highest == last.Last, clock, wr.Rand.Uint64()),
 	}
+	if w.again == nil && !w.Delete {
+		wr.markRecord(&c, i, w.Restores)
+	}
 	if at, replaces := wr.tookOver(); replaces {
 		c.Supplants = w.timing.At >= at
 	}

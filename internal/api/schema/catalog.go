@@ -26,6 +26,7 @@ type Item struct {
 	Urgent           bool    `json:"urgent"`
 	Deleted          bool    `json:"deleted,omitempty"`
 	Revoked          bool    `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
+	Thread
 }
 
 // Values of Item.Reach: where the version's bytes are.
@@ -43,6 +44,9 @@ type Listing struct {
 	UnknownOwner bool   `json:"unknown_owner,omitempty"` // no such device has been heard of, so it may be mistyped
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
 	Cursor       string `json:"cursor"`                  // send as since= to watch
+
+	Unsearched int        `json:"unsearched,omitempty"` // left out of a search of texts only because their bodies are large, or not here
+	FollowUps  []FollowUp `json:"follow_ups,omitempty"` // of the one name that was asked for, if that has no entry
 }
 
 // WatchHeartbeat is the longest that a running device leaves a watch silent.

@@ -55,5 +55,6 @@ func (e Extent) String() string {
 type Whereabouts struct {
 	Place  *Place  `json:"place"`
 	Extent *Extent `json:"extent"`
-	Detail string  `json:"detail"` // for a person: why a map or photo has no place, or what was left out
+	Detail string  `json:"detail"`          // for a person: why a map or photo has no place, or what was left out
+	Taken  string  `json:"taken,omitempty"` // by the camera's clock, as in RFC 3339 but perhaps without an offset
 }

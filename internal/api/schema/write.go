@@ -42,6 +42,8 @@ type QueuedWrite struct {
 
 	DroppedMayBeSaved bool `json:"dropped_may_be_saved"`     // it is a deletion, and MayBeSaved held for a waiting write that it undoes
 	FollowsQueued     bool `json:"follows_queued,omitempty"` // it is a follow-up to a write that waited, and falls with that
+
+	Thread
 }
 
 // Outbox lists queued writes, oldest first.

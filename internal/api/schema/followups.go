@@ -1,0 +1,35 @@
+package schema
+
+// HeaderFollowUps, on a read, has the number of follow-ups that the item's entry in the catalog lists.
+const HeaderFollowUps = "Cairn-Follow-Ups"
+
+// Values of Bearing.Subject: the version that a follow-up's writer saw, beside the one that is listed.
+const (
+	SubjectCurrent = "current"
+	SubjectEarlier = "earlier"
+	SubjectNewer   = "newer"
+	SubjectUnknown = "unknown" // current or earlier
+)
+
+// Bearing is what a follow-up means for its record.
+type Bearing struct {
+	Subject string `json:"subject"`
+	Counts  bool   `json:"counts"` // it is about this record, perhaps before an edit, and not about another of the same name
+
+	RecordVersion uint64 `json:"record_version,omitempty"` // that it was judged by, unless it is listed under that
+}
+
+// FollowUp is one of a record's. It has an Item, or is Queued on this device.
+type FollowUp struct {
+	Label string `json:"label"`
+	Bearing
+	Latest bool         `json:"latest"` // it counts, and no other is known to outdate it
+	Item   *Item        `json:"item,omitempty"`
+	Queued *QueuedWrite `json:"queued,omitempty"`
+}
+
+// Thread is what a listing of the catalog or the outbox adds to an entry.
+type Thread struct {
+	FollowUps []FollowUp `json:"follow_ups,omitempty"` // the newest first
+	Bearing   *Bearing   `json:"bearing,omitempty"`    // if it is a follow-up itself
+}

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// followUpIndex ties the catalog's follow-ups to the names that they follow. It is brought up to date when it is asked.
+type followUpIndex struct {
+	items    int                      // of the catalog that it has looked at
+	byRecord map[string][]store.Index // by how the record's name looks, whoever owns that
+	recordOf map[store.Index]fullName
+}
+
+func (n *Node) followUpIndex() *followUpIndex {
+	f := &n.threads
+	for ; f.items < n.store.Len(); f.items++ {
+		i := store.Index(f.items)
+		if owner, name, ok := item.Followed(n.store.Name(i)); ok {
+			if f.byRecord == nil {
+				f.byRecord, f.recordOf = map[string][]store.Index{}, map[store.Index]fullName{}
+			}
+			record := fullNameOf(owner, name)
+			f.byRecord[record.look], f.recordOf[i] = append(f.byRecord[record.look], i), record
+		}
+	}
+	return f
+}
+
+// followUpsTo returns the follow-ups to any owner's item of this name, deleted ones too.
+func (n *Node) followUpsTo(name string) []store.Index {
+	return n.followUpIndex().byRecord[item.Look(name)]
+}
+
+// find returns the item that a read of this name would.
+func (n *Node) find(owner, name string) (store.Index, bool) {
+	i, known := n.store.Find(item.KeyOf(n.StoredName(owner, name)))
+	return i, known && n.store.Entry(i).Version > 0
+}
+
+// recordPlace returns the place of the item that a follow-up is about. An area that has a record has its follow-ups too.
+func (n *Node) recordPlace(followUp store.Index) item.Place {
+	if record, follows := n.followUpIndex().recordOf[followUp]; follows {
+		if i, known := n.find(record.owner, record.name); known && n.exists(i) {
+			return n.store.Place(i)
+		}
+	}
+	return item.Place{}
+}
+
+// placeFor returns an item's place, or its record's if that is nearer to a selection's area.
+func (n *Node) placeFor(s Selection, i store.Index) item.Place {
+	own := n.store.Place(i)
+	if !s.Near.Known {
+		return own
+	}
+	if other := n.recordPlace(i); other.Known && (!own.Known || s.Distance(other) < s.Distance(own)) {
+		return other
+	}
+	return own
+}
+
+// FollowUps lists the follow-ups to any owner's item of this name.
+func (n *Node) FollowUps(clock Clock, name string) (followUps []Listed) {
+	n.at(clock)
+	for _, i := range n.followUpsTo(name) {
+		if n.exists(i) {
+			followUps = append(followUps, n.listed(i))
+		}
+	}
+	return followUps
+}
+
+// Entry lists the item that a read of this name finds, even if it is deleted. It has no version if there is none.
+func (n *Node) Entry(clock Clock, owner, name string) Listed {
+	n.at(clock)
+	if i, known := n.find(owner, name); known {
+		return n.listed(i)
+	}
+	return Listed{Owner: owner, Name: name}
+}
