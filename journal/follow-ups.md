@@ -37,6 +37,10 @@ Custody sets it when it signs, because only there is the replaced version certai
 
 Left open: a program that names a middle version of a chain, not its `same_as`, is demoted by the next link. One that names no version still goes by age.
 
+## Corrections
+
+Equality of versions also demoted every follow-up to a corrected record. [Bug 417](bugs/417-correction-drops-follow-up.md) has the rule that replaced it.
+
 ## What went wrong on the way
 
 An item saved without a type is read as `application/octet-stream`, so the page's tick sent back another type. The comparison is now of types as they are served.

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"example.com/cairn/client"
 	"example.com/cairn/internal/crewtest"
-	"example.com/cairn/internal/knownbug"
 )
 
 func TestThePageNeverGoesBackAtAnotherDevicesAddress(t *testing.T) {
@@ -21,9 +22,16 @@ func TestThePageNeverGoesBackAtAnotherDevicesAddress(t *testing.T) {
 	b := ada.open("item?owner=ada&name=route")
 	b.see("over the bridge")
 
-	b = b.openTab(bo.URL + "/#/item?owner=ada&name=route")
-	b.await(showing("by the canal") + " || " + showing("Cannot be read here yet"))
-	if b.holds(showing("by the canal")) {
-		knownbug.Expect(t, 155, "shows the older text").Error("it shows the older text")
+	carried := b.openTab(bo.URL + "/" + must(chromedp.Run(b.ctx, chromedp.Evaluate[string]("location.hash"))))
+	carried.await(showing("by the canal") + " || " + showing("Cannot be read here yet"))
+	carried.seeNo("by the canal")
+
+	// An address that is typed afresh brings nothing with it, and the browser shares nothing. The page can only say so.
+	afresh := b.openTab(bo.URL + "/#/device")
+	if afresh.see("Incident"); afresh.holds(`Object.keys(localStorage).some((key) => key.startsWith("floor/"))`) {
+		t.Error("the other address has a floor")
 	}
+	afresh.tap("Items")
+	afresh.tap("route")
+	afresh.see("Items and changes may be missing", "by the canal", "even if you saw them on another")
 }

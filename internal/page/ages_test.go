@@ -35,7 +35,8 @@ func TestAnAgeThatIsOnlyALowerBoundIsMarkedEverywhere(t *testing.T) {
 
 func TestALowerBoundPutsNoFollowUpAboveANewerOneOrOnANewerRecord(t *testing.T) {
 	ada, bo := newPair(t)
-	ada.put("victims", "two people", client.WriteOptions{})
+	ada.put("victims", "a dog", client.WriteOptions{})
+	ada.replace("victims", "two people")
 	bo.followUpByAge("evacuated", "")
 	for _, words := range []string{"searched", "still there"} {
 		bo.put("victims/@ada/"+words, "", about(ada.get("victims").Version))

@@ -181,9 +181,13 @@ func (b browser) look(name string) {
 	}
 	for _, screen := range [][2]int64{{1280, 800}, {phoneWidth, phoneHeight}} {
 		b.do("resize", chromedp.EmulateViewport(screen[0], screen[1]))
-		file := filepath.Join(b.t.ArtifactDir(), fmt.Sprintf("%s-%d.png", name, screen[0]))
-		if err := os.WriteFile(file, must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o600); err != nil {
-			b.t.Fatal(err)
-		}
+		b.screenshot(fmt.Sprintf("%s-%d", name, screen[0]))
+	}
+}
+
+func (b browser) screenshot(name string) {
+	b.t.Helper()
+	if err := os.WriteFile(filepath.Join(b.t.ArtifactDir(), name+".png"), must(chromedp.Run(b.ctx, chromedp.CaptureScreenshot())), 0o600); err != nil {
+		b.t.Fatal(err)
 	}
 }

@@ -192,3 +192,18 @@ func TestAFormHoldsItsDraftThoughTheBrowserIsSlowToGrantIt(t *testing.T) {
 		t.Error("another tab has taken the draft")
 	}
 }
+
+func TestAFormHoldsItsDraftThoughItIsGrantedAsTheWaitEnds(t *testing.T) {
+	ada, _ := newPair(t)
+	one := ada.open("device")
+	one.await(`(request => navigator.locks.request = (key, options, keep) => options.signal
+		? (request(key, () => new Promise((end) => setTimeout(end, 100))), Promise.reject(new DOMException("", "TimeoutError")))
+		: request(key, options, keep))(navigator.locks.request.bind(navigator.locks))`)
+	one.tap("Write")
+	one.fill("#name", "gas")
+	other := one.openTab(ada.URL + "/#/write")
+	other.await(`document.querySelector("#name")`)
+	if !other.holds(`document.querySelector("#name").value === ""`) {
+		t.Error("another tab has taken the draft")
+	}
+}

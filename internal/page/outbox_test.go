@@ -97,3 +97,21 @@ func TestDiscardSaysWhichChangeItDropped(t *testing.T) {
 	b.seeInOrder("Discarded", "What you wrote under victims", "Nobody else saw it", "three people")
 	b.look("which-change")
 }
+
+func TestDiscardWarnsOfWhatFallsWithTheWrite(t *testing.T) {
+	b := newCrew(t)("ada", 0).open("items")
+	b.write("victims", "two people")
+	b.followUp("searched", "the attic too")
+	b.tap("victims")
+	b.tap("Edit")
+	b.fill("#text", "three people")
+	b.tap("Save")
+	b.tap("Outbox 3")
+	b.seeInOrder("two people", "the attic too", "three people")
+	b.await(`window.confirm = (question) => (window.asked = question, true)`)
+	b.tap("Discard")
+	if b.see("Discarded"); !b.holds(`asked.includes("1 later change and 1 follow-up to it will then not be saved")`) {
+		t.Error("the question did not name them")
+	}
+	b.await(`document.querySelectorAll(".not-saved .button").length === 2`)
+}

@@ -10,14 +10,26 @@
 and convergence no longer says that the air carries all news. Seven pairs, on dated repeats, stalled cards, `restore`, discards, partners, long lists of writes and final 504s,
 no longer disagree since other fixes rewrote one side. Only the passages were compared, not the behaviour.
 
-**Still open.** Three promises say more than can hold. None is weaker than it was in the last release.
+**Still open.** Two promises say more than can hold. None is weaker than it was in the last release.
 
 | Promise | Why no fix was found |
 | --- | --- |
-| Floors follow a client from device to device | A browser lets no page read what another address has stored. Sharing would need one address that every device serves, or a third that is always in reach. |
 | A fault never costs a right answer | It holds of one fault. When every disk that knew an order is lost, nothing is left to tell it. |
 | Every reader is told of a displaced version | Their number has no bound, and every table on a device must have one. It is about 6,000, and was 2,000. The holders list them all. |
 
+**The page's floors** cannot follow it to an address that is typed afresh, so that is now a stated limit. Take two people who open bo's page while bo is cut off, one of whom has read a newer version at ada's.
+The browser gives both the same empty storage and sends the same request, so neither bo nor its page can tell them apart. The test checks that no floor is there.
+
+| Option, judged on paper | Against |
+| --- | --- |
+| Cookies | They cross ports but not hosts, so they would pass the test and fail in the field. |
+| A frame from the other address | Its storage is kept apart by the site around it, and that device is out of reach just when it matters. |
+| One page that talks to any device | It needs `--allow-origin` and every device's token and certificate, and typing the other address still starts afresh. |
+| Send no floor for an item not seen here | A lone device then refuses all first reads, and two that are cut off together still serve the old text. |
+| The floor in the item's link (chosen) | It helps only when the link is carried over. It is not stored, since a mistyped one would hide the item for good. |
+
+An item's screen says that later changes may be missing "even if you saw them on another" device.
+
 **Cost.** None.
 
-**Test.** `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` and `TestReadersAreToldOfEveryDisplacedVersion` in `internal/custody` are expected to fail.
+**Test.** `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` failed before the link had a floor. `TestReadersAreToldOfEveryDisplacedVersion` in `internal/custody` is expected to fail.

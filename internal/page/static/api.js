@@ -9,12 +9,15 @@ import { reasons } from "./reasons.js";
 /** @typedef {{place: Place | null, extent?: Extent | null}} Placed */
 /** With age_at_least, it may be older by any amount, and with age_guessed older or younger. @typedef {{age_ms: number, age_at_least?: boolean, age_guessed?: boolean}} Age */
 /** The version that another only repeats, and how much older it is. @typedef {{version: number, earlier_ms: number}} SameAs */
+/** What a follow-up means for its record. @typedef {{subject: "current" | "earlier" | "newer" | "unknown", counts: boolean, record_version?: number}} Bearing */
+/** @typedef {Bearing & {label: string, latest: boolean} & ({item: Item, queued?: undefined} | {item?: undefined, queued: QueuedWrite})} FollowUp */
+/** @typedef {{follow_ups?: FollowUp[], bearing?: Bearing}} Thread */
 /**
- * @typedef {Age & Placed & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
+ * @typedef {Age & Placed & Thread & {owner: string, name: string, version: number, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
  *   checked_ms: number, checked_at_least?: boolean, reach: "device" | "group" | "out-of-reach", held: boolean, held_version?: number,
  *   displaced: boolean, revoked?: boolean, deleted?: boolean, one_holder?: boolean}} Item
  */
-/** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number}} Listing */
+/** @typedef {{items: Item[], next?: string, behind: boolean, unplaced: number, unsearched?: number, follow_ups?: FollowUp[], tip?: number}} Listing */
 /** @typedef {{name: string, state: "here" | "silent" | "unknown"}} Member */
 /**
  * The group's items are those on this device or on a member of its crew that is here.
@@ -24,10 +27,11 @@ import { reasons } from "./reasons.js";
 /** @typedef {{prefix: string, owner: string, near: Place | null, within_m: number}} Selection */
 /** @typedef {Selection & Readiness & {id: string, group: boolean, by: string, expires_ms?: number}} Plan */
 /**
- * @typedef {Age & Placed & {id: number, owner: string, name: string, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
- *   idempotency_key: string, delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, follows_queued?: boolean,
+ * @typedef {Age & Placed & Thread & {id: number, owner: string, name: string, same_as?: SameAs, bytes: number, type: string, urgent: boolean,
+ *   idempotency_key: string, delete: boolean, may_be_saved: boolean, dropped_may_be_saved: boolean, conditional: boolean, follows_queued?: boolean,
  *   state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
+/** @typedef {Item | QueuedWrite} Entry */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
  * @typedef {{device: string, incident: string, incident_id: string, place: Place | null, behind: boolean,
@@ -45,6 +49,7 @@ export class Refusal extends Error {
   constructor(response, body) {
     super(reasons.get(body.reason || body.error.replaceAll(" ", "-")) ?? body.detail);
     this.status = response.status;
+    this.reason = body.reason;
     this.detail = body.detail;
     this.retryMs = 1000 * Number(response.headers.get("Retry-After"));
   }
@@ -132,9 +137,6 @@ export const entryOf = async (owner, name) => (owner ? (await list({ owner, name
 /** @param {Item | undefined} entry */
 export const unlessDeleted = (entry) => (entry?.deleted ? undefined : entry);
 
-/** As entryOf, but a deleted item has none. @param {string} owner @param {string} name */
-export const lookUp = async (owner, name) => unlessDeleted(await entryOf(owner, name));
-
 /** Keyboards spell some letters in more than one way. @param {string} a @param {string} b */
 export const sameName = (a, b) => a.normalize() === b.normalize();
 
@@ -150,7 +152,7 @@ export const getNext = async () => (await send("/v1/next")).json().next;
 /** The device reads no more of a file than this. */
 const mostLocatedBytes = 32e6;
 
-/** Asks where a photo was taken, or what a layer covers. detail says why there is no place, or what it leaves out. @param {Blob} file @returns {Promise<Placed & {detail: string}>} */
+/** Asks where and when a photo was taken, or what a layer covers. detail says why there is no place, or what it leaves out. @param {Blob} file @returns {Promise<Placed & {detail: string, taken?: string}>} */
 export const locate = async (file) => (await send("/v1/whereabouts", {}, { method: "POST", body: file.slice(0, mostLocatedBytes) })).json();
 
 // A header is a string of bytes, which the device reads as UTF-8.

@@ -4,6 +4,7 @@
 import { parameter, pictureType } from "./contenttype.js";
 import { el } from "./dom.js";
 import { nameText, size } from "./format.js";
+import { takenElement } from "./taken.js";
 
 /** @import { Body } from "./reader.js" */
 
@@ -32,6 +33,9 @@ export function base64(body) {
   return encoded.get(body);
 }
 
+/** @param {Body} body */
+export const checksum = ({ bytes }) => bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 1);
+
 /** @param {string} text */
 export const fromBase64 = (text) => Uint8Array.from(atob(text), (c) => c.charCodeAt(0));
 
@@ -56,11 +60,11 @@ export function bodyElement(body, name) {
     const href = dataURL(body, "application/octet-stream");
     return el("p", {}, el("a", { className: "button", href, download: name.split("/").at(-1) }, `Download (${size(body.bytes.length)})`));
   }
-  return el("div", { className: "picture" }, el("img", {
+  return el("div", {}, takenElement(body), el("div", { className: "picture" }, el("img", {
     src: dataURL(body, picture), alt: name, title: "Tap to zoom", className: zoomed.has(body) ? "zoomed" : "",
     onclick({ target }) {
       if (/** @type {HTMLElement} */ (target).classList.toggle("zoomed")) zoomed.add(body);
       else zoomed.delete(body);
     },
-  }));
+  })));
 }

@@ -1,14 +1,14 @@
 // @ts-check
 // The list of items, with search.
 
-import { expected, getOutbox, list } from "./api.js";
+import { expected, list } from "./api.js";
 import { actions, button, el, notice, searchBox, show, toggles } from "./dom.js";
 import { leftDrafts } from "./draft.js";
-import { count, distance, itemLink, link, nameText, unplacedText } from "./format.js";
-import { jitterM, metres, placeText } from "./geo.js";
+import { count, distance, link, nameText, unplacedText, unsearchedText } from "./format.js";
+import { jitterM, metres, metresTo, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
-import { rows, title } from "./rows.js";
-import { allFollowUps, demotedAmong } from "./threads.js";
+import { rows } from "./rows.js";
+import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
 /** @import { Listing, Place, QueuedWrite, Status } from "./api.js" */
 /** @import { Stored } from "./draft.js" */
@@ -31,6 +31,7 @@ export function catalogView(view) {
   let choice = { search: "", scope: "all", within: "250", rows: String(rowsAtOnce), ...Object.fromEntries(parameters) };
   /** Stays put until the device has moved, or the jitter of its fix would shuffle rows under a finger. @type {Place | null} */
   let centre = null;
+  const waiting = new Waiting();
   const [drafts, controls] = [el("div"), el("div")];
   const results = el("div", {}, el("p", {}, "Loading…"));
   root.append(drafts, searchBox(choice.search, (search) => choose({ search })), controls, results);
@@ -47,22 +48,24 @@ export function catalogView(view) {
     const here = status().place;
     if (!here || !centre || metres(centre, here) > jitterM) centre = here;
     const filter = filterOf(asked, centre);
-    const query = { search: asked.search, limit: asked.rows };
+    const query = { search: asked.search, text: "true", limit: asked.rows };
     // The outbox comes first: a write that has left it by now is in the catalog.
-    const queued = (await getOutbox()).filter((write) => (asked.search || asked.scope === "mine") && matches(write, asked.search));
-    const [listing, unfiltered, followUps] = await Promise.all([
-      filter && list({ ...query, ...filter.query }), asked.search && asked.scope !== "all" ? list(query) : undefined, allFollowUps()]);
+    const queued = await waiting.find(asked.search);
+    const [listing, unfiltered] = await Promise.all([filter && list({ ...query, ...filter.query }), asked.search && asked.scope !== "all" ? list(query) : undefined]);
     const items = listing?.items ?? [];
-    const { sent = [], unsent = [] } = Object.groupBy(queued, (write) => (write.may_be_saved ? "sent" : "unsent"));
-    const hidden = listing?.next === undefined && unfiltered && (unfiltered.items.length > items.length || unfiltered.next !== undefined);
+    const entries = withWaiting(items, queued.filter((write) => filter?.admits(write)));
+    const middle = asked.scope === "near" && centre;
+    if (middle) entries.sort((a, b) => metresTo(middle, a) - metresTo(middle, b));
+    const hidden = listing?.next === undefined && unfiltered && hiddenCount(unfiltered, withWaiting(unfiltered.items, queued).length - entries.length);
+    const unsearched = unsearchedText(listing?.unsearched);
     return [
       !filter && notice("warning", "No list", "This device has no position, so it cannot tell what is near."),
-      unsent.length > 0 && notice("queued", "On this device only", ...unsent.map(queuedLink)),
-      sent.length > 0 && notice("unconfirmed", "Unconfirmed", ...sent.map(queuedLink)),
-      hidden && notice("plain", `The filter hides ${hiddenCount(unfiltered, items.length)}`, actions(button("Search all items", () => choose({ scope: "all" }), "primary"))),
-      filter && listing && items.length + queued.length === 0 && !hidden && nothing(listing, asked.search ? "such item" : filter.noun, status()),
-      asked.scope === "near" && listing && el("p", { className: "facts" }, items.length > 0 && "Nearest first. ", unplacedText(listing.unplaced, "listed here")),
-      rows(items, followUps, here, await demotedAmong(items)),
+      hidden && notice("plain", `The filter hides ${hidden}`, actions(button("Search all items", () => choose({ scope: "all" }), "primary"))),
+      filter && listing && entries.length === 0 && !hidden
+        ? nothing(listing, asked.search ? "such item" : filter.noun, status())
+        : unsearched && el("p", { className: "facts" }, unsearched),
+      asked.scope === "near" && listing && el("p", { className: "facts" }, entries.length > 0 && "Nearest first. ", unplacedText(listing.unplaced + unplaced(queued), "listed here")),
+      rows(entries, here),
       listing?.next !== undefined && (items.length < mostRows
         ? actions(button("Show more", () => choose({ rows: String(Math.min(2 * items.length, mostRows)) })))
         : el("p", {}, `These are the first ${count(items.length, "item")}. Search to find the others.`)),
@@ -79,9 +82,6 @@ export function catalogView(view) {
   });
 }
 
-/** @param {QueuedWrite} write */
-const queuedLink = (write) => el("a", { href: itemLink(write) }, title(write));
-
 /** Leads back to what was typed and left, which may have been in a tab that is closed. @param {Stored[]} drafts */
 function draftsNotice(drafts) {
   return drafts.length > 0 && notice("plain", `${count(drafts.length, "draft")} still to save`, ...drafts.map(({ key, address, fields }) => {
@@ -93,31 +93,31 @@ function draftsNotice(drafts) {
   }));
 }
 
-/** @param {Choice} choice @param {Place | null} centre @returns {{query: Record<string, string>, noun: string} | null} */
+/**
+ * The device filters its catalog by the query, and admits does the same for the outbox.
+ * @param {Choice} choice @param {Place | null} centre @returns {{query: Record<string, string>, admits: (write: QueuedWrite) => boolean, noun: string} | null}
+ */
 function filterOf({ scope, within }, centre) {
+  const all = () => true;
   switch (scope) {
-    case "near": return centre && { query: { near: placeText(centre), within, order: "near" }, noun: `item within ${distance(Number(within))}` };
-    case "urgent": return { query: { urgent: "true" }, noun: "urgent item" };
-    case "held": return { query: { held: "true" }, noun: "item that it holds" };
-    case "mine": return { query: { owner: "me" }, noun: "item of yours" };
-    default: return { query: {}, noun: "item" };
+    case "near": return centre && {
+      query: { near: placeText(centre), within, order: "near" }, admits: (write) => write.delete || metresTo(centre, write) <= Number(within),
+      noun: `item within ${distance(Number(within))}`,
+    };
+    case "urgent": return { query: { urgent: "true" }, admits: (write) => write.delete || write.urgent, noun: "urgent item" };
+    case "held": return { query: { held: "true" }, admits: all, noun: "item that it holds" };
+    case "mine": return { query: { owner: "me" }, admits: all, noun: "item of yours" };
+    default: return { query: {}, admits: all, noun: "item" };
   }
 }
 
-/** Searches the outbox as the device searches its catalog. @param {QueuedWrite} write @param {string} search */
-function matches(write, search) {
-  const fold = (/** @type {string} */ text) => text.normalize().toLowerCase();
-  return fold(search).split(/\s+/).every((word) => fold(`${write.name} ${write.owner}`).includes(word));
-}
-
-/** @param {Listing} unfiltered @param {number} shown */
-function hiddenCount({ items, next }, shown) {
-  return next === undefined ? count(items.length - shown, "result") : "more results";
-}
+/** @param {Listing} unfiltered @param {number} more */
+const hiddenCount = ({ next }, more) => (next === undefined ? more > 0 && count(more, "result") : "more results");
 
 /** @param {Listing} listing @param {string} noun @param {Status} status */
 function nothing(listing, noun, status) {
-  return listing.behind || status.neighbours.length === 0
-    ? notice("warning", "Nothing listed, but that does not mean there is nothing", "This device may not have heard the latest news.")
+  const doubts = [unsearchedText(listing.unsearched), (listing.behind || status.neighbours.length === 0) && "This device may not have heard the latest news."];
+  return doubts.some(Boolean)
+    ? notice("warning", "Nothing listed, but that does not mean there is nothing", ...doubts)
     : notice("plain", `This device knows of no ${noun}`, "Crews out of reach may know more.");
 }

@@ -34,7 +34,7 @@ export const toggles = (options, chosen, choose) => el("div", { className: "acti
 
 /** @param {string} value @param {(search: string) => void} change */
 export function searchBox(value, change) {
-  const label = "Search names and owners";
+  const label = "Search names and notes";
   const box = el("input", { id: "search", type: "search", value, placeholder: label, ariaLabel: label, autocapitalize: "none" });
   box.oninput = () => change(box.value.trim());
   return box;

@@ -16,7 +16,10 @@ import { base64, fromBase64 } from "./body.js";
  * @typedef {{name: string, text: string, hasFile: boolean, urgent: boolean, where?: Where, spot: Place | null, typedAt: Place | null,
  *   located?: Located, base: string, edits?: {text: boolean, file: boolean, urgent: boolean}, sent?: Sent}} Fields
  */
-/** A write whose outcome is not known yet. Its bytes are the draft's file, unless they are given. @typedef {{sending: Sending, write: Omit<Write, "body">, type: string, base64?: string}} Sent */
+/**
+ * A write whose outcome is not known yet. Its bytes are the draft's file, unless they are given.
+ * @typedef {{sending: Sending, write: Omit<Write, "body">, type: string, base64?: string, checksum?: number}} Sent
+ */
 /** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
 
 /** A page that is closed lets go of its draft within this time, as a rule. */
@@ -42,22 +45,23 @@ export async function leftDrafts(view) {
   return storedDrafts(view).filter(({ key }) => !held.some((lock) => lock.name === key));
 }
 
-/** Keeps other tabs from a draft until the view is left, or reports that one has it. @param {string} key @param {View} view @returns {Promise<boolean>} */
+/**
+ * Keeps other tabs from a draft until the view is left, or reports that one has it.
+ * A free draft is asked for without a time limit: a busy browser may grant a lock just as that ends, and then for a while nobody can have it.
+ * @param {string} key @param {View} view @returns {Promise<boolean>}
+ */
 const hold = (key, { signal }) => new Promise((resolve) => {
   if (!isSecureContext) return resolve(true); // behind a proxy without TLS there are no locks, and tabs share a draft
-  /** @param {Lock | null} lock */
-  const keep = async (lock) => {
-    resolve(lock !== null);
-    if (!lock) return;
+  const keep = async () => {
+    resolve(true);
     reloadedFrom = false;
     sessionStorage.setItem("draft", key);
     if (!signal.aborted) await new Promise((left) => signal.addEventListener("abort", left));
     await saving.get(key);
     if (sessionStorage.getItem("draft") === key) sessionStorage.removeItem("draft");
   };
-  navigator.locks.request(key, { signal: AbortSignal.timeout(key === reloadedFrom ? reloadMs : letGoMs) }, keep)
-    .catch(() => navigator.locks.request(key, { ifAvailable: true }, keep)) // a busy browser is slow to grant even a free one
-    .catch(() => resolve(false));
+  const awaitHolder = () => navigator.locks.request(key, { signal: AbortSignal.timeout(key === reloadedFrom ? reloadMs : letGoMs) }, keep);
+  navigator.locks.request(key, { ifAvailable: true }, (lock) => (lock ? keep() : awaitHolder())).catch(() => resolve(false));
 });
 
 export class Draft {

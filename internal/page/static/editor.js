@@ -2,26 +2,27 @@
 // The views that write: a new item, an edit and a follow-up.
 
 import { expected, getOutbox, send } from "./api.js";
-import { bodyElement, captionElement } from "./body.js";
+import { bodyElement, captionElement, checksum } from "./body.js";
 import { parameter, unknownType } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
 import { area, count, degrees, itemLink, link, nameText, way } from "./format.js";
 import { extentText, parsePlace, placeText } from "./geo.js";
-import { keepFresh, remember } from "./live.js";
-import { queuedBody, standing } from "./outbox.js";
+import { keepFresh, refreshMs, remember, sleep } from "./live.js";
+import { queuedBody, standing, threadOf } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { title } from "./rows.js";
 import { aboutFor, seenOf, wasSeen } from "./seen.js";
-import { aboutOf, followUpPrefix, keyOf, parseFollowUp, subjectOf } from "./threads.js";
-import { nameTaken, newSending, notSaved, save, unconfirmed } from "./writer.js";
+import { aboutOf, entryIn, followUpPrefix, keyOf, parseFollowUp } from "./threads.js";
+import { nameTaken, newSending, notSaved, save, saving, unconfirmed } from "./writer.js";
 
 /** @import { Place, QueuedWrite } from "./api.js" */
 /** @import { Child } from "./dom.js" */
+/** @import { Sent } from "./draft.js" */
 /** @import { Content } from "./form.js" */
 /** @import { View } from "./live.js" */
-/** @import { Over, Sending, Write } from "./writer.js" */
+/** @import { Over, Write } from "./writer.js" */
 
 /** An item of one's own as it stands: without a body if there is none. @typedef {Content & {over: Over}} Own */
 
@@ -71,7 +72,9 @@ async function noteSubject(form) {
 export async function followUpView(view) {
   const original = { owner: view.parameters.get("owner") ?? "", name: view.parameters.get("name") ?? "" };
   const prefix = followUpPrefix(original);
+  show(view.root, notice("plain", "Fetching…"));
   const record = await standing(original).catch((error) => void expected(error));
+  show(view.root);
   const seen = view.parameters.get("seen") ?? seenOf(record);
   if (!view.signal.aborted) remember(link("follow-up", { ...original, seen }));
   const form = new Form(view, await Draft.open(view, `follow-up/${prefix}`), { place: record?.place }, seen);
@@ -159,8 +162,9 @@ async function aboutAfterEdit(item, form, refused) {
   const said = parameter(start.body?.type ?? "", "about");
   if (!original || (start.body && aboutOf(start.body) !== undefined) || (!refused && form.changesOnlyUrgency())) return said;
   if (refused?.follows_queued) return "0"; // its record may never have been saved
-  const [followUp, record] = await Promise.all([refused ?? standing(item), standing(original)]);
-  return followUp && subjectOf(followUp, record) === "current" ? aboutFor(seenOf(record), record) : "0";
+  const { record, followUps } = await threadOf(original);
+  const followUp = followUps.find((one) => (refused ? one.queued?.id === refused.id : keyOf(entryIn(one)) === keyOf(item) && one.queued?.state !== "refused"));
+  return followUp?.subject === "current" ? aboutFor(seenOf(record), record) : "0";
 }
 
 /** @param {QueuedWrite} write @returns {Promise<Content>} */
@@ -181,7 +185,7 @@ async function latestOwn(view, name, waitSeconds) {
 
 /** Unlike a version, it stays the same when a queued write is saved. @param {Content} content */
 const fingerprint = ({ body, place, extent, urgent }) => (body ? JSON.stringify([
-  body.bytes.length, body.bytes.reduce((hash, byte) => Math.imul(hash ^ byte, 16777619), 1), body.type || unknownType,
+  body.bytes.length, checksum(body), body.type || unknownType,
   place ? placeText(place) : "", extent ? extentText(extent) : "", Boolean(urgent),
 ]) : "");
 
@@ -212,7 +216,7 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
   form.onchange = () => show(outcome); // it was about the text as it stood
   form.element.append(actions(button("Cancel", cancel), el("button", { className: "primary" }, "Save")));
   view.root.append(el("div", {}, ...heading), el("form", { onsubmit: (event) => (event.preventDefault(), whileDisabled(submit)) }, form.element), outcome);
-  if (form.fields.sent) whileDisabled(() => resume(form.fields.sent?.sending));
+  if (form.fields.sent) whileDisabled(() => settle(true));
 
   function cancel() {
     if (form.isTouched && !confirm("Throw away what you have typed?")) return;
@@ -228,40 +232,54 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
     return typeof named === "string" ? named : { ...content, ...named };
   }
 
-  /** @param {() => Promise<void>} work */
+  /** Nothing can be typed or tapped meanwhile, so a draft never has two writes in doubt. @param {() => Promise<void>} work */
   async function whileDisabled(work) {
     form.element.disabled = true;
+    show(outcome, saving());
     await form.draft.keepDuring(work());
     form.element.disabled = false;
   }
 
   async function submit() {
-    const write = await compose().catch((error) => expected(error).message);
-    if (typeof write === "string") return show(outcome, notSaved(write));
-    const sending = newSending();
-    form.noteSent(sending, write);
-    await settle(write, sending, false);
+    try {
+      const write = await compose();
+      if (typeof write === "string") return show(outcome, notSaved(write));
+      form.noteSent(await newSending(view.status(), write), write);
+    } catch (error) {
+      return show(outcome, notSaved(expected(error).message));
+    }
+    await settle(false);
   }
 
-  /** Finds out what became of a write that was on its way when the page was closed or reloaded. @param {Sending} [sending] */
-  async function resume(sending) {
-    const write = form.sentWrite();
-    if (write && sending) return settle(write, sending, true);
-    show(outcome, unconfirmed("Look for it under Items before you save it again."));
-    form.noteSent();
-  }
-
-  /** @param {Write} write @param {Sending} sending @param {boolean} resumed */
-  async function settle(write, sending, resumed) {
-    const ending = await save(view.status(), write, (state) => show(outcome, state), sending, resumed);
-    if (ending === "taken") {
+  /** The draft keeps its write and that one's key until the outcome is known. @param {boolean} resumed it was on its way when the page was closed */
+  async function settle(resumed) {
+    const [{ sent }, write] = [form.fields, form.sentWrite()];
+    if (!sent) return;
+    const ending = write && (await save(view.status(), write, sent.sending, (state) => show(outcome, state), resumed));
+    if (!write) show(outcome, unconfirmed("Look for it under Items before you save it again."));
+    if (ending === "taken" || ((!write || ending === "overtaken") && (await stands(view, sent)))) {
       form.draft.clear();
       await onSaved?.();
-      if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: write.name }));
+      if (!view.signal.aborted) location.replace(itemLink({ owner: view.status().device, name: sent.write.name }));
       return;
     }
     form.noteSent();
-    if (view.signal.aborted) alert(`${write.name}\n${outcome.textContent}`);
+    if (view.signal.aborted) alert(`${sent.write.name}\n${outcome.textContent}`);
     else if (ending === "outdated") await compose().catch(expected); // shows what changed
+  }
+}
+
+/**
+ * Where a repeat cannot tell whether a write was saved, its item can. This waits until that can be read.
+ * @param {View} view @param {Sent} sent @returns {Promise<boolean>}
+ */
+async function stands(view, { write, type, checksum: sum }) {
+  const lasting = { ...view, signal: new AbortController().signal }; // a save goes on when its view is left
+  for (; ; await sleep(refreshMs)) {
+    const own = await latestOwn(lasting, write.name).catch(expected);
+    if (own instanceof Error) continue;
+    const samePlace = write.place === undefined || (own.place && placeText(own.place)) === (write.place && placeText(write.place));
+    return own.over !== write.over && own.body !== undefined && checksum(own.body) === sum && (own.body.type || unknownType) === (type || unknownType) &&
+      own.urgent === write.urgent && samePlace;
   }
 }

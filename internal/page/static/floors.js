@@ -1,7 +1,10 @@
 // @ts-check
 // What this browser has seen of each item, by incident, so that neither a read nor a listing goes back.
 
-/** @import { Item } from "./api.js" */
+import { parseFollowUp } from "./threads.js";
+
+/** @import { Bearing, FollowUp, Item } from "./api.js" */
+/** @import { View } from "./live.js" */
 
 /** @typedef {{incident: string, owner: string, name: string}} ItemID */
 /** What a listing would say of a version. savedAt is on this browser's clock. @typedef {Partial<Item> & {version: number, savedAt: number}} Label */
@@ -32,11 +35,25 @@ function raise(at, version) {
   return Math.max(mark, version);
 }
 
+/** The floor in the address of the open view, by its key. @type {Map<string, number>} */
+const adopted = new Map();
+
+/**
+ * A browser keeps each device's storage apart, so an item's address is all that can take a floor to another's page.
+ * It is not stored: an address may be mistyped, or of another incident.
+ * @param {ItemID} id @param {View} view
+ */
+export function adoptFloor(id, { parameters, signal }) {
+  const floor = Number(parameters.get("min"));
+  if (Number.isSafeInteger(floor)) adopted.set(key("floor", id), floor);
+  signal.addEventListener("abort", () => adopted.clear());
+}
+
 /** Lifts an item's floor to a version that was read or written, if one is given, and returns the floor. @param {ItemID} id @param {Label} [seen] */
 export function raiseFloor(id, seen) {
   const floor = raise(key("floor", id), seen?.version ?? 0);
   if (floor === seen?.version) store(key("label", id), JSON.stringify(seen));
-  return floor;
+  return Math.max(floor, adopted.get(key("floor", id)) ?? 0);
 }
 
 /** As raiseFloor, for the versions that the person has opened. The page also reads some unasked. @param {ItemID} id */
@@ -53,8 +70,26 @@ export function seenUrgent(incident) {
     });
 }
 
-/** Returns a device's entry, or what this browser knows of a later version. @param {ItemID} id @param {Item} listed @returns {Item} */
+/** Stands for what the device has judged by an older version than this browser has seen. @type {Bearing} */
+const unjudged = { subject: "unknown", counts: false };
+
+/** Returns a device's entry with its thread, or what this browser knows of later versions. @param {ItemID} id @param {Item} listed @returns {Item} */
 export function atFloor(id, listed) {
+  const item = labelled(id, listed);
+  const follow_ups = listed.follow_ups?.flatMap(/** @returns {FollowUp[]} */ (followUp) => {
+    const judged = item === listed ? followUp : { ...followUp, ...unjudged, latest: false };
+    if (!followUp.item) return [judged];
+    const seen = labelled({ ...id, owner: followUp.item.owner, name: followUp.item.name }, followUp.item);
+    if (seen === followUp.item) return [judged];
+    return seen.deleted ? [] : [{ label: followUp.label, item: seen, ...unjudged, latest: false }];
+  });
+  const record = parseFollowUp(listed.name);
+  const isOutdated = record && (item !== listed || raiseFloor({ ...id, ...record }) > (listed.bearing?.record_version ?? Infinity));
+  return { ...item, follow_ups, bearing: isOutdated ? unjudged : listed.bearing };
+}
+
+/** @param {ItemID} id @param {Item} listed @returns {Item} */
+function labelled(id, listed) {
   const version = raiseFloor(id);
   if (listed.version >= version) return listed;
   /** @type {Label | null} */

@@ -1,16 +1,15 @@
 // @ts-check
 // The follow-ups beside an item.
 
-import { listAll } from "./api.js";
 import { bodyElement } from "./body.js";
 import { actions, el, linkButton, notice, show } from "./dom.js";
 import { age, count, itemLink, link, nameText } from "./format.js";
 import { QueuedWrites, queuedNotice } from "./outbox.js";
 import { Reader } from "./reader.js";
 import { followUpRow, tag } from "./rows.js";
-import { demoted, firstAge, firstVersion, follows, keyOf, latestWordsFirst, parseFollowUp, subjectOf } from "./threads.js";
+import { caveat, demoted, entryIn, firstAge, firstVersion, keyOf } from "./threads.js";
 
-/** @import { Item, QueuedWrite } from "./api.js" */
+/** @import { Bearing, Entry, FollowUp, Item } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Version } from "./reader.js" */
 
@@ -19,19 +18,17 @@ const mostUnaskedBytes = 4096;
 /** A browser has few connections to one host, and the rest of the page needs some. */
 const mostReadsAtOnce = 2;
 
-/** @param {ReturnType<typeof subjectOf>} subject */
-export const subjectNotice = (subject) => subject !== "current" && notice("warning", demoted[subject].headline, demoted[subject].why);
+/** @param {Bearing} [bearing] */
+export function caveatNotice(bearing) {
+  const words = caveat(bearing);
+  return words && notice("warning", words.headline, words.why);
+}
 
-/** @param {{name: string}} followUp */
-const label = ({ name }) => nameText(parseFollowUp(name)?.label ?? name);
-
-/** The item's view loads and shows these with the item itself, so that they are never beside another record, even for a moment. */
+/** They come in one answer with their item, so they are never beside another record, even for a moment. */
 export class FollowUps {
   headline = el("div");
   section = el("section", { id: "follow-ups" });
   #queued = new QueuedWrites();
-  /** @type {Item[]} */
-  #items = [];
   /** @type {Map<string, Reader>} */
   #readers = new Map();
 
@@ -45,22 +42,19 @@ export class FollowUps {
   async load() {
     const prefix = `${this.original.name}/@`.normalize();
     await this.#queued.refresh((write) => write.name.normalize().startsWith(prefix));
-    this.#items = await listAll({ prefix });
   }
 
-  /** @param {Item | QueuedWrite | undefined} record as it stands @param {Version | undefined} got the version on the screen */
-  show(record, got) {
-    const all = [...this.#queued.writes, ...this.#items].filter((entry) => follows(entry, { ...record, ...this.original })).sort(latestWordsFirst);
-    const { current = [], ...others } = Object.groupBy(all, (entry) => subjectOf(entry, record));
-    const groups = /** @type {[keyof typeof demoted, typeof all][]} */ (Object.entries(others));
+  /** @param {Entry | undefined} record as it stands @param {FollowUp[]} thread @param {Version} [got] the version on the screen */
+  show(record, thread, got) {
+    const { current = [], ...others } = Object.groupBy(thread, (followUp) => (followUp.counts ? "current" : followUp.subject));
+    const groups = /** @type {[keyof typeof demoted, FollowUp[]][]} */ (Object.entries(others));
     const onScreen = record && "state" in record ? record : got && !got.deleted ? got : undefined;
     const isOutdated = onScreen !== undefined && (!record || firstVersion(onScreen) !== firstVersion(record));
-    const latest = isOutdated ? [] : perhapsLatest(current);
+    const latest = isOutdated ? [] : current.filter((followUp) => followUp.latest);
     // One that only waits in the outbox has no number, and the form goes by its time.
     const seen = got?.deleted && !onScreen ? 0 : firstVersion(onScreen ?? record ?? { version: 0 });
     show(this.headline,
-      ...latest.map((entry, i) => el("p", {}, i === 0 ? "Latest follow-up: " : "Or perhaps this is later: ", entry.urgent && tag("urgent", "Urgent"), entry.urgent && " ", el("b", {}, label(entry)),
-        ", by ", nameText(entry.owner), `, ${age(firstAge(entry))}`, "state" in entry ? (entry.may_be_saved ? " (unconfirmed)" : " (on this device only)") : entry.revoked && " (from a lost device)")),
+      ...latest.map((followUp, i) => headline(followUp, latest[i - 1])),
       ...(latest.length > 0 ? [] : groups).map(([subject, entries]) => el("p", {}, `Further down: ${count(entries.length, "follow-up")} to ${demoted[subject].to}.`)));
     show(this.section,
       el("h2", {}, "Follow-ups"),
@@ -68,14 +62,15 @@ export class FollowUps {
       current.length > 0 && isOutdated && record && el("p", {}, "These are about the newest version, not the one above."),
       el("ul", {}, ...current.map((entry) => this.#row(entry))),
       actions(linkButton("Add a follow-up", link("follow-up", { ...this.original, ...(seen !== undefined && { seen: String(seen) }) }), "primary")),
-      ...groups.map(([subject, entries]) => el("div", {}, subjectNotice(subject), el("ul", {}, ...entries.map((entry) => this.#row(entry))))));
+      ...groups.map(([subject, entries]) => el("div", {}, caveatNotice({ subject, counts: false }), el("ul", {}, ...entries.map((entry) => this.#row(entry))))));
   }
 
-  /** @param {Item | QueuedWrite} entry */
-  #row(entry) {
+  /** @param {FollowUp} followUp */
+  #row(followUp) {
+    const entry = entryIn(followUp);
     return "state" in entry
-      ? el("li", {}, queuedNotice(entry, el("a", { href: itemLink(entry) }, label(entry)), this.#queued.bodyElement(entry)))
-      : el("li", { className: "follow-up" }, followUpRow(entry), entry.bytes > 0 && this.#details(entry));
+      ? el("li", {}, queuedNotice(entry, el("a", { href: itemLink(entry) }, nameText(followUp.label)), followUp.counts && caveat(followUp)?.why, this.#queued.bodyElement(entry)))
+      : el("li", { className: "follow-up" }, followUpRow(followUp), entry.bytes > 0 && this.#details(entry));
   }
 
   /** @param {Item} item */
@@ -91,8 +86,12 @@ export class FollowUps {
   }
 }
 
-/** An age that is only a lower bound does not show that those after it are older. @param {(Item | QueuedWrite)[]} newestFirst */
-function perhapsLatest(newestFirst) {
-  const standing = newestFirst.filter((entry) => !("state" in entry) || (entry.state === "waiting" && !entry.delete));
-  return standing.slice(0, standing.findIndex((entry) => !entry.age_at_least) + 1 || undefined);
+/** @param {FollowUp} followUp @param {FollowUp} [above] the one that seems later, and yet does not outdate it */
+function headline(followUp, above) {
+  const [entry, doubt] = [entryIn(followUp), caveat(followUp)];
+  const lead = !above ? "Latest follow-up: " : entryIn(above).age_at_least ? "Or perhaps this is later: " : "About the item as it is now: ";
+  return el("p", {}, lead, entry.urgent && tag("urgent", "Urgent"), entry.urgent && " ", el("b", {}, nameText(followUp.label)),
+    ", by ", nameText(entry.owner), `, ${age(firstAge(entry))}`,
+    "state" in entry ? (entry.may_be_saved ? " (unconfirmed)" : " (on this device only)") : entry.revoked && " (from a lost device)",
+    doubt && " ", doubt && tag("doubted", doubt.headline));
 }

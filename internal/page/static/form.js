@@ -1,8 +1,8 @@
 // @ts-check
 // The fields of a new item, an edit or a follow-up.
 
-import { fitted, maxBodyBytes, maxUrgentBytes } from "./attachment.js";
-import { base64, bodyElement, fromBase64, textOf } from "./body.js";
+import { fitted, maxBodyBytes, maxUrgentBytes, unreadable } from "./attachment.js";
+import { base64, bodyElement, checksum, fromBase64, textOf } from "./body.js";
 import { maxTypeBytes, parameter, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show } from "./dom.js";
 import { count, size } from "./format.js";
@@ -35,11 +35,14 @@ export class Form {
   #text = el("textarea", { id: "text", dir: "auto" });
   #urgent = el("input", { id: "urgent", type: "checkbox" });
   #textLabel = el("span");
+  #textProblem = el("div");
+  #urgentProblem = el("div");
   #attachment = el("div");
   #place = el("div");
   #unkept = el("div");
   #chooser = el("input", { id: "file", type: "file", onchange: () => this.#attach() });
-  #fileProblem = "";
+  /** What is the matter with the file that was chosen last. */
+  #choice = el("div", { role: "status" });
   /** @type {Body | undefined} */
   #file;
   /** @type {Body | undefined} */
@@ -69,10 +72,13 @@ export class Form {
 
     this.element.append(
       el("label", {}, this.#textLabel, this.#text),
+      this.#textProblem,
       this.#attachment,
+      this.#choice,
       actions(el("label", { className: "button chooser" }, "Choose a photo or file", this.#chooser)),
       this.#place,
       el("label", { className: "choice" }, this.#urgent, el("span", {}, "Urgent", el("small", {}, "A danger that every crew must hear of at once"))),
+      this.#urgentProblem,
       this.#unkept);
     addEventListener("beforeunload", (event) => draft.isKept || event.preventDefault(), { signal: view.signal });
     keepFresh(view.signal, async () => this.#show());
@@ -98,7 +104,8 @@ export class Form {
   /** Notes a write in the draft before it leaves, or with none that its outcome is known. @param {Sending} [sending] @param {Write} [write] */
   noteSent(sending, write) {
     const { body, ...rest } = write ?? { name: "", over: 0 };
-    this.fields.sent = sending && body && { sending, write: rest, type: body.type, base64: body.bytes === this.#file?.bytes ? undefined : base64(body) };
+    this.fields.sent = sending && body && { sending, write: rest, type: body.type, checksum: checksum(body), base64: body.bytes === this.#file?.bytes ? undefined : base64(body) };
+    this.#sentFile = this.#file;
     this.draft.store(this.fields, this.#file);
   }
 
@@ -116,6 +123,7 @@ export class Form {
     this.fields.edits = { text: this.fields.text !== old.text, file: this.#file !== old.file, urgent: this.fields.urgent !== (this.start.urgent ?? false) };
     this.draft.store(this.fields, this.#file);
     this.isTouched = true;
+    if ("hasFile" in change) show(this.#choice);
     this.#show();
     this.onchange();
   }
@@ -131,12 +139,28 @@ export class Form {
     const chosen = this.#chooser.files?.[0];
     if (!chosen) return;
     this.element.disabled = true;
-    const [file, located] = await Promise.all([fitted(chosen).catch(() => undefined), locateChosen(chosen, this.start)]);
-    this.#file = file;
-    this.#fileProblem = chosen.size > maxBodyBytes ? `It has ${size(chosen.size)}, and an item holds up to ${size(maxBodyBytes)}.` : "It cannot be read.";
+    show(this.#choice, notice("plain", "Reading the file…"));
+    const located = await locateChosen(chosen, this.start);
+    const file = await fitted(chosen, located.taken).catch(() => unreadable);
     this.#chooser.value = "";
     this.element.disabled = false;
+    if (typeof file === "string") {
+      return show(this.#choice, notice("warning", "That file is not attached", file, this.#file && "The one above is still attached."));
+    }
+    this.#file = file;
     this.changed({ hasFile: true, located });
+  }
+
+  /** Says what would keep the form from being saved, so that it is known while it is typed. */
+  #problems() {
+    const [{ bytes, type }, urgent] = [this.#body(), this.#urgent.checked];
+    const excess = utf8(withParameter(type, "about")).length - maxTypeBytes(urgent);
+    return {
+      text: excess > 0
+        ? `The caption is too long by up to ${count(excess, "letter")}. Shorten it, and add the rest as a follow-up.`
+        : bytes.length > maxBodyBytes && `The text is too long. An item holds up to ${size(maxBodyBytes)}.`,
+      urgent: urgent && bytes.length > maxUrgentBytes && "This is too large to be urgent. Send a short urgent text, and add the rest as a follow-up.",
+    };
   }
 
   #show() {
@@ -145,9 +169,12 @@ export class Form {
     this.#text.rows = hasFile ? 2 : 4;
     show(this.#attachment,
       this.#file && bodyElement(this.#file, "attachment"),
-      hasFile && !this.#file && notice("warning", "The photo or file is not attached", this.#fileProblem || "The browser could not keep it. Choose it again."),
+      hasFile && !this.#file && notice("warning", "The photo or file is not attached", "The browser could not keep it. Choose it again."),
       hasFile && actions(button("Remove the photo or file", () => ((this.#file = undefined), this.changed({ hasFile: false, located: undefined })))));
     show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, (where) => this.changed({ where })));
+    const problems = this.#problems();
+    show(this.#textProblem, problems.text && notice("warning", "Too long", problems.text));
+    show(this.#urgentProblem, problems.urgent && notice("warning", "Cannot be urgent", problems.urgent));
     show(this.#unkept, !this.draft.isKept && notice("warning", "This browser has no room for the draft", "Save it before you leave this screen."));
   }
 
@@ -157,10 +184,8 @@ export class Form {
     const { bytes, type: bareType } = this.#body();
     const type = withParameter(bareType, "about", about);
     const urgent = this.#urgent.checked;
-    const excess = utf8(type).length - maxTypeBytes(urgent);
-    if (excess > 0) return `The caption is too long by up to ${count(excess, "letter")}. Shorten it, and add the rest as a follow-up.`;
-    if (bytes.length > maxBodyBytes) return `The text is too long. An item holds up to ${size(maxBodyBytes)}.`;
-    if (urgent && bytes.length > maxUrgentBytes) return "This is too large to be urgent. Send a short urgent text, and add the rest as a follow-up.";
+    const problem = Object.values(this.#problems()).find(Boolean);
+    if (problem) return problem;
     const place = placeOf(this.fields, this.start, this.view.status().place);
     return { body: { bytes, type }, urgent, place, extent: bytes === this.start.body?.bytes ? (this.start.extent ?? null) : undefined };
   }

@@ -33,6 +33,9 @@ export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? 
 /** @param {number} n how many items have no place @param {string} upshot such as "counted" */
 export const unplacedText = (n, upshot) => n > 0 && `${count(n, "item")} ${n === 1 ? "has no place, and is" : "have no place, and are"} not ${upshot}.`;
 
+/** @param {number} [n] how many bodies a search could not read */
+export const unsearchedText = (n = 0) => n > 0 && `The text of ${count(n, "item")} was not searched: it is not on this device, or is too long.`;
+
 /** Shows a name so that it can neither reorder the words around it nor pass for another. @param {string} name */
 export const nameText = (name) =>
   el("bdi", {}, name.replace(/\p{Bidi_Control}/gu, (c) => `\\u${c.charCodeAt(0).toString(16).padStart(4, "0")}`));

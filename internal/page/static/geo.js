@@ -36,6 +36,9 @@ export function nearestPart(from, { place, extent }) {
   return metres(from, edge) < metres(from, place) ? edge : place;
 }
 
+/** An item without a place is further off than any. @param {Place} from @param {Placed} item */
+export const metresTo = (from, item) => (item.place ? metres(from, nearestPart(from, item) ?? from) : Number.MAX_VALUE);
+
 /** @param {Extent} extent @returns {[number, number]} metres from west to east, and from south to north */
 export const sides = ({ south, west, north, east }) =>
   [eastward(west, east) * metresPerDegreeEast({ lat: (south + north) / 2, lon: west }), (north - south) * metresPerDegree];

@@ -1,21 +1,21 @@
 // @ts-check
 // One item: its body, what is known of it, and what can be done with it.
 
-import { Refusal, entryOf, sameName, unlessDeleted } from "./api.js";
+import { Refusal, entryOf, expected, sameName, unlessDeleted } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
 import { displacedVersions } from "./displaced.js";
 import { actions, button, el, linkButton, notice, show, swapButton, table } from "./dom.js";
-import { atFloor, raiseOpened } from "./floors.js";
-import { FollowUps, subjectNotice } from "./followups.js";
+import { adoptFloor, atFloor, raiseOpened } from "./floors.js";
+import { FollowUps, caveatNotice } from "./followups.js";
 import { age, ago, area, degrees, itemLink, link, nameText, size, way } from "./format.js";
 import { placeText } from "./geo.js";
-import { keepFresh, sleep } from "./live.js";
-import { QueuedWrites, queuedActions, queuedNotice, standing, unseenNotice, writesOf } from "./outbox.js";
+import { keepFresh, remember, sleep } from "./live.js";
+import { QueuedWrites, queuedActions, queuedNotice, threadOf, unseenNotice, writesOf } from "./outbox.js";
 import { blockOffer } from "./plans.js";
 import { Reader } from "./reader.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
-import { parseFollowUp, subjectOf } from "./threads.js";
-import { save } from "./writer.js";
+import { parseFollowUp } from "./threads.js";
+import { newSending, notSaved, save, saving } from "./writer.js";
 
 /** @import { Item, Status } from "./api.js" */
 /** @import { View } from "./live.js" */
@@ -32,6 +32,7 @@ export function itemView(view) {
   const mine = owner === view.status().device;
   const original = parseFollowUp(name);
   const reader = new Reader(view, owner, name);
+  adoptFloor(reader.id, view);
   const queued = new QueuedWrites();
   const displaced = displacedVersions(view);
   const followUps = original ? undefined : new FollowUps(view, { owner, name }, () => refresh());
@@ -43,6 +44,7 @@ export function itemView(view) {
   let onlyQueued = false;
   /** The device has said that those writes were deleted before any left it. */
   let unseen = false;
+  let deleting = false;
   view.root.append(
     el("h1", {}, nameText(original?.label ?? name)),
     original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
@@ -57,8 +59,13 @@ export function itemView(view) {
 
   /** @param {Over} over */
   async function remove(over) {
-    if (!confirm(`Delete ${name} for everyone?`)) return;
-    const ending = await save(view.status(), { name, over }, tell);
+    if (deleting || !confirm(`Delete ${name} for everyone?`)) return;
+    deleting = true;
+    tell(saving());
+    const ending = await newSending(view.status(), { name, over }).then(
+      (sending) => save(view.status(), { name, over }, sending, tell),
+      (error) => tell(notSaved(expected(error).message)));
+    deleting = false;
     unseen ||= ending === "unseen";
     if (ending === "taken" || ending === "unseen") show(outcome);
     refresh();
@@ -67,14 +74,14 @@ export function itemView(view) {
   const refresh = keepFresh(view.signal, async () => {
     // The outbox comes first: a write that has left it by now is in the catalog.
     if (mine) await queued.refresh((write) => sameName(write.name, name));
-    const [entry, record] = await Promise.all([entryOf(owner, name), standing(original ?? { owner, name }), followUps?.load()]);
+    const [entry, thread] = await Promise.all([entryOf(owner, name), threadOf({ owner, name }), followUps?.load()]);
     const [listed, listedAt] = [unlessDeleted(entry), Date.now()];
     queued.writes = writesOf(queued.writes, name, entry);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
     const onlyDeletions = queued.writes.every((write) => write.delete && write.state === "waiting" && !write.dropped_may_be_saved);
     if (queued.writes.length > 0) unseen = onlyDeletions;
     if (onlyQueued && onlyDeletions) {
-      followUps?.show(undefined, undefined);
+      followUps?.show(undefined, thread.followUps);
       showFacts = () => {};
       for (const part of [known, buttons]) show(part);
       return show(content, outcome.childNodes.length === 0 && (unseen ? unseenNotice(name) : notice("plain", "No longer in the outbox")));
@@ -89,12 +96,14 @@ export function itemView(view) {
     const settled = mine && queued.writes.length === 0 && outcome.childNodes.length === 0 && reader.isCurrent(listed);
     const { got } = reader;
     if (got) raiseOpened(reader.id, got.version);
+    if (got && !view.signal.aborted) remember(link("item", { owner, name, min: String(got.version) }));
     // The read may have brought a later version than the listing before it.
-    followUps?.show(record && "version" in record ? unlessDeleted(atFloor(reader.id, record)) : record, got);
+    const saved = thread.record && "version" in thread.record ? atFloor(reader.id, thread.record) : undefined;
+    followUps?.show(saved ? unlessDeleted(saved) : thread.record, saved?.follow_ups ?? thread.followUps, got);
     show(content,
       latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
       entry?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
-      original && latest && subjectNotice(subjectOf(latest, record)),
+      caveatNotice(latest?.bearing),
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
       settled && (entry?.one_holder
@@ -141,7 +150,7 @@ function facts({ owner, got: read }, listed, { device, place: here }) {
     ["Version", shown && String(shown.version)],
     [got?.deleted && !listed ? "Deleted" : "Written", shown && age(shown)],
     ["First written", shown && firstWritten(shown)],
-    ["Checked", owner !== device && checked && `${checked}. Later changes may not have reached this device.`],
+    ["Checked", owner !== device && checked && `${checked}. Later changes may not have reached this device, even if you saw them on another.`],
     ["Place", listed?.place && `${way(here, listed.place)} (${degrees(listed.place)})`],
     ["Covers", listed?.extent && area(listed.extent)],
     ["Copy", listed && tag(listed.reach, reachWords[listed.reach])],

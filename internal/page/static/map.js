@@ -3,14 +3,15 @@
 
 import { list, listAll } from "./api.js";
 import { actions, button, el, linkButton, notice, searchBox, show } from "./dom.js";
-import { count, distance, link, unplacedText, whereabouts } from "./format.js";
-import { metres, moved, nearestPart, offset, parsePlace, placeText } from "./geo.js";
+import { count, distance, link, unplacedText, unsearchedText, whereabouts } from "./format.js";
+import { metres, metresTo, moved, offset, parsePlace, placeText } from "./geo.js";
 import { keepFresh, remember } from "./live.js";
 import { itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
 import { rows } from "./rows.js";
-import { allFollowUps, demotedAmong, keyOf } from "./threads.js";
+import { keyOf } from "./threads.js";
+import { Waiting, unplaced, withWaiting } from "./waiting.js";
 
-/** @import { Item, Place } from "./api.js" */
+/** @import { Entry, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
 
@@ -33,15 +34,12 @@ export function mapView({ root, parameters, status, signal }) {
   /** @type {Set<string>} */
   let picked = new Set(history.state?.picked);
   let search = parameters.get("search") ?? "";
-  /** @type {Item[]} */
+  /** @type {Entry[]} */
   let items = [];
   /** If there were too many items, the circle that has those on the map. @type {{centre: Place, radiusM: number} | undefined} */
   let drawn;
-  /** @type {Item[]} */
-  let followUps = [];
-  let unplaced = 0;
-  /** @type {Map<Item, string>} */
-  let demoted = new Map();
+  const leftOut = { unplaced: 0, unsearched: 0 };
+  const waiting = new Waiting();
   const [map, below] = [el("div", { id: "map", hidden: true }), el("div")];
   root.append(searchBox(search, (words) => ((search = words), settle())), map, below);
 
@@ -86,17 +84,17 @@ export function mapView({ root, parameters, status, signal }) {
     const chosen = items.filter((item) => picked.has(keyOf(item)));
     const cross = centre;
     // Such an item's marker may be far off the screen.
-    const covering = items.filter((item) => item.extent && !picked.has(keyOf(item)) && metres(cross, nearestPart(cross, item) ?? cross) < 1);
+    const covering = items.filter((item) => item.extent && !picked.has(keyOf(item)) && metresTo(cross, item) < 1);
     show(below,
       actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
       drawn && notice("plain", "Too many items", "The grey area shows only urgent ones. Search, or move the map there."),
-      rows(chosen.slice(0, mostRows), followUps, here, demoted),
+      rows(chosen.slice(0, mostRows), here),
       chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
       covering.length > 0 && el("h2", {}, `${count(covering.length, "item")} around this spot`),
-      rows(covering.slice(0, mostRows), followUps, here),
+      rows(covering.slice(0, mostRows), here),
       legend(),
       el("p", { className: "facts" }, !here && "This device has no position. ", !onDevice && `The cross: ${whereabouts(here, centre)}. `,
-        unplacedText(unplaced, "on the map")),
+        unplacedText(leftOut.unplaced, "on the map"), " ", unsearchedText(leftOut.unsearched)),
       actions(
         linkButton("Get ready for this area", link("ready", { near: placeText(centre), within: String(Math.round(2.5 * squareM)) }), "primary"),
         linkButton("Write about this spot", link("write", { at: placeText(centre) }))));
@@ -115,13 +113,13 @@ export function mapView({ root, parameters, status, signal }) {
     const within = (Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM;
     const area = { near: placeText(middle), within: String(within) };
     // Neither a search nor a crowd of other items hides a hazard.
-    const [nearest, urgent, known] = await Promise.all([
-      list({ ...area, search, order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }), allFollowUps()]);
-    const found = [...urgent, ...nearest.items.filter((item) => !item.urgent)];
-    demoted = await demotedAmong(found.filter((item) => picked.has(keyOf(item))).slice(0, mostRows));
-    [items, followUps] = [found, known];
-    unplaced = nearest.unplaced;
-    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: metres(middle, nearestPart(middle, nearest.items.at(-1) ?? { place: null }) ?? middle) };
+    const queued = await waiting.find(search, true);
+    const [nearest, urgent] = await Promise.all([list({ ...area, search, text: "true", order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" })]);
+    items = withWaiting([...urgent, ...nearest.items.filter((item) => !item.urgent)], queued.filter((write) => metresTo(middle, write) <= within));
+    Object.assign(leftOut, { unplaced: nearest.unplaced + unplaced(queued), unsearched: nearest.unsearched });
+    // A follow-up may be listed by its record's place.
+    const last = nearest.items.findLast((item) => !item.bearing);
+    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: last ? metresTo(middle, last) : 0 };
     draw();
   });
 }

@@ -6,7 +6,7 @@ import { button, el } from "./dom.js";
 import { count, nameText } from "./format.js";
 import { keyOf, parseFollowUp } from "./threads.js";
 
-/** @import { Item, Place, Status } from "./api.js" */
+/** @import { Entry, Place, Status } from "./api.js" */
 
 /** Pixels right of and below the middle of the map. @typedef {[number, number]} Point */
 /** @typedef {(place: Place) => Point} Projection */
@@ -16,7 +16,7 @@ const markerPx = 56;
 
 const kinds = { urgent: "Urgent", note: "Note", photo: "Photo", file: "File" };
 
-/** @param {Item} item @returns {keyof typeof kinds} */
+/** @param {Entry} item @returns {keyof typeof kinds} */
 function kindOf({ urgent, type }) {
   if (urgent) return "urgent";
   if (pictureType(type)) return "photo";
@@ -47,15 +47,20 @@ function placed(element, [x, y]) {
   return element;
 }
 
-/** @param {Item[]} items @param {Projection} project @param {Set<string>} picked @param {(items: Item[]) => void} pick */
+/** @param {Entry[]} items @param {Projection} project @param {Set<string>} picked @param {(items: Entry[]) => void} pick */
 export function itemMarkers(items, project, picked, pick) {
-  const keys = new Set(items.map(keyOf));
-  const marked = items.filter((item) => item.urgent || !keys.has(keyOf(parseFollowUp(item.name) ?? { owner: "", name: "" })));
+  const byKey = new Map(items.map((item) => [keyOf(item), item]));
+  const marked = items.flatMap((item) => {
+    const record = byKey.get(keyOf(parseFollowUp(item.name) ?? { owner: "", name: "" }));
+    return !record ? [item] : item.urgent ? [{ ...item, place: item.place ?? record.place }] : [];
+  });
   // The first of a cluster gives it its place and sign, so the order must not change as the map moves.
   marked.sort((a, b) => Number(b.urgent) - Number(a.urgent) || keyOf(a).localeCompare(keyOf(b)));
   return clusters(marked, project).map(({ at, things }) => {
     const [first] = things;
-    const marker = button("", () => pick(things), `marker ${things.some((item) => item.reach === "out-of-reach") ? "out-of-reach" : ""}`);
+    const marker = button("", () => pick(things), "marker");
+    marker.classList.toggle("out-of-reach", things.some((item) => "reach" in item && item.reach === "out-of-reach"));
+    marker.classList.toggle("queued", things.some((item) => "state" in item));
     marker.ariaPressed = String(things.some((item) => picked.has(keyOf(item))));
     marker.ariaLabel = things.length > 1 ? count(things.length, "item") : `${kinds[kindOf(first)]}: ${first.name}`;
     marker.append(el("i", { className: `sign ${kindOf(first)}` }), el("small", {}, things.length > 1 ? `×${things.length}` : nameText(first.name.replace(/^.*\/(?=.)/s, ""))));
@@ -81,4 +86,5 @@ export function shadeBeyond(at, radiusPx) {
 export const legend = () => el("p", { className: "legend facts" },
   ...Object.entries(kinds).map(([kind, words]) => el("span", {}, el("i", { className: `sign ${kind}` }), words)),
   el("span", { className: "out-of-reach" }, el("i", { className: "sign" }), "Out of reach"),
+  el("span", { className: "queued" }, el("i", { className: "sign" }), "In your outbox"),
   el("span", {}, el("i", { className: "dot" }), "Your group"));

@@ -1,17 +1,17 @@
 // @ts-check
 // Writes that wait on this device.
 
-import { Silence, entryOf, expected, getOutbox, itemPath, sameName, send, unlessDeleted } from "./api.js";
-import { bodyElement, captionElement } from "./body.js";
-import { unknownType } from "./contenttype.js";
+import { Silence, expected, getOutbox, itemPath, list, sameName, send, unlessDeleted } from "./api.js";
+import { bodyElement, captionElement, textOf } from "./body.js";
+import { parameter, unknownType } from "./contenttype.js";
 import { actions, button, el, linkButton, notice, show } from "./dom.js";
-import { age, itemLink, link } from "./format.js";
+import { age, count, itemLink, link } from "./format.js";
 import { keepFresh } from "./live.js";
 import { reasons } from "./reasons.js";
 import { title } from "./rows.js";
-import { firstAge, firstVersion } from "./threads.js";
+import { firstAge, firstVersion, keyOf, parseFollowUp } from "./threads.js";
 
-/** @import { Item, QueuedWrite, SameAs } from "./api.js" */
+/** @import { Entry, Item, QueuedWrite, SameAs } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { View } from "./live.js" */
 /** @import { Body } from "./reader.js" */
@@ -23,18 +23,23 @@ const mostListedBytes = 4096;
 export const queuedBody = async (write) => ({ type: write.type, bytes: (await send(`/v1/outbox/${write.id}`)).bytes });
 
 /**
- * Returns the last thing written under a name: a write that waits, or else the catalog's entry. A deleted item has neither.
+ * Returns the last thing written under a name, with its follow-ups. That is a write that waits, or else the catalog's entry. A deleted item has neither.
  * @param {{owner: string, name: string}} item
  */
-export async function standing({ owner, name }) {
+export async function threadOf({ owner, name }) {
   // The outbox comes first: a write that has left it by now is in the catalog.
   const waiting = (await getOutbox()).filter((write) => write.owner === owner && write.state === "waiting");
-  const entry = await entryOf(owner, name);
-  /** @type {Item | QueuedWrite | undefined} */
+  const listing = owner ? await list({ owner, name }) : undefined;
+  const entry = listing?.items.at(0);
+  const writes = writesOf(waiting, name, entry);
+  /** @type {Entry | undefined} */
   let record = unlessDeleted(entry);
-  for (const write of writesOf(waiting, name, entry)) record = write.delete ? undefined : { ...write, same_as: write.same_as ?? (record && (await sameAs(write, record))) };
-  return record;
+  for (const write of writes) record = write.delete ? undefined : { ...write, same_as: write.same_as ?? (record && (await sameAs(write, record))) };
+  return { record, followUps: (writes.at(-1) ?? entry ?? listing)?.follow_ups ?? [] };
 }
+
+/** As threadOf, for the record alone. @param {{owner: string, name: string}} item */
+export const standing = async (item) => (await threadOf(item)).record;
 
 /** Picks the writes of the item that a name means. Two spellings may be two items. @param {QueuedWrite[]} writes @param {string} name @param {Item} [entry] */
 export const writesOf = (writes, name, entry) => writes.filter((write) => write.name === name || (entry ? write.name === entry.name : sameName(write.name, name)));
@@ -97,6 +102,17 @@ export class QueuedWrites {
     }
   }
 
+  /** Searches the writes as the device searches its catalog. Of an item's waiting writes, only the last counts. @param {string} search */
+  matching(search) {
+    const fold = (/** @type {string} */ text) => text.normalize("NFKC").toUpperCase();
+    const isLast = (/** @type {QueuedWrite} */ write) => write === this.writes.find(({ name, state }) => name === write.name && state === write.state);
+    return this.writes.filter(isLast).filter((write) => {
+      const body = this.#bodies.get(write.id);
+      const text = fold([keyOf(write), parameter(write.type, "caption"), body && textOf(body)].join(" "));
+      return fold(search).split(/\s+/).every((word) => text.includes(word));
+    });
+  }
+
   /** @param {QueuedWrite} write */
   bodyElement(write) {
     const body = this.#bodies.get(write.id);
@@ -118,12 +134,26 @@ function discardedNotice(dropped, body) {
     `It may have left this device, and cannot be called back. To put it right, ${dropped.delete ? "write the item again" : "save the right version under the same name"}.`, words);
 }
 
+/** Says which waiting writes rest on this one, and so are refused without it. @param {QueuedWrite} write @param {QueuedWrite[]} outbox */
+function fallsWith(write, outbox) {
+  const later = outbox.filter(({ id, state }) => id > write.id && state === "waiting" && write.state === "waiting");
+  // From a write without a condition on, nothing rests on this one.
+  const end = later.findIndex(({ name, conditional }) => name === write.name && !conditional);
+  const resting = end < 0 ? later : later.slice(0, end);
+  const changes = resting.filter(({ name }) => name === write.name).length;
+  const followUps = resting.filter(({ name, follows_queued }) => follows_queued && sameName(parseFollowUp(name)?.name ?? "", write.name)).length;
+  const fallen = [changes > 0 && count(changes, "later change"), followUps > 0 && count(followUps, "follow-up")].filter(Boolean).join(" and ");
+  return fallen && ` Your ${fallen} to it will then not be saved either, but will stay in the outbox for you to save again.`;
+}
+
 /** @param {QueuedWrite} write @param {(outcome: HTMLElement) => void} tell */
 export function queuedActions(write, tell) {
   async function discard() {
     // It may leave while the question is on the screen, so only the device's answer can say that it has not.
     const change = `${write.delete ? "the deletion of" : "what you wrote under"} ${write.name} ${age(write)}`;
-    if (!confirm(`Discard ${change}?${write.may_be_saved ? " Others may have it even so." : ""}`)) return;
+    const outbox = await getOutbox().catch(expected);
+    if (outbox instanceof Error) return tell(notice("warning", "Not discarded", outbox.message));
+    if (!confirm(`Discard ${change}?${write.may_be_saved ? " Others may have it even so." : ""}${fallsWith(write, outbox)}`)) return;
     const body = write.delete ? undefined : await queuedBody(write).catch((error) => void expected(error));
     tell(await send(`/v1/outbox/${write.id}`, {}, { method: "DELETE", headers: { Prefer: "return=representation" } }).then(
       (answer) => discardedNotice(answer.json(), body),

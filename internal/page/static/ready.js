@@ -91,7 +91,7 @@ export async function readyView(view) {
       planner.failure(),
       ...offers,
       missing.length > 0 && el("h2", {}, missing.length < items - group_items ? "Some of what is missing" : "Missing"),
-      rows(missing, [], status().place),
+      rows(missing, status().place),
     ];
   }
 

@@ -4,9 +4,9 @@
 import { captionElement } from "./body.js";
 import { el } from "./dom.js";
 import { age, ago, count, itemLink, nameText, wayTo } from "./format.js";
-import { firstAge, follows, latestWordsFirst, parseFollowUp, subjectOf } from "./threads.js";
+import { caveat, entryIn, firstAge, keyOf, parseFollowUp } from "./threads.js";
 
-/** @import { Age, Item, Place } from "./api.js" */
+/** @import { Age, Bearing, Entry, FollowUp, Item, Place, QueuedWrite } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Numbered } from "./threads.js" */
 
@@ -26,47 +26,53 @@ export function title({ name }) {
 /** Gives the age of words that were only made urgent or calm since, so that they do not pass for news. @param {Numbered & Age} record */
 export const firstWritten = (record) => Boolean(record.same_as?.earlier_ms) && age(firstAge(record));
 
-/** @param {Item} item @param {Place | null} here @param {Child} heading @param {string} [doubt] */
-function rowLink(item, here, heading, doubt) {
-  const distance = wayTo(here, item);
-  return el("a", { className: "row", href: itemLink(item) },
+/** @param {Item} item */
+const savedTags = (item) => [
+  item.revoked && tag("doubted", "From a lost device"),
+  item.displaced && tag("doubted", "Has another version"),
+  tag(item.reach, reachWords[item.reach]),
+  !item.held && item.held_version !== undefined && tag("doubted", "Older one held"),
+];
+
+/** @param {QueuedWrite} write */
+const queuedTags = (write) => [
+  write.delete && tag("doubted", "Deleted"),
+  tag("queued", write.may_be_saved ? "Unconfirmed" : write.state === "refused" ? "Not saved" : "On this device only"),
+];
+
+/** @param {Entry} entry @param {Place | null} here @param {Child} heading @param {Bearing} [bearing] */
+function rowLink(entry, here, heading, bearing) {
+  const [distance, doubt] = [wayTo(here, entry), caveat(bearing)];
+  return el("a", { className: "row", href: itemLink(entry) },
     el("strong", {}, heading),
-    captionElement(item.type),
-    el("p", { className: "facts" }, el("b", {}, nameText(item.owner)), ` · ${age(item)}`, firstWritten(item) && ` (first written ${firstWritten(item)})`,
-      ` · checked\u00a0${ago(item.checked_ms, item.checked_at_least)}`),
+    captionElement(entry.type),
+    el("p", { className: "facts" }, el("b", {}, nameText(entry.owner)), ` · ${age(entry)}`, firstWritten(entry) && ` (first written ${firstWritten(entry)})`,
+      "checked_ms" in entry && ` · checked\u00a0${ago(entry.checked_ms, entry.checked_at_least)}`),
     el("p", { className: "facts tags" },
-      item.urgent && tag("urgent", "Urgent"),
-      doubt && tag("doubted", doubt),
-      item.revoked && tag("doubted", "From a lost device"),
-      item.displaced && tag("doubted", "Has another version"),
-      tag(item.reach, reachWords[item.reach]),
-      !item.held && item.held_version !== undefined && tag("doubted", "Older one held"),
+      entry.urgent && tag("urgent", "Urgent"),
+      doubt && tag("doubted", doubt.headline),
+      ...("state" in entry ? queuedTags(entry) : savedTags(entry)),
       distance && el("b", {}, distance)));
 }
 
-/** @param {Item} item */
-export const followUpRow = (item) => rowLink(item, null, nameText(parseFollowUp(item.name)?.label ?? item.name));
+/** One that does not count stands under a notice that says so. @param {FollowUp} followUp */
+export const followUpRow = (followUp) => rowLink(entryIn(followUp), null, nameText(followUp.label), followUp.counts ? followUp : undefined);
 
 /**
- * Puts each item above its newest follow-ups. A follow-up among items stands alone only if its original is not there.
- * @param {Item[]} items @param {Item[]} followUps @param {Place | null} here @param {Map<Item, string>} [demoted] see demotedAmong
+ * Puts each entry above its newest follow-ups. A follow-up stands alone only if its item is not there.
+ * @param {Entry[]} entries @param {Place | null} here
  */
-export function rows(items, followUps, here, demoted) {
-  const originals = Map.groupBy(items.filter((item) => !parseFollowUp(item.name)), (item) => item.name.normalize());
-  /** @param {Item} item */
-  const originalsOf = (item) => originals.get(parseFollowUp(item.name)?.name.normalize() ?? "")?.filter((original) => follows(item, original)) ?? [];
-  /** @type {Map<Item, Item[]>} */
-  const threads = new Map(items.map((item) => [item, []]));
-  for (const followUp of followUps) for (const original of originalsOf(followUp)) threads.get(original)?.push(followUp);
-  return el("ul", {}, ...items.filter((item) => originalsOf(item).length === 0).flatMap((item) => {
-    const thread = threads.get(item) ?? [];
-    const shown = thread.filter((followUp) => subjectOf(followUp, item) === "current").sort(latestWordsFirst).slice(0, mostFollowUps);
-    const allEarlier = thread.every((followUp) => ["current", "earlier"].includes(subjectOf(followUp, item)));
+export function rows(entries, here) {
+  const inThreads = new Set(entries.filter(({ name }) => !parseFollowUp(name)).flatMap(({ follow_ups = [] }) => follow_ups.map(entryIn).map(keyOf)));
+  return el("ul", {}, ...entries.filter((entry) => !inThreads.has(keyOf(entry))).flatMap((entry) => {
+    const thread = entry.follow_ups ?? [];
+    const shown = thread.filter(({ counts }) => counts).filter(({ latest, queued }, i) => i < mostFollowUps || latest || queued);
+    const allEarlier = thread.every(({ subject }) => ["current", "earlier"].includes(subject));
     const others = thread.length - shown.length;
     return [
-      el("li", {}, rowLink(item, here, title(item), demoted?.get(item))),
+      el("li", {}, rowLink(entry, here, title(entry), entry.bearing)),
       ...shown.map((followUp) => el("li", { className: "follow-up" }, followUpRow(followUp))),
-      others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(item) }, count(others, `${allEarlier ? "earlier" : "other"} follow-up`))),
+      others > 0 && el("li", { className: "follow-up facts" }, el("a", { className: "row", href: itemLink(entry) }, count(others, `${allEarlier ? "earlier" : "other"} follow-up`))),
     ];
   }));
 }

@@ -1,7 +1,7 @@
 // @ts-check
 // Saving and deleting, and the words for how that can end.
 
-import { Refusal, expected, itemPath, send, toHeader } from "./api.js";
+import { Refusal, expected, itemPath, list, send, toHeader } from "./api.js";
 import { notice } from "./dom.js";
 import { raiseFloor } from "./floors.js";
 import { extentText, placeText } from "./geo.js";
@@ -15,10 +15,14 @@ import { refreshMs, sleep } from "./live.js";
  * A write without a body is a deletion. A place or an extent that it leaves open is the device's to choose, and null is none.
  * @typedef {{name: string, over: Over, body?: Body, place?: Place | null, extent?: Extent | null, urgent?: boolean}} Write
  */
-/** A write's key, and when it was first sent by this browser's clock. @typedef {{key: string, at: number}} Sending */
+/** A write's key, when it was first sent by this browser's clock, and the highest version that its item had then. @typedef {{key: string, at: number, tip?: number}} Sending */
 
-/** @returns {Sending} */
-export const newSending = () => ({ key: crypto.getRandomValues(new Uint32Array(4)).join("-"), at: Date.now() });
+/** @param {Status} status @param {Write} write @returns {Promise<Sending>} */
+export async function newSending({ device, incident_id }, { name, over }) {
+  const { items, tip = 0 } = await list({ owner: device, name });
+  const known = [tip, items.at(0)?.version ?? 0, typeof over === "number" ? over : 0, raiseFloor({ incident: incident_id, owner: device, name })];
+  return { key: crypto.getRandomValues(new Uint32Array(4)).join("-"), at: Date.now(), tip: Math.max(...known) };
+}
 
 /** The outbox goes on after this, and the item's view follows it. */
 const writeWait = "2s";
@@ -28,19 +32,18 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
 
 /**
  * Saves a write or leaves it in the device's outbox, so that it is never lost for want of a neighbour.
- * While the outcome is unknown it repeats the write with the same key.
+ * It repeats the write under the same key until the device has taken it, or is sure never to take it from now on.
  * @param {Status} status
  * @param {Write} write
- * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
  * @param {Sending} sending
+ * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
  * @param {boolean} resumed an earlier page sent it, and did not learn how that ended
- * @returns {Promise<"taken" | "unseen" | "outdated" | "failed">} taken is saved or queued, unseen is a deletion of
- *   what had never left the outbox, and outdated means that its condition failed
+ * @returns {Promise<"taken" | "unseen" | "outdated" | "refused" | "overtaken">} taken is saved or queued, and unseen is a deletion of
+ *   what had never left the outbox. An outdated write is refused for its condition. An overtaken one may have been saved before its item changed.
  */
-export async function save(status, write, tell, sending = newSending(), resumed = false) {
+export async function save(status, write, sending, tell, resumed = false) {
   const init = { method: write.body ? "PUT" : "DELETE", body: write.body?.bytes, headers: headersOf(write, sending) };
   if (resumed) init.headers.set("Cairn-Repeat-After-Guessed", "true");
-  tell(notice("plain", "Saving…"));
   const began = performance.now();
   unsettled++;
   try {
@@ -52,18 +55,34 @@ export async function save(status, write, tell, sending = newSending(), resumed 
         noteSaved(answer.headers, status.device, write, sending);
         return answer.status === 204 ? "unseen" : "taken";
       }
-      if (answer instanceof Refusal && answer.status !== 500) {
-        const unknown = inDoubt || answer.status === 504;
-        tell(unknown ? unconfirmed(answer.message, "Open the item to see what it says now.") : notSaved(whyRefused(answer, write)));
-        return !unknown && answer.status === 412 ? "outdated" : "failed";
+      if (answer instanceof Refusal && !inDoubt && !leavesDoubt(answer)) {
+        tell(notSaved(whyRefused(answer, write)));
+        return answer.status === 412 ? "outdated" : "refused";
       }
-      tell(unconfirmed(answer.message, "Keep this page open: it asks again until it knows."));
+      if (answer instanceof Refusal && isOfTheRequest(answer)) {
+        tell(notSaved(answer.message));
+        return "refused";
+      }
+      if (answer instanceof Refusal && isOfTheItem(answer)) {
+        tell(unconfirmed(answer.message, "Open the item to see what it says now."));
+        return "overtaken";
+      }
+      tell(unconfirmed(answer instanceof Refusal && leavesDoubt(answer) ? "The device cannot tell yet." : answer.message, "Keep this page open: it asks again until it knows."));
       await sleep(refreshMs);
     }
   } finally {
     unsettled--;
   }
 }
+
+/** After these even a first try may have been saved, since a browser can resend one by itself. @param {Refusal} refusal */
+const leavesDoubt = ({ status }) => [429, 500, 504].includes(status);
+
+/** Every try gets these alike, so none has been saved. @param {Refusal} refusal */
+const isOfTheRequest = ({ status }) => [400, 413].includes(status);
+
+/** The item has moved on, so no further try can change it. @param {Refusal} refusal */
+const isOfTheItem = ({ status, reason }) => [404, 412, 422].includes(status) || ["superseded", "order-unknown"].includes(reason);
 
 /** @param {Headers} answer @param {string} owner @param {Write} write @param {Sending} sending */
 function noteSaved(answer, owner, { name, body, place, extent, urgent }, { at }) {
@@ -73,8 +92,9 @@ function noteSaved(answer, owner, { name, body, place, extent, urgent }, { at })
 }
 
 /** @param {Write} write @param {Sending} sending */
-function headersOf({ body, place, extent, urgent, over }, { key }) {
+function headersOf({ body, place, extent, urgent, over }, { key, tip }) {
   const headers = new Headers({ "Idempotency-Key": key });
+  if (tip) headers.set("Cairn-Sent-Over", String(tip));
   if (body?.type) headers.set("Content-Type", toHeader(body.type));
   if (urgent) headers.set("Cairn-Urgent", "true");
   if (place !== undefined) headers.set("Cairn-Place", place ? placeText(place) : "none");
@@ -85,7 +105,6 @@ function headersOf({ body, place, extent, urgent, over }, { key }) {
     headers.set("If-None-Match", "*");
   } else {
     headers.set("If-Match", `"${over}"`);
-    headers.set("Cairn-Sent-Over", String(over));
   }
   return headers;
 }
@@ -94,6 +113,8 @@ export const nameTaken = "You already have an item of this name. Choose another 
 
 /** @param {Refusal} refusal @param {Write} write */
 const whyRefused = (refusal, write) => (refusal.status === 412 && write.over === 0 ? nameTaken : refusal.message);
+
+export const saving = () => notice("plain", "Saving…", "Waiting for the device to answer.");
 
 /** @param {string} why */
 export const notSaved = (why) => notice("not-saved", "Not saved", why, "Nobody else will see this.");

@@ -1,0 +1,75 @@
+package page_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/cairn/internal/whereabouts"
+)
+
+// photoTaken returns a JPEG that is far too large for an item, with a date in its EXIF.
+func photoTaken(date string) []byte {
+	exif := []byte("Exif\x00\x00II*\x00")
+	for _, part := range []any{
+		uint32(8), uint16(1), [2]uint16{0x8769, 4}, [3]uint32{1, 26, 0}, uint16(1), [2]uint16{0x9003, 2}, [3]uint32{20, 44, 0}, []byte(date + "\x00"),
+	} {
+		exif = must(binary.Append(exif, binary.LittleEndian, part))
+	}
+	return slices.Concat(binary.BigEndian.AppendUint16([]byte("\xff\xd8\xff\xe1"), uint16(2+len(exif))), exif, photoFrom(53.54, 9.98)[2:])
+}
+
+func TestAShrunkPhotoKeepsItsDateAndShowsIt(t *testing.T) {
+	ada, bo := newPair(t)
+	b := ada.open("write")
+	b.fill("#name", "roof")
+	b.chooseFile("roof.jpg", photoTaken("2022:08:14 14:12:31"))
+	b.saveAndFind(ada, "roof")
+	if taken := whereabouts.Taken(ada.get("roof").Body); taken != "2022-08-14T14:12:31" {
+		t.Fatalf("the saved photo was taken at %q", taken)
+	}
+	b = bo.open("item?owner=ada&name=roof")
+	b.seeInOrder("Taken", "days", "2022-08-14 at 14:12", "Written")
+	b.seePhoto()
+	b.look("old-photo")
+}
+
+func TestWhatCannotBeSavedIsSaidWhileItIsTyped(t *testing.T) {
+	b := newCrew(t)("ada", 0).open("write")
+	b.choosePhoto()
+	if b.fill("#text", strings.Repeat("word ", 25)); !b.holds(showing("The caption is too long")) {
+		t.Error("nothing is said of a long caption")
+	}
+	if b.do("tick urgent", chromedp.Click("#urgent")); !b.holds(showing("too large to be urgent")) {
+		t.Error("nothing is said of an urgent photo")
+	}
+	b.look("problems")
+	b.fill("#text", "a wall")
+	b.seeNo("too long")
+	b.tap("Remove the photo")
+	b.seeNo("too large")
+}
+
+func TestAFileThatCannotBeAttachedLeavesTheOneThatIs(t *testing.T) {
+	needLong(t)
+	for name, size := range map[string]int{"cut.jpg": 100, "damaged.jpg": 400_000, "plan.pdf": 400_000} {
+		t.Run(name, func(t *testing.T) {
+			ada, _ := newPair(t)
+			b := ada.open("write")
+			b.fill("#name", "roof")
+			b.chooseFile("roof.jpg", photoFrom(53.585, 9.98))
+			b.chooseFile(name, bytes.Repeat([]byte{0xff}, size))
+			b.await(showing("not attached") + ` || !document.querySelector(".picture img")?.src.includes("/9j/")`)
+			if !b.holds(showing("still attached")) {
+				t.Fatal("the photo is gone")
+			}
+			b.look("not-attached")
+			wantPlace(t, b.saveAndFind(ada, "roof"), 53.585, 9.98)
+			b.seePhoto()
+		})
+	}
+}
