@@ -297,6 +297,7 @@ func TestTickingUrgentAloneDemotesNoFollowUp(t *testing.T) {
 		b.see("Latest follow-up: still there")
 	}
 	tick("Saved on two devices")
+	b.seeNo("last edit")
 	b.look("made-urgent")
 	bo.open("items").seeInOrder("victims", "first written", "URGENT", "still there", "searched")
 
@@ -304,10 +305,11 @@ func TestTickingUrgentAloneDemotesNoFollowUp(t *testing.T) {
 	tick("Discard")
 	bo.MoveTo(0)
 	b.see("Saved on two devices", "Latest follow-up: still there")
+	b.seeNo("last edit")
 	b.seeNo("earlier version")
 
 	ada.put("victims", "six people", client.WriteOptions{Urgent: true, Place: at(3, 70).Place})
-	b.see("2 follow-ups to an earlier version")
+	b.seeInOrder("Latest follow-up: still there", "Before the last edit", "six people", "still there", "Before the last edit", "searched", "Before the last edit")
 }
 
 func TestAVersionThatIsSignedAgainKeepsItsFollowUps(t *testing.T) {
@@ -325,6 +327,7 @@ func TestAVersionThatIsSignedAgainKeepsItsFollowUps(t *testing.T) {
 	b := bo.open("item?owner=ada&name=victims")
 	b.await(fmt.Sprintf(`Number(/Version\s+(\d+)/.exec(document.body.innerText)?.[1]) > %d`, higher))
 	b.see("two people", "evacuated")
+	b.seeNo("last edit")
 	b.seeNo("earlier version")
 	b.see("Latest follow-up: evacuated")
 }

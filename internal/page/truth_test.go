@@ -64,7 +64,7 @@ func TestFollowUpsAreNeverJudgedByAnEntryOlderThanTheBodyShown(t *testing.T) {
 	var edit sync.Once
 	b := openBrowser(t, ada.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
 		if r.URL.Path == "/v1/items/ada/victims" {
-			edit.Do(func() { ada.put("victims", "a child, attic", client.WriteOptions{}) })
+			edit.Do(func() { ada.replace("victims", "a child, attic") })
 		}
 		device.ServeHTTP(w, r)
 	})+"/#/device")
