@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/disk"
 )
 
 type getOptions struct {
@@ -50,8 +51,11 @@ func (o *getOptions) run(s *session, args []string) error {
 	if err != nil && !errors.Is(err, client.ErrDeleted) {
 		return s.advise(args[0], s.failedOn(owner, name, err))
 	}
+	followUps := s.followUpsOf(got)
 	if s.asJSON {
-		if err := printJSON(s.out, versionJSON(got, err != nil)); err != nil {
+		fields := versionJSON(got, err != nil)
+		fields["follow_ups"] = followUps
+		if err := printJSON(s.out, fields); err != nil {
 			return err
 		}
 	}
@@ -59,11 +63,12 @@ func (o *getOptions) run(s *session, args []string) error {
 		return fmt.Errorf("%s/%s was %w by its owner: %s", got.Owner, name, client.ErrDeleted, describeVersion(got))
 	}
 	fmt.Fprintf(s.log, "%s/%s: owner %[1]s, %[3]s\n", got.Owner, name, describeVersion(got))
+	s.tellFollowUps(followUps)
 	switch {
 	case got.Unchanged:
 		return nil
 	case o.file != "":
-		return replaceFile(o.file, got.Body)
+		return disk.SetContent(o.file, got.Body)
 	case s.asJSON:
 		return nil
 	}

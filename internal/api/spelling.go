@@ -70,7 +70,10 @@ func (s *Server) listOne(w http.ResponseWriter, r request) error {
 	owner, name := s.storedName(w, owner, r.query.Get("name"))
 	page := s.spellings(owner, name)
 	page.Items = slices.DeleteFunc(page.Items, func(l core.Listed) bool { return l.Owner != owner || l.Name != name })
-	listing := schema.Listing{Items: each(page.Items, itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)}
+	listing := schema.Listing{Items: each(page.Items, s.threads().itemJSON), Behind: page.Behind, Cursor: formatCursor(page.Cursor)}
+	if len(page.Items) == 0 {
+		listing.FollowUps = s.threads().toUnknown(owner, name)
+	}
 	if owner == s.device.Identity().Device {
 		listing.Tip = uint64(s.device.Tip(name))
 	}

@@ -110,6 +110,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		w.Place = wr.keptPlace(w, i)
 	}
 	c.Name, c.Type, c.Place, c.Deleted = w.Name, wr.typeToSign(w), w.Place, w.Delete
+	if w.again == nil && !w.Delete {
+		wr.markRecord(&c, i, w.Restores)
+	}
 	for _, p := range slices.Backward(t.passed) {
 		c.Pass(p.mark())
 	}

@@ -27,6 +27,7 @@ type Item struct {
 	Urgent           bool    `json:"urgent"`
 	Deleted          bool    `json:"deleted,omitempty"`
 	Revoked          bool    `json:"revoked,omitempty"` // its key has been revoked since, or it is not here and its owner has had one revoked
+	Thread
 }
 
 // Values of Item.Reach: where the version's bytes are.
@@ -45,6 +46,9 @@ type Listing struct {
 	Behind       bool   `json:"behind"`                  // the catalog may lack news
 	Tip          uint64 `json:"tip,omitempty"`           // with name=, for an own item: the version that a write would go over, which may still wait
 	Cursor       string `json:"cursor"`                  // send as since= to watch
+
+	Unsearched int        `json:"unsearched,omitempty"` // left out of a search of texts only because their bodies are large, or not here
+	FollowUps  []FollowUp `json:"follow_ups,omitempty"` // of the one name that was asked for, if that has no entry
 }
 
 // WatchHeartbeat is the longest that a running device leaves a watch silent.
