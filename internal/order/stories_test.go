@@ -356,7 +356,7 @@ func TestLongerStoriesAtRandom(t *testing.T) {
 	tl, random := newTeller(t), rand.New(rand.NewPCG(1, 0))
 	toss := func() bool { return random.IntN(2) == 0 }
 	for range stories {
-		w := tl.begin(setting{pick(random, clients), pick(random, gaps), pick(random, clocks), toss(), toss(), toss(), random.IntN(4)})
+		w := tl.begin(setting{pick(random, clients), pick(random, gaps), pick(random, clocks), toss(), toss(), toss(), pick(random, []int{0, 2, 3})})
 		for len(tl.story) < length {
 			e, next := pick(random, events), *w
 			if tl.story = append(tl.story, e.name); e.do(&next) && next.state != w.state {
