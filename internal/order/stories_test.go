@@ -36,7 +36,7 @@ const (
 func (w *world) checkVerdict(n int, verdict order.Verdict) {
 	tip, top, ticket := w.tip(), w.versions[w.highest(w.disk.holds)].write, w.disk.receipts[n].ticket
 	switch {
-	case verdict == order.Over || n <= top:
+	case verdict == order.Over || verdict == order.AwaitTip && !ticket.IsNewIn(w.run) || n <= top:
 	case w.writes[n].sent == w.now && w.writes[n].run == w.run.ID:
 		w.fail(firstTryRefused)
 	case verdict == order.Superseded:

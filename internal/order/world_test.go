@@ -88,6 +88,8 @@ type disk struct {
 	holds, signed, queued set
 	receipts              [maxWrites + 1]receipt
 	last                  order.Ticket
+	off                   int64         // as in order.Run
+	blindIn               uint32        // the last run whose clock had gone back
 	stopped, skew, ahead  time.Duration // when it last ran, its wall clock's error then, and its device time's
 }
 
@@ -146,22 +148,13 @@ func (w *world) tip() order.Tip {
 	return tip
 }
 
-// queueTip is the last queued write, or else the tip.
-func (w *world) queueTip() order.Tip {
-	if w.disk.queued == 0 {
-		return w.tip()
-	}
-	ticket := w.disk.receipts[bits.Len16(uint16(w.disk.queued))-1].ticket
-	return order.Tip{Ticket: &ticket}
-}
-
 // send has a client make a write, and returns its number.
 func (w *world) send() int {
 	w.now += w.gap
 	w.nWrites++
-	tip := w.queueTip()
-	if w.disk.queued != 0 {
-		tip.Version = tip.Ticket.Ceiling()
+	tip := w.tip()
+	for n := range w.disk.queued.all() {
+		tip.Version = max(tip.Version, w.disk.receipts[n].ticket.Ceiling())
 	}
 	w.writes[w.nWrites] = write{w.now, tip.Version, tip.Version == 0 || tip.Deleted, w.run.ID}
 	return w.nWrites
@@ -193,6 +186,7 @@ func (w *world) meet(n int, try order.Try) bool {
 	r := &w.disk.receipts[n]
 	switch {
 	case r.ticket.Seq != 0:
+		try.Blind = r.ticket.Run.ID < w.disk.blindIn
 		r.ticket = r.ticket.Retried(w.run, try)
 	case try.Kind == order.Undated && try.Base == 0 && !try.Creates: // 428
 		return false
@@ -203,17 +197,19 @@ func (w *world) meet(n int, try order.Try) bool {
 }
 
 func (w *world) admit(try order.Try) order.Ticket {
-	ticket := order.Admit(w.run, try, w.queueTip(), w.disk.last)
-	from := max(ticket.From, w.disk.last.From)
-	w.disk.last = ticket
-	w.disk.last.From = from
+	try.Random = uint64(w.nWrites) * 2 * 7919
+	last := &w.disk.last
+	ticket := order.Admit(w.run, try, w.tip(), *last)
+	if last.Seq, last.Run = ticket.Seq, ticket.Run; ticket.Ceiling() > last.Ceiling() {
+		last.From = ticket.From
+	}
 	return ticket
 }
 
 // takeTurn judges a write, and saves it if it may go ahead.
 func (w *world) takeTurn(n int, since time.Duration, queued bool) {
 	r, sent, tip := &w.disk.receipts[n], w.writes[n], w.tip()
-	turn := order.Write{Mark: item.Mark(n), Ticket: r.ticket, Since: since, Queued: queued}
+	turn := order.Write{Mark: item.Mark(n), Ticket: r.ticket, Since: since, Queued: queued && r.ticket.Run.ID >= w.disk.blindIn, Repeat: !queued && sent.sent < w.now}
 	if w.client == conditional {
 		turn.Creates, turn.Names = sent.absent, !sent.absent && sent.base == tip.Version
 	}
@@ -234,7 +230,9 @@ func (w *world) takeTurn(n int, since time.Duration, queued bool) {
 	if verdict == order.Over && tip.Commit != nil {
 		parents, v.saw = append(parents, tip.Commit), w.versions[w.highest(w.disk.holds)].saw
 	}
-	c := order.Compose(w.run, turn, w.signing(), parents...)
+	signing := w.signing()
+	signing.Sent = signing.Wall.Add(min(w.disk.skew, 0) + v.at - w.now)
+	c := order.Compose(w.run, turn, signing, parents...)
 	c.Deleted = n == w.deletion
 	order.Pass(&c, parents...)
 	w.save(&c, v, &turn.Ticket)
@@ -378,14 +376,14 @@ func (w *world) start() {
 	d, skew := &w.disk, w.clocks[min(int(w.run.ID), len(w.clocks)-1)]
 	off, trust := w.now-d.stopped+skew-d.skew, history.OwnClock
 	if off < 0 {
-		off, trust = 0, history.SetBack
+		off, trust, d.blindIn = 0, history.SetBack, w.run.ID+1
 	}
-	d.ahead, d.skew = d.ahead+off-(w.now-d.stopped), skew
+	d.ahead, d.skew, d.off = d.ahead+off-(w.now-d.stopped), skew, d.off+max(off.Milliseconds(), 1)
 	for v := range d.holds.all() {
 		b := &w.bodies[v]
 		b.Trust, b.guess = min(b.Trust, trust), b.guess+max(off, 1)
 	}
-	w.run, w.lastSigned = order.Run{ID: w.run.ID + 1, Began: w.deviceTime()}, item.Ancestor{}
+	w.run, w.lastSigned = order.Run{ID: w.run.ID + 1, Began: w.deviceTime(), Off: d.off}, item.Ancestor{}
 	w.now += timeToStart
 	w.level()
 }

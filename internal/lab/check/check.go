@@ -52,6 +52,7 @@ func (c *Checker) Visitor() func(*timeline.Item) {
 		j.checkBackups()
 		j.noteRepairs()
 		j.checkDisplaced()
+		j.checkNeedlessConflicts()
 		j.checkDisks()
 		if survived := j.checkSurvival(); survived && c.t.Calm {
 			j.checkCalm()

@@ -31,20 +31,10 @@ func (j *judge) checkOvertaken() {
 	}
 }
 
-// metBefore reports whether the owner's disk still knew at a time that a write had come before a saved one.
+// metBefore reports whether the owner's disk could still tell at a time that a write had come before a saved one.
 func (j *judge) metBefore(w *attempts, saved *record.Op, at record.Ms) bool {
-	d, sent := &j.t.Device[saved.Device], j.writeOf(saved).firstSent
-	if w.firstEnd >= sent || w.device != saved.Device || !d.Intact(j.it.Number, w.firstSent, at) || !j.soleOwner(saved.Device, w.firstSent) {
-		return false
-	}
-	return !w.undated || w.lastEnd < sent || w.acked < sent || slices.ContainsFunc(j.it.Ops, func(op record.Op) bool {
-		if !op.Kind.Writes() || j.writeOf(&op) != w || op.End >= sent || !j.it.Owns(op.Device, op.End) {
-			return false
-		}
-		stopped := d.Session(op.Sent).To
-		// A restart takes what it had not answered, or could not write down.
-		return stopped > saved.End || op.Outcome != record.Down && !d.BadDisk.Touch(op.Sent, stopped)
-	})
+	return w.firstEnd < j.writeOf(saved).firstSent && w.device == saved.Device &&
+		j.t.Device[saved.Device].Intact(j.it.Number, w.firstSent, at) && j.soleOwner(saved.Device, w.firstSent)
 }
 
 // heldBefore reports whether the owner's last disk had a write's version before a saved write was first sent.
@@ -68,11 +58,12 @@ func (j *judge) checkTop(top timeline.Version) {
 	const detail = "its write saved as version %d came after the one that ends on top, as version %d"
 	op, repeated := j.savedAfter(winner.lastEnd), false
 	if op == nil {
-		op, repeated = j.savedAfter(j.placedBy(winner)), true
+		op, repeated = j.savedAfter(winner.firstEnd), true
 	}
 	if op == nil {
 		return
 	}
+	j.checkConflictTold(top, op)
 	// An owner whose disk is whole knows the order. Otherwise it takes a holder of each write that knows its time.
 	since := min(op.Sent, j.it.Version(op.Version).Acked) // a repeat may be answered for a version that was only got back
 	if repeated {
@@ -94,19 +85,6 @@ func (j *judge) checkTop(top timeline.Version) {
 	}
 }
 
-// placedBy returns from when on a write's repeats are known to be old even to an owner that has lost its disk:
-// by their dates, or because another device has it.
-func (j *judge) placedBy(w *attempts) record.Ms {
-	if !w.undated {
-		return w.firstEnd
-	}
-	at := w.acked
-	for _, v := range j.versionsOf(w) {
-		at = min(at, v.Seen)
-	}
-	return at
-}
-
 // hasWitness reports whether a device that was bound to keep a write can still tell that it came no later than another:
 // its disk is whole, and no wrong clock has touched the age that it has.
 func (j *judge) hasWitness(w, later *attempts) bool {
@@ -115,9 +93,7 @@ func (j *judge) hasWitness(w, later *attempts) bool {
 		if made == nil && j.it.Version(s.Version).Deletion {
 			made = j.attempts[deletion]
 		}
-		// An undated repeat has the age of its own sending.
-		tellsTime := w == later || !w.undated || w.lastEnd < later.firstSent || j.it.Version(s.Version).Seen < later.firstSent
-		return made == w && s.Pinned && tellsTime && j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End) &&
+		return made == w && s.Pinned && j.t.Device[s.Device].Intact(j.it.Number, s.From, j.t.End) &&
 			!slices.ContainsFunc(j.bends, func(b bend) bool {
 				return b.touches(w.firstSent, s.From) || b.device == s.Device && b.touches(w.firstSent, j.t.End)
 			})

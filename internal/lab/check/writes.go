@@ -17,7 +17,6 @@ type attempts struct {
 	lowest    uint64    // of the versions that "saved" came with
 	open      int       // how many ended without a verdict
 	refused   int
-	undated   bool // any of them
 	device    int32
 }
 
@@ -46,7 +45,7 @@ func addAttempt[Key comparable](all map[Key]*attempts, key Key, op *record.Op) {
 		a = &attempts{firstSent: op.Sent, firstEnd: op.End, acked: timeline.Never, lowest: math.MaxUint64, device: op.Device}
 		all[key] = a
 	}
-	a.firstSent, a.lastEnd, a.undated = min(a.firstSent, op.Sent), max(a.lastEnd, op.End), a.undated || op.Age == 0
+	a.firstSent, a.lastEnd = min(a.firstSent, op.Sent), max(a.lastEnd, op.End)
 	switch op.Outcome {
 	case record.Saved:
 		a.acked, a.lowest = min(a.acked, op.End), min(a.lowest, op.Version)

@@ -93,7 +93,17 @@ type Op struct {
 	Kind                 Kind
 	Outcome              Outcome
 	Queued               bool // the write was allowed to wait in the outbox
+	Told                 Told // by a read in the simulator; kept out of the history file
 }
+
+// Told is what a read's answer said of the item's other versions.
+type Told uint8
+
+// A reader is told of nothing, or of one of these.
+const (
+	OfDisplaced Told = iota + 1 // one was written over unseen
+	OfConflict                  // and it may be the later
+)
 
 // Served reports whether a read got a version, which may be a deletion.
 func (op *Op) Served() bool { return op.Outcome == OK || op.Outcome == Deleted }

@@ -148,6 +148,11 @@ func (s *Sim) end(c *Call) {
 		c.Age = max(record.MsOf(c.WriteRequest.RepeatAfter), 1)
 	}
 	c.Queued = c.WriteCall != nil && c.Queue
+	if c.ReadResult.Conflict {
+		c.Told = record.OfConflict
+	} else if c.ReadResult.Displaced != 0 {
+		c.Told = record.OfDisplaced
+	}
 	c.Op = s.clients.End(c.Op)
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {

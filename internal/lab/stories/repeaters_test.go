@@ -5,6 +5,7 @@ import (
 
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/writing"
 )
 
 // repeater is a kind of client, named by what its repeats say beside their key.
@@ -56,7 +57,7 @@ func (s story) repeatInVain(r repeater, first *sim.Call) *sim.Call {
 	return s.Expect(repeat, record.Unconfirmed)
 }
 
-func needsDate(c *sim.Call) bool { return false }
+func needsDate(c *sim.Call) bool { return c.WriteResult.Outcome == writing.NeedsDate }
 
 // firstSending has a write say that it is no repeat, as Cairn's clients do.
 func firstSending(c *sim.Call) *sim.Call {
