@@ -1,0 +1,52 @@
+package check
+
+import (
+	"testing"
+
+	"example.com/cairn/internal/lab/record"
+)
+
+func TestAnEarlierWriteOnTopMustBeAConflict(t *testing.T) {
+	// A wiped owner saves version 5 on the spare, whose clock then changes, and is wiped again. Version 10 stays on top.
+	ends := func(told record.Told, more ...func(*script)) func(*script) {
+		return func(s *script) {
+			s.run.Calm = true
+			s.wipe(1000, owner)
+			s.pin(5060, spare, 5)
+			s.pin(5100, owner, 5)
+			s.write(5000, 5, record.Saved)
+			s.bent(6000, spare, 3600, 5)
+			s.wipe(7000, owner)
+			for _, play := range more {
+				play(s)
+			}
+			s.pin(12_000, owner, 10)
+			s.pin(12_000, spare, 10)
+			s.onDisks(10, 10, owner, backup, spare)
+			final := s.read(299_000, backup, 10, 0)
+			final.Kind, final.Told = record.Audit, told
+		}
+	}
+	wrong, untold := breaks(latestNotOnTop), breaks(conflictUntold)
+	tell(t, []story{
+		{name: "flagged", excused: wrong, play: ends(record.OfConflict)},
+		{name: "only called displaced", excused: wrong, broken: untold, play: ends(record.OfDisplaced)},
+		{name: "not told at all", excused: wrong, broken: untold, play: ends(0)},
+		{name: "lost with both disks", excused: wrong, play: ends(0, func(s *script) { s.wipe(9000, spare) })},
+	})
+}
+
+func TestOnlyALostDiskMakesAConflict(t *testing.T) {
+	reads := func(told record.Told, wiped int32) func(*script) {
+		return func(s *script) {
+			s.wipe(1000, wiped)
+			s.pin(4000, wiped, 10)
+			s.read(9000, backup, 10, 0).Told = told
+		}
+	}
+	tell(t, []story{
+		{name: "the owner's", play: reads(record.OfConflict, owner)},
+		{name: "not the backup's", broken: breaks(needlessConflict), play: reads(record.OfConflict, backup)},
+		{name: "which displaces nothing either", broken: breaks(needlessConflict), play: reads(record.OfDisplaced, backup)},
+	})
+}
