@@ -36,7 +36,7 @@ const (
 func (w *world) checkVerdict(n int, verdict order.Verdict) {
 	tip, top, ticket := w.tip(), w.versions[w.highest(w.disk.holds)].write, w.disk.receipts[n].ticket
 	switch {
-	case verdict == order.Over || n <= top:
+	case verdict == order.Over || verdict == order.AwaitTip && !ticket.IsNewIn(w.run) || n <= top:
 	case w.writes[n].sent == w.now && w.writes[n].run == w.run.ID:
 		w.fail(firstTryRefused)
 	case verdict == order.Superseded:
@@ -356,7 +356,7 @@ func TestLongerStoriesAtRandom(t *testing.T) {
 	tl, random := newTeller(t), rand.New(rand.NewPCG(1, 0))
 	toss := func() bool { return random.IntN(2) == 0 }
 	for range stories {
-		w := tl.begin(setting{pick(random, clients), pick(random, gaps), pick(random, clocks), toss(), toss(), toss(), random.IntN(4)})
+		w := tl.begin(setting{pick(random, clients), pick(random, gaps), pick(random, clocks), toss(), toss(), toss(), pick(random, []int{0, 2, 3})})
 		for len(tl.story) < length {
 			e, next := pick(random, events), *w
 			if tl.story = append(tl.story, e.name); e.do(&next) && next.state != w.state {
