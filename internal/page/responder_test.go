@@ -13,18 +13,21 @@ import (
 	"example.com/cairn/client"
 )
 
+// forkVictims saves an item, loses the disk, and saves it again in island 1.
+func (d device) forkVictims() {
+	d.put("victims", "two people", client.WriteOptions{Wait: patience})
+	d.Stop()
+	must(0, os.RemoveAll(d.DataDir))
+	d.MoveTo(1)
+	d.Start()
+	d.put("victims", "one more", client.WriteOptions{Wait: patience})
+}
+
 func TestEveryReaderIsToldOfADisplacedVersionUntilItIsDiscarded(t *testing.T) {
 	add := newCrew(t)
 	ada, bo := add("ada", 0), add("bo", 0)
-	ada.put("victims", "two people", client.WriteOptions{Wait: patience})
-	ada.Stop()
-	if err := os.RemoveAll(ada.DataDir); err != nil {
-		t.Fatal(err)
-	}
-	ada.MoveTo(1)
-	ada.Start()
 	add("cy", 1)
-	ada.put("victims", "one more", client.WriteOptions{Wait: patience})
+	ada.forkVictims()
 	bo.MoveTo(1)
 
 	b := openBrowser(t, bo.URL+"/#/device")
@@ -45,6 +48,31 @@ func TestEveryReaderIsToldOfADisplacedVersionUntilItIsDiscarded(t *testing.T) {
 	b.tap("Discard")
 	b.await("!" + showing("Written over unseen"))
 	newcomer.await("!" + showing("Written over unseen"))
+}
+
+func TestAConflictIsShownUntilItsOwnerSavesTheItem(t *testing.T) {
+	add := newCrew(t)
+	ada, bo, cy := add("ada", 0), add("bo", 0), add("cy", 1)
+	ada.forkVictims()
+	ada.Stop() // so nobody can prove the order
+	bo.MoveTo(1)
+
+	b := bo.open("items")
+	b.see("In conflict")
+	b.tap("victims")
+	b.see("one more", "Conflicting versions", "two people", "Its owner can settle it")
+	b.look("conflict")
+	other := cy.open("items")
+	other.see("In conflict")
+
+	ada.Start()
+	owner := ada.open("items")
+	owner.tap("victims")
+	owner.tap("Edit")
+	owner.tap("Save")
+	owner.see("Saved on two devices")
+	b.see("one more", "Written over unseen", "two people")
+	other.see("Has another version")
 }
 
 func TestANoteFromTheCellarIsSavedWhenANeighbourAppears(t *testing.T) {

@@ -1,5 +1,5 @@
 // @ts-check
-// Versions that their owner wrote over without having seen them.
+// Versions that their owner wrote over without having seen them, or that are in conflict with the one that readers get.
 
 import { expected, fromHeader, send } from "./api.js";
 import { bodyElement, captionElement } from "./body.js";
@@ -11,7 +11,8 @@ import { keyOf } from "./threads.js";
 /** @import { View } from "./live.js" */
 /** @import { Body } from "./reader.js" */
 
-const headline = "Written over unseen";
+/** @param {Item} item */
+const headline = ({ conflict }) => (conflict ? "Conflicting versions" : "Written over unseen");
 
 /** @param {Item} item @param {RequestInit} [init] */
 const ask = ({ owner, name, version }, init) =>
@@ -29,7 +30,11 @@ export function displacedVersions(view) {
       await ask(item).then(({ bytes, headers }) => bodies.set(key, { bytes, type: fromHeader(headers.get("Content-Type")) }), expected);
     }
     const body = bodies.get(key);
-    return notice("warning", headline, `Its owner replaced this version, written ${age(item)}, without having seen it. Both may matter.`,
+    const settling = item.owner === view.status().device ? "To settle it, save the item with the right text." : "Its owner can settle it.";
+    const story = item.conflict
+      ? `This version was written ${age(item)}. Nothing shows whether it or the one that readers get is the later. ${settling}`
+      : `Its owner replaced this version, written ${age(item)}, without having seen it. Both may matter.`;
+    return notice("warning", headline(item), story,
       el("a", { href: itemLink(item) }, nameText(`${item.owner}/${item.name}`)),
       body && el("div", {}, bodyElement(body, item.name), captionElement(body.type)),
       actions(button("Discard", async () => {
@@ -41,11 +46,14 @@ export function displacedVersions(view) {
   return {
     all: () => Promise.all(view.status().displaced.map(heldNotice)),
 
-    /** @param {{owner: string, name: string}} item @param {boolean} known whether the catalog says that it has one */
-    async of(item, known) {
+    /** @param {{owner: string, name: string}} item @param {Item | undefined} entry in the catalog */
+    async of(item, entry) {
       const held = view.status().displaced.filter((other) => keyOf(other) === keyOf(item));
-      if (held.length > 0 || !known) return Promise.all(held.map(heldNotice));
-      return [notice("warning", headline, "Its owner replaced an earlier version without having seen it, so this may not be the whole story. Two devices keep that version, and their pages show it.")];
+      if (held.length > 0 || !entry?.displaced) return Promise.all(held.map(heldNotice));
+      const story = entry.conflict
+        ? "It has another version, which may be the later one."
+        : "Its owner replaced an earlier version without having seen it, so this may not be the whole story.";
+      return [notice("warning", headline(entry), `${story} Two devices keep that version, and their pages show it.`)];
     },
   };
 }

@@ -103,6 +103,7 @@ export function itemView(view) {
     show(content,
       latest?.urgent && el("p", {}, tag("urgent", "Urgent")),
       entry?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
+      entry?.conflict && el("p", {}, tag("doubted", "In conflict: see below")),
       caveatNotice(latest?.bearing),
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
@@ -112,7 +113,7 @@ export function itemView(view) {
       ...(onlyQueued ? [] : availability(reader, listed, refresh)),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
-      ...(await displaced.of({ owner, name }, entry?.displaced ?? false)));
+      ...(await displaced.of({ owner, name }, entry)));
     showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status()));
     showFacts();
     const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;

@@ -29,7 +29,7 @@ export const firstWritten = (record) => Boolean(record.same_as?.earlier_ms) && a
 /** @param {Item} item */
 const savedTags = (item) => [
   item.revoked && tag("doubted", "From a lost device"),
-  item.displaced && tag("doubted", "Has another version"),
+  item.displaced && tag("doubted", item.conflict ? "In conflict" : "Has another version"),
   tag(item.reach, reachWords[item.reach]),
   !item.held && item.held_version !== undefined && tag("doubted", "Older one held"),
 ];
