@@ -14,7 +14,7 @@ import (
 )
 
 // forkVictims saves an item, loses the disk, and saves it again in island 1.
-func (d device) forkVictims() {
+func (d member) forkVictims() {
 	d.put("victims", "two people", client.WriteOptions{Wait: patience})
 	d.Stop()
 	must(0, os.RemoveAll(d.DataDir))
