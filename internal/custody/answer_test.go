@@ -3,6 +3,7 @@ package custody
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/writing"
@@ -14,13 +15,16 @@ func TestASignedWriteThatNoNeighbourHasRoomForHoldsUpNoOther(t *testing.T) {
 	full.limit = 10_000
 	full.restart()
 	owner.save("note", "one")
-	photo := keyed(strings.Repeat("x", 100_000), "photo")
-	photo.Retried = true
+	photo := firstTry(strings.Repeat("x", 100_000), "photo")
 	c.lose = losing(holding.OpOffer)
-	owner.expect(writing.Unconfirmed, photo)
+	owner.begin(owner.queue(photo)())
+	c.run(5 * time.Second)
 	c.lose, roomy.island = nil, 1
-	owner.expect(writing.Unconfirmed, photo) // in which it gives up on the one that has gone
-	if got := owner.expect(writing.Unconfirmed, photo); got.Reason != writing.NoRoom || !got.Apart {
-		t.Errorf("%+v", got)
+	other := firstTry("gas leak", "other")
+	other.Name = "other"
+	id := owner.begin(owner.queue(other)())
+	c.run(10 * time.Second) // in which it gives up on the one that has gone
+	if got, last := c.await(id), owner.Writer.Waiting("photo").Last; got.Outcome != writing.Saved || last.Reason != writing.NoRoom {
+		t.Errorf("the photo has got %+v, and the other %+v", last, got)
 	}
 }

@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -33,28 +31,19 @@ func meetFormat1(t *testing.T, r writing.Request) (*member, writing.Request) {
 	return owner, try()
 }
 
-func TestANewQueuedWriteAwaitsNoListOfFormat1(t *testing.T) {
+func TestANewQueuedWriteIsSavedOverAVersionOfFormat1(t *testing.T) {
 	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
 	owner.expect(writing.Saved, queued)
 	owner.crew.run(time.Minute)
 	owner.crew.expectOnTop("2 trapped")
-	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
-}
-
-func TestAnUndatedQueuedWriteMayBeOneOfFormat1(t *testing.T) {
-	owner, queued := meetFormat1(t, keyed("2 trapped", "old"))
-	if r := owner.expect(writing.Unconfirmed, queued); r.Cause != writing.NoList {
-		t.Errorf("it got %+v", r)
-	}
+	owner.expect(writing.NeedsDate, keyed("empty", "old"))
 }
 
 func TestAWriteThatAnEarlierReleaseQueuedIsSavedOverAVersionOfFormat1(t *testing.T) {
-	owner, queued := meetFormat1(t, firstTry("2 trapped", "new"))
-	queued.Stamp.Run = history.InheritedRun
-	owner.Writer.Sendings.Forget(owner.Writer.NewWrite(queued).Mark)
-	if r := owner.crew.await(owner.begin(queued)); r.Cause == writing.NoList {
-		knownbug.Expect(t, 396, "waits for a list").Errorf("it waits for a list: %+v", r)
-	} else if r.Outcome != writing.Saved {
-		t.Errorf("it got %+v", r)
-	}
+	old := firstTry("2 trapped", "new")
+	old.Inherited, old.SentWall = true, time.Unix(1_800_000_060, 0)
+	owner, queued := meetFormat1(t, old)
+	owner.expect(writing.Saved, queued)
+	owner.crew.run(time.Minute)
+	owner.crew.expectOnTop("2 trapped")
 }

@@ -26,13 +26,15 @@ func TestADeletionOverAQueuedRepeatErasesOnlyWhatThatCouldReplace(t *testing.T) 
 				owner.wipe()
 				if c.run(5 * time.Second); dated {
 					repeat = c.repeatOf(repeat, sent)
+				} else {
+					repeat.IfAbsent = true
 				}
 				deletion := firstTry("", "c")
-				deletion.Delete, deletion.EvenIfUnknown = true, true
+				deletion.Delete, deletion.After = true, "a"
 				undone, try := owner.queue(repeat), owner.queue(deletion)
 				owner.island = 0
 				deletion = try()
-				deletion.InPlaceOf = &writing.Undone{Request: undone()}
+				owner.begin(undone())
 				if owner.expect(want, deletion); corrected {
 					c.run(time.Minute)
 					c.expectHolders(store.Pinned, "two people", 0, 1)
@@ -50,7 +52,10 @@ func TestADeletionGoesOverAnyQueuedWriteUnderItThatALostDiskHasSaved(t *testing.
 		owner.expect(writing.Saved, firstTry("nobody here", top))
 		owner.wipe()
 		c.run(10 * time.Second)
-		deletion.Delete, deletion.IfAbsent, deletion.OrAfter = true, true, []string{"edit", "note"} // as the outbox leaves it
-		owner.expect(want, deletion)
+		note, edit := firstTry("nobody here", "note"), firstTry("nobody here", "edit")
+		note.IfAbsent, edit.After, deletion.Delete, deletion.After = true, "note", true, "edit"
+		owner.begin(owner.queue(note)())
+		owner.begin(owner.queue(edit)())
+		owner.expect(want, owner.queue(deletion)())
 	}
 }

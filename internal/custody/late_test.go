@@ -23,8 +23,7 @@ func TestARepeatsDateCorrectsATryThatCameLate(t *testing.T) {
 			}
 			owner.expect(writing.Saved, firstTry("evacuated", "b"))
 			c.run(10 * time.Second)
-			abandoned.Abandoned = true
-			owner.Writer.Meet(owner.clock(), abandoned)
+			owner.writer().Note(abandoned)
 			if c.must(owner.Store.Sync()); late == "the first try, before a restart" {
 				owner.restart()
 			}
@@ -50,7 +49,7 @@ func TestARepeatsDateCorrectsALateTryThatWaits(t *testing.T) {
 			if where == "for a neighbour" {
 				id = owner.begin(try())
 			}
-			if owner.Writer.Meet(owner.clock(), c.repeatOf(late, sent)); id == 0 {
+			if owner.writer().Note(c.repeatOf(late, sent)); id == 0 {
 				id = owner.begin(try())
 			}
 			if got := c.await(id); got.Reason != writing.Superseded {
@@ -76,11 +75,13 @@ func TestAHoldersSetBackClockDoesNotSupersedeAPendingWrite(t *testing.T) {
 	c.run(time.Second)
 	backup.skew = -time.Hour // so what it holds looks a second old
 	backup.start()
-	if got := c.await(waiting); got.Reason != writing.OrderUnknown {
+	if got := c.await(waiting); got.Reason != writing.InProgress {
 		t.Errorf("it gets %+v", got)
 	}
 	c.lose = nil
-	owner.expectUnconfirmed(writing.OrderUnknown, keyed("2 trapped", "edit"))
+	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
+	c.run(time.Minute)
+	c.expectOnTop("2 trapped")
 }
 
 func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) {
@@ -94,7 +95,7 @@ func TestAWriteGoesOverTheOneThatItNamesThoughTheDiskHasNoReceipt(t *testing.T) 
 			}
 			owner.wipe()
 			c.run(10 * time.Second)
-			next.After, next.IfMatch = "a", 1 // as the outbox leaves it
+			next.After = "a"
 			owner.expect(want, next)
 		})
 	}
@@ -122,7 +123,8 @@ func TestAWriteCanBeMadeOverADeletion(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, next := c.devices[0], firstTry("2 trapped", "b")
 	owner.save("note", "empty")
-	next.After, next.IfMatch = "a", owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true}).Version
+	next.After = "a"
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "a", First: true})
 	owner.expect(writing.Saved, next)
 }
 
@@ -172,7 +174,7 @@ func TestARightDateAfterARestartCostsAWriteOnlyWhatTheClockHasLost(t *testing.T)
 		owner.skew = -lost
 		owner.start()
 		c.run(5 * time.Second)
-		owner.Writer.Meet(owner.clock(), c.repeatOf(correction, sent))
+		owner.writer().Note(c.repeatOf(correction, sent))
 		first, second := earlier(), later()
 		first.Trust, second.Trust = history.WallClock, history.WallClock // as the outbox has them after a restart
 		owner.expect(writing.Saved, first)

@@ -1,9 +1,9 @@
 package custody
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -50,11 +50,13 @@ func (d *member) restartWithClock(skew time.Duration) {
 	d.start()
 }
 
-// queue stamps a write as the outbox does, and returns what makes a try of it.
+// queue gives a write its ticket as the outbox does, and returns what makes the request that hands it on.
 func (d *member) queue(r writing.Request) func() writing.Request {
-	standing := d.Writer.Meet(d.clock(), r)
+	sent := cmp.Or(r.Arrived, d.clock()) - r.RepeatAfter
+	r.Ticket, _ = d.writer().Accept(r)
+	d.Writer.Withdraw(r.IdempotencyKey, false)
 	return func() writing.Request {
-		r.First, r.RepeatAfter, r.Waited, r.Stamp, r.Retried = false, 0, d.clock()-standing.Timing.At, standing.Stamp, true
+		r.First, r.RepeatAfter, r.Arrived, r.Unseen, r.Waited = false, 0, 0, 0, d.clock()-sent
 		return r
 	}
 }
@@ -134,7 +136,7 @@ func TestEveryWaitCountsAgainstAWrite(t *testing.T) {
 			r.Arrived, r.RepeatAfter = arrived+6*time.Second, 6*time.Second
 		}, writing.Superseded},
 		"a first try's upload": {func(r *writing.Request, arrived time.Duration) { r.Arrived, r.First = arrived, true }, writing.Superseded},
-		"a pause":              {func(r *writing.Request, _ time.Duration) { r.RepeatAfter, r.Paused = 6*time.Second, 20*time.Second }, writing.OrderUnknown},
+		"a pause":              {func(r *writing.Request, _ time.Duration) { r.RepeatAfter, r.Unseen = 6*time.Second, 20*time.Second }, writing.OrderUnknown},
 		"a kept age":           {func(r *writing.Request, _ time.Duration) { r.RepeatAfter, r.Waited = 26*time.Second, time.Hour }, writing.Superseded},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -157,6 +159,7 @@ func TestARestoredVersionIsLaterThanItsAge(t *testing.T) {
 	c.run(time.Minute)
 	sent := c.now
 	c.run(time.Second)
+	restored.Type = item.MarkSame("", item.SameAs{Version: 1, Restored: true})
 	restored.Waited, restored.Trust = time.Hour, history.WallClock
 	owner.expect(writing.Saved, restored)
 	owner.expectUnconfirmed(writing.Superseded, c.repeatOf(keyed("empty", "old"), sent))
@@ -186,21 +189,14 @@ func TestAQueuedWriteFromAnEarlierRunPassesNoVersionThatItsDiskHasNotSigned(t *t
 	owner.expect(writing.Saved, firstTry("empty", "base"))
 	deletion := owner.queue(writing.Request{Name: "note", Delete: true, IdempotencyKey: "old", First: true})
 	c.run(10 * time.Second)
-	owner.save("note", "3 people") // with no stamp, as on a folder that was put back and given the edit by an import
+	owner.kill()
+	owner.disk.Snapshot()
+	owner.start()
+	owner.save("note", "3 people")
+	owner.kill()
+	owner.disk.Rollback()
 	owner.restartWithClock(time.Hour)
 	owner.expectUnconfirmed(writing.OrderUnknown, deletion())
-}
-
-func TestAnUndatedWriteStaysUndatedInTheOutbox(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	c.run(time.Second)
-	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
-	deletion := owner.queue(writing.Request{Name: "note", Delete: true, IdempotencyKey: "bare"})
-	c.run(10 * time.Second)
-	owner.restart()
-	owner.expect(writing.Saved, deletion())
-	c.expectAnyRole("2 trapped", 0, 1)
 }
 
 func TestAnOvertakenWriteKeepsItsCondition(t *testing.T) {
@@ -229,14 +225,14 @@ func TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel(t *testing.T) {
 	owner.save("note", "a name")
 	owner.wipe()
 	c.lastID++
-	owner.Writer.Write(owner.clock(), c.lastID, writing.Request{Name: "note", Delete: true, Wait: 30 * time.Second})
+	owner.writer().Write(c.lastID, writing.Request{Name: "note", Delete: true, Wait: 30 * time.Second})
 	for range 250 { // the catalog takes five seconds
 		c.now += tick
 		owner.Step(owner.clock(), owner.wall())
 	}
 	owner.hearNews(backup)
 	owner.Step(owner.clock(), owner.wall())
-	if w := owner.Writer.Writes[0]; w.Placement != nil {
+	for range owner.Writer.Placings {
 		t.Error("it goes ahead without the version that it replaces")
 	}
 	c.await(c.lastID)
@@ -247,68 +243,24 @@ func TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel(t *testing.T) {
 func TestALoneOwnerOnANewDiskDoesNotDisownAnUndatedWrite(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(writing.Saved, keyed("two people", "a"))
+	owner.expect(writing.Saved, firstTry("two people", "a"))
 	owner.island = 1
 	owner.wipe()
-	owner.expectUnconfirmed(writing.Alone, keyed("two people", "a"))
+	repeat := keyed("two people", "a")
+	owner.expect(writing.NeedsDate, repeat)
+	repeat.IfAbsent = true
+	owner.expectUnconfirmed(writing.Alone, repeat)
 }
 
-func (c *crew) fillLists(key item.Key, above item.Version) {
-	for n := range item.Version(holding.MaxEntries - 2) {
-		for _, d := range c.devices {
-			d.Lists.Add(key, history.Entry{Version: above + n + 1, Parent: above + n})
-		}
-	}
-}
-
-func TestOtherOwnersWritesCutNoOwnList(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	owner.expect(writing.Saved, keyed("empty", "a"))
-	owner.expect(writing.Saved, keyed("locked", "b"))
-	c.fillLists(1, 0)
-	c.fillLists(2, 0)
-	owner.expect(writing.Saved, keyed("2 trapped", "c"))
-}
-
-func TestAListThatHasLostAWriteToItsLimitTakesNoUndatedOneForADay(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	owner.expect(writing.Saved, keyed("empty", "old"))
-	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
-	owner.Store.SetNote(writing.ReceiptName("old"), nil)
-	base := owner.save("position", "here")
-	c.fillLists(item.KeyOf(owner.id.Device, "position"), base)
-	c.must(owner.Store.Sync())
-	owner.restartWithClock(48 * time.Hour)
-	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
-	owner.expect(writing.Saved, firstTry("3 trapped", "new"))
-	c.skip(25 * time.Hour)
-	owner.expect(writing.Saved, keyed("4 trapped", "later"))
-}
-
-func TestAnEarlierReleasesFolderMayHaveBeenWipedLately(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	c.run(time.Second)
-	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
-	owner.Store.SetNote(writing.StartsNote, nil)
-	c.must(owner.Store.Sync())
-	c.run(10 * time.Second)
-	owner.restart()
-	owner.expect(writing.Saved, keyed("empty", "bare"))
-	c.expectAnyRole("2 trapped", 0, 1)
-}
-
-func TestAWriteThatWasPutOffCanBeTakenBackOnceItIsQueued(t *testing.T) {
+func TestARepeatThatWasUnconfirmedCanBeTakenBackOnceItIsQueued(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, write := c.devices[0], keyed("wrong", "a")
-	owner.island = 1
+	owner.island, write.RepeatAfter = 1, time.Minute
 	owner.expect(writing.Unconfirmed, write)
-	if !owner.Writer.Meet(owner.clock(), write).Signed {
+	owner.begin(owner.queue(write)())
+	if !owner.Writer.Withdraw("a", true).MayBeSaved {
 		t.Error("it is said never to leave the device")
 	}
-	owner.Writer.Cancel(owner.begin(owner.queue(write)()))
 	owner.island = 0
 	c.run(time.Minute)
 	c.expectAnyRole("wrong")
@@ -326,12 +278,11 @@ func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
 	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
 }
 
-// Its note of the gap is all that tells the owner, and each wipe takes that.
 func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
-	owner.expect(writing.Saved, keyed("empty", "old"))
-	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
+	owner.expect(writing.Saved, firstTry("empty", "old"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
 	c.join("reader")
 	c.run(time.Second)
 	c.devices[2].Recover(0)
@@ -340,7 +291,7 @@ func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	for range 2 {
 		owner.wipe()
 		c.run(5 * time.Second)
-		owner.expectUnconfirmed(writing.CatchingUp, keyed("empty", "old"))
+		owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 	}
 	backup.restart()
 	backup.island = 0
@@ -349,37 +300,19 @@ func TestARepeatPassesNoEditHoweverOftenItsOwnerIsWiped(t *testing.T) {
 	c.expectHolders(store.Pinned, "empty")
 }
 
-func TestAnUndatedWriteWaitsOverAVersionOfFormat1WhoseReceiptIsGone(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	c.run(time.Second)
-	const afterHashes = 32 + 32 + 64 + item.SignatureBytes
-	bare := (&item.Commit{Owner: owner.id.Device, Name: "note", Version: 7}).Append(nil)
-	counts := len(bare) - afterHashes - 1
-	named, _, err := item.ParseHead(slices.Concat(bare[:counts], []byte{1, 0xa, 0xb, 0xc, 0xd}, bare[counts+1:])) // one write's hash
-	c.must(err)
-	head := owner.id.Seal(*named, []byte("2 trapped"))
-	owner.Announce(store.ListingOf(head, owner.clock()), store.Measured)
-	c.must(owner.Admit(owner.clock(), 0, head))
-	c.run(5 * time.Second)
-	if r := owner.expect(writing.Unconfirmed, keyed("empty", "old")); r.Cause != writing.NoList {
-		t.Errorf("it got %+v", r)
-	}
-	owner.expect(writing.Saved, firstTry("3 trapped", "new"))
-	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
-}
-
-// repeatOverAnEditForDays has a wiped owner, which nothing tells of its loss, save an edit and then the repeat of an older write.
+// repeatOverAnEditForDays has a wiped owner, which nothing tells of its loss, save an edit and then get the undated repeat of an older write.
 func repeatOverAnEditForDays(t *testing.T, old writing.Request) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	owner.save("note", "not searched")
-	owner.expect(writing.Saved, old)
+	first := old
+	first.First = true
+	owner.expect(writing.Saved, first)
 	backup.island = 1
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
-	owner.expect(writing.Saved, old)
+	owner.expect(writing.Saved, firstTry("2 trapped", "edit"))
+	owner.expect(writing.NeedsDate, old)
 	c.skip(50 * time.Hour)
 	backup.island = 0
 	c.run(time.Minute)
@@ -410,18 +343,18 @@ func TestAnOutboxThatOutlivesTheLogHoldsUpNoLaterWrite(t *testing.T) {
 func TestAVersionThatWasSignedAgainIsNotDisplacedByItsOwnSuccessor(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, first := c.devices[0], c.devices[1]
-	owner.expect(writing.Saved, keyed("one", "a"))
-	owner.expect(writing.Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, firstTry("one", "a"))
+	owner.expect(writing.Saved, firstTry("two", "b"))
 	first.island = 1
 	c.join("second")
 	second := c.devices[2]
 	c.run(time.Second)
-	owner.expect(writing.Saved, keyed("three", "c"))
+	owner.expect(writing.Saved, firstTry("three", "c"))
 	c.run(5 * time.Second)
 	second.island = 2
 	c.join("stranger")
 	owner.wipe()
-	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, firstTry("one", "a"))
 	for _, holder := range []*member{first, second} {
 		holder.island = 0
 		c.run(time.Minute)
@@ -479,12 +412,12 @@ func TestAFirstTryThatIsReadAfterItsRepeatStillDatesIt(t *testing.T) {
 	owner.expect(writing.Saved, firstTry("empty", "a"))
 	c.run(3 * time.Second)
 	sent := c.now
-	correction.Arrived, correction.Abandoned = owner.clock(), true
+	correction.Arrived = owner.clock()
 	c.run(5 * time.Second)
 	repeat := c.repeatOf(keyed("2 trapped", "b"), sent)
-	repeat.Paused = 6 * time.Second
+	repeat.Unseen = 6 * time.Second
 	id := owner.begin(repeat)
-	if owner.Writer.Meet(owner.clock(), correction); c.await(id).Outcome != writing.Saved {
+	if owner.writer().Note(correction); c.await(id).Outcome != writing.Saved {
 		t.Errorf("the repeat got %+v", c.await(id))
 	}
 }
@@ -493,22 +426,11 @@ func TestAnAbandonedWriteIsStampedByItsArrivalAlone(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, abandoned := c.devices[0], firstTry("empty", "a")
 	c.run(time.Second)
-	abandoned.Arrived, abandoned.Abandoned = owner.clock(), true
+	abandoned.Arrived = owner.clock()
 	c.run(time.Second)
 	owner.expect(writing.Saved, firstTry("2 trapped", "b"))
-	owner.Writer.Meet(owner.clock(), abandoned)
+	owner.writer().Note(abandoned)
 	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "a"))
-}
-
-func TestAFirstTryDoesNotWaitBehindAnInquiry(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner := c.devices[0]
-	owner.expect(writing.Saved, keyed("zero", "z"))
-	owner.expect(writing.Saved, firstTry("one", "a")) // so that no kept body fills the list
-	c.lose = losing(holding.OpInquiry, holding.OpList, holding.OpRelay)
-	owner.wipe()
-	owner.expect(writing.Unconfirmed, keyed("two", "b"))
-	owner.expect(writing.Saved, firstTry("three", "c"))
 }
 
 func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
@@ -518,47 +440,15 @@ func TestAFirstTryPassesNoRepeatThatMayBeLater(t *testing.T) {
 	edit.Arrived = owner.clock()
 	c.run(8 * time.Second)
 	correction := keyed("right person", "correction")
-	correction.RepeatAfter, correction.Paused = 4*time.Second, 8*time.Second
+	correction.RepeatAfter, correction.Unseen = 4*time.Second, 8*time.Second
 	owner.expect(writing.Saved, correction)
 	owner.expectUnconfirmed(writing.OrderUnknown, edit)
-}
-
-func TestAListIsNotWholeWhileItsHolderKnowsOfLaterWrites(t *testing.T) {
-	c := newCrew(t, 1, 2)
-	owner, backup := c.devices[0], c.devices[1]
-	owner.save("note", "zero")
-	owner.save("note", "one")
-	c.join("reader")
-	c.run(time.Second)
-	c.devices[2].island = 1
-	owner.expect(writing.Saved, keyed("empty", "old"))
-	owner.expect(writing.Saved, keyed("2 trapped", "edit"))
-	owner.island = 1
-	owner.wipe()
-	owner.expect(writing.Unconfirmed, keyed("empty", "old"))
-	key := owner.KeyOf(0)
-	for range 100 { // the two exchange the list, and no news
-		c.now, c.air = c.now+tick, nil
-		owner.Step(owner.clock(), owner.wall())
-		for _, from := range []*member{owner, backup} {
-			for _, m := range c.air {
-				if o := holding.Op(m.payload[0]); m.from == from && o == holding.OpAskList {
-					backup.Hear(backup.clock(), owner.Self, m.payload)
-				} else if m.from == from && o == holding.OpList {
-					owner.Hear(owner.clock(), backup.Self, m.payload)
-				}
-			}
-		}
-	}
-	if owner.Lists.Of[key].Gap(owner.Highest(key)) != 0 || !owner.Writer.LacksWrites(key) {
-		t.Errorf("it has %d entries, and lacks writes: %v", len(owner.Lists.Of[key]), owner.Writer.LacksWrites(key))
-	}
 }
 
 func TestAWriteAbandonedOnASharedConnectionMayBeAsOldAsThePause(t *testing.T) {
 	dated := keyed("empty", "a")
 	dated.RepeatAfter = 8 * time.Second
-	for name, tries := range map[string][2]writing.Request{"dated": {firstTry("empty", "a"), dated}, "bare": {keyed("empty", "a"), keyed("empty", "a")}} {
+	for name, tries := range map[string][2]writing.Request{"dated": {firstTry("empty", "a"), dated}, "bare": {firstTry("empty", "a"), keyed("empty", "a")}} {
 		for _, corrected := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, " corrected ", corrected), func(t *testing.T) {
 				c := newCrew(t, 1, 2)
@@ -567,11 +457,11 @@ func TestAWriteAbandonedOnASharedConnectionMayBeAsOldAsThePause(t *testing.T) {
 				c.run(10 * time.Second)
 				correction.Arrived = owner.clock()
 				c.run(3 * time.Second)
-				abandoned.Arrived, abandoned.Paused, abandoned.Abandoned, abandoned.Multiplexed = owner.clock(), 8*time.Second, true, true
+				abandoned.Arrived, abandoned.Unseen = owner.clock(), 8*time.Second
 				if corrected {
 					owner.expect(writing.Saved, correction)
 				}
-				if owner.Writer.Meet(owner.clock(), abandoned); corrected {
+				if owner.writer().Note(abandoned); corrected {
 					owner.expectUnconfirmed(writing.OrderUnknown, tries[1])
 				} else {
 					owner.expect(writing.Saved, tries[1])

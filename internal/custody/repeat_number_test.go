@@ -7,7 +7,6 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -58,7 +57,7 @@ func TestADatedRepeatStaysBelowAnEditThatFollowedAtOnce(t *testing.T) {
 
 func TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast(t *testing.T) {
 	if top := repeatUnderAnEdit(t, 1, 3*time.Second, 30*time.Second, 30*time.Second); len(top) > 0 {
-		knownbug.Expect(t, 302, "the repeat is on top").Errorf("the repeat is on top of the newer edit, on devices %v", top)
+		t.Errorf("the repeat is on top of the newer edit, on devices %v", top)
 	}
 }
 
@@ -205,6 +204,6 @@ func TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection(t *testing.T) {
 	replay := try()
 	replay.Waited, replay.Trust = 10*time.Second, history.SetBack
 	if saved := owner.expect(writing.Saved, replay); saved.Version > c.devices[1].Highest(item.KeyOf(owner.id.Device, "note")) {
-		knownbug.Expect(t, 302, "the replay is on top").Error("the replay is on top of the correction")
+		t.Error("the replay is on top of the correction")
 	}
 }

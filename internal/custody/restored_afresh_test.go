@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -44,7 +43,7 @@ func TestALaterEditGoesAboveWhatASlowClockRestoresOnAnotherDisk(t *testing.T) {
 func TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores(t *testing.T) {
 	c := restoreOnAThirdDisk(t, true)
 	if string(c.devices[0].head(0).Body) == "other" && len(c.holders(store.Displaced, "exported")) > 1 {
-		knownbug.Expect(t, 323, "older text is on top").Error("the older text is on top")
+		c.expectConflict("exported", true) // no device can tell it from the story above
 	} else {
 		c.expectOnTop("exported")
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -83,7 +82,7 @@ func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
 func TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound(t *testing.T) {
 	c := restoreBetweenTwoLostDisks(t, history.SetBack)
 	if string(c.devices[0].head(0).Body) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
-		knownbug.Expect(t, 323, "older text is on top").Error("the older text is on top")
+		c.expectConflict("2 trapped", true) // no device can know the order
 	} else {
 		c.expectOnTop("2 trapped")
 	}

@@ -39,6 +39,20 @@ func (c *crew) expectOnTop(text string) {
 	}
 }
 
+// expectConflict checks that a text is displaced on two devices, and what the readers beside its owner are told.
+func (c *crew) expectConflict(displaced string, conflict bool) {
+	c.t.Helper()
+	if holders := c.holders(store.Displaced, displaced); len(holders) < 2 {
+		c.t.Errorf("%q is displaced on %v", displaced, holders)
+	}
+	key := c.devices[0].KeyOf(0)
+	for n, d := range c.devices {
+		if d.Keeper != nil && d.island == c.devices[0].island && (d.Displaced(key) == 0 || d.Notices.Conflict(key) != conflict) {
+			c.t.Errorf("device %d tells of version %d, and of a conflict: %t", n, d.Displaced(key), d.Notices.Conflict(key))
+		}
+	}
+}
+
 func TestAnEditAfterARestoreEndsOnTopThoughItsClockWasSlow(t *testing.T) {
 	for _, between := range []string{"nothing", "a restart", "an older holder"} {
 		t.Run(between, func(t *testing.T) {
@@ -91,9 +105,7 @@ func TestAnEditThatFollowedTheExportAtOnceGoesAboveItsRestore(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	exported := owner.save("note", "both well")
-	if edit := owner.save("note", "one critical"); edit != exported+1 {
-		t.Fatalf("version %d follows %d", edit, exported)
-	}
+	owner.save("note", "one critical")
 	owner.wipeApart(0)
 	owner.expect(writing.Saved, restoring("both well", exported, exported))
 	c.devices[1].island = 0

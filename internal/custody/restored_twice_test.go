@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -36,7 +35,7 @@ func TestASecondRestoreOfALostOneBuriesNoCorrection(t *testing.T) {
 		return wrong, wrong
 	})
 	if top := string(c.devices[0].head(0).Body); top != "gas leak" {
-		knownbug.Expect(t, 401, `"all clear" is on top`).Errorf("%q is on top", top)
+		t.Errorf("%q is on top", top)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/holding"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -21,6 +20,6 @@ func TestADeletionPassesASignedWriteThatFindsNoRoom(t *testing.T) {
 	c.run(time.Minute)
 	owner.save("note", "there is room for this")
 	if got := c.await(owner.begin(writing.Request{Name: "photo", Delete: true})); got.Outcome != writing.Saved {
-		knownbug.Expect(t, 350, "refused: no-room").Errorf("the deletion is refused: %s", got.Reason)
+		t.Errorf("the deletion is refused: %s", got.Reason)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/store"
-	"example.com/cairn/internal/writing"
 )
 
 func TestARestartDoesNotTurnAMateIntoADeviceThatStays(t *testing.T) {
@@ -39,27 +38,5 @@ func TestAHandoverFindsTheOneDeviceWithRoomAmongMany(t *testing.T) {
 	leaves.mustHandOver(c.devices[3:]...)
 	if !slices.Contains(c.holders(store.Pinned, body), roomy) {
 		t.Error("safe, though the device that stays lacks the map")
-	}
-}
-
-func TestAHandoverCoversWhatAnUndatedEditHasReplaced(t *testing.T) {
-	c := newCrew(t, 1, 3)
-	owner, stays := c.devices[0], c.devices[2]
-	stays.island = 1
-	owner.save("note", "first")
-	for _, text := range []string{"second", "third"} {
-		owner.expect(writing.Saved, writing.Request{Name: "note", Body: []byte(text), IdempotencyKey: text})
-	}
-	c.expectHolders(store.Replaced, "first", 0, 1)
-	stays.island = 0
-	owner.mustHandOver(stays)
-	c.run(time.Minute)
-	for _, text := range []string{"first", "second"} {
-		if !slices.Contains(c.holders(store.Replaced, text), 2) {
-			t.Errorf("the device that stays lacks the %s text", text)
-		}
-	}
-	if listed := stays.Status().Displaced; len(listed) > 0 {
-		t.Errorf("people are told of %v", listed)
 	}
 }

@@ -50,8 +50,7 @@ func TestNotSavedLeavesNoTrace(t *testing.T) {
 	} {
 		c := newCrew(t, 1, 2)
 		arrange(c.devices[0], c.devices[1])
-		write := keyed("one", "a")
-		write.First = reason == writing.Alone // a bare key may be a repeat there
+		write := firstTry("one", "a")
 		if r := c.devices[0].expect(writing.NotSaved, write); r.Reason != reason {
 			t.Errorf("the reason is %q, want %q", r.Reason, reason)
 		}
@@ -65,10 +64,10 @@ func TestFullDisks(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]
 	owner.disk.SetFull(true)
-	owner.expect(writing.DiskFull, keyed("one", "a"))
+	owner.expect(writing.DiskFull, firstTry("one", "a"))
 	owner.disk.SetFull(false)
 	c.devices[1].disk.SetFull(true)
-	owner.expect(writing.Saved, keyed("two", "a"))
+	owner.expect(writing.Saved, firstTry("two", "a"))
 	c.expectHolders(store.Pinned, "two", 0, 2)
 }
 
@@ -77,8 +76,8 @@ func TestUnconfirmedWriteIsHiddenAndThenResumed(t *testing.T) {
 	owner := c.devices[0]
 	first := owner.save("note", "one")
 	c.lose = losing(holding.OpOffer)
-	owner.expect(writing.Unconfirmed, keyed("two", "a"))
-	owner.expect(writing.NotSaved, keyed("three", "b"))
+	owner.expect(writing.Unconfirmed, firstTry("two", "a"))
+	owner.expect(writing.NotSaved, firstTry("three", "b"))
 	owner.restart()
 	if got := owner.Highest(item.KeyOf(owner.id.Device, "note")); got != first {
 		t.Fatalf("the catalog has version %d before it is saved", got)
@@ -111,7 +110,7 @@ func TestNewsSettlesAWriteWhoseAcknowledgementIsLost(t *testing.T) {
 func TestARepeatIsNotSavedUntilTheOwnerHasTheBodyBack(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.begin(keyed("one", "a"))
+	owner.begin(firstTry("one", "a"))
 	for len(c.holders(store.Pinned, "one")) == 0 {
 		c.step()
 	}
@@ -121,19 +120,18 @@ func TestARepeatIsNotSavedUntilTheOwnerHasTheBodyBack(t *testing.T) {
 	owner.disk.Lose(files[0].Name)
 	owner.start()
 	owner.hearNews(c.devices[1])
-	owner.expect(writing.Unconfirmed, keyed("one", "a"))
-	c.run(time.Second)
-	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, firstTry("one", "a"))
 	c.expectHolders(store.Pinned, "one", 0, 1)
 }
 
 func TestRepeatAfterTheDiskIsLost(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
-	owner.expect(writing.Saved, keyed("one", "a"))
-	second := owner.expect(writing.Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, firstTry("one", "a"))
+	second := owner.expect(writing.Saved, firstTry("two", "b"))
 	owner.wipe()
-	owner.expect(writing.Unconfirmed, keyed("one", "a"))
+	owner.expect(writing.NeedsDate, keyed("one", "a"))
+	owner.expectUnconfirmed(writing.Superseded, firstTry("one", "a"))
 	if r := owner.expect(writing.Saved, keyed("two", "b")); r.Version != second.Version {
 		t.Errorf("the repeat got version %d, want %d", r.Version, second.Version)
 	}
@@ -144,15 +142,15 @@ func TestRepeatOfAWriteThatTheOwnerWroteOverUnseen(t *testing.T) {
 	c := newCrew(t, 1, 3)
 	owner := c.devices[0]
 	c.devices[2].island = 1
-	owner.expect(writing.Saved, keyed("one", "a"))
+	owner.expect(writing.Saved, firstTry("one", "a"))
 	c.run(5 * time.Second)
 	owner.island = 1
 	owner.wipe()
-	owner.expect(writing.Saved, keyed("two", "b"))
+	owner.expect(writing.Saved, firstTry("two", "b"))
 	c.devices[1].island = 1
 	c.run(20 * time.Second)
 	owner.restart()
-	owner.expect(writing.Unconfirmed, keyed("one", "a"))
+	owner.expect(writing.NeedsDate, keyed("one", "a"))
 	c.expectHolders(store.Pinned, "two", 0, 2)
 }
 
@@ -245,7 +243,7 @@ func TestAWriteThatMustBeSignedAgainOutlastsALackOfRoom(t *testing.T) {
 	owner.island, owner.skew = 1, -time.Hour
 	owner.wipe()
 	c.lose = losing(holding.OpOffer)
-	owner.expect(writing.Unconfirmed, keyed("two", "a"))
+	owner.expect(writing.Unconfirmed, firstTry("two", "a"))
 
 	c.devices[1].island = 1
 	for _, d := range c.devices[1:] {

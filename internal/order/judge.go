@@ -144,7 +144,7 @@ func seemsLater(run Run, w Write, tip Tip) bool {
 		return false
 	}
 	if tip.Ticket != nil { // both have waited out one pause
-		return !w.Repeat && tip.Ticket.Run == t.Run && tip.Ticket.Kind == First
+		return !w.Repeat && tip.Ticket.Run == t.Run && tip.Ticket.SeemsBefore(t)
 	}
 	// A disk that knew an earlier version, and not this one, has been taken out and put back.
 	return w.Queued && t.Run != run && t.Base == 0 && !tip.Same.Restored && t.From > tip.Version && t.Sent > tip.At

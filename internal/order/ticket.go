@@ -17,6 +17,8 @@ const (
 	Unknown time.Duration = math.MinInt64 / 2
 	// lag is how long a request may have been on its way, which its client cannot count. Ages are no better.
 	lag = 2 * time.Second
+	// atOnce is how well sockets tell when a request came.
+	atOnce = 50 * time.Millisecond
 )
 
 // Run is one start of an owner. Runs do not overlap, and times compare only within one.
@@ -47,7 +49,6 @@ type Try struct {
 	Wall    time.Time     // the owner's clock
 	Creates bool          // its condition is that the item does not exist
 	Blind   bool          // no clock could tell how long the owner was off since it met the write
-	Noted   bool          // it is not carried out
 	Random  uint64
 	// Restores is the first number of the content that it brings back from an export, or 0. Exported is its number there.
 	Restores, Exported item.Version
@@ -71,10 +72,6 @@ func Admit(run Run, try Try, tip Tip, last Ticket) Ticket {
 	t := try.ticket(run)
 	t.Seq, t.Restore = last.Seq+1, try.Restores != 0 && !tip.isOtherThan(try)
 	t.Unset = try.Wall.Unix() < earliestClockSecond
-	// Requests that come at once are read in any order, and their clients can expect none.
-	if over := tip.Ticket; over != nil && over.Run == run && t.Kind == First && try.Unseen == 0 && !try.Noted && t.Latest <= over.Latest && over.Latest < t.Latest+lag {
-		t.Earliest, t.Sent, t.Latest = over.Latest+1, over.Latest+1, over.Latest+1
-	}
 	if place(run, Write{Ticket: t, Since: Unknown, Creates: try.Creates}, tip) == later {
 		t.Base = tip.Version
 	}
@@ -113,8 +110,11 @@ func (try Try) Since() time.Duration {
 // Retried returns the ticket after one more request for its write. That can only move it back: the request that
 // was met first may have been long on its way, and after a pause requests are read in any order.
 func (t Ticket) Retried(run Run, try Try) Ticket {
+	if t.Kind != First {
+		t.Base = max(t.Base, try.Base)
+	}
 	switch shown := try.ticket(run); {
-	case try.Kind == First && t.Run == run && shown.Latest < t.Latest:
+	case try.Kind == First && t.Run == run && shown.Latest+atOnce < t.Latest:
 		if shown.Latest+lag < t.Latest || t.Kind == First {
 			t.Base = try.Base
 		}
@@ -146,4 +146,23 @@ func (t Ticket) Before(other Ticket) bool {
 	off := other.Run.Off - t.Run.Off
 	ranBetween := t.Run.ID != 0 && off > 0 && other.Earliest != Unknown && (other.Earliest-t.Latest).Milliseconds() > off
 	return t.Seq < other.Seq && (other.IsNewIn(other.Run) || ranBetween)
+}
+
+// SeemsBefore is Before, but also ranks two first tries that have waited out one pause: by when they may have begun, then by when they ended.
+func (t Ticket) SeemsBefore(other Ticket) bool {
+	switch {
+	case t.Run != other.Run || t.Kind != First || other.Kind != First || t.Before(other) || other.Before(t):
+		return t.Before(other)
+	case (t.Earliest - other.Earliest).Abs() > atOnce:
+		return t.Earliest < other.Earliest
+	}
+	return t.Latest < other.Latest
+}
+
+// Behind moves a first try just behind a write that came at the same moment and can no longer wait for it. Their clients can expect no order.
+func (try Try) Behind(run Run, signed Ticket) Try {
+	if signed.Run == run && try.Kind == First && try.Unseen == 0 && try.Arrived <= signed.Latest && signed.Latest < try.Arrived+atOnce {
+		try.Arrived = signed.Latest + 1
+	}
+	return try
 }

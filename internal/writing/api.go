@@ -102,9 +102,10 @@ type Result struct {
 
 // Waiting describes a queued write.
 type Waiting struct {
-	Last          Result // what holds it up, once a try has shown that
-	MayBeSaved    bool   // it may have left the device, so others may read it whatever becomes of it here
-	MayBeRefused  bool   // it has a condition, or may be older than its item's version
-	UndoesSent    bool   // it is a deletion, and a write that it drops may have left the device
-	FollowsQueued bool   // it is about a write that was queued when it came, and falls with that
+	Timing        history.Timing // when it was first handed over
+	Last          Result         // what holds it up, once a try has shown that
+	MayBeSaved    bool           // it may have left the device, so others may read it whatever becomes of it here
+	MayBeRefused  bool           // it has a condition, or may be older than its item's version
+	UndoesSent    bool           // it is a deletion, and a write that it drops may have left the device
+	FollowsQueued bool           // it is about a write that was queued when it came, and falls with that
 }

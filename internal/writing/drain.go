@@ -74,12 +74,12 @@ func (wr *Writer) nextQueued() *write {
 		if wr.queues[first.key][0] != first || wr.lastQueued(first.key) == nil {
 			continue
 		}
-		w := first
-		if len(wr.queues[w.key]) > 1 {
-			w = wr.turnOf(w.key).write
+		t := turn{write: first}
+		if len(wr.queues[t.key]) > 1 {
+			t = wr.turnOf(t.key)
 		}
-		switch {
-		case !w.queued || w.held || wr.byName[w.about] != nil:
+		switch w := t.write; {
+		case !w.queued || w.held || wr.awaitsSubject(t):
 		case w.heldUpAt != 0:
 			if heldUp == nil || w.heldUpAt < heldUp.heldUpAt {
 				heldUp = w

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
@@ -126,7 +127,10 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		if known.version != 0 { // by an earlier release
 			try.Kind, try.Base = max(try.Kind, order.Guessed), max(try.Base, known.over)
 		}
-		try.Random, try.Noted = wr.Rand.Uint64(), known.request == 0
+		if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
+			try = try.Behind(wr.run, signed.ticket)
+		}
+		try.Random = wr.Rand.Uint64()
 		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, wr.receipts.last[known.key])
 	}
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
@@ -229,7 +233,7 @@ func (wr *Writer) enterInOrder(w *write) { wr.enter(w, placeIn(wr.queues[w.key],
 // placeIn returns a write's position in a queue: the last, but ahead of those that are proven later and still can wait for it.
 func placeIn(queue []*write, w *write) (at int) {
 	for at = len(queue); at > 0; at-- {
-		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued) || !w.ticket.Before(next.ticket) {
+		if next := queue[at-1]; next.again != nil || next.escaped && !(next.Delete && w.queued) || !w.ticket.SeemsBefore(next.ticket) {
 			break
 		}
 	}

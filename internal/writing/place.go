@@ -141,7 +141,7 @@ func (wr *Writer) overtake(w *write) {
 	}
 	// Others may have read it under its first number, which a plain "saved" with the second would deny.
 	if w.placement == nil || len(w.placement.Offered) > 0 {
-		wr.answer(w, Result{Outcome: Unconfirmed})
+		wr.answer(w, Result{Outcome: Unconfirmed, Reason: InProgress})
 	}
 	wr.stopPlacing(w)
 	w.sealed, w.recoverBy = nil, wr.Now+recoverFirst

@@ -118,7 +118,7 @@ func (wr *Writer) Waiting(idempotencyKey string) (state Waiting) {
 	if w == nil {
 		return state
 	}
-	if state.Last = w.last; w.last.Outcome == 0 {
+	if state.Timing, state.Last = w.timing, w.last; w.last.Outcome == 0 {
 		state.Last = wr.stuck
 	}
 	state.MayBeSaved = state.MayBeSaved || w.last.Reason == InProgress

@@ -62,16 +62,17 @@ func (wr *Writer) turnOf(key item.Key) turn {
 		if !last.mayBePassed() || w.held {
 			break
 		}
-		switch next := wr.judge(w, last.asTip()); {
-		case next.goes() && w.Delete:
-			next.tip, next.passed = first.tip, passed
-			if first.verdict == order.Beside {
+		next := wr.judge(w, last.asTip())
+		if !next.goes() {
+			break
+		}
+		if w.Delete {
+			if next.tip, next.passed = first.tip, passed; first.verdict == order.Beside {
 				next.verdict = order.Beside
 			}
 			return next
-		case next.goes():
-			last, passed = next, append(passed, w)
 		}
+		last, passed = next, append(passed, w)
 	}
 	return first
 }
@@ -95,13 +96,22 @@ func (wr *Writer) advance(key item.Key) {
 			wr.stopPlacing(other)
 		}
 	}
+	if w := wr.trying; w != nil && w.key == key && w != t.write { // news has changed whose turn it is
+		wr.changed = true
+	}
 	switch {
-	case !t.isDriven() || wr.Now < t.notBefore || wr.awaitsCard(t.write):
+	case !t.isDriven() || wr.awaitsSubject(t) || wr.Now < t.notBefore || wr.awaitsCard(t.write):
 	case !wr.prepare(t):
 		t.behindAt = wr.Now
 	case t.placement != nil || wr.placing() < maxPlacedAtOnce && wr.startPlacing(t.write):
 		wr.stepPlacing(t)
 	}
+}
+
+// awaitsSubject reports whether a write, or one that it passes, follows up a write that is still queued.
+func (wr *Writer) awaitsSubject(t turn) bool {
+	waits := func(w *write) bool { return wr.byName[w.about] != nil }
+	return waits(t.write) || slices.ContainsFunc(t.passed, waits)
 }
 
 // isDriven is false for a queued write between its tries.

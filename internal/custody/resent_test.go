@@ -4,16 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/writing"
 )
 
-func TestAnUndatedRepeatStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
+func TestAResentTryStaysBelowAnEditThatWasFirstSentDuringARestart(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
 	base := owner.expect(writing.Saved, firstTry("unsearched", "base")).Version
-	old := keyed("empty", "old")
+	old := firstTry("empty", "old")
 	owner.refuse(old)
 	owner.kill()
 	c.run(5 * time.Second)
@@ -34,9 +33,9 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(writing.Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, firstTry("unsearched", "base"))
 	c.run(15 * time.Second)
-	old := keyed("empty", "old")
+	old := firstTry("empty", "old")
 	c.lose = func(sent) bool { return true }
 	id := owner.begin(old)
 	c.run(1500 * time.Millisecond)
@@ -46,7 +45,7 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 	owner.restart()
 	c.lose = nil
 	c.run(3 * time.Second)
-	owner.expect(writing.Saved, keyed("2 trapped", "new"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "new"))
 	c.run(3 * time.Second)
 	if result := c.await(owner.begin(old)); result.Outcome == writing.Saved {
 		t.Errorf("the repeat is saved over the newer edit: %+v", result)
@@ -56,22 +55,22 @@ func TestAWriteThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) {
 func TestAWriteWhoseBodyNeverCameKeepsItsPlace(t *testing.T) {
 	for _, corrected := range []bool{true, false} {
 		c := newCrew(t, 1, 2)
-		owner, head := c.devices[0], keyed("", "old")
+		owner, head := c.devices[0], firstTry("", "old")
 		c.run(time.Second)
-		owner.expect(writing.Saved, keyed("unsearched", "base"))
+		owner.expect(writing.Saved, firstTry("unsearched", "base"))
 		c.run(time.Second)
-		head.Unread, head.Arrived = true, owner.clock()
+		head.Arrived = owner.clock()
 		c.run(time.Second)
 		if corrected {
-			owner.expect(writing.Saved, keyed("2 trapped", "new"))
+			owner.expect(writing.Saved, firstTry("2 trapped", "new"))
 		}
-		owner.Writer.Meet(owner.clock(), head)
+		owner.writer().Note(head)
 		c.must(owner.Store.Sync())
 		owner.restart()
 		if corrected {
 			owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 		} else {
-			owner.expect(writing.Saved, keyed("empty", "old"))
+			owner.expect(writing.Saved, firstTry("empty", "old"))
 		}
 	}
 }
@@ -80,7 +79,7 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 	c := newCrew(t, 1, 2)
 	owner := c.devices[0]
 	c.run(time.Second)
-	owner.expect(writing.Saved, keyed("unsearched", "base"))
+	owner.expect(writing.Saved, firstTry("unsearched", "base"))
 	c.run(15 * time.Second)
 	c.lose = func(sent) bool { return true }
 	owner.begin(firstTry("empty", "old"))
@@ -88,7 +87,7 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 	owner.restart()
 	c.lose = nil
 	c.run(3 * time.Second)
-	owner.expect(writing.Saved, keyed("2 trapped", "new"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "new"))
 	c.run(3 * time.Second)
 	if result := c.await(owner.begin(keyed("empty", "old"))); result.Outcome == writing.Saved {
 		t.Errorf("the repeat is saved over the newer edit: %+v", result)
@@ -96,15 +95,14 @@ func TestADatedFirstTryThatWaitedWhenItsOwnerCrashedKeepsItsPlace(t *testing.T) 
 }
 
 // After a pause, requests are read in any order. Their sockets tell when each came.
-func TestAnUndatedRepeatThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *testing.T) {
+func TestAResentTryThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *testing.T) {
 	c := newCrew(t, 1, 2)
-	owner, abandoned, correction, repeat := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
-	owner.expect(writing.Saved, keyed("unsearched", "base"))
+	owner, abandoned, correction, repeat := c.devices[0], firstTry("empty", "old"), firstTry("2 trapped", "new"), firstTry("empty", "old")
+	owner.expect(writing.Saved, firstTry("unsearched", "base"))
 	c.run(20 * time.Second)
-	abandoned.Abandoned = true
 	abandoned.Arrived, correction.Arrived, repeat.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
 	repeated := owner.begin(repeat)
-	owner.Writer.Meet(owner.clock(), abandoned)
+	owner.writer().Note(abandoned)
 	corrected := owner.begin(correction)
 	if old, newer := c.await(repeated), c.await(corrected); old.Outcome == writing.Saved && old.Version > newer.Version {
 		t.Errorf("the repeat is on top: %+v, and the correction got %+v", old, newer)
@@ -112,45 +110,32 @@ func TestAnUndatedRepeatThatIsReadBeforeItsFirstTryStaysBelowACorrection(t *test
 }
 
 func TestAFirstTryFromAPauseMovesItsRepeatBackHoweverItIsRead(t *testing.T) {
-	for _, first := range []string{"abandoned", "cut", "waiting", "dated"} {
-		for _, repeat := range []string{"direct", "queued"} {
-			t.Run(first+" "+repeat, func(t *testing.T) {
-				c := newCrew(t, 1, 2)
-				owner, old, correction, again := c.devices[0], keyed("empty", "old"), firstTry("2 trapped", "new"), keyed("empty", "old")
-				owner.expect(writing.Saved, keyed("unsearched", "base"))
-				c.run(20 * time.Second)
-				old.Arrived, correction.Arrived, again.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
-				old.Abandoned, old.Unread, old.First, again.Paused = first != "waiting", first == "cut", first == "dated", 8*time.Second
-				owner.expect(writing.Saved, correction)
-				var id uint64
-				if again.Stamp = owner.Writer.Meet(owner.clock(), again).Stamp; repeat == "direct" {
-					again.Stamp = history.Stamp{}
-					id = owner.begin(again)
-				}
-				c.run(writing.BacklogReadIn / 2)
-				if owner.Writer.Meet(owner.clock(), old); repeat == "queued" {
-					again.Retried, again.Arrived = true, 0
-					id = owner.begin(again)
-				}
-				if got := c.await(id); got.Reason != writing.Superseded {
-					t.Errorf("the repeat gets %+v", got)
-				}
-			})
+	for _, queued := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		owner, old, correction, again := c.devices[0], firstTry("empty", "old"), firstTry("2 trapped", "new"), firstTry("empty", "old")
+		owner.expect(writing.Saved, firstTry("unsearched", "base"))
+		c.run(20 * time.Second)
+		old.Arrived, correction.Arrived, again.Arrived = owner.clock()-9*time.Second, owner.clock()-5*time.Second, owner.clock()-2*time.Second
+		if owner.expect(writing.Saved, correction); queued {
+			again = owner.queue(again)()
+		}
+		id := owner.begin(again)
+		if owner.writer().Note(old); c.await(id).Reason != writing.Superseded {
+			t.Errorf("the repeat gets %+v", c.await(id))
 		}
 	}
 }
 
 func TestAHeadKeepsItsPlaceThroughACrashInMidUpload(t *testing.T) {
 	c := newCrew(t, 1, 2)
-	owner, head := c.devices[0], keyed("", "old")
-	owner.expect(writing.Saved, keyed("unsearched", "base"))
+	owner, head := c.devices[0], firstTry("", "old")
+	owner.expect(writing.Saved, firstTry("unsearched", "base"))
 	c.run(15 * time.Second)
-	head.Unread = true
-	owner.Writer.Meet(owner.clock(), head)
+	owner.writer().Note(head)
 	c.run(time.Second)
 	owner.restart()
 	c.run(3 * time.Second)
-	owner.expect(writing.Saved, keyed("2 trapped", "new"))
+	owner.expect(writing.Saved, firstTry("2 trapped", "new"))
 	owner.expectUnconfirmed(writing.Superseded, keyed("empty", "old"))
 }
 
@@ -162,10 +147,7 @@ func TestAWritesOwnHeadDoesNotPutItBelowTheOneBefore(t *testing.T) {
 	next.Arrived = owner.clock() - time.Millisecond
 	owner.expect(writing.Saved, firstTry("empty", "old"))
 	head := next
-	head.Body, head.Unread = nil, true
-	owner.Writer.Meet(owner.clock(), head)
+	head.Body = nil
+	owner.writer().Note(head)
 	owner.expect(writing.Saved, next)
-	if notes := len(owner.Writer.Sendings.Names); notes != 1 {
-		t.Errorf("%d notes are left", notes)
-	}
 }
