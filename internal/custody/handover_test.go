@@ -191,8 +191,13 @@ func TestAHandoverCoversWhatADeletionHasYetToErase(t *testing.T) {
 	owner, stays := c.devices[0], c.devices[2]
 	stays.island = 1
 	owner.save("note", "own")
-	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, IdempotencyKey: "undated"})
-	c.expectHolders(store.Replaced, "own", 0, 1)
+	c.devices[1].island = 2
+	c.join("stranger")
+	owner.wipe()
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true, EvenIfUnknown: true})
+	c.devices[1].island, c.devices[3].island = 0, 2
+	c.run(time.Minute)
+	c.expectHolders(store.Displaced, "own", 0, 1)
 	stays.island = 0
 	owner.mustHandOver(stays)
 	if c.run(time.Minute); len(stays.Status().Displaced) != 1 {

@@ -14,7 +14,7 @@ import (
 const (
 	formatName = "format"
 	// Each format adds kinds of log record and of commit, which a program for the one before would take for damage.
-	formatVersion = 3
+	formatVersion = 4
 	formatLine    = "cairn data format %d\n"
 	headerLines   = formatLine + "incident %s\ndevice %q\ndisk %d\ncreated %d\n"
 )

@@ -98,7 +98,10 @@ func (wr *Writer) nextQueued() *write {
 // refuseHopeless ends the queued writes whose conditions are bound to fail, so that none passes for waiting.
 func (wr *Writer) refuseHopeless() {
 	for _, w := range wr.writes {
-		if w.queued && !w.held && !w.mayHaveLeft() && (w.After != "" && wr.hasFallen(hashKey(w.After)) || wr.hasFallen(w.about) || wr.missesAnEdit(w)) {
+		if !w.queued || w.held || w.escaped {
+			continue
+		}
+		if !w.mayHaveLeft() && (w.After != "" && wr.hasFallen(hashKey(w.After)) || wr.hasFallen(w.about)) || wr.missesAnEdit(w) {
 			wr.finish(w, Result{Outcome: ConditionFailed})
 		}
 	}

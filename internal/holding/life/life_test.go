@@ -11,10 +11,8 @@ import (
 type above uint8
 
 const (
-	nothingAbove  above = iota
-	newWrite            // that descends from it
-	undatedWrite        // the same, but it may be a repeat
-	repeatedWrite       // the same, and it is one
+	nothingAbove above = iota
+	newWrite           // that descends from it
 	blindWrite
 )
 
@@ -48,7 +46,6 @@ func (l world) facts(device int) (known Fact) {
 		saved:          l.shown,
 		onTwoOthers:    l.others(device) == 2,
 		overtaken:      l.above == blindWrite,
-		succeeded:      l.above != nothingAbove && l.above != blindWrite,
 		outlived:       l.above == newWrite,
 		unwanted:       l.given,
 	} {
@@ -88,11 +85,8 @@ func (l world) steps(table []transition, yield func(string, world)) {
 		above
 		possible bool
 	}{
-		"a new write":      {newWrite, seen},
-		"an undated write": {undatedWrite, seen},
-		"a repeat":         {repeatedWrite, seen && l.lostBefore},
-		"a day passes":     {newWrite, l.above == undatedWrite},
-		"a blind write":    {blindWrite, l.above == nothingAbove && l.signed && (l.lostBefore || l.lost && l.held[0]|l.disk[0] == Absent)},
+		"a new write":   {newWrite, seen},
+		"a blind write": {blindWrite, l.above == nothingAbove && l.signed && (l.lostBefore || l.lost && l.held[0]|l.disk[0] == Absent)},
 	} {
 		if after := l; next.possible {
 			after.above = next.above
@@ -106,14 +100,12 @@ func (l world) steps(table []transition, yield func(string, world)) {
 }
 
 func (l world) wrong() string {
-	needed := l.shown && !l.given && l.above != newWrite && l.above != undatedWrite
+	needed := l.shown && !l.given && l.above != newWrite
 	switch {
 	case l.shown && bits.OnesCount8(l.haveSynced) < 2:
 		return "it is shown before two disks have had it"
 	case needed && (l.disk[0]|l.disk[1]|l.disk[2])&bound == 0:
 		return "it has no holder"
-	case l.facts(0)&succeeded == 0 && (l.held[0]|l.held[1]|l.held[2])&Replaced != 0:
-		return "it is neither served nor listed, though nothing has replaced it"
 	}
 	return ""
 }
@@ -156,6 +148,5 @@ func TestEveryConditionInTheTableIsNeeded(t *testing.T) {
 			expectWrong(Event(e), "without its fact", func(row *transition) { row.first = 0 })
 		}
 	}
-	expectWrong(Erase, "under any successor", func(row *transition) { row.first = succeeded })
 	expectWrong(Fetch, "for a displaced body", func(row *transition) { row.from |= Displaced })
 }
