@@ -135,18 +135,3 @@ func TestACancelledReadFreesItsPlace(t *testing.T) {
 	}
 	s.Get(reader, 0)
 }
-
-func TestOnlyASharedConnectionLosesTheTimeOfAWriteInAPause(t *testing.T) {
-	s := simtest.Begin(t, simtest.Row(2, simtest.Together, 5000))
-	undatable := func(multiplexed bool) bool {
-		return s.Node(owner).Undatable(s.Clock(owner), core.WriteRequest{Multiplexed: multiplexed})
-	}
-	s.Play(owner, scenario.Pause)
-	s.RunFor(10 * time.Second)
-	if s.Play(owner, scenario.Resume); !undatable(true) || undatable(false) {
-		t.Errorf("just after the pause: %t if it is shared, and %t if not", undatable(true), undatable(false))
-	}
-	if s.RunFor(2 * time.Second); undatable(true) {
-		t.Error("a repeat is refused too")
-	}
-}

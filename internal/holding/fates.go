@@ -157,7 +157,7 @@ func (s *Shelf) review() {
 		if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so
 		} else if s.StateOf(b.Index, b.Version) == life.Replaced && s.aDayHasPassed(b.Since) {
-			s.Drop(b, life.Expire)
+			s.Drop(b, life.Erase)
 		}
 	}
 }

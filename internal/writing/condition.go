@@ -47,9 +47,9 @@ func (wr *Writer) tip(key item.Key) (t tip) {
 	return t
 }
 
-// asTip returns the tip that a write will be once it is saved.
+// asTip returns the tip that a write will be once it is saved. Only its ticket tells its time.
 func (w *write) asTip() tip {
-	return tip{order.Tip{Version: w.version, Deleted: w.Delete, Ticket: &w.ticket}, !w.Delete, w.receipt}
+	return tip{order.Tip{Version: w.version, Deleted: w.Delete, Ticket: &w.ticket, At: w.timing.At, Guess: -order.Unknown}, !w.Delete, w.receipt}
 }
 
 // meets reports whether a write's conditions hold over a tip, and whether they name that very one.

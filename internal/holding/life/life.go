@@ -38,7 +38,6 @@ const (
 	Spend                    // it has a successor, and its bytes may serve as a base
 	Erase                    // the same, and they are of no use
 	Release                  // its owner has enough other holders
-	Expire                   // its day is over
 	Discard                  // a person has it forgotten
 )
 
@@ -90,7 +89,6 @@ var table = [...]transition{
 	Spend:       {either, Pinned, Copy, outlived},
 	Erase:       {either, Pinned | Displaced | Replaced, Absent, outlived},
 	Release:     {Holder, Pinned, Copy, onTwoOthers},
-	Expire:      {either, Replaced, Absent, outlived},
 	Discard:     {either, Displaced | Replaced, Absent, unwanted},
 }
 
