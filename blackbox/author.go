@@ -68,14 +68,15 @@ func (a *author) play(s step) {
 }
 
 // date has every second write date its repeats. Half of those leave the key to the node, unless a kill may cut off
-// the answer that brings it. first is nil for the first try.
+// the answer that brings it. first is nil for the first try, which says that it is one unless a condition stands in for that.
 func (a *author) date(x, first *Exchange) {
 	switch {
 	case x.Write%2 != 0 || x.WantRefusal != 0 || x.Queue:
+		x.First = first == nil && x.bare()
+	case first == nil && x.Write%4 == 0 && a.staysUp(x.Device, span{a.now(), a.now() + x.Wait + answerLag}):
+		x.NodeKey, x.Key = true, ""
 	case first == nil:
-		if x.Write%4 == 0 && a.staysUp(x.Device, span{a.now(), a.now() + x.Wait + answerLag}) {
-			x.NodeKey, x.Key = true, ""
-		}
+		x.First = true
 	case first.NodeKey && first.Key != "":
 		x.NodeKey, x.Key = true, first.Key
 	default:

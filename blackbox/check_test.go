@@ -137,6 +137,14 @@ func (s *sample) dropDisplaced() {
 	s.named["displaced"].Status, s.named["displaced too"].Status = http.StatusNotFound, http.StatusNotFound
 }
 
+// endUnderEarlierWrite has dee's save on its new disk get the lower number, and returns the last read.
+func (s *sample) endUnderEarlierWrite() *Exchange {
+	s.named["overwrite"].Version = 65
+	x := s.named["told"]
+	x.Version, x.Displaced, x.Content = 70, 65, sampleBody(5)
+	return x
+}
+
 // keepDeleted has bob keep and report the body that was deleted with a key.
 func (s *sample) keepDeleted(key string) *Exchange {
 	s.named["delete"].Key, s.Files = key, append(s.Files, File{bob, closed, 50, 1, "displaced"})
@@ -253,6 +261,8 @@ var doctorings = map[string]func(s *sample){
 
 	"displaced-one-holder": func(s *sample) { s.named["displaced too"].Status = http.StatusNotFound },
 	"displaced-untold":     func(s *sample) { s.named["told"].Displaced = 0 },
+	"needless-conflict":    func(s *sample) { s.named["final"].Conflict = true },
+	"conflict-untold":      func(s *sample) { s.endUnderEarlierWrite() },
 	"falsely-displaced":    func(s *sample) { s.named["final"].Displaced = 10 },
 
 	"falsely-busy":   func(s *sample) { s.named["lone"].Reason = "channel-busy" },
@@ -415,9 +425,13 @@ func TestEdgesOfRules(t *testing.T) {
 		{"it outlives its backup's disk", "displaced-lost", broken, func(s *sample) { s.dropDisplaced(); s.wipe(150, bob) }},
 		{"but for a second loss within 60 s", "displaced-lost", excused, func(s *sample) { s.dropDisplaced(); s.wipe(100, bob) }},
 
-		{"an undated deletion may leave a displaced body", "not-erased", kept, func(s *sample) { s.keepDeleted("w4") }},
-		{"if it is reported", "not-erased", broken, func(s *sample) { s.keepDeleted("w4").Status = http.StatusNotFound }},
-		{"one without a key may not", "not-erased", broken, func(s *sample) { s.keepDeleted("") }},
+		{"a conflict may be told", "conflict-untold", kept, func(s *sample) { s.endUnderEarlierWrite().Conflict = true }},
+		{"which does not excuse the order", "latest-not-on-top", broken, func(s *sample) { s.endUnderEarlierWrite().Conflict = true }},
+		{"a lost disk may cause one", "needless-conflict", kept, func(s *sample) { s.named["told"].Conflict = true }},
+
+		{"a deletion with a key leaves no displaced body", "not-erased", broken, func(s *sample) { s.keepDeleted("w4") }},
+		{"reported or not", "not-erased", broken, func(s *sample) { s.keepDeleted("w4").Status = http.StatusNotFound }},
+		{"nor does one without", "not-erased", broken, func(s *sample) { s.keepDeleted("") }},
 
 		{"busy air may refuse a write", "malformed", kept, func(s *sample) { s.named["lone"].Reason = "channel-busy" }},
 		{"another's item may be in doubt", "needless-doubt", kept, func(s *sample) { s.doubt(150, ada, forked) }},

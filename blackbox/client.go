@@ -90,6 +90,8 @@ func (c *client) read(x *Exchange) []byte {
 		if answer.Get("Cairn-Displaced") != "" {
 			x.Displaced = headerNumber(x, answer, "Cairn-Displaced")
 		}
+		x.Conflict = headerFlag(x, answer, "Cairn-Conflict")
+		x.expect(!x.Conflict || x.Displaced != 0, "a conflict names no displaced version")
 		x.expect(answer.Get("ETag") == etag(x.Version), "ETag is not the version")
 		x.expect(answer.Get("Cairn-Owner") == c.record.Devices[c.record.Items[x.Item].Owner], "wrong Cairn-Owner")
 	}
@@ -106,7 +108,7 @@ func (c *client) write(x *Exchange, body []byte) {
 	if x.Key != "" {
 		header.Set("Idempotency-Key", x.Key)
 	}
-	if x.RepeatAfter != 0 {
+	if x.First || x.RepeatAfter != 0 {
 		header.Set("Cairn-Repeat-After-Ms", fmt.Sprint(x.RepeatAfter))
 	}
 	if x.Method == http.MethodPut {

@@ -70,7 +70,7 @@ func (p *plan) forget(owner, mate int, at Millis, loss string, ownerGoes, mateGo
 			p.read(when, -1, owner, item).Wait = 0
 		}
 	}
-	// A new write that comes while the owner is still looking must not pass a later edit either, once it is "unconfirmed".
+	// A new write that comes while the owner is catching up must not pass a later edit either, once it has been refused.
 	item := p.newItem(owner, "early/", 600)
 	p.script(at+8*second, item, datedByHeader)
 	p.script(lost+5500, item, undated, lost+25*second).request.Wait = second

@@ -99,6 +99,7 @@ type Exchange struct {
 	Write       int    `json:",omitempty"` // shared by a write and its repeats
 	Key         string `json:",omitempty"`
 	NodeKey     bool   `json:",omitempty"` // the node made the key, or is left to
+	First       bool   `json:",omitempty"` // it says so, with a Cairn-Repeat-After-Ms of 0
 	RepeatAfter Millis `json:",omitempty"` // sent as Cairn-Repeat-After-Ms
 	IfMatch     int64  `json:",omitempty"`
 	IfAbsent    bool   `json:",omitempty"`
@@ -119,6 +120,7 @@ type Exchange struct {
 	CheckedAtLeast bool   `json:",omitempty"`
 	SupersededBy   int64  `json:",omitempty"`
 	Displaced      int64  `json:",omitempty"`
+	Conflict       bool   `json:",omitempty"`
 	Malformed      string `json:",omitempty"` // how the answer departs from the documented form
 
 	// Entries has what is new since the device's last answer for copies, and what differs from the
@@ -179,6 +181,12 @@ func (x *Exchange) unconfirmed() bool { return x.Status == http.StatusGatewayTim
 
 func (x *Exchange) superseded() bool { return x.unconfirmed() && x.Reason == "superseded" }
 
+// undated reports whether nothing in a write says when its first try was.
+func (x *Exchange) undated() bool { return !x.First && !x.NodeKey && x.RepeatAfter == 0 }
+
+// bare reports whether a write does not even say what it was made over, so that only an owner which knows its key may take it.
+func (x *Exchange) bare() bool { return x.undated() && x.IfMatch == 0 && !x.IfAbsent }
+
 func (x *Exchange) notSaved() bool {
 	return x.Kind == kindWrite && x.Status == http.StatusServiceUnavailable
 }
@@ -199,7 +207,7 @@ func (x *Exchange) String() string {
 		{x.IfAbsent, "if-none-match=*"},
 		{x.Key != "", "key=" + x.Key},
 		{x.NodeKey, "node's-key"},
-		{x.RepeatAfter != 0, fmt.Sprintf("repeat-after=%d", x.RepeatAfter)},
+		{x.First || x.RepeatAfter != 0, fmt.Sprintf("repeat-after=%d", x.RepeatAfter)},
 		{true, fmt.Sprintf("-> %d", x.Status)},
 		{x.Error != "", x.Error + "/" + x.Reason},
 		{x.Version != 0, fmt.Sprintf("v%d", x.Version)},
@@ -207,6 +215,7 @@ func (x *Exchange) String() string {
 		{x.AgeAtLeast, "at-least"},
 		{x.SupersededBy != 0, fmt.Sprintf("superseded-by=%d", x.SupersededBy)},
 		{x.Displaced != 0, fmt.Sprintf("displaced=%d", x.Displaced)},
+		{x.Conflict, "conflict"},
 		{x.Content.Digest != "", fmt.Sprintf("body=%s/%dB", x.Content.Digest, x.Content.Bytes)},
 	} {
 		if part.shown {

@@ -43,7 +43,7 @@ func (s *sample) wakeBehindRelay() {
 	s.Tracks[cy], s.Tracks[dee] = []Waypoint{{0, 110, 0}}, []Waypoint{{51, 30, 0}, {52, 210, 0}}
 }
 
-// eraseEdit has dee's repeat stay on top, as no device can know better, and no disk keep the edit under it.
+// eraseEdit has dee's repeat stay on top, and no disk keep the edit under it.
 func (s *sample) eraseEdit() {
 	s.leaveUnseen()
 	s.repeatOverEdit()
@@ -111,16 +111,17 @@ func (s *sample) slowClock() { s.Faults = append(s.Faults, Fault{51 * second, "s
 
 func TestEdgesOfDatedRepeats(t *testing.T) {
 	checkEdges(t, []edge{
-		{"an undated repeat may be refused", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0); s.wakeAway() }},
-		{"but not beside a holder", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0); s.poll("", 56, bob, nil) }},
+		{"a bare repeat is never not saved", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0); s.wakeAway() }},
+		{"one with only a condition may be", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.wakeAway() }},
+		{"but not beside a holder", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.poll("", 56, bob, nil) }},
 		{"a dated one may not", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(18 * second); s.wakeAway() }},
 		{"nor one with the node's key", "dated-not-saved", broken, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)) }},
 		{"unless the clock has gone back", "dated-not-saved", kept, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)); s.slowClock() }},
 		{"which does not bend the header", "dated-not-saved", broken, func(s *sample) { s.refuseRepeat(18 * second); s.slowClock() }},
 		{"a repeat dated after the start may be refused", "dated-not-saved", kept, func(s *sample) { s.refuseRepeat(second) }},
 
-		{"an undated repeat may pass an edit", "dated-overwrote", kept, func(s *sample) { s.repeatOverEdit() }},
-		{"one with the node's key may not", "dated-overwrote", broken, func(s *sample) { s.useNodeKey(s.repeatOverEdit()) }},
+		{"an undated repeat may not pass an edit", "dated-overwrote", broken, func(s *sample) { s.repeatOverEdit() }},
+		{"nor one with the node's key", "dated-overwrote", broken, func(s *sample) { s.useNodeKey(s.repeatOverEdit()) }},
 		{"not even for a while", "dated-overwrote", broken, func(s *sample) { s.repeatOverEdit().RepeatAfter = 23 * second; s.restore(6) }},
 		{"a dated one may pass an edit that its owner has lost", "dated-overwrote", kept, func(s *sample) {
 			s.succeed(1)
@@ -149,7 +150,7 @@ func TestEdgesOfDatedRepeats(t *testing.T) {
 	})
 }
 
-func TestEdgesOfTheImpossibility(t *testing.T) {
+func TestEdgesOfForgottenRepeats(t *testing.T) {
 	refuseFar := func(s *sample, reason string, after Millis) {
 		s.poll("", 56, bob, nil)
 		s.poll("", 56, dee, nil)
@@ -157,8 +158,8 @@ func TestEdgesOfTheImpossibility(t *testing.T) {
 		s.wakeBehindRelay()
 	}
 	checkEdges(t, []edge{
-		{"an undated repeat may pass a lost edit", "order", excused, func(s *sample) { s.repeatOverLostEdit(0) }},
-		{"and so be saved again", "saved-twice", excused, func(s *sample) { s.repeatOverLostEdit(0) }},
+		{"an undated repeat may not pass a lost edit", "order", broken, func(s *sample) { s.repeatOverLostEdit(0) }},
+		{"or be saved again at all", "saved-twice", broken, func(s *sample) { s.repeatOverLostEdit(0) }},
 		{"a dated one may not pass it", "order", broken, func(s *sample) { s.repeatOverLostEdit(18 * second) }},
 		{"nor be saved again above it", "saved-twice", broken, func(s *sample) { s.repeatOverLostEdit(18 * second) }},
 		{"which a further repeat does not mend", "saved-twice", broken, func(s *sample) {
@@ -171,15 +172,21 @@ func TestEdgesOfTheImpossibility(t *testing.T) {
 		{"so the order holds", "order", broken, func(s *sample) { s.repeatOverLostEdit(0); s.wakeBehindRelay() }},
 		{"from the owner's start", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(56); s.wakeBehindRelay() }},
 		{"however lately the islands have joined", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(73); s.wakeAway() }},
-		{"unless the relay is off", "saved-twice", excused, func(s *sample) {
+		{"a dated one has 10 s for the news", "saved-twice", excused, func(s *sample) { s.repeatNewest(); s.named[""].RepeatAfter = 23 * second; s.wakeBehindRelay() }},
+		{"and no longer", "repeat-forgotten", broken, func(s *sample) { s.repeatForked(68); s.named[""].RepeatAfter = 28 * second; s.wakeBehindRelay() }},
+		{"a relay that is off excuses no bare one", "saved-twice", broken, func(s *sample) {
 			s.repeatOverEdit()
 			s.wakeBehindRelay()
 			s.Faults = append([]Fault{{45 * second, "mute", cy, 0}}, s.Faults...)
 		}},
-		{"an owner that is still looking may refuse", "refused-appeared", excused, func(s *sample) { refuseFar(s, "catching-up", 0) }},
-		{"for no other reason", "repeat-forgotten", broken, func(s *sample) { refuseFar(s, "channel-busy", 0) }},
+		{"an owner that is catching up may not disown it", "refused-appeared", broken, func(s *sample) { refuseFar(s, "catching-up", 0) }},
+		{"nor for another reason", "repeat-forgotten", broken, func(s *sample) { refuseFar(s, "channel-busy", 0) }},
 		{"no dated repeat", "repeat-forgotten", broken, func(s *sample) { refuseFar(s, "catching-up", 18*second) }},
 		{"and not beside a holder", "repeat-forgotten", broken, func(s *sample) { s.refuseRepeat(0).Reason = "catching-up"; s.poll("", 56, bob, nil) }},
+
+		{"a new disk asks for a date", "good-write-refused", kept, func(s *sample) { s.refuseRepeat(0).Status = http.StatusPreconditionRequired }},
+		{"unless it was given one", "good-write-refused", broken, func(s *sample) { s.refuseRepeat(18 * second).Status = http.StatusPreconditionRequired }},
+		{"or has met the key", "good-write-refused", broken, func(s *sample) { s.put("", 140, later, 7, Exchange{Status: http.StatusPreconditionRequired}) }},
 
 		{"an edit under a repeat may stay there unread", "edit-erased", kept, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit() }},
 	})
@@ -188,10 +195,20 @@ func TestEdgesOfTheImpossibility(t *testing.T) {
 func TestEdgesOfUndoneRepeats(t *testing.T) {
 	checkEdges(t, []edge{
 		{"the edit is written again", "edit-not-restored", kept, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
-		{"which is no second save", "saved-twice", excused, func(s *sample) { s.repeatOverEdit(); s.restore(6); s.wakeAway() }},
-		{"beside a holder, the repeat is", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
-		{"the first save may be signed again above its repeat", "saved-twice", excused, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 50 * second }},
-		{"with its own age only", "saved-twice", broken, func(s *sample) { s.repeatNewest(); s.wakeAway(); s.restore(5).Age = 27 * second }},
+		{"which does not excuse the repeat", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6); s.wakeAway() }},
+		{"nor beside a holder", "saved-twice", broken, func(s *sample) { s.repeatOverEdit(); s.restore(6) }},
+		{"the first save may be signed again above its repeat", "saved-twice", excused, func(s *sample) {
+			s.repeatNewest()
+			s.named[""].IfAbsent = true
+			s.wakeAway()
+			s.restore(5).Age = 50 * second
+		}},
+		{"with its own age only", "saved-twice", broken, func(s *sample) {
+			s.repeatNewest()
+			s.named[""].IfAbsent = true
+			s.wakeAway()
+			s.restore(5).Age = 27 * second
+		}},
 		{"the owner has 60 s", "slow-restore", kept, func(s *sample) { s.restoreAt(120) }},
 		{"however often it is repeated", "slow-restore", broken, func(s *sample) { s.restoreAt(130); s.put("", 75, forked, 5, Exchange{Version: 85}) }},
 		{"from their meeting", "slow-restore", kept, func(s *sample) { s.restoreAt(130); s.wakeAway() }},
@@ -212,9 +229,9 @@ func TestEdgesOfUndoneRepeats(t *testing.T) {
 		}},
 		{"nor 4 MB of further writes", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit().Content.Bytes = 4_000_000 }},
 		{"nor a repeat long after the start", "edit-not-restored", broken, func(s *sample) { s.repeatForked(660) }},
-		{"a first save that nobody saw", "edit-not-restored", excused, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit() }},
-		{"unless the repeat is dated", "edit-not-restored", broken, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit().RepeatAfter = 23 * second }},
-		{"a backup that has lost its disk", "edit-not-restored", excused, func(s *sample) { s.repeatOverEdit(); s.dropDisplaced(); s.wipe(56, bob) }},
+		{"nor a first save that nobody saw", "edit-not-restored", broken, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit() }},
+		{"whether or not the repeat is dated", "edit-not-restored", broken, func(s *sample) { s.leaveUnseen(); s.repeatOverEdit().RepeatAfter = 23 * second }},
+		{"nor a backup that has lost its disk", "edit-not-restored", broken, func(s *sample) { s.repeatOverEdit(); s.dropDisplaced(); s.wipe(56, bob) }},
 
 		{"the forgotten version is released", "repeat-left-displaced", kept, func(s *sample) {
 			s.repeatNewest()

@@ -39,18 +39,17 @@ func (c *checker) checkDisplaced(s *story) {
 	holders, highest := map[int64][]int{}, int64(0)
 	for _, x := range s.displaced {
 		c.checkDisplacedBytes(s, x)
-		// Under a deletion, it may be a body that its owner saw, and keeps in case the deletion was a repeat.
-		told := slices.ContainsFunc(s.reads, func(read *Exchange) bool { return read.Sent >= c.AuditAt && read.Displaced == x.Version })
-		if s.top == nil || !s.top.deleted || told {
-			holders[x.Version], highest = append(holders[x.Version], x.Device), max(highest, x.Version)
-		}
+		holders[x.Version], highest = append(holders[x.Version], x.Device), max(highest, x.Version)
 	}
 	for number, on := range holders {
 		c.hold("displaced-one-holder", len(on) >= 2, "item", s.number, "version", number, "is displaced on", on)
 	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
-			c.hold("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), x)
+			c.hold("falsely-displaced", c.mayHaveForked(s, x.End), x)
+		}
+		if x.Conflict {
+			c.hold("needless-conflict", c.mayHaveForked(s, x.End), x)
 		}
 		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
 			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
@@ -75,3 +74,6 @@ func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
 		c.hold("two-bodies", v.write == w || v.deleted && deletion, x, "and", v)
 	}
 }
+
+// mayHaveForked reports whether an owner can by a time have written over a version unseen.
+func (c *checker) mayHaveForked(s *story, by Millis) bool { return c.lostDisk(s.Owner, 0, by) }

@@ -64,11 +64,15 @@ func (c *checker) checkTop(s *story) {
 	for _, saved := range s.savedWrites() {
 		kept := slices.ContainsFunc(candidates, func(w *write) bool { return w.placed >= saved.began })
 		lost := func(v *version) bool { return c.mayBeLost(s, v) }
-		excused := !kept && (slices.ContainsFunc(saved.versions, lost) ||
-			slices.ContainsFunc(candidates, func(w *write) bool { return c.mayStayOnTop(s, w, saved) }))
+		excused := !kept && slices.ContainsFunc(saved.versions, lost)
 		c.holdUnless("latest-not-on-top", kept, excused, s.top, "is above", saved)
+		for _, x := range s.reads {
+			if !kept && x.Sent >= c.AuditAt && x.Version == s.top.number {
+				c.holdUnless("conflict-untold", x.Conflict, excused, x, "though it is above the later", saved)
+			}
+		}
 		if !kept && !saved.deletes() && !slices.ContainsFunc(s.savedWrites(), func(o *write) bool { return o != saved && o.placed >= saved.began }) {
-			// The last real edit is under a write that cannot descend from it, so that even an excused order may not erase it.
+			// The last real edit is under a write that cannot descend from it, and so may not erase it.
 			onDisk := slices.ContainsFunc(c.Files, func(f File) bool {
 				return f.Item == s.number && slices.ContainsFunc(saved.versions, func(v *version) bool { return v.number == f.Version })
 			})
@@ -114,13 +118,6 @@ func (c *checker) checkCatalogs() {
 	}
 }
 
-// mayKeepDeleted reports whether an owner can have written over a body unseen, or taken a repeat for a new write.
-func (c *checker) mayKeepDeleted(s *story) bool {
-	return c.lostDisk(s.Owner, 0, never) || slices.ContainsFunc(s.writes, func(w *write) bool {
-		return w.began != never && slices.ContainsFunc(w.tries, func(x *Exchange) bool { return x.Key != "" && !x.NodeKey && x.RepeatAfter == 0 })
-	})
-}
-
 // checkFiles: the disks bear out the answers about backups, deletions and the budget.
 func (c *checker) checkFiles() {
 	used, pinned := make([]int64, len(c.Devices)), make([][]int, len(c.Items))
@@ -134,7 +131,7 @@ func (c *checker) checkFiles() {
 		}
 		if s.top != nil && s.top.deleted {
 			reported := f.Role == "displaced" && slices.ContainsFunc(s.displaced, func(x *Exchange) bool { return x.Device == f.Device && x.Version == f.Version })
-			c.hold("not-erased", f.Version >= s.top.number || reported && c.mayKeepDeleted(s), f, "is left after", s.top)
+			c.hold("not-erased", f.Version >= s.top.number || reported && c.mayHaveForked(s, never), f, "is left after", s.top)
 		}
 	}
 	for _, s := range c.stories {

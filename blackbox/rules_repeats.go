@@ -14,10 +14,8 @@ func (c *checker) checkRepeats(s *story) {
 	for _, w := range s.writes {
 		if len(w.versions) > 0 {
 			unexplained := slices.DeleteFunc(slices.Clone(w.versions), func(v *version) bool { return c.mayBeReissue(s, v) })
-			// With a slow clock, a repeat that passes for a new write is reissued like one.
-			forgot := c.disksTried(w) > 1 && (len(unexplained) <= c.disksTried(w) || c.clockError(s.Owner, span{0, w.replaced}) != span{})
-			forgot = forgot && slices.ContainsFunc(w.tries, func(x *Exchange) bool {
-				return c.mayHaveSigned(x) && (c.mayPassForNew(s, w, x) || c.maySignAgain(s, w, x))
+			forgot := len(unexplained) <= c.disksTried(w) && slices.ContainsFunc(w.tries, func(x *Exchange) bool {
+				return c.mayHaveSigned(x) && c.maySignAgain(s, w, x)
 			})
 			c.holdUnless("saved-twice", len(unexplained) == 1, forgot, w, "appeared as", w.versions)
 		}
@@ -91,7 +89,7 @@ func (c *checker) checkToldKeys(s *story) {
 				// A number that was listed before the loss is the first save's, even if nobody read it.
 				listed := slices.ContainsFunc(s.holdings, func(h *holding) bool { return h.Version == x.Version && c.lostDisk(s.Owner, h.from, x.Sent) })
 				anew := x.saved() && v.first.End >= x.Sent && !listed && !c.mayBeReissue(s, v)
-				c.hold("repeat-forgotten", !anew && (!x.notSaved() || c.mayStillLook(s, w, x)), w, "though", told)
+				c.hold("repeat-forgotten", !anew && !x.notSaved(), w, "though", told)
 			}
 		}
 	}
@@ -102,23 +100,18 @@ func (c *checker) forgot(w *write, x *Exchange) bool {
 	return w.began <= x.End && c.lostDisk(x.Device, w.began, x.End)
 }
 
-// mayPassForNew is the one impossibility: x is an undated repeat, and its owner has lost its disk and has no holder in its island.
-func (c *checker) mayPassForNew(s *story, w *write, x *Exchange) bool {
-	return c.forgot(w, x) && !c.trulyDated(w, x) && c.holderInIsland(s, w, x) == nil
+// mayTakeAgain reports whether x is a repeat with a date or a condition, whose owner has lost its disk and has no holder in its island.
+func (c *checker) mayTakeAgain(s *story, w *write, x *Exchange) bool {
+	return c.forgot(w, x) && !x.bare() && c.holderInIsland(s, w, x) == nil
 }
 
-// maySignAgain reports whether a dated repeat changed nothing but its write's number: no holder was in the island, and it got
+// maySignAgain reports whether a repeat changed nothing but its write's number: no holder was in the island, and it got
 // above no later save, known to the owner or not. checkAges holds it to its first age.
 func (c *checker) maySignAgain(s *story, w *write, x *Exchange) bool {
-	return c.forgot(w, x) && c.trulyDated(w, x) && c.holderInIsland(s, w, x) == nil &&
+	return c.mayTakeAgain(s, w, x) &&
 		!slices.ContainsFunc(s.savedWrites(), func(edit *write) bool {
 			return edit.began > w.placed && edit.ack.End < x.End && w.isAbove(edit.ack.Version, edit.ack.End)
 		})
-}
-
-// mayStillLook reports whether an owner refused an undated repeat because it had not finished looking for holders that it had not met.
-func (c *checker) mayStillLook(s *story, w *write, x *Exchange) bool {
-	return x.Reason == "catching-up" && c.forgot(w, x) && !c.trulyDated(w, x) && c.holderMet(s, w, x) == nil
 }
 
 // holderInIsland finds a backup of w, or of a successor, that an owner with another disk has met, or that is in its island
@@ -130,6 +123,9 @@ func (c *checker) holderInIsland(s *story, w *write, x *Exchange) *holding {
 	loss := c.lastLoss(s.Owner, x.End)
 	up := c.lives[s.Owner].off[c.session(s.Owner, x.End)-1].to + second
 	asking := span{max(x.Sent, up), max(x.End, up)}
+	if x.saved() && !x.bare() { // it can pass nothing, so its owner need not wait for news that is still on its way
+		asking.from -= keysMeeting
+	}
 	for _, h := range c.outlasting(s, w, loss, x.End) {
 		if c.throughout(asking, func(island []int16) bool { return island[s.Owner] >= 0 && island[s.Owner] == island[h.device] }) {
 			return h
@@ -205,7 +201,7 @@ func (c *checker) datedBeforeStart(w *write, x *Exchange) (surely, possibly bool
 	return at.to < l.starts[session-1], at.from <= l.off[session-1].to
 }
 
-// checkDatedRepeats: one from before the owner's start is never "not saved", and none is signed above a newer edit that the owner knows of.
+// checkDatedRepeats: one from before the owner's start is never "not saved", and no repeat is signed above a newer edit that the owner knows of.
 func (c *checker) checkDatedRepeats(s *story) {
 	for _, w := range s.writes {
 		for _, x := range w.tries[1:] {
@@ -221,9 +217,12 @@ func (c *checker) checkDatedRepeats(s *story) {
 	}
 }
 
-// guards reports whether x is dated before a version that its owner knew of.
+// guards reports whether x is dated before a version that its owner knew of. A bare one has the date of its first try, or must be refused.
 func (c *checker) guards(s *story, w *write, x *Exchange, edit *version) bool {
 	at, dated := c.datedAt(w, x)
+	if first := w.tries[0]; x.bare() && first.Status != noAnswer {
+		at, dated = span{first.Sent, first.End}, true
+	}
 	o := edit.write
 	return dated && o != nil && o != w && o.began != never && o.began > max(at.to, w.tries[0].Sent)+ageTolerance(x.End-o.began) &&
 		c.ownerKnew(s, edit.number, x)
@@ -284,23 +283,6 @@ func (c *checker) lateRepeat(w *write, by Millis) *Exchange {
 		}
 	}
 	return nil
-}
-
-// mayStayOnTop reports whether no device can know that an undated repeat of w, which passed an edit, is one:
-// nobody saw its first save, or that went in an excused double loss.
-func (c *checker) mayStayOnTop(s *story, w, edit *write) bool {
-	repeat := c.lateRepeat(w, never)
-	if repeat == nil || repeat.End < edit.began || c.trulyDated(w, repeat) {
-		return false
-	}
-	loss := c.lastLoss(s.Owner, repeat.End)
-	var forgotten *version // the last that names w
-	for _, v := range s.versions {
-		if v.first.End < loss.to && c.names(s, v.number, w) && (forgotten == nil || v.number > forgotten.number) {
-			forgotten = v
-		}
-	}
-	return forgotten == nil || len(c.outlasting(s, w, loss, never)) == 0 && c.mayBeLost(s, forgotten)
 }
 
 // trulyDated reports whether a repeat tells its owner when it was first sent. A node's key does not once the clock is wrong.

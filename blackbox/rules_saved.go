@@ -11,8 +11,7 @@ func (c *checker) checkRefusals(s *story) {
 		first, last := w.tries[0], w.tries[len(w.tries)-1]
 		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
 		if w.began == never || last.Status == http.StatusServiceUnavailable {
-			dated, _ := c.datedBeforeStart(w, last)
-			forgot := !dated && (c.mayPassForNew(s, w, last) || c.mayStillLook(s, w, last))
+			forgot := last.undated() && c.mayTakeAgain(s, w, last)
 			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
 		}
 		if first.WantRefusal != 0 && first.Status != noAnswer {
@@ -54,9 +53,9 @@ func (c *checker) checkLoneWrites(s *story) {
 }
 
 // cannotDisown reports whether x is called unconfirmed by a lone owner that cannot tell it from a repeat which it has forgotten:
-// its key is undated, and the owner has lost a disk, or has not been seen level since its start.
+// it has a condition in place of a date, and the owner has lost a disk, or has not been seen level since its start.
 func (c *checker) cannotDisown(x *Exchange) bool {
-	if x.Status != http.StatusGatewayTimeout || x.Key == "" || x.NodeKey || x.RepeatAfter != 0 {
+	if x.Status != http.StatusGatewayTimeout || x.Key == "" || !x.undated() || x.bare() {
 		return false
 	}
 	session := c.session(x.Device, x.Sent)
@@ -125,6 +124,10 @@ func (c *checker) checkStatuses(s *story) {
 				deserved = false
 			case http.StatusUnprocessableEntity: // a new disk may have given the key to a write that reused it
 				deserved = c.lostDisk(s.Owner, 0, x.End)
+			case http.StatusPreconditionRequired:
+				deserved = x.bare() && !slices.ContainsFunc(w.tries, func(met *Exchange) bool {
+					return met.End < x.Sent && (met.saved() || met.notSaved() || met.unconfirmed()) && !c.lostDisk(s.Owner, w.tries[0].Sent, x.End)
+				})
 			case http.StatusConflict:
 				deserved = slices.ContainsFunc(s.writes, func(o *write) bool { return o.tries[0].Queue && o.began <= x.End })
 			case http.StatusNotFound:
@@ -211,11 +214,8 @@ func (c *checker) checkOrder(s *story) {
 			}
 			for _, v := range earlier.versions {
 				above := slices.ContainsFunc(later.versions, func(o *version) bool { return o.number > v.number })
-				// A disk that has forgotten the later write may take a repeat of the earlier one, or reissue it. checkTop holds the end of that.
-				forgot := v.first.End > later.began && c.lostDisk(s.Owner, later.began, v.first.End) &&
-					(c.mayBeReissue(s, v) || slices.ContainsFunc(earlier.tries, func(x *Exchange) bool {
-						return x.End > later.began && c.mayHaveSigned(x) && c.mayPassForNew(s, earlier, x)
-					}))
+				// A disk that has forgotten the later write may reissue the earlier one. checkTop holds the end of that.
+				forgot := v.first.End > later.began && c.lostDisk(s.Owner, later.began, v.first.End) && c.mayBeReissue(s, v)
 				c.holdUnless("order", above, forgot, earlier, "as", v, "is above the later", later)
 			}
 		}

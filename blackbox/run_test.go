@@ -32,7 +32,7 @@ var rare = []string{
 	"displaced-lost", "condition-ignored", "repeat-forgotten", "slow-refusal",
 	"dated-not-saved", "dated-overwrote", "falsely-superseded", "edit-not-restored", "repeat-left-displaced",
 	"slow-restore", "displaced-one-holder", "displaced-untold", "falsely-displaced", "falsely-busy",
-	"edit-erased", "falsely-behind", "falsely-hurried",
+	"edit-erased", "conflict-untold", "needless-conflict", "falsely-behind", "falsely-hurried",
 }
 
 // drilled rules apply only in the drill.
