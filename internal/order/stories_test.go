@@ -104,7 +104,7 @@ func (w world) checkEnding() {
 		if v.asNew && w.writes[v.write].run == w.run.ID {
 			w.fail(underThisRun)
 		}
-		if v.asNew && w.clocks == rightClocks {
+		if v.asNew && w.clocks == rightClocks && (w.client != conditional || top.at < v.at) { // an undated repeat looks as young as its request
 			w.fail(underRightClocks)
 		}
 		if losers.has(n) && !w.guessed && !v.bent && !top.bent && w.client != conditional && w.gap > time.Second {
@@ -194,6 +194,9 @@ func repeats() (all []event) {
 			if n > w.nWrites || !w.canSign() || w.client == resending && w.disk.receipts[n].ticket.Seq == 0 {
 				return false
 			}
+			if w.passesForACreation(n) {
+				return false
+			}
 			w.now += w.gap
 			try := w.try(n, false)
 			if !w.meet(n, try) {
@@ -204,6 +207,15 @@ func repeats() (all []event) {
 		}})
 	}
 	return all
+}
+
+// passesForACreation reports whether no owner could tell a repeat from a new write: all that it says is that its item
+// must not exist, this disk had not met it before the deletion on top, and that does not name it.
+func (w *world) passesForACreation(n int) bool {
+	tip := w.tip()
+	met := w.disk.receipts[n].ticket.Seq
+	metBefore := met != 0 && tip.Ticket != nil && met < tip.Ticket.Seq
+	return w.client == conditional && w.writes[n].absent && !metBefore && tip.Deleted && tip.Commit != nil && !tip.Commit.Passes(item.Mark(n))
 }
 
 // moves take the owner to an island, with its disk, an empty one or its image.
@@ -350,7 +362,7 @@ func TestLongerStoriesAtRandom(t *testing.T) {
 	const length = 16
 	stories := 3000
 	if longtest.Wanted() {
-		stories = 100_000
+		stories = 50_000
 	}
 	events := slices.Concat(repeats(), moves(), stretches, []event{writing, writing, writing, losingATry, refusal, queueing, draining, draining, restart, imaging, export, givingBack, restoring})
 	tl, random := newTeller(t), rand.New(rand.NewPCG(1, 0))

@@ -31,7 +31,7 @@ var plantedBugs = []struct {
 	want                rule
 	run                 string
 }{
-	{"acknowledge before the backup", "custody", "stepPlacing", `if w.sealed != nil { wr.settle(w); return }`, ackedEarly, search},
+	{"acknowledge before the backup", "writing", "stepPlacing", `if t.sealed != nil { wr.settle(t.write); return }`, ackedEarly, search},
 	{"skip an fsync", "store", "syncDir", `return nil`, letGoEarly, search},
 	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return folder.WriteFile(name, data) }`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
@@ -44,13 +44,16 @@ var plantedBugs = []struct {
 			}
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
-	{"never replace a lost backup", "custody", "needsTwo", `return false`, aloneAtEnd, search},
-	{"drop a displaced body", "custody", "apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
-	{"leave a displaced body on one disk", "custody", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
-	{"let go of what a repeat has replaced", "history", "FateUnder", `return Spent`, latestNotOnTop, longSearch},
-	{"erase nothing under a deletion", "history", "FateUnder", `if c.Deleted { return Replaced }`, notErased, search},
-	{"date a write from its second signing", "custody", "signAgain", `d.Top.At = wr.now`, wrongAge, longSearch},
-	{"take a repeat for a new write", "custody", "identify", `w.IdempotencyKey = ""`, latestNotOnTop, search},
+	{"never replace a lost backup", "holding", "needsTwo", `return false`, aloneAtEnd, search},
+	{"drop a displaced body", "holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
+	{"leave a displaced body on one disk", "holding", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
+	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, longSearch},
+	{"erase nothing under a deletion", "holding", "Apply", `if s.Store.Entry(b.Index).Deleted && fate == history.Spent { fate = history.Displaced }`, notErased, search},
+	{"date a write from its second signing", "writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},
+	{"take a repeat for a new write", "writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
+	{"let every repeat go over the tip", "order", "place", `return later`, savedOverLater, search},
+	{"flag no conflict", "holding", "Conflict", `return false`, conflictUntold, longSearch},
+	{"forget what a write has replaced", "history", "Outlives", `return false`, needlessConflict, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
 	{"hear no want", "exchange", "HearWants", `return`, starved, busyReaders},
 	{"overrun the budget by a tenth", "core", "assemble", `n.config.BudgetBytes += n.config.BudgetBytes / 10`, overBudget, tightBudget},

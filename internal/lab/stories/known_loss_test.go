@@ -1,6 +1,7 @@
 package stories
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -49,7 +50,8 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first, second := s.Save(owner, note), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
-		s.expectNotAbove(second, s.repeatForgotten(f.by, second))
+		repeat := s.repeatForgotten(f.by, second)
+		s.expectNotAbove(second, repeat)
 		s.RunFor(15 * time.Minute)
 		s.repeatInVain(f.by, first)
 		s.meetAtTheCamp()
@@ -58,7 +60,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 		if again := s.repeatInVain(f.by, first); f.by != undated && again.WriteResult.Reason != writing.Superseded {
 			s.T.Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
 		}
-		if again := s.Expect(s.repeat(f.by, second), record.Saved); again.Version != second.Version {
+		if again := s.Expect(s.repeat(f.by, second), record.Saved); again.Version != cmp.Or(repeat.Version, second.Version) {
 			s.T.Errorf("the write was saved as version %d, and again as %d", second.Version, again.Version)
 		}
 		s.EndTogether()

@@ -20,7 +20,7 @@ func (s story) starveTheOwner() {
 // expectToKnowRepeat checks that a starved owner does not take a saved write for a new one, and settles it once it has the body.
 func (s story) expectToKnowRepeat(saved *sim.Call) {
 	s.T.Helper()
-	if reason := s.Expect(s.Repeat(saved), record.Unconfirmed).WriteResult.Reason; reason != writing.InProgress {
+	if reason := s.Expect(s.Repeat(saved), record.Unconfirmed).WriteResult.Reason; reason != writing.CatchingUp {
 		s.T.Errorf("the repeat is unconfirmed as %q", reason)
 	}
 	s.Drop = nil
