@@ -31,7 +31,7 @@ const (
 	opAskWitness                // key, version and line of each displaced body: who has a commit that follows it?
 	opWitness                   // such a commit
 	opSummary                   // a checksum of each share of the notices
-	opNotices                   // one share: its number, then each key, version and state
+	opNotices                   // a page of one share: the numbers of both, then each key, version and state
 	opRelayed                   // an opRelay has come this far
 	opStock                     // key and version of each body: which have you pinned, and do you stay?
 	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy

@@ -13,8 +13,9 @@ import (
 
 const (
 	NoticeNotes = "displaced/"
-	// Notices travel by shares, each of which fills at most one message. A full one forgets its lowest version.
-	noticeShares, noticesPerShare = 128, 64
+	// Notices travel by shares, in messages of noticesPerPage. Each item's highest is always kept, so the catalog
+	// bounds those. Of the others, a share keeps the furtherPerShare with the highest versions.
+	noticeShares, noticesPerPage, furtherPerShare = 128, 64, 64
 	// A device that has notices sums them up for its neighbours, less often while all agree.
 	soonestSummary, latestSummary = 2 * time.Second, 16 * time.Second
 	// It lets others go first for up to shareDelay, since one device's sending serves all who hear it.
@@ -43,6 +44,7 @@ type notices struct {
 	States  map[VersionID]notice
 	KeptOf  map[item.Key][]item.Version // those of which readers are told
 	changed []item.Key                  // items of which readers are now told something else
+	highest map[item.Key]item.Version   // that has a notice
 	shares  [noticeShares]share
 
 	summaryAt, summaryEvery time.Duration
@@ -58,7 +60,7 @@ type share struct {
 }
 
 func newNotices(d *Device) *notices {
-	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
+	n := &notices{Device: d, States: map[VersionID]notice{}, KeptOf: map[item.Key][]item.Version{}, highest: map[item.Key]item.Version{}, summaryAt: wire.Never, askAt: wire.Never}
 	for note, value := range d.Store.Notes(NoticeNotes) {
 		if id, ok := parseNoteName(NoticeNotes, note); ok && len(value) == 1 && int(value[0]) < len(noted) {
 			n.Set(id, noted[value[0]])
@@ -145,32 +147,57 @@ func (n *notices) Set(id VersionID, state notice) {
 	at, found := slices.BinarySearchFunc(s.ids, id, func(a, b VersionID) int {
 		return cmp.Or(cmp.Compare(b.Version, a.Version), cmp.Compare(a.Key, b.Key))
 	})
-	if state <= n.States[id] || state > Discarded || at == noticesPerShare {
+	if state <= n.States[id] || state > Discarded || !found && id.Version < n.highest[id.Key] && len(n.further(s.ids[:at])) >= furtherPerShare {
 		return
 	}
 	if !found {
 		s.ids = slices.Insert(s.ids, at, id)
-	}
-	if len(s.ids) > noticesPerShare {
-		n.record(s.ids[noticesPerShare], 0)
-		s.ids = s.ids[:noticesPerShare]
 	}
 	if n.record(id, state); state == hidden {
 		n.askSoon()
 	} else if state == Discarded {
 		n.toSign = append(n.toSign, id)
 	}
-	s.sum = uint16(crc32.ChecksumIEEE(n.encode(s))) | 1
+	if was := n.highest[id.Key]; id.Version > was {
+		if n.highest[id.Key] = id.Version; was != 0 && n.trim(n.shareOf(VersionID{id.Key, was})) {
+			n.passOn(n.shareOf(VersionID{id.Key, was}))
+		}
+	}
+	n.trim(s)
+	n.passOn(s)
+}
+
+// further returns those of some notices that are not their item's highest.
+func (n *notices) further(ids []VersionID) []VersionID {
+	return slices.DeleteFunc(slices.Clone(ids), func(id VersionID) bool { return id.Version == n.highest[id.Key] })
+}
+
+// trim forgets a notice if a share has one too many, and reports whether it had.
+func (n *notices) trim(s *share) bool {
+	further := n.further(s.ids)
+	for _, id := range further[min(len(further), furtherPerShare):] {
+		n.record(id, 0)
+		s.ids = Without(s.ids, id)
+	}
+	return len(further) > furtherPerShare
+}
+
+func (n *notices) passOn(s *share) {
+	s.sum = uint16(crc32.ChecksumIEEE(n.encode(s.ids))) | 1
 	n.sendSoon(s)
 	n.summarizeSoon()
 }
 
-func (n *notices) encode(s *share) (w wire.Writer) {
-	for _, id := range s.ids {
+func (n *notices) encode(ids []VersionID) (w wire.Writer) {
+	for _, id := range ids {
 		id.Write(&w)
 		w.Byte(byte(min(n.States[id], hidden)))
 	}
 	return w
+}
+
+func (s *share) page(number int) []VersionID {
+	return s.ids[min(number*noticesPerPage, len(s.ids)):min((number+1)*noticesPerPage, len(s.ids))]
 }
 
 func (n *notices) sendSoon(s *share) {
@@ -191,7 +218,11 @@ func (n *notices) step() {
 		s := &n.shares[at]
 		if n.Now >= s.sendAt {
 			s.sendAt = wire.Never
-			n.Host.Send(append(append(Message(opNotices, Anyone, 0), byte(at)), n.encode(s)...))
+			for page := range len(s.ids)/noticesPerPage + 1 {
+				w := append(Message(opNotices, Anyone, 0), byte(at))
+				w.Uint(uint64(page))
+				n.Host.Send(append(w, n.encode(s.page(page))...))
+			}
 		}
 		n.WakeBy(s.sendAt)
 	}
@@ -230,14 +261,14 @@ func (n *notices) hearSummary(m *Heard) {
 }
 
 func (n *notices) hearShare(m *Heard) {
-	s, theirs := &n.shares[m.Byte()%noticeShares], m.Rest()
+	s, page, theirs := &n.shares[m.Byte()%noticeShares], int(m.Uint(1<<20)), m.Rest()
 	before := s.sum
 	for r := wire.NewReader(theirs); r.More(); {
-		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s {
+		if id, state := readVersionID(&r), notice(r.Byte()); r.OK() && n.shareOf(id) == s && n.Highest(id.Key) != 0 {
 			n.Set(id, min(state, hidden))
 		}
 	}
-	if !slices.Equal(n.encode(s), theirs) {
+	if !slices.Equal(n.encode(s.page(page)), theirs) {
 		n.sendSoon(s)
 	} else if s.sum == before {
 		s.sendAt = wire.Never

@@ -103,7 +103,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		}
 		c = order.Compose(wr.run, w.forOrder(), s, parents...)
 		at, replaces := wr.tookOver()
-		c.Supplants = replaces && w.timing.At >= at
+		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		wr.markRestored(w, &c, s.Highest)
 	}
 	if w.KeepPlace {
