@@ -16,3 +16,15 @@ func Only(t testing.TB, why string) {
 		t.Skipf("%s; set CAIRN_LONG=1", why)
 	}
 }
+
+// SlowWanted reports whether the slow tests are to run. They belong to the long suites, but
+// are small enough to be played on more seeds and under the race detector, with CAIRN_SLOW=1.
+func SlowWanted() bool { return Wanted() || os.Getenv("CAIRN_SLOW") == "1" }
+
+// Slow skips a test unless they are.
+func Slow(t testing.TB) {
+	t.Helper()
+	if !SlowWanted() {
+		t.Skip("is slow; set CAIRN_SLOW=1")
+	}
+}
