@@ -8,122 +8,146 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
+// A device that has itself seen cause for doubt raises the alarm, and all who have the same catalog pass it on.
+// Only its origin renews it, so it cannot go round for ever. Once it stops, it gives the all-clear, which spreads among those who have all its news.
 const (
-	// alarmAfter is when a device tells the island that news is stuck.
-	alarmAfter = 20 * time.Second
-	// lastAlarmAfter is when it does so at the latest, since the alarm has still to cross the island.
-	lastAlarmAfter = 50 * time.Second
-	// An alarm's origin renews it every alarmStep, for alarmLasts at most. Each renewal is passed on at once.
-	alarmLasts, alarmStep = 12 * time.Second, 4 * time.Second
-	// A renewal that has been on its way for longer than maxRenewalAge is not taken.
-	maxRenewalAge, renewalUnit = 30 * time.Second, 100 * time.Millisecond
-	maxAlarmAge                = time.Hour
+	alarmStep = 4 * time.Second // between renewals
+	// Renewals that are closer together are taken for one: ticks differ, and frames wait in radios.
+	sameRenewal = alarmStep - time.Second/2
+	// An origin stands by its last renewal for so long. By then another's has come, if the alarm has a second cause.
+	renewalLasts = alarmStep * 3 / 2
+	// Without an all-clear, others stand by it for alarmLasts, so that a few lost frames do not lift the doubt.
+	// It lasts mendedLasts beyond late news that may have answered it.
+	alarmLasts, mendedLasts = 24 * time.Second, 12 * time.Second
+	// Nothing is told of a renewal that is older than maxRenewalAge.
+	maxRenewalAge, renewalUnit = 30 * time.Second, time.Second / 8
 )
 
-// renewal is an alarm as it travels.
-type renewal struct {
-	since time.Duration // when the news entered the island
-	at    time.Duration // when the origin gave it
-	lasts time.Duration
+// lotAlarm is the alarm for one lot of owners.
+type lotAlarm struct {
+	renewedAt      time.Duration // by its origin
+	takenAt, until time.Duration // here
+	raisedAt       time.Duration // when this device last saw cause, or heard of it
+	// The origin knows that the cause has ended once the renewal does, and others when they hear so. Otherwise it has only lapsed.
+	endsClear bool
 }
 
-// grave reports whether the news is so late that those who lack it are in doubt.
-func (r renewal) grave(now time.Duration) bool { return now > r.since+doubtAfter }
-
-// alarm says that news exists which has not reached the devices that raise or pass it on.
-// Only its origin renews it, so it cannot go round for ever.
 type alarm struct {
-	renewal  // the latest
-	until    time.Duration
-	raisedAt time.Duration
-	aired    time.Duration // the time of the latest renewal that the neighbours have been told
+	byLot    [lots]lotAlarm
+	until    time.Duration // none lasts longer
+	tellings int           // that are owed ahead of the next beacon
 }
 
-func (a *alarm) age(now time.Duration) time.Duration {
-	if now >= a.until {
-		return 0
+func newAlarm() (a alarm) {
+	for lot := range a.byLot {
+		a.byLot[lot].renewedAt = wire.LongAgo
 	}
-	return now - a.since
+	return a
 }
 
-// alarmedFor is the alarm's age, which stands still once late news may have answered it.
-func (n *News) alarmedFor(now time.Duration) time.Duration {
-	if a := &n.alarm; a.raisedAt < n.mendedAt {
-		return min(a.age(now), n.mendedAt-a.since)
+func (a *alarm) standing(now time.Duration) (doubted owners) {
+	for lot := 0; lot < lots && now < a.until; lot++ {
+		doubted |= owners(b2i(now < a.byLot[lot].until)) << lot
 	}
-	return n.alarm.age(now)
+	return doubted
 }
 
-// writeAlarm keeps quiet about an alarm that late news may have answered since. Beside a catalog that is
-// now complete, it would put in doubt everybody who has the same. While more keeps coming, that news tells its own lateness.
-func (n *News) writeAlarm(now time.Duration, w *wire.Writer) {
-	a := &n.alarm
-	if a.age(now) < time.Second || a.raisedAt < n.mendedAt || now > a.at+maxRenewalAge {
-		w.Age(0, time.Second)
+func (a *alarm) endBy(at time.Duration) {
+	for lot := range a.standing(at).each {
+		a.byLot[lot].until = at
+	}
+}
+
+// renewals is an alarm or an all-clear as it travels.
+type renewals struct {
+	owners owners
+	at     [lots]time.Duration
+}
+
+func (a *alarm) write(now time.Duration, w *wire.Writer, of owners) {
+	of.write(w)
+	for lot := range of.each {
+		w.Byte(byte((now - a.byLot[lot].renewedAt + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
+	}
+}
+
+func readRenewals(now time.Duration, r *wire.Reader) *renewals {
+	rs := &renewals{owners: readOwners(r)}
+	for lot := range rs.owners.each {
+		rs.at[lot] = now - time.Duration(r.Byte())*renewalUnit
+	}
+	return rs
+}
+
+// toTell leaves out an alarm that late news may have answered since. Beside a catalog that is now complete, that
+// would put in doubt everybody who has the same. While more keeps coming, that news tells its own lateness.
+func (a *alarm) toTell(now, mendedAt time.Duration) (raised, cleared owners) {
+	for lot, l := range a.byLot {
+		if now <= l.renewedAt+maxRenewalAge {
+			raised |= owners(b2i(now < l.until && l.raisedAt >= mendedAt)) << lot
+			cleared |= owners(b2i(now >= l.until && l.endsClear)) << lot
+		}
+	}
+	return raised, cleared
+}
+
+func (a *alarm) renew(lot int, next lotAlarm) {
+	l := &a.byLot[lot]
+	if l.raisedAt = next.takenAt; next.renewedAt < l.renewedAt+sameRenewal {
 		return
 	}
-	w.Age(a.age(now).Round(time.Second), time.Second)
-	w.Uint(uint64((now - a.at + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
-	w.Uint(uint64(a.lasts / time.Second))
-	n.writeQuotes(now, w)
-	a.aired = a.at
-}
-
-// heardAlarm is a neighbour's alarm. It lasts for no time if there is none.
-type heardAlarm struct {
-	renewal
-	quotes []quote
-}
-
-func readAlarm(now time.Duration, r *wire.Reader) (raised heardAlarm) {
-	if age := min(r.Age(time.Second), maxAlarmAge); age > 0 {
-		raised.since, raised.at = now-age, now-time.Duration(r.Uint(uint64(maxRenewalAge/renewalUnit)))*renewalUnit
-		raised.lasts = time.Duration(r.Uint(uint64(alarmLasts/time.Second))) * time.Second
-		raised.quotes = readQuotes(now, r)
+	if a.tellings = max(a.tellings, 1); next.takenAt >= l.until {
+		a.tellings = firstTellings
 	}
-	return raised
+	next.raisedAt = next.takenAt
+	*l, a.until = next, max(a.until, next.until)
 }
 
-func (n *News) raise(now time.Duration, raised renewal, until time.Duration) {
-	a := &n.alarm
-	// Of two grave ones either will do. If the younger had to wait for the older to end, there would be a lull between them.
-	same := (raised.since-a.since).Abs() < alarmStep || now < a.until && a.grave(now) && raised.grave(now)
-	switch {
-	case until <= now:
-		return
-	case same && raised.at < a.at+alarmStep-time.Second/2: // ticks differ, and frames wait in radios
-		a.raisedAt = now
-	case same:
-		a.renewal, a.until, a.raisedAt = raised, max(a.until, until), now
-	case now >= a.until || raised.since < a.since:
-		*a = alarm{renewal: raised, until: until, raisedAt: now, aired: wire.LongAgo}
+// answeredBy returns the owners for which an all-clear is about the latest renewal.
+func (a *alarm) answeredBy(allClear *renewals) (answered owners) {
+	for lot := range allClear.owners.each {
+		answered |= owners(b2i(allClear.at[lot]+sameRenewal > a.byLot[lot].renewedAt)) << lot
 	}
-	if n.owesAlarm(now) {
-		n.levelDue = min(n.levelDue, now+n.turn(0, 1))
+	return answered
+}
+
+// clear takes an all-clear, once this catalog includes the state that it came with.
+func (a *alarm) clear(heardAt time.Duration, answered owners) {
+	for lot := range (a.standing(heardAt) & answered).each {
+		if l := &a.byLot[lot]; l.takenAt <= heardAt {
+			l.until, l.endsClear, a.tellings = heardAt, true, firstTellings
+		}
 	}
 }
 
-// owesAlarm reports whether a renewal has yet to be passed on. In a crowd, some beacon is always about to do so.
-func (n *News) owesAlarm(now time.Duration) bool {
-	return now < n.alarm.until && n.alarm.aired < n.alarm.at && !n.Links.Crowded()
+// raise gives the alarm, or renews it.
+func (n *News) raise(now time.Duration, doubted owners, lasts time.Duration) {
+	for lot := range doubted.each {
+		n.alarm.renew(lot, lotAlarm{renewedAt: now, takenAt: now, until: now + min(lasts, renewalLasts), endsClear: true})
+	}
 }
 
-// hearAlarm takes up a neighbour's alarm, unless this catalog has old news that the neighbour's lacks. That may be just what it is waiting for.
-func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised heardAlarm, theirs *state) {
-	if raised.lasts == 0 || !n.Proven(from) {
-		return
+// owesAlarm reports whether a renewal or an all-clear has yet to be passed on. In a crowd, some beacon is always about to do so.
+func (n *News) owesAlarm() bool { return n.alarm.tellings > 0 && !n.Links.Crowded() }
+
+// planTelling has the state told ahead of the next beacon, if an alarm or the end of a doubt is to be passed on.
+func (n *News) planTelling(now time.Duration) {
+	if n.owesAlarm() || n.start.level && n.toldDoubted&^n.doubtedNow(now) != 0 {
+		n.levelDue = min(n.levelDue, now+n.hop()+n.turn(0, 0.5))
 	}
+}
+
+// lacksTheSame reports whether this device lacks whatever a neighbour waits for. If it has old news that the neighbour lacks, that may be just it.
+func (n *News) lacksTheSame(now time.Duration, theirs *state) bool {
 	missed, includes := n.missedBy(*theirs)
-	if !includes || slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor }) {
-		n.hearQuotes(now, from, raised.quotes)
-		return
+	return includes && !slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor })
+}
+
+func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised *renewals) {
+	for lot := range raised.owners.each {
+		n.alarm.renew(lot, lotAlarm{renewedAt: raised.at[lot], takenAt: now, until: now + alarmLasts})
 	}
-	until := raised.at + raised.lasts
-	if raised.grave(now) {
-		until = now + 2*raised.lasts // so that a few lost frames do not lift the doubt, however far away its origin is
-	}
-	n.raise(now, raised.renewal, until)
-	if a := &n.alarm; n.Links.Good().Without(n.Links.Covered(from)).Empty() && len(n.start.echoes) == 0 {
-		a.aired, n.levelDue = max(a.aired, raised.at), wire.Never
+	if n.Links.Good().Without(n.Links.Covered(from)).Empty() {
+		n.alarm.tellings = 0
 	}
 }

@@ -56,6 +56,8 @@ type state struct {
 	mass   uint64
 	// copied says that the catalog is still being filled from the neighbours', after a start with an empty disk.
 	copied bool
+	// undoubted are the owners that its device is known to have had no doubt of, and cleared those for which it gave the all-clear.
+	undoubted, cleared owners
 }
 
 // reach is how many changes back a catalog can be compared with this state.

@@ -12,6 +12,8 @@ const (
 	behindAfter = 5 * time.Second
 	// doubtAfter leaves 20 s of the convergence promise for the news to reach a neighbour, and for that to be heard.
 	doubtAfter = 40 * time.Second
+	// lastAlarmAfter is when a device raises the alarm at the latest, since that has still to cross the island.
+	lastAlarmAfter = 50 * time.Second
 
 	// takeOverAt is the oldest that a gap is when it comes back from those who attended to its neighbour.
 	// With their doubtAfter, that makes the promised minute.
@@ -40,59 +42,116 @@ type evidence struct {
 	calls    int  // unanswered
 	sudden   bool // it was already close when it was first sighted, and has not been level with this device since
 	drowned  bool // its frames are known to have been lost to interference
+	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
+	smothered  bool
+	firstHeard time.Duration
+	agreed     *agreement
 }
 
 // excuse notes a moment at which the link was too poor to join an island.
 func (e *evidence) excuse(at time.Duration) {
 	e.from, e.wellFrom, e.excusedAt = max(e.from, at), max(e.wellFrom, at), max(e.excusedAt, at)
-	e.credible, e.counts, e.drowned, e.sudden = false, false, false, false
+	e.credible, e.counts, e.drowned, e.sudden, e.smothered = false, false, false, false, false
+}
+
+// verdict is what a device makes of its own evidence, once a second.
+type verdict struct {
+	behindFor        time.Duration // the longest that it has lacked any news
+	overdue, doubted owners        // whose news it may have lacked for overdueAfter, and for doubtAfter
+	wantsTally       bool
+}
+
+// add notes that news may have been lacking since a time, unless a tally has shown otherwise. It returns the owners that this puts in doubt.
+func (v *verdict) add(now, since time.Duration, agreed *agreement) owners {
+	lackedFor := func(span time.Duration) owners {
+		if now <= since+span {
+			return 0
+		}
+		return ^agreed.since(now - span)
+	}
+	doubted := lackedFor(doubtAfter)
+	v.behindFor, v.overdue, v.doubted = max(v.behindFor, now-since), v.overdue|lackedFor(overdueAfter), v.doubted|doubted
+	return doubted
 }
 
 // Behind reports whether news is known to exist that has not arrived here. Only Tick changes it.
-func (n *News) Behind() bool { return n.behindFor > behindAfter }
+func (n *News) Behind() bool { return n.verdict.behindFor > behindAfter }
 
-func (n *News) late() bool { return n.behindFor > overdueAfter }
+func (n *News) late() bool { return n.verdict.behindFor > overdueAfter }
 
 // InDoubt reports whether the device Doubts any owner's items. Only Tick changes it.
-func (n *News) InDoubt() bool { return n.inDoubt || len(n.deafAhead) > 0 }
+func (n *News) InDoubt() bool { return n.doubted != 0 || len(n.deafAhead) > 0 }
 
 // Doubts reports that the device may have lacked news of an owner's items for so long that its copies may not be served.
 func (n *News) Doubts(owner item.DeviceID) bool {
-	return n.inDoubt || slices.Contains(n.deafAhead, owner)
+	return n.doubted.has(owner) || slices.Contains(n.deafAhead, owner)
 }
 
-// weighGaps returns how long this device has been behind a neighbour, and raises the alarm.
-func (n *News) weighGaps(now time.Duration) (behindFor time.Duration) {
+// doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
+func (n *News) doubtedNow(now time.Duration) owners {
+	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
+	return n.verdict.doubted | n.doubted&n.verdict.overdue | n.alarm.standing(now) | n.lateness.doubted(now)
+}
+
+// judge decides which owners are in doubt.
+func (n *News) judge(now time.Duration) {
+	v := &n.verdict
+	*v = verdict{behindFor: n.lateness.age(now)}
+	v.add(now, now-n.start.lateBy(now), nil)
 	n.deafAhead = n.deafAhead[:0]
 	for _, g := range n.gaps.list {
-		l := n.Links.Link(g.peer)
-		n.weighLink(now, g, l)
-		// A link that works one way joins no island, so it says nothing of other owners' news.
-		if l != nil && l.OneWay() {
-			if g.counts = false; g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
-				n.deafAhead = append(n.deafAhead, g.peer)
-			}
-			continue
-		}
-		if g.attended = g.attended || g.credible && n.attended(now, g, l); g.attended && (l == nil || !l.Good()) {
-			g.from = max(g.from, now-takeOverAt)
-		}
-		if g.counts = g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || n.stuck(now, g) || !n.bypassed(now, l)); !g.counts {
-			continue
-		}
-		// A gap to more mass is surely still open. Any other may have been closed in a way that only a new state can show.
-		age, heard := now-n.begun(g), l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
-		if heard && (g.richer || n.drowned(l)) || age > doubtAfter {
-			behindFor = max(behindFor, age)
-		}
-		// An alarm stops a whole island and outlasts its cause, so one for a gap that may be empty, or whose neighbour may have left, waits.
-		unanswered := heard && (g.theirs.mass > n.order.mass || g.richer && g.heardAt > n.mendedAt)
-		if n.start.level && g.live && (unanswered && age > alarmAfter || (heard || g.drowned) && age > doubtAfter || age > lastAlarmAfter) {
-			lasts := min(alarmLasts, n.callsLast(now, g))
-			n.raise(now, renewal{since: now - age, at: now, lasts: max(lasts, alarmStep)}, now+lasts)
+		if g.counts = n.bearsOnPromise(now, g); g.counts {
+			n.weighGap(now, g, v)
 		}
 	}
-	return behindFor
+	n.weighHearsays(now, v)
+	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
+		v.behindFor = max(v.behindFor, doubtAfter)
+	}
+	n.planTelling(now)
+}
+
+// bearsOnPromise reports whether a gap's neighbour may be in this island, and no other device stands for it.
+func (n *News) bearsOnPromise(now time.Duration, g *gap) bool {
+	l := n.Links.Link(g.peer)
+	n.weighLink(now, g, l)
+	// A link that works one way joins no island, so it says nothing of other owners' news.
+	if l != nil && l.OneWay() {
+		if g.richer && n.Links.Steady(l) && now > g.since+doubtAfter {
+			n.deafAhead = append(n.deafAhead, g.peer)
+		}
+		return false
+	}
+	if g.attended = g.attended || g.credible && n.attended(now, g, l); g.attended && (l == nil || !l.Good()) {
+		g.from = max(g.from, now-takeOverAt)
+	}
+	return g.credible && !g.attended && (l == nil || now <= g.since+behindAfter || n.stuck(now, g) || !n.bypassed(now, l))
+}
+
+// heard reports whether a gap's neighbour is still there, and the gap still open.
+// One to more mass surely is. Any other may have been closed in a way that only a new state can show.
+func (n *News) heard(now time.Duration, g *gap) bool {
+	l := n.Links.Link(g.peer)
+	return l != nil && !l.Silent() && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
+}
+
+func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
+	// A neighbour that is hardly heard may have had news since its first frame, or before. But its gap may also be no more than
+	// news in flight, so the flood gets its time. What came before that frame is a guess, and raises no alarm.
+	if g.smothered && now > g.since+behindAfter {
+		if v.add(now, max(g.firstHeard-unheardFor, n.gaps.included[g.peer].at, n.start.at), g.agreed); now > g.since+overdueAfter {
+			g.from = min(g.from, g.firstHeard)
+		}
+	}
+	l, begun, heard := n.Links.Link(g.peer), n.begun(g), n.heard(now, g)
+	v.wantsTally = v.wantsTally || heard && (now > begun+quoteAfter || g.smothered)
+	if now <= begun+doubtAfter && !(heard && (g.richer || n.drowned(l))) {
+		return
+	}
+	// An alarm stops a whole island, so one for a neighbour that may have left waits.
+	if doubted := v.add(now, begun, g.agreed); g.live && (heard || g.drowned || now > begun+lastAlarmAfter) {
+		n.raise(now, doubted, n.callsLast(now, g))
+	}
 }
 
 // weighLink notes whether a gap's link may join the two in one island. A link that is down has said nothing to the contrary.
@@ -105,8 +164,7 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	firstHeard, levelAt := now-l.Age, n.gaps.included[g.peer].at
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
-	// Among many, a poor link is only crowded out, and each neighbour was another chance for a first frame.
-	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && len(n.Links.Neighbours()) <= 2*maxNamed && !n.heardByOthers(g.peer)
+	smothered := g.sudden && l.Smothered() && n.Links.Close(l)
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
@@ -120,17 +178,12 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 		if !g.credible && !near {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
-		if g.credible, g.soundAt, g.live = true, now, g.live || live; smothered {
-			g.from = min(g.from, max(firstHeard-unheardFor, levelAt, n.start.at))
+		if g.credible, g.soundAt, g.live = true, now, g.live || live; smothered && !g.smothered {
+			g.smothered, g.firstHeard = true, firstHeard
 		}
 	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
 		g.excuse(regard.At)
 	}
-}
-
-// heardByOthers reports whether good neighbours have good links to a device, over which its news has had another way.
-func (n *News) heardByOthers(id item.DeviceID) bool {
-	return n.Links.Attended(id, func(item.DeviceID) bool { return true })
 }
 
 // sound reports whether this device's own measures put a neighbour within the reach of a good link.
@@ -152,9 +205,9 @@ func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
 	})
 }
 
-// stuck reports that news has surely been lacking for so long that no nearer neighbour can be relied on. One that is starting raises no alarm.
+// stuck reports that news has surely been lacking for so long that no nearer neighbour can be relied on.
 func (n *News) stuck(now time.Duration, g *gap) bool {
-	return g.lead > n.order.mass && now > g.leadAt+alarmAfter
+	return g.lead > n.order.mass && now > g.leadAt+quoteAfter
 }
 
 // bypassed reports whether a neighbour's news would also come through a nearer one, which has the better link to it and

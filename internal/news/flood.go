@@ -195,9 +195,9 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 	worthwhile := !n.negligible(audience, b2i(h.full))
 	i, ok := n.merge(now, i, v)
 	if ok {
-		n.noteArrival(now, h.from, i, &v)
+		n.noteArrival(now, h.from, i, &v, backlog)
 	}
-	if ok && worthwhile && n.start.level {
+	if ok && worthwhile && (n.start.level || !h.full) { // a starting device asks for much that its neighbours have long had
 		q := n.flood.add(i, h.due, backlog)
 		q.uncovered, q.repeats, q.teller = q.uncovered.With(audience), 0, h.from
 	}

@@ -68,16 +68,22 @@ func (s *state) fingerprint() uint64 { return s.digest[0] ^ s.mass }
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
 	if theirs.mass == 0 || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
-		gs.included[from] = inclusion{theirs.fingerprint(), now}
-		n.closeGap(now, from, theirs.mass)
+		n.include(now, from, theirs, now)
 		return true
+	}
+	// One that is filling an empty catalog has only what its neighbours have, and quotes their states if that takes long.
+	if theirs.copied && theirs.mass < n.order.mass {
+		if n.holdHearsays(now, from); gs.byPeer[from] != nil {
+			n.dropGap(now, from)
+		}
+		return false
 	}
 	if g := gs.byPeer[from]; g != nil {
 		n.review(now, g)
 	}
 	g := gs.byPeer[from]
 	if g == nil {
-		if n.Links.Link(from) == nil && from != n.self || theirs.copied && theirs.mass < n.order.mass {
+		if n.Links.Link(from) == nil && from != n.self {
 			return false
 		}
 		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now}}
@@ -110,6 +116,21 @@ func (n *News) askDelay(now time.Duration, g *gap) time.Duration {
 	return delay
 }
 
+// include notes that this catalog includes a neighbour's state. It then has no cause to doubt on that neighbour's word what that does not.
+func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, heardAt time.Duration) {
+	n.gaps.included[peer] = inclusion{theirs.fingerprint(), heardAt}
+	n.alarm.clear(heardAt, theirs.cleared)
+	if t := &n.lateness; t.via == peer && t.warnedAt <= heardAt {
+		t.owners &^= theirs.undoubted
+	}
+	for _, h := range n.gaps.hearsays {
+		if h.via == peer && h.heardAt < heardAt {
+			h.owners &^= theirs.undoubted
+		}
+	}
+	n.closeGap(now, peer, theirs.mass)
+}
+
 // closeGap notes that this catalog includes all that a neighbour had when it was last heard.
 func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
 	n.start.match(peer, mass)
@@ -132,8 +153,7 @@ func (n *News) review(now time.Duration, g *gap) bool {
 	if n.count == g.count || !n.includes(&g.theirs) {
 		return false
 	}
-	n.gaps.included[g.peer] = inclusion{g.theirs.fingerprint(), g.heardAt}
-	n.closeGap(now, g.peer, g.theirs.mass)
+	n.include(now, g.peer, &g.theirs, g.heardAt)
 	return true
 }
 
@@ -146,7 +166,6 @@ func (n *News) reviewGaps(now time.Duration) {
 	if len(n.gaps.included) > link.MaxLinks {
 		clear(n.gaps.included)
 	}
-	n.weighHearsays(now)
 }
 
 // hasLeft reports whether a gap's neighbour is gone. Silence shows that only of one that did not count anyway.

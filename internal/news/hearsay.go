@@ -9,16 +9,20 @@ import (
 )
 
 // An alarm says nothing to a device that has news which its sender lacks: that may be all that the sender waits for.
-// But the sender may be stuck on both sides, and the only way between them. So it quotes the states that it waits for.
+// But the sender may be behind on all sides, as an empty one is, and the only way between them.
+// So it quotes the states that it waits for, and each side holds the others' against its own catalog.
 const (
-	maxQuoted   = 2
+	// quoteAfter leaves time before doubtAfter for the flood to explain a quote.
+	quoteAfter  = 20 * time.Second
+	maxQuoted   = 4
 	maxHearsays = 16
 )
 
-// quote is the state of a device that surely has news which the sender has long lacked.
+// quote is the state of a device whose news the sender has long been waiting for.
 type quote struct {
 	peer    item.DeviceID
 	theirs  state
+	owners  owners // whose news that may be
 	since   time.Duration
 	heardAt time.Duration // when a neighbour of that device last quoted it, so that it cannot go round for ever
 }
@@ -26,73 +30,112 @@ type quote struct {
 // hearsay is a gap to a device that is known only from quotes.
 type hearsay struct {
 	quote
-	firstAt  time.Duration // when its first quote came
-	clearAt  time.Duration // and the last that this catalog included
-	alarming bool
+	via     item.DeviceID // the latest to quote it
+	heldAt  time.Duration // when that was last known to have its news, or to be waiting for it
+	firstAt time.Duration // of the quotes since the last that this catalog included
+	clearAt time.Duration // of that one
 }
 
-// quotes returns the oldest such gaps whose neighbours do not hear each other, and so lie on different sides.
+// quotes returns one for each side of this device, and those of others that it cannot explain while it is behind itself.
 func (n *News) quotes(now time.Duration) (quotes []quote) {
-	for _, g := range n.gaps.list {
-		beside := func(q quote) bool { return n.Links.Linked(q.peer, g.peer) }
-		stuck := g.counts && n.start.level && g.theirs.mass > n.order.mass && now < g.heardAt+silentAfter && now > n.begun(g)+alarmAfter
-		if stuck && len(quotes) < maxQuoted && !slices.ContainsFunc(quotes, beside) {
-			quotes = append(quotes, quote{g.peer, g.theirs, n.begun(g), now})
+	add := func(q quote) {
+		beside := func(other quote) bool {
+			return other.peer == q.peer || other.theirs.fingerprint() == q.theirs.fingerprint() || n.Links.Linked(other.peer, q.peer)
+		}
+		if !slices.ContainsFunc(quotes, beside) {
+			quotes = append(quotes, q)
 		}
 	}
-	return quotes
-}
-
-// passedQuotes returns those for which this device has raised the alarm. It may be stuck itself.
-func (n *News) passedQuotes() (quotes []quote) {
+	// One that surely has more speaks best for its side.
+	for _, sure := range []bool{true, false} {
+		for _, g := range n.gaps.list {
+			since := n.begun(g)
+			if n.order.copied {
+				since = min(since, n.metAt(now, g.peer)) // it keeps no gap to one that has copied less
+			}
+			if g.counts && g.live && !g.theirs.copied && g.theirs.mass > n.order.mass == sure && n.heard(now, g) && now > since+quoteAfter {
+				add(quote{g.peer, g.theirs, n.quotedOwners(now, g), since, now})
+			}
+		}
+	}
 	for _, h := range n.gaps.hearsays {
-		if h.alarming && len(quotes) < maxQuoted {
-			quotes = append(quotes, h.quote)
+		if h.clearAt < h.heardAt && now < h.heardAt+mendedLasts && n.verdict.overdue != 0 {
+			add(h.quote)
 		}
 	}
-	return quotes
+	if len(quotes) > maxQuoted {
+		n.Rand.Shuffle(len(quotes), func(a, b int) { quotes[a], quotes[b] = quotes[b], quotes[a] })
+	}
+	return quotes[:min(len(quotes), maxQuoted)]
 }
 
-func (n *News) writeQuotes(now time.Duration, w *wire.Writer) {
-	own, passed := n.quotes(now), n.passedQuotes()
-	w.Byte(byte(len(passed)<<2 | len(own)))
-	for at, q := range append(own, passed...) {
+// quotedOwners leaves out those whose news this device has. Whoever lacks it has a gap to this device, unless that is still filling its catalog.
+func (n *News) quotedOwners(now time.Duration, g *gap) owners {
+	if n.order.copied {
+		return allOwners
+	}
+	return ^g.agreed.since(now - doubtAfter)
+}
+
+func writeQuotes(now time.Duration, w *wire.Writer, quotes []quote) {
+	w.Uint(uint64(len(quotes)))
+	for _, q := range quotes {
 		w.Fixed(uint64(q.peer), 4)
 		q.theirs.write(w, q.theirs.bytes)
-		if w.Age(min(now-q.since, maxClaim), time.Second); at >= len(own) {
-			w.Age(now-q.heardAt+time.Second, time.Second) // rounded up
-		}
+		q.owners.write(w)
+		w.Age(min(now-q.since, maxClaim), time.Second)
+		w.Age(now-q.heardAt+time.Second, time.Second) // rounded up
 	}
 }
 
 func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
-	counts := int(r.Uint(maxQuoted<<2 | maxQuoted))
-	for at := range counts>>2 + counts&3 {
-		q := quote{item.DeviceID(r.Fixed(4)), readState(r), now - readWaited(r), now}
-		if at >= counts&3 {
-			q.heardAt -= readWaited(r)
-		}
-		quotes = append(quotes, q)
+	for range r.Uint(maxQuoted) {
+		quotes = append(quotes, quote{item.DeviceID(r.Fixed(4)), readState(r), readOwners(r), now - readWaited(r), now - readWaited(r)})
 	}
 	return quotes
 }
 
-// hearQuotes takes those that came with an alarm which this device has not taken up. A good neighbour speaks for itself.
+// hearQuotes takes those of a neighbour whose alarm this device would not take up. A good neighbour speaks for itself.
 func (n *News) hearQuotes(now time.Duration, from item.DeviceID, quotes []quote) {
 	for _, q := range quotes {
 		if q.peer == n.self || n.Links.Linked(n.self, q.peer) {
 			continue
 		}
 		q.since = max(q.since, n.metAt(now, from))
-		if at := slices.IndexFunc(n.gaps.hearsays, func(h *hearsay) bool { return h.peer == q.peer }); at >= 0 {
-			h := n.gaps.hearsays[at]
-			if n.reviewHearsay(h); q.heardAt > h.heardAt {
-				h.quote = q
+		if h := n.hearsayOf(q.peer); h != nil && q.heardAt > h.heardAt {
+			if n.reviewHearsay(h); h.clearAt == h.heardAt {
+				h.firstAt = now
 			}
-		} else if len(n.gaps.hearsays) < maxHearsays {
-			n.gaps.hearsays = append(n.gaps.hearsays, &hearsay{quote: q, firstAt: q.heardAt, clearAt: wire.LongAgo})
+			q.since = max(q.since, h.clearAt)
+			h.quote, h.via, h.heldAt = q, from, q.heardAt
 		}
 	}
+}
+
+// holdHearsays follows a state of a device that is still filling its catalog. That may have the news that it no longer quotes.
+func (n *News) holdHearsays(now time.Duration, via item.DeviceID) {
+	for _, h := range n.gaps.hearsays {
+		if h.via == via {
+			h.heldAt = now
+		}
+	}
+}
+
+// hearsayOf finds or adds one. In a full list it takes the place of one that has been explained, or is nil.
+func (n *News) hearsayOf(peer item.DeviceID) *hearsay {
+	list := &n.gaps.hearsays
+	if at := slices.IndexFunc(*list, func(h *hearsay) bool { return h.peer == peer }); at >= 0 {
+		return (*list)[at]
+	}
+	h := &hearsay{quote: quote{peer: peer, heardAt: wire.LongAgo}, clearAt: wire.LongAgo}
+	if len(*list) < maxHearsays {
+		*list = append(*list, h)
+	} else if at := slices.IndexFunc(*list, func(h *hearsay) bool { return h.clearAt == h.heardAt }); at >= 0 {
+		(*list)[at] = h
+	} else {
+		return nil
+	}
+	return h
 }
 
 func (n *News) reviewHearsay(h *hearsay) {
@@ -101,15 +144,21 @@ func (n *News) reviewHearsay(h *hearsay) {
 	}
 }
 
-// weighHearsays raises the alarm for a state that the flood has had time to explain, and has not.
-func (n *News) weighHearsays(now time.Duration) {
-	n.gaps.hearsays = slices.DeleteFunc(n.gaps.hearsays, func(h *hearsay) bool { return now > h.heardAt+alarmLasts })
+// weighHearsays counts as gaps the quoted states that the flood has had time to explain, and has not.
+func (n *News) weighHearsays(now time.Duration, v *verdict) {
+	n.gaps.hearsays = slices.DeleteFunc(n.gaps.hearsays, func(h *hearsay) bool { return now > h.heldAt+alarmLasts })
 	for _, h := range n.gaps.hearsays {
 		n.reviewHearsay(h)
-		since := max(h.since, h.clearAt, n.gaps.included[h.peer].at)
-		h.alarming = n.start.level && h.heardAt > max(h.firstAt+silentAfter, n.mendedAt) && h.heardAt > since+alarmAfter
-		if h.alarming {
-			n.raise(now, renewal{since: since, at: now, lasts: alarmLasts}, h.heardAt+alarmLasts)
+		mayBeAnswered := h.heardAt <= n.mendedAt && h.theirs.mass <= n.order.mass
+		if h.clearAt == h.heardAt || h.owners == 0 || now <= h.firstAt+silentAfter || mayBeAnswered {
+			continue
+		}
+		age := h.heldAt - max(h.since, n.gaps.included[h.peer].at)
+		if v.behindFor = max(v.behindFor, age); age <= doubtAfter {
+			continue
+		}
+		if v.doubted |= h.owners; now < h.heldAt+mendedLasts {
+			n.raise(now, h.owners, renewalLasts)
 		}
 	}
 }

@@ -14,8 +14,12 @@ import (
 // no longer fresh says how long it has been on its way, and a state names one version that came late.
 // The time belongs to the version: on busy air some gap is always open, and the ages of gaps would add up for ever.
 
-// maxLate bounds the late versions that a gap remembers.
-const maxLate = 16
+const (
+	// maxLate bounds the late versions that a gap remembers.
+	maxLate = 16
+	// A version that comes lateAfter its saving may be what an alarm is about. A witness is named for as long.
+	lateAfter = 20 * time.Second
+)
 
 // arrival says when a version came here, and since when it had been in the island.
 type arrival struct{ at, since time.Duration }
@@ -27,6 +31,10 @@ type lateness struct {
 	// The latest of those that have been longest on their way. More may be following it.
 	last  arrival
 	index store.Index
+	// News that is late enough for doubt last came at warnedAt. More may follow, of the owners that its sender has not ruled out since.
+	warnedAt time.Duration
+	via      item.DeviceID
+	owners   owners
 }
 
 // witness is a late version. Whoever lacks it has been behind for as long as it has been on its way.
@@ -46,11 +54,14 @@ func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 	if g := n.gaps.byPeer[peer]; g != nil {
 		at = max(at, g.excusedAt)
 	}
-	return min(at, now-n.alarm.age(now)) // an alarm may have come by another way
+	if n.alarm.standing(now) != 0 {
+		return min(at, now-maxClaim) // the alarm may have come by another way
+	}
+	return at
 }
 
 // noteArrival follows a version that a neighbour's notice has brought.
-func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index, v *notice) {
+func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index, v *notice, backlog bool) {
 	if !v.old(now) || !n.start.level {
 		return
 	}
@@ -65,6 +76,20 @@ func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index,
 	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
 		t.last, t.index = a, i
 	}
+	if now > a.since+doubtAfter {
+		awaited := n.alarm.standing(now)
+		if backlog || !awaited.has(n.Store.Entry(i).OwnerID) {
+			awaited = allOwners
+		}
+		t.warnedAt, t.via, t.owners = now, from, t.doubted(now)|awaited
+	}
+}
+
+func (t *lateness) doubted(now time.Duration) owners {
+	if now >= t.warnedAt+mendedLasts {
+		return 0
+	}
+	return t.owners
 }
 
 // waited returns how long an item's version has been in the island, to the nearest second, or 0 if that is not known.
@@ -79,14 +104,14 @@ func (t *lateness) waited(now time.Duration, i store.Index) time.Duration {
 // age returns how late the news is that is still coming in. A device that keeps up with its
 // neighbour has no lasting gap, though both are far behind the source of a backlog.
 func (t *lateness) age(now time.Duration) time.Duration {
-	if now >= t.last.at+alarmLasts {
+	if now >= t.last.at+mendedLasts {
 		return 0
 	}
 	return t.last.at - t.last.since
 }
 
 func (t *lateness) sweep(now time.Duration) {
-	if now > t.sweptAt+alarmLasts {
+	if now > t.sweptAt+mendedLasts {
 		t.sweptAt = now
 		maps.DeleteFunc(t.arrivals, func(_ store.Index, a arrival) bool { return now > a.at+maxClaim })
 	}
@@ -95,7 +120,7 @@ func (t *lateness) sweep(now time.Duration) {
 // witness returns the version to name in a state. Its wait is 0 if there is none.
 func (n *News) witness(now time.Duration) witness {
 	t := &n.lateness
-	if now >= t.last.at+alarmAfter {
+	if now >= t.last.at+lateAfter {
 		return witness{}
 	}
 	e := n.Store.Entry(t.index)
@@ -129,7 +154,11 @@ func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
 		return
 	}
 	g.late = slices.DeleteFunc(g.late, func(v lateVersion) bool { return !n.lacks(v.witness) })
-	if len(g.late) < maxLate && !slices.ContainsFunc(g.late, func(v lateVersion) bool { return v.key == x.key }) {
+	if slices.ContainsFunc(g.late, func(v lateVersion) bool { return v.key == x.key }) {
+		return
+	}
+	// A lot may have agreed only because that neighbour lacked the same.
+	if g.agreed = nil; len(g.late) < maxLate {
 		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from))})
 	}
 }

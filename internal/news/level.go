@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
 
@@ -21,16 +20,6 @@ const (
 	// deafAfter is when neighbours that never answer are taken not to hear this device.
 	deafAfter = 10 * time.Second
 	maxEchoes = 32
-	// digestSpan is how far back the changes that a beacon's digest can explain should reach.
-	digestSpan = 10 * time.Second
-)
-
-// The flags below a state's count of guessed ages.
-const (
-	hasHails = 1 << iota
-	isCatchingUp
-	hasWitness
-	headBits = iota
 )
 
 // start is the levelling that follows every start, since the disk may be old.
@@ -147,69 +136,6 @@ func (n *News) hearHello(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		s.echoes = append(s.echoes, token)
 	}
 	n.levelDue = min(n.levelDue, now+n.turn(0, 0.125))
-}
-
-// digestBytes is as much of the digest as the pace of changes calls for.
-func (n *News) digestBytes(now time.Duration) int {
-	return min(minDigestBytes+n.changesSince(now-digestSpan)/8, maxDigestBytes)
-}
-
-// SendLevel says what state the catalog is in, and echoes the greetings heard.
-func (n *News) SendLevel(now time.Duration) {
-	w := n.writer()
-	n.order.write(w, n.digestBytes(now))
-	hails, late := n.dueHails(now), n.witness(now)
-	flags := hasHails*b2i(len(hails) > 0) | isCatchingUp*b2i(len(n.start.echoes) > 0 && n.catchingUp(now)) | hasWitness*b2i(late.waited > 0)
-	if w.Uint(uint64(n.ages.count<<headBits | flags)); len(hails) > 0 {
-		writeHails(w, hails)
-	}
-	if late.waited > 0 {
-		late.write(w)
-	}
-	n.writeAlarm(now, w)
-	for _, token := range n.start.echoes {
-		w.Fixed(uint64(token), 4)
-	}
-	n.Out.Add(wire.Level, *w)
-	// A device that is starting will ask for itself, and calls go alone.
-	if len(n.start.echoes) == 0 && len(hails) == 0 {
-		n.sendReminders(now, now)
-	}
-	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
-		n.reminders = reminders{}
-	}
-	n.start.echoes, n.levelDue = n.start.echoes[:0], wire.Never
-	n.sampleAge(now)
-}
-
-// HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
-func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
-	theirs, head, hailed := readState(r), int(r.Uint(store.MaxItems<<headBits|hasHails|isCatchingUp|hasWitness)), hail{}
-	if head&hasHails != 0 {
-		hailed = readHails(r, n.self)
-	}
-	var late witness
-	if head&hasWitness != 0 {
-		late = readWitness(r)
-	}
-	guessed, raised := head>>headBits, readAlarm(now, r)
-	if !r.OK() {
-		return false
-	}
-	for r.More() {
-		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, head&isCatchingUp != 0)
-	}
-	// Whatever this catalog has beyond the neighbour's is young, and so measured.
-	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
-		n.surveyAges(now)
-	}
-	if includes {
-		n.remind(now, from, &theirs)
-	}
-	n.hearHail(now, from, hailed)
-	n.hearWitness(now, from, late)
-	n.hearAlarm(now, from, raised, &theirs)
-	return includes
 }
 
 func (n *News) hearEcho(now time.Duration, from item.DeviceID, token uint32, theirs *state, catchingUp bool) {

@@ -74,6 +74,7 @@ type News struct {
 	alarm     alarm
 	lateness  lateness
 	calls     calls
+	tallies   tallies
 	encores   encores
 	ages      ages
 	answers   []answer
@@ -87,19 +88,20 @@ type News struct {
 
 	labels []labelHistory // by item
 
-	levelDue  time.Duration // when the state is told ahead of the next beacon
-	mendedAt  time.Duration // when a version last came that was long overdue
-	recital   recital
-	jam       float64       // as of the last Tick
-	behindFor time.Duration // as of the last Tick
-	inDoubt   bool
-	deafAhead []item.DeviceID // neighbours that have more, and have long been unable to hear a question
+	levelDue    time.Duration // when the state is told ahead of the next beacon
+	mendedAt    time.Duration // when a version last came that was long overdue
+	recital     recital
+	jam         float64         // as of the last Tick
+	verdict     verdict         // the same
+	doubted     owners          // the same
+	toldDoubted owners          // in the last state
+	deafAhead   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
 }
 
 // New starts with the catalog in the store.
 func New(c Config, now time.Duration) *News {
 	n := &News{Config: c, self: item.IDOf(c.Identity.Device), order: newOrder(c.Store), bases: map[int]*basis{}}
-	n.flood, n.gaps = newFlood(), newGaps()
+	n.flood, n.gaps, n.alarm = newFlood(), newGaps(), newAlarm()
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
@@ -158,8 +160,9 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with la
 		n.changes[n.count%rememberedChanges] = c
 	}
 	n.count++
-	if now > e.SavedAt+alarmAfter {
-		n.mendedAt, n.alarm.until = now, min(n.alarm.until, now+alarmLasts)
+	if now > e.SavedAt+lateAfter {
+		n.mendedAt = now
+		n.alarm.endBy(now + mendedLasts)
 	}
 	n.order.raise(i, e)
 	n.insist(now, i)
@@ -257,9 +260,7 @@ func (n *News) Tick(now time.Duration) {
 	n.jam = n.Air.Jam(now)
 	n.reviewGaps(now)
 	n.lateness.sweep(now)
-	n.behindFor = max(n.alarmedFor(now), n.lateness.age(now), n.start.lateBy(now), n.weighGaps(now))
-	// Gaps come and go with their links, so a doubt lasts until none is overdue.
-	n.inDoubt = n.behindFor > doubtAfter || n.inDoubt && n.late()
+	n.judge(now)
 	n.planCalls(now)
 	n.recite(now)
 }

@@ -32,12 +32,12 @@ func (n *News) recite(now time.Duration) {
 	}
 	// A device that cannot get level announces its own items and backups again. Doubt does not withdraw those, so a
 	// neighbour that knows a newer version must get the chance to say so. Some may also be news to neighbours that seem ahead.
-	if n.recital.left = nil; n.behindFor < alarmAfter || now < n.recital.nextAt {
+	if n.recital.left = nil; n.verdict.behindFor < lateAfter || now < n.recital.nextAt {
 		return
 	}
 	n.recital.nextAt = now + reciteEvery
 	for b := range n.Store.Bodies() {
-		if b.Role == store.Pinned && b.Version == n.order.version(b.Index) {
+		if (b.Role == store.Pinned || n.order.copied) && b.Version == n.order.version(b.Index) {
 			n.volunteer(now, b.Index, now)
 		}
 	}

@@ -38,3 +38,52 @@ func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {
 	}
 	s.EndTogether()
 }
+
+// saysWhatDiffers reports whether a frame brings news, or a state that is long enough to have a tally. Without either, a device doubts every owner.
+func (s story) saysWhatDiffers(frame medium.Delivery) bool {
+	const tallyBytes = 96
+	_, messages := s.open(frame.Bytes)
+	for kind, payload := range wire.Messages(messages) {
+		if kind == wire.Level && len(payload) > tallyBytes {
+			return true
+		}
+	}
+	return s.bringsNews(frame)
+}
+
+// No notice crosses the second hop of a row. The map's owner is away, so it vouches for nothing.
+func TestDoubtIsOfOneOwnerAndEndsWithItsCause(t *testing.T) {
+	const row, away, awaysMap = 7, 7, 1
+	for name, end := range map[string]func(story){
+		"the news comes": func(s story) {
+			s.Drop = nil
+			s.Within(time.Minute, "it has", func() bool { return s.knows(colleague, note) == s.knows(owner, note) })
+		},
+		"its holders leave": func(s story) { s.walk(harbour, owner, backup) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			sc := crew(row+1, 3000)
+			addItems(sc, away, "maps/", 1, 3000)
+			s, readers := begin(t, sc), upTo(colleague, row)
+			for _, reader := range readers {
+				s.Get(reader, note)
+				s.Get(reader, awaysMap)
+			}
+			s.Place(away, hill)
+			s.chain(upTo(0, row)...)
+			s.RunFor(time.Minute)
+			s.Drop = func(frame medium.Delivery, to int) bool { return to == colleague && s.carriesNotices(frame) }
+			s.Save(owner, note)
+			s.RunFor(59 * time.Second)
+			for range 60 {
+				for _, reader := range readers {
+					s.Expect(s.peek(reader, note), record.CatchingUp)
+					s.Expect(s.peek(reader, awaysMap), record.OK)
+				}
+				s.RunFor(time.Second)
+			}
+			end(s)
+			s.Within(12*time.Second, "the last of the row has no doubt", func() bool { return s.peek(row-1, note).Outcome != record.CatchingUp })
+		})
+	}
+}

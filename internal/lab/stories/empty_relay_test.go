@@ -1,0 +1,75 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
+)
+
+// Two pairs are out of each other's reach until relays are switched on between them. Those need minutes for the catalog.
+func TestNoOldCopyOutlastsAMinuteBehindRelaysThatLackTheCatalog(t *testing.T) {
+	longtest.Slow(t)
+	const reader, mate, absent, firstRelay, matesNote = 2, 3, 4, 6, 1
+	for name, c := range map[string]struct {
+		relays            int
+		bothEdit, restart bool
+	}{
+		"one is empty":                  {relays: 1},
+		"the readers have news too":     {relays: 1, bothEdit: true},
+		"three are empty":               {relays: 3},
+		"one has a part of the catalog": {relays: 1, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := crew(firstRelay+c.relays, 500)
+			sc.Radio.BitsPerS, sc.Radio.Loss = 500_000, 0.4
+			addItems(sc, mate, "notes/", 1, 500)
+			addItems(sc, absent, "victims/", 12_000, 10)
+			for device := absent; device < len(sc.Movement); device++ {
+				sc.Movement[device] = mobility.Still(beside(hill, device))[0]
+			}
+			s, relays := begin(t, sc), upTo(firstRelay, firstRelay+c.relays)
+			for device := absent; device < s.Devices(); device++ {
+				s.Play(device, scenario.Kill)
+			}
+			s.Expect(s.ReadPatiently(reader, note), record.OK)
+			s.Place(backup, mobility.Point{Y: 1})
+			for _, device := range []int{reader, mate} {
+				s.Place(device, mobility.Point{X: 100 * float64(c.relays+1), Y: float64(device)})
+			}
+			s.RunFor(20 * time.Second)
+			edit := s.Edit(owner, note)
+			for s.Await(edit).Outcome != record.Saved {
+				edit = s.Repeat(edit)
+			}
+			for c.bothEdit && s.Await(s.Edit(mate, matesNote)).Outcome != record.Saved {
+			}
+			s.RunFor(20 * time.Second)
+			for n, relay := range relays {
+				s.Place(relay, mobility.Point{X: 100 * float64(n+1)})
+				s.Play(relay, scenario.Wipe, scenario.Start)
+			}
+			if c.restart {
+				s.Place(firstRelay, mobility.Point{X: 210})
+				s.RunFor(20 * time.Second)
+				s.Flush(firstRelay)
+				s.Place(firstRelay, mobility.Point{X: 100})
+				s.Play(firstRelay, scenario.Kill, scenario.Start)
+			}
+			met := s.Now()
+			for s.knows(reader, note) != edit.Version {
+				if s.RunFor(time.Second); s.Now() > met+20*time.Minute {
+					t.Fatal("the news has not come")
+				}
+				if got := s.peek(reader, note); s.Now() >= met+time.Minute && got.Outcome == record.OK && got.Version < edit.Version {
+					t.Fatalf("%v after the start, the old version was served", s.Now()-met)
+				}
+			}
+			t.Logf("the news took %v, when the relay had %d items", s.Now()-met, s.Status(firstRelay).Items)
+		})
+	}
+}

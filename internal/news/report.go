@@ -1,0 +1,149 @@
+package news
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// A device's state goes in every beacon, and sooner if something rides with it that cannot wait.
+// The flags below its count of guessed ages say what does, in their order. Echoes of greetings fill the rest.
+const (
+	hasHails = 1 << iota
+	isCatchingUp
+	hasWitness
+	hasDoubt
+	hasAlarm
+	hasAllClear
+	hasQuotes
+	hasTally
+	wantsTally
+	headBits = iota
+)
+
+// digestSpan is how far back the changes that a beacon's digest can explain should reach.
+const digestSpan = 10 * time.Second
+
+// digestBytes is as much of the digest as the pace of changes calls for.
+func (n *News) digestBytes(now time.Duration) int {
+	return min(minDigestBytes+n.changesSince(now-digestSpan)/8, maxDigestBytes)
+}
+
+// SendLevel says what state the catalog is in, and echoes the greetings heard.
+func (n *News) SendLevel(now time.Duration) {
+	var riders wire.Writer
+	head := n.ages.count << headBits
+	rides := func(flag int, does bool) bool {
+		head |= flag * b2i(does)
+		return does
+	}
+	hails := n.dueHails(now)
+	if rides(hasHails, len(hails) > 0) {
+		writeHails(&riders, hails)
+	}
+	rides(isCatchingUp, len(n.start.echoes) > 0 && n.catchingUp(now))
+	if late := n.witness(now); rides(hasWitness, late.waited > 0) {
+		late.write(&riders)
+	}
+	if n.toldDoubted = n.doubtedNow(now); rides(hasDoubt, !n.start.level) {
+		allOwners.write(&riders) // it has forgotten what it doubted before its start
+	} else if rides(hasDoubt, n.toldDoubted != 0) {
+		n.toldDoubted.write(&riders)
+	}
+	raised, cleared := n.alarm.toTell(now, n.mendedAt)
+	if rides(hasAlarm, raised != 0) {
+		n.alarm.write(now, &riders, raised)
+	}
+	if cleared &^= n.toldDoubted; rides(hasAllClear, cleared != 0) {
+		n.alarm.write(now, &riders, cleared)
+	}
+	if quotes := n.quotes(now); rides(hasQuotes, len(quotes) > 0) {
+		writeQuotes(now, &riders, quotes)
+	}
+	if rides(hasTally, n.owesTally(now)) {
+		rides(wantsTally, n.verdict.wantsTally)
+		n.writeTally(now, &riders)
+	}
+	w := n.writer()
+	n.order.write(w, n.digestBytes(now))
+	w.Uint(uint64(head))
+	w.Raw(riders)
+	for _, token := range n.start.echoes {
+		w.Fixed(uint64(token), 4)
+	}
+	n.Out.Add(wire.Level, *w)
+	// A device that is starting will ask for itself, and calls and tallies go alone.
+	if len(n.start.echoes) == 0 && head&(hasHails|hasTally) == 0 {
+		n.sendReminders(now, now)
+	}
+	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
+		n.reminders = reminders{}
+	}
+	n.start.echoes, n.levelDue, n.alarm.tellings = n.start.echoes[:0], wire.Never, max(n.alarm.tellings-1, 0)
+	n.planTelling(now)
+	n.sampleAge(now)
+}
+
+// HearLevel takes a neighbour's state, and reports whether this catalog includes all of the neighbour's.
+func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) (includes bool) {
+	theirs, head := readState(r), int(r.Uint((store.MaxItems+1)<<headBits-1))
+	var (
+		hailed  hail
+		late    witness
+		raised  *renewals
+		quotes  []quote
+		tallied *tally
+	)
+	if head&hasHails != 0 {
+		hailed = readHails(r, n.self)
+	}
+	if head&hasWitness != 0 {
+		late = readWitness(r)
+	}
+	if theirs.undoubted = allOwners; head&hasDoubt != 0 {
+		theirs.undoubted = ^readOwners(r)
+	}
+	if head&hasAlarm != 0 {
+		raised = readRenewals(now, r)
+	}
+	if head&hasAllClear != 0 {
+		theirs.cleared = n.alarm.answeredBy(readRenewals(now, r))
+	}
+	if head&hasQuotes != 0 {
+		quotes = readQuotes(now, r)
+	}
+	if head&hasTally != 0 {
+		tallied = readTally(r)
+	}
+	if !r.OK() {
+		return false
+	}
+	for r.More() {
+		n.hearEcho(now, from, uint32(r.Fixed(4)), &theirs, head&isCatchingUp != 0)
+	}
+	// Whatever this catalog has beyond the neighbour's is young, and so measured.
+	guessed := head >> headBits
+	if includes = n.heardState(now, from, &theirs); includes && guessed < n.ages.count && theirs.mass > 0 && n.Links.Quality(from) >= usableLink {
+		n.surveyAges(now)
+	}
+	if includes {
+		n.remind(now, from, &theirs)
+	}
+	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
+		n.tallies.asked = true
+	}
+	n.hearHail(now, from, hailed)
+	n.hearWitness(now, from, late)
+	n.hearTally(now, from, tallied)
+	switch {
+	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):
+	case !n.lacksTheSame(now, &theirs):
+		n.hearQuotes(now, from, quotes)
+	case raised != nil:
+		n.hearAlarm(now, from, raised)
+	}
+	n.planTelling(now)
+	return includes
+}
