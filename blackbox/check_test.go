@@ -418,7 +418,8 @@ func TestEdgesOfRules(t *testing.T) {
 		{"which leaves the age as it was", "wrong-age", kept, func(s *sample) { s.restore(6).Age = 30 * second }},
 		{"a dated repeat is as old as its first sending", "wrong-age", broken, func(s *sample) { s.repeatRefused(20*second, 10*second) }},
 		{"even if that was refused", "wrong-age", kept, func(s *sample) { s.repeatRefused(20*second, 30*second) }},
-		{"an undated one is then a new write", "wrong-age", broken, func(s *sample) { s.repeatRefused(0, 30*second) }},
+		{"so is an undated one whose first try the disk has met", "wrong-age", kept, func(s *sample) { s.repeatRefused(0, 30*second) }},
+		{"and no younger", "wrong-age", broken, func(s *sample) { s.repeatRefused(0, 10*second) }},
 
 		{"catalogs tell of a displaced body too", "displaced-untold", broken, func(s *sample) { s.named["catalog"].Entries[1].Displaced = 0 }},
 		{"a displaced body is its version's", "two-bodies", broken, func(s *sample) { s.named["displaced"].Content = sampleBody(6) }},

@@ -44,3 +44,24 @@ func TestEdgesOfARepeatWhoseFirstSaveNobodyRead(t *testing.T) {
 		}},
 	})
 }
+
+func TestEdgesOfAPause(t *testing.T) {
+	// Ada is paused from 140 to 150 s. She answers what was sent meanwhile, and then flags a conflict and a lower bound.
+	sentAt := func(times ...Millis) func(*sample) {
+		return func(s *sample) {
+			s.Faults = append(s.Faults, Fault{140 * second, "pause", ada, 0}, Fault{150 * second, "resume", ada, 0})
+			for n, at := range times {
+				if s.put("", at, hazard, 9-n, Exchange{Version: int64(29 - n)}); at > 140 {
+					s.named[""].End = 151 * second
+				}
+			}
+			s.get("", 160, ada, hazard, Exchange{Version: 29, Displaced: 28, Conflict: true, Age: 10 * second, AgeAtLeast: true, Content: sampleBody(9)})
+		}
+	}
+	checkEdges(t, []edge{
+		{"two writes that wait it out may conflict", "needless-conflict", excused, sentAt(142, 145)},
+		{"one may not", "needless-conflict", broken, sentAt(135, 145)},
+		{"such a write's age may be a lower bound", "needless-bound", kept, sentAt(142)},
+		{"not that of one before it", "needless-bound", broken, sentAt(135)},
+	})
+}

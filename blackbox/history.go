@@ -131,10 +131,11 @@ func (c *checker) place(w *write) {
 	}
 }
 
-// mayStandForRefusal reports whether x is an "unconfirmed" that a dated repeat can get with nothing signed.
+// mayStandForRefusal reports whether x is an "unconfirmed" that a repeat can get with nothing signed.
 func (c *checker) mayStandForRefusal(w *write, x *Exchange) bool {
 	_, dated := c.datedAt(w, x)
 	_, beforeStart := c.datedBeforeStart(w, x)
+	beforeStart = beforeStart || x.undated() && c.session(x.Device, w.tries[0].Sent) != c.session(x.Device, x.End)
 	return dated && x.superseded() || beforeStart && x.unconfirmed() && x.Reason != "in-progress"
 }
 

@@ -142,7 +142,8 @@ func TestEdgesOfDatedRepeats(t *testing.T) {
 		}},
 		{"a dated repeat's unconfirmed may stand for not saved", "unconfirmed-dropped", kept, func(s *sample) { s.repeatAfterStart(7*second, "alone") }},
 		{"but not while on its way", "unconfirmed-dropped", broken, func(s *sample) { s.repeatAfterStart(7*second, "in-progress") }},
-		{"nor an undated one's", "unconfirmed-dropped", broken, func(s *sample) { s.repeatAfterStart(0, "alone") }},
+		{"an undated one's likewise", "unconfirmed-dropped", kept, func(s *sample) { s.repeatAfterStart(0, "alone") }},
+		{"nor that while on its way", "unconfirmed-dropped", broken, func(s *sample) { s.repeatAfterStart(0, "in-progress") }},
 		{"a signed write is never not saved", "repeat-disowned", broken, func(s *sample) {
 			s.leaveUnconfirmed(150, hazard)
 			s.put("", 155, hazard, 9, Exchange{Status: http.StatusServiceUnavailable})

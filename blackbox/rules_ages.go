@@ -56,12 +56,13 @@ func (c *checker) checkedIsBound(x *Exchange) bool {
 		slices.ContainsFunc(c.lives, func(l life) bool { return overlaps(l.clockChanges(), span{0, x.End}) })
 }
 
-// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off.
+// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off,
+// or on a request that waited out a pause.
 func (c *checker) mayNotKnowAge(s *story, v *version, x *Exchange) bool {
 	for range c.unknownTimes(s, v, x) {
 		return true
 	}
-	return false
+	return slices.ContainsFunc(v.write.tries, func(try *Exchange) bool { return try.Sent <= v.first.End && c.pauseOver(try) >= 0 })
 }
 
 // unknownTimes gives each device and time off whose changed clock a read's age can rest on. It no longer
@@ -70,7 +71,7 @@ func (c *checker) unknownTimes(s *story, v *version, x *Exchange) iter.Seq2[int,
 	return func(yield func(int, span) bool) {
 		for device := range c.lives {
 			for _, off := range c.lives[device].clockChanges() {
-				if v.write.began > off.from+faultLag || x.End < off.to {
+				if min(v.write.began, v.write.tries[0].Sent) > off.from+faultLag || x.End < off.to {
 					continue
 				}
 				told := slices.ContainsFunc(s.holdings, func(h *holding) bool {
@@ -86,7 +87,7 @@ func (c *checker) unknownTimes(s *story, v *version, x *Exchange) iter.Seq2[int,
 }
 
 // handedOver gives the times from which a version's age may count: when a try that can have made it reached the owner,
-// or the first sending if that try was dated. Time in the outbox, unconfirmed or before a second signing adds nothing.
+// or the first sending if that try was dated or the disk had met both. Time in the outbox, unconfirmed or before a second signing adds nothing.
 func (c *checker) handedOver(s *story, v *version) span {
 	w := v.write
 	first := w.tries[0]
@@ -100,7 +101,7 @@ func (c *checker) handedOver(s *story, v *version) span {
 		case known || x.Sent > v.first.End || !c.mayHaveSigned(x):
 		case x.RepeatAfter > 0:
 			at = span{first.Sent, max(at.to, c.arrival(x)-x.RepeatAfter)}
-		case c.trulyDated(w, x):
+		case c.trulyDated(w, x), x.undated() && first.Status != noAnswer && !c.lostDisk(s.Owner, first.Sent, x.End):
 			at = span{first.Sent, max(at.to, c.arrival(first))}
 		default:
 			at.to = max(at.to, c.arrival(x))
@@ -116,4 +117,9 @@ func (c *checker) arrival(x *Exchange) Millis {
 		return min(x.End, soon.to)
 	}
 	return x.End
+}
+
+// pauseOver numbers the pause of its device that a request can have waited out, or returns -1.
+func (c *checker) pauseOver(x *Exchange) int {
+	return slices.IndexFunc(c.lives[x.Device].paused, func(pause span) bool { return x.Sent <= pause.to && pause.to-faultLag <= x.End })
 }

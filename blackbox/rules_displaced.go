@@ -46,10 +46,10 @@ func (c *checker) checkDisplaced(s *story) {
 	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
-			c.hold("falsely-displaced", c.mayHaveForked(s, x.End), x)
+			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.End), x)
 		}
 		if x.Conflict {
-			c.hold("needless-conflict", c.mayHaveForked(s, x.End), x)
+			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.End), x)
 		}
 		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
 			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
@@ -75,5 +75,15 @@ func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
 	}
 }
 
-// mayHaveForked reports whether an owner can by a time have written over a version unseen.
-func (c *checker) mayHaveForked(s *story, by Millis) bool { return c.lostDisk(s.Owner, 0, by) }
+// sharedAPause reports whether two writes of an item had by a time waited out one pause, after which they are read in any order.
+func (c *checker) sharedAPause(s *story, by Millis) bool {
+	waited := map[int]int{}
+	for _, w := range s.writes {
+		if x := w.tries[0]; x.Device == s.Owner && w.began <= by && c.pauseOver(x) >= 0 {
+			if waited[c.pauseOver(x)]++; waited[c.pauseOver(x)] > 1 {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -74,8 +74,8 @@ func TestADiscardedWriteMayHaveLeftAndCanBeCorrected(t *testing.T) {
 	note := ada.queues("note", "never sent", client.WriteOptions{})
 	ada.rejoins(bob)
 	ada.eventually("the photo is on its way", func() bool { return ada.blames("no other device has confirmed") })
-	ada.connect(0)                // it needs 2 s on the air
-	ada.editUndated("other", "x") // whose refusal waits for a sync, and so for the photo's
+	ada.connect(0)                   // it needs 2 s on the air
+	ada.editKeyed("other", "x", "0") // whose refusal waits for a sync, and so for the photo's
 	restart := func() { ada.killNode(); ada.startNode() }
 	restart()
 	for id, want := range map[uint64][]string{photo.ID: {"ada/photo", "may read it"}, note.ID: {"ada/note", "never left"}} {

@@ -13,15 +13,18 @@ import (
 	"example.com/cairn/internal/api/schema"
 )
 
-// queuesDated sends a write whose key is its body. Unless the date is empty, it says how long ago it was first sent.
+// queuesDated sends a write whose key is its body, and says how long ago it was first sent.
 func (d *device) queuesDated(name, body, ms string) {
+	d.Helper()
+	d.queuesWith(name, body, schema.HeaderRepeatAfter, ms)
+}
+
+func (d *device) queuesWith(name, body, header, value string) {
 	d.Helper()
 	request, err := http.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/"+name+"?queue=ok&wait=0", strings.NewReader(body))
 	d.check(err)
 	request.Header.Set(schema.HeaderIdempotency, body)
-	if ms != "" {
-		request.Header.Set(schema.HeaderRepeatAfter, ms)
-	}
+	request.Header.Set(header, value)
 	response, err := d.client.Do(request)
 	d.check(err)
 	if response.Body.Close(); response.StatusCode != http.StatusAccepted {
@@ -54,20 +57,21 @@ func TestAQueuedTryThatCameLateDoesNotEraseALaterEdit(t *testing.T) {
 }
 
 func TestAWipedOwnersDeletionOfAQueuedRepeatReachesWhatWasSaved(t *testing.T) {
-	for _, repeat := range []string{"dated", "undated"} {
+	for _, repeat := range []string{"dated", "conditional"} {
 		t.Run(repeat, func(t *testing.T) {
 			ada, bob := apart(t)
 			ada.rejoins(bob)
-			sent, date := time.Now(), ""
+			sent := time.Now()
 			ada.queuesDated("cellar", "one-dead", "0")
 			bob.reads("ada/cellar", "one-dead")
 			ada.connect(0)
 			ada.killNode()
 			ada.check(os.RemoveAll(ada.dataFolder()))
 			if ada.startNode(); repeat == "dated" {
-				date = msSince(sent)
+				ada.queuesDated("cellar", "one-dead", msSince(sent))
+			} else {
+				ada.queuesWith("cellar", "one-dead", "If-None-Match", "*")
 			}
-			ada.queuesDated("cellar", "one-dead", date)
 			if status, answer := ada.call("DELETE", "/v1/items/me/cellar?queue=ok&wait=20s", ""); status != http.StatusAccepted {
 				t.Errorf("the deletion gets %d %s", status, answer)
 			}

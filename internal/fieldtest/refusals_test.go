@@ -64,11 +64,14 @@ func TestAWriteJustAfterTheLinkHasGoneIsToldThatItIsAlone(t *testing.T) {
 	}
 }
 
-// editUndated writes as a program does that makes its own keys and does not date them.
-func (d *device) editUndated(name, body string) (status int, answer string) {
+// editKeyed writes as a program does that makes its own keys. Unless the date is empty, it is sent too.
+func (d *device) editKeyed(name, body, ms string) (status int, answer string) {
 	request, err := http.NewRequest("PUT", "http://"+schema.DefaultAddress+"/v1/items/me/"+name+"?wait=30s", strings.NewReader(body))
 	d.check(err)
 	request.Header.Set(schema.HeaderIdempotency, rand.Text())
+	if ms != "" {
+		request.Header.Set(schema.HeaderRepeatAfter, ms)
+	}
 	response, err := d.client.Do(request)
 	d.check(err)
 	defer response.Body.Close()
@@ -77,42 +80,22 @@ func (d *device) editUndated(name, body string) (status int, answer string) {
 	return response.StatusCode, string(text)
 }
 
-// What such a write replaces is kept for a day, and that room runs out while the neighbour has plenty for other writes.
-func TestARefusalForWhatIsKeptDoesNotBlameANeighbourThatHasRoom(t *testing.T) {
+func TestAKeyWithNoDateIsToldWhatToAddAndThenFillsNoRoom(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		bytes, otherWriters int
-		budget, cause       string
-	}{
-		"own room":    {10, 16, "100MB", "This device keeps"},
-		"shared room": {100_000, 0, "1MB", "has room for both"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := newField(t)
-			f.connect(0, [2]string{"ada", "bob"})
-			ada, _ := f.addDevice("ada", "flood"), f.addWithBudget("bob", c.budget)
-			body := randomBody(c.bytes)
-			ada.saves("map", body)
-			var crowd sync.WaitGroup
-			for _, name := range numbered("note", c.otherWriters) {
-				crowd.Go(func() {
-					for n := range 250 {
-						ada.editUndated(name, fmt.Sprint(n))
-					}
-				})
-			}
-			crowd.Wait()
-			status, answer := http.StatusOK, ""
-			for n := 0; status == http.StatusOK && n < 500; n++ {
-				status, answer = ada.editUndated("map", fmt.Sprint(n, body))
-			}
-			ada.expectSaid(answer, `"not saved"`, `"no-room"`, c.cause, schema.HeaderRepeatAfter)
-			ada.expectSaid(fmt.Sprint(ada.status().Risks), "undated keys")
-			if refusal := ada.refusalOf("map", body, client.WriteOptions{Wait: patience / 2}); refusal != nil {
-				t.Errorf("the advice does not help: %v", refusal)
-			}
-		})
+	f := newField(t)
+	f.connect(0, [2]string{"ada", "bob"})
+	ada, _ := f.addDevice("ada", "flood"), f.addWithBudget("bob", "1MB")
+	body := randomBody(100_000)
+	ada.saves("map", body)
+	status, answer := ada.editKeyed("map", "undated", "")
+	if ada.expectSaid(answer, schema.HeaderRepeatAfter); status != http.StatusPreconditionRequired {
+		t.Errorf("it gets %d", status)
+	}
+	ada.readsAtOnce("ada/map", body)
+	for n := range 30 { // three times the neighbour's budget
+		if status, answer := ada.editKeyed("map", fmt.Sprint(n, body), "0"); status != http.StatusOK {
+			t.Fatalf("edit %d gets %d %s", n, status, answer)
+		}
 	}
 }
 

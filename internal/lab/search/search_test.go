@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 
 	"example.com/cairn/internal/knownbug"
@@ -32,9 +31,6 @@ func TestSeedsBreakNoPromise(t *testing.T) {
 func judge(t *testing.T, p *Plan, finding string) testing.TB {
 	if waitedForACard(p, finding) {
 		return knownbug.Expect(t, 286, "survives/late-repair")
-	}
-	if strings.Contains(finding, "set aside take over half of its budget and leave no room") {
-		return knownbug.Expect(t, 270, "converged/unreadable-at-end")
 	}
 	return t
 }
@@ -78,21 +74,19 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 // A change to the node may redraw the seed, so a pass proves no fix.
-func TestKeptBodiesAndBackupsLeaveRoomForARead(t *testing.T) {
-	marked := knownbug.Expect(t, 270, "^converged/unreadable-at-end .* answered channel-busy")
+func TestUndatedRepeatsLeaveRoomForARead(t *testing.T) {
 	for _, f := range (Search{First: 721244, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
 		for _, finding := range f.Findings {
-			marked.Error(finding)
+			t.Error(finding)
 		}
 	}
 }
 
 // This too may be redrawn.
 func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) {
-	marked := knownbug.Expect(t, 408, "^survives/latest-not-on-top .* device 1, item 7:")
 	for _, f := range (Search{First: 8805723, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
 		for _, finding := range f.Findings {
-			marked.Error(finding)
+			t.Error(finding)
 		}
 	}
 }

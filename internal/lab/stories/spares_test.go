@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
@@ -56,7 +55,7 @@ func TestASparesWriteStaysAboveAFindersLaterOne(t *testing.T) {
 }
 
 // The first sending never arrived, and the new disk cannot tell that it came after the takeover.
-func TestARepeatOnAWipedSpareStaysAboveAFindersLaterWrite(t *testing.T) {
+func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
 	b := replaceUnheard(t)
 	sentAt, sentOver := b.Now(), b.Get(spare, note).Version
 	b.editAsFinder()
@@ -66,7 +65,16 @@ func TestARepeatOnAWipedSpareStaysAboveAFindersLaterWrite(t *testing.T) {
 	repeat.WriteRequest.First = false
 	repeat.WriteRequest.RepeatAfter, repeat.WriteRequest.SentOver = b.Now()-sentAt, item.Version(sentOver)
 	b.Expect(repeat, record.Saved)
-	b.expectAboveFinders(knownbug.Expect(t, 191, "finder's version is on top"), repeat)
+	b.walk(camp, newcomer)
+	b.RunFor(time.Minute)
+	for _, device := range []int{spare, colleague, newcomer} {
+		if read := b.Get(device, note).ReadResult; !read.Conflict || uint64(read.Displaced) != repeat.Version {
+			t.Errorf("device %d tells of version %d, want %d; as a conflict: %v", device, read.Displaced, repeat.Version, read.Conflict)
+		}
+	}
+	if b.expectFlag(true, note, spare, colleague); len(b.keepers(repeat.Version)) < 2 {
+		t.Errorf("the repeat is kept on %v", b.keepers(repeat.Version))
+	}
 }
 
 // The owner has lost its disk between two writes, and with its slow clock the later has the lower number.
