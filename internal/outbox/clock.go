@@ -1,13 +1,11 @@
 package outbox
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/history"
-	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -58,21 +56,11 @@ type handover struct {
 	lostTime   bool   // no clock tells all of that time
 }
 
-// handoverOf dates a write that has its ticket, which knows of any earlier request for it.
+// handoverOf takes the date of an accepted write from the core, which knows of any earlier request for it.
 func (o *Outbox) handoverOf(write writing.Request) handover {
-	now := now(o.host)
-	stated := cmp.Or(write.Arrived, *now.time) - max(write.Waited, write.RepeatAfter)
-	sent, trust := stated, history.Measured
-	if write.Guessed {
-		trust = history.WallClock
-	}
-	if t := write.Ticket; t.Kind != order.Guessed && (t.Sent < stated || write.Guessed) {
-		if sent, trust = t.Sent, history.Measured; t.Latest < o.began {
-			trust = history.WallClock
-		}
-	}
-	came := now.earlier(max(*now.time-sent, 0))
-	return handover{came, came, trust < history.Measured, trust == history.SetBack || write.Unseen > 0}
+	now, sent := now(o.host), o.host.Waiting(write.IdempotencyKey).Timing
+	came := now.earlier(max(*now.time-sent.At, 0))
+	return handover{came, came, sent.Trust < history.Measured, sent.Trust == history.SetBack}
 }
 
 func (h *handover) moveBack(by time.Duration) {

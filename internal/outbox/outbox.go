@@ -84,7 +84,6 @@ func (q *queued) isRepeatedBy(write writing.Request) bool {
 type Outbox struct {
 	folder disk.FS
 	host   Host                    // from Resume on
-	began  time.Duration           // the device time then
 	listed atomic.Pointer[[]Entry] // as of the last unlock
 
 	lockedAt atomic.Pointer[time.Time] // nil while mu is free
@@ -109,7 +108,7 @@ func Open(folder disk.FS) (*Outbox, error) {
 func (o *Outbox) Resume(host Host) {
 	o.lock()
 	defer o.unlock()
-	o.host, o.began = host, host.Time()
+	o.host = host
 	o.dateEarlierRuns()
 	o.inheritWithdrawals()
 	for _, q := range o.queue {

@@ -40,6 +40,7 @@ func TestAWaitingClientHearsTheOutcome(t *testing.T) {
 			for range 300 {
 				synctest.Wait()
 				d.run(time.Millisecond)
+				d.Settle() // its lock orders that step before the client's next look
 				time.Sleep(lookEvery)
 			}
 			if synctest.Wait(); !answered {

@@ -3,6 +3,7 @@ package outbox
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,6 +36,7 @@ type owner struct {
 	now, skew       time.Duration
 	starts          byte
 	linked          bool
+	entered         sync.Mutex
 
 	direct    *writing.Result
 	cursor    core.Cursor
@@ -217,15 +219,19 @@ type texts = []string
 // host is the owner as its outbox sees it.
 type host struct{ *owner }
 
+// enter is for a request that has stalled, which goes on beside its caller.
+func (h host) enter() (leave func()) { h.entered.Lock(); return h.entered.Unlock }
+
 func (h host) Wall() time.Time                    { return h.clock().Wall }
 func (h host) Time() time.Duration                { return h.node.TimeAt(h.now) }
 func (h host) Guessed() store.Guess               { return h.node.Guessed() }
-func (h host) Note(r writing.Request)             { h.node.Note(h.clock(), r) }
+func (h host) Note(r writing.Request)             { defer h.enter()(); h.node.Note(h.clock(), r) }
 func (h host) Queue(id uint64, r writing.Request) { h.node.Queue(h.clock(), id, r) }
-func (h host) Waiting(key string) writing.Waiting { return h.node.Waiting(key) }
+func (h host) Waiting(key string) writing.Waiting { defer h.enter()(); return h.node.Waiting(key) }
 func (h host) Sync(time.Duration)                 { h.node.Flush() }
 
 func (h host) Accept(r writing.Request) (order.Ticket, writing.Result) {
+	defer h.enter()()
 	return h.node.Accept(h.clock(), r)
 }
 
