@@ -106,7 +106,7 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 func (n *Node) learned(now time.Duration, i store.Index) {
 	e := n.store.Entry(i)
 	n.noteNewItems()
-	n.noteOwnVersion(i)
+	n.noteVersion(i)
 	delete(n.doubted, i) // that was of the version before
 	n.output.News = true
 	n.exchange.Learned(now, i)

@@ -32,12 +32,9 @@ func (n *Node) lacksNewsOf(i store.Index) bool {
 	if n.store.Guess(i).AtLeast() { // it may be older than all that its owner vouches for
 		return n.news.Doubts(e.OwnerID)
 	}
-	vouchedAt := n.presence.VouchedAt(e.OwnerID, e.Version, e.SavedAt)
-	if n.knowsLatest(e) {
-		vouchedAt = n.now
-		if at, signed := n.signedAt[i]; signed {
-			vouchedAt = at // a neighbour may have had it since, and so saved it
-		}
+	vouchedAt, _ := n.vouchedAt(i)
+	if at, signed := n.signedAt[i]; signed && e.OwnerID == n.self {
+		vouchedAt = min(vouchedAt, at) // a neighbour may have had it since, and so saved it
 	}
 	if n.store.Guess(i) == store.Measured {
 		vouchedAt = max(vouchedAt, e.SavedAt) // a successor is younger still

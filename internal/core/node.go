@@ -141,8 +141,8 @@ func (n *Node) assemble() error {
 	n.links = link.New(n.self, n.rand)
 	n.startRevocations()
 	n.group = group.New(n.self, n.links)
-	n.recall()
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
+	n.recall()
 	n.demand = demand.New()
 	n.view = &policy.View{
 		Now: n.now, Self: n.self, BudgetBytes: c.BudgetBytes - scratch, BitsPerSecond: c.BitsPerSecond, Plain: c.Plain,

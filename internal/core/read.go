@@ -224,17 +224,13 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	return true
 }
 
-// checked returns how long ago this device was last known to have the owner's latest version.
-func (n *Node) checked(i store.Index) time.Duration {
-	return max(n.now-max(n.store.Entry(i).SavedAt, n.levelWithOwnerAt(i)), 0)
-}
-
 // caveats marks the times that are given with a version of an item.
 func (n *Node) caveats(i store.Index, v item.Version, savedAt time.Duration) Caveats {
+	_, checkedAtLeast := n.check(i)
 	return Caveats{
 		AgeAtLeast:     n.store.AgeAtLeast(i, v, savedAt),
 		AgeGuessed:     n.store.AgeGuessed(i, v, savedAt),
-		CheckedAtLeast: n.store.Guess(i).AtLeast(), // the version may be older than all that its owner vouches for
+		CheckedAtLeast: checkedAtLeast,
 	}
 }
 

@@ -13,41 +13,28 @@ import (
 const (
 	// holdersAwaitedFor is how long after a start a holder that is not heard of may still bring what the disk has forgotten. Then it counts as lost.
 	holdersAwaitedFor = 30 * time.Minute
-	// agesDiffer is how much older another device may take a version to be.
-	agesDiffer = time.Second
-	memoryNote = "memory"
+	memoryNote        = "memory"
 )
 
-// memory is how far an owner can trust its disk to know the latest version of each of its items.
+// memory says which of its own versions an owner has written itself, as new writes, and so knows every successor of.
 type memory struct {
-	// inherited is the highest own version that is from before the disk was new, or the folder was last found to be a copy.
-	inherited item.Version
-	// Those that it has yet to hear of were saved before since, and are numbered below first unless a clock was wrong.
-	since time.Duration
-	first item.Version
-
-	dated   []store.Index          // its items at the start that were saved after since, which follows the corrections of their ages
-	unheard map[item.DeviceID]bool // holders of its items whose news it has not had since the start
+	inherited item.Version           // the highest that is no such write of this disk. A copy of the folder counts as another disk
+	earlier   item.Version           // the highest that is none of this run
+	unheard   map[item.DeviceID]bool // holders of its items whose news it has not had since the start
 }
 
 // recall runs at each start. A copy of a folder shows, but an image of a whole card does not: only its holders can tell that it is old.
 func (n *Node) recall() {
-	m, whole, note := &n.memory, n.store.WholeSince(), wire.NewReader(n.store.Note(memoryNote))
-	*m = memory{
-		inherited: item.Version(note.Uint(uint64(item.MaxVersion))), first: item.Version(note.Uint(uint64(item.MaxVersion))),
-		since: whole - time.Duration(note.Int()), unheard: map[item.DeviceID]bool{},
-	}
-	fresh := whole == n.startedAt && n.store.Len() == 0 || n.store.FoundCopied()
-	if fresh {
-		m.since, m.first = whole, item.Version(min(max(n.wall.Unix(), 0), item.LatestClockSecond))<<item.VersionRandomBits
-	}
+	m, note := &n.memory, wire.NewReader(n.store.Note(memoryNote))
+	*m = memory{inherited: item.Version(note.Uint(uint64(item.MaxVersion))), unheard: map[item.DeviceID]bool{}}
 	for i := range store.Index(n.store.Len()) {
-		switch e := n.store.Entry(i); {
-		case e.OwnerID != n.self || e.Version == 0:
-		case fresh || !note.OK() && e.SavedAt < m.since:
+		e := n.store.Entry(i)
+		if e.OwnerID != n.self {
+			n.presence.Listed(e.OwnerID, e.Version, n.store.Sum(e.OwnerID))
+			continue
+		}
+		if m.earlier = max(m.earlier, e.Version); n.store.FoundCopied() || !note.OK() && e.SavedAt < n.store.WholeSince() {
 			m.inherited = max(m.inherited, e.Version)
-		case e.SavedAt >= m.since:
-			m.dated = append(m.dated, i)
 		}
 	}
 	for b := range n.store.Bodies() {
@@ -61,35 +48,29 @@ func (n *Node) recall() {
 func (n *Node) noteMemory() {
 	var note wire.Writer
 	note.Uint(uint64(n.memory.inherited))
-	note.Uint(uint64(n.memory.first))
-	note.Int(int64(n.store.WholeSince() - n.memory.since))
 	n.store.SetNote(memoryNote, note)
 }
 
-// noteOwnVersion follows a rise in the catalog. A version that this disk has signed is on it before any device can tell of it.
-// But a repeat, a restored version or an old text that is signed again is from before the disk, and later only its number shows that for sure.
-func (n *Node) noteOwnVersion(i store.Index) {
+// noteVersion follows a rise in the catalog. A version that this disk has signed is on it before any device can tell of it.
+// But a repeat, a restored version or an old text that is signed again stands where it was first sent.
+func (n *Node) noteVersion(i store.Index) {
 	m, e := &n.memory, n.store.Entry(i)
 	if e.OwnerID != n.self {
+		n.presence.Listed(e.OwnerID, e.Version, n.store.Sum(e.OwnerID))
 		return
 	}
-	if _, signed := n.store.Body(i, e.Version); signed && e.SavedAt >= m.since {
-		m.first = min(m.first, e.Version>>item.VersionRandomBits<<item.VersionRandomBits)
-	} else {
+	if _, signed := n.store.Body(i, e.Version); !signed || e.SavedAt < n.store.WholeSince() {
 		m.inherited = max(m.inherited, e.Version)
+		n.noteMemory()
 	}
-	n.noteMemory()
+	if !n.isOfThisRun(i) {
+		m.earlier = max(m.earlier, e.Version)
+	}
 }
 
-// followAges moves since back with the versions that came after it, once neighbours have told of time that the clock missed.
-func (n *Node) followAges() {
-	m := &n.memory
-	for _, i := range m.dated {
-		if e := n.store.Entry(i); e.Version > m.inherited && e.SavedAt-agesDiffer < m.since {
-			m.since = e.SavedAt - agesDiffer
-			n.noteMemory()
-		}
-	}
+func (n *Node) isOfThisRun(i store.Index) bool {
+	e := n.store.Entry(i)
+	return e.Version > n.memory.inherited && e.SavedAt >= n.startedAt && n.store.Guess(i) == store.Measured
 }
 
 func (n *Node) hearOutHolders() {
@@ -98,30 +79,38 @@ func (n *Node) hearOutHolders() {
 	})
 }
 
-// vouching is the device's word to others, of the versions whose successors it knows.
+// vouching is the device's word on its own items.
 func (n *Node) vouching() presence.Vouching {
+	v := presence.Vouching{Sum: n.store.Sum(n.self), Disk: n.memory.inherited + 1, Run: n.memory.earlier + 1}
 	if !n.news.Level() || len(n.memory.unheard) > 0 {
-		return presence.Vouching{From: n.now, Lowest: item.MaxVersion}
+		v.Disk = v.Run
 	}
-	n.followAges()
-	return presence.Vouching{From: n.memory.since, Lowest: max(n.memory.inherited+1, n.memory.first)}
+	return v
 }
 
-// knowsLatest reports whether an item is the device's own, and no run that it has forgotten can have edited it.
-// The number alone does not show that where an earlier release has signed a repeat or a restored version.
-func (n *Node) knowsLatest(e *store.Entry) bool {
-	m := &n.memory
-	return e.OwnerID == n.self && e.Version > m.inherited && e.SavedAt >= m.since && (len(m.unheard) == 0 || e.SavedAt >= n.startedAt)
+// vouchedAt returns when its owner last called an item's version the latest, or wire.LongAgo, and whether the run that wrote it did.
+func (n *Node) vouchedAt(i store.Index) (at time.Duration, byItsRun bool) {
+	switch e := n.store.Entry(i); {
+	case e.OwnerID != n.self:
+		return n.presence.VouchedAt(e.OwnerID, e.Version)
+	case n.isOfThisRun(i) || e.Version >= n.vouching().Disk:
+		return n.now, e.Version > n.memory.earlier
+	}
+	return wire.LongAgo, false
 }
 
-// levelWithOwnerAt returns when an item's version was last known to be its owner's latest.
-func (n *Node) levelWithOwnerAt(i store.Index) time.Duration {
+// check returns how long ago this device was last known to have the owner's latest version, and whether that is only a lower bound.
+func (n *Node) check(i store.Index) (ago time.Duration, atLeast bool) {
 	e := n.store.Entry(i)
-	if n.news.Level() && n.knowsLatest(e) {
-		return n.now
+	at, byItsRun := n.vouchedAt(i)
+	// Word of a loss may come after checks with the disk that had forgotten.
+	if _, lostAt := n.presence.Starts(e.OwnerID); at <= e.SavedAt || !byItsRun && lostAt > wire.LongAgo {
+		return max(n.now-e.SavedAt, 0), n.store.Guess(i).AtLeast()
 	}
-	if _, lostAt := n.presence.Starts(e.OwnerID); e.SavedAt < lostAt {
-		return wire.LongAgo // word of the loss may have come after checks with the disk that had forgotten
-	}
-	return n.presence.VouchedAt(e.OwnerID, e.Version, e.SavedAt)
+	return n.now - at, !byItsRun
+}
+
+func (n *Node) checked(i store.Index) time.Duration {
+	ago, _ := n.check(i)
+	return ago
 }

@@ -26,7 +26,7 @@ const (
 // AppendBeacon writes this device's disk, now and then its name, and word of the devices that the neighbours have least of.
 func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
-	own.write(now, w)
+	own.write(w)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -89,7 +89,7 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 		w.Uint(0)
 	} else {
 		w.Age(d.heardAt-d.check.at+2*wordUnit, wordUnit)
-		d.check.write(now, w)
+		d.check.write(w)
 	}
 	if d.lostLately(now) {
 		w.Age(now-d.lostAt+2*wordUnit, wordUnit)
@@ -110,7 +110,7 @@ func (t *Table) repeatLosses(now time.Duration) {
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, vouching, name := readDisk(r), readVouching(now, r), r.Bytes(item.MaxOwnerBytes)
+	disk, vouching, name := readDisk(r), readVouching(r), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
@@ -119,7 +119,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		t.repeatLosses(now)
 	}
 	if sender.noteDisk(now, sender.session, disk); level {
-		sender.noteCheck(check{vouching, now})
+		t.noteCheck(sender, check{vouching, now})
 	}
 	if sender.name == "" && len(name) > 0 && item.IDOf(string(name)) == from && item.CheckOwner(string(name)) == nil {
 		sender.name = string(name)
@@ -129,7 +129,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		heardAt := now - r.Age(wordUnit)
 		checked := noCheck
 		if unchecked := r.Age(wordUnit); unchecked > 0 {
-			checked = check{readVouching(now, r), heardAt - unchecked + wordUnit}
+			checked = check{readVouching(r), heardAt - unchecked + wordUnit}
 		}
 		lostAgo := r.Age(wordUnit)
 		if !r.OK() || id == t.self {
@@ -157,7 +157,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 			d.noteDisk(lostAt, session, disk)
 		}
 		if level {
-			d.noteCheck(checked)
+			t.noteCheck(d, checked)
 		}
 	}
 }

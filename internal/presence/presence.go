@@ -30,8 +30,7 @@ type device struct {
 	heardAt   time.Duration // by anybody
 	airedAt   time.Duration // the heardAt that the neighbours have been told
 
-	check   check   // the latest
-	earlier []check // the latest that vouched for more than the next one
+	check check // the latest
 
 	*direct // nil unless its own frames have been heard
 }
@@ -52,6 +51,7 @@ type Table struct {
 	rand    *rand.Rand
 	byID    map[item.DeviceID]*device
 	list    []*device
+	ledgers map[item.DeviceID]*ledger // of each owner in the catalog
 	beacons int
 	twin    twin
 	proofs  proofs
@@ -60,7 +60,7 @@ type Table struct {
 // New returns an empty table for the named device and its disk.
 func New(name string, disk Disk, random *rand.Rand) *Table {
 	return &Table{
-		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{},
+		self: item.IDOf(name), name: name, disk: disk, rand: random, byID: map[item.DeviceID]*device{}, ledgers: map[item.DeviceID]*ledger{},
 		proofs: proofs{challengeAt: wire.Never},
 		twin:   twin{challengedAt: wire.LongAgo, answeredAt: wire.LongAgo, provedAt: wire.LongAgo},
 	}

@@ -9,59 +9,110 @@ import (
 )
 
 const (
-	vouchUnit = 100 * time.Millisecond
-	// Bounds this close together are taken for one, since word that goes round grows later at every hop.
-	sameBound = time.Second
-	// Earlier checks are kept for as long as doubt may spare a version by them. The number only bounds false word.
-	earlierFor, maxEarlier = time.Minute, 64
-	maxVouchedSecond       = uint64(item.MaxVersion >> item.VersionRandomBits)
+	// maxStates lets word count that an owner's next few writes have overtaken on its way.
+	maxStates = 4
+	// maxChecks only bounds false word: a check goes as soon as a later one covers as much.
+	maxChecks        = 16
+	maxVouchedSecond = uint64(item.MaxVersion>>item.VersionRandomBits) + 1
 )
 
-// Vouching says of which of its versions an owner knows every successor: those that pass both bounds.
-// A clock that changes while a device is off bends times, but no number that has been signed.
+// Vouching is an owner's word on its own items. It counts only for a device whose catalog has had the very same
+// versions of them, so it never covers one that the owner does not know, and it rests on no clock.
 type Vouching struct {
-	From   time.Duration // saved then or later
-	Lowest item.Version  // and numbered so or higher; it travels without its random bits, rounded up
+	Sum  uint32       // of those versions
+	Disk item.Version // those from this number up are new writes of its present disk
+	Run  item.Version // and these of its present run. Only they can have no successor that an image of the disk has forgotten
 }
 
-func (v Vouching) write(now time.Duration, w *wire.Writer) {
-	w.Age(now-v.From, vouchUnit)
-	w.Uint(min(uint64((v.Lowest+1<<item.VersionRandomBits-1)>>item.VersionRandomBits), maxVouchedSecond))
+// The numbers travel without their random bits, rounded up.
+func (v Vouching) write(w *wire.Writer) {
+	second := func(v item.Version) uint64 { return uint64(v+1<<item.VersionRandomBits-1) >> item.VersionRandomBits }
+	w.Fixed(uint64(v.Sum), 4)
+	w.Uint(second(v.Disk))
+	w.Uint(second(max(v.Run, v.Disk)) - second(v.Disk))
 }
 
-func readVouching(now time.Duration, r *wire.Reader) Vouching {
-	return Vouching{now - r.Age(vouchUnit), item.Version(r.Uint(maxVouchedSecond)) << item.VersionRandomBits}
+func readVouching(r *wire.Reader) Vouching {
+	sum, disk := uint32(r.Fixed(4)), r.Uint(maxVouchedSecond)
+	run := disk + r.Uint(maxVouchedSecond-disk)
+	return Vouching{sum, item.Version(disk) << item.VersionRandomBits, item.Version(run) << item.VersionRandomBits}
 }
 
-// check is a moment at which this device had all of another's news.
+// check is a moment at which this device had all of another's news, and that one's word then.
 type check struct {
 	Vouching
 	at time.Duration
 }
 
-var noCheck = check{Vouching{From: wire.Never}, wire.LongAgo}
+var noCheck = check{at: wire.LongAgo}
 
-func (c check) vouchedAt(version item.Version, savedAt time.Duration) time.Duration {
-	if savedAt < c.From || version < c.Lowest {
-		return wire.LongAgo
-	}
-	return c.at
+// ledger is what this device's catalog has had of one owner's items, and what that owner has said of it. Both are oldest first.
+type ledger struct {
+	states []state
+	checks []matched
 }
 
-// noteCheck keeps the check before it too, if that covers more: what a disk vouched for stays true when it is lost.
-func (d *device) noteCheck(c check) {
-	last := d.check
-	if c.at <= last.at {
+// state is a sum that the catalog has had. Each version below a number that is listed now was listed then.
+type state struct {
+	sum   uint32
+	below item.Version
+}
+
+// matched is a check whose sum was that of a state.
+type matched struct {
+	check
+	below item.Version
+}
+
+// Listed takes a version that has entered the catalog, and the sum of all of its owner's with it.
+func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
+	l := t.ledgers[owner]
+	if l == nil {
+		l = new(ledger)
+		t.ledgers[owner] = l
+	} else if l.states[len(l.states)-1].sum == sum {
 		return
 	}
-	switch c.From = max(c.From, d.lostAt); {
-	case (c.From - last.From).Abs() <= sameBound:
-		c.From = last.From
-	case last.From < min(c.From, last.at):
-		d.earlier = slices.DeleteFunc(d.earlier, func(old check) bool { return old.at < last.at-earlierFor })
-		d.earlier = append(d.earlier[max(len(d.earlier)+1-maxEarlier, 0):], last)
+	for at := range l.states {
+		l.states[at].below = min(l.states[at].below, version)
 	}
-	d.check = c
+	for at := range l.checks {
+		l.checks[at].below = min(l.checks[at].below, version)
+	}
+	l.states = appendLatest(l.states, state{sum, item.MaxVersion + 1}, maxStates)
+	if d := t.byID[owner]; d != nil {
+		t.match(d)
+	}
+}
+
+func appendLatest[T any](list []T, latest T, limit int) []T {
+	return append(slices.Delete(list, 0, max(len(list)+1-limit, 0)), latest)
+}
+
+func (t *Table) noteCheck(d *device, c check) {
+	if c.at > d.check.at {
+		d.check = c
+		t.match(d)
+	}
+}
+
+// match counts a device's latest word, if it is of a state that the catalog has had.
+// Earlier checks stay if they cover more: what a disk vouched for stays true when it is lost.
+func (t *Table) match(d *device) {
+	l := t.ledgers[d.id]
+	if l == nil {
+		return
+	}
+	at := slices.IndexFunc(l.states, func(s state) bool { return s.sum == d.check.Sum })
+	if at < 0 {
+		return
+	}
+	m := matched{d.check, l.states[at].below}
+	if d.lostAt > wire.LongAgo { // the owner itself may not know
+		m.Disk = m.Run
+	}
+	l.checks = slices.DeleteFunc(l.checks, func(old matched) bool { return old.Disk >= m.Disk && old.below <= m.below })
+	l.checks = appendLatest(l.checks, m, maxChecks)
 }
 
 // CheckedAt returns when this device last had all the news of another, or wire.LongAgo.
@@ -72,15 +123,14 @@ func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 	return wire.LongAgo
 }
 
-// VouchedAt is CheckedAt for one version of that device's, which was saved at a time. It counts only the checks that cover it.
-func (t *Table) VouchedAt(id item.DeviceID, version item.Version, savedAt time.Duration) time.Duration {
-	d := t.byID[id]
-	if d == nil {
-		return wire.LongAgo
+// VouchedAt returns when its owner last vouched for a version in the catalog, or wire.LongAgo, and whether the run that wrote it did.
+func (t *Table) VouchedAt(owner item.DeviceID, version item.Version) (at time.Duration, byItsRun bool) {
+	if l := t.ledgers[owner]; l != nil {
+		for _, c := range slices.Backward(l.checks) {
+			if c.Disk <= version && version < c.below {
+				return c.at, version >= c.Run
+			}
+		}
 	}
-	at := d.check.vouchedAt(version, savedAt)
-	for _, c := range d.earlier {
-		at = max(at, c.vouchedAt(version, savedAt))
-	}
-	return at
+	return wire.LongAgo, false
 }

@@ -62,6 +62,7 @@ type catalog struct {
 	names     []byte
 	owners    stringTable
 	ownerIDs  []item.DeviceID
+	sums      map[item.DeviceID]uint32
 	types     stringTable
 	rareTypes map[Index]string
 	proofs    map[Index][]byte      // encoded commits
@@ -74,7 +75,10 @@ type catalog struct {
 }
 
 func newCatalog() catalog {
-	c := catalog{table: make([]cell, 64), proofs: map[Index][]byte{}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{}}
+	c := catalog{
+		table: make([]cell, 64), sums: map[item.DeviceID]uint32{},
+		proofs: map[Index][]byte{}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
+	}
 	c.types.intern(nil)
 	return c
 }
@@ -103,6 +107,9 @@ func (c *catalog) OwnerNamed(id item.DeviceID) string {
 	}
 	return ""
 }
+
+// Sum is the same on devices that list the same versions of an owner's items.
+func (c *catalog) Sum(owner item.DeviceID) uint32 { return c.sums[owner] }
 
 // Type returns the item's content type.
 func (c *catalog) Type(i Index) string {
@@ -237,6 +244,7 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 	if e.Deleted || e.Version > item.MaxUnsignedVersion {
 		delete(c.proofs, i)
 	}
+	c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
 	e.measuredAt = c.guessed
 	c.largest = max(c.largest, size)

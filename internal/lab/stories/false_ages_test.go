@@ -439,3 +439,41 @@ func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testin
 		}
 	}
 }
+
+// The reader has forgotten which disk the owner had.
+func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *testing.T) {
+	const rounds = 20
+	for round := range uint64(rounds) {
+		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, 15*time.Second, true); wrongFor > 0 {
+			t.Fatalf("for %v it had just checked, and knew nothing of an edit", wrongFor)
+		}
+	}
+}
+
+// The simulator puts back an image of the whole disk. Nobody in reach has heard of the run that it has forgotten.
+func TestACheckThatAnImageCouldHaveMadeIsOnlyALowerBound(t *testing.T) {
+	s := begin(t, crew(3, 3000))
+	s.walk(hill, colleague)
+	s.Play(owner, scenario.Kill, scenario.Snapshot)
+	s.Place(owner, beside(hill, owner))
+	s.Play(owner, scenario.Start)
+	s.RunFor(10 * time.Second)
+	s.Save(owner, note)
+	editedAt := s.Now()
+	s.Play(owner, scenario.Kill, scenario.Rollback)
+	s.Place(owner, camp)
+	s.Play(owner, scenario.Start)
+	s.RunFor(time.Minute)
+	for _, device := range []int{owner, backup} {
+		if l := s.listing(device, note); l.Checked < s.Now()-editedAt && !l.CheckedAtLeast {
+			t.Errorf("device %d checked %v ago, and knows nothing of an edit %v ago", device, l.Checked, s.Now()-editedAt)
+		}
+	}
+	s.Save(owner, note)
+	s.RunFor(time.Minute)
+	for _, device := range []int{owner, backup} {
+		if l := s.listing(device, note); l.Checked > 15*time.Second || l.CheckedAtLeast {
+			t.Errorf("device %d checked a write of this run %v ago, with %+v", device, l.Checked, l.Caveats)
+		}
+	}
+}

@@ -10,25 +10,6 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 )
 
-// The simulator puts back an image of the whole disk. Nobody in reach has heard of the run that it has forgotten.
-func TestAnImageThatWasPutBackVouchesForNoEditThatWasSavedAmongStrangers(t *testing.T) {
-	s := begin(t, crew(3, 3000))
-	s.walk(hill, colleague)
-	s.Play(owner, scenario.Kill, scenario.Snapshot)
-	s.Place(owner, beside(hill, owner))
-	s.Play(owner, scenario.Start)
-	s.RunFor(10 * time.Second)
-	s.Save(owner, note)
-	editedAt := s.Now()
-	s.Play(owner, scenario.Kill, scenario.Rollback)
-	s.Place(owner, camp)
-	s.Play(owner, scenario.Start)
-	s.RunFor(time.Minute)
-	if checked := s.listing(backup, note).Checked; checked < s.Now()-editedAt {
-		knownbug.Expect(t, 142, "knows nothing of an edit").Errorf("it checked %v ago, and knows nothing of an edit %v ago", checked, s.Now()-editedAt)
-	}
-}
-
 // The backup cannot tell that its version is outdated, and it may be the last copy.
 func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
 	s := begin(t, crew(4, 3000))
@@ -79,16 +60,5 @@ func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
 	s.Place(colleague, beside(camp, colleague))
 	if s.RunFor(time.Minute); lacks() > 0 {
 		knownbug.Expect(t, 61, "are not up to date").Errorf("after a minute, %d of %d copies are not up to date", lacks(), maps)
-	}
-}
-
-// The reader has forgotten which disk the owner had.
-func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *testing.T) {
-	const rounds = 20
-	for round := range uint64(rounds) {
-		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, 15*time.Second, true); wrongFor > 0 {
-			knownbug.Expect(t, 328, "knew nothing of an edit").Errorf("for %v it had just checked, and knew nothing of an edit", wrongFor)
-			return
-		}
 	}
 }
