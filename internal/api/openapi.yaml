@@ -41,7 +41,7 @@ paths:
             Cairn-Checked-Ms:
               {required: true, description: Since this device was known to be level with the owner., schema: {type: integer, format: int64}}
             Cairn-Age-At-Least: {description: The age is only a lower bound., schema: {type: string, enum: ["true"]}}
-            Cairn-Checked-At-Least: {description: So is the time since the check., schema: {type: string, enum: ["true"]}}
+            Cairn-Checked-At-Least: {description: The time since the check is only a lower bound., schema: {type: string, enum: ["true"]}}
             Cairn-Age-Guessed: {description: The age is wrong if a wall clock changed while its device was off., schema: {type: string, enum: ["true"]}}
             ETag: {required: true, schema: {type: string}}
             Cairn-Place: {schema: {type: string}}
