@@ -51,7 +51,7 @@ func TestEdgesOfAPause(t *testing.T) {
 		return func(s *sample) {
 			s.Faults = append(s.Faults, Fault{140 * second, "pause", ada, 0}, Fault{150 * second, "resume", ada, 0})
 			for n, at := range times {
-				if s.put("", at, hazard, 9-n, Exchange{Version: int64(29 - n)}); at > 140 {
+				if s.put("", at, hazard, 9+n, Exchange{Version: int64(29 - n)}); at > 140 {
 					s.named[""].End = 151 * second
 				}
 			}

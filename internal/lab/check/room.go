@@ -147,7 +147,7 @@ func (c *Checker) judgeRoom(broken, excused *findings) {
 	}
 }
 
-// setAside returns the bytes of other owners' displaced and replaced bodies on a device's disk.
+// setAside returns the bytes of other owners' displaced bodies on a device's disk.
 func (c *Checker) setAside(device int32) (bytes int64) {
 	for b := range c.t.Bodies.All() {
 		if b.Device == device && b.SetAside && c.t.Items[b.Item].Owner != device {

@@ -141,7 +141,7 @@ type Body struct {
 	Digest       Digest
 	Device, Item int32
 	Bytes        int32 // with its commit, as a budget counts it; 0 if not recorded
-	SetAside     bool  // its file is that of a displaced or replaced body
+	SetAside     bool  // its file is that of a displaced body
 }
 
 // The faults that the checker understands. It ignores any other kind.

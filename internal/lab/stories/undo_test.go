@@ -190,8 +190,9 @@ func TestASpareSavesARepeatWhileTheOwnerIsAway(t *testing.T) {
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		const spare = newcomer
 		s := begin(t, crew(4, 5000))
-		s.walk(harbour, colleague, spare)
 		s.Save(owner, note)
+		s.RunFor(5 * time.Second)
+		s.walk(harbour, colleague, spare)
 		latest := s.Save(owner, note)
 		s.become(spare, owner)
 		s.RunFor(10 * time.Second)
