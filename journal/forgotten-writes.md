@@ -1,5 +1,7 @@
 # Asking the island, and keeping what a repeat hides
 
+[Another rule](order.md) has since replaced this one.
+
 ## Problem
 
 Three single faults gave a wrong answer or lost an edit.

@@ -1,5 +1,7 @@
 # One rule for an item's history
 
+[Another rule](order.md) has since replaced this one.
+
 ## Problem
 
 An owner that has forgotten must refuse to write, or fork. Five mechanisms guessed afterwards which side of a fork was the later: undoing,

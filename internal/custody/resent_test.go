@@ -1,9 +1,11 @@
 package custody
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/writing"
 )
 
@@ -150,4 +152,29 @@ func TestAWritesOwnHeadDoesNotPutItBelowTheOneBefore(t *testing.T) {
 	head.Body = nil
 	owner.writer().Note(head)
 	owner.expect(writing.Saved, next)
+}
+
+func TestTheRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testing.T) {
+	for name, edit := range map[string]writing.Request{"an edit": firstTry("2 trapped", "new"), "a deletion": {Name: "note", Delete: true}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, sent := c.devices[0], map[string]time.Duration{}
+			base := owner.save("note", "unsearched")
+			for n := range item.MaxPassed + 1 {
+				sent[fmt.Sprint(n)] = owner.refuse(firstTry("empty", fmt.Sprint(n)))
+			}
+			top := owner.expect(writing.Saved, edit).Version
+			owner.wipe()
+			c.run(time.Minute)
+			for n := range len(sent) {
+				old := keyed("empty", fmt.Sprint(n))
+				owner.expect(writing.NeedsDate, old)
+				old.SentOver = base
+				owner.expectUnconfirmed(writing.Superseded, c.repeatOf(old, sent[fmt.Sprint(n)]))
+			}
+			if got := owner.Highest(owner.KeyOf(0)); got != top {
+				t.Errorf("version %d is on top of %d", got, top)
+			}
+		})
+	}
 }

@@ -64,7 +64,7 @@ func TestACommitKeepsFieldsThatThisBuildDoesNotKnow(t *testing.T) {
 	if err != nil || !bytes.Equal(got.Append(nil), b) || !got.Extra.Has(TagUndated) || got.Extra.Has('l') {
 		t.Fatalf("got %+v, %v", got, err)
 	}
-	for _, bad := range []Extra{"", "a", c.Extra.With(202, strings.Repeat("x", maxExtraBytes))} {
+	for _, bad := range []Extra{"\x01", "\x01\x02a", c.Extra.With(202, strings.Repeat("x", maxExtraBytes))} {
 		c.Extra = bad
 		if _, _, err := ParseHead(c.Append(nil)); err == nil {
 			t.Errorf("%q parsed", bad)

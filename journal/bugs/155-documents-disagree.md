@@ -15,7 +15,6 @@ no longer disagree since other fixes rewrote one side. Only the passages were co
 | Promise | Why no fix was found |
 | --- | --- |
 | A fault never costs a right answer | It holds of one fault. When every disk that knew an order is lost, nothing is left to tell it. |
-| Every reader is told of a displaced version | Their number has no bound, and every table on a device must have one. It is about 6,000, and was 2,000. The holders list them all. |
 
 **The page's floors** cannot follow it to an address that is typed afresh, so that is now a stated limit. Take two people who open bo's page while bo is cut off, one of whom has read a newer version at ada's.
 The browser gives both the same empty storage and sends the same request, so neither bo nor its page can tell them apart. The test checks that no floor is there.
@@ -29,6 +28,8 @@ The browser gives both the same empty storage and sends the same request, so nei
 | The floor in the item's link (chosen) | It helps only when the link is carried over. It is not stored, since a mistyped one would hide the item for good. |
 
 An item's screen says that later changes may be missing "even if you saw them on another" device.
+
+**Displaced versions.** Readers were told of only about 6,000. Each item's highest notice is now always kept, which the catalog bounds, and a share of the notices takes as many messages as it needs.
 
 **Cost.** None.
 

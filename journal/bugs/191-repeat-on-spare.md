@@ -11,8 +11,9 @@ At first only the spare's disk knew which were which. After its loss, a finder's
 
 **Cost.** Earlier builds cannot read a commit with that flag.
 
-**Left, and open.** A write that was not saved before the spare lost its disk, and is repeated afterwards, seems to be from before the takeover. A finder's later version then stays on top, flagged, with the repeat displaced.
+**Left.** A write that was not saved before the spare lost its disk, and is repeated afterwards, seems to be from before the takeover. A finder's later version then stays on top, flagged, with the repeat displaced.
 The new disk would need the time of the takeover, which no file or device has: each knows only when it heard of the revocation.
 
-**Test.** `TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest` and `TestASparesWriteStaysAboveAFindersLaterOne` failed before their fixes. `TestARepeatOnASpareIsPlacedByWhenItWasFirstSent` has the rule.
-`TestARepeatOnAWipedSpareStaysAboveAFindersLaterWrite` is expected to fail.
+So that order is unknowable. Both versions are kept, and readers are told of [a conflict](../order.md): no age settles a revoked key's version above one that is not. A write over a version that the spare has signed since the takeover counts as after it too.
+
+**Test.** `TestARepeatOnASpareBuriesNoLaterEditOfTheLostDevice` in `internal/fieldtest` and `TestASparesWriteStaysAboveAFindersLaterOne` failed before their fixes. The story beside the latter requires the conflict.

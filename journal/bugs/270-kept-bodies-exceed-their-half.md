@@ -6,12 +6,14 @@
 
 **Cause.** The half was checked only by the device that takes an unsigned write. But it is the old backup that keeps the replaced body, wherever the write goes.
 
-**Fix**, in part. A backup that cannot keep its version says so, and the write is then not saved (`no-room`). That ended 2 of the 6 cases that were tried.
+**First fix**, in part. A backup that cannot keep its version says so, and the write is then not saved (`no-room`). That ended 2 of the 6 cases that were tried.
 
 **Cost.** An undated edit is refused while its item's backup has its half full, even if others have room.
 
-**Still open.** A backup that is out of reach cannot object, and a write that is already signed, or a repair, may take any room as a last resort.
+**That left.** A backup that is out of reach cannot object, and a write that is already signed, or a repair, may take any room as a last resort.
 A kept body may not be dropped, so the excess would have to move to another device. That was not tried.
 The half itself can be too much: on seed 721244, kept bodies take 26% of a budget and backups 51%, which leaves no room for either of two items. The only other device that could take a backup would be as full.
 
-**Test.** `TestAnUndatedWriteIsNotSavedPastABackupThatCannotKeepWhatItReplaces` in `internal/custody` failed before. `TestSeedsBreakNoPromise` in `internal/lab/search` lets a failed read pass only if kept bodies take over half of the budget and leave no room for it. `TestKeptBodiesAndBackupsLeaveRoomForARead` there is marked.
+**Fix.** [A write with no date and no condition is refused](../order.md), so nothing is kept under one. What an earlier release has kept goes within its day.
+
+**Test.** `TestSeedsBreakNoPromise` in `internal/lab/search` no longer excuses such a read.

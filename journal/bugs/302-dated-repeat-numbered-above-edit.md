@@ -7,15 +7,15 @@ Readers got the older text while the owner stayed away. The edit was displaced, 
 
 **Cause.** The repeat was numbered from the owner's wall clock and its date, in whole seconds and with random low bits. A quick edit has only the next number after the first save.
 
-**Fix, in part.** Such a repeat is numbered 2 s before its first sending, by the slower of its owner's and its backup's clocks, and above the version that it says it was sent over.
+**First fix, in part.** Such a repeat is numbered 2 s before its first sending, by the slower of its owner's and its backup's clocks, and above the version that it says it was sent over.
 
-**Still open** if both clocks are ahead of the one that numbered the edit, or if the version that it was sent over, its first save and the edit all came within about a second.
+**That left it open** if both clocks are ahead of the one that numbered the edit, or if the version that it was sent over, its first save and the edit all came within about a second.
 Nothing in reach then differs from the case in which the first try never arrived, and the repeat is the latest write. The lowest number would put that one below every earlier version, with right clocks too.
 Numbering it just above what it was sent over would do the same whenever its client had missed a version. A key's own time (bug 378) is by one of the same clocks.
 A refusal would hit every write that was under way at the loss. The owner puts it right when it meets a holder.
 
 **Cost.** A repeat that is the latest write, and names no version, stays below one from the 3 s before it until its owner meets a holder. A backup's slow clock lengthens that span.
 
-**Test.** `TestADatedRepeatStaysBelowANewerEditAfterALostDiskWithAFastClock`, `TestADatedRepeatStaysBelowAnEditThatFollowedAtOnce` and `TestADatedRepeatGoesAboveWhatItWasSentOverWhateverTheClocksSay` in `internal/custody` failed before the fix.
-`TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` is expected to fail, as is `TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection`, for what bug 373 left.
-The fast clock on real processes failed before, and holds.
+**Fix.** [A repeat takes no number from a clock](../order.md). It stands two steps above what it was made over, and every new write at least four. A queued write keeps the number that it got when it was queued. A repeat whose client had missed a version is signed again once measured ages show it to be the later.
+
+**Test.** `TestADatedRepeatStaysBelowANewerEditThoughEveryClockInReachIsFast` and `TestAnImageThatIsPutBackWithNoClockStaysBelowACorrection` in `internal/custody` failed before.

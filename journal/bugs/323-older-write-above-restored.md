@@ -6,12 +6,13 @@
 
 **Cause.** `passesRestored` took a higher number for a later write, though the new disk had numbered its own writes knowing nothing of that one.
 
-**Fix, in part.** If the disk that restores a text also wrote it, a version that does not descend from that text, and is older than it, does not pass by its number.
+**First fix, in part.** If the disk that restores a text also wrote it, a version that does not descend from that text, and is older than it, does not pass by its number.
 The commit says so in one more bit, so this outlasts a further lost disk.
 
-**Still open** if the second disk is lost before the restore, or if it is lost after one whose age is only a lower bound. The older text is then on top, and the other is displaced.
+**That left it open** if the second disk is lost before the restore, or if it is lost after one whose age is only a lower bound. The older text is then on top, and the other is displaced.
 The numbers and the ages are then the same as if the exported text were the earlier, and only the restore had a slow clock. There the numbers are right, so going by the ages would only swap the victim.
 
-**Test.** `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` and `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` in `internal/custody` failed before the fix, as did both cases on real processes.
-`TestAnEditThatAnOldDiskHasForgottenGoesAboveItsRestore` and `TestALaterEditGoesAboveWhatASlowClockRestoresOnAnotherDisk` guard the other side.
-`TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores` and `TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound` are expected to fail.
+**Unknowable, and now flagged.** An export carries only what a wall clock said, and every disk that signed either text is gone. `restoreOnAThirdDisk` plays both orders, and the owner has the same facts in each. Both texts are kept, and readers are told of [a conflict](../order.md) until the owner writes again.
+
+**Test.** In `internal/custody`, `TestAWriteFromBeforeALostDiskStaysBelowALaterRestoredOne` and `TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne` failed before the first fix.
+`TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores` and `TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound` require the later text on top, or the conflict.

@@ -6,7 +6,6 @@
 
 **Cause.** An item's writes go in order, and a signed one is given up only for a higher version.
 
-**Fix.** Not tried. The deletion would have to be signed above the pending write, and descend from it in case a neighbour has that.
-Writing, staging and resuming all assume one pending version of an item, and the refusal loses nothing.
+**Fix.** A deletion passes the writes ahead of it that no client waits for and no neighbour is taking, queued or signed alike. It is numbered above them and descends from them, in case a neighbour has one. They are dropped once it is saved.
 
-**Test.** `TestADeletionPassesASignedWriteThatFindsNoRoom` is expected to fail.
+**Test.** `TestADeletionPassesASignedWriteThatFindsNoRoom` in `internal/custody` failed before.

@@ -7,14 +7,15 @@ Readers were not told. With the disk intact the repeat is `superseded`.
 
 **Cause.** Only the owner's disk noted a write that was never saved.
 
-**Fix, in part.** A commit names the undated writes of its item that came before it and were never saved, and those that its parent names. An owner that has the version back calls their repeats `superseded`.
+**First fix, in part.** A commit names the undated writes of its item that came before it and were never saved, and those that its parent names. An owner that has the version back calls their repeats `superseded`.
 The item's list would not do: an owner takes the newest entry from the commit, and asks nobody for it. The hashes use the field that format 1 had for its writes, so stored commits read as before.
 An owner that cannot get the version back may save the repeat. The edit is then displaced, and readers are told.
 
-**Still open** for all but an item's last 15 such writes, which is what the field holds; a commit near its limit in size holds fewer. Also for a write that only an earlier release noted, or whose first try was dated,
+**That left it open** for all but an item's last 15 such writes, which is what the field holds; a commit near its limit in size holds fewer. Also for a write that only an earlier release noted, or whose first try was dated,
 and once a wiped owner has written over a version that it could not get back. Refusing every undated write over a full commit would stop a released program's edits after a lost disk.
 
 **Cost.** 4 bytes for each such write, in every later version of its item. Earlier builds cannot read such a commit.
 
-**Test.** `TestTheUndatedRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk` in `internal/custody` failed before the fix, as did the case on real processes, which now holds. The tests beside it guard the other side.
-`TestTheEarliestOfManyRefusedWritesStaysBelowAnEditAfterALostDisk` is expected to fail.
+**Fix.** [An unknown key with no date and no condition gets 428](../order.md), however many such writes came before. The commit's field now names the writes that it replaced.
+
+**Test.** `TestAWipedOwnerSavesNoUndatedWrite` and `TestTheRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk` in `internal/custody`.

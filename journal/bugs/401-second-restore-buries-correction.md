@@ -7,9 +7,11 @@ Once its holder returned, all devices served the older text. The correction was 
 
 **Cause.** The second restore stands above the listed version, which is the first restore, and not above the exported one. That ranks it above the correction.
 
-**Fix.** **Open.** The second restore would have to inherit the first one's rank, but that is in the lost commit, and the catalog lists only its number.
+**At first left open.** The second restore would have to inherit the first one's rank, but that is in the lost commit, and the catalog lists only its number.
 
 **Tried.** Ranking the second restore just above the exported version. The correction then stays on top. But if the first restore had written over a wrong edit, that edit now goes on top instead.
 A fix needs the rank in the news of each restored version, which was not built.
 
-**Test.** `TestASecondRestoreOfALostOneBuriesNoCorrection` in `internal/custody` is expected to fail. `TestASecondRestoreOfALostOneStaysAboveWhatThatWroteOver` is the other side, which that attempt broke.
+**Fix.** [The rank is in the number](../order.md). A restore over other content is a new write, four steps or more above it. One over the same content, as the news shows, or over a deletion takes one step.
+
+**Test.** `TestASecondRestoreOfALostOneBuriesNoCorrection` in `internal/custody` failed before. `TestASecondRestoreOfALostOneStaysAboveWhatThatWroteOver` is the other side, which the first attempt broke.

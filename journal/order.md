@@ -1,0 +1,73 @@
+# Ordering writes by what they were made over
+
+## Problem
+
+Of 408 recorded bugs, 159 were about order (model-labelled), and several were caused by the fix before them. The owner worked out afterwards, from clocks and
+arrivals, which request had been sent first, and tried to recognise repeats that it had forgotten: by [lists of writes](history.md), by [asking its island](forgotten-writes.md),
+and by keeping what a doubtful write replaced. [The outbox](outbox.md) had an order of its own. Older text could still end on top in six known ways.
+
+## The rule
+
+A write says what it was made over, and a repeat goes over nothing else without proof. Only a write that is known to be new takes its number from a clock.
+A key with no date and no condition is refused (428), which is what lets the lists, the inquiry and the kept bodies go.
+
+A small model of three islands, played for every story of up to nine events, ruled out the simpler rules. Each failed with one lost disk.
+
+| Option | Story | Result |
+| --- | --- | --- |
+| Repeats numbered by the clock | write, edit, wipe, repeat among strangers | the old text wins |
+| Counters alone | write, edit, wipe, write among strangers | the new text loses |
+| One line for a disk's life | write, image, edit, put the image back, write | the edit is erased unseen |
+| No second signing | write, wipe, slow clock, write among strangers | the new text loses |
+| An undated key taken for new | such a write, wipe, edit, repeat | the edit is erased unseen |
+
+The tests of `internal/order` play such stories against the real package.
+
+## Where the build differs from that model
+
+| The model | Built | Why |
+| --- | --- | --- |
+| The whole commit is fixed when a request is read | Only a ticket is: run, arrival, base and lowest number | Just after a start the tip is not known, and a board in 1970 needs its backup's clock. A replay from an old card draws a new number within the same step, so it is a duplicate and no second body under one number |
+| A duplicate is displaced | A commit names its last 15 writes, at 4 bytes each | Every repeat after a lost disk would have alarmed readers ([bug 432](bugs/432-repeat-displaced-below-itself.md)) |
+| A step of 4,096 numbers | 262,144, and 8,192 above a version of a burst, which is odd | See below |
+| A repeat passes any tip below its base | It needs proof there too | That tip may be a later write by a slow clock, and the last release refused it |
+| Without proof the higher number stays | This disk's own write is signed again if the ages agree, and stays a conflict | Wipe, slow clock, write, restart ended well in the last release. A guess never undoes a second signing, so no rulings need be kept |
+| A queued write never takes a later clock | It does if its disk never knew the item | A clock that is put right after the queueing would bury it. The cost: an image, a slow clock and its correction together put a replay above an edit until the owner meets a holder |
+| `restore --overwrite` is a new write | So is any restore over other live content, whatever the flag | A second restore of the same content needs the flag too, and must stay low ([bug 401](bugs/401-second-restore-buries-correction.md)) |
+
+## The step
+
+A repeat must stay below every new write over its base, so the numbers that it can draw are those that such a write skips. Wide steps make ties rare, but run ahead of the clock in a burst,
+and a wiped owner's next write then loses.
+
+| Step | Two repeats over one base tie | 200 edits use |
+| --- | --- | --- |
+| 4,096 | 1 in 4,096 | 4 s of numbers |
+| 1,048,576 | 1 in a million | 15 minutes |
+| **262,144, or 8,192 in a burst** | 1 in 131,072, or 1 in 4,096 over a version of a burst | 9 s |
+
+These are computed. Ties are likelier than in the last release, where two writes of one second tied once in a million. They need two unsaved repeats over one version, on two disks that know nothing of each other.
+An owner that finds another line under its own number signs its body again, and the other is then displaced. Until the owner meets that holder, readers can get either.
+
+## Descent beyond eight ancestors
+
+| Option | Why not |
+| --- | --- |
+| More ancestors | Only moves the bound, and a commit must fit a frame |
+| Name only the lines that a known holder may have | Repairs make holders that the owner does not know |
+| A list of lines, fetched by each new backup | Most of the old lists' code, and unsigned |
+| **Keep one commit for every eight lines** | Chosen. Any saved commit that follows a body may erase it, so one answer settles the question and no chain is needed |
+
+The owner and each backup of the time keep these witnesses. A new backup is not sent the old ones, so if all those devices are away, the old version counts as displaced until one returns.
+The lists of earlier releases are dropped, so that goes for a version from over eight runs before the upgrade too.
+
+## Wrong guesses
+
+- Requests that came within 2 s were taken in the order of reading. On real processes a slow upload then erased a correction that had been sent 1 s after its head. The tolerance is now 50 ms, and only against a write that is already signed.
+- Two writes from one pause were ranked by which was read last. The earlier was on top in 4 runs of 4. They now rank by when they may have begun.
+- A waiting write's number was not random, so a client's base could name another disk's write. The stories of `internal/order` found that.
+- A signed write that a deletion passed counted as measured at time 0. One seed of 2,000 saved an old deletion over three edits.
+
+## Size
+
+Without tests, `history`, `writing`, `holding` and `outbox` lost 2,557 lines, and `order` and `item` gained 660.
