@@ -49,14 +49,14 @@ and a wiped owner's next write then loses.
 These are computed. Ties are likelier than in the last release, where two writes of one second tied once in a million. They need two unsaved repeats over one version, on two disks that know nothing of each other.
 An owner that finds another line under its own number signs its body again, and the other is then displaced. Until the owner meets that holder, readers can get either.
 
-## Descent beyond eight ancestors
+## Descent beyond eight lines and 15 writes
 
 | Option | Why not |
 | --- | --- |
 | More ancestors | Only moves the bound, and a commit must fit a frame |
 | Name only the lines that a known holder may have | Repairs make holders that the owner does not know |
 | A list of lines, fetched by each new backup | Most of the old lists' code, and unsigned |
-| **Keep one commit for every eight lines** | Chosen. Any saved commit that follows a body may erase it, so one answer settles the question and no chain is needed |
+| **Keep one commit for every eight lines or 15 writes** | Chosen. Any saved commit that follows a body may erase it, so one answer settles the question and no chain is needed |
 
 The owner and each backup of the time keep these witnesses. A new backup is not sent the old ones, so if all those devices are away, the old version counts as displaced until one returns.
 The lists of earlier releases are dropped, so that goes for a version from over eight runs before the upgrade too.
@@ -65,6 +65,7 @@ The lists of earlier releases are dropped, so that goes for a version from over 
 
 - Requests that came within 2 s were taken in the order of reading. On real processes a slow upload then erased a correction that had been sent 1 s after its head. The tolerance is now 50 ms, and only against a write that is already signed.
 - Two writes from one pause were ranked by which was read last. The earlier was on top in 4 runs of 4. They now rank by when they may have begun.
+- Fifteen marks seemed enough, since a repeat says that it is one. A first try that is sent again does not ([bug 510](bugs/510-resent-first-try.md)).
 - A waiting write's number was not random, so a client's base could name another disk's write. The stories of `internal/order` found that.
 - A signed write that a deletion passed counted as measured at time 0. One seed of 2,000 saved an old deletion over three edits.
 

@@ -2,11 +2,14 @@ package custody
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 	"example.com/cairn/internal/writing"
 )
 
@@ -46,4 +49,19 @@ func TestAWriteThatAnEarlierReleaseQueuedIsSavedOverAVersionOfFormat1(t *testing
 	owner.expect(writing.Saved, queued)
 	owner.crew.run(time.Minute)
 	owner.crew.expectOnTop("2 trapped")
+}
+
+func TestAWriteThatAnEarlierReleaseRefusedKeepsItsBase(t *testing.T) {
+	for edited, want := range map[bool]writing.Outcome{false: writing.Saved, true: writing.Unconfirmed} {
+		old, scratch := firstTry("empty", "old"), newCrew(t, 1, 2).devices[0]
+		scratch.expect(writing.Saved, old) // only to learn its mark
+
+		owner := newCrew(t, 1, 2).devices[0]
+		stamp := wire.Writer{2, 0, 0, 0, 0} // a first try, at the start of run 1
+		holding.WriteVersion(&stamp, owner.save("note", "unsearched"))
+		if owner.Store.SetNote("sent/"+strconv.FormatUint(uint64(scratch.head(0).Mark), 36), stamp); edited {
+			owner.save("note", "2 trapped")
+		}
+		owner.expect(want, old)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
@@ -174,6 +175,35 @@ func TestTheRepeatOfARefusedWriteStaysBelowAnEditAfterALostDisk(t *testing.T) {
 			}
 			if got := owner.Highest(owner.KeyOf(0)); got != top {
 				t.Errorf("version %d is on top of %d", got, top)
+			}
+		})
+	}
+}
+
+func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testing.T) {
+	for _, where := range []string{"beside its backup", "after a new edit", "among strangers"} {
+		t.Run(where, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, old := c.devices[0], firstTry("empty", "old")
+			owner.expect(writing.Saved, old)
+			for n := range 4 * item.MaxPassed {
+				owner.save("note", fmt.Sprint(n))
+			}
+			owner.save("note", "2 trapped")
+			if c.run(10 * time.Second); where == "among strangers" {
+				owner.wipeApart(0)
+				owner.expect(writing.Saved, old)
+				c.devices[1].island = 0
+			} else {
+				if owner.wipe(); where == "after a new edit" {
+					owner.save("note", "2 trapped")
+				}
+				owner.expectUnconfirmed(writing.Superseded, old)
+			}
+			c.run(time.Minute)
+			c.expectOnTop("2 trapped")
+			if c.expectHolders(store.Displaced, "empty"); owner.Displaced(owner.KeyOf(0)) != 0 {
+				t.Error("readers are told of a displaced version")
 			}
 		})
 	}

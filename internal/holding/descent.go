@@ -3,7 +3,6 @@ package holding
 import (
 	"time"
 
-	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -55,7 +54,7 @@ func (s *Shelf) askForEvidence(displaced []store.Body) {
 	w, asked := Message(opAskWitness, Anyone, 0), 0
 	for _, b := range displaced {
 		if d := &s.record(b).descent; d.sought && s.Now >= d.askAt && asked < claimsPerMessage && s.Commit(b) != nil {
-			writeClaim(&w, s.Commit(b))
+			writeQuestion(&w, s.KeyOf(b.Index), s.Commit(b))
 			if asked++; !s.awaitsEvidence(b) {
 				d.askAt = s.After(evidenceEvery)
 			}
@@ -63,27 +62,5 @@ func (s *Shelf) askForEvidence(displaced []store.Body) {
 	}
 	if asked > 0 {
 		s.Host.Send(w)
-	}
-}
-
-func (s *Shelf) hearAskWitness(m *Heard) {
-	for range claimsPerMessage {
-		id, line := readVersionID(&m.Reader), uint32(m.Fixed(4))
-		if c := s.Witness(id.Key, &item.Commit{Version: id.Version, Line: line}); m.OK() && c != nil {
-			m.reply(c.Append(Message(opWitness, m.From, 0)))
-		}
-	}
-}
-
-func (s *Shelf) hearWitness(m *Heard) {
-	c := s.readCommit(&m.Reader)
-	if c == nil || c.Version > s.Highest(c.Key()) { // it may never have been saved
-		return
-	}
-	i, _ := s.Store.Find(c.Key())
-	for _, b := range s.Of(i) {
-		if old := s.Commit(b); old != nil && s.isDisplaced(b) && history.Outlives(c, old) {
-			_ = s.Apply(b, history.Spent) // after a disk error it asks again
-		}
 	}
 }

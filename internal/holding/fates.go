@@ -59,7 +59,7 @@ func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 		}
 		if judged && fate == history.Displaced && s.Commit(b) != nil && s.witnesses.over(s.KeyOf(i), s.Commit(b)) != nil {
 			fate = history.Spent
-		} else if fate == history.Displaced && other != nil && len(other.Ancestry) == item.MaxAncestors {
+		} else if fate == history.Displaced && other != nil && (len(other.Ancestry) == item.MaxAncestors || len(other.Passed) == item.MaxPassed) {
 			s.seekEvidence(b)
 		}
 		if fate != history.Spent || b.Role != store.Pinned {

@@ -28,8 +28,8 @@ const (
 	OpRelay                     // a route, and a message for a device out of direct reach
 	OpShow                      // timing and commit of a claimed body, for one more verdict
 	OpWanted                    // key, version: its owner needs this displaced body
-	opAskWitness                // key, version and line of each displaced body: who has a commit that follows it?
-	opWitness                   // such a commit
+	opAskWitness                // key, version, line and mark of each old write: who has a commit that follows it?
+	opWitness                   // such a commit, or nothing
 	opSummary                   // a checksum of each share of the notices
 	opNotices                   // a page of one share: the numbers of both, then each key, version and state
 	opRelayed                   // an opRelay has come this far
@@ -87,10 +87,6 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		h.Notices.hearSummary(&m)
 	case opNotices:
 		h.Notices.hearShare(&m)
-	case opAskWitness:
-		h.Shelf.hearAskWitness(&m)
-	case opWitness:
-		h.Shelf.hearWitness(&m)
 	case opRelayed:
 		h.hearRelayed(&m)
 	case OpRelay:
@@ -113,6 +109,10 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 		h.relief.hearMove(m)
 	case OpWanted:
 		h.Repairs.hearWanted(m)
+	case opAskWitness:
+		h.Shelf.hearAskWitness(m)
+	case opWitness:
+		h.Shelf.hearWitness(m)
 	case opAskDiscards:
 		h.Notices.hearAskDiscards(m)
 	case opDiscards:

@@ -7,6 +7,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 const (
@@ -15,16 +16,22 @@ const (
 	maxWitnesses = 4096
 )
 
-// witnesses are commits that have outlasted their bodies. A commit names only its last few lines, so whoever pins
-// an item keeps one for each stretch of them, which shows under the owner's signature that those were seen.
+// witnesses are commits that have outlasted their bodies. A commit names only its last few lines and writes, so whoever
+// pins an item keeps one for each stretch of them, which shows under the owner's signature that those were replaced.
 type witnesses struct {
-	store *store.Store
-	of    map[item.Key][]*item.Commit
-	all   []*item.Commit // oldest first
+	store    *store.Store
+	of       map[item.Key][]*item.Commit
+	all      []*item.Commit // oldest first
+	answered map[question]bool
+}
+
+type question struct {
+	mark   item.Mark
+	holder item.DeviceID
 }
 
 func loadWitnesses(s *store.Store) *witnesses {
-	ws := &witnesses{store: s, of: map[item.Key][]*item.Commit{}}
+	ws := &witnesses{store: s, of: map[item.Key][]*item.Commit{}, answered: map[question]bool{}}
 	for _, note := range s.Notes(witnessNotes) {
 		if c, _, err := item.ParseHead(note); err == nil {
 			ws.all = append(ws.all, c)
@@ -38,18 +45,27 @@ func loadWitnesses(s *store.Store) *witnesses {
 }
 
 func (ws *witnesses) over(key item.Key, old *item.Commit) *item.Commit {
-	return First(ws.of[key], func(c *item.Commit) bool { return history.Outlives(c, old) })
+	return First(ws.of[key], func(c *item.Commit) bool { return history.Outlives(c, old) || c.Passes(old.Mark) })
 }
 
-// consider keeps a saved version's commit, if its successor may have no room for a line that no witness names.
+// consider keeps a saved version's commit, if its successor may have no room for a line or a write that no witness names.
 func (ws *witnesses) consider(s *item.Sealed) {
-	if len(s.Ancestry) < item.MaxAncestors {
+	var oldest []*item.Commit
+	if n := len(s.Ancestry); n == item.MaxAncestors {
+		oldest = append(oldest, &item.Commit{Line: s.Ancestry[n-1].Line, Version: s.Ancestry[n-1].Last})
+	}
+	if n := len(s.Passed); n == item.MaxPassed {
+		oldest = append(oldest, &item.Commit{Version: item.MaxVersion, Mark: item.Mark(s.Passed[n-1])})
+	}
+	if slices.ContainsFunc(oldest, func(old *item.Commit) bool { return ws.over(s.Key(), old) == nil }) {
+		ws.keep(CommitOf(s))
+	}
+}
+
+func (ws *witnesses) keep(c *item.Commit) {
+	if slices.ContainsFunc(ws.of[c.Key()], func(kept *item.Commit) bool { return kept.Version == c.Version }) {
 		return
 	}
-	if oldest := s.Ancestry[item.MaxAncestors-1]; ws.over(s.Key(), &item.Commit{Line: oldest.Line, Version: oldest.Last}) != nil {
-		return
-	}
-	c := CommitOf(s)
 	ws.all, ws.of[c.Key()] = append(ws.all, c), append(ws.of[c.Key()], c)
 	ws.note(c, c.Append(nil))
 	if gone := ws.all[0]; len(ws.all) > maxWitnesses {
@@ -70,4 +86,64 @@ func (s *Shelf) Witness(key item.Key, old *item.Commit) *item.Commit {
 		}
 	}
 	return s.witnesses.over(key, old)
+}
+
+// Replaced reports whether a commit here shows that a write has been saved or dropped, and another has taken its place.
+func (s *Shelf) Replaced(key item.Key, mark item.Mark) bool {
+	if held := s.HeldOf(key); held.Version != 0 && s.Commit(held) != nil && s.Commit(held).Passes(mark) {
+		return true
+	}
+	return slices.ContainsFunc(s.witnesses.of[key], func(c *item.Commit) bool { return c.Passes(mark) })
+}
+
+// AskAbout asks the neighbours, and a holder that may be 0, for a witness that names a write.
+func (s *Shelf) AskAbout(key item.Key, mark item.Mark, holder item.DeviceID) {
+	for _, to := range slices.Compact([]item.DeviceID{Anyone, holder}) {
+		w := Message(opAskWitness, to, uint64(mark))
+		writeQuestion(&w, key, &item.Commit{Mark: mark})
+		s.Send(to, w, to != Anyone && s.Peer(to).Quality < GoodLink)
+	}
+}
+
+// Answered reports whether that holder has done so.
+func (s *Shelf) Answered(mark item.Mark, holder item.DeviceID) bool {
+	return s.witnesses.answered[question{mark, holder}]
+}
+
+func writeQuestion(w *wire.Writer, key item.Key, old *item.Commit) {
+	VersionID{key, old.Version}.Write(w)
+	w.Fixed(uint64(old.Line), 4)
+	w.Fixed(uint64(old.Mark), 8)
+}
+
+func (s *Shelf) hearAskWitness(m *Heard) {
+	for range claimsPerMessage {
+		id, line, mark := readVersionID(&m.Reader), uint32(m.Fixed(4)), item.Mark(m.Fixed(8))
+		if !m.OK() {
+			return
+		}
+		if c := s.Witness(id.Key, &item.Commit{Version: id.Version, Line: line, Mark: mark}); c != nil {
+			m.reply(c.Append(Message(opWitness, m.From, m.Token)))
+		} else if m.To != Anyone {
+			m.reply(Message(opWitness, m.From, m.Token))
+		}
+	}
+}
+
+func (s *Shelf) hearWitness(m *Heard) {
+	SetBounded(s.witnesses.answered, question{item.Mark(m.Token), m.From}, true)
+	c := s.readCommit(&m.Reader)
+	if c == nil || c.Version > s.Highest(c.Key()) { // it may never have been saved
+		return
+	}
+	i, _ := s.Store.Find(c.Key())
+	if s.Owns(i) {
+		s.witnesses.keep(c)
+		s.owner.Reconsider(i)
+	}
+	for _, b := range s.Of(i) {
+		if old := s.Commit(b); old != nil && s.isDisplaced(b) && (history.Outlives(c, old) || c.Passes(old.Mark)) {
+			_ = s.Apply(b, history.Spent) // after a disk error it asks again
+		}
+	}
 }

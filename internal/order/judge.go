@@ -26,13 +26,14 @@ func (tip Tip) isOtherThan(try Try) bool {
 
 // Write is one whose turn has come.
 type Write struct {
-	Mark    item.Mark
-	Ticket  Ticket
-	Since   time.Duration // Try.Since of its latest request in this run, or Unknown
-	Names   bool          // its condition names the tip
-	Creates bool          // as in Try
-	Queued  bool          // it has waited in the outbox, for a time that some clock can tell
-	Repeat  bool          // its client has given up an earlier try
+	Mark     item.Mark
+	Ticket   Ticket
+	Since    time.Duration // Try.Since of its latest request in this run, or Unknown
+	Names    bool          // its condition names the tip
+	Creates  bool          // as in Try
+	Queued   bool          // it has waited in the outbox, for a time that some clock can tell
+	Replaced bool          // some saved commit passes it
+	Repeat   bool          // its client has given up an earlier try
 }
 
 // Verdict says what is to be done with a write.
@@ -53,7 +54,7 @@ func Judge(run Run, w Write, tip Tip) Verdict {
 	switch c := tip.Commit; {
 	case c != nil && c.Mark == w.Mark:
 		return IsTip
-	case c != nil && c.Passes(w.Mark):
+	case c != nil && c.Passes(w.Mark), w.Replaced:
 		return Superseded
 	}
 	switch p := place(run, w, tip); {
@@ -137,9 +138,12 @@ func (tip Tip) written(run Run) (from, to time.Duration) {
 	return tip.At, tip.At + leeway
 }
 
-// seemsLater is for first tries, which nobody can send anew without the risk of a double. A repeat whose order is unknown is refused.
+// seemsLater is for what may be first tries, which nobody can send anew without the risk of a double. A repeat whose order is unknown is refused.
 func seemsLater(run Run, w Write, tip Tip) bool {
 	t := w.Ticket
+	if t.Kind == Undated { // its base outranks the tip in any case
+		return tip.Version < t.Base && (tip.Ticket == nil || tip.Ticket.Run != t.Run && tip.Ticket.Seq < t.Seq)
+	}
 	if t.Kind != First || t.Restore {
 		return false
 	}

@@ -12,8 +12,9 @@ import (
 type Saved struct {
 	*item.Commit
 	history.Timing
-	Ticket  *Ticket // of its write, or of the one that it only restores, if this disk has signed that
-	Revoked bool    // written with a key that the owner's has replaced
+	Ticket   *Ticket // of its write, or of the one that it only restores, if this disk has signed that
+	Revoked  bool    // written with a key that the owner's has replaced
+	Replaced bool    // some saved commit passes its write
 	// Inherited says that it was first sent before its signer took a lost device's place, so that one may have written after it.
 	Inherited bool
 }
@@ -35,6 +36,11 @@ func Resolve(run Run, saved []Saved) Resolution {
 		commits[n] = s.Commit
 	}
 	r := Resolution{Top: saved[0], Fates: history.Fates(commits)}
+	for _, s := range saved[1:] {
+		if s.Replaced {
+			r.Fates[s.Version] = history.Spent
+		}
+	}
 	rivals := slices.DeleteFunc(saved[1:], func(s Saved) bool { return r.Fates[s.Version] != history.Displaced })
 	for _, s := range rivals {
 		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(s, r.Top) {
@@ -64,7 +70,7 @@ func prove(run Run, lower, higher Saved) placing {
 			return unproven
 		}
 		return earlier
-	case higher.Revoked && !lower.Revoked && !lower.Inherited && !onlyRestores(lower), lower.Passes(history.MarkOf(higher.Commit)):
+	case higher.Revoked && !lower.Revoked && !lower.Inherited && !onlyRestores(lower), lower.Passes(history.MarkOf(higher.Commit)), higher.Replaced:
 		return later
 	case higher.IsRestored() && higher.Restore.Over == lower.Version:
 		return earlier
@@ -114,7 +120,10 @@ func outranks(lower, higher Saved) bool {
 		return false
 	}
 	// What a disk signs comes after what it has forgotten, unless it was taken out and put back. A second signing is not undone by a guess.
-	return lower.Ticket != nil && !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack)
+	if lower.Ticket != nil {
+		return !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack)
+	}
+	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && lower.At > written+lag // the owner's clock has had no part in these
 }
 
 // sawContent reports whether a version descends from the one that another restores.

@@ -39,6 +39,7 @@ type dispute struct {
 	shown    []shown
 	fates    map[item.Version]history.Fate // nil while it is undecided
 	waiting  []item.DeviceID               // holders that have been told so
+	asked    int                           // how often for a witness, since it was last decided
 	due      bool
 	decideAt time.Duration
 
@@ -180,7 +181,7 @@ func (a *arbiter) decide(d *dispute) {
 	d.decideAt = a.Now + holding.ReviewEvery
 	saved := a.atHand(d)
 	sought := a.sought(d, saved)
-	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil {
+	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil || a.awaitsWitness(d) {
 		return
 	}
 	decision := order.Resolve(a.writer.run, saved)
@@ -207,7 +208,22 @@ func (a *arbiter) decide(d *dispute) {
 	for _, holder := range d.waiting {
 		a.partners.AskToCompare(holder)
 	}
-	d.fates, d.waiting, d.decideAt = decision.Fates, nil, wire.Never
+	d.fates, d.waiting, d.asked, d.decideAt = decision.Fates, nil, 0, wire.Never
+}
+
+// awaitsWitness asks the holder of a long line of writes whether the held version only repeats one of them.
+func (a *arbiter) awaitsWitness(d *dispute) (waits bool) {
+	head := a.writer.head(a.KeyOf(d.index))
+	for _, s := range d.shown {
+		if head != nil && d.asked < witnessAsks && len(s.Passed) == item.MaxPassed && s.Version < head.Version && !history.Outlives(head, s.Commit) && !a.shelf.Answered(head.Mark, s.holder) {
+			a.shelf.AskAbout(s.Key(), head.Mark, s.holder)
+			waits = true
+		}
+	}
+	if waits {
+		d.asked++
+	}
+	return waits
 }
 
 // atHand returns the commits of the item that are here or have been shown.
@@ -234,6 +250,7 @@ func (a *arbiter) atHand(d *dispute) (saved []order.Saved) {
 func (a *arbiter) describe(s order.Saved) order.Saved {
 	tookOver, _ := a.writer.tookOver()
 	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
+	s.Replaced = a.shelf.Replaced(s.Key(), history.MarkOf(s.Commit))
 	r := a.writer.receipts.byMark[s.Mark]
 	if s.IsRestored() && !s.Restore.Overwrites {
 		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]

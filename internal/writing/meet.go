@@ -86,7 +86,8 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	case known != nil && known.request != fresh.request && (known.version != 0 || w != nil):
 		return nil, Result{Outcome: KeyReused}
 	case known == nil || known.request != fresh.request:
-		if head := wr.head(fresh.key); r.needsDate() && (head == nil || head.Mark != fresh.mark() && !head.Passes(fresh.mark())) {
+		_, met := wr.metByEarlierRelease(fresh)
+		if head := wr.head(fresh.key); r.needsDate() && !met && (head == nil || head.Mark != fresh.mark() && !wr.shelf.Replaced(fresh.key, fresh.mark())) {
 			return nil, Result{Outcome: NeedsDate}
 		}
 		known = fresh
@@ -124,8 +125,10 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 	case r.Inherited:
 		known.ticket = wr.inheritedTicket(known.key, r)
 	default:
-		if known.version != 0 { // by an earlier release
-			try.Kind, try.Base = max(try.Kind, order.Guessed), max(try.Base, known.over)
+		if base, met := wr.metByEarlierRelease(known); met {
+			if try.Base = max(try.Base, base); try.Kind != order.Dated {
+				try.Kind = order.Guessed
+			}
 		}
 		if signed := wr.receipts.byVersion[holding.VersionID{Key: known.key, Version: wr.signed[known.key].Last}]; signed != nil && known.request != 0 {
 			try = try.Behind(wr.run, signed.ticket)
@@ -140,26 +143,6 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 		rest := slices.DeleteFunc(slices.Clone(wr.queues[w.key]), func(other *write) bool { return other == w })
 		wr.queues[w.key], wr.changed = slices.Insert(rest, placeIn(rest, w), w), true
 	}
-}
-
-// inheritedTicket puts the writes that an earlier release has queued in their order, in a run of their own. Each
-// was made over the version that the disk has, unless that is younger: both ages have come through the same starts.
-func (wr *Writer) inheritedTicket(key item.Key, r Request) order.Ticket {
-	last, tip := wr.receipts.last[key], wr.tip(key).Tip
-	try := order.Try{Kind: order.Guessed, Base: r.SentOver, Arrived: wr.Now - r.Waited, Wall: wr.Wall.Add(-r.Waited - ageError), Random: wr.Rand.Uint64()}
-	if r.First {
-		try.Kind = order.First
-	}
-	if r.SentWall.Before(try.Wall) {
-		try.Wall = r.SentWall
-	}
-	if ahead := wr.lastQueued(key); ahead != nil {
-		try.Arrived = max(try.Arrived, ahead.ticket.Latest+1)
-	}
-	if tip.At <= try.Arrived && tip.Version == wr.HeldOf(key).Version {
-		try.Base = max(try.Base, tip.Version)
-	}
-	return order.Admit(order.Run{Began: order.Unknown}, try, order.Tip{Version: try.Base}, last)
 }
 
 func (wr *Writer) tryOf(r Request) order.Try {

@@ -47,11 +47,12 @@ type receipt struct {
 	ending        ending
 
 	// An earlier release noted none of these.
-	key        item.Key
-	ticket     order.Ticket
-	about      keyHash // the queued write that it follows up, if any
-	cancels    bool    // it is a deletion that has dropped queued writes
-	undoesSent bool    // one of those may have left the device
+	key         item.Key
+	ticket      order.Ticket
+	about       keyHash // the queued write that it follows up, if any
+	cancels     bool    // it is a deletion that has dropped queued writes
+	overUnknown bool    // it was signed over a version that this disk had not signed
+	undoesSent  bool    // one of those may have left the device
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
@@ -61,8 +62,9 @@ type receipts struct {
 	byName    map[keyHash]*receipt
 	byMark    map[item.Mark]*receipt
 	byVersion map[holding.VersionID]*receipt
-	emptied   map[item.Key]*receipt     // the latest with that ending
-	last      map[item.Key]order.Ticket // as order.Admit takes it
+	emptied   map[item.Key]*receipt      // the latest with that ending
+	forgot    map[item.Key]time.Duration // when the disk last went over a version that it had not signed
+	last      map[item.Key]order.Ticket  // as order.Admit takes it
 }
 
 func hash(parts ...[]byte) (sum [8]byte) {
@@ -98,7 +100,7 @@ func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewI
 func loadReceipts(s *store.Store) *receipts {
 	rs := &receipts{
 		store: s, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
-		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{},
+		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]time.Duration{},
 	}
 	for name, note := range s.Notes(receiptNotes) {
 		r := &receipt{}
@@ -125,6 +127,9 @@ func (rs *receipts) index(r *receipt) {
 	}
 	if r.ending == emptied {
 		rs.emptied[r.key] = r
+	}
+	if r.overUnknown {
+		rs.forgot[r.key] = r.at
 	}
 	last := rs.last[r.key]
 	if r.ticket.Ceiling() > last.Ceiling() {
@@ -175,6 +180,7 @@ func (rs *receipts) forget(r *receipt) {
 	}
 	if rs.last[r.key].Seq == r.ticket.Seq && at == 0 { // so the item has no other
 		delete(rs.last, r.key)
+		delete(rs.forgot, r.key)
 	}
 	rs.store.SetNote(r.noteName(), nil)
 }
@@ -186,7 +192,7 @@ func (r *receipt) times() []*time.Duration {
 }
 
 func (r *receipt) flags() []*bool {
-	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent}
+	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, &r.overUnknown}
 }
 
 func (r *receipt) encode() (w wire.Writer) {

@@ -33,7 +33,7 @@ func (wr *Writer) sign(t turn) {
 	b := store.Body{Index: i, Version: s.Version, Partner: wr.Self, SavedAt: w.timing.At}
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
-		w.over = e.Version
+		w.over, w.overUnknown = e.Version, e.Version != 0 && t.tip.Ticket == nil
 	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted

@@ -16,6 +16,8 @@ import (
 const (
 	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
+	// witnessAsks is how often the owner asks for a witness before it goes on without.
+	witnessAsks = 6
 	// newsWithin is how soon a device has the news of its whole island.
 	newsWithin = time.Minute
 )
@@ -41,6 +43,7 @@ func (wr *Writer) judge(w *write, over tip) turn {
 	case w.sealed == nil && w.again == nil:
 		judged := w.forOrder()
 		t.holds, judged.Names = wr.meets(w, over)
+		judged.Replaced = wr.isPassed(w)
 		t.verdict = order.Judge(wr.run, judged, over.Tip)
 	}
 	return t
@@ -143,7 +146,7 @@ func (wr *Writer) prepare(t turn) bool {
 	case !wr.Host.Level():
 		w.awaitTipFrom(wr.Now)
 		return wr.Host.Alone() // then it calls out, in case somebody has just arrived
-	case w.again == nil && wr.awaitsTip(t):
+	case w.again == nil && (wr.awaitsTip(t) || wr.awaitsWitness(t)):
 	case t.verdict == order.IsTip && wr.isUnsynced(w.key): // it is not saved until it is synced here too
 		wr.Store.Flush()
 	default:
@@ -187,6 +190,27 @@ func (wr *Writer) awaitsTip(t turn) (waits bool) {
 	return true
 }
 
+// awaitsWitness holds a write back that names no base, while the holders are asked whether it is among those that the disk
+// has forgotten, and that the tip has no room to name. A proxy sends a first try again as it was.
+func (wr *Writer) awaitsWitness(t turn) bool {
+	w, head, partner := t.write, t.tip.Commit, wr.HeldOf(t.key).Partner
+	at, forgot := wr.receipts.forgot[w.key]
+	switch {
+	case !t.goes() || head == nil || len(head.Passed) < item.MaxPassed || wr.Host.Alone(),
+		w.IdempotencyKey == "" || w.SentOver >= head.Version || w.IfMatch != 0 || w.After != "",
+		t.tip.Ticket != nil && (!forgot || wr.Now > at+history.RepeatFor),
+		wr.shelf.Answered(w.mark(), partner):
+		return false
+	case w.asked > 0 && wr.Now < w.askedAt+2*holding.UrgentRetry:
+		return true
+	case w.asked == witnessAsks:
+		return false
+	}
+	w.asked, w.askedAt = w.asked+1, wr.Now
+	wr.shelf.AskAbout(w.key, w.mark(), partner)
+	return true
+}
+
 // isUnsynced reports whether the disk has yet to take what this device holds of an item.
 func (wr *Writer) isUnsynced(key item.Key) bool {
 	i, known := wr.Store.Find(key)
@@ -220,8 +244,5 @@ func (wr *Writer) conclude(t turn) bool {
 	return true
 }
 
-// isPassed reports whether the held version has taken a write's place.
-func (wr *Writer) isPassed(w *write) bool {
-	head := wr.head(w.key)
-	return head != nil && head.Passes(w.mark())
-}
+// isPassed reports whether a saved version has taken a write's place.
+func (wr *Writer) isPassed(w *write) bool { return wr.shelf.Replaced(w.key, w.mark()) }

@@ -2,7 +2,6 @@ package writing
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -62,6 +61,8 @@ type write struct {
 
 	recoverBy time.Duration // until when it waits for the version that it will replace
 	hurriedTo time.Duration // until when that has been asked for
+	askedAt   time.Duration // when it last asked for a witness
+	asked     int
 	behindAt  time.Duration // when it last waited for news or for that version, or 0
 	hopedAt   time.Duration // when it last had a prospect of a neighbour
 
@@ -96,15 +97,6 @@ func New(h *holding.Holder) *Writer {
 	wr.resumePending()
 	wr.dropOldNotes()
 	return wr
-}
-
-// dropOldNotes frees the log of what releases up to format 3 kept in order to place repeats.
-func (wr *Writer) dropOldNotes() {
-	for _, prefix := range []string{"list/", "gap/", "cut/", "sent/", "rulings/"} {
-		for _, name := range slices.Sorted(maps.Keys(maps.Collect(wr.Store.Notes(prefix)))) {
-			wr.Store.SetNote(name, nil)
-		}
-	}
 }
 
 // resumePending puts the writes that an earlier run signed at the front of their queues, as soon as they can be read.

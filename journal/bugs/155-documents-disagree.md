@@ -33,4 +33,4 @@ An item's screen says that later changes may be missing "even if you saw them on
 
 **Cost.** None.
 
-**Test.** `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` failed before the link had a floor. `TestReadersAreToldOfEveryDisplacedVersion` in `internal/custody` is expected to fail.
+**Test.** `TestThePageNeverGoesBackAtAnotherDevicesAddress` in `internal/page` failed before the link had a floor. `TestReadersAreToldOfEveryDisplacedVersion` in `internal/custody` failed before too.

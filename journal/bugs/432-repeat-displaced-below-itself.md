@@ -8,6 +8,6 @@
 
 **Fix.** [A commit outlives](../order.md) any lower signing of its own write, and of the 15 writes before it. Each holder sees that by itself, and erases the duplicate.
 
-**Limit.** A duplicate from over 15 writes back is displaced like any other version.
+**Limit.** A duplicate from over 15 writes back is displaced until a witness of it is in reach.
 
 **Test.** `TestADatedRepeatStaysBelowAnEditThatIsOutOfReach` and `TestAWriteThatWasSavedTwiceDisplacesNothing` in `internal/lab/stories`. The run of 640 processes was not repeated for this fix.
