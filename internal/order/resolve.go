@@ -43,7 +43,7 @@ func Resolve(run Run, saved []Saved) Resolution {
 	}
 	rivals := slices.DeleteFunc(saved[1:], func(s Saved) bool { return r.Fates[s.Version] != history.Displaced })
 	for _, s := range rivals {
-		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(s, r.Top) {
+		if p := prove(run, s, r.Top); p == later || p == unproven && outranks(run, s, r.Top) {
 			r = Resolution{Top: s, Again: true}
 		}
 	}
@@ -97,21 +97,23 @@ func isMeasured(s Saved) bool {
 	return s.Trust == history.Measured && !s.IsRestored() && !s.Extra.Has(item.TagUndated)
 }
 
-// isTwins reports whether a version that this disk did not sign was written during this run.
-func isTwins(run Run, s Saved) bool { return s.Trust == history.Measured && s.At > run.Began }
+// isTwins reports whether a version that this disk did not sign seems to have been written during this run.
+func isTwins(run Run, s Saved) bool { return s.Trust > history.SetBack && s.At > run.Began }
 
 // onlyRestores reports whether a version has the place of the one that it brings back.
 func onlyRestores(s Saved) bool { return s.IsRestored() && !s.Restore.Overwrites }
 
 // outranks reports whether the lower of two versions in conflict is the one for readers to get. Numbers come from wall
 // clocks too, so they give way where the ages and a second sign both speak against them. It stays a conflict.
-func outranks(lower, higher Saved) bool {
+func outranks(run Run, lower, higher Saved) bool {
 	written := higher.At + higher.Restore.Age
 	switch {
 	case lower.Revoked && !higher.Revoked, lower.Ticket != nil && higher.Ticket != nil:
 		return false
 	case isMeasured(lower) && isMeasured(higher):
 		return lower.At > written && !higher.Again
+	case lower.Ticket != nil && lower.Ticket.IsNewIn(run) && higher.Trust != history.Measured: // a bent age is likelier than a twin
+		return true
 	case onlyRestores(lower):
 		return lower.Restore.Own && !higher.Again && lower.Trust > history.SetBack && lower.At > written && !sawContent(higher, lower)
 	case onlyRestores(higher) && !higher.Again && lower.Version > higher.Restore.Over: // earlier releases left no step above a version
