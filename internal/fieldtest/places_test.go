@@ -200,7 +200,7 @@ func TestWhatWasSetByHandOutlivesEditsAndRepeats(t *testing.T) {
 	aide.reads("base/queued", "third")
 	aide.expectNear(atMill, "queued")
 	loseDisk()
-	put("m", f.path("maps"))
+	put("m", f.path("maps"), "--overwrite") // the plan was last saved over HTTP
 	base.expectNear(atGate, all)
 	base.expectNear(atQuay, "m/flood.geojson")
 
