@@ -48,7 +48,7 @@ var plantedBugs = []struct {
 	{"drop a displaced body", "holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
 	{"leave a displaced body on one disk", "holding", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
 	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, longSearch},
-	{"erase nothing under a deletion", "holding", "Apply", `if s.Store.Entry(b.Index).Deleted && fate == history.Spent { fate = history.Displaced }`, notErased, search},
+	{"erase nothing under a deletion", "holding", "letGo", `if s.Store.Entry(b.Index).Deleted && b.Role != store.Copy { s.Apply(b, history.Displaced); return }`, notErased, search},
 	{"date a write from its second signing", "writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},
 	{"take a repeat for a new write", "writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
 	{"let every repeat go over the tip", "order", "place", `return later`, savedOverLater, search},

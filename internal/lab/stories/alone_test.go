@@ -34,7 +34,7 @@ func TestALoneOwnerDoesNotWaitForAVersionThatItHasLost(t *testing.T) {
 	s.forgetTheBodies()
 	s.Play(owner, scenario.Mute)
 	s.RunFor(26 * time.Second)
-	s.expectQuickRefusals(firstSending(s.Edit(owner, note)))
+	s.expectQuickRefusals(s.Edit(owner, note))
 	s.End()
 }
 

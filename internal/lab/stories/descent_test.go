@@ -14,15 +14,8 @@ import (
 
 // lastWrites are the two ways in which a story's owner ends.
 var lastWrites = map[string]func(story) *sim.Call{
-	"edited":  func(s story) *sim.Call { return s.saveFirst(s.Edit(owner, note)) },
-	"deleted": func(s story) *sim.Call { return s.saveFirst(s.Delete(owner, owner, note)) },
-}
-
-// saveFirst marks a write as no repeat, so that nothing is kept under it.
-func (s story) saveFirst(write *sim.Call) *sim.Call {
-	s.T.Helper()
-	write.WriteRequest.First = true
-	return s.Expect(write, record.Saved)
+	"edited":  func(s story) *sim.Call { return s.Save(owner, note) },
+	"deleted": func(s story) *sim.Call { return s.Expect(s.Delete(owner, owner, note), record.Saved) },
 }
 
 // expectForgotten checks for a minute that no reader is told of a displaced version, and that a deletion has then erased it.
@@ -45,7 +38,7 @@ func (s story) editInManyRuns() {
 	for range item.MaxAncestors + 1 {
 		s.Play(owner, scenario.Kill, scenario.Start)
 		s.RunFor(5 * time.Second)
-		s.saveFirst(s.Edit(owner, note))
+		s.Save(owner, note)
 	}
 }
 
@@ -87,7 +80,7 @@ func TestAWriteThatNewsOvertookOnAStalledCardIsNotTakenForDisplaced(t *testing.T
 			s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: backup, Arg: 60_000})
 			edit := s.Edit(owner, note)
 			edit.WriteRequest.Wait = 20 * time.Second
-			s.saveFirst(edit)
+			s.Expect(edit, record.Saved)
 			s.Play(backup, scenario.Pause)
 			last(s)
 			s.RunFor(2 * time.Second)

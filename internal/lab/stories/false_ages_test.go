@@ -36,7 +36,6 @@ func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
 	}
 
 	write := s.Edit(owner, photo)
-	write.WriteRequest.First = true
 	s.Expect(write, record.Saved)
 	s.RunFor(3 * time.Minute)
 	for _, device := range []int{owner, colleague, far} {
@@ -355,7 +354,6 @@ func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
 	s.RunFor(10 * time.Second)
 	s.setClock(owner, -24*time.Hour)
 	write := s.Edit(owner, note)
-	write.WriteRequest.First = true
 	s.Expect(write, record.Saved)
 	if s.RunFor(time.Minute); s.listing(colleague, note).Checked > 15*time.Second {
 		t.Errorf("it last checked %v ago", s.listing(colleague, note).Checked)
@@ -376,7 +374,7 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	s.RunFor(time.Minute)
 	s.Expect(s.peek(owner, note), record.CatchingUp)
 	s.Drop = nil
-	s.saveFirst(s.Edit(owner, note))
+	s.Save(owner, note)
 	s.Expect(s.peek(owner, note), record.OK)
 }
 

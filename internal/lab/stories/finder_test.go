@@ -63,7 +63,6 @@ func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
 	deletion := b.Delete(owner, owner, note)
-	deletion.WriteRequest.First = true
 	b.Expect(deletion, record.Saved)
 	b.RunFor(10 * time.Second)
 	b.revoke(owner, colleague)

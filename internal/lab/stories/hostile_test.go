@@ -74,7 +74,7 @@ func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
 	}
 
 	// It writes under the owner's name, and plays its recording back with a bit changed in each frame.
-	s.Expect(firstSending(s.Edit(outsider, note)), record.NotSaved)
+	s.Expect(s.Edit(outsider, note), record.NotSaved)
 	s.Play(outsider, scenario.Kill)
 	s.RunFor(time.Second)
 	refused, random := s.Status(backup).Counters["frames_foreign"], rand.New(rand.NewPCG(1, 1))

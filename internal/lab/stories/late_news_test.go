@@ -123,7 +123,6 @@ func mergeWithABacklog(t *testing.T) (_ story, edit *sim.Call, readers []int) {
 		var writes []*sim.Call
 		for n := range 10 {
 			writes = append(writes, s.Write(backup, backup, first+n, 10))
-			writes[n].WriteRequest.First = true
 		}
 		for _, w := range writes {
 			s.Await(w)

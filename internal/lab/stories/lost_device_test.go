@@ -116,7 +116,7 @@ func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
 	b.Play(colleague, scenario.Kill, scenario.Start)
 	b.Play(owner, scenario.Kill, scenario.Start)
 	b.RunFor(10 * time.Second)
-	b.Expect(firstSending(b.Edit(owner, note)), record.NotSaved)
+	b.Expect(b.Edit(owner, note), record.NotSaved)
 	b.expectUntouched(write, sound...)
 	b.expectFlag(true, note, sound...)
 	b.expectFlag(false, 1, sound...)

@@ -55,7 +55,7 @@ func TestDisplacedBodiesLeaveRoomForNewWrites(t *testing.T) {
 	for n := range maps {
 		write := s.Edit(owner, n)
 		write.WriteRequest.Body, write.Unrecorded = []byte("see the new map"), true
-		s.saveFirst(write)
+		s.Expect(write, record.Saved)
 	}
 	s.Play(colleague, scenario.Kill)
 	s.walk(camp, owner)

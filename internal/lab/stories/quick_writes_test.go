@@ -3,6 +3,7 @@ package stories
 import (
 	"testing"
 
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/sim"
 )
 
@@ -16,7 +17,7 @@ func TestHundredsOfQuickWritesNeverPause(t *testing.T) {
 			writes = append(writes, s.Edit(owner, first+n))
 		}
 		for _, write := range writes {
-			if s.saveFirst(write); write.End-write.Start > 3000 {
+			if s.Expect(write, record.Saved); write.End-write.Start > 3000 {
 				t.Fatalf("write %d took %d ms", write.Item, write.End-write.Start)
 			}
 		}

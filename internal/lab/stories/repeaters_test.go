@@ -58,9 +58,3 @@ func (s story) repeatInVain(r repeater, first *sim.Call) *sim.Call {
 }
 
 func needsDate(c *sim.Call) bool { return c.WriteResult.Outcome == writing.NeedsDate }
-
-// firstSending has a write say that it is no repeat, as Cairn's clients do.
-func firstSending(c *sim.Call) *sim.Call {
-	c.WriteRequest.First = true
-	return c
-}

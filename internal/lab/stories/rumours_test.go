@@ -46,8 +46,8 @@ func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.spreadRumour(v, item.MaxUnsignedVersion)
 	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
-	s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
-	write = s.Expect(firstSending(s.Edit(owner, note)), record.Saved)
+	s.Expect(s.Edit(owner, note), record.Saved)
+	write = s.Expect(s.Edit(owner, note), record.Saved)
 	s.RunFor(5 * time.Second)
 	s.spreadRumour(v, item.Version(write.Version)+1)
 	for _, device := range []int{owner, backup, colleague} {
