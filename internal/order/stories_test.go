@@ -41,7 +41,7 @@ func (w *world) checkVerdict(n int, verdict order.Verdict) {
 		w.fail(firstTryRefused)
 	case verdict == order.Superseded:
 		w.fail(falselySuperseded)
-	case w.losses == 0 && (ticket.Kind == order.First && tip.Ticket.Kind == order.First || ticket.Base == tip.Version):
+	case w.losses == 0 && (w.writes[n].met && w.writes[top].met || ticket.Base == tip.Version):
 		w.fail(needlessRefusal)
 	}
 }

@@ -60,6 +60,7 @@ type write struct {
 	base   item.Version
 	absent bool // the item did not exist then
 	run    uint32
+	met    bool // the owner has read its first try, which said that it was one
 }
 
 type version struct {
@@ -156,7 +157,7 @@ func (w *world) send() int {
 	for n := range w.disk.queued.all() {
 		tip.Version = max(tip.Version, w.disk.receipts[n].ticket.Ceiling())
 	}
-	w.writes[w.nWrites] = write{w.now, tip.Version, tip.Version == 0 || tip.Deleted, w.run.ID}
+	w.writes[w.nWrites] = write{w.now, tip.Version, tip.Version == 0 || tip.Deleted, w.run.ID, false}
 	return w.nWrites
 }
 
@@ -191,7 +192,7 @@ func (w *world) meet(n int, try order.Try) bool {
 	case try.Kind == order.Undated && try.Base == 0 && !try.Creates: // 428
 		return false
 	default:
-		r.ticket = w.admit(try)
+		r.ticket, w.writes[n].met = w.admit(try), try.Kind == order.First
 	}
 	return !r.signed
 }
@@ -355,7 +356,7 @@ func (w *world) stretch(edits int, eachInItsRun bool) {
 		parent, w.disk.last, w.lastSigned = &c, ticket, item.Ancestor{Line: c.Line, Last: c.Version}
 	}
 	w.nWrites++
-	w.writes[w.nWrites], w.disk.receipts[w.nWrites] = write{sent: w.now, base: parent.Parent, run: w.run.ID}, receipt{ticket, true}
+	w.writes[w.nWrites], w.disk.receipts[w.nWrites] = write{sent: w.now, base: parent.Parent, run: w.run.ID, met: true}, receipt{ticket, true}
 	w.stretched = true
 	w.save(parent, version{write: w.nWrites, saw: top.saw, at: w.now, asNew: true}, &ticket)
 }

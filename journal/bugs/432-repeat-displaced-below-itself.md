@@ -10,4 +10,4 @@
 
 **Limit.** A duplicate from over 15 writes back is displaced until a witness of it is in reach.
 
-**Test.** `TestADatedRepeatStaysBelowAnEditThatIsOutOfReach` and `TestAWriteThatWasSavedTwiceDisplacesNothing` in `internal/lab/stories`. The run of 640 processes was not repeated for this fix.
+**Test.** `TestARepeatBelowItsFirstSaveLeavesNoBodyUntoldOrOnOneDevice`, in which readers were told of the duplicate before the fix, `TestADatedRepeatStaysBelowAnEditThatIsOutOfReach` and `TestAWriteThatWasSavedTwiceDisplacesNothing` in `internal/lab/stories`. The run of 640 processes was not repeated for this fix.

@@ -391,10 +391,17 @@ func TestARepeatBelowItsFirstSaveLeavesNoBodyUntoldOrOnOneDevice(t *testing.T) {
 			s.RunFor(time.Minute)
 			s.expectToRead(first, backup, colleague, newcomer, stranger)
 			s.expectReadersToBeTold(unseen.Version, backup, colleague, newcomer, stranger)
-			if again, older := s.keepers(repeat.Version), s.keepers(unseen.Version); len(again) > 0 || len(older) < 2 {
-				t.Errorf("the repeat is listed as displaced on %v, and the version that was written over on %v", again, older)
+			if again := s.keepers(repeat.Version); len(again) > 0 {
+				t.Errorf("the repeat is listed as displaced on %v", again)
 			}
-			s.End()
+			if ownerGoes != camp { // until they meet, no holder can know that the owner has lost its copy
+				s.Place(owner, camp)
+				s.RunFor(time.Minute)
+			}
+			if older := s.keepers(unseen.Version); len(older) < 2 {
+				t.Errorf("the version that was written over is on %v", older)
+			}
+			s.EndTogether()
 		})
 	}
 }
