@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 )
 
@@ -27,11 +26,9 @@ func beginMoves(t *testing.T, count int) (s story, notes []int) {
 
 func TestReadsDoNotWaitForBackupsThatAreOnlyMoved(t *testing.T) {
 	s, notes := beginMoves(t, 4)
-	open := s
-	open.T = knownbug.Expect(t, 393, "ended channel-busy")
 	for _, item := range notes {
 		before := s.Counters()["backups_made"]
-		open.Get(moveReader, item)
+		s.Get(moveReader, item)
 		if s.RunFor(5 * time.Second); s.Counters()["backups_made"] == before {
 			t.Fatal("no backups are being moved")
 		}
