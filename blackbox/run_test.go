@@ -60,8 +60,7 @@ func TestPromises(t *testing.T) {
 		t.Run("seed-"+text, func(t *testing.T) {
 			t.Parallel()
 			late := knownbug.Expect(t, 160, `^broken: slow-repair, in up to \d\d s$`) // late, but made
-			outbid := knownbug.Expect(late, 393, "^broken: unreadable-at-end, in one read that got channel-busy$")
-			judge(knownbug.Expect(outbid, 224, "^broken: class-starved: large and new: [1-9]"), record(t, c), required)
+			judge(knownbug.Expect(late, 224, "^broken: class-starved: large and new: [1-9]"), record(t, c), required)
 		})
 	}
 }
@@ -106,10 +105,6 @@ func judge(t testing.TB, r *Record, required []string) {
 	for _, rule := range verdict.Broken() {
 		if rule == "slow-repair" {
 			t.Errorf("broken: %s, in up to %d s", rule, verdict[rule].Longest/second)
-			continue
-		}
-		if breaches := verdict[rule].Broken; rule == "unreadable-at-end" && len(breaches) == 1 && strings.Contains(breaches[0], "/channel-busy though") {
-			t.Errorf("broken: %s, in one read that got channel-busy", rule)
 			continue
 		}
 		if verdict[rule].Shares == nil {

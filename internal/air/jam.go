@@ -14,8 +14,7 @@ import (
 
 // shares are the parts of a jammed channel for a device and its neighbours.
 var shares = [wire.Topics]float64{
-	wire.OfStates: 0.03, wire.OfChallenges: 0.01, wire.OfInquiries: 0.01,
-	wire.OfRelays: 0.01, wire.OfWants: 0.01, wire.OfReminders: 0.005,
+	wire.OfStates: 0.03, wire.OfChallenges: 0.01, wire.OfRelays: 0.01, wire.OfWants: 0.01, wire.OfReminders: 0.005,
 }
 
 const (

@@ -32,8 +32,8 @@ func TestInAJamEachTopicKeepsToItsShareHoweverManySpeak(t *testing.T) {
 }
 
 func TestTalkIsFreeAmongFewAndInAQuietCrowd(t *testing.T) {
-	free := talkAll(0, 0, wire.OfInquiries)
-	if few, quiet := talkAll(15, 0.9, wire.OfInquiries), talkAll(600, 0.15, wire.OfInquiries); few != free || quiet != free {
+	free := talkAll(0, 0, wire.OfRelays)
+	if few, quiet := talkAll(15, 0.9, wire.OfRelays), talkAll(600, 0.15, wire.OfRelays); few != free || quiet != free {
 		t.Errorf("a device alone gets %.4f of the air, but %.4f in a crew that talks much, and %.4f in a quiet crowd", free, few, quiet)
 	}
 }
@@ -44,9 +44,9 @@ func TestAJamIsOverSoonAfterItsTalk(t *testing.T) {
 	for ; now < time.Minute; now += tick {
 		s.HeardTalk(now, tick/4, 2, false)
 	}
-	s.Said(now, wire.OfInquiries, 10, 10_000)
+	s.Said(now, wire.OfRelays, 10, 10_000)
 	quietFrom := now
-	for at := s.MaySayAt(now, wire.OfInquiries); at > now; at = s.MaySayAt(now, wire.OfInquiries) {
+	for at := s.MaySayAt(now, wire.OfRelays); at > now; at = s.MaySayAt(now, wire.OfRelays) {
 		now = at
 	}
 	if waited := now - quietFrom; waited < time.Second || waited > 6*time.Second {

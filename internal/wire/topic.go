@@ -7,9 +7,8 @@ type Topic int
 const (
 	OfStates     Topic = iota // that are told ahead of a beacon, as for a greeting
 	OfChallenges              // for a sender's proof
-	OfInquiries
-	OfRelays    // of audits
-	OfWants     // that are too urgent for the lists' allowance
-	OfReminders // notices that are not new, and that nobody has asked for
-	Topics      // their number
+	OfRelays                  // of audits
+	OfWants                   // that are too urgent for the lists' allowance
+	OfReminders               // notices that are not new, and that nobody has asked for
+	Topics                    // their number
 )
