@@ -15,6 +15,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/longtest"
 )
 
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"cairn": main}) }
@@ -23,6 +24,12 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"cairn": main
 func TestClientCommands(t *testing.T) {
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata/client",
+		Condition: func(name string) (bool, error) {
+			if name != "slow" {
+				return false, fmt.Errorf("no such condition: %s", name)
+			}
+			return longtest.SlowWanted(), nil
+		},
 		Setup: func(env *testscript.Env) error {
 			crew := &scriptCrew{crewtest.New(), map[string]*crewtest.Device{}}
 			env.Defer(crew.Close)

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 )
 
 func TestAnOwnerThatStaysOnUndoesNoHandoverOfItsBackup(t *testing.T) {
+	longtest.Slow(t)
 	for _, restart := range []bool{false, true} {
 		c := newCrew(t, 1, 3)
 		owner, backup, stays := c.devices[0], c.devices[1], c.devices[2]

@@ -135,6 +135,7 @@ func TestASplitsNewsIsSentAboutOnce(t *testing.T) {
 }
 
 func TestNewsSendsNoMoreThanItIsAllowed(t *testing.T) {
+	longtest.Slow(t)
 	catalog := catalogOf(60_000)
 	a := newAir(t, 1, catalog, catalog, nil, nil, nil)
 	for _, a.frames = range []int{1, 0, 3} {

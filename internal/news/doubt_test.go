@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -134,6 +135,7 @@ func TestANeighbourThatLeavesWithItsNewsPutsNobodyInDoubt(t *testing.T) {
 
 // The holder is heard only in hushes, and there by chance. The bound is that of docs/promises.md.
 func TestDoubtFailsNoMoreOftenThanItsFormulaSays(t *testing.T) {
+	longtest.Slow(t)
 	const seeds = 1000
 	for _, p := range []float64{0.15, 0.3, 0.6} {
 		failed := 0

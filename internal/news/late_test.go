@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -39,6 +40,7 @@ func crawl(t *testing.T, seed uint64, devices int, busy bool, delayTo func(devic
 }
 
 func TestDoubtCountsFromWhenNewsEnteredTheIsland(t *testing.T) {
+	longtest.Slow(t)
 	for name, c := range map[string]struct {
 		devices, slowEvery int
 		delay              time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 )
 
 func expectNoPlace(t *testing.T, causes map[string]string) {
@@ -48,6 +49,7 @@ func readWithinBounds(t *testing.T, file []byte) Finding {
 }
 
 func TestNoFileHangsOrExhaustsTheReader(t *testing.T) {
+	longtest.Slow(t)
 	fill := func(text string, bytes int) string { return strings.Repeat(text, bytes/len(text)-100) }
 	packed := func(text string) string { return zipped("doc.kml", "<kml>"+fill(text, maxUnpackedBytes)+"</kml>") }
 	for name, c := range map[string]struct{ file, remark string }{

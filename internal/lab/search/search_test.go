@@ -12,6 +12,7 @@ import (
 )
 
 func TestSeedsBreakNoPromise(t *testing.T) {
+	longtest.Slow(t)
 	seeds := 20
 	if longtest.Wanted() {
 		seeds = 2000

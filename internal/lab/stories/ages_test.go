@@ -23,6 +23,7 @@ func (s story) restartWithClock(offBy time.Duration, devices ...int) {
 }
 
 func TestAgesAreRightSoonAfterAStartWithAWrongClock(t *testing.T) {
+	t.Parallel()
 	const untouched = 1
 	for name, offBy := range map[string]time.Duration{"a day fast": 24 * time.Hour, "a minute slow": -time.Minute, "in 1970": to1970} {
 		t.Run(name, func(t *testing.T) {
@@ -40,6 +41,7 @@ func TestAgesAreRightSoonAfterAStartWithAWrongClock(t *testing.T) {
 }
 
 func TestABoardStartsIn1970AgainAndAgain(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
@@ -59,6 +61,7 @@ func TestABoardStartsIn1970AgainAndAgain(t *testing.T) {
 
 // The visitor has measured only the older ages.
 func TestAVisitorsMeasuredAgesCorrectAWholeChainThatGuessed(t *testing.T) {
+	t.Parallel()
 	const devices, visitor, items = 5, 5, 5
 	s := begin(t, crew(devices+1, 3000, 3000, 3000, 3000, 3000))
 	savedAt := make([]time.Duration, items)
@@ -89,6 +92,7 @@ func TestAVisitorsMeasuredAgesCorrectAWholeChainThatGuessed(t *testing.T) {
 }
 
 func TestAGuessedAgeNeverReplacesAMeasuredOne(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.Save(owner, note)
 	savedAt := s.Now()
@@ -113,6 +117,7 @@ func (s story) expectLowerBound(got core.ReadResult, savedAt time.Duration) {
 }
 
 func TestAnAgeThatCannotBeKnownIsALowerBoundUntilOneIsMeasured(t *testing.T) {
+	t.Parallel()
 	for name, offBy := range map[string]time.Duration{"in 1970": to1970, "a day slow": -24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))
@@ -152,6 +157,7 @@ func TestAnAgeThatCannotBeKnownIsALowerBoundUntilOneIsMeasured(t *testing.T) {
 
 // Each start loses less than ages differ by anyway. Each has a younger version, which the earlier ones have not bent.
 func TestSmallErrorsOfManyStartsDoNotAddUp(t *testing.T) {
+	t.Parallel()
 	const starts = 20
 	sc := crew(3, 3000)
 	addItems(sc, owner, "later/", starts, 100)

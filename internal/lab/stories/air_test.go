@@ -57,6 +57,8 @@ func took(c *sim.Call) time.Duration { return time.Duration(c.End-c.Start) * tim
 // The reader returns to 104 m from the owner. Beyond it five devices, which the owner cannot sense, read each other's maps flat out.
 // At the greater distances the reader seldom or never understands them, but they still drown the owner.
 func TestAReaderBesideHiddenReadersLearnsOfAnEditWithinAMinute(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const reader, readerX, mapsEach, lanes = colleague, 104, 80, 4
 	for _, beyond := range []float64{120, 148, 160} {
 		t.Run(fmt.Sprint(beyond, "m"), func(t *testing.T) {
@@ -106,6 +108,7 @@ func TestAReaderBesideHiddenReadersLearnsOfAnEditWithinAMinute(t *testing.T) {
 }
 
 func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "plays a district for seven minutes")
 	sc, err := scenario.Overrides{Seed: new(seed + 2), BitsPerS: new(core.MinBitsPerSecond), Seconds: new(420), MeasureFromS: new(120)}.Load("small")
 	if err != nil {
@@ -121,6 +124,7 @@ func TestThePromisesHoldAtTheSlowestRate(t *testing.T) {
 }
 
 func TestOneOwnersFolderDoesNotDelayACrewmatesSave(t *testing.T) {
+	t.Parallel()
 	const crewmate, files, atOnce = 5, 200, 16
 	sc := crew(0)
 	addCrew(sc, scenario.CrewSize, camp)
@@ -158,6 +162,7 @@ func TestOneOwnersFolderDoesNotDelayACrewmatesSave(t *testing.T) {
 
 // The first few reads look further, on air that is still quiet.
 func TestAMissIsToldWithinASecondIfNobodyNearHasTheItem(t *testing.T) {
+	t.Parallel()
 	for name, crews := range map[string]int{"one crew": 1, "two crews": 2} {
 		t.Run(name, func(t *testing.T) {
 			const reads = 40
@@ -189,6 +194,7 @@ func TestAMissIsToldWithinASecondIfNobodyNearHasTheItem(t *testing.T) {
 }
 
 func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
+	t.Parallel()
 	sc := crew(4)
 	addItems(sc, owner, "maps/", 10, 100_000)
 	sc.Faults = []scenario.Fault{{At: time.Second, Kind: scenario.DiskFull, Device: newcomer}}
@@ -204,6 +210,7 @@ func TestADeviceWithAFullDiskAsksForNothing(t *testing.T) {
 }
 
 func TestAKeepThatHasOutgrownTheBudgetLeavesTheAirQuiet(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"lru", policy.Default} {
 		t.Run(name, func(t *testing.T) { outgrowTheBudget(t, name) })
 	}
@@ -236,6 +243,8 @@ func outgrowTheBudget(t *testing.T, policyName string) {
 
 // It takes 14 s on empty air.
 func TestIdleFillingGivesWayToAPatientReadFromADozenHops(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(0)
 	var reader int
 	for hop := range 13 {

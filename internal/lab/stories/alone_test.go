@@ -30,6 +30,7 @@ func (s story) forgetTheBodies() {
 }
 
 func TestALoneOwnerDoesNotWaitForAVersionThatItHasLost(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.forgetTheBodies()
 	s.Play(owner, scenario.Mute)
@@ -39,6 +40,7 @@ func TestALoneOwnerDoesNotWaitForAVersionThatItHasLost(t *testing.T) {
 }
 
 func TestALoneOwnerRefusesABurstOfWritesAtOnce(t *testing.T) {
+	t.Parallel()
 	const items = 26
 	s := begin(t, crew(3, slices.Repeat([]int{500}, items)...))
 	s.Play(owner, scenario.Mute)
@@ -52,6 +54,7 @@ func TestALoneOwnerRefusesABurstOfWritesAtOnce(t *testing.T) {
 }
 
 func TestALoneOwnersCallIsAnsweredByTheBackupOfAVersionThatItHasLost(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 5000))
 	s.forgetTheBodies()
 	s.Play(owner, scenario.Mute)

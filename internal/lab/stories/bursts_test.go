@@ -20,6 +20,7 @@ func withNotes(devices, notes int) *scenario.Scenario {
 }
 
 func TestABurstOfSmallWritesIsSavedBesideAnotherOwners(t *testing.T) {
+	t.Parallel()
 	const notes, atOnce, theirs = 200, 8, 200
 	sc := withNotes(3, notes+1)
 	sc.Items[theirs].Owner = colleague
@@ -38,6 +39,7 @@ func TestABurstOfSmallWritesIsSavedBesideAnotherOwners(t *testing.T) {
 
 // They take 4 s of the channel.
 func TestHundredsOfNotesAreRepairedBeforeASecondDiskIsLost(t *testing.T) {
+	t.Parallel()
 	const notes = 200
 	s := begin(t, withNotes(2, notes))
 	s.RunFor(30 * time.Second)

@@ -15,6 +15,7 @@ import (
 
 // Eight crews stand 98 m apart and read all the time, so that the links between them lose much.
 func TestAWipedOwnerWritesInALargeIslandOnBusyAir(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "plays a large district")
 	const devices, items = 60, 1000
 	random := rand.New(rand.NewPCG(seed, 0))

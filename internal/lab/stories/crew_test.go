@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/plan"
 )
 
@@ -55,6 +56,8 @@ func (s story) holdAll(devices, items []int, selection core.Selection) bool {
 }
 
 func TestTwoCrewsAtStagingEachLeaveWithTheirOwnBlock(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	t.Run("asking", func(t *testing.T) { tellStaging(t, true) })
 	t.Run("nobody asks", func(t *testing.T) { tellStaging(t, false) })
 }
@@ -121,6 +124,8 @@ func tellStaging(t *testing.T, asking bool) {
 }
 
 func TestOnBusyAirAllMembersAnswerAndASilentOneSoonStopsCounting(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const asks = 20
 	sc := crew(0)
 	members := addCrew(sc, scenario.CrewSize, camp)

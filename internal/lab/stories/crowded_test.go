@@ -23,6 +23,7 @@ func crowdedCrew() (sc *scenario.Scenario, colleaguesItem int) {
 }
 
 func TestBackupsThatLeaveNoRoomForAReadMoveOn(t *testing.T) {
+	t.Parallel()
 	sc, photo := crowdedCrew()
 	s := begin(t, sc)
 	s.RunFor(30 * time.Second)
@@ -37,6 +38,7 @@ func TestBackupsThatLeaveNoRoomForAReadMoveOn(t *testing.T) {
 }
 
 func TestABackupMovesOnFromACrowdedOutsiderToAMember(t *testing.T) {
+	t.Parallel()
 	sc, photo := crowdedCrew()
 	s := begin(t, sc)
 	s.Play(backup, scenario.Kill)
@@ -48,6 +50,7 @@ func TestABackupMovesOnFromACrowdedOutsiderToAMember(t *testing.T) {
 }
 
 func TestBackupsMoveOnFromACrowdedDeviceThatOnlyOthersLinkToTheirOwner(t *testing.T) {
+	t.Parallel()
 	sc, photo := crowdedCrew()
 	const relay = 4
 	for place, device := range []int{owner, newcomer, relay, colleague, backup} {
@@ -68,6 +71,7 @@ func TestBackupsMoveOnFromACrowdedDeviceThatOnlyOthersLinkToTheirOwner(t *testin
 }
 
 func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
+	t.Parallel()
 	sc, photo := crowdedCrew()
 	sc.Movement[owner] = mobility.Path{{Point: camp}, {Point: hill, T: 0.1}} // before it can move a backup
 	s := begin(t, sc)
@@ -90,6 +94,7 @@ func TestNobodyKeepsSendingWhatCannotFit(t *testing.T) {
 }
 
 func TestANewBackupGoesWhereItLeavesRoomForATransfer(t *testing.T) {
+	t.Parallel()
 	// The colleague and the newcomer have each other's backups. Neither would take a write, but only one would be crowded.
 	sc := crew(4, 35_000, 30_000, 27_000, 30_000)
 	sc.CopyBudgetBytes = 117_000
@@ -109,6 +114,7 @@ func TestANewBackupGoesWhereItLeavesRoomForATransfer(t *testing.T) {
 }
 
 func TestAnOutdatedBackupAndItsSuccessorDoNotFitBesideOtherBackups(t *testing.T) {
+	t.Parallel()
 	const second = 4 // another owner whose backups the same device has
 	sc := crew(5, 14_000, 7000, 7000, 5000)
 	sc.CopyBudgetBytes = 46_000

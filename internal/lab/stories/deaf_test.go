@@ -15,6 +15,7 @@ import (
 )
 
 func TestARadioThatCannotHearStopsNobodysReads(t *testing.T) {
+	t.Parallel()
 	const island, deaf, mate = 6, 6, 7
 	const far, absent, secret, busy = 0, 1, 2, 3
 	for name, exists := range map[string]bool{"it knows an edit more": true, "it knows an item more": false} {
@@ -52,6 +53,7 @@ func TestARadioThatCannotHearStopsNobodysReads(t *testing.T) {
 }
 
 func TestALinkThatWorksOneWayIsNamedUntilItIsMended(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	oneWay := func(device int) (names []string) {
 		for _, n := range s.Status(device).Neighbours {
@@ -78,6 +80,7 @@ func TestALinkThatWorksOneWayIsNamedUntilItIsMended(t *testing.T) {
 }
 
 func TestDoubtSparesWhatIsNotInDoubt(t *testing.T) {
+	t.Parallel()
 	const own, neighbours, distant = 1, 2, 3
 	sc := crew(5, 3000)
 	for n, device := range []int{colleague, newcomer, 4} {

@@ -43,6 +43,7 @@ func (s story) editInManyRuns() {
 }
 
 func TestAVersionFromManyRunsAgoIsNotTakenForDisplaced(t *testing.T) {
+	t.Parallel()
 	for name, last := range lastWrites {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 3000))
@@ -59,6 +60,7 @@ func TestAVersionFromManyRunsAgoIsNotTakenForDisplaced(t *testing.T) {
 }
 
 func TestAVersionThatWasForgottenManyRunsAgoIsStillDisplaced(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.walk(harbour, colleague, newcomer)
@@ -74,6 +76,7 @@ func TestAVersionThatWasForgottenManyRunsAgoIsStillDisplaced(t *testing.T) {
 }
 
 func TestAWriteThatNewsOvertookOnAStalledCardIsNotTakenForDisplaced(t *testing.T) {
+	t.Parallel()
 	for name, last := range lastWrites {
 		t.Run(name, func(t *testing.T) {
 			s := beginUnder(t, "lru", crew(3, 3000))

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name  string
 		disk  scenario.FaultKind
@@ -55,6 +56,7 @@ func TestAnOwnerWithAnEmptyOrOldDiskWritesWhereNobodyKnowsBetter(t *testing.T) {
 }
 
 func TestAnOwnerStartsWithNothingLeftButOneDamagedBody(t *testing.T) {
+	t.Parallel()
 	// Counted back from the end of a commit, which its signature takes.
 	const certificate, key = item.SignatureBytes + 1, item.SignatureBytes + 64 + 1
 	for name, places := range map[string][]int{"in its certificate": {certificate}, "in its key": {key}, "in both": {certificate, key}} {
@@ -72,6 +74,7 @@ func TestAnOwnerStartsWithNothingLeftButOneDamagedBody(t *testing.T) {
 }
 
 func TestTheOwnerNeverReturnsAndASpareTakesOver(t *testing.T) {
+	t.Parallel()
 	const spare = newcomer
 	s := begin(t, crew(4, 5000, 60_000))
 	s.Play(spare, scenario.Kill)
@@ -110,6 +113,7 @@ func TestTheOwnerNeverReturnsAndASpareTakesOver(t *testing.T) {
 }
 
 func TestABackupsDiskIsWiped(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 5000, 60_000, 200_000))
 	s.walk(harbour, backup)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
@@ -126,6 +130,7 @@ func TestABackupsDiskIsWiped(t *testing.T) {
 }
 
 func TestABackupIsMerelyOutOfReach(t *testing.T) {
+	t.Parallel()
 	// Under lru nothing is fetched ahead of a read, so any copy would be a needless backup.
 	s := beginUnder(t, "lru", crew(4, 5000, 60_000, 200_000))
 	s.walk(harbour, backup, newcomer)
@@ -140,6 +145,7 @@ func TestABackupIsMerelyOutOfReach(t *testing.T) {
 }
 
 func TestABackupIsDamagedTwoHopsFromItsOwner(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.Place(colleague, mobility.Point{X: 95})
 	s.Place(backup, mobility.Point{X: 190})
@@ -151,6 +157,7 @@ func TestABackupIsDamagedTwoHopsFromItsOwner(t *testing.T) {
 }
 
 func TestADamagedBackupIsMendedFromACopyWhileItsOwnerIsAway(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.Get(colleague, note)
 	s.walk(hill, owner)
@@ -162,6 +169,7 @@ func TestADamagedBackupIsMendedFromACopyWhileItsOwnerIsAway(t *testing.T) {
 }
 
 func TestADeviceStartsWithNothingLeftButOneDamagedBackup(t *testing.T) {
+	t.Parallel()
 	const size, certificate = 300, item.SignatureBytes + 1
 	s := begin(t, crew(2, size))
 	s.leaveOnlyADamagedBody(backup, size, certificate)

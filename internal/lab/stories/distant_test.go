@@ -27,6 +27,7 @@ func (s story) expectNewBackup() {
 
 // Nobody hears the backup until its count of starts has passed the one that it had.
 func TestRestartsHideARollback(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.Play(backup, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.RunFor(20 * time.Second)
@@ -43,6 +44,7 @@ func TestRestartsHideARollback(t *testing.T) {
 
 // The owner has had no time to note the backup's count, and the others have never heard it.
 func TestAnOwnerLosesPowerJustAfterAWriteToABackupThatIsThenRolledBack(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.walk(hill, colleague, newcomer)
 	s.Play(owner, scenario.Kill)
@@ -58,6 +60,7 @@ func TestAnOwnerLosesPowerJustAfterAWriteToABackupThatIsThenRolledBack(t *testin
 }
 
 func TestADistantPartnerThatHasOnlyRestartedKeepsItsBackup(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.chain(owner, colleague, newcomer, backup)
 	s.RunFor(time.Minute)
@@ -71,6 +74,7 @@ func TestADistantPartnerThatHasOnlyRestartedKeepsItsBackup(t *testing.T) {
 
 // The twins answer each other's challenges, so the neighbour never hears one of them twice in a row.
 func TestTheSecondOfTwoTwinsGetsNewsToo(t *testing.T) {
+	t.Parallel()
 	const spare = colleague
 	s := begin(t, crew(3, 3000))
 	s.Play(owner, scenario.Kill)
@@ -88,6 +92,7 @@ func TestTheSecondOfTwoTwinsGetsNewsToo(t *testing.T) {
 
 // The log is damaged too, which may leave the backup no trace of what it had.
 func TestADamagedBackupIsForgottenOutOfReach(t *testing.T) {
+	t.Parallel()
 	for spoiled := range 12 {
 		s := begin(t, crew(4, 3000))
 		s.walk(hill, backup)
@@ -106,6 +111,7 @@ func TestADamagedBackupIsForgottenOutOfReach(t *testing.T) {
 
 // Nobody on the way knew the old disk, so to them the word is nothing special.
 func TestTheFirstWordOfAWipedBackupIsLost(t *testing.T) {
+	t.Parallel()
 	onBothRadios(t, 4, 25*time.Second, func(s story, limit time.Duration) {
 		s.Play(colleague, scenario.Kill)
 		s.Play(newcomer, scenario.Kill)
@@ -124,6 +130,7 @@ func TestTheFirstWordOfAWipedBackupIsLost(t *testing.T) {
 
 // The only holder of the forgotten version has lost the time that it was off, so that version seems the younger.
 func TestTwoSlowClocksMakeAForgottenSaveLookTheLater(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
@@ -144,6 +151,7 @@ func TestTwoSlowClocksMakeAForgottenSaveLookTheLater(t *testing.T) {
 }
 
 func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
+	t.Parallel()
 	const spare = colleague
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, owner)
@@ -157,6 +165,7 @@ func TestTwoTwinsMeetWithNobodyElseAbout(t *testing.T) {
 
 // The twins cannot hear each other. The spare's write is stored and read, but its acknowledgement is lost.
 func TestATwinsWriteIsOvertakenBeforeItIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	const spare, opStored = colleague, 6
 	s := begin(t, crew(3, 3000))
 	s.chain(owner, backup, spare)

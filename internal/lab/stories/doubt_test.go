@@ -10,6 +10,7 @@ import (
 )
 
 func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {
+	t.Parallel()
 	const photo = 1
 	s := begin(t, crew(3, 3000, 3000))
 	s.Get(colleague, note)
@@ -53,6 +54,7 @@ func (s story) saysWhatDiffers(frame medium.Delivery) bool {
 
 // No notice crosses the second hop of a row. The map's owner is away, so it vouches for nothing.
 func TestDoubtIsOfOneOwnerAndEndsWithItsCause(t *testing.T) {
+	t.Parallel()
 	const row, away, awaysMap = 7, 7, 1
 	for name, end := range map[string]func(story){
 		"the news comes": func(s story) {

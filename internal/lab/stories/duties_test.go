@@ -9,9 +9,11 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 )
 
 func TestARunnerBringsASmallBodyWithItsNotice(t *testing.T) {
+	t.Parallel()
 	const runner = colleague
 	sc := crew(3, 46)
 	sc.Movement[runner] = mobility.Still(harbour)[0]
@@ -33,6 +35,7 @@ func TestARunnerBringsASmallBodyWithItsNotice(t *testing.T) {
 }
 
 func TestThirdHoldersTurnARepairIntoAPinThoughCachesAreFull(t *testing.T) {
+	t.Parallel()
 	const unread = 20
 	sc := crew(0)
 	sc.CopyBudgetBytes = 2_000_000
@@ -94,6 +97,8 @@ func TestThirdHoldersTurnARepairIntoAPinThoughCachesAreFull(t *testing.T) {
 
 // Nobody in the other crew reads the note, and their caches are full, so only an export brings it.
 func TestANewVersionReachesASecondGroupAtTheNextContact(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(0, 50_000)
 	sc.CopyBudgetBytes = 2_500_000
 	writers, others := addCrew(sc, 4, camp), addCrew(sc, 6, hill)
@@ -131,6 +136,7 @@ func TestANewVersionReachesASecondGroupAtTheNextContact(t *testing.T) {
 }
 
 func TestTheAirGoesQuietOnceUnreadItemsHaveFilledTheCaches(t *testing.T) {
+	t.Parallel()
 	sc, _, _ := twoBlocks()
 	s := begin(t, sc)
 	s.RunFor(5 * time.Minute)

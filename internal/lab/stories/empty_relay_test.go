@@ -12,6 +12,7 @@ import (
 
 // Two pairs are out of each other's reach until relays are switched on between them. Those need minutes for the catalog.
 func TestNoOldCopyOutlastsAMinuteBehindRelaysThatLackTheCatalog(t *testing.T) {
+	t.Parallel()
 	longtest.Slow(t)
 	const reader, mate, absent, firstRelay, matesNote = 2, 3, 4, 6, 1
 	for name, c := range map[string]struct {

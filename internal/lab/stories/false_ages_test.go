@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnOwnerVouchesOnlyForWhatItsDiskHasSaved(t *testing.T) {
+	t.Parallel()
 	const photo, far = 1, newcomer
 	sc := crew(4, 3000, 3000)
 	sc.Items[photo].Exists = false
@@ -66,6 +67,7 @@ func (s story) repeatUnderForgottenEdit(holder int) (editedAt time.Duration) {
 
 // The repeat is signed by the new disk, but stands in the order before it.
 func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
 	editedAt := s.repeatUnderForgottenEdit(backup)
@@ -87,6 +89,7 @@ func TestAnOwnerDoesNotVouchForARepeatFromBeforeItsDisk(t *testing.T) {
 
 // The other item's age grows because its older text is put back on top, and not because a clock missed that time.
 func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
+	t.Parallel()
 	const other = 1
 	s := begin(t, crew(4, 3000, 3000))
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
@@ -116,6 +119,7 @@ func TestAnOldTextThatIsSignedAgainMakesNoDiskSeemOlder(t *testing.T) {
 }
 
 func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Expect(s.ReadPatiently(colleague, note), record.OK)
 	s.walk(hill, colleague)
@@ -133,6 +137,7 @@ func TestAnOwnerWhoseDiskWasPutBackVouchesForNothingThatItForgot(t *testing.T) {
 }
 
 func TestAnOwnerThatHasRestartedVouchesAgainOnceItHasItsHoldersNews(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(time.Minute)
@@ -144,6 +149,7 @@ func TestAnOwnerThatHasRestartedVouchesAgainOnceItHasItsHoldersNews(t *testing.T
 }
 
 func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
+	t.Parallel()
 	const neighbours = 1
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
@@ -165,6 +171,7 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 
 // The newcomer's clock jumps after it has learned of the first item, and before the second is saved.
 func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
+	t.Parallel()
 	const first, second = 0, 1
 	s := begin(t, crew(4, 3000, 3000))
 	s.Play(colleague, scenario.Kill)
@@ -184,6 +191,7 @@ func TestANeighboursGuessChangesNoYoungerAge(t *testing.T) {
 }
 
 func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 3000))
 	s.Save(owner, note)
 	savedAt := s.Now()
@@ -195,6 +203,7 @@ func TestAnAgeThatAClockHasBentIsRightOrMarked(t *testing.T) {
 }
 
 func TestAGuessIsMarkedOnEveryDeviceUntilAMeasuredAgeComes(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
 	s.Save(owner, note)
@@ -215,6 +224,7 @@ func TestAGuessIsMarkedOnEveryDeviceUntilAMeasuredAgeComes(t *testing.T) {
 
 // The backup has the edit, and its word of that does not reach the owner.
 func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *testing.T) {
+	t.Parallel()
 	const other = 1
 	s := begin(t, crew(2, 3000, 3000))
 	s.Drop = func(frame medium.Delivery, to int) bool {
@@ -228,6 +238,7 @@ func TestAnOwnerInDoubtServesNothingUnderAWriteThatANeighbourMayHaveSaved(t *tes
 }
 
 func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Get(colleague, note)
 	s.walk(hill, colleague)
@@ -247,6 +258,7 @@ func TestAWipedOwnerInDoubtServesNoneOfItsEarlierItems(t *testing.T) {
 }
 
 func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	exported := s.Get(owner, note).ReadResult.Sealed
 	s.Play(colleague, scenario.Kill, scenario.Wipe)
@@ -268,6 +280,7 @@ func TestAnImportMakesNoOldVersionLookChecked(t *testing.T) {
 
 // Either clock makes the superseded version seem younger than the owner's new disk.
 func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		device int
 		offBy  time.Duration
@@ -303,6 +316,7 @@ func TestNoChangedClockLetsAWipedOwnerVouchForWhatItForgot(t *testing.T) {
 
 // The backup has an edit that the image lacks, and its news does not reach the owner.
 func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 3000))
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
 	s.RunFor(10 * time.Second)
@@ -319,6 +333,7 @@ func TestAnOwnerInDoubtServesNoEarlierItemUntilItHasItsHoldersNews(t *testing.T)
 
 // The owner's clock misses its time off, which is longer than its disk was there before the note.
 func TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt(t *testing.T) {
+	t.Parallel()
 	const later, doubted = 1, 2
 	sc := crew(4, 3000, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
@@ -347,6 +362,7 @@ func TestAnOwnerThatStartsWithoutAClockStillSparesItsOldestItemsFromDoubt(t *tes
 }
 
 func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 3000)
 	sc.Items[note].Exists = false
 	s := begin(t, sc)
@@ -362,6 +378,7 @@ func TestAnOwnerVouchesForWhatItHasSignedWithASlowClock(t *testing.T) {
 
 // Its backup is off, so it cannot vouch for the version from before its start. The doubt itself lasts until the next tick.
 func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
+	t.Parallel()
 	const unheardOf = 1
 	sc := crew(4, 3000)
 	sc.Items = append(sc.Items, scenario.Item{Owner: newcomer, Name: "notes/b", Bytes: 3000, Exists: true})
@@ -379,6 +396,7 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 }
 
 func TestAnOwnerThatCrashedInAWriteVouchesAgain(t *testing.T) {
+	t.Parallel()
 	const photo = 1
 	for after := 20 * time.Millisecond; after < 2*time.Second; after += after / 2 {
 		s := begin(t, crew(3, 3000, 200_000))
@@ -431,6 +449,7 @@ func checkedAfterTwoWrongClocks(t *testing.T, seed uint64, slowFor time.Duration
 }
 
 func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testing.T) {
+	t.Parallel()
 	for _, slowFor := range []time.Duration{0, 15 * time.Second} {
 		if wrongFor := checkedAfterTwoWrongClocks(t, seed, slowFor, false); wrongFor > 0 {
 			t.Errorf("with its news %v late, it had just checked for %v, and knew nothing of an edit", slowFor, wrongFor)
@@ -440,6 +459,7 @@ func TestAWipedOwnerVouchesForNothingForgottenThoughTwoClocksWereWrong(t *testin
 
 // The reader has forgotten which disk the owner had.
 func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *testing.T) {
+	t.Parallel()
 	const rounds = 20
 	for round := range uint64(rounds) {
 		if wrongFor := checkedAfterTwoWrongClocks(t, seed*rounds+round, 15*time.Second, true); wrongFor > 0 {
@@ -450,6 +470,7 @@ func TestAWipedOwnerVouchesForNothingForgottenThoughItsReaderHasRestartedToo(t *
 
 // The simulator puts back an image of the whole disk. Nobody in reach has heard of the run that it has forgotten.
 func TestACheckThatAnImageCouldHaveMadeIsOnlyALowerBound(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
 	s.Play(owner, scenario.Kill, scenario.Snapshot)

@@ -30,6 +30,7 @@ func (s story) deleteAtTheTop(v *speaker, finder *identity.Identity) {
 }
 
 func TestAReplacementWritesAboveWhateverTheFinderHasSigned(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	v := b.newSpeaker()
 	b.Play(owner, scenario.Kill)
@@ -46,6 +47,7 @@ func TestAReplacementWritesAboveWhateverTheFinderHasSigned(t *testing.T) {
 }
 
 func TestADeviceThatLosesItsDiskStillShutsTheFinderOut(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	b.walk(hill, owner)
 	b.revoke(owner, colleague)
@@ -60,6 +62,7 @@ func TestADeviceThatLosesItsDiskStillShutsTheFinderOut(t *testing.T) {
 }
 
 func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
 	deletion := b.Delete(owner, owner, note)
@@ -73,6 +76,7 @@ func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
 }
 
 func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.RunFor(time.Minute)
@@ -84,6 +88,7 @@ func TestFalseNewsIsAnsweredWithinAMinute(t *testing.T) {
 }
 
 func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill, scenario.Start)
@@ -96,6 +101,7 @@ func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
 }
 
 func TestAListFromAnOlderFolderNamesTheSpareThatItMisses(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	b.Play(owner, scenario.Kill)
 	b.revoke(owner, colleague)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnIdleChannelIsNotCalledBusyAfterAStart(t *testing.T) {
+	t.Parallel()
 	for _, starting := range [][]int{{colleague}, {owner, backup, colleague}} {
 		for after := time.Duration(0); after < 8*time.Second; after += time.Second {
 			s := begin(t, crew(3, 100_000))

@@ -44,6 +44,7 @@ func (s story) expectNoSecondSave(r repeater, first *sim.Call) {
 }
 
 func TestAnOwnerThatHasForgottenSavesNoRepeatOverAnEditManyHopsAway(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 			for _, hops := range []int{2, 6} {
@@ -60,6 +61,7 @@ func TestAnOwnerThatHasForgottenSavesNoRepeatOverAnEditManyHopsAway(t *testing.T
 
 // The edit hides the forgotten versions from the catalog, and the restart whatever the owner had in mind.
 func TestARepeatPassesNoBlindEditAfterARestart(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 		s.Drop = func(frame medium.Delivery, to int) bool {
@@ -82,6 +84,7 @@ func (s story) silenceTheBackup() {
 }
 
 func TestSilenceDoesNotTellAnOwnerThatAWriteIsNew(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 		s.silenceTheBackup()
@@ -95,6 +98,7 @@ func TestSilenceDoesNotTellAnOwnerThatAWriteIsNew(t *testing.T) {
 }
 
 func TestAWipedOwnerWritesInAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
+	t.Parallel()
 	sc := crew(2, 3000, 3000)
 	sc.Items[note].Exists, sc.Items[1].Owner = false, backup
 	for site := range 4 {
@@ -110,6 +114,7 @@ func TestAWipedOwnerWritesInAnIslandOfCrowdsWithinTheUsualWait(t *testing.T) {
 }
 
 func TestASilentBackupPutsOffNoNewWrite(t *testing.T) {
+	t.Parallel()
 	s, _, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 	s.silenceTheBackup()
 	write := s.Edit(owner, note)
@@ -124,6 +129,7 @@ func TestASilentBackupPutsOffNoNewWrite(t *testing.T) {
 
 // Nothing was signed for them, so only a note can keep their order across the restart.
 func TestARefusedWriteDoesNotPassALaterOne(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s, _, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 		s.RunFor(20 * time.Second)
@@ -146,6 +152,7 @@ func TestARefusedWriteDoesNotPassALaterOne(t *testing.T) {
 
 // The only device that knows of the deletion has never met another, so nothing tells the owner that its disk is old.
 func TestAnEditOutlivesARepeatedDeletionAfterAnUnnoticedRollback(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		sc := crew(3, 3000)
 		sc.Movement[colleague] = mobility.Still(hill)[0]
@@ -173,6 +180,7 @@ func (s story) meetWithin(holder int, edit *sim.Call) {
 }
 
 func TestAnEditOutlivesARepeatAndMoreWritesThanABudgetHolds(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			sc := crew(3, 3000)
@@ -222,6 +230,7 @@ func regainFromACopy(t *testing.T) (s story, first, edit *sim.Call) {
 
 // Seed 9906694 of the search.
 func TestARepeatPassesNoEditThatCameBackFromACopy(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s, first, edit := regainFromACopy(t)
 		s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == owner && frame.Purpose == "data" }
@@ -234,6 +243,7 @@ func TestARepeatPassesNoEditThatCameBackFromACopy(t *testing.T) {
 
 // Seed 8805723. A time that may be too late says nothing against the numbers.
 func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 3000)
 	sc.Movement[colleague] = mobility.Still(hill)[0]
 	s := begin(t, sc)
@@ -255,6 +265,7 @@ func TestTheOnlyHolderOfTheLatestWriteStartsIn1970(t *testing.T) {
 }
 
 func TestAnOwnerIsWipedAgainAfterARepeat(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s := begin(t, crew(3, 3000))
 		s.walk(hill, colleague)
@@ -275,6 +286,7 @@ func TestAnOwnerIsWipedAgainAfterARepeat(t *testing.T) {
 
 // The device between them has only just come, and no news gets through to it.
 func TestAWipedOwnerGetsARepeatForANameThatItHasNotHeardOf(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, repeatUnheardOf)
 }
 
@@ -302,6 +314,7 @@ func repeatUnheardOf(t *testing.T, r repeater) {
 }
 
 func TestADatedRepeatStaysBelowAnEditThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 		for name, c := range map[string]struct{ gap, clocks time.Duration }{
 			"right clocks": {gap: 3 * time.Second},
@@ -331,6 +344,7 @@ func TestADatedRepeatStaysBelowAnEditThatIsOutOfReach(t *testing.T) {
 
 // The owner comes back for 7 MB of other items, while the crowd reads and repairs what another wipe has taken.
 func TestARepeatIsUndoneInTimeThoughTheAirIsFullOfRepairs(t *testing.T) {
+	t.Parallel()
 	const mate, other = colleague, newcomer
 	sc := crew(4, 600)
 	sc.Movement[mate] = mobility.Still(hill)[0]
@@ -360,6 +374,7 @@ func TestARepeatIsUndoneInTimeThoughTheAirIsFullOfRepairs(t *testing.T) {
 
 // Seed 32500031. The owner hears the holder now and then, but only the device between them can bring it a whole body.
 func TestAForgottenEditComesBackRoundAPoorLink(t *testing.T) {
+	t.Parallel()
 	const draws = 40 // of how good that link seems
 	for n := range uint64(draws) {
 		sc := crew(3, 3000)

@@ -19,6 +19,7 @@ import (
 // change to the node, so they are kept as scripts.
 
 func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
+	t.Parallel()
 	for name, silence := range map[string]time.Duration{"another stays": 0, "all fall silent for a while": 8 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(4, 3000))
@@ -49,6 +50,7 @@ func TestTheNeighbourWithTheMostNewsLeavesWhileADeviceStarts(t *testing.T) {
 }
 
 func TestARecordingIsPlayedToADeviceThatNeverHeardIt(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	s.walk(hill, colleague, newcomer)
 	s.Play(newcomer, scenario.Kill, scenario.Start)
@@ -76,6 +78,7 @@ func TestARecordingIsPlayedToADeviceThatNeverHeardIt(t *testing.T) {
 }
 
 func TestARollbackMakesASavedWritePendingAgain(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.Purpose == "data" }
@@ -94,6 +97,7 @@ func TestARollbackMakesASavedWritePendingAgain(t *testing.T) {
 }
 
 func TestTheOwnersDiskFailsJustAsItsWriteIsAcknowledged(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 3000))
 	write := s.Edit(owner, note)
 	s.RunUntil(time.Second, func() bool { return len(s.Holds(owner, note)) == 2 })
@@ -106,6 +110,7 @@ func TestTheOwnersDiskFailsJustAsItsWriteIsAcknowledged(t *testing.T) {
 }
 
 func TestAnOutdatedBackupLeavesNoRoomForItsSuccessor(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 100_000)
 	sc.CopyBudgetBytes = 300_000
 	s := begin(t, sc)
@@ -118,6 +123,7 @@ func TestAnOutdatedBackupLeavesNoRoomForItsSuccessor(t *testing.T) {
 }
 
 func TestBothTheLogAndTheFormatFileAreLost(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 3000))
 	write := s.Save(owner, note)
 	s.RunFor(time.Minute)
@@ -130,6 +136,7 @@ func TestBothTheLogAndTheFormatFileAreLost(t *testing.T) {
 }
 
 func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string][]int{"too large": {100_000}, "not worth another's place": {50_000, 50_000}} {
 		t.Run(name, func(t *testing.T) {
 			sc := crew(3, sizes...)
@@ -156,6 +163,7 @@ func TestNobodyKeepsFetchingWhatItCannotHold(t *testing.T) {
 }
 
 func TestWordOfAWipedBackupCrossesSeveralHops(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(6, 3000))
 	for place, device := range []int{owner, 2, 3, 4, 5, backup} {
 		s.Place(device, mobility.Point{X: 95 * float64(place)})
@@ -167,6 +175,7 @@ func TestWordOfAWipedBackupCrossesSeveralHops(t *testing.T) {
 }
 
 func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 100, 100)
 	sc.CopyBudgetBytes = 1400
 	s := beginUnder(t, "lru", sc)
@@ -177,6 +186,7 @@ func TestTwoBodiesArriveAtOnceWithRoomForOne(t *testing.T) {
 }
 
 func TestAFewLostBeaconsDoNotMakeADeviceGiveUp(t *testing.T) {
+	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 500))
 	s.RunFor(time.Minute)
 	s.Drop = func(_ medium.Delivery, to int) bool { return to == colleague }
@@ -201,6 +211,7 @@ func (s story) carries(frame []byte, ops ...byte) bool {
 }
 
 func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
+	t.Parallel()
 	const photo = 1
 	sc := crew(2, 3000, 3000)
 	sc.Items[photo].Exists = false
@@ -229,6 +240,7 @@ func TestABackupIsMadeAndWipedWhileAnAuditWaitsForItsAnswer(t *testing.T) {
 }
 
 func TestAnOwnersDiskIsFullJustAsItsDeletionComesBack(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Expect(s.Delete(owner, owner, note), record.Saved)
 	s.RunFor(10 * time.Second)
@@ -254,6 +266,7 @@ func (s story) releaseTheFirstBackup() {
 }
 
 func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
+	t.Parallel()
 	const spare, relay = 3, 4
 	s := begin(t, crew(5, 3000))
 	s.Play(relay, scenario.Kill)
@@ -281,6 +294,7 @@ func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 }
 
 func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	for place, device := range []int{owner, colleague, newcomer, backup} {
 		s.Place(device, mobility.Point{X: 95 * float64(place)})
@@ -296,6 +310,7 @@ func TestAnOwnerStartsJustAfterWordOfItsBackupsWipeHasGoneRound(t *testing.T) {
 
 // Its next report, of the deletion, was taken for the list of its start, as if it had kept the old copy until then.
 func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
+	t.Parallel()
 	s := beginUnder(t, "lru", crew(3, 3000))
 	s.Get(colleague, note)
 	if s.Play(colleague, scenario.Kill); len(s.Holds(colleague, note)) > 0 { // what was never synced may survive by chance
@@ -314,6 +329,7 @@ func TestAPowerLossTakesADevicesOnlyCopy(t *testing.T) {
 
 // The write is stored and read under a slow clock's number, but the owner hears of the forgotten version before the acknowledgement.
 func TestABlindWriteIsReadBeforeItIsSignedAgain(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Play(backup, scenario.Kill)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
@@ -341,6 +357,7 @@ func TestABlindWriteIsReadBeforeItIsSignedAgain(t *testing.T) {
 
 // The reader still hears the relay's beacons, so the link does not look broken to it.
 func TestAReadGivesUpARelayThatNoLongerAnswers(t *testing.T) {
+	t.Parallel()
 	const reader, first, second = 2, 3, 4
 	s := beginUnder(t, "lru", crew(5, mapBytes))
 	s.Place(reader, mobility.Point{X: 200})
@@ -362,6 +379,7 @@ func TestAReadGivesUpARelayThatNoLongerAnswers(t *testing.T) {
 
 // The backup sets its body aside for a blind write, and loses power before it has that. Its next start pins the old body again.
 func TestABackupLosesPowerBetweenDisplacingAndStoring(t *testing.T) {
+	t.Parallel()
 	for operations := range 8 {
 		s := begin(t, crew(2, 3000))
 		s.Inject(scenario.Fault{Kind: scenario.Crash, Device: backup, Arg: int64(operations)})
@@ -377,6 +395,7 @@ func TestABackupLosesPowerBetweenDisplacingAndStoring(t *testing.T) {
 
 // The original neither restarts nor hears its twin, so only its former backup knows that anything has happened.
 func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
+	t.Parallel()
 	const spare = newcomer
 	s := begin(t, crew(4, 3000))
 	s.walk(hill, owner)
@@ -400,6 +419,7 @@ func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
 
 // The owner left the news to settle its pending write, and once that was dropped it had no body to remind it of the item.
 func TestARollbackLeavesOnlyAPendingFirstWriteOfAnItemThatWasSinceDeleted(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 3000)
 	sc.Items[note].Exists = false
 	s := begin(t, sc)
@@ -422,6 +442,7 @@ func TestARollbackLeavesOnlyAPendingFirstWriteOfAnItemThatWasSinceDeleted(t *tes
 
 // The same, but the disk is then too full to record that the old body is pinned again.
 func TestABackupWithAFullDiskLosesPowerWhileDisplacing(t *testing.T) {
+	t.Parallel()
 	for operations := range 8 {
 		s := begin(t, crew(2, 3000))
 		s.starveTheOwner()
@@ -439,6 +460,7 @@ func TestABackupWithAFullDiskLosesPowerWhileDisplacing(t *testing.T) {
 }
 
 func TestADiskThatIsWipedAtTimeZeroIsNotCreditedWithItsOldCopies(t *testing.T) {
+	t.Parallel()
 	s := simtest.Start(t, crew(4, 3000), sim.Options{})
 	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Mute, scenario.Start)
 	s.RunFor(30 * time.Second)
@@ -446,6 +468,7 @@ func TestADiskThatIsWipedAtTimeZeroIsNotCreditedWithItsOldCopies(t *testing.T) {
 }
 
 func TestAStartUnderAWrongClockLosesPowerAfterWritingThatClockDown(t *testing.T) {
+	t.Parallel()
 	for operations := range int64(7) {
 		s := begin(t, crew(2, 3000))
 		s.Play(backup, scenario.Kill)

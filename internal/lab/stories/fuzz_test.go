@@ -184,6 +184,7 @@ func mutate(random *rand.Rand, payload []byte) []byte {
 }
 
 func TestTheFuzzedCrewSendsEveryKindOfMessage(t *testing.T) {
+	t.Parallel()
 	s, sent := busyCrew(t), map[wire.Kind]bool{}
 	s.OnSend = func(_ int, frame core.Frame) {
 		_, messages := s.open(frame.Bytes)

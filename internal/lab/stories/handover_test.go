@@ -8,6 +8,7 @@ import (
 )
 
 func TestAWriteGoesBeforeTheCopiesOfAWaitingHandoverWhichThenFails(t *testing.T) {
+	t.Parallel()
 	const writer, leaves, stays, bytes = 2, 3, 4, 200_000
 	sc := crew(5)
 	sc.CopyBudgetBytes = 2_400_000

@@ -12,6 +12,7 @@ import (
 var large = flag.Bool("large", false, "also play the three hard cases on 640 devices")
 
 func TestTheHardCasesAtFullSize(t *testing.T) {
+	t.Parallel()
 	if !*large {
 		t.Skip("takes about 40 minutes on 8 cores; add -large -timeout 0")
 	}

@@ -18,6 +18,8 @@ import (
 
 // A crew writes flat out 148 m from one end of a link, and too far from the other end to be sensed there.
 func TestNewsCrossesALinkBesideHiddenSenders(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const reader, firstWriter, writers = colleague, 3, 5
 	for name, places := range map[string]struct{ holder, reader float64 }{"the reader is drowned": {0, 104}, "the holder is drowned": {104, 0}} {
 		for _, rate := range []int{2_000_000, 250_000} {
@@ -146,6 +148,8 @@ func (j jam) play(t *testing.T, seed uint64) (lastOld, caughtUp time.Duration) {
 
 // With CAIRN_LONG=1 it plays 1,000 meetings.
 func TestNoOutdatedCopyOutlastsAMinuteBesideHiddenSenders(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	rounds := uint64(2)
 	if longtest.Wanted() {
 		rounds = 200

@@ -15,6 +15,7 @@ import (
 )
 
 func TestARetryAfterAWipeErasesNoneOfManyLaterEdits(t *testing.T) {
+	t.Parallel()
 	for _, edits := range []int{4, 300} {
 		s := begin(t, crew(3, 300))
 		first := s.Save(owner, note)
@@ -32,6 +33,7 @@ func TestARetryAfterAWipeErasesNoneOfManyLaterEdits(t *testing.T) {
 }
 
 func TestARepeatLongAfterTheLossHidesNoEdit(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		for range 10 {
@@ -49,6 +51,7 @@ func TestARepeatLongAfterTheLossHidesNoEdit(t *testing.T) {
 }
 
 func TestAnEditOutlivesARepeatedDeletionAndASecondWipe(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
 		s.wakeAtTheHarbour(f)
@@ -63,6 +66,7 @@ func TestAnEditOutlivesARepeatedDeletionAndASecondWipe(t *testing.T) {
 }
 
 func TestAForgottenEditComesBackOverThreeHopsWithItsAge(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 50_000))
 	s.walk(harbour, colleague, newcomer)
 	first := s.Save(owner, note)
@@ -78,6 +82,7 @@ func TestAForgottenEditComesBackOverThreeHopsWithItsAge(t *testing.T) {
 }
 
 func TestAnAgeCountsFromWhenTheWriteWasHandedOver(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	write := s.Edit(owner, note)
 	write.WriteRequest.Waited = 5 * time.Minute
@@ -106,6 +111,7 @@ func (s story) expectReadersToBeTold(version uint64, devices ...int) {
 }
 
 func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
+	t.Parallel()
 	const latecomer = 4
 	s := begin(t, crew(5, 5000))
 	s.Play(latecomer, scenario.Kill)
@@ -150,6 +156,7 @@ func TestADisplacedVersionKeepsTwoHoldersAndEveryReaderIsTold(t *testing.T) {
 }
 
 func TestADisplacedDeletionIsListedAsOne(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	s.walk(harbour, colleague, newcomer)
 	deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
@@ -163,6 +170,7 @@ func TestADisplacedDeletionIsListedAsOne(t *testing.T) {
 }
 
 func TestQuickEditsDoNotKeepAnEarlierSaveOnTop(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 300))
 	s.walk(harbour, colleague, newcomer)
 	for range 200 {
@@ -178,6 +186,7 @@ func TestQuickEditsDoNotKeepAnEarlierSaveOnTop(t *testing.T) {
 }
 
 func TestAWipedOwnerThatStartsIn1970NumbersItsWritesByItsNeighboursClock(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 300))
 	s.walk(harbour, colleague, newcomer)
 	forgotten := s.Save(owner, note)
@@ -196,6 +205,7 @@ func TestAWipedOwnerThatStartsIn1970NumbersItsWritesByItsNeighboursClock(t *test
 }
 
 func TestOneWipeDoesNotStallAnotherOwnersWrites(t *testing.T) {
+	t.Parallel()
 	const notes, theirs = 600, 600
 	sc := withNotes(3, notes+1)
 	sc.Items[theirs].Owner = colleague

@@ -50,6 +50,7 @@ func (s story) expectUntouched(write *sim.Call, devices ...int) {
 }
 
 func TestADeviceWithoutTheIncidentsKeyLearnsAndChangesNothing(t *testing.T) {
+	t.Parallel()
 	const outsider = newcomer
 	s := begin(t, crew(4, 5000))
 	s.restartAs(outsider, enrolElsewhere(t, s.Owner(note)))
@@ -99,6 +100,7 @@ func impersonate(id, victim *identity.Identity) *identity.Identity {
 }
 
 func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
+	t.Parallel()
 	const forger = newcomer
 	for name, forge := range map[string]func(s story) *identity.Identity{
 		"with its own signing key": func(s story) *identity.Identity { return impersonate(s.Identities[forger], s.Identities[owner]) },
@@ -128,6 +130,7 @@ func TestADeviceWithTheKeyCannotWriteAnothersItem(t *testing.T) {
 
 // A deletion has no body to fetch, so its commit travels in the news.
 func TestADeviceWithTheKeyCannotDeleteAnothersItem(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.Play(owner, scenario.Kill)

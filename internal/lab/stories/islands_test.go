@@ -52,6 +52,7 @@ func threeIslands(random *rand.Rand) *scenario.Scenario {
 }
 
 func TestThreeIslandsRejoinOverOneThinBridge(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "plays a large district")
 	random := rand.New(rand.NewPCG(1, 1))
 	s := begin(t, threeIslands(random))

@@ -44,6 +44,7 @@ func overloadACrowd(t *testing.T) story {
 }
 
 func TestAJamEndsWithItsLoad(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "it plays 256 devices")
 	const measured = 40 * time.Second
 	s := overloadACrowd(t)

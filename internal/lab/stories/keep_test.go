@@ -28,6 +28,7 @@ func (s story) keep(device int, prefix string) (lacks func() int) {
 
 // The notes are 0.9 MB and lie up to three hops away, which is about 12 s of the air.
 func TestANoteFromEveryDeviceOfADenseSquareIsSoonKept(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "plays a large district")
 	const side, spacingM, keeper = 20, 17, 7*20 + 5
 	sc := &scenario.Scenario{Settings: scenario.DefaultSettings("story", 3600)}
@@ -43,6 +44,7 @@ func TestANoteFromEveryDeviceOfADenseSquareIsSoonKept(t *testing.T) {
 }
 
 func TestKeptCopiesThatTurnOutDamagedAreSoonFetchedAgain(t *testing.T) {
+	t.Parallel()
 	const keeper, notes = 3, 300
 	s := begin(t, simtest.Row(4, simtest.Hop, slices.Repeat([]int{1000}, notes)...))
 	lacks := s.keep(keeper, "hazards/")

@@ -11,6 +11,7 @@ import (
 
 // Three crews part and meet while owners edit and devices crash. Then they stand in a row, so that the ends do not hear each other.
 func TestKeepsAreWholeSoonAfterSplitsEditsAndCrashes(t *testing.T) {
+	t.Parallel()
 	const crews, each = 3, 6
 	sc, random := crew(0), rand.New(rand.NewPCG(seed, 36))
 	var members [crews][]int

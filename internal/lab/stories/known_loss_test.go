@@ -47,6 +47,7 @@ func (s story) expectNotAbove(forgotten, repeat *sim.Call) {
 }
 
 func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) {
+	t.Parallel()
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first, second := s.Save(owner, note), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
@@ -68,6 +69,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 }
 
 func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenDeletion(t *testing.T) {
+	t.Parallel()
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		deletion := s.Expect(s.Delete(owner, owner, note), record.Saved)
@@ -82,6 +84,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenDeletion(t *testing
 }
 
 func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T) {
+	t.Parallel()
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		deletion, forgotten := s.Expect(s.Delete(owner, owner, note), record.Saved), s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
@@ -101,6 +104,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesAFirstTryAndNoRepeatAboveIt(t *testing.T)
 }
 
 func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
+	t.Parallel()
 	forEachKnownLoss(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
@@ -114,6 +118,7 @@ func TestAnOwnerThatKnowsOfItsLossTakesADatedRepeatForOlder(t *testing.T) {
 }
 
 func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.forgetTheBodies()
 	s.Play(owner, scenario.Mute)
@@ -128,6 +133,7 @@ func TestALoneOwnerOnANewDiskAnswersABareKeyAtOnce(t *testing.T) {
 }
 
 func TestADatedRepeatThatNamesNoVersionPassesNoEditOutOfReach(t *testing.T) {
+	t.Parallel()
 	for _, loss := range []scenario.FaultKind{scenario.Wipe, scenario.Rollback} {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
 			s := begin(t, crew(4, 600))

@@ -53,6 +53,7 @@ func (s story) carriesNotices(frame medium.Delivery) bool {
 
 // No single link is slow enough to raise an alarm.
 func TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed(t *testing.T) {
+	t.Parallel()
 	const devices, last, eachHop = 9, 8, 15 * time.Second
 	s := begin(t, crew(devices, 3000))
 	s.Expect(s.ReadPatiently(last, note), record.OK)
@@ -67,6 +68,7 @@ func TestNewsThatCrawlsAlongARowLeavesNoOldCopyServed(t *testing.T) {
 }
 
 func TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy(t *testing.T) {
+	t.Parallel()
 	const between, reader, mate, mates = 2, 3, 4, 1
 	sc := crew(5, 3000)
 	addItems(sc, mate, "notes/", 1, 3000)
@@ -84,11 +86,14 @@ func TestAReaderBehindADeviceThatGetsNoNewsServesNoOldCopy(t *testing.T) {
 
 // The edit is the last to cross, since it is the oldest.
 func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	s, edit, readers := mergeWithABacklog(t)
 	s.expectOutdatedToGo(s.Now(), 6*time.Minute, edit, readers...)
 }
 
 func TestALongBacklogCrossesInAMinute(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "makes thousands of writes")
 	s, _, readers := mergeWithABacklog(t)
 	s.T = knownbug.Expect(t, 60, "ended catching-up")
@@ -134,6 +139,7 @@ func mergeWithABacklog(t *testing.T) (_ story, edit *sim.Call, readers []int) {
 }
 
 func TestAHolderThatHearsNothingStillRetiresOldCopies(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		holder   int
 		restarts bool

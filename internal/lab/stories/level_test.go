@@ -14,6 +14,7 @@ import (
 
 // Two devices have missed the same edit, and stand side by side 100 m from its holders.
 func TestAStartingDeviceLooksBeyondAMateThatIsAsStale(t *testing.T) {
+	t.Parallel()
 	const mate = newcomer
 	rounds := uint64(60)
 	if longtest.Wanted() {

@@ -11,6 +11,7 @@ import (
 
 // Devices that stand still in a line are one group, though each hears only the next.
 func TestNewItemsCrossAnIdleLineWithoutAPause(t *testing.T) {
+	t.Parallel()
 	const devices, items, bytes = 5, 8, 100_000
 	for _, positionError := range []float64{5, -1} {
 		t.Run(fmt.Sprint("position error ", positionError), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 // In each of these, retries and repeats once took the air from everything else.
 func TestControlTrafficDoesNotJamTheAir(t *testing.T) {
+	t.Parallel()
 	longtest.Only(t, "plays a large district")
 	for name, changes := range map[string]scenario.Overrides{
 		"edits": {Crews: new(12), WritesPerS: new(15.0), Seconds: new(160)},

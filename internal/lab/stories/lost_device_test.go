@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/wire"
 )
 
@@ -78,6 +79,7 @@ func upTo(first, end int) (devices []int) {
 }
 
 func TestNothingIsSentForRevocationsUntilThereIsOne(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	s.restartAs(newcomer, enrolElsewhere(t, "stranger"))
 	cipher, frames := wire.NewCipher(s.Identities[owner].RadioKey, 0, 0), 0
@@ -93,6 +95,7 @@ func TestNothingIsSentForRevocationsUntilThereIsOne(t *testing.T) {
 }
 
 func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
+	t.Parallel()
 	sc := crew(5, 5000, 5000)
 	sc.Items[1].Owner = backup // which has its backup on the device that is lost
 	b := begin(t, sc).withBase()
@@ -124,6 +127,7 @@ func TestARevokedDeviceIsShutOutAndItsDiskCountsAsLost(t *testing.T) {
 }
 
 func TestAThiefWhoIgnoresTheRevocationChangesNothing(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
 	b.Play(owner, scenario.Kill)
@@ -152,6 +156,7 @@ func TestAThiefWhoIgnoresTheRevocationChangesNothing(t *testing.T) {
 }
 
 func TestAnIslandThatWasAwayCatchesUpAndKeepsWhatItHadAccepted(t *testing.T) {
+	t.Parallel()
 	const secondLoss, messenger, laggard = 4, 5, 6
 	b := begin(t, crew(7, 5000, 5000)).withBase()
 	b.walk(harbour, owner, backup, colleague)
@@ -175,6 +180,7 @@ func TestAnIslandThatWasAwayCatchesUpAndKeepsWhatItHadAccepted(t *testing.T) {
 }
 
 func TestAReplacementIsNoTwinAndTakesOverTheItems(t *testing.T) {
+	t.Parallel()
 	const spare = 4
 	b := begin(t, crew(5, 5000, 5000)).withBase()
 	first := b.Save(owner, note)
@@ -208,6 +214,7 @@ func TestAReplacementIsNoTwinAndTakesOverTheItems(t *testing.T) {
 }
 
 func TestAReplacementsWriteEndsAboveAThiefsLaterOne(t *testing.T) {
+	t.Parallel()
 	const spare = 4
 	b := begin(t, crew(5, 5000)).withBase()
 	b.walk(harbour, owner, colleague)
@@ -224,6 +231,7 @@ func TestAReplacementsWriteEndsAboveAThiefsLaterOne(t *testing.T) {
 }
 
 func TestARevocationCrossesBusyHops(t *testing.T) {
+	t.Parallel()
 	const devices, crewSize = 9 * 8, 8
 	sc := simtest.Row(devices, 0, slices.Repeat([]int{100_000}, 40)...)
 	b := story{simtest.Begin(t, sc)}.withBase()
@@ -242,6 +250,8 @@ func TestARevocationCrossesBusyHops(t *testing.T) {
 }
 
 func TestARevocationReachesACrowd(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const devices = 200
 	b := story{simtest.Begin(t, simtest.Row(devices, 0.4, 100))}.withBase()
 	b.RunFor(20 * time.Second)

@@ -25,6 +25,7 @@ func beginMoves(t *testing.T, count int) (s story, notes []int) {
 }
 
 func TestReadsDoNotWaitForBackupsThatAreOnlyMoved(t *testing.T) {
+	t.Parallel()
 	s, notes := beginMoves(t, 4)
 	for _, item := range notes {
 		before := s.Counters()["backups_made"]

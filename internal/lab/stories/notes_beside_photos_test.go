@@ -10,6 +10,7 @@ import (
 )
 
 func TestNotesAreSavedWhileLargerWritesFillTheAir(t *testing.T) {
+	t.Parallel()
 	const writers, notes, noteBytes = 16, 20, 200
 	for _, bytes := range []int{20_000, 200_000} {
 		t.Run(fmt.Sprint(bytes, " bytes"), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 
 // Large writes yield to endangered repairs. A note does not, whatever its owner has just sent.
 func TestANoteAfterAPhotoDoesNotWaitForRepairs(t *testing.T) {
+	t.Parallel()
 	const maps, photoBytes = 45, 200_000
 	sc := crew(0)
 	members := addCrew(sc, 10, camp)

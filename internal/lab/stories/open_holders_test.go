@@ -12,6 +12,7 @@ import (
 )
 
 func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
+	t.Parallel()
 	const notes, block = 600, 4096
 	sc := crew(2)
 	sc.CopyBudgetBytes = 2_000_000
@@ -28,6 +29,7 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 }
 
 func TestAKeepOutlivesTheLog(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.walk(hill, colleague)
 	s.keep(colleague, "hazards/")
@@ -41,6 +43,7 @@ func TestAKeepOutlivesTheLog(t *testing.T) {
 }
 
 func TestDisplacedBodiesLeaveRoomForNewWrites(t *testing.T) {
+	t.Parallel()
 	const maps, bytes = 7, 200_000
 	sc := addNotes(crew(3), maps, bytes)
 	sc.CopyBudgetBytes = 2_000_000

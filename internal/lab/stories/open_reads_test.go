@@ -8,10 +8,12 @@ import (
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 )
 
 // The backup cannot tell that its version is outdated, and it may be the last copy.
 func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)
@@ -31,6 +33,8 @@ func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
 
 // Doubt needs a frame to cross.
 func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const rounds = 2
 	for _, unlucky := range []time.Duration{25 * time.Second, 55 * time.Second} {
 		t.Run(unlucky.String(), func(t *testing.T) {
@@ -47,6 +51,7 @@ func TestNoOutdatedCopyOutlastsAMinuteThoughNothingCrossesAtFirst(t *testing.T) 
 
 // The new versions are 20 MB, which is more than a minute of the channel.
 func TestEveryOutdatedCopyIsUpdatedWithinAMinuteOfAMerge(t *testing.T) {
+	t.Parallel()
 	const maps = 100
 	sc := crew(3)
 	addItems(sc, owner, "maps/", maps, 200_000)

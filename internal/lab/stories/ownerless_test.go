@@ -10,6 +10,7 @@ import (
 )
 
 func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 3000)).withBase()
 	b.Get(colleague, note)
 	for _, lost := range []int{owner, backup} {
@@ -20,6 +21,7 @@ func TestACopyIsPinnedOnceBothItsHoldersAreGoneForGood(t *testing.T) {
 }
 
 func TestAHandedOverCopyGetsASecondHolderOnceItsOwnerIsRevoked(t *testing.T) {
+	t.Parallel()
 	const leaves, stays, other = 2, 3, 4
 	b := begin(t, crew(5, 3000)).withBase()
 	b.Get(leaves, note)
@@ -35,6 +37,7 @@ func TestAHandedOverCopyGetsASecondHolderOnceItsOwnerIsRevoked(t *testing.T) {
 }
 
 func TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups(t *testing.T) {
+	t.Parallel()
 	const devices = 8
 	b := begin(t, crew(devices, 3000)).withBase()
 	for device := colleague; device < devices; device++ {
@@ -53,6 +56,7 @@ func TestARevokedOwnersCopiesAreNotPinnedBesideItsBackups(t *testing.T) {
 }
 
 func TestTheLastCopyOfASilentOwnersItemOutlastsThoseThatAreRead(t *testing.T) {
+	t.Parallel()
 	sc := crew(3, 30_000)
 	sc.CopyBudgetBytes = 1_000_000
 	var notes []int

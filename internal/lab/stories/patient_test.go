@@ -10,6 +10,7 @@ import (
 
 // A forecast's maps are worth more than one read of a large photo, and yet pause for it.
 func TestAPatientReadIsNotStuckBehindCopiesThatPauseForIt(t *testing.T) {
+	t.Parallel()
 	sc := crew(4)
 	addItems(sc, owner, "maps/", 100, 130_000)
 	photo := addItems(sc, owner, "photos/", 1, 260_000)[0]

@@ -9,6 +9,7 @@ import (
 
 // A sender remembers each transfer for some seconds after it has ended, and has room for 256.
 func TestHundredsOfQuickWritesNeverPause(t *testing.T) {
+	t.Parallel()
 	const notes, atOnce = 640, 16
 	s := begin(t, addNotes(crew(2), notes, 100))
 	for first := 0; first < notes; first += atOnce {

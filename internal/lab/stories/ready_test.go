@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/wire"
 )
@@ -49,6 +50,8 @@ func (s story) drive(members []int, by mobility.Point) {
 }
 
 func TestTwentyDevicesThatStandTogetherSoonHoldEverythingAndFallQuiet(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(0)
 	all := addCrew(sc, 20, camp)
 	for _, device := range all { // 600 KB each
@@ -74,6 +77,7 @@ func addHazard(sc *scenario.Scenario) (hazard int) {
 }
 
 func TestAnUrgentItemCrossesEightBusyHopsInFiveSeconds(t *testing.T) {
+	t.Parallel()
 	const hops = 8
 	sc := crew(0)
 	var all []int
@@ -93,6 +97,7 @@ func TestAnUrgentItemCrossesEightBusyHopsInFiveSeconds(t *testing.T) {
 }
 
 func TestAnUrgentItemGoesFirstAtTheNextContact(t *testing.T) {
+	t.Parallel()
 	sc := crew(0)
 	addCrew(sc, 4, camp)
 	others := addCrew(sc, 4, hill)
@@ -112,6 +117,7 @@ func TestAnUrgentItemGoesFirstAtTheNextContact(t *testing.T) {
 }
 
 func TestAnUrgentItemOutlastsWhatIsReadForTenMinutes(t *testing.T) {
+	t.Parallel()
 	const reader = 4
 	for _, name := range []string{policy.Default, "lru"} {
 		sc := crew(0)
@@ -139,6 +145,7 @@ func TestAnUrgentItemOutlastsWhatIsReadForTenMinutes(t *testing.T) {
 }
 
 func TestAVehicleCollectsWhatItLacksFromEachCrewThatItMeets(t *testing.T) {
+	t.Parallel()
 	const handheld, large = 3_000_000, 100_000_000
 	sc := crew(0)
 	sc.CopyBudgetBytes = handheld
@@ -181,6 +188,8 @@ func twoBlocks() (sc *scenario.Scenario, members, ofHarbour []int) {
 }
 
 func TestOneForecastMakesTheWholeCrewFetch(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc, members, ofHarbour := twoBlocks()
 	s := begin(t, sc)
 	s.RunFor(3 * time.Minute)
@@ -196,6 +205,7 @@ func TestOneForecastMakesTheWholeCrewFetch(t *testing.T) {
 }
 
 func TestAKeepTakesWhatIsNextDoorBeforeWhatIsFarAway(t *testing.T) {
+	t.Parallel()
 	const keeper, maps = 0, 15
 	sc := simtest.Row(6, simtest.Hop)
 	sc.Seed = seed
@@ -215,6 +225,7 @@ func TestAKeepTakesWhatIsNextDoorBeforeWhatIsFarAway(t *testing.T) {
 
 // Each member hears a different part of the transfer, and then its sender leaves.
 func TestMembersPutTogetherWhatNoneOfThemHeardWhole(t *testing.T) {
+	t.Parallel()
 	t.Run("at once", func(t *testing.T) { putTogether(t, 0) })
 	t.Run("though their first requests are lost", func(t *testing.T) { putTogether(t, 8*time.Second) })
 }

@@ -9,6 +9,7 @@ import (
 
 // Seed 25613 of the search. Without a repeat on each hop, hardly a message gets there and back.
 func TestPartnersCompareOverManyLossyHops(t *testing.T) {
+	t.Parallel()
 	sc := crew(7, 3000)
 	sc.Radio.Loss = 0.2
 	s := begin(t, sc)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestKeptCopiesThatARemountHasLostAreMissedAndFetchedAgain(t *testing.T) {
+	t.Parallel()
 	const keeper, notes = colleague, 10
 	s := begin(t, crew(3, slices.Repeat([]int{3000}, notes)...))
 	lacks := s.keep(keeper, "hazards/")

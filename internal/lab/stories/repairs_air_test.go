@@ -11,10 +11,13 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 )
 
 // Each second the crowd writes four times what the channel carries.
 func TestWritesBeyondTheAirAreRefusedSoThatTheRestAreSaved(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const devices, perSecond, seconds, bytes = 60, 20, 30, 40_000
 	sc := crew(0)
 	for _, device := range addCrew(sc, devices, camp) {
@@ -42,6 +45,8 @@ func TestWritesBeyondTheAirAreRefusedSoThatTheRestAreSaved(t *testing.T) {
 }
 
 func TestAFewOfACrowdSayThatTheyHaveACopy(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const devices = 150
 	sc := crew(2, 3000)
 	readers := addCrew(sc, devices, beside(camp, 6))
@@ -66,6 +71,8 @@ func TestAFewOfACrowdSayThatTheyHaveACopy(t *testing.T) {
 
 // The owner is off while its maps get new backups, and comes back to a crowd that reads keenly.
 func TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	sc := crew(2)
 	maps, readers := addItems(sc, owner, "maps/", 10, mapBytes), addCrew(sc, 40, beside(camp, 6))
 	var photos []int
@@ -93,6 +100,7 @@ func TestAWipedOwnerGetsItsItemsBackBeforeACrowdGetsCopies(t *testing.T) {
 
 // Three pairs read flat out where the crew senses them but cannot be understood by them, so no report makes room.
 func TestACrewsRepairsTakeTheirTurnsFromStrangersOutOfEarshot(t *testing.T) {
+	t.Parallel()
 	const survivors, mapsEach, mapsPerPair = 4, 7, 60
 	sc := crew(0)
 	for device := range survivors + 1 { // the first has every backup

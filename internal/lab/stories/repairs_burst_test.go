@@ -11,6 +11,7 @@ import (
 
 // The maps need 14 s of the channel. The photos, which four members hand over at once, need more than a minute.
 func TestARepairIsInTimeBesideABurstOfWrites(t *testing.T) {
+	t.Parallel()
 	const maps, writers, photoBytes = 15, 4, 200_000
 	for _, after := range []time.Duration{0, 6 * time.Second} {
 		t.Run(fmt.Sprint(after, " after the loss"), func(t *testing.T) {

@@ -33,6 +33,7 @@ func (s story) onTwoDevices(items int) bool {
 }
 
 func TestACopyBecomesTheBackupWithoutATransfer(t *testing.T) {
+	t.Parallel()
 	s := beginUnder(t, "lru", crew(4, mapBytes, mapBytes))
 	s.Get(newcomer, 0)
 	s.Get(newcomer, 1)
@@ -49,6 +50,7 @@ func TestACopyBecomesTheBackupWithoutATransfer(t *testing.T) {
 
 // Three pairs share the air with the survivor but cannot hear it. Left alone, they would take three quarters of it.
 func TestCrewsOutOfEarshotGiveWayToARepair(t *testing.T) {
+	t.Parallel()
 	const maps, mapsPerPair = 25, 28
 	sc := crew(2)
 	addMaps(sc, owner, maps)
@@ -75,6 +77,7 @@ func TestCrewsOutOfEarshotGiveWayToARepair(t *testing.T) {
 }
 
 func TestANoteIsSavedDuringALongRepair(t *testing.T) {
+	t.Parallel()
 	sc := crew(4, 2000)
 	sc.Items[note].Owner = newcomer
 	addMaps(sc, owner, 28)
@@ -88,6 +91,7 @@ func TestANoteIsSavedDuringALongRepair(t *testing.T) {
 }
 
 func TestADeviceWithEverybodysBackupsIsWiped(t *testing.T) {
+	t.Parallel()
 	const hub, mapsEach = backup, 22
 	sc := crew(0)
 	for _, x := range []float64{-10, 0, 10, 60, 65} {
@@ -114,6 +118,7 @@ func TestADeviceWithEverybodysBackupsIsWiped(t *testing.T) {
 // Its owner is out of range when it happens, and never again comes closer than three hops.
 // Of two items, only the one that was saved after the snapshot needs a new backup.
 func TestABackupIsRolledBackFarAway(t *testing.T) {
+	t.Parallel()
 	for _, rolledBack := range []bool{true, false} {
 		const farBackup, near, middle = backup, colleague, newcomer
 		s := beginUnder(t, "lru", crew(4, 5000, 5000))
@@ -141,6 +146,7 @@ func TestABackupIsRolledBackFarAway(t *testing.T) {
 
 // The owner must fetch the note before it writes, for the note names the keys that led to it.
 func TestAWipedOwnerKnowsARepeatWhileRepairsFillTheAir(t *testing.T) {
+	t.Parallel()
 	sc := crew(4, 200)
 	sc.Items[note].Exists = false // so that its backup is not on the device that has the maps'
 	addMaps(sc, owner, 32)
@@ -156,6 +162,7 @@ func TestAWipedOwnerKnowsARepeatWhileRepairsFillTheAir(t *testing.T) {
 
 // A pair shares the air with the survivor but cannot hear it. Left alone, its writes would take half of it.
 func TestLargeWritesOutOfEarshotWaitForAPressedRepair(t *testing.T) {
+	t.Parallel()
 	const maps, writer = 30, 3
 	sc := crew(2)
 	addMaps(sc, owner, maps)
@@ -178,6 +185,7 @@ func TestLargeWritesOutOfEarshotWaitForAPressedRepair(t *testing.T) {
 
 // The repairs hush all fetching, and this map's turn comes last.
 func TestAWipedOwnerKnowsARepeatWhileItsItemsAreRepaired(t *testing.T) {
+	t.Parallel()
 	sc := crew(2, mapBytes+1000)
 	addMaps(sc, owner, 25)
 	s := begin(t, sc)

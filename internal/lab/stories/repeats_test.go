@@ -30,6 +30,7 @@ func (s story) expectToKnowRepeat(saved *sim.Call) {
 }
 
 func TestAnOwnerKnowsARepeatBeforeItHasGotTheBodyBack(t *testing.T) {
+	t.Parallel()
 	for name, loss := range map[string]scenario.FaultKind{"wiped": scenario.Wipe, "rolled back": scenario.Rollback} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 139_000))
@@ -47,6 +48,7 @@ func TestAnOwnerKnowsARepeatBeforeItHasGotTheBodyBack(t *testing.T) {
 
 // A routine audit names no keys, so it must not pass for the first with the new disk.
 func TestAWipedOwnerAnswersAnAuditThatWasMeantForItsOldDisk(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 50_000))
 	saved := s.Expect(s.Write(owner, owner, note, 50_000), record.Saved)
 	s.RunFor(time.Minute)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
+	t.Parallel()
 	const week = 7 * 24 * time.Hour
 	s := begin(t, crew(4, 5000))
 	s.Get(colleague, note)
@@ -58,6 +59,7 @@ func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
 }
 
 func TestANewDeviceJoinsWithNothing(t *testing.T) {
+	t.Parallel()
 	const edited, deleted, untouched, its = 0, 1, 2, 3
 	sc := crew(4, 5000, 5000, 200_000, 5000)
 	sc.Items[its].Owner, sc.Items[its].Exists = newcomer, false
@@ -77,6 +79,7 @@ func TestANewDeviceJoinsWithNothing(t *testing.T) {
 
 // A commit has room to name only so many of its owner's earlier runs. The backup must do what it would do if there were room.
 func TestABackupReturnsAfterItsOwnerHasWrittenInManyRuns(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Save(owner, note)
 	s.walk(hill, backup)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestKeptCopiesGiveWayToBackups(t *testing.T) {
+	t.Parallel()
 	const maps, records, bytes = 12, 6, 100_000
 	sc := crew(4)
 	sc.CopyBudgetBytes = 2_000_000
@@ -37,6 +38,7 @@ func TestKeptCopiesGiveWayToBackups(t *testing.T) {
 }
 
 func TestACrewPastItsShareCanDeleteAndShrinkItsWayBack(t *testing.T) {
+	t.Parallel()
 	const photos = 36
 	sc := addNotes(crew(2), photos, 50_000)
 	sc.CopyBudgetBytes = 2_000_000

@@ -25,6 +25,7 @@ func (s story) spreadRumour(v *speaker, version item.Version) {
 }
 
 func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	write, v := s.Save(owner, note), s.newSpeaker()
 	for range 2 {
@@ -37,6 +38,7 @@ func TestAnOwnerOverrulesFalseNewsOfWhatItHasWrittenSinceItsStart(t *testing.T) 
 }
 
 func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	write, v := s.Save(owner, note), s.newSpeaker()
 	s.spreadRumour(v, item.MaxVersion)
@@ -59,6 +61,7 @@ func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 }
 
 func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	s.Drop = func(frame medium.Delivery, to int) bool { return frame.Purpose == "data" && to != backup }
 	s.Save(owner, note)
@@ -78,6 +81,7 @@ func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T
 
 // The colleague brings the original the news of its twin's write, but not the body.
 func TestNewsOfATwinsWriteIsNotTakenForFalse(t *testing.T) {
+	t.Parallel()
 	t.Run("carried", func(t *testing.T) { bringTwinsNews(t, false) })
 	t.Run("through a restart", func(t *testing.T) { bringTwinsNews(t, true) })
 }

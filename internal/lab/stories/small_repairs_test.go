@@ -7,10 +7,13 @@ import (
 
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/longtest"
 )
 
 // The notes are 1.5 MB with their commits, which is a few seconds of the air. What takes the time is a handshake for each.
 func TestThousandsOfSmallNotesAreRepairedWithTimeToSpare(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const notes = 3000
 	s := begin(t, addNotes(crew(2), notes, 200))
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
@@ -27,12 +30,14 @@ func wipeAnOwnerWithSlowCards(t *testing.T, devices int) story {
 }
 
 func TestRepairsGoToOtherCardsWhileOneIsBackedUp(t *testing.T) {
+	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 6)
 	s.RunFor(2 * time.Minute)
 	s.EndTogether()
 }
 
 func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
+	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 2)
 	s.RunFor(2 * time.Minute)
 	s.T = knownbug.Expect(t, 286, "survives/late-repair")
@@ -41,6 +46,7 @@ func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
 
 // The owner has fetched every note long before its card has taken them.
 func TestABodyThatWaitsForItsCardIsNoSecondHolder(t *testing.T) {
+	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 2)
 	s.RunFor(40 * time.Second)
 	bodies, err := s.Inspect(owner, s.Disk(owner))

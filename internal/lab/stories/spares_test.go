@@ -39,6 +39,7 @@ func (b base) expectAboveFinders(t testing.TB, write *sim.Call) {
 }
 
 func TestASparesWriteStaysAboveAFindersLaterOne(t *testing.T) {
+	t.Parallel()
 	for name, faults := range map[string][]scenario.FaultKind{
 		"restarted": {scenario.Kill, scenario.Start},
 		"wiped":     {scenario.Kill, scenario.Wipe, scenario.Start},
@@ -56,6 +57,7 @@ func TestASparesWriteStaysAboveAFindersLaterOne(t *testing.T) {
 
 // The first sending never arrived, and the new disk cannot tell that it came after the takeover.
 func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
+	t.Parallel()
 	b := replaceUnheard(t)
 	sentAt, sentOver := b.Now(), b.Get(spare, note).Version
 	b.editAsFinder()
@@ -79,6 +81,7 @@ func TestARepeatOnAWipedSpareIsInConflictWithAFindersLaterWrite(t *testing.T) {
 
 // The owner has lost its disk between two writes, and with its slow clock the later has the lower number.
 func TestALostDevicesWriteKeepsItsFlagWhenASpareSignsItAgain(t *testing.T) {
+	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	b.walk(hill, newcomer)
 	earlier := b.Save(owner, note)

@@ -51,14 +51,17 @@ func timeToRead(t *testing.T, seed uint64, hops int) time.Duration {
 }
 
 func TestTimeFor200KBFromANeighbour(t *testing.T) {
+	t.Parallel()
 	measure(t, 1200*time.Millisecond, 21, func(seed uint64) time.Duration { return timeToRead(t, seed, 1) })
 }
 
 func TestTimeFor200KBFromThreeHopsAway(t *testing.T) {
+	t.Parallel()
 	measure(t, 3500*time.Millisecond, 21, func(seed uint64) time.Duration { return timeToRead(t, seed, 3) })
 }
 
 func TestTimeForAnEmptyDeviceToGetHarborsCatalog(t *testing.T) {
+	t.Parallel()
 	const veteran, empty = 0, 1
 	harbor, err := scenario.Load("harbor")
 	if err != nil {

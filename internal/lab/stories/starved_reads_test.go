@@ -20,6 +20,7 @@ func (s story) sentBytes(devices ...int) (bytes uint64) {
 }
 
 func TestAHugeKeepThatWaitsDeafensNoHolder(t *testing.T) {
+	t.Parallel()
 	const base, baseMate, visitor = 2, 3, 4
 	sc := crew(5, 5000)
 	for n := range 6100 {
@@ -37,6 +38,7 @@ func TestAHugeKeepThatWaitsDeafensNoHolder(t *testing.T) {
 }
 
 func TestAnExportEndsAtAGroupWithNoRoom(t *testing.T) {
+	t.Parallel()
 	sc := crew(0, 200_000)
 	sc.CopyBudgetBytes = 2_500_000
 	writers, others := addCrew(sc, 2, camp), addCrew(sc, 2, hill)
@@ -62,6 +64,7 @@ func TestAnExportEndsAtAGroupWithNoRoom(t *testing.T) {
 }
 
 func TestARelayWithNoRoomForDeltasPassesOnTheWhole(t *testing.T) {
+	t.Parallel()
 	const relay, reader = colleague, newcomer
 	s := beginUnder(t, "lru", crew(4, 200_000))
 	s.Play(relay, scenario.Kill, scenario.Wipe)
@@ -83,6 +86,7 @@ func TestARelayWithNoRoomForDeltasPassesOnTheWhole(t *testing.T) {
 }
 
 func TestHalfADeltaDoesNotSlowTheReadOfTheWhole(t *testing.T) {
+	t.Parallel()
 	const reader = colleague
 	sc := crew(3, 200_000)
 	sc.Radio.Loss = 0

@@ -12,11 +12,13 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/wire"
 )
 
 // Each edit makes the others forget who holds the item. Edits that keep step with a device's ticks must not hide the holders for ever.
 func TestAWipedDeviceSoonHasAKeptItemThatIsEditedEverySecond(t *testing.T) {
+	t.Parallel()
 	const keeper, wiped, step = 3, 10, 100 * time.Millisecond
 	sc := crew(0)
 	addCrew(sc, 12, camp)
@@ -44,6 +46,7 @@ func TestAWipedDeviceSoonHasAKeptItemThatIsEditedEverySecond(t *testing.T) {
 
 // Repairs set a price that no copy can pay, but copies have a floor, and their wants must be there when its period comes.
 func TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes(t *testing.T) {
+	t.Parallel()
 	sc := crew(0)
 	members := addCrew(sc, 6, camp)
 	reader := addCrew(sc, 1, hill)[0]
@@ -66,6 +69,7 @@ func TestTheWorthiestReadIsAnsweredWhileRepairsFillTheAirForMinutes(t *testing.T
 
 // The wants of waiting reads are told at once, and on a slow channel they use up the whole allowance.
 func TestAKeptItemComesWhileReadsWaitInVainOnASlowChannel(t *testing.T) {
+	t.Parallel()
 	sc := crew(0)
 	sc.Radio.BitsPerS = core.MinBitsPerSecond
 	addCrew(sc, 2, camp)
@@ -96,6 +100,8 @@ func TestAKeptItemComesWhileReadsWaitInVainOnASlowChannel(t *testing.T) {
 
 // Reads of small items are each worth more for their bytes, and never end. The reader misses so many of those that its own count for little.
 func TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const smallItems = 320
 	sc := crew(0)
 	sc.CopyBudgetBytes = 2_000_000
@@ -130,6 +136,7 @@ func TestALargeItemThatIsReadAgainAndAgainOutbidsBusyAirInTheEnd(t *testing.T) {
 
 // Each of them counts for more than the last, and they add up while any waits.
 func TestReadsThatAreMissedAgainAndAgainNeverOutrankRepairs(t *testing.T) {
+	t.Parallel()
 	sc := crew(0)
 	members := addCrew(sc, 6, camp)
 	readers := addCrew(sc, 4, hill)

@@ -28,6 +28,7 @@ func addNotes(sc *scenario.Scenario, notes, size int) *scenario.Scenario {
 }
 
 func TestALostBackupIsFoundWhileItsOwnerGoesOnWriting(t *testing.T) {
+	t.Parallel()
 	const mapBytes, position = 100_000, 1
 	s := begin(t, addNotes(crew(2, mapBytes), 3000, 100))
 	s.Disk(backup).Snapshot()
@@ -44,6 +45,7 @@ func TestALostBackupIsFoundWhileItsOwnerGoesOnWriting(t *testing.T) {
 }
 
 func TestASurvivorWhoseDiskTakesNoWritesRepairs(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(s story){
 		"full":    func(s story) { s.Disk(owner).SetFull(true) },
 		"failing": func(s story) { s.Disk(owner).FailSyncs(true) },
@@ -66,6 +68,7 @@ func TestASurvivorWhoseDiskTakesNoWritesRepairs(t *testing.T) {
 
 // The copy of the backup's folder is taken while it runs, so its count of starts does not go back.
 func TestARollbackTooFarAwayForAnAuditIsRepaired(t *testing.T) {
+	t.Parallel()
 	const hops = 20
 	s := begin(t, crew(hops+1, 3000))
 	between := upTo(2, hops+1)
@@ -81,6 +84,7 @@ func TestARollbackTooFarAwayForAnAuditIsRepaired(t *testing.T) {
 }
 
 func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing.T) {
+	t.Parallel()
 	sc := crew(4, 3000)
 	sc.CopyBudgetBytes = 1_000_000
 	sc.Movement[colleague], sc.Movement[newcomer] = mobility.Still(beside(hill, 2))[0], mobility.Still(beside(hill, 3))[0]
@@ -106,6 +110,7 @@ func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing
 }
 
 func TestWhatLiesOnACardThatHangsGetsAnotherHolder(t *testing.T) {
+	t.Parallel()
 	for name, hung := range map[string]int{"owner": owner, "backup": backup} {
 		t.Run(name, func(t *testing.T) {
 			s := begin(t, crew(3, 3000))

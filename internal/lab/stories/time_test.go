@@ -21,6 +21,7 @@ func (s story) expectAge(item int, savedAt time.Duration, devices ...int) {
 }
 
 func TestClocksAreHoursWrong(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.setClock(owner, 9*time.Hour)
 	s.setClock(backup, -6*time.Hour)
@@ -33,6 +34,7 @@ func TestClocksAreHoursWrong(t *testing.T) {
 }
 
 func TestTheOwnersClockJumpsBack(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	previous := s.Save(owner, note)
 	for day, restart := range []bool{false, true} {
@@ -54,6 +56,7 @@ func TestTheOwnersClockJumpsBack(t *testing.T) {
 }
 
 func TestADeviceIsPausedForMinutes(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.Get(backup, note)
 	s.Play(backup, scenario.Pause)
@@ -70,6 +73,7 @@ func TestADeviceIsPausedForMinutes(t *testing.T) {
 }
 
 func TestADeviceRestartsEveryFewSecondsAndFloodsNobody(t *testing.T) {
+	t.Parallel()
 	const devices, watch = 16, 3 * time.Minute
 	sc := crew(devices)
 	for n := range 20 * devices {

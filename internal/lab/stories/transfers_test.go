@@ -9,6 +9,7 @@ import (
 )
 
 func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
+	t.Parallel()
 	const size = 200_000
 	s := beginUnder(t, "lru", crew(3, size))
 	var sent [3]int
@@ -35,6 +36,7 @@ func TestAHolderWalksAwayHalfWayAndAnotherFinishes(t *testing.T) {
 
 // The rival claims so little air that a change to the cache could silently make it fetch on demand.
 func TestEpidemicCopiesWhatNobodyThereReads(t *testing.T) {
+	t.Parallel()
 	s := beginUnder(t, "epidemic", crew(3, 5000, 60_000, 200_000))
 	s.Within(time.Minute, "the colleague holds everything", func() bool { return s.Status(colleague).Copies == 3 })
 	s.End()

@@ -8,6 +8,7 @@ import (
 )
 
 func TestARepairIsMadeBesideNothingButTwins(t *testing.T) {
+	t.Parallel()
 	const other = 2
 	s := begin(t, crew(3, 1000))
 	holders := s.Holders(note, s.Save(owner, note).Version)

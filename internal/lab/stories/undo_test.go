@@ -81,6 +81,7 @@ func (s story) expectNothingDisplaced() {
 }
 
 func TestARepeatLosesToAnEditThatItsOwnerForgot(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		newer := s.Save(owner, note)
@@ -96,6 +97,7 @@ func TestARepeatLosesToAnEditThatItsOwnerForgot(t *testing.T) {
 }
 
 func TestAnOwnerRestartsAfterItHasSavedARepeatBesideAForgottenEdit(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		s := begin(t, crew(4, 5000))
 		s.walk(harbour, colleague, newcomer)
@@ -112,6 +114,7 @@ func TestAnOwnerRestartsAfterItHasSavedARepeatBesideAForgottenEdit(t *testing.T)
 }
 
 func TestARepeatLosesToADeletionThatItsOwnerForgot(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.Expect(s.Delete(owner, owner, note), record.Saved)
@@ -126,6 +129,7 @@ func TestARepeatLosesToADeletionThatItsOwnerForgot(t *testing.T) {
 }
 
 func TestTwoRepeatsComeInTheWrongOrder(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		second := s.Save(owner, note)
@@ -139,6 +143,7 @@ func TestTwoRepeatsComeInTheWrongOrder(t *testing.T) {
 }
 
 func TestAWriteThatWasSavedTwiceDisplacesNothing(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		only := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
@@ -151,6 +156,7 @@ func TestAWriteThatWasSavedTwiceDisplacesNothing(t *testing.T) {
 }
 
 func TestARepeatOverwritesNoEditThatWasMadeAfterTheLoss(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.Save(owner, note)
@@ -172,6 +178,7 @@ func TestARepeatOverwritesNoEditThatWasMadeAfterTheLoss(t *testing.T) {
 }
 
 func TestAnotherBodyUnderAForgottenKeyIsNoRepeat(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.Save(owner, note)
@@ -187,6 +194,7 @@ func TestAnotherBodyUnderAForgottenKeyIsNoRepeat(t *testing.T) {
 
 // Here the owner's write is the original, and the spare's is the repeat.
 func TestASpareSavesARepeatWhileTheOwnerIsAway(t *testing.T) {
+	t.Parallel()
 	forEachRepeater(t, func(t *testing.T, r repeater) {
 		const spare = newcomer
 		s := begin(t, crew(4, 5000))
@@ -208,6 +216,7 @@ func TestASpareSavesARepeatWhileTheOwnerIsAway(t *testing.T) {
 }
 
 func TestADatedRepeatOverwritesNothing(t *testing.T) {
+	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
@@ -222,6 +231,7 @@ func TestADatedRepeatOverwritesNothing(t *testing.T) {
 }
 
 func TestADatedRepeatIsOlderThanTheKeysThatAVersionNames(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	first := s.Save(owner, note)
 	var newest *sim.Call
@@ -236,6 +246,7 @@ func TestADatedRepeatIsOlderThanTheKeysThatAVersionNames(t *testing.T) {
 }
 
 func TestALoneOwnerDoesNotDisownADatedRepeat(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	first := s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
@@ -256,6 +267,7 @@ func TestALoneOwnerDoesNotDisownADatedRepeat(t *testing.T) {
 }
 
 func TestADatedRepeatOfAWriteThatNeverArrivedIsSaved(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Wipe)
@@ -269,6 +281,7 @@ func TestADatedRepeatOfAWriteThatNeverArrivedIsSaved(t *testing.T) {
 
 // The forgotten edit arrives before any neighbour has stored the repeat.
 func TestAForgottenEditOvertakesAnUnconfirmedRepeat(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	s.walk(harbour, colleague, newcomer)
 	first := s.Save(owner, note)
@@ -297,6 +310,7 @@ func (s story) leaveTheOwnerAlone() {
 }
 
 func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	s.Save(owner, note)
 	s.leaveTheOwnerAlone()
@@ -311,6 +325,7 @@ func TestQueuedWritesFollowEachOtherAcrossARestart(t *testing.T) {
 }
 
 func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
+	t.Parallel()
 	for name, wakesAt := range map[string]mobility.Point{"beside its backup": camp, "among strangers": harbour} {
 		for _, clock := range []time.Duration{0, 5 * time.Hour} {
 			t.Run(fmt.Sprint(name, ", with a clock that is off by ", clock), func(t *testing.T) {
@@ -344,6 +359,7 @@ func TestARollbackBringsBackAQueuedWriteThatWasSavedLongAgo(t *testing.T) {
 
 // A small version reaches a backup that reads it together with its news.
 func TestASmallRepeatMeetsWhatItsOwnerForgot(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(12) {
 		sc := crew(4, 600)
 		sc.Seed = seed
@@ -367,6 +383,7 @@ func TestASmallRepeatMeetsWhatItsOwnerForgot(t *testing.T) {
 
 // The item already has a displaced version when a repeat is saved below its own first save.
 func TestARepeatBelowItsFirstSaveLeavesNoBodyUntoldOrOnOneDevice(t *testing.T) {
+	t.Parallel()
 	const stranger = 4
 	for name, ownerGoes := range map[string]mobility.Point{"with the owner": camp, "without it": harbour} {
 		t.Run(name, func(t *testing.T) {

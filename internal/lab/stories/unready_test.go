@@ -14,6 +14,7 @@ import (
 )
 
 func TestReadyCountsNoTornCopy(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Get(colleague, note)
 	s.RunFor(time.Minute)
@@ -31,6 +32,7 @@ func TestReadyCountsNoTornCopy(t *testing.T) {
 }
 
 func TestReadyCountsNothingThatDoubtWithholds(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 3000))
 	s.Get(colleague, note)
 	s.Drop = func(frame medium.Delivery, to int) bool {

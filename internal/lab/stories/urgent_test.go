@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/longtest"
 )
 
 func addHazards(sc *scenario.Scenario, device, count, bytes int) []int {
@@ -24,6 +25,8 @@ func addHazards(sc *scenario.Scenario, device, count, bytes int) []int {
 
 // Three crews, of which only the nearest members hear each other, write 3 MB of hazards in 50 s, on air that reads keep full.
 func TestABurstOfHazardsSilencesNoReads(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
 	const hazardsEach, hazardBytes = 10, 10_000
 	sc := crew(0)
 	var all []int
@@ -69,6 +72,7 @@ func TestABurstOfHazardsSilencesNoReads(t *testing.T) {
 }
 
 func TestAHazardPassesRelaysThatCannotStoreIt(t *testing.T) {
+	t.Parallel()
 	for name, full := range map[string][]int{"one": {2}, "two in a row": {2, 3}} {
 		for _, hazardBytes := range []int{200, 10_000} {
 			t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 )
 
 func TestADeviceInDoubtHandsOverNoOutdatedVersion(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	old := s.Get(backup, note).Version
 	s.Play(newcomer, scenario.Kill, scenario.Wipe)

@@ -35,6 +35,7 @@ func (s story) misdateABlindWrite() (forgotten, latest *sim.Call) {
 
 // Seed 156230 of the search.
 func TestAnOwnersClockIsPutForwardWhileItIsOffAfterABlindWrite(t *testing.T) {
+	t.Parallel()
 	for name, meet := range map[string]func(story){
 		"all meet": func(s story) { s.walk(camp, owner, witness, newcomer) },
 		"the backup of that write has restarted": func(s story) {
@@ -63,6 +64,7 @@ func TestAnOwnersClockIsPutForwardWhileItIsOffAfterABlindWrite(t *testing.T) {
 }
 
 func TestAClientWritesAgainBeforeAMisdatedWritesBackupIsHeard(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(4, 5000))
 	s.misdateABlindWrite()
 	s.walk(camp, owner)
@@ -81,6 +83,7 @@ func TestAClientWritesAgainBeforeAMisdatedWritesBackupIsHeard(t *testing.T) {
 
 // To that backup no time has passed since the original's save, so the spare's seems the earlier.
 func TestABackupWhoseClockWasSetBackDoesNotVouchForAnOutdatedSave(t *testing.T) {
+	t.Parallel()
 	const spare = newcomer
 	s := begin(t, crew(4, 5000))
 	s.walk(harbour, colleague, spare)

@@ -23,6 +23,7 @@ var writers = []struct {
 
 // The power fails before the first disk operation of a write, then before the second, and so on.
 func TestTheOwnerOrTheBackupDiesAtEachDiskOperationOfAWrite(t *testing.T) {
+	t.Parallel()
 	for _, victim := range writers {
 		for ops, died := 0, true; died; ops++ {
 			died = false
@@ -42,6 +43,7 @@ func TestTheOwnerOrTheBackupDiesAtEachDiskOperationOfAWrite(t *testing.T) {
 
 // The power fails one tick into a write, then two ticks, and so on until it comes too late to matter.
 func TestTheOwnerOrTheBackupDiesAtEachMessageOfAWrite(t *testing.T) {
+	t.Parallel()
 	for _, victim := range writers {
 		for after, early := medium.Tick, true; early; after += medium.Tick {
 			early = false
@@ -74,6 +76,7 @@ func (s story) repeatAndEnd(write *sim.Call) {
 }
 
 func TestTheLastAcknowledgementIsLost(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(2, 5000))
 	first := s.Holds(backup, note)[0]
 	write := s.Edit(owner, note)
@@ -93,6 +96,7 @@ func TestTheLastAcknowledgementIsLost(t *testing.T) {
 }
 
 func TestAClientRepeatsItsKeyAfterARestart(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	first := s.Save(owner, note)
 	second := s.Save(owner, note)
@@ -107,6 +111,7 @@ func TestAClientRepeatsItsKeyAfterARestart(t *testing.T) {
 }
 
 func TestALoneOwnersWriteNeverAppears(t *testing.T) {
+	t.Parallel()
 	s := begin(t, crew(3, 5000))
 	saved := s.Save(owner, note)
 	s.walk(hill, owner)
@@ -117,6 +122,7 @@ func TestALoneOwnersWriteNeverAppears(t *testing.T) {
 }
 
 func TestALoneOwnerRefusesAtOnceThoughItRemembersItsLinks(t *testing.T) {
+	t.Parallel()
 	s := begin(t, simtest.Row(48, 1, 5000)) // in a crowd beacons are slow, so links last longer
 	s.RunFor(time.Minute)
 	s.Play(owner, scenario.Mute)
@@ -129,6 +135,7 @@ func TestALoneOwnerRefusesAtOnceThoughItRemembersItsLinks(t *testing.T) {
 }
 
 func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
+	t.Parallel()
 	const anna, ben = 10, 11
 	s := begin(t, crew(3, 5000))
 
@@ -154,6 +161,7 @@ func TestTwoClientsWriteOneItemAtOnce(t *testing.T) {
 }
 
 func TestBackupsFillANeighboursBudget(t *testing.T) {
+	t.Parallel()
 	const photos = 12
 	sc := crew(3, slices.Repeat([]int{200_000}, photos)...)
 	sc.CopyBudgetBytes = 2_000_000
