@@ -37,6 +37,8 @@ type FS interface {
 	// Sync makes a file's content durable. After a failure, what was pending
 	// must be written again: a second Sync may succeed without saving it.
 	Sync(name string) error
+	// SyncEach is Sync for several files at once. A failure counts for all.
+	SyncEach(names []string) error
 	// Rename atomically replaces the file called to, if there is one.
 	Rename(from, to string) error
 	Remove(name string) error
@@ -223,6 +225,17 @@ func (d *Dir) Sync(name string) error {
 		return err
 	}
 	return errors.Join(f.Sync(), f.Close(), d.stayed())
+}
+
+// SyncEach implements FS. A file system with a journal serves all the syncs that wait with one commit.
+func (d *Dir) SyncEach(names []string) error {
+	errs := make([]error, len(names))
+	var syncs sync.WaitGroup
+	for n, name := range names {
+		syncs.Go(func() { errs[n] = d.Sync(name) })
+	}
+	syncs.Wait()
+	return cmp.Or(errs...)
 }
 
 // Rename implements FS.

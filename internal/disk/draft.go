@@ -114,6 +114,7 @@ func (d *draft) Remove(name string) error {
 	return nil
 }
 
-func (d *draft) Sync(string) error { return nil }
-func (d *draft) SyncDir() error    { return nil }
-func (d *draft) Space() Space      { return Space{Bytes: Unlimited, Files: Unlimited} }
+func (d *draft) Sync(string) error       { return nil }
+func (d *draft) SyncEach([]string) error { return nil }
+func (d *draft) SyncDir() error          { return nil }
+func (d *draft) Space() Space            { return Space{Bytes: Unlimited, Files: Unlimited} }

@@ -18,6 +18,7 @@ import (
 	"example.com/cairn/internal/archive"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/radio"
@@ -35,6 +36,8 @@ func (c *shakyCard) view(folder disk.FS) disk.FS {
 	c.FS = folder
 	return c
 }
+
+func (c *shakyCard) SyncEach(names []string) error { return fake.Each(names, c.Sync) }
 
 func (c *shakyCard) Sync(name string) error {
 	c.RLock()

@@ -14,6 +14,7 @@ import (
 // item, so that an item's changes reach the disk in order.
 type Batch struct {
 	changes    []*change
+	fileSyncs  int // that those take
 	litter     []string
 	misnamed   []renaming
 	logWork    *logWork // nil if the log is left alone
@@ -132,10 +133,16 @@ func (b *Batch) write(folder disk.FS) error {
 			return err
 		}
 	}
+	b.draft(folder)
 	placed := false
 	for _, c := range b.changes {
 		if !c.removes() {
-			c.err = c.place(folder)
+			if c.err == nil {
+				c.err = c.place(folder)
+			}
+			if c.err != nil && c.draft != "" {
+				_ = folder.Remove(c.draft) // the next use replaces it otherwise
+			}
 			b.wrote = b.wrote || c.err == nil && c.data != nil
 			placed = placed || c.err == nil && c.durable() && (c.data != nil || c.touched || b.looseNames)
 		}
@@ -158,19 +165,40 @@ func (b *Batch) write(folder disk.FS) error {
 	return cmp.Or(err, b.litterErr)
 }
 
+// draft writes the bodies that must be durable under scratch names, and syncs them all at once.
+func (b *Batch) draft(folder disk.FS) {
+	var written []*change
+	var names []string
+	for n, c := range b.changes {
+		if c.data == nil || c.isNewCopy() {
+			continue
+		}
+		c.draft = draftName(n)
+		if c.err = folder.WriteFile(c.draft, c.data); c.err == nil {
+			written, names = append(written, c), append(names, c.draft)
+		}
+	}
+	err := folder.SyncEach(names)
+	for _, c := range written {
+		c.err = err
+	}
+}
+
+func (c *change) isNewCopy() bool { return c.from == "" && c.is.Role == Copy }
+
 // place gives a change's body its file.
 func (c *change) place(folder disk.FS) (err error) {
 	switch {
-	case c.from == "" && c.is.Role == Copy:
+	case c.isNewCopy():
 		err = folder.WriteFile(c.is.file, c.data)
 		c.touched = !disk.IsReadOnly(err)
 		return err
 	case c.from == "":
-		err = writeAtomically(folder, c.is.file, c.data)
+		err = folder.Rename(c.draft, c.is.file)
 		c.touched = err == nil
 		return err
 	case c.data != nil:
-		err = writeAtomically(folder, c.from, c.data)
+		err = folder.Rename(c.draft, c.from)
 	}
 	if err == nil && c.from != c.is.file {
 		err = folder.Rename(c.from, c.is.file)

@@ -21,8 +21,9 @@ type change struct {
 
 	// A batch owns these from Work until Finish.
 	started bool
-	touched bool // is.file may exist
-	dropped bool // the files of was are gone
+	draft   string // where data is, until it takes its name
+	touched bool   // is.file may exist
+	dropped bool   // the files of was are gone
 	err     error
 }
 

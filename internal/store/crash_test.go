@@ -129,10 +129,11 @@ type interrupted struct {
 	before func()
 }
 
-func (f interrupted) Sync(name string) error       { f.before(); return f.FS.Sync(name) }
-func (f interrupted) SyncDir() error               { f.before(); return f.FS.SyncDir() }
-func (f interrupted) Remove(name string) error     { f.before(); return f.FS.Remove(name) }
-func (f interrupted) Rename(from, to string) error { f.before(); return f.FS.Rename(from, to) }
+func (f interrupted) SyncEach(names []string) error { return fake.Each(names, f.Sync) }
+func (f interrupted) Sync(name string) error        { f.before(); return f.FS.Sync(name) }
+func (f interrupted) SyncDir() error                { f.before(); return f.FS.SyncDir() }
+func (f interrupted) Remove(name string) error      { f.before(); return f.FS.Remove(name) }
+func (f interrupted) Rename(from, to string) error  { f.before(); return f.FS.Rename(from, to) }
 
 func (p *play) runBatch() {
 	b := p.store.Work()

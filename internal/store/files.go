@@ -75,6 +75,14 @@ func remove(folder disk.FS, name string) error {
 // tempName is where a file is written before it takes its name.
 const tempName = "writing.tmp"
 
+// draftName is the same for a batch's change number n.
+func draftName(n int) string {
+	if n == 0 {
+		return tempName
+	}
+	return strconv.Itoa(n) + "-" + tempName
+}
+
 // writeAtomically leaves name either as it was or with all of data. The change
 // is durable after the next SyncDir.
 func writeAtomically(folder disk.FS, name string, data []byte) error {

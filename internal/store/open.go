@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/cairn/internal/disk"
@@ -66,7 +67,7 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 	s.resumeAges(guess)
 	s.leavingBound = s.noteBound
 	names.Changed(logName) // a killed process may have just replaced it
-	if err := s.repair(format); err != nil && isNew {
+	if err := s.repair(format, files); err != nil && isNew {
 		return nil, fmt.Errorf("starting the data folder: %w", err)
 	} else if disk.IsReadOnly(err) {
 		s.takeAsFound()
@@ -137,8 +138,12 @@ func (s *Store) judgeLog(log []byte, whole bool, found *replay, isNew bool) {
 
 // repair makes what Open found and mended durable. The log comes before the
 // format file, so a folder with a format file and no log is damaged, not new.
-func (s *Store) repair(format []byte) error {
-	_ = s.fs.Remove(tempName) // the next write replaces it otherwise
+func (s *Store) repair(format []byte, files []disk.File) error {
+	for _, file := range files {
+		if strings.HasSuffix(file.Name, tempName) {
+			_ = s.fs.Remove(file.Name) // a later write replaces it otherwise
+		}
+	}
 	_, sound := parseHeader(format)
 	if sound && !bytes.Equal(format, s.header.encode()) {
 		s.newFormat = s.header.encode()

@@ -54,6 +54,7 @@ type Store struct {
 	driven       bool
 	running      *Batch
 	runningSince time.Duration
+	fileSyncs    int // that the next batch has the time for
 
 	epoch      time.Duration
 	clock      checkpoint // as of the last Tick

@@ -3,14 +3,17 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Limits on a batch, so that it ends soon even on a slow card.
 const (
 	maxBatchChanges    = 256
 	maxBatchSuspects   = 32
-	maxBatchFileSyncs  = 8
 	maxBatchWriteBytes = 1 << 20
+	// Not every file system shares the work of syncs. So a batch has as many as the last would have made in batchTime, within these bounds.
+	minBatchFileSyncs, maxBatchFileSyncs = 8, 32
+	batchTime                            = stalledAfter * 2 / 3
 )
 
 // Drive says whether all writing is left to a driver, who takes each batch from
@@ -66,9 +69,9 @@ func (s *Store) Work() *Batch {
 // takeChanges fills a batch from the queue, and reports whether the log has a part in it.
 func (s *Store) takeChanges(b *Batch) (durable bool) {
 	b.upTo = s.flushes.issued
-	syncs, bytes := 0, 0
+	bytes := 0
 	for _, c := range s.queue {
-		if len(b.changes) == maxBatchChanges || syncs == maxBatchFileSyncs || bytes >= maxBatchWriteBytes {
+		if len(b.changes) == maxBatchChanges || b.fileSyncs == max(s.fileSyncs, minBatchFileSyncs) || bytes >= maxBatchWriteBytes {
 			b.upTo = min(b.upTo, c.after)
 			break
 		}
@@ -83,7 +86,7 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 			continue
 		}
 		if durable = true; c.data != nil {
-			syncs++
+			b.fileSyncs++
 		} else if c.removes() {
 			s.markBodyUnlogged(c.was[0].id())
 		}
@@ -101,7 +104,10 @@ func (s *Store) Finish(b *Batch) (matters bool) {
 func (s *Store) finish(b *Batch) error {
 	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
 	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
-	s.newFormat = b.newFormat
+	if s.newFormat = b.newFormat; b.fileSyncs > 0 {
+		took := max(s.clock.now-s.runningSince, time.Millisecond)
+		s.fileSyncs = min(int(time.Duration(b.fileSyncs)*batchTime/took), maxBatchFileSyncs)
+	}
 	s.finishWitness(b.witness)
 	s.finishLog(b)
 	if b.again {

@@ -35,6 +35,11 @@ type syncCounter struct {
 func (c syncCounter) Sync(name string) error { *c.syncs++; return c.FS.Sync(name) }
 func (c syncCounter) SyncDir() error         { *c.syncs++; return c.FS.SyncDir() }
 
+func (c syncCounter) SyncEach(names []string) error {
+	*c.syncs += min(len(names), 1)
+	return c.FS.SyncEach(names)
+}
+
 func large(n int) *item.Sealed {
 	return other.Seal(item.Commit{Name: fmt.Sprint("large", n), Version: 1}, make([]byte, 250_000))
 }
@@ -67,7 +72,7 @@ func TestChangesShareTheirSyncs(t *testing.T) {
 	for n := range 400 {
 		bodies = append(bodies, put(t, s, version(n, 1), Pinned))
 	}
-	if syncs := drain(s); syncs != 400+2*400/maxBatchFileSyncs {
+	if syncs := drain(s); syncs > 3*(400/maxBatchFileSyncs+2) {
 		t.Errorf("400 backups took %d syncs", syncs)
 	}
 	for _, b := range bodies {

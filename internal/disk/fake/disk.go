@@ -3,6 +3,7 @@
 package fake
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -150,6 +151,17 @@ func (d *Disk) Sync(name string) error {
 	}
 	f.synced, f.dirty = f.onMedium(), false
 	return nil
+}
+
+// SyncEach implements disk.FS.
+func (d *Disk) SyncEach(names []string) error { return Each(names, d.Sync) }
+
+// Each is SyncEach for a disk that syncs one file after another.
+func Each(names []string, sync func(name string) error) (err error) {
+	for _, name := range names {
+		err = errors.Join(err, sync(name))
+	}
+	return err
 }
 
 // onMedium returns what writing the file back would leave on the medium.

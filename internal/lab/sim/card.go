@@ -11,6 +11,9 @@ import (
 // stalledSync is the time of a sync from which a disk counts as bad: no write fits into a client's wait.
 const stalledSync = time.Second
 
+// sharedSyncs is what files that are synced at once cost. On ext4, 32 took 2.5 commits (journal/bugs/286-slow-cards-repair-late.md).
+const sharedSyncs = 3
+
 // card runs a node's disk work in virtual time. Only syncs take time, and each
 // takes effect at its end, so a power loss meanwhile may lose what it covers.
 type card struct {
@@ -32,6 +35,13 @@ type slowDisk struct {
 
 func (s slowDisk) Sync(name string) error { s.wait(); return s.FS.Sync(name) }
 func (s slowDisk) SyncDir() error         { s.wait(); return s.FS.SyncDir() }
+
+func (s slowDisk) SyncEach(names []string) error {
+	for range min(len(names), sharedSyncs) {
+		s.wait()
+	}
+	return s.FS.SyncEach(names)
+}
 
 func (s slowDisk) wait() {
 	if !s.yield(struct{}{}) {
