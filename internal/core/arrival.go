@@ -27,6 +27,9 @@ func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
 	if held, _ := n.store.Held(i); held.Version >= ref.Version {
 		return false
 	}
+	if ref.Version > n.store.Entry(i).Version && n.group.Contains(n.store.Entry(i).OwnerID) {
+		return true // this device may be asked to be its third holder
+	}
 	return forMe || n.exchange.Wanted(n.now, i) || n.cache.Welcomes(i)
 }
 

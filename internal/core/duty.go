@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/cache"
@@ -14,7 +15,7 @@ const (
 	urgentFor = 10 * time.Minute
 	// newFor is how long a version counts as new, and so is taken to a second group without waiting for idle air.
 	newFor = time.Hour
-	// safeHolders is how many devices should have a body, so that the loss of one is repaired without a transfer.
+	// safeHolders is how many members keep another group's version from eviction.
 	safeHolders = 3
 	// noticeBodyBytes is the largest body that shares its notice's frame.
 	noticeBodyBytes = 500
@@ -42,13 +43,8 @@ func (n *Node) duty(i store.Index) cache.Duty {
 		return cache.Urgent
 	case !n.provident:
 		return cache.NoDuty
-	case n.group.Contains(e.OwnerID) && n.inventory.Complete():
-		// A holder stays while the group needs it. One more comes forward if there are too few.
-		if holders, next := n.exchange.Holders(i); holders > 0 && holders < safeHolders && (holds || next == n.self) {
-			return cache.Scarce
-		}
-	case holds && (n.isNew(i) || n.keeper.Gone(n.now, e.OwnerID)): // its backup may be gone too
-		if holders, _ := n.exchange.Holders(i); holders < safeHolders {
+	case holds && !n.group.Contains(e.OwnerID) && (n.isNew(i) || n.keeper.Gone(n.now, e.OwnerID)): // its holders may all be gone
+		if len(slices.Collect(n.exchange.Copies(i))) < safeHolders {
 			return cache.Scarce
 		}
 	}
@@ -68,14 +64,14 @@ func (n *Node) takeDuty(i store.Index) (wanted bool) {
 	return d == cache.Urgent || d == cache.Small
 }
 
-// reviewDuties looks again at the items that have a duty, are held, or are the group's own.
+// reviewDuties looks again at the items that have a duty or are held.
 func (n *Node) reviewDuties() {
 	if n.now < n.dutiesDue {
 		return
 	}
 	n.dutiesDue = n.now + max(dutiesEvery, time.Duration(n.store.Len())*time.Second/2000)
 	for i := range store.Index(n.store.Len()) {
-		if n.cache.Duty(i) != cache.NoDuty || n.inventory.Holds(i) || n.inventory.Near(i) && n.group.Contains(n.store.Entry(i).OwnerID) {
+		if n.cache.Duty(i) != cache.NoDuty || n.inventory.Holds(i) {
 			n.cache.SetDuty(i, n.duty(i))
 		}
 	}

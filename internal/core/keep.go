@@ -231,7 +231,7 @@ func (n *Node) followChanges(touched []store.Index) {
 func (n *Node) keptBytes(kept func(store.Index) bool) (bytes int64) {
 	for i := range store.Index(n.store.Len()) {
 		held, _ := n.store.Held(i)
-		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept(i) || held.Role == store.Pinned) {
+		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept(i) || held.Role == store.Pinned && !n.keeper.IsThird(i)) {
 			bytes += n.roomFor(i)
 		}
 	}

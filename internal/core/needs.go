@@ -14,6 +14,8 @@ const (
 	newsWithin = 8 * time.Second
 	// A neighbour within atHandMetres cannot walk out of reach between two beacons.
 	atHandMetres = 80
+	// Among more neighbours than mostWatched so many beacons are lost that silence shows nothing.
+	mostWatched = 64
 )
 
 // stateNeeds tells the scheduler what this device's writes, repairs and news need of the air.
@@ -32,7 +34,7 @@ func (n *Node) stateNeeds() {
 
 // overdue returns when the silence of a neighbour whose beacon has just come would be a sign of trouble.
 func (n *Node) overdue(id item.DeviceID) time.Duration {
-	if l := n.links.Link(id); l == nil || !l.Good() || l.Distance > atHandMetres {
+	if l := n.links.Link(id); l == nil || !l.Good() || l.Distance > atHandMetres || len(n.links.Neighbours()) > mostWatched {
 		return wire.Never
 	}
 	return n.now + n.beaconInterval()*5/4

@@ -38,7 +38,7 @@ func TestALostBackupIsMadeAgain(t *testing.T) {
 func TestARepairLeavesAPeerThatGetsNowhere(t *testing.T) {
 	for name, fail := range map[string]func(*member){
 		"it never pulls":  func(d *member) { d.mum = true },
-		"it falls silent": func(d *member) { d.crew.lose = func(m sent) bool { return m.from == d } },
+		"it falls silent": func(d *member) { d.unheard, d.crew.lose = true, func(m sent) bool { return m.from == d } },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 3)
@@ -102,7 +102,16 @@ func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 
 	c.devices[1].island = 0
 	c.run(7 * time.Minute)
-	if got := c.holders(store.Pinned, "one"); len(got) != 2 {
+	c.expectHolders(store.Pinned, "one", 0, 1, 2)
+
+	// A fourth holder is one too many.
+	c.join("fourth")
+	c.devices[1].island, c.devices[2].island = 1, 2
+	c.run(32 * time.Minute)
+	c.expectHolders(store.Pinned, "one", 0, 1, 2, 3)
+	c.devices[1].island, c.devices[2].island = 0, 0
+	c.run(7 * time.Minute)
+	if got := c.holders(store.Pinned, "one"); len(got) != 3 {
 		t.Errorf("after the return it is pinned on %v", got)
 	}
 }
@@ -116,12 +125,15 @@ func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
 	surplus := func() bool {
 		return owner.Auditor.IsSurplus(owner.HeldOf(item.KeyOf(owner.id.Device, "note")), claimant.Self)
 	}
+	if owner.Auditor.IsSurplus(owner.Shelf.Bodies()[0], item.IDOf("third")) {
+		t.Error("a third holder would go")
+	}
 	if !surplus() {
-		t.Error("a third backup would stay beside a partner that is at hand")
+		t.Error("a fourth holder would stay beside a partner that is at hand")
 	}
 	partner.kill()
 	if c.run(15 * time.Second); surplus() {
-		t.Error("a third backup would go, though the partner may have lost its disk")
+		t.Error("a fourth holder would go, though the partner may have lost its disk")
 	}
 }
 
@@ -251,8 +263,8 @@ func TestHandoverCopiesOutOfTheGroup(t *testing.T) {
 	}
 	c.devices[1].island = 0
 	c.run(15 * time.Minute)
-	c.expectHolders(store.Pinned, "own", 0, 2)
-	c.expectHolders(store.Pinned, "a member's", 1, 2)
+	c.expectHolders(store.Pinned, "own", 0, 1, 2)
+	c.expectHolders(store.Pinned, "a member's", 0, 1, 2)
 }
 
 func TestReplaysChangeNothing(t *testing.T) {

@@ -27,9 +27,15 @@ func TestAnOwnerThatStaysOnUndoesNoHandoverOfItsBackup(t *testing.T) {
 				t.Fatalf("at %v the device that stays has been released of the note", c.now)
 			}
 		}
+		backup.limit, stays.limit = shortBudget, shortBudget // or one would stay on as the third holder
+		backup.restart()
+		stays.restart()
 		c.run(25 * time.Hour)
 		if holders := c.holders(store.Pinned, "own"); len(holders) != 2 {
 			t.Errorf("a day later the note is pinned on %v", holders)
 		}
 	}
 }
+
+// shortBudget is over half full with one small note.
+const shortBudget = 400

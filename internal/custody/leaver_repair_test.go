@@ -16,6 +16,7 @@ func TestARepairMovesNoBackupOntoADeviceThatWasCalledSafe(t *testing.T) {
 	leaves.island = 1
 	owner.save("map", "text")
 	leaves.takeCopy(owner, "map")
+	c.run(10 * time.Second) // or its copy would be pinned as the third
 	leaves.island = 0
 	c.run(time.Minute)
 	leaves.mustHandOver(owner, backup)
@@ -36,6 +37,7 @@ func TestADeviceThatWasCalledSafeTakesARepairOnlyUntilAnotherCan(t *testing.T) {
 	leaves.island = 1
 	owner.save("map", "text")
 	leaves.takeCopy(owner, "map")
+	c.run(10 * time.Second) // or its copy would be pinned as the third
 	leaves.island = 0
 	c.run(time.Minute)
 	leaves.mustHandOver(owner, backup)

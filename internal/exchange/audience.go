@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -169,21 +170,16 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 	return s
 }
 
-// Holders returns how many other members have said that they hold an item, and which of the rest with room comes next to hold it, or 0.
-func (x *Exchange) Holders(i store.Index) (holders int, next item.DeviceID) {
-	key, bytes := x.Store.Entry(i).Key, x.wholeBytes(i)
-	if x.Inventory.HasRoom(bytes) {
-		next = x.Self
-	}
-	c := x.audience.crew(x.audience.group)
-	for at := 0; c != nil && at < len(c.listeners); at++ {
-		if l := &c.listeners[at]; l.holds(i) {
-			holders++
-		} else if l.inventory.HasRoom(bytes) && (next == 0 || item.Rendezvous(key, l.id) > item.Rendezvous(key, next)) {
-			next = l.id
+// Copies yields the other members that have said that they hold an item's current version, the best link first.
+func (x *Exchange) Copies(i store.Index) iter.Seq[item.DeviceID] {
+	return func(yield func(item.DeviceID) bool) {
+		c := x.audience.crew(x.audience.group)
+		for at := 0; c != nil && at < len(c.listeners); at++ {
+			if l := &c.listeners[at]; l.holds(i) && !yield(l.id) {
+				return
+			}
 		}
 	}
-	return holders, next
 }
 
 // InReach reports whether a neighbour with a usable link has said that it holds an item's current version.

@@ -18,6 +18,7 @@ type Placing struct {
 	Key            item.Key
 	Bytes          int
 	Write, Awaited bool
+	Idle, Queued   bool
 	Since, By      time.Duration
 	Risk           time.Duration
 }
@@ -38,7 +39,7 @@ func (x *Exchange) noteRecall(now time.Duration, e *entry) {
 // backlog is the bytes of the repairs that have yet to begin.
 func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, needs []air.Need) []air.Need {
 	for _, e := range x.errands.list {
-		e.grade = air.Repair
+		e.grade = air.Copy                                                              // its placement has ended
 		if i, known := x.Store.Find(e.Key); known && x.Store.Entry(i).OwnerID == e.to { // an owner's lost item goes ahead of mere moves
 			e.grade = air.Precaution
 		}
@@ -48,7 +49,9 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 	for _, p := range placings {
 		left, e := transfer.Pieces(p.Bytes), x.errands.of(now, p.Key)
 		if e != nil {
-			left = max(e.left(), 0)
+			if left = max(e.left(), 0); p.Queued && left > 0 {
+				e.until = max(e.until, now+x.Air.Period())
+			}
 		}
 		grade := x.placingGrade(now, p, e, left, backlog)
 		for _, e := range x.errands.list {
@@ -90,6 +93,8 @@ func (x *Exchange) placingGrade(now time.Duration, p Placing, e *errand, left, b
 		return write.Aged(int((now - p.Since) / x.Air.Period()))
 	case p.Write && p.By == wire.Never:
 		return air.Precaution
+	case p.Idle:
+		return air.Idle
 	case p.Risk > 0:
 		return air.PrecautionGrade(p.Risk)
 	case p.By != wire.Never: // of those who have the same deadline, the one with most to do must begin first

@@ -17,6 +17,8 @@ type pull struct {
 	transfer.Ref
 	from   item.DeviceID
 	regain bool // it is this device's own, and safe without it
+	queued bool // its sender keeps the request until it has the air, and offers again if it has none
+	sought bool // among what was overheard
 	due    time.Duration
 	since  time.Duration
 	began  time.Duration // of the present wait for pieces
@@ -24,11 +26,11 @@ type pull struct {
 
 // Collect pulls a version, which the catalog may not know yet, from one neighbour until it arrives or is abandoned.
 // Each call sends the request again, unless pieces are coming.
-func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID) {
+func (x *Exchange) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID, eager bool) {
 	if p := x.pull(ref); p != nil {
-		p.from, p.regain, p.due = from, false, now
+		p.from, p.regain, p.queued, p.due = from, false, !eager, now
 	} else if x.Abandon(ref.Key); len(x.pulls) < maxErrands {
-		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, due: now, since: now, began: now})
+		x.pulls = append(x.pulls, &pull{Ref: ref, from: from, queued: !eager, due: now, since: now, began: now})
 	}
 }
 
@@ -59,6 +61,7 @@ func (x *Exchange) pullAgain(now time.Duration, ref transfer.Ref) {
 // Pull sends the pulls that are due, and returns when more will be.
 func (x *Exchange) Pull(now time.Duration) time.Duration {
 	due, batch := wire.Never, wire.NewBatch(wire.Pull)
+	x.takeOverheard(now)
 	for _, p := range x.pulls {
 		if now >= p.due {
 			x.stepPull(now, p, &batch)
@@ -67,6 +70,18 @@ func (x *Exchange) Pull(now time.Duration) time.Duration {
 	}
 	batch.Flush(x.Out)
 	return due
+}
+
+// takeOverheard ends the new pulls of versions that were heard on their way to another device.
+func (x *Exchange) takeOverheard(now time.Duration) {
+	for {
+		at := slices.IndexFunc(x.pulls, func(p *pull) bool { return !p.sought })
+		if at < 0 {
+			return
+		}
+		x.pulls[at].sought = true
+		x.Transfers.Retry(now, x.pulls[at].Ref) // which may change the pulls
+	}
 }
 
 func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
@@ -84,7 +99,9 @@ func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 		writePull(&batch.Writer, p.from, e)
 		batch.End(x.Out)
 	}
-	if p.due = now + min(max(pause, (now-p.began)/2), slowestPull); p.due > now+x.Air.Period() {
+	if p.queued && now > progress.At+slowestPull {
+		p.due = wire.Never
+	} else if p.due = now + min(max(pause, (now-p.began)/2), slowestPull); p.due > now+x.Air.Period() {
 		p.due = x.pullBeat.After(now, p.due-now, x.Rand)
 	}
 }

@@ -56,10 +56,10 @@ func (h *Holder) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 
 // kept follows up a version that another device has placed here.
 func (h *Holder) kept(i store.Index) {
-	if h.Repairs.endNeedless(i); h.Owns(i) {
+	if h.spread.endNeedless(i); h.Owns(i) {
 		h.Learned(h.Now, i)
 	} else {
-		h.Repairs.handover.takeOutranked(i)
+		h.spread.handover.takeOutranked(i)
 	}
 }
 
@@ -151,6 +151,7 @@ func (h *Holder) recheck() {
 	}
 	h.Shelf.restore()
 	h.Shelf.scrub()
+	h.Shelf.trimThirds()
 	for i := range store.Index(h.Store.Len()) {
 		if h.Owns(i) && h.LacksHighest(h.KeyOf(i)) {
 			h.Learned(h.Now, i)

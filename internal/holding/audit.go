@@ -21,13 +21,15 @@ const (
 	claimsPerMessage = 32
 )
 
+// The terms of a claim: the other is to claim too; the claimant is short of room or about to leave, and so would be no third holder.
+const termClaimBack, termShort = 1, 2
+
 // auditor tells each partner what this device holds with it or for it, and answers the same from others.
 type auditor struct {
 	*Device
 	shelf    *Shelf
 	partners *Partners
-	repairs  *repairs
-	relief   *relief
+	spread   *spread
 }
 
 // audit is one such telling, a message at a time.
@@ -50,7 +52,7 @@ func (au *auditor) review() {
 	var peers []Peer
 	for _, p := range au.partners.list {
 		last, _, session, heard := au.Host.Word(p.id)
-		if !heard || p.audit != nil {
+		if !heard || p.audit != nil || au.spread.burdens.silent(p.id) {
 			continue
 		}
 		if p.audited && session != p.known.Session && last >= p.heard {
@@ -60,6 +62,9 @@ func (au *auditor) review() {
 			p.auditAt = min(p.auditAt, au.Now+auditRest)
 		}
 		if au.Now < max(p.auditAt, p.restUntil, au.StartedAt+auditDelay) {
+			continue
+		}
+		if au.Host.Channel() >= Taken && !au.inDoubt(p) {
 			continue
 		}
 		if peers == nil {
@@ -88,11 +93,13 @@ func (au *auditor) sharedWith(p *partner) (shared []store.Body) {
 }
 
 func (au *auditor) inDoubt(p *partner) bool {
-	outranked := func(b store.Body) bool {
+	_, _, session, _ := au.Host.Word(p.id)
+	restarted := session != p.known.Session || p.noteIsOld
+	matters := func(b store.Body) bool {
 		e := au.Store.Entry(b.Index)
-		return e.OwnerID == p.id && b.Version < e.Version
+		return e.OwnerID == p.id && b.Version < e.Version || b.Partner == p.id && (restarted || !au.shelf.isThird(b))
 	}
-	return au.partners.asked(p) || !p.audited && (au.shelf.sharedBytes()[p.id] > 0 || slices.ContainsFunc(au.shelf.Bodies(), outranked))
+	return au.partners.asked(p) || !p.audited && slices.ContainsFunc(au.shelf.Bodies(), matters)
 }
 
 // next takes up a commit to show, or else more claims. It reads each body that it names, and so finds damage too.
@@ -147,7 +154,14 @@ func (au *auditor) message(p *partner) []byte {
 	a := p.audit
 	if a.showing == nil {
 		w := Message(OpClaim, p.id, a.token)
-		WriteFlag(&w, a.claimBack)
+		var terms byte
+		if a.claimBack {
+			terms |= termClaimBack
+		}
+		if au.shelf.roomForCopies() == 0 || au.spread.handover.leaving() {
+			terms |= termShort
+		}
+		w.Byte(terms)
 		return append(w, a.claims...)
 	}
 	w := Message(OpShow, p.id, a.token)
@@ -214,7 +228,7 @@ func (au *auditor) obey(p *partner, claimed store.Body, v Verdict) error {
 	}
 	switch e := au.Store.Entry(b.Index); {
 	case p.id != e.OwnerID:
-	case v == Surplus && unmoved && b.Role == store.Pinned && !au.repairs.onOffer(b) && !au.shelf.isEntrusted(b): // or another device would count on this one
+	case v == Surplus && unmoved && b.Role == store.Pinned && !au.spread.onOffer(b) && !au.shelf.isEntrusted(b): // or another device would count on this one
 		if p.releasedUntil = au.Now + presumedLost; b.Partner != 0 && b.Partner != p.id {
 			au.partners.AskToCompare(b.Partner) // it may count on this device
 		}

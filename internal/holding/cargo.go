@@ -93,6 +93,7 @@ func (s *Shelf) lacksJudgement(b store.Body) bool {
 // The owner need not know of the handover, and may be counting on the device that has been switched off.
 
 func (s *Shelf) entrust(id VersionID) {
+	s.third.set(id, false)
 	if id.Version == s.Highest(id.Key) && (!s.entrusted.has[id] || s.Now > s.entrusted.since(id)+leavesWithin) {
 		s.entrusted.setSince(id, s.Now)
 	}
@@ -101,7 +102,7 @@ func (s *Shelf) entrust(id VersionID) {
 func (s *Shelf) isEntrusted(b store.Body) bool { return s.entrusted.has[s.idOf(b)] }
 
 func (s *Shelf) loadHandedOver() {
-	s.entrusted = loadMarks(s.Store, "entrusted/")
+	s.entrusted, s.third = loadMarks(s.Store, "entrusted/"), loadMarks(s.Store, "third/")
 	s.extra, s.unjudged = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/")
 	for id := range s.unjudged.has {
 		if b := s.Find(id); s.isDisplaced(b) {
@@ -112,9 +113,11 @@ func (s *Shelf) loadHandedOver() {
 
 // reviewHandedOver takes the marks off the bodies that have gone, or have been judged.
 func (s *Shelf) reviewHandedOver() {
-	for id := range s.extra.has {
-		if s.Find(id).Role != store.Pinned {
-			s.extra.set(id, false)
+	for _, m := range []marks{s.extra, s.third} {
+		for id := range m.has {
+			if s.Find(id).Role != store.Pinned {
+				m.set(id, false)
+			}
 		}
 	}
 	for id := range s.entrusted.has {

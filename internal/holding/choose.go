@@ -49,7 +49,8 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 	for _, peer := range peers {
 		s := pl.shunned[peer.ID]
 		shunned := s.until > pl.Now && p.Size >= s.bytes
-		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.Motive == forRelief && pl.isCrowded(peer.ID)
+		unwilling := peer.Quality < usableLink || shunned && !(s.write && p.isRepair()) || p.Motive == forRelief && pl.isCrowded(peer.ID) ||
+			p.Motive == forThird && pl.isShort(peer.ID)
 		if slices.Contains(p.tried, peer.ID) || p.suits != nil && !p.suits(peer) || unwilling && !p.Awaited {
 			continue
 		}
@@ -62,7 +63,7 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):
 			rank = bestRank + len(p.Preferred) - place
 		}
-		if share := pl.burden(peer.ID) / shareStep; rank > best || rank == best && share < lightest {
+		if share := pl.burdens.pinned(peer.ID) / shareStep; rank > best || rank == best && share < lightest {
 			id, best, lightest = peer.ID, rank, share
 		}
 	}
@@ -77,3 +78,7 @@ func (pl *Placer) shun(id item.DeviceID, s shun) { SetBounded(pl.shunned, id, s)
 func (pl *Placer) noteCrowded(id item.DeviceID) { SetBounded(pl.crowded, id, pl.Now+ShunFull) }
 
 func (pl *Placer) isCrowded(id item.DeviceID) bool { return pl.Now < pl.crowded[id] }
+
+func (pl *Placer) noteShort(id item.DeviceID) { SetBounded(pl.short, id, pl.Now+auditEvery) }
+
+func (pl *Placer) isShort(id item.DeviceID) bool { return pl.Now < pl.short[id] || pl.isCrowded(id) }

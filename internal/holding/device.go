@@ -26,6 +26,7 @@ type Device struct {
 	Now, StartedAt time.Duration
 	Wall           time.Time
 	wake, reviewAt time.Duration
+	running        running
 	flushes        []flush // oldest first
 	hops           []*hop
 	Counters       map[string]uint64

@@ -72,35 +72,35 @@ func newHandover(s *Shelf) *handover {
 // it holds, for as long as it is called every few seconds.
 func (h *Holder) Handover(now time.Duration, to ...item.DeviceID) Progress {
 	h.Now = now
-	return h.Repairs.handover.renew(to)
+	return h.spread.handover.renew(to)
 }
 
 // Holdup explains the last Progress.
-func (h *Holder) Holdup() Holdup { return h.Repairs.handover.holdup }
+func (h *Holder) Holdup() Holdup { return h.spread.handover.holdup }
 
 // GoesWith names a device that leaves with this one, so that a handover counts it only if it is named.
 func (h *Holder) GoesWith(now time.Duration, id item.DeviceID) {
 	h.Now = now
-	h.Repairs.handover.noteMate(id)
+	h.spread.handover.noteMate(id)
 }
 
 // Imported has a handover that is under way cover a copy that came from a file.
 func (h *Holder) Imported(i store.Index) {
-	if ho := h.Repairs.handover; ho.running() {
+	if ho := h.spread.handover; ho.running() {
 		ho.copies[i], _ = h.Store.Held(i)
 	}
 }
 
 // Spares reports whether an item's copy must not be evicted, since it has yet to be handed over.
 func (h *Holder) Spares(i store.Index) bool {
-	ho := h.Repairs.handover
+	ho := h.spread.handover
 	_, listed := ho.copies[i]
 	return ho.running() && !ho.yielding && listed && ho.shown[VersionID{h.KeyOf(i), h.Store.Entry(i).Version}] == 0
 }
 
 // Yielding makes room for saved data. If that fails, it tries again with no copy spared.
 func (h *Holder) Yielding(makeRoom func() bool) bool {
-	ho := h.Repairs.handover
+	ho := h.spread.handover
 	if made := makeRoom(); made || !ho.running() {
 		return made
 	}

@@ -1,4 +1,4 @@
-// Package holding keeps every saved version on two devices. It places, audits and repairs
+// Package holding keeps every saved version on two devices, and mostly three. It places, audits and repairs
 // backups, and gives an owner its items back after the loss of its disk.
 package holding
 
@@ -25,10 +25,9 @@ type Holder struct {
 	Partners *Partners // hold the other copies
 	Placer   *Placer   // gets a version onto another device
 	Intake   *intake   // takes one from another device
-	Repairs  *repairs  // find second holders
+	burdens  *burdens  // know what each disk's loss would cost
+	spread   *spread   // finds further holders
 	mending  *mending  // fetches damaged backups again
-	adoption *adoption // pins what a revoked owner has left
-	relief   *relief   // has backups moved off a full device
 	Auditor  *auditor  // compares holdings with partners
 
 	learned   []store.Index   // items whose news awaits the next step
@@ -44,18 +43,18 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 		Self: item.IDOf(c.Identity.Device), session: c.Session,
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},
 	}
+	d.resume()
 	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now}
 	h.Shelf = newShelf(d, h.Notices)
 	h.Partners = newPartners(h.Shelf)
-	h.Placer = newPlacer(h.Shelf, h.Partners)
+	h.burdens = newBurdens(h.Shelf)
+	h.Placer = newPlacer(h.Shelf, h.Partners, h.burdens)
 	h.Intake = newIntake(h.Shelf)
 	h.owner = newOwner(h)
-	h.Repairs = newRepairs(h.Shelf, h.Partners, h.Placer)
+	h.spread = newSpread(h.Shelf, h.Partners, h.Placer)
 	h.mending = &mending{Device: d, shelf: h.Shelf, partners: h.Partners, damaged: map[store.Index]store.Body{}}
-	h.adoption = newAdoption(h.Repairs)
-	h.relief = newRelief(h.Shelf, h.Partners, h.Repairs)
-	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, repairs: h.Repairs, relief: h.relief}
-	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.Repairs.handover.calledSafe
+	h.Auditor = &auditor{Device: d, shelf: h.Shelf, partners: h.Partners, spread: h.spread}
+	h.Intake.onKept, h.Intake.calledSafe = h.kept, h.spread.handover.calledSafe
 	for i := range store.Index(h.Store.Len()) {
 		if e := h.Store.Entry(i); e.Deleted || e.OwnerID == h.Self || h.Shelf.HasDisplaced(i) {
 			h.learned = append(h.learned, i)
@@ -77,8 +76,8 @@ func (h *Holder) Step(now time.Duration, wall time.Time) (wake time.Duration) {
 		h.review()
 	}
 	h.owner.Advance()
-	h.Repairs.handover.step()
-	h.Repairs.step()
+	h.spread.handover.step()
+	h.spread.step()
 	h.Auditor.step()
 	h.repeatHops()
 	h.Notices.step()
@@ -97,6 +96,7 @@ func (h *Holder) Idle(now time.Duration, wall time.Time) (wake time.Duration) {
 }
 
 func (h *Holder) review() {
+	h.keepRunning()
 	h.NoticeDamage()
 	if h.Shelf.wasUndone() {
 		h.Partners.doubtAll()
@@ -109,11 +109,10 @@ func (h *Holder) review() {
 	h.Shelf.review()
 	h.Partners.review()
 	h.Auditor.review()
-	h.Repairs.handover.review()
-	h.Repairs.review()
+	h.spread.handover.review()
+	h.spread.review()
 	h.mending.review()
-	h.adoption.review()
-	h.relief.review()
+	h.spread.pleas.review()
 }
 
 // Collected takes a verified version that Host.Collect has pulled.
@@ -137,4 +136,4 @@ func (h *Holder) Discard(i store.Index, version item.Version) (found bool, err e
 }
 
 // EndRepairs gives up the repairs of an item, whose new version is about to be staged in their place.
-func (h *Holder) EndRepairs(key item.Key) { h.Repairs.endAll(key) }
+func (h *Holder) EndRepairs(key item.Key) { h.spread.endAll(key) }

@@ -1,6 +1,7 @@
 package holding
 
 import (
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -22,6 +23,8 @@ type Host interface {
 	Toward(id item.DeviceID, passed []item.DeviceID) (next item.DeviceID, found bool)
 	// Holder returns a neighbour that has lately listed the catalog's version among its copies, or 0.
 	Holder(i store.Index) item.DeviceID
+	// Copies yields the members that have, the best link first.
+	Copies(i store.Index) iter.Seq[item.DeviceID]
 	// Word gives the latest news of any device, direct or passed on.
 	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
 	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that
@@ -48,8 +51,11 @@ type Host interface {
 	// Pulled reports whether a device that is to keep an item has a request for it here.
 	Pulled(key item.Key) bool
 	// Collect pulls a staged version, until it ends in Holder.Collected or is abandoned.
-	Collect(key item.Key, version item.Version, from item.DeviceID)
+	// Unless it is eager, a request that brings no piece is repeated only by another call.
+	Collect(key item.Key, version item.Version, from item.DeviceID, eager bool)
 	Abandon(key item.Key)
+	// Overheard reports whether most of a version that is not stored has been heard.
+	Overheard(key item.Key, version item.Version) bool
 	// Recover fetches the catalog's version from anywhere, and ends in Holder.Admit.
 	Recover(i store.Index)
 	// Hurry does the same until a deadline, for a write, which comes before all reads and repairs.
@@ -58,6 +64,8 @@ type Host interface {
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.
 	BitsPerSecond() int
+	// Channel says what has lately had the air.
+	Channel() Channel
 	// Patience is the least time between repeats of a message that the channel can bear at present.
 	Patience() time.Duration
 	// MaySayAt returns now, unless a jam has used up a topic's share. Said counts talk against that.
@@ -65,11 +73,24 @@ type Host interface {
 	Said(t wire.Topic, frames, bytes int)
 	// Carries reports whether a new write that sends so many bytes could end while its client waits.
 	Carries(now time.Duration, bytes int, wait time.Duration) bool
+	// SpareRoom is what pinned bodies and the items that are to be kept leave of the budget.
+	SpareRoom() int64
 	// MakeRoom evicts copies so that a backup of this size fits the budget.
 	MakeRoom(bytes int) bool
 	// Evict frees at least so much of a full disk, if it has that in copies. It reports whether it evicted any.
 	Evict(bytes int) bool
 }
+
+// Channel is a state of the air.
+type Channel uint8
+
+// The states.
+const (
+	Spare  Channel = iota // nothing of much worth waits for it
+	Busy                  // copies do, or the policy sends nothing unasked
+	Taken                 // by repairs
+	Jammed                // by talk
+)
 
 // Peer is a device in direct reach.
 type Peer struct {

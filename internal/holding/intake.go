@@ -78,6 +78,10 @@ func (in *intake) hearAsk(m *Heard) {
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
 		v.insists = terms&termInsists != 0
+		if terms&termIfHeard != 0 && in.shelf.Find(id).Version == 0 && !in.Host.Overheard(id.Key, id.Version) {
+			in.refuse(v, refuseUnheard)
+			return
+		}
 		if why := in.refusalOf(v, id.Version); why != 0 {
 			if m.To != Anyone {
 				in.refuse(v, why)
@@ -115,6 +119,10 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseLeaving
 	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):
 		return 0
+	case v.motive == forThird && (in.calledSafe() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds()):
+		return refuseNoRoom
+	case v.motive == forThird:
+		return 0
 	case in.calledSafe() && v.motive == forRelief:
 		return refuseNoRoom
 	case in.calledSafe() && v.motive == forSafety && !v.insists:
@@ -122,17 +130,12 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	}
 	before := in.shelf.backupBytes()
 	total := before + int64(v.size)
-	if held := in.HeldOf(v.key); held.Role == store.Pinned && v.motive != forDisplaced {
+	if held := in.HeldOf(v.key); held.Role == store.Pinned && !in.shelf.isThird(held) && v.motive != forDisplaced {
 		total -= int64(held.Bytes) // which the new version replaces
 	}
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
 	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
-	for _, other := range in.reservations {
-		if other.key != v.key && other.stage < storing {
-			total += int64(other.size)
-		}
-	}
-	if !frees && !in.hasRoom(v, version != 0, total) || !in.makeRoom(v, v.size) {
+	if !frees && !in.hasRoom(v, version != 0, total+in.reservedBeside(v)) || !in.makeRoom(v, v.size) {
 		if v.motive != forRelief {
 			in.fullUntil = in.Now + TurnedAwayFor
 		}
@@ -141,9 +144,19 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	return 0
 }
 
+// reservedBeside returns the room that is promised to other items. That of a third holds back only thirds.
+func (in *intake) reservedBeside(v *reservation) (bytes int64) {
+	for _, other := range in.reservations {
+		if other.key != v.key && other.stage < storing && (other.motive != forThird || v.motive == forThird) {
+			bytes += int64(other.size)
+		}
+	}
+	return bytes
+}
+
 // makeRoom lets a version fit the budget, if evictions can. A device that is over a lowered one still takes the deletion of a backup.
 func (in *intake) makeRoom(v *reservation, bytes int) bool {
-	return in.Host.MakeRoom(bytes) ||
+	return in.shelf.makeRoom(bytes) ||
 		in.Store.UsedBytes() > in.budget && v.motive == ForWrite && bytes <= item.MaxHeadBytes && in.HeldOf(v.key).Role == store.Pinned
 }
 
@@ -174,7 +187,7 @@ func (in *intake) turnAway(from item.DeviceID) time.Duration {
 }
 
 func (in *intake) refuse(v *reservation, why refusal) {
-	if in.release(v); why == refuseNoRoom || why == refuseLeaving {
+	if in.release(v); v.motive != forThird && (why == refuseNoRoom || why == refuseLeaving) {
 		in.Counters["backups_refused"]++
 	}
 	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
@@ -208,7 +221,7 @@ func (in *intake) hearOffer(m *Heard) {
 		in.refuse(&reservation{from: m.From, token: m.Token}, refuseUnknownTicket)
 		return
 	}
-	if v.lapses = in.Now + offerLapse; v.stage == reserved {
+	if v.lapses = in.Now + max(offerLapse, v.motive.patience()*3/2); v.stage == reserved {
 		_, _, v.session, _ = in.Host.Word(v.from)
 		if v.version, v.timing, v.pulled = version, timing, v.key; v.motive == forDisplaced {
 			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
@@ -222,7 +235,7 @@ func (in *intake) hearOffer(m *Heard) {
 		v.stage = reserved
 		in.collect(v)
 	} else if v.stage == collecting { // its request may have been lost
-		in.Host.Collect(v.pulled, v.version, v.from)
+		in.Host.Collect(v.pulled, v.version, v.from, v.motive == ForWrite)
 	}
 	if v.stage == stored {
 		in.confirm(v)
@@ -263,7 +276,7 @@ func (in *intake) collect(v *reservation) {
 		in.release(other)
 	}
 	v.stage = collecting
-	in.Host.Collect(v.pulled, v.version, v.from)
+	in.Host.Collect(v.pulled, v.version, v.from, v.motive == ForWrite)
 }
 
 func (in *intake) collected(s *item.Sealed) {
@@ -315,8 +328,10 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	if _, disk, _, ok := in.Host.Word(v.from); ok {
 		b.PartnerDisk = disk
 	}
-	if held, _ := in.Store.Body(i, s.Version); v.motive == forCopy && (in.Owns(i) || in.shelf.Bound(held)) {
-		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender may evict its copy, so it is no second holder
+	if held, _ := in.Store.Body(i, s.Version); (v.motive == forCopy || v.motive == forThird) && (in.Owns(i) || in.shelf.Bound(held)) {
+		b.Partner, b.PartnerDisk = held.Partner, held.PartnerDisk // the sender does not offer to be its partner
+	} else {
+		in.shelf.third.set(in.idOf(b), v.motive == forThird)
 	}
 	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	in.shelf.noteExtra(b, v.motive == forCopy)
@@ -346,8 +361,9 @@ func (in *intake) saved(v *reservation, s *item.Sealed, err error) {
 		if _, _, session, _ := in.Host.Word(v.from); session != v.session { // the body may have come from another, since the sender lost it
 			in.shelf.toCompare = append(in.shelf.toCompare, v.from)
 		}
-		v.stage = stored
-		in.Counters["backups_taken"]++
+		if v.stage = stored; v.motive != forThird {
+			in.Counters["backups_taken"]++
+		}
 		in.confirm(v)
 	case in.shelf.FreeDisk(err, len(s.Bytes)):
 		in.save(v, s)
@@ -371,6 +387,9 @@ func (in *intake) keep(b store.Body, s *item.Sealed, t history.Timing) (err erro
 	if err == nil {
 		in.shelf.Date(b, t)
 		in.shelf.Announce(s, t)
+		if in.shelf.Notices.keepsHidden(in.idOf(b)) { // the notice has come first
+			in.shelf.Notices.askSoon()
+		}
 		in.onKept(b.Index)
 	}
 	return err

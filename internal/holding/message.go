@@ -76,13 +76,13 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 	case opAccept, opRefuse, opWorking, OpStored:
 		h.Placer.hear(&m)
 	case opSurvey:
-		h.Repairs.surveys.hearSurvey(&m)
+		h.spread.surveys.hearSurvey(&m)
 	case opCopies:
-		h.Repairs.surveys.hearCopies(&m)
+		h.spread.surveys.hearCopies(&m)
 	case opStock:
-		h.Repairs.handover.hearStock(&m)
+		h.spread.handover.hearStock(&m)
 	case opInStock:
-		h.Repairs.handover.hearInStock(&m)
+		h.spread.handover.hearInStock(&m)
 	case opSummary:
 		h.Notices.hearSummary(&m)
 	case opNotices:
@@ -106,9 +106,9 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 	case OpVerdict:
 		h.Auditor.hearVerdict(m)
 	case opMove:
-		h.relief.hearMove(m)
+		h.spread.pleas.hearMove(m)
 	case OpWanted:
-		h.Repairs.hearWanted(m)
+		h.spread.hearWanted(m)
 	case opAskWitness:
 		h.Shelf.hearAskWitness(m)
 	case opWitness:

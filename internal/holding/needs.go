@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
@@ -17,6 +18,8 @@ type Placing struct {
 	Bytes     int           // that it is likely to send
 	Write     bool          // its owner has signed it, or may have to sign it again
 	Awaited   bool          // by a client
+	Idle      bool          // it is to take only air that nobody else wants
+	Queued    bool          // its request stands, though it is not repeated
 	Since, By time.Duration // By is wire.Never if nothing is promised
 	Risk      time.Duration // if its partner is silent, the air that the loss would take
 }
@@ -29,14 +32,16 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 				return
 			}
 		}
-		for _, p := range h.Repairs.underWay {
-			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, By: wire.Never}
+		for _, p := range h.spread.underWay {
+			placing := Placing{Key: p.Staged.Key(), Bytes: p.Size, Queued: h.Placer.WaitsForAir(p), By: wire.Never}
 			if b := h.Shelf.Find(h.idOf(p.body)); b.Partner == 0 {
 				placing.Since, placing.By = b.Since, b.Since+RepairWithin
 			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
-			} else if p.against != 0 && h.Repairs.silent(p.against) { // a move off a live partner must not delay an owner's lost items
-				placing.Risk, placing.Since, placing.By = h.Repairs.risk(p.against), p.Began, p.Began // the loss may show at any moment
+			} else if p.need.Pace == aim.Soon {
+				placing.Risk, placing.Since, placing.By = p.need.Burden, p.Began, p.Began // the loss may show at any moment
+			} else {
+				placing.Idle = p.Motive == forThird && p.need.Pace == aim.Idle && !p.ifHeard
 			}
 			if !yield(placing) {
 				return
@@ -46,4 +51,4 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 }
 
 // Backlog is the bytes of the repairs that have yet to begin, and that no neighbour's copy will spare.
-func (h *Holder) Backlog() int { return h.Repairs.backlog }
+func (h *Holder) Backlog() int { return h.spread.backlog }

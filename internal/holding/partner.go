@@ -43,6 +43,7 @@ type partner struct {
 	heard, noted time.Duration // the last word of that one, and the last on disk
 	runs         []run         // its latest few, oldest first
 	restart      restart
+	short        bool // its last claim said that it would be no third holder
 	noteIsOld    bool // it is known only from this device's disk, which may be old
 
 	audit         *audit
@@ -141,7 +142,7 @@ func (ps *Partners) AskToCompare(id item.DeviceID) { ps.compareSoon(id).askedAt 
 
 // asked reports whether that has yet to happen. A partner that is not heard of for long gives this device up by itself.
 func (ps *Partners) asked(p *partner) bool {
-	return p.askedAt != wire.LongAgo && ps.Now < max(p.askedAt, p.heard)+presumedLost
+	return p.askedAt != wire.LongAgo && ps.ranSince(max(p.askedAt, p.heard)) < presumedLost
 }
 
 // needed returns the partners that the bodies here call for. Those bound their number, so the limit does not apply.
@@ -212,9 +213,9 @@ func (ps *Partners) takeWord(p *partner) {
 		if p.heard = last; last-p.noted >= wordNotedEvery {
 			ps.note(p)
 		}
-	case ps.Now-p.heard > presumedLost:
+	case ps.ranSince(p.heard) > presumedLost:
 		// Word of a later session does not count: that may be running on an old disk.
-		ps.giveUp(p, func(b store.Body) bool { return (ps.Now - b.Since).Abs() > presumedLost })
+		ps.giveUp(p, func(b store.Body) bool { return ps.ranSince(b.Since).Abs() > presumedLost })
 	}
 }
 

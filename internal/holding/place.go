@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/history"
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
@@ -21,6 +22,8 @@ const (
 	SlowestRetry  = 1400 * time.Millisecond // within askLapse
 	// patientRetry is for a peer that only waits for the air.
 	patientRetry = 4 * time.Second // well within offerLapse
+	// queuedRetry is the same for a saved version. Dozens of those wait for a minute, and their repeats took a fifth of the air.
+	queuedRetry = 20 * time.Second
 	// A peer is given up after this many repeats without a reply.
 	AskRetries     = 3
 	offerRetries   = 8
@@ -39,11 +42,12 @@ const (
 	forSafety                  // it needs a second holder
 	forCopy                    // it is only a copy on a device that leaves
 	forRelief                  // its backup is crowded
+	forThird                   // it has two holders, and a third is to spare them a race
 	forDisplaced               // it needs a second holder, or its owner needs it, though a higher version exists
 )
 
 // The terms of a request for room, which reservation describes.
-const termInsists = 2
+const termIfHeard, termInsists = 1, 2
 
 type refusal byte
 
@@ -51,6 +55,7 @@ const (
 	refuseNoRoom refusal = iota + 1
 	refuseSuperseded
 	refuseUnknownTicket
+	refuseUnheard // it would take a transfer
 	refuseLeaving // it was called safe or hears a twin, so it may soon be switched off
 )
 
@@ -62,7 +67,8 @@ type Placer struct {
 	active            map[uint64]*Placement // by token
 	shunned           map[item.DeviceID]shun
 	crowded           map[item.DeviceID]time.Duration // devices that want to be rid of backups, and until when
-	Burdens           map[item.DeviceID]Burden
+	short             map[item.DeviceID]time.Duration // those that take no thirds
+	burdens           *burdens
 	beat, patientBeat wire.Beat
 }
 
@@ -77,7 +83,8 @@ type Placement struct {
 	Preferred []item.DeviceID             // best first
 	suits     func(Peer) bool             // nil if any peer will do
 	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
-	against   item.DeviceID               // whose loss it is a precaution against, or 0
+	ifHeard   bool                        // it is only for a peer that has the body, or most of its pieces
+	need      aim.Need                    // of a saved version, at the last review
 
 	token  uint64
 	Began  time.Duration
@@ -111,11 +118,11 @@ type turn struct {
 	pulledAt   time.Duration // when it accepted, or was last found to have a request here
 }
 
-func newPlacer(s *Shelf, partners *Partners) *Placer {
+func newPlacer(s *Shelf, partners *Partners, burdens *burdens) *Placer {
 	return &Placer{
 		Device: s.Device, shelf: s, partners: partners,
 		active: map[uint64]*Placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
-		Burdens: map[item.DeviceID]Burden{},
+		short: map[item.DeviceID]time.Duration{}, burdens: burdens,
 	}
 }
 
@@ -168,9 +175,9 @@ func (pl *Placer) Advance(p *Placement) bool {
 		return true
 	}
 	if pl.WaitsForAir(p) {
-		p.collectBy = max(p.collectBy, pl.Now+SlowestRetry)
-		if pl.Now < p.answeredAt+patientRetry {
-			p.sendAt = pl.After(UrgentRetry)
+		p.pulledAt, p.collectBy = pl.Now, max(p.collectBy, pl.Now+SlowestRetry)
+		if pl.Now < p.answeredAt+p.Motive.patience() {
+			p.sendAt = pl.After(p.Motive.retry())
 			pl.WakeBy(p.sendAt)
 			return true
 		}
@@ -191,17 +198,35 @@ func (pl *Placer) Advance(p *Placement) bool {
 	return true
 }
 
-// WaitsForAir reports whether a write only needs its turn to be sent, which neither a repeat nor another peer would hasten.
+// WaitsForAir reports whether a version only needs its turn to be sent, which neither a repeat nor another peer would hasten.
 func (pl *Placer) WaitsForAir(p *Placement) bool {
-	return p.Motive == ForWrite && p.engaged && p.working && pl.Host.Pulled(p.Staged.Key()) && pl.Peer(p.peer).Quality >= GoodLink
+	if !p.engaged || !p.working || !pl.Host.Pulled(p.Staged.Key()) {
+		return false
+	} else if p.Motive == ForWrite {
+		return pl.Peer(p.peer).Quality >= GoodLink
+	}
+	last, _, _, _ := pl.Host.Word(p.peer)
+	return pl.Now < last+patientRetry || pl.burdens.onTime(p.peer)
+}
+
+func (m motive) retry() time.Duration {
+	if m == ForWrite {
+		return UrgentRetry
+	}
+	return calmRetry
+}
+
+// patience is how long a placement that waits for the air says nothing. Its peer holds the room for longer.
+func (m motive) patience() time.Duration {
+	if m == ForWrite {
+		return patientRetry
+	}
+	return queuedRetry
 }
 
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
-	retry := calmRetry
-	if p.Motive == ForWrite {
-		retry = UrgentRetry
-	}
+	retry := p.Motive.retry()
 	slowest := SlowestRetry
 	if p.Awaited && pl.Now < p.Began+retriesPerAge*SlowestRetry {
 		slowest /= 2 // its few seconds must hold several tries
@@ -221,6 +246,9 @@ func (pl *Placer) request(p *Placement) []byte {
 		var terms byte
 		if pl.partners.isLeaving(p.peer) { // choose has then found no other
 			terms |= termInsists
+		}
+		if p.ifHeard {
+			terms |= termIfHeard
 		}
 		w.Byte(terms)
 		return w
@@ -300,13 +328,15 @@ func (pl *Placer) hearWorking(p *Placement) {
 		return
 	}
 	p.retries = patientRetries
-	if p.Motive != ForWrite || pl.Now > p.Began+retriesPerAge*calmRetry {
+	if p.Motive != ForWrite && !pl.Host.Pulled(p.Staged.Key()) || p.Motive == ForWrite && pl.Now > p.Began+retriesPerAge*calmRetry {
 		p.sendAt = pl.patientBeat.After(pl.Now, patientRetry, pl.Rand)
 	}
 	if pl.Host.Pulled(p.Staged.Key()) {
 		p.pulledAt = pl.Now
 	} else if p.Motive != ForWrite && pl.Now > p.pulledAt+unpulledFor {
 		p.collectBy, p.sendAt = pl.Now, pl.Now
+	} else if p.Motive != ForWrite {
+		p.sendAt = min(p.sendAt, p.pulledAt+unpulledFor)
 	}
 }
 
@@ -314,6 +344,8 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 	switch p.Ticket, p.working = 0, false; why {
 	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
 		return
+	case refuseUnheard:
+		p.sendAt = pl.Now
 	case refuseLeaving:
 		pl.partners.noteLeaving(p.peer)
 		fallthrough
@@ -321,6 +353,8 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 		p.Refusals, p.Refused, p.sendAt = p.Refusals+1, true, pl.Now
 		if p.Motive == forRelief { // it may still have room for what must go somewhere
 			pl.noteCrowded(p.peer)
+		} else if p.Motive == forThird {
+			pl.noteShort(p.peer)
 		} else {
 			pl.shun(p.peer, shun{p.Size, pl.Now + ShunFull, p.Motive == ForWrite})
 		}

@@ -122,7 +122,7 @@ func (h *Holder) hearRelay(outer *Heard) {
 	case len(rt.Ahead) == 0 && m.To == h.Self && m.From != h.Self:
 		h.hearFromAnyDistance(&m)
 	case len(rt.Ahead) == 0:
-	case m.Op != OpWanted || !h.Repairs.hearWanted(&m): // so a wanted body comes one hop nearer with each request
+	case m.Op != OpWanted || !h.spread.hearWanted(&m): // so a wanted body comes one hop nearer with each request
 		h.Relay(rt, payload)
 	}
 }

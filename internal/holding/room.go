@@ -9,7 +9,7 @@ import (
 // but a version that is already signed may have that too, as a last resort.
 const backupShare = 0.75
 
-// copyShare of the budget is as far as copies that are handed over or adopted may fill the backups' room, so that the crew can still save.
+// copyShare of the budget is as far as thirds, and copies that are handed over or adopted, may fill the backups' room, so that the crew can still save.
 const copyShare = 0.5
 
 func (s *Shelf) roomForCopies() int64 {
@@ -23,14 +23,36 @@ func (s *Shelf) uncrowdedBytes() int64 {
 	return s.budget - min(int64(s.Store.LargestSize()+item.MaxHeadBytes), s.reserve)
 }
 
-func (s *Shelf) backupBytes() (bytes int64) {
+// pinnedBytes returns what is kept for other owners. Thirds count against no share but their own, since they give way.
+func (s *Shelf) pinnedBytes() (backups, thirds int64) {
 	for _, b := range s.Bodies() {
-		if !s.Owns(b.Index) {
-			bytes += int64(b.Bytes)
+		if s.isThird(b) {
+			thirds += int64(b.Bytes)
+		} else if !s.Owns(b.Index) {
+			backups += int64(b.Bytes)
 		}
 	}
-	return bytes
+	return backups, thirds
+}
+
+func (s *Shelf) backupBytes() int64 {
+	backups, _ := s.pinnedBytes()
+	return backups
+}
+
+// roomForThirds leaves writes so much that thirds seldom have to give way.
+func (s *Shelf) roomForThirds() int64 {
+	_, thirds := s.pinnedBytes()
+	return min(s.roomForCopies()-thirds, s.Host.SpareRoom(), s.Store.Room())
+}
+
+// makeRoom lets saved data of this size fit the budget, at the cost of copies, and then of thirds.
+func (s *Shelf) makeRoom(bytes int) bool {
+	s.dropThirds(int64(bytes) - s.Host.SpareRoom())
+	return s.Host.MakeRoom(bytes)
 }
 
 // FreeDisk reports whether a body is worth another try after an error, since the disk was full and is less so now.
-func (s *Shelf) FreeDisk(err error, bytes int) bool { return disk.IsFull(err) && s.Host.Evict(bytes) }
+func (s *Shelf) FreeDisk(err error, bytes int) bool {
+	return disk.IsFull(err) && (s.Host.Evict(bytes) || s.dropThirds(int64(bytes)))
+}

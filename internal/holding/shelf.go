@@ -23,6 +23,7 @@ type Shelf struct {
 	scrubbed        int
 	extra, unjudged marks  // of bodies that were handed over, see cargo.go
 	entrusted       marks  // likewise
+	third           marks  // see thirds.go
 	undone          uint64 // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.

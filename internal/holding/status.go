@@ -25,7 +25,7 @@ func (h *Holder) Status() Status {
 		case b.Role == store.Pinned && !own:
 			status.Backups++
 		}
-		if h.Repairs.needsTwo(b) && b.Partner == 0 {
+		if h.spread.needsTwo(b) && b.Partner == 0 {
 			single++
 		}
 	}

@@ -13,7 +13,7 @@ const (
 	// surveyWait is how long a repair waits for the first answers.
 	surveyWait = 200 * time.Millisecond
 	// A survey is repeated at doubling intervals, since frames are lost and neighbours change.
-	soonestSurvey = time.Second
+	soonestSurvey = 5 * time.Second
 	latestSurvey  = 30 * time.Second
 
 	bodiesPerSurvey = 64
@@ -26,6 +26,7 @@ const (
 type surveys struct {
 	*Device
 	shelf    *Shelf
+	burdens  *burdens
 	latest   []*survey
 	findings map[VersionID]finding
 }
@@ -38,7 +39,7 @@ type survey struct {
 	againAt time.Duration
 }
 
-// finding is the best neighbour that has said that it has a body, if any.
+// finding is the best neighbour, other than the partner, that has said that it has a body, if any.
 type finding struct {
 	holder             item.DeviceID
 	rank               int
@@ -47,9 +48,12 @@ type finding struct {
 
 func (f finding) isPinned() bool { return f.rank > bestRank }
 
+func (ss *surveys) forgetOld() {
+	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
+}
+
 // ask asks about the bodies that have not been asked about lately.
 func (ss *surveys) ask(bodies []store.Body) {
-	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
 	for _, s := range ss.latest {
 		if s.message != nil && ss.Now >= s.againAt {
 			ss.Host.Send(s.message)
@@ -61,18 +65,19 @@ func (ss *surveys) ask(bodies []store.Body) {
 	}
 	due := slices.DeleteFunc(slices.Clone(bodies), func(b store.Body) bool {
 		f, asked := ss.findings[ss.idOf(b)]
-		return asked && ss.Now < f.expires || !asked && len(ss.findings) >= maxFindings
+		return asked && ss.Now < f.expires && f.waitUntil-surveyWait >= b.Since || !asked && len(ss.findings) >= maxFindings
 	})
 	for batch := range slices.Chunk(due[:min(len(due), maxSurveys*bodiesPerSurvey)], bodiesPerSurvey) {
 		s := &survey{token: ss.NewToken()}
 		w := Message(opSurvey, Anyone, s.token)
 		for _, b := range batch {
-			ss.idOf(b).Write(&w)
 			s.ids = append(s.ids, ss.idOf(b))
 			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey)}
-			if ss.shelf.current(b) {
-				f.holder = ss.Host.Holder(b.Index) // in case its answers are lost
+			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && holder != b.Partner && !ss.burdens.silent(holder) {
+				f.holder = holder
 			}
+			ss.idOf(b).Write(&w)
+			WriteFlag(&w, f.holder == 0) // or only a pin is news
 			ss.findings[ss.idOf(b)] = f
 		}
 		ss.Host.Send(w)
@@ -85,9 +90,9 @@ func (ss *surveys) ask(bodies []store.Body) {
 func (ss *surveys) hearSurvey(m *Heard) {
 	var here, bound uint64
 	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
-		if b := ss.shelf.Find(readVersionID(&m.Reader)); ss.shelf.Bound(b) {
+		if b, anyCopy := ss.shelf.Find(readVersionID(&m.Reader)), ReadFlag(&m.Reader); ss.shelf.Bound(b) {
 			here, bound = here|1<<n, bound|1<<n
-		} else if b.Version != 0 && b.Role == store.Copy {
+		} else if anyCopy && b.Version != 0 && b.Role == store.Copy {
 			here |= 1 << n
 		}
 	}
@@ -108,7 +113,7 @@ func (ss *surveys) hearCopies(m *Heard) {
 	}
 	for n, id := range s.ids {
 		rank := peer.rank() + int(bound>>n&1)*bestRank
-		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank {
+		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank && m.From != ss.shelf.Find(id).Partner {
 			f.holder, f.rank = m.From, rank
 			ss.findings[id] = f
 		}

@@ -49,7 +49,11 @@ func (au *auditor) isGenuine(m *Heard, claims, verdicts []byte) bool {
 }
 
 func (au *auditor) hearClaim(m *Heard) {
-	if ReadFlag(&m.Reader) {
+	terms := m.Byte()
+	if au.partners.get(m.From).short = terms&termShort != 0; terms&termShort != 0 {
+		au.spread.placer.noteShort(m.From)
+	}
+	if terms&termClaimBack != 0 {
 		p := au.partners.compareSoon(m.From)
 		p.audited, p.calledAt = false, au.Now // so the claims go back even if the two part first
 	}
@@ -109,12 +113,17 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 
 // IsSurplus reports whether the owner can do without a claimant's backup of a body.
 func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
+	willing := !au.partners.get(claimant).short && !au.spread.pleas.needsRoom(claimant) && !au.partners.isLeaving(claimant)
+	isThird := claimant != b.Partner && au.spread.thirds.claimed(b, claimant, willing)
+	if isThird && !au.partners.isLeaving(b.Partner) {
+		return false
+	}
 	if au.Store.Writing(b.Index) {
 		return false // the owner's own body may not be durable yet
 	}
-	outsider, needsRoom := au.Peer(claimant), au.relief.needsRoom(claimant)
+	outsider, needsRoom := au.Peer(claimant), au.spread.pleas.needsRoom(claimant)
 	// A distant backup serves another place, so it stays unless its holder needs the room.
-	if outsider.ID == 0 && !au.relief.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.repairs.of(au.idOf(b)) != nil {
+	if outsider.ID == 0 && !au.spread.pleas.needsRoomAfar(claimant) || b.Partner == 0 || b.Partner == claimant || au.spread.of(au.idOf(b)) != nil {
 		return false
 	}
 	p := au.partners.get(b.Partner)
@@ -132,7 +141,7 @@ func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
 		worthMore = leaves
 	}
 	if worthMore && !needsRoom {
-		au.repairs.placeOn(claimant, b)
+		au.spread.placeOn(claimant, b)
 		return false
 	}
 	return true

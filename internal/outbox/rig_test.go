@@ -28,6 +28,7 @@ var ada, bo = must(identity.Load("testdata/d3c70b5/ada.id")), must(identity.Load
 
 // owner is a real core with its outbox, in virtual time. It is alone until it meets its neighbour.
 type owner struct {
+	seen []listing
 	*Outbox
 	t               *testing.T
 	node, neighbour *core.Node
@@ -86,8 +87,8 @@ func (d *owner) run(span time.Duration) {
 		var news []core.Listed
 		news, _, d.cursor, _ = d.neighbour.Changes(d.clock(), d.cursor, "", "", 0)
 		for _, l := range news {
-			if text := d.says(l.Name); text != "" && !l.Arrived {
-				d.published = append(d.published, text)
+			if text := d.says(l.Name); text != "" && !l.Arrived && !slices.Contains(d.seen, listing{l.Name, l.Version}) { // news of a displaced version lists it again
+				d.published, d.seen = append(d.published, text), append(d.seen, listing{l.Name, l.Version})
 			}
 		}
 	}
@@ -278,4 +279,9 @@ func dated(ago time.Duration, w writing.Request) writing.Request {
 func guessed(w writing.Request) writing.Request {
 	w.Guessed = true
 	return dated(time.Hour, w)
+}
+
+type listing struct {
+	name    string
+	version item.Version
 }

@@ -46,7 +46,7 @@ var plantedBugs = []struct {
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
 	{"never replace a lost backup", "holding", "needsTwo", `return false`, aloneAtEnd, search},
 	{"drop a displaced body", "holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
-	{"leave a displaced body on one disk", "holding", "needsTwo", `return r.shelf.current(b)`, displacedAlone, longSearch},
+	{"leave a displaced body on one disk", "holding", "needsTwo", `return s.shelf.current(b)`, displacedAlone, longSearch},
 	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, longSearch},
 	{"erase nothing under a deletion", "holding", "letGo", `if s.Store.Entry(b.Index).Deleted && b.Role != store.Copy { s.Apply(b, history.Displaced); return }`, notErased, search},
 	{"date a write from its second signing", "writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},

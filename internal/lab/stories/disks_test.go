@@ -85,10 +85,10 @@ func TestTheOwnerNeverReturnsAndASpareTakesOver(t *testing.T) {
 	s.expectToRead(last, backup, colleague)
 	s.RunFor(29 * time.Minute)
 	backups := func() int { return s.Status(backup).Backups + s.Status(colleague).Backups }
-	if backups() != 2 {
-		t.Fatalf("%d backups of two items, before the owner is presumed lost", backups())
+	if made := s.Counters()["backups_made"]; made > 0 {
+		t.Fatalf("%d backups are made before the owner is presumed lost", made)
 	}
-	s.Within(2*time.Minute, "both items have two backups", func() bool { return backups() == 4 })
+	s.Within(2*time.Minute, "both items have two backups", func() bool { return backups() == 4 && s.Counters()["backups_made"] >= 2 })
 
 	// A spare, started with the owner's identity file, gets them back and writes on.
 	s.become(spare, owner)

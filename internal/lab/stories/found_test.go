@@ -268,7 +268,7 @@ func (s story) releaseTheFirstBackup() {
 func TestASpareReleasesTheBackupThatTheOriginalCountsOn(t *testing.T) {
 	t.Parallel()
 	const spare, relay = 3, 4
-	s := begin(t, crew(5, 3000))
+	s := begin(t, withNoRoomForThirds(crew(5, 3000)))
 	s.Play(relay, scenario.Kill)
 	s.RunFor(time.Minute)
 	s.Play(owner, scenario.Kill)
@@ -397,7 +397,7 @@ func TestABackupLosesPowerBetweenDisplacingAndStoring(t *testing.T) {
 func TestATwinReleasesTheBackupOfAnOriginalThatIsOnlyAway(t *testing.T) {
 	t.Parallel()
 	const spare = newcomer
-	s := begin(t, crew(4, 3000))
+	s := begin(t, withNoRoomForThirds(crew(4, 3000)))
 	s.walk(hill, owner)
 
 	// The spare backs the item up on the colleague while it cannot confer with the first backup, and then finds that one surplus.

@@ -28,9 +28,9 @@ func TestReadsDoNotWaitForBackupsThatAreOnlyMoved(t *testing.T) {
 	t.Parallel()
 	s, notes := beginMoves(t, 4)
 	for _, item := range notes {
-		before := s.Counters()["backups_made"]
+		before := s.Counters()["thirds_made"]
 		s.Get(moveReader, item)
-		if s.RunFor(5 * time.Second); s.Counters()["backups_made"] == before {
+		if s.RunFor(5 * time.Second); s.Counters()["thirds_made"] == before {
 			t.Fatal("no backups are being moved")
 		}
 	}

@@ -7,12 +7,13 @@ import (
 
 	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
+	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
 )
 
 // The backup cannot tell that its version is outdated, and it may be the last copy.
-func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
+func TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews(t *testing.T) {
 	t.Parallel()
 	s := begin(t, crew(4, 3000))
 	old := s.Get(backup, note).Version
@@ -20,15 +21,21 @@ func TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup(t *testing.T) {
 	s.walk(hill, backup, newcomer)
 	s.Save(owner, note)
 	s.Play(owner, scenario.Kill)
-	s.RunFor(30 * time.Minute) // after which the backup takes the owner for lost
+	s.RunFor(30 * time.Minute)                       // after which the backup takes the owner for lost
+	s.Play(colleague, scenario.Kill, scenario.Start) // or every beacon would carry a reminder, and be dropped
 	s.Drop = func(frame medium.Delivery, _ int) bool { return frame.From == colleague && s.bringsNews(frame) }
 	s.Place(colleague, beside(hill, colleague))
 	s.RunFor(70 * time.Second)
 	s.Play(newcomer, scenario.Start)
-	s.RunFor(3 * time.Minute)
-	if slices.Contains(s.Holders(note, old), newcomer) {
-		knownbug.Expect(t, 49, "was sent the outdated version").Errorf("the newcomer was sent the outdated version")
+	for end := s.Now() + 3*time.Minute; s.Now() < end; s.RunFor(time.Second) {
+		s.Expect(s.Read(newcomer, newcomer, note), record.CatchingUp)
+		s.Expect(s.Read(backup, backup, note), record.CatchingUp)
 	}
+	if !slices.Contains(s.Holders(note, old), newcomer) {
+		t.Fatal("what may be the last copy has no second holder")
+	}
+	s.Drop = nil
+	s.Within(time.Minute, "the outdated version has gone", func() bool { return len(s.Holders(note, old)) == 0 })
 }
 
 // Doubt needs a frame to cross.

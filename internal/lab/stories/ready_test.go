@@ -130,6 +130,7 @@ func TestAnUrgentItemOutlastsWhatIsReadForTenMinutes(t *testing.T) {
 		s.walk(hill, reader) // or it might get the backup
 		s.Expect(s.Write(owner, owner, hazard, 10_000), record.Saved)
 		began, held := s.Now(), func() bool { return s.holding([]int{reader}, hazard) == 1 }
+		s.Drop = func(frame medium.Delivery, to int) bool { return to == reader && s.carries(frame.Bytes, opAsk) } // or be a third holder
 		s.Place(reader, beside(camp, reader))
 		s.Within(20*time.Second, "the reader has the hazard", held)
 		for n := 0; held() && s.Now() < began+11*time.Minute; n++ {

@@ -41,7 +41,9 @@ func TestACopyBecomesTheBackupWithoutATransfer(t *testing.T) {
 	sent := s.Status(owner).Counters["sent_whole_bytes"]
 
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.Within(20*time.Second, "the copies are backups", func() bool { return s.Status(colleague).Backups+s.Status(newcomer).Backups == 2 })
+	s.Within(20*time.Second, "the copies are backups", func() bool {
+		return s.Status(owner).Counters["backups_made"] == 2 && s.backupsOn(colleague, newcomer) >= 2
+	})
 	if more := s.Status(owner).Counters["sent_whole_bytes"] - sent; more > 0 {
 		t.Errorf("the owner sent %d bytes that a neighbour had already", more)
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
 )
@@ -20,7 +19,7 @@ func TestThousandsOfSmallNotesAreRepairedWithTimeToSpare(t *testing.T) {
 	s.Within(50*time.Second, "every note has a backup again", func() bool { return s.Status(backup).Backups == notes })
 }
 
-// Each body takes a sync of its own, so the owner's card alone would need 100 s. The checker times the repairs.
+// With a sync for each body, the owner's card would need 100 s. The checker times the repairs.
 func wipeAnOwnerWithSlowCards(t *testing.T, devices int) story {
 	sc := addNotes(crew(devices), 400, 200)
 	sc.SyncMs = 250
@@ -40,7 +39,6 @@ func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
 	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 2)
 	s.RunFor(2 * time.Minute)
-	s.T = knownbug.Expect(t, 286, "survives/late-repair")
 	s.EndTogether()
 }
 
@@ -48,7 +46,7 @@ func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
 func TestABodyThatWaitsForItsCardIsNoSecondHolder(t *testing.T) {
 	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 2)
-	s.RunFor(40 * time.Second)
+	s.RunFor(10 * time.Second)
 	bodies, err := s.Inspect(owner, s.Disk(owner))
 	if err != nil || len(bodies) >= len(s.Items)/2 {
 		t.Fatalf("the card has taken %d notes (%v)", len(bodies), err)

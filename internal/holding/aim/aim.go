@@ -1,0 +1,156 @@
+// Package aim says where a saved version should be, given where it is. It is pure: package
+// holding gathers the facts, and takes the steps in the order that this package gives them.
+package aim
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// A version is saved on two devices. With a third, the loss of one starts no race.
+	saved, safe = 2, 3
+	// The air that the repair of a lost disk may take, and less if its device is silent. The promised minute
+	// must hold several, since losses overlap and strangers take half of the channel (journal/holding.md).
+	bearable, bearableSilent = 14 * time.Second, 10 * time.Second
+	// Losses this close together count as one.
+	sameLoss = 4 * time.Second
+)
+
+// Standing is how far a holder can be counted on. One that has walked out of reach is Sound.
+type Standing uint8
+
+// The standings.
+const (
+	Sound   Standing = iota
+	Silent           // it fell silent while it stood close by
+	Crowded          // it has asked to be rid of the version
+	Leaving          // it hands over, and no device that stays has the version
+)
+
+// Holder is a device that has a version pinned.
+type Holder struct {
+	Standing
+	Burden time.Duration // the air that it would take to repair the loss of its disk
+}
+
+// Version is what one device that has a version knows of it.
+type Version struct {
+	Holders []Holder      // this device among them, unless it has a mere copy
+	Since   time.Duration // when it came to have them
+	Air     int           // the bytes that another holder would cost: none if a neighbour has them
+	Leads   bool          // it falls to this device to find a third holder
+	Extra   bool          // it is a copy that is handed over, and its holders are elsewhere
+}
+
+// Scene is what bears on all versions of a device.
+type Scene struct {
+	Wary     bool          // a disk has lately been lost nearby
+	Heaviest time.Duration // the highest Burden in earshot
+}
+
+// Step is what brings a version nearer to where it should be.
+type Step uint8
+
+// The steps.
+const (
+	Rest     Step = iota
+	Pin           // here, since nobody has
+	Second        // find a partner
+	HandOver      // to a device that stays
+	Move          // find a partner in place of the crowded one
+	Third         // find one more holder
+)
+
+// Pace says which air a step may take.
+type Pace uint8
+
+// The paces, slowest first.
+const (
+	Idle  Pace = iota // what nobody else wants
+	Ahead             // that of fetching ahead
+	Soon              // all that repairs and writes leave
+	Due               // whatever it needs for the promised minute
+)
+
+// Need is a step and its claim to the air.
+type Need struct {
+	Step
+	Pace
+	Burden time.Duration // of the holder that sets the pace
+
+	since       time.Duration // 0 unless it is Due
+	air         int
+	riskPerByte float64
+}
+
+// Of returns what a version needs next.
+func Of(v Version, s Scene) Need {
+	n := Need{air: v.Air, riskPerByte: risk(v.Holders) / float64(v.Air+1)}
+	switch count := len(v.Holders); {
+	case count == 0:
+		n.Step, n.Pace = Pin, Ahead
+	case count < saved && !v.Extra:
+		n.Step, n.Pace, n.since = Second, Due, v.Since
+	case v.count(Leaving) > 0:
+		n.Step, n.Pace = HandOver, Ahead
+	case v.count(Crowded) > 0:
+		n.Step, n.Pace = Move, Ahead
+	case v.Leads && (count < safe || count-v.count(Silent) < saved):
+		n.Step = Third
+		for _, h := range v.Holders {
+			if v.Air == 0 && h.Standing == Sound {
+				continue // it is no part of that burden
+			}
+			if pace := h.pace(s); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
+				n.Pace, n.Burden = pace, h.Burden
+			}
+		}
+	}
+	return n
+}
+
+func (v Version) count(s Standing) (count int) {
+	for _, h := range v.Holders {
+		if h.Standing == s {
+			count++
+		}
+	}
+	return count
+}
+
+// pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for it only once one has been.
+func (h Holder) pace(s Scene) Pace {
+	switch {
+	case s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
+		return Soon
+	case h.Burden < s.Heaviest*4/5: // all share one channel, so the heaviest go first
+	case s.Wary && h.Burden > bearable:
+		return Ahead
+	}
+	return Idle
+}
+
+// risk ranks versions by the chance that all their holders fail. A burdened one counts for less, since its loss takes longer to make good.
+func risk(holders []Holder) float64 {
+	chance := 1.0
+	for _, h := range holders {
+		if h.Standing == Sound {
+			chance *= min(0.01*(1+h.Burden.Seconds()), 0.5)
+		}
+	}
+	return chance
+}
+
+// Compare puts first the faster pace, then what costs no air, then the earlier deadline, and then the most risk per byte.
+func Compare(a, b Need) int {
+	return cmp.Or(
+		cmp.Compare(b.Pace, a.Pace),
+		cmp.Compare(min(a.air, 1), min(b.air, 1)),
+		cmp.Compare(a.since/sameLoss, b.since/sameLoss),
+		cmp.Compare(b.riskPerByte, a.riskPerByte),
+	)
+}
+
+// Free reports whether the step takes only a handshake.
+func (n Need) Free() bool { return n.air == 0 }

@@ -1,0 +1,99 @@
+package holding
+
+import (
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// waryFor is how long a lost disk makes another nearby seem likely.
+	waryFor = 10 * time.Minute
+	// Until then a silence must last hushedFor to count, since most are only lost beacons.
+	hushedFor = 30 * time.Second
+	// toldFor is a little longer than the time between two beacons.
+	toldFor = 10 * time.Second
+	// burdenUnit is the step in which beacons tell a burden.
+	burdenUnit = 100_000
+)
+
+// burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
+type burdens struct {
+	*Device
+	shelf        *Shelf
+	told         map[item.DeviceID]burden
+	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
+	total        int                   // of those
+	heaviest     int                   // that a neighbour has lately told
+	heaviestAt   time.Duration
+	lostNearbyAt time.Duration // when a neighbour or partner was last found to have lost a disk
+}
+
+// burden is what a neighbour's latest beacon said of its disk.
+type burden struct {
+	bytes    int           // that its loss would leave on one device
+	exposed  int           // of those, on this one
+	pinned   int           // that it has, less those whose partner is this one
+	silentAt time.Duration // when it is overdue, unless it may just have walked away
+}
+
+func newBurdens(s *Shelf) *burdens {
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo}
+}
+
+// AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
+func (h *Holder) AppendBeacon(w *wire.Writer) {
+	_, thirds := h.Shelf.pinnedBytes()
+	pinned := -int(thirds)
+	for _, shared := range h.Shelf.sharedBytes() {
+		pinned += shared
+	}
+	w.Uint(uint64(h.burdens.total / burdenUnit))
+	w.Uint(uint64(pinned / burdenUnit))
+}
+
+// ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
+func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
+	if bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20)); r.OK() {
+		SetBounded(h.burdens.told, from, burden{bytes, h.burdens.exposed[from], pinned - h.Shelf.sharedBytes()[from], overdue})
+		if h.burdens.watch(from); bytes >= h.burdens.heaviest || h.Now > h.burdens.heaviestAt+toldFor {
+			h.burdens.heaviest, h.burdens.heaviestAt = bytes, h.Now
+		}
+	}
+}
+
+// watch takes note if a device has lost a disk.
+func (bs *burdens) watch(id item.DeviceID) {
+	_, lostAt := bs.Host.Starts(id)
+	bs.lostNearbyAt = max(bs.lostNearbyAt, lostAt)
+}
+
+func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor }
+
+// pinned is what a neighbour last told, with what this device has since given it or taken from it.
+func (bs *burdens) pinned(id item.DeviceID) int {
+	return bs.told[id].pinned + bs.shelf.sharedBytes()[id]
+}
+
+// air is what a partner's loss would take. Its other partners are taken to have got as far as this device since it last told.
+func (bs *burdens) air(id item.DeviceID) time.Duration {
+	b := bs.told[id]
+	return bs.airtime(int(float64(b.bytes) * min(float64(bs.exposed[id])/float64(max(b.exposed, 1)), 1)))
+}
+
+// silent reports whether a device that stood close by is overdue, and no word of it has come through others either.
+func (bs *burdens) silent(id item.DeviceID) bool {
+	b, known := bs.told[id]
+	if !known || bs.Now <= b.silentAt {
+		return false
+	}
+	last, _, _, _ := bs.Host.Word(id)
+	return last < b.silentAt && bs.Now > last+askLapse && (bs.wary() || bs.Now > last+hushedFor)
+}
+
+// onTime reports whether a device stands close by, and its next beacon is not yet overdue.
+func (bs *burdens) onTime(id item.DeviceID) bool {
+	b, known := bs.told[id]
+	return known && b.silentAt != wire.Never && bs.Now <= b.silentAt
+}

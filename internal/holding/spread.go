@@ -1,0 +1,406 @@
+package holding
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/holding/aim"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// RepairWithin is how soon a version that has lost a holder must have another.
+	RepairWithin = time.Minute
+	// newsFirst is how long it waits for the news after a start, which may spare the repair. In a jam that can take minutes.
+	newsFirst = RepairWithin / 6
+
+	// Enough repairs are under way at once that the air never waits for the next handshake.
+	maxRepairsAtOnce  = 12
+	repairBytesAtOnce = 400_000
+	// What can wait has one part in so many, since every neighbour may have some.
+	calmPart = 2
+	// The air counts as idle once it has been spare for so long.
+	spareFor = 10 * time.Second
+	// Copies are pinned as thirds about this often, so that their handshakes share frames.
+	pinEvery = 15 * time.Second
+	// If so many peers have not overheard a body, the others are not asked.
+	triesForThird = 3
+	// smallPerRepair bodies that fit in a frame count as one: they wait for their handshakes, which share frames, and not for the air.
+	smallPerRepair = 5
+	// repairRest keeps a body that nobody would take from holding up the others.
+	repairRest = 5 * time.Second
+	// RedirectAfter lets a transfer end that the neighbours have only just overheard.
+	RedirectAfter = 5 * time.Second
+)
+
+// spread is the one loop that gets saved versions to where they should be. where.go says
+// where each is, package aim what it needs, and this file takes those steps as the air allows.
+type spread struct {
+	*Device
+	shelf     *Shelf
+	partners  *Partners
+	placer    *Placer
+	burdens   *burdens
+	surveys   *surveys
+	thirds    *thirds
+	pleas     *pleas
+	ownerless *ownerless
+	handover  *handover
+
+	listed   []job
+	underWay []*Placement
+	resting  map[attempt]time.Duration // that have just failed, and until when
+	backlog  int                       // see Holder.Backlog
+	levelAt  time.Duration             // when the device last was level, or started
+	busyAt   time.Duration             // when the channel last had no air to spare
+	pinAt    time.Duration             // when copies may next be pinned as thirds
+}
+
+type attempt struct {
+	VersionID
+	aim.Step
+	aim.Pace
+	free bool
+}
+
+func (s *spread) attemptAt(b store.Body, n aim.Need) attempt {
+	return attempt{s.idOf(b), n.Step, n.Pace, n.Free()}
+}
+
+func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
+	d := shelf.Device
+	surveys := &surveys{Device: d, shelf: shelf, burdens: placer.burdens, findings: map[VersionID]finding{}}
+	return &spread{
+		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
+		thirds: &thirds{d, map[store.Index]third{}}, pleas: newPleas(shelf, partners, placer),
+		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
+		resting: map[attempt]time.Duration{}, levelAt: d.Now,
+	}
+}
+
+func (s *spread) of(id VersionID) *Placement {
+	return First(s.underWay, func(p *Placement) bool { return s.idOf(p.body) == id })
+}
+
+func (s *spread) onOffer(b store.Body) bool {
+	p := s.of(s.idOf(b))
+	return p != nil && len(p.Offered) > 0
+}
+
+// review takes the next steps.
+func (s *spread) review() {
+	if s.Host.Level() {
+		s.levelAt = s.Now
+	}
+	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
+	s.thirds.forgetLost()
+	s.surveys.forgetOld()
+	s.weigh()
+	channel := s.Host.Channel()
+	if channel != Spare {
+		s.busyAt = s.Now
+	}
+	s.reconsider(channel)
+	jobs := s.jobs()
+	s.measureBacklog(jobs)
+	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
+		s.begin(jobs)
+	}
+	if len(s.underWay) == 0 && s.Now >= s.pinAt {
+		s.pinAt = s.After(pinEvery)
+	}
+}
+
+// begin takes steps in batches, once half of those under way have ended, so that they share frames and syncs.
+func (s *spread) begin(jobs []job) {
+	peers := s.Host.Peers()
+	s.survey(jobs, peers)
+	s.redirect(peers)
+	before := len(s.underWay)
+	for _, j := range jobs {
+		_, resting := s.resting[s.attemptAt(j.Body, j.Need)]
+		if resting || s.Now < s.surveys.findings[s.idOf(j.Body)].waitUntil {
+			continue
+		}
+		if load := s.load(j.Need); load <= 0.5 || load < 1 && len(s.underWay) > before {
+			s.take(j, peers)
+		}
+	}
+}
+
+// reconsider gives the placements under way their present pace, and ends the thirds that are needless or get no air.
+func (s *spread) reconsider(channel Channel) {
+	for _, p := range s.underWay {
+		was := p.need.Pace
+		if b := s.shelf.Find(s.idOf(p.body)); s.shelf.Bound(b) {
+			p.need = s.need(b)
+		}
+		switch {
+		case p.Motive != forThird, p.need.Step == aim.Second && !p.ifHeard: // it goes on as a repair
+		case p.need.Step != aim.Third:
+			s.end(p)
+		case p.need.Pace != aim.Idle:
+		case was == aim.Ahead: // burdens are told too seldom to stop for
+			p.need.Pace = was
+		case channel != Spare && s.Now > p.Began+RedirectAfter && s.placer.WaitsForAir(p):
+			p.Offered = Without(p.Offered, p.peer) // which has not stored it
+			s.giveUp(p)
+		}
+	}
+}
+
+func (s *spread) measureBacklog(jobs []job) {
+	s.backlog = 0
+	for _, j := range jobs {
+		if j.Pace == aim.Due && !j.Free() && s.of(s.idOf(j.Body)) == nil {
+			s.backlog += j.Bytes
+		}
+	}
+}
+
+// waits reports whether a step is not to begin yet.
+func (s *spread) waits(j job, channel Channel) bool {
+	switch {
+	case !s.Host.Level():
+		return j.Pace != aim.Due || s.Now < s.levelAt+newsFirst
+	case j.Step != aim.Third:
+		return false
+	case channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && !s.wasOverheard(j.Body):
+		return true
+	case s.wasOverheard(j.Body) && !s.isCopied(j.Body): // its pieces will soon be gone
+		return false
+	case j.Pace == aim.Idle && j.Free():
+		return channel == Taken || !s.wasOverheard(j.Body) && (s.Now < s.pinAt || s.copies(j.Body) == plenty)
+	}
+	return channel == Taken || j.Pace == aim.Idle && s.Now < s.busyAt+spareFor
+}
+
+// survey asks the neighbours for the bodies whose holders this device may not know. A partner that only seemed silent answers too.
+func (s *spread) survey(jobs []job, peers []Peer) {
+	var bodies []store.Body
+	for _, j := range jobs {
+		if j.Step == aim.Pin || len(peers) > 0 && j.Step != aim.Move && (j.Step != aim.Third || s.burdens.silent(j.Partner)) {
+			bodies = append(bodies, j.Body)
+		}
+	}
+	if len(bodies) > 0 {
+		s.surveys.ask(bodies)
+	}
+}
+
+// load returns what share of the places for a step is taken. Slower ones take none, nor do those whose peer has stopped asking, up to a limit.
+func (s *spread) load(n aim.Need) float64 {
+	var large, small, bytes float64
+	for _, p := range s.underWay {
+		if p.need.Pace < n.Pace || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
+			continue
+		}
+		if p.Size <= wire.MaxMessageBytes {
+			small++
+		} else {
+			large++
+		}
+		if !p.need.Free() {
+			bytes += float64(p.Size)
+		}
+	}
+	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, float64(len(s.underWay))/maxOpenPerSender); {
+	case n.Free():
+		return load
+	case n.Pace >= aim.Soon || n.Step == aim.HandOver:
+		return max(load, bytes/repairBytesAtOnce)
+	case n.Pace == aim.Idle:
+		return load * maxRepairsAtOnce
+	default:
+		return max(load*calmPart, bytes*calmPart/repairBytesAtOnce)
+	}
+}
+
+// take begins a step, if it has a place and some peer will do.
+func (s *spread) take(j job, peers []Peer) {
+	b, found := j.Body, s.surveys.findings[s.idOf(j.Body)]
+	switch {
+	case j.Step == aim.Pin:
+		s.ownerless.adopt(b)
+		return
+	case j.Step == aim.Third && found.isPinned() && !s.burdens.silent(found.holder):
+		s.thirds.note(b, found.holder)
+		return
+	case len(peers) == 0 || s.of(s.idOf(b)) != nil:
+		return
+	}
+	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder, s.Store.Entry(b.Index).OwnerID}}
+	switch {
+	case j.Step == aim.Third:
+		s.aimAtThird(p, j)
+	case j.Step == aim.Move:
+		p.Motive = forRelief
+	case s.handover.needs(b):
+		p.suits = func(peer Peer) bool { return s.handover.takes(peer, b, s.underWay) }
+		if p.Preferred = append(p.Preferred, s.handover.lacking[s.idOf(b)]); s.shelf.isExtra(b) {
+			p.Motive = forCopy
+		}
+	}
+	_, chosen := s.placer.choose(p, peers)
+	if !chosen && p.suits != nil && j.Step == aim.Second { // it settles for a device that leaves too
+		p.suits = nil
+		_, chosen = s.placer.choose(p, peers)
+	}
+	if chosen {
+		s.start(b, p)
+	}
+}
+
+// aimAtThird prefers the third holder of the version before, which has the base of an edit, and then those who have a copy.
+// Only haste takes a device of another group, which would soon be out of reach of audits and edits.
+func (s *spread) aimAtThird(p *Placement, j job) {
+	p.Motive, p.Preferred = forThird, slices.AppendSeq(p.Preferred[:1], s.Host.Copies(j.Index))
+	if p.ifHeard = j.Free() && j.Pace == aim.Idle; s.wasOverheard(j.Body) {
+		p.Preferred = slices.Insert(p.Preferred, 0, s.thirds.latest[j.Index].id)
+	}
+	p.suits = func(peer Peer) bool {
+		return peer.ID != j.Partner && (peer.Member || j.Pace > aim.Idle) && peer.Quality >= GoodLink &&
+			!s.burdens.silent(peer.ID) && !s.partners.isLeaving(peer.ID) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+	}
+}
+
+// redirect turns a repair that drags on to a neighbour who has got a copy since it began.
+func (s *spread) redirect(peers []Peer) {
+	for _, p := range s.underWay {
+		holder := s.surveys.findings[s.idOf(p.body)].holder
+		if holder == 0 || p.Motive == forRelief || p.Motive == forThird || s.Now < p.Began+RedirectAfter || slices.Contains(p.tried, holder) {
+			continue
+		}
+		p.Preferred = []item.DeviceID{holder, s.Store.Entry(p.body.Index).OwnerID}
+		if id, _ := s.placer.choose(p, peers); id == holder {
+			p.engaged, p.sendAt = false, s.Now
+		}
+	}
+}
+
+// placeOn makes one neighbour a body's partner.
+func (s *spread) placeOn(id item.DeviceID, b store.Body) {
+	if len(s.underWay) < maxRepairsAtOnce+claimsPerMessage {
+		s.start(b, &Placement{Motive: forSafety, suits: func(peer Peer) bool { return peer.ID == id }})
+	}
+}
+
+// hearWanted sends a displaced body one hop towards its owner, and reports whether it is here.
+func (s *spread) hearWanted(m *Heard) bool {
+	b := s.shelf.Find(readVersionID(&m.Reader))
+	if !m.OK() || !s.shelf.Bound(b) || s.shelf.current(b) {
+		return false
+	}
+	// A link that carries requests may still be too poor for a body, so one that drags on gives way to a way round.
+	owner := s.Store.Entry(b.Index).OwnerID
+	if p := s.of(s.idOf(b)); p != nil && p.peer == owner && m.via != owner && s.Now > p.Began+RedirectAfter {
+		s.end(p)
+	}
+	s.placeOn(m.via, b)
+	return true
+}
+
+func (s *spread) start(b store.Body, p *Placement) {
+	if p.Key = s.KeyOf(b.Index); !s.shelf.current(b) && b.Role != store.Copy {
+		p.Motive = forDisplaced
+	}
+	if s.of(s.idOf(b)) != nil || s.awaitsOwnCard(b) || p.Motive != forDisplaced && (s.owner.AboutToReplace(p.Key) || s.withheld(b)) {
+		return
+	}
+	if sealed := s.shelf.Read(b); sealed != nil {
+		p.Stored = func(by item.DeviceID, disk uint32) { s.stored(p, by, disk) }
+		p.need = s.need(b)
+		s.shelf.third.set(s.idOf(b), false) // whoever takes it counts on this device
+		s.placer.Begin(p)
+		s.placer.Stage(p, b, sealed, nil)
+		s.underWay = append(s.underWay, p)
+	}
+}
+
+// withheld reports whether a version may be outdated, and can wait for the news. One with no second holder cannot: it may be the last copy.
+func (s *spread) withheld(b store.Body) bool {
+	return s.Host.Doubts(b.Index) && (b.Partner != 0 || !s.shelf.Bound(b))
+}
+
+func (s *spread) step() {
+	for _, p := range s.underWay {
+		if b := s.shelf.Find(s.idOf(p.body)); !s.stillCallsFor(p, b) {
+			s.end(p)
+		} else if !s.placer.Advance(p) {
+			s.giveUp(p)
+		}
+	}
+}
+
+// stillCallsFor reports whether a body, as it is now, is what a placement was begun for.
+func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
+	if p.Motive != forDisplaced && s.withheld(b) {
+		return false
+	}
+	if !s.shelf.Bound(b) {
+		return b.Role == p.body.Role && (s.handover.isCurrentCopy(b) || s.shelf.listed(b)) && s.handover.needs(b)
+	}
+	return s.shelf.current(b) != (p.Motive == forDisplaced)
+}
+
+func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
+	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird {
+		s.thirds.note(p.body, by)
+		p.Offered = Without(p.Offered, by) // it has lost no race
+		s.Counters["thirds_made"]++
+	} else if s.handover.placed(p.body, by); s.shelf.Bound(b) {
+		if b.Partner != 0 && b.Partner != by && s.Owns(b.Index) {
+			s.partners.AskToCompare(b.Partner)
+		}
+		b.Partner, b.PartnerDisk, b.Since = by, disk, s.Now
+		_ = s.shelf.Update(b) // after an error the next review finds it unsafe, and the same peer has it
+		s.Counters["backups_made"]++
+	}
+	delete(s.surveys.findings, s.idOf(p.body))
+	s.end(p)
+	s.reviewBy(s.Now) // the next may start
+}
+
+// endNeedless ends an item's repairs whose bodies have been given a partner meanwhile.
+func (s *spread) endNeedless(i store.Index) {
+	for _, p := range s.underWay {
+		if p.body.Index == i && p.suits == nil && s.shelf.Find(s.idOf(p.body)).Partner != p.body.Partner {
+			s.end(p)
+		}
+	}
+}
+
+// endAll makes way for a write, which may spare the repairs.
+func (s *spread) endAll(key item.Key) {
+	for _, p := range s.underWay {
+		if p.Staged.Key() == key {
+			s.end(p)
+		}
+	}
+}
+
+func (s *spread) end(p *Placement) {
+	s.underWay = Without(s.underWay, p)
+	s.placer.End(p)
+}
+
+// giveUp ends a placement that has failed. Its body rests, unless it comes to need something else.
+func (s *spread) giveUp(p *Placement) {
+	rest := repairRest
+	if p.Motive == forThird && p.need.Pace == aim.Idle {
+		rest = auditEvery
+	}
+	if s.end(p); p.Motive != forThird || p.need.Step == aim.Third {
+		s.resting[s.attemptAt(p.body, p.need)] = s.Now + rest
+	}
+}
+
+// awaitsOwnCard reports whether a body that has come from elsewhere is not yet pinned on this disk. Whoever took it would count this
+// device as its second holder, and end its own repair. A disk that hangs says so in its audits, and may have the last copy in memory.
+func (s *spread) awaitsOwnCard(b store.Body) bool {
+	onDisk, there := s.Store.OnDisk(b.Index, b.Version)
+	return (!there || onDisk.Role == store.Copy && b.Role != store.Copy) && !s.Store.Hung()
+}

@@ -1,0 +1,118 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/holding/aim"
+	"example.com/cairn/internal/store"
+)
+
+const (
+	// overheardFor is how long after a version was sent the neighbours are taken to have its pieces still.
+	overheardFor = 8 * time.Second
+	// With plenty of copies an old version leaves the room for thirds to those that are about to lose their last.
+	plenty = 3
+	// claimsWithin is how soon after a start the holders in reach have told what they have.
+	claimsWithin = 12 * time.Second
+)
+
+// job is a body that is not yet where it should be.
+type job struct {
+	store.Body
+	aim.Need
+}
+
+// needsTwo reports whether b is the highest version and no extra, or a displaced one that nobody has discarded.
+func (s *spread) needsTwo(b store.Body) bool {
+	return s.shelf.current(b) && !s.shelf.isExtra(b) || s.shelf.isGuarded(b)
+}
+
+func (s *spread) isRepaired(b store.Body) bool { return s.needsTwo(b) && !s.shelf.awaitsEvidence(b) }
+
+// jobs lists them, the most pressing first. The list is valid until the next call.
+func (s *spread) jobs() []job {
+	s.listed = s.listed[:0]
+	consider := func(b store.Body) {
+		if need := s.need(b); need.Step != aim.Rest {
+			s.listed = append(s.listed, job{b, need})
+		}
+	}
+	for _, b := range s.shelf.Bodies() {
+		if s.isRepaired(b) {
+			consider(b)
+		}
+	}
+	for _, b := range slices.Concat(s.handover.lackingBeside(s.isRepaired), s.ownerless.copies()) {
+		consider(b)
+	}
+	slices.SortStableFunc(s.listed, func(a, b job) int { return aim.Compare(a.Need, b.Need) })
+	return s.listed
+}
+
+// need tells package aim where a body is, as far as this device knows.
+func (s *spread) need(b store.Body) aim.Need {
+	var holders [3]aim.Holder
+	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
+	if holders[0].Burden = s.airtime(s.burdens.total); s.handover.needs(b) {
+		holders[0].Standing = aim.Leaving
+	} else if b.Role == store.Copy {
+		v.Holders = nil
+	}
+	if b.Partner != 0 && !v.Extra {
+		partner, e := aim.Holder{Burden: s.burdens.air(b.Partner)}, s.Store.Entry(b.Index)
+		if s.pleas.isAskedOf(b) {
+			partner.Standing = aim.Crowded
+		} else if s.burdens.silent(b.Partner) {
+			partner.Standing = aim.Silent
+		}
+		v.Holders = append(v.Holders, partner)
+		if third := s.thirds.of(b); third != 0 && s.burdens.silent(third) {
+			v.Holders = append(v.Holders, aim.Holder{Standing: aim.Silent})
+		} else if third != 0 {
+			v.Holders = append(v.Holders, aim.Holder{})
+		}
+		// Every catalog has a deletion whole, and a displaced body is not overheard.
+		standsIn := b.Partner == e.OwnerID && partner.Standing == aim.Silent && !s.shelf.isThird(b)
+		v.Leads = (e.OwnerID == s.Self || standsIn) && s.shelf.current(b) && !e.Deleted
+	}
+	if s.surveys.findings[s.idOf(b)].holder != 0 || v.Leads && len(v.Holders) < len(holders) && (s.wasOverheard(b) || s.isCopied(b)) {
+		v.Air = 0
+	}
+	return aim.Of(v, aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)})
+}
+
+// wasOverheard reports whether a body has just been sent to its partner, and so to every neighbour.
+func (s *spread) wasOverheard(b store.Body) bool {
+	return b.Since > s.StartedAt && s.Now < b.Since+overheardFor
+}
+
+// copies counts the members that list a body and could be its third holder, up to plenty.
+func (s *spread) copies(b store.Body) (count int) {
+	for id := range s.Host.Copies(b.Index) {
+		if id != b.Partner && !s.burdens.silent(id) && !s.placer.isShort(id) {
+			if count++; count == plenty {
+				break
+			}
+		}
+	}
+	return count
+}
+
+func (s *spread) isCopied(b store.Body) bool { return s.copies(b) > 0 }
+
+// weigh works out what would have to be sent if this device or a partner lost its disk.
+func (s *spread) weigh() {
+	bs := s.burdens
+	bs.total = 0
+	clear(bs.exposed)
+	for _, b := range s.shelf.Bodies() {
+		if s.needsTwo(b) && s.thirds.of(b) == 0 && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
+			bs.exposed[b.Partner] += b.Bytes
+			bs.total += b.Bytes
+		}
+	}
+	for _, p := range s.partners.list {
+		bs.watch(p.id)
+	}
+}

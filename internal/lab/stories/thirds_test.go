@@ -1,0 +1,139 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// withNoRoomForThirds makes the budget so small that a backup of the first item takes half of it.
+func withNoRoomForThirds(sc *scenario.Scenario) *scenario.Scenario {
+	sc.CopyBudgetBytes = int64(2*sc.Items[0].Bytes) + 100
+	return sc
+}
+
+// unwritten leaves a scenario's items for the story to write.
+func unwritten(sc *scenario.Scenario) *scenario.Scenario {
+	for n := range sc.Items {
+		sc.Items[n].Exists = false
+	}
+	return sc
+}
+
+func (s story) backupsOn(devices ...int) (count int) {
+	for _, device := range devices {
+		count += s.Status(device).Backups
+	}
+	return count
+}
+
+func TestAWriteGetsAThirdHolderFromTheSameBroadcast(t *testing.T) {
+	t.Parallel()
+	const bytes = 200_000
+	s := beginUnder(t, "lru", unwritten(crew(4, bytes))) // so that nothing is fetched ahead
+	s.RunFor(time.Minute)
+	for _, changed := range []int{bytes, 100, bytes} {
+		write := s.Write(owner, owner, note, changed)
+		if sent := s.airOver(10 * time.Second)["data"]; int(sent) > changed*5/4+2000 {
+			t.Errorf("a write of %d bytes took %d of the air", changed, sent)
+		}
+		saved := s.Expect(write, record.Saved)
+		if pins := s.backupsOn(backup, colleague, newcomer); pins != 2 || len(s.Holders(note, saved.Version)) < 3 {
+			t.Fatalf("it has %d backups, and is on devices %v", pins, s.Holders(note, saved.Version))
+		}
+	}
+	s.EndTogether()
+}
+
+func TestAVersionOutlivesTwoDisksThatAreLostTogether(t *testing.T) {
+	t.Parallel()
+	for _, survivor := range []int{owner, backup, colleague} {
+		s := beginUnder(t, "lru", unwritten(crew(3, 60_000)))
+		s.RunFor(time.Minute)
+		saved := s.Expect(s.Write(owner, owner, note, 60_000), record.Saved)
+		s.RunFor(3 * time.Second)
+		if s.backupsOn(backup, colleague) != 2 {
+			t.Fatal("it is not pinned on both")
+		}
+		for device := range s.Devices() {
+			if s.Play(device, scenario.Kill); device != survivor { // which may lose what it has not synced
+				s.Play(device, scenario.Wipe)
+			}
+			s.Play(device, scenario.Start)
+		}
+		s.RunFor(time.Minute)
+		s.expectToRead(saved, owner, backup, colleague)
+		s.EndTogether()
+	}
+}
+
+// The owner of the thirds is out of reach, so it cannot release them.
+func TestThirdsGiveWayToWritesAndRepairs(t *testing.T) {
+	t.Parallel()
+	const writer, itsBackup, bytes = 3, 4, 20_000
+	sc := crew(3)
+	sc.CopyBudgetBytes = 1_000_000
+	addCrew(sc, 2, hill)
+	addItems(sc, owner, "notes/", 10, bytes)
+	reports := addItems(sc, writer, "reports/", 46, bytes)
+	fresh := reports[:20]
+	for _, n := range fresh {
+		sc.Items[n].Exists = false
+	}
+	s := begin(t, sc)
+	s.Within(2*time.Minute, "the colleague is the third holder", func() bool { return s.Status(colleague).Backups == 10 })
+
+	s.walk(harbour, colleague, writer)
+	for _, n := range fresh {
+		s.Expect(s.Write(writer, writer, n, bytes), record.Saved)
+	}
+	s.Play(itsBackup, scenario.Kill, scenario.Wipe)
+	s.RunFor(30 * time.Minute)
+	s.Within(time.Minute, "every report is repaired", func() bool { return s.singles(writer) == 0 && s.Status(colleague).Backups >= len(reports) })
+	s.End()
+}
+
+func TestANightWithAllDevicesOffMakesNoBackups(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(4, 5000, 60_000))
+	s.walk(hill, backup, newcomer)
+	for device := range s.Devices() {
+		s.Play(device, scenario.Kill)
+		s.setClock(device, 8*time.Hour)
+		s.Play(device, scenario.Start)
+	}
+	if s.RunFor(25 * time.Minute); s.backupsOn(colleague, newcomer) > 0 {
+		t.Error("partners that are only out of reach were given up")
+	}
+	s.Within(6*time.Minute, "each has run for half an hour without word", func() bool { return s.backupsOn(colleague, newcomer) == 4 })
+	s.End()
+}
+
+func TestAPauseIsNoSilenceOfPartners(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(3, 5000))
+	s.walk(hill, backup)
+	s.Play(owner, scenario.Pause)
+	s.RunFor(35 * time.Minute)
+	s.Play(owner, scenario.Resume)
+	if s.RunFor(time.Minute); s.backupsOn(colleague) > 0 {
+		t.Error("a partner that is only out of reach was given up")
+	}
+	s.End()
+}
+
+func TestShortRunsAddUpToHalfAnHourOfSilence(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(3, 5000))
+	s.walk(hill, backup)
+	for range 7 {
+		s.Play(owner, scenario.Kill, scenario.Start)
+		s.RunFor(5*time.Minute + 30*time.Second)
+	}
+	if s.backupsOn(colleague) == 0 {
+		t.Error("the partner has not been given up")
+	}
+	s.End()
+}
