@@ -59,3 +59,13 @@ func TestADeletionGoesOverAnyQueuedWriteUnderItThatALostDiskHasSaved(t *testing.
 		owner.expect(want, owner.queue(deletion)())
 	}
 }
+
+func TestAFollowUpIsSavedIfALostDiskHasSavedItsQueuedRecord(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, record, followUp := c.devices[0], firstTry("2 trapped", "record"), firstTry("evacuated", "follow-up")
+	followUp.Name, followUp.Subject = "note/@device0/state", "note"
+	owner.expect(writing.Saved, record)
+	owner.wipe()
+	owner.begin(owner.queue(c.repeatOf(record, 0))())
+	owner.expect(writing.Saved, owner.queue(followUp)())
+}

@@ -12,7 +12,7 @@ import (
 
 const (
 	witnessNotes = "witness/"
-	// maxWitnesses take about 1.5 MB. The oldest goes first, and a version that only it follows then counts as displaced.
+	// maxWitnesses take about 1.5 MB of the log. The oldest goes first, and a version that only it follows then counts as displaced.
 	maxWitnesses = 4096
 )
 

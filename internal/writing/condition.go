@@ -54,7 +54,7 @@ func (w *write) asTip() tip {
 
 // meets reports whether a write's conditions hold over a tip, and whether they name that very one.
 func (wr *Writer) meets(w *write, t tip) (holds, names bool) {
-	if about := wr.receiptOf(w.about); about != nil && about.ending != saved && wr.byName[w.about] == nil {
+	if about := wr.receiptOf(w.about); about != nil && about.ending != saved && about.ending != found && wr.byName[w.about] == nil {
 		return false, false
 	}
 	for {

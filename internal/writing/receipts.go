@@ -35,6 +35,7 @@ const (
 	refused                 // from the outbox, for its condition
 	takenBack               // by a person, or by a deletion
 	emptied                 // it is a deletion that found only queued writes, and made no version
+	found                   // it has turned out to be the tip
 )
 
 // receipt is what this disk knows of the write under one key.

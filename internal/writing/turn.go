@@ -226,7 +226,8 @@ func (wr *Writer) conclude(t turn) bool {
 	failsAsNew := !t.holds && !w.escaped && (w.ticket.IsNewIn(wr.run) || w.ticket.Kind == order.Undated) && !wr.isPassed(w)
 	switch {
 	case t.verdict == order.IsTip:
-		result = Result{Outcome: Saved, Version: t.tip.Version, Created: w.created}
+		w.ending, result = found, Result{Outcome: Saved, Version: t.tip.Version, Created: w.created}
+		wr.receipts.put(w.receipt)
 	case t.verdict == order.Superseded && !failsAsNew, w.escaped && !t.holds:
 		result = Result{Outcome: Unconfirmed, Reason: Superseded}
 	case (t.verdict == order.Unordered || t.verdict == order.AwaitTip) && !failsAsNew:
