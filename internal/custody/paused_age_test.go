@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -51,4 +52,28 @@ func TestTheLaterOfTwoEditsThatWaitedOutAPauseIsSaved(t *testing.T) {
 	c.run(time.Minute)
 	c.expectOnTop("gas leak")
 	c.expectConflict("gate is safe", true)
+}
+
+func TestAQueuedRepeatKeepsItsMeasuredAgeAfterAStartWithAnotherClock(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, write := c.devices[0], firstTry("gas leak", "a")
+	sent := owner.refuse(write)
+	owner.restartWithClock(time.Hour)
+	c.run(5 * time.Second)
+	owner.expect(writing.Saved, owner.queue(c.repeatOf(write, sent))())
+	if at := owner.Store.Entry(0).SavedAt - owner.offset; (at - sent).Abs() > time.Second {
+		t.Errorf("it was first sent at %v, and is dated %v", sent, at)
+	}
+}
+
+func TestAnUndatedRepeatWhoseFirstTryWasLostIsNotTooYoung(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, repeat := c.devices[0], keyed("gas leak", "a")
+	repeat.IfMatch = owner.save("note", "gate is safe")
+	sent := owner.clock()
+	c.run(20 * time.Second)
+	owner.expect(writing.Saved, repeat)
+	if late := owner.Store.Entry(0).SavedAt - sent; late > 2*time.Second && !owner.Store.Guess(0).AtLeast() {
+		knownbug.Expect(t, 511, "too young").Errorf("its age is %v too young", late)
+	}
 }

@@ -186,7 +186,7 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 	}
 	switch given := wr.timingOf(r); {
 	case r.Ticket.Seq != 0:
-		if w.timing.At > noted.At+ageError { // its first try came before it was queued
+		if w.timing.At > noted.At+ageError && w.timing.Trust <= noted.Trust { // its first try came before it was queued
 			w.timing = noted
 		}
 	case r.kind() == order.Dated && given.Trust >= noted.Trust:
