@@ -58,7 +58,7 @@ An owner that finds another line under its own number signs its body again, and 
 | A list of lines, fetched by each new backup | Most of the old lists' code, and unsigned |
 | **Keep one commit for every eight lines or 15 writes** | Chosen. Any saved commit that follows a body may erase it, so one answer settles the question and no chain is needed |
 
-The owner and each backup of the time keep these witnesses. A new backup is not sent the old ones, so if all those devices are away, the old version counts as displaced until one returns.
+The owner and each backup keep these witnesses. A new backup fetches one for every 15 writes, which may leave lines out. An old version of such a line counts as displaced until the owner or an earlier backup is in reach.
 The lists of earlier releases are dropped, so that goes for a version from over eight runs before the upgrade too.
 
 ## Wrong guesses

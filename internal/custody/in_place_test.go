@@ -69,3 +69,11 @@ func TestAFollowUpIsSavedIfALostDiskHasSavedItsQueuedRecord(t *testing.T) {
 	owner.begin(owner.queue(c.repeatOf(record, 0))())
 	owner.expect(writing.Saved, owner.queue(followUp)())
 }
+
+func TestAnUndatedWriteGoesOverTheQueuedOneThatItWasSentOver(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, edit := c.devices[0], keyed("2 trapped", "b")
+	owner.begin(owner.queue(firstTry("empty", "a"))())
+	edit.SentOver = owner.Writer.Tip("note")
+	owner.expect(writing.Saved, owner.queue(edit)())
+}

@@ -208,3 +208,52 @@ func TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem(t *testin
 		})
 	}
 }
+
+func TestAResentFirstTryErasesNothingAfterTheBackupHasChanged(t *testing.T) {
+	for _, change := range []string{"moved", "repaired", "away"} {
+		t.Run(change, func(t *testing.T) {
+			c := newCrew(t, 1, 3)
+			owner, backup, other, old := c.devices[0], c.devices[1], c.devices[2], firstTry("empty", "old")
+			other.island = 1
+			owner.expect(writing.Saved, old)
+			for n := range 4 * item.MaxPassed {
+				owner.save("note", fmt.Sprint(n))
+			}
+			if change == "moved" {
+				backup.island, other.island = 1, 0
+			}
+			owner.save("note", "2 trapped")
+			switch change {
+			case "repaired":
+				backup.wipe()
+			case "away": // only a copy is left in reach
+				other.hearNews(owner)
+				c.must(other.Admit(other.clock(), 0, owner.head(0)))
+				owner.kill()
+				backup.island, other.island = 1, 0
+			}
+			c.run(time.Minute)
+			owner.wipe()
+			if c.run(10 * time.Second); change != "away" {
+				owner.expectUnconfirmed(writing.Superseded, old)
+				owner.expect(writing.Saved, firstTry("2 rescued", "new"))
+				c.expectHolders(store.Displaced, "2 trapped")
+				return
+			}
+			owner.expect(writing.Saved, old)
+			c.run(time.Minute)
+			c.expectConflict("2 trapped", true)
+		})
+	}
+}
+
+func TestAResentFirstTryOfADisplacedVersionStaysBelowTheEdit(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, old := c.devices[0], firstTry("empty", "old")
+	owner.expect(writing.Saved, old)
+	owner.wipeApart(0)
+	owner.save("note", "2 trapped")
+	c.devices[1].island = 0
+	c.run(time.Minute)
+	owner.expectUnconfirmed(writing.Superseded, old)
+}

@@ -13,6 +13,7 @@ import (
 // Install makes a version the held body of its item. The store puts it in the place of one that is spent, in one step.
 func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	b.Version = sealed.Version
+	followsOn := s.StateOf(b.Index, sealed.Parent) == life.Pinned
 	if err := s.sortOut(b.Index, &sealed.Commit); err != nil {
 		return err
 	}
@@ -21,6 +22,9 @@ func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	}
 	if e != life.Fetch {
 		s.witnesses.consider(sealed)
+	}
+	if e != life.Fetch && !followsOn && len(sealed.Passed) == item.MaxPassed {
+		s.SeekChain(sealed.Key())
 	}
 	if e != life.Fetch && b.Version == s.Store.Entry(b.Index).Version {
 		s.Date(b, s.Timing(b))
@@ -153,6 +157,7 @@ func (s *Shelf) review() {
 		}
 	}
 	s.askForEvidence(displaced)
+	s.askForLinks()
 	for _, b := range slices.Concat(s.kept, s.replaced) {
 		if b.Role.SetAside() && s.Notices.States[s.idOf(b)] == Discarded {
 			_ = s.discard(s.idOf(b)) // it is gone even so

@@ -74,6 +74,9 @@ func (au *auditor) hearShow(m *Heard) {
 		return
 	}
 	if i, known := au.Store.Find(c.Key()); known && au.Owns(i) {
+		if c.Version <= au.Highest(c.Key()) {
+			au.shelf.witnesses.keep(c) // so that its write is not taken for new if it comes again
+		}
 		au.owner.Shown(i, m.From, c, timing)
 	}
 	var claim wire.Writer

@@ -22,6 +22,7 @@ type witnesses struct {
 	store    *store.Store
 	of       map[item.Key][]*item.Commit
 	all      []*item.Commit // oldest first
+	sought   []*chain
 	answered map[question]bool
 }
 
@@ -57,7 +58,8 @@ func (ws *witnesses) consider(s *item.Sealed) {
 	if n := len(s.Passed); n == item.MaxPassed {
 		oldest = append(oldest, &item.Commit{Version: item.MaxVersion, Mark: item.Mark(s.Passed[n-1])})
 	}
-	if slices.ContainsFunc(oldest, func(old *item.Commit) bool { return ws.over(s.Key(), old) == nil }) {
+	firstLink := len(s.Passed) == item.MaxPassed-1 // it shows that there were no earlier writes
+	if firstLink || slices.ContainsFunc(oldest, func(old *item.Commit) bool { return ws.over(s.Key(), old) == nil }) {
 		ws.keep(CommitOf(s))
 	}
 }
@@ -122,7 +124,11 @@ func (s *Shelf) hearAskWitness(m *Heard) {
 		if !m.OK() {
 			return
 		}
-		if c := s.Witness(id.Key, &item.Commit{Version: id.Version, Line: line, Mark: mark}); c != nil {
+		c := s.Witness(id.Key, &item.Commit{Version: id.Version, Line: line, Mark: mark})
+		if id.Version == 0 {
+			c = cmp.Or(s.witnesses.link(id.Key, mark), c)
+		}
+		if c != nil {
 			m.reply(c.Append(Message(opWitness, m.From, m.Token)))
 		} else if m.To != Anyone {
 			m.reply(Message(opWitness, m.From, m.Token))
@@ -137,8 +143,10 @@ func (s *Shelf) hearWitness(m *Heard) {
 		return
 	}
 	i, _ := s.Store.Find(c.Key())
+	if s.Owns(i) || s.HeldOf(c.Key()).Role == store.Pinned {
+		s.takeWitness(c)
+	}
 	if s.Owns(i) {
-		s.witnesses.keep(c)
 		s.owner.Reconsider(i)
 	}
 	for _, b := range s.Of(i) {

@@ -14,6 +14,8 @@ import (
 
 const (
 	wantedEvery = 2 * time.Second
+	// witnessAsks is how often a holder is asked for a witness before a decision goes without.
+	witnessAsks = 6
 	// maxShown bounds the commits of one item that holders have shown.
 	maxShown = 64
 	// The commit of the highest version is sought for this long if the news calls it older than this run's write,

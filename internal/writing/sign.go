@@ -23,6 +23,9 @@ func (wr *Writer) sign(t turn) {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's catalog is full, so it takes no new item; those that it lists can still be edited."})
 		return
 	}
+	if t.unchecked { // so it proves nothing later either
+		w.ticket.Kind, w.ticket.Earliest = order.Undated, order.Unknown
+	}
 	c := wr.compose(t, i)
 	if c.Version == 0 {
 		wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This item has no version number left; write it under another name."})

@@ -16,8 +16,8 @@ import (
 const (
 	// recoverFirst is how long a write waits for the version that it will replace.
 	recoverFirst = 3 * time.Second
-	// witnessAsks is how often the owner asks for a witness before it goes on without.
-	witnessAsks = 6
+	// witnessesFirst is how long it waits for the witnesses of writes that the disk has forgotten.
+	witnessesFirst = 2 * time.Second
 	// newsWithin is how soon a device has the news of its whole island.
 	newsWithin = time.Minute
 )
@@ -25,10 +25,11 @@ const (
 // turn is the write of an item that is next, and the ruling on it.
 type turn struct {
 	*write
-	tip     tip
-	verdict order.Verdict
-	holds   bool     // its conditions do
-	passed  []*write // the writes ahead of a deletion, which it spares the air
+	tip       tip
+	verdict   order.Verdict
+	holds     bool     // its conditions do
+	unchecked bool     // it may be among forgotten writes that no commit here names
+	passed    []*write // the writes ahead of a deletion, which it spares the air
 }
 
 func (t turn) goes() bool { return t.holds && (t.verdict == order.Over || t.verdict == order.Beside) }
@@ -45,6 +46,9 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		t.holds, judged.Names = wr.meets(w, over)
 		judged.Replaced = wr.isPassed(w)
 		t.verdict = order.Judge(wr.run, judged, over.Tip)
+		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
+			t.verdict = order.Beside
+		}
 	}
 	return t
 }
@@ -190,27 +194,6 @@ func (wr *Writer) awaitsTip(t turn) (waits bool) {
 	return true
 }
 
-// awaitsWitness holds a write back that names no base, while the holders are asked whether it is among those that the disk
-// has forgotten, and that the tip has no room to name. A proxy sends a first try again as it was.
-func (wr *Writer) awaitsWitness(t turn) bool {
-	w, head, partner := t.write, t.tip.Commit, wr.HeldOf(t.key).Partner
-	at, forgot := wr.receipts.forgot[w.key]
-	switch {
-	case !t.goes() || head == nil || len(head.Passed) < item.MaxPassed || wr.Host.Alone(),
-		w.IdempotencyKey == "" || w.SentOver >= head.Version || w.IfMatch != 0 || w.After != "",
-		t.tip.Ticket != nil && (!forgot || wr.Now > at+history.RepeatFor),
-		wr.shelf.Answered(w.mark(), partner):
-		return false
-	case w.asked > 0 && wr.Now < w.askedAt+2*holding.UrgentRetry:
-		return true
-	case w.asked == witnessAsks:
-		return false
-	}
-	w.asked, w.askedAt = w.asked+1, wr.Now
-	wr.shelf.AskAbout(w.key, w.mark(), partner)
-	return true
-}
-
 // isUnsynced reports whether the disk has yet to take what this device holds of an item.
 func (wr *Writer) isUnsynced(key item.Key) bool {
 	i, known := wr.Store.Find(key)
@@ -245,5 +228,27 @@ func (wr *Writer) conclude(t turn) bool {
 	return true
 }
 
-// isPassed reports whether a saved version has taken a write's place.
-func (wr *Writer) isPassed(w *write) bool { return wr.shelf.Replaced(w.key, w.mark()) }
+// isPassed reports whether a write has been saved, or dropped, and is not the held version.
+func (wr *Writer) isPassed(w *write) bool {
+	return wr.shelf.Replaced(w.key, w.mark()) || wr.shelf.Outranked(w.key, w.mark())
+}
+
+// mayBeResent reports whether a write that names no base may be one that the disk has forgotten, and that no commit
+// here names. A proxy sends a first try again as it was.
+func (wr *Writer) mayBeResent(w *write, over tip) bool {
+	at, forgot := wr.receipts.forgot[w.key]
+	return over.Commit != nil && w.IdempotencyKey != "" && w.ticket.Kind != order.Dated && w.SentOver < over.Version && w.IfMatch == 0 && w.After == "" &&
+		(over.Ticket == nil || forgot && wr.Now <= at+history.RepeatFor) && wr.shelf.MissingLink(w.key) != 0
+}
+
+// awaitsWitness gives the holders a while to settle that.
+func (wr *Writer) awaitsWitness(t turn) bool {
+	if !t.unchecked || wr.Host.Alone() {
+		return false
+	}
+	if t.askedAt == 0 {
+		t.askedAt = wr.Now
+		wr.shelf.SeekChain(t.key)
+	}
+	return wr.Now < t.askedAt+witnessesFirst
+}

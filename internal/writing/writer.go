@@ -61,8 +61,7 @@ type write struct {
 
 	recoverBy time.Duration // until when it waits for the version that it will replace
 	hurriedTo time.Duration // until when that has been asked for
-	askedAt   time.Duration // when it last asked for a witness
-	asked     int
+	askedAt   time.Duration // since when it has waited for witnesses, or 0
 	behindAt  time.Duration // when it last waited for news or for that version, or 0
 	hopedAt   time.Duration // when it last had a prospect of a neighbour
 

@@ -6,16 +6,19 @@
 
 **Cause.** A commit names only its last 15 writes, and the lists that had named the rest were gone.
 
-**Fix.** Whoever pins an item keeps one commit for every 15 writes. An owner that may have forgotten writes asks its backup and its neighbours for one that names the key, before it signs a write with no base and no condition.
+**Fix.** Whoever pins an item keeps one commit for every 15 writes. Those form a chain, which a wiped owner and each new backup fetch. A write with no base and no condition waits for it.
 If it has saved the write among strangers, it asks the holder of the edit when they meet, and puts the edit back on top.
 
 | Option | Why not |
 | --- | --- |
-| Save such a write as a conflict | Every true edit of a much edited item would alarm readers after a lost disk |
+| Always save such a write as a conflict | Every true edit of a much edited item would alarm readers after a lost disk |
 | A Bloom filter in the commit | It fills up too, and its errors refuse new writes |
 
-**Cost.** One exchange, or 2 s if the backup does not answer, for a day after the loss. Cairn's clients send a base, and never wait.
+**First try (bug 517).** The witnesses stayed where they were made, and the owner only asked. The edit was erased again once the backup had moved, been repaired or paused.
+They now travel, and an owner that cannot complete the chain in 2 s saves the write as a conflict.
 
-**Limit.** If only devices that became backups after those writes are in reach, the request counts as new.
+**Cost.** About 400 bytes for every 15 writes at each new backup. For a day after a loss, a true edit can be called a conflict if the chain is out of reach. Cairn's clients send a base, so theirs is not.
 
-**Test.** `TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem` in `internal/custody`.
+**Limit.** A first try from over about 1,000 writes back counts as new.
+
+**Test.** `TestAFirstTryThatIsResentAfterManyEditsAndALostDiskStaysBelowThem` and the two tests after it in `internal/custody`.
