@@ -15,11 +15,15 @@ type sending struct {
 	key     string
 	base    uint64        // the version that the write was made over, or 0
 	repeats bool          // an earlier call or another program made the first try
+	undated bool          // it may be either, and has only its condition to go by
 	age     time.Duration // of that try, by the wall clock; 0 if the device dates the key itself
 }
 
 func (c *Client) sendingOf(ctx context.Context, id ItemID, anySpelling bool, o WriteOptions) sending {
 	if key := o.IdempotencyKey; key != "" && !o.FirstTry {
+		if !schema.ClientKeys.Made(key) && !schema.NodeKeys.Made(key) && (o.IfVersion != 0 || o.IfAbsent || o.After != "") {
+			return sending{key: key, undated: true}
+		}
 		s := sending{key: key, base: schema.ClientKeys.Over(key), repeats: true}
 		if !schema.NodeKeys.Made(key) {
 			s.age = max(schema.ClientKeys.Age(key, time.Now()), time.Millisecond)
@@ -56,7 +60,7 @@ func (s sending) describe(header http.Header, elapsed time.Duration, first bool)
 		header.Set(schema.HeaderSentOver, strconv.FormatUint(s.base, 10))
 	}
 	switch {
-	case s.repeats && s.age == 0:
+	case s.undated, s.repeats && s.age == 0:
 	case !s.repeats && first && elapsed <= firstTryWithin:
 		header.Set(schema.HeaderRepeatAfter, "0")
 	default:
