@@ -53,14 +53,14 @@ func TestACallersOwnKeyIsARepeatThatProvesNothingUnlessItIsCalledAFirstTry(t *te
 	for _, first := range []bool{false, true} {
 		device := script(t, nil, hangUp, version(8))
 		device.tip = 7
-		must(device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: "mine", FirstTry: first, After: "earlier"}))
+		must(device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: "mine", FirstTry: first}))
 		got := device.sent(func(r *http.Request) string {
-			return fmt.Sprintf("%s after %s over %q new %t guessed %q", keyOf(r), r.Header.Get(schema.HeaderAfter),
+			return fmt.Sprintf("%s over %q new %t guessed %q", keyOf(r),
 				r.Header.Get(schema.HeaderSentOver), r.Header.Get(schema.HeaderRepeatAfter) == "0", r.Header.Get(schema.HeaderRepeatGuessed))
 		})
-		want := slices.Repeat([]string{`mine after earlier over "" new false guessed "true"`}, 2)
+		want := slices.Repeat([]string{`mine over "" new false guessed "true"`}, 2)
 		if first {
-			want = []string{`mine after earlier over "7" new true guessed ""`, `mine after earlier over "7" new false guessed ""`}
+			want = []string{`mine over "7" new true guessed ""`, `mine over "7" new false guessed ""`}
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("first try %t: it sent %q", first, got)
@@ -97,5 +97,16 @@ func TestATryCountsTheWaitForItsConnection(t *testing.T) {
 	must(slow.Put(t.Context(), "map", nil, client.WriteOptions{}))
 	if ms := must(strconv.ParseInt(device.sent(header(schema.HeaderRepeatAfter))[0], 10, 64)); ms < delay.Milliseconds() {
 		t.Errorf("it says that it has waited %d ms", ms)
+	}
+}
+
+func TestACallersOwnKeyWithAConditionGoesByThatAlone(t *testing.T) {
+	device := script(t, nil, hangUp, version(8))
+	must(device.Put(t.Context(), "map", nil, client.WriteOptions{IdempotencyKey: "mine", After: "earlier"}))
+	got := device.sent(func(r *http.Request) string {
+		return r.Header.Get(schema.HeaderAfter) + r.Header.Get(schema.HeaderSentOver) + r.Header.Get(schema.HeaderRepeatAfter)
+	})
+	if !slices.Equal(got, []string{"earlier", "earlier"}) {
+		t.Errorf("it sent %q", got)
 	}
 }
