@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -111,32 +112,52 @@ func TestAWriteWhoseClientHasGoneIsNeverSigned(t *testing.T) {
 	}
 }
 
+// noting is a clocked device that also hands over the requests that it only notes.
+type noting struct {
+	clocked
+	noted chan core.WriteRequest
+}
+
+func newNoting(d *scripted) noting {
+	return noting{clocked{d, make(chan core.WriteRequest, 1)}, make(chan core.WriteRequest, 10)}
+}
+
+func (d noting) Note(write core.WriteRequest) { d.noted <- write }
+
 func TestAWriteWhoseClientHungUpBeforeItWasReadIsOnlyNoted(t *testing.T) {
-	r, scripted := newScripted(t, Access{})
-	d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
-	conn := must(net.Dial("tcp", listener.Addr().String()))
-	fmt.Fprint(conn, "PUT /v1/items/me/note HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\nContent-Length: 1\r\n\r\nx")
-	conn.(*net.TCPConn).SetLinger(60) // Close then returns once the other end has taken it
-	conn.Close()
-	go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
-	if write, written := <-d.met; written {
-		t.Errorf("it is taken for a waiting client's: %+v", write)
+	for _, query := range []string{"", "?queue=ok"} {
+		r, scripted := newScripted(t, Access{})
+		d, listener := newNoting(scripted), must(Listen("127.0.0.1:0", Access{}))
+		conn := must(net.Dial("tcp", listener.Addr().String()))
+		fmt.Fprint(conn, "PUT /v1/items/me/note"+query+" HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\nContent-Length: 1\r\n\r\nx")
+		conn.(*net.TCPConn).SetLinger(60) // Close then returns once the other end has taken it
+		conn.Close()
+		go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
+		if write, written := <-d.met; written || len(r.server.outbox.List()) > 0 || len(d.noted) == 0 {
+			t.Errorf("%q: it is noted %d times, written as %+v, and queued as %+v", query, len(d.noted), write, r.server.outbox.List())
+		}
 	}
+}
+
+func sendDeletionOverHTTP2(to io.Writer) *http2.Framer {
+	var head bytes.Buffer
+	fields := hpack.NewEncoder(&head)
+	for _, f := range [][2]string{{":method", "DELETE"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", "/v1/items/me/note"}, {"idempotency-key", "k"}} {
+		fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
+	}
+	io.WriteString(to, http2.ClientPreface)
+	frames := http2.NewFramer(to, nil)
+	frames.WriteSettings()
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndStream: true, EndHeaders: true})
+	return frames
 }
 
 func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyNoted(t *testing.T) {
 	for _, cancelled := range []bool{true, false} {
 		r, scripted := newScripted(t, Access{})
-		d, listener := clocked{scripted, make(chan core.WriteRequest, 1)}, must(Listen("127.0.0.1:0", Access{}))
-		var head, sent bytes.Buffer
-		fields := hpack.NewEncoder(&head)
-		for _, f := range [][2]string{{":method", "DELETE"}, {":scheme", "http"}, {":authority", "localhost"}, {":path", "/v1/items/me/note"}, {"idempotency-key", "k"}} {
-			fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]})
-		}
-		sent.WriteString(http2.ClientPreface)
-		frames := http2.NewFramer(&sent, nil)
-		frames.WriteSettings()
-		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: head.Bytes(), EndStream: true, EndHeaders: true})
+		d, listener := newNoting(scripted), must(Listen("127.0.0.1:0", Access{}))
+		var sent bytes.Buffer
+		frames := sendDeletionOverHTTP2(&sent)
 		for range 1000 { // other traffic, so that the handler starts long before the cancellation is read
 			frames.WriteWindowUpdate(0, 1)
 		}
@@ -147,7 +168,7 @@ func TestAWriteThatWasCancelledOverHTTP2BeforeItWasReadIsOnlyNoted(t *testing.T)
 		defer conn.Close()
 		must(conn.Write(sent.Bytes()))
 		go New(d, r.server.outbox, Access{}).Serve(t.Context(), listener)
-		if write, written := <-d.met; written == cancelled {
+		if write, written := <-d.met; written == cancelled || len(d.noted) == 0 {
 			t.Errorf("cancelled %v: it is taken as %+v", cancelled, write)
 		}
 	}

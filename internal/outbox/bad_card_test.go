@@ -183,6 +183,10 @@ func TestAWriteThatWasRefusedAsDamagedStaysRefused(t *testing.T) {
 	if write, err := d.Read(id); err != nil || string(write.Body) != "nobody found" {
 		t.Errorf("it reads %q, %v", write.Body, err)
 	}
+	d.linked = true
+	if d.run(time.Minute); len(d.published) > 0 {
+		t.Errorf("%q were published", d.published)
+	}
 }
 
 func TestAFolderThatIsAwayForAWhileRefusesNothingAndSavesNothingTwice(t *testing.T) {

@@ -68,6 +68,52 @@ func TestQueuedWritesEndAsTheirConditionsSay(t *testing.T) {
 	}
 }
 
+func TestADeletionWithAKeyThatWasUsedBeforeDropsNothing(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		d := newOwner(t)
+		d.saved("used")
+		d.queues(edit("three people"))
+		if got := d.answers(deletion("used")); got.Outcome != writing.KeyReused {
+			t.Errorf("it gets %+v", got)
+		}
+		if restart {
+			d.restart()
+		}
+		d.ends(texts{"three people"})
+	}
+}
+
+func TestADeletionOfTheVersionThatAWaitingWriteWasSignedAsSucceeds(t *testing.T) {
+	d := newOwner(t)
+	d.saved("nobody")
+	d.queues(edit("two people"))
+	for d.linked = true; d.says("victims") != "two people"; d.now += 20 * time.Millisecond {
+		d.step(d.neighbour, d.node)
+		d.step(d.node, d.neighbour)
+	}
+	d.linked = false // so its answer is lost
+	signed, _, _ := d.neighbour.Export(d.clock(), "ada", "victims")
+	if d.queues(over(signed.Version, deletion("deleted"))); d.node.Highest("victims") == signed.Version {
+		t.Fatal("the owner knows that the write is saved")
+	}
+	d.ends(texts{"two people", "deletion"})
+}
+
+func TestAWriteThatIsDeletedOrRemovedWhileItWaitsIsNeverSaved(t *testing.T) {
+	d := newOwner(t)
+	d.queues(edit("wrong"), note("removed"), note("stays"), deletion("deleted"))
+	d.discards("removed")
+	d.ends(texts{"stays"})
+}
+
+func TestAWriteCanBeMadeOverADeletionThatHasLeftTheOutboxWithNoVersion(t *testing.T) {
+	d := newOwner(t)
+	d.queues(edit("wrong person"), deletion("first"))
+	d.ends(nil)
+	d.queues(after("first", edit("right person")))
+	d.ends(texts{"right person"})
+}
+
 func TestADeletionOverARepeatDropsNoLaterEdit(t *testing.T) {
 	d := newOwner(t)
 	d.queues(edit("two people"), dated(time.Minute, edit("nobody here")), after("nobody here", deletion("deleted")))

@@ -12,6 +12,7 @@ import (
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/longtest"
 	"example.com/cairn/internal/writing"
 )
 
@@ -74,7 +75,11 @@ func TestTheFilesKeepTheOrderIfTheLogIsLost(t *testing.T) {
 }
 
 func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
-	for seed := range uint64(30) {
+	seeds := uint64(30)
+	if longtest.Wanted() {
+		seeds = 200
+	}
+	for seed := range seeds {
 		d, random := newOwner(t), rand.New(rand.NewPCG(seed, 0))
 		var left []writing.Request
 		for n := range 12 {

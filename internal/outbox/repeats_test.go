@@ -60,11 +60,15 @@ func TestARepeatDoesNotBringBackWhatWasDroppedOrRemoved(t *testing.T) {
 }
 
 func TestARepeatThatWaitsBehindADeletionOfNoVersionStaysUnpublished(t *testing.T) {
-	for _, write := range []writing.Request{dated(time.Hour, edit("last")), guessed(edit("last")), edit("last")} {
+	for reason, write := range map[string]writing.Request{
+		writing.Superseded: dated(time.Hour, edit("last")), writing.OrderUnknown: guessed(edit("last")), "": edit("last"),
+	} {
 		d := newOwner(t)
 		d.queues(edit("corrected"), deletion("deleted"), write)
-		if d.meet(); (len(d.published) > 0) != write.First {
-			t.Errorf("%+v: %q were published", write, d.published)
+		if write.First {
+			d.ends(texts{"last"})
+		} else if d.ends(nil, "last"); !t.Failed() && d.List()[0].Result.Reason != reason {
+			t.Errorf("it is refused as %q, want %q", d.List()[0].Result.Reason, reason)
 		}
 	}
 }
@@ -105,9 +109,7 @@ func TestALateTryStaysBelowADeletionOfNoVersionAfterARestart(t *testing.T) {
 	d.queues(edit("wrong person"))
 	d.writes(dated(d.now-sent, edit("wrong person"))) // it need not ask to be queued
 	d.restart()
-	if d.meet(); len(d.published) > 0 {
-		t.Errorf("%q were published", d.published)
-	}
+	d.ends(nil, "wrong person")
 }
 
 func TestARepeatWhoseDateIsRoundedUpMovesNoQueuedWrite(t *testing.T) {
@@ -120,14 +122,17 @@ func TestARepeatWhoseDateIsRoundedUpMovesNoQueuedWrite(t *testing.T) {
 }
 
 func TestAFirstTryThatIsReadAfterItsQueuedRepeatKeepsThatBelowADeletion(t *testing.T) {
-	d := newOwner(t)
-	paused := host{d}.Time()
-	d.now += 9 * time.Second
-	at := func(s time.Duration, w writing.Request) writing.Request { w.Arrived = paused + s*time.Second; return w }
-	d.queues(at(1, edit("unsearched")), at(5, deletion("deleted")), at(8, edit("wrong person")))
-	host{d}.Note(at(2, edit("wrong person")))
-	if d.meet(); len(d.published) > 0 {
-		t.Errorf("%q were published", d.published)
+	for _, body := range [][]byte{[]byte("wrong person"), nil} { // its upload may have been cut
+		d, first := newOwner(t), edit("wrong person")
+		first.Body = body
+		paused := host{d}.Time()
+		d.now += 9 * time.Second
+		at := func(s time.Duration, w writing.Request) writing.Request { w.Arrived = paused + s*time.Second; return w }
+		d.queues(at(1, edit("unsearched")), at(5, deletion("deleted")), at(8, edit("wrong person")))
+		host{d}.Note(at(2, first))
+		if d.meet(); len(d.published) > 0 {
+			t.Errorf("%q were published", d.published)
+		}
 	}
 }
 

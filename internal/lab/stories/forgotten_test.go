@@ -33,14 +33,20 @@ func forgetFarFromTheBackup(t *testing.T, hops int, loss scenario.FaultKind) (s 
 }
 
 // expectNoSecondSave repeats an overwritten write until that is settled. No answer may deny or undo the first save.
+// A client that is asked for a date all that time then adds one.
 func (s story) expectNoSecondSave(r repeater, first *sim.Call) {
 	s.T.Helper()
 	for range 12 {
-		if repeat := s.repeatInVain(r, first); needsDate(repeat) || repeat.WriteResult.Reason == writing.Superseded {
+		if repeat := s.repeatInVain(r, first); repeat.WriteResult.Reason == writing.Superseded || r == naming && repeat.WriteResult.Reason == writing.OrderUnknown {
 			return
+		} else if needsDate(repeat) { // which is said without a wait
+			s.RunFor(district.WriteWait)
 		}
 	}
-	s.T.Fatal("the repeat was never settled")
+	if !needsDate(s.repeatInVain(r, first)) {
+		s.T.Fatal("the repeat was never settled")
+	}
+	s.expectUnconfirmed(writing.Superseded, s.repeat(dated, first))
 }
 
 func TestAnOwnerThatHasForgottenSavesNoRepeatOverAnEditManyHopsAway(t *testing.T) {
@@ -89,7 +95,9 @@ func TestSilenceDoesNotTellAnOwnerThatAWriteIsNew(t *testing.T) {
 		s, first, _ := forgetFarFromTheBackup(t, 3, scenario.Wipe)
 		s.silenceTheBackup()
 		for range 10 {
-			s.repeatInVain(r, first)
+			if needsDate(s.repeatInVain(r, first)) {
+				s.RunFor(district.WriteWait)
+			}
 		}
 		s.Drop = nil
 		s.expectNoSecondSave(r, first)

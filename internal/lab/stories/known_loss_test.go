@@ -58,7 +58,7 @@ func TestAnOwnerThatKnowsOfItsLossSavesNoRepeatOverAForgottenEdit(t *testing.T) 
 		s.meetAtTheCamp()
 		s.expectToRead(second, owner, backup, colleague, newcomer)
 		s.expectNothingDisplaced()
-		if again := s.repeatInVain(f.by, first); f.by != undated && again.WriteResult.Reason != writing.Superseded {
+		if again := s.repeatInVain(f.by, first); again.WriteResult.Reason != writing.Superseded {
 			s.T.Fatalf("the repeat of the overwritten write ended %v, with version %d", again.Outcome, again.Version)
 		}
 		if again := s.Expect(s.repeat(f.by, second), record.Saved); again.Version != cmp.Or(repeat.Version, second.Version) {

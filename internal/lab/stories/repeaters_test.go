@@ -14,6 +14,7 @@ type repeater string
 const (
 	based   repeater = "based"   // the time since the first try, and the version that the item had then, as Cairn's clients do
 	dated   repeater = "dated"   // only that time
+	naming  repeater = "naming"  // only that version, so that they can be sent again unchanged
 	undated repeater = "undated" // nothing
 )
 
@@ -25,21 +26,21 @@ func forEachRepeater(t *testing.T, tell func(*testing.T, repeater)) {
 
 func (s story) repeat(r repeater, first *sim.Call) *sim.Call {
 	repeat := s.Repeat(first)
-	if r != based {
+	if r != based && r != naming {
 		repeat.WriteRequest.SentOver = 0
 	}
-	if r == undated {
+	if r == undated || r == naming {
 		repeat.WriteRequest.RepeatAfter = 0
 	}
 	return repeat
 }
 
-// repeatForgotten repeats a write to an owner that knows neither it nor any later one. That cannot refuse a based
-// repeat. A dated one is saved only if running clocks have measured the age of the item's version.
+// repeatForgotten repeats a write to an owner that knows neither it nor any later one. That cannot refuse one that
+// names its base. A dated one is saved only if running clocks have measured the age of the item's version.
 func (s story) repeatForgotten(r repeater, first *sim.Call) *sim.Call {
 	s.T.Helper()
 	switch r {
-	case based:
+	case based, naming:
 		return s.Expect(s.repeat(r, first), record.Saved)
 	case dated:
 		return s.Expect(s.repeat(r, first), record.Saved, record.Unconfirmed)

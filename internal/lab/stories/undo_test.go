@@ -215,13 +215,36 @@ func TestASpareSavesARepeatWhileTheOwnerIsAway(t *testing.T) {
 	})
 }
 
+func TestASpareThatHasMissedARepeatsBaseLeavesTheOwnersWriteOnTop(t *testing.T) {
+	t.Parallel()
+	forEachRepeater(t, func(t *testing.T, r repeater) {
+		const spare = newcomer
+		s := begin(t, crew(4, 5000))
+		s.walk(harbour, colleague, spare)
+		s.Save(owner, note)
+		latest := s.Save(owner, note)
+		s.become(spare, owner)
+		s.RunFor(10 * time.Second)
+		repeat := *latest
+		repeat.Device = spare
+		if answer := s.Await(s.repeat(r, &repeat)); r != undated {
+			s.Expect(answer, record.Saved, record.Unconfirmed)
+		}
+		s.Play(spare, scenario.Kill)
+		s.walk(camp, colleague)
+		s.RunFor(2 * time.Minute)
+		s.expectToRead(latest, owner, backup, colleague)
+		s.End()
+	})
+}
+
 func TestADatedRepeatOverwritesNothing(t *testing.T) {
 	t.Parallel()
 	forEachForgetting(t, func(s story, f forgetting) {
 		first := s.Save(owner, note)
 		s.wakeAtTheHarbour(f)
 		newer := s.Save(owner, note)
-		if reason := s.repeatInVain(f.by, first).WriteResult.Reason; f.by != undated && reason != writing.Superseded {
+		if reason := s.repeatInVain(f.by, first).WriteResult.Reason; (f.by == based || f.by == dated) && reason != writing.Superseded {
 			s.T.Errorf("the repeat is unconfirmed as %q", reason)
 		}
 		s.expectToRead(newer, colleague)
