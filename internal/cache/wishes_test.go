@@ -22,7 +22,7 @@ func TestAnOutdatedCopyThatNobodyReadsStaysWished(t *testing.T) {
 	c.Prospect = func(store.Index) float32 { return 1 }
 	for i := range store.Index(copies) {
 		view.Demand.Add(int(i), view.Catalog.Name(i), item.Place{})
-		view.Catalog.Raise(i, 2, 100, 0)
+		view.Catalog.Raise(i, 2, 0, 100, 0)
 	}
 	for _, now := range []time.Duration{time.Minute, 2 * time.Minute} {
 		if c.Tick(now); len(c.Wishes()) == 0 {

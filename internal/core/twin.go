@@ -19,5 +19,3 @@ func (n *Node) hearTwin(h wire.Header, messages []byte) {
 		}
 	}
 }
-
-func (n custodyHost) MayHaveTwin() bool { return n.presence.MayHaveTwin() }

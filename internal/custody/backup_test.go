@@ -202,7 +202,7 @@ func TestDiscardTakesOnlyADisplacedBodyThatHasBeenReplaced(t *testing.T) {
 	if owner.Shelf.Update(held); discard() {
 		t.Fatal("the highest version was discarded")
 	}
-	if owner.Store.Raise(0, version+1, 3, 0); !discard() || owner.Store.UsedBytes() != 0 {
+	if owner.Store.Raise(0, version+1, 0, 3, 0); !discard() || owner.Store.UsedBytes() != 0 {
 		t.Errorf("%d bytes are still in use", owner.Store.UsedBytes())
 	}
 }

@@ -42,8 +42,6 @@ type Host interface {
 	Alone() bool
 	// Twin reports whether another live device has this one's name.
 	Twin() bool
-	// MayHaveTwin reports whether there has been any sign since the start of this device's name on another disk.
-	MayHaveTwin() bool
 	// Stage lets a device that names this exact version pull it, as a delta
 	// from previous if it can. Previous may be nil.
 	Stage(s, previous *item.Sealed)

@@ -10,8 +10,14 @@ type Extra string
 // Tag names one of those fields. Numbers are never used again.
 type Tag byte
 
-// TagUndated has no value. It says that the write's request had no date, so the write may be older than its age.
-const TagUndated Tag = 1
+const (
+	// TagUndated has no value. It says that the write's request had no date, so the write may be older than its age.
+	TagUndated  Tag = 1
+	tagHallmark Tag = 2
+	// TagAfterUnmarked has no value. It says that the write is later than any version without its key's hallmark:
+	// it was first sent to a device that had this key and made hallmarks, or it follows one that was.
+	TagAfterUnmarked Tag = 3
+)
 
 // With returns e with one more field.
 func (e Extra) With(tag Tag, value string) Extra {
@@ -20,12 +26,26 @@ func (e Extra) With(tag Tag, value string) Extra {
 
 // Has reports whether e has a field with this tag.
 func (e Extra) Has(tag Tag) bool {
-	for f := (fields{rest: []byte(e)}); len(f.rest) > 0; f.text() {
-		if Tag(f.number(1)) == tag {
-			return true
+	_, found := e.value(tag)
+	return found
+}
+
+func (e Extra) value(tag Tag) (value string, found bool) {
+	for f := (fields{rest: []byte(e)}); len(f.rest) > 0; {
+		if t, value := Tag(f.number(1)), f.text(); t == tag {
+			return value, true
 		}
 	}
-	return false
+	return "", false
+}
+
+func (e Extra) without(tag Tag) (rest Extra) {
+	for f := (fields{rest: []byte(e)}); len(f.rest) > 0; {
+		if t, value := Tag(f.number(1)), f.text(); t != tag {
+			rest = rest.With(t, value)
+		}
+	}
+	return rest
 }
 
 func (e Extra) isWhole() bool {

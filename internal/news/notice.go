@@ -64,6 +64,7 @@ func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i st
 	}
 	w.Int(int64(e.Version - last.Version))
 	last.Version = e.Version
+	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
 	writeAge(w, last, now-e.SavedAt, n.Store.Guess(i), n.lateness.waited(now, i))
 }
 
@@ -110,7 +111,7 @@ func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
 	}
 	if v.form != signed {
 		last.Version += item.Version(r.Int())
-		v.Version = last.Version
+		v.Version, v.Hallmark = last.Version, item.Hallmark(r.Fixed(item.HallmarkBytes))
 	}
 	age, guess := readAge(r, last)
 	if v.SavedAt, v.guess, v.waited = now-transit-age, guess, last.waited; v.Version == 0 || v.Version > item.MaxUnsignedVersion && v.form != signed {
@@ -163,7 +164,7 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 	l, with := v.Listing, labelHistory(0)
 	switch v.form {
 	case bare:
-		n.Store.Raise(i, l.Version, l.Size, l.SavedAt)
+		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
 		n.rose(now, i, v.guess, 0)
 		return i, true
 	case labelled:

@@ -133,7 +133,6 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		}
 		lostAgo := r.Age(wordUnit)
 		if !r.OK() || id == t.self {
-			t.twin.rumoured = t.twin.rumoured || r.OK() && (lostAgo > 0 || disk.ID != t.disk.ID)
 			continue
 		}
 		d := t.device(id)

@@ -23,14 +23,10 @@ type twin struct {
 	token                              uint64
 	challengedAt, answeredAt, provedAt time.Duration
 	frames                             stream
-	rumoured                           bool // others have told of this name on another disk
 }
 
 // HasTwin reports whether another live device with this one's name has been heard lately.
 func (t *Table) HasTwin(now time.Duration) bool { return now < t.twin.provedAt+twinFor }
-
-// MayHaveTwin reports whether a twin has ever been heard, or others have told of this name on another disk. That may be a lost one.
-func (t *Table) MayHaveTwin() bool { return t.twin.rumoured || t.twin.provedAt > wire.LongAgo }
 
 // HearStale looks for a proof in a frame that Judge has taken for a recording, because a proven stream of the
 // same name goes on beside it. With a proof it is a twin's, who needs news like any other neighbour.

@@ -124,7 +124,7 @@ func TestALowerBoundIsMarkedAndNeverTooLong(t *testing.T) {
 		if got := s.Epoch() - savedAt; s.AgeAtLeast(i, 1, savedAt) != c.atLeast || got > age || !c.atLeast && got != age {
 			t.Errorf("%s: an age of %v is given as %v, with the guess %d", name, age, got, s.Guess(i))
 		}
-		s.Raise(i, 2, 0, s.Epoch()+time.Second)
+		s.Raise(i, 2, 0, 0, s.Epoch()+time.Second)
 		if s.AgeAtLeast(i, 1, savedAt) != c.atLeast || s.AgeAtLeast(i, 2, s.Entry(i).SavedAt) {
 			t.Errorf("%s: the mark has not stayed with the older version alone", name)
 		}
@@ -180,7 +180,7 @@ func TestAnOutdatedBodyStaysALowerBoundWhenItsItemsAgeIsCorrected(t *testing.T) 
 		}
 		restart(-time.Hour)
 		for _, b := range old {
-			s.Raise(b.Index, 2, 0, s.Epoch()+time.Second)
+			s.Raise(b.Index, 2, 0, 0, s.Epoch()+time.Second)
 		}
 		restart(time.Minute)
 		s.Redate(func(Index) bool { return true }, time.Hour, Measured)

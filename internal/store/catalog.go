@@ -48,7 +48,8 @@ type Entry struct {
 	kind      uint16
 	held      slotNumber // of the Copy or Pinned body
 
-	measuredAt Guess // the catalog's guessed, less this age's Guess
+	Hallmark   item.Hallmark // of Version; it fills a gap here
+	measuredAt Guess         // the catalog's guessed, less this age's Guess
 }
 
 func (e *Entry) logged() bool { return !e.unlogged && !e.logging }
@@ -211,7 +212,7 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 		return i, false, nil
 	}
 	before := *e
-	c.raise(i, r.version, r.size, r.savedAt)
+	c.raise(i, r.version, r.hallmark, r.size, r.savedAt)
 	moved := c.setPlace(i, r.place)
 	retyped := c.setType(i, r.kind)
 	if len(r.proof) > 0 && !e.Deleted {
@@ -225,15 +226,15 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 
 // Raise is Learn for a known item, without its text or a proof. It reports whether the
 // version was taken, and if so the item no longer counts as deleted.
-func (c *catalog) Raise(i Index, version item.Version, size int, savedAt time.Duration) bool {
-	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, size, savedAt) {
+func (c *catalog) Raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
+	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, hallmark, size, savedAt) {
 		return false
 	}
 	c.markUnlogged(i)
 	return true
 }
 
-func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Duration) bool {
+func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
 	e := c.Entry(i)
 	if version <= e.Version {
 		return false
@@ -246,7 +247,7 @@ func (c *catalog) raise(i Index, version item.Version, size int, savedAt time.Du
 	}
 	c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
-	e.measuredAt = c.guessed
+	e.Hallmark, e.measuredAt = hallmark, c.guessed
 	c.largest = max(c.largest, size)
 	return true
 }

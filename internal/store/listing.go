@@ -12,6 +12,7 @@ type Listing struct {
 	Owner, Name, Type string
 	Place             item.Place
 	Version           item.Version
+	Hallmark          item.Hallmark
 	Size              int
 	SavedAt           time.Duration
 	Proof             *item.Commit // verified; only of a deletion, or of a version above item.MaxUnsignedVersion
@@ -19,7 +20,7 @@ type Listing struct {
 
 // ListingOf returns the news that a verified version amounts to. It needs only the commit.
 func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
-	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Size: s.Size, SavedAt: savedAt}
+	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Hallmark: s.Hallmark(), Size: s.Size, SavedAt: savedAt}
 	if s.Deleted || s.Version > item.MaxUnsignedVersion {
 		l.Proof = &s.Commit
 	}
@@ -44,6 +45,7 @@ type row struct {
 	owner, name, kind []byte
 	place             item.Place
 	version           item.Version
+	hallmark          item.Hallmark
 	size              int
 	savedAt           time.Duration
 	proof             []byte
@@ -52,7 +54,7 @@ type row struct {
 
 func (l *Listing) row() row {
 	r := row{key: item.KeyOf(l.Owner, l.Name), owner: []byte(l.Owner), name: []byte(l.Name), kind: []byte(l.Type),
-		place: l.Place, version: l.Version, size: l.Size, savedAt: l.SavedAt}
+		place: l.Place, version: l.Version, hallmark: l.Hallmark, size: l.Size, savedAt: l.SavedAt}
 	if l.Proof != nil {
 		r.proof, r.deleted = l.Proof.Append(nil), l.Proof.Deleted
 	}

@@ -12,12 +12,13 @@ import (
 const (
 	recordHeader     = iota + 1 // the format file's text, as a spare
 	recordCheckpoint            // device time and the wall clock
-	recordEntry                 // all that the catalog knows of an item
+	recordEntry                 // all else that the catalog knows of an item; only earlier releases wrote it
 	recordBody                  // a body that must be on the disk, and its partner; as a Copy, it need not be
 	recordNote
 	recordNoteDeleted
-	recordAge     // how far an entry's age rests on wall clocks
-	recordVoucher // a version below which no crash can take its item
+	recordAge        // how far an entry's age rests on wall clocks
+	recordVoucher    // a version below which no crash can take its item
+	recordHallmarked // an entry, and its version's hallmark
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -29,7 +30,7 @@ func (f *frameWriter) checkpoint(c checkpoint) {
 }
 
 func (f *frameWriter) entry(c *catalog, i Index) {
-	e, w := c.Entry(i), f.record(recordEntry)
+	e, w := c.Entry(i), f.record(recordHallmarked)
 	w.String(c.Owner(i))
 	w.Bytes(c.nameOf(e))
 	w.String(c.Type(i))
@@ -38,6 +39,7 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Int(int64(e.SavedAt))
 	w.Bytes(c.proofs[i])
 	writePlace(w, c.Place(i))
+	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
 	f.age(e)
 }
 
@@ -73,11 +75,14 @@ func readPlace(r *wire.Reader) (p item.Place) {
 	return p
 }
 
-func readRow(r *wire.Reader) row {
+func readRow(r *wire.Reader, hallmarked bool) row {
 	e := row{
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
 		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
 		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes), place: readPlace(r),
+	}
+	if hallmarked {
+		e.hallmark = item.Hallmark(r.Fixed(item.HallmarkBytes))
 	}
 	e.key = item.KeyOf(string(e.owner), string(e.name))
 	if len(e.proof) > 0 {
@@ -160,15 +165,15 @@ func (s *Store) replay(log []byte) replay {
 }
 
 func (s *Store) replayRecord(r *wire.Reader, found *replay) {
-	switch r.Byte() {
+	switch kind := r.Byte(); kind {
 	case recordHeader:
 		found.header = r.Bytes(maxFrameBytes)
 	case recordCheckpoint:
 		if c := (checkpoint{time.Duration(r.Int()), time.UnixMicro(r.Int())}); r.OK() {
 			found.checkpoint = &c
 		}
-	case recordEntry:
-		if e := readRow(r); r.OK() {
+	case recordEntry, recordHallmarked:
+		if e := readRow(r, kind == recordHallmarked); r.OK() {
 			if _, _, err := s.merge(&e); err != nil {
 				r.Fail()
 			}

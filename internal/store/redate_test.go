@@ -17,7 +17,7 @@ func TestACorrectionMovesAnOlderBodyOnlyIfThisDevicesClockBentIt(t *testing.T) {
 		d := newDisk(1)
 		s := open(t, d)
 		old := put(t, s, version(1, 1), Copy)
-		s.Raise(old.Index, 2, 100, s.Epoch())
+		s.Raise(old.Index, 2, 0, 100, s.Epoch())
 		if s.SetGuess(old.Index, c.brought); c.off > 0 {
 			ok(t, s.Close())
 			s = must(Open(d, self, noon.Add(c.off), 1))

@@ -93,14 +93,14 @@ func TestCatalogMergesByMaximum(t *testing.T) {
 	i := must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 5, Size: 50, SavedAt: 5}))
 	must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 5, Size: 1, SavedAt: 1, Type: "a/b"}))
 	must(s.Learn(Listing{Owner: "other", Name: "../map/0", Version: 4, Type: "old"}))
-	if e := s.Entry(i); e.Version != 5 || e.Size != 50 || e.SavedAt != 5 || s.Type(i) != "a/b" || s.Raise(i, 5, 1, 1) {
+	if e := s.Entry(i); e.Version != 5 || e.Size != 50 || e.SavedAt != 5 || s.Type(i) != "a/b" || s.Raise(i, 5, 0, 1, 1) {
 		t.Errorf("the entry is %+v of type %q", e, s.Type(i))
 	}
-	s.Raise(i, 6, 0, 6)
+	s.Raise(i, 6, 0, 0, 6)
 	if must(s.Learn(ListingOf(deletion(0, 6), 0))); !s.Entry(i).Deleted {
 		t.Error("a tombstone that followed its notice was ignored")
 	}
-	if s.Raise(i, 7, 70, 7); s.Entry(i).Deleted || s.Tombstone(i) != nil {
+	if s.Raise(i, 7, 0, 70, 7); s.Entry(i).Deleted || s.Tombstone(i) != nil {
 		t.Error("a higher version left the item deleted")
 	}
 	for _, bad := range []Listing{
@@ -219,7 +219,7 @@ func TestCopiesAndRepeatedReadsNeedNoSync(t *testing.T) {
 	s := open(t, d)
 	b := put(t, s, version(0, 1), Copy)
 	ok(t, beforeServing(s, b.Index))
-	s.Raise(b.Index, 2, 0, 0)
+	s.Raise(b.Index, 2, 0, 0, 0)
 	d.FailSyncs(true)
 	before := d.BytesWritten()
 	other := put(t, s, version(1, 1), Copy)

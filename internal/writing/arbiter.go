@@ -18,11 +18,6 @@ const (
 	witnessAsks = 6
 	// maxShown bounds the commits of one item that holders have shown.
 	maxShown = 64
-	// The commit of the highest version is sought for this long if the news calls it older than this run's write,
-	// and else for longer: it is then a twin's, or false.
-	seekOlderFor, seekLaterFor = 3 * time.Second, 30 * time.Second
-	// twinsNewsFor is how long news that may be of a twin's later write is not taken for false.
-	twinsNewsFor = 30 * time.Minute
 )
 
 // arbiter has package order judge each own item whose past may have forked, and carries out the decision.
@@ -50,8 +45,7 @@ type dispute struct {
 
 	wantedSince, wantedAt time.Duration // the first and the latest of a run of requests for a body
 
-	rumour      item.Version // the highest version, while its commit is unseen
-	rumourSince time.Duration
+	rumour rumour
 }
 
 // shown is a commit whose body another device has.
@@ -182,7 +176,7 @@ func (a *arbiter) decide(d *dispute) {
 	key := a.KeyOf(d.index)
 	d.decideAt = a.Now + holding.ReviewEvery
 	saved := a.atHand(d)
-	sought := a.sought(d, saved)
+	a.followRumour(d, saved)
 	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil || a.awaitsWitness(d) {
 		return
 	}
@@ -190,9 +184,9 @@ func (a *arbiter) decide(d *dispute) {
 	switch {
 	case slices.ContainsFunc(saved, func(s order.Saved) bool { return s.Version > a.Highest(key) }): // its news is on the way
 		return
-	case d.rumour != 0 && !a.overrules(decision.Top, sought):
+	case d.rumour.version != 0 && !a.overrules(d, decision.Top):
 		return
-	case d.rumour != 0 || decision.Again:
+	case d.rumour.version != 0 || decision.Again:
 		a.putOnTop(d, decision.Top)
 		return
 	case a.LacksHighest(key): // an older body is all that this device has
@@ -261,28 +255,6 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 		s.Ticket = &r.ticket
 	}
 	return s
-}
-
-// overrules reports whether a write goes above the highest version, whose commit has been sought in vain for a time.
-func (a *arbiter) overrules(own order.Saved, sought time.Duration) bool {
-	news := a.writer.tip(own.Key()).Tip
-	return (sought > seekLaterFor || sought > seekOlderFor && news.At < own.At) && order.Overrules(a.writer.run, own, news)
-}
-
-// sought returns for how long the commit of the highest version has been lacking, with other devices in reach.
-func (a *arbiter) sought(d *dispute, saved []order.Saved) time.Duration {
-	highest := a.Store.Entry(d.index).Version
-	if slices.ContainsFunc(saved, func(s order.Saved) bool { return s.Version >= highest }) {
-		highest = 0
-	}
-	if d.rumour != highest || a.Host.Alone() || a.Host.Twin() {
-		d.rumour, d.rumourSince = highest, a.Now
-	}
-	// News with a guessed age has come through a restart, which forgets the signs of a twin.
-	if a.Now < d.rumourSince+twinsNewsFor && (a.Host.MayHaveTwin() || a.Store.Guess(d.index) != store.Measured) {
-		return min(a.Now-d.rumourSince, seekLaterFor)
-	}
-	return a.Now - d.rumourSince
 }
 
 // putOnTop signs a write again, once its body is here.

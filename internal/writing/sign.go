@@ -108,10 +108,14 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		wr.markRestored(w, &c, s.Highest)
+		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
+			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")
+		}
 	}
 	if w.KeepPlace {
 		w.Place = wr.keptPlace(w, i)
 	}
+	c.SetHallmark(wr.Identity.Hallmark(w.key, c.Version))
 	c.Name, c.Type, c.Place, c.Deleted = w.Name, wr.typeToSign(w), w.Place, w.Delete
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores)

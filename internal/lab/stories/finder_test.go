@@ -96,7 +96,7 @@ func TestFalseNewsIsAnsweredByAnOwnerThatHasRestarted(t *testing.T) {
 	s.spreadRumour(v, item.Version(write.Version)+1<<30)
 	s.RunFor(time.Minute)
 	if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
-		knownbug.Expect(t, 52, "still unreadable: (no-holder|only-older)$").Errorf("the note is still unreadable: %v", read.Outcome)
+		t.Errorf("the note is still unreadable: %v", read.Outcome)
 	}
 }
 

@@ -8,18 +8,22 @@ import (
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
 	"example.com/cairn/internal/wire"
 )
 
 // spreadRumour tells every device of a version of the note that nobody has signed.
-func (s story) spreadRumour(v *speaker, version item.Version) {
-	const size, formBits, labelled = 5000, 2, 3
+func (s story) spreadRumour(v *speaker, version item.Version) { s.spreadRumourWith(v, version, 0, 0) }
+
+func (s story) spreadRumourWith(v *speaker, version item.Version, hallmark item.Hallmark, age time.Duration) {
+	const size, formBits, labelled, ageUnit = 5000, 2, 3, 50 * time.Millisecond
 	var notice wire.Writer
 	notice.Uint(size<<formBits | labelled)
 	notice.Fixed(uint64(item.KeyOf(s.Owner(note), s.Items[note].Name)), 8)
 	notice.Raw([]byte{0, 0, 0}) // no type and no place
 	notice.Int(int64(version))
-	notice.Age(0, time.Second)
+	notice.Fixed(uint64(hallmark), item.HallmarkBytes)
+	notice.Uint(2 * uint64(age/ageUnit))
 	v.say(wire.Notices, notice)
 	s.RunFor(5 * time.Second)
 }
@@ -60,9 +64,8 @@ func TestFalseNewsCannotUseUpAnItemsVersions(t *testing.T) {
 	s.expectUntouched(write, owner, backup, colleague, newcomer)
 }
 
-func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T) {
-	t.Parallel()
-	s := begin(t, crew(4, 5000))
+// forgetEditOutOfReach puts the owner's disk back to before an edit, of which the crew has only the news.
+func (s story) forgetEditOutOfReach() *sim.Call {
 	s.Drop = func(frame medium.Delivery, to int) bool { return frame.Purpose == "data" && to != backup }
 	s.Save(owner, note)
 	s.Play(owner, scenario.Kill, scenario.Snapshot, scenario.Start)
@@ -72,6 +75,13 @@ func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T
 	s.walk(hill, backup)
 	s.Drop = nil
 	s.Play(owner, scenario.Kill, scenario.Rollback, scenario.Start)
+	return latest
+}
+
+func TestAnOwnerWithAnOldDiskNeverOverrulesAVersionThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 5000))
+	latest := s.forgetEditOutOfReach()
 	s.RunFor(45 * time.Minute)
 	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
 	s.walk(camp, backup)
@@ -107,5 +117,61 @@ func bringTwinsNews(t *testing.T, switchedOff bool) {
 	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
 	s.Play(spare, scenario.Kill)
 	s.walk(camp, owner, colleague)
+	s.expectToRead(latest, owner, colleague)
+}
+
+func TestAnOwnerKnowsFalseNewsWhateverItHasForgotten(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string][]scenario.FaultKind{
+		"restarted": {scenario.Kill, scenario.Start},
+		"wiped":     {scenario.Kill, scenario.Wipe, scenario.Start},
+		"put back":  {scenario.Kill, scenario.Snapshot, scenario.Start, scenario.Kill, scenario.Rollback, scenario.Start},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := begin(t, crew(4, 5000))
+			write, v := s.Save(owner, note), s.newSpeaker()
+			// It claims to be from this run, from before the start, or from before the write. It has no hallmark, or the last true one.
+			for n, age := range []time.Duration{0, 90 * time.Second, 90 * time.Second, time.Hour} {
+				s.RunFor(time.Minute)
+				s.Play(owner, faults...)
+				s.RunFor(time.Minute)
+				last := s.Get(colleague, note).ReadResult.Sealed
+				s.spreadRumourWith(v, last.Version+1<<30, last.Hallmark()*item.Hallmark(n%2), age)
+				s.Expect(s.peek(colleague, note), record.OnlyOlder)
+				s.RunFor(55 * time.Second)
+				if read := s.Await(s.Read(colleague, colleague, note)); read.Digest != write.Digest {
+					t.Fatalf("a minute after rumour %d, a read ends %v", n, read.Outcome)
+				}
+			}
+		})
+	}
+}
+
+// The district's first versions have no hallmark, like an earlier release's.
+func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 5000))
+	first, v := s.Get(colleague, note), s.newSpeaker()
+	s.spreadRumour(v, item.Version(first.Version)+1<<30)
+	if s.RunFor(55 * time.Second); s.Get(colleague, note).Digest != first.Digest {
+		t.Error("the note has another text")
+	}
+
+	// From before the start, it may be of an edit that an old disk has forgotten.
+	s.spreadRumourWith(v, item.Version(first.Version)+1<<31, 0, s.Now()+time.Minute)
+	s.RunFor(2 * time.Minute)
+	s.Expect(s.peek(colleague, note), record.OnlyOlder)
+	s.expectToRead(s.Expect(firstSending(s.Edit(owner, note)), record.Saved), owner, colleague)
+}
+
+func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(4, 5000))
+	latest := s.forgetEditOutOfReach()
+	s.RunFor(time.Minute)
+	s.spreadRumour(s.newSpeaker(), item.Version(latest.Version)+1<<30)
+	s.RunFor(2 * time.Minute)
+	s.Expect(s.Read(colleague, colleague, note), record.NoHolder, record.OnlyOlder)
+	s.walk(camp, backup)
 	s.expectToRead(latest, owner, colleague)
 }
