@@ -21,20 +21,27 @@ const (
 // MarkOf names the write that made a commit. One of format 1 goes by its number.
 func MarkOf(c *item.Commit) item.Mark { return cmp.Or(c.Mark, item.Mark(c.Version)) }
 
+// Revoked reports whether a version is the write of a key that is known to be revoked.
+type Revoked func(*item.Commit) bool
+
 // Outlives reports whether a saved commit leaves nothing of a lower one to keep: it descends from that
 // one, or from another signing of the same write, or is such a signing itself.
-func Outlives(c, old *item.Commit) bool {
+// A revoked key's may be a finder's, so it costs no other bytes than its own.
+func Outlives(c, old *item.Commit, revoked Revoked) bool {
+	if c.Digest != old.Digest && revoked(c) {
+		return false
+	}
 	mark := MarkOf(old)
 	restoredTwice := c.IsRestored() && old.IsRestored() && c.Digest == old.Digest && item.SameAsOf(c.Type).Version == item.SameAsOf(old.Type).Version
 	return c.Version > old.Version && (c.Follows(old) || MarkOf(c) == mark || c.Passes(mark) || restoredTwice)
 }
 
 // Fates returns what becomes of each of an item's saved versions but the highest. It rests on signatures alone, so any device may act on it.
-func Fates(commits []*item.Commit) map[item.Version]Fate {
+func Fates(commits []*item.Commit, revoked Revoked) map[item.Version]Fate {
 	commits = slices.SortedFunc(slices.Values(commits), func(a, b *item.Commit) int { return cmp.Compare(b.Version, a.Version) })
 	fates := map[item.Version]Fate{}
 	for n, old := range commits {
-		if slices.ContainsFunc(commits[:n], func(c *item.Commit) bool { return Outlives(c, old) }) {
+		if slices.ContainsFunc(commits[:n], func(c *item.Commit) bool { return Outlives(c, old, revoked) }) {
 			fates[old.Version] = Spent
 		} else if n > 0 {
 			fates[old.Version] = Displaced

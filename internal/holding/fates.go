@@ -52,7 +52,7 @@ func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 	if held, holds := s.Store.Held(i); other == nil && holds {
 		other = s.Commit(held)
 	}
-	fates := history.Fates(s.commits(bodies, other))
+	fates := history.Fates(s.commits(bodies, other), s.Host.Flags)
 	for _, b := range bodies {
 		fate, judged := fates[b.Version]
 		if !judged && b.Role == store.Pinned && other != nil && b.Version < other.Version {

@@ -34,6 +34,8 @@ type Host interface {
 	RevokedAt(id item.DeviceID) time.Duration
 	// Revoked reports whether the catalog's version may have been signed under a key that is now revoked.
 	Revoked(i store.Index) bool
+	// Flags reports whether a version is the write of such a key.
+	Flags(c *item.Commit) bool
 	// Level reports whether the catalog has been levelled since the start.
 	Level() bool
 	// Doubts reports whether a newer version of an item may long have been in the island.

@@ -253,7 +253,7 @@ func (in *intake) wants(v *reservation) bool {
 		return false
 	}
 	i, known := in.Store.Find(v.key)
-	outlives := func(c *item.Commit) bool { return history.Outlives(c, v.commit) }
+	outlives := func(c *item.Commit) bool { return history.Outlives(c, v.commit, in.Host.Flags) }
 	return !known || in.Owns(i) || !slices.ContainsFunc(in.shelf.commits(in.shelf.Of(i), nil), outlives)
 }
 

@@ -46,7 +46,7 @@ type record struct {
 }
 
 func newShelf(d *Device, notices *notices) *Shelf {
-	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
+	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -20,6 +20,7 @@ const (
 // pins an item keeps one for each stretch of them, which shows under the owner's signature that those were replaced.
 type witnesses struct {
 	store    *store.Store
+	revoked  history.Revoked
 	of       map[item.Key][]*item.Commit
 	all      []*item.Commit // oldest first
 	sought   []*chain
@@ -31,8 +32,8 @@ type question struct {
 	holder item.DeviceID
 }
 
-func loadWitnesses(s *store.Store) *witnesses {
-	ws := &witnesses{store: s, of: map[item.Key][]*item.Commit{}, answered: map[question]bool{}}
+func loadWitnesses(s *store.Store, revoked history.Revoked) *witnesses {
+	ws := &witnesses{store: s, revoked: revoked, of: map[item.Key][]*item.Commit{}, answered: map[question]bool{}}
 	for _, note := range s.Notes(witnessNotes) {
 		if c, _, err := item.ParseHead(note); err == nil {
 			ws.all = append(ws.all, c)
@@ -46,7 +47,12 @@ func loadWitnesses(s *store.Store) *witnesses {
 }
 
 func (ws *witnesses) over(key item.Key, old *item.Commit) *item.Commit {
-	return First(ws.of[key], func(c *item.Commit) bool { return history.Outlives(c, old) || c.Passes(old.Mark) })
+	return First(ws.of[key], func(c *item.Commit) bool { return ws.spends(c, old) })
+}
+
+// spends is history.Outlives, but also for a write that has come back under a higher number.
+func (ws *witnesses) spends(c, old *item.Commit) bool {
+	return history.Outlives(c, old, ws.revoked) || c.Passes(old.Mark) && !ws.revoked(c)
 }
 
 // consider keeps a saved version's commit, if its successor may have no room for a line or a write that no witness names.
@@ -83,20 +89,23 @@ func (ws *witnesses) note(c *item.Commit, head []byte) {
 // Witness returns a commit that this device has pinned, now or earlier, and that outlives an old one. It is nil if there is none.
 func (s *Shelf) Witness(key item.Key, old *item.Commit) *item.Commit {
 	if held := s.HeldOf(key); held.Role == store.Pinned && held.Version > old.Version {
-		if c := s.Commit(held); c != nil && history.Outlives(c, old) {
+		if c := s.Commit(held); c != nil && history.Outlives(c, old, s.Host.Flags) {
 			return c
 		}
 	}
 	return s.witnesses.over(key, old)
 }
 
-// Replaced reports whether a commit here shows that a write has been saved or dropped, and another has taken its place.
-func (s *Shelf) Replaced(key item.Key, mark item.Mark) bool {
+// ReplacedBy returns a commit here which shows that a write has been saved or dropped, and another has taken its place, or nil.
+func (s *Shelf) ReplacedBy(key item.Key, mark item.Mark) *item.Commit {
 	if held := s.HeldOf(key); held.Version != 0 && s.Commit(held) != nil && s.Commit(held).Passes(mark) {
-		return true
+		return s.Commit(held)
 	}
-	return slices.ContainsFunc(s.witnesses.of[key], func(c *item.Commit) bool { return c.Passes(mark) })
+	return First(s.witnesses.of[key], func(c *item.Commit) bool { return c.Passes(mark) })
 }
+
+// Replaced reports whether there is one.
+func (s *Shelf) Replaced(key item.Key, mark item.Mark) bool { return s.ReplacedBy(key, mark) != nil }
 
 // AskAbout asks the neighbours, and a holder that may be 0, for a witness that names a write.
 func (s *Shelf) AskAbout(key item.Key, mark item.Mark, holder item.DeviceID) {
@@ -150,7 +159,7 @@ func (s *Shelf) hearWitness(m *Heard) {
 		s.owner.Reconsider(i)
 	}
 	for _, b := range s.Of(i) {
-		if old := s.Commit(b); old != nil && s.isDisplaced(b) && (history.Outlives(c, old) || c.Passes(old.Mark)) {
+		if old := s.Commit(b); old != nil && s.isDisplaced(b) && s.witnesses.spends(c, old) {
 			_ = s.Apply(b, history.Spent) // after a disk error it asks again
 		}
 	}

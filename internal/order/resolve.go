@@ -32,10 +32,11 @@ type Resolution struct {
 func Resolve(run Run, saved []Saved) Resolution {
 	saved = slices.SortedFunc(slices.Values(saved), func(a, b Saved) int { return cmp.Compare(b.Version, a.Version) })
 	commits := make([]*item.Commit, len(saved))
+	revoked := map[*item.Commit]bool{}
 	for n, s := range saved {
-		commits[n] = s.Commit
+		commits[n], revoked[s.Commit] = s.Commit, s.Revoked
 	}
-	r := Resolution{Top: saved[0], Fates: history.Fates(commits)}
+	r := Resolution{Top: saved[0], Fates: history.Fates(commits, func(c *item.Commit) bool { return revoked[c] })}
 	for _, s := range saved[1:] {
 		if s.Replaced {
 			r.Fates[s.Version] = history.Spent

@@ -52,7 +52,7 @@ func (w *world) checkSigning(n int) {
 		other := w.versions[o]
 		for _, pair := range [][2]int{{n, o}, {o, n}} {
 			by, old := w.versions[pair[0]], w.versions[pair[1]]
-			if history.Outlives(w.commits[pair[0]], w.commits[pair[1]]) && (!by.saw.has(old.write) || by.write < old.write) {
+			if history.Outlives(w.commits[pair[0]], w.commits[pair[1]], func(*item.Commit) bool { return false }) && (!by.saw.has(old.write) || by.write < old.write) {
 				w.fail(erasedUnseen)
 			}
 		}

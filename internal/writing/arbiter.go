@@ -211,7 +211,7 @@ func (a *arbiter) decide(d *dispute) {
 func (a *arbiter) awaitsWitness(d *dispute) (waits bool) {
 	head := a.writer.head(a.KeyOf(d.index))
 	for _, s := range d.shown {
-		if head != nil && d.asked < witnessAsks && len(s.Passed) == item.MaxPassed && s.Version < head.Version && !history.Outlives(head, s.Commit) && !a.shelf.Answered(head.Mark, s.holder) {
+		if head != nil && d.asked < witnessAsks && len(s.Passed) == item.MaxPassed && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) && !a.shelf.Answered(head.Mark, s.holder) {
 			a.shelf.AskAbout(s.Key(), head.Mark, s.holder)
 			waits = true
 		}
@@ -246,7 +246,8 @@ func (a *arbiter) atHand(d *dispute) (saved []order.Saved) {
 func (a *arbiter) describe(s order.Saved) order.Saved {
 	tookOver, _ := a.writer.tookOver()
 	s.Revoked, s.Inherited = s.Unvouched || !a.Identity.Signed(s.Commit), !s.Supplants && s.At < tookOver
-	s.Replaced = a.shelf.Replaced(s.Key(), history.MarkOf(s.Commit))
+	by := a.shelf.ReplacedBy(s.Key(), history.MarkOf(s.Commit))
+	s.Replaced = by != nil && !a.Host.Flags(by)
 	r := a.writer.receipts.byMark[s.Mark]
 	if s.IsRestored() && !s.Restore.Overwrites {
 		r = a.writer.receipts.byVersion[holding.VersionID{Key: s.Key(), Version: item.SameAsOf(s.Type).Version}]

@@ -7,7 +7,6 @@ import (
 
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/district"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -46,32 +45,63 @@ func TestAReplacementWritesAboveWhateverTheFinderHasSigned(t *testing.T) {
 	b.expectToRead(write, owner, backup, colleague)
 }
 
-func TestADeviceThatLosesItsDiskStillShutsTheFinderOut(t *testing.T) {
+// A wiped device has only its identity file, so it is just like one that has never heard.
+func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 	t.Parallel()
-	b := begin(t, crew(4, 5000)).withBase()
-	b.walk(hill, owner)
-	b.revoke(owner, colleague)
-	b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
-	b.Play(newcomer, scenario.Kill, scenario.Wipe)
-	b.walk(hill, newcomer)
-	b.Play(newcomer, scenario.Start)
-	open := knownbug.Expect(t, 53, "hears the revoked device")
-	if b.RunFor(15 * time.Second); len(b.Status(newcomer).Neighbours) > 0 {
-		open.Error("it hears the revoked device")
+	for name, deletes := range map[string]bool{"a deletion": true, "an edit": false} {
+		t.Run(name, func(t *testing.T) {
+			b := begin(t, crew(4, 5000)).withBase()
+			write := b.Save(owner, note)
+			b.walk(hill, owner)
+			b.revoke(owner, colleague)
+			b.awaitRevocation(10*time.Second, backup, colleague, newcomer)
+			b.Play(newcomer, scenario.Kill, scenario.Wipe)
+			b.walk(hill, newcomer)
+			b.Play(newcomer, scenario.Start)
+			b.RunFor(15 * time.Second)
+			if deletes {
+				b.Expect(firstSending(b.Delete(owner, owner, note)), record.Saved)
+			} else {
+				b.Save(owner, note)
+			}
+			b.Play(owner, scenario.Kill)
+			b.walk(camp, newcomer)
+			b.awaitRevocation(10*time.Second, newcomer)
+			expectKept := func(devices ...int) {
+				t.Helper()
+				b.RunFor(time.Minute)
+				b.expectFlag(true, note, devices...)
+				if holders := b.Holders(note, write.Version); len(holders) < 2 {
+					t.Errorf("the record is on devices %v", holders)
+				}
+				for _, device := range devices {
+					if told := b.peek(device, note).ReadResult.Displaced; told != item.Version(write.Version) {
+						t.Errorf("device %d tells of displaced version %d", device, told)
+					}
+				}
+			}
+			b.Play(owner, scenario.Wipe)
+			expectKept(backup, colleague, newcomer)
+			b.replace(owner, owner)
+			b.walk(camp, owner)
+			b.Play(backup, scenario.Kill, scenario.Start)
+			expectKept(owner, backup, colleague, newcomer)
+		})
 	}
 }
 
-func TestAFindersDeletionLeavesTheBytesForTheReplacement(t *testing.T) {
+// Until the revocation it is the owner's own deletion, which is promised to erase.
+func TestADeletionFromBeforeTheRevocationErasesAndIsFlagged(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
-	deletion := b.Delete(owner, owner, note)
-	b.Expect(deletion, record.Saved)
+	b.Expect(firstSending(b.Delete(owner, owner, note)), record.Saved)
 	b.RunFor(10 * time.Second)
 	b.revoke(owner, colleague)
-	open := knownbug.Expect(t, 53, "erased everywhere")
-	if b.RunFor(10 * time.Second); len(b.Holders(note, write.Version)) == 0 {
-		open.Error("the record is erased everywhere")
+	b.RunFor(10 * time.Second)
+	b.expectFlag(true, note, backup, colleague, newcomer)
+	if holders := b.Holders(note, write.Version); len(holders) > 0 {
+		t.Errorf("the record is still on devices %v", holders)
 	}
 }
 
