@@ -78,7 +78,7 @@ func TestNobodyRepeatsANoticeThatAllHaveHeard(t *testing.T) {
 	a.announce(0, edit)
 	a.runFor(10 * time.Second)
 	a.converge(0, append(catalog, edit))
-	if spent := a.bytes[wire.Notices]; spent > 3*24 {
+	if spent := a.bytes[wire.Notices]; spent > 3*(24+item.HallmarkBytes) {
 		t.Errorf("one edit, told three times, took %d bytes of notices", spent)
 	}
 }
