@@ -17,6 +17,18 @@ Only the last was built. Word can take a minute to go round, so a device remembe
 
 A second number says which versions the present run wrote. Checks of the others are marked as lower bounds, since [an image cannot be told from a restart](bugs/142-wiped-owner-vouches.md).
 
+## Price
+
+A word has 4 bytes of sum in place of an age. One run each of `cairn lab sim harbor --crews 12 --seconds 400 --seed 501`, with the checks of every 20th served read, and no promise broken:
+
+| | Before | After |
+| --- | --- | --- |
+| Checked within 55 s | 57.7% | 56.8% |
+| Time since the check: median; nine in ten | 28; 233 s | 32; 235 s |
+| Miss; of all reads, `catching-up` | 33.7; 4.2% | 32.1; 1.2% |
+
+The change spares no more versions from doubt, so we take the lower miss for chance, and did not trace it. The lab's first versions are from before any start, so their checks now all have the mark.
+
 ## What is left
 
 - A wiped owner tells a dated repeat from before its disk by that disk's age. If it has restarted with a clock that jumped ahead, it vouches for the repeat. That check has the mark.
