@@ -60,7 +60,7 @@ func TestWhatAWipedDeviceTakesFromAFinderErasesNothing(t *testing.T) {
 			b.Play(newcomer, scenario.Start)
 			b.RunFor(15 * time.Second)
 			if deletes {
-				b.Expect(firstSending(b.Delete(owner, owner, note)), record.Saved)
+				b.Expect(b.Delete(owner, owner, note), record.Saved)
 			} else {
 				b.Save(owner, note)
 			}
@@ -95,7 +95,7 @@ func TestADeletionFromBeforeTheRevocationErasesAndIsFlagged(t *testing.T) {
 	t.Parallel()
 	b := begin(t, crew(4, 5000)).withBase()
 	write := b.Save(owner, note)
-	b.Expect(firstSending(b.Delete(owner, owner, note)), record.Saved)
+	b.Expect(b.Delete(owner, owner, note), record.Saved)
 	b.RunFor(10 * time.Second)
 	b.revoke(owner, colleague)
 	b.RunFor(10 * time.Second)

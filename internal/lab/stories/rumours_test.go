@@ -161,7 +161,7 @@ func TestFalseNewsOfAnUnmarkedVersionIsOverruledOnlyIfItCannotBeTrue(t *testing.
 	s.spreadRumourWith(v, item.Version(first.Version)+1<<31, 0, s.Now()+time.Minute)
 	s.RunFor(2 * time.Minute)
 	s.Expect(s.peek(colleague, note), record.OnlyOlder)
-	s.expectToRead(s.Expect(firstSending(s.Edit(owner, note)), record.Saved), owner, colleague)
+	s.expectToRead(s.Expect(s.Edit(owner, note), record.Saved), owner, colleague)
 }
 
 func TestFalseNewsDoesNotPutAnOldTextAboveAForgottenEdit(t *testing.T) {
