@@ -60,6 +60,7 @@ func TestEdgesOfAPause(t *testing.T) {
 	}
 	checkEdges(t, []edge{
 		{"two writes that wait it out may conflict", "needless-conflict", excused, sentAt(142, 145)},
+		{"but only with each other", "needless-conflict", broken, func(s *sample) { sentAt(142, 145)(s); s.named[""].Displaced = 10 }},
 		{"one may not", "needless-conflict", broken, sentAt(135, 145)},
 		{"such a write's age may be a lower bound", "needless-bound", kept, sentAt(142)},
 		{"not that of one before it", "needless-bound", broken, sentAt(135)},

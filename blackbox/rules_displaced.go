@@ -46,10 +46,10 @@ func (c *checker) checkDisplaced(s *story) {
 	}
 	for _, x := range s.reads {
 		if x.Displaced != 0 {
-			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.End), x)
+			c.holdUnless("falsely-displaced", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.Displaced), x)
 		}
 		if x.Conflict {
-			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.End), x)
+			c.holdUnless("needless-conflict", c.lostDisk(s.Owner, 0, x.End), c.sharedAPause(s, x.Displaced), x)
 		}
 		if highest != 0 && x.Sent >= c.AuditAt && x.SupersededBy == 0 {
 			c.hold("displaced-untold", x.Displaced == highest, x, "though", highest, "is displaced on", holders[highest])
@@ -75,15 +75,15 @@ func (c *checker) checkDisplacedBytes(s *story, x *Exchange) {
 	}
 }
 
-// sharedAPause reports whether two writes of an item had by a time waited out one pause, after which they are read in any order.
-func (c *checker) sharedAPause(s *story, by Millis) bool {
-	waited := map[int]int{}
-	for _, w := range s.writes {
-		if x := w.tries[0]; x.Device == s.Owner && w.began <= by && c.pauseOver(x) >= 0 {
-			if waited[c.pauseOver(x)]++; waited[c.pauseOver(x)] > 1 {
-				return true
-			}
+// sharedAPause reports whether a version's write can have waited out one pause with another of its item, after which they are read in any order.
+func (c *checker) sharedAPause(s *story, number int64) bool {
+	v := s.versions[number]
+	return slices.ContainsFunc(s.writes, func(w *write) bool {
+		pause := c.pauseOver(w.tries[0])
+		waited := func(o *write) bool {
+			return o.tries[0].Device == s.Owner && o.began != never && c.pauseOver(o.tries[0]) == pause
 		}
-	}
-	return false
+		return (v == nil || v.write == nil || v.write == w) && pause >= 0 && waited(w) &&
+			slices.ContainsFunc(s.writes, func(o *write) bool { return o != w && waited(o) })
+	})
 }
