@@ -69,6 +69,13 @@ The lists of earlier releases are dropped, so that goes for a version from over 
 - A waiting write's number was not random, so a client's base could name another disk's write. The stories of `internal/order` found that.
 - A signed write that a deletion passed counted as measured at time 0. One seed of 2,000 saved an old deletion over three edits.
 
-## Size
+## Size and cost
 
-Without tests, `history`, `writing`, `holding` and `outbox` lost 2,557 lines, and `order` and `item` gained 660.
+Without tests, `history`, `writing`, `holding`, `outbox`, `order` and `item` together lost about 1,500 lines.
+
+| `cairn lab sim harbor --crews 12 --seed 4041`, one run each | miss | fresh | saved within 5 s |
+| --- | --- | --- | --- |
+| Before | 11.32% | 86.32% | 99.83% |
+| After | 11.34% | 86.24% | 99.67% |
+
+The second build also has the change to vouching for bugs 142 and 328, and lacks the fetching of witnesses.

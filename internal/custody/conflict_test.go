@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -82,5 +83,16 @@ func TestAWitnessShowsDescentBeyondACommitsAncestors(t *testing.T) {
 	c.run(time.Minute)
 	if c.expectAnyRole("empty"); backup.Displaced(key) != 0 {
 		t.Error("readers are told of a displaced version")
+	}
+}
+
+func TestAReaderIsSentToTheVersionThatIsInConflict(t *testing.T) {
+	owner := newCrew(t, 1, 2).devices[0]
+	owner.save("note", "2 trapped")
+	key := owner.KeyOf(0)
+	owner.Notices.Set(holding.VersionID{Key: key, Version: 1}, holding.Kept)
+	owner.Notices.Set(holding.VersionID{Key: key, Version: 2}, holding.Settled)
+	if got := owner.Displaced(key); got != 1 {
+		t.Errorf("it is told of version %d", got)
 	}
 }

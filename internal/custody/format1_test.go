@@ -65,3 +65,33 @@ func TestAWriteThatAnEarlierReleaseRefusedKeepsItsBase(t *testing.T) {
 		owner.expect(want, old)
 	}
 }
+
+func TestAResentFirstTryErasesNoEditOfAnEarlierRelease(t *testing.T) {
+	for _, edit := range []string{"none", "after the loss", "before the loss"} {
+		t.Run(edit, func(t *testing.T) {
+			old, scratch := firstTry("empty", "old"), newCrew(t, 1, 2).devices[0]
+			scratch.expect(writing.Saved, old) // only to learn its mark
+
+			c := newCrew(t, 1, 2)
+			owner := c.devices[0]
+			head := owner.id.Seal(item.Commit{Name: "note", Version: 8, Parent: 7, Mark: 2}, []byte("2 trapped"))
+			owner.Announce(store.ListingOf(head, owner.clock()), store.Measured)
+			c.must(owner.Admit(owner.clock(), 0, head))
+			if c.run(5 * time.Second); edit == "before the loss" {
+				entry := wire.Writer{1, 0} // the first, with no parent
+				entry.Fixed(uint64(scratch.head(0).Mark), 8)
+				owner.Store.SetNote(holding.NoteName("list/", holding.VersionID{Key: head.Key(), Version: 7}), entry)
+				owner.save("note", "2 trapped")
+				owner.wipe()
+				owner.expectUnconfirmed(writing.Superseded, old)
+				return
+			}
+			if edit != "none" {
+				owner.save("note", "2 trapped")
+			}
+			owner.expect(writing.Saved, old)
+			c.run(time.Minute)
+			c.expectConflict("2 trapped", true)
+		})
+	}
+}

@@ -87,13 +87,15 @@ func (n *notices) shareOf(id VersionID) *share {
 	return &n.shares[(uint64(id.Key)+uint64(id.Version)*spread>>32)%noticeShares]
 }
 
-func (n *notices) highestKept(key item.Key) (highest item.Version) {
+// highestKept prefers a version that is in conflict, since that is the one for a reader to look at.
+func (n *notices) highestKept(key item.Key) item.Version {
+	var highest [Settled + 1]item.Version
 	for _, version := range n.KeptOf[key] {
-		if version < n.Highest(key) {
-			highest = max(highest, version)
+		if state := n.States[VersionID{key, version}]; version < n.Highest(key) {
+			highest[state] = max(highest[state], version)
 		}
 	}
-	return highest
+	return cmp.Or(highest[Kept], highest[Settled])
 }
 
 // Conflict reports whether an item has a displaced version that may be later than its highest.

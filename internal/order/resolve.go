@@ -119,6 +119,8 @@ func outranks(run Run, lower, higher Saved) bool {
 		return lower.Restore.Own && !higher.Again && lower.Trust > history.SetBack && lower.At > written && !sawContent(higher, lower)
 	case onlyRestores(higher) && !higher.Again && lower.Version > higher.Restore.Over: // earlier releases left no step above a version
 		return true
+	case lower.Ticket != nil && lower.Ticket.Run.ID == 0 && lower.Trust == history.SetBack: // the release that queued it may have saved it too, and its commits name no writes
+		return false
 	case lower.Extra.Has(item.TagUndated) && len(higher.Passed) == item.MaxPassed: // it may repeat a write that the other had no room to name
 		return false
 	}

@@ -1,6 +1,7 @@
 package writing
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -14,14 +15,14 @@ import (
 
 // What folders of formats 1 to 3 know of the order of writes is turned into tickets here.
 
-// stampNotes are those of the writes that such a release has met, by their marks.
-const stampNotes = "sent/"
+// Such a release noted the writes that it had met by their marks, and those that it had saved by their versions.
+const stampNotes, listNotes = "sent/", "list/"
 
-// dropOldNotes frees the log of what is no longer read. Stamps stay for as long as their writes may be repeated.
+// dropOldNotes frees the log of what is no longer read. Those two stay for as long as their writes may be repeated.
 func (wr *Writer) dropOldNotes() {
-	prefixes := []string{"list/", "gap/", "cut/", "rulings/"}
+	prefixes := []string{"gap/", "cut/", "rulings/"}
 	if r := holding.First(wr.receipts.all, func(r *receipt) bool { return r.ticket.Run.ID != 0 }); r != nil && wr.Now > r.ticket.Latest+history.RepeatFor {
-		prefixes = append(prefixes, stampNotes)
+		prefixes = append(prefixes, stampNotes, listNotes)
 	}
 	for _, prefix := range prefixes {
 		for _, name := range slices.Sorted(maps.Keys(maps.Collect(wr.Store.Notes(prefix)))) {
@@ -66,4 +67,28 @@ func (wr *Writer) inheritedTicket(key item.Key, r Request) order.Ticket {
 		try.Base = max(try.Base, tip.Version)
 	}
 	return order.Admit(order.Run{Began: order.Unknown}, try, order.Tip{Version: try.Base}, last)
+}
+
+// leavesOutWrites reports whether a commit is an earlier release's that has replaced writes, and does not name them.
+func leavesOutWrites(c *item.Commit) bool {
+	return c != nil && (c.NamesFormat1Writes() || c.Parent != 0 && !c.Again && len(c.Passed) == 0)
+}
+
+// hidesRepeats reports whether a tip may have replaced such a write, whose client can still send it again.
+func (wr *Writer) hidesRepeats(t tip) bool {
+	return leavesOutWrites(t.Commit) && wr.Now <= t.At+history.RepeatFor && !slices.ContainsFunc(wr.receipts.all, func(r *receipt) bool { return r.version == t.Version })
+}
+
+// passListed names in c the writes that an old list has below a commit.
+func (wr *Writer) passListed(c, below *item.Commit) {
+	for version := below.Parent; version != 0 && len(c.Passed) < item.MaxPassed-1; { // a full commit would ask for a witness
+		entry := wire.NewReader(wr.Store.Note(holding.NoteName(listNotes, holding.VersionID{Key: below.Key(), Version: version})))
+		entry.Uint(1 << 62) // its count
+		down, mark := item.Version(entry.Uint(uint64(version))), item.Mark(entry.Fixed(8))
+		if !entry.OK() {
+			return
+		}
+		c.Pass(mark)
+		version -= cmp.Or(down, version)
+	}
 }

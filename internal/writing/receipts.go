@@ -53,6 +53,7 @@ type receipt struct {
 	about       keyHash // the queued write that it follows up, if any
 	cancels     bool    // it is a deletion that has dropped queued writes
 	overUnknown bool    // it was signed over a version that this disk had not signed
+	overUnnamed bool    // that one left out writes which could still be repeated
 	undoesSent  bool    // one of those may have left the device
 }
 
@@ -63,9 +64,9 @@ type receipts struct {
 	byName    map[keyHash]*receipt
 	byMark    map[item.Mark]*receipt
 	byVersion map[holding.VersionID]*receipt
-	emptied   map[item.Key]*receipt      // the latest with that ending
-	forgot    map[item.Key]time.Duration // when the disk last went over a version that it had not signed
-	last      map[item.Key]order.Ticket  // as order.Admit takes it
+	emptied   map[item.Key]*receipt     // the latest with that ending
+	forgot    map[item.Key]*receipt     // the latest that is overUnknown
+	last      map[item.Key]order.Ticket // as order.Admit takes it
 }
 
 func hash(parts ...[]byte) (sum [8]byte) {
@@ -101,7 +102,7 @@ func (r *receipt) mayHaveLeft() bool { return r.version != 0 || !r.ticket.IsNewI
 func loadReceipts(s *store.Store) *receipts {
 	rs := &receipts{
 		store: s, byName: map[keyHash]*receipt{}, byMark: map[item.Mark]*receipt{}, byVersion: map[holding.VersionID]*receipt{},
-		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]time.Duration{},
+		emptied: map[item.Key]*receipt{}, last: map[item.Key]order.Ticket{}, forgot: map[item.Key]*receipt{},
 	}
 	for name, note := range s.Notes(receiptNotes) {
 		r := &receipt{}
@@ -130,7 +131,7 @@ func (rs *receipts) index(r *receipt) {
 		rs.emptied[r.key] = r
 	}
 	if r.overUnknown {
-		rs.forgot[r.key] = r.at
+		rs.forgot[r.key] = r
 	}
 	last := rs.last[r.key]
 	if r.ticket.Ceiling() > last.Ceiling() {
@@ -193,7 +194,7 @@ func (r *receipt) times() []*time.Duration {
 }
 
 func (r *receipt) flags() []*bool {
-	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, &r.overUnknown}
+	return []*bool{&r.ticket.Restore, &r.ticket.Unset, &r.cancels, &r.undoesSent, &r.overUnknown, &r.overUnnamed}
 }
 
 func (r *receipt) encode() (w wire.Writer) {

@@ -37,6 +37,7 @@ func (wr *Writer) sign(t turn) {
 	wasEscaped, wasVersion := w.escaped, w.version
 	if w.again == nil {
 		w.over, w.overUnknown = e.Version, e.Version != 0 && t.tip.Ticket == nil
+		w.overUnnamed = wr.hidesRepeats(t.tip)
 	}
 	if !w.escaped {
 		w.created = e.Version == 0 || e.Deleted
@@ -123,7 +124,9 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	for _, p := range slices.Backward(t.passed) {
 		c.Pass(p.mark())
 	}
-	order.Pass(&c, parents...)
+	if order.Pass(&c, parents...); len(parents) > 0 {
+		wr.passListed(&c, parents[len(parents)-1])
+	}
 	return c
 }
 

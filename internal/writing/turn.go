@@ -236,9 +236,12 @@ func (wr *Writer) isPassed(w *write) bool {
 // mayBeResent reports whether a write that names no base may be one that the disk has forgotten, and that no commit
 // here names. A proxy sends a first try again as it was.
 func (wr *Writer) mayBeResent(w *write, over tip) bool {
-	at, forgot := wr.receipts.forgot[w.key]
-	return over.Commit != nil && w.IdempotencyKey != "" && w.ticket.Kind != order.Dated && w.SentOver < over.Version && w.IfMatch == 0 && w.After == "" &&
-		(over.Ticket == nil || forgot && wr.Now <= at+history.RepeatFor) && wr.shelf.MissingLink(w.key) != 0
+	if over.Commit == nil || w.IdempotencyKey == "" || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
+		return false
+	}
+	forgot := wr.receipts.forgot[w.key]
+	lately := forgot != nil && wr.Now <= forgot.at+history.RepeatFor
+	return (over.Ticket == nil || lately) && wr.shelf.MissingLink(w.key) != 0 || wr.hidesRepeats(over) || lately && forgot.overUnnamed
 }
 
 // awaitsWitness gives the holders a while to settle that.

@@ -6,6 +6,6 @@
 
 **Cause.** The request is the same as a first try, byte for byte, so no device can know its age.
 
-**Fix.** **Open.** Marking every such write as a lower bound would be true, but nearly all are first tries, and a lower bound counts for nothing in a fork. That was not tried.
+**Fix.** **Open.** Marking every such write as a lower bound would be true, but nearly all are first tries, and a lower bound counts for nothing in a fork. The outside checker also holds a needless lower bound against a first try. Neither was changed.
 
 **Test.** `TestAnUndatedRepeatWhoseFirstTryWasLostIsNotTooYoung` in `internal/custody` is expected to fail.
