@@ -45,6 +45,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	if n.exchange.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
 		n.exchange.Abandon(key)
 		n.keeper.Collected(now, s)
+		n.carryOut()
 	}
 	i, known := n.store.Find(key)
 	if !known || n.store.Entry(i).Version < s.Version {
@@ -90,7 +91,8 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 		grows -= int64(old.Bytes)
 	}
 	if (needed || n.cache.Welcomes(i)) && (e.OwnerID == n.self || n.store.Room() >= grows && n.cache.RoomFor(i, grows)) {
-		if n.keeper.Admit(n.now, i, s) == nil && n.holdsCurrent(i) {
+		err := n.keeper.Admit(n.now, i, s)
+		if n.carryOut(); err == nil && n.holdsCurrent(i) {
 			n.cache.Stored(i)
 			n.serveWaiting(s) // now, since the next arrival may evict it
 			return true

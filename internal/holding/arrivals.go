@@ -30,7 +30,7 @@ func (h *Holder) Arrived(i store.Index, s *item.Sealed) {
 func (h *Holder) Admit(now time.Duration, i store.Index, s *item.Sealed) error {
 	h.Now = now
 	if v := h.Intake.collecting(s.Key()); v != nil && v.version == s.Version {
-		h.Host.Abandon(s.Key())
+		h.Emit(Abandon{s.Key()})
 		h.Collected(now, s)
 	}
 	if held, _ := h.Store.Held(i); held.Version >= s.Version {
@@ -98,7 +98,7 @@ func (h *Holder) regain(i store.Index) {
 		return // the news settles or overtakes that write first
 	}
 	if s := h.Shelf.BodyOf(VersionID{e.Key, e.Version}); s == nil {
-		h.Host.Recover(i)
+		h.Emit(Recover{i})
 	} else if h.Shelf.Install(store.Body{Index: i, Since: h.Now}, life.Regain, s) == nil {
 		h.Counters["items_recovered"]++
 	}

@@ -61,6 +61,6 @@ func (s *Shelf) askForEvidence(displaced []store.Body) {
 		}
 	}
 	if asked > 0 {
-		s.Host.Send(w)
+		s.broadcast(w)
 	}
 }

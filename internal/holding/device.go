@@ -28,6 +28,7 @@ type Device struct {
 	wake, reviewAt time.Duration
 	running        running
 	flushes        []flush // oldest first
+	effects        []Effect
 	hops           []*hop
 	Counters       map[string]uint64
 }

@@ -115,7 +115,7 @@ func (h *Holder) review() {
 	h.spread.pleas.review()
 }
 
-// Collected takes a verified version that Host.Collect has pulled.
+// Collected takes a verified version that a Collect has pulled.
 func (h *Holder) Collected(now time.Duration, s *item.Sealed) {
 	h.Now = now
 	h.Intake.collected(s)

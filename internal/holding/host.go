@@ -11,12 +11,9 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// Host is what custody needs from the rest of the node. Its methods may call
-// back into the Holder.
+// Host answers what custody must know at once; all else is an Effect. Only Announce,
+// MakeRoom and Evict change the store, and may call back into the Holder.
 type Host interface {
-	// Send broadcasts one wire.Custody message at once. It may be lost. The
-	// payload is never changed afterwards.
-	Send(payload []byte)
 	// Peers lists the neighbours, best first.
 	Peers() []Peer
 	// Toward returns the neighbour that is most likely the next hop to a device, other than those passed.
@@ -44,22 +41,10 @@ type Host interface {
 	Alone() bool
 	// Twin reports whether another live device has this one's name.
 	Twin() bool
-	// Stage lets a device that names this exact version pull it, as a delta
-	// from previous if it can. Previous may be nil.
-	Stage(s, previous *item.Sealed)
-	Unstage(key item.Key)
 	// Pulled reports whether a device that is to keep an item has a request for it here.
 	Pulled(key item.Key) bool
-	// Collect pulls a staged version, until it ends in Holder.Collected or is abandoned.
-	// Unless it is eager, a request that brings no piece is repeated only by another call.
-	Collect(key item.Key, version item.Version, from item.DeviceID, eager bool)
-	Abandon(key item.Key)
 	// Overheard reports whether most of a version that is not stored has been heard.
 	Overheard(key item.Key, version item.Version) bool
-	// Recover fetches the catalog's version from anywhere, and ends in Holder.Admit.
-	Recover(i store.Index)
-	// Hurry does the same until a deadline, for a write, which comes before all reads and repairs.
-	Hurry(i store.Index, deadline time.Duration)
 	// Announce learns a saved version, calls Holder.Learned and spreads the news.
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.

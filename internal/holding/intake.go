@@ -95,7 +95,7 @@ func (in *intake) hearAsk(m *Heard) {
 	w.Fixed(v.ticket, 8)
 	WriteVersion(&w, in.Highest(v.key))
 	w.Uint(uint64(min(max(in.Wall.Unix(), 0), item.LatestClockSecond)))
-	in.Host.Send(w)
+	in.broadcast(w)
 }
 
 func (in *intake) openFor(from item.DeviceID) (count int) {
@@ -193,19 +193,19 @@ func (in *intake) refuse(v *reservation, why refusal) {
 	if why == refuseLeaving { // it looks elsewhere now, and need not do so again for lack of room
 		in.turnAway(v.from)
 	}
-	in.Host.Send(append(Message(opRefuse, v.from, v.token), byte(why)))
+	in.broadcast(append(Message(opRefuse, v.from, v.token), byte(why)))
 }
 
 func (in *intake) release(v *reservation) {
 	if in.reservations = Without(in.reservations, v); v.stage == collecting {
-		in.Host.Abandon(v.pulled)
+		in.Emit(Abandon{v.pulled})
 	}
 }
 
 func (in *intake) step() {
 	in.reservations = slices.DeleteFunc(in.reservations, func(v *reservation) bool {
 		if in.Now >= v.lapses && v.stage == collecting {
-			in.Host.Abandon(v.pulled)
+			in.Emit(Abandon{v.pulled})
 		}
 		return in.Now >= v.lapses
 	})
@@ -235,12 +235,12 @@ func (in *intake) hearOffer(m *Heard) {
 		v.stage = reserved
 		in.collect(v)
 	} else if v.stage == collecting { // its request may have been lost
-		in.Host.Collect(v.pulled, v.version, v.from, v.motive == ForWrite)
+		in.Emit(Collect{VersionID{v.pulled, v.version}, v.from, v.motive == ForWrite})
 	}
 	if v.stage == stored {
 		in.confirm(v)
 	} else {
-		in.Host.Send(Message(opWorking, v.from, v.token))
+		in.broadcast(Message(opWorking, v.from, v.token))
 	}
 }
 
@@ -276,7 +276,7 @@ func (in *intake) collect(v *reservation) {
 		in.release(other)
 	}
 	v.stage = collecting
-	in.Host.Collect(v.pulled, v.version, v.from, v.motive == ForWrite)
+	in.Emit(Collect{VersionID{v.pulled, v.version}, v.from, v.motive == ForWrite})
 }
 
 func (in *intake) collected(s *item.Sealed) {
@@ -416,5 +416,5 @@ func (in *intake) confirm(v *reservation) {
 	WriteVersion(&w, v.version)
 	in.Incarnation().Write(&w)
 	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
-	in.Host.Send(w)
+	in.broadcast(w)
 }

@@ -25,7 +25,7 @@ func (m *mending) seek(b store.Body) {
 	b.Since = m.Now
 	m.damaged[b.Index] = b
 	if s := m.shelf.Read(b); s == nil {
-		m.Host.Recover(b.Index)
+		m.Emit(Recover{b.Index})
 	} else {
 		_ = m.pin(b.Index, s) // it has come already; if the disk refuses, the partner makes another backup
 	}

@@ -66,7 +66,7 @@ func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (aw
 		return false
 	}
 	m := head
-	h.Now, m.reply = now, h.Host.Send
+	h.Now, m.reply = now, h.broadcast
 	h.WakeBy(now)
 	switch m.Op {
 	case OpAsk:

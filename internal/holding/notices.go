@@ -223,12 +223,12 @@ func (n *notices) step() {
 			for page := range len(s.ids)/noticesPerPage + 1 {
 				w := append(Message(opNotices, Anyone, 0), byte(at))
 				w.Uint(uint64(page))
-				n.Host.Send(append(w, n.encode(s.page(page))...))
+				n.broadcast(append(w, n.encode(s.page(page))...))
 			}
 		}
 		n.WakeBy(s.sendAt)
 	}
-	n.signDiscards(n.toSign, Anyone, n.Host.Send)
+	n.signDiscards(n.toSign, Anyone, n.broadcast)
 	if n.toSign = nil; n.Now >= n.askAt {
 		n.askOwners()
 	}
@@ -240,7 +240,7 @@ func (n *notices) step() {
 		for _, s := range n.shares {
 			w.Uint(uint64(s.sum))
 		}
-		n.Host.Send(w)
+		n.broadcast(w)
 	}
 	n.summaryEvery, n.agreeing = min(2*n.summaryEvery, latestSummary), 0
 	if n.summaryAt = n.After(n.summaryEvery); len(n.States) == 0 {

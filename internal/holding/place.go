@@ -142,7 +142,7 @@ func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
 		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body), s.Head()
 	}
 	if p.needsStaging() {
-		pl.Host.Stage(p.Staged, previous)
+		pl.Emit(Stage{p.Staged, previous})
 	}
 	pl.startClock(p)
 }
@@ -158,7 +158,7 @@ func (pl *Placer) End(p *Placement) {
 		return
 	}
 	if p.needsStaging() {
-		pl.Host.Unstage(p.Staged.Key())
+		pl.Emit(Unstage{p.Staged.Key()})
 	}
 	b, _ := pl.Store.Body(p.body.Index, p.body.Version)
 	for _, id := range p.Offered {
@@ -191,7 +191,7 @@ func (pl *Placer) Advance(p *Placement) bool {
 	if !p.engaged && !pl.engageNext(p) {
 		return false
 	}
-	pl.Host.Send(pl.request(p))
+	pl.broadcast(pl.request(p))
 	p.retries--
 	p.sendAt = pl.repeatAt(p)
 	pl.WakeBy(p.sendAt)

@@ -54,7 +54,7 @@ func readDevices(r *wire.Reader) (ids []item.DeviceID) {
 
 func (d *Device) Send(to item.DeviceID, payload []byte, relayed bool) {
 	if !relayed {
-		d.Host.Send(payload)
+		d.broadcast(payload)
 	} else if d.mayRelay(payload) {
 		d.Relay(Route{Ahead: []item.DeviceID{to}}, payload)
 	}
@@ -80,7 +80,7 @@ func (d *Device) Relay(rt Route, payload []byte) {
 	writeDevices(&w, append(rt.behind, d.Self))
 	writeDevices(&w, rt.Ahead)
 	w.Bytes(payload)
-	d.Host.Send(w)
+	d.broadcast(w)
 	d.Counters["audits_relayed"]++
 	if len(d.hops) < maxHops {
 		d.hops = append(d.hops, &hop{token, w, 1, d.After(UrgentRetry)})
@@ -94,7 +94,7 @@ func (d *Device) repeatHops() {
 			if d.Host.Patience() > UrgentRetry || !d.mayRelay(h.message) { // on a busy channel it may only be waiting
 				return true
 			}
-			d.Host.Send(h.message)
+			d.broadcast(h.message)
 			h.tries, h.sendAt = h.tries+1, d.After(UrgentRetry)
 		}
 		d.WakeBy(h.sendAt)
@@ -112,7 +112,7 @@ func (h *Holder) hearRelay(outer *Heard) {
 	if !outer.OK() || len(rt.behind) == 0 || outer.To == Anyone {
 		return
 	}
-	if h.Host.Send(Message(opRelayed, outer.From, outer.Token)); h.relayed[outer.Token] {
+	if h.broadcast(Message(opRelayed, outer.From, outer.Token)); h.relayed[outer.Token] {
 		return
 	}
 	SetBounded(h.relayed, outer.Token, true)

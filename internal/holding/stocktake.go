@@ -77,7 +77,7 @@ func (h *handover) ask(s *stocktake) {
 		for _, b := range s.batch {
 			h.idOf(b).Write(&w)
 		}
-		h.Host.Send(w)
+		h.broadcast(w)
 		s.retries, s.sendAt = s.retries-1, h.After(max(calmRetry/2, h.Host.Patience()))
 	}
 }

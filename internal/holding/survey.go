@@ -56,7 +56,7 @@ func (ss *surveys) forgetOld() {
 func (ss *surveys) ask(bodies []store.Body) {
 	for _, s := range ss.latest {
 		if s.message != nil && ss.Now >= s.againAt {
-			ss.Host.Send(s.message)
+			ss.broadcast(s.message)
 			s.message = nil
 			ss.reviewBy(ss.Now + surveyWait/2)
 		} else if s.message != nil {
@@ -80,7 +80,7 @@ func (ss *surveys) ask(bodies []store.Body) {
 			WriteFlag(&w, f.holder == 0) // or only a pin is news
 			ss.findings[ss.idOf(b)] = f
 		}
-		ss.Host.Send(w)
+		ss.broadcast(w)
 		ss.latest = append(ss.latest[max(len(ss.latest)+1-maxSurveys, 0):], s)
 		s.message, s.againAt = w, ss.Now+surveyWait/2
 		ss.reviewBy(s.againAt)

@@ -189,7 +189,7 @@ func (wr *Writer) awaitsTip(t turn) (waits bool) {
 	wr.stopPlacing(w)
 	if i, _ := wr.Store.Find(w.key); lacks && w.hurriedTo < w.recoverBy && !wr.Host.Alone() {
 		w.hurriedTo = w.recoverBy
-		wr.Host.Hurry(i, w.recoverBy)
+		wr.Emit(holding.Hurry{Index: i, Deadline: w.recoverBy})
 	}
 	return true
 }
