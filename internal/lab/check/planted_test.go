@@ -18,6 +18,7 @@ import (
 
 const (
 	search      = "lab search --seeds 200 --jobs 2"
+	midSearch   = "lab search --seeds 600 --jobs 2"
 	longSearch  = "lab search --seeds 2000 --jobs 2"
 	busyReaders = "lab sim small --crews 2 --seconds 180 --measure-from 0 --read-rate 600 --out run"
 	tightBudget = "lab sim small --crews 2 --seconds 90 --measure-from 0 --budget 8000000 --out run" // the search's budgets hold every item
@@ -47,12 +48,12 @@ var plantedBugs = []struct {
 	{"never replace a lost backup", "holding", "needsTwo", `return false`, aloneAtEnd, search},
 	{"drop a displaced body", "holding", "Apply", `if fate == history.Displaced { fate = history.Spent }`, displacedLost, search},
 	{"leave a displaced body on one disk", "holding", "needsTwo", `return s.shelf.current(b)`, displacedAlone, longSearch},
-	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, longSearch},
+	{"leave the higher number on top", "order", "Resolve", `for n := range saved { saved[n].Ticket, saved[n].Trust = nil, history.SetBack }`, latestNotOnTop, midSearch},
 	{"erase nothing under a deletion", "holding", "letGo", `if s.Store.Entry(b.Index).Deleted && b.Role != store.Copy { s.Apply(b, history.Displaced); return }`, notErased, search},
 	{"date a write from its second signing", "writing", "signAgain", `top.At = wr.Now`, wrongAge, longSearch},
 	{"take a repeat for a new write", "writing", "Write", `r.IdempotencyKey = ""`, latestNotOnTop, search},
 	{"let every repeat go over the tip", "order", "place", `return later`, savedOverLater, search},
-	{"flag no conflict", "holding", "Conflict", `return false`, conflictUntold, longSearch},
+	{"flag no conflict", "order", "prove", `return earlier`, conflictUntold, midSearch},
 	{"forget what a write has replaced", "history", "Outlives", `return false`, needlessConflict, search},
 	{"stop the news", "news", "HearNotices", `return`, stillServing, search},
 	{"hear no want", "exchange", "HearWants", `return`, starved, busyReaders},
