@@ -34,7 +34,7 @@ var plantedBugs = []struct {
 }{
 	{"acknowledge before the backup", "writing", "stepPlacing", `if t.sealed != nil { wr.settle(t.write); return }`, ackedEarly, search},
 	{"skip an fsync", "store", "syncDir", `return nil`, letGoEarly, search},
-	{"skip a body's fsync", "store", "writeAtomically", `if name != logName && name != formatName { return folder.WriteFile(name, data) }`, letGoEarly, search},
+	{"skip a body's fsync", "disk/fake", "SyncEach", `return nil`, letGoEarly, search},
 	{"ignore the floor", "core", "Read", `r.Min = 0`, belowFloor, search},
 	{"mix two versions' pieces", "transfer", "deliver", `
 		if i, ok := t.Store.Find(s.Key()); ok {
