@@ -64,13 +64,25 @@ func (s *Server) waited(r request) (atLeast, unseen time.Duration) {
 		return 0, 0
 	}
 	now, arrived := radio.Uptime(), time.Duration(conn.socket.arrived.Load())
-	if unseen = s.standstill.before(arrived, now); !conn.multiplexed.Load() {
-		unseen = min(unseen, time.Duration(conn.socket.spread.Load()))
+	spread := arrived // a shared connection bounds nothing
+	if !conn.multiplexed.Load() {
+		spread = time.Duration(conn.socket.spread.Load())
 	}
-	if unseen <= core.AgeError {
-		unseen = 0
+	if unseen = min(s.standstill.before(arrived, now), spread); unseen <= core.AgeError {
+		if unseen = 0; s.endedWithBytes(r) { // in a standstill that was too short to notice
+			unseen = min(core.AgeError, spread)
+		}
 	}
-	return max(now-arrived, 0), unseen
+	return max(radio.Uptime()-arrived, 0), unseen
+}
+
+// endedWithBytes reports whether a connection's last bytes may be those with which the client gave a request up.
+func (s *Server) endedWithBytes(r request) bool {
+	conn := r.conn()
+	if conn.multiplexed.Load() {
+		return r.hasHungUp()
+	}
+	return s.access.Certificate != nil && conn.socket.state() != unix.BPF_TCP_ESTABLISHED
 }
 
 const (
@@ -91,7 +103,10 @@ func (s *standstill) running(now time.Duration) (from, to time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now-s.ranAt > core.AgeError {
-		s.from, s.to = s.ranAt, now
+		if s.ranAt >= s.to+backlogReadIn { // or else requests of the last one may still be unread
+			s.from = s.ranAt
+		}
+		s.to = now
 	}
 	s.ranAt = max(s.ranAt, now)
 	return s.from, s.to

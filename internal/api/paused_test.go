@@ -1,11 +1,14 @@
 package api
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/radio"
@@ -57,5 +60,58 @@ func TestNothingLiesUnreadWhileTheProcessRuns(t *testing.T) {
 		if unseen := s.before(now, now); (unseen > 0) != (now < resumed+backlogReadIn) {
 			t.Fatalf("%v after a pause, bytes may have lain for %v", now-resumed, unseen)
 		}
+	}
+}
+
+func TestASecondPauseDoesNotHideTheOneThatAWriteWaitedOut(t *testing.T) {
+	var s standstill
+	const began, pause = time.Second, 10 * time.Second
+	now := began
+	s.running(now)
+	for n := range 100 {
+		now += pause
+		if unseen := s.before(began+pause/2, now); unseen < pause/2 {
+			t.Fatalf("after %d more pauses, its bytes may have lain for %v", n, unseen)
+		}
+		now += pulseEvery // too short to read all that has come
+		s.running(now)
+	}
+}
+
+// The cancel is the connection's last bytes. If it dated the write, that would pass a correction that came in between.
+func TestAPauseTooShortToNoticeCountsAgainstAWriteAbandonedOnASharedConnection(t *testing.T) {
+	t.Parallel()
+	const pause = core.AgeError / 4
+	r, scripted := newScripted(t, Access{})
+	d, listener := newNoting(scripted), must(Listen("127.0.0.1:0", Access{}))
+	server, conn := New(d, r.server.outbox, Access{}), must(net.Dial("tcp", listener.Addr().String()))
+	defer conn.Close()
+	frames := sendDeletionOverHTTP2(conn)
+	sent := radio.Uptime()
+	time.Sleep(pause)
+	frames.WriteRSTStream(1, http2.ErrCodeCancel)
+	server.standstill.ranAt = sent
+	serve(t, server, listener)
+	if got := <-d.noted; got.Arrived-got.Unseen > sent+pause/2 {
+		t.Errorf("sent at %v, it is dated up to %v before %v", sent, got.Unseen, got.Arrived)
+	}
+}
+
+func TestAHangUpOverTLSIsNotTakenForTheWritesArrival(t *testing.T) {
+	t.Parallel()
+	const pause = core.AgeError / 4
+	r, scripted := newScripted(t, Access{})
+	d, listener := newNoting(scripted), must(Listen("127.0.0.1:0", Access{})) // with no handshake, which a paused server would not answer
+	server, conn := New(d, r.server.outbox, Access{Certificate: &tls.Certificate{}}), must(net.Dial("tcp", listener.Addr().String()))
+	fmt.Fprint(conn, "DELETE /v1/items/me/note HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: k\r\n\r\n")
+	sent := radio.Uptime()
+	time.Sleep(pause)
+	fmt.Fprint(conn, "\r\n") // in place of its goodbye
+	conn.(*net.TCPConn).SetLinger(60)
+	conn.Close()
+	server.standstill.ranAt = sent
+	serve(t, server, listener)
+	if got := <-d.noted; got.Arrived-got.Unseen > sent+pause/2 {
+		t.Errorf("sent at %v, it is dated up to %v before %v", sent, got.Unseen, got.Arrived)
 	}
 }

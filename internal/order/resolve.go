@@ -67,7 +67,7 @@ func Overrules(run Run, own Saved, news Tip) bool {
 func prove(run Run, lower, higher Saved) placing {
 	switch {
 	case lower.Revoked && (!higher.Revoked || lower.PublicKey != higher.PublicKey && !higher.Unvouched): // a finder's must not come back
-		if higher.Inherited && !higher.Revoked {
+		if (higher.Inherited || followsExport(lower, higher)) && !higher.Revoked {
 			return unproven
 		}
 		return earlier
@@ -104,12 +104,19 @@ func isTwins(run Run, s Saved) bool { return s.Trust > history.SetBack && s.At >
 // onlyRestores reports whether a version has the place of the one that it brings back.
 func onlyRestores(s Saved) bool { return s.IsRestored() && !s.Restore.Overwrites }
 
+// followsExport reports whether a version lies between another and its restore. Earlier releases left no step for that.
+func followsExport(lower, higher Saved) bool {
+	return onlyRestores(higher) && lower.Version > higher.Restore.Over
+}
+
 // outranks reports whether the lower of two versions in conflict is the one for readers to get. Numbers come from wall
 // clocks too, so they give way where the ages and a second sign both speak against them. It stays a conflict.
 func outranks(run Run, lower, higher Saved) bool {
 	written := higher.At + higher.Restore.Age
 	switch {
-	case lower.Revoked && !higher.Revoked, lower.Ticket != nil && higher.Ticket != nil:
+	case lower.Revoked && !higher.Revoked:
+		return followsExport(lower, higher) && !higher.Again
+	case lower.Ticket != nil && higher.Ticket != nil:
 		return false
 	case isMeasured(lower) && isMeasured(higher):
 		return lower.At > written && !higher.Again
@@ -117,7 +124,7 @@ func outranks(run Run, lower, higher Saved) bool {
 		return true
 	case onlyRestores(lower):
 		return lower.Restore.Own && !higher.Again && lower.Trust > history.SetBack && lower.At > written && !sawContent(higher, lower)
-	case onlyRestores(higher) && !higher.Again && lower.Version > higher.Restore.Over: // earlier releases left no step above a version
+	case followsExport(lower, higher) && !higher.Again:
 		return true
 	case lower.Ticket != nil && lower.Ticket.Run.ID == 0 && lower.Trust == history.SetBack: // the release that queued it may have saved it too, and its commits name no writes
 		return false
@@ -126,7 +133,7 @@ func outranks(run Run, lower, higher Saved) bool {
 	}
 	// What a disk signs comes after what it has forgotten, unless it was taken out and put back. A second signing is not undone by a guess.
 	if lower.Ticket != nil {
-		return !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack)
+		return !higher.Again && (lower.At+lower.Restore.Age > written || higher.Trust == history.SetBack && !higher.IsRestored()) // an export's age may be a lower bound by itself
 	}
 	return higher.Ticket == nil && !higher.Again && min(lower.Trust, higher.Trust) >= history.WallClock && lower.At > written+lag // the owner's clock has had no part in these
 }

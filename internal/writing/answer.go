@@ -157,10 +157,10 @@ func (wr *Writer) report(w *write, to waiter, result Result) {
 }
 
 // mayExist reports whether an unsigned write may have been saved all the same, by a disk that is gone.
-// An undated one has a condition, which the news of that would have failed.
+// An undated one has a condition, which the news of that would have failed, or a base, which that would have replaced.
 func (wr *Writer) mayExist(w *write) bool {
 	if w.ticket.Kind == order.Undated && w.ticket.Run == wr.run {
-		return !wr.hasMet || wr.LacksHighest(w.key)
+		return !wr.hasMet || wr.LacksHighest(w.key) || w.SentOver != 0 && w.SentOver != wr.Highest(w.key)
 	}
 	return !w.ticket.IsNewIn(wr.run)
 }

@@ -19,7 +19,7 @@ const (
 )
 
 func forEachRepeater(t *testing.T, tell func(*testing.T, repeater)) {
-	for _, r := range []repeater{based, dated, undated} {
+	for _, r := range []repeater{based, dated, naming, undated} {
 		t.Run(string(r), func(t *testing.T) { tell(t, r) })
 	}
 }
