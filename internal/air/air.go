@@ -4,6 +4,7 @@
 //   - Of those who would be heard by the same devices, only the one with the highest grade sends bulk (turn.go).
 //   - Writes, repairs and news state their needs: so many frames by such a time. A write that cannot be met is refused (need.go).
 //   - Copies nearby leave a need that is behind as many frames as it asks for (tell.go).
+//   - Everything leaves news that is behind one period in four (hush.go), and a place in the radio (queue.go).
 //   - Lists have a fixed share of the channel, in equal parts for a device and its neighbours (allowance.go).
 //   - Where a crowd's talk jams the channel, each kind of it is held to a share in the same way (jam.go).
 package air

@@ -58,9 +58,11 @@ func (s *Scheduler) Patience(now time.Duration) time.Duration {
 }
 
 // NewsRoom returns how many frames of news may be queued now, and when more may. A backlog is bulk, and waits out the window.
+// However much else is in the radio, so may one frame of news be.
 func (s *Scheduler) NewsRoom(now time.Duration) (frames int, again time.Duration) {
+	least := max(1-s.queue.news, 0)
 	if s.Quiet(now) {
-		return max(1-s.queue.frames, 0), s.clock.began(now) + s.clock.window
+		return least, s.clock.began(now) + s.clock.window
 	}
-	return max(newsFrames-s.queue.frames, 0), wire.Never
+	return max(newsFrames-s.queue.frames, least), wire.Never
 }

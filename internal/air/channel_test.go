@@ -54,7 +54,7 @@ func (c *channel) inARow() *channel {
 }
 
 func (c *channel) enqueue(s *station, f frame) {
-	if s.Queue(c.now) {
+	if s.Queue(c.now, false) {
 		s.queue = append(s.queue, f)
 	}
 }

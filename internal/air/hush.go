@@ -54,6 +54,15 @@ func (s *Scheduler) Hush(now time.Duration) (ends time.Duration, calling bool) {
 	return ends, now >= began+c.part()
 }
 
+// NewsTurn returns when the present period ends if it belongs to news, and otherwise a time that has passed. While news
+// is behind within two hops, each hush lasts for its whole period. So news has a quarter of the air, whatever else is waiting.
+func (s *Scheduler) NewsTurn(now time.Duration) time.Duration {
+	if ends := s.clock.hushBegan(now) + s.clock.period; now < ends && s.anyNeed(now, News, behind) {
+		return ends
+	}
+	return wire.LongAgo
+}
+
 // heardBulk allows a tick for a frame to cross from the radio. A piece from a sender that is in step has only
 // been held up, as some always are in a busy district. One from any other may be of a stream that fills every hush.
 func (c *clock) heardBulk(now time.Duration, from item.DeviceID) {
@@ -79,7 +88,7 @@ func (s *Scheduler) resumesAt(now time.Duration, grade Grade) time.Duration {
 	c := &s.clock
 	switch began := c.began(now); {
 	case began == c.hushBegan(now):
-		return began + hushParts*c.part()
+		return max(began+hushParts*c.part(), s.NewsTurn(now))
 	case s.Busy(now) && grade.Class() != Repair:
 		return began + c.window
 	}

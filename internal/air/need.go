@@ -94,12 +94,17 @@ func (s *Scheduler) urgency(now time.Duration, n Need) urgency {
 }
 
 func (s *Scheduler) repairsEndangered(now time.Duration) bool {
+	return s.anyNeed(now, Repair, endangered)
+}
+
+// anyNeed reports whether a need of a class stands so, here or nearby.
+func (s *Scheduler) anyNeed(now time.Duration, class Grade, u urgency) bool {
 	for n := range s.told.standing(now) {
-		if n.urgency == endangered {
+		if n.urgency == u && n.Grade.Class() == class {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.own, func(n Need) bool { return s.urgency(now, n) == endangered })
+	return slices.ContainsFunc(s.own, func(n Need) bool { return n.Grade.Class() == class && s.urgency(now, n) == u })
 }
 
 // Full reports whether needs will take all of the air for some periods, so that talk about copies is in vain.

@@ -130,3 +130,26 @@ func TestAWriteIsRefusedIfThoseAheadLeaveItNoTime(t *testing.T) {
 		t.Error("a write is refused after the others have ended")
 	}
 }
+
+func TestWhatHasADeadlineLeavesLateNewsItsShareAndNoMore(t *testing.T) {
+	for _, sending := range []Grade{Urgent, dueRepair, News - 1, Write, Note} {
+		c := newChannel(1, 0, 0, sending).inARow().meet()
+		c.stations[0].State([]Need{c.overdue(News, 2)})
+		c.run(2 * time.Second)
+		if share := c.shares(32 * time.Second)[2]; share < 0.65 || share > 0.76 {
+			t.Errorf("two hops from late news, grade %d took %.3f of the air", sending, share)
+		}
+	}
+}
+
+func TestNewsHasAPlaceInARadioThatOtherFramesFill(t *testing.T) {
+	s := New(0, 1, rate, false, seeded(1))
+	for now := time.Duration(0); now < time.Second; now += tick {
+		for s.Queue(now, false) {
+		}
+		if frames, _ := s.NewsRoom(now); frames != 1 || !s.Queue(now, true) {
+			t.Fatalf("at %v news has room for %d frames, or its frame was dropped", now, frames)
+		}
+		s.Left(now, s.Queued())
+	}
+}

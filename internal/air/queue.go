@@ -9,25 +9,31 @@ import (
 // stuckAfter is when frames that the radio never reported are taken to have gone.
 const stuckAfter = 5 * time.Second
 
+// The last newsPlaces in the radio's queue are kept for news.
+const newsPlaces = 2
+
 // queue follows the frames in the radio, which cannot be taken back.
 type queue struct {
 	frames  int
+	news    int // of those, how many must leave before none has news
 	movedAt time.Duration
 	left    int           // at movedAt
 	pace    time.Duration // the usual time for one frame to leave
 	fastest time.Duration
 }
 
-// Queue counts a frame into the radio, and reports whether there is room for it.
-func (s *Scheduler) Queue(now time.Duration) bool {
+// Queue counts a frame into the radio, and reports whether there is room for it. Beacons count as news.
+func (s *Scheduler) Queue(now time.Duration, news bool) bool {
 	q := &s.queue
 	if q.frames == 0 || now > q.movedAt+stuckAfter {
-		q.frames, q.movedAt = 0, now
+		q.frames, q.news, q.movedAt = 0, 0, now
 	}
-	if q.frames == wire.QueueFrames {
+	if q.frames == wire.QueueFrames || !news && q.frames >= wire.QueueFrames-newsPlaces {
 		return false
 	}
-	q.frames++
+	if q.frames++; news {
+		q.news = q.frames
+	}
 	return true
 }
 
@@ -44,6 +50,7 @@ func (s *Scheduler) Left(now time.Duration, frames int) {
 	} else if waited > 2*(tick+s.frameTime) {
 		s.load.active(now, s.clock.period) // others have the air, though they may not be heard
 	}
+	q.news = max(q.news-frames, 0)
 	q.pace += (each - q.pace) / 4
 	q.frames, q.left, q.movedAt = max(q.frames-frames, 0), frames, now
 }
@@ -66,5 +73,5 @@ func (s *Scheduler) Pace(now time.Duration) time.Duration {
 // depth is how many frames keep the air full until the next report. A device that seldom gets the air queues few.
 func (s *Scheduler) depth() int {
 	const perFrameLeft = 4
-	return min(perFrameLeft*max(s.queue.left, 1), int(tick/s.frameTime)+2, wire.QueueFrames-2)
+	return min(perFrameLeft*max(s.queue.left, 1), int(tick/s.frameTime)+2, wire.QueueFrames-newsPlaces)
 }

@@ -61,7 +61,10 @@ func (s *Scheduler) reserved(now time.Duration, grade Grade) (until time.Duratio
 	}
 	for n := range s.told.standing(now) {
 		if n.urgency != onTime && s.Rank(now, n.Grade) > s.Rank(now, grade) && (n.Grade >= dueRepair || grade < Precaution) {
-			begins := max(until, n.at+handshakeTime)
+			begins := max(until, n.at)
+			if n.Grade != News { // whose questions have their own turn
+				begins = max(until, n.at+handshakeTime)
+			}
 			until = max(until, min(begins+time.Duration(n.Frames)*s.frameTime*5/4, n.lapses))
 		}
 	}

@@ -5,6 +5,7 @@ package news
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sort"
 	"time"
 
@@ -248,9 +249,12 @@ func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration 
 // Owed returns about how many frames this device has due but not yet sent, and since when.
 func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 	frames, since = n.flood.owed(now)
-	if g := n.gaps.byPeer[n.compare.peer]; n.compare.due != wire.Never && n.drowning() && n.overdue(now, g) && now < g.heardAt+silentAfter {
-		// A question and its answer. The senders that drown the answer can hear only this device.
-		frames, since = frames+2, min(since, g.since+overdueAfter)
+	needsAir := func(g *gap) bool { // a silent neighbour that had less has mostly left
+		return n.overdue(now, g) && (g.theirs.mass > n.order.mass || now < g.heardAt+silentAfter)
+	}
+	if at := slices.IndexFunc(n.gaps.list, needsAir); at >= 0 {
+		// A question and its answer. The senders that drown the answer may hear only this device.
+		frames, since = frames+2, min(since, n.gaps.list[at].since)
 	}
 	return frames + len(n.sketches), since
 }
