@@ -21,4 +21,14 @@ The other far reads of that run took 2 to 15 s. With ten items of 150 KB and no 
 
 Those gains are within what a new draw changes. A fix needs one route that is chosen for its length, and not each hop for its price.
 
+A strip shows it in a minute of CPU: 240 devices, 21 m by 40 m apart in five rows, and six reads of 150 KB from end to end. Holders far behind the front go on sending to relays beside them, over poor links and at nearly the front's grade.
+
+| On that strip, two seeds | Reads that failed, of 12 |
+| --- | --- |
+| No change | 3 |
+| A relay's want counts by how much nearer to the read it is than the sender | 5 |
+| And not at all if it is no nearer, or its link is under 40% | 2 |
+
+Neither is kept. A hop within a group counts the same whatever its length, so a want's way is a poor measure of nearness.
+
 **Test.** `TestThreeIslandsRejoinOverOneThinBridge` is marked for that outcome of its last reads. Its later reads and its final check run all the same.
