@@ -84,7 +84,7 @@ func readRenewals(now time.Duration, r *wire.Reader) *renewals {
 func (a *alarm) toTell(now, mendedAt time.Duration) (raised, cleared owners) {
 	for lot, l := range a.byLot {
 		if now <= l.renewedAt+maxRenewalAge {
-			raised |= owners(b2i(now < l.until && l.raisedAt >= mendedAt)) << lot
+			raised |= owners(b2i(now < l.until && l.raisedAt > mendedAt)) << lot
 			cleared |= owners(b2i(now >= l.until && l.endsClear)) << lot
 		}
 	}

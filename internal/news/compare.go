@@ -1,6 +1,7 @@
 package news
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -122,7 +123,7 @@ func (n *News) stepComparison(now time.Duration) {
 	case byHashes:
 		n.sendWant(now, c.lacked)
 	case byFilter:
-		n.sendFilter(now)
+		n.sendFilter(now, c.peer, cmp.Or(c.high, aboveAll), false)
 	}
 }
 
@@ -134,15 +135,15 @@ func (n *News) askForNames(now time.Duration) {
 	}
 }
 
-func (n *News) beginQuestion() *wire.Writer {
+func (n *News) beginQuestion(to item.DeviceID) *wire.Writer {
 	w := n.writer()
-	w.Fixed(uint64(n.compare.peer), 4)
+	w.Fixed(uint64(to), 4)
 	w.Uint(uint64(n.order.items()<<2 | b2i(n.drowning())<<1 | b2i(n.order.copied)))
 	return w
 }
 
 func (n *News) sendAsk(now time.Duration) {
-	c, w := &n.compare, n.beginQuestion()
+	c, w := &n.compare, n.beginQuestion(n.compare.peer)
 	digestBytes := max(n.digestBytes(now), askDigestBytes)
 	if n.late() { // it may reach back to what is lacking, and spare the full frames of sketches, which a noisy place loses
 		digestBytes = maxDigestBytes
@@ -165,7 +166,7 @@ func (c *comparison) turnToDigest(least detail) {
 }
 
 func (n *News) sendWant(now time.Duration, wanted []lacked) {
-	w := n.beginQuestion()
+	w := n.beginQuestion(n.compare.peer)
 	for _, l := range wanted[:min(len(wanted), maxWanted)] {
 		hash := l.hash &^ 1 // the last bit asks for the name
 		if l.unnamed {
@@ -208,7 +209,7 @@ func (c *comparison) received(v *notice) {
 	hash := hashOf(v.key, v.Version)
 	c.lacked = slices.DeleteFunc(c.lacked, func(l lacked) bool {
 		if l.hash == hash {
-			c.lackedIDs ^= idOf(v.key, v.Version)
+			c.lackedIDs ^= item.VersionHash(v.key, v.Version)
 		}
 		return l.hash == hash
 	})

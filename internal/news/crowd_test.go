@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/scenario"
@@ -214,12 +213,12 @@ func TestNewsKeepsUpBesideBulkSenders(t *testing.T) {
 	}
 }
 
-// An alarm outlasts its last renewal, so one that is answered at about 30 s can still become grave.
+// News that comes after about 30 s is in time, and must leave no doubt behind.
 func TestNoAlarmOutlastsItsCauseInAGathering(t *testing.T) {
 	longtest.Only(t, "it plays hundreds of devices")
 	t.Parallel()
 	c := newCrowd(t, 4, loads[slices.IndexFunc(loads, func(l load) bool { return l.name == "a gathering" })])
 	if c.run(); c.doubted > 0 {
-		knownbug.Expect(t, 67, "in doubt for").Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
+		t.Errorf("the slowest notice took %v, and devices were in doubt for %d s in all", c.slowest, c.doubted)
 	}
 }

@@ -19,25 +19,14 @@ const (
 // with some of the latest changes left out, and finding which is a matter of linear algebra.
 type digest [digestWords]uint64
 
-func scramble(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// idOf stands for a version as surely as a key does for an item. No two versions of one item have the same.
-func idOf(key item.Key, version item.Version) uint64 {
-	return scramble(uint64(key) ^ scramble(uint64(version)))
-}
-
 // toggle adds a version or takes it out. Version 0 stands for none.
 func (d *digest) toggle(key item.Key, version item.Version) {
 	if version == 0 {
 		return
 	}
-	seed := idOf(key, version)
+	seed := item.VersionHash(key, version)
 	for word := range d {
-		d[word] ^= scramble(seed + uint64(word)*0x9e3779b97f4a7c15)
+		d[word] ^= item.Scramble(seed + uint64(word)*0x9e3779b97f4a7c15)
 	}
 }
 

@@ -149,9 +149,15 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 		return
 	}
 	// An alarm stops a whole island, so one for a neighbour that may have left waits.
-	if doubted := v.add(now, begun, g.agreed); g.live && (heard || g.drowned || now > begun+lastAlarmAfter) {
+	present := heard || g.drowned || now > begun+lastAlarmAfter
+	if doubted := v.add(now, begun, g.agreed); g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) {
 		n.raise(now, doubted, n.callsLast(now, g))
 	}
+}
+
+// mayBeAnswered reports whether late news has come since a state was heard, which may be all that it had. Only a new state can tell.
+func (n *News) mayBeAnswered(theirs *state, heardAt time.Duration) bool {
+	return heardAt <= n.mendedAt && theirs.mass <= n.order.mass
 }
 
 // weighLink notes whether a gap's link may join the two in one island. A link that is down has said nothing to the contrary.
@@ -164,7 +170,7 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	firstHeard, levelAt := now-l.Age, n.gaps.included[g.peer].at
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
-	smothered := g.sudden && l.Smothered() && n.Links.Close(l)
+	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && !n.Links.Steady(l)
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
@@ -191,16 +197,16 @@ func (n *News) sound(l *link.Link) bool { return l.Good() || n.Links.Steady(l) |
 
 // attended reports whether a neighbour that is seldom heard here is better heard by others, who get its news or raise the alarm.
 func (n *News) attended(now time.Duration, g *gap, l *link.Link) bool {
-	stale := now > g.heardAt+silentAfter
-	if n.Links.Crowded() && n.Air.Hushed(now) {
-		// No filter can list a crowd, and no hush hold its calls. But each of its devices is another chance to hear.
-		return !g.richer || stale && (g.theirs.mass <= n.order.mass || l == nil || l.Silent())
-	}
-	// At a crowd's edge few links are good, but calls are still too rare to show in time that one with no more mass has left.
-	if stale && g.theirs.mass <= n.order.mass && n.Air.Hushed(now) && len(n.Links.Neighbours()) > 2*maxNamed && unansweredCalls*n.callPause() > doubtAfter {
+	good := l != nil && l.Good()
+	// No filter can list a crowd, and calls are too rare there to show in time who has left. So a gap counts only while states show it
+	// to be open, or have shown it to be old. One that may be empty is left to those with good links to it, of which a crowd has many.
+	crowd := n.Links.Crowded() || len(n.Links.Neighbours()) > 2*maxNamed && unansweredCalls*n.callPause() > doubtAfter
+	shown := n.heard(now, g) && (g.richer || good) || good && g.heardAt > n.begun(g)+doubtAfter
+	if crowd && n.Air.Hushed(now) && !shown {
 		return true
 	}
-	return (l == nil || !l.Good()) && n.Links.Attended(g.peer, func(via item.DeviceID) bool {
+	// Two devices whose links flap must not leave it to each other.
+	return !good && !n.stuck(now, g) && !(n.heard(now, g) && n.Links.Steady(l)) && n.Links.Attended(g.peer, func(via item.DeviceID) bool {
 		return n.gaps.included[via].at > g.heardAt // this device has since had all that it has
 	})
 }

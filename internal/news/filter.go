@@ -1,7 +1,6 @@
 package news
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -29,7 +28,7 @@ type filter struct {
 }
 
 func (f filter) probe(id uint64, number int) (at int, bit byte) {
-	place := scramble(id+uint64(f.salt)+uint64(number)) % uint64(8*len(f.bits))
+	place := item.Scramble(id+uint64(f.salt)+uint64(number)) % uint64(8*len(f.bits))
 	return int(place / 8), 1 << (place % 8)
 }
 
@@ -49,11 +48,10 @@ func (f filter) has(id uint64) bool {
 	return true
 }
 
-func (n *News) idIn(s slot) uint64 { return idOf(n.Store.Entry(s.index).Key, s.version) }
+func (n *News) idIn(s slot) uint64 { return item.VersionHash(n.Store.Entry(s.index).Key, s.version) }
 
-// sendFilter says which versions this device has, from where the last answer ended down to as far as one frame reaches.
-func (n *News) sendFilter(now time.Duration) {
-	high := cmp.Or(n.compare.high, aboveAll)
+// sendFilter says which versions this device has, from high down to as far as one frame reaches.
+func (n *News) sendFilter(now time.Duration, to item.DeviceID, high item.Version, probe bool) {
 	slots, low := n.order.between(0, high), item.Version(0)
 	if beyond := len(slots) - maxFiltered; beyond > 0 {
 		slots = slots[beyond:]
@@ -67,10 +65,10 @@ func (n *News) sendFilter(now time.Duration) {
 			listed++
 		}
 	}
-	w := n.beginQuestion()
+	w := n.beginQuestion(to)
 	w.Uint(uint64(high))
 	w.Uint(uint64(low))
-	w.Uint(uint64(listed))
+	w.Uint(uint64(listed<<1 | b2i(probe)))
 	w.Fixed(uint64(f.salt), 4)
 	w.Raw(f.bits)
 	n.ask(now, wire.Filter, w, 0)
@@ -81,10 +79,14 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 	q := readQuestion(from, r)
 	high := item.Version(r.Uint(uint64(aboveAll)))
 	low := item.Version(r.Uint(uint64(high)))
-	unmatched := int(r.Uint(maxFiltered))
+	listed := int(r.Uint(2*maxFiltered + 1))
+	unmatched, probe := listed>>1, listed&1 != 0
 	f := filter{uint32(r.Fixed(4)), r.Rest()}
 	if !r.OK() || len(f.bits) == 0 || !n.takeQuestion(now, q) {
 		return
+	}
+	if probe && n.order.copied {
+		n.passProbe(now, from)
 	}
 	slots := n.order.between(low, high)
 	var lacked []store.Index

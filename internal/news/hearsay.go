@@ -63,10 +63,12 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 			add(h.quote)
 		}
 	}
-	if len(quotes) > maxQuoted {
+	// In a jam they take turns. It takes many devices to make one, so this is hardly the only way between two sides.
+	most := maxQuoted - int((maxQuoted-1)*n.jam)
+	if len(quotes) > most {
 		n.Rand.Shuffle(len(quotes), func(a, b int) { quotes[a], quotes[b] = quotes[b], quotes[a] })
 	}
-	return quotes[:min(len(quotes), maxQuoted)]
+	return quotes[:min(len(quotes), most)]
 }
 
 // quotedOwners leaves out those whose news this device has. Whoever lacks it has a gap to this device, unless that is still filling its catalog.
@@ -115,8 +117,11 @@ func (n *News) hearQuotes(now time.Duration, from item.DeviceID, quotes []quote)
 // holdHearsays follows a state of a device that is still filling its catalog. That may have the news that it no longer quotes.
 func (n *News) holdHearsays(now time.Duration, via item.DeviceID) {
 	for _, h := range n.gaps.hearsays {
-		if h.via == via {
-			h.heldAt = now
+		if h.via != via {
+			continue
+		}
+		if h.heldAt = now; n.unexplained(now, h) {
+			n.probe(now, via)
 		}
 	}
 }
@@ -144,13 +149,16 @@ func (n *News) reviewHearsay(h *hearsay) {
 	}
 }
 
-// weighHearsays counts as gaps the quoted states that the flood has had time to explain, and has not.
+// unexplained reports whether the flood has had time to explain a quoted state, and has not.
+func (n *News) unexplained(now time.Duration, h *hearsay) bool {
+	return h.clearAt < h.heardAt && h.owners != 0 && now > h.firstAt+silentAfter && !n.mayBeAnswered(&h.theirs, h.heardAt)
+}
+
+// weighHearsays counts those that are unexplained as gaps.
 func (n *News) weighHearsays(now time.Duration, v *verdict) {
 	n.gaps.hearsays = slices.DeleteFunc(n.gaps.hearsays, func(h *hearsay) bool { return now > h.heldAt+alarmLasts })
 	for _, h := range n.gaps.hearsays {
-		n.reviewHearsay(h)
-		mayBeAnswered := h.heardAt <= n.mendedAt && h.theirs.mass <= n.order.mass
-		if h.clearAt == h.heardAt || h.owners == 0 || now <= h.firstAt+silentAfter || mayBeAnswered {
+		if n.reviewHearsay(h); !n.unexplained(now, h) {
 			continue
 		}
 		age := h.heldAt - max(h.since, n.gaps.included[h.peer].at)

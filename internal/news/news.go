@@ -76,6 +76,7 @@ type News struct {
 	lateness  lateness
 	calls     calls
 	tallies   tallies
+	probes    probes
 	encores   encores
 	ages      ages
 	answers   []answer
@@ -107,6 +108,7 @@ func New(c Config, now time.Duration) *News {
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, last: arrival{wire.LongAgo, wire.LongAgo}}
+	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.noteGuesses()
 	return n
@@ -126,6 +128,7 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 	if fresh {
 		q := n.flood.add(i, now, false)
 		q.forced, q.first = true, true
+		n.recital.noteSaved(now, i)
 	}
 	return err
 }
@@ -215,6 +218,9 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 	if n.stepStart(now); now >= n.levelDue {
 		n.tellState(now)
 	}
+	if now == n.calls.sentAt {
+		n.Out.Flush() // a beacon has had the calls
+	}
 	due := wire.Never // without room, the radio brings the next step
 	if frames > 0 {
 		due = n.stepNews(now, frames, idle)
@@ -229,6 +235,7 @@ func (n *News) Step(now time.Duration, frames int, idle bool) time.Duration {
 func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration {
 	due := min(n.stepReminders(now), n.stepInsisting(now))
 	n.askForNames(now)
+	n.sendProbe(now)
 	n.stepGaps(now)
 	// A question is not repeated while it may still be in the radio.
 	if idle || n.compare.tries == 0 || now >= n.compare.due+n.patience() {

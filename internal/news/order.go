@@ -53,7 +53,7 @@ func newOrder(catalog *store.Store) *order {
 
 func (o *order) count(i store.Index, e *store.Entry) slot {
 	s := slot{e.Version, hashOf(e.Key, e.Version), i}
-	o.lots[lotOf(e.OwnerID)] ^= idOf(e.Key, e.Version)
+	o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, e.Version)
 	o.versions[i] = e.Version
 	o.digest.toggle(e.Key, e.Version)
 	o.sketches[partOf(e.Key)].count(e.Key, e.Version, plus)
@@ -82,7 +82,7 @@ func (o *order) raise(i store.Index, e *store.Entry) {
 		o.sketches[partOf(e.Key)].count(e.Key, old, minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
 		o.slots[at] = slot{version: old, index: superseded}
-		o.lots[lotOf(e.OwnerID)] ^= idOf(e.Key, old)
+		o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, old)
 		if o.dead++; o.dead > len(o.slots)/16 {
 			o.slots, o.dead = slices.DeleteFunc(o.slots, func(s slot) bool { return s.index == superseded }), 0
 		}

@@ -23,7 +23,7 @@ type owners uint32
 
 const allOwners owners = 1<<lots - 1
 
-func lotOf(owner item.DeviceID) int { return int(scramble(uint64(owner)) % lots) }
+func lotOf(owner item.DeviceID) int { return int(item.Scramble(uint64(owner)) % lots) }
 
 func (o owners) has(owner item.DeviceID) bool { return o>>lotOf(owner)&1 != 0 }
 
@@ -48,25 +48,24 @@ type tally struct {
 func (s *lotSums) tally(salt uint16) tally {
 	t := tally{salt: salt}
 	for lot, sum := range s {
-		t.checks[lot] = uint32(scramble(sum+uint64(salt)) >> (64 - 8*lotCheckBytes))
+		t.checks[lot] = uint32(item.Scramble(sum+uint64(salt)) >> (64 - 8*lotCheckBytes))
 	}
 	return t
 }
 
 // tallies are those that a device sends. They ride in its state.
 type tallies struct {
-	asked  bool // by a neighbour, since the last
-	nextAt time.Duration
-	count  uint16
+	askedAt, sentAt time.Duration
+	count           uint16
 }
 
 // owesTally is false in a busy flood, in which every lot differs.
 func (n *News) owesTally(now time.Duration) bool {
-	return (n.verdict.wantsTally || n.tallies.asked) && now >= n.tallies.nextAt && !n.busy(now)
+	return (n.verdict.wantsTally || n.tallies.askedAt > n.tallies.sentAt) && now >= n.tallies.sentAt+tallyEvery && !n.busy(now)
 }
 
 func (n *News) writeTally(now time.Duration, w *wire.Writer) {
-	n.tallies = tallies{nextAt: now + tallyEvery, count: n.tallies.count + 1}
+	n.tallies.sentAt, n.tallies.count = now, n.tallies.count+1
 	t := n.order.lots.tally(n.tallies.count)
 	w.Fixed(uint64(t.salt), 2)
 	for _, check := range t.checks {

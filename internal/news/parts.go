@@ -145,7 +145,7 @@ func (n *News) sortOut(own, other *sketch) (d difference, ok bool) {
 		if len(theirs) > 0 && c.from != 0 {
 			key := n.Store.Entry(c.index).Key
 			if at := slices.Index(theirs, markOf(key, hashOf(key, c.from))); at >= 0 {
-				theirs, d.ids = slices.Delete(theirs, at, at+1), d.ids^idOf(key, c.from)
+				theirs, d.ids = slices.Delete(theirs, at, at+1), d.ids^item.VersionHash(key, c.from)
 			}
 		}
 	}

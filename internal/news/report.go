@@ -1,6 +1,7 @@
 package news
 
 import (
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/item"
@@ -31,6 +32,14 @@ func (n *News) digestBytes(now time.Duration) int {
 	return min(minDigestBytes+n.changesSince(now-digestSpan)/8, maxDigestBytes)
 }
 
+// mayLag reports whether this catalog may be further behind than a digest of the usual length can show.
+// Its neighbours would then take it for one with other news. That length follows what has come, so it shrinks just when nothing does.
+func (n *News) mayLag(now time.Duration) bool {
+	return now < n.tallies.askedAt+silentAfter || slices.ContainsFunc(n.gaps.list, func(g *gap) bool {
+		return g.lead > n.order.mass && now > g.leadAt+behindAfter
+	})
+}
+
 // SendLevel says what state the catalog is in, and echoes the greetings heard.
 func (n *News) SendLevel(now time.Duration) {
 	var riders wire.Writer
@@ -39,6 +48,7 @@ func (n *News) SendLevel(now time.Duration) {
 		head |= flag * b2i(does)
 		return does
 	}
+	called := len(n.calls.callers) > 0
 	hails := n.dueHails(now)
 	if rides(hasHails, len(hails) > 0) {
 		writeHails(&riders, hails)
@@ -66,8 +76,11 @@ func (n *News) SendLevel(now time.Duration) {
 		rides(wantsTally, n.verdict.wantsTally)
 		n.writeTally(now, &riders)
 	}
-	w := n.writer()
-	n.order.write(w, n.digestBytes(now))
+	w, digestBytes := n.writer(), n.digestBytes(now)
+	if called || n.mayLag(now) {
+		digestBytes = min(max(2*digestBytes, askDigestBytes), maxDigestBytes)
+	}
+	n.order.write(w, digestBytes)
 	w.Uint(uint64(head))
 	w.Raw(riders)
 	for _, token := range n.start.echoes {
@@ -77,6 +90,7 @@ func (n *News) SendLevel(now time.Duration) {
 	// A device that is starting will ask for itself, and calls and tallies go alone.
 	if len(n.start.echoes) == 0 && head&(hasHails|hasTally) == 0 {
 		n.sendReminders(now, now)
+		n.reciteWithState(now)
 	}
 	if !n.reminders.unheard || now > n.reminders.since+overdueAfter {
 		n.reminders = reminders{}
@@ -132,7 +146,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 		n.remind(now, from, &theirs)
 	}
 	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
-		n.tallies.asked = true
+		n.tallies.askedAt = now
 	}
 	n.hearHail(now, from, hailed)
 	n.hearWitness(now, from, late)

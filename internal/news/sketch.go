@@ -18,14 +18,16 @@ type mark uint64
 func markOf(key item.Key, hash uint32) mark { return checked(uint64(key)>>48<<32 | uint64(hash)) }
 
 func checked(fields uint64) mark {
-	return mark(fields<<markCheckBits | scramble(fields+1)>>(64-markCheckBits))
+	return mark(fields<<markCheckBits | item.Scramble(fields+1)>>(64-markCheckBits))
 }
 
 func (m mark) hash() uint32   { return uint32(m >> markCheckBits) }
 func (m mark) keyTop() uint16 { return uint16(m >> 48) }
 
 // cell returns where the mark lies in a row of the given width.
-func (m mark) cell(row, width int) int { return int(uint16(scramble(uint64(m))>>(16*row))) % width }
+func (m mark) cell(row, width int) int {
+	return int(uint16(item.Scramble(uint64(m))>>(16*row))) % width
+}
 
 // sketch is an invertible Bloom table of a catalog. The difference of two sketches gives
 // the versions that only one of the catalogs has, wherever they lie, if they are few.
@@ -39,7 +41,7 @@ type sketch struct {
 // count adds a version or takes it out.
 func (s *sketch) count(key item.Key, version item.Version, sign mark) {
 	s.add(markOf(key, hashOf(key, version)), sign)
-	s.ids ^= idOf(key, version)
+	s.ids ^= item.VersionHash(key, version)
 }
 
 func (s *sketch) add(m, sign mark) {

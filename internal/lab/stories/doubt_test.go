@@ -43,8 +43,8 @@ func TestADeviceThatNoNewsReachesWithholdsItsCopies(t *testing.T) {
 	s.EndTogether()
 }
 
-// saysWhatDiffers reports whether a frame brings news, or a state that is long enough to have a tally. Without either, a device doubts every owner.
-func (s story) saysWhatDiffers(frame medium.Delivery) bool {
+// mayHaveTally reports whether a frame has a state that is long enough for one. A device that gets none doubts every owner.
+func (s story) mayHaveTally(frame medium.Delivery) bool {
 	const tallyBytes = 96
 	_, messages := s.open(frame.Bytes)
 	for kind, payload := range wire.Messages(messages) {
@@ -52,7 +52,7 @@ func (s story) saysWhatDiffers(frame medium.Delivery) bool {
 			return true
 		}
 	}
-	return s.bringsNews(frame)
+	return false
 }
 
 // No notice crosses the second hop of a row. The map's owner is away, so it vouches for nothing.

@@ -4,10 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/news"
 )
 
 // Two pairs are out of each other's reach until relays are switched on between them. Those need minutes for the catalog.
@@ -73,4 +75,26 @@ func TestNoOldCopyOutlastsAMinuteBehindRelaysThatLackTheCatalog(t *testing.T) {
 			t.Logf("the news took %v, when the relay had %d items", s.Now()-met, s.Status(firstRelay).Items)
 		})
 	}
+}
+
+// The relay gets the latest versions from the readers, and then no more of the catalog, before it hears the holders.
+func TestARelayThatLacksTheCatalogPassesAnEditOn(t *testing.T) {
+	t.Parallel()
+	longtest.Slow(t)
+	const reader, mate, relay = 2, 3, 4
+	sc := crew(5, 500)
+	addItems(sc, mate, "victims/", 6000, 10)
+	s := begin(t, sc)
+	s.walk(hill, owner, backup)
+	edit := s.Save(owner, note)
+	s.Place(relay, mobility.Point{X: 120})
+	s.Play(relay, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(time.Minute, "the relay has begun", func() bool { return s.Status(relay).Items > 2000 })
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == relay && news.IsBacklog(len(frame.Bytes)) && s.carriesNotices(frame)
+	}
+	s.RunFor(20 * time.Second)
+	s.Place(owner, mobility.Point{X: 220})
+	s.Place(backup, mobility.Point{X: 220, Y: 1})
+	s.Within(time.Minute, "the reader has the news", func() bool { return s.knows(reader, note) == edit.Version })
 }

@@ -157,7 +157,7 @@ func TestDoubtSparesWhatAnOwnerVouchedForBeforeItLostItsDisk(t *testing.T) {
 	s.Get(colleague, note)
 	s.Get(colleague, neighbours)
 	s.Drop = func(frame medium.Delivery, to int) bool {
-		return (to == colleague || to == newcomer) && frame.From != colleague && s.saysWhatDiffers(frame)
+		return (to == colleague || to == newcomer) && frame.From != colleague && (s.bringsNews(frame) || frame.From <= backup && s.mayHaveTally(frame))
 	}
 	s.Save(owner, note)
 	s.RunFor(time.Minute)
@@ -386,7 +386,9 @@ func TestAnOwnerInDoubtServesWhatItHasJustSavedAtOnce(t *testing.T) {
 	s.Play(backup, scenario.Kill)
 	s.Play(owner, scenario.Kill, scenario.Start)
 	s.RunFor(10 * time.Second)
-	s.Drop = func(frame medium.Delivery, to int) bool { return to == owner && s.saysWhatDiffers(frame) }
+	s.Drop = func(frame medium.Delivery, to int) bool {
+		return to == owner && (s.bringsNews(frame) || s.mayHaveTally(frame))
+	}
 	s.Save(newcomer, unheardOf)
 	s.RunFor(time.Minute)
 	s.Expect(s.peek(owner, note), record.CatchingUp)

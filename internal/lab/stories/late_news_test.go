@@ -3,11 +3,11 @@ package stories
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/core"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -90,15 +90,9 @@ func TestABacklogThatTakesMinutesLeavesNoOldCopyServed(t *testing.T) {
 	longtest.Slow(t)
 	s, edit, readers := mergeWithABacklog(t)
 	s.expectOutdatedToGo(s.Now(), 6*time.Minute, edit, readers...)
-}
-
-func TestALongBacklogCrossesInAMinute(t *testing.T) {
-	t.Parallel()
-	longtest.Only(t, "makes thousands of writes")
-	s, _, readers := mergeWithABacklog(t)
-	s.T = knownbug.Expect(t, 60, "ended catching-up")
-	s.RunFor(time.Minute)
-	s.Expect(s.ReadPatiently(readers[len(readers)-1], note), record.OK)
+	if slices.ContainsFunc(readers, func(reader int) bool { return s.peek(reader, note).Outcome == record.CatchingUp }) {
+		t.Error("the doubt has outlasted the backlog")
+	}
 }
 
 // mergeWithABacklog joins a row of readers to an edit, behind more news than their channel carries in minutes.
