@@ -14,6 +14,10 @@ import (
 func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 	b.Version = sealed.Version
 	followsOn := s.StateOf(b.Index, sealed.Parent) == life.Pinned
+	var last *item.Commit
+	if held := s.HeldOf(sealed.Key()); held.Role == store.Pinned {
+		last = s.Commit(held)
+	}
 	if err := s.sortOut(b.Index, &sealed.Commit); err != nil {
 		return err
 	}
@@ -21,7 +25,7 @@ func (s *Shelf) Install(b store.Body, e life.Event, sealed *item.Sealed) error {
 		return err
 	}
 	if e != life.Fetch {
-		s.witnesses.consider(sealed)
+		s.witnesses.consider(sealed, last)
 	}
 	if e != life.Fetch && !followsOn && len(sealed.Passed) == item.MaxPassed {
 		s.SeekChain(sealed.Key())

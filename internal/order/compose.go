@@ -35,7 +35,7 @@ func Compose(run Run, w Write, s Signing, parents ...*item.Commit) item.Commit {
 		from = max(from, newFrom(over, over == s.Last.Last && over != 0, time.Time{}))
 	}
 	c := s.commit(from, w.Mark, parents)
-	if t.Kind == Undated {
+	if t.Kind == Undated || t.Kind == Unchecked {
 		c.Extra = c.Extra.With(item.TagUndated, "")
 	}
 	return c

@@ -99,7 +99,7 @@ func isMeasured(s Saved) bool {
 }
 
 // isTwins reports whether a version that this disk did not sign seems to have been written during this run.
-func isTwins(run Run, s Saved) bool { return s.Trust > history.SetBack && s.At > run.Began }
+func isTwins(run Run, s Saved) bool { return s.At > run.Began }
 
 // onlyRestores reports whether a version has the place of the one that it brings back.
 func onlyRestores(s Saved) bool { return s.IsRestored() && !s.Restore.Overwrites }
@@ -113,6 +113,7 @@ func followsExport(lower, higher Saved) bool {
 // clocks too, so they give way where the ages and a second sign both speak against them. It stays a conflict.
 func outranks(run Run, lower, higher Saved) bool {
 	written := higher.At + higher.Restore.Age
+	saidFirst := lower.Ticket != nil && lower.Ticket.Kind == Unchecked // a right clock would have put it on top
 	switch {
 	case lower.Revoked && !higher.Revoked:
 		return followsExport(lower, higher) && !higher.Again
@@ -128,7 +129,7 @@ func outranks(run Run, lower, higher Saved) bool {
 		return true
 	case lower.Ticket != nil && lower.Ticket.Run.ID == 0 && lower.Trust == history.SetBack: // the release that queued it may have saved it too, and its commits name no writes
 		return false
-	case lower.Extra.Has(item.TagUndated) && len(higher.Passed) == item.MaxPassed: // it may repeat a write that the other had no room to name
+	case lower.Extra.Has(item.TagUndated) && !saidFirst && len(higher.Passed) == item.MaxPassed: // it may repeat a write that the other had no room to name
 		return false
 	}
 	// What a disk signs comes after what it has forgotten, unless it was taken out and put back. A second signing is not undone by a guess.

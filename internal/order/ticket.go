@@ -33,10 +33,11 @@ type Kind uint8
 
 // The kinds.
 const (
-	First   Kind = iota // there was none
-	Dated               // running clocks have measured the time since the first, erring high
-	Guessed             // it is a repeat, and only a wall clock has dated it
-	Undated             // it may be a repeat
+	First     Kind = iota // there was none
+	Dated                 // running clocks have measured the time since the first, erring high
+	Guessed               // it is a repeat, and only a wall clock has dated it
+	Undated               // it may be a repeat
+	Unchecked             // it says that there was none, but its owner lacks the names of the writes that it has forgotten
 )
 
 // Try is one request for a write.

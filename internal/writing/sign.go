@@ -24,7 +24,7 @@ func (wr *Writer) sign(t turn) {
 		return
 	}
 	if t.unchecked { // so it proves nothing later either
-		w.ticket.Kind, w.ticket.Earliest = order.Undated, order.Unknown
+		w.ticket.Kind, w.ticket.Earliest = order.Unchecked, order.Unknown
 	}
 	c := wr.compose(t, i)
 	if c.Version == 0 {
@@ -121,7 +121,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores)
 	}
-	for _, p := range slices.Backward(t.passed) {
+	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
 		c.Pass(p.mark())
 	}
 	if order.Pass(&c, parents...); len(parents) > 0 {

@@ -63,3 +63,30 @@ func TestADeletionIsDamagedWhileItIsPinned(t *testing.T) {
 		{name: "after the answer", broken: breaks(ackedEarly), play: unpinned(5200)},
 	})
 }
+
+func TestADeletionThatMayHaveBeenResentLeavesAConflict(t *testing.T) {
+	// After so many edits a device is wiped. It gets the last one back, which is then deleted and stays on the backup's disk.
+	leaves := func(edits uint64, wiped int32, base uint64, told record.Told) func(*script) {
+		return func(s *script) {
+			for n := range edits {
+				s.save(record.Ms(1000+200*n), 11+n)
+			}
+			last := 10 + edits
+			s.wipe(10_000, wiped)
+			s.pin(13_000, wiped, last)
+			s.delete(15_000, 99).Min = base
+			s.onDisks(99, emptyBody, owner, backup)
+			s.run.Bodies.Add(record.Body{Device: backup, Version: last, Digest: record.Digest(last), SetAside: true})
+			final := s.read(299_000, backup, 99, 15_000)
+			final.Kind, final.Outcome, final.Digest, final.Told = record.Audit, record.Deleted, 0, told
+		}
+	}
+	stays := breaks(notErased)
+	tell(t, []story{
+		{name: "of which readers are told", excused: stays, play: leaves(15, owner, 0, record.OfConflict)},
+		{name: "not in silence", broken: stays, play: leaves(15, owner, 0, 0)},
+		{name: "not if it has a base", broken: stays, play: leaves(15, owner, 25, record.OfConflict)},
+		{name: "not if every write is named", broken: stays, play: leaves(14, owner, 0, record.OfConflict)},
+		{name: "not on a whole disk", broken: breaks(notErased, needlessConflict), play: leaves(15, backup, 0, record.OfConflict)},
+	})
+}

@@ -85,7 +85,7 @@ func OutcomeOf(name string) (Outcome, bool) {
 // row of its own, with the Start of the first.
 type Op struct {
 	Version              uint64 // 0 unless OK, Deleted or Saved
-	Min                  uint64 // the floor that a read carried
+	Min                  uint64 // the floor that a read carried, or the version that a write said it was made over
 	Digest               Digest // of the body received, or sent whatever the outcome
 	Start, Sent, End     Ms     // scheduled, really sent, answered
 	Age                  Ms     // as answered; for a write, how old its client said it was, which is 0 only if undated

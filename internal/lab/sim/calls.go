@@ -153,7 +153,9 @@ func (s *Sim) end(c *Call) {
 	} else if c.ReadResult.Displaced != 0 {
 		c.Told = record.OfDisplaced
 	}
-	c.Op = s.clients.End(c.Op)
+	if c.Op = s.clients.End(c.Op); c.WriteCall != nil {
+		c.Min = uint64(c.WriteRequest.SentOver)
+	}
 	s.recorder.Op(c.Op)
 	if c.Kind == record.Read {
 		s.tally.Reads++

@@ -217,3 +217,48 @@ func TestOneWipeDoesNotStallAnotherOwnersWrites(t *testing.T) {
 	}
 	s.EndTogether()
 }
+
+// A deletion names the queued writes that it passes, and so has room for fewer saved ones.
+func TestADeletionOfQueuedWritesLeavesNoGapInALongHistory(t *testing.T) {
+	for _, c := range []struct{ edits, queued int }{{13, 2}, {29, 2}, {29, 15}} {
+		s := begin(t, crew(3, 300))
+		for range c.edits {
+			s.Save(owner, note)
+		}
+		s.leaveTheOwnerAlone()
+		var last *sim.Call
+		for range c.queued {
+			last = s.queue()
+		}
+		deletion := s.Delete(owner, owner, note)
+		deletion.Queue, deletion.WriteRequest.After = true, last.WriteRequest.IdempotencyKey
+		s.Expect(deletion, record.Unconfirmed)
+		s.Play(owner, scenario.Unmute)
+		s.RunFor(20 * time.Second)
+		s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(20 * time.Second)
+		baseless := s.Edit(owner, note)
+		baseless.WriteRequest.SentOver = 0
+		s.Expect(baseless, record.Saved)
+		s.RunFor(10 * time.Second)
+		s.expectReadersToBeTold(0, owner, backup)
+		s.EndTogether()
+	}
+}
+
+func TestAFirstTryThatMayHaveBeenResentLosesNothingByASlowClock(t *testing.T) {
+	s := begin(t, crew(3, 300))
+	s.walk(harbour, colleague)
+	for range 20 {
+		s.Save(owner, note)
+	}
+	s.walk(camp, colleague)
+	s.Expect(s.ReadPatiently(colleague, note), record.OK)
+	s.walk(harbour, colleague)
+	s.Save(owner, note)
+	s.wakeAtTheHarbour(forgetting{disk: scenario.Wipe, clock: -time.Hour})
+	baseless := s.Edit(owner, note)
+	baseless.WriteRequest.SentOver = 0
+	s.Expect(baseless, record.Saved)
+	s.meetWithin(colleague, baseless)
+}
