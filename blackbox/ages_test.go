@@ -38,6 +38,11 @@ func TestEdgesOfLowerBounds(t *testing.T) {
 			s.unsetClock()
 			s.named["delivered"].AgeAtLeast = true
 		}},
+		{"an undated key may have had a try that was lost", "needless-bound", kept, func(s *sample) { s.named["edit"].Key = "k"; s.boundAge(60, 50*second) }},
+		{"a first try has had none", "needless-bound", broken, func(s *sample) {
+			s.named["edit"].Key, s.named["edit"].First = "k", true
+			s.boundAge(60, 50*second)
+		}},
 		{"the time since a check may be a bound too", "checked-too-lately", kept, func(s *sample) { s.unsetClock(); s.boundCheck() }},
 		{"but not without cause", "checked-too-lately", broken, (*sample).boundCheck},
 		{"nor once the age is known", "checked-too-lately", broken, func(s *sample) { s.unsetClock(); s.boundCheck(); s.named[""].AgeAtLeast = false }},

@@ -57,12 +57,16 @@ func (c *checker) checkedIsBound(x *Exchange) bool {
 }
 
 // mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off,
-// or on a request that waited out a pause.
+// on a request that waited out a pause, or on an undated one whose first try the disk need not have met.
 func (c *checker) mayNotKnowAge(s *story, v *version, x *Exchange) bool {
 	for range c.unknownTimes(s, v, x) {
 		return true
 	}
-	return slices.ContainsFunc(v.write.tries, func(try *Exchange) bool { return try.Sent <= v.first.End && c.pauseOver(try) >= 0 })
+	first := v.write.tries[0]
+	return slices.ContainsFunc(v.write.tries, func(try *Exchange) bool {
+		unmet := try.undated() && !try.bare() && (first.undated() || first.Status == noAnswer || c.lostDisk(s.Owner, first.Sent, try.End))
+		return try.Sent <= v.first.End && (c.pauseOver(try) >= 0 || unmet && try.Key != "")
+	})
 }
 
 // unknownTimes gives each device and time off whose changed clock a read's age can rest on. It no longer

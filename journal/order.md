@@ -49,6 +49,16 @@ and a wiped owner's next write then loses.
 These are computed. Ties are likelier than in the last release, where two writes of one second tied once in a million. They need two unsaved repeats over one version, on two disks that know nothing of each other.
 An owner that finds another line under its own number signs its body again, and the other is then displaced. Until the owner meets that holder, readers can get either.
 
+One in a million cannot be had. A number must be exact in JSON, which leaves 1,048,576 for each second, and two disks that know nothing of each other can only draw.
+So a million for repeats means that each edit skips seconds. With a wipe and a start taking 3 s, the quick stories of `internal/order` gave:
+
+| Wide step | Two repeats tie | A new write ends under an earlier one, with right clocks |
+| --- | --- | --- |
+| 2,097,152 | 1 in 1,048,576 | yes, and with 8 s too |
+| 1,048,576 | 1 in 524,288 | yes |
+| 524,288 | 1 in 262,144 | no, but one quick edit skips 2 s, and a real start takes 1.7 s |
+| 262,144 | 1 in 131,072 | no |
+
 ## Descent beyond eight lines and 15 writes
 
 | Option | Why not |

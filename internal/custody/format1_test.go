@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 	"example.com/cairn/internal/writing"
@@ -92,6 +93,47 @@ func TestAResentFirstTryErasesNoEditOfAnEarlierRelease(t *testing.T) {
 			owner.expect(writing.Saved, old)
 			c.run(time.Minute)
 			c.expectConflict("2 trapped", true)
+		})
+	}
+}
+
+func TestAResentFirstTryStaysBelowAnEditThatOnlyAnOldListShowsToBeLater(t *testing.T) {
+	for _, where := range []string{"beside its backup", "after a new edit", "among strangers", "with no list left"} {
+		t.Run(where, func(t *testing.T) {
+			old, scratch := firstTry("empty", "old"), newCrew(t, 1, 2).devices[0]
+			scratch.expect(writing.Saved, old) // only to learn its mark
+
+			c := newCrew(t, 1, 2)
+			owner, backup := c.devices[0], c.devices[1]
+			head := owner.id.Seal(item.Commit{Name: "note", Version: 8, Parent: 7, Mark: 2}, []byte("2 trapped"))
+			owner.Announce(store.ListingOf(head, owner.clock()), store.Measured)
+			c.must(owner.Admit(owner.clock(), 0, head))
+			if c.run(time.Minute); where != "with no list left" {
+				entry := wire.Writer{1, 0} // the first, with no parent
+				entry.Fixed(uint64(scratch.head(0).Mark), 8)
+				backup.Store.SetNote(holding.NoteName("list/", holding.VersionID{Key: head.Key(), Version: 7}), entry)
+			}
+			if where == "among strangers" {
+				owner.wipeApart(0)
+			} else {
+				owner.wipe()
+			}
+			if c.run(10 * time.Second); where == "after a new edit" {
+				owner.save("note", "2 trapped")
+			}
+			c.await(owner.begin(old))
+			backup.island = 0
+			if c.run(time.Minute); where != "with no list left" {
+				c.expectOnTop("2 trapped")
+				owner.restart()
+				c.run(time.Minute)
+				c.expectOnTop("2 trapped")
+				return
+			}
+			c.expectConflict("2 trapped", true)
+			if top := string(owner.head(0).Body); top != "2 trapped" {
+				knownbug.Expect(t, 520, "is on top").Errorf("%q is on top", top)
+			}
 		})
 	}
 }

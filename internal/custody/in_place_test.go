@@ -77,3 +77,43 @@ func TestAnUndatedWriteGoesOverTheQueuedOneThatItWasSentOver(t *testing.T) {
 	edit.SentOver = owner.Writer.Tip("note")
 	owner.expect(writing.Saved, owner.queue(edit)())
 }
+
+func TestAWriteOverWaitingOnesThatAreDiscardedTakesTheirPlace(t *testing.T) {
+	for _, story := range []string{"in one run", "over an earlier run's version", "after a restart", "behind two", "below a later edit"} {
+		t.Run(story, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner := c.devices[0]
+			if owner.save("note", "unsearched"); story == "over an earlier run's version" {
+				owner.restart()
+			}
+			c.run(10 * time.Second)
+			waiting := []writing.Request{firstTry("empty", "a")}
+			if story == "behind two" {
+				waiting = append(waiting, keyed("1 trapped", "b"))
+			}
+			for n, r := range waiting {
+				r.SentOver = owner.Writer.Tip("note")
+				r.Ticket, _ = owner.writer().Accept(r)
+				owner.Writer.Queue(uint64(1000+n), r)
+			}
+			edit := keyed("2 trapped", "c")
+			edit.SentOver = owner.Writer.Tip("note")
+			try := owner.queue(edit)
+			for _, r := range waiting {
+				owner.Writer.Withdraw(r.IdempotencyKey, true)
+			}
+			switch c.run(time.Second); story {
+			case "after a restart":
+				owner.restart()
+			case "below a later edit":
+				owner.save("note", "all out")
+				owner.expect(writing.Unconfirmed, try())
+				return
+			}
+			owner.expect(writing.Saved, try())
+			c.run(time.Minute)
+			c.expectOnTop("2 trapped")
+			c.expectHolders(store.Displaced, "unsearched")
+		})
+	}
+}

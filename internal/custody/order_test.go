@@ -196,7 +196,7 @@ func TestAQueuedWriteFromAnEarlierRunPassesNoVersionThatItsDiskHasNotSigned(t *t
 	owner.kill()
 	owner.disk.Rollback()
 	owner.restartWithClock(time.Hour)
-	owner.expectUnconfirmed(writing.OrderUnknown, deletion())
+	owner.expectUnconfirmed(writing.Superseded, deletion())
 }
 
 func TestAnOvertakenWriteKeepsItsCondition(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -74,6 +73,44 @@ func TestAnUndatedRepeatWhoseFirstTryWasLostIsNotTooYoung(t *testing.T) {
 	c.run(20 * time.Second)
 	owner.expect(writing.Saved, repeat)
 	if late := owner.Store.Entry(0).SavedAt - sent; late > 2*time.Second && !owner.Store.Guess(0).AtLeast() {
-		knownbug.Expect(t, 511, "too young").Errorf("its age is %v too young", late)
+		t.Errorf("its age is %v too young", late)
+	}
+}
+
+func TestAnAgeIsALowerBoundOnlyIfAFirstTryMayHaveBeenLost(t *testing.T) {
+	for story, bound := range map[string]bool{
+		"direct": true, "queued": true, "refused before": true, "a creation": true,
+		"a first try": false, "its first try was met": false, "dated in the end": false, "over a version just saved": false,
+	} {
+		t.Run(story, func(t *testing.T) {
+			c := newCrew(t, 1, 2)
+			owner, write := c.devices[0], keyed("gas leak", "a")
+			if write.IfAbsent = story == "a creation"; !write.IfAbsent {
+				write.IfMatch = owner.save("note", "gate is safe")
+			}
+			if story != "over a version just saved" {
+				c.run(20 * time.Second)
+			}
+			switch story {
+			case "queued":
+				write.Ticket, _ = owner.writer().Accept(write)
+				write.Trust = owner.Writer.Withdraw("a", false).Timing.Trust // as the outbox stores it
+			case "refused before":
+				owner.refuse(write)
+			case "a first try":
+				write.First = true
+			case "its first try was met":
+				owner.refuse(firstTry("gas leak", "a"))
+			case "dated in the end":
+				write = c.repeatOf(write, owner.refuse(write))
+			}
+			owner.expect(writing.Saved, write)
+			c.run(time.Minute)
+			for n, d := range c.devices {
+				if got := d.Store.Guess(0).AtLeast(); got != bound {
+					t.Errorf("a lower bound on device %d: %v", n, got)
+				}
+			}
+		})
 	}
 }

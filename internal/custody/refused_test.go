@@ -2,11 +2,13 @@ package custody
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
 
@@ -47,7 +49,11 @@ func TestARefusedWriteThatIsSentAgainStaysBelowAnEditAfterALostDisk(t *testing.T
 				step(owner)
 			}
 			loseDisk(owner)
-			owner.expectUnconfirmed(writing.OrderUnknown, old)
+			want := writing.Superseded
+			if name == "an undated edit" { // that may itself have been sent first
+				want = writing.OrderUnknown
+			}
+			owner.expectUnconfirmed(want, old)
 			owner.expect(writing.Saved, firstTry("all out", "newest"))
 			owner.expectUnconfirmed(writing.Superseded, old)
 		})
@@ -76,8 +82,7 @@ func TestARefusedWriteIsSavedOnceIfItNamesTheEdit(t *testing.T) {
 	}
 }
 
-// With no date, it cannot be told from a new write of the wiped owner.
-func TestARefusedWriteThatIsSavedAmongStrangersIsInConflictWithAnEdit(t *testing.T) {
+func TestARefusedWriteThatIsSavedAmongStrangersEndsBelowAnEdit(t *testing.T) {
 	c, owner, old := crewWithARefusal(t)
 	owner.save("note", "2 trapped")
 	owner.wipeApart(0)
@@ -85,7 +90,8 @@ func TestARefusedWriteThatIsSavedAmongStrangersIsInConflictWithAnEdit(t *testing
 	owner.expect(writing.Saved, old)
 	c.devices[1].island = 0
 	c.run(time.Minute)
-	c.expectConflict("2 trapped", true)
+	c.expectOnTop("2 trapped")
+	c.expectConflict("empty", false)
 }
 
 func TestAnEditOutlastsARepeatAndTheDisksOfBothItsHolders(t *testing.T) {
@@ -116,4 +122,58 @@ func TestAnOwnerLearnsOfAForgottenEditThoughTheFirstMessagesAreLost(t *testing.T
 	c.lose = nil
 	c.run(30 * time.Second)
 	c.expectOnTop("three")
+}
+
+func TestARefusedWriteWithNoBaseStaysBelowWhatOvertookIt(t *testing.T) {
+	create := keyed("empty", "old")
+	create.IfAbsent = true
+	for kind, old := range map[string]writing.Request{"a creation": create, "a first try": firstTry("empty", "old")} {
+		begin := func(t *testing.T) (*crew, *member) {
+			c := newCrew(t, 1, 2)
+			owner := c.devices[0]
+			if owner.island = 1; c.await(owner.begin(old)).Reason != writing.Alone {
+				t.Fatal("it was not refused")
+			}
+			owner.island = 0
+			c.run(time.Second)
+			for n := range item.MaxPassed + 1 {
+				owner.save("note", fmt.Sprint(n))
+			}
+			owner.save("note", "2 trapped")
+			return c, owner
+		}
+		t.Run(kind+", beside the backup", func(t *testing.T) {
+			c, owner := begin(t)
+			owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+			owner.wipe()
+			c.run(time.Minute)
+			owner.expectUnconfirmed(writing.Superseded, old)
+		})
+		t.Run(kind+", among strangers", func(t *testing.T) {
+			c, owner := begin(t)
+			owner.wipeApart(0)
+			c.run(time.Minute)
+			owner.expect(writing.Saved, old)
+			c.devices[1].island = 0
+			for range 2 {
+				c.run(time.Minute)
+				c.expectOnTop("2 trapped")
+				c.expectConflict("empty", false)
+				owner.wipe()
+			}
+		})
+	}
+}
+
+func TestAFullCatalogIsNamedAsTheCauseOfARefusal(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner := c.devices[0]
+	c.run(time.Second)
+	for n := range store.MaxOwners {
+		_, err := owner.Store.Learn(store.Listing{Owner: fmt.Sprint(n), Name: "x"})
+		c.must(err)
+	}
+	if result := c.await(owner.begin(firstTry("2 trapped", "a"))); result.Outcome != writing.NotSaved || !strings.Contains(result.Cause, "catalog is full") {
+		t.Errorf("a new item gets %+v", result)
+	}
 }

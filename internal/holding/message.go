@@ -37,6 +37,8 @@ const (
 	opInStock                   // whether it stays, its room for copies, a bit for each that is pinned and for each that is a copy
 	opAskDiscards               // key and version of each hidden body: has its owner discarded it?
 	opDiscards                  // those that it has, and its signature
+	opAskListed                 // key, and a mark as the token: whose list from an earlier release has this write?
+	opListed                    // key, and the version that it made
 )
 
 // Anyone addresses a message to all who hear it.
@@ -113,6 +115,10 @@ func (h *Holder) hearFromAnyDistance(m *Heard) {
 		h.Shelf.hearAskWitness(m)
 	case opWitness:
 		h.Shelf.hearWitness(m)
+	case opAskListed:
+		h.Shelf.hearAskListed(m)
+	case opListed:
+		h.Shelf.hearListed(m)
 	case opAskDiscards:
 		h.Notices.hearAskDiscards(m)
 	case opDiscards:

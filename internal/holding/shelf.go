@@ -19,6 +19,7 @@ type Shelf struct {
 	*Device
 	Notices         *notices
 	witnesses       *witnesses
+	inquiries       map[item.Key]inquiry      // see listed.go
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
 	extra, unjudged marks  // of bodies that were handed over, see cargo.go
@@ -47,6 +48,7 @@ type record struct {
 
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
+	s.inquiries = map[item.Key]inquiry{}
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -17,6 +17,7 @@ const (
 	// TagAfterUnmarked has no value. It says that the write is later than any version without its key's hallmark:
 	// it was first sent to a device that had this key and made hallmarks, or it follows one that was.
 	TagAfterUnmarked Tag = 3
+	tagOvertaken     Tag = 4
 )
 
 // With returns e with one more field.

@@ -28,6 +28,7 @@ func (tip Tip) isOtherThan(try Try) bool {
 type Write struct {
 	Mark     item.Mark
 	Ticket   Ticket
+	Follows  *Ticket       // of the waiting write that its base stood for, if this disk met that
 	Since    time.Duration // Try.Since of its latest request in this run, or Unknown
 	Names    bool          // its condition names the tip
 	Creates  bool          // as in Try
@@ -83,6 +84,10 @@ const (
 func place(run Run, w Write, tip Tip) placing {
 	t := w.Ticket
 	if tip.Version == 0 && tip.Ticket == nil || w.Names || tip.is(t.Base) {
+		return later
+	}
+	// It is later than whatever that write was, even if that is never saved. Only a first try's number is its own.
+	if f := w.Follows; f != nil && (f.Kind == First || tip.is(f.Base)) && place(run, Write{Ticket: *f, Since: Unknown}, tip) == later {
 		return later
 	}
 	if other := tip.Ticket; other != nil {

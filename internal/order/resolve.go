@@ -71,9 +71,9 @@ func prove(run Run, lower, higher Saved) placing {
 			return unproven
 		}
 		return earlier
-	case higher.Revoked && !lower.Revoked && !lower.Inherited && !onlyRestores(lower), lower.Passes(history.MarkOf(higher.Commit)), higher.Replaced:
+	case higher.Revoked && !lower.Revoked && !lower.Inherited && !onlyRestores(lower), lower.Passes(history.MarkOf(higher.Commit)), higher.Replaced, overtook(lower, higher):
 		return later
-	case higher.IsRestored() && higher.Restore.Over == lower.Version:
+	case higher.IsRestored() && higher.Restore.Over == lower.Version, overtook(higher, lower):
 		return earlier
 	}
 	switch l, h := lower.Ticket, higher.Ticket; {
@@ -92,6 +92,9 @@ func prove(run Run, lower, higher Saved) placing {
 	}
 	return unproven
 }
+
+// overtook reports whether a version names another's write as sent before its own. One that names itself was made anew since.
+func overtook(s, other Saved) bool { return s.Overtakes(other.Mark) && !other.Overtakes(other.Mark) }
 
 // isMeasured reports whether running clocks have timed a version since its first sending.
 func isMeasured(s Saved) bool {

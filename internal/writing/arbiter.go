@@ -180,6 +180,7 @@ func (a *arbiter) decide(d *dispute) {
 	if len(saved) == 0 || a.Host.Twin() || a.writer.underWay(key) != nil || a.awaitsWitness(d) {
 		return
 	}
+	a.askLists(d)
 	decision := order.Resolve(a.writer.run, saved)
 	switch {
 	case slices.ContainsFunc(saved, func(s order.Saved) bool { return s.Version > a.Highest(key) }): // its news is on the way
@@ -222,6 +223,16 @@ func (a *arbiter) awaitsWitness(d *dispute) (waits bool) {
 	return waits
 }
 
+// askLists puts the same question to the holders of an earlier release's versions. An answer opens the dispute again.
+func (a *arbiter) askLists(d *dispute) {
+	head := a.writer.head(a.KeyOf(d.index))
+	for _, s := range d.shown {
+		if head != nil && leavesOutWrites(s.Commit) && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) {
+			a.shelf.AskListed(s.Key(), head.Mark, s.holder)
+		}
+	}
+}
+
 // atHand returns the commits of the item that are here or have been shown.
 func (a *arbiter) atHand(d *dispute) (saved []order.Saved) {
 	for _, b := range a.shelf.Of(d.index) {
@@ -255,6 +266,7 @@ func (a *arbiter) describe(s order.Saved) order.Saved {
 	if r != nil && r.version != 0 {
 		s.Ticket = &r.ticket
 	}
+	s.Commit = a.writer.withListed(s.Commit)
 	return s
 }
 

@@ -102,3 +102,17 @@ func (wr *Writer) Tip(name string) item.Version {
 	}
 	return number
 }
+
+// unsavedBase returns the ticket of the write that Tip gave as another's base, if that is above a tip and was never signed.
+func (wr *Writer) unsavedBase(w *write, t tip) (base *order.Ticket) {
+	for after := &w.ticket; after.Kind != order.First && after.Base > t.Version; after = base {
+		r := holding.First(wr.receipts.all, func(r *receipt) bool {
+			return r.key == w.key && r.version == 0 && r.ticket.Seq < after.Seq && r.ticket.Ceiling() == after.Base
+		})
+		if r == nil || r == t.receipt {
+			break
+		}
+		base = &r.ticket
+	}
+	return base
+}

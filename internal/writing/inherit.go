@@ -1,7 +1,6 @@
 package writing
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"strconv"
@@ -15,14 +14,14 @@ import (
 
 // What folders of formats 1 to 3 know of the order of writes is turned into tickets here.
 
-// Such a release noted the writes that it had met by their marks, and those that it had saved by their versions.
-const stampNotes, listNotes = "sent/", "list/"
+// Such a release noted the writes that it had met by their marks, and those that it had saved in holding.ListNotes.
+const stampNotes = "sent/"
 
 // dropOldNotes frees the log of what is no longer read. Those two stay for as long as their writes may be repeated.
 func (wr *Writer) dropOldNotes() {
 	prefixes := []string{"gap/", "cut/", "rulings/"}
 	if r := holding.First(wr.receipts.all, func(r *receipt) bool { return r.ticket.Run.ID != 0 }); r != nil && wr.Now > r.ticket.Latest+history.RepeatFor {
-		prefixes = append(prefixes, stampNotes, listNotes)
+		prefixes = append(prefixes, stampNotes, holding.ListNotes)
 	}
 	for _, prefix := range prefixes {
 		for _, name := range slices.Sorted(maps.Keys(maps.Collect(wr.Store.Notes(prefix)))) {
@@ -82,13 +81,11 @@ func (wr *Writer) hidesRepeats(t tip) bool {
 // passListed names in c the writes that an old list has below a commit.
 func (wr *Writer) passListed(c, below *item.Commit) {
 	for version := below.Parent; version != 0 && len(c.Passed) < item.MaxPassed-1; { // a full commit would ask for a witness
-		entry := wire.NewReader(wr.Store.Note(holding.NoteName(listNotes, holding.VersionID{Key: below.Key(), Version: version})))
-		entry.Uint(1 << 62) // its count
-		down, mark := item.Version(entry.Uint(uint64(version))), item.Mark(entry.Fixed(8))
-		if !entry.OK() {
+		mark, parent, listed := wr.shelf.ListEntry(holding.VersionID{Key: below.Key(), Version: version})
+		if !listed {
 			return
 		}
 		c.Pass(mark)
-		version -= cmp.Or(down, version)
+		version = parent
 	}
 }

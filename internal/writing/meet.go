@@ -165,10 +165,19 @@ func (wr *Writer) timingOf(r Request) history.Timing {
 		t.Trust = min(t.Trust, history.WallClock)
 	}
 	wentBack := r.Guessed && r.RepeatAfter <= time.Millisecond && wr.Wall.Add(ageError).Before(r.SentWall) // to before its key was made
-	if wentBack || r.Unseen > ageError {
+	if wentBack || r.Unseen > ageError || wr.mayBeOlder(r) {
 		t.Trust = history.SetBack
 	}
 	return t
+}
+
+// mayBeOlder reports whether a request may repeat one that was lost long ago, and does not say so. None is older than its base.
+func (wr *Writer) mayBeOlder(r Request) bool {
+	if r.kind() != order.Undated || r.Ticket.Seq != 0 || r.Inherited {
+		return false
+	}
+	tip := wr.tip(wr.keyOfName(r.Name))
+	return tip.Version == 0 || tip.Version != cmp.Or(r.IfMatch, r.SentOver) || tip.Guess != 0 || wr.Now > tip.At+ageError
 }
 
 // date gives a repeat the time of its first try, where the ticket tells that better than the request.
@@ -177,7 +186,7 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 	if !hadTicket || t.Kind == order.Guessed || t.Run.ID == 0 || w.sealed != nil {
 		return
 	}
-	bounded := t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError
+	bounded := t.Kind == order.Undated || t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError
 	noted := history.Timing{At: t.Sent - r.keptAge(), Trust: cmp.Or(r.Trust, history.Measured)}
 	if wr.isBlindSince(t.Run) || bounded {
 		noted.Trust = history.SetBack

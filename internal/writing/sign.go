@@ -109,6 +109,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		at, replaces := wr.tookOver()
 		c.Supplants = replaces && (w.timing.At >= at || t.verdict == order.Over && t.tip.Commit != nil && t.tip.Commit.Supplants && wr.Identity.Signed(t.tip.Commit))
 		wr.markRestored(w, &c, s.Highest)
+		wr.nameOvertaken(t, &c, parents)
 		if t := w.ticket; t.IsNewIn(t.Run) && t.Run.ID != 0 && !t.Restore || slices.ContainsFunc(parents, wr.isAfterUnmarked) {
 			c.Extra = c.Extra.With(item.TagAfterUnmarked, "")
 		}

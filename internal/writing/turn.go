@@ -28,6 +28,7 @@ type turn struct {
 	tip       tip
 	verdict   order.Verdict
 	holds     bool     // its conditions do
+	namesTip  bool     // its request says that it was made over that very one
 	unchecked bool     // it may be among forgotten writes that no commit here names
 	passed    []*write // the writes ahead of a deletion, which it spares the air
 }
@@ -43,8 +44,10 @@ func (wr *Writer) judge(w *write, over tip) turn {
 		t.verdict = order.Superseded
 	case w.sealed == nil && w.again == nil:
 		judged := w.forOrder()
+		judged.Follows = wr.unsavedBase(w, over)
 		t.holds, judged.Names = wr.meets(w, over)
-		judged.Replaced = wr.isPassed(w)
+		t.namesTip = judged.Names || w.SentOver != 0 && w.SentOver == over.Version
+		judged.Replaced = wr.isPassed(w) || !t.namesTip && wr.isOvertaken(w, over.Commit)
 		t.verdict = order.Judge(wr.run, judged, over.Tip)
 		if t.unchecked = t.verdict == order.Over && t.holds && wr.mayBeResent(w, over); t.unchecked {
 			t.verdict = order.Beside
@@ -239,9 +242,21 @@ func (wr *Writer) mayBeResent(w *write, over tip) bool {
 	if over.Commit == nil || w.IdempotencyKey == "" || w.ticket.Kind == order.Dated || w.SentOver >= over.Version || w.IfMatch != 0 || w.After != "" {
 		return false
 	}
-	forgot := wr.receipts.forgot[w.key]
-	lately := forgot != nil && wr.Now <= forgot.at+history.RepeatFor
-	return (over.Ticket == nil || lately) && wr.shelf.MissingLink(w.key) != 0 || wr.hidesRepeats(over) || lately && forgot.overUnnamed
+	return (over.Ticket == nil || wr.forgotLately(w.key) != nil) && wr.shelf.MissingLink(w.key) != 0 || wr.mayBeListed(w.key, over)
+}
+
+// forgotLately returns the last write that went over a version which this disk had not signed, while what that replaced may be repeated.
+func (wr *Writer) forgotLately(key item.Key) *receipt {
+	if r := wr.receipts.forgot[key]; r != nil && wr.Now <= r.at+history.RepeatFor {
+		return r
+	}
+	return nil
+}
+
+// mayBeListed reports whether an item has forgotten writes that only an earlier release's list names.
+func (wr *Writer) mayBeListed(key item.Key, over tip) bool {
+	forgot := wr.forgotLately(key)
+	return wr.hidesRepeats(over) || forgot != nil && forgot.overUnnamed
 }
 
 // awaitsWitness gives the holders a while to settle that.
@@ -253,5 +268,12 @@ func (wr *Writer) awaitsWitness(t turn) bool {
 		t.askedAt = wr.Now
 		wr.shelf.SeekChain(t.key)
 	}
-	return wr.Now < t.askedAt+witnessesFirst
+	waits := wr.Now < t.askedAt+witnessesFirst
+	if waits && wr.Now >= t.askListsAt && wr.mayBeListed(t.key, t.tip) {
+		t.askListsAt = wr.Now + holding.UrgentRetry
+		for _, holder := range slices.Compact([]item.DeviceID{holding.Anyone, wr.HeldOf(t.key).Partner}) {
+			wr.shelf.AskListed(t.key, t.mark(), holder)
+		}
+	}
+	return waits
 }

@@ -59,11 +59,12 @@ type write struct {
 	afterChecked item.Version // the last that has been read to see whether After names it
 	afterMatches bool
 
-	recoverBy time.Duration // until when it waits for the version that it will replace
-	hurriedTo time.Duration // until when that has been asked for
-	askedAt   time.Duration // since when it has waited for witnesses, or 0
-	behindAt  time.Duration // when it last waited for news or for that version, or 0
-	hopedAt   time.Duration // when it last had a prospect of a neighbour
+	recoverBy  time.Duration // until when it waits for the version that it will replace
+	hurriedTo  time.Duration // until when that has been asked for
+	askedAt    time.Duration // since when it has waited for witnesses, or 0
+	askListsAt time.Duration
+	behindAt   time.Duration // when it last waited for news or for that version, or 0
+	hopedAt    time.Duration // when it last had a prospect of a neighbour
 
 	placement *holding.Placement
 	sealed    *item.Sealed // nil until signed

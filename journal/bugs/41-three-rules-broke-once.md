@@ -8,4 +8,7 @@
 
 **Fix.** Those three are mended. Too few runs have followed to show that these were the causes.
 
+**Still open** after [the new order](../order.md). That removed the wait for lists, the suspected cause of `repeat-forgotten`, but a wiped owner now waits for its tip and witnesses instead.
+It changed neither levelling nor how an owner gets its items back. Without the records, none of the three is shown to be gone.
+
 **Test.** `TestPromises` applies all three rules, and no mark covers them.

@@ -9,3 +9,8 @@ folder that holds its name.
 **Not chosen.** A name in the envelope costs air in every frame, and released builds would not send it.
 
 **Test.** `TestADeviceOfAnotherFormatThatOwnsNothingCanBeFound`.
+
+## A full catalog blames the neighbours
+
+A write that the catalog could not take was refused as `no-room` with no cause, so the API said that no device in reach had room. It now names the catalog.
+`TestAFullCatalogIsNamedAsTheCauseOfARefusal` fills the table of owners to show it.

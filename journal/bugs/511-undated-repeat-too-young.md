@@ -6,6 +6,9 @@
 
 **Cause.** The request is the same as a first try, byte for byte, so no device can know its age.
 
-**Fix.** **Open.** Marking every such write as a lower bound would be true, but nearly all are first tries, and a lower bound counts for nothing in a fork. The outside checker also holds a needless lower bound against a first try. Neither was changed.
+**Fix.** Its age is marked as a lower bound, unless the disk has met a dated try of it, or its base is under 2 s old.
 
-**Test.** `TestAnUndatedRepeatWhoseFirstTryWasLostIsNotTooYoung` in `internal/custody` is expected to fail.
+**Cost.** Nearly all such requests are first tries, and get the mark too. That held the fix back at first. Their ages already proved nothing in a fork, and `Cairn-Repeat-After-Ms: 0` avoids the mark.
+The black box's rule `needless-bound` now allows it in this case.
+
+**Test.** `TestAnUndatedRepeatWhoseFirstTryWasLostIsNotTooYoung` and the test after it in `internal/custody`.

@@ -8,6 +8,10 @@
 
 **Fix.** An intact owner's next commit names the last writes of its old list. For a day, a wiped one saves a write with no base over such a commit as a conflict. A write from an old outbox is not signed again on an age that is only a lower bound.
 
-**Cost.** Both stories end as conflicts, where the last release ended with none. In the first, the older text is on top.
+That alone left the older text on top in the first story. So the wiped owner also asks the holders whether their old lists have the write. If one has, the write is refused, or the edit is signed again above it.
+The answer is unsigned, so it erases nothing.
 
-**Test.** `TestAResentFirstTryErasesNoEditOfAnEarlierRelease` in `internal/custody`. The second story was only played on real processes.
+**Open.** Old lists no longer move with a backup. If no device in reach has one, the older text ends on top, as a conflict. The second story also ends as a conflict, where the last release had none.
+A commit from after the upgrade names only the list's last 14 writes, and an older one that is resent after a loss counts as new.
+
+**Test.** `TestAResentFirstTryErasesNoEditOfAnEarlierRelease` and the test after it in `internal/custody`, whose last case is expected to fail. The second story was only played on real processes.

@@ -42,7 +42,8 @@ func TestAKeepOutlivesTheLog(t *testing.T) {
 	}
 }
 
-func TestDisplacedBodiesLeaveRoomForNewWrites(t *testing.T) {
+// They are saved work like any backup, so none may give way to a new write.
+func TestDisplacedBodiesThatFillABudgetAreKeptUntilTheyAreDiscarded(t *testing.T) {
 	t.Parallel()
 	const maps, bytes = 7, 200_000
 	sc := addNotes(crew(3), maps, bytes)
@@ -66,7 +67,16 @@ func TestDisplacedBodiesLeaveRoomForNewWrites(t *testing.T) {
 	if displaced := len(s.Status(backup).Displaced); displaced != maps {
 		t.Fatalf("%d bodies are displaced", displaced)
 	}
-	if write := s.Await(s.Write(owner, owner, maps, bytes)); write.Outcome != record.Saved {
-		knownbug.Expect(t, 66, "no-room").Errorf("a new write is refused: %s", write.WriteResult.Reason)
+	if write := s.Await(s.Write(owner, owner, maps, bytes)); write.Outcome != record.NotSaved || write.WriteResult.Reason != "no-room" {
+		t.Fatalf("a new write gets %+v", write.WriteResult)
 	}
+	displaced := s.Status(backup).Displaced
+	if here := len(s.Status(owner).Displaced); len(displaced) != maps || here != maps {
+		t.Fatalf("%d bodies are left on the backup, and %d on the owner", len(displaced), here)
+	}
+	if found, err := s.Node(owner).DiscardDisplaced(displaced[0].Owner, displaced[0].Name, displaced[0].Version); !found || err != nil {
+		t.Fatalf("discarding gave %v, %v", found, err)
+	}
+	s.RunFor(time.Minute)
+	s.Expect(s.Write(owner, owner, maps, bytes), record.Saved)
 }

@@ -1,0 +1,45 @@
+package writing
+
+import (
+	"slices"
+
+	"example.com/cairn/internal/item"
+)
+
+// A write that was refused keeps its place only on its owner's disk. So the commits that overtake it name it,
+// and its repeat stays below them after that disk is lost.
+
+// nameOvertaken names in c the unsaved writes that were sent before its own, then those that its parents name.
+func (wr *Writer) nameOvertaken(t turn, c *item.Commit, parents []*item.Commit) {
+	// A repeat that names the version which overtook it is made anew. It says so by naming itself.
+	if t.namesTip && !t.ticket.IsNewIn(wr.run) && t.tip.Commit == nil || slices.ContainsFunc(parents, func(p *item.Commit) bool { return p.Overtakes(c.Mark) }) {
+		c.Overtake(c.Mark)
+	}
+	for _, r := range slices.Backward(wr.receipts.all) {
+		if r.key == t.key && r.version == 0 && r.ending != found && wr.byName[r.name] == nil && r.ticket.Before(t.ticket) {
+			c.Overtake(r.mark())
+		}
+	}
+	for _, p := range parents {
+		for _, mark := range p.Overtaken() {
+			c.Overtake(mark)
+		}
+	}
+}
+
+// isOvertaken reports whether a commit, which may be nil, shows that a write was sent before its own.
+func (wr *Writer) isOvertaken(w *write, by *item.Commit) bool {
+	return by != nil && (wr.withListed(by).Overtakes(w.mark()) || by.Overtakes(markOf(w.name, 0))) // the second is of a request that was cut off
+}
+
+// withListed returns a commit as if it named the writes that a holder has found below it in an earlier release's list.
+// That word is unsigned, so it may rank versions, but erase none.
+func (wr *Writer) withListed(c *item.Commit) *item.Commit {
+	mark, listed := wr.shelf.ListedBelow(c)
+	if !listed {
+		return c
+	}
+	named := *c
+	named.Overtake(mark)
+	return &named
+}
