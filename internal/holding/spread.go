@@ -182,7 +182,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 func (s *spread) survey(jobs []job, peers []Peer) {
 	var bodies []store.Body
 	for _, j := range jobs {
-		if j.Step == aim.Pin || len(peers) > 0 && j.Step != aim.Move && (j.Step != aim.Third || s.burdens.silent(j.Partner)) {
+		if j.Step == aim.Pin || len(peers) > 0 && j.Step != aim.Move && (j.Step != aim.Third || s.isSilent(j.Partner)) {
 			bodies = append(bodies, j.Body)
 		}
 	}

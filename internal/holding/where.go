@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/holding/aim"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
@@ -63,7 +64,7 @@ func (s *spread) need(b store.Body) aim.Need {
 		partner, e := aim.Holder{Burden: s.burdens.air(b.Partner)}, s.Store.Entry(b.Index)
 		if s.pleas.isAskedOf(b) {
 			partner.Standing = aim.Crowded
-		} else if s.burdens.silent(b.Partner) {
+		} else if s.isSilent(b.Partner) {
 			partner.Standing = aim.Silent
 		}
 		v.Holders = append(v.Holders, partner)
@@ -72,14 +73,25 @@ func (s *spread) need(b store.Body) aim.Need {
 		} else if third != 0 {
 			v.Holders = append(v.Holders, aim.Holder{})
 		}
-		// Every catalog has a deletion whole, and a displaced body is not overheard.
 		standsIn := b.Partner == e.OwnerID && partner.Standing == aim.Silent && !s.shelf.isThird(b)
-		v.Leads = (e.OwnerID == s.Self || standsIn) && s.shelf.current(b) && !e.Deleted
+		v.Leads = (e.OwnerID == s.Self || standsIn) && s.shelf.current(b)
+		if v.Leads && e.Deleted { // every catalog has it whole
+			v.Leads, v.Air = partner.Standing == aim.Silent, 0
+		}
 	}
 	if s.surveys.findings[s.idOf(b)].holder != 0 || v.Leads && len(v.Holders) < len(holders) && (s.wasOverheard(b) || s.isCopied(b)) {
 		v.Air = 0
 	}
 	return aim.Of(v, aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)})
+}
+
+// isSilent also counts a partner that would have been given up by now, had this device run all the time.
+func (s *spread) isSilent(id item.DeviceID) bool {
+	if s.burdens.silent(id) {
+		return true
+	}
+	_, _, _, heard := s.Host.Word(id)
+	return !heard && s.Now > s.partners.get(id).heard+presumedLost
 }
 
 // wasOverheard reports whether a body has just been sent to its partner, and so to every neighbour.

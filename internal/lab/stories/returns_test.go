@@ -55,7 +55,6 @@ func TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted(t *testing.T) {
 	if holders := s.Holders(note, uint64(exported.Version)); len(holders) > 0 {
 		t.Errorf("the note's bytes still lie on devices %v", holders)
 	}
-	s.RunFor(30 * time.Minute) // of running, after which the owner counts as lost
 	s.EndTogether()
 }
 
