@@ -14,14 +14,14 @@ import (
 const (
 	// RepairWithin is how soon a version that has lost a holder must have another.
 	RepairWithin = time.Minute
-	// newsFirst is how long it waits for the news after a start, which may spare the repair. In a jam that can take minutes.
+	// newsFirst is how long it waits for the news after a start, which may spare the repair, less the air that its repairs need.
 	newsFirst = RepairWithin / 6
 
 	// Enough repairs are under way at once that the air never waits for the next handshake.
-	maxRepairsAtOnce  = 12
-	repairBytesAtOnce = 400_000
+	maxRepairsAtOnce  = 20
+	repairBytesAtOnce = 1_000_000
 	// What can wait has one part in so many, since every neighbour may have some.
-	calmPart = 2
+	calmPart = 4
 	// The air counts as idle once it has been spare for so long.
 	spareFor = 10 * time.Second
 	// Copies are pinned as thirds about this often, so that their handshakes share frames.
@@ -29,7 +29,7 @@ const (
 	// If so many peers have not overheard a body, the others are not asked.
 	triesForThird = 3
 	// smallPerRepair bodies that fit in a frame count as one: they wait for their handshakes, which share frames, and not for the air.
-	smallPerRepair = 5
+	smallPerRepair = 3
 	// repairRest keeps a body that nobody would take from holding up the others.
 	repairRest = 5 * time.Second
 	// RedirectAfter lets a transfer end that the neighbours have only just overheard.
@@ -165,12 +165,12 @@ func (s *spread) measureBacklog(jobs []job) {
 func (s *spread) waits(j job, channel Channel) bool {
 	switch {
 	case !s.Host.Level():
-		return j.Pace != aim.Due || s.Now < s.levelAt+newsFirst
+		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && !s.wasOverheard(j.Body):
+	case s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && !s.wasOverheard(j.Body):
 		return true
-	case s.wasOverheard(j.Body) && !s.isCopied(j.Body): // its pieces will soon be gone
+	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false
 	case j.Pace == aim.Idle && j.Free():
 		return channel == Taken || !s.wasOverheard(j.Body) && (s.Now < s.pinAt || s.copies(j.Body) == plenty)
@@ -357,7 +357,9 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 		}
 		b.Partner, b.PartnerDisk, b.Since = by, disk, s.Now
 		_ = s.shelf.Update(b) // after an error the next review finds it unsafe, and the same peer has it
-		s.Counters["backups_made"]++
+		if s.Counters["backups_made"]++; p.need.Free() && s.Now > b.SavedAt+overheardFor { // so nobody has overheard it
+			s.resting[attempt{s.idOf(b), aim.Third, aim.Idle, true}] = s.Now + overheardFor
+		}
 	}
 	delete(s.surveys.findings, s.idOf(p.body))
 	s.end(p)

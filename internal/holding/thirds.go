@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
 // A version's two partners count on each other, durably. Nobody counts on its third holder: when a partner
@@ -61,12 +62,18 @@ func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
-// dropThirds turns at least so many bytes of thirds into copies, largest first, and reports whether there were any.
+// dropThirds turns at least so many bytes of thirds into copies, and reports whether there were any.
+// Those of a partner that has not been heard of lately go last, since it may be lost.
 func (s *Shelf) dropThirds(bytes int64) (some bool) {
-	for _, b := range slices.Backward(s.Bodies()) {
-		if bytes > 0 && s.isThird(b) {
-			s.release(b)
-			bytes, some = bytes-int64(b.Bytes), true
+	for _, since := range []time.Duration{s.Now - nearlyInReach, wire.LongAgo} {
+		for _, b := range slices.Backward(s.Bodies()) {
+			if bytes <= 0 {
+				return some
+			}
+			if last, _, _, heard := s.Host.Word(b.Partner); s.isThird(b) && (heard && last > since || since == wire.LongAgo) {
+				s.release(b)
+				bytes, some = bytes-int64(b.Bytes), true
+			}
 		}
 	}
 	return some

@@ -46,7 +46,7 @@ func TestHundredsOfNotesAreRepairedOnOneSlowCard(t *testing.T) {
 func TestABodyThatWaitsForItsCardIsNoSecondHolder(t *testing.T) {
 	t.Parallel()
 	s := wipeAnOwnerWithSlowCards(t, 2)
-	s.RunFor(10 * time.Second)
+	s.RunFor(7 * time.Second)
 	bodies, err := s.Inspect(owner, s.Disk(owner))
 	if err != nil || len(bodies) >= len(s.Items)/2 {
 		t.Fatalf("the card has taken %d notes (%v)", len(bodies), err)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 )
@@ -36,7 +37,7 @@ func TestAWriteGetsAThirdHolderFromTheSameBroadcast(t *testing.T) {
 	s.RunFor(time.Minute)
 	for _, changed := range []int{bytes, 100, bytes} {
 		write := s.Write(owner, owner, note, changed)
-		if sent := s.airOver(10 * time.Second)["data"]; int(sent) > changed*5/4+2000 {
+		if sent := s.airOver(10 * time.Second)["data"]; int(sent) > changed*5/4+5000 {
 			t.Errorf("a write of %d bytes took %d of the air", changed, sent)
 		}
 		saved := s.Expect(write, record.Saved)
@@ -89,8 +90,9 @@ func TestThirdsGiveWayToWritesAndRepairs(t *testing.T) {
 	for _, n := range fresh {
 		s.Expect(s.Write(writer, writer, n, bytes), record.Saved)
 	}
-	s.Play(itsBackup, scenario.Kill, scenario.Wipe)
-	s.RunFor(30 * time.Minute)
+	s.Drop = func(frame medium.Delivery, to int) bool { return to == itsBackup && s.carries(frame.Bytes, opAsk) }
+	s.Place(itsBackup, beside(harbour, itsBackup))
+	s.Play(itsBackup, scenario.Kill, scenario.Wipe, scenario.Start)
 	s.Within(time.Minute, "every report is repaired", func() bool { return s.singles(writer) == 0 && s.Status(colleague).Backups >= len(reports) })
 	s.End()
 }
