@@ -27,21 +27,26 @@ type Device struct {
 	Wall           time.Time
 	wake, reviewAt time.Duration
 	running        running
+	strainedUntil  time.Duration
 	flushes        []flush // oldest first
 	effects        []Effect
 	hops           []*hop
 	Counters       map[string]uint64
 }
 
+// A card on which a flush has taken over slowFlush takes no thirds for strainedFor times as long, since writes would queue behind them.
+const slowFlush, strainedFor = 500 * time.Millisecond, 10
+
 // flush is something that waits for the disk.
 type flush struct {
+	since  time.Duration
 	ticket store.Ticket
 	then   func(error)
 }
 
 // AfterFlush has a later step go on, once all changes so far are durable or have failed.
 func (d *Device) AfterFlush(then func(error)) {
-	d.flushes = append(d.flushes, flush{d.Store.Flush(), then})
+	d.flushes = append(d.flushes, flush{d.Now, d.Store.Flush(), then})
 }
 
 // EndFlushes reports whether any had ended.
@@ -53,6 +58,9 @@ func (d *Device) EndFlushes() (ended bool) {
 			break
 		}
 		d.flushes, ended = d.flushes[1:], true
+		if took := d.Now - first.since; took > slowFlush {
+			d.strainedUntil = d.Now + min(strainedFor*took, time.Minute)
+		}
 		first.then(d.counted(err))
 		d.WakeBy(d.Now)
 	}

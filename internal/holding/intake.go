@@ -78,8 +78,8 @@ func (in *intake) hearAsk(m *Heard) {
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
 		v.insists = terms&termInsists != 0
-		if terms&termIfHeard != 0 && in.shelf.Find(id).Version == 0 && !in.Host.Overheard(id.Key, id.Version) {
-			in.refuse(v, refuseUnheard)
+		if motive == forThird && in.Now < in.strainedUntil || terms&termIfHeard != 0 && in.shelf.Find(id).Version == 0 && !in.Host.Overheard(id.Key, id.Version) {
+			in.refuse(v, refuseNotNow)
 			return
 		}
 		if why := in.refusalOf(v, id.Version); why != 0 {

@@ -55,7 +55,7 @@ const (
 	refuseNoRoom refusal = iota + 1
 	refuseSuperseded
 	refuseUnknownTicket
-	refuseUnheard // it would take a transfer
+	refuseNotNow  // as a third it would take a transfer, or a slow card's time
 	refuseLeaving // it was called safe or hears a twin, so it may soon be switched off
 )
 
@@ -344,7 +344,7 @@ func (pl *Placer) hearRefusal(p *Placement, why refusal) {
 	switch p.Ticket, p.working = 0, false; why {
 	case refuseUnknownTicket: // the peer has restarted, or its reservation ran out
 		return
-	case refuseUnheard:
+	case refuseNotNow:
 		p.sendAt = pl.Now
 	case refuseLeaving:
 		pl.partners.noteLeaving(p.peer)

@@ -356,7 +356,7 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 			s.partners.AskToCompare(b.Partner)
 		}
 		b.Partner, b.PartnerDisk, b.Since = by, disk, s.Now
-		_ = s.shelf.Update(b) // after an error the next review finds it unsafe, and the same peer has it
+		_ = s.shelf.Update(b)                                                              // after an error the next review finds it unsafe, and the same peer has it
 		if s.Counters["backups_made"]++; p.need.Free() && s.Now > b.SavedAt+overheardFor { // so nobody has overheard it
 			s.resting[attempt{s.idOf(b), aim.Third, aim.Idle, true}] = s.Now + overheardFor
 		}

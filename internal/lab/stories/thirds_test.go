@@ -139,3 +139,18 @@ func TestShortRunsAddUpToHalfAnHourOfSilence(t *testing.T) {
 	}
 	s.End()
 }
+
+func TestASlowCardTakesNoThirdsWhileItHasWrites(t *testing.T) {
+	t.Parallel()
+	sc := unwritten(addNotes(crew(3), 20, 200))
+	sc.SyncMs = 300
+	s := begin(t, sc)
+	for n := range sc.Items {
+		s.Expect(s.Write(owner, owner, n, 200), record.Saved)
+	}
+	if made := s.Counters()["thirds_made"]; made > 10 {
+		t.Errorf("%d thirds were synced among the writes", made)
+	}
+	s.Within(20*time.Minute, "each has its third", func() bool { return s.backupsOn(backup, colleague) == 2*len(sc.Items) })
+	s.End()
+}
