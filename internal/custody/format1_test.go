@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/knownbug"
@@ -135,5 +136,36 @@ func TestAResentFirstTryStaysBelowAnEditThatOnlyAnOldListShowsToBeLater(t *testi
 				knownbug.Expect(t, 520, "is on top").Errorf("%q is on top", top)
 			}
 		})
+	}
+}
+
+func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *testing.T) {
+	for _, edits := range []int{1, 3, 2 * item.MaxPassed} {
+		const listed = 2 * item.MaxPassed
+		old, scratch := firstTry("empty", "old"), newCrew(t, 1, 2).devices[0]
+		scratch.expect(writing.Saved, old) // only to learn its mark
+
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		head := owner.id.Seal(item.Commit{Name: "note", Version: listed + 1, Parent: listed, Mark: 2}, []byte("1 trapped"))
+		owner.Announce(store.ListingOf(head, owner.clock()-2*history.RepeatFor), store.Measured) // it has no receipt here
+		c.must(owner.Admit(owner.clock(), 0, head))
+		for n := range uint64(listed) {
+			entry := wire.Writer{1, byte(min(n, 1))}
+			entry.Fixed(uint64(scratch.head(0).Mark)+n, 8)
+			for _, d := range c.devices {
+				d.Store.SetNote(holding.NoteName("list/", holding.VersionID{Key: head.Key(), Version: item.Version(n + 1)}), entry)
+			}
+		}
+		c.run(time.Minute)
+		for n := range edits {
+			owner.expect(writing.Saved, firstTry("2 trapped", strconv.Itoa(n)))
+		}
+		if c.run(time.Minute); owner.Displaced(head.Key()) != 0 {
+			t.Error("an edit is displaced, though no disk was lost")
+		}
+		owner.wipe()
+		c.run(10 * time.Second)
+		owner.expectUnconfirmed(writing.Superseded, old)
 	}
 }

@@ -18,6 +18,8 @@ const (
 	// it was first sent to a device that had this key and made hallmarks, or it follows one that was.
 	TagAfterUnmarked Tag = 3
 	tagOvertaken     Tag = 4
+	// TagListed has no value. It says that an earlier release's list has writes below the commit for which it had no room.
+	TagListed Tag = 5
 )
 
 // With returns e with one more field.

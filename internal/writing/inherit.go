@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
@@ -78,14 +79,40 @@ func (wr *Writer) hidesRepeats(t tip) bool {
 	return leavesOutWrites(t.Commit) && wr.Now <= t.At+history.RepeatFor && !slices.ContainsFunc(wr.receipts.all, func(r *receipt) bool { return r.version == t.Version })
 }
 
-// passListed names in c the writes that an old list has below a commit.
-func (wr *Writer) passListed(c, below *item.Commit) {
-	for version := below.Parent; version != 0 && len(c.Passed) < item.MaxPassed-1; { // a full commit would ask for a witness
-		mark, parent, listed := wr.shelf.ListEntry(holding.VersionID{Key: below.Key(), Version: version})
-		if !listed {
-			return
+// followsListed reports whether a tip is so close above an earlier release's list that a write which only that names can still be sent again.
+func (wr *Writer) followsListed(key item.Key, t tip) bool {
+	const within = item.Version(2*history.RepeatFor/time.Second) << item.VersionRandomBits // a day to spare for the clock
+	first := wr.shelf.FirstAboveList(key)
+	forgotten := first != nil && wr.receipts.byVersion[holding.VersionID{Key: key, Version: first.Version}] == nil
+	return forgotten && t.Version <= first.Version+within && wr.Now <= t.At+history.RepeatFor
+}
+
+// passParents names in c the writes of its parents, and then those that an old list has below them.
+func (wr *Writer) passParents(c *item.Commit, parents []*item.Commit) {
+	const room = item.MaxPassed - 1 // a full commit would ask for a witness
+	if len(parents) == 0 {
+		return
+	}
+	var listed []item.Mark
+	below := parents[len(parents)-1]
+	for version := below.Parent; version != 0 && len(listed) <= room; {
+		mark, parent, found := wr.shelf.ListEntry(holding.VersionID{Key: below.Key(), Version: version})
+		if !found {
+			break
 		}
-		c.Pass(mark)
-		version = parent
+		listed, version = append(listed, mark), parent
+	}
+	if len(listed) > 0 && len(c.Passed)+len(parents)+len(below.Passed)+len(listed) > room {
+		passed := c.Passed // these take what room is left, so they come after the tag
+		c.Passed, c.Extra = nil, c.Extra.With(item.TagListed, "")
+		for _, mark := range passed {
+			c.Pass(item.Mark(mark))
+		}
+	}
+	order.Pass(c, parents...)
+	for _, mark := range listed {
+		if len(c.Passed) < room {
+			c.Pass(mark)
+		}
 	}
 }

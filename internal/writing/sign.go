@@ -125,9 +125,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 	for _, p := range slices.Backward(t.passed[max(len(t.passed)+1-item.MaxPassed, 0):]) { // the saved parent's links the chain of witnesses
 		c.Pass(p.mark())
 	}
-	if order.Pass(&c, parents...); len(parents) > 0 {
-		wr.passListed(&c, parents[len(parents)-1])
-	}
+	wr.passParents(&c, parents)
 	return c
 }
 

@@ -256,7 +256,7 @@ func (wr *Writer) forgotLately(key item.Key) *receipt {
 // mayBeListed reports whether an item has forgotten writes that only an earlier release's list names.
 func (wr *Writer) mayBeListed(key item.Key, over tip) bool {
 	forgot := wr.forgotLately(key)
-	return wr.hidesRepeats(over) || forgot != nil && forgot.overUnnamed
+	return wr.hidesRepeats(over) || forgot != nil && forgot.overUnnamed || (over.Ticket == nil || forgot != nil) && wr.followsListed(key, over)
 }
 
 // awaitsWitness gives the holders a while to settle that.
