@@ -177,3 +177,14 @@ func TestAFullCatalogIsNamedAsTheCauseOfARefusal(t *testing.T) {
 		t.Errorf("a new item gets %+v", result)
 	}
 }
+
+func TestAnUndatedCreationPassesNoDeletionAboveItsBase(t *testing.T) {
+	c := newCrew(t, 1, 2)
+	owner, old, fresh := c.devices[0], keyed("empty", "old"), keyed("2 trapped", "new")
+	for _, create := range []*writing.Request{&old, &fresh} {
+		owner.save("note", "unsearched")
+		create.IfAbsent, create.SentOver = true, owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true}).Version
+	}
+	owner.expect(writing.Unconfirmed, old)
+	owner.expect(writing.Saved, fresh)
+}

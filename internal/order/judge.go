@@ -98,9 +98,9 @@ func place(run Run, w Write, tip Tip) placing {
 			return earlier
 		}
 	}
-	// An undated write says nothing but its condition, which holds over a deletion that came before the owner met it.
+	// With no lower base, an undated write says nothing but its condition, which holds over a deletion that came before the owner met it.
 	cameBefore := tip.Ticket == nil && tip.Commit != nil || tip.Ticket != nil && tip.Ticket.Seq < t.Seq
-	if w.Creates && tip.Deleted && t.Kind == Undated && t.Run == run && cameBefore {
+	if w.Creates && tip.Deleted && t.Kind == Undated && t.Run == run && cameBefore && (t.Base == 0 || t.Base > tip.Version) {
 		return later
 	}
 	if t.Run == run {
