@@ -317,3 +317,70 @@ A model that wrote none of the changes read every changed line of existing tests
 | `TestPromises` was marked for bug 393 | Looser: the mark lets any one last read end as `channel-busy`. It went with the fix, and came back when that was taken out |
 | the test of bug 381 has moved to `passed_test.go`; those of bug 323 share their set-up | Stricter, and as strict: the first has lost its mark and gained five cases |
 | the lab notes the origin of the folders that it fills | Rightly corrected: a node does the same on a new folder, and no rule changed |
+
+## The eighth review
+
+A model that wrote none of the changes read every changed or deleted line of a test, checker or simulator from d3c70b5 to c4b9392, and the five adapted fault scripts.
+The radio model, the scenarios and the timeline are unchanged. Of the 125 test names that are gone, each has a successor, went with the inquiry, lists, stamps, rulings or replaced bodies, or is named below.
+The same model fixed bugs 550 to 554, and no other has checked those fixes.
+
+### Lost or eased, and restored
+
+| What had gone | Once it was back |
+| --- | --- |
+| Three tests of short pauses, second pauses and hang-ups over TLS | Bugs [550](bugs/550-cancelled-write-dated-by-its-cancel.md) and [551](bugs/551-second-pause-hides-the-first.md) |
+| A client that sends one request again unchanged. Bare keys now get 428, so a `naming` client plays that part in the stories | Bug [552](bugs/552-saved-write-called-not-saved.md) |
+| The forks with restores and revoked keys, and the ends of the range of numbers: now `order/resolve_test.go` | Bug [554](bugs/554-restore-above-a-later-edit.md) |
+| `TestADeviceReturnsAfterAWeekWithANoteThatWasDeleted` was given 30 more minutes | It failed on seeds 1 to 3, until holding was changed |
+| Undated repeats ended a story at their first 428. They are again followed for a minute, and until they are settled | Passed |
+| The spare that has missed a repeat's base; refused writes after a lost disk; lost messages after a meeting; 300 discards | Passed |
+| The outbox: four stories, the reasons of two refusals, a cut upload, that a damaged write is not published, and 170 of 200 seeds | Passed |
+| The API: that an abandoned write is noted, and is not queued either | Passed |
+| The black box excused every later conflict of an item whose writes had shared a pause. It now excuses only those writes' versions | Passed, on two recorded runs |
+
+### Still looser
+
+| Test or rule | What now passes | Why it stays |
+| --- | --- | --- |
+| `not-erased` in `lab/check` | After a lost disk, a write with no base over more than 15 versions leaves the body as a conflict, even under a deletion. d3c70b5 erased it. **Eased after seed 1890 had failed** | It may be a resent first try. It is counted, and every final reader must be told |
+| `needless-bound` in the black box | A lower bound for a write that waited out a pause, which used to get 429: 14 and 44 reads in the two runs. Also for an undated key with a condition | No device can know those ages. `bound-too-high` still holds them |
+| `unconfirmed-dropped` | The undated repeat of a refused write, sent to a lone owner after a restart, gets 504 and is not saved: 2 cases in those runs. d3c70b5 gave 504 too, but then saved it by itself | Only a signed write is promised to go on |
+| `saved-twice`, `repeat-forgotten` | A second save, below any edit, within 10 s of a holder's joining the island | The inquiry is gone. Neither run needed it |
+| `falsely-displaced`, `not-erased` | A conflict between two writes that waited out one pause | Bug 405. Neither run needed it |
+| `wrong-age`, `needless-bound` | A changed clock counts from a write's first try, even a refused one | Its age now does. Neither run needed it |
+| Forks with a restore that is signed again, or that an earlier release numbered by the clock | The earlier text on top, as a conflict. d3c70b5 had them right | No guess undoes a second signing |
+| `TestAFirstTryFromAPauseMovesItsRepeatBackHoweverItIsRead` | The first try is read at once, where it was 0.5 s late | Only bare keys were held back for it |
+| `TestALateTryStaysBelowADeletionOfNoVersionAfterARestart` | The outbox lists a wait of 3.2 s for one of 12.4 s, if only a direct repeat brought the date | Direct writes do not pass the outbox. The order is right |
+| The model of order | It has no planted bugs of its own, where the old one had 15. It leaves out first tries that are resent to a new disk. Nothing asks that 10,000 edits in one second stay level with the clock | `lab/check` plants bugs in the same code. Steps allow 20 edits a second |
+| A slow card in the simulator | Files that are synced at once cost at most three syncs. Bug 286's story passes only so | It holds on ext4 with syncs of 250 ms: a real wiped owner had the files of its 400 notes after 28 s, and after 133 s at d3c70b5. One run each. Other file systems were not tried |
+| Six tests of copies and released backups | They keep the device under test from being a third holder. Five more count three holders | Their other assertions are unchanged |
+| `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` | Deleted: a third holder is made beside strangers too | Its rank is still tested |
+
+**One kind of client ends worse.** One that resent a bare key unchanged was safe over a lost disk. If it now adds a constant `Cairn-Repeat-After-Ms: 0`, its repeat can end above a later edit, as it did with that header at d3c70b5.
+Eleven stories failed when they were played so, before witnesses went with backups. With `Cairn-Sent-Over` in its place all pass.
+
+### Marked tests that were closed without a fix
+
+Each now asserts the safe behaviour, and its bug is stated as a limit. None would pass in its old form.
+
+| Bug | The test now |
+| --- | --- |
+| 191, 323 | allows the earlier text on top, if it is flagged as a conflict |
+| 142 | allows a check that is too late, if it is marked as a lower bound |
+| 10 | counts the minute from when a frame can cross |
+| 49 | requires that a last copy in doubt is sent, and never served. Promise 4 said that it is not sent |
+| 155 | allows the page to go back at an address that is typed afresh. Promise 3 made no such exception |
+| 53 | lets a wiped device hear a finder, and requires that a deletion from before the revocation erases |
+| 66 | requires the refusal that it had called a bug |
+| 60, 168 | is deleted |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Every excuse for undated repeats, and the marks of bugs 52, 67, 270, 302, 328, 350, 393, 396 and 401 | Gone, so stricter |
+| `conflict-untold`, `needless-conflict` | New rules |
+| Bug 408's seed passes unmarked | It shows little, since the seed now plays another story |
+| Three stories of doubt drop tallies too; two hosts' fakes are silent in full; a notice may be 3 bytes longer | As strict: each still makes the state that it tests |
+| Four scripts date their first tries, and one restarts its node to read the bad sector | As strict: no verdict changed |
+| Slow tests have left the quick suite | CI still plays them, on every seed |
