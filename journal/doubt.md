@@ -1,5 +1,7 @@
 # What a device doubts, and how news is paced
 
+[Bug 421](bugs/421-islands-refuse-current-copies.md) tells how the present rule came of this one.
+
 ## One radio stopped an island
 
 A device that has lacked a neighbour's news for 40 s stops serving, and its alarm stops all who have the same catalog. A radio that sends but cannot hear, and

@@ -17,8 +17,7 @@ const (
 	// An origin stands by its last renewal for so long. By then another's has come, if the alarm has a second cause.
 	renewalLasts = alarmStep * 3 / 2
 	// Without an all-clear, others stand by it for alarmLasts, so that a few lost frames do not lift the doubt.
-	// It lasts mendedLasts beyond late news that may have answered it.
-	alarmLasts, mendedLasts = 24 * time.Second, 12 * time.Second
+	alarmLasts = 24 * time.Second
 	// Nothing is told of a renewal that is older than maxRenewalAge.
 	maxRenewalAge, renewalUnit = 30 * time.Second, time.Second / 8
 )
@@ -52,12 +51,6 @@ func (a *alarm) standing(now time.Duration) (doubted owners) {
 	return doubted
 }
 
-func (a *alarm) endBy(at time.Duration) {
-	for lot := range a.standing(at).each {
-		a.byLot[lot].until = at
-	}
-}
-
 // renewals is an alarm or an all-clear as it travels.
 type renewals struct {
 	owners owners
@@ -67,14 +60,22 @@ type renewals struct {
 func (a *alarm) write(now time.Duration, w *wire.Writer, of owners) {
 	of.write(w)
 	for lot := range of.each {
-		w.Byte(byte((now - a.byLot[lot].renewedAt + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
+		writeRenewal(now, w, a.byLot[lot].renewedAt)
 	}
+}
+
+func writeRenewal(now time.Duration, w *wire.Writer, at time.Duration) {
+	w.Byte(byte((now - at + renewalUnit - 1) / renewalUnit)) // rounded up, or it would grow younger as it goes round
+}
+
+func readRenewal(now time.Duration, r *wire.Reader) time.Duration {
+	return now - time.Duration(r.Byte())*renewalUnit
 }
 
 func readRenewals(now time.Duration, r *wire.Reader) *renewals {
 	rs := &renewals{owners: readOwners(r)}
 	for lot := range rs.owners.each {
-		rs.at[lot] = now - time.Duration(r.Byte())*renewalUnit
+		rs.at[lot] = readRenewal(now, r)
 	}
 	return rs
 }
@@ -143,9 +144,13 @@ func (n *News) lacksTheSame(now time.Duration, theirs *state) bool {
 	return includes && !slices.ContainsFunc(missed, func(c change) bool { return now > n.Store.Entry(c.index).SavedAt+freshFor })
 }
 
+func (n *News) takeAlarm(now time.Duration, lot int, renewedAt time.Duration) {
+	n.alarm.renew(lot, lotAlarm{renewedAt: renewedAt, takenAt: now, until: now + alarmLasts})
+}
+
 func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised *renewals) {
 	for lot := range raised.owners.each {
-		n.alarm.renew(lot, lotAlarm{renewedAt: raised.at[lot], takenAt: now, until: now + alarmLasts})
+		n.takeAlarm(now, lot, raised.at[lot])
 	}
 	if n.Links.Good().Without(n.Links.Covered(from)).Empty() {
 		n.alarm.tellings = 0

@@ -171,6 +171,8 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
 	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && !n.Links.Steady(l)
+	// Without positions, a link that interference spoils at both ends looks like a long one. So any counts that is worth asking over.
+	sound := n.sound(l) || !l.Located && now < g.heardAt+silentAfter && l.Quality() >= usableLink
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
@@ -180,14 +182,14 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 		}
 	// A neighbour with less may yet have something that this device lacks. But it may also be a recording.
 	// To disprove that takes frames both ways within a second, for which a smothered one cannot wait.
-	case (near || n.sound(l)) && live || smothered:
+	case (near || sound) && live || smothered:
 		if !g.credible && !near {
 			g.excuse(now - credibleFor) // it has only just begun to carry frames, and will now carry the news
 		}
 		if g.credible, g.soundAt, g.live = true, now, g.live || live; smothered && !g.smothered {
 			g.smothered, g.firstHeard = true, firstHeard
 		}
-	case regard.At > 0 && !regard.Well && !n.sound(l) && (!g.credible || now > g.soundAt+credibleFor):
+	case regard.At > 0 && !regard.Well && !sound && (!g.credible || now > g.soundAt+credibleFor):
 		g.excuse(regard.At)
 	}
 }

@@ -39,6 +39,9 @@ type gap struct {
 	lead   uint64
 	leadAt time.Duration
 	late   []lateVersion // of the neighbour's, that were lacking here
+	// Of its last beacon.
+	alarm    quotedAlarm
+	doubting bool
 	evidence
 }
 

@@ -20,11 +20,33 @@ const (
 
 // quote is the state of a device whose news the sender has long been waiting for.
 type quote struct {
-	peer    item.DeviceID
-	theirs  state
-	owners  owners // whose news that may be
-	since   time.Duration
-	heardAt time.Duration // when a neighbour of that device last quoted it, so that it cannot go round for ever
+	peer     item.DeviceID
+	theirs   state
+	owners   owners // whose news that may be
+	since    time.Duration
+	heardAt  time.Duration // when a neighbour of that device last quoted it, so that it cannot go round for ever
+	alarm    quotedAlarm
+	doubting bool
+}
+
+// quotedAlarm is the latest of a device's alarm.
+type quotedAlarm struct {
+	owners    owners
+	renewedAt time.Duration
+}
+
+// quoted gives no lot a later renewal than its own, or one could keep another going round.
+func (rs *renewals) quoted() quotedAlarm {
+	latest, q := wire.LongAgo, quotedAlarm{renewedAt: wire.Never}
+	for lot := range rs.owners.each {
+		latest = max(latest, rs.at[lot])
+	}
+	for lot := range rs.owners.each {
+		if rs.at[lot] > latest-2*alarmStep {
+			q = quotedAlarm{q.owners | 1<<lot, min(q.renewedAt, rs.at[lot])}
+		}
+	}
+	return q
 }
 
 // hearsay is a gap to a device that is known only from quotes.
@@ -36,16 +58,8 @@ type hearsay struct {
 	clearAt time.Duration // of that one
 }
 
-// quotes returns one for each side of this device, and those of others that it cannot explain while it is behind itself.
+// quotes returns one for each side of this device, and those of others that it cannot explain while it or a second neighbour is behind too.
 func (n *News) quotes(now time.Duration) (quotes []quote) {
-	add := func(q quote) {
-		beside := func(other quote) bool {
-			return other.peer == q.peer || other.theirs.fingerprint() == q.theirs.fingerprint() || n.Links.Linked(other.peer, q.peer)
-		}
-		if !slices.ContainsFunc(quotes, beside) {
-			quotes = append(quotes, q)
-		}
-	}
 	// One that surely has more speaks best for its side.
 	for _, sure := range []bool{true, false} {
 		for _, g := range n.gaps.list {
@@ -53,14 +67,21 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 			if n.order.copied {
 				since = min(since, n.metAt(now, g.peer)) // it keeps no gap to one that has copied less
 			}
-			if g.counts && g.live && !g.theirs.copied && g.theirs.mass > n.order.mass == sure && n.heard(now, g) && now > since+quoteAfter {
-				add(quote{g.peer, g.theirs, n.quotedOwners(now, g), since, now})
+			stuck := g.counts && g.live && !g.theirs.copied && now > since+quoteAfter && n.heard(now, g)
+			beside := func(q quote) bool {
+				return (q.sameAs(&g.theirs) || n.Links.Linked(q.peer, g.peer)) && g.alarm.owners&^q.alarm.owners == 0
+			}
+			if stuck && g.theirs.mass > n.order.mass == sure && !slices.ContainsFunc(quotes, beside) {
+				// Whoever lacks news of the other owners has a gap to this device.
+				quotes = append(quotes, quote{g.peer, g.theirs, ^g.agreed.since(now - doubtAfter), since, now, g.alarm, g.doubting})
 			}
 		}
 	}
 	for _, h := range n.gaps.hearsays {
-		if h.clearAt < h.heardAt && now < h.heardAt+mendedLasts && n.verdict.overdue != 0 {
-			add(h.quote)
+		elsewhere := func(other *hearsay) bool { return other.via != h.via }
+		told := slices.ContainsFunc(quotes, func(q quote) bool { return q.sameAs(&h.theirs) })
+		if h.clearAt < h.heardAt && now < h.heardAt+alarmLasts && !told && (n.verdict.overdue|n.verdict.doubted != 0 || slices.ContainsFunc(n.gaps.hearsays, elsewhere)) {
+			quotes = append(quotes, h.quote)
 		}
 	}
 	// In a jam they take turns. It takes many devices to make one, so this is hardly the only way between two sides.
@@ -71,45 +92,62 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 	return quotes[:min(len(quotes), most)]
 }
 
-// quotedOwners leaves out those whose news this device has. Whoever lacks it has a gap to this device, unless that is still filling its catalog.
-func (n *News) quotedOwners(now time.Duration, g *gap) owners {
-	if n.order.copied {
-		return allOwners
-	}
-	return ^g.agreed.since(now - doubtAfter)
-}
+func (q *quote) sameAs(s *state) bool { return q.theirs.fingerprint() == s.fingerprint() }
 
 func writeQuotes(now time.Duration, w *wire.Writer, quotes []quote) {
 	w.Uint(uint64(len(quotes)))
 	for _, q := range quotes {
 		w.Fixed(uint64(q.peer), 4)
 		q.theirs.write(w, q.theirs.bytes)
+		w.Byte(byte(b2i(q.doubting)))
 		q.owners.write(w)
 		w.Age(min(now-q.since, maxClaim), time.Second)
 		w.Age(now-q.heardAt+time.Second, time.Second) // rounded up
+		if a := q.alarm; a.owners == 0 || now > a.renewedAt+maxRenewalAge {
+			owners(0).write(w)
+		} else {
+			a.owners.write(w)
+			writeRenewal(now, w, a.renewedAt)
+		}
 	}
 }
 
 func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
 	for range r.Uint(maxQuoted) {
-		quotes = append(quotes, quote{item.DeviceID(r.Fixed(4)), readState(r), readOwners(r), now - readWaited(r), now - readWaited(r)})
+		q := quote{peer: item.DeviceID(r.Fixed(4)), theirs: readState(r)}
+		q.doubting, q.owners = r.Byte() != 0, readOwners(r)
+		q.since, q.heardAt = now-readWaited(r), now-readWaited(r)
+		if q.alarm.owners = readOwners(r); q.alarm.owners != 0 {
+			q.alarm.renewedAt = readRenewal(now, r)
+		}
+		quotes = append(quotes, q)
 	}
 	return quotes
 }
 
-// hearQuotes takes those of a neighbour whose alarm this device would not take up. A good neighbour speaks for itself.
-func (n *News) hearQuotes(now time.Duration, from item.DeviceID, quotes []quote) {
+// hearQuotes takes those of a neighbour that has no alarm for this device. A good neighbour speaks for itself.
+func (n *News) hearQuotes(now time.Duration, from item.DeviceID, copied bool, quotes []quote) {
 	for _, q := range quotes {
 		if q.peer == n.self || n.Links.Linked(n.self, q.peer) {
 			continue
 		}
-		q.since = max(q.since, n.metAt(now, from))
-		if h := n.hearsayOf(q.peer); h != nil && q.heardAt > h.heardAt {
-			if n.reviewHearsay(h); h.clearAt == h.heardAt {
-				h.firstAt = now
+		// Across an empty relay, nothing can show that the quoted device waits only for what this one has.
+		if q.alarm.owners != 0 && (copied || q.theirs.mass > n.order.mass || n.lacksTheSame(now, &q.theirs)) {
+			for lot := range q.alarm.owners.each {
+				n.takeAlarm(now, lot, q.alarm.renewedAt)
 			}
-			q.since = max(q.since, h.clearAt)
-			h.quote, h.via, h.heldAt = q, from, q.heardAt
+		}
+		if q.since = max(q.since, n.metAt(now, from)); copied {
+			q.owners = allOwners // there is no gap to that neighbour
+		}
+		if h := n.hearsayOf(q.peer); h != nil && q.heardAt > h.heardAt {
+			// What a device in doubt has got may have been long on its way, and begins no new clock.
+			if n.reviewHearsay(h); !q.doubting || q.theirs.mass <= n.order.mass {
+				if q.since = max(q.since, h.clearAt); h.clearAt == h.heardAt {
+					h.firstAt = now
+				}
+			}
+			h.quote, h.via, h.heldAt = q, from, now
 		}
 	}
 }
@@ -151,7 +189,7 @@ func (n *News) reviewHearsay(h *hearsay) {
 
 // unexplained reports whether the flood has had time to explain a quoted state, and has not.
 func (n *News) unexplained(now time.Duration, h *hearsay) bool {
-	return h.clearAt < h.heardAt && h.owners != 0 && now > h.firstAt+silentAfter && !n.mayBeAnswered(&h.theirs, h.heardAt)
+	return h.clearAt < h.heardAt && h.owners != 0 && now > h.firstAt+silentAfter
 }
 
 // weighHearsays counts those that are unexplained as gaps.
@@ -165,7 +203,7 @@ func (n *News) weighHearsays(now time.Duration, v *verdict) {
 		if v.behindFor = max(v.behindFor, age); age <= doubtAfter {
 			continue
 		}
-		if v.doubted |= h.owners; now < h.heldAt+mendedLasts {
+		if v.doubted |= h.owners; now < h.heldAt+alarmLasts/2 && !n.mayBeAnswered(&h.theirs, h.heardAt) {
 			n.raise(now, h.owners, renewalLasts)
 		}
 	}

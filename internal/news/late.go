@@ -19,6 +19,8 @@ const (
 	maxLate = 16
 	// A version that comes lateAfter its saving may be what an alarm is about. A witness is named for as long.
 	lateAfter = 20 * time.Second
+	// followsWithin is the longest pause in a backlog.
+	followsWithin = 12 * time.Second
 )
 
 // arrival says when a version came here, and since when it had been in the island.
@@ -62,7 +64,7 @@ func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 
 // noteArrival follows a version that a neighbour's notice has brought.
 func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index, v *notice, backlog bool) {
-	if !v.old(now) || !n.start.level {
+	if !v.old(now) {
 		return
 	}
 	a, t := arrival{now, now}, &n.lateness
@@ -86,7 +88,7 @@ func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index,
 }
 
 func (t *lateness) doubted(now time.Duration) owners {
-	if now >= t.warnedAt+mendedLasts {
+	if now >= t.warnedAt+followsWithin {
 		return 0
 	}
 	return t.owners
@@ -104,14 +106,14 @@ func (t *lateness) waited(now time.Duration, i store.Index) time.Duration {
 // age returns how late the news is that is still coming in. A device that keeps up with its
 // neighbour has no lasting gap, though both are far behind the source of a backlog.
 func (t *lateness) age(now time.Duration) time.Duration {
-	if now >= t.last.at+mendedLasts {
+	if now >= t.last.at+followsWithin {
 		return 0
 	}
 	return t.last.at - t.last.since
 }
 
 func (t *lateness) sweep(now time.Duration) {
-	if now > t.sweptAt+mendedLasts {
+	if now > t.sweptAt+followsWithin {
 		t.sweptAt = now
 		maps.DeleteFunc(t.arrivals, func(_ store.Index, a arrival) bool { return now > a.at+maxClaim })
 	}

@@ -210,3 +210,19 @@ func TestDoubtDoesNotWaitForADrownedNeighbourToProveItselfLive(t *testing.T) {
 		}
 	}
 }
+
+// Nothing reaches the two empty devices, and the one between them has the reader's own catalog.
+func TestAnAlarmCrossesEmptyRelaysWithALevelDeviceBetweenThem(t *testing.T) {
+	for seed := range uint64(30) {
+		edited := append(catalogOf(10), listing(3, 600))
+		a := newAir(t, seed, edited, edited, nil, catalogOf(10), catalogOf(10), nil, catalogOf(10), catalogOf(10))
+		a.loss, a.blocked = 0.1, func(from, to int, kind wire.Kind) bool {
+			return inChain(from, to, kind) || (to == 2 || to == 5) && kind == wire.Notices
+		}
+		if a.runFor(59 * time.Second); !a.devices[7].Doubts(owner.DeviceID) {
+			t.Fatalf("seed %d: after a minute the last would still serve", seed)
+		}
+		a.blocked = inChain
+		a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
+	}
+}

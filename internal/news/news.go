@@ -166,7 +166,6 @@ func (n *News) rose(now time.Duration, i store.Index, guess store.Guess, with la
 	n.count++
 	if now > e.SavedAt+lateAfter {
 		n.mendedAt = now
-		n.alarm.endBy(now + mendedLasts)
 	}
 	n.order.raise(i, e)
 	n.insist(now, i)

@@ -14,6 +14,7 @@ import (
 const (
 	hasHails = 1 << iota
 	isCatchingUp
+	isStarting
 	hasWitness
 	hasDoubt
 	hasAlarm
@@ -57,9 +58,8 @@ func (n *News) SendLevel(now time.Duration) {
 	if late := n.witness(now); rides(hasWitness, late.waited > 0) {
 		late.write(&riders)
 	}
-	if n.toldDoubted = n.doubtedNow(now); rides(hasDoubt, !n.start.level) {
-		allOwners.write(&riders) // it has forgotten what it doubted before its start
-	} else if rides(hasDoubt, n.toldDoubted != 0) {
+	rides(isStarting, !n.start.level)
+	if n.toldDoubted = n.doubtedNow(now); rides(hasDoubt, n.toldDoubted != 0) {
 		n.toldDoubted.write(&riders)
 	}
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
@@ -106,7 +106,7 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	var (
 		hailed  hail
 		late    witness
-		raised  *renewals
+		raised  renewals
 		quotes  []quote
 		tallied *tally
 	)
@@ -116,11 +116,14 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if head&hasWitness != 0 {
 		late = readWitness(r)
 	}
-	if theirs.undoubted = allOwners; head&hasDoubt != 0 {
-		theirs.undoubted = ^readOwners(r)
+	if head&isStarting == 0 { // or it has forgotten what it doubted
+		theirs.undoubted = allOwners
+	}
+	if head&hasDoubt != 0 {
+		theirs.undoubted &^= readOwners(r)
 	}
 	if head&hasAlarm != 0 {
-		raised = readRenewals(now, r)
+		raised = *readRenewals(now, r)
 	}
 	if head&hasAllClear != 0 {
 		theirs.cleared = n.alarm.answeredBy(readRenewals(now, r))
@@ -151,12 +154,15 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	n.hearHail(now, from, hailed)
 	n.hearWitness(now, from, late)
 	n.hearTally(now, from, tallied)
+	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) {
+		g.alarm, g.doubting = raised.quoted(), head&hasDoubt != 0
+	}
 	switch {
 	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):
-	case !n.lacksTheSame(now, &theirs):
-		n.hearQuotes(now, from, quotes)
-	case raised != nil:
-		n.hearAlarm(now, from, raised)
+	case head&hasAlarm != 0 && n.lacksTheSame(now, &theirs):
+		n.hearAlarm(now, from, &raised)
+	case head&hasDoubt != 0 || !n.lacksTheSame(now, &theirs):
+		n.hearQuotes(now, from, theirs.copied, quotes)
 	}
 	n.planTelling(now)
 	return includes

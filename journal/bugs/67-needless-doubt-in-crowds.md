@@ -22,9 +22,9 @@
 
 **Cost.** A late question grows by 64 bytes, and whoever hears it solves for a wider digest.
 
-**Still open.** An alarm lasts 12 s beyond its last renewal, in case the next are lost. One that is answered at about 30 s can so become grave for a few seconds.
-That cannot be told from lost renewals, and the 20 s after it are already allowed for hops, so we left the refusals rather than risk an old copy.
+**The rest.** An alarm went on ageing for 12 s beyond its last renewal, so one that was answered at about 30 s still caused doubt.
+Since [421](421-islands-refuse-current-copies.md) there is no alarm before its origin is in doubt. On seeds 1 to 12 no device then doubted, and the slowest notice took 36 s.
 
 The false `channel-busy` did not show in 432 reads in the 12 s after a start, with holders near, far and absent.
 
-**Test.** The gathering now passes. `TestAnIdleChannelIsNotCalledBusyAfterAStart` guards the other half. `TestNoAlarmOutlastsItsCauseInAGathering` is expected to fail.
+**Test.** The gathering now passes. `TestAnIdleChannelIsNotCalledBusyAfterAStart` guards the other half. `TestNoAlarmOutlastsItsCauseInAGathering` passes.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -97,4 +98,43 @@ func TestARelayThatLacksTheCatalogPassesAnEditOn(t *testing.T) {
 	s.Place(owner, mobility.Point{X: 220})
 	s.Place(backup, mobility.Point{X: 220, Y: 1})
 	s.Within(time.Minute, "the reader has the news", func() bool { return s.knows(reader, note) == edit.Version })
+}
+
+// Eight relays are switched on between two pairs that both have news, and every other one is empty.
+func TestNoOldCopyOutlastsAMinuteBehindALongRowThatLosesMostFrames(t *testing.T) {
+	t.Parallel()
+	longtest.Only(t, "it plays many rows")
+	const reader, mate, firstRelay, relays, matesNote, rounds = 2, 3, 4, 8, 1, 20
+	open := knownbug.Expect(t, 530, "the old version was served")
+	for round := range uint64(rounds) {
+		sc := crew(firstRelay+relays, 500)
+		sc.Seed, sc.Radio.BitsPerS, sc.Radio.Loss = seed*rounds+round, 500_000, 0.6
+		addItems(sc, mate, "notes/", 2000, 10)
+		s := begin(t, sc)
+		s.Expect(s.ReadPatiently(reader, note), record.OK)
+		for n := range relays {
+			s.Play(firstRelay+n, scenario.Kill)
+			s.Place(firstRelay+n, mobility.Point{X: 100 * float64(n+1)})
+		}
+		s.walk(mobility.Point{X: 100*relays + 70}, reader, mate)
+		edit := s.Edit(owner, note)
+		for s.Await(edit).Outcome != record.Saved {
+			edit = s.Repeat(edit)
+		}
+		s.Await(s.Edit(mate, matesNote))
+		for n := range relays {
+			if n%2 == 0 {
+				s.Play(firstRelay+n, scenario.Wipe)
+			}
+			s.Play(firstRelay+n, scenario.Start)
+		}
+		met := s.Now()
+		for s.RunFor(time.Minute); s.Now() < met+3*time.Minute && s.knows(reader, note) != edit.Version; s.RunFor(time.Second) {
+			if got := s.peek(reader, note); got.Outcome == record.OK && got.Version < edit.Version {
+				open.Errorf("round %d: %v after the start, the old version was served", round, s.Now()-met)
+				break
+			}
+		}
+		s.Close()
+	}
 }
