@@ -1,0 +1,26 @@
+# 42. Converged breaks in the jam of the overload plan
+
+**Found** as 1,050 untraced violations of [the overload plan](42-overload-plan.md) in the simulator.
+
+We wrote the plan out as a scenario again, and it broke *converged* not once. So we made it harsher: 24 crews at 1 Mbit/s, with a new type on every write.
+
+**Causes.** Devices in the middle of the gathering hear little, and stay far behind for minutes. They still save writes.
+
+- Their radios' queues are full, so their notices never left. The [share of the air for news](../../docs/design.md#the-air) ends that.
+- Their recital was cut to a jam's share, and always began with the same items.
+- In a crowd, every device left a gap to one with less mass to all the others.
+
+**Fix.** What a lagging device has saved rides with its beacons, whatever the jam, and the rest goes in turn. In a crowd, those with a good link to a laggard count their gap to it. And two devices whose links flap can no longer leave a sure gap to each other.
+
+| One run each | Outdated ordinary copies | Outdated backups |
+| --- | --- | --- |
+| d3c70b5 | 30 | 5 |
+| [The new doubt](421-islands-refuse-current-copies.md) | 35 | 10 |
+| And the recital, and good links count in a crowd | over 100 | over 15 |
+| And the share for news, and fewer quotes in a jam | 0 | 1 |
+
+The third row shows that the recital is of no use while the queue has no room for it.
+
+**Cost.** A crowd that cannot explain its laggards stays in doubt. In the last row all devices still doubted some owners when the run ended. Beacons took 12% of the airtime, against 8.5.
+
+**Left.** A device in doubt serves none of its backups, but lists them to the lab as on offer, since [a last copy may be sent](49-doubt-sends-backup.md). The checker flags one whenever its news takes over a minute, as in the last row.
