@@ -109,6 +109,9 @@ func place(run Run, w Write, tip Tip) placing {
 	from, to := tip.written(run)
 	switch {
 	case tip.Ticket == nil && t.IsNewIn(run) && from <= t.Sent+lag: // only a twin's version can be later
+		if from > max(t.Sent, run.Began+lag) {
+			return unproven
+		}
 		return later
 	case w.Since != Unknown && to < w.Since:
 		return later
@@ -148,6 +151,9 @@ func seemsLater(run Run, w Write, tip Tip) bool {
 	t := w.Ticket
 	if t.Kind == Undated { // its base outranks the tip in any case
 		return tip.Version < t.Base && (tip.Ticket == nil || tip.Ticket.Run != t.Run && tip.Ticket.Seq < t.Seq)
+	}
+	if tip.Ticket == nil && t.IsNewIn(run) { // a twin wrote at about the same time
+		return true
 	}
 	if t.Kind != First || t.Restore {
 		return false
