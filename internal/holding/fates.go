@@ -73,7 +73,7 @@ func (s *Shelf) sortOut(i store.Index, other *item.Commit) (err error) {
 		if fate != history.Spent || b.Role != store.Pinned {
 			err = errors.Join(err, s.Apply(b, fate))
 		} else {
-			s.Notices.clear(s.idOf(b))
+			s.Notices.Clear(s.idOf(b))
 		}
 	}
 	return err
@@ -109,7 +109,7 @@ func (s *Shelf) Apply(b store.Body, fate history.Fate) error {
 		s.toCompare = append(s.toCompare, owner)
 		return s.Move(b, life.Displace, nil)
 	}
-	if s.Notices.clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
+	if s.Notices.Clear(s.idOf(b)); s.isDisplaced(b) && b.Partner != 0 {
 		s.toCompare = append(s.toCompare, b.Partner) // it counts on this device
 	}
 	s.letGo(b)

@@ -137,7 +137,8 @@ func (n *notices) record(id VersionID, state notice) {
 	}
 }
 
-func (n *notices) clear(id VersionID) {
+// Clear ends the telling of a version that a saved commit descends from.
+func (n *notices) Clear(id VersionID) {
 	if n.States[id].isTold() {
 		n.Set(id, cleared)
 	}

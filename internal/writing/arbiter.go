@@ -148,6 +148,9 @@ func (a *arbiter) written(i store.Index, w *write) {
 	if !seen && !c.Again {
 		notices.Set(holding.VersionID{Key: w.key, Version: w.over}, holding.Kept) // its holders may be away for long
 	}
+	if old := w.Restores; old != nil && history.Outlives(c, old, a.Host.Flags) { // its holders may erase it before they hear of its notice
+		notices.Clear(holding.VersionID{Key: w.key, Version: old.Version})
+	}
 	if w.ticket.IsNewIn(a.writer.run) && !w.ticket.Restore && !w.beside {
 		notices.Settle(holding.VersionID{Key: w.key, Version: c.Version})
 	}
