@@ -1,10 +1,12 @@
 package search
 
 import (
+	"fmt"
 	"reflect"
 	"runtime"
 	"testing"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -52,5 +54,31 @@ func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) 
 		for _, finding := range f.Findings {
 			t.Error(finding)
 		}
+	}
+}
+
+// Each of these seeds has shown its bug once, and may have been redrawn since.
+func TestSeedsOfOpenBugs(t *testing.T) {
+	longtest.Slow(t)
+	for _, c := range []struct {
+		bug     int
+		seed    uint64
+		symptom string
+	}{
+		{462, 43010544, "^survives/latest-not-on-top"},
+		{462, 44011600, "^survives/latest-not-on-top"},
+		{463, 44010100, "^whole/wrong-age"},
+		{464, 44013344, "^converged/not-erased"},
+		{465, 44013333, "^survives/let-go-early"},
+		{466, 44018655, "^survives/needless-conflict"},
+	} {
+		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
+			marked := knownbug.Expect(t, c.bug, c.symptom)
+			for _, f := range (Search{First: c.seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+				for _, finding := range f.Findings {
+					marked.Error(finding)
+				}
+			}
+		})
 	}
 }
