@@ -14,6 +14,7 @@ var hiddenNames = []string{
 	"thumbs.db", "ehthumbs*.db", "desktop.ini", "*:zone.identifier", // any of its folders
 	"~$*", "~*.tmp", // Office, beside an open file
 	"*.sr.lock", "*.rd.lock", "*.wr.lock", "*.ed.lock", // ArcGIS, beside an open layer
+	"*.crdownload", "*.part", "*.partial", // browsers, while a download is not whole
 	"__macosx", "icon\r", "network trash folder", "temporary items", // macOS
 	"lost.dir",                                                          // Android
 	"@eadir", "#recycle", "#snapshot", "@recycle", "@recently-snapshot", // file servers

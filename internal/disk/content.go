@@ -20,6 +20,12 @@ var errIrreplaceable = errors.New("no other file can take its place")
 // SetContent durably changes the content of a user's file and nothing else, or makes the file. If it fails, the old content stays.
 func SetContent(path string, content []byte) error {
 	old, err := os.Stat(path)
+	if _, linkErr := os.Readlink(path); linkErr == nil && errors.Is(err, fs.ErrNotExist) { // a swap would replace the link
+		if err := os.WriteFile(path, nil, 0o666); err != nil {
+			return err
+		}
+		old, err = os.Stat(path)
+	}
 	if err != nil {
 		return swap(path, content, nil)
 	}

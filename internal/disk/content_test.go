@@ -111,3 +111,15 @@ func TestAnOverwriteThatFillsTheDiskPutsTheOldContentBack(t *testing.T) {
 	}
 	expectContent(t, path, old)
 }
+
+func TestSettingContentThroughALinkMakesItsMissingFile(t *testing.T) {
+	folder := t.TempDir()
+	link := filepath.Join(folder, "current")
+	if err := os.Symlink("map.kml", link); err != nil {
+		t.Fatal(err)
+	}
+	if err := SetContent(link, []byte("new")); err != nil {
+		t.Fatal(err)
+	}
+	expectContent(t, filepath.Join(folder, "map.kml"), "new")
+}

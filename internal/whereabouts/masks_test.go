@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/knownbug"
 )
 
 func rectangle(west, south, east, north float64) string {
@@ -39,4 +40,11 @@ func TestAVastOutlineDoesNotMoveWhatItSurrounds(t *testing.T) {
 		"a country with an enclave": {geometry("Polygon", "["+rectangle(16, -35, 33, -22)+","+rectangle(27, -31, 29, -28)+"]"), over(-35, 16, -22, 33)},
 		"a district with a hole":    {masked(rectangle(9, 53, 10, 54)), over(53, 9, 54, 10)},
 	})
+}
+
+func TestAMaskOfOneRingIsPlacedAtItsHole(t *testing.T) {
+	ring := strings.TrimSuffix(rectangle(-180, -90, 180, 90), "]") + ", [9.97, 53.53], [9.97, 53.55], [9.99, 53.55], [9.99, 53.53], [9.97, 53.53], [-180, -90]]"
+	if got := Of([]byte(geometry("Polygon", "["+ring+"]"))); !samePoint(got.Place, flood) {
+		knownbug.Expect(t, 514, "not at its hole").Errorf("it is not at its hole: %+v", got)
+	}
 }
