@@ -109,7 +109,7 @@ func (s *spread) review() {
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
-	if len(s.underWay) == 0 && s.Now >= s.pinAt {
+	if s.Now >= s.pinAt && !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return p.ifHeard }) {
 		s.pinAt = s.After(pinEvery)
 	}
 }
@@ -145,9 +145,9 @@ func (s *spread) reconsider(channel Channel) {
 		case p.need.Pace != aim.Idle:
 		case was == aim.Ahead: // burdens are told too seldom to stop for
 			p.need.Pace = was
-		case channel != Spare && s.Now > p.Began+RedirectAfter && s.placer.WaitsForAir(p):
+		case channel != Spare && s.Now > p.Began+spareFor && s.placer.WaitsForAir(p):
 			p.Offered = Without(p.Offered, p.peer) // which has not stored it
-			s.giveUp(p)
+			s.end(p)
 		}
 	}
 }
@@ -173,7 +173,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false
 	case j.Pace == aim.Idle && j.Free():
-		return channel == Taken || !s.wasOverheard(j.Body) && (s.Now < s.pinAt || s.copies(j.Body) == plenty)
+		return channel == Taken || !s.wasOverheard(j.Body) && (s.Now < s.pinAt || channel != Spare && s.copies(j.Body) == plenty)
 	}
 	return channel == Taken || j.Pace == aim.Idle && s.Now < s.busyAt+spareFor
 }
@@ -195,7 +195,7 @@ func (s *spread) survey(jobs []job, peers []Peer) {
 func (s *spread) load(n aim.Need) float64 {
 	var large, small, bytes float64
 	for _, p := range s.underWay {
-		if p.need.Pace < n.Pace || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
+		if p.need.Pace < n.Pace || n.Free() && !p.need.Free() || s.Now >= p.Began+askLapse && !s.Host.Pulled(p.Staged.Key()) {
 			continue
 		}
 		if p.Size <= wire.MaxMessageBytes {

@@ -12,7 +12,7 @@ import (
 const (
 	// overheardFor is how long after a version was sent the neighbours are taken to have its pieces still.
 	overheardFor = 8 * time.Second
-	// With plenty of copies an old version leaves the room for thirds to those that are about to lose their last.
+	// On busy air, an old version with plenty of copies is not worth a handshake.
 	plenty = 3
 	// claimsWithin is how soon after a start the holders in reach have told what they have.
 	claimsWithin = 12 * time.Second

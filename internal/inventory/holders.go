@@ -31,7 +31,7 @@ func (n *Neighbour) Knows(key item.Key) bool { return n != nil && n.covered[page
 // HasRoom reports whether this device has told its neighbours that it has room for so many bytes, so that all judge alike.
 func (t *Table) HasRoom(bytes int) bool { return fits(bytes, t.room) }
 
-// HasRoom reports whether the neighbour has said that it would become a third holder of so many bytes.
+// HasRoom reports whether the neighbour has said that it would keep so many bytes for another group.
 func (n *Neighbour) HasRoom(bytes int) bool { return n != nil && fits(bytes, n.room) }
 
 func fits(bytes int, room byte) bool { return bits.Len(uint(bytes)) < int(room) }

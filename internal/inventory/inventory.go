@@ -37,7 +37,7 @@ type Config struct {
 	Out    *wire.Outbox
 	Member func(item.DeviceID) bool
 	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
-	Room   func() int64               // the largest item of which this device would become a third holder
+	Room   func() int64               // the largest item that this device would keep for another group
 }
 
 // Neighbour is what one device has said that it holds.
