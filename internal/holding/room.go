@@ -53,6 +53,4 @@ func (s *Shelf) makeRoom(bytes int) bool {
 }
 
 // FreeDisk reports whether a body is worth another try after an error, since the disk was full and is less so now.
-func (s *Shelf) FreeDisk(err error, bytes int) bool {
-	return disk.IsFull(err) && (s.Host.Evict(bytes) || s.dropThirds(int64(bytes)))
-}
+func (s *Shelf) FreeDisk(err error, bytes int) bool { return disk.IsFull(err) && s.Host.Evict(bytes) }

@@ -91,3 +91,6 @@ func (h *Holder) IsThird(i store.Index) bool {
 	held, _ := h.Store.Held(i)
 	return h.Shelf.isThird(held)
 }
+
+// DropThirds lets a full disk evict so many bytes of thirds, and reports whether there were any.
+func (h *Holder) DropThirds(bytes int64) bool { return h.Shelf.dropThirds(bytes) }

@@ -154,3 +154,15 @@ func TestASlowCardTakesNoThirdsWhileItHasWrites(t *testing.T) {
 	s.Within(20*time.Minute, "each has its third", func() bool { return s.backupsOn(backup, colleague) == 2*len(sc.Items) })
 	s.End()
 }
+
+// The outbox frees a full card in this way.
+func TestAFullCardEvictsThirds(t *testing.T) {
+	t.Parallel()
+	s := begin(t, crew(3, 60_000))
+	s.Within(time.Minute, "the colleague is the third holder", func() bool { return s.backupsOn(colleague) == 1 })
+	if !s.Node(colleague).Evict(1000) || s.Node(backup).Evict(1000) {
+		t.Errorf("the third has %d pins left and the backup %d", s.backupsOn(colleague), s.backupsOn(backup))
+	}
+	s.RunFor(time.Second) // in which it reports the eviction
+	s.End()
+}
