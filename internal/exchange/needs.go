@@ -93,8 +93,10 @@ func (x *Exchange) placingGrade(now time.Duration, p Placing, e *errand, left, b
 		return write.Aged(int((now - p.Since) / x.Air.Period()))
 	case p.Write && p.By == wire.Never:
 		return air.Precaution
+	case p.Idle && now < x.patientUntil:
+		return 0
 	case p.Idle:
-		return air.Idle
+		return air.Idle - 1 // ahead of all other idle filling
 	case p.Risk > 0:
 		return air.PrecautionGrade(p.Risk)
 	case p.By != wire.Never: // of those who have the same deadline, the one with most to do must begin first
