@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// regainsAtOnce keeps the air full, and leaves out a device to which repairs are coming anyway.
+// regainsAtOnce keeps the air full, and leaves out a device to which repairs are bringing them anyway.
 const regainsAtOnce = 2
 
 // regain pulls this device's own items from the neighbours that hold them, so that they go after repairs but before all copies.
@@ -19,8 +19,14 @@ func (x *Exchange) regain(now time.Duration) {
 		progress, _ := x.Transfers.Progress(p.Ref)
 		return x.upToDate(i) || x.ref(i) != p.Ref || now > max(p.since, progress.At)+errandLife
 	})
+	others := 0 // of other owners' items, which may wait long for the air
+	for _, p := range x.pulls {
+		if i, known := x.Store.Find(p.Key); known && x.Store.Entry(i).OwnerID != x.Self {
+			others++
+		}
+	}
 	for _, e := range x.table.entries {
-		if len(x.pulls) >= regainsAtOnce {
+		if len(x.pulls)-others >= regainsAtOnce {
 			return
 		} else if !x.lost(e) {
 			continue

@@ -79,10 +79,10 @@ func (s *Shelf) dropThirds(bytes int64) (some bool) {
 	return some
 }
 
-// trimThirds drops those that take the room of reads or of kept items.
+// trimThirds drops those that take the room of reads, of kept items or of the log.
 func (s *Shelf) trimThirds() {
 	if backups, thirds := s.pinnedBytes(); thirds > 0 {
-		s.dropThirds(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom()))
+		s.dropThirds(max(backups+thirds-s.uncrowdedBytes(), -s.Host.SpareRoom(), s.Store.Shortfall()))
 	}
 }
 

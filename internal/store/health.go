@@ -42,6 +42,9 @@ func (s *Store) Room() int64 {
 	return max(s.space.Bytes-reserveBytes-int64(s.backlogBytes), 0)
 }
 
+// Shortfall returns how much the disk lacks of the room that is left to the log and to writes.
+func (s *Store) Shortfall() int64 { return max(reserveBytes-s.space.Bytes, 0) }
+
 // Remounts counts the times that the disk has come back as another mount.
 func (s *Store) Remounts() int { return s.space.Remounts }
 
