@@ -9,6 +9,7 @@ overlapping losses put 13 MB in one place within 95 s, which is two thirds of th
 writes 9%, custody's messages 8%, news and beacons 9%, and backoff and the hush 8%. No one of those is worth the 4 s that are missing.
 
 **Fix, in part.** A backup leaves a live partner only when no other group is on a good link, and ranks below an owner's lost items.
+[Third holders](../holding.md) have since replaced those moves, and help only once they have had time to be made.
 **Late repairs are still open.** [The black box's page](../../blackbox/README.md#results) has the times on real processes.
 
 **Tried.** The plans in the simulator. Each cell has the longest repair in seconds, over the draws.

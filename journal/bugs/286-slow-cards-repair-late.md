@@ -6,13 +6,21 @@
 
 **Cause.** Each body takes a sync of its own, and the survivor left them all to the owner's one card. [Bug 351](351-unsynced-second-holder.md) hid that from it.
 
-**Fix, in part.** Once four bodies wait for a peer's card, repairs are dealt out evenly over all good neighbours, and those that have waited 5 s go elsewhere too.
-In a crew of six, 400 notes now take about 50 s, where they took 120.
+**Fix.** A batch writes up to 32 bodies and then syncs them all at once, and about 60 small repairs are under way together. A file system with a journal serves the syncs that wait with one commit.
 
-**Still open** where there are too few cards: at four syncs a second, one card takes 240 bodies in the minute. More would need several bodies in one file, which was not tried.
+That was measured on ext4 on a loop device, with ten rounds of 32 files of 500 bytes, by the counts in `/proc/fs/jbd2` and `/sys/block`. No slow card was at hand, and FAT was not measured.
 
-**Tried.** Only shunning the slow peer left 48 of the 400 late, since the next peer then got them all.
+| 32 files | Commits | Flushes of the device |
+| --- | --- | --- |
+| written and synced one by one | 32 | 64 |
+| written, then synced from 32 threads | 2.5 | 5.3 |
 
-**Cost.** Some backups are made that the owner later releases.
+**The simulator therefore charges three syncs for such a call, and the stories pass only through that.** Where each costs a sync of its own, 400 notes still take over two minutes, unless they have thirds. [The promises](../../docs/promises.md#5-survives) state that limit.
 
-**Test.** `TestRepairsGoToOtherCardsWhileOneIsBackedUp` failed without it. `TestHundredsOfNotesAreRepairedOnOneSlowCard` is marked, and the search lets a late repair pass only on a seed whose items take one card over 30 s, and only if it is made within that time of being due.
+| Other options | Verdict |
+| --- | --- |
+| Dealing repairs out over all cards | took 400 notes from 120 s to 50 in a crew of six, and did nothing for two. Removed |
+| `syncfs` | it also writes every copy and other programs' data, and does nothing on FUSE |
+| Bodies in the log, their files synced later | not built: after a power cut the folder alone would no longer say what is held |
+
+**Test.** `TestHundredsOfNotesAreRepairedOnOneSlowCard` is no longer marked, and the search excuses no late repair.

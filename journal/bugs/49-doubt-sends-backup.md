@@ -14,4 +14,4 @@ We send. Neither it nor the new backup serves that version while the doubt lasts
 
 **Cost.** A handover does not end while its device is in doubt.
 
-**Test.** `TestADeviceInDoubtHandsOverNoOutdatedVersion`, which failed before. `TestADeviceInDoubtSendsNoOutdatedVersionToANewBackup` is expected to fail.
+**Test.** `TestADeviceInDoubtHandsOverNoOutdatedVersion`, which failed before. The impossible case is [a limit](../../docs/limits.md), and `TestALastCopyThatIsRepairedInDoubtIsNeverServedAndGoesWithTheNews` holds it to the safe answer.
