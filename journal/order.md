@@ -46,7 +46,7 @@ and a wiped owner's next write then loses.
 | 1,048,576 | 1 in a million | 15 minutes |
 | **262,144, or 8,192 in a burst** | 1 in 131,072, or 1 in 4,096 over a version of a burst | 9 s |
 
-These are computed. Ties are likelier than in the last release, where two writes of one second tied once in a million. They need two unsaved repeats over one version, on two disks that know nothing of each other.
+These are computed upper bounds. Ties are likelier than in the last release, where two writes of one second tied once in a million. They need two unsaved repeats over one version, on two disks that know nothing of each other.
 An owner that finds another line under its own number signs its body again, and the other is then displaced. Until the owner meets that holder, readers can get either.
 
 One in a million cannot be had. A number must be exact in JSON, which leaves 1,048,576 for each second, and two disks that know nothing of each other can only draw.

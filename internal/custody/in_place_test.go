@@ -117,3 +117,24 @@ func TestAWriteOverWaitingOnesThatAreDiscardedTakesTheirPlace(t *testing.T) {
 		})
 	}
 }
+
+func TestAWaitingRepeatsNumberIsABaseForThatWriteAlone(t *testing.T) {
+	for _, discarded := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		owner, waiting, other, edit := c.devices[0], keyed("1 trapped", "a"), keyed("all out", "b"), keyed("2 trapped", "c")
+		waiting.SentOver = owner.save("note", "unsearched")
+		other.SentOver = waiting.SentOver
+		try := owner.queue(waiting)
+		edit.SentOver = try().Ticket.Ceiling()
+		if owner.restart(); discarded {
+			owner.expect(writing.Saved, other)
+			owner.expect(writing.Unconfirmed, edit)
+			continue
+		}
+		owner.expect(writing.Saved, try())
+		owner.expect(writing.Saved, edit)
+		c.run(time.Minute)
+		c.expectOnTop("2 trapped")
+		c.expectHolders(store.Displaced, "1 trapped")
+	}
+}

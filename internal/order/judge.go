@@ -86,7 +86,7 @@ func place(run Run, w Write, tip Tip) placing {
 	if tip.Version == 0 && tip.Ticket == nil || w.Names || tip.is(t.Base) {
 		return later
 	}
-	// It is later than whatever that write was, even if that is never saved. Only a first try's number is its own.
+	// It is later than whatever that write was, even if that is never saved.
 	if f := w.Follows; f != nil && (f.Kind == First || tip.is(f.Base)) && place(run, Write{Ticket: *f, Since: Unknown}, tip) == later {
 		return later
 	}
@@ -124,7 +124,7 @@ func place(run Run, w Write, tip Tip) placing {
 // is reports whether a number stands for the tip's write.
 func (tip Tip) is(v item.Version) bool {
 	again := tip.Commit != nil && tip.Commit.Again && (v == tip.Commit.Parent || v == tip.Same.Version && !tip.Same.Restored && tip.Same.Earlier == 0)
-	return v != 0 && (v == tip.Version || again || tip.Ticket != nil && v == tip.Ticket.Ceiling() && tip.Ticket.Kind == First)
+	return v != 0 && (v == tip.Version || again || tip.Ticket != nil && v == tip.Ticket.Ceiling() && (tip.Ticket.Kind == First || !tip.Ticket.Restore))
 }
 
 // written bounds when the tip's write was first sent, by running clocks alone.

@@ -9,7 +9,7 @@ import (
 // The numbers above a version are shared out in steps, so that writes over it rank rightly even if none knows of another:
 //
 //	first step      the same write signed again, or a restored one
-//	second step     a repeat
+//	second, third   a repeat
 //	from the fifth  a new write
 //
 // Each draws its number at random within one step, so that an owner does not use a number that it has forgotten.
@@ -33,6 +33,11 @@ func stepAbove(v item.Version) item.Version {
 func againFrom(over item.Version) item.Version { return over + 2 }
 
 func repeatFrom(over item.Version) item.Version { return over + stepAbove(over) }
+
+// ownRepeatFrom starts up to half a step higher, since clients may name a ticket by its number.
+func ownRepeatFrom(over item.Version, random uint64) item.Version {
+	return repeatFrom(over) + item.Version(random)%(stepAbove(over)/2)&^1
+}
 
 // newFrom goes by the clock if that is far enough above. In a burst, this run has drawn the number below.
 func newFrom(over item.Version, burst bool, wall time.Time) item.Version {

@@ -83,7 +83,7 @@ func Admit(run Run, try Try, tip Tip, last Ticket) Ticket {
 		t.From = newFrom(max(over, tip.Version, believed(try.Exported), last.Ceiling()), last.Seq != 0 && last.Run == run, try.Wall)
 		t.From = max(t.From, draw(t.From, try.Random)) // clients may name the ticket by it
 	default:
-		t.From = repeatFrom(over)
+		t.From = ownRepeatFrom(over, try.Random)
 	}
 	return t
 }
@@ -126,7 +126,7 @@ func (t Ticket) Retried(run Run, try Try) Ticket {
 			t.Sent = shown.Sent
 		}
 		if !t.IsNewIn(t.Run) && !t.Restore {
-			t.From = repeatFrom(believed(try.Base))
+			t.From = ownRepeatFrom(believed(try.Base), uint64(t.From))
 		}
 	case try.Kind == Dated && t.Run == run && t.Kind == First:
 		t.Earliest = min(max(t.Earliest, shown.Earliest), t.Latest) // the date narrows an arrival that was only bounded
