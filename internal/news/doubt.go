@@ -171,8 +171,9 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	g.sudden = g.sudden || l.Sudden() && levelAt < firstHeard && g.excusedAt < firstHeard
 	near, live := regard.Well || n.Links.Close(l), g.richer || n.Proven(g.peer)
 	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && !n.Links.Steady(l)
-	// Without positions, a link that interference spoils at both ends looks like a long one. So any counts that is worth asking over.
-	sound := n.sound(l) || !l.Located && now < g.heardAt+silentAfter && l.Quality() >= usableLink
+	// Without positions, or a good link to go by, one that interference spoils at both ends looks like a long one.
+	// So any counts that is worth asking over.
+	sound := n.sound(l) || (!l.Located || n.Links.Good().Empty()) && now < g.heardAt+silentAfter && l.Quality() >= usableLink
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
