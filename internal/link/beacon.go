@@ -130,7 +130,7 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 	if c := &l.cover; flags&hasFilter != 0 || now-c.filterAt > filterIntervals*interval {
 		c.filter, c.filterAt, c.cached = f, now, false
 	}
-	if flags&hasPosition == 0 || !t.track.known(now) {
+	if l.placeless = flags&hasPosition == 0 || !t.track.known(now); l.placeless {
 		l.motion.known = false
 		return
 	}

@@ -19,3 +19,6 @@ func (t *Table) Place(now time.Duration, l *Link) item.Place {
 func (m *relativeMotion) offsetAt(now time.Duration) vector {
 	return m.offset.plus(m.trusted(), (now - m.at).Seconds())
 }
+
+// Placeless reports that one of the two had no fix at the neighbour's last beacon. A link also stops being Located when beacons are lost.
+func (l *Link) Placeless() bool { return l.placeless }

@@ -52,14 +52,15 @@ type Link struct {
 	// last several minutes: from 0, at the edge of range or beyond, to 1, well inside it.
 	Near, Bond float64
 
-	upSince  time.Duration
-	known    float64 // seconds since the two met
-	interval time.Duration
-	motion   relativeMotion
-	cover    cover
-	reply    reply
-	history  history
-	arrival  arrival
+	upSince   time.Duration
+	placeless bool
+	known     float64 // seconds since the two met
+	interval  time.Duration
+	motion    relativeMotion
+	cover     cover
+	reply     reply
+	history   history
+	arrival   arrival
 }
 
 // Table holds one device's links. It is not safe for concurrent use.

@@ -173,7 +173,7 @@ func (n *News) weighLink(now time.Duration, g *gap, l *link.Link) {
 	smothered := g.sudden && l.Smothered() && n.Links.Close(l) && !n.Links.Steady(l)
 	// Without positions, or a good link to go by, one that interference spoils at both ends looks like a long one.
 	// So any counts that is worth asking over.
-	sound := n.sound(l) || (!l.Located || n.Links.Good().Empty()) && now < g.heardAt+silentAfter && l.Quality() >= usableLink
+	sound := n.sound(l) || (l.Placeless() || n.Links.Good().Empty()) && now < g.heardAt+silentAfter && l.Quality() >= usableLink
 	switch {
 	case l.OneWay():
 		if !n.sound(l) {
