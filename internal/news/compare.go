@@ -121,7 +121,7 @@ func (n *News) stepComparison(now time.Duration) {
 	case byDigest:
 		n.sendAsk(now)
 	case byHashes:
-		n.sendWant(now, c.lacked)
+		n.sendWant(now, c.peer, c.lacked)
 	case byFilter:
 		n.sendFilter(now, c.peer, cmp.Or(c.high, aboveAll), false)
 	}
@@ -130,7 +130,7 @@ func (n *News) stepComparison(now time.Duration) {
 // askForNames follows up an answer, even one whose end has ended the comparison.
 func (n *News) askForNames(now time.Duration) {
 	if c := &n.compare; len(c.unnamed) > 0 {
-		n.sendWant(now, c.unnamed)
+		n.sendWant(now, c.peer, c.unnamed)
 		c.unnamed = nil
 	}
 }
@@ -165,8 +165,8 @@ func (c *comparison) turnToDigest(least detail) {
 	c.lackedIDs = 0
 }
 
-func (n *News) sendWant(now time.Duration, wanted []lacked) {
-	w := n.beginQuestion(n.compare.peer)
+func (n *News) sendWant(now time.Duration, to item.DeviceID, wanted []lacked) {
+	w := n.beginQuestion(to)
 	for _, l := range wanted[:min(len(wanted), maxWanted)] {
 		hash := l.hash &^ 1 // the last bit asks for the name
 		if l.unnamed {

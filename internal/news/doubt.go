@@ -90,7 +90,11 @@ func (n *News) Doubts(owner item.DeviceID) bool {
 // doubtedNow adds the neighbours' latest word to the last verdict, so that an alarm and its end do not wait for a tick at every hop.
 func (n *News) doubtedNow(now time.Duration) owners {
 	// Gaps come and go with their links, so a doubt lasts while any that may hide the same news is overdue.
-	return n.verdict.doubted | n.doubted&n.verdict.overdue | n.alarm.standing(now) | n.lateness.doubted(now)
+	doubted := n.verdict.doubted | n.doubted&n.verdict.overdue | n.alarm.standing(now) | n.lateness.doubted(now)
+	if doubted.count() > lots/2 {
+		return allOwners // with so much news stuck, the rest may agree only because the neighbours lack the same
+	}
+	return doubted
 }
 
 // judge decides which owners are in doubt.

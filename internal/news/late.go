@@ -29,6 +29,7 @@ type arrival struct{ at, since time.Duration }
 // lateness is what has lately come, of the news that was no longer fresh.
 type lateness struct {
 	arrivals map[store.Index]arrival
+	askAt    time.Duration // the earliest for another question about a witness
 	sweptAt  time.Duration
 	// The latest of those that have been longest on their way. More may be following it.
 	last  arrival
@@ -162,6 +163,27 @@ func (n *News) hearWitness(now time.Duration, from item.DeviceID, x witness) {
 	// A lot may have agreed only because that neighbour lacked the same.
 	if g.agreed = nil; len(g.late) < maxLate {
 		g.late = append(g.late, lateVersion{x, max(now-x.waited, n.metAt(now, from))})
+	}
+}
+
+// askForWitness asks the best neighbour for an overdue version that it has named. On busy air a comparison needs many full frames to find it.
+func (n *News) askForWitness(now time.Duration) {
+	if now < n.lateness.askAt || !n.late() || n.jam > 0 {
+		return
+	}
+	n.lateness.askAt = now + probeEvery
+	var best *gap
+	var wanted witness
+	for _, g := range n.gaps.list {
+		at := slices.IndexFunc(g.late, func(v lateVersion) bool { return now > v.from+overdueAfter && n.lacks(v.witness) })
+		if at >= 0 && (best == nil || n.Links.Quality(g.peer) > n.Links.Quality(best.peer)) {
+			best, wanted = g, g.late[at].witness
+		}
+	}
+	if best != nil {
+		askedAt := n.compare.askedAt // so short a question puts off no comparison
+		n.sendWant(now, best.peer, []lacked{{hashOf(wanted.key, wanted.version), true}})
+		n.compare.askedAt = askedAt
 	}
 }
 

@@ -235,6 +235,7 @@ func (n *News) stepNews(now time.Duration, frames int, idle bool) time.Duration 
 	due := min(n.stepReminders(now), n.stepInsisting(now))
 	n.askForNames(now)
 	n.sendProbe(now)
+	n.askForWitness(now)
 	n.stepGaps(now)
 	// A question is not repeated while it may still be in the radio.
 	if idle || n.compare.tries == 0 || now >= n.compare.due+n.patience() {

@@ -27,6 +27,8 @@ func lotOf(owner item.DeviceID) int { return int(item.Scramble(uint64(owner)) % 
 
 func (o owners) has(owner item.DeviceID) bool { return o>>lotOf(owner)&1 != 0 }
 
+func (o owners) count() int { return bits.OnesCount32(uint32(o)) }
+
 func (o owners) each(yield func(lot int) bool) {
 	for ; o != 0 && yield(bits.TrailingZeros32(uint32(o))); o &= o - 1 {
 	}
