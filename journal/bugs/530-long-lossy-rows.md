@@ -9,11 +9,15 @@
 - Without positions, the only link was excused as too poor, though states crossed it all the time.
 - Any late notice ended a doubt that rested on a quote, and cut an alarm short.
 
-**Fix, in part.** A quote carries its device's alarm, and is passed on by whoever is behind or between two relays. Lateness is kept by all. Without positions, a link counts if it is worth asking over. Only an explanation or an all-clear ends a doubt early.
+**Fix, in part.** A quote carries its device's alarm, and is passed on by whoever is behind or between two relays. Lateness is kept by all. Without positions or any good link, a link counts if it is worth asking over. Only an explanation or an all-clear ends a doubt early.
 
 Of 13 rows that had broken the promise, 2 still serve an old copy. Of 30 new rows, 2 do.
 
-**Still open.** Those four lose 50 to 60% of frames over 5 or 8 relays, and serve the old copy for spells of up to 8 s. They were not traced.
-In five more of the 43 no read was wrong, but the checker flags a copy on some device. Those that we looked at earlier were mostly [backups of devices in doubt](42-converged-in-a-jam.md).
+In a wider draw, 6 of 159 did, and the checker flagged some device in 12. Some of those are [backups of devices in doubt](42-converged-in-a-jam.md).
+
+**Still open.** Most lose 50 to 60% of frames over five or more relays, but one had three relays and 2% loss at 250 kbit/s. The marked test loses 60% over eight, and fails on 6 of its 20 rows. It failed on 13 before a device with no good link counted its usable ones.
+Its traces show the cause. As news from the reader's own side spreads, the first device that has it stops taking the alarm of the next, which lacks it. Its own gap to that neighbour is young, so doubt lapses until the gap is 40 s old.
+
+**Tried.** Taking up every richer neighbour's alarm stopped devices that had the news. The cure is probably an alarm that names what it waits for.
 
 **Tests.** `TestAnAlarmCrossesEmptyRelaysWithALevelDeviceBetweenThem` in `internal/news`. `TestNoOldCopyOutlastsAMinuteBehindALongRowThatLosesMostFrames` is marked.
