@@ -40,3 +40,4 @@ So the topics stay: most of them hold down news' own unasked talk. Custody keeps
 ## Wrong guess
 
 That news is short of air in [the overload plan](bugs/42-overload-plan.md). In its worst minutes news has a third of all airtime. In 120 s like those, the share left the mean number of devices that were behind at about 400 of 640, against 424.
+The share did not make Converged hold there.

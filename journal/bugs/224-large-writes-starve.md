@@ -11,4 +11,6 @@ been restarted in that plan, and were still waiting for their item's history or 
 
 **Tried.** Large writes' share beside endangered repairs went from a 64th to a 32nd. More would make [late repairs](160-black-box-plans-fail.md) later.
 
+In six simulated plans, 30 of 51 such writes were saved with [news' share of the air](../news-share.md) left out, and 27 with it. That was before versions had a third holder.
+
 **Test.** `TestPromises` is marked for that one share. The other four floors still fail it.

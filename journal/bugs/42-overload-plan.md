@@ -36,6 +36,20 @@ That excuses late repairs, and neither of these:
 
 The plan has not been played on real processes since the fix.
 
+**Played again** in the simulator, after [news got its own share](../news-share.md), doubt its new rule and versions their third holder. These runs have the plan's movement, faults, writes and waiting reads,
+but no repeats, and edits in place of its deletions. They do not show the 1,050 even before those changes, so they cannot be compared with the table above. One draw each:
+
+| | d3c70b5 with only bug 410 fixed | eac2611 | 3da71f5, to 440 s |
+| --- | --- | --- | --- |
+| Outdated copies on offer | 0 | 2 | 2 |
+| Reads starved beside a holder | 0 | 0 | 1 |
+| Violations of Survives | 42 | 40 | 57 |
+| `catching-up` from 180 to 210 s, % of reads | 23 | 6 | 8 |
+| The same from 360 to 390 s | 73 | 66 | 78 |
+
+**So Converged is still broken in the jam.** Each outdated copy was on a device that had started, or got its radio back, just 60 s before. Device 27 did so in both runs, at 409 s. Why it was not in doubt is not traced.
+Device 340's loss is unchanged at eac2611.
+
 **Tried**, and not kept:
 
 | Change | What happened |
