@@ -320,9 +320,9 @@ A model that wrote none of the changes read every changed line of existing tests
 
 ## The eighth review
 
-A model that wrote none of the changes read every changed or deleted line of a test, checker or simulator from d3c70b5 to c4b9392, and the five adapted fault scripts.
+A model that wrote none of the changes read every changed or deleted line of a test, checker or simulator from d3c70b5 to 08f2b63, and the five adapted fault scripts.
 The radio model, the scenarios and the timeline are unchanged. Of the 125 test names that are gone, each has a successor, went with the inquiry, lists, stamps, rulings or replaced bodies, or is named below.
-The same model fixed bugs 550 to 554, and no other has checked those fixes.
+The same model fixed bugs 550, 551, 552 and 554, and no other has checked those fixes.
 
 ### Lost or eased, and restored
 
@@ -353,7 +353,7 @@ The same model fixed bugs 550 to 554, and no other has checked those fixes.
 | `TestALateTryStaysBelowADeletionOfNoVersionAfterARestart` | The outbox lists a wait of 3.2 s for one of 12.4 s, if only a direct repeat brought the date | Direct writes do not pass the outbox. The order is right |
 | The model of order | It has no planted bugs of its own, where the old one had 15. It leaves out first tries that are resent to a new disk. Nothing asks that 10,000 edits in one second stay level with the clock | `lab/check` plants bugs in the same code. Steps allow 20 edits a second |
 | A slow card in the simulator | Files that are synced at once cost at most three syncs. Bug 286's story passes only so | It holds on ext4 with syncs of 250 ms: a real wiped owner had the files of its 400 notes after 28 s, and after 133 s at d3c70b5. One run each. Other file systems were not tried |
-| Six tests of copies and released backups | They keep the device under test from being a third holder. Five more count three holders | Their other assertions are unchanged |
+| Seven tests of copies and released backups | They keep the device under test from being a third holder. Five more count three holders | Their other assertions are unchanged |
 | `TestBackupsLeaveALivePartnerOnlyOnAirThatNobodyNeeds` | Deleted: a third holder is made beside strangers too | Its rank is still tested |
 
 **One kind of client ends worse.** One that resent a bare key unchanged was safe over a lost disk. If it now adds a constant `Cairn-Repeat-After-Ms: 0`, its repeat can end above a later edit, as it did with that header at d3c70b5.
@@ -361,7 +361,7 @@ Eleven stories failed when they were played so, before witnesses went with backu
 
 ### Marked tests that were closed without a fix
 
-Each now asserts the safe behaviour, and its bug is stated as a limit. None would pass in its old form.
+These no longer ask for what they did.
 
 | Bug | The test now |
 | --- | --- |
@@ -384,3 +384,8 @@ Each now asserts the safe behaviour, and its bug is stated as a limit. None woul
 | Three stories of doubt drop tallies too; two hosts' fakes are silent in full; a notice may be 3 bytes longer | As strict: each still makes the state that it tests |
 | Four scripts date their first tries, and one restarts its node to read the bad sector | As strict: no verdict changed |
 | Slow tests have left the quick suite | CI still plays them, on every seed |
+
+### Promises
+
+That the latest real write ends on top, and that every reader is told of a displaced version, had left `docs/promises.md`. Both are back.
+It still promises less than before for bugs 49 and 155, as above. A third holder may also be evicted though it has become the last copy, which a backup may not.
