@@ -8,6 +8,8 @@
 
 **Fix.** A device notes when it has not run, and every wait for word of a holder leaves that out. A partner that is unheard only by the older count is taken for silent, so its versions get a third on air that nobody wants.
 
+In that blackout, miss over the next 270 s is now 30.5%, as without the night, where it was 51%. Other changes came in between.
+
 **Not built.** Counting from the latest start: a device that restarts every 20 minutes would never give a partner up.
 
 **Cost.** A note of some tens of bytes each minute. A crash forgets up to a minute of running, and the upgrade all of it.
