@@ -18,9 +18,14 @@ We wrote the plan out as a scenario again, and it broke *converged* not once. So
 | [The new doubt](421-islands-refuse-current-copies.md) | 35 | 10 |
 | And the recital, and good links count in a crowd | over 100 | over 15 |
 | And the share for news, and fewer quotes in a jam | 0 | 1 |
+| And the first fixes of [530](530-long-lossy-rows.md) | 6 | 5 |
+| And a device that doubts most lots doubts all (kept) | 0 | 7 |
 
-The third row shows that the recital is of no use while the queue has no room for it.
+The third row shows that the recital is of no use while the queue has no room for it. In the fifth, the devices that we looked at doubted all but three or four lots, which agreed only because their neighbours lacked the same.
+Counts this small differ by chance, so the last row's 0 is no proof.
 
-**Cost.** A crowd that cannot explain its laggards stays in doubt. In the last row all devices still doubted some owners when the run ended. Beacons took 12% of the airtime, against 8.5.
+The whole plan, with a new type on every write and the code of about the fourth row, had no outdated ordinary copy and 5 outdated backups. Four were on devices in doubt. **One was not**, and was not traced.
+
+**Cost.** A crowd that cannot explain its laggards stays in doubt. In the last row 45% of reads got `catching-up`, against 33%, and miss was 89.9 against 89.6. Beacons took 14% of the airtime, against 8.5.
 
 **Left.** A device in doubt serves none of its backups, but lists them to the lab as on offer, since [a last copy may be sent](49-doubt-sends-backup.md). The checker flags one whenever its news takes over a minute, as in the last row.

@@ -16,6 +16,8 @@
 | The guess is local; tallies; an alarm ends on the word of the neighbour that brought it | the same | 0.0004 | 4,902, before the scored half |
 | A first frame counts only once the gap is 12 s old; the all-clear | `waypoint --seconds 600 --seed 12` | 2.3 | 7,842, from one alarm |
 | A laggard's digest widens | `waypoint --seed 12`, stopped after 950 s | not scored | 23 |
+| All later fixes | `waypoint --seconds 600 --measure-from 100 --seed 17` | 0 | 0 |
+| The same | `harbor`, the same flags, seed 18 | 0.002 | 34, with no alarm |
 
 In the second row miss fell from 62.6 to 37.9. With the third, `harbor --crews 16 --seconds 400 --seed 11` went from 4.2% to 0.002%, its miss from 39.4 to 37.5, and nine misses in ten were told in 0.92 s instead of 5.0.
 Tallies were not measured apart. They saved nothing in the alarms of these runs: after 40 s at 2 writes a second, nearly every lot of a laggard differs. They matter where one edit is stuck.

@@ -15,7 +15,7 @@ Of 13 rows that had broken the promise, 2 still serve an old copy. Of 30 new row
 
 In a wider draw, 6 of 159 did, and the checker flagged some device in 12. Some of those are [backups of devices in doubt](42-converged-in-a-jam.md).
 
-**Still open.** Most lose 50 to 60% of frames over five or more relays, but one had three relays and 2% loss at 250 kbit/s. The marked test loses 60% over eight, and fails on 6 of its 20 rows. It failed on 13 before a device with no good link counted its usable ones.
+**Still open.** Most lose 50 to 60% of frames over five or more relays, but one had three relays and 2% loss at 250 kbit/s. The marked test loses 60% over eight, and fails on 7 of its 20 rows. It failed on 13 before a device with no good link counted its usable ones.
 Its traces show the cause. As news from the reader's own side spreads, the first device that has it stops taking the alarm of the next, which lacks it. Its own gap to that neighbour is young, so doubt lapses until the gap is 40 s old.
 
 **Tried.** Taking up every richer neighbour's alarm stopped devices that had the news. The cure is probably an alarm that names what it waits for.
