@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/sim"
 )
@@ -17,18 +18,23 @@ func TestTheHardCasesAtFullSize(t *testing.T) {
 		t.Skip("takes about 40 minutes on 8 cores; add -large -timeout 0")
 	}
 	for _, name := range []string{"leavers", "forks", "storms"} {
-		t.Run(name, func(t *testing.T) {
-			sc, err := scenario.Load(name)
-			if err != nil {
-				t.Fatal(err)
-			}
-			result, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
-			if err != nil {
-				t.Fatal(err)
-			}
-			for _, finding := range result.Details {
-				t.Error(finding)
-			}
-		})
+		t.Run(name, func(t *testing.T) { playWhole(t, name, scenario.Overrides{}) })
+	}
+	t.Run("storms with a starved reader", func(t *testing.T) {
+		playWhole(knownbug.Expect(t, 585, "starved"), "storms", scenario.Overrides{Seed: new(uint64(7101))})
+	})
+}
+
+func playWhole(t testing.TB, name string, overrides scenario.Overrides) {
+	sc, err := overrides.Load(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := sim.Run(t.Context(), sc, sim.Options{}, func(time.Duration, sim.Tally) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, finding := range result.Details {
+		t.Error(finding)
 	}
 }
