@@ -210,7 +210,8 @@ func writeFailure(result core.WriteResult) *refusal {
 		return failure(http.StatusTooManyRequests, schema.Busy, "Too many writes are already under way; try again shortly.")
 	case writing.NeedsDate:
 		return failure(http.StatusPreconditionRequired, schema.DateRequired, "This device does not know this Idempotency-Key, so the write may be new or an old one's repeat. "+
-			"Add "+schema.HeaderRepeatAfter+": 0 on a first try, and the milliseconds since then on a repeat.")
+			"Add "+schema.HeaderRepeatAfter+": 0 on a first try, and the milliseconds since then on a repeat. "+
+			"A client that resends one request unchanged, as curl --retry does, should send "+schema.HeaderSentOver+" or If-Match instead, or If-None-Match: * for a new item.")
 	case writing.Behind:
 		return failure(http.StatusConflict, schema.Queued,
 			"An earlier write of this item waits in the outbox, and would overwrite this one; send queue=ok to follow it, or remove it.")
