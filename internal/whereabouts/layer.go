@@ -80,7 +80,8 @@ func (l *layer) finding() Finding {
 	if err := l.check(); err != nil {
 		return Finding{Remark: err.Error()}
 	}
-	positions := withoutWorld(l.positions)
+	all := withoutCuts(l.positions)
+	positions := withoutWorld(all)
 	isAstray := astrayAmong(positions)
 	var covered []position
 	for i, p := range positions {
@@ -104,7 +105,7 @@ func (l *layer) finding() Finding {
 		where string
 	}{
 		{l.unfixed, "at 0,0"}, {l.unusable, "not in degrees"},
-		{len(positions) - len(covered), "far from all the rest"}, {len(l.positions) - len(positions), "of a mask around the world"},
+		{len(positions) - len(covered), "far from all the rest"}, {len(all) - len(positions), "of a mask around the world"},
 	} {
 		if kind.count > 0 {
 			omitted = append(omitted, fmt.Sprint(kind.count, " ", kind.where))

@@ -1,11 +1,57 @@
 package whereabouts
 
-import "example.com/cairn/internal/item"
+import (
+	"slices"
+
+	"example.com/cairn/internal/item"
+)
 
 // A mask greys out the ground around a map's subject: it is a vast outline with the subject as a hole, or drawn on top.
 
 // worldDegrees of latitude are more than any continent or incident spans. Masks stop at 90, 85 or less, and count longitudes in many ways.
 const worldDegrees = 140
+
+// withoutCuts makes shapes of their own of an outline's holes, where a format or a program has only one ring for both.
+// That reaches each hole by a long cut, and returns along it.
+func withoutCuts(positions []position) []position {
+	parted := make([]position, 0, len(positions))
+	for shape := range shapesOf(positions) {
+		long := longEdgesOf(shape)
+		rings, entered := [][]position{{shape[0]}}, []edge{}
+		for i, p := range shape[1:] {
+			switch e, depth := edgeOf(shape[i], p), len(entered); {
+			case depth > 0 && entered[depth-1] == e.back():
+				parted, rings, entered = append(parted, rings[depth]...), rings[:depth], entered[:depth-1]
+			case long[e.back()]:
+				rings, entered = append(rings, []position{{lat: p.lat, lon: p.lon}}), append(entered, e)
+			default:
+				rings[depth] = append(rings[depth], p)
+			}
+		}
+		parted = append(parted, slices.Concat(rings...)...)
+	}
+	return parted
+}
+
+type edge struct{ from, to [2]float64 }
+
+func edgeOf(p, q position) edge { return edge{[2]float64{p.lat, p.lon}, [2]float64{q.lat, q.lon}} }
+
+func (e edge) back() edge { return edge{e.to, e.from} }
+
+// longEdgesOf leaves out the meridian 0, where both sides of a world that is counted to 360 lie.
+func longEdgesOf(shape []position) map[edge]bool {
+	if !isOutline(shape) {
+		return nil
+	}
+	long := map[edge]bool{}
+	for i, q := range shape[1:] {
+		if p := shape[i]; (p.lon != 0 || q.lon != 0) && p.place().MetresFrom(q.place()) > astrayM {
+			long[edgeOf(p, q)] = true
+		}
+	}
+	return long
+}
 
 // withoutWorld leaves out the shapes that go round the world, unless the layer has nothing else.
 func withoutWorld(positions []position) []position {

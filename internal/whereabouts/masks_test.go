@@ -2,11 +2,11 @@ package whereabouts
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 )
 
 func rectangle(west, south, east, north float64) string {
@@ -43,8 +43,19 @@ func TestAVastOutlineDoesNotMoveWhatItSurrounds(t *testing.T) {
 }
 
 func TestAMaskOfOneRingIsPlacedAtItsHole(t *testing.T) {
-	ring := strings.TrimSuffix(rectangle(-180, -90, 180, 90), "]") + ", [9.97, 53.53], [9.97, 53.55], [9.99, 53.55], [9.99, 53.53], [9.97, 53.53], [-180, -90]]"
-	if got := Of([]byte(geometry("Polygon", "["+ring+"]"))); !samePoint(got.Place, flood) {
-		knownbug.Expect(t, 514, "not at its hole").Errorf("it is not at its hole: %+v", got)
+	hole := strings.Trim(rectangle(9.97, 53.53, 9.99, 53.55), "[]")
+	for _, outline := range []string{rectangle(-180, -90, 180, 90), rectangle(-179.9, -85.05, 179.9, 85.05), rectangle(0, -90, 360, 90), rectangle(-10, 35, 40, 70)} {
+		corners := strings.Split(strings.Trim(outline, "[]"), "], [")
+		rings := [][]string{slices.Concat([]string{hole}, corners, []string{"9.97, 53.53"})}
+		for n := range corners {
+			rings = append(rings, slices.Concat(corners[:n+1], []string{hole}, corners[n:]))
+		}
+		want := Of([]byte(masked(outline)))
+		for _, ring := range rings {
+			text := "[[[" + strings.Join(ring, "], [") + "]]]"
+			if got := Of([]byte(geometry("Polygon", text))); got != want || !samePoint(got.Place, flood) {
+				t.Errorf("%s gives %+v, and as two rings %+v", text, got, want)
+			}
+		}
 	}
 }

@@ -6,6 +6,7 @@
 
 **Cause.** Masks are left out shape by shape, and here the mask and its hole are one shape.
 
-**Fix.** **Open.** `put` prints the place that it chose, and `--place` with `--extent` corrects it.
+**Fix.** A ring's edge of over 500 km that it also runs back along is a cut, and what lies behind it becomes a shape of its own. The layer then gets the same place as with two rings.
+A slit whose two sides differ is not recognised, nor is a cut made of short edges. `--place` with `--extent` corrects those.
 
-**Test.** `TestAMaskOfOneRingIsPlacedAtItsHole` in `internal/whereabouts` is expected to fail.
+**Test.** `TestAMaskOfOneRingIsPlacedAtItsHole` in `internal/whereabouts` failed before. It cuts four masks at each corner, and also starts the ring at the hole.
