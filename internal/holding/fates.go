@@ -149,12 +149,31 @@ func (s *Shelf) discard(id VersionID) error {
 	return s.Move(b, life.Discard, nil)
 }
 
+// clearAncestors ends the telling of the versions that a displaced body's commit names as its past. Their own holders may all be gone.
+// The top's commit will not do, since the number that it names may be a tie's.
+func (s *Shelf) clearAncestors(b store.Body) {
+	key := s.KeyOf(b.Index)
+	if len(s.Notices.KeptOf[key]) == 0 {
+		return
+	}
+	if c := s.Commit(b); c != nil && !s.Host.Flags(c) {
+		s.Notices.Clear(VersionID{key, c.Parent})
+		for _, line := range c.Ancestry {
+			s.Notices.Clear(VersionID{key, line.Last})
+		}
+	}
+}
+
 // review makes the displaced bodies known, and drops what has been discarded or has had its time.
 func (s *Shelf) review() {
 	var displaced []store.Body
 	for _, b := range s.Bodies() {
 		if b.Role != store.Displaced || b.Version >= s.Store.Entry(b.Index).Version {
 			continue
+		}
+		s.clearAncestors(b)
+		if s.record(b).atStart && !s.Owns(b.Index) && s.Notices.States[s.idOf(b)] == 0 {
+			s.seekEvidence(b) // the last run did not tell of it, and may have been asking, or failed to erase it
 		}
 		if displaced = append(displaced, b); !s.awaitsEvidence(b) {
 			s.Notices.Set(s.idOf(b), Kept)

@@ -221,6 +221,9 @@ func (s *Shelf) Timing(b store.Body) history.Timing {
 
 // Date takes a time for a body, if that is better than the one that it has.
 func (s *Shelf) Date(b store.Body, t history.Timing) {
+	if t.Trust == history.WallClock && b.Version == s.Store.Entry(b.Index).Version && s.Timing(b).Trust == t.Trust {
+		return // the catalog's is as good, and the news may yet correct that
+	}
 	if r := s.record(b); t.Trust > r.timing.Trust {
 		r.timing = t
 	}

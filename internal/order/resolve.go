@@ -120,8 +120,9 @@ func outranks(run Run, lower, higher Saved) bool {
 	switch {
 	case lower.Revoked && !higher.Revoked:
 		return followsExport(lower, higher) && !higher.Again
-	case lower.Ticket != nil && higher.Ticket != nil:
-		return false
+	case lower.Ticket != nil && higher.Ticket != nil: // a damaged log can forget a version and keep its ticket
+		l, h := lower.Ticket, higher.Ticket
+		return h.Seq < l.Seq && h.Latest < l.Earliest && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
 	case isMeasured(lower) && isMeasured(higher):
 		return lower.At > written && !higher.Again
 	case lower.Ticket != nil && lower.Ticket.IsNewIn(run) && higher.Trust != history.Measured: // a bent age is likelier than a twin

@@ -89,6 +89,24 @@ func TestADiskKnowsTheOrderOfItsOwnWritesWhateverTheirAges(t *testing.T) {
 	}
 }
 
+// A damaged log has forgotten version 30, so a repeat that the disk met in a later run was saved below it.
+func TestAgesRankTwoWritesWhoseTicketsProveNothing(t *testing.T) {
+	for _, sent := range []time.Duration{time.Minute - time.Second, time.Minute + time.Second} {
+		first, repeat := signedHere(1, written(30, time.Minute, history.WallClock)), signedHere(2, written(20, sent, history.Measured))
+		first.Ticket.Earliest, first.Ticket.Sent, first.Ticket.Latest = time.Minute, time.Minute, time.Minute
+		repeat.Ticket.Run.Began = time.Hour
+		repeat.Ticket.Kind, repeat.Ticket.Earliest, repeat.Ticket.Sent, repeat.Ticket.Latest = order.Dated, sent, sent, time.Hour
+		if r := resolve(first, repeat); r.Again != (sent > time.Minute) || len(r.Earlier) > 0 {
+			t.Errorf("sent at %v: %+v", sent, r)
+		}
+		for _, r := range []order.Resolution{resolve(first, signedAgain(40, repeat)), resolve(signedAgain(40, first), repeat)} {
+			if !isConflict(r) {
+				t.Errorf("sent at %v, with one signed again: %+v", sent, r)
+			}
+		}
+	}
+}
+
 // A changed clock has aged 30. Its parent is known to be later than the fork, 10.
 func TestAWriteIsNoOlderThanWhatItReplaced(t *testing.T) {
 	top, parent := signedHere(2, written(30, -time.Hour, history.SetBack)), signedHere(1, written(20, -time.Second, history.Measured))

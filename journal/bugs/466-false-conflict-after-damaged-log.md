@@ -4,8 +4,10 @@
 
 **Showed** for 2 s, on every device, after a backup whose disk had failed earlier restarted on a damaged log. The owner's disk was whole.
 
-**Cause.** The backup lists an old body as displaced at its start, and tells of it before it has got a successor's commit back.
+**Cause.** The backup had taken a version that was already outdated, and set it aside. It told nobody in that run, but its failing card kept the file. The start found it displaced, and told of it at once.
 
-**Fix.** **Open**, and none was tried.
+**Fix.** A holder that starts with a displaced body of which it has no notice first asks its neighbours for a successor's commit, for the usual 10 s. A true conflict that a crash has left untold is told that much later.
 
-**Test.** `TestSeedsOfOpenBugs` in `internal/lab/search` is marked.
+**Wrong guess.** That the body was still pending at the start, under a torn copy of its successor. Asking in that case did not mend the seed.
+
+**Test.** `TestABodyThatAStartFindsSetAsideAndUntoldIsNoConflictYet` in `internal/custody` failed before, as did the seed.

@@ -65,12 +65,9 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		seed    uint64
 		symptom string
 	}{
-		{462, 43010544, "^survives/latest-not-on-top"},
-		{462, 44011600, "^survives/latest-not-on-top"},
 		{463, 44010100, "^whole/wrong-age"},
 		{464, 44013344, "^converged/not-erased"},
 		{465, 44013333, "^survives/let-go-early"},
-		{466, 44018655, "^survives/needless-conflict"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			marked := knownbug.Expect(t, c.bug, c.symptom)
