@@ -48,10 +48,12 @@ func (h *handover) isCurrentCopy(b store.Body) bool {
 	return b.Version != 0 && b.Role == store.Copy && b.Version == h.Store.Entry(b.Index).Version
 }
 
+// listCopies includes thirds, since one that gives way becomes a copy.
 func (h *handover) listCopies() {
 	h.yielded, h.copies = false, map[store.Index]store.Body{}
 	for b := range h.Store.Bodies() {
-		if b.Role == store.Copy {
+		if b.Role == store.Copy || h.shelf.isThird(b) {
+			b.Role = store.Copy
 			h.copies[b.Index] = b
 		}
 	}
