@@ -129,7 +129,10 @@ func (n *News) takeAge(now time.Duration, i store.Index, v *notice) {
 		return
 	}
 	if by != 0 {
-		n.Store.Redate(same, by, mine)
+		// They are no longer wrong by the same amount as those that neighbours have with this guess.
+		corrected := mine - min(store.GuessFor(by.Abs()), mine/2)
+		n.Store.Redate(same, by, corrected)
+		mine = corrected
 	}
 	if n.awaitsOldest(now, i, same) {
 		return

@@ -4,8 +4,14 @@
 
 **Showed** as ages that were 27 s, 3 s and 5 s short. The first two followed old disks and changed clocks. In the third, the owner restarted on a damaged log.
 
-**Cause.** Not traced. It is not known whether earlier releases have it.
+**Cause.** In the first, an age was corrected twice, and then counted as measured. Ages with one guess are taken to be wrong by one amount. But a device that had corrected its own kept their guess while it waited for word of the oldest,
+and passed one to a neighbour that had uncorrected ages under that guess.
 
-**Fix.** **Open**, and none was tried.
+In the other two, the answer marked the age as a lower bound, as the promise allows. The lab's records lack that mark, so the checker cannot see it.
+In the third, the damage took the checkpoints of a clock that had been set back and put right, so the body's time lay ahead of the device's. A neighbour corrected it within 4 s. The second's lower bound was not traced further.
 
-**Test.** `TestSeedsOfOpenBugs` in `internal/lab/search` is marked.
+**Fix.** A correction lowers the guess by its amount, and by half at most. That mends the first seed on the build that showed it; later builds draw it otherwise. A guess of 1 ms cannot be lowered, so the fault remains there.
+
+**Open** for the other two: the checker was not changed, and still reports such lower bounds.
+
+**Test.** `TestACorrectedAgeIsNotCorrectedAgainByANeighbour` in `internal/news` failed before. `TestSeedsOfOpenBugs` in `internal/lab/search` is marked for the third seed.
