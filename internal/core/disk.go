@@ -48,12 +48,24 @@ func (n *Node) DiskDone(clock Clock, work *DiskWork) (step bool) {
 		}
 	}
 	n.undos = slices.DeleteFunc(n.undos, func(u undo) bool { return n.flushEnded(u.ticket) })
+	worthRetry := n.evictCopies(int64(n.store.LogLacked())) // no new version is served until the log has it
 	for _, w := range n.reads.list {
 		if w.disk.ticket != 0 && n.flushEnded(w.disk.ticket) {
-			n.stir(w.key)
+			if n.stir(w.key); worthRetry {
+				w.disk.ticket = n.store.Flush()
+			}
 		}
 	}
 	return true
+}
+
+// evictCopies frees so many bytes of the lowest copies that nobody keeps, and reports whether there were any.
+func (n *Node) evictCopies(bytes int64) bool {
+	before := n.store.UsedBytes()
+	if bytes > 0 {
+		n.cache.MakeRoom(n.view.BudgetBytes-before+bytes, -1)
+	}
+	return n.store.UsedBytes() < before
 }
 
 func (n *Node) flushEnded(t store.Ticket) bool {

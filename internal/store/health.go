@@ -27,6 +27,7 @@ type health struct {
 	space       disk.Space
 	failure     error // of the last write, if none has succeeded since
 	refusing    bool  // it has failed, and no probe has succeeded since
+	logLacks    int   // the bytes that a full disk last refused the log
 	problems    []string
 	damaged     int // bodies
 	inspectedAt time.Duration
@@ -45,6 +46,12 @@ func (s *Store) Room() int64 {
 // Shortfall returns how much the disk lacks of the room that is left to the log and to writes.
 func (s *Store) Shortfall() int64 { return max(reserveBytes-s.space.Bytes, 0) }
 
+// LogLacked returns how many bytes a full disk has refused the log since the last call, if any.
+func (s *Store) LogLacked() (bytes int) {
+	bytes, s.logLacks = s.logLacks, 0
+	return bytes
+}
+
 // Remounts counts the times that the disk has come back as another mount.
 func (s *Store) Remounts() int { return s.space.Remounts }
 
@@ -58,6 +65,9 @@ func (s *Store) noteHealth(b *Batch, err error) {
 		s.log.mustRewrite, s.flushes.due = true, s.clock.now
 	}
 	s.space = b.space
+	if b.flush && b.logWork != nil && !b.logged && disk.IsFull(b.err) {
+		s.logLacks = len(b.logWork.frames.out)
+	}
 	if b.probe {
 		s.refusing, s.failure = b.probeErr != nil, b.probeErr
 	}
