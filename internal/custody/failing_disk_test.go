@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/writing"
 )
 
 // hiccups fails so many of the next reads and renames.
@@ -93,5 +95,47 @@ func TestALossNoticedWhileTheDiskFailsIsStillMended(t *testing.T) {
 			c.run(30 * time.Second)
 			c.expectHolders(store.Pinned, "text", 0, 1)
 		})
+	}
+}
+
+func TestACopyThatADiskErrorBringsBackUnderADeletionIsErased(t *testing.T) {
+	c := newCrew(t, 1, 3)
+	owner, reader := c.devices[0], c.devices[2]
+	reader.island = 1
+	hear := func() { reader.Announce(store.ListingOf(owner.head(0), reader.clock()), store.Measured) }
+	owner.save("note", "one")
+	hear()
+	c.must(reader.Admit(reader.clock(), 0, owner.head(0)))
+	owner.save("note", "two")
+	hear()
+	edit := owner.head(0)
+	owner.expect(writing.Saved, writing.Request{Name: "note", Delete: true})
+
+	reader.Store.Drive(true) // so the edit still waits for the disk when the deletion comes
+	c.must(reader.Admit(reader.clock(), 0, edit))
+	hear()
+	reader.Idle(reader.clock(), reader.wall())
+	reader.hiccups.bodies = 1
+	reader.Store.Drive(false)
+	c.run(5 * time.Second)
+	c.expectAnyRole("one")
+}
+
+func TestAThirdStaysFromTheFirstWordOfItsOwnersLostDisk(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		c := newCrew(t, 1, 3)
+		owner := c.devices[0]
+		c.devices[1].overhears, c.devices[2].overhears = true, true
+		owner.save("note", "one")
+		c.run(5 * time.Second)
+		third := holding.First(c.devices, func(d *member) bool { return d.IsThird(0) })
+		if lost {
+			owner.wipe()
+		} else {
+			owner.restart()
+		}
+		if third.hearNews(owner); third.DropThirds(1000) == lost {
+			t.Errorf("the disk was lost: %v; the third gave way: %[1]v", lost)
+		}
 	}
 }

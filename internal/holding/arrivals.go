@@ -145,18 +145,26 @@ func (h *Holder) recheck() {
 			h.Intake.resume(b)
 		case b.Role == store.Pending && b.Version < e.Version && !written:
 			h.Shelf.Drop(b, life.Withdraw)
-		case b.Role == store.Pinned && b.Version < e.Version && e.Deleted:
-			h.Learned(h.Now, b.Index)
 		}
 	}
 	h.Shelf.restore()
 	h.Shelf.scrub()
 	h.Shelf.trimThirds()
 	for i := range store.Index(h.Store.Len()) {
-		if h.Owns(i) && h.LacksHighest(h.KeyOf(i)) {
+		if h.Owns(i) && h.LacksHighest(h.KeyOf(i)) || h.holdsDeleted(i) {
 			h.Learned(h.Now, i)
 		}
 	}
+}
+
+// holdsDeleted reports whether a body lies under a deletion. A disk that refuses a body brings back the one before, even a copy.
+func (h *Holder) holdsDeleted(i store.Index) bool {
+	e := h.Store.Entry(i)
+	if !e.Deleted {
+		return false
+	}
+	held, holds := h.Store.Held(i)
+	return holds && held.Version < e.Version
 }
 
 // PinPending does for a device that will not be stepped what its first step would: it pins

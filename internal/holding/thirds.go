@@ -62,6 +62,17 @@ func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
+// hasLostHolder reports whether there is word that a body's owner or partner has lost a disk since it was pinned here.
+// A third knows of no other holder. The review of partners may come too late, and does not follow an owner that is none.
+func (s *Shelf) hasLostHolder(b store.Body) bool {
+	lost := func(id item.DeviceID) bool {
+		_, lostAt := s.Host.Starts(id)
+		return max(lostAt, s.Host.RevokedAt(id)) >= b.Since
+	}
+	last, disk, _, heard := s.Host.Word(b.Partner) // a restart here forgets the losses, but not the partner's disk
+	return lost(b.Partner) || lost(s.Store.Entry(b.Index).OwnerID) || heard && last >= b.Since && b.PartnerDisk != 0 && disk != b.PartnerDisk
+}
+
 // dropThirds turns at least so many bytes of thirds into copies, and reports whether there were any.
 // Those of a partner that has not been heard of lately go last, since it may be lost.
 func (s *Shelf) dropThirds(bytes int64) (some bool) {
@@ -71,6 +82,10 @@ func (s *Shelf) dropThirds(bytes int64) (some bool) {
 				return some
 			}
 			if last, _, _, heard := s.Host.Word(b.Partner); s.isThird(b) && (heard && last > since || since == wire.LongAgo) {
+				if s.hasLostHolder(b) {
+					s.third.set(s.idOf(b), false) // it is a backup from now on
+					continue
+				}
 				s.release(b)
 				bytes, some = bytes-int64(b.Bytes), true
 			}

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/store"
 )
 
 // withNoRoomForThirds makes the budget so small that a backup of the first item takes half of it.
@@ -164,5 +166,49 @@ func TestAFullCardEvictsThirds(t *testing.T) {
 		t.Errorf("the third has %d pins left and the backup %d", s.backupsOn(colleague), s.backupsOn(backup))
 	}
 	s.RunFor(time.Second) // in which it reports the eviction
+	s.End()
+}
+
+func beginWithThird(t *testing.T) story {
+	s := beginUnder(t, "lru", crew(3, 60_000))
+	s.Get(colleague, note)
+	s.Within(2*time.Minute, "the colleague is the third holder", func() bool { return s.backupsOn(colleague) == 1 })
+	s.RunFor(5 * time.Second)
+	return s
+}
+
+func TestAThirdStaysBesideABackupThatHasLostItsDisk(t *testing.T) {
+	t.Parallel()
+	s := beginWithThird(t)
+	s.walk(hill, owner)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	if s.RunFor(time.Minute); s.Node(colleague).Evict(1000) {
+		knownbug.Expect(t, 532, "gave way").Error("the third gave way")
+	}
+}
+
+func TestALostThirdIsMadeGoodWhileTheBackupIsLostElsewhere(t *testing.T) {
+	t.Parallel()
+	s := beginWithThird(t)
+	s.walk(hill, backup)
+	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(2 * time.Minute)
+	s.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.RunFor(2 * time.Minute)
+	s.T = knownbug.Expect(t, 537, `^violations: 1, survives 1\s+survives/late-repair`)
+	s.End()
+}
+
+func TestNoThirdIsMadeUntilTheOwnersCardHasThePin(t *testing.T) {
+	t.Parallel()
+	s := begin(t, unwritten(crew(3, 300)))
+	s.RunFor(time.Minute)
+	s.Inject(scenario.Fault{Kind: scenario.SlowDisk, Device: owner, Arg: 2500})
+	s.Write(owner, owner, note, 300)
+	s.Within(10*time.Minute, "it has a third holder", func() bool { return s.backupsOn(backup, colleague) == 2 })
+	files, _ := store.BodyFiles(s.Disk(owner))
+	if written, _ := s.Node(owner).Written(files[0].Key, files[0].Version); !written {
+		t.Error("the owner's card is still at work")
+	}
 	s.End()
 }
