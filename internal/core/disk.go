@@ -48,7 +48,7 @@ func (n *Node) DiskDone(clock Clock, work *DiskWork) (step bool) {
 		}
 	}
 	n.undos = slices.DeleteFunc(n.undos, func(u undo) bool { return n.flushEnded(u.ticket) })
-	worthRetry := n.evictCopies(int64(n.store.LogLacked())) // no new version is served until the log has it
+	worthRetry := n.evictForLog()
 	for _, w := range n.reads.list {
 		if w.disk.ticket != 0 && n.flushEnded(w.disk.ticket) {
 			if n.stir(w.key); worthRetry {
@@ -57,6 +57,18 @@ func (n *Node) DiskDone(clock Clock, work *DiskWork) (step bool) {
 		}
 	}
 	return true
+}
+
+// evictForLog frees what the log lacks, since no new version is served until that has it, and reports whether it evicted.
+// It frees those bytes only once, or a program that takes all free room would strip the device of its copies.
+func (n *Node) evictForLog() bool {
+	lacks, before := n.store.LogLacks(), n.store.UsedBytes()
+	if lacks == 0 {
+		n.freedForLog = 0
+	}
+	evicted := n.evictCopies(lacks - n.freedForLog)
+	n.freedForLog += before - n.store.UsedBytes()
+	return evicted
 }
 
 // evictCopies frees so many bytes of the lowest copies that nobody keeps, and reports whether there were any.

@@ -85,16 +85,17 @@ type Node struct {
 	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
 	remounts             int                           // of the disk, as of the last tick
 
-	radio    radio
-	beacons  beacons
-	reads    reads
-	undos    []undo
-	holdings holdings
-	index    nameIndex
-	threads  followUpIndex
-	plans    planning
-	arrivals arrivals
-	memory   memory
+	radio       radio
+	beacons     beacons
+	reads       reads
+	freedForLog int64 // bytes, since a full disk first refused it
+	undos       []undo
+	holdings    holdings
+	index       nameIndex
+	threads     followUpIndex
+	plans       planning
+	arrivals    arrivals
+	memory      memory
 
 	revocations revocations
 

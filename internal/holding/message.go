@@ -64,6 +64,9 @@ func ReadHead(from item.DeviceID, payload []byte) Heard {
 // the sender holds room for this device, which lapses unless the next Step comes soon.
 func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
 	head := ReadHead(from, payload)
+	if head.Op == OpStored && head.To != h.Self && from != h.Self {
+		h.Shelf.overhearStored(head)
+	}
 	if !head.OK() || from == h.Self || head.To != h.Self && head.To != Anyone && head.Op != opMove {
 		return false
 	}

@@ -22,10 +22,11 @@ type Shelf struct {
 	inquiries       map[item.Key]inquiry      // see listed.go
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
-	extra, unjudged marks  // of bodies that were handed over, see cargo.go
-	entrusted       marks  // likewise
-	third           marks  // see thirds.go
-	undone          uint64 // the store's count, when the records were made
+	extra, unjudged marks                    // of bodies that were handed over, see cargo.go
+	entrusted       marks                    // likewise
+	third           marks                    // see thirds.go
+	storedBy        map[placed]item.DeviceID // likewise
+	undone          uint64                   // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
@@ -48,7 +49,7 @@ type record struct {
 
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
-	s.inquiries = map[item.Key]inquiry{}
+	s.inquiries, s.storedBy = map[item.Key]inquiry{}, map[placed]item.DeviceID{}
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -62,12 +62,28 @@ func (s *Shelf) isThird(b store.Body) bool {
 	return b.Role == store.Pinned && b.Partner != 0 && s.third.has[s.idOf(b)]
 }
 
-// hasLostHolder reports whether there is word that a body's owner or partner has lost a disk since it was pinned here.
-// A third knows of no other holder. The review of partners may come too late, and does not follow an owner that is none.
+// placed is as much of a placement as its confirmation tells a listener.
+type placed struct {
+	by      item.DeviceID
+	version item.Version
+}
+
+// overhearStored notes who has taken another's version, since nothing else tells a third who the backup is.
+func (s *Shelf) overhearStored(m Heard) {
+	if version := ReadVersion(&m.Reader); m.OK() {
+		SetBounded(s.storedBy, placed{m.To, version}, m.From)
+	}
+}
+
+// hasLostHolder reports whether there is word that another holder of a body has lost a disk since it was pinned here.
+// The review of partners may come too late, and follows only one of them.
 func (s *Shelf) hasLostHolder(b store.Body) bool {
 	lost := func(id item.DeviceID) bool {
 		_, lostAt := s.Host.Starts(id)
 		return max(lostAt, s.Host.RevokedAt(id)) >= b.Since
+	}
+	if backup, known := s.storedBy[placed{b.Partner, b.Version}]; known && lost(backup) {
+		return true
 	}
 	last, disk, _, heard := s.Host.Word(b.Partner) // a restart here forgets the losses, but not the partner's disk
 	return lost(b.Partner) || lost(s.Store.Entry(b.Index).OwnerID) || heard && last >= b.Since && b.PartnerDisk != 0 && disk != b.PartnerDisk

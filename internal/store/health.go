@@ -46,11 +46,8 @@ func (s *Store) Room() int64 {
 // Shortfall returns how much the disk lacks of the room that is left to the log and to writes.
 func (s *Store) Shortfall() int64 { return max(reserveBytes-s.space.Bytes, 0) }
 
-// LogLacked returns how many bytes a full disk has refused the log since the last call, if any.
-func (s *Store) LogLacked() (bytes int) {
-	bytes, s.logLacks = s.logLacks, 0
-	return bytes
-}
+// LogLacks returns how many bytes a full disk has refused the log, or 0 if that has been written since.
+func (s *Store) LogLacks() int64 { return int64(s.logLacks) }
 
 // Remounts counts the times that the disk has come back as another mount.
 func (s *Store) Remounts() int { return s.space.Remounts }
@@ -65,7 +62,9 @@ func (s *Store) noteHealth(b *Batch, err error) {
 		s.log.mustRewrite, s.flushes.due = true, s.clock.now
 	}
 	s.space = b.space
-	if b.flush && b.logWork != nil && !b.logged && disk.IsFull(b.err) {
+	if b.logged {
+		s.logLacks = 0
+	} else if b.flush && b.logWork != nil && disk.IsFull(b.err) {
 		s.logLacks = len(b.logWork.frames.out)
 	}
 	if b.probe {

@@ -179,6 +179,25 @@ func beginWithThird(t *testing.T) story {
 
 func TestAThirdStaysBesideABackupThatHasLostItsDisk(t *testing.T) {
 	t.Parallel()
+	sc := unwritten(crew(3, 60_000))
+	sc.Radio.Loss = 0 // so that the backup's confirmation is overheard
+	for _, lost := range []int{backup, colleague} {
+		s, other := beginUnder(t, "lru", sc), backup+colleague-lost
+		s.RunFor(time.Minute)
+		s.Expect(s.Write(owner, owner, note, 60_000), record.Saved)
+		s.Within(time.Minute, "it has a third holder", func() bool { return s.backupsOn(backup, colleague) == 2 })
+		s.walk(hill, owner)
+		s.Play(lost, scenario.Kill, scenario.Wipe, scenario.Start)
+		if s.RunFor(time.Minute); s.Node(other).Evict(1000) {
+			t.Error("the third gave way")
+		}
+		s.walk(camp, owner)
+		s.EndTogether()
+	}
+}
+
+func TestAThirdStaysBesideALostBackupThatItNeverOverheard(t *testing.T) {
+	t.Parallel()
 	s := beginWithThird(t)
 	s.walk(hill, owner)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
