@@ -66,8 +66,6 @@ func TestSeedsOfOpenBugs(t *testing.T) {
 		symptom string
 	}{
 		{463, 44010100, "^whole/wrong-age"},
-		{464, 44013344, "^converged/not-erased"},
-		{465, 44013333, "^survives/let-go-early"},
 	} {
 		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
 			marked := knownbug.Expect(t, c.bug, c.symptom)
