@@ -149,7 +149,10 @@ func (x *Exchange) served(now time.Duration, e *entry, a transfer.Airing, pieces
 	}
 	if _, begun := x.Transfers.Progress(a.Ref); begun || e.told.stands(now) {
 		if a.Ending && (begun || !a.Rider) && (a.For(x.Self) || x.enough(e, &e.told, a, pieces)) {
-			e.told.spent, e.hunger.doublings = true, 0 // it has had the air, and more would not mend a bad link
+			e.told.spent = true
+			if x.Holder(e.index) == 0 {
+				e.hunger.doublings = 0 // it has had the air, and more would not mend a bad link
+			}
 		}
 		if now < e.deadline || e.told.waits(now) || x.pressing(e) {
 			x.prompt(e, now)

@@ -71,7 +71,7 @@ func (x *Exchange) List(now time.Duration) {
 		}
 	}
 	for _, e := range x.table.entries {
-		if e.onAir == 0 && (e.pursued || now < e.told.until || x.Host.Wished(e.index) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
+		if e.onAir == 0 && (e.pursued || e.hunger.starving(now) || now < e.told.until || x.Host.Wished(e.index) || e.needsHelp(now) || now < e.airedAt+spreadFor && x.halfHere(e.index)) {
 			x.consider(now, e, least)
 		}
 	}

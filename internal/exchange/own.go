@@ -38,7 +38,7 @@ func (x *Exchange) pressing(e *entry) bool {
 // Wanted reports whether this device has a use for an item beyond its cache.
 func (x *Exchange) Wanted(now time.Duration, i store.Index) bool {
 	e := x.table.find(i)
-	return e != nil && (e.pursued || now < e.deadline || !e.told.empty() && now < e.told.until ||
+	return e != nil && (e.pursued || now < e.deadline || e.hunger.starving(now) || !e.told.empty() && now < e.told.until ||
 		slices.ContainsFunc(e.wants, func(w want) bool { return w.stands(now) && w.once|w.waiting != 0 }))
 }
 
@@ -55,6 +55,9 @@ func (x *Exchange) ownWant(now time.Duration, e *entry, from source) want {
 	once := worth.Own
 	if !from.inGroup && worth.Group > once {
 		once, w.flags = once+worth.Group, forGroup
+	}
+	if e.hunger.starving(now) && from.usable() && e.hunger.reads > once {
+		once, w.flags = e.hunger.reads, 0 // a copy on another member would not do
 	}
 	w.each, w.once, w.base = air.Scale(worth.Each), air.Scale(once), x.base(e.index, ref.Version)
 	if now < e.deadline {

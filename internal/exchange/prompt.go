@@ -60,7 +60,8 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	from := x.source(now, e.index)
 	w := x.ownWant(now, e, from)
 	spare := x.Air.Spare(now) || w.patient(now)
-	if w.empty() || !w.waits(now) && !x.pressing(e) {
+	starving := e.hunger.starving(now) && from.usable()
+	if w.empty() || !w.waits(now) && !x.pressing(e) && !starving {
 		stillAsked := e.told.stands(now) && (e.told.waits(now) || e.told.is(forGroup) && x.audience.frontier >= worstLink)
 		if (w.met() && x.owesWord(now, e) || w.empty() && stillAsked && (spare || x.Air.Allowance(now) > 0)) && x.mayBorrow(now) {
 			x.tell(now, e, w)
@@ -81,6 +82,10 @@ func (x *Exchange) tellNow(now time.Duration, e *entry) time.Duration {
 	}
 	allowed := (grade >= air.Urgent || unspent) && x.Air.MaySayAt(now, wire.OfWants) == now || spare && x.mayBorrow(now) || w.is(sourced) && x.Air.Allowance(now) > 0
 	same := e.told.stands(now) && e.told.waits(now) == w.waits(now) && e.told.is(sourced) == w.is(sourced)
+	if starving { // other reads can keep the allowance spent for good, and a worth that has grown counts only once it is told
+		allowed = allowed || x.Air.Allowance(now) > -overdueDebt
+		same = same && w.size() <= e.told.size()+sameWorth
+	}
 	switch again := e.toldAt + pause*(1+time.Duration(e.inVain))/2; {
 	case e.onAir > 0, same && !spare && !unspent && grade < air.Urgent:
 	case same && now < again:
