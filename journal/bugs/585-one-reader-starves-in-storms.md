@@ -13,3 +13,26 @@ Only the first seven of the 15 were read. Each is 30 to 168 missed reads in a ro
 **Cause:** not traced. On seed 7101 the same device starves on the same four items in both builds, which points to where it stands and not to chance. Three seeds do not show whether the later build is worse.
 
 **Test.** `TestTheHardCasesAtFullSize`, with `-large`, marked.
+
+## The same breach at the slowest rate, which is fixed
+
+At f38ae6c, `TestThePromisesHoldAtTheSlowestRate` failed: device 96 missed an item of 11 KB 33 times in a row. A trace showed that the doubling of 311 began on time, at 86 s, and brought nothing. There were three causes.
+
+| Cause | Seen as | Rule now, once reads count double |
+| --- | --- | --- |
+| The raised worth lay only in the waiting read. A sender ignores that if it cannot meet the deadline, as is usual at 250 kbit/s. | The reader graded its want 143, and five holders 125 to 128, about the price. | The worth also stands for the next read, with no deadline. |
+| The raised worth went untold. Other reads kept the allowance spent, and a want that had only grown counted as told. | No telling from 93 s to 126 s, while the worth doubled nine times. | The want may borrow a frame and a half, and is told again when it has more than doubled. |
+| Any ended run of pieces undid the doublings. | With the first two rules, ten doublings were lost with one piece missing, on a link of 0.8. | They are undone only if no holder has a usable link. |
+
+With the first two rules alone the test still failed; they were not tried apart. With all three the reader has the item at 111 s, 18 s before the checker would object. Nothing changes until some device has missed an item beside a holder for a minute.
+
+**Not tried:** guarding the reader's partial transfer against eviction. Twice its pieces vanished with one missing. An edit of the item is the likelier cause.
+
+**Cost**, one run of each seed:
+
+| Run | Miss before | After | Breaches before and after |
+| --- | --- | --- | --- |
+| `small --rate 250k --seconds 200`, mean of seeds 9001 to 9005 | 76.8% | 76.7% | 0 and 0 |
+| `storms --seed 7101 --seconds 260` | 50.5% | 51.0% | 0 and 0 |
+
+In that run of `storms`, news took 4 s before and 12 s after. It starves nobody in either build, so it does not show whether these rules mend `storms`. No whole run has been played with them, and the bug stays open.
