@@ -115,3 +115,24 @@ func TestDiscardWarnsOfWhatFallsWithTheWrite(t *testing.T) {
 	}
 	b.await(`document.querySelectorAll(".not-saved .button").length === 2`)
 }
+
+func TestALateAnswerToADiscardedWriteDoesNotCallItUnconfirmed(t *testing.T) {
+	ada, bo := newPair(t)
+	ada.put("route", "by the canal", client.WriteOptions{})
+	bo.MoveTo(1)
+	b := ada.open("item?owner=ada&name=route")
+	b.see("Alone")
+	b.await(`(real => window.fetch = async (url, init) => {
+		const answer = await real(url, init);
+		if (init?.method !== "DELETE" || !String(url).includes("/items/")) return answer;
+		await new Promise((resolve) => window.lose = resolve);
+		setTimeout(() => window.lost = true, 100);
+		throw new TypeError("the answer is lost");
+	})(fetch)`)
+	b.tap("Delete")
+	b.await("window.lose")
+	b.tap("Discard")
+	b.see("The deletion of route")
+	b.await("(lose(), window.lost)")
+	b.seeNo("Unconfirmed")
+}

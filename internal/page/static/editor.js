@@ -264,6 +264,7 @@ function open(view, form, heading, { leave, about, target, onSaved }) {
       return;
     }
     form.noteSent();
+    if (ending === "discarded") return;
     if (view.signal.aborted) alert(`${sent.write.name}\n${outcome.textContent}`);
     else if (ending === "outdated") await compose().catch(expected); // shows what changed
   }

@@ -10,6 +10,7 @@ import { keepFresh } from "./live.js";
 import { reasons } from "./reasons.js";
 import { title } from "./rows.js";
 import { firstAge, firstVersion, keyOf, parseFollowUp } from "./threads.js";
+import { discards } from "./writer.js";
 
 /** @import { Entry, Item, QueuedWrite, SameAs } from "./api.js" */
 /** @import { Child } from "./dom.js" */
@@ -155,7 +156,9 @@ export function queuedActions(write, tell) {
     if (outbox instanceof Error) return tell(notice("warning", "Not discarded", outbox.message));
     if (!confirm(`Discard ${change}?${write.may_be_saved ? " Others may have it even so." : ""}${fallsWith(write, outbox)}`)) return;
     const body = write.delete ? undefined : await queuedBody(write).catch((error) => void expected(error));
-    tell(await send(`/v1/outbox/${write.id}`, {}, { method: "DELETE", headers: { Prefer: "return=representation" } }).then(
+    const request = send(`/v1/outbox/${write.id}`, {}, { method: "DELETE", headers: { Prefer: "return=representation" } });
+    discards.set(write.idempotency_key, request.then(() => true, () => false));
+    tell(await request.then(
       (answer) => discardedNotice(answer.json(), body),
       (error) => notice("warning", error instanceof Silence ? "Perhaps not discarded" : "Not discarded", expected(error).message, "It may have been saved by now.")));
   }

@@ -27,6 +27,9 @@ export async function newSending({ device, incident_id }, { name, over }) {
 /** The outbox goes on after this, and the item's view follows it. */
 const writeWait = "2s";
 
+/** By key, whether a write that this page has asked to discard is gone. Its own request may still be open. @type {Map<string, Promise<boolean>>} */
+export const discards = new Map();
+
 let unsettled = 0;
 addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefault());
 
@@ -38,7 +41,7 @@ addEventListener("beforeunload", (event) => unsettled > 0 && event.preventDefaul
  * @param {Sending} sending
  * @param {(outcome: HTMLElement) => void} tell is given the state of a write that has not succeeded
  * @param {boolean} resumed an earlier page sent it, and did not learn how that ended
- * @returns {Promise<"taken" | "unseen" | "outdated" | "refused" | "overtaken">} taken is saved or queued, and unseen is a deletion of
+ * @returns {Promise<"taken" | "unseen" | "outdated" | "refused" | "overtaken" | "discarded">} taken is saved or queued, and unseen is a deletion of
  *   what had never left the outbox. An outdated write is refused for its condition. An overtaken one may have been saved before its item changed.
  */
 export async function save(status, write, sending, tell, resumed = false) {
@@ -51,6 +54,7 @@ export async function save(status, write, sending, tell, resumed = false) {
       const elapsed = Math.max(performance.now() - began, Date.now() - sending.at, 1); // only the wall clock counts sleep
       init.headers.set("Cairn-Repeat-After-Ms", String(inDoubt ? Math.ceil(elapsed) : 0));
       const answer = await send(itemPath(status.device, write.name), { queue: "ok", wait: writeWait }, init).catch(expected);
+      if (await discards.get(sending.key)) return "discarded";
       if (!(answer instanceof Error)) {
         noteSaved(answer.headers, status.device, write, sending);
         return answer.status === 204 ? "unseen" : "taken";
