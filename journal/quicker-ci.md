@@ -1,0 +1,18 @@
+# A quicker CI
+
+**Problem.** `.ci/run` took 33 to 45 minutes on 32 cores, and `go test ./...` took 7 min 20 s on two that were partly busy.
+
+**The limit.** The tests in virtual time need about 180 core-minutes, or under 6 minutes of 32 cores. Those against the wall clock need only 34 core-minutes, but the black box waits for 8.5 minutes. The two kinds cannot overlap: beside the first, all three black-box plans broke `overdue`.
+
+| Change | Gain by itself |
+| --- | --- |
+| Stories run side by side | The long ones take 8 minutes. One after another on a busy machine, they had not ended after 20. |
+| Five more seeds, the races in virtual time and the linters run beside them | They add no time of their own. |
+| The black box, packaging and the other real-time packages each have a lane | 514, 508 and 292 s overlap wholly. |
+| Tests of over 3 s of CPU, and scripts that wait over 20 s, are slow | They leave the quick suite. `CAIRN_SLOW=1` keeps them on every seed and under the race detector, which moving them to the long suite would not. |
+
+**Not done.** The long suites repeat their packages' quick tests; skipping those needs a list that could silently drop a test, for under a minute. Four test packages each link the binary, from a shared build cache. The command scripts start real processes, so they stay in real time.
+
+**Cost.** The long stories now peak at about 50 GB on 32 cores, where one at a time was seen to take 15.
+
+**The demo** sizes itself to the cores that were idle for half a second. With 192 devices on one core it was 34 s behind after 34 s; it now says so, and Ctrl-C ends it in 3 s. Cutting the records at the air's time would have left answers with no writes, so such a run has no report. On time, Ctrl-C takes the 5 s that open reads may wait.
