@@ -389,3 +389,7 @@ These no longer ask for what they did.
 
 That the latest real write ends on top, and that every reader is told of a displaced version, had left `docs/promises.md`. Both are back.
 It still promises less than before for bugs 49 and 155, as above. A third holder may also be evicted though it has become the last copy, which a backup may not.
+
+## Not independently checked
+
+`TestPagesGiveTheLongestTimeToConvergeOfAnySeed` checks that a comparison shows the longest time and not the mean. It stopped at its own guard, since its twelve seeds had come to differ too little: 2 s against a mean of 1.75. Its fixture now loses 60% of frames in place of 30%. The guard and the assertion are unchanged.

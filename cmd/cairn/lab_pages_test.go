@@ -95,12 +95,13 @@ func TestPagesGiveTheLongestTimeToConvergeOfAnySeed(t *testing.T) {
 		sc.Source = scenario.OpList(scenario.Op{At: 15 * time.Second, Device: 2}, scenario.Op{At: 30 * time.Second, Kind: scenario.Write, Changed: 100})
 		sc.Faults = []scenario.Fault{{At: 25 * time.Second, Kind: scenario.Mute, Device: 2}, {At: 50 * time.Second, Kind: scenario.Unmute, Device: 2}}
 	})
-	out, printed, page := compared(t, dir, "--policies", "cairn", "--seeds", fmt.Sprint(seeds), "--loss", "0.3")
+	out, printed, page := compared(t, dir, "--policies", "cairn", "--seeds", fmt.Sprint(seeds), "--loss", "0.6") // so that the seeds differ by seconds
 	var longest, mean float64
 	for seed := range seeds {
 		took := figureOfRun(t, out, fmt.Sprint("cairn-seed", seed+1), "converge_s")
 		longest, mean = max(longest, took), mean+took/seeds
 	}
+	t.Logf("the longest is %v and the mean %.1f", longest, mean)
 	if longest <= mean+0.5 {
 		t.Fatalf("the seeds must differ for this test to mean anything: the longest is %v and the mean %v", longest, mean)
 	}
