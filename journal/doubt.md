@@ -69,3 +69,12 @@ Sending every other beacon in the window of a neighbour that is out of step left
 With the old backing off gone, 112 devices in one place at 55 writes a second broke *converged* 8 times (`lab sim crowd --crews 7 --seconds 150 --write-rate 55 --items 20000`).
 Requests for writes made 220,000 frames, and their collisions left nothing for news. We first suspected the laggards' announcements of their backups: bounding those gave 17 violations.
 Having a device whose frames wait gather its requests gave none, and took `converge_s` from 87 to about 30. The scheduler's share for requests does that job.
+
+## Whole runs
+
+d3c70b5 and f38ae6c were played alternately on seeds 7101 to 7103. The later build also has the new order and holding. No promise was broken.
+
+| | Miss before | After | `catching-up` before | After |
+| --- | --- | --- | --- | --- |
+| `harbor` | 19.8, 20.7, 20.6 | 18.2, 17.9, 18.4 | 2.3, 3.7, 3.1 | 0.001, 0.056, 0.066 |
+| `waypoint` | 45.1, 45.6, 40.2 | 29.0, 29.1, 29.1 | 22.1, 22.8, 15.2 | 0, 0, 0 |
