@@ -8,7 +8,7 @@ import { byId, el, notice, show } from "./dom.js";
 import { editView, followUpView, writeView } from "./editor.js";
 import { ago, count, nameText } from "./format.js";
 import { itemView } from "./item.js";
-import { keepFresh, remember } from "./live.js";
+import { keepFresh, remember, remembered } from "./live.js";
 import { mapView } from "./map.js";
 import { outboxView } from "./outbox.js";
 import { readyView } from "./ready.js";
@@ -76,7 +76,8 @@ const refreshStatus = keepFresh(new AbortController().signal, async () => {
   show(byId("banner"), ...(await urgentBanner(status)));
 });
 
-addEventListener("hashchange", () => {
-  if (status) openView();
+// This fires as the address changes. Until the later hashchange, the old view would live on, and could save again or put its address back.
+addEventListener("popstate", () => {
+  if (status && location.hash !== remembered) openView();
   refreshStatus();
 });

@@ -13,8 +13,14 @@ import { expected } from "./api.js";
 
 export const refreshMs = 2000;
 
+/** The address of the view that is open. */
+export let remembered = "";
+
 /** Puts a view's choices where Back and a reload find them. @param {string} address @param {object} [state] what is too long for an address */
-export const remember = (address, state) => history.replaceState({ ...history.state, ...state }, "", address);
+export function remember(address, state) {
+  history.replaceState({ ...history.state, ...state }, "", address);
+  remembered = location.hash;
+}
 
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
