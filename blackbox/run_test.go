@@ -42,6 +42,7 @@ func TestPromises(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
 		t.Skip("takes 5 minutes; set CAIRN_LONG=1")
 	}
+	t.Parallel()
 	required := slices.DeleteFunc(slices.Sorted(maps.Keys(doctorings)), func(rule string) bool { return slices.Contains(rare, rule) || slices.Contains(drilled, rule) })
 	if *replay != "" {
 		judge(t, replayed(t), required)
@@ -92,6 +93,7 @@ func TestDrill(t *testing.T) {
 	if os.Getenv("CAIRN_LONG") != "1" {
 		t.Skip("takes 4 minutes; set CAIRN_LONG=1")
 	}
+	t.Parallel()
 	required := append([]string{"repeat-forgotten", "not-kept"}, drilled...)
 	if *replay != "" {
 		judge(t, replayed(t), required)

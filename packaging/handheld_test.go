@@ -17,6 +17,7 @@ import (
 // and Wi-Fi stack. Only the radios are simulated. testdata/handheld.sh has the story.
 func TestAHandheldRejoinsByItself(t *testing.T) {
 	longtest.Only(t, "needs root, Debian's packages, mmdebstrap and qemu-system-x86")
+	t.Parallel()
 	const packages = "linux-image-amd64,systemd-sysv,udev,dbus,iw,iproute2,rfkill,network-manager,wpasupplicant"
 	const unit = "[Unit]\nAfter=NetworkManager.service\n[Service]\nExecStart=/root/handheld.sh\nStandardOutput=file:/dev/ttyS0\n"
 	work := t.TempDir()

@@ -15,24 +15,22 @@ import (
 	"example.com/cairn/internal/longtest"
 )
 
-// installOffline has the Go command take dependencies from this machine's cache, and returns where cairn will be.
-func installOffline(t *testing.T) (program string) {
-	longtest.Only(t, "builds the last commit afresh")
+// install runs go install with dependencies from this machine's cache, after any proxies, and returns where cairn is.
+func install(t *testing.T, dir, what string, proxies ...string) (program string) {
 	output(t, ".", "go", "mod", "download")
 	bin, cache := t.TempDir(), strings.TrimSpace(output(t, ".", "go", "env", "GOMODCACHE"))
-	for name, value := range map[string]string{
-		"GOBIN": bin, "GOMODCACHE": t.TempDir(), "GOFLAGS": "-modcacherw",
-		"GOPROXY": "file://" + cache + "/cache/download", "GONOPROXY": "none", "GOSUMDB": "off",
-	} {
-		t.Setenv(name, value)
-	}
+	proxies = append(proxies, "file://"+cache+"/cache/download")
+	output(t, dir, "env", "GOBIN="+bin, "GOMODCACHE="+t.TempDir(), "GOFLAGS=-modcacherw",
+		"GOPROXY="+strings.Join(proxies, ","), "GONOPROXY=none", "GOSUMDB=off", "go", "install", what)
 	return filepath.Join(bin, "cairn")
 }
 
 func TestInstallFromAGitURL(t *testing.T) {
-	program, work := installOffline(t), t.TempDir()
+	longtest.Only(t, "builds the last commit afresh")
+	t.Parallel()
+	work := t.TempDir()
 	output(t, work, "git", "clone", "file://"+checkout(t), "cairn")
-	output(t, work, "go", "install", "-C", "cairn", "./cmd/cairn")
+	program := install(t, filepath.Join(work, "cairn"), "./cmd/cairn")
 	if err := os.RemoveAll(filepath.Join(work, "cairn")); err != nil {
 		t.Fatal(err)
 	}
@@ -45,8 +43,10 @@ func TestInstallFromAGitURL(t *testing.T) {
 
 // A replace directive, a file name that a module may not have or an embedded file that git lacks would fail here.
 func TestInstallAsAPublishedModule(t *testing.T) {
+	longtest.Only(t, "builds the last commit afresh")
+	t.Parallel()
 	published := module.Version{Path: "example.com/cairn", Version: "v0.0.1"}
-	program, proxy := installOffline(t), t.TempDir()
+	proxy := t.TempDir()
 	var archive bytes.Buffer
 	versions := filepath.Join(proxy, published.Path, "@v")
 	if err := errors.Join(zip.CreateFromVCS(&archive, published, checkout(t), "HEAD", ""), os.MkdirAll(versions, 0o700)); err != nil {
@@ -62,8 +62,7 @@ func TestInstallAsAPublishedModule(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	t.Setenv("GOPROXY", "file://"+proxy+","+os.Getenv("GOPROXY"))
-	output(t, t.TempDir(), "go", "install", published.Path+"/cmd/cairn@latest")
+	program := install(t, t.TempDir(), published.Path+"/cmd/cairn@latest", "file://"+proxy)
 	if version := expectDemo(t, runtime.GOARCH, program); version != published.Version {
 		t.Errorf("%s calls itself %s", published, version)
 	}

@@ -45,6 +45,7 @@ func onlyFile(t *testing.T, dir, pattern string) string {
 
 func TestReleaseRunsTheDemo(t *testing.T) {
 	longtest.Only(t, "needs dpkg-deb, lintian, systemd-analyze and qemu-user-static")
+	t.Parallel()
 	dist := t.TempDir()
 	output(t, ".", "./release.sh", dist)
 	output(t, dist, "sha256sum", "--check", "SHA256SUMS")
@@ -52,6 +53,7 @@ func TestReleaseRunsTheDemo(t *testing.T) {
 	machines := map[string]elf.Machine{"amd64": elf.EM_X86_64, "arm64": elf.EM_AARCH64}
 	for arch, processor := range map[string]string{"amd64": "x86_64", "arm64": "aarch64"} {
 		t.Run(arch, func(t *testing.T) {
+			t.Parallel()
 			root := t.TempDir()
 			output(t, root, "tar", "-xzf", onlyFile(t, dist, "*_"+arch+".tar.gz"))
 			output(t, root, "dpkg-deb", "--extract", onlyFile(t, dist, "*_"+arch+".deb"), root)
