@@ -24,6 +24,8 @@ type Recorder struct {
 	first    []record.Op
 	claims   []record.Holding
 	airtime  map[string]time.Duration // booked so far
+	idle     time.Duration            // likewise
+	bursts   bursts
 }
 
 // NewRecorder starts the records of a run in dir, or in memory alone if dir is
@@ -55,7 +57,7 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 		return nil, err
 	}
 	r := &Recorder{Writer: writer, district: d, random: rand.New(rand.NewPCG(d.Draw("probes", 0, 0), 0))}
-	r.first = d.listFirstWrites()
+	r.first, r.bursts = d.listFirstWrites(), d.newBursts()
 	return r, nil
 }
 
@@ -117,5 +119,11 @@ func (r *Recorder) Second(air *medium.Medium, positions []mobility.Point) {
 			r.Air(record.Air{Second: int32(air.Now()/time.Second) - 1, Purpose: purpose, Time: used})
 		}
 	}
-	r.airtime = total
+	if air.Now() > 0 {
+		r.Idle(record.Idle{Second: int32(air.Now()/time.Second) - 1, Time: air.Idle() - r.idle})
+	}
+	r.airtime, r.idle = total, air.Idle()
+	for device := range positions {
+		r.endBurst(device)
+	}
 }

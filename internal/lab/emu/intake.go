@@ -23,8 +23,8 @@ func (h *hub) take(m message) {
 	for _, e := range n.Events {
 		if len(e.Frame) == 0 {
 			h.fault(e.Fault, e.Pid)
-		} else if h.air.Send(e.Device, e.Frame, e.Purpose) && h.Watcher != nil {
-			h.Watcher.Sent(e.Device, len(e.Frame))
+		} else if h.air.Send(e.Device, e.Frame, e.Purpose) {
+			h.sent(e)
 		}
 	}
 	for _, device := range n.Played {
@@ -45,6 +45,15 @@ func (h *hub) take(m message) {
 		if h.begun() {
 			h.clusterFile.write(h.cluster)
 		}
+	}
+}
+
+func (h *hub) sent(e event) {
+	if h.Watcher != nil {
+		h.Watcher.Sent(e.Device, len(e.Frame))
+	}
+	if h.records != nil && h.begun() {
+		h.records.Sent(h.now(), e.Device, e.Frame, e.Purpose)
 	}
 }
 

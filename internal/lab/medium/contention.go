@@ -33,6 +33,7 @@ func (c *contender) yield(now time.Duration, t *transmission) {
 type transmission struct {
 	at      point
 	sender  int
+	start   time.Duration
 	end     time.Duration
 	clearAt time.Duration // when the senders that sensed it may count again
 	serial  uint64
@@ -97,6 +98,7 @@ func (m *Medium) Step() {
 	slices.SortFunc(m.ended, func(a, b *transmission) int {
 		return cmp.Or(cmp.Compare(a.end, b.end), cmp.Compare(a.serial, b.serial))
 	})
+	m.measureIdle()
 }
 
 // playSlot lets everyone whose count ends now send, and returns the next slot in which a count ends.
@@ -147,7 +149,7 @@ func (m *Medium) transmit(device int, now time.Duration) *transmission {
 	t := m.spare[len(m.spare)-1]
 	m.spare = m.spare[:len(m.spare)-1]
 	t.at, t.sender, t.serial, t.queued = s.at, device, m.sent, frame
-	t.end, t.clearAt = now+duration, firstSlotAfter(now+duration)
+	t.start, t.end, t.clearAt = now, now+duration, firstSlotAfter(now+duration)
 
 	near := 2 * m.longestLink()
 	for _, other := range m.onAir {

@@ -68,6 +68,8 @@ type Medium struct {
 	onAir      []*transmission
 	ended      []*transmission // during the last step, in order of their ends
 	spare      []*transmission
+	played     []*transmission // scratch
+	idle       time.Duration
 	sent       uint64
 	airtime    map[string]time.Duration
 }

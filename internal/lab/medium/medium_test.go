@@ -303,3 +303,10 @@ func TestADeafRadioStillSends(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleAirIsWhatTheUsualDeviceDoesNotSense(t *testing.T) {
+	m := inLine(steadyRadio(), 0, 200, 1000, 2000)
+	saturate(m, 10*time.Second, 0)
+	// Two devices sense nothing, and two only the gaps between frames.
+	near(t, "idle share", m.Idle().Seconds()/m.Now().Seconds(), 0.525, 0.01)
+}

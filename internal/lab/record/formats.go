@@ -86,6 +86,16 @@ var airFormat = format[Air]{"airtime.csv.gz", "second,purpose,ns",
 		return Air{Second: f.int(), Purpose: string(f.next()), Time: time.Duration(f.uint())}
 	}}
 
+var idleFormat = format[Idle]{"idle.csv.gz", "second,ns",
+	func(l line, i *Idle) line { return l.int(i.Second).uint(uint64(i.Time)) },
+	func(f *fields) Idle { return Idle{Second: f.int(), Time: time.Duration(f.uint())} }}
+
+var burstFormat = format[Burst]{"bursts.csv.gz", "ms,device,item,ns",
+	func(l line, b *Burst) line { return l.ms(b.At).int(b.Device).int(b.Item).uint(uint64(b.Time)) },
+	func(f *fields) Burst {
+		return Burst{At: f.ms(), Device: f.int(), Item: f.int(), Time: time.Duration(f.uint())}
+	}}
+
 // The name differs from a scenario's items.csv so that the two are never mixed up.
 var itemFormat = format[Item]{"owners.csv.gz", "owner,bytes",
 	func(l line, it *Item) line { return l.int(it.Owner).int(it.Bytes) },

@@ -49,12 +49,9 @@ func Load(ctx context.Context, dir string) (*Run, error) {
 	files.Go(func() error { return load(ctx, dir, airFormat, run.Air.Add) })
 	files.Go(func() error { return load(ctx, dir, positionFormat, positions.Add) })
 	files.Go(func() error { return load(ctx, dir, itemFormat, func(it Item) { run.Items = append(run.Items, it) }) })
-	files.Go(func() error { // the runs of earlier builds have none
-		if err := load(ctx, dir, memberFormat, run.Members.Add); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
-	})
+	files.Go(func() error { return optional(load(ctx, dir, memberFormat, run.Members.Add)) })
+	files.Go(func() error { return optional(load(ctx, dir, idleFormat, run.Idle.Add)) })
+	files.Go(func() error { return optional(load(ctx, dir, burstFormat, run.Bursts.Add)) })
 	if err := files.Wait(); err != nil {
 		return nil, err
 	}
@@ -62,6 +59,14 @@ func Load(ctx context.Context, dir string) (*Run, error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return run, nil
+}
+
+// optional excuses the lack of a file that the runs of earlier builds do not have.
+func optional(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 func load[Row any](ctx context.Context, dir string, f format[Row], add func(Row)) error {
@@ -145,6 +150,7 @@ func (r *Run) validate() error {
 		validateRows(probeFormat, &r.Probes, op),
 		validateRows(holdingFormat, &r.Holdings, func(h *Holding) bool { return known(h.Device, h.Item) }),
 		validateRows(bodyFormat, &r.Bodies, func(b *Body) bool { return known(b.Device, b.Item) }),
+		validateRows(burstFormat, &r.Bursts, func(b *Burst) bool { return known(b.Device, b.Item) }),
 		validateRows(memberFormat, &r.Members, func(m *Member) bool { return r.hasDevice(m.Device) }),
 		validateRows(faultFormat, &r.Faults, func(f *Fault) bool { return r.hasDevice(f.Device) }))
 }

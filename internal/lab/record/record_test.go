@@ -30,6 +30,8 @@ func write(t *testing.T, ops int) (dir string, run *Run) {
 	w.Fault(Fault{At: 5, Kind: Skew, Arg: -0.25})
 	w.Regroup(Regroup{At: 8, Device: 1})
 	w.Member(Member{Device: 1})
+	w.Idle(Idle{Second: 1, Time: time.Millisecond})
+	w.Burst(Burst{At: 30, Device: 1, Time: time.Millisecond})
 	w.Air(Air{Second: 1, Purpose: "data", Time: time.Millisecond + time.Nanosecond})
 	for _, x := range []float64{-1.234, -1.234, 5000.5} {
 		w.Positions(func(device int) (float64, float64) { return x * float64(device), 7 })
@@ -51,7 +53,7 @@ func TestLoadReturnsWhatWasWritten(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if diff := cmp.Diff(written, loaded, sameRows[Op](), sameRows[Holding](), sameRows[Body](), sameRows[Fault](), sameRows[Regroup](), sameRows[Member](), sameRows[Air]()); diff != "" || loaded.Ops.Len() != ops {
+		if diff := cmp.Diff(written, loaded, sameRows[Op](), sameRows[Holding](), sameRows[Body](), sameRows[Fault](), sameRows[Regroup](), sameRows[Member](), sameRows[Air](), sameRows[Idle](), sameRows[Burst]()); diff != "" || loaded.Ops.Len() != ops {
 			t.Errorf("%d of %d operations: %.2000s", loaded.Ops.Len(), ops, diff)
 		}
 	}

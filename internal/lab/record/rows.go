@@ -190,5 +190,18 @@ type Air struct {
 	Time    time.Duration
 }
 
+// Idle is for how much of one second the usual device sensed no frame.
+type Idle struct {
+	Second int32
+	Time   time.Duration
+}
+
+// Burst is the airtime of the pieces of one item that a device queued in a row, within one second.
+type Burst struct {
+	Time         time.Duration
+	At           Ms // of the first
+	Device, Item int32
+}
+
 // Point is a position in metres.
 type Point struct{ X, Y float32 }

@@ -62,6 +62,8 @@ type Run struct {
 	Regroups  Table[Regroup] `json:"-"`
 	Members   Table[Member]  `json:"-"`
 	Air       Table[Air]     `json:"-"`
+	Idle      Table[Idle]    `json:"-"`
+	Bursts    Table[Burst]   `json:"-"`
 	Positions [][]Point      `json:"-"` // by second and device; after the last, nobody moves
 }
 

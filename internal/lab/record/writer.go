@@ -79,6 +79,12 @@ func (w *Writer) Member(m Member) { add(w, &w.run.Members, m) }
 // Air records the airtime of one purpose in one second.
 func (w *Writer) Air(a Air) { add(w, &w.run.Air, a) }
 
+// Idle records the idle air of one second.
+func (w *Writer) Idle(i Idle) { add(w, &w.run.Idle, i) }
+
+// Burst records a row of pieces.
+func (w *Writer) Burst(b Burst) { add(w, &w.run.Bursts, b) }
+
 func add[Row any](w *Writer, table *Table[Row], row Row) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -122,6 +128,8 @@ func (w *Writer) Close(ending Ending) (*Run, error) {
 		save(w.dir, regroupFormat, &run.Regroups),
 		save(w.dir, memberFormat, &run.Members),
 		save(w.dir, airFormat, &run.Air),
+		save(w.dir, idleFormat, &run.Idle),
+		save(w.dir, burstFormat, &run.Bursts),
 		w.history.close(), w.holdings.close())
 	if err != nil {
 		return nil, err

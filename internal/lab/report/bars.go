@@ -38,6 +38,12 @@ var partNames = map[string]string{
 	"catching-up":  "still catching up",
 	"down":         "device down",
 	lateReason:     "came too late",
+
+	pieceBackup:     "pieces of backups",
+	pieceRead:       "pieces that were later read",
+	pieceUnread:     "pieces held but never read",
+	pieceUnfinished: "pieces broken off or lost",
+	pieceHeld:       "pieces already held",
 }
 
 func partName(part string) string { return cmp.Or(partNames[part], part) }
@@ -54,6 +60,8 @@ func stacksOf(policies []policy) []stack {
 	}
 	seconds := func(s float64) string { return strconv.FormatFloat(s, 'f', 1, 64) + " s" }
 	air := newStack("Airtime by kind", "Summed over all senders.", policies, nil, seconds, func(r *Report) map[string]float64 { return r.AirSeconds })
+	ledger := newStack("What became of the air", "As the usual device sensed it. A piece counts for the best that it did for any device in range.",
+		policies, nil, percent, func(r *Report) map[string]float64 { return r.AirLedger })
 	var scored []policy
 	for _, p := range policies {
 		if p = p.scored(); len(p) > 0 {
@@ -61,7 +69,7 @@ func stacksOf(policies []policy) []stack {
 		}
 	}
 	if len(scored) == 0 {
-		return []stack{air}
+		return []stack{air, ledger}
 	}
 	return []stack{
 		newStack("Misses by answer", "What the device said, as a share of all scored reads.",
@@ -71,6 +79,7 @@ func stacksOf(policies []policy) []stack {
 		newStack("Misses by size of item", "As a share of all reads.",
 			scored, sizeClasses, percent, missesBy(func(c Cause) string { return c.Size })),
 		air,
+		ledger,
 	}
 }
 

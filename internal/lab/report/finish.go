@@ -37,17 +37,21 @@ func measure(t *timeline.Timeline) *Report {
 	var copies []*copyTally
 	var trials []trialTally
 	var urgent []*urgentTally
+	var ledgers []ledgerTally
 	t.EachItem(func() func(*timeline.Item) {
 		judge, readsSeen, copiesSeen := checker.Visitor(), newReadTally(t, perItem), &copyTally{t: t, groups: groups}
 		reads, copies = append(reads, readsSeen), append(copies, copiesSeen)
 		trialsSeen, urgentSeen := trialTally{}, &urgentTally{}
 		trials, urgent = append(trials, trialsSeen), append(urgent, urgentSeen)
+		ledger := ledgerTally{}
+		ledgers = append(ledgers, ledger)
 		return func(it *timeline.Item) {
 			judge(it)
 			readsSeen.visit(it)
 			copiesSeen.visit(it)
 			trialsSeen.visit(t, it)
 			urgentSeen.visit(t, it)
+			ledger.visit(t, it)
 		}
 	})
 	for i := 1; i < len(reads); i++ {
@@ -61,6 +65,7 @@ func measure(t *timeline.Timeline) *Report {
 	reads[0].fill(r)
 	copies[0].fill(r)
 	r.fillNetwork(t)
+	r.fillLedger(t, ledgers)
 	r.fillTrials(t, trials)
 	r.fillUrgent(urgent)
 	return r

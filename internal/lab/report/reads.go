@@ -163,7 +163,7 @@ func (r *readTally) fill(report *Report) {
 	report.Within100Ms = r.figure[within100Ms].share()
 	report.Within1S = r.figure[within1S].share()
 	slices.Sort(r.told)
-	report.MissToldP50Ms, report.MissToldP90Ms = percentile(r.told, 50), percentile(r.told, 90)
+	report.MissToldP50Ms, report.MissToldP90Ms, report.MissToldP99Ms = percentile(r.told, 50), percentile(r.told, 90), percentile(r.told, 99)
 	report.Fresh = r.figure[fresh].share()
 	report.Accessible = r.figure[accessible].share()
 	report.SavedWithin5S, report.LinkedWrites = r.figure[savedInTime].shareOr(1), r.figure[savedInTime].whole

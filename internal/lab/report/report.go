@@ -25,6 +25,7 @@ type Report struct {
 	Within1S       float64            `json:"within_1s"`
 	MissToldP50Ms  int                `json:"miss_told_p50_ms"`
 	MissToldP90Ms  int                `json:"miss_told_p90_ms"`
+	MissToldP99Ms  int                `json:"miss_told_p99_ms"`
 	Fresh          float64            `json:"fresh"`
 	Accessible     float64            `json:"accessible"`
 	SavedWithin5S  float64            `json:"saved_within_5s"`
@@ -33,6 +34,7 @@ type Report struct {
 	Regroups       float64            `json:"regroups_per_10min"`
 	Refetched      float64            `json:"refetched"`
 	Airtime        map[string]float64 `json:"airtime"`
+	AirLedger      map[string]float64 `json:"air_ledger"`
 	OneGroup       float64            `json:"one_group"`
 	Urgent         *Urgent            `json:"urgent,omitempty"`
 	check.Result

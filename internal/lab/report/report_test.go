@@ -76,6 +76,15 @@ func smallRun(t *testing.T, dir, name string) *Report {
 	w.Air(record.Air{Second: 20, Purpose: "beacon", Time: time.Second})
 	w.Air(record.Air{Second: 20, Purpose: "data", Time: time.Second})
 	w.Air(record.Air{Second: 21, Purpose: "data", Time: 2 * time.Second})
+	w.Idle(record.Idle{Second: 0, Time: time.Second})
+	w.Idle(record.Idle{Second: 20, Time: 400 * time.Millisecond})
+	w.Idle(record.Idle{Second: 21})
+	w.Burst(record.Burst{At: 500, Device: 1, Time: time.Hour})               // not scored
+	w.Burst(record.Burst{At: 19_000, Device: 2, Item: 1, Time: time.Second}) // device 3 gets it, and its read is answered
+	w.Burst(record.Burst{At: 25_000, Device: 2, Time: time.Second})          // device 1 gets the new version
+	w.Burst(record.Burst{At: 36_000, Device: 1, Time: 2 * time.Second})      // device 2 gets it
+	w.Burst(record.Burst{At: 50_000, Device: 2, Time: time.Second})          // device 3 stays retired
+	w.Burst(record.Burst{At: 50_000, Device: 0, Item: 1, Time: time.Second}) // only device 1 is in range
 	return must[*Report](t)(Finish(w, record.Ending{End: 130_000, LateP99Ms: 101}))
 }
 
@@ -83,11 +92,12 @@ func TestFigures(t *testing.T) {
 	want := &Report{
 		Reads: 6, Writes: 2, Miss: 3. / 6, MissLarge: 1, MissHot: 1. / 4, MissWorstTenth: 1, MissFirstRead: 3. / 4,
 		MissByReason:  map[string]float64{"no-holder": 1. / 6, "channel-busy": 1. / 6, "late": 1. / 6},
-		MissToldP50Ms: 900, MissToldP90Ms: 5001,
+		MissToldP50Ms: 900, MissToldP90Ms: 5001, MissToldP99Ms: 5001,
 		Within100Ms: 2. / 6, Within1S: 3. / 6, Fresh: 2. / 6, Accessible: 5. / 6,
 		SavedWithin5S: 1. / 2, LinkedWrites: 2, ConvergeS: 7, Refreshed: 1. / 2, OutdatedCopies: 2,
 		Regroups: 1, Refetched: 1. / 2, LargeReads: 2, FirstReads: 4, FetchedBytes: 200_000,
 		Airtime: map[string]float64{"beacon": 0.25, "data": 0.75}, AirSeconds: map[string]float64{"beacon": 1, "data": 3},
+		AirLedger: map[string]float64{"idle": 0.2, "beacon": 0.2, "read": 0.1, "backup": 0.1, "never-read": 0.2, "unfinished": 0.1, "already-held": 0.1},
 		LateP99Ms: 101, Void: true, Policy: "cairn", Scenario: "row", Devices: 5, Seconds: 130, MeasureFromS: 10,
 		Trials:       map[check.Promise]int{check.Saved: 2, check.Whole: 5, check.Backwards: 1, check.Converged: 2, check.Survives: 0, check.Budget: 1, check.Holdings: 0},
 		MissByMinute: []float64{3. / 7},
@@ -119,7 +129,7 @@ func TestFiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	for key := range strings.FieldsSeq(`reads writes miss miss_large miss_hot miss_worst_tenth miss_first_read miss_by_reason
-		within_100ms within_1s fresh accessible saved_within_5s converge_s refreshed regroups_per_10min refetched airtime
+		within_100ms within_1s fresh accessible saved_within_5s converge_s refreshed regroups_per_10min refetched airtime air_ledger
 		violations violation_details late_p99_ms void build policy seed scenario_hash`) {
 		if keys[key] == nil {
 			t.Errorf("report.json lacks %s", key)

@@ -64,6 +64,13 @@ func (r *Report) Summary() string {
 		air, total = append(air, purpose+" "+percent(r.Airtime[purpose])), total+r.AirSeconds[purpose]
 	}
 	line("airtime", "%s", strings.Join(append([]string{fmt.Sprintf("%.0f s in all", total)}, air...), ", "))
+	var ledger []string
+	for _, part := range largestFirst(r.AirLedger) {
+		ledger = append(ledger, part+" "+percent(r.AirLedger[part]))
+	}
+	if len(ledger) > 0 {
+		line("ledger", "%s", strings.Join(ledger, ", "))
+	}
 	if r.Usage != nil {
 		line("devices", "%s", r.Resources())
 		line("lab", "%.1f cores, %.0f ms late at the 99th percentile", r.Usage.LabCores, r.LateP99Ms)

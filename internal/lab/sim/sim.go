@@ -205,7 +205,9 @@ func (s *Sim) collect(d *device) {
 			if s.OnSend != nil {
 				s.OnSend(d.index, frame)
 			}
-			s.air.Send(d.index, frame.Bytes, frame.Purpose)
+			if s.air.Send(d.index, frame.Bytes, frame.Purpose) {
+				s.recorder.Sent(s.Now(), d.index, frame.Bytes, frame.Purpose)
+			}
 		}
 		s.recorder.Reported(s.Now(), d.index, out.Holdings, out.Regroups)
 		clear(out.Frames)

@@ -24,6 +24,7 @@ type Item struct {
 	Spans    []Span      // by device, then time
 	Holders  []int32     // the devices that have spans
 	Bodies   []record.Body
+	Bursts   []record.Burst
 	Versions []Version // lowest first
 	// Exposures lists, by device and then time, when a device's island held a newer version than it did.
 	Exposures []Exposure
@@ -46,6 +47,7 @@ func (it *Item) load(number int) {
 		slices.SortStableFunc(it.Ops, byEnd)
 	}
 	it.Bodies = gather(it.Bodies[:0], &t.Bodies, t.bodies, number)
+	it.Bursts = gather(it.Bursts[:0], &t.Bursts, t.bursts, number)
 	it.rows = gather(it.rows[:0], &t.Holdings, t.holdings, number)
 	it.findVersions()
 	it.findSpans()

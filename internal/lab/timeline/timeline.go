@@ -30,7 +30,7 @@ type Timeline struct {
 	islands    [][]int16 // by second and device; seconds that are alike share one slice
 	nextChange []int     // the next second with other islands
 
-	ops, probes, holdings, bodies byItem
+	ops, probes, holdings, bodies, bursts byItem
 }
 
 // New indexes a run.
@@ -47,6 +47,7 @@ func New(run *record.Run) *Timeline {
 		t.holdings = group(&run.Holdings, items, func(h *record.Holding) int32 { return h.Item })
 		t.probes = group(&run.Probes, items, func(op *record.Op) int32 { return op.Item })
 		t.bodies = group(&run.Bodies, items, func(b *record.Body) int32 { return b.Item })
+		t.bursts = group(&run.Bursts, items, func(b *record.Burst) int32 { return b.Item })
 	})
 	t.findReports()
 	t.findIslands()
