@@ -55,6 +55,7 @@ func init() {
 	flags.StringVar(&o.iface, "interface", "", "the radio's network interface, such as wlan0")
 	flags.IntVar(&o.config.BitsPerSecond, "bit-rate", core.DefaultBitsPerSecond, "the channel's broadcast rate, in bits a second; CAIRN_BIT_RATE sets it too")
 	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
+	flags.BoolVar(&o.config.WithholdPosition, "withhold-position", false, "keep the device's position off the air")
 	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
 	flags.StringVar(&o.listen, "listen", schema.DefaultAddress, "the API's `address`; beyond loopback it needs a token and TLS")
 	flags.StringSliceVar(&o.origins, "allow-origin", nil, "let this `site`'s pages use the API; may be repeated")

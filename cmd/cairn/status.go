@@ -98,13 +98,28 @@ func printFurtherDevices(out io.Writer, status client.Status) {
 	silence := func(d client.Device) int64 { return *cmp.Or(d.HeardMs, new(int64(math.MaxInt64))) }
 	slices.SortStableFunc(devices, func(a, b client.Device) int { return cmp.Compare(silence(b), silence(a)) })
 	if len(devices) > 0 {
-		fmt.Fprintln(out, "\nOTHER DEVICE\tLAST HEARD OF")
+		fmt.Fprintln(out, "\nOTHER DEVICE\tLAST HEARD OF\tBATTERY\tLAST PLACE")
 	}
 	for _, d := range devices {
 		heard := "not since this device started"
 		if d.HeardMs != nil {
 			heard = formatAge(*d.HeardMs) + " ago"
 		}
-		fmt.Fprintf(out, "%s\t%s\n", d.Name, heard)
+		battery := "-"
+		if d.BatteryPercent != nil {
+			battery = fmt.Sprintf("%d%%", *d.BatteryPercent)
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", d.Name, heard, battery, lastPlace(d))
 	}
+}
+
+func lastPlace(d client.Device) string {
+	if d.Place == nil {
+		return "-"
+	}
+	age := formatAge(d.PlaceAgeMs)
+	if d.PlaceAgeAtLeast {
+		age = "at least " + age
+	}
+	return fmt.Sprintf("%.5f,%.5f, %s ago", d.Place.Lat, d.Place.Lon, age)
 }

@@ -377,6 +377,14 @@ paths:
                   detail: {type: string, description: "For a person: why it has no place, or what was left out. May be empty."}
                   taken: {type: string, description: "When a photo was taken, by its camera's clock: as in RFC 3339, but perhaps without an offset."}
         4XX: *refused
+  /v1/position:
+    put:
+      summary: Tell the others where this device is, as a phone knows it; the later of this and its own fix counts
+      parameters:
+        - {name: at, in: query, required: true, description: "LAT,LON", schema: {type: string}}
+      responses:
+        "204": {description: "It goes with the beacons, unless the device withholds its position."}
+        4XX: *refused
   /v1/handover:
     post:
       summary: Have devices of other groups keep all that is on this one; repeat every second until safe
@@ -699,6 +707,10 @@ components:
             properties:
               name: *text
               heard_ms: {type: integer, format: int64, nullable: true, description: Since it was last heard of; null if not since this one started.}
+              place: {$ref: "#/components/schemas/Place"}
+              place_age_ms: {type: integer, format: int64, description: Since it had that position.}
+              place_age_at_least: {type: boolean, description: "That was heard before this device started, so it may be older."}
+              battery_percent: {type: integer, description: When it was last heard of.}
         level: {type: boolean, description: The catalog has been levelled with a neighbour's since the start.}
         behind: *flag
         storage:

@@ -17,10 +17,27 @@ func (s *Server) status(w http.ResponseWriter, _ request) error {
 }
 
 func deviceJSON(d core.OtherDevice) schema.Device {
-	if !d.Heard {
-		return schema.Device{Name: d.Name}
+	device := schema.Device{Name: d.Name}
+	if d.Heard {
+		device.HeardMs = new(d.Ago.Milliseconds())
 	}
-	return schema.Device{Name: d.Name, HeardMs: new(d.Ago.Milliseconds())}
+	if d.Place.Known {
+		device.Place, device.PlaceAgeMs, device.PlaceAgeAtLeast = placeJSON(d.Place), d.PlaceAgo.Milliseconds(), d.PlaceAgoAtLeast
+	}
+	if d.HasBattery {
+		device.BatteryPercent = &d.Battery
+	}
+	return device
+}
+
+func (s *Server) tellPlace(w http.ResponseWriter, r request) error {
+	place, err := parsePlace("at", r.query.Get("at"))
+	if err != nil {
+		return err
+	}
+	s.device.TellPlace(place)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
 }
 
 func (s *Server) describeDevice() schema.Status {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/presence"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -27,6 +28,19 @@ type OtherDevice struct {
 	Heard      bool          // of, since this device started
 	Ago        time.Duration // since it was last heard of, directly or through others
 	AgoAtLeast bool          // Ago leaves out a time that no clock could tell
+
+	Place           item.Place // where it last had a position
+	PlaceAgo        time.Duration
+	PlaceAgoAtLeast bool // that was heard before this device started
+	Battery         int  // percent, when it was last heard of
+	HasBattery      bool
+}
+
+// TellPlace gives the position that others are to know this device by. Unlike a fix, it may come seldom, and predicts no links.
+func (n *Node) TellPlace(clock Clock, place item.Place) {
+	if !n.config.WithholdPosition {
+		n.presence.Own.SetPlace(n.at(clock), place)
+	}
 }
 
 // OtherDevices lists them by name.
@@ -44,6 +58,12 @@ func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 		devices[id] = OtherDevice{ID: id, Name: n.bestName(id, devices[id].Name), Heard: true, Ago: max(now-at, 0)}
 	}
 	delete(devices, n.self)
+	for id, d := range devices {
+		seen := n.lastSighting(id, n.noteOfDevice(heardNote(id)))
+		d.Place, d.PlaceAgo, d.PlaceAgoAtLeast = seen.Place(), max(now-seen.PlacedAt, 0), seen.Place() != n.presence.Sighting(id).Place()
+		d.Battery, d.HasBattery = seen.Battery()
+		devices[id] = d
+	}
 	return slices.SortedFunc(maps.Values(devices), func(a, b OtherDevice) int { return cmp.Compare(a.Name, b.Name) })
 }
 
@@ -61,6 +81,7 @@ func (n *Node) NoteDevices(clock Clock, last bool) {
 			w.String(name)
 			w.Int(int64(at))
 			w.Int(int64(n.store.Guessed()))
+			n.lastSighting(id, noted).Write(&w, at)
 			_ = n.store.SetNote(note, w) // the notes have room for every device
 		}
 		if name != noted.name {
@@ -76,11 +97,22 @@ type deviceNote struct {
 	name    string
 	at      time.Duration
 	guessed store.Guess
+	seen    presence.Sighting
 }
 
 func (n *Node) noteOfDevice(note string) deviceNote {
 	r := wire.NewReader(n.store.Note(note))
-	return deviceNote{string(r.Bytes(item.MaxOwnerBytes)), time.Duration(r.Int()), store.Guess(r.Int())}
+	name, at, guessed := r.String(item.MaxOwnerBytes), time.Duration(r.Int()), store.Guess(r.Int())
+	return deviceNote{name, at, guessed, presence.ReadSighting(&r, at)}
+}
+
+// lastSighting prefers what this run has heard, since the times of earlier runs may rest on a wrong clock.
+func (n *Node) lastSighting(id item.DeviceID, noted deviceNote) presence.Sighting {
+	seen := n.presence.Sighting(id)
+	if _, _, _, heard := n.presence.Word(id); !seen.Place().Known {
+		seen.Merge(noted.seen, !heard)
+	}
+	return seen
 }
 
 // bestName keeps a name from an earlier run, if this one knows the device only by its ID.

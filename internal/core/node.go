@@ -55,6 +55,8 @@ type Config struct {
 	Boot          string // names the machine's present boot, or is empty
 	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
 	Stamp func(name string) disk.Stamp
+	// WithholdPosition keeps the device's position off the air.
+	WithholdPosition bool
 }
 
 // Node is one device.
@@ -139,6 +141,7 @@ func (n *Node) assemble() error {
 	scratch := scratchFor(c.BudgetBytes)
 	n.startRadio()
 	n.links = link.New(n.self, n.rand)
+	n.links.WithholdPosition = c.WithholdPosition
 	n.startRevocations()
 	n.group = group.New(n.self, n.links)
 	n.presence = presence.New(c.Identity.Device, n.countStart(), n.rand)
@@ -205,6 +208,7 @@ func (n *Node) Fix(clock Clock, place item.Place) {
 	n.beacons.place, n.view.Place = place, place
 	n.links.Fix(n.at(clock), place)
 	n.demand.Fix(n.now, place)
+	n.TellPlace(clock, place)
 }
 
 // Step does what the calls since the last one, and the time, have made due.

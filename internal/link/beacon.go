@@ -38,7 +38,7 @@ type announced struct {
 // AppendBeacon writes the link part of a beacon. The next must follow within about interval.
 func (t *Table) AppendBeacon(now time.Duration, w *wire.Writer, interval time.Duration) {
 	var flags byte
-	if t.track.known(now) {
+	if t.track.known(now) && !t.WithholdPosition {
 		flags |= hasPosition
 	}
 	a := &t.announced

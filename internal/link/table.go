@@ -65,6 +65,8 @@ type Link struct {
 
 // Table holds one device's links. It is not safe for concurrent use.
 type Table struct {
+	WithholdPosition bool // from the beacons
+
 	self       item.DeviceID
 	rng        *rand.Rand
 	byID       map[item.DeviceID]*Link

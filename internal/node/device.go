@@ -42,6 +42,8 @@ type Config struct {
 	Plain         bool
 	ClockStops    bool          // see core.Config
 	Skew          time.Duration // of the wall clock, until the radio says otherwise
+
+	WithholdPosition bool // see core.Config
 }
 
 // Device is a core with its disk. It is safe for concurrent use.
@@ -99,7 +101,7 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp,
+		Stamp: dir.Stamp, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

@@ -27,6 +27,7 @@ const (
 func (t *Table) AppendBeacon(now time.Duration, own Vouching, w *wire.Writer, crowded bool) {
 	t.disk.write(w)
 	own.write(w)
+	t.Own.Write(w, now)
 	if t.beacons++; t.beacons < nameEvery/2 || t.beacons%nameEvery == 0 {
 		w.String(t.name)
 	} else {
@@ -96,6 +97,7 @@ func (d *device) air(now time.Duration, w *wire.Writer) {
 	} else {
 		w.Uint(0)
 	}
+	d.sighting.Write(w, d.heardAt)
 }
 
 // repeatLosses has word of lost disks aired again, for a neighbour that has started since and so has none.
@@ -110,11 +112,12 @@ func (t *Table) repeatLosses(now time.Duration) {
 // ReadBeacon takes a live neighbour's part of a beacon. level says that this device has all of the
 // neighbour's news, and told that all of this device's good neighbours have heard the beacon too.
 func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader, level, told bool) {
-	disk, vouching, name := readDisk(r), readVouching(r), r.Bytes(item.MaxOwnerBytes)
+	disk, vouching, sighting, name := readDisk(r), readVouching(r), ReadSighting(r, now), r.Bytes(item.MaxOwnerBytes)
 	if !r.OK() {
 		return
 	}
 	sender := t.sender(from)
+	sender.sighting.Merge(sighting, true)
 	if sender.countedIn != sender.session {
 		t.repeatLosses(now)
 	}
@@ -131,11 +134,12 @@ func (t *Table) ReadBeacon(now time.Duration, from item.DeviceID, r *wire.Reader
 		if unchecked := r.Age(wordUnit); unchecked > 0 {
 			checked = check{readVouching(r), heardAt - unchecked + wordUnit}
 		}
-		lostAgo := r.Age(wordUnit)
+		lostAgo, sighting := r.Age(wordUnit), ReadSighting(r, heardAt)
 		if !r.OK() || id == t.self {
 			continue
 		}
 		d := t.device(id)
+		d.sighting.Merge(sighting, heardAt > d.heardAt)
 		d.noteTeller(teller{from, int32(heardAt / wordUnit)})
 		if told {
 			d.airedAt = max(d.airedAt, heardAt)

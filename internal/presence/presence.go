@@ -30,7 +30,8 @@ type device struct {
 	heardAt   time.Duration // by anybody
 	airedAt   time.Duration // the heardAt that the neighbours have been told
 
-	check check // the latest
+	check    check // the latest
+	sighting Sighting
 
 	*direct // nil unless its own frames have been heard
 }
@@ -45,6 +46,8 @@ type direct struct {
 
 // Table is one device's knowledge of the others.
 type Table struct {
+	Own Sighting // what this device tells of itself
+
 	self    item.DeviceID
 	name    string
 	disk    Disk

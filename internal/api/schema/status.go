@@ -32,6 +32,11 @@ type Movement struct {
 type Device struct {
 	Name    string `json:"name"`
 	HeardMs *int64 `json:"heard_ms"` // since it was last heard of, also through others; nil if not since this one started
+
+	Place           *Place `json:"place,omitempty"` // where it last had a position
+	PlaceAgeMs      int64  `json:"place_age_ms,omitempty"`
+	PlaceAgeAtLeast bool   `json:"place_age_at_least,omitempty"` // that was heard before this device started
+	BatteryPercent  *int   `json:"battery_percent,omitempty"`    // when it was last heard of
 }
 
 // Storage counts what the device holds.

@@ -1,0 +1,5 @@
+package api
+
+import "example.com/cairn/internal/item"
+
+func (*scripted) TellPlace(item.Place) {}
