@@ -89,7 +89,7 @@ func (s *Server) earlier(write *core.WriteRequest) whereabouts.Earlier {
 		}
 	}
 	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
-		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body}
+		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body()}
 	}
 	return whereabouts.Earlier{}
 }

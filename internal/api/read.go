@@ -85,7 +85,7 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	case cached.match(sealed.Version):
 		w.WriteHeader(http.StatusNotModified)
 	default:
-		writeBody(w, sealed.Type, sealed.Body)
+		writeBody(w, sealed.Type, sealed.Body())
 	}
 	return nil
 }

@@ -92,8 +92,8 @@ func (s *Server) textOf(l core.Listed) (text string, read bool) {
 	if !held || sealed.Version != l.Version {
 		return "", false
 	}
-	if strings.HasPrefix(item.MediaType(l.Type), "text/") || utf8.Valid(sealed.Body) {
-		text = item.Fold(string(bytes.ToValidUTF8(sealed.Body, []byte(" "))))
+	if body := sealed.Body(); strings.HasPrefix(item.MediaType(l.Type), "text/") || utf8.Valid(body) {
+		text = item.Fold(string(bytes.ToValidUTF8(body, []byte(" "))))
 	}
 	s.texts.keep(key, foldedText{l.Version, text})
 	return text, true

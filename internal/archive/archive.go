@@ -54,7 +54,7 @@ func Export(w io.Writer, d Device, order Order) error {
 	for listed := range Catalog(d, query) {
 		if sealed, age, ok := d.Export(listed.Owner, listed.Name); !ok {
 			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
-		} else if err := writeRecord(w, headOf(Age{age, listed.AgeAtLeast}, d.Wall()), sealed.Bytes); err != nil {
+		} else if err := writeRecord(w, headOf(Age{age, listed.AgeAtLeast}, d.Wall()), sealed.Plain().Bytes); err != nil {
 			return err
 		}
 	}

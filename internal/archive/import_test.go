@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/noise"
 )
 
 func TestAnImportCountsOnlyWhatStays(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAnImportCountsOnlyWhatStays(t *testing.T) {
 	ids := enroll(t, "ada", "bo")
 	file := bytes.NewBufferString(magic + format + ids[0].IncidentID + "\n")
 	for n := range maps {
-		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, 100_000)).Bytes)
+		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, noise.Bytes(100_000)).Bytes)
 	}
 	_ = writeEnd(file)
 	bo, err := node.Open(node.Config{Identity: ids[1], DataDir: t.TempDir(), BudgetBytes: 2_000_000})

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/noise"
 )
 
 func TestAnImportIntoANewFolderCountsOnlyWhatADefaultBudgetKeeps(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAnImportIntoANewFolderCountsOnlyWhatADefaultBudgetKeeps(t *testing.T) {
 	ids := enroll(t, "ada", "bo")
 	file := bytes.NewBufferString(magic + format + ids[0].IncidentID + "\n")
 	for n := range maps {
-		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, item.MaxBodyBytes)).Bytes)
+		_ = writeRecord(file, headOf(Age{}, time.Now()), ids[0].Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, noise.Bytes(item.MaxBodyBytes)).Bytes)
 	}
 	_ = writeEnd(file)
 	stopped(t, ids[1], t.TempDir(), func(bo *node.Device) {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bufio"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -55,7 +54,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 			result.Deletions++
 		} else {
 			entry.File = names.choose(s.Owner, s.Name, entry.Type)
-			if err := writeBody(folder, entry, s.Body); err != nil {
+			if err := writeBody(folder, entry, s.Body()); err != nil {
 				return fmt.Errorf("%w: %w", ErrUnwritten, err)
 			}
 			result.Files++
@@ -76,7 +75,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 }
 
 func verifyDigest(s *item.Sealed) error {
-	if sha256.Sum256(s.Body) != s.Digest {
+	if !s.MatchesDigest() {
 		return identity.ErrBadDigest
 	}
 	return nil

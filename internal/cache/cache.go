@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -103,7 +102,7 @@ func (c *Cache) free() int64 { return c.view.BudgetBytes - c.store.UsedBytes() }
 // need returns by how many bytes the store would grow with an item's current version.
 func (c *Cache) need(i store.Index) int64 {
 	held, _ := c.store.Held(i)
-	return int64(transfer.WholeBytes(c.store.Entry(i).Size) - held.Bytes)
+	return int64(transfer.WholeBytes(c.store.Entry(i)) - held.Bytes)
 }
 
 // FixedBytes adds up the backups and kept copies, which make room for no other copy.
@@ -273,7 +272,7 @@ func (c *Cache) Tick(now time.Duration) {
 		planner.Plan()
 	}
 	// A cache with room for any item needs no order yet, but each version that it has stored has added a victim.
-	if c.free() < max(c.view.BudgetBytes/8, int64(transfer.WholeBytes(item.MaxBodyBytes))) || len(c.victims) > c.store.Len() {
+	if c.free() < max(c.view.BudgetBytes/8, int64(transfer.MaxWholeBytes)) || len(c.victims) > c.store.Len() {
 		c.rankCopies()
 	}
 	c.view.Displaced = c.edge()

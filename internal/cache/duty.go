@@ -70,7 +70,7 @@ func (c *Cache) ScarceRoom() int64 {
 
 // protect lifts a copy above all ranks, if it has a duty that still has room.
 func (c *Cache) protect(r *ranked) {
-	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
+	d, bytes := c.Duty(r.index), int64(transfer.WholeBytes(c.store.Entry(r.index)))
 	if d >= Scarce && bytes <= c.dutyRoom(d) {
 		c.dutyBytes[d] += bytes
 		r.rank = protectedRank(d)
@@ -100,7 +100,7 @@ func (c *Cache) protectVictims() {
 		if bytes < c.view.BudgetBytes/dangerPart || c.Duty(r.index) == Urgent {
 			c.protect(r)
 		}
-		bytes += int64(transfer.WholeBytes(c.store.Entry(r.index).Size))
+		bytes += int64(transfer.WholeBytes(c.store.Entry(r.index)))
 	}
 	if c.dutyBytes != [duties]int64{} {
 		slices.SortFunc(c.victims, byFallingRank)

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/store"
 )
@@ -39,7 +40,7 @@ func stocked(t *testing.T, view *policy.View, sizes []int, ranks fixedRanks, hel
 	c := cache.New(view, ranks)
 	c.Evicting = func(store.Body) {}
 	for i := range store.Index(len(sizes)) {
-		s := owner.Seal(item.Commit{Name: fmt.Sprint(i), Version: 1}, make([]byte, sizes[i]))
+		s := owner.Seal(item.Commit{Name: fmt.Sprint(i), Version: 1}, noise.Bytes(sizes[i]))
 		if must(catalog.Learn(store.ListingOf(s, 0))); i < held {
 			if err := catalog.Put(store.Body{Index: i, Version: 1, Role: store.Copy}, s); err != nil {
 				t.Fatal(err)

@@ -88,7 +88,7 @@ func (c *Cache) rankWishes() {
 	best := c.scratch[:0]
 	for i := range store.Index(c.store.Len()) {
 		e := c.store.Entry(i)
-		bytes := float32(transfer.WholeBytes(e.Size))
+		bytes := float32(transfer.WholeBytes(e))
 		held, holds := c.store.Held(i)
 		if held.Version >= e.Version || e.Deleted {
 			continue

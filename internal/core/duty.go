@@ -48,7 +48,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 			return cache.Scarce
 		}
 	}
-	if !holds && n.isNew(i) && transfer.WholeBytes(e.Size) <= transfer.PieceBytes {
+	if !holds && n.isNew(i) && transfer.WholeBytes(e) <= transfer.PieceBytes {
 		return cache.Small
 	}
 	return cache.NoDuty
@@ -79,7 +79,7 @@ func (n *Node) reviewDuties() {
 
 // telling sends a new small body ahead of its notice: whoever brings the news may be gone before it can be asked.
 func (n *Node) telling(i store.Index) {
-	if e := n.store.Entry(i); n.provident && n.isNew(i) && e.Size <= noticeBodyBytes && n.holdsCurrent(i) && !e.Deleted && !n.doubts(i) {
+	if e := n.store.Entry(i); n.provident && n.isNew(i) && e.Stored() <= noticeBodyBytes && n.holdsCurrent(i) && !e.Deleted && !n.doubts(i) {
 		n.exchange.Accompany(n.now, i)
 	}
 }

@@ -52,6 +52,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	if err := n.checkImport(s); err != nil && !(slices.Contains(flags, Vouched) && n.lacksOwn(s)) {
 		return false, err
 	}
+	s = s.Packed()
 	before, guess := n.news.Count(), store.GuessFor(age)
 	if slices.Contains(flags, AgeAtLeast) {
 		guess = store.BlindGuess(n.rand.Uint32())

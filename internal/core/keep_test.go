@@ -14,6 +14,7 @@ import (
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/plan"
 	"example.com/cairn/internal/store"
 )
@@ -165,7 +166,7 @@ func TestAKeepThatOutgrowsTheBudgetIsARisk(t *testing.T) {
 		if n == 2 && outgrown() {
 			t.Errorf("two items of six are a risk: %q", s.Status(reader).Risks)
 		}
-		sealed := s.Identities[owner].Seal(item.Commit{Name: fmt.Sprint("hazards/", n), Version: 1}, make([]byte, 200_000))
+		sealed := s.Identities[owner].Seal(item.Commit{Name: fmt.Sprint("hazards/", n), Version: 1}, noise.Bytes(200_000))
 		_, _ = node.Import(s.Clock(reader), sealed.Bytes, 0) // the last find no room
 	}
 	if !outgrown() {

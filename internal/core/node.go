@@ -161,7 +161,7 @@ func (n *Node) assemble() error {
 	n.provident = n.provident && !c.Plain
 	n.cache = cache.New(n.view, chosen)
 	// A keep that outgrows its room borrows that of transfers, but leaves half of it, and enough for the largest item to arrive.
-	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.WholeBytes(item.MaxBodyBytes))), 0)
+	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.MaxWholeBytes)), 0)
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven, Telling: n.telling,

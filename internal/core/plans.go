@@ -26,4 +26,4 @@ func (n *Node) setExpected(i store.Index, expected bool) {
 }
 
 // roomFor returns how much of the budget a copy of an item's current version takes.
-func (n *Node) roomFor(i store.Index) int64 { return int64(transfer.WholeBytes(n.store.Entry(i).Size)) }
+func (n *Node) roomFor(i store.Index) int64 { return int64(transfer.WholeBytes(n.store.Entry(i))) }

@@ -1,11 +1,11 @@
 package custody
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/writing"
 )
 
@@ -15,7 +15,7 @@ func TestASignedWriteThatNoNeighbourHasRoomForHoldsUpNoOther(t *testing.T) {
 	full.limit = 10_000
 	full.restart()
 	owner.save("note", "one")
-	photo := firstTry(strings.Repeat("x", 100_000), "photo")
+	photo := firstTry(noise.String(100_000), "photo")
 	c.lose = losing(holding.OpOffer)
 	owner.begin(owner.queue(photo)())
 	c.run(5 * time.Second)

@@ -174,8 +174,8 @@ func TestTheLatestSaveEndsOnTop(t *testing.T) {
 			}
 			c.devices[1].island = 1
 			c.run(30 * time.Second)
-			if s := owner.head(0); string(s.Body) != "later" || s.Version <= earlier {
-				t.Errorf("the owner holds %q as version %d, after %d", s.Body, s.Version, earlier)
+			if s := owner.head(0); string(s.Body()) != "later" || s.Version <= earlier {
+				t.Errorf("the owner holds %q as version %d, after %d", s.Body(), s.Version, earlier)
 			}
 			c.expectHolders(store.Pinned, "later", 0, 2)
 			if status := c.devices[1].Status(); len(status.Displaced) != 1 || status.Displaced[0].Version != earlier {

@@ -132,7 +132,7 @@ func TestAResentFirstTryStaysBelowAnEditThatOnlyAnOldListShowsToBeLater(t *testi
 				return
 			}
 			c.expectConflict("2 trapped", true)
-			if top := string(owner.head(0).Body); top != "2 trapped" {
+			if top := string(owner.head(0).Body()); top != "2 trapped" {
 				knownbug.Expect(t, 520, "is on top").Errorf("%q is on top", top)
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -81,13 +82,13 @@ func TestHandedCopiesLeaveRoomForNewWrites(t *testing.T) {
 	leaves.island, stays.island, stays.limit = 1, 1, 250_000
 	stays.restart()
 	for _, name := range []string{"a", "b", "c", "d"} {
-		owner.save(name, name+string(make([]byte, 50_000)))
+		owner.save(name, name+noise.String(50_000))
 		leaves.takeCopy(owner, name)
 	}
 	if leaves.handOver(time.Minute, stays) || leaves.Holdup().Full != 1 || len(leaves.Holdup().Missing) == 0 {
 		t.Fatalf("with too little room the holdup is %+v", leaves.Holdup())
 	}
-	leaves.save("note", string(make([]byte, 50_000)))
+	leaves.save("note", noise.String(50_000))
 }
 
 func TestAHandoverTakesNobodysHoldingsOnTrust(t *testing.T) {

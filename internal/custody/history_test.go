@@ -3,13 +3,13 @@ package custody
 import (
 	"crypto/sha256"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -76,7 +76,7 @@ func TestADeletionThatCanHideNoEditErases(t *testing.T) {
 }
 
 func bulky(n int) writing.Request {
-	return keyed(fmt.Sprint(n, strings.Repeat("x", 100_000)), fmt.Sprint(n))
+	return keyed(fmt.Sprint(n, noise.String(100_000)), fmt.Sprint(n))
 }
 
 // The owner gets its last edit back from a mere copy, and its client sends all the earlier ones again.

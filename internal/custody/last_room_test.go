@@ -2,10 +2,10 @@ package custody
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/writing"
 )
 
@@ -15,10 +15,10 @@ func TestManyRepairsIntoTheLastOfABudgetEndInTheMinute(t *testing.T) {
 	owner, backup, other, full := c.devices[0], c.devices[1], c.devices[2], c.devices[3]
 	other.island, full.island = 1, 1
 	for n := range notes {
-		owner.save(fmt.Sprint("note", n), strings.Repeat("n", 1000))
+		owner.save(fmt.Sprint("note", n), noise.String(1000))
 	}
 	for n := range maps {
-		other.save(fmt.Sprint("map", n), strings.Repeat("m", 196_000))
+		other.save(fmt.Sprint("map", n), noise.String(196_000))
 	}
 	backup.wipe()
 	backup.disk.SetFull(true)
@@ -35,7 +35,7 @@ func TestADeviceThatIsOverALoweredBudgetTakesDeletions(t *testing.T) {
 	c := newCrew(t, 1, 2)
 	owner, backup := c.devices[0], c.devices[1]
 	for n := range 6 {
-		owner.save(fmt.Sprint("photo", n), strings.Repeat("p", 100_000))
+		owner.save(fmt.Sprint("photo", n), noise.String(100_000))
 	}
 	backup.limit = 350_000
 	backup.restart()

@@ -2,10 +2,10 @@ package custody
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -79,7 +79,7 @@ func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCrew(t, 1, 2+others)
 			owner, twin := c.devices[0], c.devices[1]
-			owner.save("map", strings.Repeat("text", 1000))
+			owner.save("map", noise.String(4000))
 			c.run(10 * time.Second)
 			twin.wipe()
 			twin.twin = true
@@ -87,7 +87,7 @@ func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
 				owner.begin(writing.Request{Name: "note", Body: []byte("new")})
 				c.run(10 * time.Second)
 			}
-			c.expectHolders(store.Pinned, strings.Repeat("text", 1000), 0, 1+others)
+			c.expectHolders(store.Pinned, noise.String(4000), 0, 1+others)
 			if slices.Contains(c.holders(store.Pinned, "new"), 1) {
 				t.Error("the twin has taken a write")
 			}
@@ -97,7 +97,7 @@ func TestATwinTakesARepairOnlyIfNoOtherDeviceWill(t *testing.T) {
 
 func TestATwinThatIsPastItsShareMakesARepairWaitOnlyOnce(t *testing.T) {
 	c := newCrew(t, 1, 2)
-	owner, twin, text := c.devices[0], c.devices[1], strings.Repeat("text", 20_000)
+	owner, twin, text := c.devices[0], c.devices[1], noise.String(80_000)
 	owner.save("map", text)
 	c.run(10 * time.Second)
 	twin.limit = 100_000

@@ -42,7 +42,7 @@ func TestALaterEditGoesAboveWhatASlowClockRestoresOnAnotherDisk(t *testing.T) {
 
 func TestAnEarlierWriteStaysBelowWhatASlowClockWroteAndAnotherDiskRestores(t *testing.T) {
 	c := restoreOnAThirdDisk(t, true)
-	if string(c.devices[0].head(0).Body) == "other" && len(c.holders(store.Displaced, "exported")) > 1 {
+	if string(c.devices[0].head(0).Body()) == "other" && len(c.holders(store.Displaced, "exported")) > 1 {
 		c.expectConflict("exported", true) // no device can tell it from the story above
 	} else {
 		c.expectOnTop("exported")

@@ -20,7 +20,7 @@ func TestRestoringADisplacedVersionEndsItsNotice(t *testing.T) {
 		t.Fatalf("after the deletion, readers are told of version %d", told)
 	}
 	same := item.SameAs{Version: exported.Version, Restored: true}
-	owner.expect(writing.Saved, writing.Request{Name: "note", Body: exported.Body, Type: item.MarkSame("", same), Restores: &exported.Commit})
+	owner.expect(writing.Saved, writing.Request{Name: "note", Body: exported.Body(), Type: item.MarkSame("", same), Restores: &exported.Commit})
 	c.run(time.Minute)
 	for n, d := range c.devices {
 		if told := d.Displaced(exported.Key()); told != 0 {

@@ -81,7 +81,7 @@ func TestAWriteFromBeforeTwoLostDisksStaysBelowALaterRestoredOne(t *testing.T) {
 
 func TestAWriteFromBeforeTwoLostDisksStaysBelowARestoreWhoseAgeIsALowerBound(t *testing.T) {
 	c := restoreBetweenTwoLostDisks(t, history.SetBack)
-	if string(c.devices[0].head(0).Body) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
+	if string(c.devices[0].head(0).Body()) == "empty" && len(c.holders(store.Displaced, "2 trapped")) > 1 {
 		c.expectConflict("2 trapped", true) // no device can know the order
 	} else {
 		c.expectOnTop("2 trapped")

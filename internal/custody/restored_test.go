@@ -34,7 +34,7 @@ func (d *member) wipeApart(skew time.Duration) {
 
 func (c *crew) expectOnTop(text string) {
 	c.t.Helper()
-	if head := c.devices[0].head(0); head == nil || string(head.Body) != text || len(c.holders(store.Pinned, text)) < 2 {
+	if head := c.devices[0].head(0); head == nil || string(head.Body()) != text || len(c.holders(store.Pinned, text)) < 2 {
 		c.t.Errorf("%q is pinned on %v, and displaced on %v", text, c.holders(store.Pinned, text), c.holders(store.Displaced, text))
 	}
 }

@@ -34,7 +34,7 @@ func TestASecondRestoreOfALostOneBuriesNoCorrection(t *testing.T) {
 		owner.expect(writing.Saved, restoring("gas leak", first, first))
 		return wrong, wrong
 	})
-	if top := string(c.devices[0].head(0).Body); top != "gas leak" {
+	if top := string(c.devices[0].head(0).Body()); top != "gas leak" {
 		t.Errorf("%q is on top", top)
 	}
 }

@@ -1,11 +1,11 @@
 package custody
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/writing"
 )
 
@@ -15,7 +15,7 @@ func TestADeletionPassesASignedWriteThatFindsNoRoom(t *testing.T) {
 	small.limit, small.island = 50_000, 1
 	small.restart()
 	c.lose = losing(holding.OpOffer)
-	owner.expect(writing.Unconfirmed, writing.Request{Name: "photo", Body: []byte(strings.Repeat("p", 100_000))})
+	owner.expect(writing.Unconfirmed, writing.Request{Name: "photo", Body: noise.Bytes(100_000)})
 	c.lose, roomy.island, small.island = nil, 1, 0
 	c.run(time.Minute)
 	owner.save("note", "there is room for this")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 )
 
@@ -32,7 +33,7 @@ func TestAHandoverFindsTheOneDeviceWithRoomAmongMany(t *testing.T) {
 			d.restart()
 		}
 	}
-	body := string(make([]byte, 50_000))
+	body := noise.String(50_000)
 	owner.save("map", body)
 	leaves.takeCopy(owner, "map")
 	leaves.mustHandOver(c.devices[3:]...)

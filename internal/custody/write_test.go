@@ -2,12 +2,12 @@ package custody
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/writing"
 )
@@ -195,7 +195,7 @@ func TestBackupsKeepToTheirShareOfTheBudget(t *testing.T) {
 	c.run(time.Second)
 	var ids []uint64
 	for n := range 8 {
-		ids = append(ids, c.devices[0].begin(writing.Request{Name: fmt.Sprint(n), Body: []byte(strings.Repeat("x", 250_000))}))
+		ids = append(ids, c.devices[0].begin(writing.Request{Name: fmt.Sprint(n), Body: noise.Bytes(250_000)}))
 	}
 	outcomes := map[writing.Outcome]int{}
 	for _, id := range ids {
@@ -252,7 +252,7 @@ func TestAWriteThatMustBeSignedAgainOutlastsALackOfRoom(t *testing.T) {
 	c.run(5 * time.Second)
 	c.lose = nil
 	c.run(holding.ShunFull + 5*time.Second)
-	if head := owner.headOf(item.KeyOf(owner.id.Device, "note")); string(head.Body) != "two" {
-		t.Errorf("the owner ends with %q", head.Body)
+	if head := owner.headOf(item.KeyOf(owner.id.Device, "note")); string(head.Body()) != "two" {
+		t.Errorf("the owner ends with %q", head.Body())
 	}
 }

@@ -3,7 +3,6 @@ package delta
 import (
 	"fmt"
 
-	"github.com/klauspost/compress"
 	"github.com/klauspost/compress/zstd"
 
 	"example.com/cairn/internal/wire"
@@ -19,36 +18,6 @@ const (
 	dictionaryID       = 1
 )
 
-// Compressor keeps its encoder, since making one takes longer than packing a note. The zero value is ready.
-type Compressor struct{ encoder *zstd.Encoder }
-
-// Compress returns b compressed, or nil if that gains nothing. It gives up
-// within microseconds on photos, archives and the like.
-func (c *Compressor) Compress(b []byte) []byte {
-	if looksRandom(b) {
-		return nil
-	}
-	return c.pack(b, nil)
-}
-
-// Expand undoes Compress. It refuses a result of more than limit bytes before making it.
-func Expand(b []byte, limit int) ([]byte, error) { return unpack(b, nil, limit) }
-
-// looksRandom samples b in a few places. A random sample scores about 7.8 bits a byte.
-func looksRandom(b []byte) bool {
-	const samples, sampleBytes, randomBits = 4, 1024, 7.6
-	if len(b) < sampleBytes {
-		return false
-	}
-	for n := range samples {
-		at := (len(b) - sampleBytes) * n / (samples - 1)
-		if float64(compress.ShannonEntropyBits(b[at:at+sampleBytes])) < randomBits*sampleBytes {
-			return false
-		}
-	}
-	return true
-}
-
 func newEncoder(dictionary []byte) *zstd.Encoder {
 	var more []zstd.EOption
 	if len(dictionary) >= minDictionaryBytes {
@@ -62,19 +31,18 @@ func newEncoder(dictionary []byte) *zstd.Encoder {
 	return encoder
 }
 
-// pack returns b's length and a zstd frame, or nil if they are no smaller than b. A Compressor serves one dictionary.
-func (c *Compressor) pack(b, dictionary []byte) []byte {
+// pack returns b's length and a zstd frame, or nil if they are no smaller than b.
+func pack(b, dictionary []byte) []byte {
 	if len(b) < minPackBytes {
 		return nil
 	}
-	if c.encoder == nil {
-		if c.encoder = newEncoder(dictionary); c.encoder == nil {
-			return nil
-		}
+	encoder := newEncoder(dictionary)
+	if encoder == nil {
+		return nil
 	}
 	var length wire.Writer
 	length.Uint(uint64(len(b)))
-	if packed := c.encoder.EncodeAll(b, length); len(packed) < len(b) {
+	if packed := encoder.EncodeAll(b, length); len(packed) < len(b) {
 		return packed
 	}
 	return nil

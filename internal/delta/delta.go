@@ -1,6 +1,4 @@
-// Package delta makes bodies smaller for the air: as patches against an older
-// version, or compressed. Only a Compressor keeps anything between calls,
-// since a live zstd encoder holds megabytes.
+// Package delta makes an edit smaller for the air, as a patch against an older version.
 package delta
 
 import (
@@ -11,9 +9,8 @@ import (
 	"example.com/cairn/internal/wire"
 )
 
-// ErrMalformed means that bytes are not a patch or not compressed, or that the
-// result would be too large.
-var ErrMalformed = errors.New("malformed patch or compressed body")
+// ErrMalformed means that bytes are not a patch, or that the result would be too large.
+var ErrMalformed = errors.New("malformed patch")
 
 // A patch keeps the start and the end of the old version, and gives the middle
 // in one of these forms.
@@ -33,7 +30,7 @@ func Make(old, new []byte) []byte {
 		suffix++
 	}
 	form, middle := byte(middlePlain), new[prefix:len(new)-suffix]
-	if packed := (&Compressor{}).pack(middle, old[prefix:len(old)-suffix]); packed != nil {
+	if packed := pack(middle, old[prefix:len(old)-suffix]); packed != nil {
 		form, middle = middlePacked, packed
 	}
 	var patch wire.Writer

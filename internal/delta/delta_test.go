@@ -64,24 +64,6 @@ func TestRandomEditsComeBack(t *testing.T) {
 	}
 }
 
-func TestCompress(t *testing.T) {
-	text := bytes.Repeat([]byte("gas leak at the corner; "), 10_000)
-	for _, b := range [][]byte{text, text[:200], slices.Concat(random(1, 50_000), text[:50_000])} {
-		packed := new(Compressor).Compress(b)
-		if got, err := Expand(packed, len(b)); err != nil || !bytes.Equal(got, b) {
-			t.Errorf("%d bytes did not come back: %v", len(b), err)
-		}
-		if _, err := Expand(packed, len(b)-1); err == nil {
-			t.Errorf("%d bytes passed a lower limit", len(b))
-		}
-	}
-	for _, size := range []int{0, 10, 500, 100_000} {
-		if new(Compressor).Compress(random(1, size)) != nil {
-			t.Errorf("%d random bytes were compressed", size)
-		}
-	}
-}
-
 func FuzzApply(f *testing.F) {
 	old := random(1, 10_000)
 	f.Add(Make(old, overwritten(old, 1)))
@@ -112,12 +94,5 @@ func BenchmarkMake(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		Make(old, edited)
-	}
-}
-
-func BenchmarkCompressRandom(b *testing.B) {
-	body := random(1, 100_000)
-	for b.Loop() {
-		new(Compressor).Compress(body)
 	}
 }

@@ -170,7 +170,7 @@ func (x *Exchange) begin(now time.Duration, e *entry) {
 		stream = x.Transfers.Open(now, x.ref(e.index), p.base, !p.begun && now > e.airedAt+wantLife && !x.Air.Busy(now))
 	}
 	if stream != nil && !p.pooled {
-		p = x.weigh(now, e, p.base, stream.Bytes()) // it may have been compressed
+		p = x.weigh(now, e, p.base, stream.Bytes()) // the catalog may not know that it packs
 	}
 	if s.chosen = false; stream == nil || p.grade == 0 {
 		e.grade = 0

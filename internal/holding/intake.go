@@ -295,10 +295,10 @@ func (in *intake) collected(s *item.Sealed) {
 
 // WithBody joins a verified commit to the body of another version, or returns nil if that has other bytes.
 func WithBody(c *item.Commit, other *item.Sealed) *item.Sealed {
-	if other == nil || other.Digest != c.Digest {
+	if other == nil || other.Digest != c.Digest || other.Size != c.Size {
 		return nil
 	}
-	s, _ := item.Parse(append(c.Append(nil), other.Body...)) // nil if the size is another
+	s, _ := item.Parse(append(c.Append(nil), other.Stored...)) // both parts have parsed before
 	return s
 }
 

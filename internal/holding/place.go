@@ -139,7 +139,7 @@ func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
 	p.body, p.Staged, p.Size = b, s, len(s.Bytes)
 	if p.Motive == forDisplaced {
 		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.Key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
-		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body), s.Head()
+		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body()), s.Head()
 	}
 	if p.needsStaging() {
 		pl.Emit(Stage{p.Staged, previous})

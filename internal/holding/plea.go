@@ -75,7 +75,7 @@ func (ps *pleas) review() {
 }
 
 func (ps *pleas) awaitTurn(moving store.Index) {
-	ps.askAt = max(ps.askAt, ps.Now+moveSpacing*ps.airtime(int(ps.Store.Entry(moving).Size)))
+	ps.askAt = max(ps.askAt, ps.Now+moveSpacing*ps.airtime(ps.Store.Entry(moving).Stored()))
 }
 
 // draw favours large backups, yet does not stay with one for which nobody has room.

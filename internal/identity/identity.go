@@ -11,6 +11,7 @@ import (
 	"io"
 
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/pack"
 )
 
 // Reasons why a version is refused.
@@ -93,14 +94,14 @@ type Identity struct {
 	passed      *memo
 }
 
-// Seal signs c as this device's version with the given body, which it copies.
+// Seal signs c as this device's version with the given body, which it packs or copies.
 // It fills in Owner, Size, Digest and the keys. The rest must pass Commit.Check.
 func (id *Identity) Seal(c item.Commit, body []byte) *item.Sealed {
 	c.Size, c.Digest = len(body), sha256.Sum256(body)
 	c = *id.Sign(c)
-	head := c.Append(nil)
-	bytes := append(append(make([]byte, 0, len(head)+len(body)), head...), body...)
-	return &item.Sealed{Commit: c, Body: bytes[len(head):], Bytes: bytes}
+	head, stored := c.Append(nil), pack.Pack(body)
+	bytes := append(append(make([]byte, 0, len(head)+len(stored)), head...), stored...)
+	return &item.Sealed{Commit: c, Stored: bytes[len(head):], Bytes: bytes}
 }
 
 // Sign is Seal for a body of which c already has the size and digest.
@@ -115,7 +116,7 @@ func (id *Identity) Verify(s *item.Sealed) error {
 	if err := id.VerifyCommit(&s.Commit); err != nil {
 		return err
 	}
-	if len(s.Body) != s.Size || sha256.Sum256(s.Body) != s.Digest {
+	if !s.MatchesDigest() {
 		return ErrBadDigest
 	}
 	return nil

@@ -327,29 +327,3 @@ func (f *fields) number(width int) (v uint64) {
 }
 
 func (f *fields) text() string { return string(f.take(int(f.number(1)))) }
-
-// Sealed is one whole version. Nobody changes it, or its bytes, once it is made.
-type Sealed struct {
-	Commit
-	Body  []byte // points into Bytes
-	Bytes []byte // the encoded commit, then the body: the form on disk, on the air and in exports
-}
-
-// Parse decodes a whole version without copying it. It checks no signature or digest.
-func Parse(b []byte) (*Sealed, error) {
-	s := &Sealed{Bytes: b}
-	var err error
-	if s.Body, err = s.parse(b); err != nil {
-		return nil, err
-	}
-	if len(s.Body) != s.Size {
-		return nil, fmt.Errorf("%w: %d bytes of a body of %d", ErrMalformed, len(s.Body), s.Size)
-	}
-	return s, nil
-}
-
-// Head returns the encoded commit alone.
-func (s *Sealed) Head() []byte {
-	n := len(s.Bytes) - len(s.Body)
-	return s.Bytes[:n:n]
-}

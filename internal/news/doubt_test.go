@@ -8,6 +8,7 @@ import (
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -55,7 +56,7 @@ func TestADeviceThatCannotCompareStillTradesNewsOfItsBackups(t *testing.T) {
 	a.announce(1, unheard)
 	laggard := a.devices[1]
 	for i, l := range []store.Listing{outdated, unheard} {
-		s := owner.Seal(item.Commit{Name: l.Name, Type: l.Type, Place: l.Place, Version: l.Version}, make([]byte, l.Size))
+		s := owner.Seal(item.Commit{Name: l.Name, Type: l.Type, Place: l.Place, Version: l.Version}, noise.Bytes(l.Size))
 		if err := laggard.Store.Put(store.Body{Index: store.Index(i), Version: l.Version, Role: store.Pinned}, s); err != nil {
 			t.Fatal(err)
 		}

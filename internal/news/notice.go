@@ -44,6 +44,9 @@ func (f form) hasName() bool { return f == described || f == signed }
 // writeNotice appends the notice of an item after the last one, and makes it the last.
 func (n *News) writeNotice(w *wire.Writer, last *notice, now time.Duration, i store.Index, f form) {
 	e, proof := n.Store.Entry(i), n.Store.Proof(i)
+	if e.Packed > 0 { // a signed notice has no size, so this costs the others nothing
+		w.Uint(uint64(e.Packed)<<formBits | uint64(signed))
+	}
 	if proof != nil {
 		w.Uint(uint64(signed))
 		w.Bytes(proof)
@@ -92,7 +95,11 @@ func readAge(r *wire.Reader, last *notice) (time.Duration, store.Guess) {
 
 // readNotice takes the notice after the last one.
 func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
-	head := r.Uint(item.MaxBodyBytes<<formBits | uint64(labelled))
+	const maxHead = item.MaxBodyBytes<<formBits | uint64(labelled)
+	head := r.Uint(maxHead)
+	if form(head%(1<<formBits)) == signed && head>>formBits > 0 {
+		v.Packed, head = int(head>>formBits), r.Uint(maxHead)
+	}
 	switch v.form, v.Size = form(head%(1<<formBits)), int(head>>formBits); v.form {
 	case signed:
 		if c, _, err := item.ParseHead(r.Bytes(item.MaxHeadBytes)); err == nil {
@@ -165,6 +172,7 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 	switch v.form {
 	case bare:
 		n.Store.Raise(i, l.Version, l.Hallmark, l.Size, l.SavedAt)
+		n.Store.NotePacked(i, l.Packed)
 		n.rose(now, i, v.guess, 0)
 		return i, true
 	case labelled:
@@ -174,6 +182,7 @@ func (n *News) merge(now time.Duration, i store.Index, v notice) (store.Index, b
 			return i, false
 		}
 		l = store.ListingOf(&item.Sealed{Commit: *l.Proof}, l.SavedAt)
+		l.Packed = v.Packed
 	}
 	i, fresh, _ := n.learn(now, l, v.guess, with) // the store checks the text, and reports a refusal
 	return i, fresh

@@ -48,7 +48,7 @@ func expectAdasItems(t *testing.T, d *Device) {
 		"cy/maps/north": "north", "cy/unread": "never fetched",
 	} {
 		owner, name, _ := strings.Cut(path, "/")
-		if s, _, ok := d.Export(owner, name); !ok || string(s.Body) != want || s.Deleted != (want == "") || s.Place.Known != (name == "note") {
+		if s, _, ok := d.Export(owner, name); !ok || string(s.Body()) != want || s.Deleted != (want == "") || s.Place.Known != (name == "note") {
 			t.Errorf("%s is %+v", path, s)
 		}
 	}
@@ -59,7 +59,7 @@ func expectAdasDuties(t *testing.T, d *Device) {
 	if status.Backups != 1 || len(status.Displaced) != 1 || strings.Contains(strings.Join(status.Risks, ""), "damaged") {
 		t.Fatalf("the status is %+v", status)
 	}
-	if s, ok := d.Displaced("bo", "report", status.Displaced[0].Version); !ok || string(s.Body) != "forgotten" {
+	if s, ok := d.Displaced("bo", "report", status.Displaced[0].Version); !ok || string(s.Body()) != "forgotten" {
 		t.Errorf("the displaced body is %+v", s)
 	}
 	if plans := d.Plans(); len(plans) != 1 || plans[0].Selection != (core.Selection{Prefix: "maps/"}) {

@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 )
 
 func TestNoCopyIsEvictedBeforeItIsHandedOver(t *testing.T) {
@@ -16,7 +17,7 @@ func TestNoCopyIsEvictedBeforeItIsHandedOver(t *testing.T) {
 	d := must(Open(Config{Identity: ada, DataDir: t.TempDir(), BudgetBytes: 2_000_000}))
 	defer d.Close()
 	take := func(n int) error {
-		_, err := d.Import(base.Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, 100_000)).Bytes, 0)
+		_, err := d.Import(base.Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, noise.Bytes(100_000)).Bytes, 0)
 		return err
 	}
 	for n := range maps {

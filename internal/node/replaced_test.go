@@ -30,7 +30,7 @@ func TestReplacedBodiesOfFormat2OpenAsDisplacedButAlarmNobody(t *testing.T) {
 		for path, top := range map[string]item.Version{"ada/note": 1886623936578589, "bo/report": 1886623936586870} {
 			owner, name, _ := strings.Cut(path, "/")
 			for below, want := range map[item.Version]string{1: "second", 2: "first"} {
-				if s, ok := d.Displaced(owner, name, top-below); !ok || string(s.Body) != want {
+				if s, ok := d.Displaced(owner, name, top-below); !ok || string(s.Body()) != want {
 					t.Errorf("%s has %+v in place of %q", path, s, want)
 				}
 			}

@@ -17,6 +17,7 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 )
 
@@ -56,7 +57,7 @@ func TestInspectingFindsAWriteThatWasConfirmedJustBeforeACrash(t *testing.T) {
 	))
 	d := must(Inspect(bo, dir, false))
 	defer d.Close()
-	if got, _, ok := d.Export("ada", "victims"); !ok || string(got.Body) != "one critical" {
+	if got, _, ok := d.Export("ada", "victims"); !ok || string(got.Body()) != "one critical" {
 		t.Errorf("it gives %+v", got)
 	}
 }
@@ -115,7 +116,7 @@ func TestAStoppedImportKeepsToTheBudgetOfTheLastRun(t *testing.T) {
 	d := must(OpenStopped(ada, dir))
 	defer d.Close()
 	for n := range 30 {
-		_, _ = d.Import(base.Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, make([]byte, 100_000)).Bytes, 0) // some may not fit
+		_, _ = d.Import(base.Seal(item.Commit{Name: fmt.Sprint(n), Version: 5}, noise.Bytes(100_000)).Bytes, 0) // some may not fit
 	}
 	if used := d.Status().UsedBytes; used > budget || used < budget/2 {
 		t.Errorf("it holds %d bytes", used)

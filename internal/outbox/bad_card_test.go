@@ -11,6 +11,7 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/writing"
 )
 
@@ -80,7 +81,7 @@ func TestQueuedWritesTakeTheRoomOfCopiesButNotThatForSavingThem(t *testing.T) {
 	var err error
 	for n := 'a'; err == nil; n++ {
 		photo := note(string(n))
-		photo.Body = make([]byte, photoBytes)
+		photo.Body = noise.Bytes(photoBytes)
 		_, _, err = d.Write(t.Context(), photo)
 	}
 	if !disk.IsFull(err) || c.copies > 0 || c.free < photoBytes || c.free > 3*photoBytes {

@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/writing"
 )
 
@@ -115,7 +116,7 @@ func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 
 func TestAnUrgentWritePassesAPhotoThatIsOnItsWay(t *testing.T) {
 	d, photo := newOwner(t), note("photo")
-	photo.Body = make([]byte, item.MaxBodyBytes)
+	photo.Body = noise.Bytes(item.MaxBodyBytes)
 	rand.NewChaCha8([32]byte{}).Read(photo.Body)
 	d.queues(photo)
 	for d.linked = true; !d.node.Waiting("photo").MayBeSaved; {
@@ -164,7 +165,7 @@ func TestAWriteThatWasFirstMetBeforeAStartIsNotCalledMeasured(t *testing.T) {
 func TestAWriteThatFindsNoRoomHoldsUpNoOtherItem(t *testing.T) {
 	d, photo := newOwner(t), note("photo")
 	d.neighbour = d.start(bo, fake.NewPool().NewDisk(1), 100_000)
-	photo.Body = make([]byte, 200_000)
+	photo.Body = noise.Bytes(200_000)
 	d.queues(photo, of("photo", edit("later")), note("note"))
 	d.linked = true
 	if d.run(time.Minute); !slices.Equal(d.keys(false), texts{"photo", "later"}) || d.says("note") == "" {

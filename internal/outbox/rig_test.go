@@ -113,7 +113,7 @@ func (d *owner) says(name string) string {
 	case s.Deleted:
 		return "deletion"
 	default:
-		return string(s.Body)
+		return string(s.Body())
 	}
 }
 

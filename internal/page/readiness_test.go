@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 )
 
 func TestAnUrgentItemStaysOnEveryViewUntilItIsRead(t *testing.T) {
@@ -52,7 +52,7 @@ func TestACrewGetsReadyForItsBlock(t *testing.T) {
 	add := newCrew(t)
 	ada, bo, cy := add("ada", 0), add("bo", 0), add("cy", 1)
 	add("dee", 1)
-	plan := strings.Repeat("p", 20_000)
+	plan := noise.String(20_000)
 	cy.put("block7/plan", plan, at(0, 500))
 	ada.put("block7/victims", "two people", at(0, 510))
 	ada.Stop()
@@ -118,7 +118,7 @@ func TestKeepingByAreaAndOwnerAndForTheCrew(t *testing.T) {
 func TestOnlyThoseWhoAreGoingCount(t *testing.T) {
 	add := newCrew(t)
 	base, depot := add("base", 0), add("depot", 0)
-	base.put("maps/plan", strings.Repeat("p", 20_000), client.WriteOptions{})
+	base.put("maps/plan", noise.String(20_000), client.WriteOptions{})
 	// So small a budget has no room for the plan, which otherwise would soon be fetched.
 	ada := add("ada", 0)
 	ada.Stop()

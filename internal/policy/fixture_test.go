@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/link"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -40,7 +41,7 @@ func read(p Policy, reader item.DeviceID, i store.Index, times int) {
 
 // keep stores a copy of an item.
 func keep(v *View, p Policy, i store.Index) {
-	s := owner.Seal(item.Commit{Name: v.Catalog.Name(i), Version: 1}, make([]byte, v.Catalog.Entry(i).Size))
+	s := owner.Seal(item.Commit{Name: v.Catalog.Name(i), Version: 1}, noise.Bytes(int(v.Catalog.Entry(i).Size)))
 	if err := v.Catalog.Put(store.Body{Index: i, Version: 1, Role: store.Copy}, s); err != nil {
 		panic(err)
 	}

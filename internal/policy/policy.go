@@ -66,7 +66,7 @@ type View struct {
 }
 
 // Bytes returns the size of an item's body, and never 0.
-func (v *View) Bytes(i store.Index) float32 { return float32(v.Catalog.Entry(i).Size + 1) }
+func (v *View) Bytes(i store.Index) float32 { return float32(v.Catalog.Entry(i).Stored() + 1) }
 
 // Default is the policy that devices use unless the lab says otherwise.
 const Default = "cairn"

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,17 +32,13 @@ type Entry struct {
 	Key      item.Key
 	Version  item.Version  // the highest known; 0 while only the name is
 	SavedAt  time.Duration // device time at which Version was saved
-	Size     int32
+	Size     int32         // of the true body
+	Packed   int32         // of the packed body; 0 if it is not known to be packed
 	OwnerID  item.DeviceID
 	lat, lon int32
 	Deleted  bool
 
-	placed    bool
-	extended  bool // the catalog has an extent for it
-	unlogged  bool // changed since the log was last written
-	logging   bool // is in a batch on its way to the log
-	unlinked  bool // has lost a servable body whose file is not yet gone for good
-	exposed   bool // and a batch has been at its files since the folder was last synced
+	state     entryState
 	nameBytes uint8
 	nameAt    uint32
 	owner     uint16
@@ -52,7 +49,31 @@ type Entry struct {
 	measuredAt Guess         // the catalog's guessed, less this age's Guess
 }
 
-func (e *Entry) logged() bool { return !e.unlogged && !e.logging }
+// entryState keeps an entry small, since every device has one for every item.
+type entryState uint8
+
+const (
+	placed   entryState = 1 << iota
+	extended            // the catalog has an extent for it
+	unlogged            // changed since the log was last written
+	logging             // is in a batch on its way to the log
+	unlinked            // has lost a servable body whose file is not yet gone for good
+	exposed             // and a batch has been at its files since the folder was last synced
+)
+
+// is reports whether e is in any of these states.
+func (e *Entry) is(states entryState) bool { return e.state&states != 0 }
+
+func (e *Entry) set(states entryState, on bool) {
+	if e.state &^= states; on {
+		e.state |= states
+	}
+}
+
+// Stored returns the bytes that the body takes on a disk and on the air.
+func (e *Entry) Stored() int { return int(cmp.Or(e.Packed, e.Size)) }
+
+func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 
 // catalog has no pointer for each item, so the garbage collector passes it by.
 type catalog struct {
@@ -137,8 +158,8 @@ func (c *catalog) setType(i Index, text []byte) (changed bool) {
 // Place returns the item's place, with its extent.
 func (c *catalog) Place(i Index) item.Place {
 	e := c.Entry(i)
-	place := item.Place{Lat: e.lat, Lon: e.lon, Known: e.placed}
-	if e.extended {
+	place := item.Place{Lat: e.lat, Lon: e.lon, Known: e.is(placed)}
+	if e.is(extended) {
 		place.Extent = c.extents[i]
 	}
 	return place
@@ -149,7 +170,9 @@ func (c *catalog) setPlace(i Index, place item.Place) (changed bool) {
 		return false
 	}
 	e := c.Entry(i)
-	if e.lat, e.lon, e.placed, e.extended = place.Lat, place.Lon, place.Known, place.Extent.Known(); e.extended {
+	e.lat, e.lon = place.Lat, place.Lon
+	e.set(placed, place.Known)
+	if e.set(extended, place.Extent.Known()); e.is(extended) {
 		c.extents[i] = place.Extent
 	} else {
 		delete(c.extents, i)
@@ -213,13 +236,14 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	}
 	before := *e
 	c.raise(i, r.version, r.hallmark, r.size, r.savedAt)
+	c.NotePacked(i, r.packed)
 	moved := c.setPlace(i, r.place)
 	retyped := c.setType(i, r.kind)
 	if len(r.proof) > 0 && !e.Deleted {
 		c.proofs[i] = append([]byte(nil), r.proof...)
 	}
 	if r.deleted {
-		e.Deleted, e.Size = true, 0
+		e.Deleted, e.Size, e.Packed = true, 0, 0
 	}
 	return i, !known || moved || retyped || *e != before, nil
 }
@@ -232,6 +256,14 @@ func (c *catalog) Raise(i Index, version item.Version, hallmark item.Hallmark, s
 	}
 	c.markUnlogged(i)
 	return true
+}
+
+// NotePacked says how small the body of the item's version packs, unless bytes is 0. That is unsigned, so it only
+// guides ranking and planning: the budget counts the bytes that really come. It is logged with the entry's next change.
+func (c *catalog) NotePacked(i Index, bytes int) {
+	if e := c.Entry(i); bytes > 0 && bytes < int(e.Size) {
+		e.Packed = int32(bytes)
+	}
 }
 
 func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
@@ -247,7 +279,7 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	}
 	c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
-	e.Hallmark, e.measuredAt = hallmark, c.guessed
+	e.Hallmark, e.measuredAt, e.Packed = hallmark, c.guessed, 0
 	c.largest = max(c.largest, size)
 	return true
 }
@@ -281,8 +313,8 @@ func (c *catalog) add(r *row) (Index, error) {
 }
 
 func (c *catalog) markUnlogged(i Index) {
-	if e := c.Entry(i); !e.unlogged {
-		e.unlogged = true
+	if e := c.Entry(i); !e.is(unlogged) {
+		e.set(unlogged, true)
 		c.unlogged = append(c.unlogged, i)
 	}
 }

@@ -115,8 +115,8 @@ func (s *Store) OnDisk(i Index, version item.Version) (Body, bool) {
 }
 
 func (s *Store) markUnlinked(i Index) {
-	if e := s.Entry(i); !e.unlinked {
-		e.unlinked = true
+	if e := s.Entry(i); !e.is(unlinked) {
+		e.set(unlinked, true)
 		s.unlinked = append(s.unlinked, i)
 	}
 }

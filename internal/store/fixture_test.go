@@ -13,6 +13,7 @@ import (
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 )
 
 var (
@@ -43,7 +44,7 @@ func version(n int, v item.Version) *item.Sealed {
 	s, known := sealings.Load(id)
 	if !known {
 		c := item.Commit{Name: fmt.Sprintf("../map/%d", n), Type: "text/plain", Version: v, Place: item.PlaceAt(-1, float64(n))}
-		s = other.Seal(c, bytes.Repeat([]byte{byte(n), byte(v)}, 300))
+		s = other.Seal(c, append(noise.Bytes(598), byte(n), byte(v)))
 		sealings.Store(id, s)
 	}
 	return s.(*item.Sealed)

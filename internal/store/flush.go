@@ -71,5 +71,5 @@ func (s *Store) cannotGoBack(i Index) bool {
 	if e.held != 0 && e.logged() && s.slot(e.held).Version <= e.Version {
 		s.slot(e.held).listed = true
 	}
-	return (s.settled || s.isVouched(i)) && !e.unlinked && (e.logged() || !e.Deleted && e.held != 0 && s.slot(e.held).listed)
+	return (s.settled || s.isVouched(i)) && !e.is(unlinked) && (e.logged() || !e.Deleted && e.held != 0 && s.slot(e.held).listed)
 }

@@ -22,7 +22,8 @@ func (s *Store) withoutGhosts(files []disk.File, logged map[versionID]Body) []di
 		if !known || body.Version >= s.Entry(i).Version || body.Role == Pinned && isLogged && record.Role != Copy {
 			return false
 		}
-		s.litter, s.Entry(i).exposed = append(s.litter, file.Name), true
+		s.litter = append(s.litter, file.Name)
+		s.Entry(i).set(exposed, true)
 		s.markUnlinked(i)
 		return true
 	})

@@ -14,13 +14,14 @@ type Listing struct {
 	Version           item.Version
 	Hallmark          item.Hallmark
 	Size              int
+	Packed            int // see NotePacked
 	SavedAt           time.Duration
 	Proof             *item.Commit // verified; only of a deletion, or of a version above item.MaxUnsignedVersion
 }
 
 // ListingOf returns the news that a verified version amounts to. It needs only the commit.
 func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
-	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Hallmark: s.Hallmark(), Size: s.Size, SavedAt: savedAt}
+	l := Listing{Owner: s.Owner, Name: s.Name, Type: s.Type, Place: s.Place, Version: s.Version, Hallmark: s.Hallmark(), Size: s.Size, Packed: s.PackedBytes(), SavedAt: savedAt}
 	if s.Deleted || s.Version > item.MaxUnsignedVersion {
 		l.Proof = &s.Commit
 	}
@@ -46,7 +47,7 @@ type row struct {
 	place             item.Place
 	version           item.Version
 	hallmark          item.Hallmark
-	size              int
+	size, packed      int
 	savedAt           time.Duration
 	proof             []byte
 	deleted           bool
@@ -54,7 +55,7 @@ type row struct {
 
 func (l *Listing) row() row {
 	r := row{key: item.KeyOf(l.Owner, l.Name), owner: []byte(l.Owner), name: []byte(l.Name), kind: []byte(l.Type),
-		place: l.Place, version: l.Version, hallmark: l.Hallmark, size: l.Size, savedAt: l.SavedAt}
+		place: l.Place, version: l.Version, hallmark: l.Hallmark, size: l.Size, packed: l.Packed, savedAt: l.SavedAt}
 	if l.Proof != nil {
 		r.proof, r.deleted = l.Proof.Append(nil), l.Proof.Deleted
 	}

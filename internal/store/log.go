@@ -52,7 +52,8 @@ func (s *Store) takeLogWork(whole bool) *logWork {
 	s.unlogged, s.unloggedBodies = nil, nil
 	clear(s.unloggedNotes)
 	for _, i := range w.entries {
-		s.Entry(i).unlogged, s.Entry(i).logging = false, true
+		s.Entry(i).set(unlogged, false)
+		s.Entry(i).set(logging, true)
 	}
 	if whole {
 		s.setNote(bornNote, nil)
@@ -194,7 +195,7 @@ func (s *Store) finishLog(b *Batch) {
 		return
 	}
 	for _, i := range w.entries {
-		s.Entry(i).logging = false
+		s.Entry(i).set(logging, false)
 	}
 	if b.logged {
 		if s.checkpoint, s.wantCheckpoint = w.clock, false; w.stamp != nil {

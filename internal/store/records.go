@@ -19,6 +19,7 @@ const (
 	recordAge        // how far an entry's age rests on wall clocks
 	recordVoucher    // a version below which no crash can take its item
 	recordHallmarked // an entry, and its version's hallmark
+	recordPacked     // the same, and the size of its packed body
 )
 
 func (f *frameWriter) header(h header) { f.record(recordHeader).Bytes(h.encode()) }
@@ -30,7 +31,11 @@ func (f *frameWriter) checkpoint(c checkpoint) {
 }
 
 func (f *frameWriter) entry(c *catalog, i Index) {
-	e, w := c.Entry(i), f.record(recordHallmarked)
+	e, kind := c.Entry(i), byte(recordHallmarked)
+	if e.Packed > 0 {
+		kind = recordPacked
+	}
+	w := f.record(kind)
 	w.String(c.Owner(i))
 	w.Bytes(c.nameOf(e))
 	w.String(c.Type(i))
@@ -40,6 +45,9 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	w.Bytes(c.proofs[i])
 	writePlace(w, c.Place(i))
 	w.Fixed(uint64(e.Hallmark), item.HallmarkBytes)
+	if kind == recordPacked {
+		w.Uint(uint64(e.Packed))
+	}
 	f.age(e)
 }
 
@@ -75,14 +83,17 @@ func readPlace(r *wire.Reader) (p item.Place) {
 	return p
 }
 
-func readRow(r *wire.Reader, hallmarked bool) row {
+func readRow(r *wire.Reader, kind byte) row {
 	e := row{
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
 		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
 		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes), place: readPlace(r),
 	}
-	if hallmarked {
+	if kind != recordEntry {
 		e.hallmark = item.Hallmark(r.Fixed(item.HallmarkBytes))
+	}
+	if kind == recordPacked {
+		e.packed = int(r.Uint(uint64(e.size)))
 	}
 	e.key = item.KeyOf(string(e.owner), string(e.name))
 	if len(e.proof) > 0 {
@@ -172,8 +183,8 @@ func (s *Store) replayRecord(r *wire.Reader, found *replay) {
 		if c := (checkpoint{time.Duration(r.Int()), time.UnixMicro(r.Int())}); r.OK() {
 			found.checkpoint = &c
 		}
-	case recordEntry, recordHallmarked:
-		if e := readRow(r, kind == recordHallmarked); r.OK() {
+	case recordEntry, recordHallmarked, recordPacked:
+		if e := readRow(r, kind); r.OK() {
 			if _, _, err := s.merge(&e); err != nil {
 				r.Fail()
 			}

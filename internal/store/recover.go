@@ -110,7 +110,8 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 	body.Index = i
 	e := s.Entry(i)
 	if s.slotOf[body.id()] != 0 || body.Role.servable() && e.held != 0 || body.Role == Copy && e.Deleted && body.Version < e.Version {
-		s.litter, e.exposed = append(s.litter, file.Name), true
+		s.litter = append(s.litter, file.Name)
+		e.set(exposed, true)
 		s.markUnlinked(i)
 		return nil
 	}
@@ -131,7 +132,7 @@ func (s *Store) recoverBody(file BodyFile, logged map[versionID]Body) error {
 		s.unsynced.Changed(file.Name)
 	}
 	delete(logged, id)
-	body.listed = !e.unlogged && body.Version <= e.Version // a pending one is ahead of the catalog
+	body.listed = !e.is(unlogged) && body.Version <= e.Version // a pending one is ahead of the catalog
 	s.shelve(body)
 	return nil
 }

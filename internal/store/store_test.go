@@ -12,6 +12,7 @@ import (
 
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 )
 
 func TestEverythingOutlivesARestart(t *testing.T) {
@@ -322,7 +323,7 @@ func BenchmarkOpen(b *testing.B) {
 }
 
 func BenchmarkPutCopyOnFakeDisk(b *testing.B) {
-	s, sealed := open(b, newDisk(1)), other.Seal(item.Commit{Name: "x", Version: 1}, make([]byte, 50_000))
+	s, sealed := open(b, newDisk(1)), other.Seal(item.Commit{Name: "x", Version: 1}, noise.Bytes(50_000))
 	body := put(b, s, sealed, Copy)
 	for b.Loop() {
 		ok(b, errors.Join(s.Remove(body.Index, 1), s.Put(body, sealed), beforeServing(s, body.Index)))
@@ -331,7 +332,7 @@ func BenchmarkPutCopyOnFakeDisk(b *testing.B) {
 
 func BenchmarkGetFromFakeDisk(b *testing.B) {
 	s := open(b, newDisk(1))
-	body := put(b, s, other.Seal(item.Commit{Name: "x", Version: 1}, make([]byte, 50_000)), Copy)
+	body := put(b, s, other.Seal(item.Commit{Name: "x", Version: 1}, noise.Bytes(50_000)), Copy)
 	for b.Loop() {
 		must(s.Get(body.Index, 1))
 	}

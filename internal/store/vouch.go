@@ -33,7 +33,7 @@ func (s *Store) isCurrentPin(body *slot) bool {
 
 func (s *Store) mayVouch(id bodyID) bool {
 	n, e := s.slotOf[id], s.Entry(id.index)
-	return n != 0 && s.settled && s.slot(n).Role == Pinned && e.Version == id.version && e.logged() && !e.unlinked && !s.Writing(id.index)
+	return n != 0 && s.settled && s.slot(n).Role == Pinned && e.Version == id.version && e.logged() && !e.is(unlinked) && !s.Writing(id.index)
 }
 
 func (s *Store) isVouched(i Index) bool {

@@ -81,7 +81,7 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 		}
 		c.started, b.changes, bytes = true, append(b.changes, c), bytes+len(c.data)
 		// Else a crash could bring back a higher version that was removed, and Open would drop this one in its favour.
-		b.barrier = b.barrier || c.recasts() && c.is.Role.servable() && s.Entry(c.index).exposed
+		b.barrier = b.barrier || c.recasts() && c.is.Role.servable() && s.Entry(c.index).is(exposed)
 		if !c.durable() {
 			continue
 		}
@@ -147,8 +147,8 @@ func (s *Store) finishChanges(b *Batch) error {
 		} else if c.is.Role.servable() && s.slotOf[c.is.id()] != 0 {
 			s.forgetMissing(c.index, 0, c.is.Version)
 		}
-		if e := s.Entry(c.index); e.unlinked {
-			e.exposed = true
+		if e := s.Entry(c.index); e.is(unlinked) {
+			e.set(exposed, true)
 		}
 	}
 	s.dequeue(func(c *change) bool { return c.started })
@@ -168,7 +168,8 @@ func (s *Store) finishRemoval(c *change) {
 func (s *Store) forgetUnlinked() {
 	s.unlinked = slices.DeleteFunc(s.unlinked, func(i Index) bool {
 		e := s.Entry(i)
-		e.unlinked, e.exposed = slices.ContainsFunc(s.queue, func(c *change) bool { return c.index == i && c.withdraws() }), false
-		return !e.unlinked
+		e.set(unlinked, slices.ContainsFunc(s.queue, func(c *change) bool { return c.index == i && c.withdraws() }))
+		e.set(exposed, false)
+		return !e.is(unlinked)
 	})
 }

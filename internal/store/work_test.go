@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/disk"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/noise"
 )
 
 func driven(t *testing.T) (*Store, *fake.Disk) {
@@ -41,7 +42,7 @@ func (c syncCounter) SyncEach(names []string) error {
 }
 
 func large(n int) *item.Sealed {
-	return other.Seal(item.Commit{Name: fmt.Sprint("large", n), Version: 1}, make([]byte, 250_000))
+	return other.Seal(item.Commit{Name: fmt.Sprint("large", n), Version: 1}, noise.Bytes(250_000))
 }
 
 func TestWithADriverNoCallWrites(t *testing.T) {

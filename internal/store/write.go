@@ -38,6 +38,17 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 	if b.Role == Copy && !s.takesCopy(len(sealed.Bytes)) || s.backlogBytes >= maxBacklogBytes {
 		return ErrBusy
 	}
+	if old, ok := s.Body(b.Index, b.Version); ok && old.Bytes != len(sealed.Bytes) {
+		// It is packed otherwise here, and keeps that form: its file is written over under a name that has its length.
+		if held, err := s.Get(b.Index, b.Version); err == nil {
+			sealed = held
+		} else if !errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	if s.Entry(b.Index).Version == b.Version {
+		s.NotePacked(b.Index, sealed.PackedBytes())
+	}
 	next := slot{Body: b, checksum: crc32.Checksum(sealed.Bytes, castagnoli), verified: true}
 	next.Bytes = len(sealed.Bytes)
 	return s.install(next, sealed.Bytes)

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/cairn/internal/delta"
@@ -20,7 +21,7 @@ type step struct {
 type chain struct {
 	version item.Version
 	head    []byte // the version's commit
-	whole   int    // the bytes of that and the body
+	whole   int    // the bytes of that and the stored body
 	steps   []step // oldest first
 }
 
@@ -60,13 +61,14 @@ func (c *chain) encode(steps []step) []byte {
 	return w
 }
 
-func parseChain(ref Ref, data []byte) *chain {
+// parseChain takes the size of the packed body from the catalog, or 0.
+func parseChain(ref Ref, data []byte, packed int) *chain {
 	commit, rest, err := item.ParseHead(data)
 	if err != nil || commit.Key() != ref.Key || commit.Version != ref.Version {
 		return nil
 	}
 	c := &chain{version: ref.Version, head: data[:len(data)-len(rest)]}
-	c.whole = len(c.head) + commit.Size
+	c.whole = len(c.head) + cmp.Or(packed, commit.Size)
 	r := wire.NewReader(rest)
 	for r.More() && len(c.steps) < maxChainSteps {
 		c.steps = append(c.steps, step{Base(r.Fixed(2)), r.Bytes(maxBlobBytes)})
@@ -79,14 +81,14 @@ func parseChain(ref Ref, data []byte) *chain {
 
 // apply returns the unverified version that the chain makes of old, or nil.
 func (c *chain) apply(old *item.Sealed) *item.Sealed {
-	body := old.Body
+	body := old.Body()
 	for _, s := range c.from(BaseOf(old.Version)) {
 		var err error
 		if body, err = delta.Apply(body, s.patch); err != nil {
 			return nil
 		}
 	}
-	s, _ := item.Parse(slices.Concat(c.head, body))
+	s, _ := item.Join(c.head, body)
 	return s
 }
 
@@ -121,7 +123,7 @@ func (d *deltas) size(ref Ref, base Base) int {
 
 // extend records the edit from previous to next, if it is small.
 func (d *deltas) extend(previous, next *item.Sealed) {
-	if patch := delta.Make(previous.Body, next.Body); patch != nil && len(patch) < len(next.Body)/2 {
+	if patch := delta.Make(previous.Body(), next.Body()); patch != nil && len(patch) < len(next.Stored)/2 {
 		d.add(next.Key(), &chain{next.Version, slices.Clone(next.Head()), len(next.Bytes), []step{{BaseOf(previous.Version), patch}}})
 	}
 }

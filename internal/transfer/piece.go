@@ -12,7 +12,6 @@ import (
 // The encodings of a version.
 const (
 	whole = iota
-	compressed
 	deltaChain
 
 	encodingMask = 3
@@ -51,14 +50,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func newBlob(ref Ref, encoding byte, data []byte) blob {
 	return blob{shape{ref, crc32.Checksum(data, castagnoli) >> 8, len(data), encoding}, data}
-}
-
-func (t *Transfers) wholeBlob(s *item.Sealed) blob {
-	ref := Ref{s.Key(), s.Version}
-	if smaller := t.compressor.Compress(s.Bytes); smaller != nil {
-		return newBlob(ref, compressed, smaller)
-	}
-	return newBlob(ref, whole, s.Bytes)
 }
 
 // address names a device among the few that hear one piece.

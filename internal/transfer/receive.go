@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
@@ -79,7 +78,11 @@ func (t *Transfers) wants(h pieceHeader) bool {
 
 func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 	if whole.encoding == deltaChain {
-		if c := parseChain(whole.Ref, data); c != nil {
+		packed := 0
+		if i, version := t.known(whole.Key); version != 0 && version == whole.Version {
+			packed = int(t.Store.Entry(i).Packed)
+		}
+		if c := parseChain(whole.Ref, data, packed); c != nil {
 			if t.deltas.add(whole.Key, c); t.deltas.find(whole.Ref) == nil {
 				t.giveUpDeltas(whole.Ref) // they are too large to be kept for passing on
 			}
@@ -87,9 +90,6 @@ func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 			t.Host.DeltaArrived(now, whole.Ref)
 		}
 		return
-	}
-	if whole.encoding == compressed {
-		data, _ = delta.Expand(data, maxBlobBytes)
 	}
 	if s, _ := item.Parse(data); t.verify(whole.Ref, s) {
 		t.deliver(now, s, whole.sentBy)

@@ -59,7 +59,7 @@ func TestOneTransferBringsEachListenerWhatItLacks(t *testing.T) {
 			for n := 1; n < len(sizes); n++ {
 				if got := len(s.Holds(reader+n, n)) > 0; got == plain {
 					t.Fatalf("with sizes %v and plain %v, reader %d has its item: %v", sizes, plain, n, got)
-				} else if got && !bytes.Equal(s.Get(reader+n, n).ReadResult.Sealed.Body, s.FirstBody(n)) {
+				} else if got && !bytes.Equal(s.Get(reader+n, n).ReadResult.Sealed.Body(), s.FirstBody(n)) {
 					t.Errorf("with sizes %v, item %d arrived changed", sizes, n)
 				}
 			}
@@ -80,7 +80,7 @@ func TestTextRidesCompressed(t *testing.T) {
 	}, mapBytes/10, 100)
 	s.Get(reader, 0)
 	s.RunFor(time.Second)
-	if len(s.Holds(reader+1, 1)) == 0 || !bytes.Equal(s.Get(reader+1, 1).ReadResult.Sealed.Body, text) {
+	if len(s.Holds(reader+1, 1)) == 0 || !bytes.Equal(s.Get(reader+1, 1).ReadResult.Sealed.Body(), text) {
 		t.Error("the text did not ride on an item of a tenth of its size")
 	}
 	s.End()

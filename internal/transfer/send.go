@@ -27,7 +27,7 @@ func (t *Transfers) Open(now time.Duration, ref Ref, base Base, untouched bool) 
 	if t.DeltaBytes(ref, base) > 0 {
 		c := t.deltas.find(ref)
 		s.blob = newBlob(ref, deltaChain, c.encode(c.from(base)))
-	} else if whole, ok := t.loadBlob(now, ref, true); ok && t.sendable(ref) {
+	} else if whole, ok := t.loadBlob(now, ref); ok && t.sendable(ref) {
 		s.blob = whole
 	} else {
 		return nil

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/erasure"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -21,8 +20,8 @@ import (
 const (
 	// MaxRiders is how many versions can be added to the one that is being sent.
 	MaxRiders = 2
-	// A sum's flags have two bits for each version, compressed and last, and then the number of riders.
-	ridersShift = 2 * (1 + MaxRiders)
+	// A sum's flags have a bit for each version that is ending, and then the number of riders.
+	ridersShift = 1 + MaxRiders
 	// The blobs that sums are made or solved with are kept for loadedFor, up to this many and this much.
 	maxLoaded, maxLoadedBytes = 8, (1 + MaxRiders) * maxBlobBytes
 	loadedFor                 = time.Second
@@ -68,8 +67,8 @@ func (t *Transfers) writeSum(w *wire.Writer, h pieceHeader, main blob, riders []
 	}
 	flags := byte(len(terms)-1) << ridersShift
 	for at, m := range terms {
-		if flags |= m.encoding << (2 * at); m.Ending {
-			flags |= 2 << (2 * at)
+		if m.Ending {
+			flags |= 1 << at
 		}
 	}
 	w.Raw([]byte{flags, byte(h.Grade), byte(h.Next), byte(h.tag)})
@@ -96,7 +95,7 @@ func (t *Transfers) HearSum(now time.Duration, from item.DeviceID, r *wire.Reade
 		if m.item, m.known = t.Store.FindPrefix(uint32(r.Fixed(4)), 32); m.known {
 			m.Ref = Ref{t.Store.Entry(m.item).Key, t.Store.Entry(m.item).Version}
 		}
-		m.from, m.index, m.encoding, m.Ending = from, int(r.Fixed(2)), flags>>(2*at)&compressed, flags>>(2*at)&2 != 0
+		m.from, m.index, m.Ending = from, int(r.Fixed(2)), flags>>at&1 != 0
 	}
 	data := r.Rest()
 	if !r.OK() {
@@ -139,7 +138,7 @@ func (t *Transfers) solve(now time.Duration, terms []term, shapes uint64, check 
 		if at == lacked {
 			continue
 		}
-		b, ok := t.loadBlob(now, m.Ref, m.encoding == compressed)
+		b, ok := t.loadBlob(now, m.Ref)
 		if !ok || at == 0 && byte(b.tag) != check {
 			return false
 		}
@@ -158,16 +157,13 @@ type loaded struct {
 	at time.Duration
 }
 
-// unload frees the blobs that have not been used lately, and now and then the encoder, which takes 2 MB.
+// unload frees the blobs that have not been used lately.
 func (t *Transfers) unload(now time.Duration) {
 	t.loaded = slices.DeleteFunc(t.loaded, func(l loaded) bool { return now > l.at+loadedFor })
-	if now > t.compressorSince+loadedFor {
-		t.compressor, t.compressorSince = delta.Compressor{}, now
-	}
 }
 
 // loadBlob returns a version as it goes on the air, if it is here.
-func (t *Transfers) loadBlob(now time.Duration, ref Ref, mayCompress bool) (blob, bool) {
+func (t *Transfers) loadBlob(now time.Duration, ref Ref) (blob, bool) {
 	for at := range t.loaded {
 		if l := &t.loaded[at]; l.Ref == ref {
 			l.at = now
@@ -178,12 +174,7 @@ func (t *Transfers) loadBlob(now time.Duration, ref Ref, mayCompress bool) (blob
 	if s == nil {
 		return blob{}, false
 	}
-	var b blob
-	if mayCompress {
-		b = t.wholeBlob(s)
-	} else {
-		b = newBlob(ref, whole, s.Bytes)
-	}
+	b := newBlob(ref, whole, s.Packed().Bytes) // an earlier release stored it unpacked
 	slices.SortStableFunc(t.loaded, func(a, b loaded) int { return cmp.Compare(b.at, a.at) })
 	count, bytes := 1, b.bytes
 	t.loaded = append(slices.DeleteFunc(t.loaded, func(l loaded) bool {

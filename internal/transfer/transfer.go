@@ -1,5 +1,5 @@
-// Package transfer moves versions over one hop. A version travels whole,
-// compressed or as deltas, in erasure-coded pieces that anyone in range may
+// Package transfer moves versions over one hop. A version travels whole, as it is
+// stored, or as deltas, in erasure-coded pieces that anyone in range may
 // keep and any holder can continue. What is sent, and when, is decided elsewhere.
 package transfer
 
@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/delta"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -82,17 +81,15 @@ type Config struct {
 type Transfers struct {
 	Config
 
-	self            address
-	partials        partials
-	deltas          deltas
-	misapplied      []Ref
-	staged          map[item.Key]*item.Sealed
-	passing         passing
-	compressor      delta.Compressor
-	compressorSince time.Duration
-	loaded          []loaded
-	sum             sum
-	message         wire.Writer
+	self       address
+	partials   partials
+	deltas     deltas
+	misapplied []Ref
+	staged     map[item.Key]*item.Sealed
+	passing    passing
+	loaded     []loaded
+	sum        sum
+	message    wire.Writer
 }
 
 // New returns idle transfers.
@@ -174,7 +171,7 @@ func (t *Transfers) Size(ref Ref) int {
 		return len(s.Bytes)
 	}
 	i, _ := t.known(ref.Key)
-	return WholeBytes(t.Store.Entry(i).Size)
+	return WholeBytes(t.Store.Entry(i))
 }
 
 // Passing reports whether a version has lately come by whole, whether or not it was stored.
@@ -193,8 +190,11 @@ func (t *Transfers) inMemory(ref Ref) *item.Sealed {
 // commitBytes is the usual size of a commit.
 const commitBytes = 300
 
-// WholeBytes is about what a body of this size takes on the air.
-func WholeBytes(size int32) int { return int(size) + commitBytes }
+// MaxWholeBytes is the most that WholeBytes returns.
+const MaxWholeBytes = item.MaxBodyBytes + commitBytes
+
+// WholeBytes is about what an item's version takes, on the air and of the budget.
+func WholeBytes(e *store.Entry) int { return e.Stored() + commitBytes }
 
 // load returns a version that this device may send whole, or nil.
 func (t *Transfers) load(ref Ref) *item.Sealed {

@@ -38,7 +38,7 @@ func TestBodiesArriveWholeAtEveryBoundaryOfAPiece(t *testing.T) {
 	}
 	s := simtest.BeginOnDemand(t, simtest.Row(3, simtest.Together, sizes...))
 	for n := range sizes {
-		if got := s.Get(reader, n).ReadResult.Sealed.Body; !bytes.Equal(got, s.FirstBody(n)) {
+		if got := s.Get(reader, n).ReadResult.Sealed.Body(); !bytes.Equal(got, s.FirstBody(n)) {
 			t.Errorf("a body of %d bytes arrived changed", sizes[n])
 		}
 	}
@@ -109,7 +109,7 @@ func TestTextTravelsCompressed(t *testing.T) {
 	write.WriteRequest.Body, write.Digest = text, record.DigestOf(text)
 	s.Expect(write, record.Saved)
 	s.RunFor(5 * time.Second)
-	if got := s.Get(reader, 0).ReadResult.Sealed.Body; !bytes.Equal(got, text) || *sent > mapBytes/5 {
+	if got := s.Get(reader, 0).ReadResult.Sealed.Body(); !bytes.Equal(got, text) || *sent > mapBytes/5 {
 		t.Errorf("%d bytes of text took %d on the air, and arrived as %d", len(text), *sent, len(got))
 	}
 	s.End()

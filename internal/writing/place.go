@@ -8,6 +8,7 @@ import (
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/pack"
 )
 
 // A write that may go ahead is taken from here to its second device.
@@ -24,7 +25,8 @@ func (wr *Writer) placing() (placing int) {
 
 // startPlacing refuses a new write that the air could not carry in time, unless it is urgent.
 func (wr *Writer) startPlacing(w *write) (started bool) {
-	sends := wr.bytesToSend(w)
+	whole := item.MaxHeadBytes + len(pack.Pack(w.Body))
+	sends := wr.bytesToSend(w, whole)
 	if len(w.waiters) > 0 && !w.escaped && !item.IsUrgent(w.Type) && !wr.Host.Carries(wr.Now, sends, w.waiters[0].deadline-wr.Now) {
 		refusal := Result{Outcome: NotSaved, Reason: ChannelBusy}
 		if wr.Host.Alone() || wr.callsInVain() {
@@ -38,7 +40,7 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 		last, standsFor = wr.shelf.Find(holding.VersionID{Key: w.key, Version: w.again.Version}), w.over
 	}
 	w.placement = &holding.Placement{
-		Key: w.key, Size: item.MaxHeadBytes + len(w.Body), Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
+		Key: w.key, Size: whole, Sends: sends, Motive: holding.ForWrite, StandsFor: standsFor,
 		Preferred: []item.DeviceID{last.Partner, wr.HeldOf(w.key).Partner},
 		Stored: func(by item.DeviceID, disk uint32) {
 			w.body.Partner, w.body.PartnerDisk = by, disk
@@ -52,15 +54,15 @@ func (wr *Writer) startPlacing(w *write) (started bool) {
 }
 
 // bytesToSend is about what a write takes of the air. An edit goes as a delta if its backup is in reach.
-func (wr *Writer) bytesToSend(w *write) int {
+func (wr *Writer) bytesToSend(w *write, whole int) int {
 	if held := wr.HeldOf(w.key); held.Version != 0 && wr.Peer(held.Partner).Quality >= holding.GoodLink {
 		if previous := wr.shelf.Read(held); previous != nil {
-			if patch := delta.Make(previous.Body, w.Body); patch != nil {
-				return item.MaxHeadBytes + len(patch)
+			if patch := delta.Make(previous.Body(), w.Body); patch != nil {
+				return min(item.MaxHeadBytes+len(patch), whole)
 			}
 		}
 	}
-	return item.MaxHeadBytes + len(w.Body)
+	return whole
 }
 
 func (wr *Writer) stage(w *write) {

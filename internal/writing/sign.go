@@ -156,7 +156,7 @@ func (wr *Writer) keptPlace(w *write, i store.Index) item.Place {
 	}
 	var body []byte
 	if earlier := wr.shelf.BodyOf(holding.VersionID{Key: w.key, Version: wr.Highest(w.key)}); earlier != nil {
-		body = earlier.Body
+		body = earlier.Body()
 	}
 	return w.PlaceOver(place, body)
 }

@@ -111,7 +111,7 @@ func (wr *Writer) resumePending() {
 			return false
 		}
 		w := &write{Request: requestFor(s), since: order.Unknown, timing: wr.shelf.Timing(b), sealed: s, body: b, escaped: true}
-		request := identity(s.Key(), s.Deleted, s.Body)
+		request := identity(s.Key(), s.Deleted, s.Body())
 		w.receipt = cmp.Or(
 			holding.First(wr.receipts.all, func(r *receipt) bool { return r.version == s.Version && r.request == request }),
 			&receipt{request: request, version: s.Version},
@@ -126,7 +126,7 @@ func (wr *Writer) resumePending() {
 
 // requestFor returns the request that would write s again.
 func requestFor(s *item.Sealed) Request {
-	return Request{Name: s.Name, Body: s.Body, Type: s.Type, Place: s.Place, Delete: s.Deleted}
+	return Request{Name: s.Name, Body: s.Body(), Type: s.Type, Place: s.Place, Delete: s.Deleted}
 }
 
 // signAgain puts a saved write back on top, unless a yet higher version turns up first.

@@ -30,8 +30,8 @@ func (u usage) add(it *timeline.Item) {
 		if it.Owns(s.Device, s.From) || v.Deletion || unsure && v.Acked == timeline.Never {
 			continue
 		}
-		u.change(s.Device, s.From, int64(it.Bytes))
-		u.change(s.Device, s.To, -int64(it.Bytes))
+		u.change(s.Device, s.From, u.t.StoredBytes(it.Item))
+		u.change(s.Device, s.To, -u.t.StoredBytes(it.Item))
 	}
 }
 

@@ -87,7 +87,7 @@ type pin struct {
 func (j *judge) noteRepairs() {
 	for i := range j.it.Spans {
 		s := &j.it.Spans[i]
-		bytes := mostSealBytes + int64(j.it.Bytes)
+		bytes := mostSealBytes + j.t.StoredBytes(j.it.Item)
 		if s.Pinned && !j.it.Owns(s.Device, s.From) {
 			j.pins[s.Device] = append(j.pins[s.Device], pin{s.From, bytes})
 		}

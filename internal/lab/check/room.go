@@ -50,7 +50,7 @@ func (j *judge) sealedBytes(version uint64) int64 {
 	if v := j.it.Version(version); v != nil && v.Deletion {
 		return sealBytes
 	}
-	return sealBytes + int64(j.it.Bytes)
+	return sealBytes + j.t.StoredBytes(j.it.Item)
 }
 
 func (j *judge) placed(version uint64, holders []int32) placed {

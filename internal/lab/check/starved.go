@@ -30,10 +30,10 @@ type hunger struct {
 // checkStarving finds a device that goes without a busy item which a neighbour has.
 // The rival policies do not claim to fetch what is worth most.
 func (j *judge) checkStarving() {
-	if j.t.Policy != "cairn" || j.t.Plain || int64(j.it.Bytes) > j.t.BudgetBytes/starvedBudgetPart {
+	if j.t.Policy != "cairn" || j.t.Plain || j.t.StoredBytes(j.it.Item) > j.t.BudgetBytes/starvedBudgetPart {
 		return
 	}
-	hungers, least := map[int32]*hunger{}, max(starvedReads, int(j.it.Bytes)/1000)
+	hungers, least := map[int32]*hunger{}, max(starvedReads, int(j.t.StoredBytes(j.it.Item))/1000)
 	for i := range j.it.Ops {
 		op := &j.it.Ops[i]
 		if op.Kind != record.Read {
@@ -70,7 +70,7 @@ func (j *judge) couldFetch(read *record.Op, until record.Ms) bool {
 		return false
 	}
 	lostDisk := func(d timeline.Device) bool { return d.LostDisk(read.Sent-repairsMs, read.Sent) }
-	if int(j.it.Bytes) > floorBytes/min(len(j.t.Device), floorSharers) && slices.ContainsFunc(j.t.Device, lostDisk) {
+	if int(j.t.StoredBytes(j.it.Item)) > floorBytes/min(len(j.t.Device), floorSharers) && slices.ContainsFunc(j.t.Device, lostDisk) {
 		return false
 	}
 	links := j.t.Links(j.t.SecondOf(read.Sent))

@@ -2,6 +2,7 @@ package district
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 
 	"example.com/cairn/internal/item"
@@ -22,6 +23,7 @@ func (d *District) StoredType(i int) string {
 func (d *District) FirstBody(item int) []byte {
 	body := make([]byte, d.Items[item].Bytes)
 	fill(body, d.Draw("body", item, 0))
+	d.blank(body, 0, len(body))
 	return body
 }
 
@@ -34,10 +36,26 @@ func fill(b []byte, seed uint64) {
 	copy(b, binary.LittleEndian.AppendUint64(nil, random.Uint64()))
 }
 
+// blank makes a part of a body pack as the scenario says. The start of every block stays random, so no packer can
+// do better than that, and bodies have nothing else in common.
+func (d *District) blank(body []byte, from, to int) {
+	const blockBytes = 1024
+	for start := from - from%blockBytes; start < to; start += blockBytes {
+		size := min(blockBytes, len(body)-start)
+		random := int(math.Ceil(float64(size) / max(d.Packs, 1)))
+		if first, end := max(start+random, from), min(start+size, to); first < end {
+			clear(body[first:end])
+		}
+	}
+}
+
 type edit struct {
 	from, to int
 	seed     uint64
 }
+
+// distinctBytes of an edit are never blank, so that no two writes have the same body.
+const distinctBytes = 16
 
 // editor makes the bodies of the run's writes. Each changes the item's last
 // written body, whatever became of that write.
@@ -59,6 +77,7 @@ func (e *editor) edit(item, changed int) []byte {
 	body := e.district.FirstBody(item)
 	for _, edit := range e.edits[item] {
 		fill(body[edit.from:edit.to], edit.seed)
+		e.district.blank(body, edit.from+distinctBytes, edit.to)
 	}
 	return body
 }

@@ -9,6 +9,7 @@ import (
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/pack"
 	"example.com/cairn/internal/store"
 )
 
@@ -27,9 +28,13 @@ func (d *District) listExisting() (err error) {
 		if it.Exists {
 			version := uint64(Wall(-HeadStart).Unix())<<item.VersionRandomBits | d.Draw("version", i, 0)%(1<<item.VersionRandomBits)
 			d.existing = append(d.existing, i)
+			packed := 0
+			if d.Packs > 1 {
+				packed = len(pack.Pack(d.FirstBody(i)))
+			}
 			d.listings = append(d.listings, store.Listing{
 				Owner: d.Owner(i), Name: it.Name, Type: ContentType, Place: it.Place(),
-				Version: item.Version(version), Size: it.Bytes, SavedAt: HeadStart,
+				Version: item.Version(version), Size: it.Bytes, Packed: packed, SavedAt: HeadStart,
 			})
 		}
 	}
@@ -114,11 +119,11 @@ func (d *District) listDiskIDs() (ids []uint32, err error) {
 
 // Inspect lists the whole versions that really lie in a device's folder. It skips files that are torn or damaged.
 func (d *District) Inspect(device int, folder disk.FS) ([]record.Body, error) {
-	return d.InspectWith(device, folder, func(_ int, body []byte) record.Digest { return record.DigestOf(body) })
+	return d.InspectWith(device, folder, func(_ int, s *item.Sealed) record.Digest { return record.DigestOf(s.Body()) })
 }
 
 // InspectWith is Inspect for a caller that has a quicker way to a body's digest.
-func (d *District) InspectWith(device int, folder disk.FS, digest func(item int, body []byte) record.Digest) (rows []record.Body, err error) {
+func (d *District) InspectWith(device int, folder disk.FS, digest func(int, *item.Sealed) record.Digest) (rows []record.Body, err error) {
 	files, err := store.BodyFiles(folder)
 	if err != nil {
 		return nil, err
@@ -135,7 +140,7 @@ func (d *District) InspectWith(device int, folder disk.FS, digest func(item int,
 		}
 		row := record.Body{Device: int32(device), Item: int32(i), Version: uint64(sealed.Version), Bytes: int32(len(content)), SetAside: file.Role.SetAside()}
 		if !sealed.Deleted {
-			if row.Digest = digest(i, sealed.Body); row.Digest != record.Shorten(sealed.Digest) {
+			if row.Digest = digest(i, sealed); row.Digest != record.Shorten(sealed.Digest) {
 				continue
 			}
 		}

@@ -22,9 +22,13 @@ type Setup struct {
 	ReadDeadline Ms      `json:"read_deadline_ms"`
 	RangeM       float64 `json:"range_m"`
 	BudgetBytes  int64   `json:"copy_budget_bytes"`
+	Packs        float64 `json:"packs,omitzero"`         // no body shrinks more times than this; 0 is 1
 	UrgentItems  []int32 `json:"urgent_items,omitempty"` // in order
 	Items        []Item  `json:"-"`
 }
+
+// StoredBytes returns the least that an item's body takes on a disk and on the air.
+func (s *Setup) StoredBytes(it Item) int64 { return int64(float64(it.Bytes) / max(s.Packs, 1)) }
 
 // Ending is what is known only after a run.
 type Ending struct {

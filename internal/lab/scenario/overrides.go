@@ -26,6 +26,7 @@ type Overrides struct {
 	Fade            *float64
 	PositionErrorM  *float64
 	CopyBudgetBytes *int64
+	Packs           *float64
 	SyncMs          *int
 	UrgentEvery     *time.Duration
 	UrgentBytes     *int
@@ -60,6 +61,7 @@ func (o *Overrides) all() []override {
 		{"fade", "spread of each link's range, as a `SHARE` of it", into(&o.Fade, parseFinite)},
 		{"position-error", "error of a position fix in `METRES`; negative for no fix", into(&o.PositionErrorM, parseFinite)},
 		{"budget", "each device's copy budget in `BYTES`, such as 20MB", into(&o.CopyBudgetBytes, parseScaled[int64]("b"))},
+		{"packs", "bodies shrink about `N` times when they are packed (default 1: random bytes)", into(&o.Packs, parseFinite)},
 		{"sync-ms", "time that a disk takes over a sync, in `MILLISECONDS`; for the simulator only", into(&o.SyncMs, parseScaled[int]("ms"))},
 		{"notice", "in a built-in scenario, tell each crew its next block this `DURATION` ahead, such as 5m", into(&o.Notice, time.ParseDuration)},
 		{"urgent-every", "add a new urgent item every `DURATION` on average, such as 30s", into(&o.UrgentEvery, time.ParseDuration)},
@@ -103,6 +105,7 @@ func (o Overrides) apply(s *Settings) error {
 	replace(&s.Seconds, o.Seconds)
 	replace(&s.MeasureFromS, o.MeasureFromS)
 	replace(&s.CopyBudgetBytes, o.CopyBudgetBytes)
+	replace(&s.Packs, o.Packs)
 	replace(&s.SyncMs, o.SyncMs)
 	replace(&s.Radio.RangeM, o.RangeM)
 	replace(&s.Radio.BitsPerS, o.BitsPerS)

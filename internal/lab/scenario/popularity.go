@@ -135,7 +135,7 @@ func (w *workload) idealMiss(s Settings) (miss float64) {
 			perByte[i] = chance[i] / float64(it.Bytes)
 		}
 		slices.SortFunc(order, func(i, j int) int { return cmp.Compare(perByte[j], perByte[i]) })
-		room := s.CopyBudgetBytes
+		room := int64(float64(s.CopyBudgetBytes) * max(s.Packs, 1))
 		for _, i := range order {
 			if room -= int64(w.list[i].Bytes); room < 0 {
 				miss += share * chance[i]

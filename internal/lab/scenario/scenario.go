@@ -27,15 +27,16 @@ type Scenario struct {
 // Settings is the content of scenario.json.
 type Settings struct {
 	// The fields are in the file's order.
-	CopyBudgetBytes int64  `json:"copy_budget_bytes"`
-	MeasureFromS    int    `json:"measure_from_s"`
-	Mobility        string `json:"mobility"` // the movement's file in the folder
-	Name            string `json:"name"`
-	Radio           Radio  `json:"radio"`
-	ReadDeadlineMs  int    `json:"read_deadline_ms"`
-	Seconds         int    `json:"seconds"`
-	Seed            uint64 `json:"seed"`
-	SyncMs          int    `json:"sync_ms,omitzero"`
+	CopyBudgetBytes int64   `json:"copy_budget_bytes"`
+	MeasureFromS    int     `json:"measure_from_s"`
+	Mobility        string  `json:"mobility"` // the movement's file in the folder
+	Name            string  `json:"name"`
+	Packs           float64 `json:"packs,omitzero"` // bodies shrink about so many times; 0 is 1
+	Radio           Radio   `json:"radio"`
+	ReadDeadlineMs  int     `json:"read_deadline_ms"`
+	Seconds         int     `json:"seconds"`
+	Seed            uint64  `json:"seed"`
+	SyncMs          int     `json:"sync_ms,omitzero"`
 }
 
 // SyncTime is how long the simulator's disks take over a sync.

@@ -40,6 +40,7 @@ func (s Settings) check() error {
 		{s.MeasureFromS >= 0 && s.MeasureFromS < s.Seconds, settingError{"measure_from_s", fmt.Sprintf("0 or more, and less than the run's %d seconds", s.Seconds), s.MeasureFromS}},
 		{s.CopyBudgetBytes > 0, settingError{"copy_budget_bytes", "1 or more", s.CopyBudgetBytes}},
 		{s.ReadDeadlineMs >= 1 && s.ReadDeadlineMs <= 600_000, settingError{"read_deadline_ms", "1 to 600000", s.ReadDeadlineMs}},
+		{s.Packs == 0 || s.Packs >= 1 && s.Packs <= 50, settingError{"packs", "1 to 50", s.Packs}},
 		{s.SyncMs >= 0 && s.SyncMs <= 60_000, settingError{"sync_ms", "0 to 60000", s.SyncMs}},
 		{r.BitsPerS >= 1000 && r.BitsPerS <= 1e9, settingError{"bits_per_s", "1000 to 1000000000", r.BitsPerS}},
 		{r.BackoffSlots >= 1 && r.BackoffSlots <= 1024, settingError{"backoff_slots", "1 to 1024", r.BackoffSlots}},

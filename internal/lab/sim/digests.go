@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"sync/atomic"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 )
 
@@ -13,18 +14,19 @@ import (
 type digests [][2]atomic.Pointer[hashed]
 
 type hashed struct {
-	body   []byte
+	stored []byte
+	size   int
 	digest record.Digest
 }
 
-func (d digests) of(item int, body []byte) record.Digest {
-	recent := &d[item]
+func (d digests) of(number int, s *item.Sealed) record.Digest {
+	recent := &d[number]
 	for i := range recent {
-		if h := recent[i].Load(); h != nil && bytes.Equal(h.body, body) {
+		if h := recent[i].Load(); h != nil && h.size == s.Size && bytes.Equal(h.stored, s.Stored) {
 			return h.digest
 		}
 	}
-	h := &hashed{body, record.DigestOf(body)}
+	h := &hashed{s.Stored, s.Size, record.DigestOf(s.Body())}
 	recent[1].Store(recent[0].Swap(h))
 	return h.digest
 }

@@ -11,6 +11,7 @@ import (
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/noise"
 	"example.com/cairn/internal/store"
 )
 
@@ -94,7 +95,7 @@ func TestASignedWriteThatFitsNowhereLetsTheVersionBeneathItBeRepaired(t *testing
 	s := begin(t, sc)
 	saved := s.Save(owner, note)
 	write := s.Edit(owner, note)
-	write.WriteRequest.Body, write.Unrecorded = make([]byte, 200_000), true
+	write.WriteRequest.Body, write.Unrecorded = noise.Bytes(200_000), true
 	rand.NewChaCha8([32]byte{1}).Read(write.WriteRequest.Body)
 	s.RunUntil(5*time.Second, func() bool { return s.risks(owner, "no other device has confirmed") })
 	s.Play(backup, scenario.Kill, scenario.Wipe)

@@ -1,0 +1,94 @@
+// Package pack gives a body the form in which it is stored and sent: one zstd frame if that is shorter, and
+// otherwise the body itself. Its true size, which its owner has signed, tells the two apart.
+//
+// The functions are pure, and safe for concurrent use. Their coders take megabytes, so they are shared, and freed when idle.
+package pack
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress"
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	windowBytes = 256 << 10
+	// minBytes is the size below which zstd's own header eats any gain.
+	minBytes = 48
+)
+
+// ErrMalformed means that bytes are not the stored form of any body of the size given.
+var ErrMalformed = errors.New("malformed packed body")
+
+var encoders = sync.Pool{New: func() any {
+	// The next level gains 1 to 6%, for twice the time and memory.
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedDefault), zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithSingleSegment(true)) // the options are valid
+	return e
+}}
+
+var decoders = sync.Pool{New: func() any {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)) // likewise
+	return d
+}}
+
+// Pack returns a body's stored form, which is the body itself unless it is shorter. The same body gives the same bytes,
+// so the pieces that different holders send add up. It gives up within microseconds on photos, archives and the like.
+func Pack(body []byte) []byte {
+	if len(body) < minBytes || looksRandom(body) {
+		return body
+	}
+	e := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(e)
+	if packed := e.EncodeAll(body, nil); len(packed) < len(body) {
+		return bytes.Clone(packed) // without the room for a whole body that the encoder took
+	}
+	return body
+}
+
+// Fits reports whether stored may be the stored form of a body of this size. It looks only at the start.
+func Fits(stored []byte, size int) bool {
+	if len(stored) >= size {
+		return len(stored) == size
+	}
+	var h zstd.Header
+	return h.Decode(stored) == nil && h.HasFCS && h.FrameContentSize == uint64(size)
+}
+
+// Unpack undoes Pack. Whatever stored holds, it makes no more than size bytes.
+func Unpack(stored []byte, size int) ([]byte, error) {
+	if !Fits(stored, size) {
+		return nil, ErrMalformed
+	}
+	if len(stored) == size {
+		return stored, nil
+	}
+	d := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(d)
+	body, err := d.DecodeAll(stored, make([]byte, 0, size))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if len(body) != size {
+		return nil, ErrMalformed
+	}
+	return body, nil
+}
+
+// looksRandom samples b in a few places. A random sample scores about 7.8 bits a byte.
+func looksRandom(b []byte) bool {
+	const samples, sampleBytes, randomBits = 4, 1024, 7.6
+	if len(b) < sampleBytes {
+		return false
+	}
+	for n := range samples {
+		at := (len(b) - sampleBytes) * n / (samples - 1)
+		if float64(compress.ShannonEntropyBits(b[at:at+sampleBytes])) < randomBits*sampleBytes {
+			return false
+		}
+	}
+	return true
+}
