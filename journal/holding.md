@@ -71,7 +71,6 @@ We had guessed that many failed pins were false entries of inventories. They wer
 
 ## What remains
 
-- A third [may not know that the backup is lost](bugs/532-third-gives-way-as-last-copy.md), and [its own loss starts no repair](bugs/537-lost-third-starts-no-repair.md).
 - A third that has lost its partner becomes an ordinary backup, and goes only on its owner's word.
 - A heavy disk could send two partners' bodies XORed, and make two thirds with one transfer.
 - [The overload plan](bugs/42-overload-plan.md) was not played again. It also starts with two holders, so we expect it to lose versions as before.

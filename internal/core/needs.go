@@ -14,8 +14,8 @@ const (
 	newsWithin = 8 * time.Second
 	// A neighbour within atHandMetres cannot walk out of reach between two beacons.
 	atHandMetres = 80
-	// Among more neighbours than mostWatched so many beacons are lost that silence shows nothing.
-	mostWatched = 64
+	// Among more neighbours than mostWatched so many beacons are lost that it takes crowdedBeacons in a row to show anything.
+	mostWatched, crowdedBeacons = 64, 3
 )
 
 // stateNeeds tells the scheduler what this device's writes, repairs and news need of the air.
@@ -34,8 +34,10 @@ func (n *Node) stateNeeds() {
 
 // overdue returns when the silence of a neighbour whose beacon has just come would be a sign of trouble.
 func (n *Node) overdue(id item.DeviceID) time.Duration {
-	if l := n.links.Link(id); l == nil || !l.Good() || l.Distance > atHandMetres || len(n.links.Neighbours()) > mostWatched {
+	if l := n.links.Link(id); l == nil || !l.Good() || l.Distance > atHandMetres {
 		return wire.Never
+	} else if len(n.links.Neighbours()) > mostWatched {
+		return n.now + n.beaconInterval()*(4*crowdedBeacons+1)/4
 	}
 	return n.now + n.beaconInterval()*5/4
 }

@@ -184,6 +184,9 @@ func (au *auditor) hearVerdict(m *Heard) {
 		if b.Version == 0 {
 			continue
 		}
+		if v == StillHeld && m.More() && m.From == au.Store.Entry(b.Index).OwnerID {
+			au.takeFellows(b, fellow{id: m.From, disk: answerer.Disk, at: au.Now}, &m.Reader)
+		}
 		if v&Show != 0 && m.From == au.Store.Entry(b.Index).OwnerID && a.showing == nil {
 			a.toShow = append(a.toShow, b)
 		}
@@ -213,6 +216,14 @@ func (au *auditor) hearVerdict(m *Heard) {
 		p.restUntil, p.noteIsOld, p.answered = au.Now+auditGap, false, 0
 		au.partners.note(p)
 		au.Counters["audits"]++
+	}
+}
+
+// takeFellows takes an owner's word on who holds a body.
+func (au *auditor) takeFellows(claimed store.Body, owner fellow, r *wire.Reader) {
+	named := readFellows(r, au.Now)
+	if b := au.shelf.Find(au.idOf(claimed)); r.OK() && au.shelf.current(b) && len(named) <= toldFellows {
+		au.shelf.fellows.set(b, append(named, owner))
 	}
 }
 

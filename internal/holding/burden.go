@@ -3,6 +3,7 @@ package holding
 import (
 	"time"
 
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/wire"
 )
@@ -36,6 +37,9 @@ type burden struct {
 	exposed  int           // of those, on this one
 	pinned   int           // that it has, less those whose partner is this one
 	silentAt time.Duration // when it is overdue, unless it may just have walked away
+
+	metAt, heardAt time.Duration // its first and last beacons without a silence between
+	standing       aim.Standing  // Sound until its silence has been judged
 }
 
 func newBurdens(s *Shelf) *burdens {
@@ -49,17 +53,24 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	for _, shared := range h.Shelf.sharedBytes() {
 		pinned += shared
 	}
-	w.Uint(uint64(h.burdens.total / burdenUnit))
+	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(pinned / burdenUnit))
 }
 
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
-	if bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20)); r.OK() {
-		SetBounded(h.burdens.told, from, burden{bytes, h.burdens.exposed[from], pinned - h.Shelf.sharedBytes()[from], overdue})
-		if h.burdens.watch(from); bytes >= h.burdens.heaviest || h.Now > h.burdens.heaviestAt+toldFor {
-			h.burdens.heaviest, h.burdens.heaviestAt = bytes, h.Now
-		}
+	bs := h.Shelf.burdens
+	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
+	if !r.OK() {
+		return
+	}
+	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
+	if was, known := bs.told[from]; known && h.Now < was.heardAt+hushedFor {
+		b.metAt = was.metAt
+	}
+	SetBounded(bs.told, from, b)
+	if bs.watch(from); bytes >= bs.heaviest || h.Now > bs.heaviestAt+toldFor {
+		bs.heaviest, bs.heaviestAt = bytes, h.Now
 	}
 }
 
@@ -90,6 +101,36 @@ func (bs *burdens) silent(id item.DeviceID) bool {
 	}
 	last, _, _, _ := bs.Host.Word(id)
 	return last < b.silentAt && bs.Now > last+askLapse && (bs.wary() || bs.Now > last+hushedFor)
+}
+
+// standing says how far a holder can be counted on, by what its beacons have shown.
+func (bs *burdens) standing(id item.DeviceID) aim.Standing {
+	b := bs.told[id]
+	switch {
+	case !bs.silent(id):
+		return aim.Sound
+	case bs.Now < b.heardAt+hushedFor:
+		return aim.Silent
+	case b.standing == aim.Sound:
+		if b.standing = aim.Silent; bs.fellSilentAlone(b) {
+			b.standing = aim.Missing
+		}
+		bs.told[id] = b
+	}
+	return b.standing
+}
+
+// fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.
+func (bs *burdens) fellSilentAlone(b burden) bool {
+	var went, stayed int
+	for _, other := range bs.told {
+		if other.metAt <= b.heardAt && other.heardAt > b.heardAt+toldFor {
+			stayed++
+		} else if other.silentAt != wire.Never && (other.heardAt-b.heardAt).Abs() <= toldFor {
+			went++
+		}
+	}
+	return 2*went <= stayed
 }
 
 // onTime reports whether a device stands close by, and its next beacon is not yet overdue.

@@ -25,7 +25,6 @@ type Holder struct {
 	Partners *Partners // hold the other copies
 	Placer   *Placer   // gets a version onto another device
 	Intake   *intake   // takes one from another device
-	burdens  *burdens  // know what each disk's loss would cost
 	spread   *spread   // finds further holders
 	mending  *mending  // fetches damaged backups again
 	Auditor  *auditor  // compares holdings with partners
@@ -47,8 +46,7 @@ func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	h := &Holder{Device: d, Notices: newNotices(d), relayed: map[uint64]bool{}, recheckAt: now}
 	h.Shelf = newShelf(d, h.Notices)
 	h.Partners = newPartners(h.Shelf)
-	h.burdens = newBurdens(h.Shelf)
-	h.Placer = newPlacer(h.Shelf, h.Partners, h.burdens)
+	h.Placer = newPlacer(h.Shelf, h.Partners)
 	h.Intake = newIntake(h.Shelf)
 	h.owner = newOwner(h)
 	h.spread = newSpread(h.Shelf, h.Partners, h.Placer)

@@ -59,6 +59,7 @@ type reservation struct {
 	timing  history.Timing
 	pulled  item.Key     // the item's key, or its parcel's
 	commit  *item.Commit // of what is in the parcel
+	fellows []fellow     // of a third
 }
 
 func newIntake(s *Shelf) *intake {
@@ -225,6 +226,8 @@ func (in *intake) hearOffer(m *Heard) {
 		_, _, v.session, _ = in.Host.Word(v.from)
 		if v.version, v.timing, v.pulled = version, timing, v.key; v.motive == forDisplaced {
 			v.pulled, v.commit = item.Key(m.Fixed(8)), in.readCommit(&m.Reader)
+		} else if v.motive == forThird {
+			v.fellows = readFellows(&m.Reader, in.Now)
 		}
 	}
 	if !in.wants(v) {
@@ -333,6 +336,9 @@ func (in *intake) save(v *reservation, s *item.Sealed) {
 	} else {
 		in.shelf.third.set(in.idOf(b), v.motive == forThird)
 	}
+	if v.motive == forThird && b.Partner == v.from {
+		in.shelf.fellows.set(b, slices.Clone(v.fellows))
+	}
 	in.shelf.noteSetBack(b, v.timing.Trust == history.SetBack)
 	in.shelf.noteExtra(b, v.motive == forCopy)
 	isNew := v.motive == ForWrite && s.Version > in.Highest(v.key)
@@ -416,5 +422,6 @@ func (in *intake) confirm(v *reservation) {
 	WriteVersion(&w, v.version)
 	in.Incarnation().Write(&w)
 	WriteFlag(&w, in.calledSafe() || in.Host.Twin())
+	w.Fixed(uint64(v.key), 8)
 	in.broadcast(w)
 }

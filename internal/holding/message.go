@@ -17,11 +17,11 @@ const (
 	OpAsk         Op = iota + 1 // key, version (0 if not yet signed), size, motive, terms: is there room?
 	opAccept                    // ticket, highest version known, wall clock: room is reserved
 	opRefuse                    // refusal
-	OpOffer                     // ticket, version, timing, and for a parcel its key and the commit: come and get it
+	OpOffer                     // ticket, version, timing, and a third's fellows or a parcel's key and commit: come and get it
 	opWorking                   // the body is being collected
-	OpStored                    // version, session, disk, whether it is to be switched off: it is synced here
+	OpStored                    // version, session, disk, whether it is to be switched off, key: it is synced here
 	OpClaim                     // whether to claim back, then the key, version and line of each body held
-	OpVerdict                   // session, disk, then a verdict for each, and a signature if any lets a body go
+	OpVerdict                   // session, disk, then a verdict for each, a signature if any lets a body go, and the fellows of each own one
 	opMove                      // key: this device holds too many backups, so move this one
 	opSurvey                    // key and version of each body: who has a copy?
 	opCopies                    // a bit for each that is here, and for each that is pinned
@@ -65,6 +65,7 @@ func ReadHead(from item.DeviceID, payload []byte) Heard {
 func (h *Holder) Hear(now time.Duration, from item.DeviceID, payload []byte) (awaited bool) {
 	head := ReadHead(from, payload)
 	if head.Op == OpStored && head.To != h.Self && from != h.Self {
+		h.Now = now
 		h.Shelf.overhearStored(head)
 	}
 	if !head.OK() || from == h.Self || head.To != h.Self && head.To != Anyone && head.Op != opMove {

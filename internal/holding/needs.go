@@ -12,6 +12,9 @@ import (
 // Undoing a repeat takes two steps in its minute, a parcel and a write, and each gets writeWithin.
 const WriteWithin = RepairWithin / 3
 
+// leastRisk is the lowest that does not sit out while the air is busy.
+const leastRisk = 6 * time.Second
+
 // Placing is a version that is on its way to another device.
 type Placing struct {
 	Key       item.Key      // under which it is pulled
@@ -39,7 +42,7 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 			} else if p.Motive == forDisplaced { // its owner may be waiting to put it back on top
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
 			} else if p.need.Pace == aim.Soon {
-				placing.Risk, placing.Since, placing.By = p.need.Burden, p.Began, p.Began // the loss may show at any moment
+				placing.Risk, placing.Since, placing.By = max(p.need.Burden, leastRisk), p.Began, p.Began // the loss may show at any moment
 			} else {
 				placing.Idle = p.Motive == forThird && p.need.Pace == aim.Idle && !p.ifHeard
 			}

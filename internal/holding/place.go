@@ -118,11 +118,11 @@ type turn struct {
 	pulledAt   time.Duration // when it accepted, or was last found to have a request here
 }
 
-func newPlacer(s *Shelf, partners *Partners, burdens *burdens) *Placer {
+func newPlacer(s *Shelf, partners *Partners) *Placer {
 	return &Placer{
 		Device: s.Device, shelf: s, partners: partners,
 		active: map[uint64]*Placement{}, shunned: map[item.DeviceID]shun{}, crowded: map[item.DeviceID]time.Duration{},
-		short: map[item.DeviceID]time.Duration{}, burdens: burdens,
+		short: map[item.DeviceID]time.Duration{}, burdens: s.burdens,
 	}
 }
 
@@ -260,7 +260,9 @@ func (pl *Placer) request(p *Placement) []byte {
 	w.Fixed(p.Ticket, 8)
 	WriteVersion(&w, p.body.Version)
 	pl.WriteTiming(&w, pl.shelf.Timing(p.body))
-	if p.head != nil {
+	if p.Motive == forThird {
+		pl.shelf.tellFellows(&w, p.body, p.peer)
+	} else if p.head != nil {
 		w.Fixed(uint64(p.Staged.Key()), 8)
 		w.Raw(p.head)
 	}

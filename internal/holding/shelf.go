@@ -22,11 +22,12 @@ type Shelf struct {
 	inquiries       map[item.Key]inquiry      // see listed.go
 	Records         map[store.Index][]*record // may name bodies that have gone
 	scrubbed        int
-	extra, unjudged marks                    // of bodies that were handed over, see cargo.go
-	entrusted       marks                    // likewise
-	third           marks                    // see thirds.go
-	storedBy        map[placed]item.DeviceID // likewise
-	undone          uint64                   // the store's count, when the records were made
+	extra, unjudged marks    // of bodies that were handed over, see cargo.go
+	entrusted       marks    // likewise
+	third           marks    // see thirds.go
+	fellows         *fellows // the holders beside the partners
+	burdens         *burdens // know what each disk's loss would cost
+	undone          uint64   // the store's count, when the records were made
 
 	// These are made anew after a change, and never altered, so a caller may change the store while it ranges over them.
 	fresh          bool
@@ -49,7 +50,7 @@ type record struct {
 
 func newShelf(d *Device, notices *notices) *Shelf {
 	s := &Shelf{Device: d, Notices: notices, witnesses: loadWitnesses(d.Store, d.Host.Flags), Records: map[store.Index][]*record{}, undone: d.Store.Undone()}
-	s.inquiries, s.storedBy = map[item.Key]inquiry{}, map[placed]item.DeviceID{}
+	s.inquiries, s.fellows, s.burdens = map[item.Key]inquiry{}, loadFellows(d), newBurdens(s)
 	s.loadHandedOver()
 	for _, b := range slices.Concat(s.Bodies(), s.replaced) {
 		// The store knows more of a version's age while it is the highest.

@@ -45,11 +45,11 @@ type spread struct {
 	placer    *Placer
 	burdens   *burdens
 	surveys   *surveys
-	thirds    *thirds
 	pleas     *pleas
 	ownerless *ownerless
 	handover  *handover
 
+	peers    []Peer // as of the last review
 	listed   []job
 	underWay []*Placement
 	resting  map[attempt]time.Duration // that have just failed, and until when
@@ -75,7 +75,7 @@ func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 	surveys := &surveys{Device: d, shelf: shelf, burdens: placer.burdens, findings: map[VersionID]finding{}}
 	return &spread{
 		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
-		thirds: &thirds{d, map[store.Index]third{}}, pleas: newPleas(shelf, partners, placer),
+		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
 		resting: map[attempt]time.Duration{}, levelAt: d.Now,
 	}
@@ -96,7 +96,8 @@ func (s *spread) review() {
 		s.levelAt = s.Now
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
-	s.thirds.forgetLost()
+	s.peers = s.Host.Peers()
+	s.watchFellows()
 	s.surveys.forgetOld()
 	s.weigh()
 	channel := s.Host.Channel()
@@ -116,7 +117,7 @@ func (s *spread) review() {
 
 // begin takes steps in batches, once half of those under way have ended, so that they share frames and syncs.
 func (s *spread) begin(jobs []job) {
-	peers := s.Host.Peers()
+	peers := s.peers
 	s.survey(jobs, peers)
 	s.redirect(peers)
 	before := len(s.underWay)
@@ -182,7 +183,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 func (s *spread) survey(jobs []job, peers []Peer) {
 	var bodies []store.Body
 	for _, j := range jobs {
-		if j.Step == aim.Pin || len(peers) > 0 && j.Step != aim.Move && (j.Step != aim.Third || s.isSilent(j.Partner)) {
+		if j.Step == aim.Pin || len(peers) > 0 && j.Step != aim.Move && (j.Step != aim.Third || j.AtRisk) {
 			bodies = append(bodies, j.Body)
 		}
 	}
@@ -226,8 +227,9 @@ func (s *spread) take(j job, peers []Peer) {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
 		return
-	case j.Step == aim.Third && found.isPinned() && !s.burdens.silent(found.holder):
-		s.thirds.note(b, found.holder)
+	case j.Step == aim.Third && found.isPinned() && s.burdens.standing(found.holder) == aim.Sound:
+		s.shelf.noteFellow(b, found.holder)
+		delete(s.surveys.findings, s.idOf(b))
 		return
 	case len(peers) == 0 || s.of(s.idOf(b)) != nil:
 		return
@@ -259,11 +261,13 @@ func (s *spread) take(j job, peers []Peer) {
 func (s *spread) aimAtThird(p *Placement, j job) {
 	p.Motive, p.Preferred = forThird, slices.AppendSeq(p.Preferred[:1], s.Host.Copies(j.Index))
 	if p.ifHeard = j.Free() && j.Pace == aim.Idle; s.wasOverheard(j.Body) {
-		p.Preferred = slices.Insert(p.Preferred, 0, s.thirds.latest[j.Index].id)
+		for _, f := range slices.Backward(s.shelf.fellows.byItem[j.Index].list) {
+			p.Preferred = slices.Insert(p.Preferred, 0, f.id)
+		}
 	}
 	p.suits = func(peer Peer) bool {
-		return peer.ID != j.Partner && (peer.Member || j.Pace > aim.Idle) && peer.Quality >= GoodLink &&
-			!s.burdens.silent(peer.ID) && !s.partners.isLeaving(peer.ID) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
+		return !s.shelf.fellows.holds(j.Body, peer.ID) && (peer.Member || j.Pace > aim.Idle) && peer.Quality >= GoodLink &&
+			s.burdens.standing(peer.ID) == aim.Sound && !s.partners.isLeaving(peer.ID) && (!p.ifHeard || len(p.tried)-p.Refusals < triesForThird)
 	}
 }
 
@@ -348,7 +352,9 @@ func (s *spread) stillCallsFor(p *Placement, b store.Body) bool {
 
 func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird {
-		s.thirds.note(p.body, by)
+		if s.shelf.current(b) {
+			s.shelf.noteFellow(b, by)
+		}
 		p.Offered = Without(p.Offered, by) // it has lost no race
 		s.Counters["thirds_made"]++
 	} else if s.handover.placed(p.body, by); s.shelf.Bound(b) {

@@ -52,6 +52,11 @@ func (ss *surveys) forgetOld() {
 	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
 }
 
+// isNews reports whether a holder could give a body what it lacks. A fellow can only if that is a partner.
+func (ss *surveys) isNews(b store.Body, holder item.DeviceID) bool {
+	return b.Partner == 0 || !ss.shelf.fellows.holds(b, holder)
+}
+
 // ask asks about the bodies that have not been asked about lately.
 func (ss *surveys) ask(bodies []store.Body) {
 	for _, s := range ss.latest {
@@ -73,7 +78,7 @@ func (ss *surveys) ask(bodies []store.Body) {
 		for _, b := range batch {
 			s.ids = append(s.ids, ss.idOf(b))
 			f := finding{waitUntil: ss.Now + surveyWait, expires: ss.Now + min(max(ss.Now-b.Since, soonestSurvey), latestSurvey)}
-			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && holder != b.Partner && !ss.burdens.silent(holder) {
+			if holder := ss.Host.Holder(b.Index); ss.shelf.current(b) && ss.isNews(b, holder) && !ss.burdens.silent(holder) {
 				f.holder = holder
 			}
 			ss.idOf(b).Write(&w)
@@ -113,7 +118,7 @@ func (ss *surveys) hearCopies(m *Heard) {
 	}
 	for n, id := range s.ids {
 		rank := peer.rank() + int(bound>>n&1)*bestRank
-		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank && m.From != ss.shelf.Find(id).Partner {
+		if f, asked := ss.findings[id]; asked && here>>n&1 != 0 && rank > f.rank && ss.isNews(ss.shelf.Find(id), m.From) {
 			f.holder, f.rank = m.From, rank
 			ss.findings[id] = f
 		}

@@ -58,13 +58,17 @@ func (au *auditor) hearClaim(m *Heard) {
 		p.audited, p.calledAt = false, au.Now // so the claims go back even if the two part first
 	}
 	var verdicts []byte
+	var fellows wire.Writer
 	rest := m.Reader
 	for m.More() && len(verdicts) < claimsPerMessage {
 		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
 			verdicts = append(verdicts, byte(au.judge(m.From, id, line)))
+			if i, known := au.Store.Find(id.Key); known && au.Owns(i) && Verdict(verdicts[len(verdicts)-1]) == StillHeld {
+				au.shelf.tellFellows(&fellows, au.shelf.Find(id), m.From)
+			}
 		}
 	}
-	au.answer(m, rest.Rest(), verdicts)
+	au.answer(m, rest.Rest(), verdicts, fellows)
 }
 
 // hearShow takes a whole commit. A claim is unsigned, and must not be able to change which version is on top.
@@ -81,16 +85,16 @@ func (au *auditor) hearShow(m *Heard) {
 	}
 	var claim wire.Writer
 	writeClaim(&claim, c)
-	au.answer(m, claim, []byte{byte(au.judge(m.From, VersionID{c.Key(), c.Version}, c.Line))})
+	au.answer(m, claim, []byte{byte(au.judge(m.From, VersionID{c.Key(), c.Version}, c.Line))}, nil)
 }
 
-func (au *auditor) answer(m *Heard, claims, verdicts []byte) {
+func (au *auditor) answer(m *Heard, claims, verdicts, fellows []byte) {
 	if w := Message(OpVerdict, m.From, m.Token); m.OK() {
 		au.Incarnation().Write(&w)
 		if w.Raw(verdicts); slices.ContainsFunc(verdicts, binds) {
 			au.Identity.Attest(&w, Ruling(m.From, m.Token, claims, verdicts))
 		}
-		m.reply(w)
+		m.reply(append(w, fellows...))
 	}
 }
 
@@ -117,7 +121,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 // IsSurplus reports whether the owner can do without a claimant's backup of a body.
 func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
 	willing := !au.partners.get(claimant).short && !au.spread.pleas.needsRoom(claimant) && !au.partners.isLeaving(claimant)
-	isThird := claimant != b.Partner && au.spread.thirds.claimed(b, claimant, willing)
+	isThird := claimant != b.Partner && au.shelf.admitThird(b, claimant, willing)
 	if isThird && !au.partners.isLeaving(b.Partner) {
 		return false
 	}

@@ -53,7 +53,7 @@ func (s *spread) jobs() []job {
 
 // need tells package aim where a body is, as far as this device knows.
 func (s *spread) need(b store.Body) aim.Need {
-	var holders [3]aim.Holder
+	var holders [2 + maxFellows]aim.Holder
 	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
 	if holders[0].Burden = s.airtime(s.burdens.total); s.handover.needs(b) {
 		holders[0].Standing = aim.Leaving
@@ -61,37 +61,41 @@ func (s *spread) need(b store.Body) aim.Need {
 		v.Holders = nil
 	}
 	if b.Partner != 0 && !v.Extra {
-		partner, e := aim.Holder{Burden: s.burdens.air(b.Partner)}, s.Store.Entry(b.Index)
-		if s.pleas.isAskedOf(b) {
-			partner.Standing = aim.Crowded
-		} else if s.isSilent(b.Partner) {
-			partner.Standing = aim.Silent
+		e, partner := s.Store.Entry(b.Index), aim.Holder{Standing: s.partnerStanding(b), Burden: s.burdens.air(b.Partner)}
+		v.Holders, v.Own = append(v.Holders, partner), e.OwnerID == s.Self
+		v.Leads = s.shelf.current(b) && s.goesBefore(b.Partner, e.OwnerID)
+		for f := range s.shelf.fellows.of(b) {
+			v.Holders, v.Leads = append(v.Holders, aim.Holder{Standing: s.burdens.standing(f.id)}), v.Leads && s.goesBefore(f.id, e.OwnerID)
 		}
-		v.Holders = append(v.Holders, partner)
-		if third := s.thirds.of(b); third != 0 && s.burdens.silent(third) {
-			v.Holders = append(v.Holders, aim.Holder{Standing: aim.Silent})
-		} else if third != 0 {
-			v.Holders = append(v.Holders, aim.Holder{})
-		}
-		standsIn := b.Partner == e.OwnerID && partner.Standing == aim.Silent && !s.shelf.isThird(b)
-		v.Leads = (e.OwnerID == s.Self || standsIn) && s.shelf.current(b)
-		if v.Leads && e.Deleted { // every catalog has it whole
-			v.Leads, v.Air = partner.Standing == aim.Silent, 0
+		if e.Deleted { // every catalog has it whole
+			v.Own, v.Air = false, 0
 		}
 	}
-	if s.surveys.findings[s.idOf(b)].holder != 0 || v.Leads && len(v.Holders) < len(holders) && (s.wasOverheard(b) || s.isCopied(b)) {
+	if s.surveys.findings[s.idOf(b)].holder != 0 {
 		v.Air = 0
 	}
-	return aim.Of(v, aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)})
+	scene := aim.Scene{Wary: s.burdens.wary(), Heaviest: s.airtime(s.burdens.heaviest)}
+	need := aim.Of(v, scene)
+	if need.Step == aim.Third && (s.wasOverheard(b) || s.isCopied(b)) {
+		v.Air = 0
+		return aim.Of(v, scene)
+	}
+	return need
 }
 
-// isSilent also counts a partner that would have been given up by now, had this device run all the time.
-func (s *spread) isSilent(id item.DeviceID) bool {
-	if s.burdens.silent(id) {
-		return true
+// goesBefore reports whether this device rather than another holder finds the next: the owner does, or else the lowest ID in reach.
+func (s *spread) goesBefore(other, owner item.DeviceID) bool {
+	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other)
+}
+
+// partnerStanding also counts as silent one that would have been given up by now, had this device run all the time.
+func (s *spread) partnerStanding(b store.Body) aim.Standing {
+	if s.pleas.isAskedOf(b) {
+		return aim.Crowded
+	} else if _, _, _, heard := s.Host.Word(b.Partner); !heard && s.Now > s.partners.get(b.Partner).heard+presumedLost {
+		return aim.Silent
 	}
-	_, _, _, heard := s.Host.Word(id)
-	return !heard && s.Now > s.partners.get(id).heard+presumedLost
+	return s.burdens.standing(b.Partner)
 }
 
 // wasOverheard reports whether a body has just been sent to its partner, and so to every neighbour.
@@ -102,7 +106,7 @@ func (s *spread) wasOverheard(b store.Body) bool {
 // copies counts the members that list a body and could be its third holder, up to plenty.
 func (s *spread) copies(b store.Body) (count int) {
 	for id := range s.Host.Copies(b.Index) {
-		if id != b.Partner && !s.burdens.silent(id) && !s.placer.isShort(id) {
+		if !s.shelf.fellows.holds(b, id) && s.burdens.standing(id) == aim.Sound && !s.placer.isShort(id) {
 			if count++; count == plenty {
 				break
 			}
@@ -119,7 +123,7 @@ func (s *spread) weigh() {
 	bs.total = 0
 	clear(bs.exposed)
 	for _, b := range s.shelf.Bodies() {
-		if s.needsTwo(b) && s.thirds.of(b) == 0 && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
+		if s.needsTwo(b) && len(s.shelf.fellows.all(b)) == 0 && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
 			bs.exposed[b.Partner] += b.Bytes
 			bs.total += b.Bytes
 		}

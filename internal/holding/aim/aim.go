@@ -24,9 +24,13 @@ type Standing uint8
 const (
 	Sound   Standing = iota
 	Silent           // it fell silent while it stood close by
+	Missing          // the same, for long, and most who stood with it did not
 	Crowded          // it has asked to be rid of the version
 	Leaving          // it hands over, and no device that stays has the version
 )
+
+// Lasts reports whether a holder is likely to be there when its version is needed.
+func (s Standing) Lasts() bool { return s != Missing }
 
 // Holder is a device that has a version pinned.
 type Holder struct {
@@ -39,7 +43,8 @@ type Version struct {
 	Holders []Holder      // this device among them, unless it has a mere copy
 	Since   time.Duration // when it came to have them
 	Air     int           // the bytes that another holder would cost: none if a neighbour has them
-	Leads   bool          // it falls to this device to find a third holder
+	Leads   bool          // it falls to this device to find another holder, if fewer than two are sound
+	Own     bool          // and to find a third in any case
 	Extra   bool          // it is a copy that is handed over, and its holders are elsewhere
 }
 
@@ -78,6 +83,7 @@ type Need struct {
 	Step
 	Pace
 	Burden time.Duration // of the holder that sets the pace
+	AtRisk bool          // it has two holders, but they are not both sound
 
 	since       time.Duration // 0 unless it is Due
 	air         int
@@ -96,10 +102,10 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace = HandOver, Ahead
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
-	case v.Leads && (count < safe || count-v.count(Silent) < saved):
-		n.Step = Third
+	case v.Leads && (v.count(Sound) < saved || v.Own && count-v.count(Missing) < safe):
+		n.Step, n.AtRisk = Third, v.count(Sound) < saved
 		for _, h := range v.Holders {
-			if v.Air == 0 && h.Standing == Sound {
+			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
 				continue // it is no part of that burden
 			}
 			if pace := h.pace(s); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
@@ -122,7 +128,7 @@ func (v Version) count(s Standing) (count int) {
 // pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for it only once one has been.
 func (h Holder) pace(s Scene) Pace {
 	switch {
-	case s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
+	case h.Standing == Missing, s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
 		return Soon
 	case h.Burden < s.Heaviest*4/5: // all share one channel, so the heaviest go first
 	case s.Wary && h.Burden > bearable:

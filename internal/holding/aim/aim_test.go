@@ -10,12 +10,15 @@ import (
 var (
 	sound       = Holder{}
 	silent      = Holder{Standing: Silent}
+	missing     = Holder{Standing: Missing}
 	heavy       = Holder{Burden: 30 * time.Second}
 	heavySilent = Holder{Silent, 30 * time.Second}
 	wary        = Scene{Wary: true}
 )
 
-func own(air int, holders ...Holder) Version { return Version{Holders: holders, Air: air, Leads: true} }
+func own(air int, holders ...Holder) Version {
+	return Version{Holders: holders, Air: air, Leads: true, Own: true}
+}
 
 func TestOf(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -33,6 +36,9 @@ func TestOf(t *testing.T) {
 		"two, and another leads":   {Version{Holders: []Holder{sound, heavy}}, wary, Rest, Idle},
 		"three":                    {own(1, sound, heavySilent, sound), wary, Rest, Idle},
 		"three, and two silent":    {own(1, sound, silent, silent), Scene{}, Third, Idle},
+		"two, and a backup leads":  {Version{Holders: []Holder{sound, sound}, Leads: true}, wary, Rest, Idle},
+		"its owner is missing":     {Version{Holders: []Holder{sound, missing}, Air: 1, Leads: true}, Scene{}, Third, Soon},
+		"three, and one missing":   {own(1, sound, heavy, missing), wary, Third, Idle},
 		"a split with no loss":     {own(1, heavy, heavySilent), Scene{}, Third, Idle},
 		"heavy after a loss":       {own(1, sound, heavy), wary, Third, Ahead},
 		"another is heavier":       {own(1, sound, heavy), Scene{true, time.Minute}, Third, Idle},
@@ -68,7 +74,7 @@ func TestStepsComeToRest(t *testing.T) {
 	for range 2000 {
 		v, scene := own(random.IntN(2)), Scene{Wary: random.IntN(2) == 0}
 		for range random.IntN(4) {
-			v.Holders = append(v.Holders, Holder{Standing(random.IntN(4)), time.Duration(random.Int64N(int64(time.Minute)))})
+			v.Holders = append(v.Holders, Holder{Standing(random.IntN(int(Leaving) + 1)), time.Duration(random.Int64N(int64(time.Minute)))})
 		}
 		began := slices.Clone(v.Holders)
 		for range 4 {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -202,19 +201,43 @@ func TestAThirdStaysBesideALostBackupThatItNeverOverheard(t *testing.T) {
 	s.walk(hill, owner)
 	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
 	if s.RunFor(time.Minute); s.Node(colleague).Evict(1000) {
-		knownbug.Expect(t, 532, "gave way").Error("the third gave way")
+		t.Error("the third gave way")
 	}
 }
 
-func TestALostThirdIsMadeGoodWhileTheBackupIsLostElsewhere(t *testing.T) {
+// Whichever holder is lost out of sight, and whichever beside the survivor, a restart between does not make it miss its repair.
+func TestAHolderThatSeesOneOfThreeLostCountsOnNoOtherThatIsOutOfReach(t *testing.T) {
 	t.Parallel()
-	s := beginWithThird(t)
-	s.walk(hill, backup)
-	s.Play(backup, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.RunFor(2 * time.Minute)
-	s.Play(colleague, scenario.Kill, scenario.Wipe, scenario.Start)
-	s.RunFor(2 * time.Minute)
-	s.T = knownbug.Expect(t, 537, `^violations: 1, survives 1\s+survives/late-repair`)
+	for _, cast := range [][3]int{
+		{owner, backup, colleague}, {owner, colleague, backup}, {backup, owner, colleague},
+		{backup, colleague, owner}, {colleague, owner, backup}, {colleague, backup, owner},
+	} {
+		survivor, unseen, seen := cast[0], cast[1], cast[2]
+		s := beginWithThird(t)
+		s.RunFor(2 * time.Minute) // the notes reach the disk
+		s.walk(hill, unseen)
+		s.Play(unseen, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.Play(survivor, scenario.Kill, scenario.Start)
+		s.RunFor(2 * time.Minute)
+		s.Play(seen, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.RunFor(2 * time.Minute)
+		s.End()
+	}
+}
+
+func TestTheItemsOfADeviceThatDiesBesideItsCrewGetAnotherHolder(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(6, 60_000, 5000)) // so that no third is made on idle air
+	s.RunFor(time.Minute)
+	others := []int{2, 3, 4, 5}
+	if s.backupsOn(others...) > 0 {
+		t.Fatal("the story needs items with two holders")
+	}
+	s.Play(owner, scenario.Kill)
+	s.Within(time.Minute, "both are on two running devices", func() bool { return s.backupsOn(others...) == 2 })
+	if s.RunFor(10 * time.Minute); s.backupsOn(others...) != 2 {
+		t.Errorf("%d more pins were made", s.backupsOn(others...))
+	}
 	s.End()
 }
 
