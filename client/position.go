@@ -2,12 +2,11 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/url"
 )
 
 // TellPlace tells the other devices where this one is, for a device that has no receiver of its own. They list it in their Status.
 func (c *Client) TellPlace(ctx context.Context, place Place) error {
-	return c.call(ctx, http.MethodPut, "/v1/position", url.Values{"at": {fmt.Sprintf("%.7f,%.7f", place.Lat, place.Lon)}}, nil)
+	return c.call(ctx, http.MethodPut, "/v1/position", url.Values{"at": {place.String()}}, nil)
 }

@@ -30,6 +30,7 @@ type nodeOptions struct {
 	tokenFile, tlsCert, tlsKey string
 	access                     api.Access
 	origins                    []string
+	tak                        takOptions
 }
 
 func init() {
@@ -62,6 +63,7 @@ func init() {
 	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with a token that every request must carry")
 	flags.StringVar(&o.tlsCert, "tls-cert", "", "PEM `file` with the API's certificate")
 	flags.StringVar(&o.tlsKey, "tls-key", "", "PEM `file` with that certificate's key")
+	o.tak.addTo(flags)
 	flags.StringVar(&o.labRadio, "lab-radio", "", "the lab's socket, in place of an interface")
 	flags.StringVar(&o.config.Policy, "policy", "", "what to hold and fetch")
 	flags.BoolVar(&o.config.Plain, "plain", false, "keep only what was asked for, and never yield")
@@ -112,6 +114,10 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	}
 	defer listener.Close()
 	workers, ctx := errgroup.WithContext(ctx)
+	serveTAK, err := o.tak.open(device, queued, log)
+	if err != nil {
+		return err
+	}
 	if air == nil {
 		link, err := udp.Open(o.iface, o.config.BitsPerSecond)
 		if err != nil {
@@ -131,6 +137,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	}
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
+	workers.Go(func() error { return serveTAK(ctx) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	return workers.Wait()
 }

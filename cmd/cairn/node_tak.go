@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api"
+	"example.com/cairn/internal/node"
+	"example.com/cairn/internal/outbox"
+	"example.com/cairn/internal/tak"
+)
+
+type takOptions struct{ address, authorityFile string }
+
+func (o *takOptions) addTo(flags *pflag.FlagSet) {
+	flags.StringVar(&o.address, "tak", "", "serve ATAK and other TAK clients at this `address`; beyond loopback it needs --tak-authority")
+	flags.StringVar(&o.authorityFile, "tak-authority", "", "`file` from \"cairn tak-package\": speak TLS, and only to its phones")
+}
+
+// open takes the address, if there is one, and returns what serves it.
+func (o takOptions) open(device *node.Device, queued *outbox.Outbox, log io.Writer) (serve func(context.Context) error, err error) {
+	if o.address == "" {
+		if o.authorityFile != "" {
+			return nil, badInput(errors.New("--tak-authority needs --tak"))
+		}
+		return func(context.Context) error { return nil }, nil
+	}
+	var authority *tak.Authority
+	if o.authorityFile != "" {
+		if authority, err = tak.LoadAuthority(o.authorityFile); err != nil {
+			return nil, badInput(err)
+		}
+	}
+	phones, err := tak.Listen(o.address, authority)
+	if err != nil {
+		return nil, blameInput(err, tak.ErrBadAddress)
+	}
+	// It has a door of its own to the API, since the public one may have a certificate that nothing here trusts.
+	access := api.Access{Token: rand.Text()}
+	door, err := api.Listen("127.0.0.1:0", access)
+	if err != nil {
+		return nil, err
+	}
+	own, err := client.New(client.Config{URL: door.Addr().String(), Token: access.Token})
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) error {
+		fmt.Fprintf(log, "TAK clients can connect to %s\n", phones.Addr())
+		workers, ctx := errgroup.WithContext(ctx)
+		workers.Go(func() error { return api.New(device, queued, access).Serve(ctx, door) })
+		workers.Go(func() error { return tak.NewServer(own, device.Identity().Device, log).Serve(ctx, phones) })
+		return workers.Wait()
+	}, nil
+}

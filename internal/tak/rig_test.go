@@ -1,0 +1,155 @@
+package tak
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/crewtest"
+	"example.com/cairn/internal/longtest"
+)
+
+// patience only keeps a broken test from hanging.
+const patience = 2 * time.Minute
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// station is a device with its TAK server.
+type station struct {
+	*crewtest.Device
+	t       *testing.T
+	name    string
+	api     *client.Client
+	address string
+	stop    func()
+}
+
+// newStations starts devices in one island.
+func newStations(t *testing.T, names ...string) (stations []*station) {
+	longtest.Slow(t)
+	t.Parallel()
+	crew := crewtest.New()
+	t.Cleanup(crew.Close)
+	for _, name := range names {
+		s := &station{Device: crew.Add(name, 0), t: t, name: name}
+		s.api = must(client.New(client.Config{URL: s.URL}))
+		s.serve(nil)
+		stations = append(stations, s)
+	}
+	return stations
+}
+
+func (s *station) serve(authority *Authority) {
+	listener := must(Listen("127.0.0.1:0", authority))
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- NewServer(s.api, s.name, s.t.Output()).Serve(ctx, listener) }()
+	s.address, s.stop = listener.Addr().String(), sync.OnceFunc(func() {
+		if cancel(); <-ended != nil {
+			s.t.Error("the server failed")
+		}
+	})
+	s.t.Cleanup(s.stop)
+}
+
+func (s *station) restart() {
+	s.stop()
+	s.Stop()
+	s.Start()
+	s.serve(nil)
+}
+
+func (s *station) items() (items []client.Item) {
+	for page, err := range s.api.List(s.t.Context(), client.Query{Filter: client.Filter{Prefix: prefix}}) {
+		items = append(items, must(page, err).Items...)
+	}
+	return items
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("it never came true that %s", what)
+		}
+	}
+}
+
+// phone is a client, which remembers all that it has been sent.
+type phone struct {
+	t    *testing.T
+	conn net.Conn
+	mu   sync.Mutex
+	got  []event
+}
+
+func (s *station) connect() *phone { return newPhone(s.t, must(net.Dial("tcp", s.address))) }
+
+func newPhone(t *testing.T, conn net.Conn) *phone {
+	p := &phone{t: t, conn: conn}
+	t.Cleanup(func() { conn.Close() })
+	go func() {
+		for e, err := range events(conn) {
+			p.mu.Lock()
+			p.got = append(p.got, must(e, err))
+			p.mu.Unlock()
+		}
+	}()
+	return p
+}
+
+func (p *phone) send(texts ...string) { must(p.conn.Write([]byte(strings.Join(texts, "")))) }
+
+// about returns what it has been sent on a subject.
+func (p *phone) about(subject string) []event {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(p.got), func(e event) bool { return !strings.HasPrefix(e.subject(), subject) })
+}
+
+// see waits until the last that it has of a subject holds the words.
+func (p *phone) see(subject, words string) (last event) {
+	p.t.Helper()
+	eventually(p.t, fmt.Sprintf("%s has %q", subject, words), func() bool {
+		all := p.about(subject)
+		if len(all) == 0 {
+			return false
+		}
+		last = all[len(all)-1]
+		return strings.Contains(string(last.text()), words)
+	})
+	return last
+}
+
+// settle returns once the server has taken all that it has sent.
+func (p *phone) settle() {
+	p.t.Helper()
+	pongs := len(p.about("takPong"))
+	p.send(cot("ping", "t-x-c-t", time.Now(), ""))
+	eventually(p.t, "a ping is answered", func() bool { return len(p.about("takPong")) > pongs })
+}
+
+func cot(uid, kind string, at time.Time, detail string) string {
+	return fmt.Sprintf(`<?xml version="1.0"?>`+"\n"+`<event version="2.0" uid="%s" type="%s" how="h-e" time="%s" start="%[3]s" stale="%s">`+
+		`<point lat="53.55" lon="9.99" hae="0" ce="5" le="5"/><detail>%s</detail></event>`,
+		uid, kind, at.UTC().Format(time.RFC3339Nano), at.Add(time.Minute).UTC().Format(time.RFC3339), detail)
+}
+
+func marker(uid, remarks string, at time.Time) string {
+	return cot(uid, "b-m-p-s-m", at, "<remarks>"+remarks+"</remarks>")
+}
+
+func report(uid, callsign string) string {
+	return cot(uid, "a-f-G-U-C", time.Now(), `<contact callsign="`+callsign+`" endpoint="*:-1:stcp"/><track speed="1"/>`)
+}

@@ -1,0 +1,84 @@
+// Package tak serves the stream of Cursor on Target events that ATAK and other TAK clients expect of a server.
+// What they make becomes items, so it crosses splits. It needs only a device's public API. docs/tak.md is its manual.
+package tak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"example.com/cairn/client"
+)
+
+const (
+	maxSessions = 64 // further clients wait
+	retryAfter  = 2 * time.Second
+)
+
+// Server joins TAK clients to one device.
+type Server struct {
+	device *client.Client
+	self   string
+	log    io.Writer
+
+	shared    *picture // of the items
+	positions *picture // which are no items
+	sessions  atomic.Int32
+	joined    chan struct{} // a client has come that needs positions
+
+	sharing sync.Mutex // held while an event is ordered and written
+	paced   []*entry   // wait for their turn on the air
+}
+
+// NewServer returns a server for the device of that name. It reports what no client can be told to log.
+func NewServer(device *client.Client, name string, log io.Writer) *Server {
+	return &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1)}
+}
+
+// Serve answers the clients of a listener until ctx ends.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	listener = netutil.LimitListener(listener, maxSessions)
+	context.AfterFunc(ctx, func() { listener.Close() })
+	workers.Go(func() { s.followItems(ctx) })
+	workers.Go(func() { s.followDevices(ctx) })
+	workers.Go(func() { s.sharePaced(ctx) })
+	for ctx.Err() == nil {
+		switch conn, err := listener.Accept(); {
+		case err == nil:
+			workers.Go(func() { s.attend(ctx, conn) })
+		case !errors.Is(err, net.ErrClosed): // such as too many open files, which must not stop the device
+			s.report(ctx, err)
+			sleep(ctx, retryAfter)
+		case ctx.Err() == nil:
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Server) report(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		fmt.Fprintln(s.log, "TAK:", err)
+	}
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,161 @@
+package tak
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/cairn/client"
+)
+
+func TestEditsOnBothSidesOfASplitEndAsOne(t *testing.T) {
+	s := newStations(t, "ada", "bo", "cy", "dee")
+	ada, cy, now := s[0].connect(), s[2].connect(), time.Now()
+	ada.send(marker("gate", "blocked", now), marker("van", "parked", now))
+	cy.see("gate", "blocked")
+	cy.see("van", "parked")
+
+	s[2].MoveTo(1)
+	s[3].MoveTo(1)
+	ada.send(marker("gate", "half open", now.Add(time.Second)), cot("any", "t-x-d-d", now, `<link uid="van"/>`))
+	cy.send(marker("gate", "open", now.Add(2*time.Second)))
+	ada.settle()
+	cy.settle()
+	s[2].MoveTo(0)
+	s[3].MoveTo(0)
+	ada.see("gate", ">open<")
+	cy.see("van", "t-x-d-d")
+
+	late := s[1].connect()
+	late.see("gate", ">open<")
+	late.see("van", "t-x-d-d")
+	if got := cy.about("gate"); len(got) != 1 {
+		t.Errorf("the later writer was sent %d events, and not only the first", len(got))
+	}
+}
+
+func TestAnEditFromASlowClockGoesOnTop(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, bo := s[0].connect(), s[1].connect()
+	ada.send(marker("gate", "blocked", time.Now().Add(time.Hour)))
+	first := bo.see("gate", "blocked")
+	bo.send(marker("gate", "open", time.Now().Add(-time.Hour)))
+	edit := ada.see("gate", "open")
+	if !edit.moment("time").After(first.moment("time")) || edit.moment("stale").Before(time.Now().Add(time.Hour)) {
+		t.Errorf("a client would ignore %s", edit.text())
+	}
+}
+
+func TestWhatIsMadeAloneOutlastsARestartAndArrivesLater(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	s[0].MoveTo(1)
+	ada := s[0].connect()
+	ada.send(marker("cellar", "two people &amp; a dog\n&lt;alive&gt;", time.Now()), cot("ada-911", "b-a-o-tbl", time.Now(), "<emergency/>"))
+	ada.settle()
+	s[0].restart()
+	s[0].connect().see("cellar", "two people")
+
+	s[0].MoveTo(0)
+	bo := s[1].connect()
+	if text := bo.see("cellar", "dog").FindElement("detail/remarks").Text(); text != "two people & a dog\n<alive>" {
+		t.Errorf("the remarks are %q", text)
+	}
+	bo.see("ada-911", "b-a-o-tbl")
+	for _, item := range s[1].items() {
+		if item.Urgent != (item.Name == "tak/ada-911") || item.Place == nil {
+			t.Errorf("it is listed as %+v", item)
+		}
+	}
+	s[0].connect().send(cot("other", "b-a-o-can", time.Now(), `<link uid="ada" type="a-f-G"/><link uid="ada-911" type="b-a-o-tbl"/>`))
+	bo.see("ada-911", "b-a-o-can")
+}
+
+func TestEchoesAndRepeatsWriteNothing(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, gateway, now := s[0].connect(), s[1].connect(), time.Now()
+	ada.send(marker("gate", "blocked", now))
+	old := gateway.see("gate", "blocked")
+	ada.send(marker("gate", "open", now.Add(time.Second)))
+	gateway.see("gate", "open")
+	gateway.send(string(old.text()), marker("gate", "open", now.Add(time.Minute)))
+	gateway.settle()
+	if queued := must(s[1].api.Outbox(t.Context())); len(queued) > 0 || len(s[1].items()) != 1 {
+		t.Errorf("there are %+v and %+v", queued, s[1].items())
+	}
+	old.setMoment("time", now.Add(2*time.Minute)) // a person's edit, by a client that keeps the mark
+	gateway.send(string(old.text()))
+	ada.see("gate", "blocked")
+}
+
+func TestAPhoneIsSeenWhereItIsAndGetsWhatWaitedForIt(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, bystander := s[0].connect(), s[1].connect()
+	ada.send(cot("whisper", "b-t-f", time.Now(), `<marti><dest callsign="Medic"/></marti>`), marker("after", "it", time.Now()))
+	bystander.see("after", "it")
+	ada.see("cairn-bo", `callsign="bo"`)
+
+	medic := s[1].connect()
+	medic.see("after", "it")
+	for range 5 {
+		medic.send(report("phone-7", "Medic"))
+	}
+	medic.see("whisper", "b-t-f")
+	bystander.see("phone-7", `speed="1"`)
+	seen, bo := ada.see("phone-7", `callsign="Medic"`), must(s[1].api.Status(t.Context()))
+	if place := must(seen.point()); math.Abs(place.Lat-bo.Place.Lat) > 1e-4 && math.Abs(place.Lat-53.55) > 1e-4 || !seen.isContact() {
+		t.Errorf("bo's phone is shown as %s", seen.text())
+	}
+	ada.see("cairn-bo", "t-x-d-d")
+	if len(bystander.about("whisper")) > 0 || len(medic.about("phone-7")) > 0 {
+		t.Error("a client got what was not for it")
+	}
+}
+
+func TestAFeedOfTracksTakesLittleAir(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	feed, beside, began := s[0].connect(), s[0].connect(), time.Now()
+	for i := range 100 {
+		track := cot(fmt.Sprint("plane-", i%20), "a-n-A", time.Now(), fmt.Sprintf("<remarks>report %d</remarks>", i))
+		feed.send(strings.Replace(track, `how="h-e"`, `how="m-g"`, 1))
+	}
+	beside.see("plane-19", "report 99")
+	s[1].connect().see("plane-0", "report 80")
+	if written := len(s[1].items()); written > int(time.Since(began)/pace)+1 {
+		t.Errorf("%d tracks were written in %v", written, time.Since(began))
+	}
+}
+
+func TestABadEventIsExplainedAndSpoilsNoOther(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, good := s[0].connect(), marker("bad", "text", time.Now())
+	must(s[1].api.Put(t.Context(), prefix+"junk", []byte("no XML"), client.WriteOptions{Queue: true}))
+	for _, c := range [][2]string{
+		{strings.Replace(good, "</remarks>", "", 1), "not XML"},
+		{strings.Replace(good, "text", "Stra\xdfe", 1), "UTF-8"},
+		{strings.Replace(good, `uid="bad"`, "", 1), "no uid"},
+		{strings.Replace(good, "53.55", "95", 1), "degrees"},
+		{strings.Replace(good, ` time="2`, ` time="x`, 1), "its time"},
+		{marker("bad", strings.Repeat("long ", maxEventBytes), time.Now()), "over 200000 bytes"},
+	} {
+		ada.send(c[0])
+		ada.see("GeoChat.Cairn", c[1])
+	}
+	odd := strings.Repeat("ü/@", 100)
+	ada.send(marker(odd, "arrives", time.Now()))
+	s[1].connect().see(odd, "arrives")
+	if slices.ContainsFunc(s[1].items(), func(item client.Item) bool { return item.Name == prefix+"bad" }) {
+		t.Error("a bad event was shared")
+	}
+}
+
+func TestABrowsersRequestIsNoStream(t *testing.T) {
+	request := "POST / HTTP/1.1\r\n\r\n</event>" + marker("forged", "text", time.Now())
+	for e, err := range events(strings.NewReader(request)) {
+		if err == nil {
+			t.Errorf("it gave %s", e.text())
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package tak
+
+import (
+	"archive/zip"
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/beevik/etree"
+	"software.sslmate.com/src/go-pkcs12"
+
+	"example.com/cairn/internal/disk"
+)
+
+func newAuthority(t *testing.T) *Authority {
+	file := filepath.Join(t.TempDir(), "authority")
+	must(0, disk.Create(file, WriteAuthority))
+	return must(LoadAuthority(file))
+}
+
+// setUp follows a package as a phone does.
+func setUp(a *Authority, address string) (string, *tls.Config) {
+	var file bytes.Buffer
+	must(0, a.WriteSetup(&file, "medic", address))
+	files := must(zip.NewReader(bytes.NewReader(file.Bytes()), int64(file.Len())))
+	read := func(name string) *etree.Document {
+		document := etree.NewDocument()
+		must(0, document.ReadFromBytes(must(fs.ReadFile(files, name))))
+		return document
+	}
+	settings := read(read("MANIFEST/manifest.xml").FindElement("//Content[3]").SelectAttrValue("zipEntry", ""))
+	setting := func(key string) string { return settings.FindElement("//entry[@key='" + key + "0']").Text() }
+	stored := func(key string) []byte { return must(fs.ReadFile(files, path.Base(setting(key)))) }
+	key, own, _, err := pkcs12.DecodeChain(stored("certificateLocation"), setting("clientPassword"))
+	config := &tls.Config{RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{{Certificate: [][]byte{must(own, err).Raw}, PrivateKey: key}}}
+	config.RootCAs.AddCert(must(pkcs12.DecodeTrustStore(stored("caLocation"), setting("caPassword")))[0])
+	return strings.TrimSuffix(setting("connectString"), ":ssl"), config
+}
+
+func TestOnlyAPhoneWithItsPackageGetsAnything(t *testing.T) {
+	s, authority := newStations(t, "ada")[0], newAuthority(t)
+	s.stop()
+	s.serve(authority)
+	address, config := setUp(authority, s.address)
+	newPhone(t, must(tls.Dial("tcp", address, config))).send(marker("gate", "blocked", time.Now()))
+	newPhone(t, must(tls.Dial("tcp", address, config))).see("gate", "blocked")
+
+	_, foreign := setUp(newAuthority(t), s.address)
+	for _, certificates := range [][]tls.Certificate{nil, foreign.Certificates} {
+		if conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: config.RootCAs, Certificates: certificates}); err == nil {
+			defer conn.Close()
+			if got, err := io.ReadAll(io.LimitReader(conn, 1)); err == nil || len(got) > 0 {
+				t.Errorf("a stranger read %q, %v", got, err)
+			}
+		}
+	}
+}
+
+func TestPlainTAKStaysOnLoopback(t *testing.T) {
+	if _, err := Listen("0.0.0.0:0", nil); !errors.Is(err, ErrBadAddress) {
+		t.Errorf("it gave %v", err)
+	}
+}

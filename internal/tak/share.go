@@ -1,0 +1,115 @@
+package tak
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"net/url"
+	"slices"
+	"time"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+)
+
+const (
+	prefix    = "tak/"
+	mediaType = "application/cot+xml"
+	// pace is the time between two writes of what clients send by themselves again and again. One feed of aircraft would otherwise fill the air.
+	pace     = 10 * time.Second
+	maxPaced = 256 // beyond it a new track is shown only on this device
+	// A longer name is hashed, to fit an item's.
+	maxNameBytes = 200
+	// A larger emergency goes as any other item, since the API would refuse it as an urgent one.
+	maxUrgentBytes = 10_000
+)
+
+func itemName(key string) string {
+	if name := url.PathEscape(key); len(name) <= maxNameBytes {
+		return prefix + name
+	}
+	return fmt.Sprintf("%s%x", prefix, sha256.Sum256([]byte(key)))
+}
+
+// take does what a client's event asks for.
+func (s *Server) take(ctx context.Context, c *session, e event) error {
+	switch {
+	case e.isPing():
+		c.send(newEvent("takPong", "t-x-c-t-r", time.Now()).text())
+	case e.isForServer() || e.isEcho():
+	case e.isContact() && c.introduce(e):
+		return s.takeOwnReport(ctx, c, e)
+	default:
+		return s.share(ctx, c, e)
+	}
+	return nil
+}
+
+// share makes an event this device's word on its subject.
+func (s *Server) share(ctx context.Context, c *session, e event) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	next := newEntry(e, s.self, 0)
+	next.from = c
+	stands := s.shared.standing(next)
+	if stands != nil {
+		if !e.isTrack() && stands.key() == next.key() && e.says(stands.event) {
+			return nil
+		}
+		// An edit goes above all that its writer could have seen, whatever the clocks say.
+		if late := stands.at.Add(time.Millisecond).Sub(next.at); late > 0 {
+			next.at = stands.at.Add(time.Millisecond)
+			e.setTimes(next.at, e.moment("stale").Add(late))
+		}
+	}
+	// An emergency is sent every few seconds from wherever its person is by then.
+	repeats := e.isEmergency() && stands != nil && stands.kind() == e.kind()
+	waiting := slices.IndexFunc(s.paced, func(old *entry) bool { return old.name == next.name })
+	switch {
+	case !repeats && (!e.isTrack() || next.isCard):
+		if err := s.write(ctx, next); err != nil {
+			return err
+		}
+		s.paced = slices.DeleteFunc(s.paced, func(old *entry) bool { return old.name == next.name })
+	case waiting >= 0:
+		s.paced[waiting] = next
+	case repeats:
+		s.paced = slices.Insert(s.paced, 0, next)
+	case len(s.paced) < maxPaced:
+		s.paced = append(s.paced, next)
+	}
+	s.shared.put(next)
+	return nil
+}
+
+// write returns once the entry is on this device's disk. The outbox saves it as soon as there is a neighbour.
+func (s *Server) write(ctx context.Context, e *entry) error {
+	body := e.text()
+	options := client.WriteOptions{Type: mediaType, Queue: true, Wait: client.NoWait, NoPlace: true, Urgent: e.isEmergency() && len(body) <= maxUrgentBytes}
+	if place, _ := e.point(); place != (client.Place{}) && !e.isChat() {
+		options.Place, options.NoPlace = &place, false
+	}
+	_, err := s.device.Put(ctx, e.name, body, options)
+	return err
+}
+
+func (s *Server) sharePaced(ctx context.Context) {
+	for sleep(ctx, pace) {
+		s.report(ctx, s.writeNextPaced(ctx))
+	}
+}
+
+func (s *Server) writeNextPaced(ctx context.Context) error {
+	s.sharing.Lock()
+	defer s.sharing.Unlock()
+	if len(s.paced) == 0 {
+		return nil
+	}
+	// Positions that pile up in the outbox would be stale when they left it, and take the room of what people make.
+	if queued, err := s.device.Outbox(ctx); err != nil || slices.ContainsFunc(queued, func(w client.QueuedWrite) bool { return w.State == schema.StateWaiting }) {
+		return err
+	}
+	next := s.paced[0]
+	s.paced = s.paced[1:]
+	return s.write(ctx, next)
+}
