@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/order"
 	"example.com/cairn/internal/radio"
 )
 
@@ -73,7 +74,8 @@ func (s *Server) waited(r request) (atLeast, unseen time.Duration) {
 			unseen = min(core.AgeError, spread)
 		}
 	}
-	return max(radio.Uptime()-arrived, 0), unseen
+	// The system's date may be some ticks early. That would put a write before one that was answered before it was sent.
+	return max(radio.Uptime()-arrived-order.AtOnce, 0), unseen
 }
 
 // endedWithBytes reports whether a connection's last bytes may be those with which the client gave a request up.

@@ -11,7 +11,6 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
-	"example.com/cairn/internal/knownbug"
 )
 
 // queuesDated sends a write whose key is its body, and says how long ago it was first sent.
@@ -80,11 +79,7 @@ func TestAWipedOwnersDeletionOfAQueuedRepeatReachesWhatWasSaved(t *testing.T) {
 			ada.rejoins(cy)
 			ada.drains()
 			ada.rejoins(bob)
-			waiter := bob.field
-			if repeat == "dated" {
-				waiter = &field{TB: knownbug.Expect(t, 589, "^never: it is deleted$")}
-			}
-			waiter.eventually("it is deleted", func() bool {
+			bob.eventually("it is deleted", func() bool {
 				status, _ := bob.call("GET", "/v1/items/ada/cellar?min=0", "")
 				return status == http.StatusGone
 			})

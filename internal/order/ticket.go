@@ -17,8 +17,8 @@ const (
 	Unknown time.Duration = math.MinInt64 / 2
 	// lag is how long a request may have been on its way, which its client cannot count. Ages are no better.
 	lag = 2 * time.Second
-	// atOnce is how well sockets tell when a request came.
-	atOnce = 50 * time.Millisecond
+	// AtOnce is how well sockets tell when a request came.
+	AtOnce = 50 * time.Millisecond
 )
 
 // Run is one start of an owner. Runs do not overlap, and times compare only within one.
@@ -115,7 +115,7 @@ func (t Ticket) Retried(run Run, try Try) Ticket {
 		t.Base = max(t.Base, try.Base)
 	}
 	switch shown := try.ticket(run); {
-	case try.Kind == First && t.Run == run && shown.Latest+atOnce < t.Latest:
+	case try.Kind == First && t.Run == run && shown.Latest+AtOnce < t.Latest:
 		if shown.Latest+lag < t.Latest || t.Kind == First {
 			t.Base = try.Base
 		}
@@ -154,7 +154,7 @@ func (t Ticket) SeemsBefore(other Ticket) bool {
 	switch {
 	case t.Run != other.Run || t.Kind != First || other.Kind != First || t.Before(other) || other.Before(t):
 		return t.Before(other)
-	case (t.Earliest - other.Earliest).Abs() > atOnce:
+	case (t.Earliest - other.Earliest).Abs() > AtOnce:
 		return t.Earliest < other.Earliest
 	}
 	return t.Latest < other.Latest
@@ -162,7 +162,7 @@ func (t Ticket) SeemsBefore(other Ticket) bool {
 
 // Behind moves a first try just behind a write that came at the same moment and can no longer wait for it. Their clients can expect no order.
 func (try Try) Behind(run Run, signed Ticket) Try {
-	if signed.Run == run && try.Kind == First && try.Unseen == 0 && try.Arrived <= signed.Latest && signed.Latest < try.Arrived+atOnce {
+	if signed.Run == run && try.Kind == First && try.Unseen == 0 && try.Arrived <= signed.Latest && signed.Latest < try.Arrived+AtOnce {
 		try.Arrived = signed.Latest + 1
 	}
 	return try
