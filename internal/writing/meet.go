@@ -79,7 +79,7 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 	known, w := wr.receiptOf(fresh.name), wr.byName[fresh.name]
 	if known != nil && known.request == 0 && (known.key == fresh.key || known.ending == takenBack) {
 		if known.request = fresh.request; known.ticket.Run == wr.run && known.ticket.Latest == r.Arrived { // its own head has only held its place
-			known.ticket = order.Ticket{}
+			wr.receipts.withdrawTicket(known)
 		}
 	}
 	switch {
@@ -134,7 +134,8 @@ func (wr *Writer) ticket(known *receipt, r Request) {
 			try = try.Behind(wr.run, signed.ticket)
 		}
 		try.Random = wr.Rand.Uint64()
-		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, wr.receipts.last[known.key])
+		known.lastBefore = wr.receipts.last[known.key]
+		known.ticket = order.Admit(wr.run, try, wr.tip(known.key).Tip, known.lastBefore)
 	}
 	if wr.receipts.put(known); known.ticket != before && r.IdempotencyKey != "" {
 		wr.Store.Flush() // now, since it may wait for long, and after a crash nothing else need show that it is old

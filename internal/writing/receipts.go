@@ -55,6 +55,8 @@ type receipt struct {
 	overUnknown bool    // it was signed over a version that this disk had not signed
 	overUnnamed bool    // that one left out writes which could still be repeated
 	undoesSent  bool    // one of those may have left the device
+
+	lastBefore order.Ticket // what its ticket was drawn above. It is not noted on the disk
 }
 
 // receipts are durable. The maps may lack those of earlier releases.
@@ -169,6 +171,15 @@ func (rs *receipts) sign(r *receipt, version item.Version) {
 	delete(rs.byVersion, r.signed())
 	r.version = version
 	rs.put(r)
+}
+
+// withdrawTicket lets a write draw its ticket anew in the same run. Unless another has followed, it gets the same numbers
+// to draw from: above its own it would run ahead of the clock, and outrank what its owner writes just after losing its disk.
+func (rs *receipts) withdrawTicket(r *receipt) {
+	if rs.last[r.key].Seq == r.ticket.Seq {
+		rs.last[r.key] = r.lastBefore
+	}
+	r.ticket = order.Ticket{}
 }
 
 func (rs *receipts) forget(r *receipt) {
