@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/writing"
 )
 
@@ -26,7 +25,28 @@ func TestAnUndatedRepeatIsNotCalledNotSavedAmongDevicesThatKnowOnlyItsBase(t *te
 		c.run(10 * time.Second)
 		owner.island = 2
 		if got := c.await(owner.begin(r)); got.Outcome != writing.Unconfirmed {
-			knownbug.Expect(t, 580, "repeat gets").Errorf("conditional %t: the saved write's repeat gets %+v", conditional, got)
+			t.Errorf("conditional %t: the saved write's repeat gets %+v", conditional, got)
+		}
+	}
+}
+
+func TestAnUndatedWriteIsCalledNotSavedOnlyOverAWriteOfThisRun(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCrew(t, 1, 2)
+		owner := c.devices[0]
+		base, want := owner.expect(writing.Saved, firstTry("empty", "base")).Version, writing.NotSaved
+		if restarts { // which it cannot tell from an old image that has been put back
+			owner.restart()
+			want = writing.Unconfirmed
+		}
+		c.run(10 * time.Second)
+		owner.island = 1
+		over, match, after := keyed("2 trapped", "over"), keyed("2 trapped", "match"), keyed("2 trapped", "after")
+		over.SentOver, match.IfMatch, after.After = base, base, "base"
+		for _, r := range []writing.Request{over, match, after} {
+			if got := owner.expect(want, r); got.Reason != writing.Alone {
+				t.Errorf("%s gets %+v", r.IdempotencyKey, got)
+			}
 		}
 	}
 }

@@ -157,10 +157,20 @@ func (wr *Writer) report(w *write, to waiter, result Result) {
 }
 
 // mayExist reports whether an unsigned write may have been saved all the same, by a disk that is gone.
-// An undated one has a condition, which the news of that would have failed, or a base, which that would have replaced.
+// No news can rule that out, since the only holder may be elsewhere. It must have been first sent during this run.
 func (wr *Writer) mayExist(w *write) bool {
 	if w.ticket.Kind == order.Undated && w.ticket.Run == wr.run {
-		return !wr.hasMet || wr.LacksHighest(w.key) || w.SentOver != 0 && w.SentOver != wr.Highest(w.key)
+		return !wr.namesThisRun(w)
 	}
 	return !w.ticket.IsNewIn(wr.run)
+}
+
+// namesThisRun reports whether a write was made over one that no client can have known of before this run.
+func (wr *Writer) namesThisRun(w *write) bool {
+	if w.After != "" {
+		base := wr.receiptOf(hashKey(w.After))
+		return base != nil && base.ticket.IsNewIn(wr.run)
+	}
+	base := wr.receipts.byVersion[holding.VersionID{Key: w.key, Version: max(w.IfMatch, w.SentOver)}]
+	return base != nil && base.ticket.Run == wr.run
 }

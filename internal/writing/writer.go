@@ -41,7 +41,6 @@ type Writer struct {
 	readAt     time.Duration
 	firstBegan time.Duration // see noteStart
 	aloneAt    time.Duration // when it last was
-	hasMet     bool          // it has been level with some neighbour since the start
 }
 
 // write is one new version on its way to two devices. Until it is signed it can
@@ -166,8 +165,6 @@ func (wr *Writer) finish(w *write, result Result) {
 func (wr *Writer) step() {
 	if wr.Host.Alone() {
 		wr.aloneAt = wr.Now
-	} else if wr.Host.Level() {
-		wr.hasMet = true
 	}
 	if len(wr.unread) > 0 && wr.Now >= wr.readAt {
 		wr.resumePending()
