@@ -122,7 +122,9 @@ func outranks(run Run, lower, higher Saved) bool {
 		return followsExport(lower, higher) && !higher.Again
 	case lower.Ticket != nil && higher.Ticket != nil: // a damaged log can forget a version and keep its ticket
 		l, h := lower.Ticket, higher.Ticket
-		return h.Seq < l.Seq && h.Latest < l.Earliest && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
+		metFirst := h.Seq < l.Seq && h.Latest < l.Earliest
+		sentFirst := h.Kind == Dated && h.Sent+lag < l.Earliest && lower.Trust > history.SetBack // when a repeat was met says nothing
+		return (metFirst || sentFirst) && lower.At > written && !higher.Again && !lower.IsRestored() && !higher.IsRestored()
 	case isMeasured(lower) && isMeasured(higher):
 		return lower.At > written && !higher.Again
 	case lower.Ticket != nil && lower.Ticket.IsNewIn(run) && higher.Trust != history.Measured: // a bent age is likelier than a twin

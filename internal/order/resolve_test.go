@@ -108,6 +108,17 @@ func TestAgesRankTwoWritesWhoseTicketsProveNothing(t *testing.T) {
 }
 
 // A changed clock has aged 30. Its parent is known to be later than the fork, 10.
+func TestARepeatThatWasMetLastGivesWayToAWriteFromAfterItsDate(t *testing.T) {
+	for trust, again := range map[history.Trust]bool{history.OwnClock: true, history.SetBack: false} {
+		edit, repeat := signedHere(1, written(1, 2*time.Minute, trust)), written(2, time.Minute, history.Measured)
+		edit.Ticket.Earliest, edit.Ticket.Sent, edit.Ticket.Latest = edit.At, edit.At, edit.At
+		repeat.Ticket = &order.Ticket{Run: lateRun, Seq: 2, Kind: order.Dated, Earliest: repeat.At, Sent: repeat.At, Latest: lateRun.Began}
+		if r := resolve(edit, repeat); r.Again != again || len(r.Earlier) > 0 {
+			t.Errorf("with trust %d the ruling is %+v", trust, r)
+		}
+	}
+}
+
 func TestAWriteIsNoOlderThanWhatItReplaced(t *testing.T) {
 	top, parent := signedHere(2, written(30, -time.Hour, history.SetBack)), signedHere(1, written(20, -time.Second, history.Measured))
 	order.Follow(top.Commit, parent.Commit)
