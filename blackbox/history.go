@@ -136,7 +136,7 @@ func (c *checker) mayStandForRefusal(w *write, x *Exchange) bool {
 	_, dated := c.datedAt(w, x)
 	_, beforeStart := c.datedBeforeStart(w, x)
 	beforeStart = beforeStart || x.undated() && c.session(x.Device, w.tries[0].Sent) != c.session(x.Device, x.End)
-	return dated && x.superseded() || beforeStart && x.unconfirmed() && x.Reason != "in-progress"
+	return dated && x.superseded() || beforeStart && x.unconfirmed() && x.Reason != "in-progress" || c.standsForNotSaved(x)
 }
 
 // placeBySight dates a write by a read that came before the loss of its owner's disk, where only a repeat had an answer.

@@ -30,3 +30,18 @@ func TestEdgesOfARefusalThatIsPutOff(t *testing.T) {
 		}},
 	})
 }
+
+func TestALoneOwnerDisownsAnUndatedWriteOverOneOfItsRun(t *testing.T) {
+	over := func(base int64) func(*sample) {
+		return func(s *sample) {
+			s.Faults = append(s.Faults, Fault{170 * second, "mute", ada, 0}, Fault{180 * second, "unmute", ada, 0})
+			s.put("", 175, hazard, 9, Exchange{Status: http.StatusGatewayTimeout, Error: "unconfirmed", Reason: "alone", Key: "k", IfMatch: base})
+		}
+	}
+	checkEdges(t, []edge{
+		{"a base of this run shows that no other has saved it", "lone-write", broken, over(20)},
+		{"and then unconfirmed means signed", "unconfirmed-dropped", broken, over(20)},
+		{"an older one does not", "lone-write", kept, over(10)},
+		{"so nothing need have been signed", "unconfirmed-dropped", kept, over(10)},
+	})
+}

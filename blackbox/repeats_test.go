@@ -112,8 +112,8 @@ func (s *sample) slowClock() { s.Faults = append(s.Faults, Fault{51 * second, "s
 func TestEdgesOfDatedRepeats(t *testing.T) {
 	checkEdges(t, []edge{
 		{"a bare repeat is never not saved", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0); s.wakeAway() }},
-		{"one with only a condition may be", "refused-appeared", excused, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.wakeAway() }},
-		{"but not beside a holder", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.poll("", 56, bob, nil) }},
+		{"nor one with only a condition", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.wakeAway() }},
+		{"nor beside a holder", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(0).IfAbsent = true; s.poll("", 56, bob, nil) }},
 		{"a dated one may not", "refused-appeared", broken, func(s *sample) { s.refuseRepeat(18 * second); s.wakeAway() }},
 		{"nor one with the node's key", "dated-not-saved", broken, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)) }},
 		{"unless the clock has gone back", "dated-not-saved", kept, func(s *sample) { s.useNodeKey(s.refuseRepeat(0)); s.slowClock() }},

@@ -11,8 +11,7 @@ func (c *checker) checkRefusals(s *story) {
 		first, last := w.tries[0], w.tries[len(w.tries)-1]
 		// "Not saved" speaks for the whole write, while a 4xx speaks only for its own request.
 		if w.began == never || last.Status == http.StatusServiceUnavailable {
-			forgot := last.undated() && c.mayTakeAgain(s, w, last)
-			c.holdUnless("refused-appeared", len(w.versions) == 0, forgot, w, "appeared as", w.versions)
+			c.hold("refused-appeared", len(w.versions) == 0, w, "appeared as", w.versions)
 		}
 		if first.WantRefusal != 0 && first.Status != noAnswer {
 			// A device that is not ready may say so first.
@@ -27,8 +26,12 @@ func (c *checker) checkRefusals(s *story) {
 
 // cannotRefuseYet reports whether a false condition got "unconfirmed" from an owner that was catching up after a start.
 // For all that it knows, the write is a repeat that a lost disk has saved. It must still never appear.
+// The same goes for one whose wait ended behind another write, which would be "not saved" if it had a date.
 func (c *checker) cannotRefuseYet(x *Exchange) bool {
 	session := c.session(x.Device, x.End)
+	if x.WantRefusal == http.StatusPreconditionFailed && c.standsForNotSaved(x) && x.Reason != "catching-up" {
+		return true
+	}
 	if x.WantRefusal != http.StatusPreconditionFailed || !x.unconfirmed() || x.Reason != "catching-up" || session == 0 {
 		return false
 	}
@@ -52,16 +55,21 @@ func (c *checker) checkLoneWrites(s *story) {
 	}
 }
 
-// cannotDisown reports whether x is called unconfirmed by a lone owner that cannot tell it from a repeat which it has forgotten:
-// it has a condition in place of a date, and the owner has lost a disk, or has not been seen level since its start.
+// cannotDisown reports whether x is called unconfirmed by an owner that cannot tell it from a repeat which it has forgotten:
+// it has a condition in place of a date, and that names no version which was written since the owner's start.
 func (c *checker) cannotDisown(x *Exchange) bool {
 	if x.Status != http.StatusGatewayTimeout || x.Key == "" || !x.undated() || x.bare() {
 		return false
 	}
-	session := c.session(x.Device, x.Sent)
-	return c.disk(x.Device, x.End) > 0 || !slices.ContainsFunc(c.Exchanges, func(o *Exchange) bool {
-		return o.Device == x.Device && o.Item != noItem && o.End < x.Sent-second && c.session(o.Device, o.Sent) == session && c.showsLevel(o)
+	return !slices.ContainsFunc(c.stories[x.Item].writes, func(w *write) bool {
+		base := w.tries[0]
+		return base.saved() && base.Version == x.IfMatch && c.session(x.Device, base.Sent-faultLag) == c.session(x.Device, x.End)
 	})
+}
+
+// standsForNotSaved reports whether such an answer also gives a reason for which a write is not saved.
+func (c *checker) standsForNotSaved(x *Exchange) bool {
+	return slices.Contains([]string{"alone", "no-room", "no-time", "channel-busy", "catching-up"}, x.Reason) && c.cannotDisown(x)
 }
 
 const (
