@@ -35,11 +35,16 @@ func (j *judge) checkAges() {
 			continue
 		}
 		const detail = "gave version %d an age of %d ms, which was between %d and %d ms"
-		if back, ahead := j.clockError(saved.From, op.End); short > back || long > ahead || j.wasMeasured(op, saved.From) {
+		back, ahead := j.clockError(saved.From, op.End)
+		cause := "a wall clock had changed while its device was off"
+		if short > back && op.AgeAtLeast && j.startedDamaged(op, saved.From) {
+			back, cause = short, "it said \"at least\", since damage had taken its record of the time"
+		}
+		if short > back || long > ahead || j.wasMeasured(op, saved.From) {
 			j.flag(wrongAge, op.End, op.Device, detail, version, op.Age, max(least, 0), most)
 		} else if !excused { // once an item, or one wrong clock would fill the report
 			excused = true
-			j.excuse(wrongAge, op.End, op.Device, detail+"; a wall clock had changed while its device was off", version, op.Age, max(least, 0), most)
+			j.excuse(wrongAge, op.End, op.Device, detail+"; "+cause, version, op.Age, max(least, 0), most)
 		}
 	}
 }
@@ -77,6 +82,13 @@ func (j *judge) wasMeasured(read *record.Op, sent record.Ms) bool {
 		from := read.Sent - convergeMs - j.t.Lag
 		return s.Device == read.Device || s.From <= from && s.To > read.Sent && j.linked(s.Device, read.Device, from, read.Sent)
 	})
+}
+
+// startedDamaged reports whether a read's device has started on a damaged disk since a write was sent.
+func (j *judge) startedDamaged(read *record.Op, sent record.Ms) bool {
+	d := &j.t.Device[read.Device]
+	started := d.Session(read.Sent).From
+	return started > sent && d.Damaged(j.it.Number, sent, started)
 }
 
 // anyStart reports whether a device started from `from` to `to`, and so had to guess ages. All start at 0.

@@ -139,6 +139,29 @@ func TestWhole(t *testing.T) {
 			s.save(15_000, 11)
 			s.read(20_000, backup, 11, -3_000_000)
 		}},
+		{name: "a lower bound after a start on a damaged log", excused: breaks(wrongAge), play: func(s *script) {
+			startsDamaged(s)
+			s.read(20_000, backup, 10, 10_000).AgeAtLeast = true
+		}},
+		{name: "that is not marked", broken: breaks(wrongAge), play: func(s *script) {
+			startsDamaged(s)
+			s.read(20_000, backup, 10, 10_000)
+		}},
+		{name: "or is too long", broken: breaks(wrongAge), play: func(s *script) {
+			startsDamaged(s)
+			s.read(20_000, backup, 10, -10_000).AgeAtLeast = true
+		}},
+		{name: "or has stood for a minute beside the true age", broken: breaks(wrongAge), play: func(s *script) {
+			s.save(5000, 11)
+			startsDamaged(s)
+			s.pin(11_040, backup, 11)
+			s.read(200_000, backup, 11, 15_000).AgeAtLeast = true
+		}},
+		{name: "a lower bound after a sound start", broken: breaks(wrongAge), play: func(s *script) {
+			s.restart(10_000, backup)
+			s.pin(11_020, backup, 10)
+			s.read(20_000, backup, 10, 10_000).AgeAtLeast = true
+		}},
 		{name: "a clock that is steadily wrong", broken: breaks(wrongAge), play: func(s *script) {
 			s.faultWith(1000, backup, record.Skew, 3600)
 			s.restart(10_000, backup)
@@ -242,4 +265,10 @@ func TestBudgetAndHoldings(t *testing.T) {
 		}},
 		{name: "a reported body is not on the disk", broken: breaks(notOnDisk), play: func(s *script) { s.onDisks(10, 10, owner) }},
 	})
+}
+
+func startsDamaged(s *script) {
+	s.faultWith(9000, backup, record.Damage, -1)
+	s.restart(10_000, backup)
+	s.pin(11_020, backup, 10)
 }

@@ -94,6 +94,7 @@ type Op struct {
 	Outcome              Outcome
 	Queued               bool // the write was allowed to wait in the outbox
 	Told                 Told // by a read in the simulator; kept out of the history file
+	AgeAtLeast           bool // the answer marked its age as a lower bound; likewise
 }
 
 // Told is what a read's answer said of the item's other versions.

@@ -1,12 +1,10 @@
 package search
 
 import (
-	"fmt"
 	"reflect"
 	"runtime"
 	"testing"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
@@ -57,23 +55,11 @@ func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) 
 	}
 }
 
-// Each of these seeds has shown its bug once, and may have been redrawn since.
-func TestSeedsOfOpenBugs(t *testing.T) {
-	longtest.Slow(t)
-	for _, c := range []struct {
-		bug     int
-		seed    uint64
-		symptom string
-	}{
-		{463, 44010100, "^whole/wrong-age"},
-	} {
-		t.Run(fmt.Sprint(c.seed), func(t *testing.T) {
-			marked := knownbug.Expect(t, c.bug, c.symptom)
-			for _, f := range (Search{First: c.seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
-				for _, finding := range f.Findings {
-					marked.Error(finding)
-				}
-			}
-		})
+// And this.
+func TestAnAgeIsRightOrMarkedAfterAStartOnADamagedLog(t *testing.T) {
+	for _, f := range (Search{First: 44010100, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+		for _, finding := range f.Findings {
+			t.Error(finding)
+		}
 	}
 }

@@ -76,7 +76,7 @@ func (d *device) readAnswered(result *core.ReadResult) {
 		return
 	}
 	c.Outcome, c.Version, c.Age = record.Deleted, uint64(result.Sealed.Version), record.MsOf(result.Age)
-	if !result.Sealed.Deleted {
+	if c.AgeAtLeast = result.AgeAtLeast; !result.Sealed.Deleted {
 		c.Outcome, c.Digest = record.OK, d.sim.digests.of(int(c.Item), result.Sealed)
 	}
 }
