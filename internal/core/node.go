@@ -52,6 +52,7 @@ type Config struct {
 	Policy        string
 	Plain         bool   // only the asker keeps a transfer, and nobody yields
 	ClockStops    bool   // the wall clock may not run while the device is off
+	InMemory      bool   // the disk goes with the power, so the device takes no backups
 	Boot          string // names the machine's present boot, or is empty
 	// Stamp returns the times of a file, which tell it from a copy. It is nil if the disk has none.
 	Stamp func(name string) disk.Stamp
@@ -169,7 +170,7 @@ func (n *Node) assemble() error {
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(),
+		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
 	}, n.now)
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}

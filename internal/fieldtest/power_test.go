@@ -30,7 +30,7 @@ func TestADataFolderInMemoryIsARisk(t *testing.T) {
 		"hidden-on-disk":  {"mount --bind under under; " + overlay + "mount -t tmpfs none under; ", cardsInMemory},
 	} {
 		d := f.enroll(name, "flood")
-		d.startNode("unshare", "--mount", "sh", "-ec", `mkdir -p "$0" "$0.parts/under" "$0.parts/image"; cd "$0.parts"; `+c.mounts+`exec "$@"`, d.dataFolder())
+		d.startNode("env", "-u", "CAIRN_TRUST_MEMORY", "unshare", "--mount", "sh", "-ec", `mkdir -p "$0" "$0.parts/under" "$0.parts/image"; cd "$0.parts"; `+c.mounts+`exec "$@"`, d.dataFolder())
 		if d.blames("only in memory") != c.want {
 			t.Errorf("on %s the risks are %q", name, d.status().Risks)
 		}

@@ -22,6 +22,7 @@ type Device struct {
 	budget, reserve int64
 	Self            item.DeviceID
 	session         uint32
+	inMemory        bool
 
 	Now, StartedAt time.Duration
 	Wall           time.Time

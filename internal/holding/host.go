@@ -93,6 +93,7 @@ type Config struct {
 	Budget   int64      // bytes for copies and backups together
 	Reserve  int64      // of those, for transfers: backups take it only as a last resort
 	Session  uint32     // this device's, as its peers see it
+	InMemory bool       // the store goes with the power, so no other device may count on it
 }
 
 // Displaced is a saved version that its owner wrote over without having seen it, or that an earlier release has kept.

@@ -116,6 +116,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseSuperseded
 	case in.Now < in.RestUntil || in.Store.Hung(), in.Host.Twin() && v.motive != forSafety && v.motive != forDisplaced:
 		return refuseNoRoom
+	case in.inMemory && !(known && in.Owns(i)):
+		return refuseNoRoom
 	case in.Host.Twin() && !v.insists:
 		return refuseLeaving
 	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):

@@ -127,7 +127,7 @@ func isKept(b store.Body) bool { return b.Role == store.Pinned || b.Role.SetAsid
 // hearStock shows only a body that is durably kept, and that it has just read. An extra counts as both pinned and a copy.
 func (h *handover) hearStock(m *Heard) {
 	var pinned, copies uint64
-	stays := !h.leaving() && !h.Host.Twin() && !h.Store.Hung()
+	stays := !h.leaving() && !h.Host.Twin() && !h.Store.Hung() && !h.inMemory
 	for n := 0; stays && m.More() && n < claimsPerMessage; n++ {
 		id := readVersionID(&m.Reader)
 		b := h.shelf.Find(id)

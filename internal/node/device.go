@@ -41,6 +41,7 @@ type Config struct {
 	Policy        string
 	Plain         bool
 	ClockStops    bool          // see core.Config
+	HeedsMemory   bool          // it takes no backups if its folder is only in memory
 	Skew          time.Duration // of the wall clock, until the radio says otherwise
 
 	WithholdPosition bool // see core.Config
@@ -77,11 +78,7 @@ type Device struct {
 
 // Open locks a data folder and starts the core on it.
 func Open(config Config) (*Device, error) {
-	d, err := open(config, bootID(), asItIs)
-	if err == nil {
-		d.inMemory = disk.InMemory(config.DataDir)
-	}
-	return d, err
+	return open(config, bootID(), asItIs)
 }
 
 func asItIs(folder disk.FS) disk.FS {
@@ -97,11 +94,11 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew,
 		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{}, settling: make(chan struct{}, 1),
 	}
-	d.hasty.FS = d.folder
+	d.hasty.FS, d.inMemory = d.folder, config.HeedsMemory && disk.InMemory(config.DataDir)
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {

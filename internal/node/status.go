@@ -13,7 +13,7 @@ import (
 const heardLately = 12 * time.Second
 
 // InMemoryRisk is the risk of a data folder on tmpfs, on a RAM disk, or in an overlay over either.
-const InMemoryRisk = "The data folder is only in memory, so switching off loses this device's items, backups and outbox, even those called saved. Give --data a folder on a disk."
+const InMemoryRisk = "The data folder is only in memory, so this device takes no backups, and neighbours cannot save through it. Switching off loses its outbox, and leaves its own items on their backups alone. Give --data a folder on a disk."
 
 // Status is the core's status, with what only the driver knows.
 type Status struct {
