@@ -2,7 +2,10 @@ package client
 
 import "example.com/cairn/internal/api/schema"
 
-// FollowUp is one of the FollowUps of an Item or a QueuedWrite.
+// FollowUps are those of an Item or a QueuedWrite. All lists them.
+type FollowUps = schema.FollowUps
+
+// FollowUp is one of those.
 type FollowUp = schema.FollowUp
 
 // Bearing is what a follow-up means for its record.

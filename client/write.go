@@ -59,6 +59,8 @@ type Written struct {
 	Queued  *QueuedWrite `json:"queued,omitempty"`  // set if it waits in the outbox
 	// Dropped says that a queued deletion found only queued writes, which will never be published.
 	Dropped bool `json:"dropped,omitempty"`
+	// OtherLabels lists, with commas, which of urgency, type, place and extent a repeat gave otherwise than its first try. They are not taken.
+	OtherLabels string `json:"other_labels,omitempty"`
 }
 
 // Put saves a version of one of the device's own items.
@@ -88,7 +90,7 @@ func (c *Client) write(ctx context.Context, method, name string, body []byte, op
 	written := Written{Owner: device.name, Name: name}
 	r := options.request(method, schema.ItemPath(device.name, name))
 	a, err := c.settle(ctx, r, body, options, sent)
-	switch {
+	switch written.OtherLabels = a.header.Get(schema.HeaderOtherLabels); {
 	case err != nil:
 		c.known.Store(nil)
 		return written, err

@@ -24,7 +24,7 @@ func (s *session) followUpsOf(got client.Version) []client.FollowUp {
 	if listed.Version != got.Version {
 		fmt.Fprintf(s.log, "Its follow-ups are given as they stand to version %d.\n", listed.Version)
 	}
-	return notBelowFloors(status.IncidentID, listed.FollowUps)
+	return notBelowFloors(status.IncidentID, listed.FollowUps.All())
 }
 
 // notBelowFloors leaves out the follow-ups of which the user has seen a later version or a deletion.
@@ -75,14 +75,14 @@ func describeBearing(b client.Bearing) string {
 // describeThread gives what a list says of an item's follow-ups, or of the item as one.
 func describeThread(thread schema.Thread) string {
 	var notes []string
-	for _, f := range thread.FollowUps {
+	for _, f := range thread.FollowUps.All() {
 		if f.Latest && f.Queued != nil {
 			notes = append(notes, describeFollowUp(f)+", in the outbox")
 		} else if f.Latest {
 			notes = append(notes, describeFollowUp(f))
 		}
 	}
-	if others := len(thread.FollowUps) - len(notes); others > 0 {
+	if others := len(thread.FollowUps.All()) - len(notes); others > 0 {
 		notes = append(notes, formatCount(others, "other follow-up"))
 	}
 	if b := thread.Bearing; b != nil && b.Subject != schema.SubjectCurrent {

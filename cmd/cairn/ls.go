@@ -81,7 +81,7 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 			return it.Version < floor
 		})
 		for i, it := range page.Items {
-			page.Items[i].FollowUps = notBelowFloors(status.IncidentID, it.FollowUps)
+			page.Items[i].FollowUps = schema.FollowUpsOf(notBelowFloors(status.IncidentID, it.FollowUps.All()))
 		}
 		if err == nil && len(page.Items) > 0 {
 			err = printItems(out, page.Items, count.Load() == 0)

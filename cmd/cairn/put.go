@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -95,11 +94,13 @@ func (o *putOptions) run(s *session, args []string) error {
 	o.unplaced.report(s)
 	stop := s.waiting("Saving " + name)
 	written, err := s.Put(s.ctx, name, body, d.options)
-	if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Reason == schema.ReasonOtherLabels && o.place == "here" {
-		d.options.Place = nil // "here" is where the first try was made
-		written, err = s.Put(s.ctx, name, body, d.options)
-	}
 	stop()
+	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made
+		return s.failedOn(written.Owner, written.Name, &client.Error{
+			Kind: schema.KeyReused, Reason: schema.ReasonOtherLabels,
+			Detail: "The write with this key stands as it first came, with another " + other + ". To change that, write it with a new key.",
+		})
+	}
 	return s.reportWrite("Saved", written, err)
 }
 

@@ -68,7 +68,7 @@ func (t threads) describe(header http.Header, c *item.Commit) {
 }
 
 func (t threads) of(entry followup.Entry) schema.Thread {
-	thread := schema.Thread{FollowUps: t.followUps(entry)}
+	thread := schema.Thread{FollowUps: schema.FollowUpsOf(t.followUps(entry))}
 	if owner, name, follows := item.Followed(entry.Name); follows {
 		record := t.standing(owner, name)
 		thread.Bearing = new(followup.Judge(entry, record))

@@ -34,7 +34,7 @@ func TestReadsAndListingsTellOfFollowUps(t *testing.T) {
 		t.Errorf("the header is %q", got)
 	}
 	items := decode[schema.Listing](r.want(200, "GET /v1/items", "")).Items
-	if f := items[0].FollowUps; len(f) != 2 || f[0].Label != "cleared" || !f[0].Latest || f[0].Item.Owner != "bo" || f[1].Counts {
+	if f := items[0].FollowUps.All(); len(f) != 2 || f[0].Label != "cleared" || !f[0].Latest || f[0].Item.Owner != "bo" || f[1].Counts {
 		t.Errorf("the record has %+v", f)
 	}
 	if b := items[1].Bearing; b == nil || *b != (schema.Bearing{Subject: schema.SubjectEarlier, Counts: true, RecordVersion: 7}) {

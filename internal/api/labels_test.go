@@ -24,6 +24,9 @@ func TestARepeatIsNotToldThatOtherLabelsAreSaved(t *testing.T) {
 			if got := decode[schema.Error](ada.want(422, put, "gas", append(key, other)...)); got.Reason != schema.ReasonOtherLabels || !strings.Contains(got.Detail, "another "+named+".") {
 				t.Errorf("%s gets %+v", other, got)
 			}
+			if got := ada.want(status, put, "gas", key[0], "Cairn-Repeat-After-Ms: 1", other).Header().Get(schema.HeaderOtherLabels); got != named {
+				t.Errorf("a repeat with %s is told of %q", other, got)
+			}
 		}
 		ada.want(status, put, "gas", key...)
 		ada.want(status, put, "gas", append(key, "Content-Type: text/plain; about=8")...)

@@ -82,15 +82,15 @@ func (s *Server) parseQuery(r request) (query core.Query, cursor string, err err
 	return query, after.Cursor, nil
 }
 
-// either parses a filter that is true, false (also spelled no), or absent for all items.
+// either parses a filter that is on, off, or with NAME=no turned round.
 func (r request) either(name string) (only, not bool, err error) {
 	if r.query.Get(name) == "no" {
 		return false, true, nil
 	}
 	if only, err = r.flag(name); err != nil {
-		return false, false, err
+		err = badRequest("%s must be true, false for all items, or no for the other items.", name)
 	}
-	return only, !only && r.query.Has(name), nil
+	return only, false, err
 }
 
 func formatCursor(cursor core.Cursor) string {

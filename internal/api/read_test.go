@@ -51,10 +51,10 @@ func TestEveryPathThatTakesGETTakesHEAD(t *testing.T) {
 	}
 }
 
-func TestAFilterThatIsFalseListsTheOtherItems(t *testing.T) {
+func TestAFilterIsOffIfFalseAndTurnedRoundByNo(t *testing.T) {
 	r, d := newScripted(t, Access{})
 	for query, want := range map[string][4]bool{
-		"": {}, "held=true&urgent=false": {true, false, false, true}, "held=false&urgent=true": {false, true, true, false}, "held=no&urgent=0": {false, true, false, true},
+		"": {}, "held=false&urgent=0": {}, "held=true&urgent=no": {true, false, false, true}, "held=no&urgent=true": {false, true, true, false},
 	} {
 		r.want(200, "GET /v1/items?"+query, "")
 		if q := d.queries[len(d.queries)-1]; [4]bool{q.HeldOnly, q.NotHeld, q.UrgentOnly, q.NotUrgent} != want {

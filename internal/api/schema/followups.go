@@ -30,6 +30,25 @@ type FollowUp struct {
 
 // Thread is what a listing of the catalog or the outbox adds to an entry.
 type Thread struct {
-	FollowUps []FollowUp `json:"follow_ups,omitempty"` // the newest first
+	FollowUps *FollowUps `json:"follow_ups,omitempty"` // behind a pointer, so that entries can be compared with ==
 	Bearing   *Bearing   `json:"bearing,omitempty"`    // if it is a follow-up itself
+}
+
+// FollowUps are a record's, the newest first.
+type FollowUps []FollowUp
+
+// FollowUpsOf returns nil for none.
+func FollowUpsOf(all []FollowUp) *FollowUps {
+	if len(all) == 0 {
+		return nil
+	}
+	return (*FollowUps)(&all)
+}
+
+// All returns the list, which is empty for nil.
+func (f *FollowUps) All() []FollowUp {
+	if f == nil {
+		return nil
+	}
+	return *f
 }

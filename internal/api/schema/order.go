@@ -10,5 +10,8 @@ const (
 // ReasonOrderUnknown is why a write is unconfirmed if the device cannot tell whether it is older than the item's version.
 const ReasonOrderUnknown = "order-unknown"
 
-// ReasonOtherLabels is why a key counts as reused if its write has the same body, but another urgency, type or place.
+// HeaderOtherLabels lists which of urgency, type, place and extent a repeat gives otherwise than its first try. They are not taken.
+const HeaderOtherLabels = "Cairn-Other-Labels"
+
+// ReasonOtherLabels is why a key counts as reused if such a request says that it is a first try.
 const ReasonOtherLabels = "other-labels"
