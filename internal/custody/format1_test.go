@@ -9,7 +9,6 @@ import (
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 	"example.com/cairn/internal/writing"
@@ -131,16 +130,21 @@ func TestAResentFirstTryStaysBelowAnEditThatOnlyAnOldListShowsToBeLater(t *testi
 				c.expectOnTop("2 trapped")
 				return
 			}
+			// No byte on any disk tells it from a new write, which must go on top. So readers are told of both.
+			c.expectOnTop("empty")
 			c.expectConflict("2 trapped", true)
-			if top := string(owner.head(0).Body()); top != "2 trapped" {
-				knownbug.Expect(t, 520, "is on top").Errorf("%q is on top", top)
+			owner.save("note", "2 trapped")
+			c.run(time.Minute)
+			if c.expectOnTop("2 trapped"); backup.Notices.Conflict(head.Key()) {
+				t.Error("the next write has not settled it")
 			}
 		})
 	}
 }
 
 func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *testing.T) {
-	for _, edits := range []int{1, 3, 2 * item.MaxPassed} {
+	for n := range 6 {
+		edits, amongStrangers := []int{1, 3, 2 * item.MaxPassed}[n/2], n%2 == 1
 		const listed = 2 * item.MaxPassed
 		old, scratch := firstTry("empty", "old"), newCrew(t, 1, 2).devices[0]
 		scratch.expect(writing.Saved, old) // only to learn its mark
@@ -164,8 +168,16 @@ func TestAResentFirstTryFromFarDownAnOldListStaysBelowEditsSinceTheUpgrade(t *te
 		if c.run(time.Minute); owner.Displaced(head.Key()) != 0 {
 			t.Error("an edit is displaced, though no disk was lost")
 		}
-		owner.wipe()
-		c.run(10 * time.Second)
-		owner.expectUnconfirmed(writing.Superseded, old)
+		if !amongStrangers {
+			owner.wipe()
+			c.run(10 * time.Second)
+			owner.expectUnconfirmed(writing.Superseded, old)
+			continue
+		}
+		owner.wipeApart(0)
+		owner.expect(writing.Saved, old)
+		c.devices[1].island = 0
+		c.run(time.Minute)
+		c.expectOnTop("2 trapped")
 	}
 }

@@ -226,11 +226,11 @@ func (a *arbiter) awaitsWitness(d *dispute) (waits bool) {
 	return waits
 }
 
-// askLists puts the same question to the holders of an earlier release's versions. An answer opens the dispute again.
+// askLists puts the same question to the lists of an earlier release, which may lie below any edit. An answer opens the dispute again.
 func (a *arbiter) askLists(d *dispute) {
 	head := a.writer.head(a.KeyOf(d.index))
 	for _, s := range d.shown {
-		if head != nil && leavesOutWrites(s.Commit) && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) {
+		if head != nil && s.Version < head.Version && !history.Outlives(head, s.Commit, a.Host.Flags) {
 			a.shelf.AskListed(s.Key(), head.Mark, s.holder)
 		}
 	}
