@@ -5,12 +5,12 @@ So the same request has two meanings, and either answer is a wrong list for some
 
 | Option | Against |
 | --- | --- |
-| **Take it at its word, with an upgrade step** | Whoever misses the step gets a short list that looks whole. Chosen once a release (d3c70b5) had gone out whose client never sends `false`. |
+| Take it at its word, with an upgrade step | Tried after d3c70b5, and [undone](kept-manual.md). Whoever misses the step gets a short list that looks whole. |
 | Know that client by its query and Go's own `User-Agent` | Tried. It is code for old programs only, and another Go program that sends the same parameters gets the old meaning. |
 | Refuse `false` with 400 | Tried. No program on the released Go client could list until it was built anew. |
-| `false` switches the filter off, and `no` lists the others | Released in d3c70b5. `held=false` went on listing held items, which left [bug 24](bugs/24-keeps-diverge.md) open. |
+| **`false` switches the filter off, and `no` lists the others** | Whoever types `held=false` gets held items too, each marked as held. Released in d3c70b5, and chosen. |
 
-`urgent` follows the same rule. `no` stays as a second spelling, since the manual of d3c70b5 teaches it.
+`urgent` follows the same rule.
 
 ## A selection that matches nothing
 

@@ -83,6 +83,8 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
 		return badInput(err)
 	}
+	// The lab cuts no power, so its folders stand for disks wherever they lie. Other tests say so of theirs.
+	o.config.HeedsMemory = o.labRadio == "" && os.Getenv("CAIRN_TRUST_MEMORY") != "1"
 	var air radio.Radio
 	if o.labRadio != "" {
 		// The lab sets the clock that the store opens with, and that one runs while the device is off.
@@ -132,7 +134,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		scheme = "https"
 	}
 	fmt.Fprintf(log, "Device %q of incident %q is at %s://%s\n", o.config.Identity.Device, o.config.Identity.Incident, scheme, listener.Addr())
-	if o.labRadio == "" && device.InMemory() {
+	if device.InMemory() {
 		fmt.Fprintln(log, node.InMemoryRisk)
 	}
 	workers.Go(func() error { return device.Run(ctx, air) })

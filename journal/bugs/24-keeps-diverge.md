@@ -6,10 +6,8 @@
 
 **Cause.** The limit also applied to keeps heard from members. `held=false` was ignored.
 
-**Fix.** The limit holds only for giving. `held=false`, `held=no` and `ls --held=false` list the others, and so for `urgent`.
+**Fix.** The limit holds only for giving. `held=no` and `ls --held=false` list the others, and so for `urgent`. Over HTTP `false` lists all, as the released manual says.
 
 **Tried.** Dropping the surplus would end confirmed keeps. [`held=false`](../held-false.md) has the options for the listing.
 
-**Cost.** A program built on the Go client of 41fce4a or earlier lists too little until it is built anew.
-
-**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps`, `TestAFilterThatIsFalseListsTheOtherItems` and `TestAFilterOnHeldGivesNoWrongList`.
+**Test.** `TestMembersThatKeptTooMuchApartFollowTheSameKeeps`, `TestAFilterIsOffIfFalseAndTurnedRoundByNo` and `TestAFilterOnHeldGivesNoWrongList`.

@@ -4,19 +4,23 @@
 
 **Cause.** A sync succeeds there, and nothing looked at the file system.
 
-| Option | Against |
-| --- | --- |
-| Refuse to start | A router with no disk can no longer relay or cache, and a released set-up stops at its upgrade. The lab and the tests would need a switch wherever `/tmp` is tmpfs. |
-| Run, but confirm no write and take no backup | The same for the lab. A crew of such devices could share nothing. |
-| Take backups only when no other device will | It changes the choice of holders, and does nothing for the pair above. Not built. |
-| **Name it as a risk** | Somebody must read it. |
+**Fix.** Such a device takes no backup, third or handover. So whatever is called saved is on a real disk, and a write with none in reach is not saved (`no-room`). The device still reads, caches, relays and writes.
+Switching it off is a lost disk, and it gets its items back. The risk stays in status, and the node prints it at its start.
 
-Switching such a device off is a lost disk, and Cairn outlives one at a time. What was missing is that nobody could know. The risk is in status, and so on the page
-and in `/metrics`; the node prints it at its start, and so does an import into a stopped device. The write is still called saved, which `docs/limits.md` says.
+| Other option | Against |
+| --- | --- |
+| Only name the risk | Built first. Nobody need read it, and the write was lost all the same. |
+| Refuse to start | A router with no disk can no longer relay or cache, and a released set-up stops at its upgrade. |
+| Also refuse its own writes | That is the promise to the letter. But its user could not report a gas leak, though a real disk stands by. |
+| Take backups when no other device will | The pair above is that case. For a repair, it would hide that one is still needed. |
+
+**Limit.** While such an owner is off, its items have one holder fewer. Backups that it took before the upgrade count until it is switched off.
+
+**Memory on purpose.** The lab cuts no power, so its nodes do not look. Nor do devices that tests open in their own process. Tests on real processes set `CAIRN_TRUST_MEMORY=1`, since `/tmp` is tmpfs on many systems.
 
 **Finding it.** `statfs` names tmpfs and ramfs, and sysfs a RAM disk or a loop device's image. An overlay hides its upper file system, but the mount table names
 that folder. In a container, or once a boot script has made the overlay the root, the name leads nowhere. The node then syncs one page of a scratch file, asks the
 system to drop it, and looks whether it is still in memory. On ext4 under load that gave 0 false alarms in 1,000 tries.
 It misses a hidden overlay over zram, and anything stacked on a RAM disk by the device mapper. zram was tested only by its name in a mock of sysfs.
 
-**Test.** `TestADataFolderInMemoryIsARisk` has eight real mounts.
+**Test.** `TestADataFolderInMemoryIsARisk` has eight real mounts. `TestAWriteIsNotCalledSavedInMemoryAlone` beside it plays the story above, and `TestWhatIsCalledSavedOutlivesSwitchingOffEveryDeviceInMemory` in `internal/custody` adds thirds and repairs.

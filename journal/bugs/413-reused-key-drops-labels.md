@@ -6,11 +6,12 @@
 
 **Cause.** A repeat is told by its key, name and body alone, since [bug 94](94-key-does-not-settle.md).
 
-**Fix.** That stays. The API compares the urgency, type, place and extent that a request gives with the version or queued write that answers it. If one differs, the answer is 422 `other-labels`, which says which, and that the first write stands.
-`put --place here` with a key then repeats without its place, since "here" is where the first try was made.
+**Fix.** That stays. The API compares the urgency, type, place and extent that a request gives with the version or queued write that answers it. If one differs, the answer names it in `Cairn-Other-Labels`, and `put` exits 2,
+unless it is the place "here", which is where the first try was made. A request that calls itself a first try gets 422 `other-labels`.
 
 | Option | Why not |
 | --- | --- |
+| 422 for every such request | Built first. It [broke the last manual](../kept-manual.md): a repeat with a new fix, or with only its key and body, could never be settled. |
 | Put the labels into a write's identity | Marks in old commits would no longer match their repeats, and a repeat with a new fix would be another write to a device that has lost its disk. |
 | Save the new labels as a further version | One key would make two versions, and a late first try could undo them. |
 

@@ -12,6 +12,8 @@ In the third, the damage took the checkpoints of a clock that had been set back 
 
 **Fix.** A correction lowers the guess by its amount, and by half at most. That mends the first seed on the build that showed it; later builds draw it otherwise. A guess of 1 ms cannot be lowered, so the fault remains there.
 
-**Open** for the other two: the checker was not changed, and still reports such lower bounds.
+The other two answers were right. In the third, only the log had tied the body's time to any clock, and its part was gone, so no device but a neighbour could know the age. The promise has such an age marked as a lower bound, and it was.
+The fault was the checker's. The simulator now gives it the mark, and it excuses a short age only if that is marked, and its device has since started on a damaged disk, and has not had a minute beside the true age.
+The second seed no longer shows its case, which that excuse does not cover. 10,000 new seeds at 92606ff had no wrong age.
 
-**Test.** `TestACorrectedAgeIsNotCorrectedAgainByANeighbour` in `internal/news` failed before. `TestSeedsOfOpenBugs` in `internal/lab/search` is marked for the third seed.
+**Test.** `TestACorrectedAgeIsNotCorrectedAgainByANeighbour` in `internal/news` failed before. The table of ages in `internal/lab/check` has one case for the excuse and four beside it. The third seed passes at 92606ff with that change alone.

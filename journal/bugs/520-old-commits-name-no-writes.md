@@ -11,7 +11,18 @@
 That alone left the older text on top in the first story. So the wiped owner also asks the holders whether their old lists have the write. If one has, the write is refused, or the edit is signed again above it.
 The answer is unsigned, so it erases nothing. A commit that has no room for its whole list says so, and a wiped owner then asks too.
 
-**Open.** Old lists no longer move with a backup. If no device in reach has one, the older text ends on top, as a conflict. The second story also ends as a conflict, where the last release had none.
-Among strangers, a write from over 14 edits before the upgrade ends above an edit from after it, which is kept as displaced.
+That question was put only about an earlier release's own commits. So among strangers, a write from over 14 edits before the upgrade still ended above an edit from after it, and was not even flagged,
+though the backup had the list. It is now put about every fork.
 
-**Test.** `TestAResentFirstTryErasesNoEditOfAnEarlierRelease` and the test after it in `internal/custody`, whose last case is expected to fail. The second story was only played on real processes.
+**What no device can know.** The owner has lost its list with its disk, and the backup from before the upgrade is gone. Take two pasts: in one the key was saved before the upgrade, and in the other it is new.
+Every disk has the same bytes in both, and so has the request, which says that it is a first try. A new write must go on top, so both do. The edit keeps two holders, every reader is told of the conflict, and the next write settles it.
+The second story ends as a conflict too, where the last release had none.
+
+| Option for that case | Why not |
+| --- | --- |
+| Refuse such a write | For a day, a wiped owner could not correct any old item from a program that follows the last manual |
+| Keep the edit on top | The same programs' real corrections would be hidden, and they are far likelier. That manual has a repeat give the time since, not 0 |
+| Move old lists with a backup | It narrows the case, and needs the old transfer of lists for one day after one upgrade |
+
+**Test.** `TestAResentFirstTryErasesNoEditOfAnEarlierRelease` and the two tests after it in `internal/custody`. The last one's cases among strangers failed before.
+The case with no list left asked for the edit on top, which cannot be had; it now asks for the conflict and its settling. The second story was only played on real processes.
