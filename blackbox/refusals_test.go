@@ -45,3 +45,18 @@ func TestALoneOwnerDisownsAnUndatedWriteOverOneOfItsRun(t *testing.T) {
 		{"so nothing need have been signed", "unconfirmed-dropped", kept, over(10)},
 	})
 }
+
+func TestADeletionThatIsSignedAgainReleasesWhatItGoesAbove(t *testing.T) {
+	deleteLow := func(at Millis, seenAs int64) func(*sample) {
+		return func(s *sample) {
+			s.put("", at, hazard, 9, Exchange{Method: http.MethodDelete, Version: 15})
+			s.poll("", 150, ada, []int{hazard})
+			s.get("", 170, ada, hazard, Exchange{Status: http.StatusGone, Version: seenAs})
+		}
+	}
+	checkEdges(t, []edge{
+		{"a later read shows its second number", "backup-dropped", kept, deleteLow(140, 25)},
+		{"it has none", "backup-dropped", broken, deleteLow(140, 15)},
+		{"it came too late", "backup-dropped", broken, deleteLow(160, 25)},
+	})
+}

@@ -23,8 +23,19 @@ func (s *story) mayBeOutranked(number int64, by Millis) bool {
 				v := s.versions[number]
 				return w.began <= by && (v == nil || v.write == nil || w.replaced >= v.write.began || w.tries[0].Queue)
 			}
-			return w.began <= by && slices.ContainsFunc(w.versions, func(v *version) bool { return v.number > number })
+			return w.began <= by && slices.ContainsFunc(s.numbersOf(w), func(v *version) bool { return v.number > number })
 		})
+}
+
+// numbersOf adds to a deletion's versions those that no answer ties to any. It has no body to be known by when it is signed again.
+func (s *story) numbersOf(w *write) []*version {
+	all := slices.Clone(w.versions)
+	for _, v := range s.versions {
+		if w.deletes() && v.deleted && v.write == nil {
+			all = append(all, v)
+		}
+	}
+	return all
 }
 
 // checkRepairs: a survivor has a second holder before it has had 60 s to make one.
