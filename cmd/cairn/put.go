@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -97,7 +98,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	stop()
 	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made
 		return s.failedOn(written.Owner, written.Name, &client.Error{
-			Kind: schema.KeyReused, Reason: schema.ReasonOtherLabels,
+			Kind: schema.KeyReused, Reason: schema.ReasonOtherLabels, Status: http.StatusUnprocessableEntity,
 			Detail: "The write with this key stands as it first came, with another " + other + ". To change that, write it with a new key.",
 		})
 	}
