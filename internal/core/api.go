@@ -24,6 +24,7 @@ type Frame struct {
 // Output is what a step asks of the driver. Its slices are reused by the next step.
 type Output struct {
 	Frames   []Frame
+	Packets  []Packet // for links over IP
 	Reads    []ReadResult
 	Writes   []WriteResult
 	Holdings []Holding
@@ -162,6 +163,9 @@ type Status struct {
 	Place                    item.Place
 	Group                    []string
 	Neighbours               []Neighbour
+	Uplinks                  []UplinkStatus
+	Base                     bool // it fetches everything over its links
+	BaseLacks                int  // versions, so far
 	Level, Behind            bool
 	Items, Copies, Backups   int
 	BitsPerSecond            int // the channel's rate, as measured or else as configured

@@ -42,7 +42,7 @@ func (n transferHost) FixedBytes() int64 { return n.cache.FixedBytes() }
 
 func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 	key := s.Key()
-	if n.exchange.Collecting(transfer.Ref{Key: key, Version: s.Version}) {
+	if ref := (transfer.Ref{Key: key, Version: s.Version}); n.exchange.Collecting(ref) || n.uplinks.Collecting(ref) {
 		n.exchange.Abandon(key)
 		n.keeper.Collected(now, s)
 		n.carryOut()
@@ -114,6 +114,7 @@ func (n *Node) learned(now time.Duration, i store.Index) {
 	n.noteVersion(i)
 	delete(n.doubted, i) // that was of the version before
 	n.output.News = true
+	n.uplinks.Learned(now, i, n.urgent(i))
 	n.exchange.Learned(now, i)
 	n.inventory.Superseded(i)
 	n.keeper.Learned(now, i)
@@ -137,7 +138,8 @@ func (n *Node) pursue(i store.Index, wanted bool) {
 func (n *Node) keepWithinBudget() {
 	if budget := n.config.BudgetBytes; n.usedBytes() > budget {
 		n.transfers.Shed(n.now)
-		n.cache.MakeRoom(int64(n.transfers.ScratchUsed())-(budget-n.view.BudgetBytes), -1)
+		n.cache.MakeRoom(n.usedBytes()-n.store.UsedBytes()-(budget-n.view.BudgetBytes), -1)
 		n.transfers.Confine(int(max(budget-n.store.UsedBytes(), 0)))
+		n.uplinks.Confine(int(budget-n.store.UsedBytes()) - n.transfers.ScratchUsed())
 	}
 }

@@ -29,7 +29,7 @@ func (n *Node) listed(i store.Index) Listed {
 	return l
 }
 
-func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() }
+func (n *Node) behind() bool { return !n.news.Level() || n.news.Behind() || n.uplinks.Behind() }
 
 // selects reports whether a canonical selection picks an item.
 func (n *Node) selects(s Selection, i store.Index) bool {
@@ -104,4 +104,6 @@ func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 	return n.usedBytes(), copies
 }
 
-func (n *Node) usedBytes() int64 { return n.store.UsedBytes() + int64(n.transfers.ScratchUsed()) }
+func (n *Node) usedBytes() int64 {
+	return n.store.UsedBytes() + int64(n.transfers.ScratchUsed()+n.uplinks.PartialBytes())
+}

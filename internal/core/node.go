@@ -51,6 +51,7 @@ type Config struct {
 	BitsPerSecond int
 	Policy        string
 	Plain         bool   // only the asker keeps a transfer, and nobody yields
+	NoRadio       bool   // it has only links over IP
 	ClockStops    bool   // the wall clock may not run while the device is off
 	InMemory      bool   // the disk goes with the power, so the device takes no backups
 	Boot          string // names the machine's present boot, or is empty
@@ -89,6 +90,7 @@ type Node struct {
 	remounts             int                           // of the disk, as of the last tick
 
 	radio       radio
+	uplinks     uplinks
 	beacons     beacons
 	reads       reads
 	freedForLog int64 // bytes, since a full disk first refused it
@@ -165,13 +167,14 @@ func (n *Node) assemble() error {
 	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.MaxWholeBytes)), 0)
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
-		BitsPerSecond: c.BitsPerSecond, Proven: n.presence.Proven, Telling: n.telling,
+		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling,
 	}, n.now)
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{
 		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
 	}, n.now)
+	n.assembleUplinks()
 	n.beacons.due = n.now + n.within(firstBeaconInterval)
 	n.reads = reads{waiting: map[item.Key][]*waiter{}, due: wire.Never}
 	return nil
@@ -219,7 +222,7 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
-	wake := min(n.revocations.Step(now), n.stepRadio(), n.stepReads(), n.tickDue)
+	wake := min(n.revocations.Step(now), n.stepRadio(), n.stepReads(), n.stepUplinks(), n.tickDue)
 	n.keepWithinBudget()
 	n.followChanges(n.holdings.touched)
 	n.reportHoldings()
@@ -229,8 +232,9 @@ func (n *Node) Step(clock Clock) *Output {
 	n.output.Wake = max(wake, now+time.Millisecond) - n.offset
 	last := n.delivered
 	clear(last.Frames)
+	clear(last.Packets)
 	clear(last.Reads)
-	n.delivered, n.output = n.output, Output{Frames: last.Frames[:0], Reads: last.Reads[:0], Writes: last.Writes[:0], Holdings: last.Holdings[:0]}
+	n.delivered, n.output = n.output, Output{Frames: last.Frames[:0], Packets: last.Packets[:0], Reads: last.Reads[:0], Writes: last.Writes[:0], Holdings: last.Holdings[:0]}
 	return &n.delivered
 }
 
@@ -258,6 +262,7 @@ func (n *Node) tick() {
 	n.news.Tick(now)
 	n.hearOutHolders()
 	n.followDoubt()
+	n.tickUplinks()
 	n.cache.MakeRoom(0, -1) // the budget may be smaller than at the last start
 	if n.news.Level() {
 		n.reviewDuties()

@@ -122,7 +122,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		n.noteRead(i)
 	}
 	if !n.mayAnswer(w, i, known) {
-		if w.due = min(now+levelPoll, w.deadline); now >= w.deadline || n.news.Unvouched(now) {
+		if w.due = min(now+levelPoll, w.deadline); now >= w.deadline || n.news.Unvouched(now) && !n.uplinks.Working() {
 			n.refuse(w, CatchingUp)
 		}
 		return
@@ -130,11 +130,12 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 	if known && n.serve(w, i, passing, false) {
 		return
 	}
-	hopeful := now < w.deadline && now < n.radio.heardAt+aloneAfter
+	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
 	if hopeful && known {
 		if e := n.store.Entry(i); w.awaited != e.Version && e.Version >= w.Min && !e.Deleted {
 			w.awaited, w.askedAt = e.Version, now
 			n.exchange.Await(now, i, w.deadline)
+			n.uplinks.Stir()
 		}
 	}
 	if known && w.OlderOK && n.serve(w, i, nil, true) {
@@ -155,7 +156,7 @@ func (n *Node) hopeUntil(w *waiter, i store.Index, known bool) time.Duration {
 	if !known && w.Min == 0 {
 		return min(w.deadline, w.deadline-w.Wait+newsWait)
 	}
-	if !known || n.store.Entry(i).Version < w.Min {
+	if !known || n.store.Entry(i).Version < w.Min || n.uplinks.Expects(i) {
 		return w.deadline
 	}
 	until := w.deadline - time.Duration(n.exchange.Missing(i))*n.air.FrameTime()*3/4
@@ -176,7 +177,7 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 	switch outlook := n.exchange.Outlook(n.now, i); {
 	case n.store.Entry(i).Version < w.Min:
 		return OnlyOlder
-	case outlook == exchange.Arriving || (outlook == exchange.Queued || n.exchange.InReach(i)) && !n.holderHasGone(w, i):
+	case outlook == exchange.Arriving || n.uplinks.Arriving(i) || (outlook == exchange.Queued || n.exchange.InReach(i)) && !n.holderHasGone(w, i):
 		return ChannelBusy
 	case held:
 		return OnlyOlder

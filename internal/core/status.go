@@ -43,6 +43,8 @@ func (n *Node) Status(clock Clock) Status {
 		s.Risks = append(s.Risks, "Another running device has this one's name, so neither saves anything. Switch one of them off.")
 	}
 	s.Risks = append(s.Risks, n.newsRisks()...)
+	s.Uplinks = n.uplinks.Statuses(now)
+	s.Base, s.BaseLacks = n.uplinks.Base()
 	for _, id := range n.view.Members {
 		s.Group = append(s.Group, n.nameOf(id))
 	}

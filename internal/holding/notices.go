@@ -237,16 +237,20 @@ func (n *notices) step() {
 		return
 	}
 	if n.agreeing < 2 {
-		w := Message(opSummary, Anyone, 0)
-		for _, s := range n.shares {
-			w.Uint(uint64(s.sum))
-		}
-		n.broadcast(w)
+		n.broadcast(n.summary())
 	}
 	n.summaryEvery, n.agreeing = min(2*n.summaryEvery, latestSummary), 0
 	if n.summaryAt = n.After(n.summaryEvery); len(n.States) == 0 {
 		n.summaryAt = wire.Never
 	}
+}
+
+func (n *notices) summary() []byte {
+	w := Message(opSummary, Anyone, 0)
+	for _, s := range n.shares {
+		w.Uint(uint64(s.sum))
+	}
+	return w
 }
 
 // hearSummary sends the shares that differ, even if they are empty here: that makes the other send its own.

@@ -70,6 +70,8 @@ type Placer struct {
 	short             map[item.DeviceID]time.Duration // those that take no thirds
 	burdens           *burdens
 	beat, patientBeat wire.Beat
+	// Far, if set, reports whether a device is reached by a link over IP.
+	Far func(item.DeviceID) bool
 }
 
 // Placement asks a peer for room, offers a version once the peer accepts, and ends when any peer has stored it.
@@ -84,6 +86,7 @@ type Placement struct {
 	suits     func(Peer) bool             // nil if any peer will do
 	Stored    func(item.DeviceID, uint32) // is told the peer and its disk
 	ifHeard   bool                        // it is only for a peer that has the body, or most of its pieces
+	far       item.DeviceID               // a far end that is to pass a displaced body on to its owner, or 0
 	need      aim.Need                    // of a saved version, at the last review
 
 	token  uint64
@@ -270,7 +273,11 @@ func (pl *Placer) request(p *Placement) []byte {
 }
 
 func (pl *Placer) engageNext(p *Placement) bool {
-	id, found := pl.choose(p, pl.Host.Peers())
+	peers := pl.Host.Peers()
+	if p.far != 0 {
+		peers = []Peer{{ID: p.far, Quality: 1}}
+	}
+	id, found := pl.choose(p, peers)
 	if p.Awaited && pl.Host.Alone() {
 		found = false // links outlast a silence, and asking each in turn would take seconds
 	}

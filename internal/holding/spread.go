@@ -287,8 +287,12 @@ func (s *spread) redirect(peers []Peer) {
 
 // placeOn makes one neighbour a body's partner.
 func (s *spread) placeOn(id item.DeviceID, b store.Body) {
+	p := &Placement{Motive: forSafety, suits: func(peer Peer) bool { return peer.ID == id }}
+	if !s.shelf.current(b) && s.placer.Far != nil && s.placer.Far(id) {
+		p.far = id
+	}
 	if len(s.underWay) < maxRepairsAtOnce+claimsPerMessage {
-		s.start(b, &Placement{Motive: forSafety, suits: func(peer Peer) bool { return peer.ID == id }})
+		s.start(b, p)
 	}
 }
 

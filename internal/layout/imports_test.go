@@ -8,7 +8,7 @@ import (
 
 var (
 	// protocol is what only core may drive.
-	protocol = internal("news presence air transfer exchange cache inventory revoke")
+	protocol = internal("news presence air transfer exchange cache inventory revoke uplink")
 	// logic is the node's state machine. It runs unchanged in a process and in the simulator.
 	logic = slices.Concat(protocol, internal("core custody writing holding holding/aim holding/life history order plan link group demand policy store wire item erasure delta"))
 	// ports are how the logic reaches keys and files that its driver has opened, and the coders that a process shares.

@@ -58,13 +58,20 @@ func (n *News) sampleAge(now time.Duration) {
 	}
 }
 
-// surveyAges announces three items of each guess. A neighbour that came later than
-// its start has measured the youngest, one that left earlier the oldest, and any other some between.
+// surveyAges announces some guessed ages, for a neighbour that has fewer.
 func (n *News) surveyAges(now time.Duration) {
 	if n.ages.count == 0 || now < n.ages.surveyAt || !n.start.level {
 		return
 	}
 	n.ages.surveyAt = now + surveyEvery
+	for _, i := range n.GuessedAges() {
+		n.volunteer(now, i, now)
+	}
+}
+
+// GuessedAges returns three items of each guess, of which there must be one. A device that came later than
+// its start has measured the youngest, one that left earlier the oldest, and any other some between.
+func (n *News) GuessedAges() (chosen []store.Index) {
 	type sample struct {
 		youngest, oldest, drawn store.Index
 		among                   int
@@ -91,10 +98,9 @@ func (n *News) surveyAges(now time.Duration) {
 		}
 	}
 	for _, s := range samples {
-		for _, i := range []store.Index{s.youngest, s.oldest, s.drawn} {
-			n.volunteer(now, i, now)
-		}
+		chosen = append(chosen, s.youngest, s.oldest, s.drawn)
 	}
+	return chosen
 }
 
 // disagreement is how much later a notice dates a version than the catalog does, or 0 if hops and drift explain that.

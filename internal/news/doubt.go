@@ -109,6 +109,7 @@ func (n *News) judge(now time.Duration) {
 		}
 	}
 	n.weighHearsays(now, v)
+	n.weighFarEnds(now, v)
 	if n.doubted = n.doubtedNow(now); n.doubted != 0 {
 		v.behindFor = max(v.behindFor, doubtAfter)
 	}

@@ -68,13 +68,18 @@ func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index,
 	if !v.old(now) {
 		return
 	}
-	a, t := arrival{now, now}, &n.lateness
+	since := now
 	if g := n.gaps.byPeer[from]; v.waited > 0 {
-		a.since = max(now-v.waited, n.metAt(now, from))
+		since = max(now-v.waited, n.metAt(now, from))
 	} else if g != nil && g.credible {
-		a.since = g.from
+		since = g.from
 	}
-	a.since = max(a.since, v.SavedAt)
+	n.arrived(now, from, i, max(since, v.SavedAt), backlog)
+}
+
+// arrived notes a version that has been in the island since a time. It is from device 0 if it came by a link.
+func (n *News) arrived(now time.Duration, from item.DeviceID, i store.Index, since time.Duration, backlog bool) {
+	a, t := arrival{now, since}, &n.lateness
 	t.arrivals[i] = a
 	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
 		t.last, t.index = a, i

@@ -83,10 +83,7 @@ func (n *News) stepStart(now time.Duration) {
 	}
 	n.compare.pause = 0
 	if s.matched > s.target && now >= s.gatherUntil && !n.awaitsOthers(now) {
-		s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
-		for _, c := range n.gaps.list {
-			c.since = now // so that they are asked about in turn, and not all as overdue
-		}
+		n.becomeLevel(now)
 		return
 	}
 	if now < s.helloDue {
@@ -105,6 +102,14 @@ func (n *News) stepStart(now time.Duration) {
 	w.Fixed(uint64(s.token), 4)
 	n.order.write(w, n.digestBytes(now))
 	n.Out.Add(wire.Hello, *w)
+}
+
+func (n *News) becomeLevel(now time.Duration) {
+	s := &n.start
+	s.level, s.helloDue, s.echoers, n.order.copied = true, wire.Never, nil, false
+	for _, c := range n.gaps.list {
+		c.since = now // so that they are asked about in turn, and not all as overdue
+	}
 }
 
 // awaitsOthers reports whether a neighbour may still have news that the fullest lacks, as where two islands are just meeting.

@@ -42,6 +42,8 @@ type Config struct {
 	Out      *wire.Outbox
 	// BitsPerSecond is the channel's rate.
 	BitsPerSecond int
+	// NoRadio says that the device has only links over IP.
+	NoRadio bool
 	// Proven reports whether a neighbour is known not to be a recording.
 	Proven func(item.DeviceID) bool
 	// Learned is called after the catalog's version of an item has risen.
@@ -72,6 +74,7 @@ type News struct {
 	count     uint64         // of all changes since the start
 	bases     map[int]*basis // by their words
 	gaps      gaps
+	farEnds   []*FarEnd
 	alarm     alarm
 	lateness  lateness
 	calls     calls

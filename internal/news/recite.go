@@ -39,7 +39,7 @@ func (n *News) lagging() bool { return n.late() || n.order.copied }
 // recite is called once a second.
 func (n *News) recite(now time.Duration) {
 	r := &n.recital
-	if len(n.Links.Neighbours()) == 0 && now > n.start.at+deafAfter {
+	if len(n.Links.Neighbours()) == 0 && now > n.start.at+deafAfter && !n.NoRadio {
 		n.reciteAlone(now)
 	} else if !n.lagging() {
 		r.left, r.saved = nil, slices.DeleteFunc(r.saved, func(s savedHere) bool { return now > s.at+maxClaim })

@@ -55,6 +55,7 @@ type Table struct {
 	byID    map[item.DeviceID]*device
 	list    []*device
 	ledgers map[item.DeviceID]*ledger // of each owner in the catalog
+	afar    map[item.DeviceID]farWord
 	beacons int
 	twin    twin
 	proofs  proofs

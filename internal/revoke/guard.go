@@ -63,7 +63,7 @@ func New(c Config, now time.Duration) *Guard {
 			g.use(takenAt, r)
 		}
 	}
-	if g.forgot() {
+	if g.Forgot() {
 		g.Cipher.Rekey(g.secret())
 	} else if g.held.Bytes != nil {
 		_ = g.save() // whichever of the two was lost; the next start tries again
@@ -72,8 +72,8 @@ func New(c Config, now time.Duration) *Guard {
 	return g
 }
 
-// forgot reports whether the device has lost a list that it once had. Not knowing whom to shut out, it shuts out everybody.
-func (g *Guard) forgot() bool { return g.held.Keys() < g.witnessed }
+// Forgot reports whether the device has lost a list that it once had. Not knowing whom to shut out, it shuts out everybody.
+func (g *Guard) Forgot() bool { return g.held.Keys() < g.witnessed }
 
 // Take adopts a checked revocation, if it revokes more than was known.
 func (g *Guard) Take(now time.Duration, r identity.Revocation) error {
@@ -95,7 +95,7 @@ func (g *Guard) save() error {
 	w.Int(int64(g.takenAt))
 	w.Raw(g.held.RadioKey[:])
 	w.Raw(g.held.Bytes)
-	if !g.forgot() && !bytes.Equal(w, g.Store.Witness().Text) {
+	if !g.Forgot() && !bytes.Equal(w, g.Store.Witness().Text) {
 		g.Store.SetWitness(store.Witness{Keys: g.held.Keys(), Text: w})
 	}
 	err := g.Store.SetNote(note, w)
@@ -118,7 +118,7 @@ func (g *Guard) use(takenAt time.Duration, r identity.Revocation) {
 	for _, revoked := range r.Revoked {
 		g.ids = append(g.ids, item.IDOf(revoked.Device))
 	}
-	if !g.forgot() {
+	if !g.Forgot() {
 		g.Cipher.Rekey(r.RadioKey)
 	}
 }
@@ -142,6 +142,9 @@ func (g *Guard) secret() (secret [32]byte) {
 // List returns the devices that are known to be revoked.
 func (g *Guard) List() identity.List { return g.held.List }
 
+// Held returns that list with its radio key, which is only for a device that it does not revoke.
+func (g *Guard) Held() identity.Revocation { return g.held }
+
 // RevokedAt returns a time up to which a device's disk counts as lost, or wire.LongAgo.
 func (g *Guard) RevokedAt(id item.DeviceID) time.Duration {
 	if slices.Contains(g.ids, id) {
@@ -155,7 +158,7 @@ func (g *Guard) Risks(now time.Duration) (risks []string) {
 	if g.shutOut {
 		return []string{"This device has been revoked, so it no longer hears or reaches any other, and saves nothing. Export what it holds and take it to base."}
 	}
-	if g.forgot() {
+	if g.Forgot() {
 		risks = append(risks, "The disk has lost the list of revoked devices, so this device shares nothing until a neighbour that has it is in reach, or the revocation file is imported again.")
 	}
 	if g.Store.Unwitnessed() {

@@ -50,7 +50,7 @@ func (u usage) overruns() (found findings) {
 		for second := range seconds {
 			change := u.changes[int(device)*seconds+second].Load()
 			used += change
-			if budget := u.t.BudgetBytes; used <= budget {
+			if budget := u.t.Budget(device); used <= budget {
 				over = false
 			} else if !over && second > 0 && change > 0 {
 				over = true

@@ -37,7 +37,7 @@ func dueAt(t *timeline.Timeline, survivor int32, lost timeline.Span, p timeline.
 		sound := func(device int32) bool { return !t.Device[device].BadDisk.Touch(at, at+999) }
 		inReach := false
 		for other := int32(0); int(other) < t.Devices && !inReach; other++ {
-			inReach = links.Good(survivor, other) && (takes == nil || sound(other) && takes(other))
+			inReach = links.MayBackUp(survivor, other) && (takes == nil || sound(other) && takes(other))
 		}
 		// A device that runs under another's name says nothing of its own disk.
 		named := t.Device[loser].Session(at).Identity == name
@@ -129,7 +129,7 @@ func (c *Checker) judgeRepairs(broken, excused *findings) {
 		room := map[int32]bool{}
 		takes := func(device int32) bool {
 			if _, known := room[device]; !known {
-				room[device] = device == r.ownersDevice && c.t.Device[device].Session(r.To).Identity == device || c.pinnedBy(device, r.To)+r.bytes <= c.t.BudgetBytes
+				room[device] = device == r.ownersDevice && c.t.Device[device].Session(r.To).Identity == device || c.pinnedBy(device, r.To)+r.bytes <= c.t.Budget(device)
 			}
 			return room[device]
 		}

@@ -95,7 +95,7 @@ type room struct {
 func (r *room) elsewhere(v placed) (free []int64) {
 	for device := range int32(r.t.Devices) {
 		if !slices.Contains(v.holders, device) && r.t.RunsAtEnd(device) {
-			free = append(free, r.t.BudgetBytes-r.bound[device])
+			free = append(free, r.t.Budget(device)-r.bound[device])
 			if device == v.owner {
 				free = append(free, v.bytes) // its own items are outside its budget
 			}
@@ -106,7 +106,7 @@ func (r *room) elsewhere(v placed) (free []int64) {
 
 // forRead returns what a reader's budget had left beside the backups that no other device could take over.
 func (r *room) forRead(read missedRead) int64 {
-	left := r.t.BudgetBytes
+	left := r.t.Budget(read.Device)
 	for _, b := range r.needed {
 		takes := func(free int64) bool { return free >= b.bytes }
 		if b.device == read.Device && b.since <= read.sent && !slices.ContainsFunc(r.elsewhere(b.placed), takes) {
@@ -139,7 +139,7 @@ func (c *Checker) judgeRoom(broken, excused *findings) {
 			decide(v.Finding, len(v.holders) == 1 && len(free) > 0 && slices.Max(free) < v.bytes, ", and no other's budget has room for it")
 		}
 		for _, read := range j.missed {
-			if aside := c.setAside(read.Device); aside > c.t.BudgetBytes/2 && r.forRead(read)-aside < read.bytes {
+			if aside := c.setAside(read.Device); aside > c.t.Budget(read.Device)/2 && r.forRead(read)-aside < read.bytes {
 				read.Detail += ", and bodies that are set aside take over half of its budget and leave no room for it"
 			}
 			decide(read.Finding, r.forRead(read) < read.bytes, ", and backups that fit nowhere else leave no room for it")

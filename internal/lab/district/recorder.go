@@ -46,6 +46,17 @@ func (d *District) NewRecorder(dir, policy string, plain, live bool) (*Recorder,
 		}
 		setup.Items = append(setup.Items, record.Item{Owner: int32(it.Owner), Bytes: int32(it.Bytes)})
 	}
+	for _, l := range d.Links {
+		setup.Uplinks = append(setup.Uplinks, record.Uplink{A: int32(l.A), B: int32(l.B)})
+	}
+	for _, special := range d.Specials {
+		if setup.Budgets == nil {
+			setup.Budgets = map[int32]int64{}
+		}
+		if setup.Budgets[int32(special.Device)] = special.CopyBudgetBytes; special.NoRadio {
+			setup.NoRadio = append(setup.NoRadio, int32(special.Device))
+		}
+	}
 	var err error
 	if dir != "" {
 		if setup.ScenarioHash, err = d.Hash(); err != nil {

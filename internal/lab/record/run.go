@@ -1,6 +1,9 @@
 package record
 
-import "iter"
+import (
+	"cmp"
+	"iter"
+)
 
 // Item is what the checker needs to know of an item. Its index is its number.
 type Item struct {
@@ -10,25 +13,43 @@ type Item struct {
 
 // Setup is what is known before a run.
 type Setup struct {
-	Scenario     string  `json:"scenario"`
-	ScenarioHash string  `json:"scenario_hash"`
-	Seed         int64   `json:"seed"`
-	Policy       string  `json:"policy"`
-	Plain        bool    `json:"plain"`
-	Build        string  `json:"build"` // NewWriter fills it in
-	Live         bool    `json:"live"`  // real processes, whose reports reach the lab a little late
-	Devices      int     `json:"devices"`
-	MeasureFrom  Ms      `json:"measure_from_ms"`
-	ReadDeadline Ms      `json:"read_deadline_ms"`
-	RangeM       float64 `json:"range_m"`
-	BudgetBytes  int64   `json:"copy_budget_bytes"`
-	Packs        float64 `json:"packs,omitzero"`         // no body shrinks more times than this; 0 is 1
-	UrgentItems  []int32 `json:"urgent_items,omitempty"` // in order
-	Items        []Item  `json:"-"`
+	Scenario     string          `json:"scenario"`
+	ScenarioHash string          `json:"scenario_hash"`
+	Seed         int64           `json:"seed"`
+	Policy       string          `json:"policy"`
+	Plain        bool            `json:"plain"`
+	Build        string          `json:"build"` // NewWriter fills it in
+	Live         bool            `json:"live"`  // real processes, whose reports reach the lab a little late
+	Devices      int             `json:"devices"`
+	MeasureFrom  Ms              `json:"measure_from_ms"`
+	ReadDeadline Ms              `json:"read_deadline_ms"`
+	RangeM       float64         `json:"range_m"`
+	BudgetBytes  int64           `json:"copy_budget_bytes"`
+	Packs        float64         `json:"packs,omitzero"`               // no body shrinks more times than this; 0 is 1
+	Budgets      map[int32]int64 `json:"other_copy_budgets,omitempty"` // of the devices that differ
+	NoRadio      []int32         `json:"no_radio,omitempty"`
+	Uplinks      []Uplink        `json:"links,omitempty"`
+	UrgentItems  []int32         `json:"urgent_items,omitempty"` // in order
+	Items        []Item          `json:"-"`
 }
 
 // StoredBytes returns the least that an item's body takes on a disk and on the air.
 func (s *Setup) StoredBytes(it Item) int64 { return int64(float64(it.Bytes) / max(s.Packs, 1)) }
+
+// Budget returns a device's copy budget.
+func (s *Setup) Budget(device int32) int64 { return cmp.Or(s.Budgets[device], s.BudgetBytes) }
+
+// The faults that stop a device's links over IP, and end that.
+const (
+	Unlink = "unlink"
+	Relink = "relink"
+)
+
+// Uplink is a link over IP between two devices.
+type Uplink struct {
+	A int32 `json:"a"`
+	B int32 `json:"b"`
+}
 
 // Ending is what is known only after a run.
 type Ending struct {

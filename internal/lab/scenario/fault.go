@@ -22,6 +22,8 @@ const (
 	Unmute   FaultKind = "unmute"
 	Deafen   FaultKind = "deafen" // the radio sends but does not hear
 	Undeafen FaultKind = "undeafen"
+	Unlink   FaultKind = "unlink" // the device's links over IP carry nothing
+	Relink   FaultKind = "relink"
 	Wipe     FaultKind = "wipe"
 	Snapshot FaultKind = "snapshot"
 	Rollback FaultKind = "rollback"
@@ -47,11 +49,14 @@ const (
 
 var (
 	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew}
-	faultKinds   = append(processKinds, Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
+	linkKinds    = []FaultKind{Unlink, Relink}
+	faultKinds   = append(slices.Concat(processKinds, linkKinds), Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
 )
 
 // SimOnly reports whether the fault cannot be played on real processes.
-func (k FaultKind) SimOnly() bool { return !slices.Contains(processKinds, k) }
+func (k FaultKind) SimOnly() bool {
+	return !slices.Contains(processKinds, k) && !slices.Contains(linkKinds, k)
+}
 
 // argLimit returns the number that the kind's Arg stays below, or 0 if it has none.
 func (k FaultKind) argLimit(devices int) int {
@@ -78,7 +83,7 @@ type Fault struct {
 var errNoEffect = errors.New("it would change nothing")
 
 // deviceState is what the faults so far have done to a device.
-type deviceState struct{ stopped, crashing, paused, muted, deaf, snapshotted bool }
+type deviceState struct{ stopped, crashing, paused, muted, deaf, unlinked, snapshotted bool }
 
 // apply follows one fault, or says why it makes no sense now.
 func (d *deviceState) apply(kind FaultKind) error {
@@ -106,6 +111,8 @@ func (d *deviceState) apply(kind FaultKind) error {
 		d.muted = kind == Mute
 	case Deafen, Undeafen:
 		d.deaf = kind == Deafen
+	case Unlink, Relink:
+		d.unlinked = kind == Unlink
 	default:
 		return nil
 	}

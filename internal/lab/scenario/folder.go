@@ -27,13 +27,13 @@ const (
 )
 
 // optionalTable matches what a person may have meant for a table that a scenario can do without.
-var optionalTable = regexp.MustCompile(`(?i)^(fault|forecast)s?(\.(csv|tsv|txt|xlsx?|gz))*$`)
+var optionalTable = regexp.MustCompile(`(?i)^(fault|forecast|link|device)s?(\.(csv|tsv|txt|xlsx?|gz))*$`)
 
 func refuseMisnamed(dir string) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if name := strings.TrimSuffix(entry.Name(), ".gz"); optionalTable.MatchString(name) && name != faultsFile && name != forecastsFile && !entry.IsDir() {
-			return fmt.Errorf("%s would be ignored: the lab reads only %s and %s", filepath.Join(dir, entry.Name()), faultsFile, forecastsFile)
+		if name := strings.TrimSuffix(entry.Name(), ".gz"); optionalTable.MatchString(name) && !slices.Contains(optionalFiles, name) && !entry.IsDir() {
+			return fmt.Errorf("%s would be ignored: the lab reads only %s", filepath.Join(dir, entry.Name()), strings.Join(optionalFiles, ", "))
 		}
 	}
 	return err
@@ -68,6 +68,12 @@ func loadFolder(dir string, progress io.Writer) (*Scenario, error) {
 		return nil, err
 	}
 	if err := readTable(dir, forecastsFile, progress, s.readForecasts); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := readTable(dir, linksFile, progress, s.readLinks); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := readTable(dir, devicesFile, progress, s.readDevices); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	pass := func(progress io.Writer, yield func(Op) bool) error {

@@ -19,7 +19,9 @@ type Scenario struct {
 	Items     []Item
 	Faults    []Fault    // in time order
 	Forecasts []Forecast // in time order
-	Source    OpSource   // nil for none; read it through Ops
+	Links     []Link
+	Specials  []Special // the devices that differ from the Settings
+	Source    OpSource  // nil for none; read it through Ops
 
 	idealMiss func(Settings) float64 // nil unless the true demand is known and steady
 }

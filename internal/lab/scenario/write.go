@@ -23,9 +23,13 @@ const (
 	opsFile       = "ops.csv"
 	faultsFile    = "faults.csv"
 	forecastsFile = "forecasts.csv"
+	linksFile     = "links.csv"
+	devicesFile   = "devices.csv"
 )
 
 var (
+	optionalFiles = []string{faultsFile, forecastsFile, linksFile, devicesFile}
+
 	itemColumns  = []string{"item", "owner", "name", "bytes", "x", "y", "exists", "urgent"}
 	opColumns    = []string{"ms", "op", "client", "device", "item", "changed"}
 	faultColumns = []string{"ms", "fault", "device", "arg"}
@@ -33,7 +37,7 @@ var (
 
 // CheckVacant returns an error if dir holds any file of a scenario, which may have been edited by hand.
 func CheckVacant(dir string) error {
-	for _, name := range []string{settingsFile, movementFile, itemsFile, opsFile, faultsFile, forecastsFile} {
+	for _, name := range append([]string{settingsFile, movementFile, itemsFile, opsFile}, optionalFiles...) {
 		for _, path := range []string{filepath.Join(dir, name), filepath.Join(dir, name+".gz")} {
 			if _, err := os.Stat(path); err == nil {
 				return fmt.Errorf("%s is already there; remove it or choose another folder", path)
@@ -58,6 +62,12 @@ func (s *Scenario) Write(dir string) error {
 	}
 	if len(s.Forecasts) > 0 {
 		files = append(files, file{forecastsFile, s.writeForecasts})
+	}
+	if len(s.Links) > 0 {
+		files = append(files, file{linksFile, s.writeLinks})
+	}
+	if len(s.Specials) > 0 {
+		files = append(files, file{devicesFile, s.writeDevices})
 	}
 	// The settings come last, so that a folder that was cut short does not load.
 	for _, f := range append(files, file{settingsFile, s.writeSettings}) {

@@ -19,34 +19,37 @@ const maxStepsPerTick = 4
 // device is one node with its driver. During a tick's parallel part it reads
 // the air and touches nothing but its own fields.
 type device struct {
-	sim      *Sim
-	index    int
-	node     *core.Node // nil while stopped
-	paused   bool
-	wake     time.Duration
-	skew     time.Duration
-	left     int // frames that the node has not been told of
-	heard    []medium.Delivery
-	ears     ears
-	unsent   []*Call
-	waiting  []*Call
-	hungUp   []hangUp // that the node has yet to notice
-	refusals []refusal
-	queue    queue
-	ended    []*Call     // for collect
-	output   core.Output // for collect
-	failure  error       // for collect: errPowerLoss, or a panic
-	identity *identity.Identity
-	disk     *fake.Disk
-	card     card
-	starts   int
-	doomed   bool  // its power is set to fail
-	refusal  error // of its last start
+	sim        *Sim
+	index      int
+	node       *core.Node // nil while stopped
+	paused     bool
+	wake       time.Duration
+	skew       time.Duration
+	left       int // frames that the node has not been told of
+	heard      []medium.Delivery
+	ears       ears
+	linkEvents []linkEvent
+	unlinked   bool
+	noRadio    bool
+	unsent     []*Call
+	waiting    []*Call
+	hungUp     []hangUp // that the node has yet to notice
+	refusals   []refusal
+	queue      queue
+	ended      []*Call     // for collect
+	output     core.Output // for collect
+	failure    error       // for collect: errPowerLoss, or a panic
+	identity   *identity.Identity
+	disk       *fake.Disk
+	card       card
+	starts     int
+	doomed     bool  // its power is set to fail
+	refusal    error // of its last start
 }
 
 func newDevice(s *Sim, index int, pool *fake.Pool) *device {
 	random := rand.New(rand.NewPCG(s.Draw("ears", index, 0), 0))
-	return &device{sim: s, index: index, identity: s.Identities[index], disk: pool.NewDisk(s.Draw("tears", index, 0)), card: card{syncTime: s.SyncTime()},
+	return &device{sim: s, index: index, noRadio: s.Device(index).NoRadio, identity: s.Identities[index], disk: pool.NewDisk(s.Draw("tears", index, 0)), card: card{syncTime: s.SyncTime()},
 		ears: ears{random: random}, queue: queue{folder: pool.NewDisk(s.Draw("tears", index, 1)), calls: map[string]*Call{}}}
 }
 
@@ -62,7 +65,7 @@ func (d *device) start() error {
 	clock := d.clock(s.Now())
 	node, err := core.Start(core.Config{
 		Identity: d.identity, Disk: d.disk, Seed: s.Secret("node", d.index, d.starts),
-		BudgetBytes: s.CopyBudgetBytes, BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
+		BudgetBytes: s.Device(d.index).CopyBudgetBytes, NoRadio: d.noRadio, BitsPerSecond: s.Radio.BitsPerS, Policy: s.options.Policy, Plain: s.options.Plain,
 	}, clock)
 	if err != nil {
 		return err
@@ -93,7 +96,9 @@ func (d *device) tick() {
 	defer d.catch()
 	air := d.sim.air
 	now := air.Now()
-	d.listen(now)
+	if !d.noRadio {
+		d.listen(now)
+	}
 	d.left += air.Left(d.index)
 	fixDue := air.FixDue(d.index)
 	if fixDue || d.impatient() { // once a second will do for the others
@@ -102,7 +107,7 @@ func (d *device) tick() {
 	if d.paused {
 		return
 	}
-	due := d.card.work != nil && d.workDisk(now) || len(d.unsent)+len(d.hungUp)+len(d.refusals) > 0 || len(d.heard) > 0 || d.left > 0 || d.wake <= now
+	due := d.card.work != nil && d.workDisk(now) || len(d.unsent)+len(d.hungUp)+len(d.refusals) > 0 || len(d.heard)+len(d.linkEvents) > 0 || d.left > 0 || d.wake <= now
 	if !due && !fixDue {
 		return
 	}
@@ -124,6 +129,7 @@ func (d *device) step(clock core.Clock) {
 	for _, frame := range d.heard {
 		d.node.Hear(clock, frame.Bytes)
 	}
+	d.tellLinks(clock)
 	if d.left > 0 {
 		d.node.Left(d.left)
 		d.left = 0
@@ -144,7 +150,8 @@ func (d *device) take(out *core.Output) {
 	for i := range out.Writes {
 		d.writeAnswered(&out.Writes[i])
 	}
-	if len(out.Frames)+len(out.Holdings)+out.Regroups > 0 {
+	if len(out.Frames)+len(out.Packets)+len(out.Holdings)+out.Regroups > 0 {
+		d.output.Packets = append(d.output.Packets, out.Packets...)
 		d.output.Frames, d.output.Holdings = append(d.output.Frames, out.Frames...), append(d.output.Holdings, out.Holdings...)
 		d.output.Regroups += out.Regroups
 		d.sim.reported[d.index] = true

@@ -35,6 +35,9 @@ func (s *Sim) Inject(f scenario.Fault) {
 	case scenario.Deafen, scenario.Undeafen:
 		s.air.Deafen(d.index, f.Kind == scenario.Deafen)
 		s.played(d, string(f.Kind), 0)
+	case scenario.Unlink, scenario.Relink:
+		d.unlinked = f.Kind == scenario.Unlink
+		s.played(d, string(f.Kind), 0)
 	case scenario.Skew:
 		d.skew = f.Skew
 		s.played(d, record.Skew, f.Skew.Seconds())
@@ -87,6 +90,7 @@ func (s *Sim) kill(d *device) {
 	d.addCounters(s.counters)
 	d.node, d.paused, d.left = nil, false, 0
 	s.air.Reset(d.index)
+	s.loseLinks(d)
 	d.ended, d.waiting, d.unsent = slices.Concat(d.ended, d.waiting, d.unsent), nil, nil
 	s.endCalls(d)
 	s.played(d, record.Kill, 0)

@@ -50,26 +50,29 @@ type Sim struct {
 	OnSend func(from int, frame core.Frame)
 	// QueuesHeld stops all outboxes from trying their writes.
 	QueuesHeld bool
+	// Paths are the scenario's links over IP.
+	Paths []*Path
 
-	options   Options
-	air       *medium.Medium
-	cursor    *mobility.Cursor
-	placed    map[int]mobility.Point // devices that have left their paths
-	ops       *scenario.OpStream
-	closeOps  func() error
-	faults    []scenario.Fault    // still to come
-	forecasts []scenario.Forecast // still to come
-	clients   *district.Clients
-	recorder  *district.Recorder
-	digests   digests
-	devices   []*device
-	reported  []bool // by device: it has something for collect
-	workers   *workers
-	calls     uint64 // made so far
-	open      int    // calls without an outcome
-	tally     Tally
-	counters  map[string]uint64 // of nodes that have stopped
-	err       error
+	options     Options
+	air         *medium.Medium
+	cursor      *mobility.Cursor
+	placed      map[int]mobility.Point // devices that have left their paths
+	ops         *scenario.OpStream
+	closeOps    func() error
+	faults      []scenario.Fault    // still to come
+	forecasts   []scenario.Forecast // still to come
+	clients     *district.Clients
+	recorder    *district.Recorder
+	digests     digests
+	devices     []*device
+	reported    []bool // by device: it has something for collect
+	workers     *workers
+	calls       uint64        // made so far
+	connections core.UplinkID // likewise
+	open        int           // calls without an outcome
+	tally       Tally
+	counters    map[string]uint64 // of nodes that have stopped
+	err         error
 }
 
 // New prepares the devices' disks and starts their nodes, at time 0. The caller must Close the Sim.
@@ -83,6 +86,9 @@ func New(sc *scenario.Scenario, options Options) (*Sim, error) {
 		District: d, options: options, air: medium.New(sc.Radio, sc.Devices(), d.Draw("air", 0, 0)),
 		cursor: sc.Movement.Cursor(), placed: map[int]mobility.Point{}, faults: sc.Faults, forecasts: sc.Forecasts, clients: d.NewClients(),
 		digests: make(digests, len(sc.Items)), reported: make([]bool, sc.Devices()), counters: map[string]uint64{},
+	}
+	for _, l := range sc.Links {
+		s.Paths = append(s.Paths, &Path{Link: l})
 	}
 	positions := s.move()
 	goroutines := max(1, min(cmp.Or(options.Workers, runtime.GOMAXPROCS(0)), sc.Devices()/devicesPerWorker))
@@ -177,6 +183,7 @@ func (s *Sim) Step() {
 	if wholeSecond {
 		s.probe()
 	}
+	s.carry()
 	s.stepDevices()
 	s.playForecasts()
 	if positions := s.move(); wholeSecond {
@@ -213,6 +220,7 @@ func (s *Sim) collect(d *device) {
 		clear(out.Frames)
 		out.Frames, out.Holdings, out.Regroups = out.Frames[:0], out.Holdings[:0], 0
 	}
+	s.post(d)
 	s.endCalls(d)
 	s.handleFailure(d)
 }

@@ -62,6 +62,7 @@ type Device struct {
 	Paused   Periods
 	Muted    Periods
 	Deaf     Periods
+	Unlinked Periods
 	BadDisk  Periods
 	Faults   []record.Fault // in order
 	blocked  map[int32]*Periods
@@ -100,6 +101,10 @@ func (d *Device) play(f record.Fault) {
 		d.Deaf.open(f.At)
 	case record.Undeafen:
 		d.Deaf.close(f.At)
+	case record.Unlink:
+		d.Unlinked.open(f.At)
+	case record.Relink:
+		d.Unlinked.close(f.At)
 	case record.DiskBad:
 		d.BadDisk.open(f.At)
 	case record.DiskOK:

@@ -53,15 +53,18 @@ func (l *Links) near(a, b record.Point) bool {
 }
 
 func (l *Links) hears(a, b int32) bool {
+	if slices.Contains(l.t.NoRadio, a) {
+		return false
+	}
 	d := &l.t.Device[a]
 	return len(d.Faults) == 0 || !d.Halted.Touch(l.from, l.to) && !d.Muted.Touch(l.from, l.to) &&
 		!d.Deaf.Touch(l.from, l.to) && !d.blocks(b, l.from, l.to)
 }
 
-// Any reports whether a device has a good link.
+// Any reports whether a device has a good link, or a working one over IP if it has no radio.
 func (l *Links) Any(device int32) bool {
 	for other := range int32(len(l.start)) {
-		if l.Good(device, other) {
+		if l.MayBackUp(device, other) {
 			return true
 		}
 	}
@@ -115,14 +118,22 @@ func (t *Timeline) components(second int, westToEast []int32) []int16 {
 		}
 		return i
 	}
+	join := func(a, b int32) {
+		ra, rb := root(int16(a)), root(int16(b))
+		parent[max(ra, rb)] = min(ra, rb)
+	}
+	for _, u := range t.Uplinks {
+		if links.works(u) {
+			join(u.A, u.B)
+		}
+	}
 	for i, a := range westToEast {
 		for _, b := range westToEast[i+1:] {
 			if links.start[b].X-links.start[a].X > links.reach {
 				break
 			}
 			if parent[a] != parent[b] && links.near(links.start[a], links.start[b]) && links.Good(a, b) {
-				ra, rb := root(int16(a)), root(int16(b))
-				parent[max(ra, rb)] = min(ra, rb)
+				join(a, b)
 			}
 		}
 	}

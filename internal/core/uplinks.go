@@ -1,0 +1,157 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/exchange"
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/uplink"
+	"example.com/cairn/internal/wire"
+)
+
+// The types and limits of links over IP.
+type (
+	UplinkID     = uplink.ID
+	Connection   = uplink.Connection
+	Packet       = uplink.Packet
+	UplinkStatus = uplink.Status
+)
+
+const (
+	MaxPacketBytes       = uplink.MaxPacketBytes
+	MaxUplinks           = uplink.MaxLinks
+	MinLinkBitsPerSecond = uplink.MinBitsPerSecond
+	RedialWithin         = uplink.RedialWithin
+
+	// farPatience is the least time between custody's repeats on a device with no radio. A link loses nothing, but may be slow.
+	farPatience = 500 * time.Millisecond
+	// summaryEvery is how often far ends compare their notices of displaced versions.
+	summaryEvery = 10 * time.Second
+)
+
+// uplinks is the node's side of its links over IP.
+type uplinks struct {
+	*uplink.Uplinks
+	summaryAt time.Duration
+}
+
+func (n *Node) assembleUplinks() {
+	n.uplinks.Uplinks = uplink.New(uplink.Config{
+		Identity: n.config.Identity, Store: n.store, News: n.news, Presence: n.presence, Transfers: n.transfers, Guard: n.revocations.Guard,
+		Host: uplinkHost{n}, Rand: n.rand, Session: n.radio.cipher.Session(), BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
+	})
+	n.exchange.Afar, n.keeper.Placer.Far = n.uplinks.Promises, n.isFar
+}
+
+// Connect takes a new connection to another device. The driver sends its Output.Packets, and hands over what comes in order.
+func (n *Node) Connect(clock Clock, c Connection) { n.uplinks.Open(n.at(clock), c) }
+
+// Receive takes a packet from a connection. It neither keeps nor changes it.
+func (n *Node) Receive(clock Clock, from UplinkID, packet []byte) {
+	n.uplinks.Hear(n.at(clock), from, packet)
+}
+
+// Disconnect takes the word that a connection has ended.
+func (n *Node) Disconnect(clock Clock, id UplinkID) { n.uplinks.Close(n.at(clock), id) }
+
+func (n *Node) tickUplinks() {
+	if n.uplinks.Tick(n.now); n.now >= n.uplinks.summaryAt && n.uplinks.Working() {
+		n.uplinks.summaryAt = n.now + summaryEvery
+		if summary := n.keeper.NoticesSummary(); summary != nil {
+			n.uplinks.Tell(n.now, holding.Anyone, summary)
+		}
+	}
+}
+
+func (n *Node) stepUplinks() time.Duration {
+	packets, wake := n.uplinks.Step(n.now)
+	n.output.Packets = append(n.output.Packets, packets...)
+	return wake
+}
+
+// isFar reports whether a device is reached by a link, and not by radio.
+func (n *Node) isFar(id item.DeviceID) bool {
+	return n.uplinks.Reaches(id) && n.links.Link(id) == nil
+}
+
+// sendCustody chooses between the radio and the links.
+func (n *Node) sendCustody(message holding.Broadcast) {
+	if n.uplinks.Working() {
+		to := message.Addressee()
+		if to == holding.Anyone && (n.config.NoRadio || !message.SeeksHolder()) {
+			n.uplinks.Tell(n.now, to, message)
+		} else if n.isFar(to) {
+			n.presence.Seek(n.now, message.Origin())
+			n.uplinks.Tell(n.now, to, message)
+			return
+		}
+	}
+	n.radio.out.Add(wire.Custody, message)
+}
+
+func (n *Node) collect(ref transfer.Ref, from item.DeviceID, eager bool) {
+	if n.isFar(from) {
+		n.uplinks.Collect(n.now, ref, from)
+	} else {
+		n.exchange.Collect(n.now, ref, from, eager)
+	}
+}
+
+// farPeers stand in for the neighbours of a device that has no radio.
+func (n *Node) farPeers() (peers []holding.Peer) {
+	for _, id := range n.uplinks.FarEnds() {
+		peers = append(peers, holding.Peer{ID: id, Quality: 1})
+	}
+	return peers
+}
+
+// towardFar returns the far end that is the next hop to a device, if one is.
+func (n *Node) towardFar(id item.DeviceID, passed []item.DeviceID) (item.DeviceID, bool) {
+	if n.isFar(id) {
+		return id, true
+	}
+	if !n.uplinks.Working() || n.presence.Near(id) {
+		return 0, false
+	}
+	tellers := n.presence.Tellers(id)
+	if at := slices.IndexFunc(tellers, func(next item.DeviceID) bool { return n.isFar(next) && !slices.Contains(passed, next) }); at >= 0 {
+		return tellers[at], true
+	}
+	return 0, false
+}
+
+// uplinkHost lends the rest of the node to its links.
+type uplinkHost struct{ *Node }
+
+func (n uplinkHost) Wants(yield func(uplink.Want) bool) {
+	n.noteNewItems()
+	n.exchange.Lacks(n.now, func(lack exchange.Lack) bool {
+		w := uplink.Want{Index: lack.Index, Class: uplink.Wanted, Reads: lack.Reads, Deadline: lack.Deadline}
+		if n.cache.Duty(lack.Index) == cache.Urgent {
+			w.Class = uplink.Urgent
+		} else if n.now < lack.Deadline {
+			w.Class = uplink.Awaited
+		}
+		return yield(w)
+	})
+}
+
+func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
+	if n.noteNewItems(); n.now < deadline {
+		n.exchange.Await(n.now, i, deadline)
+	}
+	n.exchange.Pursue(n.now, i)
+}
+
+func (n uplinkHost) Withholds(i store.Index) bool { return n.doubts(i) }
+
+func (n uplinkHost) HearCustody(from item.DeviceID, message []byte) {
+	n.presence.Seek(n.now, holding.Broadcast(message).Origin())
+	n.radio.awaited = n.keeper.Hear(n.now, from, message) || n.radio.awaited
+	n.carryOut()
+}

@@ -1,0 +1,42 @@
+package exchange
+
+import (
+	"time"
+
+	"example.com/cairn/internal/store"
+)
+
+// Lack is an item that is wanted here or nearby, and that no device in reach is known to hold.
+type Lack struct {
+	Index    store.Index
+	Reads    float32       // that it would save
+	Deadline time.Duration // of the last read that waits for it, if that has not passed
+}
+
+// Lacks yields them, for a device that can look elsewhere.
+func (x *Exchange) Lacks(now time.Duration, yield func(Lack) bool) {
+	for _, e := range x.table.entries {
+		lack := Lack{Index: e.index, Deadline: e.deadline}
+		for at := range e.wants {
+			// A reader that has found a way may have found it through this device.
+			if w := &e.wants[at]; w.stands(now) && w.waits(now) && (!w.is(sourced) || x.comesFromAfar(e.index)) {
+				lack.Deadline = max(lack.Deadline, w.deadline)
+			}
+			if w := &e.wants[at]; w.stands(now) && !w.is(sourced) {
+				lack.Reads = max(lack.Reads, w.once.Amount())
+			}
+		}
+		if !e.pursued && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 || x.source(now, e.index).usable() {
+			continue
+		}
+		if e.pursued {
+			worth := x.Host.Worth(e.index)
+			lack.Reads = max(lack.Reads, worth.Own+worth.Group)
+		}
+		if !yield(lack) {
+			return
+		}
+	}
+}
+
+func (x *Exchange) comesFromAfar(i store.Index) bool { return x.Afar != nil && x.Afar(i) }

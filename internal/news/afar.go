@@ -1,0 +1,186 @@
+package news
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// A link over IP joins two islands, though its far end is no neighbour. Package uplink carries the notices, and says how long any
+// have been waiting. Here that counts as a gap does: after doubtAfter it raises the alarm. Alarms and their ends cross the link too.
+
+// farSlack is how old a far end's last word may be without being a sign of anything.
+const farSlack = 8 * time.Second
+
+// FarEnd is what is known of the catalog at the far end of a working link.
+type FarEnd struct {
+	metAt   time.Duration
+	levelAt time.Duration // this catalog has every edit that it had then
+	// Its oldest state that is still worth looking for. The same news may come by a quicker way, and the link would not know.
+	theirs   state
+	theirsAt time.Duration
+}
+
+// Behind returns how long a far end may have had an edit that has not arrived, or 0 if its last word is that it has none.
+func (f *FarEnd) Behind(now time.Duration) time.Duration {
+	if behind := now - max(f.levelAt, f.metAt); behind > farSlack {
+		return behind
+	}
+	return 0
+}
+
+// Meet begins to count a far end, which may have been in reach since a time.
+func (n *News) Meet(since time.Duration) *FarEnd {
+	f := &FarEnd{metAt: since, levelAt: wire.LongAgo, theirsAt: wire.LongAgo}
+	n.farEnds = append(n.farEnds, f)
+	return f
+}
+
+// Part ends Meet.
+func (n *News) Part(f *FarEnd) {
+	n.farEnds = slices.DeleteFunc(n.farEnds, func(other *FarEnd) bool { return other == f })
+}
+
+func (n *News) weighFarEnds(now time.Duration, v *verdict) {
+	for _, f := range n.farEnds {
+		if f.theirsAt > f.levelAt && n.includes(&f.theirs) {
+			f.levelAt = f.theirsAt
+		}
+		if behind := f.Behind(now); behind > 0 {
+			n.raise(now, v.add(now, now-behind, nil), renewalLasts)
+		}
+	}
+}
+
+// Alarmed reports whether there is an alarm or an all-clear to pass on.
+func (n *News) Alarmed(now time.Duration) bool {
+	raised, cleared := n.alarm.toTell(now, n.mendedAt)
+	return raised|cleared != 0
+}
+
+// AppendState writes the catalog's state for a far end.
+func (n *News) AppendState(now time.Duration, w *wire.Writer) {
+	n.order.write(w, n.digestBytes(now))
+	raised, cleared := n.alarm.toTell(now, n.mendedAt)
+	w.Uint(uint64(n.ages.count<<1 | b2i(n.start.level)))
+	n.alarm.write(now, w, raised)
+	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
+}
+
+// FarState is what a far end's state says of it.
+type FarState struct {
+	Level bool // since its start
+	Surer bool // it has fewer guessed ages than this device
+}
+
+// HearState takes a state from a far end that has owed this device news for so long. Its alarm
+// counts only if heeded: a far end that is itself owed old news may be in doubt for just that.
+func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, owed time.Duration, heed bool) FarState {
+	theirs, head := readState(r), int(r.Uint(2*store.MaxItems+1))
+	raised, cleared := readRenewals(sentAt, r), readRenewals(sentAt, r)
+	if !r.OK() {
+		return FarState{}
+	}
+	if f.levelAt = max(f.levelAt, sentAt-owed); f.theirsAt <= f.levelAt || sentAt > f.theirsAt+digestSpan {
+		f.theirs, f.theirsAt = theirs, sentAt
+	}
+	if owed == 0 {
+		n.alarm.clear(sentAt, n.alarm.answeredBy(cleared))
+	}
+	if t := &n.lateness; owed == 0 && raised.owners == 0 && t.via == 0 && t.warnedAt <= sentAt {
+		t.owners = 0
+	}
+	for lot := range raised.owners.each {
+		if heed {
+			n.takeAlarm(now, lot, raised.at[lot])
+		}
+	}
+	n.planTelling(now)
+	return FarState{Level: head&1 != 0, Surer: head>>1 < n.ages.count}
+}
+
+// LevelWith ends the levelling of a start that has found no neighbour, once a far end's news has come.
+func (n *News) LevelWith(now time.Duration, f *FarEnd) {
+	if s := &n.start; f.levelAt >= s.at && !s.level && (n.NoRadio || n.Unvouched(now)) {
+		n.becomeLevel(now)
+	}
+}
+
+// Unfamiliar reports whether other devices may not know an item's name.
+func (n *News) Unfamiliar(i store.Index) bool {
+	return int(i) < len(n.labels) && n.labels[i]&named != 0
+}
+
+// Notices is a message for a far end.
+type Notices struct {
+	wire.Writer
+	last notice
+}
+
+// AppendAfar adds an item's notice. It always has the type and place, so that whoever lists the item can take it.
+func (n *News) AppendAfar(now time.Duration, to *Notices, i store.Index, withName bool) {
+	f := labelled
+	if withName {
+		f = described
+	}
+	n.writeNotice(&to.Writer, &to.last, now, i, f)
+}
+
+// Heard is what a far end's notice has come to.
+type Heard uint8
+
+// The outcomes.
+const (
+	Fresh    Heard = iota // the catalog has taken it
+	Known                 // it had the same
+	Misdated              // it has the same, with a better age
+	Outdated              // it has a higher version
+	Unnamed               // it cannot take it without the item's name
+)
+
+// HearAfar takes a message of notices, and passes the new ones on to the neighbours.
+func (n *News) HearAfar(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, heard func(item.Key, store.Index, Heard)) {
+	for last := (notice{}); r.More(); {
+		v := readNotice(r, &last, sentAt+transit)
+		switch i, mine := n.find(v.key); {
+		case !r.OK():
+		case v.Version > mine && !n.canList(&v, i, mine):
+			heard(v.key, i, Unnamed)
+		case v.Version > mine:
+			if i, ok := n.merge(now, i, v); ok && n.order.version(i) == v.Version {
+				n.passOnAfar(now, sentAt, f, i, &v)
+				heard(v.key, i, Fresh)
+			}
+		case v.Version < mine:
+			heard(v.key, i, Outdated)
+		case n.betterAge(now, i, &v) < 0:
+			heard(v.key, i, Misdated)
+		default:
+			if n.betterAge(now, i, &v) > 0 {
+				n.takeAge(now, i, &v)
+			}
+			heard(v.key, i, Known)
+		}
+	}
+}
+
+// passOnAfar tells a version as if it had been saved here, but for the time that it has been on its way.
+func (n *News) passOnAfar(now, sentAt time.Duration, f *FarEnd, i store.Index, v *notice) {
+	if v.old(now) {
+		since := sentAt - v.waited
+		if behind := f.Behind(now); behind > 0 {
+			since = min(since, now-behind)
+		}
+		n.arrived(now, 0, i, max(since, f.metAt, v.SavedAt), true)
+	}
+	if n.NoRadio {
+		return
+	}
+	q := n.flood.add(i, now, v.old(now))
+	if q.forced, q.first = true, !v.old(now); q.first {
+		n.recital.noteSaved(now, i)
+	}
+}

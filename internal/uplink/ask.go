@@ -1,0 +1,341 @@
+package uplink
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// Class is the rank of a body on a link, the lowest first.
+type Class uint8
+
+// The classes.
+const (
+	AtRisk  Class = iota // a base lacks it
+	Wanted               // it is kept, outdated or likely to be read
+	Awaited              // a read waits for it
+	Urgent
+	Written // it is being saved or repaired by a device with no radio
+)
+
+const (
+	// askLife is how long a want stands, unless it is only a waiting read's.
+	askLife = 30 * time.Second
+	// One that comes to nothing is repeated patientTries times. Then it rests, twice as long each time, and others get its place.
+	patientTries, longestRest = 3, 10 * time.Minute
+	// servedRest keeps a body that has come, and was not stored, from being fetched again for the same weak wants.
+	servedRest = time.Minute
+	// maxAsks is how many wants of one class may stand on a link. maxRemembered also counts those that rest.
+	maxAsks, maxRemembered = 128, 8192
+	// leastReads is the worth below which a want goes no further.
+	leastReads = 0.01
+	// Wants are looked over every lookEvery, and within lookWithin of a change.
+	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
+)
+
+// Want is an item whose current version is lacking.
+type Want struct {
+	Index    store.Index
+	Class    Class
+	Reads    float32       // that it would save
+	Deadline time.Duration // of a waiting read, if it has not passed
+}
+
+// claim is a want as it travels.
+type claim struct {
+	transfer.Ref
+	class           Class
+	reads           float32
+	until, deadline time.Duration
+}
+
+func (c *claim) stands(now time.Duration) bool { return now < c.until }
+
+// rank is a claim's class, but for a read that no longer waits.
+func (c *claim) rank(now time.Duration) Class {
+	if c.class == Awaited && now >= c.deadline {
+		return Wanted
+	}
+	return c.class
+}
+
+// covers reports whether a claim makes another needless. Deadlines waver as they are passed on.
+func (c *claim) covers(now time.Duration, other *claim) bool {
+	return c.stands(now) && c.Ref == other.Ref && c.rank(now) >= other.class && max(c.deadline, now)+time.Second/2 >= other.deadline
+}
+
+// ask is a claim of this device's.
+type ask struct {
+	claim
+	tries     int // that have come to nothing
+	restUntil time.Duration
+	unsent    bool
+}
+
+// asks are those on one link.
+type asks struct {
+	of       map[item.Key]*ask
+	unsent   []*ask
+	fedAt    time.Duration    // when a piece last came
+	standing [Written + 1]int // as of the last look, and those made since
+}
+
+// asking is the choice of what to ask for, and where.
+type asking struct {
+	lookedAt time.Duration
+	stirred  bool
+	wants    []Want
+	via      []item.DeviceID // by item: the far end that brought the news of its version, or 0
+	base     base
+}
+
+func (a *asking) learned(i store.Index) {
+	if int(i) < len(a.via) {
+		a.via[i] = 0
+	}
+	a.base.learned(i)
+}
+
+func (a *asking) cameBy(i store.Index, farEnd item.DeviceID) {
+	if missing := int(i) + 1 - len(a.via); missing > 0 {
+		a.via = append(a.via, make([]item.DeviceID, missing)...)
+	}
+	a.via[i] = farEnd
+}
+
+// Stir says that what is wanted may have changed.
+func (u *Uplinks) Stir() { u.asking.stirred = true }
+
+func (a *asking) dueAt() time.Duration {
+	if a.stirred {
+		return a.lookedAt + lookWithin
+	}
+	return a.lookedAt + lookEvery
+}
+
+func (u *Uplinks) stepAsking() time.Duration {
+	a := &u.asking
+	if u.now < a.dueAt() {
+		return a.dueAt()
+	}
+	a.lookedAt, a.stirred = u.now, false
+	for l := range u.working {
+		u.reviewAsks(l)
+		u.reviewRequests(l)
+	}
+	a.wants = slices.AppendSeq(a.wants[:0], u.Host.Wants)
+	slices.SortStableFunc(a.wants, func(p, q Want) int {
+		return cmp.Or(cmp.Compare(q.Class, p.Class), cmp.Compare(u.perByte(q.Index, q.Reads), u.perByte(p.Index, p.Reads)))
+	})
+	for _, w := range a.wants {
+		u.place(w)
+	}
+	u.fillBase()
+	return a.dueAt()
+}
+
+func (u *Uplinks) perByte(i store.Index, reads float32) float32 { return reads / float32(u.bytesOf(i)) }
+
+func (u *Uplinks) bytesOf(i store.Index) int64 {
+	return int64(transfer.WholeBytes(u.Store.Entry(i)))
+}
+
+func (u *Uplinks) refOf(i store.Index) transfer.Ref {
+	return transfer.Ref{Key: u.Store.Entry(i).Key, Version: u.Store.Entry(i).Version}
+}
+
+// reviewAsks takes back the wants that have been met, and forgets those that are over.
+func (u *Uplinks) reviewAsks(l *link) {
+	as := &l.asks
+	var met []transfer.Ref
+	clear(as.standing[:])
+	maps.DeleteFunc(as.of, func(_ item.Key, a *ask) bool {
+		if a.stands(u.now) && a.class != Written && u.needless(a.Ref) {
+			met = append(met, a.Ref)
+		} else if a.stands(u.now) {
+			as.standing[a.class]++
+		}
+		return u.now > max(a.until, a.restUntil)+askLife
+	})
+	slices.SortFunc(met, func(p, q transfer.Ref) int { return cmp.Compare(p.Key, q.Key) })
+	for _, ref := range met {
+		u.cancel(l, ref)
+	}
+}
+
+func (u *Uplinks) needless(ref transfer.Ref) bool {
+	i, known := u.Store.Find(ref.Key)
+	return !known || u.Store.Entry(i).Version != ref.Version || u.Transfers.Has(ref)
+}
+
+func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
+	if a := l.asks.of[ref.Key]; a != nil && a.Ref == ref {
+		a.until, a.tries, a.restUntil = wire.LongAgo, 0, u.now
+	}
+	var w wire.Writer
+	writeRef(&w, ref)
+	l.post(kindCancel, w)
+}
+
+// place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it.
+func (u *Uplinks) place(w Want) (placed bool) {
+	c := claim{u.refOf(w.Index), w.Class, w.Reads, w.Deadline, w.Deadline}
+	if w.Reads >= leastReads {
+		c.until = max(c.until, u.now+askLife)
+	}
+	// Backups may take three quarters of the budget, and a body must fit beside them while it arrives.
+	if !c.stands(u.now) || u.Transfers.Has(c.Ref) || u.bytesOf(w.Index) > u.BudgetBytes/4 {
+		return true
+	}
+	only := u.source(w, &c)
+	placed = true
+	for l := range u.working {
+		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
+		theirs := l.requests.of[c.Key]
+		if (only == nil || l == only) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < c.reads) {
+			placed = u.askOn(l, c) && placed
+		}
+	}
+	return placed
+}
+
+// source returns the one link on which to ask, or nil for all.
+func (u *Uplinks) source(w Want, c *claim) *link {
+	if p := u.partialOf(c.Ref); p != nil && u.find(p.from) != nil {
+		return u.find(p.from)
+	}
+	if int(w.Index) >= len(u.asking.via) {
+		return nil
+	}
+	l := u.to(u.asking.via[w.Index])
+	if l == nil || l.requests.of[c.Key] != nil || l.asks.inVain(u.now, c.Ref) {
+		return nil
+	}
+	return l
+}
+
+// inVain reports whether a version has been asked for as long as it was wanted, and has not come.
+func (as *asks) inVain(now time.Duration, ref transfer.Ref) bool {
+	a := as.of[ref.Key]
+	return a != nil && a.Ref == ref && (a.tries > 0 || a.until > wire.LongAgo && !a.stands(now))
+}
+
+func (u *Uplinks) askOn(l *link, c claim) (placed bool) {
+	as := &l.asks
+	a := as.of[c.Key]
+	if a != nil && a.Ref != c.Ref {
+		a = nil
+	}
+	switch p := u.partialOf(c.Ref); {
+	case a == nil:
+	case a.covers(u.now, &c) && c.reads <= 4*max(a.reads, leastReads):
+		return true
+	case c.class <= Wanted && (u.now < a.restUntil && c.reads <= 4*a.reads || p != nil && p.from == l.ID):
+		return true
+	}
+	if as.standing[c.class] >= maxAsks || a == nil && len(as.of) >= maxRemembered && c.class <= Wanted {
+		return false
+	}
+	if as.inVain(u.now, c.Ref) && !a.stands(u.now) {
+		if u.now > as.fedAt+askLife { // or it may only have waited its turn
+			a.tries++
+		}
+	} else if a == nil {
+		if a = new(ask); as.of == nil {
+			as.of = map[item.Key]*ask{}
+		}
+		as.of[c.Key] = a
+	}
+	if a.claim, a.restUntil = c, c.until; a.tries >= patientTries {
+		a.restUntil += min(askLife<<min(a.tries-patientTries, 8), longestRest)
+	}
+	if as.standing[c.class]++; !a.unsent {
+		a.unsent, as.unsent = true, append(as.unsent, a)
+	}
+	return true
+}
+
+// Collect fetches a version that a far end has offered for keeping, and that the catalog may not know yet.
+func (u *Uplinks) Collect(now time.Duration, ref transfer.Ref, from item.DeviceID) {
+	if l := u.to(from); l != nil {
+		u.now = now
+		u.askOn(l, claim{Ref: ref, class: Written, until: now + askLife})
+	}
+}
+
+// Collecting reports whether Collect is fetching a version.
+func (u *Uplinks) Collecting(ref transfer.Ref) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool {
+		a := l.asks.of[ref.Key]
+		return a != nil && a.Ref == ref && a.class == Written && a.until > wire.LongAgo
+	})
+}
+
+// Abandon ends Collect.
+func (u *Uplinks) Abandon(key item.Key) {
+	for _, l := range u.open {
+		if a := l.asks.of[key]; a != nil && u.Collecting(a.Ref) {
+			u.cancel(l, a.Ref)
+		}
+	}
+}
+
+// Expects reports whether an item is likelier to come by a link than by radio: it is arriving, or its owner is not known to be near.
+func (u *Uplinks) Expects(i store.Index) bool {
+	return u.Working() && (u.Arriving(i) || !u.Presence.Near(u.Store.Entry(i).OwnerID))
+}
+
+// Promises is Expects for the neighbours, who then stop seeking the item by radio. So it holds only until a link has let them down.
+func (u *Uplinks) Promises(i store.Index) bool {
+	ref := u.refOf(i)
+	return u.Expects(i) && (u.Arriving(i) || !slices.ContainsFunc(u.open, func(l *link) bool {
+		return l.requests.of[ref.Key] != nil || l.asks.inVain(u.now, ref)
+	}))
+}
+
+// tellWants sends the wants of at least some class.
+func (u *Uplinks) tellWants(l *link, d *draft, least Class) {
+	l.asks.unsent = slices.DeleteFunc(l.asks.unsent, func(a *ask) bool {
+		if a.stands(u.now) && (a.class < least || d.room() <= 0) {
+			return false
+		}
+		if a.unsent = false; a.stands(u.now) {
+			u.tellWant(d, a)
+		}
+		return true
+	})
+}
+
+func (u *Uplinks) tellWant(d *draft, a *ask) {
+	var w wire.Writer
+	writeRef(&w, a.Ref)
+	w.Byte(byte(a.class))
+	w.Fixed(uint64(math.Float32bits(a.reads)>>16), 2)
+	w.Age(a.until-u.now, timeUnit)
+	w.Age(a.deadline-u.now, timeUnit)
+	w.Fixed(uint64(u.Transfers.BaseFor(a.Ref)), 2)
+	if p := u.partialOf(a.Ref); p != nil {
+		w.Fixed(uint64(p.sum), 4)
+		w.Uint(uint64(len(p.data)))
+	}
+	d.add(kindWant, w)
+	u.Count("link_wants", 1)
+}
+
+const timeUnit = 100 * time.Millisecond
+
+func writeRef(w *wire.Writer, ref transfer.Ref) {
+	w.Fixed(uint64(ref.Key), 8)
+	w.Version(uint64(ref.Version))
+}
+
+func readRef(r *wire.Reader) transfer.Ref {
+	return transfer.Ref{Key: item.Key(r.Fixed(8)), Version: item.Version(r.Version())}
+}

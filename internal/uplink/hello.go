@@ -1,0 +1,149 @@
+package uplink
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.com/cairn/internal/presence"
+	"example.com/cairn/internal/revoke"
+	"example.com/cairn/internal/wire"
+)
+
+// The dialler says hello, and the other end answers. A hello has the format, the rate, the sender's run and disk, the token of
+// the connection to go on from, and the list of revoked devices. So each end has the other's list before it hears anything else.
+
+const tooSlow = "a round trip takes over 2.5 s, which is too long to tell ages by"
+
+// greeting is what a link's hellos have said.
+type greeting struct {
+	session     uint32
+	disk        presence.Disk
+	resume, new uint64 // the dialler's tokens: of the backlog that it has, and for a fresh one
+	revokedKeys int    // that the far end is known to know of
+}
+
+// admits closes a link that is not to be trusted, or no longer, and tells any other of a new revocation.
+func (u *Uplinks) admits(l *link) bool {
+	list := u.Guard.List()
+	switch {
+	case u.Identity.RevokedBy(list):
+		u.refuse(l, "this device has been revoked")
+	case list.Revokes(l.Peer.Device, l.Peer.Key):
+		u.refuse(l, l.Peer.Device+" has been revoked")
+	case l.Peer.Device == u.Identity.Device:
+		u.refuse(l, "the far end has this device's own name")
+	case l.backlog != nil && list.Keys() > l.greeting.revokedKeys:
+		var w wire.Writer
+		u.writeRevocation(l, &w)
+		l.post(kindRevocation, w)
+		return true
+	default:
+		return true
+	}
+	return false
+}
+
+func (u *Uplinks) writeRevocation(l *link, w *wire.Writer) {
+	if held := u.Guard.Held(); held.Keys() > l.greeting.revokedKeys {
+		w.Raw(held.RadioKey[:])
+		w.Raw(held.Bytes)
+		l.greeting.revokedKeys = held.Keys()
+	}
+}
+
+// hearRevocation takes the rest of a message, and reports whether the link stays open.
+func (u *Uplinks) hearRevocation(l *link, r *wire.Reader) bool {
+	if r.More() {
+		key := r.Raw(32)
+		revocation, err := u.Identity.ParseRevocation(r.Rest(), key)
+		if err == nil {
+			if err = u.Guard.Take(u.now, revocation); !errors.Is(err, revoke.ErrRival) {
+				err = nil // status tells of a disk that does not take it
+			}
+		}
+		if err != nil {
+			u.refuse(l, fmt.Sprintf("the far end's list of revoked devices cannot be taken: %v", err))
+			return false
+		}
+		l.greeting.revokedKeys = max(l.greeting.revokedKeys, revocation.Keys())
+	}
+	if u.Guard.Forgot() {
+		u.refuse(l, "this device has lost its list of revoked devices, and the far end does not have it")
+		return false
+	}
+	return u.admits(l)
+}
+
+func (u *Uplinks) sayHello(l *link) {
+	g := &l.greeting
+	if l.Dialled {
+		if b := first(u.resting, func(b *backlog) bool { return b.peer == l.Peer }); b != nil {
+			g.resume = b.token
+		}
+		g.new = max(u.Rand.Uint64(), 1)
+	}
+	var w wire.Writer
+	w.Byte(wire.Format)
+	w.Uint(uint64(l.bitsPerSecond))
+	w.Fixed(uint64(u.Session), 4)
+	u.Presence.AppendDisk(&w)
+	w.Fixed(g.resume, 8)
+	w.Fixed(g.new, 8)
+	u.writeRevocation(l, &w)
+	l.post(kindHello, w)
+}
+
+func (u *Uplinks) hearHello(l *link, r *wire.Reader) {
+	if format := r.Byte(); format != wire.Format {
+		u.refuse(l, fmt.Sprintf("the far end speaks format %d, and this device format %d; upgrade Cairn on the older", format, wire.Format))
+		return
+	}
+	g := &l.greeting
+	l.limit(int(r.Uint(math.MaxInt32)))
+	g.session, g.disk = uint32(r.Fixed(4)), presence.ReadDisk(r)
+	resume, fresh := r.Fixed(8), r.Fixed(8)
+	if !r.OK() || !u.hearRevocation(l, r) {
+		return
+	}
+	b := u.takeBacklog(l, resume)
+	switch {
+	case l.Dialled && b == nil && resume != 0:
+		u.end(l, End{Reason: "another connection to the same device has gone on from this one's"})
+		return
+	case b == nil:
+		b, resume = &backlog{peer: l.Peer, token: fresh}, 0
+		u.resting = slices.DeleteFunc(u.resting, func(old *backlog) bool { return old.peer == l.Peer })
+	default:
+		u.Count("links_resumed", 1)
+	}
+	if l.backlog = b; !l.Dialled {
+		g.resume, g.new = resume, fresh
+		u.sayHello(l)
+	}
+}
+
+// takeBacklog finds the one with a token. Its connection may not be known to have ended.
+func (u *Uplinks) takeBacklog(l *link, token uint64) *backlog {
+	has := func(b *backlog) bool { return b != nil && b.token == token && b.peer == l.Peer }
+	if old := first(u.open, func(other *link) bool { return has(other.backlog) }); old != nil && !l.Dialled {
+		u.end(old, End{Reason: "the far end has dialled again"})
+	}
+	b := first(u.resting, has)
+	u.resting = without(u.resting, b)
+	return b
+}
+
+// begin sets a link to work once it can be, and reports whether it works.
+func (u *Uplinks) begin(l *link) bool {
+	if l.far == nil && l.backlog != nil && l.timed() {
+		l.far, l.standing = u.News.Meet(l.openedAt-RedialWithin), standing{toldAt: wire.LongAgo}
+		if !l.backlog.compared {
+			u.beginComparison(l)
+		}
+		u.Count("links_opened", 1)
+		u.Stir()
+	}
+	return l.far != nil
+}

@@ -1,0 +1,266 @@
+package uplink
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/identity"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/news"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// standingEvery is how often each end says how far behind it is. It does so every alarmEvery while there is more to say.
+	standingEvery, alarmEvery = 4 * time.Second, time.Second
+	// A far end that has been owed news for heedWithin may be in doubt for just that.
+	heedWithin = 10 * time.Second
+	// levelWithin is how long a starting device waits for a far end that is starting too.
+	levelWithin = 10 * time.Second
+	// surveyEvery is how often guessed ages are shown to a far end that has fewer.
+	surveyEvery = 10 * time.Second
+	// longestOwed is as good as any longer time.
+	longestOwed = 24 * time.Hour
+)
+
+// lane is one queue of a backlog.
+type lane uint8
+
+const (
+	untold     lane = iota // in none
+	newNames               // that the far end is known not to list. They outdate no copy there, and so have no deadline
+	dueNews                // all that may
+	urgentNews             // fresh hazards
+	lanes
+)
+
+// pending is an item whose notice a far end is owed.
+type pending struct {
+	index store.Index
+	place
+	since time.Duration
+}
+
+// place is where an item is in a backlog.
+type place struct {
+	lane  lane
+	named bool // its notice is to have its name
+}
+
+// backlog is what one far end has yet to be told. It outlasts a connection, though not a restart of either end.
+type backlog struct {
+	peer     identity.Peer
+	token    uint64
+	compared bool          // once it is, the far end has all of the catalog but this
+	downAt   time.Duration // when its link was last heard, if that is down
+
+	places []place // by item
+	queues [lanes][]pending
+	counts [lanes]int // an entry of a queue counts only while its item's place is that lane
+}
+
+func (b *backlog) placeOf(i store.Index) place {
+	if int(i) < len(b.places) {
+		return b.places[i]
+	}
+	return place{}
+}
+
+func (b *backlog) move(i store.Index, to place) {
+	if missing := int(i) + 1 - len(b.places); missing > 0 {
+		b.places = append(b.places, make([]place, missing)...)
+	}
+	b.counts[b.places[i].lane]--
+	b.counts[to.lane]++
+	b.places[i] = to
+}
+
+// raise reports whether an item has to join a queue to be in at least such a lane.
+func (b *backlog) raise(p pending) bool {
+	was := b.placeOf(p.index)
+	b.move(p.index, place{max(was.lane, p.lane), was.named || p.named})
+	return p.lane > was.lane
+}
+
+func (b *backlog) add(now time.Duration, i store.Index, to place) {
+	if !b.compared {
+		now = wire.LongAgo // so that no queue has older news behind younger
+	}
+	if p := (pending{i, to, now}); b.raise(p) {
+		b.queues[to.lane] = append(b.queues[to.lane], p)
+	}
+}
+
+// putBack takes the notices of a packet that may not have arrived.
+func (b *backlog) putBack(told []pending) {
+	var again [lanes][]pending
+	for _, p := range told {
+		b.raise(p)
+		p.place = b.placeOf(p.index)
+		again[p.lane] = append(again[p.lane], p)
+	}
+	for lane, front := range again {
+		b.queues[lane] = slices.Insert(b.queues[lane], 0, front...)
+	}
+}
+
+// head returns the next of a lane, or nil.
+func (b *backlog) head(l lane) *pending {
+	for q := &b.queues[l]; len(*q) > 0; *q = (*q)[1:] {
+		if p := &(*q)[0]; b.placeOf(p.index).lane == l {
+			return p
+		}
+	}
+	b.queues[l] = nil
+	return nil
+}
+
+// owedFor returns how long the far end has been owed news that may outdate a copy.
+func (b *backlog) owedFor(now time.Duration) (longest time.Duration) {
+	if !b.compared {
+		return longestOwed
+	}
+	for _, l := range []lane{dueNews, urgentNews} {
+		if p := b.head(l); p != nil {
+			longest = max(longest, min(now-p.since, longestOwed), time.Millisecond)
+		}
+	}
+	return longest
+}
+
+func (b *backlog) size() int { return b.counts[newNames] + b.counts[dueNews] + b.counts[urgentNews] }
+
+// Learned follows up a rise in the catalog.
+func (u *Uplinks) Learned(now time.Duration, i store.Index, urgent bool) {
+	if len(u.open)+len(u.resting) == 0 {
+		return
+	}
+	to := place{dueNews, u.News.Unfamiliar(i)}
+	if urgent {
+		to = place{urgentNews, true}
+	}
+	for _, l := range u.open {
+		if l.backlog != nil {
+			l.backlog.add(now, i, to)
+		}
+	}
+	for _, b := range u.resting {
+		b.add(now, i, to)
+	}
+	u.asking.learned(i)
+	u.Stir()
+}
+
+func (u *Uplinks) tellNews(l *link, d *draft, from lane) {
+	var notices news.Notices
+	for b := l.backlog; len(notices.Writer) < d.room(); {
+		p := b.head(from)
+		if p == nil {
+			break
+		}
+		p.place = b.placeOf(p.index)
+		u.News.AppendAfar(u.now, &notices, p.index, p.named)
+		d.told = append(d.told, *p)
+		b.move(p.index, place{})
+		u.Count("link_notices", 1)
+	}
+	if len(notices.Writer) > 0 {
+		d.add(kindNotices, notices.Writer)
+	}
+}
+
+func (u *Uplinks) hearNotices(l *link, sentAt time.Duration, r *wire.Reader) {
+	var unnamed wire.Writer
+	u.News.HearAfar(u.now, sentAt, l.far, r, func(key item.Key, i store.Index, heard news.Heard) {
+		switch heard {
+		case news.Unnamed:
+			unnamed.Fixed(uint64(key), 8)
+		case news.Outdated:
+			l.backlog.add(u.now, i, place{lane: dueNews})
+		case news.Misdated:
+			l.backlog.add(u.now, i, place{lane: newNames})
+		case news.Fresh:
+			u.asking.cameBy(i, l.id)
+			fallthrough
+		case news.Known:
+			l.backlog.move(i, place{})
+		}
+	})
+	if len(unnamed) > 0 {
+		l.post(kindName, unnamed)
+	}
+}
+
+func (u *Uplinks) hearNames(l *link, r *wire.Reader) {
+	for r.More() {
+		if i, known := u.Store.Find(item.Key(r.Fixed(8))); known && u.Store.Entry(i).Version != 0 {
+			l.backlog.add(u.now, i, place{dueNews, true})
+		}
+	}
+}
+
+// standing is what the two ends tell each other of their backlogs.
+type standing struct {
+	toldAt   time.Duration
+	toldOwed bool // the last one said that the far end was owed news
+	alarmed  bool
+	surveyAt time.Duration
+	toCome   int // notices, as the far end last said
+}
+
+func (s *standing) dueAt(l *link) time.Duration {
+	switch {
+	case l.far == nil && l.backlog == nil:
+		return l.heardAt + stallAfter + time.Millisecond
+	case s.toldOwed && l.backlog.owedFor(s.toldAt) == 0: // a starting device waits for this
+		return s.toldAt
+	case l.far == nil || s.alarmed:
+		return max(s.toldAt, l.openedAt) + alarmEvery
+	}
+	return s.toldAt + standingEvery
+}
+
+// Tick has an alarm told without delay. It is called about once a second.
+func (u *Uplinks) Tick(now time.Duration) {
+	for l := range u.working {
+		l.standing.alarmed = u.News.Alarmed(now)
+	}
+}
+
+func (u *Uplinks) tellStanding(l *link, d *draft) {
+	owed := l.backlog.owedFor(u.now)
+	l.standing.toldAt, l.standing.toldOwed = u.now, owed > standingEvery
+	var w wire.Writer
+	w.Age(owed, time.Millisecond)
+	w.Uint(uint64(l.backlog.size()))
+	u.News.AppendState(u.now, &w)
+	d.add(kindStanding, w)
+}
+
+func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
+	owed, s := r.Age(time.Millisecond), &l.standing
+	s.toCome = int(r.Uint(math.MaxInt32))
+	theirs := u.News.HearState(u.now, sentAt, l.far, r, owed, l.backlog.owedFor(u.now) < heedWithin)
+	if !r.OK() {
+		return
+	}
+	if theirs.Level || u.now > l.openedAt+levelWithin {
+		u.News.LevelWith(u.now, l.far)
+	}
+	if theirs.Surer && u.now >= s.surveyAt {
+		s.surveyAt = u.now + surveyEvery
+		for _, i := range u.News.GuessedAges() {
+			l.backlog.add(u.now, i, place{lane: newNames})
+		}
+	}
+}
+
+// Behind reports whether a far end has long had names that have not arrived.
+func (u *Uplinks) Behind() bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool { return l.standing.toCome > fewToCome })
+}
+
+// fewToCome is as many as may just be on their way.
+const fewToCome = 100

@@ -1,0 +1,185 @@
+package uplink
+
+import (
+	"hash/crc32"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// maxRequests is more than a far end lets stand.
+	maxRequests = 2 * maxAsks * int(Written+1)
+	// longestWait bounds how long a far end's want stands.
+	longestWait = 10 * time.Minute
+	// leastPiece is the room that is worth a piece's header.
+	leastPiece = 100
+	// pulledFor is how long after a version was sent its receiver may still be storing it.
+	pulledFor = 2 * maxRoundTrip
+	// maxSentReads keeps a want that has crossed a link below the worth of a write's.
+	maxSentReads = 100_000
+)
+
+// request is a far end's claim.
+type request struct {
+	claim
+	base    transfer.Base
+	perByte float32
+	seeking bool
+
+	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
+	data   []byte // nil until then
+	sum    uint32 // of the encoding of which the far end has the beginning
+	offset int
+}
+
+// requests are those on one link.
+type requests struct {
+	of   map[item.Key]*request
+	list []*request // oldest first
+	sent []sending  // of what was Written
+}
+
+type sending struct {
+	key item.Key
+	at  time.Duration
+}
+
+func (rs *requests) remove(ref transfer.Ref) {
+	if q := rs.of[ref.Key]; q != nil && q.Ref == ref {
+		delete(rs.of, ref.Key)
+		rs.list = without(rs.list, q)
+	}
+}
+
+func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
+	q := &request{claim: claim{Ref: readRef(r), class: Class(r.Uint(uint64(Written))), reads: math.Float32frombits(uint32(r.Fixed(2)) << 16)}}
+	q.until, q.deadline = sentAt+min(r.Age(timeUnit), longestWait), sentAt+min(r.Age(timeUnit), longestWait)
+	if q.base = transfer.Base(r.Fixed(2)); r.More() {
+		q.sum, q.offset = uint32(r.Fixed(4)), int(r.Uint(transfer.MaxEncodedBytes))
+	}
+	if !(q.reads >= 0) {
+		r.Fail()
+	}
+	rs := &l.requests
+	if old := rs.of[q.Key]; !r.OK() {
+		return
+	} else if old != nil && old.Ref == q.Ref && old.data != nil {
+		old.claim = q.claim
+		return
+	} else if old != nil {
+		rs.remove(old.Ref)
+	}
+	if i, known := u.Store.Find(q.Key); known {
+		q.perByte = u.perByte(i, q.reads)
+	}
+	if rs.of == nil {
+		rs.of = map[item.Key]*request{}
+	}
+	if len(rs.list) < maxRequests {
+		rs.of[q.Key], rs.list = q, append(rs.list, q)
+		u.Stir()
+	}
+}
+
+// reviewRequests forgets those that are over, and has the radio seek what is not here.
+func (u *Uplinks) reviewRequests(l *link) {
+	rs := &l.requests
+	rs.sent = slices.DeleteFunc(rs.sent, func(s sending) bool { return u.now > s.at+pulledFor })
+	for _, q := range rs.list {
+		i, known := u.Store.Find(q.Key)
+		switch {
+		case q.data == nil && !q.stands(u.now), known && u.Store.Entry(i).Version > q.Version:
+			rs.remove(q.Ref)
+		case q.data != nil || !known || u.refOf(i) != q.Ref || !u.lacks(i) || u.Transfers.Has(q.Ref):
+		case !q.seeking:
+			q.seeking = true
+			u.Host.Fetch(i, q.deadline)
+		}
+	}
+}
+
+// Worth returns the reads that far ends would save if this device had an item.
+func (u *Uplinks) Worth(i store.Index) (reads float32) {
+	for _, l := range u.open {
+		if q := l.requests.of[u.Store.Entry(i).Key]; q != nil && q.stands(u.now) {
+			reads = max(reads, min(q.reads, maxSentReads)/2)
+		}
+	}
+	return reads
+}
+
+// Pulled reports whether a far end that is to keep an item has asked for it.
+func (u *Uplinks) Pulled(key item.Key) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool {
+		q := l.requests.of[key]
+		return q != nil && q.class == Written || slices.ContainsFunc(l.requests.sent, func(s sending) bool { return s.key == key })
+	})
+}
+
+// serve fills a packet with the best of what can be sent, of at least some class.
+func (u *Uplinks) serve(l *link, d *draft, least Class) {
+	for d.room() >= leastPiece {
+		var best *request
+		for _, q := range l.requests.list {
+			if q.rank(u.now) >= least && (best == nil || q.before(u.now, best)) && u.canSend(q) {
+				best = q
+			}
+		}
+		if best == nil {
+			return
+		}
+		u.sendPiece(l, d, best)
+	}
+}
+
+// before finishes what has begun, unless a higher class comes.
+func (q *request) before(now time.Duration, other *request) bool {
+	switch {
+	case q.rank(now) != other.rank(now):
+		return q.rank(now) > other.rank(now)
+	case (q.data == nil) != (other.data == nil):
+		return q.data != nil
+	}
+	return q.class != AtRisk && q.perByte > other.perByte
+}
+
+// canSend holds back a version in doubt, unless it is for a new backup.
+func (u *Uplinks) canSend(q *request) bool {
+	i, known := u.Store.Find(q.Key)
+	if known && (u.Store.Entry(i).Version > q.Version || q.class != Written && u.Host.Withholds(i)) {
+		return false
+	}
+	return q.data != nil || q.stands(u.now) && (u.Transfers.Has(q.Ref) || u.Transfers.DeltaBytes(q.Ref, q.base) > 0)
+}
+
+func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
+	rs := &l.requests
+	if q.data == nil {
+		if q.data = u.Transfers.Encode(u.now, q.Ref, q.base); q.data == nil { // it has turned out to be damaged
+			rs.remove(q.Ref)
+			return
+		}
+		if sum := crc32.ChecksumIEEE(q.data); sum != q.sum || q.offset >= len(q.data) {
+			q.sum, q.offset = sum, 0
+		}
+	}
+	var w wire.Writer
+	writeRef(&w, q.Ref)
+	w.Fixed(uint64(q.sum), 4)
+	w.Uint(uint64(len(q.data)))
+	w.Uint(uint64(q.offset))
+	piece := q.data[q.offset:min(q.offset+d.room()-len(w), len(q.data))]
+	d.add(kindPiece, append(w, piece...))
+	u.Count("link_body_bytes", len(piece))
+	if q.offset += len(piece); q.offset == len(q.data) {
+		if rs.remove(q.Ref); q.class == Written {
+			rs.sent = append(rs.sent, sending{q.Key, u.now})
+		}
+	}
+}
