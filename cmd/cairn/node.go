@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,16 @@ type nodeOptions struct {
 	access                     api.Access
 	origins                    []string
 	tak                        takOptions
+	sys                        string
+	leaveWithin                waitFlag
 }
+
+// defaultLeaveWithin is well within the time that service managers and containers allow a program to stop.
+const defaultLeaveWithin = 5 * time.Second
 
 func init() {
 	o := nodeOptions{config: node.Config{ClockStops: clockStopsWhenOff(), BudgetBytes: core.DefaultBudgetBytes}}
+	o.leaveWithin = waitFlag(defaultLeaveWithin)
 	command := &cobra.Command{
 		Use:   "node --identity FILE --data DIR --interface IF",
 		Short: "Run a device on a network interface",
@@ -58,6 +65,8 @@ func init() {
 	flags.StringVar(&o.gpsd, "gpsd", gpsd.DefaultAddress, "gpsd's `address`; empty for no position")
 	flags.BoolVar(&o.config.WithholdPosition, "withhold-position", false, "keep the device's position off the air")
 	flags.Var((*byteSize)(&o.config.BudgetBytes), "copy-budget", "room for other devices' items, in bytes or with KB, MB or GB")
+	flags.StringVar(&o.sys, "battery", "/sys", "the `root` of Linux's sysfs, which has the battery; empty to read none")
+	flags.Var(&o.leaveWithin, "leave-within", "when stopped, hand over for at most this long what would be left on one device")
 	flags.StringVar(&o.listen, "listen", schema.DefaultAddress, "the API's `address`; beyond loopback it needs a token and TLS")
 	flags.StringSliceVar(&o.origins, "allow-origin", nil, "let this `site`'s pages use the API; may be repeated")
 	flags.StringVar(&o.tokenFile, "token-file", "", "`file` with a token that every request must carry")
@@ -102,7 +111,7 @@ func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	return o.serve(ctx, device, air, log)
 }
 
-// serve runs an open device until ctx ends. Without the lab's air it uses the interface.
+// serve runs an open device until ctx ends and it has handed over. Without the lab's air it uses the interface.
 func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.Radio, log io.Writer) error {
 	queued, folder, err := openOutbox(o.config.DataDir, watchingNames, log)
 	if err != nil {
@@ -115,6 +124,9 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 		return blameInput(err, api.ErrBadAddress)
 	}
 	defer listener.Close()
+	stopping := ctx
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	workers, ctx := errgroup.WithContext(ctx)
 	serveTAK, err := o.tak.open(device, queued, log)
 	if err != nil {
@@ -141,6 +153,15 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { return serveTAK(ctx) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
+	if o.sys != "" {
+		workers.Go(func() error { device.FollowBattery(ctx, o.sys); return nil })
+	}
+	select {
+	case <-stopping.Done():
+		device.Leave(ctx, time.Duration(o.leaveWithin))
+		stop()
+	case <-ctx.Done():
+	}
 	return workers.Wait()
 }
 

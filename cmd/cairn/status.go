@@ -56,6 +56,10 @@ func printDevice(out io.Writer, status client.Status) {
 	row("catalog", "%s, %s", formatCount(storage.Items, "item"), catalog)
 	row("holding", "%s, %s for others, %s of %s", formatCount(storage.Copies, "item"), formatCount(storage.Backups, "backup"),
 		formatBytes(storage.UsedBytes), formatBytes(storage.BudgetBytes))
+	row("only here", "%s, %s", formatCount(status.AtRisk.Device.Items, "item"), formatBytes(status.AtRisk.Device.Bytes))
+	if status.Battery != nil {
+		row("battery", "%s", describeBattery(*status.Battery))
+	}
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
 	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)
 	row("airtime", "%s", strings.Join(airtime, ", "))
@@ -68,6 +72,22 @@ func printDevice(out io.Writer, status client.Status) {
 	if len(status.Displaced) > 0 {
 		row("displaced", `%s; see "cairn displaced"`, formatCount(len(status.Displaced), "version"))
 	}
+}
+
+func describeBattery(b client.Battery) string {
+	var parts []string
+	if b.Percent != nil {
+		parts = append(parts, fmt.Sprintf("%d%%", *b.Percent))
+	}
+	if b.Charging {
+		parts = append(parts, "on outside power")
+	} else if b.LeftMs != nil {
+		parts = append(parts, formatAge(*b.LeftMs)+" left")
+	}
+	if b.Low {
+		parts = append(parts, "LOW: it hands over")
+	}
+	return strings.Join(parts, ", ")
 }
 
 func printNeighbours(out io.Writer, neighbours []client.Neighbour) {

@@ -385,6 +385,21 @@ paths:
       responses:
         "204": {description: "It goes with the beacons, unless the device withholds its position."}
         4XX: *refused
+  /v1/battery:
+    put:
+      summary: Give the device a reading of its battery, in place of its own and until it restarts
+      parameters:
+        - {name: percent, in: query, schema: {type: integer, minimum: 0, maximum: 100}}
+        - {name: left, in: query, description: "How long it will last, such as 10m. This, percent or both are needed.", schema: {type: string}}
+        - {name: charging, in: query, schema: {type: boolean}}
+      responses:
+        "204": {description: "It is low with 15 minutes left, or at 10% if no time is known."}
+        4XX: *refused
+    delete:
+      summary: Go back to the device's own readings
+      responses:
+        "204": {description: Done.}
+        4XX: *refused
   /v1/handover:
     post:
       summary: Have devices of other groups keep all that is on this one; repeat every second until safe
@@ -688,7 +703,7 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, risks, unsettled, revoked, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, battery, at_risk, risks, unsettled, revoked, displaced]
       properties:
         device: *text
         incident: *text
@@ -720,6 +735,21 @@ components:
         bits_per_s: {type: integer, description: "The channel's rate, as measured or else as configured."}
         airtime: {type: object, description: "Seconds sent, by purpose.", additionalProperties: *number}
         counters: {type: object, additionalProperties: *count}
+        battery:
+          type: object
+          nullable: true
+          required: [percent, left_ms, charging, low]
+          properties:
+            percent: {type: integer, nullable: true}
+            left_ms: {type: integer, format: int64, nullable: true}
+            charging: *flag
+            low: {type: boolean, description: "The device hands over, and takes backups only if no other will."}
+        at_risk:
+          type: object
+          description: The most that would be lost now. Copies that no holder knows of may save some.
+          required: [device]
+          properties:
+            device: {type: object, description: With this device., required: [items, bytes], properties: {items: *count, bytes: *count}}
         risks: *texts
         unsettled: {type: array, items: *text, description: "This device's items that have a write under way, which may yet land above what a read gives."}
         revoked:

@@ -60,6 +60,7 @@ type Device interface {
 	Handover(to []item.DeviceID) core.HandoverProgress
 	Status() node.Status
 	CutOff() []string
+	TellBattery(*core.Battery)
 }
 
 // Server answers the API's requests.
@@ -115,6 +116,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/import":       {"POST": other("", s.importFile)},
 		"/v1/restore":      {"POST": other("", s.restore)},
 		"/v1/whereabouts":  {"POST": takes("", newSlots(maxLocatings).limit(locate))},
+		"/v1/battery":      {"PUT": other("percent left charging", s.tellBattery), "DELETE": other("", s.forgetBattery)},
 		"/v1/handover":     {"POST": other("to", s.handover)},
 		"/v1/displaced/":   {"GET": other("version", s.readDisplaced), "DELETE": other("version", s.discardDisplaced)},
 		"/v1/position":     {"PUT": other("at", s.tellPlace)},

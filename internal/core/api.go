@@ -175,6 +175,9 @@ type Status struct {
 	Risks                    []string                 // sentences, one for each thing that puts a promise at risk
 	Revoked                  []identity.Revoked
 	Unsettled                []string // own items that have a write under way
+	Battery                  Battery
+	BatteryLow               bool     // so the device hands over
+	OnlyHere                 Amount   // that no other device which will last is known to keep
 	Displaced                []Listed // saved bodies that their owner wrote over without having seen them
 }
 

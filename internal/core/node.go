@@ -89,6 +89,7 @@ type Node struct {
 	signedAt             map[store.Index]time.Duration // in doubt, the times of the versions that are signed but not known to be saved
 	remounts             int                           // of the disk, as of the last tick
 
+	power       power
 	radio       radio
 	uplinks     uplinks
 	beacons     beacons
@@ -115,7 +116,7 @@ type Node struct {
 func Start(c Config, clock Clock) (*Node, error) {
 	c.BudgetBytes, c.Policy = cmp.Or(c.BudgetBytes, DefaultBudgetBytes), cmp.Or(c.Policy, policy.Default)
 	c.BitsPerSecond = cmp.Or(c.BitsPerSecond, DefaultBitsPerSecond)
-	n := &Node{config: c, self: c.Identity.DeviceID, rand: rand.New(rand.NewChaCha8(c.Seed)), counters: map[string]uint64{}}
+	n := &Node{config: c, self: c.Identity.DeviceID, rand: rand.New(rand.NewChaCha8(c.Seed)), counters: map[string]uint64{}, power: noPower()}
 	origin := store.OriginOf(c.Stamp)
 	var err error
 	if n.store, err = store.Open(c.Disk, c.Identity, clock.Wall, n.rand.Uint64()); err != nil {

@@ -36,6 +36,8 @@ func (n *Node) Status(clock Clock) Status {
 	if n.links.HasFix(now) { // after a pause, a request may come before the word that the fix is lost
 		s.Place = n.beacons.place
 	}
+	s.OnlyHere = custody.OnlyHere
+	n.describePower(&s)
 	maps.Copy(s.Counters, custody.Counters)
 	s.Unsettled = n.keeper.Writer.Unsettled()
 	s.Revoked, s.Risks = n.revocations.List().Revoked, append(n.revocations.Risks(now), s.Risks...)

@@ -28,6 +28,7 @@ type burdens struct {
 	total        int                   // of those
 	heaviest     int                   // that a neighbour has lately told
 	heaviestAt   time.Duration
+	endsAt       time.Duration // this device's, see Holder.EndsAt
 	lostNearbyAt time.Duration // when a neighbour or partner was last found to have lost a disk
 }
 
@@ -38,15 +39,18 @@ type burden struct {
 	pinned   int           // that it has, less those whose partner is this one
 	silentAt time.Duration // when it is overdue, unless it may just have walked away
 
+	low    bool
+	endsAt time.Duration // if it is low
+
 	metAt, heardAt time.Duration // its first and last beacons without a silence between
 	standing       aim.Standing  // Sound until its silence has been judged
 }
 
 func newBurdens(s *Shelf) *burdens {
-	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo}
+	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never}
 }
 
-// AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
+// AppendBeacon tells how much would have to be sent if this disk were lost, how much is pinned on it for good, and whether it is about to end.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
 	_, thirds := h.Shelf.pinnedBytes()
 	pinned := -int(thirds)
@@ -55,16 +59,19 @@ func (h *Holder) AppendBeacon(w *wire.Writer) {
 	}
 	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(pinned / burdenUnit))
+	h.Shelf.burdens.writeEnd(w)
 }
 
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
 	bs := h.Shelf.burdens
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
+	left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
 	if !r.OK() {
 		return
 	}
 	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
+	b.low, b.endsAt = left > 0, h.Now+left
 	if was, known := bs.told[from]; known && h.Now < was.heardAt+hushedFor {
 		b.metAt = was.metAt
 	}
@@ -107,6 +114,8 @@ func (bs *burdens) silent(id item.DeviceID) bool {
 func (bs *burdens) standing(id item.DeviceID) aim.Standing {
 	b := bs.told[id]
 	switch {
+	case id == bs.Self && bs.isLow(), b.low && !bs.outlived(id, b.endsAt):
+		return aim.Fading
 	case !bs.silent(id):
 		return aim.Sound
 	case bs.Now < b.heardAt+hushedFor:
@@ -118,6 +127,23 @@ func (bs *burdens) standing(id item.DeviceID) aim.Standing {
 		bs.told[id] = b
 	}
 	return b.standing
+}
+
+// outlived reports whether there is word of a device from well after its end, so that it has been charged or has started again.
+func (bs *burdens) outlived(id item.DeviceID, endsAt time.Duration) bool {
+	last, _, _, _ := bs.Host.Word(id)
+	return last > endsAt+toldFor
+}
+
+// holder describes a device to package aim.
+func (bs *burdens) holder(id item.DeviceID) aim.Holder {
+	h := aim.Holder{Standing: bs.standing(id)}
+	if h.Standing == aim.Fading && id == bs.Self {
+		h.Left = bs.endsAt - bs.Now
+	} else if h.Standing == aim.Fading {
+		h.Left = bs.told[id].endsAt - bs.Now
+	}
+	return h
 }
 
 // fellSilentAlone reports whether most who stood with a device are still heard. If many go at once, they have more likely gone behind a wall.

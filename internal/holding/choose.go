@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 )
 
@@ -29,7 +30,7 @@ type shun struct {
 	write bool // only that was refused, and a repair has more claim
 }
 
-const leaverRank, unwillingRank, bestRank = 1, 2, 5
+const leaverRank, unwillingRank, lowRank, bestRank = 1, 2, 3, 6
 
 // rank prefers a member, who will stay in reach for audits and later edits.
 func (p Peer) rank() int {
@@ -58,6 +59,8 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 		switch place := slices.Index(p.Preferred, peer.ID); {
 		case p.isRepair() && pl.partners.isLeaving(peer.ID):
 			rank = leaverRank
+		case pl.burdens.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
+			rank = lowRank
 		case unwilling || shunned:
 			rank = unwillingRank
 		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):

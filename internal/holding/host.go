@@ -106,7 +106,8 @@ type Displaced struct {
 
 // Status describes what is in this device's custody.
 type Status struct {
-	Backups   int // of other owners' items
+	Backups   int    // of other owners' items
+	OnlyHere  Amount // that no other device which will last is known to keep
 	Displaced []Displaced
 	Risks     []string // sentences, one for each thing that puts a promise at risk
 	Counters  map[string]uint64

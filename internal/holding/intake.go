@@ -122,7 +122,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseLeaving
 	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):
 		return 0
-	case v.motive == forThird && (in.calledSafe() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds()):
+	case v.motive == forThird && (in.calledSafe() || in.shelf.burdens.isLow() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds()):
 		return refuseNoRoom
 	case v.motive == forThird:
 		return 0

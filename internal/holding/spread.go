@@ -57,6 +57,7 @@ type spread struct {
 	levelAt  time.Duration             // when the device last was level, or started
 	busyAt   time.Duration             // when the channel last had no air to spare
 	pinAt    time.Duration             // when copies may next be pinned as thirds
+	settled  bool                      // see Holder.HandedOver
 }
 
 type attempt struct {
@@ -110,6 +111,7 @@ func (s *spread) review() {
 	if jobs = slices.DeleteFunc(jobs, func(j job) bool { return s.waits(j, channel) }); len(jobs) > 0 {
 		s.begin(jobs)
 	}
+	s.settled = s.isSettled(jobs)
 	if s.Now >= s.pinAt && !slices.ContainsFunc(s.underWay, func(p *Placement) bool { return p.ifHeard }) {
 		s.pinAt = s.After(pinEvery)
 	}
@@ -169,7 +171,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && !s.wasOverheard(j.Body):
+	case s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
 		return true
 	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false

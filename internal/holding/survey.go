@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -52,9 +53,9 @@ func (ss *surveys) forgetOld() {
 	maps.DeleteFunc(ss.findings, func(_ VersionID, f finding) bool { return ss.Now > f.expires+latestSurvey })
 }
 
-// isNews reports whether a holder could give a body what it lacks. A fellow can only if that is a partner.
+// isNews reports whether a holder could give a body what it lacks. A fellow can only if that is a partner, and so can one that is low.
 func (ss *surveys) isNews(b store.Body, holder item.DeviceID) bool {
-	return b.Partner == 0 || !ss.shelf.fellows.holds(b, holder)
+	return b.Partner == 0 || !ss.shelf.fellows.holds(b, holder) && ss.burdens.standing(holder) != aim.Fading
 }
 
 // ask asks about the bodies that have not been asked about lately.

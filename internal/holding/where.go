@@ -55,17 +55,18 @@ func (s *spread) jobs() []job {
 func (s *spread) need(b store.Body) aim.Need {
 	var holders [2 + maxFellows]aim.Holder
 	v := aim.Version{Holders: holders[:1], Since: b.Since, Air: b.Bytes, Extra: !s.needsTwo(b) || b.Partner == s.Self}
+	holders[0] = s.burdens.holder(s.Self)
 	if holders[0].Burden = s.airtime(s.burdens.total); s.handover.needs(b) {
 		holders[0].Standing = aim.Leaving
 	} else if b.Role == store.Copy {
 		v.Holders = nil
 	}
 	if b.Partner != 0 && !v.Extra {
-		e, partner := s.Store.Entry(b.Index), aim.Holder{Standing: s.partnerStanding(b), Burden: s.burdens.air(b.Partner)}
+		e, partner := s.Store.Entry(b.Index), s.partner(b)
 		v.Holders, v.Own = append(v.Holders, partner), e.OwnerID == s.Self
 		v.Leads = s.shelf.current(b) && s.goesBefore(b.Partner, e.OwnerID)
 		for f := range s.shelf.fellows.of(b) {
-			v.Holders, v.Leads = append(v.Holders, aim.Holder{Standing: s.burdens.standing(f.id)}), v.Leads && s.goesBefore(f.id, e.OwnerID)
+			v.Holders, v.Leads = append(v.Holders, s.burdens.holder(f.id)), v.Leads && s.goesBefore(f.id, e.OwnerID)
 		}
 		if e.Deleted { // every catalog has it whole
 			v.Own, v.Air = false, 0
@@ -88,14 +89,15 @@ func (s *spread) goesBefore(other, owner item.DeviceID) bool {
 	return owner == s.Self || other != owner && s.Self < other || findPeer(s.peers, other).Quality < usableLink || s.burdens.silent(other)
 }
 
-// partnerStanding also counts as silent one that would have been given up by now, had this device run all the time.
-func (s *spread) partnerStanding(b store.Body) aim.Standing {
-	if s.pleas.isAskedOf(b) {
-		return aim.Crowded
+// partner also counts as silent one that would have been given up by now, had this device run all the time.
+func (s *spread) partner(b store.Body) aim.Holder {
+	h := s.burdens.holder(b.Partner)
+	if h.Burden = s.burdens.air(b.Partner); s.pleas.isAskedOf(b) {
+		h.Standing = aim.Crowded
 	} else if _, _, _, heard := s.Host.Word(b.Partner); !heard && s.Now > s.partners.get(b.Partner).heard+presumedLost {
-		return aim.Silent
+		h.Standing = aim.Silent
 	}
-	return s.burdens.standing(b.Partner)
+	return h
 }
 
 // wasOverheard reports whether a body has just been sent to its partner, and so to every neighbour.

@@ -74,6 +74,8 @@ type Device struct {
 	diskWaits []*diskWait
 	imported  bool
 	news      chan struct{} // closed when there is news; nil if nobody waits for it
+
+	ownBattery, toldBattery *core.Battery // the latest readings, or nil
 }
 
 // Open locks a data folder and starts the core on it.

@@ -49,6 +49,25 @@ type Storage struct {
 	BudgetBytes int64 `json:"budget_bytes"`
 }
 
+// Battery is a device's charge. It has a percentage, a time or both.
+type Battery struct {
+	Percent  *int   `json:"percent"`
+	LeftMs   *int64 `json:"left_ms"`
+	Charging bool   `json:"charging"` // or otherwise on outside power
+	Low      bool   `json:"low"`      // so the device hands over, and takes backups only if no other will
+}
+
+// Amount is so many saved versions.
+type Amount struct {
+	Items int   `json:"items"`
+	Bytes int64 `json:"bytes"`
+}
+
+// AtRisk is the most that would be lost now. Copies that no holder knows of may save some.
+type AtRisk struct {
+	Device Amount `json:"device"` // with this device
+}
+
 // Revoked is a name whose keys base has revoked, up to a generation. A name's first key is generation 1.
 type Revoked struct {
 	Device     string `json:"device"`
@@ -72,6 +91,8 @@ type Status struct {
 	BitsPerSecond int                `json:"bits_per_s"` // the channel's rate, as measured or else as configured
 	Airtime       map[string]float64 `json:"airtime"`    // seconds sent, by purpose
 	Counters      map[string]uint64  `json:"counters"`
+	Battery       *Battery           `json:"battery"` // nil if none is known
+	AtRisk        AtRisk             `json:"at_risk"`
 	Risks         []string           `json:"risks"`
 	Unsettled     []string           `json:"unsettled"` // own items with a write under way, which may yet land above what a read gives
 	Displaced     []Item             `json:"displaced"`

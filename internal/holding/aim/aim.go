@@ -13,6 +13,8 @@ const (
 	// The air that the repair of a lost disk may take, and less if its device is silent. The promised minute
 	// must hold several, since losses overlap and strangers take half of the channel (journal/holding.md).
 	bearable, bearableSilent = 14 * time.Second, 10 * time.Second
+	// In its lastMinute a device hands over before all copies.
+	lastMinute = time.Minute
 	// Losses this close together count as one.
 	sameLoss = 4 * time.Second
 )
@@ -25,17 +27,19 @@ const (
 	Sound   Standing = iota
 	Silent           // it fell silent while it stood close by
 	Missing          // the same, for long, and most who stood with it did not
+	Fading           // its battery is low, or it is being switched off
 	Crowded          // it has asked to be rid of the version
 	Leaving          // it hands over, and no device that stays has the version
 )
 
 // Lasts reports whether a holder is likely to be there when its version is needed.
-func (s Standing) Lasts() bool { return s != Missing }
+func (s Standing) Lasts() bool { return s != Missing && s != Fading }
 
 // Holder is a device that has a version pinned.
 type Holder struct {
 	Standing
 	Burden time.Duration // the air that it would take to repair the loss of its disk
+	Left   time.Duration // if it is Fading
 }
 
 // Version is what one device that has a version knows of it.
@@ -102,13 +106,13 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace = HandOver, Ahead
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
-	case v.Leads && (v.count(Sound) < saved || v.Own && count-v.count(Missing) < safe):
+	case v.Leads && (v.count(Sound) < saved || v.Own && count-v.count(Missing)-v.count(Fading) < safe):
 		n.Step, n.AtRisk = Third, v.count(Sound) < saved
 		for _, h := range v.Holders {
 			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
 				continue // it is no part of that burden
 			}
-			if pace := h.pace(s); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
+			if pace := h.pace(s, v.count(Sound)); pace > n.Pace || pace == n.Pace && h.Burden > n.Burden {
 				n.Pace, n.Burden = pace, h.Burden
 			}
 		}
@@ -126,10 +130,14 @@ func (v Version) count(s Standing) (count int) {
 }
 
 // pace is that at which a holder's versions get a third. Most incidents lose no disk, so reads pay for it only once one has been.
-func (h Holder) pace(s Scene) Pace {
+func (h Holder) pace(s Scene, sound int) Pace {
 	switch {
 	case h.Standing == Missing, s.Wary && h.Standing == Silent && h.Burden > bearableSilent:
 		return Soon
+	case h.Standing == Fading && (sound == 0 || h.Left < lastMinute):
+		return Soon
+	case h.Standing == Fading:
+		return Ahead
 	case h.Burden < s.Heaviest*4/5: // all share one channel, so the heaviest go first
 	case s.Wary && h.Burden > bearable:
 		return Ahead

@@ -12,7 +12,8 @@ var (
 	silent      = Holder{Standing: Silent}
 	missing     = Holder{Standing: Missing}
 	heavy       = Holder{Burden: 30 * time.Second}
-	heavySilent = Holder{Silent, 30 * time.Second}
+	heavySilent = Holder{Standing: Silent, Burden: 30 * time.Second}
+	low         = Holder{Standing: Fading, Left: 10 * time.Minute}
 	wary        = Scene{Wary: true}
 )
 
@@ -39,6 +40,10 @@ func TestOf(t *testing.T) {
 		"two, and a backup leads":  {Version{Holders: []Holder{sound, sound}, Leads: true}, wary, Rest, Idle},
 		"its owner is missing":     {Version{Holders: []Holder{sound, missing}, Air: 1, Leads: true}, Scene{}, Third, Soon},
 		"three, and one missing":   {own(1, sound, heavy, missing), wary, Third, Idle},
+		"one low":                  {own(1, sound, low), Scene{}, Third, Ahead},
+		"one about to end":         {own(1, sound, Holder{Standing: Fading}), Scene{}, Third, Soon},
+		"all low":                  {own(1, low, low, low), Scene{}, Third, Soon},
+		"one of three low":         {own(1, sound, low, sound), Scene{}, Third, Idle},
 		"a split with no loss":     {own(1, heavy, heavySilent), Scene{}, Third, Idle},
 		"heavy after a loss":       {own(1, sound, heavy), wary, Third, Ahead},
 		"another is heavier":       {own(1, sound, heavy), Scene{true, time.Minute}, Third, Idle},
@@ -74,7 +79,7 @@ func TestStepsComeToRest(t *testing.T) {
 	for range 2000 {
 		v, scene := own(random.IntN(2)), Scene{Wary: random.IntN(2) == 0}
 		for range random.IntN(4) {
-			v.Holders = append(v.Holders, Holder{Standing(random.IntN(int(Leaving) + 1)), time.Duration(random.Int64N(int64(time.Minute)))})
+			v.Holders = append(v.Holders, Holder{Standing: Standing(random.IntN(int(Leaving) + 1)), Burden: time.Duration(random.Int64N(int64(time.Minute)))})
 		}
 		began := slices.Clone(v.Holders)
 		for range 4 {

@@ -109,6 +109,8 @@ func (d *device) suffer(ctx context.Context, f scenario.Fault) (err error) {
 	case scenario.Skew:
 		d.record(record.Skew, f.Skew.Seconds(), 0)
 		d.setSkew(f.Skew)
+	case scenario.LowBattery:
+		d.drainBattery(ctx, f)
 	default:
 		err = d.changeDisk(f.Kind)
 	}
@@ -116,6 +118,16 @@ func (d *device) suffer(ctx context.Context, f scenario.Fault) (err error) {
 		return fmt.Errorf("fault %s of %s: %w", f.Kind, d.name, err)
 	}
 	return nil
+}
+
+// drainBattery tells a device over its API. One that is stopped or paused is not told.
+func (d *device) drainBattery(ctx context.Context, f scenario.Fault) {
+	d.mu.Lock()
+	running := d.process != nil && !d.process.paused
+	d.mu.Unlock()
+	if running && d.awaitAnswer(ctx) == nil && d.put(ctx, "its battery's time", fmt.Sprintf("/v1/battery?left=%ds", f.Arg)) {
+		d.record(string(f.Kind), float64(f.Arg), 0)
+	}
 }
 
 func (d *device) changeDisk(kind scenario.FaultKind) (err error) {

@@ -23,22 +23,27 @@ func (p *part) playForecasts(ctx context.Context) {
 }
 
 func (p *part) forecast(ctx context.Context, d *device, f scenario.Forecast) {
+	crew := url.Values{"member": p.district.CrewOf(f.Device)}
+	if d.put(ctx, "its crew", "/v1/crew?"+crew.Encode()) {
+		d.put(ctx, "a forecast", fmt.Sprintf("/v1/next?near=%s&within=%f&for=%dms&empty=ok", inDegrees(f.Place()), f.WithinM, f.Lasts.Milliseconds()))
+	}
+}
+
+// put tells a device something, and reports whether it answered.
+func (d *device) put(ctx context.Context, what, path string) (answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, district.Patience)
 	defer cancel()
-	crew := url.Values{"member": p.district.CrewOf(f.Device)}
-	next := fmt.Sprintf("/v1/next?near=%s&within=%f&for=%dms&empty=ok", inDegrees(f.Place()), f.WithinM, f.Lasts.Milliseconds())
-	for _, path := range []string{"/v1/crew?" + crew.Encode(), next} {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPut, d.url()+path, nil)
-		if err != nil {
-			p.stop(err)
-			return
-		}
-		response, err := p.client.transport.RoundTrip(request)
-		if err != nil {
-			return
-		}
-		if response.Body.Close(); response.StatusCode != http.StatusOK {
-			p.outbox.note("%s refused a forecast with %s", d.name, response.Status)
-		}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, d.url()+path, nil)
+	if err != nil {
+		d.part.stop(err)
+		return false
 	}
+	response, err := d.part.client.transport.RoundTrip(request)
+	if err != nil {
+		return false
+	}
+	if response.Body.Close(); response.StatusCode >= http.StatusMultipleChoices {
+		d.part.outbox.note("%s refused %s with %s", d.name, what, response.Status)
+	}
+	return true
 }

@@ -64,7 +64,7 @@ func (l *launcher) command(d *device) *exec.Cmd {
 	c := l.part.Config
 	command := exec.Command(c.Program, "node", "--identity", d.identityFile(), "--data", d.data(),
 		"--listen", d.port.Address(), "--lab-radio", l.listener.Addr().String(),
-		"--policy", c.Policy, "--plain="+strconv.FormatBool(c.Plain),
+		"--battery=", "--policy", c.Policy, "--plain="+strconv.FormatBool(c.Plain),
 		"--copy-budget", fmt.Sprint(c.Scenario.CopyBudgetBytes), "--bit-rate", fmt.Sprint(c.Scenario.Radio.BitsPerS))
 	// With a worker for every core, a thousand runtimes would run the machine out of threads.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")

@@ -165,7 +165,7 @@ func TestRandomFaultsAreValidAndOfEveryKind(t *testing.T) {
 				t.Errorf("seed %s: %+v ends a fault of %v", seed, f, lasted)
 			}
 		}
-		if len(seen) != len(processKinds)-2 || seen[Deafen] || seen[Undeafen] { // a new kind would change every seed's faults
+		if len(seen) != len(processKinds)-3 || seen[LowBattery] || seen[Deafen] || seen[Undeafen] { // a new kind would change every seed's faults
 			t.Errorf("seed %s has only %v", seed, seen)
 		}
 	}

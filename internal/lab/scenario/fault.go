@@ -28,6 +28,8 @@ const (
 	Snapshot FaultKind = "snapshot"
 	Rollback FaultKind = "rollback"
 	Skew     FaultKind = "skew"
+
+	LowBattery FaultKind = "low-battery" // a running device is told that it has Arg seconds left
 )
 
 // The kinds of fault that only the simulator can play.
@@ -48,7 +50,7 @@ const (
 )
 
 var (
-	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew}
+	processKinds = []FaultKind{Kill, Start, Pause, Resume, Mute, Unmute, Deafen, Undeafen, Wipe, Snapshot, Rollback, Skew, LowBattery}
 	linkKinds    = []FaultKind{Unlink, Relink}
 	faultKinds   = append(slices.Concat(processKinds, linkKinds), Crash, DiskFull, FailSync, SlowDisk, DiskOK, Damage, Lose, Deaf, Duplicate, Delay, Replay, AirOK, Become)
 )
@@ -63,6 +65,8 @@ func (k FaultKind) argLimit(devices int) int {
 	switch k {
 	case Deaf, Become:
 		return devices
+	case LowBattery:
+		return mobility.MaxSeconds
 	case Duplicate:
 		return 101
 	case Crash, SlowDisk, Damage, Lose, Delay, Replay:
@@ -77,7 +81,7 @@ type Fault struct {
 	Kind   FaultKind
 	Device int
 	Skew   time.Duration // for Skew: how far the wall clock is from true from now on
-	Arg    int64         // for some of the simulator's kinds
+	Arg    int64         // for LowBattery, and some of the simulator's kinds
 }
 
 var errNoEffect = errors.New("it would change nothing")

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
@@ -41,6 +42,11 @@ func (s *Sim) Inject(f scenario.Fault) {
 	case scenario.Skew:
 		d.skew = f.Skew
 		s.played(d, record.Skew, f.Skew.Seconds())
+	case scenario.LowBattery:
+		if d.node != nil && !d.paused {
+			d.node.SetBattery(d.clock(s.Now()), core.Battery{Percent: -1, Left: time.Duration(f.Arg) * time.Second})
+			s.played(d, string(f.Kind), float64(f.Arg))
+		}
 	case scenario.Wipe, scenario.Snapshot, scenario.Rollback, scenario.Become:
 		s.swapDisk(d, f)
 	case scenario.Crash, scenario.DiskFull, scenario.FailSync, scenario.SlowDisk, scenario.DiskOK, scenario.Damage, scenario.Lose:

@@ -1,0 +1,75 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/cairn/internal/holding"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// A battery that gives no time is low from lowPercent down.
+	lowPercent = 10
+	// MaxBatteryLeft bounds a reading's time.
+	MaxBatteryLeft = 10_000 * time.Hour
+)
+
+// Battery is a reading of the device's charge.
+type Battery struct {
+	Percent  int           // negative if it is not known
+	Left     time.Duration // likewise
+	Charging bool          // or otherwise on outside power
+}
+
+// NoBattery is the reading of a device that has none.
+var NoBattery = Battery{Percent: -1, Left: -1}
+
+// Amount is so many saved versions.
+type Amount = holding.Amount
+
+// power is what the device knows of its own end.
+type power struct {
+	Battery
+	readAt, offAt time.Duration
+}
+
+// SetBattery gives a reading. Its time counts down until the next. As the end nears, the device hands over what would be left on one other.
+func (n *Node) SetBattery(clock Clock, b Battery) {
+	n.power.Battery, n.power.readAt = b, n.at(clock)
+	n.presence.Own.SetBattery(b.Percent, b.Percent >= 0)
+	n.keeper.EndsAt(n.now, n.power.endsAt())
+}
+
+// SwitchOffIn does the same for a shutdown, and tells the neighbours at once.
+func (n *Node) SwitchOffIn(clock Clock, left time.Duration) {
+	n.power.offAt = n.at(clock) + left
+	n.keeper.EndsAt(n.now, n.power.endsAt())
+	n.beacons.due = n.now
+}
+
+// HandedOver reports whether the device has done what it can since then.
+func (n *Node) HandedOver() bool { return n.keeper.HandedOver() }
+
+func (p power) endsAt() time.Duration {
+	switch {
+	case p.Charging:
+	case p.Left >= 0:
+		return min(p.offAt, p.readAt+p.Left)
+	case p.Percent >= 0 && p.Percent <= lowPercent:
+		return min(p.offAt, p.readAt+holding.LowWithin*time.Duration(p.Percent)/lowPercent)
+	}
+	return p.offAt
+}
+
+// describePower fills in the battery, and the risk of a low one.
+func (n *Node) describePower(s *Status) {
+	if s.Battery = n.power.Battery; s.Battery.Left >= 0 {
+		s.Battery.Left = max(n.power.readAt+n.power.Left-n.now, 0)
+	}
+	if s.BatteryLow = n.power.endsAt() <= n.now+holding.LowWithin; s.BatteryLow && s.OnlyHere.Items > 0 {
+		s.Risks = append(s.Risks, fmt.Sprintf("The battery is low, so stay near a device that has charge. Saved versions that no such device is known to keep: %d.", s.OnlyHere.Items))
+	}
+}
+
+func noPower() power { return power{Battery: NoBattery, offAt: wire.Never} }
