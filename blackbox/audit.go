@@ -6,8 +6,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -129,6 +132,31 @@ func (c *client) watchForeign(device int, cursor string) {
 	c.record.Exchanges = append(c.record.Exchanges, x)
 }
 
+// namesIn returns the names of a folder's files, and of the members that its bundles still have.
+func namesIn(folder string) (names []string, err error) {
+	files, err := os.ReadDir(folder)
+	for _, file := range files {
+		var number, checksum, gone uint64
+		if _, bad := fmt.Sscanf(file.Name(), "%d-%x_%x", &number, &checksum, &gone); bad != nil || !strings.HasSuffix(file.Name(), ".bundle") {
+			names = append(names, file.Name())
+			continue
+		}
+		content, unreadable := os.ReadFile(filepath.Join(folder, file.Name()))
+		if errors.Is(unreadable, fs.ErrNotExist) { // the device has just renamed it
+			return namesIn(folder)
+		}
+		err = errors.Join(err, unreadable)
+		table, _, _ := strings.Cut(string(content), "\n\n")
+		for n, line := range strings.Split(table, "\n") {
+			if name, _, _ := strings.Cut(line, " "); gone>>n&1 == 0 {
+				names = append(names, name)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err // one that is being moved is in two places
+}
+
 // listFiles notes the bodies in the devices' folders, from their documented names.
 func (r *Record) listFiles(folders []string) (err error) {
 	numbers := map[string]int{}
@@ -137,15 +165,15 @@ func (r *Record) listFiles(folders []string) (err error) {
 		numbers[hex.EncodeToString(sum[:8])] = number
 	}
 	for device, folder := range folders {
-		files, unreadable := os.ReadDir(folder)
+		names, unreadable := namesIn(folder)
 		err = errors.Join(err, unreadable)
-		for _, file := range files {
-			key, rest, _ := strings.Cut(file.Name(), "_")
+		for _, name := range names {
+			key, rest, _ := strings.Cut(name, "_")
 			if item, isBody := numbers[key]; isBody {
 				f := File{Device: device, Item: item}
 				var savedMs int64
 				if _, bad := fmt.Sscanf(rest, "%d_%d_%d.%s", &f.Version, &f.Bytes, &savedMs, &f.Role); bad != nil {
-					err = errors.Join(err, fmt.Errorf("%s: %w", file.Name(), bad))
+					err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))
 				}
 				r.Files = append(r.Files, f)
 			}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -26,10 +27,14 @@ type FS interface {
 	List() ([]File, error)
 	// ReadFile returns a file's content, which the caller must not change.
 	ReadFile(name string) ([]byte, error)
+	// ReadPart is ReadFile for so many bytes from an offset, or as many as there are.
+	ReadPart(name string, at, size int) ([]byte, error)
 	// Reread is ReadFile for a synced file, from the medium and not from the system's cache.
 	Reread(name string) ([]byte, error)
 	// WriteFile creates or overwrites a file. The caller must not change data afterwards.
 	WriteFile(name string, data []byte) error
+	// WriteParts is WriteFile for content that will be read back by its parts.
+	WriteParts(name string, parts [][]byte) error
 	// Append adds to a file that exists. If it fails, it may have added a part.
 	Append(name string, data []byte) error
 	// Truncate shortens a file.
@@ -179,6 +184,21 @@ func (d *Dir) ReadFile(name string) ([]byte, error) {
 	return data.Bytes(), err
 }
 
+// ReadPart implements FS.
+func (d *Dir) ReadPart(name string, at, size int) ([]byte, error) {
+	f, err := os.OpenFile(d.join(name), os.O_RDONLY|d.readFlags, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, size)
+	n, err := f.ReadAt(data, int64(at))
+	if err == io.EOF {
+		err = nil
+	}
+	return data[:n], err
+}
+
 // Reread implements FS.
 func (d *Dir) Reread(name string) ([]byte, error) {
 	f, err := os.Open(d.join(name))
@@ -199,6 +219,11 @@ func (d *Dir) WriteFile(name string, data []byte) error {
 		err = cmp.Or(err, os.Lchown(d.join(name), int(d.foreign.Uid), int(d.foreign.Gid)))
 	}
 	return err
+}
+
+// WriteParts implements FS.
+func (d *Dir) WriteParts(name string, parts [][]byte) error {
+	return d.WriteFile(name, slices.Concat(parts...))
 }
 
 // Append implements FS.

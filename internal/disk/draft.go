@@ -62,6 +62,15 @@ func (d *draft) ReadFile(name string) ([]byte, error) {
 	return d.read(name)
 }
 
+func (d *draft) ReadPart(name string, at, size int) ([]byte, error) {
+	data, err := d.ReadFile(name)
+	return slices.Clone(data[min(at, len(data)):min(at+size, len(data))]), err
+}
+
+func (d *draft) WriteParts(name string, parts [][]byte) error {
+	return d.WriteFile(name, slices.Concat(parts...))
+}
+
 func (d *draft) Reread(name string) ([]byte, error) { return d.ReadFile(name) }
 
 func (d *draft) WriteFile(name string, data []byte) error {

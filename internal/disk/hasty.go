@@ -16,7 +16,7 @@ const (
 // ErrStalled means that a read has neither ended nor failed. It says nothing of the file.
 var ErrStalled = errors.New("the disk has stalled on reads")
 
-// Hasty is a folder for a caller that others wait for. Once Hurry has been called, its ReadFile gives up on a disk that stalls.
+// Hasty is a folder for a caller that others wait for. Once Hurry has been called, its reads give up on a disk that stalls.
 type Hasty struct {
 	FS
 	mu      sync.Mutex
@@ -38,10 +38,19 @@ func (h *Hasty) Hurry() {
 
 // ReadFile implements FS. An overdue read goes on, so that a later one finds the file in the system's cache.
 func (h *Hasty) ReadFile(name string) ([]byte, error) {
+	return h.read(name, func() ([]byte, error) { return h.FS.ReadFile(name) })
+}
+
+// ReadPart implements FS, in the same way.
+func (h *Hasty) ReadPart(name string, at, size int) ([]byte, error) {
+	return h.read(name, func() ([]byte, error) { return h.FS.ReadPart(name, at, size) })
+}
+
+func (h *Hasty) read(name string, read func() ([]byte, error)) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.hurried {
-		return h.FS.ReadFile(name)
+		return read()
 	}
 	for other, result := range h.overdue {
 		if len(result) > 0 {
@@ -53,7 +62,7 @@ func (h *Hasty) ReadFile(name string) ([]byte, error) {
 	}
 	result := make(chan readResult, 1)
 	go func() {
-		data, err := h.FS.ReadFile(name)
+		data, err := read()
 		result <- readResult{data, err}
 	}()
 	waits := []time.Duration{readPatience, stalledPatience} // the second, in case the whole process was paused during the first

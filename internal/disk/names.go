@@ -23,7 +23,7 @@ type Names struct {
 	changed []string // since the last sync that succeeded
 	unsure  bool     // one has failed since
 	tried   bool     // this process has had a sync succeed, or fail
-	haunted bool     // its first failed, which HauntedFile must say before another counts
+	haunted bool     // its first failed, or Haunt was called, which HauntedFile must say before another counts
 }
 
 // LoadNames takes over from the last process that used the folder. It changes nothing.
@@ -41,6 +41,9 @@ func LoadNames(folder FS) *Names {
 
 // Changed adds a name that another process may have left unsynced.
 func (n *Names) Changed(name string) { n.changed = append(n.changed, name) }
+
+// Haunt says that some file may come back though it counts as removed. The next SyncDir writes HauntedFile first.
+func (n *Names) Haunt() { n.haunted = true }
 
 // Watch returns the folder through which to change names. Only one caller at a time may change any.
 func (n *Names) Watch(folder FS) FS { return watched{folder, n} }

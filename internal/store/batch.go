@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/bundle"
 	"example.com/cairn/internal/item"
 )
 
@@ -28,10 +29,12 @@ type Batch struct {
 	syncs      []reread // copies to make durable
 	witness    *witnessWork
 	spare      *spareWork
-	newFormat  []byte // unless nil, it must be in the format file before any record or body is written
+	tidy       *tidyWork // unless nil, it is all the work
+	newFormat  []byte    // unless nil, it must be in the format file before any record or body is written
 
 	// Run brings these up to date.
 	unsynced   *disk.Names
+	bundles    *bundle.Set
 	log        logFile
 	settled    bool
 	looseNames bool
@@ -50,9 +53,14 @@ var probeBytes [item.MaxBodyBytes]byte
 
 // Run does the work. It touches nothing but the batch and the folder, so it may
 // run on another thread while the store is in use.
-func (b *Batch) Run(folder disk.FS) { b.run(b.unsynced.Watch(folder)) }
+func (b *Batch) Run(folder disk.FS) { b.run(b.bundles.Over(b.unsynced.Watch(folder))) }
 
-func (b *Batch) run(folder disk.FS) {
+func (b *Batch) run(folder bundle.Folder) {
+	if b.tidy != nil {
+		b.runTidy(folder)
+		b.space = folder.Space()
+		return
+	}
 	b.writeWitness(folder)
 	if b.err = b.prepare(folder); b.again {
 		return
@@ -218,6 +226,9 @@ func (b *Batch) drop(folder disk.FS, chosen func(*change) bool) (some bool) {
 			if c.aside {
 				// If this fails, the file is found to be bad again after the next Open.
 				c.aside = folder.Rename(old.file, old.file+damagedSuffix) == nil
+				if !c.aside && b.bundles.Has(old.file) { // it cannot be copied out, and would keep its bundle from being erased
+					_ = folder.Remove(old.file) // which never fails for a member
+				}
 				b.looseNames = true
 			} else if old.file == c.from {
 				continue

@@ -91,6 +91,7 @@ type catalog struct {
 	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
 	unlogged  []Index
 	refusal   error
+	mayErase  bool  // there has been a deletion, whose bytes may still be in a bundle
 	guessed   Guess // at all starts together
 	// leavingBound is called before an item rises from a version whose age is a lower bound, once the folder is open.
 	leavingBound func(Index)
@@ -245,6 +246,7 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 	if r.deleted {
 		e.Deleted, e.Size, e.Packed = true, 0, 0
 	}
+	c.mayErase = c.mayErase || r.deleted || retyped && item.RecordAfter(c.Type(i), e.Version) != 0
 	return i, !known || moved || retyped || *e != before, nil
 }
 

@@ -54,7 +54,7 @@ type backlog struct {
 	looseNames bool       // a file was removed or renamed since the folder was last synced
 	litter     []string   // files that are still to be removed
 	misnamed   []renaming // files still named for a role that they failed to take
-	tidyDue    bool
+	mendDue    bool
 }
 
 type renaming struct {
@@ -178,7 +178,7 @@ func (s *Store) restore(c, removal *change) {
 	}
 	// Under its new name the body could be served after a restart, even if a
 	// higher version had been served and evicted in between.
-	if s.tidyDue = true; c.from != "" {
+	if s.mendDue = true; c.from != "" {
 		s.misnamed = append(s.misnamed, renaming{c.is.id(), c.is.file, c.from})
 	} else {
 		s.litter = append(s.litter, c.is.file)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/bundle"
 	"example.com/cairn/internal/disk/fake"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/longtest"
@@ -20,17 +21,28 @@ import (
 // the power one disk operation later each time. Odd seeds also meet a full disk
 // and failing syncs. Each is also played with a driver, whose batches lag behind
 // the script and run between its steps.
-func TestCrashAtEveryOperation(t *testing.T) { crashAtEveryOperation(t, false) }
+func TestCrashAtEveryOperation(t *testing.T) {
+	crashAtEveryOperation(t, false, bundleRules, 30, foundBugs...)
+}
 
 // The same, on a disk whose failed syncs of the folder give up on names that a second sync then does not save.
-func TestCrashAfterAFailedSyncOfTheFolder(t *testing.T) { crashAtEveryOperation(t, true) }
+func TestCrashAfterAFailedSyncOfTheFolder(t *testing.T) {
+	crashAtEveryOperation(t, true, bundleRules, 30, foundBugs...)
+}
 
-func crashAtEveryOperation(t *testing.T, dropsNames bool) {
-	seeds := uint64(30)
+// Both again, with bodies that move into bundles as soon as there are two.
+func TestCrashAmongBundles(t *testing.T) { crashAtEveryOperation(t, false, eagerRules, 6) }
+func TestCrashAmongBundlesAfterAFailedSyncOfTheFolder(t *testing.T) {
+	crashAtEveryOperation(t, true, eagerRules, 6)
+}
+
+// Each of these seeds once found a bug.
+var foundBugs = []uint64{80, 153, 187, 297, 355, 2266, 3620}
+
+func crashAtEveryOperation(t *testing.T, dropsNames bool, rules bundle.Rules, seeds uint64, toPlay ...uint64) {
 	if longtest.Wanted() {
-		seeds = 600
+		seeds *= 20
 	}
-	toPlay := []uint64{80, 153, 187, 297, 355, 2266, 3620} // each of these once found a bug
 	for seed := range seeds {
 		toPlay = append(toPlay, seed)
 	}
@@ -39,15 +51,15 @@ func crashAtEveryOperation(t *testing.T, dropsNames bool) {
 		t.Run(fmt.Sprint(seed, driven), func(t *testing.T) {
 			t.Parallel()
 			for ops, finished := 0, false; !finished; ops++ {
-				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1 || dropsNames, dropsNames: dropsNames, driven: driven}
+				p := &play{t: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newDisk(seed<<16 + uint64(ops)), faulty: seed%2 == 1 || dropsNames, dropsNames: dropsNames, driven: driven, rules: rules}
 				p.disk.CrashAfter(ops)
 				finished = survives(p.run)
 				p.mendDisk()
 				p.disk.Crash()
 				p.disk.CrashAfter(ops % 7) // and once more during the recovery
-				survives(func() { open(t, p.disk) })
+				survives(func() { p.open() })
 				p.disk.Crash()
-				p.judge(open(t, p.disk))
+				p.judge(p.open())
 				if t.Failed() {
 					t.Fatalf("power was lost after %d operations", ops)
 				}
@@ -78,6 +90,7 @@ type play struct {
 	waits  []wait
 
 	dropsNames bool
+	rules      bundle.Rules
 
 	items      [3]promises
 	note, kept byte // the note's last value, and the last known to be durable
@@ -117,8 +130,14 @@ func (p *play) run() {
 	}
 }
 
+func (p *play) open() *Store {
+	s, err := openWith(p.disk, self, noon, 7, p.rules)
+	ok(p.t, err)
+	return s
+}
+
 func (p *play) start() {
-	if p.store, p.waits = open(p.t, p.disk), nil; p.driven {
+	if p.store, p.waits = p.open(), nil; p.driven {
 		p.store.Drive(true)
 	}
 }
@@ -196,7 +215,7 @@ func (p *play) expectFolderToFollow() {
 	for b := range p.store.Bodies() {
 		want = append(want, p.store.slot(p.store.slotOf[b.id()]).file)
 	}
-	for _, file := range must(p.disk.List()) {
+	for _, file := range must(must(Unbundled(p.disk)).List()) {
 		if isBody(file) {
 			got = append(got, file.Name)
 		}
@@ -207,6 +226,9 @@ func (p *play) expectFolderToFollow() {
 }
 
 func (p *play) step(n int) {
+	if p.rules.Kinds[0] == eagerRules.Kinds[0] {
+		p.store.tidyDue, p.store.tidyAfter = bundle.Crowds|bundle.Outworn, 0
+	}
 	it := &p.items[n]
 	role := [...]Role{Copy, Copy, Pinned, Pinned, Pending, Displaced}[p.rng.IntN(6)]
 	recent := max(1, it.last-min(it.last, item.Version(p.rng.IntN(2))))

@@ -27,8 +27,12 @@ type BodyFile struct {
 	Role    Role
 }
 
-// BodyFiles lists the bodies of full length in a folder, without opening its store.
+// BodyFiles lists the bodies of full length in a folder, bundled or not, without opening its store.
 func BodyFiles(folder disk.FS) ([]BodyFile, error) {
+	folder, err := Unbundled(folder)
+	if err != nil {
+		return nil, err
+	}
 	files, err := folder.List()
 	var bodies []BodyFile
 	for _, file := range files {

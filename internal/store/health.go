@@ -57,11 +57,15 @@ func (s *Store) stalled() bool { return s.running != nil && s.clock.now-s.runnin
 // Hung reports whether the disk has stalled for so long that nobody should count on it. The system's cache may still give its bodies.
 func (s *Store) Hung() bool { return s.running != nil && s.clock.now-s.runningSince >= hungAfter }
 
-func (s *Store) noteHealth(b *Batch, err error) {
-	if b.space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile
+func (s *Store) noteSpace(space disk.Space) {
+	if space.Remounts != s.space.Remounts { // another process may have had the folder meanwhile
 		s.log.mustRewrite, s.flushes.due = true, s.clock.now
 	}
-	s.space = b.space
+	s.space = space
+}
+
+func (s *Store) noteHealth(b *Batch, err error) {
+	s.noteSpace(b.space)
 	if b.logged {
 		s.logLacks = 0
 	} else if b.flush && b.logWork != nil && disk.IsFull(b.err) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/bundle"
 	"example.com/cairn/internal/identity"
 )
 
@@ -18,13 +19,21 @@ import (
 // those bodies that are ahead of the log. A full or failing disk does not stop
 // it, unless the folder is new. random makes the DiskID of a new folder.
 func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) (*Store, error) {
+	return openWith(folder, id, wall, random, bundleRules)
+}
+
+func openWith(folder disk.FS, id *identity.Identity, wall time.Time, random uint64, rules bundle.Rules) (*Store, error) {
 	wall = wall.Round(0)
 	names := disk.LoadNames(folder)
+	bundles, err := bundle.Load(folder, names, rules)
+	if err != nil {
+		return nil, err
+	}
 	s := &Store{
-		fs: names.Watch(folder), unsynced: names, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
+		fs: bundles.Over(names.Watch(folder)), unsynced: names, tidying: tidying{bundles: bundles}, id: id, catalog: newCatalog(), shelf: shelf{slotOf: map[bodyID]slotNumber{}},
 		notebook: notebook{notes: map[string][]byte{}, unloggedNotes: map[string]bool{}},
 	}
-	files, err := folder.List()
+	files, err := s.fs.List()
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +66,8 @@ func Open(folder disk.FS, id *identity.Identity, wall time.Time, random uint64) 
 
 	isNew := format == nil && log == nil && !slices.ContainsFunc(files, isBody)
 	s.reportUnreadable(files)
+	s.reportBundles()
+	s.mayErase = true
 	s.loadWitness(files)
 	s.judgeLog(log, wholeLog, &found, isNew)
 	s.loadSpare()
@@ -140,7 +151,7 @@ func (s *Store) judgeLog(log []byte, whole bool, found *replay, isNew bool) {
 // format file, so a folder with a format file and no log is damaged, not new.
 func (s *Store) repair(format []byte, files []disk.File) error {
 	for _, file := range files {
-		if strings.HasSuffix(file.Name, tempName) {
+		if strings.HasSuffix(file.Name, tempName) || strings.HasSuffix(file.Name, bundle.DraftSuffix) {
 			_ = s.fs.Remove(file.Name) // a later write replaces it otherwise
 		}
 	}

@@ -2,7 +2,8 @@
 //
 // Each body is an immutable file whose name gives its version and role, so the
 // folder alone says what is held and what must not be served or evicted. The
-// rest is in one checksummed log.
+// rest is in one checksummed log. Small bodies move into bundles once they are
+// many, and keep their names there.
 //
 // Calls change memory, and the disk follows in batches, which a driver may run
 // on another thread. Apart from that a Store is not safe for concurrent use.
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/bundle"
 	"example.com/cairn/internal/identity"
 )
 
@@ -27,7 +29,7 @@ type Store struct {
 	// OnChange, if set, is called whenever Held(i) has changed.
 	OnChange func(i Index)
 
-	fs       disk.FS
+	fs       bundle.Folder
 	unsynced *disk.Names                  // only the running batch uses it, if there is one
 	stamp    func(name string) disk.Stamp // nil if the disk has none
 	id       *identity.Identity
@@ -40,6 +42,7 @@ type Store struct {
 	witnesses
 	spareNotes
 	backlog
+	tidying
 	health
 	flushes flushes
 	toSync  []reread // see SyncCopy
@@ -74,6 +77,7 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	s.clock = checkpoint{now, wall.Round(0)} // without the monotonic reading, which hides jumps
 	if now-s.inspectedAt >= inspectEvery {
 		s.inspectedAt, s.inspectDue = now, true
+		s.tidyDue |= bundle.Crowds
 	}
 	if len(s.unvouched) > 0 && s.failure == nil {
 		s.flushSoon()
@@ -81,6 +85,7 @@ func (s *Store) Tick(now time.Duration, wall time.Time) {
 	if f := &s.flushes; now >= f.retryAt && (now >= f.due || s.clockJumped()) {
 		f.due, s.compactDue = now+flushEvery, s.running == nil && s.logIsBloated()
 		s.wantCheckpoint = s.wantCheckpoint || len(s.unvouched) > 0
+		s.tidyDue, s.settledUntil = s.tidyDue|bundle.Outworn, now-copySettles
 		s.Flush()
 	}
 	_ = s.catchUp() // Problems tells of a failure
@@ -91,6 +96,9 @@ func (s *Store) flushSoon() { s.flushes.due = min(s.flushes.due, s.clock.now+ser
 // Close syncs the store and records the time. A driver must have finished its
 // batch. Close does not close the folder.
 func (s *Store) Close() error {
-	s.driven, s.wantCheckpoint = false, true
-	return s.Sync()
+	s.driven, s.wantCheckpoint, s.tidyDue = false, true, 0
+	err := s.Sync()
+	s.tidyDue = bundle.Outworn
+	_ = s.catchUp() // what is not erased now is after the next start
+	return err
 }

@@ -65,7 +65,7 @@ func (s *Store) adopt(st stray, announce func(Listing, Guess) error) bool {
 	body.Index, body.outranked = i, body.Role == Pinned && body.Version < e.Version
 	if same := s.slotOf[body.id()]; same != 0 && s.slot(same).Role != Copy {
 		if s.slot(same).file != body.file {
-			s.litter, s.tidyDue = append(s.litter, body.file), true
+			s.litter, s.mendDue = append(s.litter, body.file), true
 		}
 		return true
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"example.com/cairn/internal/disk"
 )
@@ -13,16 +14,26 @@ func (s *Store) SyncCopy(i Index) {
 	}
 }
 
+// syncsAtOnce bounds the threads and open files that syncs take.
+const syncsAtOnce = 64
+
 // syncCopies comes before any change of the batch can rename or remove their files.
-func (b *Batch) syncCopies(folder disk.FS) (err error) {
-	for n := range b.syncs {
-		c := &b.syncs[n]
-		if c.err = folder.Sync(c.file); disk.IsReadOnly(c.err) {
-			c.err = nil // it is as durable as it will ever be
+func (b *Batch) syncCopies(folder disk.FS) (failure error) {
+	for copies := range slices.Chunk(b.syncs, syncsAtOnce) {
+		var files []string
+		for _, c := range copies {
+			files = append(files, c.file)
 		}
-		err, b.looseNames = cmp.Or(err, c.err), true
+		err := folder.SyncEach(files)
+		if disk.IsReadOnly(err) {
+			err = nil // they are as durable as they will ever be
+		}
+		for n := range copies {
+			copies[n].err = err
+		}
+		failure, b.looseNames = cmp.Or(failure, err), true
 	}
-	return err
+	return failure
 }
 
 func (s *Store) finishSyncs(b *Batch) {

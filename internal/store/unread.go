@@ -152,7 +152,7 @@ func (s *Store) regain(body slot) {
 	held, _ := s.Held(body.Index)
 	if from := body.file; body.outranked {
 		body.file, body.outranked = s.bodyName(s.Entry(body.Index).Key, &body.Body), false
-		s.misnamed, s.tidyDue = append(s.misnamed, renaming{body.id(), from, body.file}), true
+		s.misnamed, s.mendDue = append(s.misnamed, renaming{body.id(), from, body.file}), true
 	}
 	s.shelve(body)
 	s.hopeSince, s.inspectDue = s.clock.now, len(s.unreadBodies)+len(s.strays) > 0

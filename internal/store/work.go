@@ -39,14 +39,21 @@ func (s *Store) Writing(i Index) bool { return s.lastChange(i) != nil }
 // Work returns the next batch, or nil if there is nothing to do or the last is unfinished.
 func (s *Store) Work() *Batch {
 	waited := s.flushes.issued > s.flushes.ended
-	if s.running != nil || !waited && !s.compactDue && !s.inspectDue && !s.tidyDue && len(s.suspects) == 0 && len(s.queue) == 0 {
+	if s.running != nil {
+		return nil
+	}
+	busy := waited || s.compactDue || s.inspectDue || s.mendDue || len(s.suspects)+len(s.queue) > 0
+	if w := s.takeTidyWork(busy); w != nil {
+		s.running, s.runningSince = &Batch{tidy: w, unsynced: s.unsynced, bundles: s.bundles, looseNames: s.looseNames}, s.clock.now
+		return s.running
+	} else if !busy {
 		return nil
 	}
 	b := &Batch{
 		litter: s.litter, misnamed: s.misnamed, upTo: s.flushes.ended, witness: s.takeWitnessWork(), newFormat: s.newFormat,
-		unsynced: s.unsynced, log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
+		unsynced: s.unsynced, bundles: s.bundles, log: s.log, settled: s.settled, looseNames: s.looseNames || len(s.unlinked) > 0,
 	}
-	s.running, s.runningSince, s.litter, s.tidyDue = b, s.clock.now, nil, false
+	s.running, s.runningSince, s.litter, s.mendDue = b, s.clock.now, nil, false
 	if s.compactDue { // on its own, so that a disk too full for it fails nothing else
 		s.compactDue, b.logWork = false, s.takeLogWork(true)
 		return b
@@ -85,7 +92,7 @@ func (s *Store) takeChanges(b *Batch) (durable bool) {
 		if !c.durable() {
 			continue
 		}
-		if durable = true; c.data != nil {
+		if durable = true; c.data != nil || c.recasts() && s.bundles.Has(c.from) {
 			b.fileSyncs++
 		} else if c.removes() {
 			s.markBodyUnlogged(c.was[0].id())
@@ -102,6 +109,11 @@ func (s *Store) Finish(b *Batch) (matters bool) {
 }
 
 func (s *Store) finish(b *Batch) error {
+	if s.finishTidy(b.tidy); b.tidy != nil {
+		s.running, s.looseNames = nil, b.looseNames
+		s.noteSpace(b.space)
+		return nil
+	}
 	s.running, s.settled, s.looseNames = nil, b.settled, b.looseNames
 	s.litter, s.misnamed = append(b.litter, s.litter...), b.misnamed
 	if s.newFormat = b.newFormat; b.fileSyncs > 0 {
@@ -147,6 +159,7 @@ func (s *Store) finishChanges(b *Batch) error {
 		} else if c.is.Role.servable() && s.slotOf[c.is.id()] != 0 {
 			s.forgetMissing(c.index, 0, c.is.Version)
 		}
+		s.noteWritten(c)
 		if e := s.Entry(c.index); e.is(unlinked) {
 			e.set(exposed, true)
 		}

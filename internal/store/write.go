@@ -132,7 +132,8 @@ func (s *Store) install(next slot, data []byte) error {
 	} else {
 		s.enqueue(c)
 	}
-	if next.Role.servable() && !s.cannotGoBack(i) {
+	// A sync costs the card many times a small copy, so that waits for its first read, or for the next flush.
+	if next.Role.servable() && (next.Role != Copy || next.Bytes > smallBytes) && !s.cannotGoBack(i) {
 		s.flushSoon()
 	}
 	s.announceChange(i, held)

@@ -43,6 +43,7 @@ type file struct {
 // content is never changed in place, except that tail grows.
 type content struct {
 	head *blob
+	more []*blob // further parts, which disks share one by one
 	tail []byte
 }
 
@@ -54,13 +55,25 @@ type nameChange struct {
 
 func contentOf(data []byte) content { return content{head: &blob{data}} }
 
-func (c content) size() int { return len(c.head.data) + len(c.tail) }
+func (c content) size() int {
+	size := len(c.head.data) + len(c.tail)
+	for _, part := range c.more {
+		size += len(part.data)
+	}
+	return size
+}
+
+func (c content) clipped() content { return content{c.head, c.more, slices.Clip(c.tail)} }
 
 func (c content) bytes() []byte {
-	if len(c.tail) == 0 {
+	if len(c.tail)+len(c.more) == 0 {
 		return slices.Clip(c.head.data)
 	}
-	return slices.Concat(c.head.data, c.tail)
+	data := append(make([]byte, 0, c.size()), c.head.data...)
+	for _, part := range c.more {
+		data = append(data, part.data...)
+	}
+	return append(data, c.tail...)
 }
 
 var empty = contentOf(nil)
@@ -83,10 +96,27 @@ func (d *Disk) ReadFile(name string) ([]byte, error) {
 	return f.now.bytes(), nil
 }
 
+// ReadPart implements disk.FS. A part that was written as one is not copied.
+func (d *Disk) ReadPart(name string, at, size int) ([]byte, error) {
+	f, err := d.find(name)
+	if err != nil {
+		return nil, err
+	}
+	start := len(f.now.head.data)
+	for _, part := range f.now.more {
+		if start == at && len(part.data) == size {
+			return slices.Clip(part.data), nil
+		}
+		start += len(part.data)
+	}
+	data := f.now.bytes()
+	return slices.Clone(data[min(at, len(data)):min(at+size, len(data))]), nil
+}
+
 // Reread implements disk.FS.
 func (d *Disk) Reread(name string) ([]byte, error) {
 	if f := d.files[name]; f != nil && !f.dirty {
-		f.now, f.lostFrom, f.lostTo = content{f.synced.head, slices.Clip(f.synced.tail)}, 0, 0
+		f.now, f.lostFrom, f.lostTo = f.synced.clipped(), 0, 0
 	}
 	return d.ReadFile(name)
 }
@@ -102,6 +132,19 @@ func (d *Disk) WriteFile(name string, data []byte) error {
 	}
 	data, err := d.fit(name, data)
 	*f = file{now: content{head: d.pool.share(data)}, synced: f.synced, dirty: true}
+	return err
+}
+
+// WriteParts implements disk.FS.
+func (d *Disk) WriteParts(name string, parts [][]byte) error {
+	if d.full || len(parts) == 0 {
+		return d.WriteFile(name, slices.Concat(parts...))
+	}
+	err := d.WriteFile(name, parts[0])
+	for _, part := range parts[1:] {
+		d.files[name].now.more = append(d.files[name].now.more, d.pool.share(part))
+		d.bytesWritten += int64(len(part))
+	}
 	return err
 }
 
@@ -124,7 +167,9 @@ func (d *Disk) Truncate(name string, size int) error {
 	if err != nil || size >= f.now.size() {
 		return err
 	}
-	if head := f.now.head.data; size < len(head) {
+	if head := f.now.head.data; len(f.now.more) > 0 {
+		f.now = contentOf(f.now.bytes()[:size])
+	} else if size < len(head) {
 		f.now = contentOf(head[:size])
 	} else {
 		f.now.tail = slices.Clip(f.now.tail[:size-len(head)])

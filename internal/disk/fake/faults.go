@@ -2,6 +2,7 @@ package fake
 
 import (
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -94,7 +95,7 @@ func (d *Disk) replace(files map[string]*file) {
 func durableCopy(files map[string]*file) map[string]*file {
 	copied := make(map[string]*file, len(files))
 	for name, f := range files {
-		c := content{f.now.head, slices.Clip(f.now.tail)}
+		c := f.now.clipped()
 		copied[name] = &file{now: c, synced: c}
 	}
 	return copied
@@ -114,8 +115,11 @@ func (d *Disk) DropNames(drop bool) { d.dropNames = drop }
 func (d *Disk) Remount() { d.remounts++ }
 
 // Damage inverts one byte of a file, and reports whether there was one.
-func (d *Disk) Damage(name string) bool {
-	if !d.Rot(name) {
+func (d *Disk) Damage(name string) bool { return d.DamagePart(name, 0, math.MaxInt) }
+
+// DamagePart is Damage within so many bytes from an offset.
+func (d *Disk) DamagePart(name string, at, size int) bool {
+	if !d.rot(name, at, size) {
 		return false
 	}
 	f := d.files[name]
@@ -124,13 +128,15 @@ func (d *Disk) Damage(name string) bool {
 }
 
 // Rot is Damage on the medium alone. The file reads as before until Reread or a crash.
-func (d *Disk) Rot(name string) bool {
+func (d *Disk) Rot(name string) bool { return d.rot(name, 0, math.MaxInt) }
+
+func (d *Disk) rot(name string, at, size int) bool {
 	f := d.files[name]
-	if f == nil || f.now.size() == 0 {
+	if f == nil || f.now.size() <= at {
 		return false
 	}
 	data := slices.Clone(f.now.bytes())
-	data[d.rand.IntN(len(data))] ^= 0xff
+	data[at+d.rand.IntN(min(size, len(data)-at))] ^= 0xff
 	*f = file{now: f.now, synced: contentOf(data)}
 	return true
 }

@@ -124,6 +124,9 @@ func (d *District) Inspect(device int, folder disk.FS) ([]record.Body, error) {
 
 // InspectWith is Inspect for a caller that has a quicker way to a body's digest.
 func (d *District) InspectWith(device int, folder disk.FS, digest func(int, *item.Sealed) record.Digest) (rows []record.Body, err error) {
+	if folder, err = store.Unbundled(folder); err != nil {
+		return nil, err
+	}
 	files, err := store.BodyFiles(folder)
 	if err != nil {
 		return nil, err

@@ -177,17 +177,25 @@ func (s *Sim) harmDisk(d *device, f scenario.Fault) {
 	}
 }
 
-// Spoil inverts a byte of the named file on a device's disk, or loses the file.
+// Spoil inverts a byte of the named file on a device's disk, or loses the file. A body in a bundle can only have a byte inverted.
 func (s *Sim) Spoil(device int, name string, lose bool) {
-	d, item := s.devices[device], -1
-	bodies, _ := store.BodyFiles(d.disk) // a fake disk always lists
+	d := s.devices[device]
+	folder, _ := store.Unbundled(d.disk) // a fake disk always lists
+	bodies, _ := store.BodyFiles(folder)
+	var items []int
 	for _, body := range bodies {
-		if i, ok := s.ItemOf(body.Key); ok && body.Name == name {
-			item = i
+		if i, ok := s.ItemOf(body.Key); ok && (body.Name == name || folder.Locate(body.Name).File == name) {
+			items = append(items, i)
 		}
 	}
-	if lose && d.disk.Lose(name) || !lose && d.disk.Damage(name) {
-		s.played(d, record.Damage, float64(item))
+	if len(items) == 0 {
+		items = []int{-1}
+	}
+	at := folder.Locate(name)
+	if at.File != "" && d.disk.DamagePart(at.File, at.At, at.Size) || lose && d.disk.Lose(name) || !lose && d.disk.Damage(name) {
+		for _, item := range items {
+			s.played(d, record.Damage, float64(item))
+		}
 	}
 }
 

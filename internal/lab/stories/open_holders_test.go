@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/store"
@@ -23,8 +22,13 @@ func TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks(t *testing.T) {
 	for n := range notes {
 		s.Await(s.Write(owner, owner, n, 10))
 	}
-	if files, _ := store.BodyFiles(s.Disk(backup)); int64(len(files))*block > sc.CopyBudgetBytes {
-		knownbug.Expect(t, 38, "blocks are over the budget").Errorf("%d blocks are over the budget", len(files))
+	blocks := 0
+	files, _ := s.Disk(backup).List()
+	for _, file := range files {
+		blocks += (file.Size + block - 1) / block
+	}
+	if held, _ := store.BodyFiles(s.Disk(backup)); len(held) < notes || int64(blocks)*block > sc.CopyBudgetBytes {
+		t.Errorf("%d notes take %d blocks", len(held), blocks)
 	}
 }
 

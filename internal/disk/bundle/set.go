@@ -1,0 +1,174 @@
+package bundle
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.com/cairn/internal/disk"
+)
+
+// Kind is files that may share a bundle.
+type Kind struct {
+	Suffix string // of their names, from the last dot
+	Loose  int    // so many loose ones are bundled
+	Erase  bool   // what is removed is always erased; otherwise only what Condemn names
+}
+
+// Rules say which files are bundled.
+type Rules struct {
+	Kinds []*Kind
+	Small func(name string) bool
+}
+
+// Set is what is known of one folder's bundles. Any number of callers may read through it beside one that does all else.
+type Set struct {
+	// Damaged and Unreadable name the bundles whose tables Load could not use. It has left them alone.
+	Damaged, Unreadable []string
+
+	rules   Rules
+	names   *disk.Names
+	bundles []*bundle
+	number  uint64 // the highest so far
+	loose   map[*Kind]map[string]bool
+
+	unfiled []*bundle // their names are behind
+	extra   []string  // files that Load found to be left over
+	moved   bool      // a place that is to be given up may still be its file's only durable one
+	unsure  bool      // the last sync of the folder has failed
+	removed []id      // since the last that succeeded
+
+	mu      sync.Mutex // guards members, and the names of bundles' files
+	members map[string]*member
+}
+
+// Load reads the tables of a folder's bundles. It changes nothing: what a crash has left twice goes with the next SyncDir.
+func Load(folder disk.FS, names *disk.Names, rules Rules) (*Set, error) {
+	files, err := folder.List()
+	if err != nil {
+		return nil, err
+	}
+	s := &Set{rules: rules, names: names, loose: map[*Kind]map[string]bool{}, members: map[string]*member{}}
+	for _, kind := range rules.Kinds {
+		s.loose[kind] = map[string]bool{}
+	}
+	sizes, byID := map[string]int{}, map[id]*bundle{}
+	for _, file := range files {
+		if b, ok := parseName(file.Name, rules.Kinds); ok {
+			if err := s.load(folder, b, file.Size, byID); err != nil {
+				return nil, err
+			}
+		} else if s.noteLoose(file.Name) {
+			sizes[file.Name] = file.Size
+		}
+	}
+	slices.SortStableFunc(s.bundles, func(a, b *bundle) int { return cmp.Compare(a.number, b.number) })
+	for _, b := range s.bundles {
+		for _, m := range b.members {
+			if m.alive() {
+				s.enter(m, sizes)
+			}
+		}
+		s.noteDeaths(b)
+	}
+	return s, nil
+}
+
+func (s *Set) load(folder disk.FS, b *bundle, size int, byID map[id]*bundle) error {
+	if s.number = max(s.number, b.number); size == 0 { // a removal that was being made again
+		s.extra = append(s.extra, b.file)
+		return nil
+	}
+	if same := byID[b.id]; same != nil { // a rename that was being made again
+		same.dead |= b.dead & (1<<len(same.members) - 1)
+		s.extra = append(s.extra, b.file)
+		s.reliesOn(same.file)
+		return nil
+	}
+	start, err := folder.ReadPart(b.file, 0, maxTableBytes)
+	switch {
+	case b.readTable(start) == nil:
+		s.bundles, byID[b.id] = append(s.bundles, b), b
+	case err == nil:
+		s.Damaged = append(s.Damaged, b.file)
+	case disk.IsGone(err):
+		s.Unreadable = append(s.Unreadable, b.file)
+		s.names.Haunt() // it may be readable at a later start, with members that would have been removed by then
+	default:
+		return err
+	}
+	return nil
+}
+
+// enter makes a member the place of its name, unless a whole loose file or an earlier bundle is that.
+func (s *Set) enter(m *member, sizes map[string]int) {
+	size, isLoose := sizes[m.name]
+	switch earlier := s.members[m.name]; {
+	case earlier != nil:
+		m.in.dead |= m.bit
+		s.reliesOn(earlier.in.file)
+	case isLoose && size == int(m.size):
+		m.in.dead |= m.bit
+		s.reliesOn(m.name)
+	case isLoose:
+		s.extra = append(s.extra, m.name)
+		delete(s.loose[m.in.kind], m.name)
+		s.reliesOn(m.in.file)
+		fallthrough
+	default:
+		s.members[m.name] = m
+	}
+}
+
+// reliesOn has a file's name made durable before its double goes. A killed process may have left it unsynced.
+func (s *Set) reliesOn(file string) {
+	s.moved = true
+	s.names.Changed(file)
+}
+
+func (s *Set) noteLoose(name string) bool {
+	for _, kind := range s.rules.Kinds {
+		if strings.HasSuffix(name, kind.Suffix) && s.rules.Small(name) {
+			s.loose[kind][name] = true
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Set) forgetLoose(name string) {
+	for _, kind := range s.rules.Kinds {
+		delete(s.loose[kind], name)
+	}
+}
+
+// Has reports whether a file is in a bundle.
+func (s *Set) Has(name string) bool { return s.members[name] != nil }
+
+// place makes m the place of a name, or none if it is nil. The member that was is given up.
+func (s *Set) place(name string, m *member) {
+	old := s.members[name]
+	s.mu.Lock()
+	if delete(s.members, name); m != nil {
+		s.members[name] = m
+	}
+	s.mu.Unlock()
+	if old != nil {
+		old.in.dead |= old.bit
+		s.noteDeaths(old.in)
+	}
+}
+
+func (s *Set) noteDeaths(b *bundle) {
+	b.erase = b.erase || b.kind.Erase && b.dead != 0
+	if (b.dead != b.filed || b.empty()) && !slices.Contains(s.unfiled, b) {
+		s.unfiled = append(s.unfiled, b)
+	}
+}
+
+func (s *Set) setFile(b *bundle, file, next string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b.file, b.next = file, next
+}

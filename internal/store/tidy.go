@@ -1,0 +1,150 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/disk"
+	"example.com/cairn/internal/disk/bundle"
+	"example.com/cairn/internal/item"
+)
+
+// Tidying is the disk work that nobody waits for: small bodies move into bundles, and copies are synced.
+
+const (
+	// smallBytes is a block of most disks. A larger file wastes less than it holds.
+	smallBytes = 4096
+	// copySettles is when Linux writes a file back anyway, so that a sync from then on adds no wear.
+	copySettles = 30 * time.Second
+	tidyRetry   = time.Minute
+)
+
+var bundleRules = bundle.Rules{
+	Kinds: []*bundle.Kind{
+		// That is about a bundle of notes, which on busy air are then never written back as files.
+		{Suffix: "." + Copy.String(), Loose: 48},
+		// These are synced as files anyway, and one bad sector costs a bundle more than a file. So they get a megabyte of blocks first.
+		{Suffix: "." + Pinned.String(), Loose: 256, Erase: true},
+	},
+	Small: func(name string) bool {
+		body, ok := parseBodyName(name)
+		return ok && body.Bytes <= smallBytes
+	},
+}
+
+// Unbundled returns a view of a stopped device's folder in which every body can be listed and read by its name.
+func Unbundled(folder disk.FS) (bundle.Folder, error) {
+	bundles, err := bundle.Load(folder, &disk.Names{}, bundleRules)
+	return bundles.Over(folder), err
+}
+
+type tidying struct {
+	bundles      *bundle.Set
+	tidyDue      bundle.Scope
+	tidiedLast   bool // so other work has the next turn
+	tidyAfter    time.Duration
+	freshCopies  []freshCopy // that have not been synced, oldest first
+	settledUntil time.Duration
+}
+
+type freshCopy struct {
+	bodyID
+	written time.Duration
+}
+
+type tidyWork struct {
+	scope     bundle.Scope // none if the bundles are left alone
+	copies    []string
+	obstacles []string
+	err       error
+}
+
+// takeTidyWork returns nil if there is none, or it must wait. No batch is running.
+func (s *Store) takeTidyWork(busy bool) *tidyWork {
+	if busy && s.tidiedLast || s.clock.now < s.tidyAfter || !s.settled || s.newFormat != nil || len(s.litter)+len(s.misnamed) > 0 {
+		return nil
+	}
+	if s.tidyDue&bundle.Outworn != 0 && s.mayErase {
+		s.mayErase = false
+		s.bundles.Condemn(func(name string) bool {
+			body, _ := parseBodyName(name)
+			i, known := s.Find(body.Key)
+			return !known || s.isDeleted(i, body.Version)
+		})
+	}
+	w := tidyWork{scope: s.tidyDue}
+	if !s.bundles.Untidy(w.scope) {
+		w.scope, s.tidyDue = 0, 0
+	}
+	if !busy {
+		w.copies = s.takeSettledCopies()
+	}
+	if w.scope == 0 && len(w.copies) == 0 {
+		return nil
+	}
+	return new(w)
+}
+
+// isDeleted reports whether a deletion has followed a version, even if the name has been written again since.
+func (s *Store) isDeleted(i Index, version item.Version) bool {
+	e := s.Entry(i)
+	return e.Deleted || version <= item.RecordAfter(s.Type(i), e.Version)
+}
+
+func (s *Store) takeSettledCopies() (files []string) {
+	for len(s.freshCopies) > 0 && s.freshCopies[0].written < s.settledUntil && len(files) < max(s.fileSyncs, minBatchFileSyncs) {
+		if n := s.slotOf[s.freshCopies[0].bodyID]; n != 0 && s.slot(n).Role == Copy && !s.bundles.Has(s.slot(n).file) {
+			files = append(files, s.slot(n).file)
+		}
+		s.freshCopies = s.freshCopies[1:]
+	}
+	return files
+}
+
+func (b *Batch) runTidy(folder bundle.Folder) {
+	w := b.tidy
+	if len(w.copies) > 0 {
+		// Nothing was promised of them, and a start checks each before its first use. So after a failure they are only served on.
+		w.err, b.looseNames = folder.SyncEach(w.copies), true
+	}
+	if w.scope != 0 && (w.err == nil || disk.IsFull(w.err)) {
+		w.obstacles, w.err = folder.Tidy(w.scope)
+	}
+}
+
+func (s *Store) finishTidy(w *tidyWork) {
+	if s.tidiedLast = w != nil; w == nil {
+		return
+	}
+	if w.err != nil {
+		s.tidyAfter = s.clock.now + tidyRetry
+	}
+	for _, name := range w.obstacles {
+		body, _ := parseBodyName(name)
+		i, known := s.Find(body.Key)
+		if n := s.slotOf[bodyID{i, body.Version}]; known && n != 0 && s.slot(n).file == name && body.Role == Copy {
+			s.takeOff(n, false)
+			s.tidyAfter = s.clock.now + inspectEvery
+		}
+	}
+}
+
+// noteWritten follows a change that has reached the disk.
+func (s *Store) noteWritten(c *change) {
+	if !c.removes() && c.is.Role == Copy && c.data != nil {
+		s.freshCopies = append(s.freshCopies, freshCopy{c.is.id(), s.clock.now})
+	}
+	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallBytes && s.isDeleted(c.index, old.Version) })
+}
+
+// reportBundles deals with those whose tables a start could not use. The log tells which backups were in them.
+func (s *Store) reportBundles() {
+	for _, name := range s.bundles.Damaged {
+		if s.fs.Rename(name, name+damagedSuffix) == nil {
+			s.report("a bundle of small bodies was damaged, and is kept as %s", name+damagedSuffix)
+		}
+	}
+	for _, name := range s.bundles.Unreadable {
+		s.report("the disk could not read %s, so its small bodies count as lost; the next start tries again", name)
+	}
+}
