@@ -82,8 +82,31 @@ func (s *sample) awaitBobUntil(at Millis) {
 // checkAfterUnsetClock has a device show at 140 s that it has just been level with ada, by an item that is younger than cy's start.
 func (s *sample) checkAfterUnsetClock(device int) {
 	s.unsetClock()
-	s.put("", 135, closed, 20, Exchange{Status: http.StatusCreated, Version: 85})
-	s.get("", 140, device, closed, Exchange{NoFloor: true, Version: 85, Age: 5 * second, Checked: second, Content: sampleBody(20)})
+	s.checkBy(device, 140)
+}
+
+// checkBy has a device show that it has just been level with ada, by an item that she wrote 5 s before.
+func (s *sample) checkBy(device int, at Millis) {
+	s.put("", at-5, closed, 20, Exchange{Status: http.StatusCreated, Version: 85})
+	s.get("", at, device, closed, Exchange{NoFloor: true, Version: 85, Age: 5 * second, Checked: second, Content: sampleBody(20)})
+}
+
+// checkByAnUndatedWrite gives the hazard's edit a key and no date, and returns it.
+func (s *sample) checkByAnUndatedWrite() *Exchange {
+	s.checkBy(dee, 140)
+	s.named["edit"].Key = "k"
+	return s.named["edit"]
+}
+
+func (s *sample) checkAfterRestart(at Millis) {
+	s.restartAda()
+	s.checkBy(dee, at)
+}
+
+// editAfterCheck has bob level with ada at 89 s. Cy is off from 100 to 105 s.
+func (s *sample) editAfterCheck(at Millis) {
+	s.checkBy(bob, 90)
+	s.put("", at, hazard, 21, Exchange{Version: 25})
 }
 
 func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
@@ -156,6 +179,19 @@ func TestEdgesOfWhatAnOwnerVouchesFor(t *testing.T) {
 		}},
 		{"another device may have taken the bound", "needless-doubt", kept, func(s *sample) { s.checkAfterUnsetClock(dee); s.doubt(150, dee, hazard) }},
 		{"but not one that had the version before", "needless-doubt", broken, func(s *sample) { s.unsetClock(); s.doubt(150, ada, hazard) }},
+		{"an undated key leaves an age unknown too", "needless-doubt", kept, func(s *sample) { s.checkByAnUndatedWrite(); s.doubt(150, dee, hazard) }},
+		{"but not a first try", "needless-doubt", broken, func(s *sample) { s.checkByAnUndatedWrite().First = true; s.doubt(150, dee, hazard) }},
+		{"nor one whose age the device has given", "needless-doubt", broken, func(s *sample) {
+			s.checkByAnUndatedWrite()
+			s.get("", 145, dee, hazard, Exchange{Version: 20, Age: 135 * second, Checked: 135 * second, Content: sampleBody(1)})
+			s.doubt(150, dee, hazard)
+		}},
+		{"word of a run that awaits a holder covers no earlier write", "needless-doubt", kept, func(s *sample) { s.checkAfterRestart(150); s.doubt(155, dee, hazard) }},
+		{"but its own", "needless-doubt", broken, func(s *sample) { s.checkAfterRestart(150); s.doubt(155, dee, closed) }},
+		{"and all, once it has been for 60 s with its holders", "needless-doubt", broken, func(s *sample) { s.checkAfterRestart(210); s.doubt(215, dee, hazard) }},
+		{"a version that came after the check may have a guessed age", "needless-doubt", kept, func(s *sample) { s.editAfterCheck(95); s.doubt(110, bob, hazard) }},
+		{"but only across a restart", "needless-doubt", broken, func(s *sample) { s.editAfterCheck(107); s.doubt(110, bob, hazard) }},
+		{"and not one that came before", "needless-doubt", broken, func(s *sample) { s.editAfterCheck(85); s.doubt(110, bob, hazard) }},
 		{"a lost disk does not excuse a false check", "checked-too-lately", broken, func(s *sample) {
 			s.wipe(25, ada)
 			s.serveFirst(40, cy)

@@ -56,12 +56,16 @@ func (c *checker) checkedIsBound(x *Exchange) bool {
 		slices.ContainsFunc(c.lives, func(l life) bool { return overlaps(l.clockChanges(), span{0, x.End}) })
 }
 
-// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off,
-// on a request that waited out a pause, or on an undated one whose first try the disk need not have met.
+// mayNotKnowAge reports whether a read's age can rest on a wall clock that changed while its device was off, or its write's time is unknown.
 func (c *checker) mayNotKnowAge(s *story, v *version, x *Exchange) bool {
 	for range c.unknownTimes(s, v, x) {
 		return true
 	}
+	return c.mayBeUntimed(s, v)
+}
+
+// mayBeUntimed reports whether a version can be of a request that waited out a pause, or of an undated one whose first try the disk need not have met.
+func (c *checker) mayBeUntimed(s *story, v *version) bool {
 	first := v.write.tries[0]
 	return slices.ContainsFunc(v.write.tries, func(try *Exchange) bool {
 		unmet := try.undated() && !try.bare() && (first.undated() || first.Status == noAnswer || c.lostDisk(s.Owner, first.Sent, try.End))

@@ -170,6 +170,9 @@ func (c *checker) mayBeOfAnyAge(served []*Exchange, x *Exchange) bool {
 		if v.number < least || v.number == dated || v.write == nil {
 			continue
 		}
+		if c.mayBeUntimed(s, v) {
+			return true
+		}
 		since, held := heldSince[v.number]
 		for device, off := range c.unknownTimes(s, v, x) {
 			if device == x.Device || !held || since >= off.to {
@@ -181,7 +184,8 @@ func (c *checker) mayBeOfAnyAge(served []*Exchange, x *Exchange) bool {
 }
 
 // vouching returns one of a process's earlier reads of an owner's items which shows that x may not be doubted, or nil.
-// A disk that came after a loss may know nothing of the successors of older versions, so its word covers only those as young as its own.
+// A disk that came after a loss may know nothing of the successors of older versions, and nor may a run that awaits a holder.
+// So their word covers only those as young as their own.
 func (c *checker) vouching(served []*Exchange, x *Exchange) *Exchange {
 	for _, last := range slices.Backward(served) {
 		if last.Sent+trustedNews < x.End {
@@ -195,9 +199,23 @@ func (c *checker) vouching(served []*Exchange, x *Exchange) *Exchange {
 		asYoung := func(own *Exchange) bool {
 			return own.Item == x.Item && own.End < x.Sent && (own == last || own.Sent-own.Age-ageTolerance(own.Age) > last.End-last.Age)
 		}
-		if !c.lostDisk(s.Owner, 0, s.versions[last.Version].first.End) || slices.ContainsFunc(served, asYoung) {
+		awaited := func(at Millis) bool {
+			return c.mayAwaitHolders([]*Exchange{last}, &Exchange{Device: s.Owner, Item: x.Item, Sent: at, End: last.End})
+		}
+		checkedAt := last.Sent - last.Checked
+		whole := !c.lostDisk(s.Owner, 0, s.versions[last.Version].first.End) && !awaited(checkedAt) && !awaited(last.End)
+		if (whole || slices.ContainsFunc(served, asYoung)) && !c.mayBeNewAndGuessed(x, checkedAt) {
 			return last
 		}
 	}
 	return nil
+}
+
+// mayBeNewAndGuessed reports whether an item may have a version that came after a check, and so is not covered by it,
+// and whose age has crossed a restart. Only a measured age shows that a version is too young for doubt.
+func (c *checker) mayBeNewAndGuessed(x *Exchange, checkedAt Millis) bool {
+	return slices.ContainsFunc(c.stories[x.Item].writes, func(w *write) bool {
+		restarted := func(l life) bool { return overlaps(l.off, span{w.began, x.End}) }
+		return w.began < x.End && (w.ack == nil || w.ack.End >= checkedAt) && slices.ContainsFunc(c.lives, restarted)
+	})
 }

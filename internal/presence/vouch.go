@@ -12,7 +12,9 @@ const (
 	// maxStates lets word count that an owner's next few writes have overtaken on its way.
 	maxStates = 4
 	// maxChecks only bounds false word: a check goes as soon as a later one covers as much.
-	maxChecks        = 16
+	maxChecks = 16
+	// maxStragglers is how many versions can come out of order before a check loses those above them too.
+	maxStragglers    = 16
 	maxVouchedSecond = uint64(item.MaxVersion>>item.VersionRandomBits) + 1
 )
 
@@ -50,18 +52,48 @@ var noCheck = check{at: wire.LongAgo}
 type ledger struct {
 	states []state
 	checks []matched
+	// A straggler has come after a version with a higher number, as a repeat does that stands where it was first sent.
+	highest    item.Version
+	stragglers []item.Version // the latest
+	straggled  uint32         // all that there have been
 }
 
-// state is a sum that the catalog has had. Each version below a number that is listed now was listed then.
+// state is a sum that the catalog has had.
 type state struct {
-	sum   uint32
-	below item.Version
+	sum uint32
+	extent
+}
+
+// extent tells the versions that were listed at some time, of those that are now: all below a number, but for later stragglers.
+type extent struct {
+	straggled uint32
+	below     item.Version
+}
+
+func (l *ledger) had(e extent, version item.Version) bool {
+	later := min(int(l.straggled-e.straggled), len(l.stragglers))
+	return version < e.below && !slices.Contains(l.stragglers[len(l.stragglers)-later:], version)
+}
+
+// cap takes a number and all above it out of the extents that have had no more than so many stragglers.
+func (l *ledger) cap(version item.Version, straggled uint32) {
+	lower := func(e *extent) {
+		if e.straggled <= straggled {
+			e.below = min(e.below, version)
+		}
+	}
+	for at := range l.states {
+		lower(&l.states[at].extent)
+	}
+	for at := range l.checks {
+		lower(&l.checks[at].extent)
+	}
 }
 
 // matched is a check whose sum was that of a state.
 type matched struct {
 	check
-	below item.Version
+	extent
 }
 
 // Listed takes a version that has entered the catalog, and the sum of all of its owner's with it.
@@ -71,15 +103,19 @@ func (t *Table) Listed(owner item.DeviceID, version item.Version, sum uint32) {
 		l = new(ledger)
 		t.ledgers[owner] = l
 	} else if l.states[len(l.states)-1].sum == sum {
+		l.highest = max(l.highest, version) // a start lists them all with one sum
 		return
 	}
-	for at := range l.states {
-		l.states[at].below = min(l.states[at].below, version)
+	if version > l.highest {
+		l.highest = version
+		l.cap(version, l.straggled)
+	} else {
+		if len(l.stragglers) == maxStragglers {
+			l.cap(l.stragglers[0], l.straggled-maxStragglers)
+		}
+		l.stragglers, l.straggled = appendLatest(l.stragglers, version, maxStragglers), l.straggled+1
 	}
-	for at := range l.checks {
-		l.checks[at].below = min(l.checks[at].below, version)
-	}
-	l.states = appendLatest(l.states, state{sum, item.MaxVersion + 1}, maxStates)
+	l.states = appendLatest(l.states, state{sum, extent{l.straggled, item.MaxVersion + 1}}, maxStates)
 	if d := t.byID[owner]; d != nil {
 		t.match(d)
 	}
@@ -107,11 +143,13 @@ func (t *Table) match(d *device) {
 	if at < 0 {
 		return
 	}
-	m := matched{d.check, l.states[at].below}
+	m := matched{d.check, l.states[at].extent}
 	if d.lostAt > wire.LongAgo { // the owner itself may not know
 		m.Disk = m.Run
 	}
-	l.checks = slices.DeleteFunc(l.checks, func(old matched) bool { return old.Disk >= m.Disk && old.below <= m.below })
+	l.checks = slices.DeleteFunc(l.checks, func(old matched) bool {
+		return old.Disk >= m.Disk && old.below <= m.below && old.straggled <= m.straggled
+	})
 	l.checks = appendLatest(l.checks, m, maxChecks)
 }
 
@@ -127,7 +165,7 @@ func (t *Table) CheckedAt(id item.DeviceID) time.Duration {
 func (t *Table) VouchedAt(owner item.DeviceID, version item.Version) (at time.Duration, byItsRun bool) {
 	if l := t.ledgers[owner]; l != nil {
 		for _, c := range slices.Backward(l.checks) {
-			if c.Disk <= version && version < c.below {
+			if c.Disk <= version && l.had(c.extent, version) {
 				return c.at, version >= c.Run
 			}
 		}

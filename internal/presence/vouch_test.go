@@ -37,6 +37,19 @@ func TestWordCountsThoughANewerVersionHasOvertakenIt(t *testing.T) {
 	}
 }
 
+// A repeat is numbered just above the version that it was written over, which can be the owner's oldest.
+func TestWordOutlastsAVersionThatComesWithALowNumber(t *testing.T) {
+	table := newTable("ben", 1)
+	table.Listed(ada, 10, 1)
+	table.Listed(ada, 20, 2)
+	table.noteCheck(table.device(ada), check{Vouching{Sum: 2}, time.Hour})
+	table.Listed(ada, 11, 3)
+	other, _ := table.VouchedAt(ada, 20)
+	if repeat, _ := table.VouchedAt(ada, 11); other != time.Hour || repeat != wire.LongAgo {
+		t.Errorf("the other item is vouched for at %v, and the repeat at %v", other, repeat)
+	}
+}
+
 // The owner forgets and learns at will, and the reader hears of any versions, in any order.
 func TestWordCoversOnlyVersionsThatItsOwnerListedThen(t *testing.T) {
 	type catalog [3]item.Version
@@ -48,7 +61,7 @@ func TestWordCoversOnlyVersionsThatItsOwnerListedThen(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		table, readers, owners := newTable("ben", 1), []catalog{{}}, []catalog{}
-		for range 30 {
+		for range 120 {
 			c, key := readers[len(readers)-1], rapid.IntRange(0, 2).Draw(t, "item")
 			if rapid.Bool().Draw(t, "news") {
 				c[key] += item.Version(rapid.IntRange(1, 9).Draw(t, "step"))
