@@ -180,7 +180,8 @@ func (n *News) passOnAfar(now, sentAt time.Duration, f *FarEnd, i store.Index, v
 		return
 	}
 	q := n.flood.add(i, now, v.old(now))
-	if q.forced, q.first = true, !v.old(now); q.first {
+	if q.forced = true; !v.old(now) {
+		q.tellings = max(firstTellings, n.tellings)
 		n.recital.noteSaved(now, i)
 	}
 }

@@ -35,6 +35,7 @@ type alarm struct {
 	byLot    [lots]lotAlarm
 	until    time.Duration // none lasts longer
 	tellings int           // that are owed ahead of the next beacon
+	least    int           // that the links call for, as of the last tick
 }
 
 func newAlarm() (a alarm) {
@@ -97,8 +98,8 @@ func (a *alarm) renew(lot int, next lotAlarm) {
 	if l.raisedAt = next.takenAt; next.renewedAt < l.renewedAt+sameRenewal {
 		return
 	}
-	if a.tellings = max(a.tellings, 1); next.takenAt >= l.until {
-		a.tellings = firstTellings
+	if a.tellings = max(a.tellings, a.least, 1); next.takenAt >= l.until {
+		a.tellings = max(a.tellings, firstTellings)
 	}
 	next.raisedAt = next.takenAt
 	*l, a.until = next, max(a.until, next.until)
@@ -116,7 +117,7 @@ func (a *alarm) answeredBy(allClear *renewals) (answered owners) {
 func (a *alarm) clear(heardAt time.Duration, answered owners) {
 	for lot := range (a.standing(heardAt) & answered).each {
 		if l := &a.byLot[lot]; l.takenAt <= heardAt {
-			l.until, l.endsClear, a.tellings = heardAt, true, firstTellings
+			l.until, l.endsClear, a.tellings = heardAt, true, max(a.least, firstTellings)
 		}
 	}
 }
@@ -152,7 +153,7 @@ func (n *News) hearAlarm(now time.Duration, from item.DeviceID, raised *renewals
 	for lot := range raised.owners.each {
 		n.takeAlarm(now, lot, raised.at[lot])
 	}
-	if n.Links.Good().Without(n.Links.Covered(from)).Empty() {
+	if !n.leadsBeyond(from) {
 		n.alarm.tellings = 0
 	}
 }

@@ -67,7 +67,7 @@ func (n *News) hearAsk(now time.Duration, from item.DeviceID, r *wire.Reader) {
 		for at, c := range missed {
 			items[at] = c.index
 		}
-		n.answer(now, q, items, 0)
+		n.answer(now, q, items, bottom)
 		for _, c := range missed {
 			if waiting := n.flood.waiting[c.index]; waiting != nil && c.from == 0 {
 				waiting.describe = true
@@ -105,7 +105,7 @@ func (n *News) offer(now time.Duration, to item.DeviceID, items []store.Index) {
 }
 
 // answer queues notices for an asker. Low is where its next filter should begin, or aboveAll if it should begin with those.
-func (n *News) answer(now time.Duration, q question, items []store.Index, low item.Version) {
+func (n *News) answer(now time.Duration, q question, items []store.Index, low bound) {
 	// Items are numbered in the order in which they were learned, so an asker with fewer probably lacks the last names.
 	unnamed := store.Index(n.Store.Len() - 2*(n.order.items()-q.items))
 	if q.copied {
@@ -126,7 +126,7 @@ func (n *News) answer(now time.Duration, q question, items []store.Index, low it
 	a.message.Fixed(uint64(q.from), 4)
 	n.order.write(&a.message, min(max(n.digestBytes(now), askDigestBytes)+len(items)/8, maxDigestBytes))
 	a.message.Uint(uint64(len(items)))
-	a.message.Uint(uint64(low))
+	low.write(&a.message)
 	a.message.Byte(byte(b2i(n.farFrom(q))))
 	if n.answers = slices.DeleteFunc(n.answers, func(old answer) bool { return old.to == q.from }); len(n.answers) < maxAnswers {
 		n.answers = append(n.answers, a)

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxTries = 4
+	// usualTries are for a link that needs nothing told twice.
+	usualTries = 4
 	// An unanswered question is not repeated if a link that is so many times better would do.
 	farBetter = 1.5
 	// After a filter that brings fewer notices than this, a sketch may show the rest.
@@ -54,8 +55,8 @@ type comparison struct {
 	unnamed    []lacked // notices of the answer that were of no use without their names
 	sketchMass uint64
 
-	high     item.Version // where the next filter begins; 0 is the top
-	filtered bool         // the filters of this comparison have reached the bottom
+	high     bound // where the next filter begins; after the bottom, that is the top
+	filtered bool  // the filters of this comparison have reached the bottom
 	highAt   time.Duration
 	fedAt    time.Duration // when a backlog last brought something
 }
@@ -75,7 +76,7 @@ func (n *News) beginComparison(now time.Duration, with *gap) {
 	}
 	c.turnToDigest(detail(b2i(!n.start.level || n.late()) + 2*b2i(n.busy(now))))
 	if now > c.highAt+resumeWithin {
-		c.high = 0
+		c.high = bottom
 	}
 }
 
@@ -90,6 +91,8 @@ func (n *News) endComparison(now time.Duration) {
 	c.due, c.lacked = wire.Never, nil
 }
 
+func (n *News) maxTries() int { return usualTries * n.tellings }
+
 // stepComparison asks the next question if it is due.
 func (n *News) stepComparison(now time.Duration) {
 	c := &n.compare
@@ -99,11 +102,11 @@ func (n *News) stepComparison(now time.Duration) {
 	if open := n.gaps.byPeer[c.peer]; open != nil && n.review(now, open) {
 		return
 	}
-	if c.tries++; c.tries > maxTries || c.tries > 1 && n.outdone(now, c.peer) {
+	if c.tries++; c.tries > n.maxTries() || c.tries > 1 && n.outdone(now, c.peer) {
 		n.endComparison(now)
 		return
 	}
-	if c.method == byHashes && c.tries == maxTries {
+	if c.method == byHashes && c.tries == n.maxTries() {
 		c.turnToDigest(0) // they may have been superseded meanwhile
 	}
 	if c.method == byDigest && c.blurred {
@@ -199,7 +202,7 @@ func (c *comparison) beginFilters(now time.Duration) {
 // askBack turns to a neighbour whose own question has shown that it has much that this device lacks.
 func (n *News) askBack(now time.Duration, peer item.DeviceID) {
 	if c := &n.compare; c.due == wire.Never || c.method != byFilter {
-		c.peer, c.high, c.lacked = peer, 0, nil
+		c.peer, c.high, c.lacked = peer, bottom, nil
 		c.beginFilters(now)
 	}
 }
@@ -246,7 +249,7 @@ func (n *News) afterNotices(now time.Duration, from item.DeviceID, fed bool, unn
 
 func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	to, theirs := item.DeviceID(r.Fixed(4)), readState(r)
-	sent, low := r.Uint(1<<31), item.Version(r.Uint(uint64(aboveAll)))
+	sent, low := r.Uint(1<<31), readBound(r, aboveAll)
 	far := r.Byte() != 0
 	c := &n.compare
 	if !r.OK() || to != n.self || from != c.peer || c.due == wire.Never {
@@ -269,18 +272,18 @@ func (n *News) hearAnswered(now time.Duration, from item.DeviceID, r *wire.Reade
 		if c.due = now + wire.Between(n.Rand, n.patience()/3, n.patience()); n.count > c.count {
 			c.tries = 0
 		}
-	case low == 0 && n.Store.Refusal() != nil:
-		c.high = 0
+	case low == bottom && n.Store.Refusal() != nil:
+		c.high = bottom
 		n.endComparison(now) // the catalog is full
 	default:
-		c.filtered = low == 0
-		if c.high, c.highAt, c.due, c.tries = low, now, now, 0; !far && (low == 0 || sent < fruitfulAnswer) {
+		c.filtered = low == bottom
+		if c.high, c.highAt, c.due, c.tries = low, now, now, 0; !far && (low == bottom || sent < fruitfulAnswer) {
 			c.turnToDigest(1)
 		}
-		if low == 0 && theirs.mass < n.order.mass && far {
+		if low == bottom && theirs.mass < n.order.mass && far {
 			n.gaps.byPeer[from].siftedAt = now
 			n.turnToFilters(now, theirs.mass)
-		} else if low == 0 && learned == 0 && sent > 0 {
+		} else if low == bottom && learned == 0 && sent > 0 {
 			n.endComparison(now) // nothing gets through
 		}
 	}

@@ -113,8 +113,8 @@ func TestTheOrderDependsOnlyOnTheCatalog(t *testing.T) {
 			}
 		}
 		fresh := newOrder(d.Store)
-		low := thisMorning + item.Version(rapid.IntRange(0, 30<<item.VersionRandomBits).Draw(rt, "low"))
-		top := slices.DeleteFunc(slices.Clone(d.order.between(low, aboveAll)), func(s slot) bool { return s.index == superseded })
+		low := bound{version: thisMorning + item.Version(rapid.IntRange(0, 30<<item.VersionRandomBits).Draw(rt, "low"))}
+		top := slices.DeleteFunc(slices.Clone(d.order.between(low, aboveAll)), d.order.superseded)
 		if want := fresh.between(low, aboveAll); !d.order.sums(fresh) || !slices.Equal(top, want) {
 			rt.Fatalf("kept up: %+v with %v on top; made afresh: %+v with %v", d.order.state, top, fresh.state, want)
 		}

@@ -45,6 +45,7 @@ type evidence struct {
 	// A sudden one that was hardly heard even so is smothered, and may have been there before its first frame.
 	smothered  bool
 	firstHeard time.Duration
+	raisedAt   time.Duration // when it last raised the alarm
 	agreed     *agreement
 }
 
@@ -156,7 +157,10 @@ func (n *News) weighGap(now time.Duration, g *gap, v *verdict) {
 	// An alarm stops a whole island, so one for a neighbour that may have left waits.
 	present := heard || g.drowned || now > begun+lastAlarmAfter
 	if doubted := v.add(now, begun, g.agreed); g.live && present && !n.mayBeAnswered(&g.theirs, g.heardAt) {
-		n.raise(now, doubted, n.callsLast(now, g))
+		if n.raise(now, doubted, n.callsLast(now, g)); doubted != 0 {
+			g.raisedAt = now
+			n.speakFor(now, g.peer)
+		}
 	}
 }
 

@@ -17,8 +17,6 @@ const (
 	maxFiltered                     = 8 * maxFilterBytes / fullFilterBits
 	// noticesPerAnswer lets the asker turn to another neighbour, and say what it has overheard meanwhile.
 	noticesPerAnswer = 2000
-
-	aboveAll = item.MaxVersion + 1
 )
 
 // filter is a Bloom filter of the versions that a device has in a range.
@@ -51,23 +49,23 @@ func (f filter) has(id uint64) bool {
 func (n *News) idIn(s slot) uint64 { return item.VersionHash(n.Store.Entry(s.index).Key, s.version) }
 
 // sendFilter says which versions this device has, from high down to as far as one frame reaches.
-func (n *News) sendFilter(now time.Duration, to item.DeviceID, high item.Version, probe bool) {
-	slots, low := n.order.between(0, high), item.Version(0)
+func (n *News) sendFilter(now time.Duration, to item.DeviceID, high bound, probe bool) {
+	slots, low := n.order.between(bottom, high), bottom
 	if beyond := len(slots) - maxFiltered; beyond > 0 {
 		slots = slots[beyond:]
-		low = slots[0].version
+		low = slots[0].bound()
 	}
 	f := filter{n.Rand.Uint32(), make([]byte, min(len(slots)*roomyFilterBits/8+1, maxFilterBytes))}
 	listed := 0
 	for _, s := range slots {
-		if s.index != superseded {
+		if !n.order.superseded(s) {
 			f.add(n.idIn(s))
 			listed++
 		}
 	}
 	w := n.beginQuestion(to)
-	w.Uint(uint64(high))
-	w.Uint(uint64(low))
+	high.write(w)
+	low.write(w)
 	w.Uint(uint64(listed<<1 | b2i(probe)))
 	w.Fixed(uint64(f.salt), 4)
 	w.Raw(f.bits)
@@ -77,8 +75,8 @@ func (n *News) sendFilter(now time.Duration, to item.DeviceID, high item.Version
 // hearFilter answers with the versions that the filter lacks, newest first.
 func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader) {
 	q := readQuestion(from, r)
-	high := item.Version(r.Uint(uint64(aboveAll)))
-	low := item.Version(r.Uint(uint64(high)))
+	high := readBound(r, aboveAll)
+	low := readBound(r, high)
 	listed := int(r.Uint(2*maxFiltered + 1))
 	unmatched, probe := listed>>1, listed&1 != 0
 	f := filter{uint32(r.Fixed(4)), r.Rest()}
@@ -91,12 +89,12 @@ func (n *News) hearFilter(now time.Duration, from item.DeviceID, r *wire.Reader)
 	slots := n.order.between(low, high)
 	var lacked []store.Index
 	for at, s := range slices.Backward(slots) {
-		if len(lacked) >= noticesPerAnswer && s.version < slots[at+1].version {
-			low, unmatched = slots[at+1].version, 0
+		if len(lacked) >= noticesPerAnswer && s.bound() != slots[at+1].bound() {
+			low, unmatched = slots[at+1].bound(), 0
 			break
 		}
 		switch {
-		case s.index == superseded:
+		case n.order.superseded(s):
 		case f.has(n.idIn(s)):
 			unmatched--
 		default:

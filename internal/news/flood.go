@@ -23,6 +23,9 @@ const (
 	// and nobody can know that sooner, since a notice is passed on only to those whom its sender does not reach.
 	firstTellings = 3
 
+	// With fewer rivals than this, a device waits less for them.
+	fewRivals = 4
+
 	// Notices beyond this limit are left to the comparison of catalogs.
 	maxQueuedNotices = 16384
 )
@@ -35,7 +38,7 @@ type queued struct {
 	forced    bool          // send it whoever is covered, unless somebody else does
 	describe  bool
 	backlog   bool          // which queue it is in
-	first     bool          // nobody has told it yet
+	tellings  int           // in so many frames, if more than one
 	repeats   int           // heard from others
 	teller    item.DeviceID // of the latest of those
 }
@@ -106,7 +109,7 @@ func (n *News) floodDelay(now time.Duration, uncovered link.Mask) time.Duration 
 	longest := 1 / (1 + float64(min(uncovered.Count(), 16))/4)
 	switch {
 	case !n.busy(now):
-		return n.hop() + n.turn(0, longest)
+		return (n.hop() + n.turn(0, longest)) * time.Duration(min(n.rivals(), fewRivals)) / fewRivals
 	case now < n.flood.repeatedAt+relayFor:
 		return n.turn(0.12, 0.22)
 	}
@@ -126,12 +129,16 @@ type hearing struct {
 	lagging            link.Mask // the uncovered, less those who seem to be ahead
 	due                time.Duration
 	full               bool
+	tellings           int // that it takes to pass them on, if little else will
 }
 
 func (n *News) hearingOf(now time.Duration, from item.DeviceID, r *wire.Reader) hearing {
 	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len())}
 	h.uncovered = n.Links.Good().Without(h.covered)
 	h.lagging, h.due = h.uncovered.Without(n.ahead(now)), now+n.floodDelay(now, h.uncovered)
+	if tellings := max(n.tellings, 2*b2i(n.rivals() == 0)); tellings > 1 && !h.full && n.leadsBeyond(from) {
+		h.tellings = tellings
+	}
 	return h
 }
 
@@ -177,6 +184,9 @@ func (n *News) hearRepeat(h *hearing, q *queued, told form) {
 		return
 	}
 	q.uncovered = q.uncovered.Without(h.covered)
+	if h.from == q.teller && q.tellings > 1 {
+		return // it is telling it again for the same reason
+	}
 	if h.from != q.teller {
 		q.repeats, q.teller = q.repeats+1, h.from
 	}
@@ -197,9 +207,12 @@ func (n *News) hearNewer(now time.Duration, h *hearing, i store.Index, v notice)
 	if ok {
 		n.noteArrival(now, h.from, i, &v, backlog)
 	}
-	if ok && worthwhile && (n.start.level || !h.full) { // a starting device asks for much that its neighbours have long had
+	if ok && (worthwhile || h.tellings > 1) && (n.start.level || !h.full) { // a starting device asks for much that its neighbours have long had
 		q := n.flood.add(i, h.due, backlog)
 		q.uncovered, q.repeats, q.teller = q.uncovered.With(audience), 0, h.from
+		if h.tellings > 1 {
+			q.forced, q.tellings, q.describe = true, h.tellings, q.describe || now < n.gaps.copierAt+maxClaim
+		}
 	}
 	if backlog {
 		n.compare.fedAt = now

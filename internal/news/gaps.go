@@ -42,6 +42,7 @@ type gap struct {
 	// Of its last beacon.
 	alarm    quotedAlarm
 	doubting bool
+	witness  lateVersion // the last that it has named
 	evidence
 }
 
@@ -52,6 +53,7 @@ type gaps struct {
 	due      time.Duration
 	included map[item.DeviceID]inclusion
 	hearsays []*hearsay
+	copierAt time.Duration // when a neighbour was last heard to be filling an empty catalog
 }
 
 // inclusion is a neighbour's last state that this catalog included, so that one which stands still needs no new proof.
@@ -61,7 +63,7 @@ type inclusion struct {
 }
 
 func newGaps() gaps {
-	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never}
+	return gaps{byPeer: map[item.DeviceID]*gap{}, included: map[item.DeviceID]inclusion{}, due: wire.Never, copierAt: wire.LongAgo}
 }
 
 // fingerprint is what all digests of one state have in common.
@@ -70,12 +72,18 @@ func (s *state) fingerprint() uint64 { return s.digest[0] ^ s.mass }
 // account takes a neighbour's state, and reports whether this catalog includes it.
 func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (includes bool) {
 	gs := &n.gaps
+	if theirs.copied {
+		gs.copierAt = now
+	}
 	if theirs.mass == 0 || gs.included[from].fingerprint == theirs.fingerprint() || n.includes(theirs) {
 		n.include(now, from, theirs, now)
 		return true
 	}
 	// One that is filling an empty catalog has only what its neighbours have, and quotes their states if that takes long.
 	if theirs.copied && theirs.mass < n.order.mass {
+		if line := n.lifelines[from]; line != nil {
+			line.copyingAt = min(line.copyingAt, now)
+		}
 		if n.holdHearsays(now, from); gs.byPeer[from] != nil {
 			n.dropGap(now, from)
 		}
@@ -89,7 +97,7 @@ func (n *News) account(now time.Duration, from item.DeviceID, theirs *state) (in
 		if n.Links.Link(from) == nil && from != n.self {
 			return false
 		}
-		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now}}
+		g = &gap{peer: from, since: now, askAt: wire.Never, evidence: evidence{from: now, wellFrom: now, raisedAt: wire.LongAgo}}
 		gs.list, gs.byPeer[from] = append(gs.list, g), g
 	}
 	if l := n.Links.Link(from); l != nil && !l.OneWay() {
@@ -127,7 +135,7 @@ func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, hea
 		t.owners &^= theirs.undoubted
 	}
 	for _, h := range n.gaps.hearsays {
-		if h.via == peer && h.heardAt < heardAt {
+		if (h.via == peer || h.carried && theirs.cleared != 0) && h.heardAt < heardAt {
 			h.owners &^= theirs.undoubted
 		}
 	}
@@ -136,6 +144,9 @@ func (n *News) include(now time.Duration, peer item.DeviceID, theirs *state, hea
 
 // closeGap notes that this catalog includes all that a neighbour had when it was last heard.
 func (n *News) closeGap(now time.Duration, peer item.DeviceID, mass uint64) {
+	if line := n.lifelines[peer]; line != nil {
+		line.copyingAt = wire.Never
+	}
 	n.start.match(peer, mass)
 	n.dropGap(now, peer)
 }
@@ -146,7 +157,7 @@ func (n *News) dropGap(now time.Duration, peer item.DeviceID) {
 		delete(gs.byPeer, peer)
 	}
 	if c := &n.compare; c.peer == peer && c.due != wire.Never {
-		c.high = 0
+		c.high = bottom
 		n.endComparison(now)
 	}
 }

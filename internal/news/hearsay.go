@@ -27,6 +27,7 @@ type quote struct {
 	heardAt  time.Duration // when a neighbour of that device last quoted it, so that it cannot go round for ever
 	alarm    quotedAlarm
 	doubting bool
+	witness  lateVersion // its version is 0 if that device has named none
 }
 
 // quotedAlarm is the latest of a device's alarm.
@@ -56,6 +57,7 @@ type hearsay struct {
 	heldAt  time.Duration // when that was last known to have its news, or to be waiting for it
 	firstAt time.Duration // of the quotes since the last that this catalog included
 	clearAt time.Duration // of that one
+	carried bool          // it came with an alarm that was taken, so it raises no other, and ends with that one's all-clear
 }
 
 // quotes returns one for each side of this device, and those of others that it cannot explain while it or a second neighbour is behind too.
@@ -67,20 +69,21 @@ func (n *News) quotes(now time.Duration) (quotes []quote) {
 			if n.order.copied {
 				since = min(since, n.metAt(now, g.peer)) // it keeps no gap to one that has copied less
 			}
-			stuck := g.counts && g.live && !g.theirs.copied && now > since+quoteAfter && n.heard(now, g)
+			stuck := g.counts && g.live && !(g.theirs.copied && n.order.copied) && (now > since+quoteAfter && n.heard(now, g) || now < g.raisedAt+renewalLasts)
 			beside := func(q quote) bool {
 				return (q.sameAs(&g.theirs) || n.Links.Linked(q.peer, g.peer)) && g.alarm.owners&^q.alarm.owners == 0
 			}
 			if stuck && g.theirs.mass > n.order.mass == sure && !slices.ContainsFunc(quotes, beside) {
 				// Whoever lacks news of the other owners has a gap to this device.
-				quotes = append(quotes, quote{g.peer, g.theirs, ^g.agreed.since(now - doubtAfter), since, now, g.alarm, g.doubting})
+				quotes = append(quotes, quote{g.peer, g.theirs, ^g.agreed.since(now - doubtAfter), since, now, g.alarm, g.doubting, g.witness})
 			}
 		}
 	}
 	for _, h := range n.gaps.hearsays {
-		elsewhere := func(other *hearsay) bool { return other.via != h.via }
+		elsewhere := func(other *hearsay) bool { return other.via != h.via && other.via != 0 && !other.carried }
 		told := slices.ContainsFunc(quotes, func(q quote) bool { return q.sameAs(&h.theirs) })
-		if h.clearAt < h.heardAt && now < h.heardAt+alarmLasts && !told && (n.verdict.overdue|n.verdict.doubted != 0 || slices.ContainsFunc(n.gaps.hearsays, elsewhere)) {
+		needed := n.alarm.standing(now)|n.verdict.overdue|n.verdict.doubted != 0 || !h.carried && slices.ContainsFunc(n.gaps.hearsays, elsewhere)
+		if h.clearAt < h.heardAt && now < h.heardAt+alarmLasts && h.owners != 0 && !told && needed {
 			quotes = append(quotes, h.quote)
 		}
 	}
@@ -99,7 +102,10 @@ func writeQuotes(now time.Duration, w *wire.Writer, quotes []quote) {
 	for _, q := range quotes {
 		w.Fixed(uint64(q.peer), 4)
 		q.theirs.write(w, q.theirs.bytes)
-		w.Byte(byte(b2i(q.doubting)))
+		if w.Byte(byte(b2i(q.witness.version > 0)<<1 | b2i(q.doubting))); q.witness.version > 0 {
+			q.witness.waited = min(now-q.witness.from, maxClaim)
+			q.witness.write(w)
+		}
 		q.owners.write(w)
 		w.Age(min(now-q.since, maxClaim), time.Second)
 		w.Age(now-q.heardAt+time.Second, time.Second) // rounded up
@@ -115,7 +121,12 @@ func writeQuotes(now time.Duration, w *wire.Writer, quotes []quote) {
 func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
 	for range r.Uint(maxQuoted) {
 		q := quote{peer: item.DeviceID(r.Fixed(4)), theirs: readState(r)}
-		q.doubting, q.owners = r.Byte() != 0, readOwners(r)
+		flags := r.Byte()
+		if flags&2 != 0 {
+			late := readWitness(r)
+			q.witness = lateVersion{late, now - late.waited}
+		}
+		q.doubting, q.owners = flags&1 != 0, readOwners(r)
 		q.since, q.heardAt = now-readWaited(r), now-readWaited(r)
 		if q.alarm.owners = readOwners(r); q.alarm.owners != 0 {
 			q.alarm.renewedAt = readRenewal(now, r)
@@ -126,7 +137,8 @@ func readQuotes(now time.Duration, r *wire.Reader) (quotes []quote) {
 }
 
 // hearQuotes takes those of a neighbour that has no alarm for this device. A good neighbour speaks for itself.
-func (n *News) hearQuotes(now time.Duration, from item.DeviceID, copied bool, quotes []quote) {
+func (n *News) hearQuotes(now time.Duration, from item.DeviceID, theirs *state, quotes []quote) {
+	copied, same := theirs.copied, n.lacksTheSame(now, theirs)
 	for _, q := range quotes {
 		if q.peer == n.self || n.Links.Linked(n.self, q.peer) {
 			continue
@@ -137,19 +149,49 @@ func (n *News) hearQuotes(now time.Duration, from item.DeviceID, copied bool, qu
 				n.takeAlarm(now, lot, q.alarm.renewedAt)
 			}
 		}
-		if q.since = max(q.since, n.metAt(now, from)); copied {
+		if copied {
 			q.owners = allOwners // there is no gap to that neighbour
 		}
-		if h := n.hearsayOf(q.peer); h != nil && q.heardAt > h.heardAt {
-			// What a device in doubt has got may have been long on its way, and begins no new clock.
-			if n.reviewHearsay(h); !q.doubting || q.theirs.mass <= n.order.mass {
-				if q.since = max(q.since, h.clearAt); h.clearAt == h.heardAt {
-					h.firstAt = now
-				}
-			}
-			h.quote, h.via, h.heldAt = q, from, now
+		n.noteQuote(now, from, q, same && slices.ContainsFunc(n.gaps.hearsays, func(h *hearsay) bool { return h.peer == q.peer && h.carried }))
+	}
+}
+
+// carryQuotes takes those of a neighbour whose alarm this device has taken. The next may have other news, and needs them to judge that alarm.
+func (n *News) carryQuotes(now time.Duration, from item.DeviceID, quotes []quote) {
+	for _, q := range quotes {
+		if q.peer != n.self {
+			n.noteQuote(now, from, q, true)
 		}
 	}
+}
+
+// speakFor notes that this device quotes a neighbour in its own alarm, so that it does not take its own word for another's when that comes back.
+func (n *News) speakFor(now time.Duration, peer item.DeviceID) {
+	if h := n.hearsayOf(peer); h != nil && (h.carried || h.owners == 0) {
+		h.owners, h.heardAt, h.heldAt = 0, now, now
+	}
+}
+
+func (n *News) noteQuote(now time.Duration, from item.DeviceID, q quote, carried bool) {
+	h := n.hearsayOf(q.peer)
+	if h == nil || q.heardAt <= h.heardAt {
+		return
+	}
+	// What a device in doubt has got may have been long on its way, and begins no new clock.
+	if n.reviewHearsay(h); !q.doubting || q.theirs.mass <= n.order.mass {
+		if q.since = max(q.since, h.clearAt); h.clearAt == h.heardAt {
+			h.firstAt = q.heardAt
+		}
+	}
+	// Until the state before is explained, its clock runs on, whoever quotes that device now.
+	if h.clearAt < h.heardAt && h.owners != 0 {
+		q.since = min(q.since, h.since)
+	}
+	if n.lacks(q.witness.witness) {
+		q.since = min(q.since, q.witness.from)
+	}
+	q.since = max(q.since, n.metAt(now, from))
+	h.quote, h.via, h.heldAt, h.carried = q, from, now, carried
 }
 
 // holdHearsays follows a state of a device that is still filling its catalog. That may have the news that it no longer quotes.
@@ -173,7 +215,7 @@ func (n *News) hearsayOf(peer item.DeviceID) *hearsay {
 	h := &hearsay{quote: quote{peer: peer, heardAt: wire.LongAgo}, clearAt: wire.LongAgo}
 	if len(*list) < maxHearsays {
 		*list = append(*list, h)
-	} else if at := slices.IndexFunc(*list, func(h *hearsay) bool { return h.clearAt == h.heardAt }); at >= 0 {
+	} else if at := slices.IndexFunc(*list, func(h *hearsay) bool { return h.clearAt == h.heardAt || h.owners == 0 }); at >= 0 {
 		(*list)[at] = h
 	} else {
 		return nil
@@ -203,7 +245,7 @@ func (n *News) weighHearsays(now time.Duration, v *verdict) {
 		if v.behindFor = max(v.behindFor, age); age <= doubtAfter {
 			continue
 		}
-		if v.doubted |= h.owners; now < h.heldAt+alarmLasts/2 && !n.mayBeAnswered(&h.theirs, h.heardAt) {
+		if v.doubted |= h.owners; !h.carried && now < h.heldAt+alarmLasts/2 && !n.mayBeAnswered(&h.theirs, h.heardAt) {
 			n.raise(now, h.owners, renewalLasts)
 		}
 	}

@@ -57,6 +57,9 @@ func (n *News) metAt(now time.Duration, peer item.DeviceID) time.Duration {
 	if g := n.gaps.byPeer[peer]; g != nil {
 		at = max(at, g.excusedAt)
 	}
+	if line := n.lifelines[peer]; line != nil {
+		at = min(at, line.from)
+	}
 	if n.alarm.standing(now) != 0 {
 		return min(at, now-maxClaim) // the alarm may have come by another way
 	}
@@ -128,7 +131,7 @@ func (t *lateness) sweep(now time.Duration) {
 // witness returns the version to name in a state. Its wait is 0 if there is none.
 func (n *News) witness(now time.Duration) witness {
 	t := &n.lateness
-	if now >= t.last.at+lateAfter {
+	if now >= t.last.at+min(lateAfter*time.Duration(n.tellings), maxClaim) {
 		return witness{}
 	}
 	e := n.Store.Entry(t.index)
@@ -200,6 +203,9 @@ func (n *News) lacks(x witness) bool {
 // begun returns when a gap's clock began. A witness sets that back only until it has come: the gap may stay open for fresher news.
 func (n *News) begun(g *gap) time.Duration {
 	from := g.from
+	if line := n.lifelines[g.peer]; line != nil {
+		from = min(from, line.copyingAt)
+	}
 	for _, v := range g.late {
 		if n.lacks(v.witness) {
 			from = min(from, v.from)

@@ -51,6 +51,7 @@ func newStart(now time.Duration, random *rand.Rand) start {
 // Resume starts the levelling again, after the device has stood still for a while.
 func (n *News) Resume(now time.Duration) {
 	n.start = newStart(now, n.Rand)
+	clear(n.lifelines)
 	for _, g := range n.gaps.list {
 		g.excuse(now) // it was in no island meanwhile
 	}

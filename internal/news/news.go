@@ -75,6 +75,7 @@ type News struct {
 	bases     map[int]*basis // by their words
 	gaps      gaps
 	farEnds   []*FarEnd
+	lifelines map[item.DeviceID]*lifeline
 	alarm     alarm
 	lateness  lateness
 	calls     calls
@@ -97,9 +98,11 @@ type News struct {
 	mendedAt    time.Duration // when a version last came that was long overdue
 	recital     recital
 	jam         float64         // as of the last Tick
+	tellings    int             // the same
 	verdict     verdict         // the same
 	doubted     owners          // the same
 	toldDoubted owners          // in the last state
+	wantsProof  bool            // of the sender of the last state
 	deafAhead   []item.DeviceID // neighbours that have more, and have long been unable to hear a question
 }
 
@@ -113,6 +116,7 @@ func New(c Config, now time.Duration) *News {
 	n.lateness = lateness{arrivals: map[store.Index]arrival{}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.ages.awaited = map[store.Guess]time.Duration{}
+	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1
 	n.noteGuesses()
 	return n
 }
@@ -130,7 +134,7 @@ func (n *News) AnnounceGuessed(now time.Duration, l store.Listing, guess store.G
 	i, fresh, err := n.learn(now, l, guess, 0)
 	if fresh {
 		q := n.flood.add(i, now, false)
-		q.forced, q.first = true, true
+		q.forced, q.tellings = true, max(firstTellings, n.tellings)
 		n.recital.noteSaved(now, i)
 	}
 	return err
@@ -272,6 +276,7 @@ func (n *News) Owed(now time.Duration) (frames int, since time.Duration) {
 // Tick brings the slow measures up to date. It is called about once a second.
 func (n *News) Tick(now time.Duration) {
 	n.jam = n.Air.Jam(now)
+	n.measureLinks(now)
 	n.reviewGaps(now)
 	n.lateness.sweep(now)
 	n.judge(now)

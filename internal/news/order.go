@@ -2,22 +2,51 @@ package news
 
 import (
 	"cmp"
+	"math"
 	"slices"
-	"sort"
 
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
 )
 
+// slot is one version of an item. It is superseded once the item has a later one.
 type slot struct {
 	version item.Version
 	hash    uint32
-	index   store.Index // superseded once the item has a later slot
+	index   store.Index
 }
 
-func byVersion(a, b slot) int { return cmp.Compare(a.version, b.version) }
+// bound is a place in the order. Its hash divides versions that have one number.
+type bound struct {
+	version item.Version
+	hash    uint32
+}
 
-const superseded store.Index = -1
+var bottom, aboveAll = bound{}, bound{version: item.MaxVersion + 1}
+
+func (s slot) bound() bound { return bound{s.version, s.hash} }
+
+func (a bound) compare(b bound) int {
+	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.hash, b.hash))
+}
+
+func (a bound) write(w *wire.Writer) {
+	w.Uint(uint64(a.version))
+	w.Uint(uint64(a.hash))
+}
+
+func readBound(r *wire.Reader, highest bound) bound {
+	b := bound{item.Version(r.Uint(uint64(highest.version))), uint32(r.Uint(math.MaxUint32))}
+	if b.compare(highest) > 0 {
+		r.Fail()
+	}
+	return b
+}
+
+func inOrder(a, b slot) int {
+	return cmp.Or(a.bound().compare(b.bound()), cmp.Compare(a.index, b.index))
+}
 
 // order is the catalog sorted by version. Versions follow their owners' clocks,
 // so what two catalogs differ in gathers at the top; wrong clocks only cost rounds.
@@ -26,8 +55,9 @@ type order struct {
 	sketches [maxParts]sketch
 	lots     lotSums
 	slots    []slot
+	sorted   int            // so many of the slots. The rest have come since the order was last needed
 	versions []item.Version // by index
-	dead     int
+	dead     int            // superseded slots
 }
 
 // hashOf is short, so several versions may have the same. It says what to ask for, and never that something has come.
@@ -47,7 +77,8 @@ func newOrder(catalog *store.Store) *order {
 			o.slots = append(o.slots, o.count(i, e))
 		}
 	}
-	slices.SortFunc(o.slots, byVersion)
+	slices.SortFunc(o.slots, inOrder)
+	o.sorted = len(o.slots)
 	return o
 }
 
@@ -74,29 +105,43 @@ func (o *order) raise(i store.Index, e *store.Entry) {
 		o.versions = append(o.versions, 0)
 	}
 	if old := o.versions[i]; old > 0 {
-		at := o.from(old)
-		for o.slots[at].index != i {
-			at++
-		}
 		o.digest.toggle(e.Key, old)
 		o.sketches[partOf(e.Key)].count(e.Key, old, minus)
 		o.mass -= uint64(old >> item.VersionRandomBits)
-		o.slots[at] = slot{version: old, index: superseded}
 		o.lots[lotOf(e.OwnerID)] ^= item.VersionHash(e.Key, old)
-		if o.dead++; o.dead > len(o.slots)/16 {
-			o.slots, o.dead = slices.DeleteFunc(o.slots, func(s slot) bool { return s.index == superseded }), 0
-		}
+		o.dead++
 	}
-	o.slots = slices.Insert(o.slots, o.from(e.Version), o.count(i, e))
+	if o.slots = append(o.slots, o.count(i, e)); o.dead > len(o.slots)/16 {
+		o.sort()
+		o.slots, o.dead = slices.DeleteFunc(o.slots, o.superseded), 0
+		o.sorted = len(o.slots)
+	}
 }
 
-// from returns the position of the first slot at or above version.
-func (o *order) from(version item.Version) int {
-	return sort.Search(len(o.slots), func(at int) bool { return o.slots[at].version >= version })
+func (o *order) superseded(s slot) bool { return s.version != o.versions[s.index] }
+
+// sort merges in the slots that have come since the last time. A joining device gets the highest
+// versions first, so to put each in its place as it came would move all the others every time.
+func (o *order) sort() {
+	added := slices.Clone(o.slots[o.sorted:])
+	slices.SortFunc(added, inOrder)
+	for before, s := range slices.Backward(added) {
+		at, _ := slices.BinarySearchFunc(o.slots[:o.sorted], s, inOrder)
+		copy(o.slots[at+before+1:], o.slots[at:o.sorted])
+		o.slots[at+before], o.sorted = s, at
+	}
+	o.sorted = len(o.slots)
 }
 
-// between returns the slots from version low up to, but without, high.
-func (o *order) between(low, high item.Version) []slot { return o.slots[o.from(low):o.from(high)] }
+// between returns the slots from low up to, but without, high.
+func (o *order) between(low, high bound) []slot {
+	o.sort()
+	from := func(b bound) int {
+		at, _ := slices.BinarySearchFunc(o.slots, b, func(s slot, b bound) int { return s.bound().compare(b) })
+		return at
+	}
+	return o.slots[from(low):from(high)]
+}
 
 // items returns how many items have a version.
 func (o *order) items() int { return len(o.slots) - o.dead }
@@ -110,8 +155,8 @@ func (o *order) withHashes(hashes []uint32) (found []slot) {
 	for _, hash := range hashes {
 		likely[hash>>20] = true
 	}
-	for _, s := range slices.Backward(o.slots) {
-		if likely[s.hash>>20] && s.index != superseded && slices.Contains(hashes, s.hash) {
+	for _, s := range slices.Backward(o.between(bottom, aboveAll)) {
+		if likely[s.hash>>20] && !o.superseded(s) && slices.Contains(hashes, s.hash) {
 			found = append(found, s)
 		}
 	}

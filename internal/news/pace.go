@@ -42,6 +42,11 @@ func (n *News) ask(now time.Duration, kind wire.Kind, w *wire.Writer, answerByte
 	n.compare.pause += time.Duration(float64(all) / questionShare)
 	n.compare.askedAt = now
 	n.Out.Add(kind, *w)
+	// Each copy that crosses is answered, so the answer gets more chances too.
+	for told := 1; told < min(n.tellings, firstTellings) && !IsBacklog(len(*w)); told++ {
+		n.Out.Flush()
+		n.Out.Add(kind, *w)
+	}
 }
 
 // tellState sends the state ahead of the next beacon, within the share for that. An alarm must cross the island whatever the jam.

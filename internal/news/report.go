@@ -155,15 +155,30 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	n.hearWitness(now, from, late)
 	n.hearTally(now, from, tallied)
 	if g := n.gaps.byPeer[from]; g != nil && n.Proven(from) {
-		g.alarm, g.doubting = raised.quoted(), head&hasDoubt != 0
+		if g.alarm, g.doubting = raised.quoted(), head&hasDoubt != 0; late.waited > 0 {
+			g.witness = lateVersion{late, max(now-late.waited, n.metAt(now, from))}
+		}
 	}
+	n.noteUnproven(now, from, head&(hasAlarm|hasQuotes|hasWitness) != 0)
 	switch {
 	case head&(hasAlarm|hasQuotes) == 0 || !n.Proven(from):
 	case head&hasAlarm != 0 && n.lacksTheSame(now, &theirs):
 		n.hearAlarm(now, from, &raised)
+		n.carryQuotes(now, from, quotes)
 	case head&hasDoubt != 0 || !n.lacksTheSame(now, &theirs):
-		n.hearQuotes(now, from, theirs.copied, quotes)
+		n.hearQuotes(now, from, &theirs, quotes)
 	}
 	n.planTelling(now)
 	return includes
 }
+
+// noteUnproven follows a state. A sender proves itself unasked only by naming a frame of the last second that was heard here too,
+// which on quiet or lossy air can take minutes. Until then its warnings count for nothing, and nor does a gap to it if it has less.
+func (n *News) noteUnproven(now time.Duration, from item.DeviceID, warns bool) {
+	g, l := n.gaps.byPeer[from], n.Links.Link(from)
+	matters := warns || g != nil && !g.live && now > g.since+behindAfter
+	n.wantsProof = matters && l != nil && l.Quality() >= usableLink && !n.Proven(from)
+}
+
+// WantsProof reports whether the state that has just been heard is worth a challenge to its sender.
+func (n *News) WantsProof() bool { return n.wantsProof }

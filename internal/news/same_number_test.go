@@ -4,16 +4,15 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/longtest"
 )
 
 func TestCatalogsConvergeThoughAllVersionsHaveOneNumber(t *testing.T) {
-	longtest.Only(t, "it compares large catalogs")
+	longtest.Slow(t)
 	all := catalogOf(30_000)
 	newAir(t, 1, all, all[:20_000]).converge(5*time.Minute, all)
 	for n := range all {
 		all[n].Version = all[0].Version
 	}
-	newAir(knownbug.Expect(t, 570, "the catalogs are the same"), 1, all, all[:20_000]).converge(5*time.Minute, all)
+	newAir(t, 1, all, all[:20_000]).converge(5*time.Minute, all)
 }

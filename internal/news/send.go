@@ -43,29 +43,52 @@ func (n *News) sendFresh(now time.Duration, frames int) {
 	}
 	// A device whose turn it is takes all along. Any other would send them before a neighbour could make that needless.
 	busy := n.busy(now)
-	firsts := n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
+	told := n.sendFrame(now, &f.fresh, false, func(q *queued, written int) bool {
 		if q.forced {
 			return q.due <= now // a reminder is for one who may not hear the beacon that it would ride in
 		}
 		return repeating || !busy && written < earlyBytes
 	})
 	// In a busy flood, digests differ all the time and soon show what was lost.
-	if !busy && len(firsts) > 0 {
-		n.tellAgain(now, firsts, min(frames, firstTellings)-1)
+	if !busy && len(told) > 0 {
+		n.tellAgain(now, told, frames-1)
 	}
 }
 
-// tellAgain repeats notices that have just fitted one message, in frames of their own.
-func (n *News) tellAgain(now time.Duration, items []store.Index, times int) {
-	w := n.writer()
+// telling is a notice that has been sent, and is to be sent again.
+type telling struct {
+	index store.Index
+	*queued
+}
+
+// tellAgain repeats notices that have just fitted one message, in frames of their own. What the radio has no room for is queued.
+func (n *News) tellAgain(now time.Duration, told []telling, frames int) {
+	w, times := n.writer(), 0
 	var last notice
-	for _, i := range items {
-		n.writeNotice(w, &last, now, i, n.formOf(now, i))
+	for _, t := range told {
+		n.writeNotice(w, &last, now, t.index, n.formFor(now, t))
+		times = max(times, min(t.tellings-1, frames))
 	}
-	for ; times > 0 && !IsBacklog(len(*w)); times-- {
+	if IsBacklog(len(*w)) {
+		return
+	}
+	for range times {
 		n.Out.Flush()
 		n.Out.Add(wire.Notices, *w)
 	}
+	for _, t := range told {
+		if left := t.tellings - 1 - times; left > 0 && n.tellings > 1 {
+			q := n.flood.add(t.index, now+n.hop()+n.turn(0, 0.25), false)
+			q.forced, q.tellings, q.describe, q.teller = true, left, t.describe, t.teller
+		}
+	}
+}
+
+func (n *News) formFor(now time.Duration, t telling) form {
+	if t.describe {
+		return described
+	}
+	return n.formOf(now, t.index)
 }
 
 func (n *News) sendBacklog(now time.Duration, frames int, idle bool) {
@@ -107,8 +130,8 @@ func (n *News) prune(queue *[]store.Index, backlog bool, now time.Duration, dueO
 	return due
 }
 
-// sendFrame sends as many of a queue's notices as are ready and fit one message. It returns those that nobody had told before.
-func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, ready func(q *queued, written int) bool) (firsts []store.Index) {
+// sendFrame sends as many of a queue's notices as are ready and fit one message. It returns those that are to be told again.
+func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, ready func(q *queued, written int) bool) (again []telling) {
 	w, good, full := n.writer(), n.Links.Good(), false
 	var last notice
 	*queue = slices.DeleteFunc(*queue, func(i store.Index) bool {
@@ -123,19 +146,19 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 			if !ready(q, len(*w)) {
 				return false
 			}
-			before, f := len(*w), n.formOf(now, i)
-			if q.describe {
-				f = described
-			}
-			if n.writeNotice(w, &last, now, i, f); len(*w) > noticeRoom {
+			before := len(*w)
+			if n.writeNotice(w, &last, now, i, n.formFor(now, telling{i, q})); len(*w) > noticeRoom {
 				*w, full = (*w)[:before], true
 				return false
 			}
 			if q.forced && !backlog && n.Telling != nil {
 				n.Telling(i)
 			}
-			if q.first {
-				firsts = append(firsts, i)
+			if q.forced && q.tellings == 0 {
+				q.tellings = n.tellings
+			}
+			if q.tellings > 1 {
+				again = append(again, telling{i, q})
 			}
 		}
 		delete(n.flood.waiting, i)
@@ -144,7 +167,7 @@ func (n *News) sendFrame(now time.Duration, queue *[]store.Index, backlog bool, 
 	if len(*w) > 0 {
 		n.Out.Add(wire.Notices, *w)
 	}
-	return firsts
+	return again
 }
 
 // owed returns about how many frames the notices that are due would fill, and when the oldest became due.

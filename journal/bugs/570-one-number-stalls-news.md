@@ -5,8 +5,8 @@
 **Showed** after their import as a neighbour that stayed at 122,294 items, while both devices were in doubt and the importer withheld its copies. At d3c70b5 it stayed at about 117,650.
 With distinct numbers the neighbour had the catalog, and 1,000 kept items, within two minutes.
 
-**Cause.** By reading: `sendFilter` pages through the catalog by version number alone, so it cannot divide more versions of one number than a filter lists.
+**Cause.** `sendFilter` paged through the catalog by version number alone, so it could not divide more versions of one number than a filter lists.
 
-**Fix.** **Open**, and no fix was tried. A filter's bounds could include the key.
+**Fix.** The order is by number and then by the version's short hash, and a filter's bounds have both. That takes at most 10 bytes more in a frame.
 
-**Test.** `TestCatalogsConvergeThoughAllVersionsHaveOneNumber` in `internal/news` is expected to fail. Its first half, with distinct numbers, passes.
+**Test.** `TestCatalogsConvergeThoughAllVersionsHaveOneNumber` in `internal/news` failed before.

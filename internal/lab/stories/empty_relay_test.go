@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/cairn/internal/knownbug"
 	"example.com/cairn/internal/lab/medium"
 	"example.com/cairn/internal/lab/mobility"
 	"example.com/cairn/internal/lab/record"
@@ -105,7 +104,6 @@ func TestNoOldCopyOutlastsAMinuteBehindALongRowThatLosesMostFrames(t *testing.T)
 	t.Parallel()
 	longtest.Only(t, "it plays many rows")
 	const reader, mate, firstRelay, relays, matesNote, rounds = 2, 3, 4, 8, 1, 20
-	open := knownbug.Expect(t, 530, "the old version was served")
 	for round := range uint64(rounds) {
 		sc := crew(firstRelay+relays, 500)
 		sc.Seed, sc.Radio.BitsPerS, sc.Radio.Loss = seed*rounds+round, 500_000, 0.6
@@ -131,7 +129,7 @@ func TestNoOldCopyOutlastsAMinuteBehindALongRowThatLosesMostFrames(t *testing.T)
 		met := s.Now()
 		for s.RunFor(time.Minute); s.Now() < met+3*time.Minute && s.knows(reader, note) != edit.Version; s.RunFor(time.Second) {
 			if got := s.peek(reader, note); got.Outcome == record.OK && got.Version < edit.Version {
-				open.Errorf("round %d: %v after the start, the old version was served", round, s.Now()-met)
+				t.Errorf("round %d: %v after the start, the old version was served", round, s.Now()-met)
 				break
 			}
 		}

@@ -1,0 +1,69 @@
+package news
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// No notice reaches the second or the fourth of a row, or goes back from the fifth. That one has old news which the others lack, so their alarm might be about just that.
+func TestAnAlarmNamesItsCauseToADeviceWithOtherNews(t *testing.T) {
+	for seed := range uint64(30) {
+		a := newAir(t, seed, slices.Repeat([][]store.Listing{catalogOf(10)}, 6)...)
+		a.loss, a.blocked = 0.05, inChain
+		a.runFor(20 * time.Second)
+		a.blocked = func(from, to int, kind wire.Kind) bool {
+			return inChain(from, to, kind) || (to == 1 || to == 3) && kind == wire.Notices
+		}
+		a.announce(0, listing(3, 600))
+		a.runFor(35 * time.Second)
+		a.announce(5, listing(4, 600))
+		for a.runFor(24 * time.Second); a.now < 3*time.Minute; a.runFor(time.Second) {
+			if !a.devices[5].Doubts(owner.DeviceID) {
+				t.Fatalf("seed %d: at %v the last would serve", seed, a.now)
+			}
+		}
+		a.blocked = inChain
+		a.within(time.Minute, "the doubt has ended", func() bool { return !slices.ContainsFunc(a.devices, (*device).InDoubt) })
+	}
+}
+
+func TestAnAlarmFromAnUnprovenNeighbourCallsForItsProof(t *testing.T) {
+	a := settled(t, 3, catalogOf(10), inChain)
+	last := a.devices[2]
+	last.Proven = func(item.DeviceID) bool { return false }
+	a.blocked = func(from, to int, kind wire.Kind) bool { return inChain(from, to, kind) || kind == wire.Notices }
+	if a.runFor(10 * time.Second); last.WantsProof() {
+		t.Error("it wants proof of a neighbour that says nothing")
+	}
+	a.announce(0, listing(3, 600))
+	a.within(50*time.Second, "it wants proof", last.WantsProof)
+}
+
+func TestANoticeCrossesARowAtOnceThoughHalfOfAllFramesAreLost(t *testing.T) {
+	const edits = 50
+	a := newAir(t, 1, slices.Repeat([][]store.Listing{catalogOf(10)}, 9)...)
+	a.loss, a.blocked = 0.5, inChain
+	a.runFor(time.Minute)
+	var took []time.Duration
+	for second := range edits {
+		began := a.now
+		a.announce(0, listing(3, 100+second))
+		a.within(3*time.Minute, "all have it", a.level)
+		took = append(took, a.now-began)
+		a.runFor(5 * time.Second)
+	}
+	if slices.Sort(took); took[edits/2] > 3*time.Second {
+		t.Errorf("over eight hops, the median edit took %v", took[edits/2])
+	}
+}
+
+func TestNewsWaitsForNobodyInARow(t *testing.T) {
+	a := settled(t, 9, catalogOf(10), inChain)
+	a.announce(0, listing(3, 100))
+	a.within(9*tick, "it has crossed eight hops", a.level)
+}
