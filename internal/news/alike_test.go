@@ -72,3 +72,23 @@ func TestASketchInWhichTwoVersionsCancelClosesNoGap(t *testing.T) {
 		}
 	}
 }
+
+// The side that is ahead remembers making the edit, so it asks nothing back, and no digest reaches so far.
+func TestAnEditUnderManyLaterWritesArrivesThoughItsShortHashIsALaterVersions(t *testing.T) {
+	for seed := range uint64(3) {
+		all := catalogOf(3000)
+		a := newAir(t, seed, all, all)
+		a.converge(30*time.Second, all)
+		a.blocked = func(int, int, wire.Kind) bool { return true }
+		all = append(all, editLikeAnother(all[0], all[100:]))
+		for n := range 1100 {
+			all = append(all, listing(3000+n%16, 4000+n))
+		}
+		for _, l := range all[3000:] {
+			a.announce(0, l)
+		}
+		a.runFor(time.Minute)
+		a.blocked = func(int, int, wire.Kind) bool { return false }
+		a.converge(30*time.Second, all)
+	}
+}

@@ -147,3 +147,18 @@ func TestADeletionOfWhatALostDiskMayHaveSavedDoesNotVanish(t *testing.T) {
 	d.restart()
 	d.ends(texts{"deletion"})
 }
+
+func TestNoKindOfRepeatUndoesTheQueuedDeletionOfASavedItem(t *testing.T) {
+	d := newOwner(t)
+	record := edit("wrong person")
+	record.SentOver = d.saved("searching")
+	d.queues(record, deletion("deleted"))
+	undated := record
+	undated.First = false
+	for _, repeat := range []writing.Request{record, dated(time.Second, record), undated} {
+		if got := d.answers(repeat); got.Reason != writing.Superseded {
+			t.Errorf("%+v got %+v", repeat, got)
+		}
+	}
+	d.ends(texts{"deletion"})
+}
