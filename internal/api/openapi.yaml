@@ -112,6 +112,7 @@ paths:
           headers:
             Cairn-Version: {required: true, schema: {$ref: "#/components/schemas/Version"}}
             Idempotency-Key: {required: true, schema: {type: string}}
+            Cairn-Other-Labels: &other_labels {description: "Which of urgency, type, place and extent a repeat gave otherwise than its first try. They are not taken.", schema: {type: string}}
           content:
             application/json: {schema: {$ref: "#/components/schemas/Saved"}}
         "201": *saved
@@ -119,6 +120,7 @@ paths:
           description: On this device only, in the outbox.
           headers:
             Location: {required: true, schema: {type: string}}
+            Cairn-Other-Labels: *other_labels
           content: &queued
             application/json: {schema: {$ref: "#/components/schemas/QueuedWrite"}}
         "204": {description: "A queued deletion has dropped the item's queued writes, and no version of it was ever saved."}
@@ -126,7 +128,7 @@ paths:
         "409": {description: "An earlier write of this item, or of the one that it follows up, waits in the outbox. Send queue=ok to follow it.", content: *error}
         "412": {description: The condition failed., content: *error}
         "413": {description: The body is too large., content: *error}
-        "422": {description: "The key was used for another name or body. With the reason other-labels, its write is saved or queued, but with another urgency, type, place or extent.", content: *error}
+        "422": {description: "The key was used for another name or body. With the reason other-labels, the request says that it is a first try, and its write is saved or queued with another urgency, type, place or extent.", content: *error}
         "428": {description: "The key is unknown, and the write has no Cairn-Repeat-After-Ms and names nothing that it was made over.", content: *error}
         "503": {description: "Not saved, and never visible. The reason is alone, no-room, channel-busy, no-time, catching-up or twin.", content: *error}
         "504":
@@ -150,9 +152,9 @@ paths:
         - {name: name, in: query, description: "With owner and nothing else: the one entry that a read of this name finds, even a deletion.", schema: {type: string}}
         - {name: search, in: query, description: "Words that must all occur in the name or the owner, in any case or form.", schema: {type: string}}
         - {name: text, in: query, description: "The words may also be in a caption, or in a body of up to 32,000 bytes that is here.", schema: {type: boolean}}
-        - {name: held, in: query, description: "Only items whose bytes are here, or with false or no only the others.", schema: &either {type: string, enum: ["true", "false", "no"]}}
+        - {name: held, in: query, description: "Only items whose bytes are here, or with no only the others. False lists all.", schema: &either {type: string, enum: ["true", "false", "no"]}}
         - {name: reach, in: query, description: Only items that are here or in the radio's group., schema: {type: string, enum: [group]}}
-        - {name: urgent, in: query, description: "Only urgent items, or with false or no only the others.", schema: *either}
+        - {name: urgent, in: query, description: "Only urgent items, or with no only the others. False lists all.", schema: *either}
         - {name: order, in: query, description: The nearest first., schema: {type: string, enum: [near]}}
         - &near {name: near, in: query, description: "LAT,LON, or me for this device's fix.", schema: {type: string}}
         - &within {name: within, in: query, description: "Metres from near, to an item's place or the edge of its extent.", schema: {type: number, default: 250}}
