@@ -41,7 +41,9 @@ func (m moment) until(now moment) time.Duration {
 }
 
 // wasOffUntil reports whether the device has started again since.
-func (m moment) wasOffUntil(now moment) bool { return m.guessed == nil || *m.guessed != *now.guessed }
+func (m moment) wasOffUntil(now moment) bool {
+	return m.guessed == nil || *m.guessed != *now.guessed || m.time != nil && *m.time > *now.time // a new log has guessed nothing
+}
 
 // losesTime reports whether until leaves out a time that no clock could tell.
 func (m moment) losesTime(now moment) bool {

@@ -75,6 +75,20 @@ func TestTheFilesKeepTheOrderIfTheLogIsLost(t *testing.T) {
 	d.ends(texts{"empty", "1 trapped", "2 trapped", "3 trapped"})
 }
 
+func TestAWriteThatOutlivesTheLogAgesFromTheStartAtLeast(t *testing.T) {
+	d := newOwner(t)
+	d.now += time.Hour
+	d.queues(edit("2 trapped"))
+	d.data.Wipe()
+	d.restart()
+	d.queues(edit("2 trapped"))
+	d.ends(texts{"2 trapped"})
+	d.run(time.Minute)
+	if got := d.node.List(d.clock(), core.Query{}).Items[0]; got.Age < time.Minute || !got.AgeGuessed && !got.AgeAtLeast {
+		t.Errorf("after a minute it is listed as %+v", got)
+	}
+}
+
 func TestUrgentWritesGoFirstAndEachItemsInOrder(t *testing.T) {
 	seeds := uint64(30)
 	if longtest.Wanted() {

@@ -188,6 +188,12 @@ func (wr *Writer) date(w *write, r Request, hadTicket bool) {
 		return
 	}
 	bounded := t.Kind == order.Undated || t.Earliest != order.Unknown && t.Sent-t.Earliest > ageError
+	if t.Run != wr.run && t.Sent > wr.run.Began+ageError { // the device's time has begun anew, as after a lost log
+		if w.queued && r.kind() != order.Dated {
+			return // the outbox has dated it
+		}
+		t.Sent, bounded = wr.run.Began, true
+	}
 	noted := history.Timing{At: t.Sent - r.keptAge(), Trust: cmp.Or(r.Trust, history.Measured)}
 	if wr.isBlindSince(t.Run) || bounded {
 		noted.Trust = history.SetBack
