@@ -26,4 +26,5 @@ A peer answers with every version that has the hash. Digests keep 64 bits for th
 
 **Cost.** 4 bytes a beacon and 8 a sketch.
 
-**Test.** `TestAVersionArrivesThoughItsShortHashIsAnothers` and `TestASketchInWhichTwoVersionsCancelClosesNoGap`. Both failed before, the first in two of its three cases. The script now gets the edit within 10 s.
+**Test.** `TestAVersionArrivesThoughItsShortHashIsAnothers` and `TestASketchInWhichTwoVersionsCancelClosesNoGap`. Both failed before, the first in two of its three cases. The script got the edit within 10 s, but [can no longer aim](../fault-scripts.md).
+`TestAnEditUnderManyLaterWritesArrivesThoughItsShortHashIsALaterVersions` plays its very case, which those two did not catch.

@@ -14,6 +14,10 @@ In the third, the damage took the checkpoints of a clock that had been set back 
 
 The other two answers were right. In the third, only the log had tied the body's time to any clock, and its part was gone, so no device but a neighbour could know the age. The promise has such an age marked as a lower bound, and it was.
 The fault was the checker's. The simulator now gives it the mark, and it excuses a short age only if that is marked, and its device has since started on a damaged disk, and has not had a minute beside the true age.
-The second seed no longer shows its case, which that excuse does not cover. 10,000 new seeds at 92606ff had no wrong age.
 
-**Test.** `TestACorrectedAgeIsNotCorrectedAgainByANeighbour` in `internal/news` failed before. The table of ages in `internal/lab/check` has one case for the excuse and four beside it. The third seed passes at 92606ff with that change alone.
+The second seed no longer shows its case, but seed 61007712 at 0f23f51 had one like it. A clock that had been set back jumped ahead while its device was off, so no clock could tell how much of the jump was time. The age was 4 s short, as long as the device had been off, and was marked.
+The checker allowed a clock that jumps ahead only to make ages too long. A marked age may now also leave out the time off at such a start.
+
+20,000 new seeds had one more short age, which was a fault: [bug 603](603-queued-write-dated-ahead.md).
+
+**Test.** `TestACorrectedAgeIsNotCorrectedAgainByANeighbour` in `internal/news` failed before. The table of ages in `internal/lab/check` has a case for each excuse and six beside them. The third seed passes at 92606ff with that change alone.

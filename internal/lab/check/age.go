@@ -35,7 +35,7 @@ func (j *judge) checkAges() {
 			continue
 		}
 		const detail = "gave version %d an age of %d ms, which was between %d and %d ms"
-		back, ahead := j.clockError(saved.From, op.End)
+		back, ahead := j.clockError(saved.From, op.End, op.AgeAtLeast)
 		cause := "a wall clock had changed while its device was off"
 		if short > back && op.AgeAtLeast && j.startedDamaged(op, saved.From) {
 			back, cause = short, "it said \"at least\", since damage had taken its record of the time"

@@ -20,15 +20,20 @@ type bend struct {
 	device      int32
 	off, at     record.Ms // it knew of nothing that was written between these
 	back, ahead int64     // by up to so many ms, in either direction
+	offMs       int64     // how long it can have been off
 }
 
 // touches reports whether a bend can have changed, by a time, the age of a write that was first sent at another.
 func (b bend) touches(sent, by record.Ms) bool { return sent <= b.off && b.at <= by }
 
 // clockError returns how much too short and too long wall clocks can have made the age of a write. An age
-// can pass through one wrong clock after another, so those that err the same way add up.
-func (j *judge) clockError(sent, by record.Ms) (back, ahead int64) {
+// can pass through one wrong clock after another, so those that err the same way add up. One that is marked as a
+// lower bound may leave out the time off at such a start, which no clock could tell.
+func (j *judge) clockError(sent, by record.Ms, atLeast bool) (back, ahead int64) {
 	for _, b := range j.bends {
+		if atLeast {
+			b.back = max(b.back, b.offMs)
+		}
 		if b.touches(sent, by) {
 			back, ahead = back+b.back, ahead+b.ahead
 		}
@@ -42,9 +47,9 @@ func findBends(t *timeline.Timeline) (bends []bend) {
 		note := func(off, at record.Ms, written timeline.Period) {
 			lowBefore, highBefore := skews(d, written.From, written.To)
 			lowAfter, highAfter := skews(d, at-t.Lag, at+t.Lag)
-			b := bend{int32(i), off, at, max(highBefore-lowAfter, 0), max(highAfter-lowBefore, 0)}
+			b := bend{int32(i), off, at, max(highBefore-lowAfter, 0), max(highAfter-lowBefore, 0), int64(at) - int64(written.From)}
 			if b.ahead > unsetMs { // the time off is left out
-				b.back = max(b.back, int64(at)-int64(written.From))
+				b.back = max(b.back, b.offMs)
 			}
 			if b.back+b.ahead > 0 {
 				bends = append(bends, b)

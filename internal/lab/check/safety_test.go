@@ -157,6 +157,18 @@ func TestWhole(t *testing.T) {
 			s.pin(11_040, backup, 11)
 			s.read(200_000, backup, 11, 15_000).AgeAtLeast = true
 		}},
+		{name: "a lower bound leaves out the time off in which a clock jumped ahead", excused: breaks(wrongAge), play: func(s *script) {
+			clockJumpsInTenSecondsOff(s)
+			s.read(40_000, backup, 10, 10_000).AgeAtLeast = true
+		}},
+		{name: "but no more", broken: breaks(wrongAge), play: func(s *script) {
+			clockJumpsInTenSecondsOff(s)
+			s.read(40_000, backup, 10, 20_000).AgeAtLeast = true
+		}},
+		{name: "and no other age does", broken: breaks(wrongAge), play: func(s *script) {
+			clockJumpsInTenSecondsOff(s)
+			s.read(40_000, backup, 10, 10_000)
+		}},
 		{name: "a lower bound after a sound start", broken: breaks(wrongAge), play: func(s *script) {
 			s.restart(10_000, backup)
 			s.pin(11_020, backup, 10)
@@ -271,4 +283,11 @@ func startsDamaged(s *script) {
 	s.faultWith(9000, backup, record.Damage, -1)
 	s.restart(10_000, backup)
 	s.pin(11_020, backup, 10)
+}
+
+func clockJumpsInTenSecondsOff(s *script) {
+	s.fault(10_000, backup, record.Kill)
+	s.faultWith(15_000, backup, record.Skew, 3600)
+	s.fault(20_000, backup, record.Start)
+	s.pin(20_020, backup, 10)
 }

@@ -1,0 +1,24 @@
+# The fault scripts that do not hold as they stand
+
+Models that tested earlier builds from outside left 126 scripts, each of one bug on real processes. At 92606ff, 115 held. None of the other 11 shows a fault of the product.
+Nine were played again from copies, with the step below changed and the verdict kept, and held. The other two have no case left to set up.
+
+| Script | Why it stops | Changed in the copy | Committed test |
+| --- | --- | --- | --- |
+| `repeat_stays_after_holder_restart` | [428](order.md) | names its base | `TestARepeatLosesToAForgottenEditWhoseHolderHasRestartedSinceItHeardOfIt` (new), `TestARepeatPassesNoEditThatCameBackFromACopy` |
+| `repeat_at_start_skips_list` | 428 | says "first try" each time | `TestARetryAfterAWipeErasesNoneOfManyLaterEdits`, `TestAWriteWaitsForItsHistoryFromWhenItsOwnerIsLevel` |
+| `repeated_deletion_drops_queued_write` | 428 | the same | `TestTheRepeatOfASavedDeletionIsAnsweredAndDropsNothing` |
+| `repeat_undoes_queued_deletion` | 428 | the same, for its undated cases | `TestNoKindOfRepeatUndoesTheQueuedDeletionOfASavedItem` (new), `TestARepeatDoesNotBringBackWhatWasDroppedOrRemoved` |
+| `long_deltas_jam_write` | 428, which it reports as a slow save | the same | `TestDeltasThatAddUpToMoreThanTheBodyGiveWayToIt` |
+| `discard_leaves_bodies` | 428. Undated writes no longer keep what they replace | not played | `TestHundredsOfDiscardsReachTheOtherHolder`, `TestOneItemsNoticesLeaveRoomForOthers` |
+| `outbox_read_error_overwrites_edit` | The outbox reads its files only at a start | restarts the node while the sector fails | `TestAWriteThatWasRefusedAsDamagedStaysRefused` |
+| `outbox_ignores_evictable_copies` | It counts copies, and half are now third holders' pins | counts both, and queues 12 photos for 8 | `TestQueuedWritesTakeTheRoomOfCopiesButNotThatForSavingThem`, `TestAFullCardEvictsThirds` |
+| `watch_silent_behind_proxy` | nginx was not installed | nothing | `TestAWatchAsksProxiesNotToHoldItBack`, which checks only the header |
+| `large_catalog_stops_filling` | The program that signs its notes is missing | has a new one | `TestSilenceCountsOnlyForItemsThatEveryMemberHasToldOf`, which has 140,000 items but no whole node |
+| `alike_hash_hides_edit` | Numbers are drawn at random, so it cannot aim at a hash | not played | `TestAnEditUnderManyLaterWritesArrivesThoughItsShortHashIsALaterVersions` (new) |
+
+The new test of hashes fails if a peer answers with only the newest match and a short hash may close a gap, as in [bug 410](bugs/410-alike-hashes.md). The two older tests did not fail for an edit like another item.
+It took an owner that remembers making the edit, since any other asks back, and so learns that its neighbour is behind.
+No test of hashes fails if only an overheard sketch is trusted too far.
+
+Since [bug 411](bugs/411-data-folder-in-memory.md), `full_list_stalls_writes` needs `CAIRN_TRUST_MEMORY=1`, as all its folders are in memory. With that it holds.
