@@ -286,6 +286,65 @@ paths:
       summary: End a forecast, given by its id or as it was put
       parameters: [*prefix, *owner, *near, *within, *id]
       responses: *withdrawn
+  /v1/features:
+    get:
+      summary: Give a selection as one GeoJSON layer, with each layer's features and a point for any other item that has a place
+      parameters:
+        - *prefix
+        - *owner
+        - *near
+        - *within
+        - &one {name: name, in: query, description: "With owner, and in place of prefix: that one item.", schema: {type: string}}
+        - &gather_wait {name: wait, in: query, description: "The longest wait for all that is not here, up to 5m.", schema: {type: string, default: 5s}}
+        - &floors {name: min, in: query, description: "One item's floor as VERSION,OWNER/NAME, or 0 for none. It may be repeated.", schema: {type: string}}
+        - {name: older, in: query, description: Accept this device's last version of each item., schema: {type: string, enum: [ok]}}
+      responses:
+        "200":
+          description: A FeatureCollection.
+          content:
+            application/geo+json:
+              schema:
+                type: object
+                required: [type, features, cairn_missing, cairn_broken, cairn_unplaced, cairn_behind, cairn_problems]
+                properties:
+                  type: {type: string, enum: [FeatureCollection]}
+                  features:
+                    type: array
+                    items:
+                      type: object
+                      required: [type, geometry, properties]
+                      properties:
+                        type: {type: string, enum: [Feature]}
+                        geometry: {type: object, nullable: true}
+                        properties:
+                          type: object
+                          required: [cairn_item, cairn_version, cairn_age_ms, cairn_checked_ms]
+                          properties:
+                            cairn_item: {type: string, description: OWNER/NAME.}
+                            cairn_version: {$ref: "#/components/schemas/Version"}
+                            cairn_age_ms: {type: integer, format: int64}
+                            cairn_checked_ms: {type: integer, format: int64}
+                            cairn_age_at_least: {type: boolean}
+                            cairn_age_guessed: {type: boolean}
+                            cairn_checked_at_least: {type: boolean}
+                            cairn_urgent: {type: boolean}
+                            cairn_conflict: {type: boolean}
+                            cairn_revoked: {type: boolean}
+                            cairn_superseded_by: {$ref: "#/components/schemas/Version"}
+                            cairn_problem: {type: string, description: "broken, or why its item could not be read."}
+                            cairn_id: {description: The id that the feature had in its layer.}
+                            cairn_grade: {type: string, enum: [destroyed, major, moderate, minor, possible, none]}
+                            cairn_type: {type: string, description: "Only on a point that stands for a whole item: its content type."}
+                            cairn_extent: {type: string, description: "On such a point: SOUTH,WEST,NORTH,EAST."}
+                  cairn_missing: {type: integer, description: The items that are not held.}
+                  cairn_broken: {type: integer, description: "The layers that cannot be drawn, or only in part."}
+                  cairn_unplaced: {type: integer, description: The items that were left out for having no place.}
+                  cairn_behind: {type: boolean, description: The catalog may lack news.}
+                  cairn_problems:
+                    type: array
+                    description: The first 100 of the missing and the broken.
+                    items: {type: object, required: [item, reason, detail], properties: {item: {type: string}, reason: {type: string}, detail: {type: string}}}
+        4XX: *refused
   /v1/copies:
     get:
       summary: List every copy that the device would serve or send

@@ -94,7 +94,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 	s := &Server{device: device, outbox: queued, access: access, reads: newSlots(maxReads), waits: newSlots(maxWaitingReads)}
 	s.standstill.ranAt = radio.Uptime()
 	s.page = page.Handler(noSuchPath)
-	writes, others := newSlots(maxWrites), newSlots(maxOthers)
+	writes, gatherings, others := newSlots(maxWrites), newSlots(maxGatherings), newSlots(maxOthers)
 	read, write := takes("wait min older", s.read), takes("wait queue", writes.limitNoting(s.write, s.noteWithoutSlot))
 	other := func(params string, handle handler) endpoint { return takes(params, others.limit(handle)) }
 	s.routes = map[string]methods{
@@ -109,6 +109,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/next": {
 			"GET": other("", s.forecasts), "PUT": other(selectionParams+" for empty", s.expect), "DELETE": other(selectionParams+" id", s.unexpect),
 		},
+		"/v1/features":     {"GET": takes(gatherParams+" older", gatherings.limit(s.features))},
 		"/v1/copies":       {"GET": other("", s.copies)},
 		"/v1/outbox":       {"GET": other("", s.listQueued)},
 		"/v1/outbox/":      {"GET": other("", s.readQueued), "DELETE": other("", s.removeQueued)},

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	// maxPositions is several times what fits in an item, even packed, unless they repeat.
+	// maxLayerBytes is the most that an item holds.
+	maxLayerBytes = 16 << 20
+	// maxPositions bounds a layer's time and memory. That many outline about 35,000 buildings.
 	maxPositions = 250_000
 
 	// A position is astray if it lies this far from the bulk of its layer, and so many times farther than three in four do.
@@ -24,6 +26,8 @@ const (
 	longestStep = 270
 )
 
+var errTooManyPositions = fmt.Errorf("it has over %d positions", maxPositions)
+
 // layer gathers the positions of a map.
 type layer struct {
 	positions []position
@@ -32,6 +36,10 @@ type layer struct {
 	unfixed  int // at 0,0, which is what programs write for no position
 	unusable int
 	why      error // of the first of those
+
+	drawn    bool // its features are wanted too
+	features []*Feature
+	objects  int // of GeoJSON
 
 	wraps    int    // archives around what is being read
 	unpacked uint64 // bytes, from all of them
@@ -55,7 +63,7 @@ func (l *layer) begin() { l.joining = false }
 func (l *layer) add(lat, lon float64) error {
 	switch {
 	case len(l.positions) == maxPositions:
-		return fmt.Errorf("it has over %d positions", maxPositions)
+		return errTooManyPositions
 	case lat == 0 && lon == 0:
 		l.unfixed++
 	case math.Abs(lat) <= 90 && math.Abs(lon) <= 360:

@@ -27,6 +27,7 @@ type markup struct {
 	root    string
 	text    []byte             // since the last tag
 	numbers map[string]float64 // the parts of a KML box or location
+	marks   *placemarks        // nil unless features are wanted
 }
 
 // readMarkup uses HTML's tokenizer, which passes over what XML forbids and files still
@@ -34,9 +35,15 @@ type markup struct {
 func (l *layer) readMarkup(r io.Reader) (isLayer bool, _ error) {
 	seen := func() int { return len(l.positions) + l.unfixed + l.unusable }
 	m, before := markup{layer: l}, seen()
+	if l.drawn {
+		m.marks = &placemarks{markup: &m, styles: map[string]map[string]any{}, styled: map[*Feature]string{}}
+		defer m.marks.applyStyles()
+	}
+	features := len(l.features)
 	err := m.read(html.NewTokenizer(r))
 	// Other XML has documents and events too, but no positions.
 	if m.root != "kml" && m.root != "gpx" && seen() == before {
+		l.features = l.features[:features]
 		return false, nil
 	}
 	return true, err
@@ -66,7 +73,9 @@ func (m *markup) read(tokens *html.Tokenizer) error {
 			} else if m.root == "" {
 				m.root, ended = name, kind == html.SelfClosingTagToken
 			}
-			err = m.open(name, tokens)
+			if err = m.open(name, tokens); err == nil && kind == html.SelfClosingTagToken && m.marks != nil {
+				err = m.marks.close(name, nil)
+			}
 		case html.EndTagToken:
 			name := localName(tokens)
 			ended = ended || m.root != "" && name == m.root
@@ -87,6 +96,9 @@ func localName(tokens *html.Tokenizer) string {
 func (m *markup) open(name string, tokens *html.Tokenizer) error {
 	if m.text = m.text[:0]; formats[m.root] == cursorOnTarget {
 		return m.openInEvent(name, tokens)
+	}
+	if m.marks != nil {
+		m.marks.open(name, tokens)
 	}
 	switch name {
 	case "coordinates", "track", "trkseg", "rte":
@@ -117,6 +129,9 @@ func (m *markup) close(name string) (err error) {
 			err = m.add(m.numbers["latitude"], m.numbers["longitude"])
 		}
 		m.numbers = nil
+	}
+	if err == nil && m.marks != nil {
+		err = m.marks.close(name, m.text)
 	}
 	m.text = m.text[:0]
 	return err

@@ -1,4 +1,4 @@
-// Package whereabouts finds the ground that a photo or a map layer is about, and decides a new version's place.
+// Package whereabouts finds the ground that a photo or a map layer is about, decides a new version's place, and gives a layer's features.
 //
 // A node calls it on whatever a client sends, so its time and memory are bounded for any file.
 package whereabouts
@@ -29,7 +29,7 @@ func Of(file []byte) Finding {
 		}
 		return Finding{Place: place}
 	}
-	if len(file) > item.MaxBodyBytes {
+	if len(file) > maxLayerBytes {
 		return Finding{}
 	}
 	var l layer

@@ -1,0 +1,215 @@
+package whereabouts
+
+import (
+	"encoding/hex"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/net/html"
+	"golang.org/x/text/encoding/charmap"
+)
+
+// textProperties gives the property for each element of KML and GPX that describes a feature.
+var textProperties = map[string]string{"name": "name", "description": "description", "desc": "description", "cmt": "comment", "sym": "symbol"}
+
+// placemarks makes features of the positions that a markup gathers.
+type placemarks struct {
+	*markup
+	feature *Feature // the open one
+	parts   []*Geometry
+	rings   [][][2]float64 // of the open polygon, the outer one first
+	from    int            // the first position of the open shape
+	began   int            // and of the open feature
+	field   string         // the name of the open Data
+
+	inWaypoint bool
+
+	style, kind string                    // the id of the open style, and which of its parts is open
+	styles      map[string]map[string]any // by id; a StyleMap has only a styleKey
+	key         string                    // of the open Pair of a StyleMap
+	styled      map[*Feature]string
+}
+
+// styleKey is no property, but leads from one style to another.
+const styleKey = "styleUrl"
+
+// open must come before the markup reads the tag, and leaves it the attributes that it needs.
+func (p *placemarks) open(name string, tokens *html.Tokenizer) {
+	switch name {
+	case "placemark", "groundoverlay", "wpt", "trk", "rte":
+		p.feature, p.parts, p.rings = &Feature{Properties: map[string]any{}}, nil, nil
+		p.from, p.began, p.inWaypoint = len(p.positions), len(p.positions), name == "wpt"
+	case "point", "linestring", "linearring", "track", "trkseg", "location":
+		p.from = len(p.positions)
+	case "polygon":
+		p.rings = [][][2]float64{nil}
+	case "outerboundaryis", "innerboundaryis", "linestyle", "polystyle", "iconstyle", "labelstyle":
+		p.kind = name
+	case "data", "simpledata":
+		p.field = decoded([]byte(attributes(tokens, "name")[0]))
+	case "style", "stylemap":
+		if id := attributes(tokens, "id")[0]; id != "" && p.feature == nil && len(p.styles) < maxFeatures {
+			p.style, p.styles[id] = id, map[string]any{}
+		}
+	}
+}
+
+// close must come after the markup has taken the element's positions.
+func (p *placemarks) close(name string, text []byte) error {
+	p.closeStyle(name, text)
+	if p.feature == nil {
+		return nil
+	}
+	switch name {
+	case "value", "simpledata":
+		if p.field != "" {
+			p.feature.Properties[p.field], p.field = decoded(text), ""
+		}
+	case "point", "location", "wpt":
+		for _, point := range p.shape() {
+			p.parts = append(p.parts, &Geometry{Type: "Point", Coordinates: point})
+		}
+	case "linearring":
+		p.closeRing()
+	case "linestring", "track", "trkseg", "rte":
+		p.addLine(p.shape())
+	case "polygon":
+		if len(p.rings) > 0 && p.rings[0] != nil {
+			p.parts = append(p.parts, &Geometry{Type: "Polygon", Coordinates: p.rings})
+		}
+		p.rings = nil
+	case "latlonbox":
+		if c := p.shape(); len(c) == 3 { // its south-west and north-east corners are the first and the last
+			p.parts = append(p.parts, &Geometry{Type: "Polygon", Coordinates: [][][2]float64{{c[0], {c[2][0], c[0][1]}, c[2], {c[0][0], c[2][1]}, c[0]}}})
+			p.feature.Properties["fill-opacity"] = 0 // only the picture's outline is known
+		}
+	}
+	// The points of a track or a route have names of their own.
+	ofPoint := p.root == "gpx" && len(p.positions) > p.began && !p.inWaypoint
+	if property := textProperties[name]; property != "" && !ofPoint && p.feature.Properties[property] == nil {
+		p.feature.Properties[property] = decoded(text)
+	}
+	if slices.Contains([]string{"placemark", "groundoverlay", "wpt", "trk", "rte"}, name) {
+		done := p.feature
+		done.Geometry, p.feature = joined(p.parts), nil
+		return p.addFeature(done)
+	}
+	return nil
+}
+
+// shape takes the positions since the last one. Longitudes count on across the 180th meridian, so that no line runs round the world.
+func (p *placemarks) shape() (points [][2]float64) {
+	for i, at := range p.positions[p.from:] {
+		if i > 0 && math.Abs(at.lon-points[i-1][0]) > longestStep {
+			at.lon += math.Copysign(360, points[i-1][0]-at.lon)
+		}
+		points = append(points, [2]float64{at.lon, at.lat})
+	}
+	p.from = len(p.positions)
+	return points
+}
+
+func (p *placemarks) addLine(points [][2]float64) {
+	if len(points) == 1 { // a track that has just been started
+		p.parts = append(p.parts, &Geometry{Type: "Point", Coordinates: points[0]})
+	} else if len(points) > 1 {
+		p.parts = append(p.parts, &Geometry{Type: "LineString", Coordinates: points})
+	}
+}
+
+func (p *placemarks) closeRing() {
+	ring := p.shape()
+	if len(ring) > 0 && ring[0] != ring[len(ring)-1] {
+		ring = append(ring, ring[0])
+	}
+	switch {
+	case p.rings == nil:
+		p.addLine(ring)
+	case len(ring) < 4:
+		p.skipShape("Polygon")
+	case p.kind == "innerboundaryis" || p.rings[0] != nil:
+		p.rings = append(p.rings, ring)
+	default:
+		p.rings[0] = ring
+	}
+}
+
+// closeStyle notes a part of a style: the open feature's own, or one that features name.
+func (p *placemarks) closeStyle(name string, raw []byte) {
+	style := p.styles[p.style]
+	if p.feature != nil {
+		style = p.feature.Properties
+	}
+	if style == nil {
+		return
+	}
+	switch text := strings.TrimSpace(string(raw[:min(len(raw), 256)])); name {
+	case "color", "displaycolor":
+		p.setColour(style, strings.TrimPrefix(text, "#"))
+	case "width":
+		if width, err := strconv.ParseFloat(text, 64); err == nil && width >= 0 && width < 1000 && p.kind == "linestyle" {
+			style["stroke-width"] = width
+		}
+	case "fill":
+		if text == "0" {
+			style["fill-opacity"] = 0
+		}
+	case "key":
+		p.key = text
+	case "styleurl":
+		if _, id, _ := strings.Cut(text, "#"); p.feature != nil {
+			p.styled[p.feature] = id
+		} else if p.key != "highlight" {
+			style[styleKey] = id
+		}
+	case "linestyle", "polystyle", "iconstyle", "labelstyle":
+		p.kind = ""
+	case "style", "stylemap":
+		p.style, p.key = "", ""
+	}
+}
+
+// setColour takes KML's AABBGGRR, or GPX's RRGGBB or name.
+func (p *placemarks) setColour(style map[string]any, text string) {
+	parts, err := hex.DecodeString(text)
+	if p.root == "gpx" {
+		if style["stroke"] = strings.ToLower(decoded([]byte(text))); err == nil && len(parts) == 3 {
+			style["stroke"] = "#" + hex.EncodeToString(parts)
+		}
+		return
+	}
+	property := map[string]string{"linestyle": "stroke", "polystyle": "fill", "iconstyle": "marker-color"}[p.kind]
+	if err != nil || len(parts) != 4 || property == "" {
+		return
+	}
+	style[property] = "#" + hex.EncodeToString([]byte{parts[3], parts[2], parts[1]})
+	if property == "fill" && style["fill-opacity"] == nil {
+		style["fill-opacity"] = math.Round(float64(parts[0])/255*100) / 100
+	}
+}
+
+// applyStyles comes last, since a style may stand below its features.
+func (p *placemarks) applyStyles() {
+	for feature, id := range p.styled {
+		style := p.styles[id]
+		if id, isMap := style[styleKey].(string); isMap {
+			style = p.styles[id]
+		}
+		for property, value := range style {
+			if feature.Properties[property] == nil && property != styleKey {
+				feature.Properties[property] = value
+			}
+		}
+	}
+}
+
+// decoded takes text that is not UTF-8 for the encoding that older programs mostly wrote.
+func decoded(text []byte) string {
+	if !utf8.Valid(text) {
+		text, _ = charmap.Windows1252.NewDecoder().Bytes(text) // every byte decodes
+	}
+	return strings.TrimSpace(string(text))
+}
