@@ -23,13 +23,13 @@ const (
 )
 
 func init() {
-	r := liveRun{Config: emu.Config{MayStop: true}, showMap: true}
+	r := liveRun{Config: emu.Config{MayStop: true}, showMap: true, showcase: true}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a district of real devices split and rejoin, sized to this machine",
-		Long: `Starts as many device processes as this machine runs with ease, prints the URL of
-a live map, and ends with a report. Progress also goes to the terminal, so no
-browser is needed. Ctrl-C ends it early, with a report of what has been played.`,
+		Long: `Starts as many device processes as this machine runs with ease, prints the URLs of
+a live map and of a rescuer's own, and ends with a report. Progress also goes to the
+terminal, so no browser is needed. Ctrl-C ends it early, with a report of what has been played.`,
 		Example: "  cairn lab demo\n  cairn lab demo --range 100 --crews 4 --seconds 120",
 		Args:    cobra.NoArgs,
 		RunE:    r.demo,

@@ -29,6 +29,7 @@ type liveRun struct {
 	emu.Config
 	overrides      scenario.Overrides
 	force, showMap bool
+	showcase       bool // with showMap
 	mapPort        int
 	secretFile     string
 	asJSON         bool
@@ -152,7 +153,11 @@ func (r *liveRun) play(cmd *cobra.Command) (result *report.Report, err error) {
 			return nil, err
 		}
 		defer live.Close()
-		r.Watcher = live
+		if r.Watcher = live; r.showcase {
+			s := &showcaser{Server: live, run: r, cmd: cmd}
+			r.Watcher = s
+			defer s.writing.Wait()
+		}
 		r.announce(cmd, "Live map: "+live.URL)
 	}
 	if result, err = emu.Play(cmd.Context(), r.Config); result == nil {

@@ -13,6 +13,7 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/usng"
 	"example.com/cairn/internal/whereabouts"
 )
 
@@ -52,7 +53,7 @@ func (o *putOptions) parsePlace(s *session) error {
 		}
 		return err
 	}
-	place, err := schema.ParsePlace(o.place)
+	place, err := usng.ParsePlace(o.place)
 	if err != nil {
 		return badInput(fmt.Errorf("--place %w", err))
 	}

@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/basemap"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/whereabouts"
@@ -71,8 +72,9 @@ func (s *Server) features(w http.ResponseWriter, r request) error {
 	out, separator := bufio.NewWriterSize(w, 64<<10), ""
 	encoder, sum := json.NewEncoder(out), lacks{Unplaced: g.Unplaced, Behind: g.Behind, Problems: []namedProblem{}}
 	out.WriteString(`{"type":"FeatureCollection","features":[` + "\n")
+	t := s.threads()
 	for _, l := range g.Items {
-		features, problem := g.featuresOf(l)
+		features, problem := g.featuresOf(t, l)
 		sum.count(l, problem, len(features) > 0)
 		for _, f := range features {
 			out.WriteString(separator)
@@ -105,7 +107,7 @@ func (sum *lacks) count(l core.Listed, problem *schema.Problem, shown bool) {
 }
 
 // featuresOf gives a layer's features, or else the item's place.
-func (g *gathering) featuresOf(l core.Listed) (features []feature, problem *schema.Problem) {
+func (g *gathering) featuresOf(t threads, l core.Listed) (features []feature, problem *schema.Problem) {
 	own, marker := map[string]any{}, map[string]any{"name": l.Name}
 	var drawn whereabouts.Drawing
 	// A small body may be a note, or a layer of one point.
@@ -121,16 +123,17 @@ func (g *gathering) featuresOf(l core.Listed) (features []feature, problem *sche
 			if result.SupersededBy != 0 {
 				own["cairn_superseded_by"] = result.SupersededBy
 			}
-			body := sealed.Body()
-			if drawn = whereabouts.Draw(body); drawn.Remark != "" {
-				problem = &schema.Problem{Reason: schema.ReasonBroken, Detail: "This layer is broken: " + drawn.Remark + "."}
-			} else if !layer && utf8.Valid(body) {
-				marker["description"] = string(body)
+			drawn, problem = draw(result.body, own)
+			if !layer && utf8.Valid(result.body) {
+				marker["description"] = string(result.body)
 			}
 		}
 	}
-	if l.Version < g.floors[item.KeyOf(l.Owner, l.Name)] { // even its place is older than what the client has seen
-		return nil, &schema.Problem{Reason: core.OnlyOlder, Detail: unreachableDetails[core.OnlyOlder]}
+	if g.isBelowFloor(l.Owner, l.Name, uint64(l.Version)) { // even its place is older than what the client has seen
+		return nil, new(onlyOlder)
+	}
+	if record, isRecord := g.savedRecord(t, l); isRecord {
+		describeRecord(marker, own, record)
 	}
 	describeFeature(own, l, problem)
 	if len(drawn.Features) == 0 && l.Place.Known {
@@ -152,6 +155,27 @@ func (g *gathering) featuresOf(l core.Listed) (features []feature, problem *sche
 		features = append(features, feature{"Feature", f.Geometry, f.Properties})
 	}
 	return features, problem
+}
+
+// draw gives a layer's features. Of a basemap it only notes what a client needs to ask for tiles.
+func draw(body []byte, own map[string]any) (drawn whereabouts.Drawing, _ *schema.Problem) {
+	if basemap.Is(body) {
+		m, err := basemap.Open(body)
+		if err != nil {
+			return drawn, brokenMap(err)
+		}
+		own["cairn_basemap"] = m.Basemap
+	} else if drawn = whereabouts.Draw(body); drawn.Remark != "" {
+		return drawn, &schema.Problem{Reason: schema.ReasonBroken, Detail: "This layer is broken: " + drawn.Remark + "."}
+	}
+	return drawn, nil
+}
+
+func describeRecord(marker, own map[string]any, record schema.Record) {
+	own["cairn_kind"], own["cairn_status"], own["cairn_disputed"] = record.Kind, record.Present.Status, len(record.Disputes) > 0
+	if fields := record.Fields; fields != nil {
+		maps.Copy(marker, map[string]any{"sector": fields.Sector, "people": fields.People, "triage": fields.Triage, "description": fields.Note})
+	}
 }
 
 func describeFeature(own map[string]any, l core.Listed, problem *schema.Problem) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 )
@@ -29,12 +31,12 @@ type gathering struct {
 	olderOK  bool
 	deadline time.Time
 	floors   map[item.Key]item.Version // nil if the client has sent none
-	fetched  map[item.Key]core.ReadResult
+	fetched  map[item.Key]whole
 }
 
 // gather lists the items that a request selects, as far as their names start with under.
 func (s *Server) gather(r request, under string) (*gathering, error) {
-	g := &gathering{Server: s, request: r, fetched: map[item.Key]core.ReadResult{}}
+	g := &gathering{Server: s, request: r, fetched: map[item.Key]whole{}}
 	wait, err := r.wait()
 	if g.deadline = time.Now().Add(wait); err != nil {
 		return nil, err
@@ -100,7 +102,7 @@ func (g *gathering) fetch(wanted func(core.Listed) bool) {
 	lacking := slices.DeleteFunc(slices.Clone(g.Items), func(l core.Listed) bool { return l.Held == l.Version || !wanted(l) })
 	// In a fixed order, those that nobody has would use up the wait of the same others every time.
 	rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
-	results := make([]core.ReadResult, len(lacking))
+	results := make([]whole, len(lacking))
 	var reads errgroup.Group
 	reads.SetLimit(fetchesAtOnce)
 	for _, inGroup := range []bool{true, false} {
@@ -117,7 +119,7 @@ func (g *gathering) fetch(wanted func(core.Listed) bool) {
 }
 
 // read gives one whole version or a reason. Only with waiting does it count as demand.
-func (g *gathering) read(l core.Listed, waiting bool) core.ReadResult {
+func (g *gathering) read(l core.Listed, waiting bool) whole {
 	key := item.KeyOf(l.Owner, l.Name)
 	if result, done := g.fetched[key]; done {
 		return result
@@ -127,12 +129,31 @@ func (g *gathering) read(l core.Listed, waiting bool) core.ReadResult {
 		defer g.waits.free()
 		read.Wait = max(time.Until(g.deadline), 0)
 	}
-	result, err := g.device.Read(g.request.Context(), read)
-	if err != nil {
-		return core.ReadResult{Reason: core.CatchingUp, Detail: "This device is stopping."}
+	return g.readWhole(g.request.Context(), read)
+}
+
+func (g *gathering) isBelowFloor(owner, name string, version uint64) bool {
+	return item.Version(version) < g.floors[item.KeyOf(owner, name)]
+}
+
+var onlyOlder = schema.Problem{Reason: core.OnlyOlder, Detail: "Only an older version is in reach."}
+
+// whole is a read's result with all of its body. Without a version it has a Detail.
+type whole struct {
+	core.ReadResult
+	body []byte
+}
+
+func (s *Server) readWhole(ctx context.Context, read core.ReadRequest) whole {
+	result, err := s.device.Read(ctx, read)
+	switch {
+	case err != nil:
+		result = core.ReadResult{Reason: core.CatchingUp, Detail: "This device is stopping."}
+	case result.Sealed != nil:
+		return whole{result, result.Sealed.Body()}
+	case result.Reason == core.OnlyOlder:
+		result.Detail = onlyOlder.Detail
 	}
-	if result.Sealed == nil {
-		result.Detail = cmp.Or(result.Detail, unreachableDetails[result.Reason])
-	}
-	return result
+	result.Detail = cmp.Or(result.Detail, unreachableDetails[result.Reason])
+	return whole{ReadResult: result}
 }

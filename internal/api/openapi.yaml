@@ -334,6 +334,14 @@ paths:
                             cairn_problem: {type: string, description: "broken, or why its item could not be read."}
                             cairn_id: {description: The id that the feature had in its layer.}
                             cairn_grade: {type: string, enum: [destroyed, major, moderate, minor, possible, none]}
+                            cairn_kind: {type: string, description: "Of a record, as on the board."}
+                            cairn_status: {type: string}
+                            cairn_disputed: {type: boolean}
+                            cairn_basemap:
+                              type: object
+                              description: Of a PMTiles item.
+                              required: [extent, min_zoom, max_zoom, credit]
+                              properties: {extent: {$ref: "#/components/schemas/Extent"}, min_zoom: {type: integer}, max_zoom: {type: integer}, credit: {type: string}}
                             cairn_type: {type: string, description: "Only on a point that stands for a whole item: its content type."}
                             cairn_extent: {type: string, description: "On such a point: SOUTH,WEST,NORTH,EAST."}
                   cairn_missing: {type: integer, description: The items that are not held.}
@@ -344,6 +352,62 @@ paths:
                     type: array
                     description: The first 100 of the missing and the broken.
                     items: {type: object, required: [item, reason, detail], properties: {item: {type: string}, reason: {type: string}, detail: {type: string}}}
+        4XX: *refused
+  /v1/board:
+    get:
+      summary: Give the victims, hazards and worksites of a selection with their present status, and count them
+      parameters:
+        - *prefix
+        - *owner
+        - *near
+        - *within
+        - *one
+        - *gather_wait
+        - *floors
+        - {name: format, in: query, description: One row for each record., schema: {type: string, enum: [csv]}}
+      responses:
+        "200":
+          description: The board, with the records that wait in the outbox.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Board"}}
+            text/csv: {}
+        4XX: *refused
+  /v1/layers:
+    get:
+      summary: List, in one page, the items whose extent, type or name suggests a layer or a basemap
+      parameters: *selection
+      responses:
+        "200":
+          description: Their entries.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Listing"}}
+        4XX: *refused
+  /v1/tiles/{owner}/{name}:
+    get:
+      summary: Give one tile of a PMTiles item that is on this device
+      parameters:
+        - $ref: "#/components/parameters/ItemOwner"
+        - $ref: "#/components/parameters/ItemName"
+        - {name: version, in: query, required: true, description: "Any other gets 412. It may be outdated, as with older=ok.", schema: {$ref: "#/components/schemas/Version"}}
+        - {name: z, in: query, required: true, schema: {type: integer}}
+        - {name: x, in: query, required: true, schema: {type: integer}}
+        - {name: "y", in: query, required: true, schema: {type: integer}}
+      responses:
+        "200": {description: "A picture, or a vector tile as the page draws it: JSON with SVG paths and labels, 4096 units wide.", content: *bytes}
+        "204": {description: The map has no such tile.}
+        "503": {description: That version is not here., content: *error}
+        4XX: *refused
+  /v1/usng:
+    get:
+      summary: Give a position in degrees and in USNG
+      parameters:
+        - {name: at, in: query, required: true, description: "LAT,LON or USNG, which near and Cairn-Place take too.", schema: {type: string}}
+      responses:
+        "200":
+          description: Both forms. The polar regions have no USNG.
+          content:
+            application/json:
+              schema: {type: object, required: [place, usng], properties: {place: {$ref: "#/components/schemas/Place"}, usng: {type: string}}}
         4XX: *refused
   /v1/copies:
     get:
@@ -604,6 +668,60 @@ components:
         latest: {type: boolean, description: "It counts, and no other is known to outdate it. Several may be."}
         item: {$ref: "#/components/schemas/Item"}
         queued: {$ref: "#/components/schemas/QueuedWrite"}
+    Claim:
+      type: object
+      description: One device's word on a record's status.
+      required: [status, by, age_ms]
+      properties:
+        status: {type: string, description: "One of its kind's, or unknown if the record cannot be read and has no follow-up that says."}
+        by: *text
+        age_ms: *count
+        age_at_least: *flag
+        age_guessed: *flag
+        before_edit: {type: boolean, description: The record may have an edit that its writer had not seen.}
+        waiting: {type: boolean, description: It is in this device's outbox.}
+    Board:
+      type: object
+      required: [kinds, counts, records, missing, broken, disputed, unplaced, behind]
+      properties:
+        kinds:
+          type: array
+          items:
+            type: object
+            properties:
+              name: *text
+              statuses: {type: array, items: *text}
+              open: {type: integer, description: So many of the first statuses leave something to do.}
+              triages: {type: array, items: *text}
+        counts:
+          type: array
+          items: {type: object, properties: {kind: *text, sector: *text, status: *text, records: *count, people: *count}}
+        records:
+          type: array
+          items:
+            type: object
+            description: It has an item, or is queued on this device.
+            required: [kind, id, owner, name, place, usng, fields, present, disputes, furthest, open]
+            properties:
+              kind: *text
+              id: *text
+              owner: *text
+              name: *text
+              place: *place
+              usng: *text
+              fields: {type: object, nullable: true, properties: {status: *text, sector: *text, people: *count, triage: *text, note: *text}}
+              problem: {type: object, description: Why it has no fields., properties: {reason: *text, detail: *text}}
+              present: {$ref: "#/components/schemas/Claim"}
+              disputes: {type: array, description: "They say that it is further on, and nobody has knowingly taken them back.", items: {$ref: "#/components/schemas/Claim"}}
+              furthest: {type: string, description: "The furthest status of those. Whoever has seen them gives it as over= in a follow-up's type."}
+              open: {type: boolean, description: "There is still something to do, or that is not known."}
+              item: {$ref: "#/components/schemas/Item"}
+              queued: {$ref: "#/components/schemas/QueuedWrite"}
+        missing: {type: integer, description: The records that could not be reached.}
+        broken: {type: integer, description: Those whose bodies are no records.}
+        disputed: *count
+        unplaced: {type: integer, description: "With near, the records and follow-ups that were left out only for having no place."}
+        behind: *flag
     Listing:
       type: object
       required: [items, unplaced, behind, cursor]

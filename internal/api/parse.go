@@ -7,6 +7,7 @@ import (
 
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/usng"
 )
 
 const me = "me"
@@ -73,7 +74,7 @@ func parseVersion(what, text string) (item.Version, error) {
 }
 
 func parsePlace(what, text string) (item.Place, error) {
-	place, err := schema.ParsePlace(text)
+	place, err := usng.ParsePlace(text)
 	if err != nil {
 		return item.Place{}, badRequest("%s %v.", what, err)
 	}

@@ -14,7 +14,7 @@ func TestLargeTextStaysOnTheScreen(t *testing.T) {
 	const unreadable = `[...document.querySelectorAll("body *:not(#map, #map *)")].filter((e) => ((box) =>
 		box.right > innerWidth + 1 || e.matches("dd") && box.width < innerWidth / 3)(e.getBoundingClientRect())).map((e) => e.innerText).join()`
 	for _, way := range []string{"zoomed", "doubled"} {
-		for _, view := range [][2]string{{"Items", "Held here"}, {"block7", "Owner"}, {"Map", "North"}, {"Write", "Place"}, {"Ready", "crew"}, {"Device", "Incident"}} {
+		for _, view := range [][2]string{{"Items", "Held here"}, {"block7", "Owner"}, {"Map", "North"}, {"Board", "New victim"}, {"Write", "Place"}, {"Ready", "crew"}, {"Device", "Incident"}} {
 			if way == "zoomed" {
 				b.do("zoom", chromedp.EmulateViewport(phoneWidth/2, phoneHeight/2))
 			} else {

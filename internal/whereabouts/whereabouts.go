@@ -10,6 +10,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"example.com/cairn/internal/basemap"
 	"example.com/cairn/internal/item"
 )
 
@@ -20,7 +21,7 @@ type Finding struct {
 }
 
 // Of reads a JPEG, PNG, WebP, TIFF, HEIF or AVIF photo of any size, or a layer that fits in an item:
-// GeoJSON, KML, GPX or Cursor on Target, bare or packed, as in a KMZ or a TAK data package.
+// PMTiles, or GeoJSON, KML, GPX or Cursor on Target, bare or packed, as in a KMZ or a TAK data package.
 func Of(file []byte) Finding {
 	if isPhoto(file) {
 		place, err := ofPhoto(file)
@@ -28,6 +29,9 @@ func Of(file []byte) Finding {
 			return Finding{Remark: err.Error()}
 		}
 		return Finding{Place: place}
+	}
+	if basemap.Is(file) {
+		return ofBasemap(file)
 	}
 	if len(file) > maxLayerBytes {
 		return Finding{}
@@ -40,6 +44,17 @@ func Of(file []byte) Finding {
 		return Finding{Remark: err.Error()}
 	}
 	return l.finding()
+}
+
+func ofBasemap(file []byte) Finding {
+	m, err := basemap.Open(file)
+	if err != nil {
+		return Finding{Remark: err.Error()}
+	}
+	extent := FromDegrees(nil, &m.Extent).Extent
+	place := extent.Middle()
+	place.Extent = extent
+	return Finding{Place: place}
 }
 
 // read goes by a file's content, since an item's name and type may say anything.

@@ -8,3 +8,17 @@ type Problem struct {
 	Reason string `json:"reason"` // ReasonBroken, or that of a read
 	Detail string `json:"detail"`
 }
+
+// Basemap describes a PMTiles item.
+type Basemap struct {
+	Extent  Extent `json:"extent"`
+	MinZoom int    `json:"min_zoom"`
+	MaxZoom int    `json:"max_zoom"`
+	Credit  string `json:"credit"` // its attribution, as plain text
+}
+
+// Position is one place in both forms.
+type Position struct {
+	Place Place  `json:"place"`
+	USNG  string `json:"usng"` // empty in the polar regions
+}

@@ -24,6 +24,7 @@ type Map struct {
 	cluster  emu.Cluster
 	flip     emu.Switch
 	zero     time.Time
+	picture  string // the URL of a rescuer's map, if the run has one
 
 	devices []device
 	faults  []record.Fault // only ever appended to
@@ -58,6 +59,9 @@ type second struct {
 	Missed  int `json:"missed"`
 	Islands int `json:"islands"`
 }
+
+// LinkPicture makes the page lead to a rescuer's map. It must come before Started.
+func (m *Map) LinkPicture(url string) { m.picture = url }
 
 // Started is part of emu.Watcher.
 func (m *Map) Started(d *district.District, cluster emu.Cluster, flip emu.Switch) {

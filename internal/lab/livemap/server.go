@@ -143,7 +143,7 @@ func (m *Map) showLayout(w http.ResponseWriter, _ *http.Request) {
 	low, high := m.district.Movement.Bounds()
 	writeJSON(w, map[string]any{
 		"settings": m.district.Settings, "link_m": m.district.Radio.GoodLinkM(),
-		"bounds": []float64{low.X, low.Y, high.X, high.Y}, "devices": m.cluster.Devices,
+		"bounds": []float64{low.X, low.Y, high.X, high.Y}, "devices": m.cluster.Devices, "picture": m.picture,
 	})
 }
 

@@ -32,10 +32,12 @@ import { reasons } from "./reasons.js";
  *   state: "waiting" | "refused", reason: string, detail: string}} QueuedWrite
  */
 /** @typedef {Item | QueuedWrite} Entry */
+/** Another device, and where it was last heard. @typedef {{name: string, heard_ms: number | null, place?: Place | null, place_age_ms?: number, place_age_at_least?: boolean, battery_percent?: number | null}} Device */
 /** @typedef {{name: string, member: boolean, one_way?: boolean, quality: number, place: Place | null}} Neighbour */
 /**
  * @typedef {{device: string, incident: string, incident_id: string, place: Place | null, behind: boolean,
- *   group: string[], neighbours: Neighbour[], devices: {name: string, heard_ms: number | null}[], risks: string[], displaced: Item[],
+ *   group: string[], neighbours: Neighbour[], devices: Device[], risks: string[], displaced: Item[],
+ *   battery: {percent: number | null, left_ms: number | null, charging: boolean, low: boolean} | null, at_risk: {device: {items: number, bytes: number}},
  *   storage: {items: number, copies: number, backups: number, queued: number, used_bytes: number, budget_bytes: number}}} Status
  */
 
@@ -90,14 +92,14 @@ export async function send(path, query = {}, init = {}) {
 }
 
 /** @param {string} owner @param {string} name */
-export const itemPath = (owner, name) => `/v1/items/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
+export const itemPath = (owner, name, route = "items") => `/v1/${route}/${encodeURIComponent(owner)}/${encodeURIComponent(name)}`;
 
 /** @returns {Promise<Status>} */
 export const getStatus = async () => (await send("/v1/status")).json();
 
 /** @param {Record<string, string>} query @returns {Promise<Listing>} */
-export async function list(query) {
-  const { headers, json } = await send("/v1/items", query);
+export async function list(query, path = "/v1/items") {
+  const { headers, json } = await send(path, query);
   const incident = headers.get("Cairn-Incident") ?? "";
   /** @type {Listing} */
   const listing = json();

@@ -2,10 +2,11 @@
 // The frame of the page: which view is shown, and the device's state above it.
 
 import { expected, getStatus } from "./api.js";
+import { boardView } from "./board.js";
 import { catalogView } from "./catalog.js";
 import { deviceView } from "./device.js";
 import { byId, el, notice, show } from "./dom.js";
-import { editView, followUpView, writeView } from "./editor.js";
+import { editView, followUpView, recordView, writeView } from "./editor.js";
 import { ago, count, nameText } from "./format.js";
 import { itemView } from "./item.js";
 import { keepFresh, remember, remembered } from "./live.js";
@@ -21,6 +22,7 @@ import { urgentBanner } from "./urgent.js";
 const views = new Map(Object.entries({
   "#/items": catalogView, "#/item": itemView, "#/write": writeView, "#/edit": editView,
   "#/follow-up": followUpView, "#/outbox": outboxView, "#/map": mapView, "#/ready": readyView, "#/device": deviceView,
+  "#/board": boardView, "#/record": recordView,
 }));
 
 /** @type {Status} */

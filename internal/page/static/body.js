@@ -4,6 +4,7 @@
 import { parameter, pictureType } from "./contenttype.js";
 import { el } from "./dom.js";
 import { nameText, size } from "./format.js";
+import { fieldsTable, kindIn } from "./recordfields.js";
 import { takenElement } from "./taken.js";
 
 /** @import { Body } from "./reader.js" */
@@ -54,7 +55,7 @@ const zoomed = new WeakSet();
 /** @param {Body} body @param {string} name */
 export function bodyElement(body, name) {
   const text = textOf(body);
-  if (text !== undefined) return text !== "" && el("pre", { className: "text" }, text);
+  if (text !== undefined) return text !== "" && ((kindIn(name) && fieldsTable(text)) || el("pre", { className: "text" }, text));
   const picture = pictureType(body.type);
   if (!picture) {
     const href = dataURL(body, "application/octet-stream");

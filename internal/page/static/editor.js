@@ -3,7 +3,7 @@
 
 import { expected, getOutbox, send } from "./api.js";
 import { bodyElement, captionElement, checksum } from "./body.js";
-import { parameter, unknownType } from "./contenttype.js";
+import { parameter, unknownType, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show, swapButton, table } from "./dom.js";
 import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
@@ -12,6 +12,8 @@ import { extentText, parsePlace, placeText } from "./geo.js";
 import { keepFresh, refreshMs, remember, sleep } from "./live.js";
 import { queuedBody, standing, threadOf } from "./outbox.js";
 import { Reader } from "./reader.js";
+import { kindIn, useRecordControls } from "./recordfields.js";
+import { Records, recordButtons } from "./records.js";
 import { title } from "./rows.js";
 import { aboutFor, seenOf, wasSeen } from "./seen.js";
 import { aboutOf, entryIn, followUpPrefix, keyOf, parseFollowUp } from "./threads.js";
@@ -36,18 +38,45 @@ export async function writeView(view) {
   form.name.placeholder = "block7/victims";
   form.element.prepend(el("label", {}, "Name", form.name));
   form.name.addEventListener("input", () => noteSubject(form).catch(expected));
-  open(view, form, [el("h1", {}, "Write an item")], {
+  open(view, form, [el("h1", {}, "Write an item"), recordButtons(at)], {
     leave: "#/items",
     async about() {
       const subject = await noteSubject(form);
       return subject && subject.seen !== "0" ? aboutFor(subject.seen, await standing(subject.original)) : undefined;
     },
+    target: () => newItem(view, form.name.value.trim()),
+  });
+}
+
+/** @param {View} view @param {string} name */
+async function newItem(view, name) {
+  // A write that has to wait has its condition tested late, and the person should know now.
+  // Otherwise the device decides, since it lets a correction replace a discarded write.
+  const willWait = view.status().neighbours.length === 0 || (await getOutbox()).some((write) => write.state === "waiting");
+  return nameProblem(name) ?? (willWait && (await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
+}
+
+/** @param {View} view @param {string | null | undefined} name */
+const kindNamed = async (view, name) => (await new Records(view).get({ owner: "me", name: "records/" })).kinds.find((kind) => kind.name === name);
+
+/** Short enough to say on the radio, and without letters that pass for digits. */
+const newID = () => Array.from(crypto.getRandomValues(new Uint8Array(4)), (n) => "34679ACDEFHJKMNPRTWXY"[n % 21]).join("");
+
+/** @param {View} view */
+export async function recordView(view) {
+  const at = view.parameters.get("at");
+  const kind = await kindNamed(view, view.parameters.get("kind")).catch(expected);
+  if (!kind || kind instanceof Error) return show(view.root, notice("warning", "No form", kind?.message ?? "There is no such kind of record."));
+  const form = new Form(view, await Draft.open(view, `record/${kind.name}/${at}`), { place: parsePlace(at), urgent: kind.name === "hazard" }, "");
+  form.name.value ||= newID();
+  form.element.prepend(el("label", {}, "ID", form.name));
+  useRecordControls(form, kind, true);
+  open(view, form, [el("h1", {}, `New ${kind.name}`)], {
+    leave: link("board", { kind: kind.name }),
     async target() {
-      const name = form.name.value.trim();
-      // A write that has to wait has its condition tested late, and the person should know now.
-      // Otherwise the device decides, since it lets a correction replace a discarded write.
-      const willWait = view.status().neighbours.length === 0 || (await getOutbox()).some((write) => write.state === "waiting");
-      return nameProblem(name) ?? (willWait && (await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
+      const name = `records/${kind.name}/${form.name.value.trim()}`;
+      const named = kindIn(name) ? await newItem(view, name) : "It needs an ID.";
+      return typeof named === "string" ? named : { ...named, body: { bytes: utf8(form.fields.text || "{}"), type: "application/json" } };
     },
   });
 }
@@ -76,8 +105,11 @@ export async function followUpView(view) {
   const record = await standing(original).catch((error) => void expected(error));
   show(view.root);
   const seen = view.parameters.get("seen") ?? seenOf(record);
-  if (!view.signal.aborted) remember(link("follow-up", { ...original, seen }));
-  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}`), { place: record?.place }, seen);
+  // A record's status panel gives the words, and the status that they take back.
+  const { say = "", over } = Object.fromEntries(view.parameters);
+  if (!view.signal.aborted) remember(link("follow-up", { ...original, seen, ...(say && { say }), ...(over && { over }) }));
+  const form = new Form(view, await Draft.open(view, `follow-up/${prefix}${say}`), { place: record?.place }, seen);
+  form.name.value ||= say;
   const changed = el("div", { id: "conflict" });
   const refresh = keepFresh(view.signal, async () => {
     const now = await standing(original);
@@ -89,11 +121,11 @@ export async function followUpView(view) {
   });
   form.element.prepend(
     el("label", {}, "In a few words, which everyone sees in the list", form.name),
-    actions(...commonFollowUps.map((words) => button(words, () => ((form.name.value = words), form.changed())))));
+    actions(...(kindIn(original.name) ? [] : commonFollowUps).map((words) => button(words, () => ((form.name.value = words), form.changed())))));
   open(view, form, [el("h1", {}, "Add a follow-up"), el("p", {}, "To ", el("b", {}, nameText(original.name)), ", by ", nameText(original.owner)), changed], {
     leave: itemLink(original),
     about: async () => aboutFor(form.fields.base, await standing(original)),
-    async target() {
+    async target({ body }) {
       const words = form.name.value.trim();
       if (words === "") return "It needs a few words.";
       if (words.includes("/")) return "These few words cannot hold a slash.";
@@ -101,7 +133,7 @@ export async function followUpView(view) {
       for (let time = 1; ; time++) {
         const name = prefix + (time === 1 ? words : `${words} (${time})`);
         const problem = nameProblem(name);
-        if (problem || !(await standing({ owner: view.status().device, name }))) return problem ?? { name, over: 0 };
+        if (problem || !(await standing({ owner: view.status().device, name }))) return problem ?? { name, over: 0, body: body && { ...body, type: withParameter(body.type, "over", over) } };
       }
     },
   });
@@ -127,7 +159,9 @@ export async function editView(view) {
  * @param {QueuedWrite} [refused] the write that start is from, which this one replaces
  */
 async function edit(view, item, own, start, refused) {
+  const kind = kindIn(item.name) && (await kindNamed(view, kindIn(item.name)));
   const form = new Form(view, await Draft.open(view, `edit/${view.parameters.get("refused")}/${item.name}`), start, fingerprint(start));
+  if (kind && !form.fields.hasFile) useRecordControls(form, kind, false);
   const conflict = el("div", { id: "conflict" });
   const showConflict = () => show(conflict, own.body
     ? notice("warning", "This item changed meanwhile", "It now says:", bodyElement(own.body, item.name), captionElement(own.body.type),
@@ -208,7 +242,7 @@ function nameProblem(name) {
 /**
  * Shows a form with Save and Cancel.
  * @param {View} view @param {Form} form @param {Child[]} heading
- * @param {{leave: string, about?: () => Promise<string | undefined>, target: (content: Content) => Promise<Pick<Write, "name" | "over" | "place"> | string>, onSaved?: () => unknown}} how
+ * @param {{leave: string, about?: () => Promise<string | undefined>, target: (content: Content) => Promise<Pick<Write, "name" | "over" | "place" | "body"> | string>, onSaved?: () => unknown}} how
  *   leave is where Cancel leads, about gives a follow-up's version, and target gives the name and condition, or why there are none
  */
 function open(view, form, heading, { leave, about, target, onSaved }) {

@@ -56,6 +56,9 @@ export function raiseFloor(id, seen) {
   return Math.max(floor, adopted.get(key("floor", id)) ?? 0);
 }
 
+/** As raiseFloor, for what is read by the thousand, whose labels would take the room of the drafts. @param {ItemID} id */
+export const raiseUnlabelled = (id, version = 0) => Math.max(raise(key("floor", id), version), raiseFloor(id));
+
 /** As raiseFloor, for the versions that the person has opened. The page also reads some unasked. @param {ItemID} id */
 export const raiseOpened = (id, version = 0) => raise(key("opened", id), version);
 

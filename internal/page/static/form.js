@@ -9,6 +9,7 @@ import { count, size } from "./format.js";
 import { asTyped, inFormOf } from "./lines.js";
 import { keepFresh } from "./live.js";
 import { locateChosen, placeChoice, placeOf, restorePlace } from "./placing.js";
+import { PositionBox } from "./position.js";
 
 /** @import { Extent, Place } from "./api.js" */
 /** @import { Draft, Fields } from "./draft.js" */
@@ -39,6 +40,7 @@ export class Form {
   #urgentProblem = el("div");
   #attachment = el("div");
   #place = el("div");
+  #position = new PositionBox("Or type the place, in USNG or degrees", (spot) => this.changed({ where: "spot", spot }));
   #unkept = el("div");
   #chooser = el("input", { id: "file", type: "file", onchange: () => this.#attach() });
   /** What is the matter with the file that was chosen last. */
@@ -77,9 +79,11 @@ export class Form {
       this.#choice,
       actions(el("label", { className: "button chooser" }, "Choose a photo or file", this.#chooser)),
       this.#place,
+      this.#position.element,
       el("label", { className: "choice" }, this.#urgent, el("span", {}, "Urgent", el("small", {}, "A danger that every crew must hear of at once"))),
       this.#urgentProblem,
       this.#unkept);
+    this.#position.input.oninput = () => this.#position.read();
     addEventListener("beforeunload", (event) => draft.isKept || event.preventDefault(), { signal: view.signal });
     keepFresh(view.signal, async () => this.#show());
   }
@@ -128,9 +132,21 @@ export class Form {
     this.onchange();
   }
 
+  /** Puts controls in place of the text and the file. They make up the text, with setText. @param {HTMLElement} controls */
+  replaceText(controls) {
+    this.#text.parentElement?.replaceWith(controls);
+    this.#chooser.parentElement?.remove();
+  }
+
+  /** @param {string} text */
+  setText(text) {
+    this.#text.value = text;
+    this.changed();
+  }
+
   /** Left to itself, the browser takes Enter in a field of one line for Save. @param {KeyboardEvent} event */
   #skipEnter(event) {
-    if (event.key !== "Enter" || (event.target !== this.name && event.target !== this.#urgent)) return;
+    if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement) || event.target === this.#chooser) return;
     event.preventDefault();
     if (event.target === this.name) this.#text.focus();
   }
@@ -171,7 +187,7 @@ export class Form {
       this.#file && bodyElement(this.#file, "attachment"),
       hasFile && !this.#file && notice("warning", "The photo or file is not attached", "The browser could not keep it. Choose it again."),
       hasFile && actions(button("Remove the photo or file", () => ((this.#file = undefined), this.changed({ hasFile: false, located: undefined })))));
-    show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, (where) => this.changed({ where })));
+    show(this.#place, ...placeChoice(this.fields, this.start, this.view.status().place, (where) => (this.#position.clear(), this.changed({ where }))));
     const problems = this.#problems();
     show(this.#textProblem, problems.text && notice("warning", "Too long", problems.text));
     show(this.#urgentProblem, problems.urgent && notice("warning", "Cannot be urgent", problems.urgent));
@@ -184,7 +200,7 @@ export class Form {
     const { bytes, type: bareType } = this.#body();
     const type = withParameter(bareType, "about", about);
     const urgent = this.#urgent.checked;
-    const problem = Object.values(this.#problems()).find(Boolean);
+    const problem = Object.values(this.#problems()).find(Boolean) || this.#position.problem();
     if (problem) return problem;
     const place = placeOf(this.fields, this.start, this.view.status().place);
     return { body: { bytes, type }, urgent, place, extent: bytes === this.start.body?.bytes ? (this.start.extent ?? null) : undefined };

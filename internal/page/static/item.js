@@ -12,7 +12,10 @@ import { placeText } from "./geo.js";
 import { keepFresh, remember, sleep } from "./live.js";
 import { QueuedWrites, queuedActions, queuedNotice, threadOf, unseenNotice, writesOf } from "./outbox.js";
 import { blockOffer } from "./plans.js";
+import { usngOf } from "./position.js";
 import { Reader } from "./reader.js";
+import { kindIn } from "./recordfields.js";
+import { statusPanel } from "./records.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
 import { parseFollowUp } from "./threads.js";
 import { newSending, notSaved, save, saving } from "./writer.js";
@@ -48,6 +51,7 @@ export function itemView(view) {
   view.root.append(
     el("h1", {}, nameText(original?.label ?? name)),
     original ? el("p", {}, "Follow-up to ", el("a", { href: itemLink(original) }, nameText(original.name))) : "",
+    kindIn(name) ? statusPanel(view, { owner, name }) : "",
     followUps?.headline ?? "", outcome, el("div", { id: "item" }, content, known, buttons), followUps?.section ?? "", blockOffer(view, name));
 
   /** @param {HTMLElement} state */
@@ -76,6 +80,7 @@ export function itemView(view) {
     if (mine) await queued.refresh((write) => sameName(write.name, name));
     const [entry, thread] = await Promise.all([entryOf(owner, name), threadOf({ owner, name }), followUps?.load()]);
     const [listed, listedAt] = [unlessDeleted(entry), Date.now()];
+    const usng = await usngOf(listed?.place);
     queued.writes = writesOf(queued.writes, name, entry);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
     const onlyDeletions = queued.writes.every((write) => write.delete && write.state === "waiting" && !write.dropped_may_be_saved);
@@ -114,7 +119,7 @@ export function itemView(view) {
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
       ...(await displaced.of({ owner, name }, entry)));
-    showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status()));
+    showFacts = () => show(known, !onlyQueued && facts(reader, listed && olderBy(listed, Date.now() - listedAt), view.status(), usng));
     showFacts();
     const over = waiting ? !waiting.delete && waiting.idempotency_key : listed?.version;
     show(buttons, actions(
@@ -140,8 +145,8 @@ function availability(reader, listed, refresh) {
 /** @param {Item} item @param {number} ms @returns {Item} */
 const olderBy = (item, ms) => ({ ...item, age_ms: item.age_ms + Math.max(ms, 0), checked_ms: item.checked_ms + Math.max(ms, 0) });
 
-/** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status */
-function facts({ owner, got: read }, listed, { device, place: here }) {
+/** Describes the version on the screen, or else the one that is awaited. @param {Reader} reader @param {Item | undefined} listed @param {Status} status @param {string} usng */
+function facts({ owner, got: read }, listed, { device, place: here }, usng) {
   const got = read?.deleted && listed ? undefined : read; // the item has been written again since
   const since = (/** @type {Moment} */ { at, atLeast, guessed }) => ({ age_ms: Date.now() - at, age_at_least: atLeast, age_guessed: guessed });
   const shown = got && got.version !== listed?.version ? { ...got, ...since(got.saved) } : listed;
@@ -153,6 +158,7 @@ function facts({ owner, got: read }, listed, { device, place: here }) {
     ["First written", shown && firstWritten(shown)],
     ["Checked", owner !== device && checked && `${checked}. Later changes may not have reached this device, even if you saw them on another.`],
     ["Place", listed?.place && `${way(here, listed.place)} (${degrees(listed.place)})`],
+    ["USNG", usng],
     ["Covers", listed?.extent && area(listed.extent)],
     ["Copy", listed && tag(listed.reach, reachWords[listed.reach])],
     ["Size", got ? !got.deleted && size(got.bytes.length) : listed && size(listed.bytes)],

@@ -1,12 +1,16 @@
 // @ts-check
-// A map without tiles: a grid in metres, with north up.
+// The map: markers over layers, a basemap and a grid in metres, with north up.
 
 import { list, listAll } from "./api.js";
-import { actions, button, el, linkButton, notice, searchBox, show } from "./dom.js";
-import { count, distance, link, unplacedText, unsearchedText, whereabouts } from "./format.js";
+import { actions, button, el, linkButton, notice, searchBox, show, toggles } from "./dom.js";
+import { count, distance, link, nameText, unplacedText, unsearchedText, whereabouts } from "./format.js";
 import { metres, metresTo, moved, offset, parsePlace, placeText } from "./geo.js";
+import { onGestures } from "./gestures.js";
+import { Layers } from "./layers.js";
 import { keepFresh, remember } from "./live.js";
-import { itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
+import { crewMarkers, itemMarkers, legend, peopleMarkers, shadeBeyond } from "./markers.js";
+import { PositionBox, usngOf } from "./position.js";
+import { Records, recordRow } from "./records.js";
 import { rows } from "./rows.js";
 import { keyOf } from "./threads.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
@@ -14,6 +18,7 @@ import { Waiting, unplaced, withWaiting } from "./waiting.js";
 /** @import { Entry, Place } from "./api.js" */
 /** @import { View } from "./live.js" */
 /** @import { Projection } from "./markers.js" */
+/** @import { BoardRecord } from "./records.js" */
 
 /** The side of a square of the grid: on the screen, and on the ground at each zoom. */
 const squarePx = 80;
@@ -21,11 +26,10 @@ const squaresM = [10, 25, 50, 100, 250, 500, 1000, 2500, 5000, 10000];
 const defaultSquareM = 100;
 const mostItems = 1000;
 const mostRows = 50;
-/** A gloved tap slides by up to this much. */
-const tapPx = 12;
 
 /** @param {View} view */
-export function mapView({ root, parameters, status, signal }) {
+export function mapView(view) {
+  const { root, parameters, status, signal } = view;
   let centre = parsePlace(parameters.get("at"));
   let following = !centre;
   let squareM = squaresM.find((m) => String(m) === parameters.get("square")) ?? defaultSquareM;
@@ -40,8 +44,20 @@ export function mapView({ root, parameters, status, signal }) {
   let drawn;
   const leftOut = { unplaced: 0, unsearched: 0 };
   const waiting = new Waiting();
-  const [map, below] = [el("div", { id: "map", hidden: true }), el("div")];
-  root.append(searchBox(search, (words) => ((search = words), settle())), map, below);
+  /** With "picture", only layers, records and urgent items are shown. */
+  let only = parameters.get("only") ?? "";
+  /** @type {Map<string, BoardRecord>} */
+  let records = new Map();
+  let usng = { of: "", text: "" };
+  const [board, layers] = [new Records(view), new Layers(view, () => (redraw ||= requestAnimationFrame(draw)))];
+  let redraw = 0;
+  /** The sheet is twice as wide and high as the map, so that a drag only has to slide it. This is its middle, and what its canvas shows. */
+  let sheetAt = { centre, painted: "" };
+  const [canvas, grid, marks, fixed] = [el("canvas"), el("div", { className: "grid" }), el("div"), el("div")];
+  const sheet = el("div", { className: "sheet" }, canvas, grid, marks);
+  const [map, below, further] = [el("div", { id: "map", hidden: true }, sheet, fixed), el("div"), el("div")];
+  const goTo = new PositionBox("Go to a position, in USNG or degrees", (place) => (([centre, following] = [place, false]), scrollTo(0, 0), settle()));
+  root.append(searchBox(search, (words) => (([search, only] = [words, ""]), settle())), map, below, goTo.element, further);
 
   /** @type {Projection} */
   function project(place) {
@@ -53,54 +69,98 @@ export function mapView({ root, parameters, status, signal }) {
   function pan(right, down) {
     centre &&= moved(centre, (right * squareM) / squarePx, (-down * squareM) / squarePx);
     following = false;
-    draw();
+    const [x, y] = sheetAt.centre ? project(sheetAt.centre) : [Infinity, Infinity];
+    if (Math.abs(x) > map.clientWidth / 2 || Math.abs(y) > map.clientHeight / 2) draw();
+    else sheet.style.translate = `${x}px ${y}px`;
   }
 
   function settle() {
-    remember(link("map", { search, square: String(squareM), ...(centre && !following && { at: placeText(centre) }) }), { picked: [...picked] });
+    remember(link("map", { search, square: String(squareM), ...(only && { only }), ...(centre && !following && { at: placeText(centre) }) }), { picked: [...picked] });
     draw();
     refresh();
   }
 
+  /** @param {number} step */
+  function zoom(step) {
+    squareM = squaresM[squaresM.indexOf(squareM) + step] ?? squareM;
+    settle();
+  }
+
   /** @param {string} label @param {string} ariaLabel @param {number} step */
-  function zoomButton(label, ariaLabel, step) {
-    const next = squaresM[squaresM.indexOf(squareM) + step];
-    return Object.assign(button(label, () => ((squareM = next), settle()), "zoom"), { ariaLabel, disabled: next === undefined });
+  const zoomButton = (label, ariaLabel, step) =>
+    Object.assign(button(label, () => zoom(step), "zoom"), { ariaLabel, disabled: squaresM[squaresM.indexOf(squareM) + step] === undefined });
+
+  /** A crowd of other items hides no record, though a search does. */
+  function entries() {
+    const listed = new Set(items.map(keyOf));
+    return search && !only ? items : items.concat([...records].filter(([key]) => !listed.has(key)).map(([, record]) => record.item ?? record.queued));
   }
 
   function draw() {
-    if (!centre) return;
-    const here = status().place;
-    const onDevice = following && here !== null;
+    redraw = 0;
+    if (!centre || signal.aborted) return;
+    const onDevice = following && status().place !== null;
+    const painted = [placeText(centre), squareM, map.clientWidth, map.clientHeight, layers.revision].join();
+    if (painted !== sheetAt.painted) layers.paint(canvas, centre, project, squarePx / squareM);
+    [sheetAt, sheet.style.translate] = [{ centre, painted }, ""];
     const [x, y] = project((origin ??= centre));
-    map.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
-    map.style.backgroundSize = `${squarePx}px ${squarePx}px`;
-    show(map,
+    grid.style.backgroundPosition = `calc(50% + ${x + squarePx / 2}px) calc(50% + ${y + squarePx / 2}px)`;
+    grid.style.backgroundSize = `${squarePx}px ${squarePx}px`;
+    const [all, areLayers] = [entries(), layers.shown()];
+    const marked = all.filter((item) => item.urgent || "state" in item || !areLayers.has(keyOf(item)));
+    show(marks,
+      el("div", {}, ...layers.zones(project, [map.clientWidth / 2, map.clientHeight / 2])),
       el("div", {}, drawn && shadeBeyond(project(drawn.centre), (drawn.radiusM * squarePx) / squareM)),
-      el("i", { className: "crosshair", hidden: onDevice }),
+      el("div", {}, ...crewMarkers(status(), project)),
       el("div", {}, ...peopleMarkers(status(), project)),
-      el("div", {}, ...itemMarkers(items, project, picked, (under) => ((picked = new Set(under.map(keyOf))), settle()))),
-      el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`));
-    const chosen = items.filter((item) => picked.has(keyOf(item)));
-    const cross = centre;
-    // Such an item's marker may be far off the screen.
-    const covering = items.filter((item) => item.extent && !picked.has(keyOf(item)) && metresTo(cross, item) < 1);
-    show(below,
-      actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
-      drawn && notice("plain", "Too many items", "The grey area shows only urgent ones. Search, or move the map there."),
-      rows(chosen.slice(0, mostRows), here),
-      chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
-      covering.length > 0 && el("h2", {}, `${count(covering.length, "item")} around this spot`),
-      rows(covering.slice(0, mostRows), here),
-      legend(),
-      el("p", { className: "facts" }, !here && "This device has no position. ", !onDevice && `The cross: ${whereabouts(here, centre)}. `,
-        unplacedText(leftOut.unplaced, "on the map"), " ", unsearchedText(leftOut.unsearched)),
-      actions(
-        linkButton("Get ready for this area", link("ready", { near: placeText(centre), within: String(Math.round(2.5 * squareM)) }), "primary"),
-        linkButton("Write about this spot", link("write", { at: placeText(centre) }))));
+      el("div", {}, ...itemMarkers(marked, records, project, picked, (under) => ((picked = new Set(under.map(keyOf))), settle()))));
+    show(fixed,
+      el("i", { className: "crosshair", hidden: onDevice }),
+      el("small", { className: "usng" }, usng.of === placeText(centre) && usng.text),
+      el("small", { className: "scale" }, `↑ North · squares of ${distance(squareM)}`, layers.credit() && el("span", {}, nameText(layers.credit()))));
+    describe(centre, all, onDevice);
   }
 
-  onDragOrTap(map, pan, settle);
+  /** Fills in what stands below the map. @param {Place} cross @param {Entry[]} all @param {boolean} onDevice */
+  function describe(cross, all, onDevice) {
+    const here = status().place;
+    const chosen = all.filter((item) => picked.has(keyOf(item)));
+    // Such an item's marker may be far off the screen.
+    const covering = all.filter((item) => item.extent && !picked.has(keyOf(item)) && metresTo(cross, item) < 1);
+    show(below,
+      actions(zoomButton("−", "Zoom out", 1), zoomButton("+", "Zoom in", -1), here && button("Where I am", () => ((following = true), (centre = here), settle()))),
+      drawn && notice("plain", "Too many items", "The grey area shows only layers, records and urgent items. Search, or move the map there."),
+      el("ul", {}, ...chosen.slice(0, mostRows).flatMap((item) => records.get(keyOf(item)) ?? []).map((record) => recordRow(record, here))),
+      rows(chosen.slice(0, mostRows).filter((item) => !records.has(keyOf(item))), here),
+      chosen.length > mostRows && el("p", {}, `${count(chosen.length - mostRows, "more item")} under this marker. Zoom in to part them.`),
+      el("div", { id: "features" }, ...layers.cards(project)),
+      el("div", {}, ...layers.notices()),
+      layers.legend(),
+      covering.length > 0 && el("h2", {}, `${count(covering.length, "item")} around this spot`),
+      rows(covering.slice(0, mostRows), here),
+      toggles([["", "Everything"], ["picture", "Layers and records"]], only, (choice) => ((only = choice), settle())),
+      legend());
+    show(further,
+      el("p", { className: "facts" }, !here && "This device has no position. ", !onDevice && `The cross: ${whereabouts(here, cross)}. `,
+        unplacedText(leftOut.unplaced, "on the map"), " ", unsearchedText(leftOut.unsearched)),
+      actions(
+        linkButton("Get ready for this area", link("ready", { near: placeText(cross), within: String(Math.round(2.5 * squareM)) }), "primary"),
+        linkButton("Write about this spot", link("write", { at: placeText(cross) }))));
+  }
+
+  onGestures(map, { pan, zoom, done: settle });
+  addEventListener("resize", draw, { signal });
+
+  /** @param {Place} middle */
+  const areaAround = (middle) => ({ near: placeText(middle), within: String((Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM) });
+
+  // Records may wait for the radio, so they come apart from the rest.
+  const refreshRecords = keepFresh(signal, async () => {
+    if (!centre || map.hidden) return;
+    records = new Map((await board.get(areaAround(centre))).records.map((record) => [keyOf(record), record]));
+    draw();
+  });
+  let recordsOf = "";
 
   const refresh = keepFresh(signal, async () => {
     const here = status().place;
@@ -109,17 +169,19 @@ export function mapView({ root, parameters, status, signal }) {
     centre ??= await anyPlace();
     map.hidden = !centre;
     if (!centre) return show(below, notice("warning", "Nothing to draw yet", "This device has no position, and knows of no item with a place."));
-    const middle = centre;
-    const within = (Math.hypot(map.clientWidth, map.clientHeight) / 2 / squarePx + 1) * squareM;
-    const area = { near: placeText(middle), within: String(within) };
+    const [middle, area] = [centre, areaAround(centre)];
+    if (recordsOf !== (recordsOf = JSON.stringify(area))) refreshRecords();
     // Neither a search nor a crowd of other items hides a hazard.
     const queued = await waiting.find(search, true);
-    const [nearest, urgent] = await Promise.all([list({ ...area, search, text: "true", order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" })]);
-    items = withWaiting([...urgent, ...nearest.items.filter((item) => !item.urgent)], queued.filter((write) => metresTo(middle, write) <= within));
-    Object.assign(leftOut, { unplaced: nearest.unplaced + unplaced(queued), unsearched: nearest.unsearched });
+    const [nearest, urgent, text] = await Promise.all([
+      only ? undefined : list({ ...area, search, text: "true", order: "near", limit: String(mostItems) }), listAll({ ...area, urgent: "true" }),
+      usngOf(middle), layers.load(area, middle)]);
+    usng = { of: placeText(middle), text };
+    items = withWaiting([...urgent, ...(nearest?.items ?? []).filter((item) => !item.urgent)], queued.filter((write) => metresTo(middle, write) <= Number(area.within)));
+    Object.assign(leftOut, { unplaced: (nearest?.unplaced ?? 0) + unplaced(queued), unsearched: nearest?.unsearched });
     // A follow-up may be listed by its record's place.
-    const last = nearest.items.findLast((item) => !item.bearing);
-    drawn = nearest.next === undefined ? undefined : { centre: middle, radiusM: last ? metresTo(middle, last) : 0 };
+    const last = nearest?.items.findLast((item) => !item.bearing);
+    drawn = nearest?.next === undefined ? undefined : { centre: middle, radiusM: last ? metresTo(middle, last) : 0 };
     draw();
   });
 }
@@ -127,34 +189,4 @@ export function mapView({ root, parameters, status, signal }) {
 async function anyPlace() {
   const aroundTheEarthM = "4e7";
   return (await list({ near: "0,0", within: aroundTheEarthM, limit: "1" })).items.at(0)?.place ?? null;
-}
-
-/**
- * A drag moves the ground with the finger, and a tap beside the markers brings that spot to the middle.
- * @param {HTMLElement} map @param {(right: number, down: number) => void} pan @param {() => void} done
- */
-function onDragOrTap(map, pan, done) {
-  /** @type {PointerEvent | undefined} */
-  let last;
-  // Left to itself the browser takes a quick drag for a fling, and swallows the next tap to stop it.
-  map.addEventListener("touchstart", (event) => event.preventDefault());
-  map.onpointerdown = (event) => void (event.isPrimary && (last = event));
-  map.onpointermove = (event) => {
-    if (last?.pointerId !== event.pointerId || event.buttons === 0) return;
-    const [right, down] = [last.clientX - event.clientX, last.clientY - event.clientY];
-    if (last.type === "pointerdown" && Math.hypot(right, down) < tapPx) return;
-    map.setPointerCapture(event.pointerId);
-    last = event;
-    pan(right, down);
-  };
-  map.onpointerup = (event) => {
-    if (last?.pointerId !== event.pointerId) return;
-    const { left, top, width, height } = map.getBoundingClientRect();
-    const tapped = last.type === "pointerdown";
-    const marker = tapped && document.elementFromPoint(last.clientX, last.clientY)?.closest("button");
-    last = undefined;
-    if (marker) return marker.click();
-    if (tapped) pan(event.clientX - left - width / 2, event.clientY - top - height / 2);
-    done();
-  };
 }

@@ -3,10 +3,12 @@
 
 import { pictureType } from "./contenttype.js";
 import { button, el } from "./dom.js";
-import { count, nameText } from "./format.js";
+import { ago, count, nameText } from "./format.js";
+import { capital } from "./records.js";
 import { keyOf, parseFollowUp } from "./threads.js";
 
 /** @import { Entry, Place, Status } from "./api.js" */
+/** @import { BoardRecord } from "./records.js" */
 
 /** Pixels right of and below the middle of the map. @typedef {[number, number]} Point */
 /** @typedef {(place: Place) => Point} Projection */
@@ -47,23 +49,35 @@ function placed(element, [x, y]) {
   return element;
 }
 
-/** @param {Entry[]} items @param {Projection} project @param {Set<string>} picked @param {(items: Entry[]) => void} pick */
-export function itemMarkers(items, project, picked, pick) {
+/** @param {Entry} item @param {BoardRecord} [record] */
+function signOf(item, record) {
+  if (!record) return { className: kindOf(item), label: `${kinds[kindOf(item)]}: ${item.name}`, words: item.name.replace(/^.*\/(?=.)/s, "") };
+  const { kind, id, open, fields, present, disputes } = record;
+  const status = present.status + (disputes.length > 0 ? "?" : "");
+  return { className: `${kind} ${open ? "open" : "closed"}`, label: `${capital(kind)} ${id}: ${status}`, words: kind === "victim" && fields?.people ? `${fields.people} ${status}` : status };
+}
+
+/**
+ * @param {Entry[]} items @param {Map<string, BoardRecord>} records by their keys @param {Projection} project
+ * @param {Set<string>} picked @param {(items: Entry[]) => void} pick
+ */
+export function itemMarkers(items, records, project, picked, pick) {
   const byKey = new Map(items.map((item) => [keyOf(item), item]));
   const marked = items.flatMap((item) => {
     const record = byKey.get(keyOf(parseFollowUp(item.name) ?? { owner: "", name: "" }));
     return !record ? [item] : item.urgent ? [{ ...item, place: item.place ?? record.place }] : [];
   });
   // The first of a cluster gives it its place and sign, so the order must not change as the map moves.
-  marked.sort((a, b) => Number(b.urgent) - Number(a.urgent) || keyOf(a).localeCompare(keyOf(b)));
+  const weight = (/** @type {Entry} */ item) => ((record) => (record?.open === false ? 0 : 2 * Number(item.urgent) + Number(Boolean(record))))(records.get(keyOf(item)));
+  marked.sort((a, b) => weight(b) - weight(a) || keyOf(a).localeCompare(keyOf(b)));
   return clusters(marked, project).map(({ at, things }) => {
-    const [first] = things;
+    const sign = signOf(things[0], records.get(keyOf(things[0])));
     const marker = button("", () => pick(things), "marker");
     marker.classList.toggle("out-of-reach", things.some((item) => "reach" in item && item.reach === "out-of-reach"));
     marker.classList.toggle("queued", things.some((item) => "state" in item));
     marker.ariaPressed = String(things.some((item) => picked.has(keyOf(item))));
-    marker.ariaLabel = things.length > 1 ? count(things.length, "item") : `${kinds[kindOf(first)]}: ${first.name}`;
-    marker.append(el("i", { className: `sign ${kindOf(first)}` }), el("small", {}, things.length > 1 ? `×${things.length}` : nameText(first.name.replace(/^.*\/(?=.)/s, ""))));
+    marker.ariaLabel = things.length > 1 ? count(things.length, "item") : sign.label;
+    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, things.length > 1 ? `×${things.length}` : nameText(sign.words)));
     return placed(marker, at);
   });
 }
@@ -76,6 +90,14 @@ export function peopleMarkers({ place, neighbours }, project) {
     el("div", { className: "person" }, el("i", { className: first === me ? "dot me" : "dot" }), el("small", {}, nameText(first.name), others.length > 0 && ` +${others.length}`)), at));
 }
 
+/** Shows where the devices beyond the group were last heard. The latest of a cluster names it. @param {Status} status @param {Projection} project */
+export function crewMarkers({ device, group, devices }, project) {
+  const others = devices.filter(({ name }) => name !== device && !group.includes(name)).map((other) => ({ ...other, place: other.place ?? null, ms: other.place_age_ms ?? 0 }));
+  return clusters(others.sort((a, b) => a.ms - b.ms), project).map(({ at, things: [first, ...rest] }) => placed(
+    el("div", { className: "crew" }, el("i", { className: "dot far" }),
+      el("small", {}, nameText(first.name), rest.length > 0 && ` +${rest.length}`, el("br"), `${first.place_age_at_least ? "≥" : ""}${ago(first.ms)}`)), at));
+}
+
 /** Greys out the ground whose items are not drawn, so that it does not pass for empty. @param {Point} at @param {number} radiusPx */
 export function shadeBeyond(at, radiusPx) {
   const shade = placed(el("i", { className: "shade" }), at);
@@ -84,7 +106,10 @@ export function shadeBeyond(at, radiusPx) {
 }
 
 export const legend = () => el("p", { className: "legend facts" },
+  ...["victim", "hazard", "worksite"].map((kind) => el("span", {}, el("i", { className: `sign ${kind} open` }), capital(kind))),
+  el("span", {}, el("i", { className: "sign victim closed" }), "Dealt with"),
   ...Object.entries(kinds).map(([kind, words]) => el("span", {}, el("i", { className: `sign ${kind}` }), words)),
   el("span", { className: "out-of-reach" }, el("i", { className: "sign" }), "Out of reach"),
   el("span", { className: "queued" }, el("i", { className: "sign" }), "In your outbox"),
-  el("span", {}, el("i", { className: "dot" }), "Your group"));
+  el("span", {}, el("i", { className: "dot" }), "Your group"),
+  el("span", {}, el("i", { className: "dot far" }), "Others, as last heard"));

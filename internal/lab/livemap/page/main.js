@@ -38,6 +38,8 @@ class Page {
     this.choice.onchange = () => this.choose(this.choice.selectedIndex - 1);
     byId("device-switch").onclick = () => this.switchDevice();
     addEventListener("resize", () => this.draw());
+    byId("picture").hidden = !layout.picture;
+    byId("picture-page").setAttribute("href", layout.picture);
     const { name, radio } = layout.settings;
     write("status", `${name}: one process a device, ${radio.bits_per_s / 1e6} Mbit/s radios that reach ${radio.range_m} m`);
   }

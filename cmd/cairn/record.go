@@ -1,0 +1,104 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.com/cairn/client"
+	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/board"
+)
+
+// recordOptions are for the commands that make up a body, and leave the rest to put.
+type recordOptions struct {
+	putOptions
+	fields client.RecordFields
+	people int
+}
+
+func init() {
+	var o recordOptions
+	command := addClientCommand(&cobra.Command{
+		Use:   "record {victim | hazard | worksite} ID",
+		Short: "Save a new victim, hazard or worksite",
+		Long: `Saves this device's item records/KIND/ID, which must be new. "cairn mark" moves it on,
+and "cairn get" and "cairn put" correct its JSON.`,
+		Example: "  cairn record victim 7 --sector B --people 2 --status found --note cellar --place here --queue",
+		Args:    cobra.ExactArgs(2),
+	}, o.record)
+	flags := command.Flags()
+	o.add(flags)
+	flags.StringVar(&o.place, "place", "", "where it is: `LAT,LON`, USNG or \"here\"")
+	flags.BoolVar(&o.Urgent, "urgent", false, "send it to every device ahead of other items")
+	flags.StringVar(&o.fields.Status, "status", "", "the `status` that it starts with (default: reported, active or open)")
+	flags.StringVar(&o.fields.Sector, "sector", "", "its `sector`")
+	flags.IntVar(&o.people, "people", 0, "how many people it is about")
+	flags.StringVar(&o.fields.Triage, "triage", "", "the `category`: immediate, delayed, minor or dead, or for a worksite A to D")
+	flags.StringVar(&o.fields.Note, "note", "", "any `text`")
+
+	var m recordOptions
+	flags = addClientCommand(&cobra.Command{
+		Use:   "mark OWNER/records/KIND/ID STATUS",
+		Short: "Move anybody's victim, hazard or worksite on to another status",
+		Long: `Saves a follow-up whose label is the status. A step back is shown as a dispute,
+unless --over names the status that it corrects.
+
+  victim    reported, found, extricated, evacuated, cancelled
+  hazard    active, contained, cleared
+  worksite  open, working, complete`,
+		Example: "  cairn mark ada/records/victim/7 evacuated --note 'to the school' --queue",
+		Args:    cobra.ExactArgs(2),
+	}, m.mark).Flags()
+	m.add(flags)
+	flags.StringVar(&m.fields.Note, "note", "", "any `text`")
+	flags.StringVar(&m.fields.Status, "over", "", "the `status` that you have seen, and take back")
+}
+
+func (o *recordOptions) record(s *session, args []string) error {
+	name := schema.RecordPrefix + args[0] + "/" + args[1]
+	kind, _, isRecord := board.KindOf(name)
+	if !isRecord || kind.Name != args[0] {
+		return badInput(fmt.Errorf("a record needs an ID, and a kind: %s", strings.Join(kindNames(), ", ")))
+	}
+	if o.given("people") {
+		o.fields.People = &o.people
+	}
+	if o.given("triage") && !slices.Contains(kind.Triages, o.fields.Triage) {
+		return badInput(fmt.Errorf("a %s's triage is one of %q", kind.Name, kind.Triages))
+	}
+	body, _ := json.Marshal(o.fields) // strings and numbers always encode
+	if _, err := board.Parse(kind, body); err != nil {
+		return badInput(err)
+	}
+	o.Type, o.IfAbsent, s.in = "application/json", o.IfVersion == 0, bytes.NewReader(body)
+	return o.run(s, []string{client.Me + "/" + name})
+}
+
+func (o *recordOptions) mark(s *session, args []string) error {
+	owner, name, _ := strings.Cut(args[0], "/")
+	kind, _, isRecord := board.KindOf(name)
+	if !isRecord {
+		return badInput(fmt.Errorf("%s is not OWNER/records/KIND/ID; \"cairn board\" lists the records", args[0]))
+	}
+	if err := board.CheckStatus(kind, args[1]); err != nil {
+		return badInput(err)
+	}
+	if o.Type = "text/plain; charset=utf-8"; o.given("over") {
+		if err := board.CheckStatus(kind, o.fields.Status); err != nil {
+			return badInput(err)
+		}
+		o.Type += "; over=" + o.fields.Status
+	}
+	// A look is not a read, after which the follow-up would be about a version that its writer has not seen.
+	record, err := s.unseen.Record(s.ctx, owner, name, client.NoWait)
+	if err != nil {
+		return s.failedOn(owner, name, err)
+	}
+	s.in = strings.NewReader(o.fields.Note)
+	return o.run(s, []string{fmt.Sprintf("%s/%s/@%s/%s", client.Me, record.Name, record.Owner, args[1])})
+}

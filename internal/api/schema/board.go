@@ -1,0 +1,74 @@
+package schema
+
+// RecordPrefix starts the name of every record, which goes on with KIND/ID.
+const RecordPrefix = "records/"
+
+// StatusUnknown is the status of a record that cannot be read, and that no follow-up has moved on.
+const StatusUnknown = "unknown"
+
+// Kind is one kind of record.
+type Kind struct {
+	Name     string   `json:"name"`
+	Statuses []string `json:"statuses"` // in the order in which a record goes through them
+	Open     int      `json:"open"`     // so many of the first mean that there is still something to do
+	Triages  []string `json:"triages"`
+}
+
+// RecordFields is a record's body. It may have further fields.
+type RecordFields struct {
+	Status string `json:"status,omitempty"` // that it starts with
+	Sector string `json:"sector,omitempty"`
+	People *int   `json:"people,omitempty"`
+	Triage string `json:"triage,omitempty"`
+	Note   string `json:"note,omitempty"`
+}
+
+// Claim is one device's word on a record's status.
+type Claim struct {
+	Status     string `json:"status"`
+	By         string `json:"by"`
+	AgeMs      int64  `json:"age_ms"`
+	AgeAtLeast bool   `json:"age_at_least,omitempty"`
+	AgeGuessed bool   `json:"age_guessed,omitempty"`
+	BeforeEdit bool   `json:"before_edit,omitempty"` // the record may have an edit that its writer had not seen
+	Waiting    bool   `json:"waiting,omitempty"`     // in this device's outbox
+}
+
+// Record is a victim, a hazard or a worksite as it stands. It has an Item, or is Queued on this device.
+type Record struct {
+	Kind     string        `json:"kind"`
+	ID       string        `json:"id"`
+	Owner    string        `json:"owner"`
+	Name     string        `json:"name"`
+	Place    *Place        `json:"place"`
+	USNG     string        `json:"usng"`
+	Fields   *RecordFields `json:"fields"` // nil if there is a Problem
+	Problem  *Problem      `json:"problem,omitempty"`
+	Present  Claim         `json:"present"`
+	Disputes []Claim       `json:"disputes"` // say that it is further on, and nobody has knowingly taken them back
+	Furthest string        `json:"furthest"` // of Present and Disputes: what a follow-up by somebody who has seen them gives as over=
+	Open     bool          `json:"open"`     // there is still something to do, or that is not known
+	Item     *Item         `json:"item,omitempty"`
+	Queued   *QueuedWrite  `json:"queued,omitempty"`
+}
+
+// Count sums the records of one kind, sector and status.
+type Count struct {
+	Kind    string `json:"kind"`
+	Sector  string `json:"sector"` // empty if they have none, or cannot be read
+	Status  string `json:"status"`
+	Records int    `json:"records"`
+	People  int    `json:"people"` // a victim's record that does not say counts as one
+}
+
+// Board is the records of a selection.
+type Board struct {
+	Kinds    []Kind   `json:"kinds"`
+	Counts   []Count  `json:"counts"`
+	Records  []Record `json:"records"` // by kind and name
+	Missing  int      `json:"missing"` // of those, how many could not be reached
+	Broken   int      `json:"broken"`
+	Disputed int      `json:"disputed"`
+	Unplaced int      `json:"unplaced"` // records and follow-ups left out of an area only for having no place
+	Behind   bool     `json:"behind"`
+}

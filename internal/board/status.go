@@ -1,0 +1,76 @@
+package board
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.com/cairn/internal/api/schema"
+)
+
+var (
+	// repeatMark is what the page adds to a label that its device has used before.
+	repeatMark = regexp.MustCompile(` \(\d+\)$`)
+	overInType = regexp.MustCompile(`;\s*over=(\w+)\s*(;|$)`)
+)
+
+func statusWord(label string) string {
+	return strings.ToLower(strings.TrimSpace(repeatMark.ReplaceAllString(label, "")))
+}
+
+// word is a claim, with the furthest status that its writer saw and meant to take back.
+type word struct {
+	schema.Claim
+	over string
+}
+
+// Judge gives a record its status. first is the record's own word, and thread its follow-ups, the newest first.
+//
+// The newest word counts. But crews that are apart cannot see each other's, so a step back may be a correction or only late news.
+// It is a correction if it names the status that it takes back. Otherwise both are shown, and the status is the one that leaves more to do.
+func Judge(r *schema.Record, kind schema.Kind, first schema.Claim, thread []schema.FollowUp) {
+	rank := func(status string) int { return slices.Index(kind.Statuses, status) }
+	var words []word
+	for _, f := range thread {
+		if w, saved := wordOf(f); saved && f.Counts && rank(w.Status) >= 0 {
+			words = append(words, w)
+		}
+	}
+	// An age that is only a lower bound does not show that the rest are older.
+	newest := min(len(words), 1)
+	for newest < len(words) && words[newest-1].AgeAtLeast {
+		newest++
+	}
+	// The record's own word is the oldest even after an edit, or mending a slip in it would bring its victim back.
+	words = append(words, word{Claim: first})
+	present := slices.MinFunc(words[:max(newest, 1)], func(a, b word) int { return rank(a.Status) - rank(b.Status) })
+	r.Present, r.Disputes = present.Claim, []schema.Claim{}
+	r.Open = rank(present.Status) < kind.Open
+	settled := rank(present.Status)
+	for _, w := range words {
+		if rank(w.Status) > settled {
+			r.Disputes = append(r.Disputes, w.Claim)
+		}
+		settled = max(settled, rank(w.over))
+	}
+	r.Furthest = slices.MaxFunc(append([]schema.Claim{r.Present}, r.Disputes...), func(a, b schema.Claim) int { return rank(a.Status) - rank(b.Status) }).Status
+}
+
+func wordOf(f schema.FollowUp) (w word, stands bool) {
+	w.Status, w.BeforeEdit = statusWord(f.Label), f.Subject != schema.SubjectCurrent
+	var contentType string
+	if it := f.Item; it != nil {
+		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, stands = it.Owner, it.AgeMs, it.AgeAtLeast, it.AgeGuessed, it.Type, !it.Deleted
+		if it.SameAs != nil {
+			w.AgeMs += it.SameAs.EarlierMs
+		}
+	} else {
+		q := f.Queued
+		w.By, w.AgeMs, w.AgeAtLeast, w.AgeGuessed, contentType, w.Waiting = q.Owner, q.AgeMs, q.AgeAtLeast, q.AgeGuessed, q.Type, true
+		stands = !q.Delete && q.State == schema.StateWaiting
+	}
+	if found := overInType.FindStringSubmatch(contentType); found != nil {
+		w.over = found[1]
+	}
+	return w, stands
+}

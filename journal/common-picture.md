@@ -1,0 +1,43 @@
+# The common picture
+
+**Problem.** Cairn carried a task force's data and did not show it. A damage layer opened as raw JSON, GDAL opened a listing of 58 tiles as one feature, and nobody could count the victims who wait.
+
+All of it rests on listings and reads, and nothing was added to the core. A request for many items makes an ordinary read of each, with one deadline for all. An export from the store would have been quicker, but would serve old copies while the device doubts its catalog.
+
+## Who reads the files
+
+Go does, and the page only draws. The readers that find a layer's place already passed over what real KML and GPX get wrong, so they now give features too. GeoJSON's coordinates and properties are passed on as they were written.
+
+| Reader of PMTiles | Binary | Private memory at start | Modules |
+| --- | --- | --- | --- |
+| none, with `net/http` | 5.2 MB | 0.9 MB | 1 |
+| `paulmach/orb` for vector tiles, with our own header and directories (chosen) | 7.5 MB | 1.1 MB | 5 |
+| `protomaps/go-pmtiles` | 49.6 MB | 6.2 MB | 89 |
+
+Each is a program that calls one function of the library, measured once by `RssAnon`. The format's own library has the clients of three clouds and SQLite in the package that reads a header. Every device would carry them, and the lab 640 times. The directory is 100 lines, and is tested on the specification's numbers and a real file.
+
+The one Go module for MGRS that we asked for was not available. `internal/usng` is tested against GDAL's projection and references from the npm package `mgrs`. The page asks the device to convert, so there is one implementation.
+
+A map library for the page would have had to be copied into the repository, since `go install` runs no npm.
+
+## Drawing
+
+The canvas is twice as wide and high as the map. A drag slides it, and it is painted when the finger lifts or its edge would show. Before, every move rebuilt the markers and the lists. With 5,000 buildings in view at 360 by 740 px, 100 moves took 12 ms and the painting at their end 167 ms (one run of `TestADragOfFiveThousandBuildingsPaintsNoneOfThem`: Chromium without a GPU, on a machine with twice as much work as cores). No phone has been tried.
+
+## A record's status
+
+| Option, judged on paper | Against |
+| --- | --- |
+| The owner edits the record | The crew that extricates is seldom the one that reported. |
+| The furthest status wins | A slip to `evacuated` could never be undone, and hides a victim. |
+| The newest word wins | A late `found` from another island silently undoes `evacuated`, and nobody checks which is right. |
+| Each follow-up lists those that its writer saw | Exact, but a type has 127 bytes, and news is the scarce thing. |
+| The newest wins, and a step back is a dispute unless it names the status that it takes back (chosen) | A second, unseen `evacuated` from before that correction is taken back too. That errs towards more to do. |
+
+The body's own status is always the oldest word. Dated by its version, it would bring back an evacuated victim whenever the owner mended a slip ([417](bugs/417-correction-drops-follow-up.md)).
+
+A property test, that whoever has seen a dispute can settle it, found a fault in the first rule: where ages could not order two words, one's correction hid a dispute that came back after the next word.
+
+The sector is in the body, where it can be corrected. In the name it would be known of a record that is out of reach, but a correction would make another record, without the follow-ups.
+
+The board reads what the device holds without counting that as demand, or an open board would outweigh everything else in the cache.
