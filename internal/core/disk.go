@@ -36,6 +36,9 @@ func (n *Node) DriveDisk(driven bool) { n.store.Drive(driven) }
 // NextDiskWork returns nil if there is none, or the last is not done.
 func (n *Node) NextDiskWork() *DiskWork { return n.store.Work() }
 
+// WriteOut adds to the disk work the copies that are only in memory, as Close does.
+func (n *Node) WriteOut() { n.store.WriteOut() }
+
 // DiskDone takes back work that has been run, and reports whether the node must be stepped.
 func (n *Node) DiskDone(clock Clock, work *DiskWork) (step bool) {
 	n.at(clock)

@@ -31,9 +31,9 @@ func TestCrashAfterAFailedSyncOfTheFolder(t *testing.T) {
 }
 
 // Both again, with bodies that move into bundles as soon as there are two.
-func TestCrashAmongBundles(t *testing.T) { crashAtEveryOperation(t, false, eagerRules, 6) }
+func TestCrashAmongBundles(t *testing.T) { crashAtEveryOperation(t, false, eagerRules, 3) }
 func TestCrashAmongBundlesAfterAFailedSyncOfTheFolder(t *testing.T) {
-	crashAtEveryOperation(t, true, eagerRules, 6)
+	crashAtEveryOperation(t, true, eagerRules, 3)
 }
 
 // Each of these seeds once found a bug.

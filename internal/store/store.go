@@ -98,7 +98,7 @@ func (s *Store) flushSoon() { s.flushes.due = min(s.flushes.due, s.clock.now+ser
 func (s *Store) Close() error {
 	s.driven, s.wantCheckpoint, s.tidyDue = false, true, 0
 	err := s.Sync()
-	s.tidyDue = bundle.Outworn
-	_ = s.catchUp() // what is not erased now is after the next start
+	s.tidyDue = bundle.Outworn // what is not erased now is after the next start
+	s.WriteOut()
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 // SyncCopy has the next Flush cover an item's copy too, if it is written by now. One that the disk fails to sync is dropped.
 func (s *Store) SyncCopy(i Index) {
-	if n := s.Entry(i).held; n != 0 && s.slot(n).Role == Copy && !s.Writing(i) {
+	if n := s.Entry(i).held; n != 0 && s.slot(n).Role == Copy && !s.Writing(i) && s.fs.Locate(s.slot(n).file).File == "" { // a bundle is durable
 		s.toSync = append(s.toSync, reread{slot: *s.slot(n)})
 	}
 }

@@ -12,8 +12,10 @@ import (
 // Tidying is the disk work that nobody waits for: small bodies move into bundles, and copies are synced.
 
 const (
-	// smallBytes is a block of most disks. A larger file wastes less than it holds.
-	smallBytes = 4096
+	// smallBytes is a block of most disks, and smallCopyBytes two. A larger file wastes less than it holds, or than half of that.
+	smallBytes, smallCopyBytes = 4096, 8192
+	// looseCopies is about a bundle of notes.
+	looseCopies = 48
 	// copySettles is when Linux writes a file back anyway, so that a sync from then on adds no wear.
 	copySettles = 30 * time.Second
 	tidyRetry   = time.Minute
@@ -21,14 +23,13 @@ const (
 
 var bundleRules = bundle.Rules{
 	Kinds: []*bundle.Kind{
-		// That is about a bundle of notes, which on busy air are then never written back as files.
-		{Suffix: "." + Copy.String(), Loose: 48},
+		{Suffix: "." + Copy.String(), Loose: looseCopies, Waits: true},
 		// These are synced as files anyway, and one bad sector costs a bundle more than a file. So they get a megabyte of blocks first.
 		{Suffix: "." + Pinned.String(), Loose: 256, Erase: true},
 	},
 	Small: func(name string) bool {
 		body, ok := parseBodyName(name)
-		return ok && body.Bytes <= smallBytes
+		return ok && (body.Bytes <= smallBytes || body.Role == Copy && body.Bytes <= smallCopyBytes)
 	},
 }
 
@@ -57,6 +58,12 @@ type tidyWork struct {
 	copies    []string
 	obstacles []string
 	err       error
+}
+
+// WriteOut has the disk take the small copies that wait in memory for a bundle. It does not sync them.
+func (s *Store) WriteOut() {
+	s.tidyDue, s.tidyAfter = s.tidyDue|bundle.Waiting, 0
+	_ = s.catchUp() // they are only copies
 }
 
 // takeTidyWork returns nil if there is none, or it must wait. No batch is running.
@@ -106,9 +113,11 @@ func (b *Batch) runTidy(folder bundle.Folder) {
 	if len(w.copies) > 0 {
 		// Nothing was promised of them, and a start checks each before its first use. So after a failure they are only served on.
 		w.err, b.looseNames = folder.SyncEach(w.copies), true
+		w.obstacles = slices.DeleteFunc(w.copies, func(name string) bool { return !folder.Locate(name).InMemory() })
 	}
 	if w.scope != 0 && (w.err == nil || disk.IsFull(w.err)) {
-		w.obstacles, w.err = folder.Tidy(w.scope)
+		obstacles, err := folder.Tidy(w.scope)
+		w.obstacles, w.err = append(w.obstacles, obstacles...), err
 	}
 }
 
@@ -133,8 +142,11 @@ func (s *Store) finishTidy(w *tidyWork) {
 func (s *Store) noteWritten(c *change) {
 	if !c.removes() && c.is.Role == Copy && c.data != nil {
 		s.freshCopies = append(s.freshCopies, freshCopy{c.is.id(), s.clock.now})
+		if len(s.freshCopies)%looseCopies == 0 { // an import does not wait for the next tick
+			s.tidyDue |= bundle.Crowds
+		}
 	}
-	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallBytes && s.isDeleted(c.index, old.Version) })
+	s.mayErase = s.mayErase || slices.ContainsFunc(c.was, func(old slot) bool { return old.Bytes <= smallCopyBytes && s.isDeleted(c.index, old.Version) })
 }
 
 // reportBundles deals with those whose tables a start could not use. The log tells which backups were in them.

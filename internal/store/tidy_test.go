@@ -14,7 +14,7 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-var eagerRules = bundle.Rules{Kinds: []*bundle.Kind{{Suffix: ".copy", Loose: 2}, {Suffix: ".pinned", Loose: 2, Erase: true}}, Small: bundleRules.Small}
+var eagerRules = bundle.Rules{Kinds: []*bundle.Kind{{Suffix: ".copy", Loose: 2, Waits: true}, {Suffix: ".pinned", Loose: 2, Erase: true}}, Small: bundleRules.Small}
 
 // note is a small version whose body no other has.
 func note(n int, v item.Version) *item.Sealed {
@@ -64,11 +64,11 @@ func isAnywhere(folder disk.FS, s *item.Sealed) bool {
 	return false
 }
 
-// Earlier releases gave every body a file, as a store does until it is ticked.
+// Earlier releases gave every body a file.
 func TestAFolderOfSmallFilesIsBundledAndOpensWhole(t *testing.T) {
 	t.Parallel()
 	onBothDisks(t, func(t *testing.T, folder disk.FS) {
-		s := open(t, folder)
+		s := must(openWith(folder, self, noon, 7, bundle.Rules{}))
 		copies := putNotes(t, s, 0, 100, Copy)
 		ok(t, s.Close())
 		if s = open(t, folder); len(bundleFiles(folder)) > 0 {
@@ -178,6 +178,7 @@ func TestEvictionsKeepTheDiskNearTheBudget(t *testing.T) {
 	if written, taken := d.BytesWritten()-before, int64(turns*len(notes[0].Bytes)); written > 4*taken {
 		t.Errorf("%d bytes were written for %d", written, taken)
 	}
+	ok(t, s.Close())
 	s = open(t, d)
 	for _, sealed := range notes {
 		wantRole(t, s, sealed, Copy)
@@ -238,7 +239,7 @@ func TestCopiesOutliveAPowerCutOnceTheyHaveSettled(t *testing.T) {
 	t.Parallel()
 	d := newDisk(1)
 	s := open(t, d)
-	copies := putNotes(t, s, 0, 20, Copy) // too few for a bundle
+	copies := putNotes(t, s, 0, looseCopies+20, Copy) // the last are too few for a bundle
 	for n := range 5 {
 		copies = append(copies, large(n))
 		put(t, s, large(n), Copy)
@@ -248,5 +249,27 @@ func TestCopiesOutliveAPowerCutOnceTheyHaveSettled(t *testing.T) {
 	s = open(t, d)
 	for _, sealed := range copies {
 		wantRole(t, s, sealed, Copy)
+	}
+}
+
+func TestSmallCopiesWaitForTheirBundleButNotForEver(t *testing.T) {
+	t.Parallel()
+	d := newDisk(1)
+	s := open(t, d)
+	putNotes(t, s, 0, looseCopies, Copy)
+	before := d.BytesWritten()
+	waiting := putNotes(t, s, 100, 110, Copy)
+	if wantRole(t, s, waiting[0], Copy); d.BytesWritten() > before {
+		t.Error("each has got a file")
+	}
+	ok(t, s.Close())
+	s = open(t, d)
+	wantRole(t, s, waiting[0], Copy)
+
+	last := put(t, s, note(200, 1), Copy)
+	d.SetFull(true)
+	pass(s, 2*time.Minute)
+	if _, held := s.Held(last.Index); held {
+		t.Error("a copy that the disk has refused is still held")
 	}
 }

@@ -133,7 +133,7 @@ func (s *Store) install(next slot, data []byte) error {
 		s.enqueue(c)
 	}
 	// A sync costs the card many times a small copy, so that waits for its first read, or for the next flush.
-	if next.Role.servable() && (next.Role != Copy || next.Bytes > smallBytes) && !s.cannotGoBack(i) {
+	if next.Role.servable() && (next.Role != Copy || next.Bytes > smallCopyBytes) && !s.cannotGoBack(i) {
 		s.flushSoon()
 	}
 	s.announceChange(i, held)

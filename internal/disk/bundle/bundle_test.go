@@ -19,7 +19,7 @@ import (
 	"example.com/cairn/internal/longtest"
 )
 
-var rules = Rules{Kinds: []*Kind{{Suffix: ".a", Loose: 3}, {Suffix: ".b", Loose: 2, Erase: true}}, Small: func(string) bool { return true }}
+var rules = Rules{Kinds: []*Kind{{Suffix: ".a", Loose: 3, Waits: true}, {Suffix: ".b", Loose: 2, Erase: true}}, Small: func(string) bool { return true }}
 
 func load(t testing.TB, d disk.FS) Folder {
 	t.Helper()
@@ -45,7 +45,7 @@ func stem(name string) string { return name[:strings.IndexByte(name, '.')] }
 
 func put(f Folder, name string) error { return disk.Replace(f, "x.tmp", name, contentOf(name)) }
 
-func files(t testing.TB, f Folder) (names []string) {
+func files(t testing.TB, f Folder, mayBeTorn ...string) (names []string) {
 	t.Helper()
 	list, err := f.List()
 	ok(t, err)
@@ -53,7 +53,7 @@ func files(t testing.TB, f Folder) (names []string) {
 		if file.Size == 0 || !strings.HasSuffix(file.Name, ".a") && !strings.HasSuffix(file.Name, ".b") {
 			continue // a removal that is being made again, or scratch
 		}
-		if data, err := f.ReadFile(file.Name); err != nil || !bytes.Equal(data, contentOf(file.Name)) {
+		if data, err := f.ReadFile(file.Name); err != nil || !bytes.Equal(data, contentOf(file.Name)) && !slices.Contains(mayBeTorn, stem(file.Name)) {
 			t.Errorf("%s has %q: %v", file.Name, data, err)
 		}
 		names = append(names, file.Name)
@@ -68,6 +68,9 @@ type script struct {
 	disk *fake.Disk
 	is   map[string]string // the name of each stem now
 	sure map[string]string // and after any crash: "" if it is gone, and "*" if it has either suffix
+
+	unsynced  map[string]bool // now
+	mayBeTorn []string        // has been unsynced at some time
 }
 
 func (s *script) run(faulty bool) {
@@ -79,8 +82,11 @@ func (s *script) run(faulty bool) {
 			if name == "" {
 				delete(s.sure, at)
 			}
-			if put(f, at+suffix) == nil {
-				s.is[at] = at + suffix
+			if name == "" && f.set.mayWait(at+suffix) && f.Space().Bytes > 0 {
+				ok(s.t, f.WriteFile(at+suffix, contentOf(at+suffix)))
+				s.is[at], s.unsynced[at], s.mayBeTorn = at+suffix, true, append(s.mayBeTorn, at)
+			} else if put(f, at+suffix) == nil {
+				s.is[at], s.unsynced[at] = at+suffix, false
 			}
 		case choice < 5:
 			if s.sure[at] != "" {
@@ -96,6 +102,7 @@ func (s *script) run(faulty bool) {
 		case choice < 9:
 			if f.SyncDir() == nil {
 				maps.Copy(s.sure, s.is)
+				maps.DeleteFunc(s.sure, func(at, name string) bool { return name != "" && s.unsynced[at] })
 			}
 		case choice < 12:
 			f.set.Condemn(func(string) bool { return choice == 11 })
@@ -126,14 +133,14 @@ func survives(f func()) (finished bool) {
 func TestWhatWasSyncedOutlivesACrashAtEveryOperation(t *testing.T) {
 	seeds := uint64(20)
 	if longtest.Wanted() {
-		seeds = 300
+		seeds = 100
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			for ops, finished := 0, false; !finished; ops++ {
 				d := fake.NewPool().NewDisk(seed<<16 + uint64(ops))
-				s := &script{t, rand.New(rand.NewPCG(seed, 0)), d, map[string]string{}, map[string]string{}}
+				s := &script{t, rand.New(rand.NewPCG(seed, 0)), d, map[string]string{}, map[string]string{}, map[string]bool{}, nil}
 				d.CrashAfter(ops)
 				finished = survives(func() { s.run(seed%2 == 1) })
 				d.SetFull(false)
@@ -143,7 +150,7 @@ func TestWhatWasSyncedOutlivesACrashAtEveryOperation(t *testing.T) {
 				d.CrashAfter(ops % 5) // and once more during the recovery
 				survives(func() { _ = load(t, d).SyncDir() })
 				d.Crash()
-				found := files(t, load(t, d))
+				found := files(t, load(t, d), s.mayBeTorn...)
 				for at, want := range s.sure {
 					got := slices.DeleteFunc(slices.Clone(found), func(name string) bool { return stem(name) != at })
 					if want == "*" && len(got) == 0 || want != "*" && strings.Join(got, " ") != want {

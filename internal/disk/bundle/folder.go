@@ -12,8 +12,8 @@ import (
 
 // Folder shows a folder with its bundles' members as files. Those cannot be appended to, truncated or read in part.
 //
-// It is weaker than disk.FS in two ways. A kill may undo a member's removal until the next SyncDir, as a power loss
-// may. And a member's new name with the same suffix is durable only once Tidy has rewritten its bundle.
+// It is weaker than disk.FS in two ways. A kill may undo what is not synced, as a power loss may: a member's removal,
+// or a file that waits. And a member's new name with the same suffix is durable only once Tidy has rewritten its bundle.
 type Folder struct {
 	disk.FS
 	set *Set
@@ -29,30 +29,39 @@ func (f Folder) List() ([]disk.File, error) {
 	for name, m := range f.set.members {
 		files = append(files, disk.File{Name: name, Size: int(m.size)})
 	}
+	for name, data := range f.set.waiting {
+		files = append(files, disk.File{Name: name, Size: len(*data)})
+	}
 	slices.SortFunc(files, func(a, b disk.File) int { return strings.Compare(a.Name, b.Name) })
 	return files, err
 }
 
-// Location is where a member is. It is zero for any other file.
+// Location is where a member is. File is empty for any other file.
 type Location struct {
 	File, next string
 	At, Size   int
+	waiting    *[]byte
 }
+
+// InMemory reports whether the file has yet to be written.
+func (l Location) InMemory() bool { return l.waiting != nil }
 
 // Locate finds a member.
 func (f Folder) Locate(name string) Location {
 	f.set.mu.Lock()
 	defer f.set.mu.Unlock()
 	if m := f.set.members[name]; m != nil {
-		return Location{m.in.file, m.in.next, int(m.at), int(m.size)}
+		return Location{File: m.in.file, next: m.in.next, At: int(m.at), Size: int(m.size)}
 	}
-	return Location{}
+	return Location{waiting: f.set.waiting[name]}
 }
 
 // ReadFile implements disk.FS. It finds a file even while that is being moved.
 func (f Folder) ReadFile(name string) (data []byte, err error) {
 	for at := f.Locate(name); ; {
-		if at.File == "" {
+		if at.waiting != nil {
+			return *at.waiting, nil
+		} else if at.File == "" {
 			data, err = f.FS.ReadFile(name)
 		} else if data, err = f.FS.ReadPart(at.File, at.At, at.Size); errors.Is(err, fs.ErrNotExist) && at.next != "" {
 			data, err = f.FS.ReadPart(at.next, at.At, at.Size)
@@ -69,7 +78,9 @@ func (f Folder) ReadFile(name string) (data []byte, err error) {
 // Reread implements disk.FS.
 func (f Folder) Reread(name string) ([]byte, error) {
 	at := f.Locate(name)
-	if at.File == "" {
+	if at.waiting != nil {
+		return *at.waiting, nil
+	} else if at.File == "" {
 		return f.FS.Reread(name)
 	}
 	data, err := f.FS.Reread(at.File)
@@ -81,6 +92,11 @@ func (f Folder) Reread(name string) ([]byte, error) {
 
 // WriteFile implements disk.FS.
 func (f Folder) WriteFile(name string, data []byte) error {
+	if f.set.mayWait(name) && f.Space().Bytes > maxTidied*maxBytes {
+		f.set.noteLoose(name)
+		f.set.setWaiting(name, &data)
+		return nil
+	}
 	err := f.FS.WriteFile(name, data)
 	if err == nil {
 		f.created(name)
@@ -90,10 +106,24 @@ func (f Folder) WriteFile(name string, data []byte) error {
 	return err
 }
 
+// writeOut gives those of these files that wait in memory their own.
+func (f Folder) writeOut(names ...string) error {
+	for _, name := range names {
+		if data := f.set.waiting[name]; data != nil {
+			if err := f.WriteFile(name, *data); err != nil {
+				_ = f.FS.Remove(name) // the next try replaces it otherwise
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // created follows a new loose file, which takes the place of any member of that name.
 func (f Folder) created(name string) {
 	s := f.set
 	s.extra = slices.DeleteFunc(s.extra, func(extra string) bool { return extra == name })
+	s.setWaiting(name, nil)
 	if s.noteLoose(name); s.Has(name) {
 		s.moved = true
 		s.place(name, nil)
@@ -105,11 +135,17 @@ func (f Folder) Sync(name string) error {
 	if f.set.Has(name) {
 		return nil
 	}
+	if err := f.writeOut(name); err != nil {
+		return err
+	}
 	return f.FS.Sync(name)
 }
 
 // SyncEach implements disk.FS.
 func (f Folder) SyncEach(names []string) error {
+	if err := f.writeOut(names...); err != nil {
+		return err
+	}
 	return f.FS.SyncEach(slices.DeleteFunc(slices.Clone(names), f.set.Has))
 }
 
@@ -118,6 +154,9 @@ func (f Folder) Rename(from, to string) error {
 	s, m := f.set, f.set.members[from]
 	switch {
 	case m == nil:
+		if err := f.writeOut(from); err != nil {
+			return err
+		}
 		if err := f.FS.Rename(from, to); err != nil {
 			return err
 		}
@@ -147,8 +186,12 @@ func (f Folder) Rename(from, to string) error {
 func (f Folder) Remove(name string) error {
 	s, m := f.set, f.set.members[name]
 	if m == nil {
+		waited := s.waiting[name] != nil
 		s.forgetLoose(name)
-		return f.FS.Remove(name)
+		if err := f.FS.Remove(name); !waited || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
 	}
 	if s.place(name, nil); m.in.empty() && !s.moved && !s.unsure {
 		_ = f.file() // so that its room is free at once; SyncDir tries again
@@ -175,7 +218,7 @@ func (f Folder) syncNames() error {
 	if err == nil && s.unsure {
 		err = f.findAgain()
 	}
-	if s.unsure = err != nil; err == nil {
+	if s.synced, s.unsure = err == nil, err != nil; err == nil {
 		s.moved, s.removed = false, nil
 	}
 	return err

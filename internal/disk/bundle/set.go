@@ -14,6 +14,9 @@ type Kind struct {
 	Suffix string // of their names, from the last dot
 	Loose  int    // so many loose ones are bundled
 	Erase  bool   // what is removed is always erased; otherwise only what Condemn names
+	// Waits lets a new one stay in memory until it is synced or bundled, once the folder has bundles.
+	// Making and removing a file costs the disk more than its bytes.
+	Waits bool
 }
 
 // Rules say which files are bundled.
@@ -33,14 +36,15 @@ type Set struct {
 	number  uint64 // the highest so far
 	loose   map[*Kind]map[string]bool
 
-	unfiled []*bundle // their names are behind
-	extra   []string  // files that Load found to be left over
-	moved   bool      // a place that is to be given up may still be its file's only durable one
-	unsure  bool      // the last sync of the folder has failed
-	removed []id      // since the last that succeeded
+	unfiled        []*bundle // their names are behind
+	extra          []string  // files that Load found to be left over
+	moved          bool      // a place that is to be given up may still be its file's only durable one
+	synced, unsure bool      // the last sync of the folder has succeeded; has failed
+	removed        []id      // since the last that succeeded
 
-	mu      sync.Mutex // guards members, and the names of bundles' files
+	mu      sync.Mutex // guards these two, and the names of bundles' files
 	members map[string]*member
+	waiting map[string]*[]byte // these count as loose
 }
 
 // Load reads the tables of a folder's bundles. It changes nothing: what a crash has left twice goes with the next SyncDir.
@@ -49,7 +53,7 @@ func Load(folder disk.FS, names *disk.Names, rules Rules) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{rules: rules, names: names, loose: map[*Kind]map[string]bool{}, members: map[string]*member{}}
+	s := &Set{rules: rules, names: names, loose: map[*Kind]map[string]bool{}, members: map[string]*member{}, waiting: map[string]*[]byte{}}
 	for _, kind := range rules.Kinds {
 		s.loose[kind] = map[string]bool{}
 	}
@@ -127,19 +131,43 @@ func (s *Set) reliesOn(file string) {
 	s.names.Changed(file)
 }
 
-func (s *Set) noteLoose(name string) bool {
+// kindOf returns nil for a file that is never bundled.
+func (s *Set) kindOf(name string) *Kind {
 	for _, kind := range s.rules.Kinds {
 		if strings.HasSuffix(name, kind.Suffix) && s.rules.Small(name) {
-			s.loose[kind][name] = true
-			return true
+			return kind
 		}
 	}
-	return false
+	return nil
+}
+
+func (s *Set) noteLoose(name string) bool {
+	kind := s.kindOf(name)
+	if kind != nil {
+		s.loose[kind][name] = true
+	}
+	return kind != nil
 }
 
 func (s *Set) forgetLoose(name string) {
 	for _, kind := range s.rules.Kinds {
 		delete(s.loose[kind], name)
+	}
+	s.setWaiting(name, nil)
+}
+
+// mayWait reports whether a new file need not be written yet.
+func (s *Set) mayWait(name string) bool {
+	kind := s.kindOf(name)
+	return kind != nil && kind.Waits && s.synced && len(s.bundles) > 0 && len(s.waiting) < 2*kind.Loose &&
+		!s.loose[kind][name] && !s.Has(name) && !slices.Contains(s.extra, name)
+}
+
+func (s *Set) setWaiting(name string, data *[]byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.waiting, name); data != nil {
+		s.waiting[name] = data
 	}
 }
 

@@ -32,6 +32,7 @@ type Scope uint8
 const (
 	Crowds  Scope = 1 << iota // loose files that have become many
 	Outworn                   // bundles that have something to erase, are sparse or have outdated names
+	Waiting                   // files that are only in memory, however few
 )
 
 // Condemn has Tidy erase the removed members that are chosen.
@@ -43,7 +44,7 @@ func (s *Set) Condemn(chosen func(name string) bool) {
 
 // Untidy reports whether Tidy has anything to do.
 func (s *Set) Untidy(scope Scope) bool {
-	return scope&Crowds != 0 && slices.ContainsFunc(s.rules.Kinds, s.crowded) || scope&Outworn != 0 && len(s.outworn()) > 0
+	return scope&Waiting != 0 && len(s.waiting) > 0 || scope&Crowds != 0 && slices.ContainsFunc(s.rules.Kinds, s.crowded) || scope&Outworn != 0 && len(s.outworn()) > 0
 }
 
 func (s *Set) crowded(kind *Kind) bool { return len(s.loose[kind]) >= kind.Loose }
@@ -80,7 +81,7 @@ func (s *Set) outworn() (chosen []*bundle) {
 	return append(chosen, renamed...)
 }
 
-// Tidy moves a bounded part of the files in its scope into new bundles. None changes its name or content.
+// Tidy moves a bounded part of the files in its scope, most into new bundles. None changes its name or content.
 //
 // It returns the files that stand in its way: they cannot be read, or are all that a bundle holds for which a full disk has no room.
 func (f Folder) Tidy(scope Scope) (obstacles []string, err error) {
@@ -110,6 +111,9 @@ func (f Folder) Tidy(scope Scope) (obstacles []string, err error) {
 		if obstacles, err = append(obstacles, unreadable...), errors.Join(err, readErr, moveErr); disk.IsFull(moveErr) {
 			obstacles = append(obstacles, first...)
 		}
+	}
+	if scope&Waiting != 0 {
+		err = errors.Join(err, f.writeOut(slices.Sorted(maps.Keys(f.set.waiting))...))
 	}
 	if len(outworn) > 0 {
 		err = errors.Join(err, f.SyncDir())

@@ -113,4 +113,6 @@ func (d *device) completeDiskWork() {
 	d.disk.CrashAfter(-1)
 	d.card.setSyncTime(d.sim.Now(), 0)
 	d.workDisk(d.sim.Now())
+	d.node.WriteOut()
+	d.workDisk(d.sim.Now())
 }
