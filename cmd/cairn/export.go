@@ -18,7 +18,9 @@ import (
 
 type exportOptions struct {
 	stoppedDevice
-	filter client.Filter
+	filter  client.Filter
+	since   []string
+	carried *archive.Carried // by those; nil for none
 }
 
 func init() {
@@ -31,11 +33,12 @@ must be new, or to standard output. The file is signed but not encrypted.
 It says, and notes in the file, whose items that may lack, and exits 1 if it
 could not read one that the device had. It only reads a stopped device's folder.
 "cairn unpack" makes ordinary files of it.`,
-		Example: "  cairn export shift1.cairn\n  cairn export shift1.cairn --identity ada.id --data cairn-data",
+		Example: "  cairn export shift1.cairn\n  cairn export /media/stick/monday.cairn --since /media/stick\n  cairn export shift1.cairn --identity ada.id --data cairn-data",
 		Args:    cobra.MaximumNArgs(1),
 	}, o.run)
 	command.Flags().StringVar(&o.filter.Prefix, "prefix", "", "only items whose names start so")
 	command.Flags().StringVar(&o.filter.Owner, "owner", "", "only this `device`'s items")
+	command.Flags().StringArrayVar(&o.since, "since", nil, "only what this earlier `export` lacks, or all *.cairn in this folder; may be repeated")
 	o.addFlags(command)
 }
 
@@ -44,6 +47,9 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 		if err := o.recognize(); err != nil {
 			return badInput(err)
 		}
+	}
+	if o.carried, err = readCarried(o.since); err != nil {
+		return badInput(err)
 	}
 	var contents archive.Contents
 	fill := func(file io.Writer) (err error) {
@@ -77,7 +83,7 @@ func (o *exportOptions) run(s *session, args []string) (err error) {
 	}
 	err = s.report(map[string]any{
 		"file": path, "versions": contents.Versions, "may_lack": ownersIn(contents.Gaps),
-		"behind": gaps.Behind, "queued": gaps.Queued, "displaced": gaps.Displaced, "unread": gaps.Unread, "damage": append([]string{}, gaps.Damage...),
+		"behind": gaps.Behind, "queued": gaps.Queued, "displaced": gaps.Displaced, "unread": gaps.Unread, "carried": gaps.Carried, "damage": append([]string{}, gaps.Damage...),
 	}, "Exported %s to %s", formatCount(contents.Versions, "version"), path)
 	if gaps.Unread > 0 {
 		return errors.Join(fmt.Errorf("the file lacks %s that the device had; export again, or from another device", formatCount(gaps.Unread, "item")), err)
@@ -90,7 +96,7 @@ func (o *exportOptions) export(s *session, out io.Writer) (archive.Contents, err
 	source, sink := io.Pipe()
 	produced := make(chan error)
 	go func() {
-		err := o.produce(s, sink)
+		err := o.produceSince(s, sink)
 		sink.CloseWithError(err)
 		produced <- err
 	}()

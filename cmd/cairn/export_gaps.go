@@ -52,6 +52,7 @@ func describeGaps(gaps archive.Gaps) (sentences []string) {
 	}
 	say(gaps.Prefix != "", "It has only items whose names start with %q.", gaps.Prefix)
 	say(gaps.Owner != "", "It has only items of %s.", gaps.Owner)
+	say(gaps.Carried > 0, "It leaves out %s that earlier exports have.", formatCount(gaps.Carried, "version"))
 	say(len(notHeld) > 0, `NOT in the file: items that its device does not hold, %s; "cairn keep" fetches them.`, firstFew(notHeld))
 	say(len(names) > 0, "Among them: %s.", strings.Join(names[:min(len(names), namedInSentence)], ", "))
 	say(gaps.Unread > 0, "Of those, %d had been on the device, but were damaged, or edited or evicted during the export.", gaps.Unread)

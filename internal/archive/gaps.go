@@ -23,12 +23,13 @@ type Gaps struct {
 	Prefix    string          `json:"prefix"` // that it was limited to
 	Owner     string          `json:"owner"`  // likewise
 	Owners    []Gap           `json:"may_lack"`
-	HeardOf   []item.DeviceID `json:"heard_of"`         // every other device that this one knew of
-	Behind    bool            `json:"behind"`           // its catalog lacked news, or had not been compared with another
-	Queued    int             `json:"queued"`           // writes in its outbox
-	Displaced int             `json:"displaced"`        // versions, which no export has
-	Unread    int             `json:"unread"`           // of the items that it lacks, those that were held, but damaged or edited meanwhile
-	Damage    []string        `json:"damage,omitempty"` // of a stopped device's folder
+	HeardOf   []item.DeviceID `json:"heard_of"`          // every other device that this one knew of
+	Behind    bool            `json:"behind"`            // its catalog lacked news, or had not been compared with another
+	Queued    int             `json:"queued"`            // writes in its outbox
+	Displaced int             `json:"displaced"`         // versions, which no export has
+	Unread    int             `json:"unread"`            // of the items that it lacks, those that were held, but damaged or edited meanwhile
+	Carried   int             `json:"carried,omitempty"` // versions that it leaves out, since earlier exports have them
+	Damage    []string        `json:"damage,omitempty"`  // of a stopped device's folder
 }
 
 // Gap is what an export may lack of one owner's items.

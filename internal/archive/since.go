@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+
+	"example.com/cairn/internal/item"
+)
+
+// ErrOtherIncident means that an export cannot go on from the earlier ones.
+var ErrOtherIncident = errors.New("the earlier exports are from another incident")
+
+// Carried is the versions that earlier exports have. What is new is told by them, and not by a time:
+// a version that was written long ago may have reached this device only now.
+type Carried struct {
+	incidentID string
+	highest    map[item.Key]item.Version
+}
+
+// incidentOf returns the incident that an export claims to be from, and leaves the file unread.
+func incidentOf(file *bufio.Reader) string {
+	start, _ := file.Peek(len(magic+format) + 64) // a short file fails when it is read
+	line, _, _ := bytes.Cut(start, []byte("\n"))
+	return string(line[bytes.LastIndexByte(line, ' ')+1:])
+}
+
+// Add reads an export, or several that were joined. A damaged version does not count as carried.
+func (c *Carried) Add(export io.Reader) error {
+	file := bufio.NewReader(export)
+	if c.highest == nil {
+		c.incidentID, c.highest = incidentOf(file), map[item.Key]item.Version{}
+	}
+	_, err := readVersions(file, c.incidentID, func(_ int, _ recordHead, sealed []byte, intact bool) error {
+		if s, err := item.Parse(sealed); intact && err == nil {
+			c.highest[s.Key()] = max(c.highest[s.Key()], s.Version)
+		}
+		return nil
+	})
+	return err
+}
+
+// Omit copies one export without the versions that are carried, or outdated by one that is. It notes in the copy how many those are.
+func (c *Carried) Omit(w io.Writer, export io.Reader) error {
+	file, omitted := bufio.NewReader(export), 0
+	if id := incidentOf(file); id != c.incidentID && id != "" {
+		return ErrOtherIncident
+	}
+	if err := writeFirstLine(w, c.incidentID); err != nil {
+		return err
+	}
+	contents, err := readVersions(file, c.incidentID, func(_ int, head recordHead, sealed []byte, intact bool) error {
+		commit, _, err := item.ParseHead(sealed)
+		if !intact || err != nil {
+			return errDamaged
+		}
+		if commit.Version <= c.highest[commit.Key()] {
+			omitted++
+			return nil
+		}
+		return writeRecord(w, head, sealed)
+	})
+	if err != nil {
+		return err
+	}
+	for _, gaps := range contents.Gaps {
+		gaps.Carried = omitted
+		if err := writeGaps(w, gaps); err != nil {
+			return err
+		}
+	}
+	return writeEnd(w)
+}
