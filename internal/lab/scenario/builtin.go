@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -26,6 +27,7 @@ type BuiltIn struct {
 	roam         roamer
 	shape        func(*Settings, *load) // optional, before the overrides
 	finish       func(*Scenario)        // optional
+	sites        bool                   // it is a region, and not one district
 }
 
 // BuiltIns lists the built-in scenarios. Unless it says otherwise, each is
@@ -58,6 +60,9 @@ func BuiltIns() []BuiltIn {
 		{Name: "patrol", About: "crews drive across the district at 4 to 12 m/s and never gather", roam: onPatrol},
 		{Name: "road", About: "crews stand 100 m apart in one line, so paths are dozens of hops long", roam: inLine},
 		{Name: "crowd", About: "every device is in range of every other", roam: inCrowd},
+
+		{Name: "region", About: "five sites of uneven size, whose vans dial a base; links fail, a shift rests, couriers drive, and the load peaks", Crews: 200,
+			measureFromS: 600, shape: regionLoad, sites: true},
 	}
 	for i := range all {
 		b := &all[i]
@@ -93,6 +98,14 @@ func (b BuiltIn) draw(o Overrides) (*Scenario, error) {
 	}
 	if err := o.shape(&s.Settings, &l); err != nil {
 		return nil, err
+	}
+	if b.sites {
+		if o.Notice != nil {
+			return nil, errors.New("--notice is for a scenario of one site")
+		} else if err := s.drawRegion(l); err != nil {
+			return nil, err
+		}
+		return o.addEvents(s)
 	}
 	source := rand.NewPCG(s.Seed, generatorStream)
 	rng, d := rand.New(source), newDistrict(b.Crews)
