@@ -55,6 +55,7 @@ type (
 	Status      = schema.Status
 	Neighbour   = schema.Neighbour
 	Revoked     = schema.Revoked
+	Link        = schema.Link
 )
 
 // Config describes a client. Its zero value asks the device on this machine.

@@ -32,6 +32,7 @@ type nodeOptions struct {
 	access                     api.Access
 	origins                    []string
 	tak                        takOptions
+	links                      linkOptions
 	sys                        string
 	leaveWithin                waitFlag
 }
@@ -73,6 +74,8 @@ func init() {
 	flags.StringVar(&o.tlsCert, "tls-cert", "", "PEM `file` with the API's certificate")
 	flags.StringVar(&o.tlsKey, "tls-key", "", "PEM `file` with that certificate's key")
 	o.tak.addTo(flags)
+	o.links.addTo(flags)
+	flags.BoolVar(&o.config.NoRadio, "no-radio", false, "run on links alone, as a base may; a far end is then the second device of a write")
 	flags.StringVar(&o.labRadio, "lab-radio", "", "the lab's socket, in place of an interface")
 	flags.StringVar(&o.config.Policy, "policy", "", "what to hold and fetch")
 	flags.BoolVar(&o.config.Plain, "plain", false, "keep only what was asked for, and never yield")
@@ -86,7 +89,7 @@ func init() {
 
 func (o *nodeOptions) run(ctx context.Context, log io.Writer) (err error) {
 	node.TuneProcess()
-	if err := errors.Join(o.check(), o.loadAccess()); err != nil {
+	if err := errors.Join(o.check(), o.links.check(), o.loadAccess()); err != nil {
 		return badInput(err)
 	}
 	if o.config.Identity, err = identity.Load(o.identityFile); err != nil {
@@ -132,7 +135,13 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	if err != nil {
 		return err
 	}
-	if air == nil {
+	serveLinks, err := o.links.open(device, log)
+	if err != nil {
+		return err
+	}
+	if air == nil && o.config.NoRadio {
+		air = radio.None()
+	} else if air == nil {
 		link, err := udp.Open(o.iface, o.config.BitsPerSecond)
 		if err != nil {
 			return blameInput(err, udp.ErrUnfit)
@@ -152,6 +161,7 @@ func (o *nodeOptions) serve(ctx context.Context, device *node.Device, air radio.
 	workers.Go(func() error { return device.Run(ctx, air) })
 	workers.Go(func() error { return api.New(device, queued, o.access).Serve(ctx, listener) })
 	workers.Go(func() error { return serveTAK(ctx) })
+	workers.Go(func() error { return serveLinks(ctx) })
 	workers.Go(func() error { queued.Drain(ctx, device); return nil })
 	if o.sys != "" {
 		workers.Go(func() error { device.FollowBattery(ctx, o.sys); return nil })
@@ -181,11 +191,13 @@ const (
 
 func (o *nodeOptions) check() error {
 	switch {
-	case (o.iface == "") == (o.labRadio == ""):
-		return errors.New("give the radio's network interface with --interface")
+	case o.config.NoRadio && (o.iface != "" || !o.links.any()):
+		return errors.New("--no-radio needs --link or --link-listen, and no --interface")
+	case (o.iface == "") == (o.labRadio == "") && !o.config.NoRadio:
+		return errors.New("give the radio's network interface with --interface, or say --no-radio")
 	case o.iface != "" && (o.config.BitsPerSecond < core.MinBitsPerSecond || o.config.BitsPerSecond > maxBitRate), o.config.BitsPerSecond <= 0:
 		return fmt.Errorf("--bit-rate is in bits a second, from %d to %d; a slower channel cannot spread news within a minute", core.MinBitsPerSecond, maxBitRate)
-	case o.iface != "" && o.config.BudgetBytes < minBudgetBytes:
+	case o.labRadio == "" && o.config.BudgetBytes < minBudgetBytes:
 		return fmt.Errorf("--copy-budget is only %d bytes; give a unit, as in %[1]dMB", o.config.BudgetBytes)
 	}
 	if _, _, err := net.SplitHostPort(o.gpsd); o.gpsd != "" && err != nil {

@@ -44,7 +44,7 @@ func (r *restorer) restore() error {
 	if err != nil {
 		return err
 	}
-	if status.Behind && status.Hearing == schema.HearingNeighbours {
+	if status.Behind && (status.Hearing == schema.HearingNeighbours || isLinked(status)) {
 		return exitError{exitUnreachable, errors.New("nothing was saved, since the device is still catching up on news: repeat the command, or give a longer --wait")}
 	}
 	if r.ahead, err = r.writesAhead(); err != nil {

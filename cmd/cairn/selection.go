@@ -105,7 +105,7 @@ const listenFor = 3 * time.Second
 // hearsOthers tells a device that is catching up from a lone one, which has no more news to wait for.
 func (s *session) hearsOthers() bool {
 	status, err := s.Status(s.ctx)
-	return err != nil || status.Hearing == schema.HearingNeighbours || status.Hearing == schema.HearingOneWay
+	return err != nil || status.Hearing == schema.HearingNeighbours || status.Hearing == schema.HearingOneWay || isLinked(status)
 }
 
 // qualify says what a count leaves out, and whose copies it takes in.

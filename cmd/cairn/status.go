@@ -30,6 +30,7 @@ func init() {
 		}
 		table := tabwriter.NewWriter(s.out, 0, 0, 2, ' ', 0)
 		printDevice(table, status)
+		printLinks(table, status.Links)
 		printNeighbours(table, status.Neighbours)
 		printFurtherDevices(table, status)
 		return table.Flush()
@@ -59,6 +60,9 @@ func printDevice(out io.Writer, status client.Status) {
 	row("only here", "%s, %s", formatCount(status.AtRisk.Device.Items, "item"), formatBytes(status.AtRisk.Device.Bytes))
 	if status.Battery != nil {
 		row("battery", "%s", describeBattery(*status.Battery))
+	}
+	if status.Base != nil {
+		row("base", "it fetches everything, and lacks %s", formatCount(status.Base.Lacking, "item"))
 	}
 	row("outbox", "%s", formatCount(storage.Queued, "write"))
 	row("channel", "%.3g Mbit/s", float64(status.BitsPerSecond)/1e6)

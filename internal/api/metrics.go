@@ -49,6 +49,9 @@ func (s *Server) collect(metrics chan<- prometheus.Metric) {
 	gauge("outbox_writes", "Writes that are on this device only.", float64(status.Storage.Queued))
 	gauge("displaced_bodies", "Saved bodies that their owner wrote over unseen.", float64(len(status.Displaced)))
 	gauge("risks", "Things that put a promise at risk; /v1/status names them.", float64(len(status.Risks)))
+	collectLinks(&status, func(name, help string, value float64, labels prometheus.Labels) {
+		emit(prometheus.GaugeValue, name, help, value, labels)
+	})
 	for purpose, seconds := range status.Airtime {
 		emit(prometheus.CounterValue, "airtime_seconds_total", "Airtime sent.", seconds, prometheus.Labels{"purpose": purpose})
 	}

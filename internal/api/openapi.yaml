@@ -882,16 +882,44 @@ components:
     Status:
       type: object
       required:
-        [device, incident, incident_id, policy, place, hearing, group, neighbours, devices, level, behind, storage, bits_per_s, airtime, counters, battery, at_risk, risks, unsettled, revoked, displaced]
+        [device, incident, incident_id, policy, place, hearing, group, neighbours, links, base, devices, level, behind, storage, bits_per_s, airtime, counters, battery, at_risk, risks, unsettled, revoked, displaced]
       properties:
         device: *text
         incident: *text
         incident_id: *text
         policy: *text
         place: *place
-        hearing: {type: string, enum: [neighbours, one-way, wrong-key, nothing]}
+        hearing: {type: string, enum: [neighbours, one-way, wrong-key, nothing, no-radio]}
         group: *texts
         neighbours: {type: array, items: {$ref: "#/components/schemas/Neighbour"}}
+        links:
+          type: array
+          description: Links over IP to other sites.
+          items:
+            type: object
+            required: [device, address, dialled, up, for_ms, bits_per_s, round_trip_ms, behind_ms, news_to_come, news_to_send, wanted_here, wanted_there, received_bytes, sent_bytes]
+            properties:
+              device: {type: string, description: Empty until it has first answered.}
+              address: {type: string, description: "As it is dialled, or whence it came."}
+              dialled: {type: boolean, description: By this device.}
+              up: *flag
+              problem: {type: string, description: Why it is not up.}
+              for_ms: {type: integer, format: int64, description: "That it has been up, or down since it last was."}
+              bits_per_s: {type: integer, description: "Its limit, or 0."}
+              round_trip_ms: *count
+              behind_ms: {type: integer, format: int64, description: How long the far end may have had an edit that has not arrived here; 0 if it keeps up.}
+              news_to_come: *count
+              news_to_send: *count
+              wanted_here: {type: integer, description: Bodies that this device has asked for.}
+              wanted_there: *count
+              received_bytes: {type: integer, format: int64, description: "On this connection, with all headers."}
+              sent_bytes: *count
+        base:
+          type: object
+          nullable: true
+          description: Null unless the device fetches everything over its links.
+          required: [lacking]
+          properties: {lacking: *count}
         devices:
           type: array
           description: Every other device that has been heard of or owns an item.

@@ -65,6 +65,7 @@ func (s *Server) describeDevice() schema.Status {
 	} else if device.WrongKey {
 		status.Hearing = schema.HearingWrongKey
 	}
+	describeLinks(&status, &device)
 	if queued.Waiting > 0 {
 		status.Risks = append(status.Risks, fmt.Sprintf("Writes that wait in the outbox, and may be on this device only: %d.", queued.Waiting))
 	}

@@ -145,7 +145,7 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		w.due = min(until, now+outlookPoll)
 	} else {
 		n.refuse(w, n.reason(w, i, known))
-		if known && !slices.ContainsFunc(n.reads.waiting[w.key], func(other *waiter) bool { return !other.done }) {
+		if known && !n.uplinks.Awaits(i) && !slices.ContainsFunc(n.reads.waiting[w.key], func(other *waiter) bool { return !other.done }) {
 			n.exchange.GiveUp(now, i)
 		}
 	}

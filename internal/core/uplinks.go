@@ -45,7 +45,7 @@ func (n *Node) assembleUplinks() {
 		Identity: n.config.Identity, Store: n.store, News: n.news, Presence: n.presence, Transfers: n.transfers, Guard: n.revocations.Guard,
 		Host: uplinkHost{n}, Rand: n.rand, Session: n.radio.cipher.Session(), BudgetBytes: n.view.BudgetBytes, Provident: n.provident, Count: n.count,
 	})
-	n.exchange.Afar, n.keeper.Placer.Far = n.uplinks.Promises, n.isFar
+	n.exchange.Afar, n.inventory.Linked, n.keeper.Placer.Far = n.uplinks.Promises, n.uplinks.Working, n.isFar
 }
 
 // Connect takes a new connection to another device. The driver sends its Output.Packets, and hands over what comes in order.

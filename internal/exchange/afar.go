@@ -26,10 +26,11 @@ func (x *Exchange) Lacks(now time.Duration, yield func(Lack) bool) {
 				lack.Reads = max(lack.Reads, w.once.Amount())
 			}
 		}
-		if !e.pursued && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 || x.source(now, e.index).usable() {
+		wanted := e.pursued || x.Host.Wished(e.index)
+		if !wanted && lack.Reads == 0 && now >= lack.Deadline || x.upToDate(e.index) || e.onAir > 0 || x.source(now, e.index).usable() {
 			continue
 		}
-		if e.pursued {
+		if wanted {
 			worth := x.Host.Worth(e.index)
 			lack.Reads = max(lack.Reads, worth.Own+worth.Group)
 		}

@@ -74,12 +74,18 @@ func (x *Exchange) survey(now time.Duration) {
 	a := &x.audience
 	a.listeners, a.crews, a.group = a.listeners[:0], a.crews[:0], x.Host.GroupOf(x.Self)
 	a.members, a.strangers, a.frontier = 1, x.Links.Good(), 0
+	if x.Inventory.Linked != nil && x.Inventory.Linked() {
+		a.frontier = 1
+	}
 	for _, l := range x.Links.Neighbours() {
 		heard := listener{id: l.ID, group: x.Host.GroupOf(l.ID), quality: float32(l.Quality()), overlap: -1, inventory: x.Inventory.Of(l.ID)}
 		if heard.group == a.group {
 			a.members, a.strangers = a.members+1, a.strangers.Without(x.Links.MaskOf(l.ID))
 		} else {
 			a.frontier = max(a.frontier, heard.quality)
+		}
+		if heard.inventory != nil && heard.inventory.Linked { // other sites lie beyond it
+			a.strangers, a.frontier = a.strangers.With(x.Links.MaskOf(l.ID).And(x.Links.Good())), max(a.frontier, heard.quality)
 		}
 		a.listeners = append(a.listeners, heard)
 	}

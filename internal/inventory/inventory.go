@@ -26,6 +26,9 @@ const (
 	worstLink = 0.2
 )
 
+// linkedBit takes the place of the sign of a floor, which is never negative.
+const linkedBit = 1 << 15
+
 // beaconBytes is how much of the inventory goes in a beacon, on average.
 const beaconBytes = 400
 
@@ -36,6 +39,7 @@ type Config struct {
 	Links  *link.Table
 	Out    *wire.Outbox
 	Member func(item.DeviceID) bool
+	Linked func() bool                // if set: whether a link over IP can bring this device what it does not hold
 	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
 	Room   func() int64               // the largest item that this device would keep for another group
 }
@@ -48,6 +52,7 @@ type Neighbour struct {
 	known   uint16             // the pages that it has sent
 	covered [pages]store.Index // the length of this device's catalog when each was last told, or 0 if it then could not be
 	edited  []store.Index      // of which it held the version before, and has not told since
+	Linked  bool               // see Config
 	Floor   float32            // the rank below which its cache takes nothing
 	room    byte               // the bits in its Room
 }
@@ -142,7 +147,11 @@ func (t *Table) SendPages(floor float32) {
 	if t.message, t.credit = t.message[:0], min(t.credit, 0)+beaconBytes/calmPart; t.fresh > 0 {
 		t.credit += beaconBytes - beaconBytes/calmPart
 	}
-	t.message.Fixed(uint64(math.Float32bits(floor)>>16), 2)
+	head := math.Float32bits(floor) >> 16
+	if t.Linked != nil && t.Linked() {
+		head |= linkedBit
+	}
+	t.message.Fixed(uint64(head), 2)
 	t.room = byte(bits.Len64(uint64(max(t.Room(), 0))))
 	t.message.Byte(t.room)
 	for sent := 0; sent < pages && len(t.message) < t.credit; sent++ {
@@ -175,7 +184,9 @@ func (t *Table) HearPages(from item.DeviceID, r *wire.Reader) {
 		}
 	}
 	t.checkDisk(n)
-	n.Floor, n.room = math.Float32frombits(uint32(r.Fixed(2))<<16), r.Byte()
+	head := uint32(r.Fixed(2))
+	n.Linked = head&linkedBit != 0
+	n.Floor, n.room = math.Float32frombits(head&^linkedBit<<16), r.Byte()
 	for r.More() {
 		t.readPage(r, n)
 	}

@@ -62,18 +62,19 @@ func (n *News) Alarmed(now time.Duration) bool {
 }
 
 // AppendState writes the catalog's state for a far end.
-func (n *News) AppendState(now time.Duration, w *wire.Writer) {
+func (n *News) AppendState(now time.Duration, w *wire.Writer, to *FarEnd) {
+	awaitsAnother := slices.ContainsFunc(n.farEnds, func(f *FarEnd) bool { return f != to && f.levelAt < n.start.at })
 	n.order.write(w, n.digestBytes(now))
 	raised, cleared := n.alarm.toTell(now, n.mendedAt)
-	w.Uint(uint64(n.ages.count<<1 | b2i(n.start.level)))
+	w.Uint(uint64(n.ages.count<<1 | b2i(n.start.level || n.Unvouched(now) && !awaitsAnother)))
 	n.alarm.write(now, w, raised)
 	n.alarm.write(now, w, cleared&^n.doubtedNow(now))
 }
 
 // FarState is what a far end's state says of it.
 type FarState struct {
-	Level bool // since its start
-	Surer bool // it has fewer guessed ages than this device
+	Settled bool // it is level since its start, or has nobody else to get level with
+	Surer   bool // it has fewer guessed ages than this device
 }
 
 // HearState takes a state from a far end that has owed this device news for so long. Its alarm
@@ -99,7 +100,7 @@ func (n *News) HearState(now, sentAt time.Duration, f *FarEnd, r *wire.Reader, o
 		}
 	}
 	n.planTelling(now)
-	return FarState{Level: head&1 != 0, Surer: head>>1 < n.ages.count}
+	return FarState{Settled: head&1 != 0, Surer: head>>1 < n.ages.count}
 }
 
 // LevelWith ends the levelling of a start that has found no neighbour, once a far end's news has come.

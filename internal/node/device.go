@@ -40,6 +40,7 @@ type Config struct {
 	BitsPerSecond int
 	Policy        string
 	Plain         bool
+	NoRadio       bool          // it has only links
 	ClockStops    bool          // see core.Config
 	HeedsMemory   bool          // it takes no backups if its folder is only in memory
 	Skew          time.Duration // of the wall clock, until the radio says otherwise
@@ -55,6 +56,7 @@ type Device struct {
 	hasty    disk.Hasty // the same for the core, which reads under the lock
 	writer   sync.WaitGroup
 	inMemory bool
+	noRadio  bool
 
 	mu        sync.Mutex
 	core      *core.Node
@@ -65,6 +67,7 @@ type Device struct {
 	lastHeard time.Duration
 	lastNoted time.Duration
 	lateDrops uint64
+	links     links
 	output    radio.Output
 	lastID    uint64
 	reads     map[uint64]chan core.ReadResult
@@ -93,14 +96,14 @@ func open(config Config, boot string, view func(disk.FS) disk.FS) (*Device, erro
 		return nil, err
 	}
 	d := &Device{
-		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew,
+		identity: config.Identity, dir: dir, folder: view(dir), skew: config.Skew, noRadio: config.NoRadio,
 		reads: map[uint64]chan core.ReadResult{}, writes: map[uint64]chan core.WriteResult{}, settling: make(chan struct{}, 1),
 	}
 	d.hasty.FS, d.inMemory = d.folder, config.HeedsMemory && disk.InMemory(config.DataDir)
 	start := core.Config{
 		Identity: config.Identity, Disk: &d.hasty, BudgetBytes: config.BudgetBytes,
 		BitsPerSecond: config.BitsPerSecond, Policy: config.Policy, Plain: config.Plain, ClockStops: config.ClockStops, Boot: boot,
-		Stamp: dir.Stamp, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
+		Stamp: dir.Stamp, NoRadio: config.NoRadio, InMemory: d.inMemory, WithholdPosition: config.WithholdPosition,
 	}
 	rand.Read(start.Seed[:])
 	if d.core, err = core.Start(start, d.clock()); err != nil {
@@ -210,6 +213,9 @@ func (d *Device) take(in *radio.Input) {
 		if in.HasFix {
 			d.core.Fix(clock, in.Fix)
 		}
+		if d.noRadio { // the lab gives every device one
+			in.Frames = nil
+		}
 		for _, frame := range in.Frames {
 			d.core.Hear(clock, frame)
 			d.lastHeard = clock.Running
@@ -233,6 +239,7 @@ func (d *Device) step(clock core.Clock) {
 	if !d.output.Empty() {
 		_ = d.radio.Send(&d.output) // a broken radio also fails Receive, which ends Run
 	}
+	d.links.send(out.Packets)
 	for _, result := range out.Reads {
 		answer(d.reads, result.ID, result)
 	}

@@ -18,6 +18,8 @@ const InMemoryRisk = "The data folder is only in memory, so this device takes no
 // Status is the core's status, with what only the driver knows.
 type Status struct {
 	core.Status
+	Links    []LinkStatus
+	NoRadio  bool
 	WrongKey bool // frames arrive, but none is from this incident
 }
 
@@ -25,13 +27,15 @@ type Status struct {
 func (d *Device) Status() Status {
 	return look(d, func(clock core.Clock) Status {
 		status := Status{Status: d.core.Status(clock)}
-		counters := map[string]uint64{"frames_late": d.lateDrops}
+		counters := map[string]uint64{"frames_late": d.lateDrops, "link_strangers": d.links.strangers}
 		maps.Copy(counters, status.Counters)
 		status.Counters = counters
 		status.WrongKey = len(status.Neighbours) == 0 && counters["frames_foreign"] > 0 && clock.Running-d.lastHeard < heardLately
 		if d.radio != nil {
 			status.Risks = slices.Concat(d.radio.Problems(), status.Risks)
 		}
+		status.Links, status.NoRadio = d.links.describe(status.Uplinks), d.noRadio
+		status.Risks = append(status.Risks, linkRisks(status.Links)...)
 		if d.inMemory {
 			status.Risks = append(status.Risks, InMemoryRisk)
 		}

@@ -26,7 +26,7 @@ const (
 )
 
 const (
-	// askLife is how long a want stands, unless it is only a waiting read's.
+	// askLife is how long a want stands.
 	askLife = 30 * time.Second
 	// One that comes to nothing is repeated patientTries times. Then it rests, twice as long each time, and others get its place.
 	patientTries, longestRest = 3, 10 * time.Minute
@@ -36,6 +36,8 @@ const (
 	maxAsks, maxRemembered = 128, 8192
 	// leastReads is the worth below which a want goes no further.
 	leastReads = 0.01
+	// missedReads is what an item is still worth once its read has missed, since that is likely to be tried again.
+	missedReads = 1
 	// Wants are looked over every lookEvery, and within lookWithin of a change.
 	lookEvery, lookWithin = time.Second, 50 * time.Millisecond
 )
@@ -187,7 +189,10 @@ func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
 // place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it.
 func (u *Uplinks) place(w Want) (placed bool) {
 	c := claim{u.refOf(w.Index), w.Class, w.Reads, w.Deadline, w.Deadline}
-	if w.Reads >= leastReads {
+	if w.Class == Awaited {
+		c.reads = max(c.reads, missedReads)
+	}
+	if c.reads >= leastReads {
 		c.until = max(c.until, u.now+askLife)
 	}
 	// Backups may take three quarters of the budget, and a body must fit beside them while it arrives.
@@ -199,7 +204,7 @@ func (u *Uplinks) place(w Want) (placed bool) {
 	for l := range u.working {
 		// A far end that wants it as much is seeking it already, and this may be only the echo of its want.
 		theirs := l.requests.of[c.Key]
-		if (only == nil || l == only) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < c.reads) {
+		if (only == nil || l == only) && (theirs == nil || !theirs.covers(u.now, &c) || theirs.reads < w.Reads) {
 			placed = u.askOn(l, c) && placed
 		}
 	}
@@ -224,7 +229,7 @@ func (u *Uplinks) source(w Want, c *claim) *link {
 // inVain reports whether a version has been asked for as long as it was wanted, and has not come.
 func (as *asks) inVain(now time.Duration, ref transfer.Ref) bool {
 	a := as.of[ref.Key]
-	return a != nil && a.Ref == ref && (a.tries > 0 || a.until > wire.LongAgo && !a.stands(now))
+	return a != nil && a.Ref == ref && (a.tries > 0 || a.until > wire.LongAgo && (!a.stands(now) || a.rank(now) < a.class))
 }
 
 func (u *Uplinks) askOn(l *link, c claim) (placed bool) {

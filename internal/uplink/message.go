@@ -82,9 +82,6 @@ func (u *Uplinks) send(l *link) time.Duration {
 
 // fill takes the messages in their order of rank. Only the short ones go while the path is full.
 func (u *Uplinks) fill(l *link, d *draft) {
-	if u.now >= l.standing.dueAt(l) {
-		u.tellStanding(l, d)
-	}
 	l.errands = slices.DeleteFunc(l.errands, func(e errand) bool {
 		if u.now <= e.staleAt && d.room() <= 0 {
 			return false
@@ -93,6 +90,9 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		}
 		return true
 	})
+	if u.now >= l.standing.dueAt(l) {
+		u.tellStanding(l, d)
+	}
 	if l.far == nil || len(l.errands) > 0 || l.full() {
 		return
 	}
@@ -142,6 +142,8 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	case u.find(from) != l:
 	case !r.OK():
 		u.refuse(l, "the far end has sent something that makes no sense")
+	case len(l.errands) > 4*maxErrands:
+		u.refuse(l, "the far end asks for more than the link can answer")
 	case u.begin(l):
 		u.Presence.HeardAfar(sentAt, l.Peer.Device, l.greeting.session, l.greeting.disk)
 	}

@@ -222,10 +222,10 @@ func (s *standing) dueAt(l *link) time.Duration {
 	return s.toldAt + standingEvery
 }
 
-// Tick has an alarm told without delay. It is called about once a second.
+// Tick has an alarm told without delay, and so the news that a starting device waits for. It is called about once a second.
 func (u *Uplinks) Tick(now time.Duration) {
 	for l := range u.working {
-		l.standing.alarmed = u.News.Alarmed(now)
+		l.standing.alarmed = u.News.Alarmed(now) || now < l.openedAt+levelWithin
 	}
 }
 
@@ -235,7 +235,7 @@ func (u *Uplinks) tellStanding(l *link, d *draft) {
 	var w wire.Writer
 	w.Age(owed, time.Millisecond)
 	w.Uint(uint64(l.backlog.size()))
-	u.News.AppendState(u.now, &w)
+	u.News.AppendState(u.now, &w, l.far)
 	d.add(kindStanding, w)
 }
 
@@ -246,7 +246,7 @@ func (u *Uplinks) hearStanding(l *link, sentAt time.Duration, r *wire.Reader) {
 	if !r.OK() {
 		return
 	}
-	if theirs.Level || u.now > l.openedAt+levelWithin {
+	if theirs.Settled || u.now > l.openedAt+levelWithin {
 		u.News.LevelWith(u.now, l.far)
 	}
 	if theirs.Surer && u.now >= s.surveyAt {

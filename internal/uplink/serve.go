@@ -114,6 +114,14 @@ func (u *Uplinks) Worth(i store.Index) (reads float32) {
 	return reads
 }
 
+// Awaits reports whether a read beyond a link waits for an item.
+func (u *Uplinks) Awaits(i store.Index) bool {
+	return slices.ContainsFunc(u.open, func(l *link) bool {
+		q := l.requests.of[u.Store.Entry(i).Key]
+		return q != nil && u.now < q.deadline
+	})
+}
+
 // Pulled reports whether a far end that is to keep an item has asked for it.
 func (u *Uplinks) Pulled(key item.Key) bool {
 	return slices.ContainsFunc(u.open, func(l *link) bool {

@@ -6,6 +6,7 @@ const (
 	HearingOneWay     = "one-way"   // others are heard, but none of them hears this device
 	HearingWrongKey   = "wrong-key" // frames arrive, but none opens with this incident's key
 	HearingNothing    = "nothing"
+	HearingNoRadio    = "no-radio" // it has only links
 )
 
 // Neighbour is what the device has measured of one link.
@@ -84,6 +85,8 @@ type Status struct {
 	Hearing       string             `json:"hearing"`
 	Group         []string           `json:"group"`
 	Neighbours    []Neighbour        `json:"neighbours"`
+	Links         []Link             `json:"links"`
+	Base          *Base              `json:"base"` // nil unless it is one
 	Devices       []Device           `json:"devices"`
 	Level         bool               `json:"level"` // the catalog has been levelled since the start
 	Behind        bool               `json:"behind"`

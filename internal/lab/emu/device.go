@@ -3,6 +3,7 @@ package emu
 import (
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/cairn/internal/lab/record"
@@ -17,6 +18,9 @@ type device struct {
 	number int
 	name   string
 	port   loopback.Port
+
+	linkPort *loopback.Port // nil unless others dial it
+	unlinked atomic.Bool
 
 	faulting sync.Mutex // held while a fault is played
 

@@ -76,6 +76,9 @@ func (c *Config) Check() error {
 	case c.Parts == 1:
 		return nil
 	}
+	if err := c.checkLinks(); err != nil {
+		return err
+	}
 	_, loopback, err := listenAddress(c.Hub)
 	if err == nil && !loopback && len(c.Secret) < minSecretBytes {
 		return fmt.Errorf("a hub beyond loopback needs --secret-file, with the same secret of %d bytes or more on every machine", minSecretBytes)

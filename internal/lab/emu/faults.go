@@ -35,6 +35,8 @@ func (p *part) newScripts(played []int) []*script {
 			s.faults = append(s.faults, f)
 		} else if !s.remember(f) && f.Kind == scenario.Skew {
 			s.device.setSkew(f.Skew)
+		} else if f.Kind == scenario.Unlink || f.Kind == scenario.Relink {
+			s.device.unlinked.Store(f.Kind == scenario.Unlink)
 		}
 	}
 	return scripts
@@ -105,6 +107,9 @@ func (d *device) suffer(ctx context.Context, f scenario.Fault) (err error) {
 	case scenario.Resume:
 		d.signal(syscall.SIGCONT)
 	case scenario.Mute, scenario.Unmute, scenario.Deafen, scenario.Undeafen:
+		d.record(string(f.Kind), 0, 0)
+	case scenario.Unlink, scenario.Relink:
+		d.unlinked.Store(f.Kind == scenario.Unlink)
 		d.record(string(f.Kind), 0, 0)
 	case scenario.Skew:
 		d.record(record.Skew, f.Skew.Seconds(), 0)

@@ -65,7 +65,8 @@ func (l *launcher) command(d *device) *exec.Cmd {
 	command := exec.Command(c.Program, "node", "--identity", d.identityFile(), "--data", d.data(),
 		"--listen", d.port.Address(), "--lab-radio", l.listener.Addr().String(),
 		"--battery=", "--policy", c.Policy, "--plain="+strconv.FormatBool(c.Plain),
-		"--copy-budget", fmt.Sprint(c.Scenario.CopyBudgetBytes), "--bit-rate", fmt.Sprint(c.Scenario.Radio.BitsPerS))
+		"--copy-budget", fmt.Sprint(c.Scenario.Device(d.number).CopyBudgetBytes), "--bit-rate", fmt.Sprint(c.Scenario.Radio.BitsPerS))
+	command.Args = append(command.Args, d.linkFlags()...)
 	// With a worker for every core, a thousand runtimes would run the machine out of threads.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1")
 	// The kernel kills the node, even a paused one, if the lab dies. Ctrl-C reaches the lab alone.

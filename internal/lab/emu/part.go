@@ -31,6 +31,7 @@ type part struct {
 	clock    clock
 	outbox   outbox
 	launcher *launcher
+	paths    []*path
 	client   *client
 	load     *load
 	stop     context.CancelCauseFunc
@@ -126,6 +127,11 @@ func (p *part) play(ctx context.Context, l *link, w welcome) error {
 func (p *part) takePart(ctx context.Context, w welcome) (err error) {
 	release, err := p.prepareDisks(ctx, w)
 	defer release()
+	if err != nil {
+		return err
+	}
+	closePaths, err := p.openPaths(ctx)
+	defer closePaths()
 	if err != nil {
 		return err
 	}

@@ -109,7 +109,9 @@ func TestLinkAnswersAReadFromTheOtherSite(t *testing.T) {
 	for name, spacingM := range map[string]float64{"in one place": simtest.Together, "three hops from each end": simtest.Hop} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := onDemand(t, twoSites(spacingM, 20_000))
+			sc := twoSites(spacingM, 20_000)
+			sc.Radio.Loss, sc.Radio.Fade = 0, 0 // six hops and the link leave one read little time for repeats
+			s := onDemand(t, sc)
 			s.RunFor(10 * time.Second)
 			s.Get(eastReader, 0)
 
@@ -292,10 +294,12 @@ func TestLinksInARingFallQuiet(t *testing.T) {
 	edit := s.Save(owner, 0)
 	s.awaitNews(5*time.Second, 10, edit)
 	s.expectToRead(edit, 10, eastReader)
-	if read := s.Await(s.ReadPatiently(eastReader, lost)); read.Served() {
-		t.Error("an item came from a site that has no link")
+	if _, err := s.Node(eastReader).Keep(s.Clock(eastReader), core.Selection{Prefix: s.Items[lost].Name}); err != nil {
+		t.Fatal(err)
 	}
-	s.RunFor(3 * time.Minute)
+	s.Within(30*time.Second, "a want that nobody can meet has crossed", func() bool { return s.linkTo(8, eastMate).WantedThere > 0 })
+	s.Play(eastReader, scenario.Kill)
+	s.RunFor(10 * time.Minute)
 
 	before := s.Counters()
 	s.RunFor(time.Minute)
@@ -446,4 +450,34 @@ func TestCheckerHoldsLinkedSitesToOneIsland(t *testing.T) {
 	if err != nil || !slices.ContainsFunc(r.Details, func(f check.Finding) bool { return f.Rule == "still-serving" && f.Device == eastReader }) {
 		t.Errorf("the checker has missed the outdated copy: %v, %v", r.Details, err)
 	}
+}
+
+func TestLinkWorksOverTheSlowestPath(t *testing.T) {
+	t.Parallel()
+	sc := simtest.Row(4, simtest.Together, 1000, 1000)
+	base := addBase(sc, westVan)
+	sc.Links[0].BitsPerS, sc.Links[0].RoundTrip = core.MinLinkBitsPerSecond, 2*time.Second
+	sc.Items[1].Owner, sc.Items[1].Exists = base, false
+	s := onDemand(t, sc)
+	edit := s.Save(owner, 0)
+	s.awaitNews(15*time.Second, base, edit)
+	s.Expect(s.ReadPatiently(base, 0), record.OK)
+	order := s.Edit(base, 1)
+	order.WriteRequest.Wait = 20 * time.Second
+	s.awaitNews(15*time.Second, owner, s.Expect(order, record.Saved))
+	if refused := s.Counters()["links_refused"]; refused > 0 {
+		t.Errorf("%d connections were refused", refused)
+	}
+	s.EndTogether()
+}
+
+func TestLinkBringsWhatAnotherMemberKeeps(t *testing.T) {
+	t.Parallel()
+	s := onDemand(t, twoSites(simtest.Together, notes(10, 5000)...))
+	s.RunFor(time.Minute) // so that the crew knows itself to be alone, and to hold nothing
+	if _, err := s.Node(eastReader).Keep(s.Clock(eastReader), core.Selection{Prefix: "hazards/"}); err != nil {
+		t.Fatal(err)
+	}
+	s.Within(30*time.Second, "all is kept", func() bool { return s.Status(eastReader).Copies == len(s.Items) })
+	s.End()
 }

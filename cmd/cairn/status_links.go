@@ -1,0 +1,33 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.com/cairn/client"
+)
+
+func isLinked(status client.Status) bool {
+	return slices.ContainsFunc(status.Links, func(l client.Link) bool { return l.Up })
+}
+
+func printLinks(out io.Writer, links []client.Link) {
+	if len(links) > 0 {
+		fmt.Fprintln(out, "\nLINK TO\tADDRESS\tSTATE\tROUND TRIP\tNEWS IN, OUT\tBODIES IN, OUT\tRECEIVED, SENT")
+	}
+	for _, l := range links {
+		fmt.Fprintf(out, "%s\t%s\t", cmp.Or(l.Device, "-"), cmp.Or(l.Address, "-"))
+		if !l.Up {
+			fmt.Fprintf(out, "DOWN\t-\t-, %d\t-\t-\n", l.NewsToSend)
+			continue
+		}
+		state := "up for " + formatAge(l.ForMs)
+		if l.BehindMs > 0 {
+			state = "BEHIND by " + formatAge(l.BehindMs)
+		}
+		fmt.Fprintf(out, "%s\t%d ms\t%d, %d\t%d, %d\t%s, %s\n", state, l.RoundTripMs, l.NewsToCome, l.NewsToSend, l.WantedHere, l.WantedThere,
+			formatBytes(l.ReceivedBytes), formatBytes(l.SentBytes))
+	}
+}

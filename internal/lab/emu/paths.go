@@ -1,0 +1,159 @@
+package emu
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"example.com/cairn/internal/lab/district"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/loopback"
+)
+
+const (
+	// A path looks this often whether its outage has ended.
+	outagePoll = 50 * time.Millisecond
+	// It queues so many reads, as a modem does. The rest waits in the sockets.
+	pathQueue, pathRead = 1024, 16 << 10
+)
+
+// path is one of the scenario's links over IP: a relay on loopback that gives the nodes' own TLS its rate, delay and outages.
+type path struct {
+	scenario.Link
+	a, b     *device
+	listener net.Listener
+}
+
+// checkLinks refuses a link between two machines.
+func (c *Config) checkLinks() error {
+	for part := range c.Parts {
+		first, end := c.share(part)
+		for _, l := range c.Scenario.Links {
+			if (first <= l.A && l.A < end) != (first <= l.B && l.B < end) {
+				return fmt.Errorf("the link from device %d to %d joins two parts: number its ends so that one machine has both, or use `cairn lab sim`", l.A, l.B)
+			}
+		}
+	}
+	return nil
+}
+
+// openPaths starts the relays. The function, which is never nil, ends them.
+func (p *part) openPaths(ctx context.Context) (closeAll func(), err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	closeAll = func() {
+		cancel()
+		for _, d := range p.devices {
+			if d.linkPort != nil {
+				d.linkPort.Release()
+			}
+		}
+	}
+	for _, l := range p.district.Links {
+		relay := &path{Link: l, a: p.device(l.A), b: p.device(l.B)}
+		if relay.a == nil {
+			continue
+		}
+		if relay.b.linkPort == nil {
+			port, err := loopback.Reserve(0)
+			if err != nil {
+				return closeAll, err
+			}
+			relay.b.linkPort = &port
+		}
+		if relay.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			return closeAll, err
+		}
+		context.AfterFunc(ctx, func() { relay.listener.Close() })
+		p.paths = append(p.paths, relay)
+		go relay.accept(ctx)
+	}
+	return closeAll, nil
+}
+
+// linkFlags returns a node's options for its links.
+func (d *device) linkFlags() (flags []string) {
+	if d.linkPort != nil {
+		flags = append(flags, "--link-listen", d.linkPort.Address())
+	}
+	for _, relay := range d.part.paths {
+		if relay.a == d {
+			flags = append(flags, "--link", relay.listener.Addr().String())
+		}
+	}
+	if d.part.Scenario.Device(d.number).NoRadio {
+		flags = append(flags, "--no-radio")
+	}
+	return flags
+}
+
+func (p *path) accept(ctx context.Context) {
+	for {
+		caller, err := p.listener.Accept()
+		if err != nil {
+			return
+		}
+		go p.relay(ctx, caller)
+	}
+}
+
+func (p *path) relay(ctx context.Context, caller net.Conn) {
+	defer caller.Close()
+	if !p.awaitWorking(ctx) {
+		return
+	}
+	called, err := net.Dial("tcp", p.b.linkPort.Address())
+	if err != nil {
+		return // that device is stopped, and the caller tries again
+	}
+	// Once either way has ended, so does the other.
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { caller.Close(); called.Close() })
+	var ways sync.WaitGroup
+	ways.Go(func() { p.carry(ctx, called, caller); cancel() })
+	ways.Go(func() { p.carry(ctx, caller, called); cancel() })
+	ways.Wait()
+}
+
+func (p *path) awaitWorking(ctx context.Context) bool {
+	for p.a.unlinked.Load() || p.b.unlinked.Load() {
+		if !sleep(ctx, outagePoll) {
+			return false
+		}
+	}
+	return true
+}
+
+// carry copies one way, until that ends.
+func (p *path) carry(ctx context.Context, to, from net.Conn) {
+	type parcel struct {
+		due   time.Time
+		bytes []byte
+	}
+	parcels := make(chan parcel, pathQueue)
+	go func() {
+		defer close(parcels)
+		for freeAt, buffer := time.Now(), make([]byte, pathRead); ; {
+			n, err := from.Read(buffer)
+			if err != nil {
+				return
+			}
+			freeAt = time.Now().Add(max(time.Until(freeAt), 0) + time.Duration(district.OnPath(n))*8*time.Second/time.Duration(p.BitsPerS))
+			select {
+			case parcels <- parcel{freeAt.Add(p.RoundTrip / 2), append([]byte(nil), buffer[:n]...)}:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	for next := range parcels {
+		if !sleep(ctx, time.Until(next.due)) || !p.awaitWorking(ctx) {
+			return
+		}
+		if _, err := to.Write(next.bytes); err != nil {
+			return
+		}
+	}
+	p.awaitWorking(ctx) // nor does the word that an end has closed cross an outage
+}

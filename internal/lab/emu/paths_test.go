@@ -1,0 +1,28 @@
+package emu
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) {
+	long(t)
+	s := inLine(20, 0, 10, 5000, 5010, 9000)
+	s.Items = s.Items[:4]
+	s.Links = []scenario.Link{{A: 1, B: 4, BitsPerS: 1e6, RoundTrip: 100 * time.Millisecond}, {A: 2, B: 4, BitsPerS: 1e6, RoundTrip: 100 * time.Millisecond}}
+	s.Specials = []scenario.Special{{Device: 4, CopyBudgetBytes: 1e8, NoRadio: true}}
+	s.Faults = []scenario.Fault{fault(0, scenario.Unlink, 2), fault(5, scenario.Relink, 2)}
+	var reads []scenario.Op
+	for second := range s.Seconds {
+		reads = append(reads, scenario.Op{At: time.Duration(second) * time.Second, Client: 3, Device: 3})
+	}
+	s.Source = scenario.OpList(reads...)
+	out := t.TempDir()
+	run, _ := startLab(t, "run", written(t, s), "--out", out).finished(t, out)
+	if faultsOf(run, 2) != "unlink relink" || countOps(run, func(op *record.Op) bool { return op.Device == 3 && op.Outcome == record.OK && op.Kind == record.Read }) == 0 {
+		t.Errorf("no read has crossed the links, whose faults were %q", faultsOf(run, 2))
+	}
+}
