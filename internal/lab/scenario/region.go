@@ -53,10 +53,10 @@ func regionSizes(rng *rand.Rand) (string, int) {
 	return mixedSizes(rng)
 }
 
-// crewsBySite gives each site a crew, and the rest by its share.
+// crewsBySite gives each site two crews, which is the least for a district, and the rest by its share.
 func crewsBySite(crews int) []int {
-	counts := slices.Repeat([]int{1}, min(crews, len(siteShares)))
-	for range crews - len(counts) {
+	counts := slices.Repeat([]int{2}, min(crews/2, len(siteShares)))
+	for range crews - 2*len(counts) {
 		shortest := 0
 		for n := range counts {
 			if float64(counts[n])/siteShares[n] < float64(counts[shortest])/siteShares[shortest] {
@@ -172,7 +172,7 @@ func (s *Scenario) regionOps(sites []*site, resting []bool) OpSource {
 			}
 			if op.Kind == Write {
 				written[op.Item] = true
-			} else if other := (number + 1 + rng.IntN(len(sites)-1)) % len(sites); rng.Float64() < farShare && lastRead[other] >= 0 {
+			} else if other := (number + 1 + rng.IntN(max(len(sites)-1, 1))) % len(sites); rng.Float64() < farShare && lastRead[other] >= 0 {
 				op.Item = lastRead[other]
 			} else {
 				lastRead[number] = op.Item
