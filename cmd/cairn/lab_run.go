@@ -156,7 +156,7 @@ func (r *liveRun) play(cmd *cobra.Command) (result *report.Report, err error) {
 		if r.Watcher = live; r.showcase {
 			s := &showcaser{Server: live, run: r, cmd: cmd}
 			r.Watcher = s
-			defer s.writing.Wait()
+			defer s.stop()
 		}
 		r.announce(cmd, "Live map: "+live.URL)
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"sync"
 
@@ -23,6 +24,7 @@ type showcaser struct {
 	run     *liveRun
 	cmd     *cobra.Command
 	writing sync.WaitGroup
+	cancel  context.CancelFunc // nil until it has started
 }
 
 func (s *showcaser) Started(d *district.District, cluster emu.Cluster, flip emu.Switch) {
@@ -37,10 +39,20 @@ func (s *showcaser) Started(d *district.District, cluster emu.Cluster, flip emu.
 		c, _ := client.New(client.Config{URL: device.URL}) // the lab's URLs are well formed
 		devices = append(devices, c)
 	}
+	var ctx context.Context
+	ctx, s.cancel = context.WithCancel(s.cmd.Context())
 	s.writing.Go(func() {
 		s.run.announce(s.cmd, "A rescuer's map: "+url)
-		if err := showcase.Write(s.cmd.Context(), middle, devices); err != nil && s.cmd.Context().Err() == nil {
+		if err := showcase.Write(ctx, middle, devices); err != nil && ctx.Err() == nil {
 			fmt.Fprintln(s.cmd.ErrOrStderr(), "the rescuer's map is not complete:", err)
 		}
 	})
+}
+
+// stop keeps a short run from waiting for writes to devices that have gone.
+func (s *showcaser) stop() {
+	if s.cancel != nil {
+		s.cancel()
+		s.writing.Wait()
+	}
 }

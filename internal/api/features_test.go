@@ -177,3 +177,27 @@ func TestFeaturesSayWhatTheyLackAndKeepFloors(t *testing.T) {
 	bo.MoveTo(0)
 	bo.await("/v1/features?owner=ada&name=west", `"cairn_missing":0`, `"cairn_grade":"destroyed"`)
 }
+
+func TestTheBoardDoesNotGoBackOnAnotherDevice(t *testing.T) {
+	longtest.Slow(t)
+	ada, bo, _, _ := twoIslands(t)
+	const name = "records/victim/7"
+	version := ada.put(name, `{"people": 2}`, client.WriteOptions{})
+	floors := new(client.MemoryFloors)
+	traveller, _ := client.New(client.Config{URL: bo.URL, Floors: floors})
+	look := func() string {
+		board, err := traveller.Board(t.Context(), client.Selection{}, client.NoWait)
+		text, _ := json.Marshal(board)
+		return fmt.Sprint(string(text), err)
+	}
+	await(t, look, `"people":2`)
+	status, _ := bo.Status(t.Context())
+	id := client.ItemID{Incident: status.IncidentID, Owner: "ada", Name: name}
+	if floor, _ := floors.Raise(id, 0); floor != version {
+		t.Errorf("the floor is %d, not %d", floor, version)
+	}
+	floors.Raise(id, version+1) // as if read elsewhere
+	if got := look(); strings.Contains(got, `"people":2`) || !strings.Contains(got, "only-older") {
+		t.Error(got)
+	}
+}

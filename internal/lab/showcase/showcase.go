@@ -25,12 +25,12 @@ var records = []struct {
 	{"victim/1", -0.8, -1.2, client.RecordFields{Sector: "A", People: new(2), Triage: "immediate", Status: "found", Note: "In the cellar, talking"}, ""},
 	{"victim/2", 0.2, -1.8, client.RecordFields{Sector: "B", People: new(1), Triage: "delayed", Status: "found", Note: "Leg under a beam"}, "extricated"},
 	{"victim/3", -1.8, -0.2, client.RecordFields{Sector: "A", People: new(3), Note: "A neighbour heard knocking"}, ""},
-	{"victim/4", 1.2, -0.8, client.RecordFields{Sector: "B", People: new(1), Triage: "minor", Status: "found"}, "evacuated"},
-	{"victim/5", -0.2, 0.8, client.RecordFields{Sector: "A", People: new(4), Triage: "minor", Status: "found", Note: "On the roof"}, "evacuated"},
+	{"victim/4", 1.4, -1.1, client.RecordFields{Sector: "B", People: new(1), Triage: "minor", Status: "found"}, "evacuated"},
+	{"victim/5", -1.2, 1.2, client.RecordFields{Sector: "A", People: new(4), Triage: "minor", Status: "found", Note: "On the roof"}, "evacuated"},
 	{"hazard/gas", -1.95, -2, client.RecordFields{Sector: "A", Note: "Gas main broken. No engines within the cordon"}, ""},
-	{"hazard/wall", 0.95, 0.3, client.RecordFields{Sector: "B", Note: "Gable leans over the street"}, "contained"},
+	{"hazard/wall", 1.2, 0.95, client.RecordFields{Sector: "B", Note: "Gable leans over the street"}, "contained"},
 	{"worksite/A-01", -0.8, -2.6, client.RecordFields{Sector: "A", People: new(6), Triage: "A", Note: "Warehouse, three floors pancaked"}, "working"},
-	{"worksite/B-01", 1.8, -1.8, client.RecordFields{Sector: "B", Triage: "C", Note: "School gym"}, ""},
+	{"worksite/B-01", 1.2, -2.8, client.RecordFields{Sector: "B", Triage: "C", Note: "School gym"}, ""},
 }
 
 // Write has the devices take turns to write it around a place. What cannot be saved at once waits in their outboxes.

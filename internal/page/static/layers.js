@@ -141,8 +141,12 @@ export class Layers {
   /** @param {Projection} project */
   #atMiddle(project) {
     const size = (/** @type {Shape} */ { box }) => box[2] - box[0] + box[3] - box[1];
-    return this.#layers.flatMap((layer) => (layer.got?.drawing ? atMiddle(layer.got.drawing, project) : []).map((shape) => ({ layer, shape })))
-      .sort((a, b) => size(a.shape) - size(b.shape));
+    // A house may be smaller than a finger, so a near miss counts where nothing is hit.
+    for (const besidePx of [0, 3, 6, 12]) {
+      const hits = this.#layers.flatMap((layer) => (layer.got?.drawing ? atMiddle(layer.got.drawing, project, besidePx) : []).map((shape) => ({ layer, shape })));
+      if (hits.length > 0) return hits.sort((a, b) => size(a.shape) - size(b.shape)).slice(0, besidePx > 0 ? 1 : undefined);
+    }
+    return [];
   }
 
   /** Gives the records of the features under the cross, the smallest first. @param {Projection} project */

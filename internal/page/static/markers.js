@@ -68,16 +68,19 @@ export function itemMarkers(items, records, project, picked, pick) {
     return !record ? [item] : item.urgent ? [{ ...item, place: item.place ?? record.place }] : [];
   });
   // The first of a cluster gives it its place and sign, so the order must not change as the map moves.
-  const weight = (/** @type {Entry} */ item) => ((record) => (record?.open === false ? 0 : 2 * Number(item.urgent) + Number(Boolean(record))))(records.get(keyOf(item)));
+  const weight = (/** @type {Entry} */ item) => ((record) => (record?.open === false ? -1 : 3 * Number(item.urgent) + (record?.kind === "victim" ? 2 : record ? 1 : 0)))(records.get(keyOf(item)));
   marked.sort((a, b) => weight(b) - weight(a) || keyOf(a).localeCompare(keyOf(b)));
   return clusters(marked, project).map(({ at, things }) => {
-    const sign = signOf(things[0], records.get(keyOf(things[0])));
+    const record = records.get(keyOf(things[0]));
+    const sign = signOf(things[0], record);
+    // Under a victim's sign, ×9 would pass for nine victims.
+    const words = things.length === 1 ? nameText(sign.words) : record ? `${sign.words} +${things.length - 1}` : `×${things.length}`;
     const marker = button("", () => pick(things), "marker");
     marker.classList.toggle("out-of-reach", things.some((item) => "reach" in item && item.reach === "out-of-reach"));
     marker.classList.toggle("queued", things.some((item) => "state" in item));
     marker.ariaPressed = String(things.some((item) => picked.has(keyOf(item))));
     marker.ariaLabel = things.length > 1 ? count(things.length, "item") : sign.label;
-    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, things.length > 1 ? `×${things.length}` : nameText(sign.words)));
+    marker.append(el("i", { className: `sign ${sign.className}` }), el("small", {}, words));
     return placed(marker, at);
   });
 }

@@ -99,13 +99,14 @@ const near = ({ shapes }, { a, d, e, f }, acrossPx, upPx) =>
 
 const probe = /** @type {OffscreenCanvasRenderingContext2D} */ (new OffscreenCanvas(1, 1).getContext("2d"));
 
-/** Returns the shapes at the middle of the map. @param {Drawing} drawing @param {Projection} project */
-export function atMiddle(drawing, project) {
+/** Returns the shapes at the middle of the map. @param {Drawing} drawing @param {Projection} project @param {number} besidePx how far outside an area that may be */
+export function atMiddle(drawing, project, besidePx) {
   const matrix = matrixOf(drawing, project);
   const { x, y } = matrix.inverse().transformPoint();
-  Object.assign(probe, { lineWidth: (2 * reachPx) / matrix.d, lineCap: "round" });
+  const touches = (/** @type {Path2D} */ path, /** @type {number} */ px) =>
+    px > 0 && Object.assign(probe, { lineWidth: (2 * px) / matrix.d, lineCap: "round", lineJoin: "round" }).isPointInStroke(path, x, y);
   return near(drawing, matrix, reachPx, reachPx)
-    .filter(({ path, isArea }) => (isArea ? probe.isPointInPath(path, x, y, "evenodd") : probe.isPointInStroke(path, x, y)));
+    .filter(({ path, isArea }) => (isArea ? probe.isPointInPath(path, x, y, "evenodd") || touches(path, besidePx) : touches(path, reachPx)));
 }
 
 /**
