@@ -41,3 +41,5 @@ A property test, that whoever has seen a dispute can settle it, found a fault in
 The sector is in the body, where it can be corrected. In the name it would be known of a record that is out of reach, but a correction would make another record, without the follow-ups.
 
 The board reads what the device holds without counting that as demand, or an open board would outweigh everything else in the cache.
+
+A board of 3,000 held records took 86 to 135 ms and 1.7 MB (five requests over loopback, on the same busy machine). It is not paged.

@@ -123,6 +123,14 @@ func TestDemoServesItsMapAndReportsWhenStopped(t *testing.T) {
 	l.cluster(t, out).sleepUntil(time.Second)
 	_, rest, _ := strings.Cut(l.output(), "Live map: ")
 	url, _, _ := strings.Cut(rest, "/\n")
+	_, layout := (Device{URL: url}).call(t, http.MethodGet, "/layout", "")
+	_, rest, _ = strings.Cut(layout, `"picture":"`)
+	rescuer, _, _ := strings.Cut(rest, "/#/map")
+	for began, board := time.Now(), ""; !strings.Contains(board, `"kind":"victim"`); time.Sleep(100 * time.Millisecond) {
+		if _, board = (Device{URL: rescuer}).call(t, http.MethodGet, "/v1/board?wait=0&min=0", ""); time.Since(began) > 2*time.Minute {
+			t.Fatalf("the rescuer's board has %s", board)
+		}
+	}
 	if response, body := (Device{URL: url}).call(t, http.MethodPost, "/devices/3/kill", ""); response.StatusCode != http.StatusNoContent {
 		t.Errorf("the map answers %s %s", response.Status, body)
 	}

@@ -142,7 +142,7 @@ export class Layers {
   #atMiddle(project) {
     const size = (/** @type {Shape} */ { box }) => box[2] - box[0] + box[3] - box[1];
     // A house may be smaller than a finger, so a near miss counts where nothing is hit.
-    for (const besidePx of [0, 3, 6, 12]) {
+    for (const besidePx of [0, 2, 4, 6, 9, 12]) {
       const hits = this.#layers.flatMap((layer) => (layer.got?.drawing ? atMiddle(layer.got.drawing, project, besidePx) : []).map((shape) => ({ layer, shape })));
       if (hits.length > 0) return hits.sort((a, b) => size(a.shape) - size(b.shape)).slice(0, besidePx > 0 ? 1 : undefined);
     }
