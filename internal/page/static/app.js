@@ -9,6 +9,7 @@ import { byId, el, notice, show } from "./dom.js";
 import { editView, followUpView, recordView, writeView } from "./editor.js";
 import { ago, count, nameText } from "./format.js";
 import { itemView } from "./item.js";
+import { isAlone, reachText } from "./links.js";
 import { keepFresh, remember, remembered } from "./live.js";
 import { mapView } from "./map.js";
 import { outboxView } from "./outbox.js";
@@ -53,12 +54,12 @@ function openView() {
 }
 
 function showStatus() {
-  const { device, neighbours, behind, storage, risks } = status;
-  const alone = neighbours.length === 0;
+  const { device, behind, storage, risks } = status;
+  const alone = isAlone(status);
   document.title = `${device} · Cairn`;
   show(byId("device"), el("strong", {}, nameText(device)),
     storage.queued > 0 && el("a", { href: "#/outbox" }, `Outbox ${storage.queued}`),
-    el("span", {}, alone ? "Alone" : `${count(neighbours.length, "device")} in reach`));
+    el("span", {}, reachText(status)));
   show(byId("alerts"),
     (behind || alone) && notice("warning", alone ? "No other device is in reach" : "Still catching up on news",
       "Items and changes may be missing."),

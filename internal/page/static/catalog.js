@@ -6,6 +6,7 @@ import { actions, button, el, notice, searchBox, show, toggles } from "./dom.js"
 import { leftDrafts } from "./draft.js";
 import { count, distance, link, nameText, unplacedText, unsearchedText } from "./format.js";
 import { jitterM, metres, metresTo, placeText } from "./geo.js";
+import { isAlone } from "./links.js";
 import { keepFresh, remember } from "./live.js";
 import { rows } from "./rows.js";
 import { Waiting, unplaced, withWaiting } from "./waiting.js";
@@ -116,7 +117,7 @@ const hiddenCount = ({ next }, more) => (next === undefined ? more > 0 && count(
 
 /** @param {Listing} listing @param {string} noun @param {Status} status */
 function nothing(listing, noun, status) {
-  const doubts = [unsearchedText(listing.unsearched), (listing.behind || status.neighbours.length === 0) && "This device may not have heard the latest news."];
+  const doubts = [unsearchedText(listing.unsearched), (listing.behind || isAlone(status)) && "This device may not have heard the latest news."];
   return doubts.some(Boolean)
     ? notice("warning", "Nothing listed, but that does not mean there is nothing", ...doubts)
     : notice("plain", `This device knows of no ${noun}`, "Crews out of reach may know more.");

@@ -4,6 +4,7 @@
 import { displacedVersions } from "./displaced.js";
 import { actions, el, linkButton, notice, show, table } from "./dom.js";
 import { ago, count, degrees, duration, nameText, size, way, whereabouts } from "./format.js";
+import { linkList } from "./links.js";
 import { keepFresh } from "./live.js";
 import { usngOf } from "./position.js";
 
@@ -35,6 +36,7 @@ export function deviceView(view) {
         ["Space", `${size(storage.used_bytes)} of ${size(storage.budget_bytes)}`],
       ]),
       actions(linkButton("Outbox", "#/outbox"), linkButton("What is kept", "#/ready")),
+      linkList(view.status()),
       el("h2", {}, `${count(neighbours.length, "device")} in reach`),
       el("ul", {}, ...inReach.map((neighbour) => neighbourRow(neighbour, place, devices.find(({ name }) => name === neighbour.name)))),
       beyond.length > 0 && el("h2", {}, `${count(beyond.length, "device")} further off`),

@@ -9,6 +9,7 @@ import { Draft } from "./draft.js";
 import { Form, utf8 } from "./form.js";
 import { area, count, degrees, itemLink, link, nameText, way } from "./format.js";
 import { extentText, parsePlace, placeText } from "./geo.js";
+import { isAlone } from "./links.js";
 import { keepFresh, refreshMs, remember, sleep } from "./live.js";
 import { queuedBody, standing, threadOf } from "./outbox.js";
 import { Reader } from "./reader.js";
@@ -52,7 +53,7 @@ export async function writeView(view) {
 async function newItem(view, name) {
   // A write that has to wait has its condition tested late, and the person should know now.
   // Otherwise the device decides, since it lets a correction replace a discarded write.
-  const willWait = view.status().neighbours.length === 0 || (await getOutbox()).some((write) => write.state === "waiting");
+  const willWait = isAlone(view.status()) || (await getOutbox()).some((write) => write.state === "waiting");
   return nameProblem(name) ?? (willWait && (await standing({ owner: view.status().device, name })) ? nameTaken : { name, over: 0 });
 }
 
