@@ -30,6 +30,8 @@ Changes are marked in memory, not queued as bytes. A full disk then makes nothin
 failed sync the log is cut back and the records are written afresh, since a second fsync may succeed
 without saving them.
 
+Small bodies have since moved into [bundles](bundles.md), under the same names.
+
 Put does not raise the catalog, though Open does. Every rise is news that its caller must spread.
 
 ## Measured

@@ -4,8 +4,10 @@
 
 **Showed** once, as 140,000 notes that took 700 MB on a budget of 50.
 
-**Cause.** The budget counts bytes, and each body is a file of whole blocks.
+**Cause.** The budget counts bytes, and each body was a file of whole blocks.
 
-**Fix.** **Open**, and no fix was tried. About thirty sums in custody, the cache and the plans count bytes, and so do both checkers. If one of them differed from the rest, a repair could be refused room that is there.
+**Fix.** Small bodies move into [bundles](../bundles.md). The budget still counts bytes, so no sum has changed.
 
-**Test.** `TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks` in `internal/lab/stories` is expected to fail.
+**Cost.** Notes take up to 1.5 times their bytes and 2 MB, and a pinned body just over 4 KB twice its bytes. A damaged table costs up to 64 bodies.
+
+**Test.** `TestTinyNotesStayWithinTheBudgetOnADiskOfBlocks` in `internal/lab/stories`, which failed before, and `TestEvictionsKeepTheDiskNearTheBudget` in `internal/store`.
