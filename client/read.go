@@ -17,7 +17,7 @@ const maxReadTries = 3
 
 // ReadOptions adjust Get.
 type ReadOptions struct {
-	Wait    time.Duration // for the radio; 5 s if 0
+	Wait    time.Duration // for the radio; if 0, 5 s, and for as long as a large body keeps coming
 	OlderOK bool          // accepts the device's last version although it knows of a newer one
 	Min     uint64        // a floor for this read, beside the client's own
 	Have    uint64        // a version whose body the caller has: if it is still the one, the answer is Unchanged
@@ -60,7 +60,7 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 	}
 	asked := id
 	deadline := time.Now().Add(effectiveWait(options.Wait))
-	for range maxReadTries {
+	for tries := 0; tries < maxReadTries; tries++ {
 		floor, err := c.raiseFloors(asked, id, 0)
 		if err != nil {
 			return Version{}, err
@@ -75,6 +75,10 @@ func (c *Client) Get(ctx context.Context, owner, name string, options ReadOption
 		if incident != id.Incident {
 			id.Incident, asked.Incident = incident, incident
 			c.known.Store(nil)
+			continue
+		}
+		if a.isMoving() && options.Wait == 0 {
+			tries, deadline = tries-1, time.Now().Add(schema.DefaultWait)
 			continue
 		}
 		failure := a.failure()

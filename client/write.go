@@ -32,8 +32,8 @@ type WriteOptions struct {
 	IfAbsent       bool          // writes only if the item does not exist
 	After          string        // writes only over the write that has this IdempotencyKey, such as one in the outbox
 	Queue          bool          // if it cannot be saved now, it waits in the device's outbox
-	Wait           time.Duration // for a second device, on each try; 5 s if 0
-	Settle         time.Duration // how long an unconfirmed write is repeated; DefaultSettle if 0, not at all if NoWait
+	Wait           time.Duration // for a second device, on each try; if 0, 5 s, and twice its airtime for a large body
+	Settle         time.Duration // how long an unconfirmed write is repeated once its body has stopped moving; DefaultSettle if 0, not at all if NoWait
 	IdempotencyKey string        // of an unconfirmed write, to go on settling it; a new one if empty
 	FirstTry       bool          // IdempotencyKey is the caller's own, and has never been sent
 
@@ -157,6 +157,11 @@ func (o WriteOptions) request(method, path string) request {
 func (c *Client) settle(ctx context.Context, r request, body []byte, options WriteOptions, sent sending) (answer, error) {
 	began := time.Now()
 	giveUp := began.Add(cmp.Or(options.Settle, DefaultSettle))
+	wait := effectiveWait(options.Wait)
+	if len(body) > schema.LargeAbove && options.Wait == 0 {
+		wait = schema.MaxWait
+		r.query.Del("wait") // the device knows its radio's rate
+	}
 	var connected atomic.Bool
 	for inDoubt := sent.repeats; ; inDoubt = true {
 		date := func(header http.Header) {
@@ -169,7 +174,7 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 			limitLag(conn)
 			date(header)
 		}
-		a, err := c.exchange(ctx, r, effectiveWait(options.Wait))
+		a, err := c.exchange(ctx, r, wait)
 		if err == nil {
 			if err = a.failure(); err == nil {
 				return a, nil
@@ -187,6 +192,9 @@ func (c *Client) settle(ctx context.Context, r request, body []byte, options Wri
 		}
 		if !errors.Is(err, ErrUnconfirmed) {
 			doubt.Detail += fmt.Sprintf(" Its last try ended in: %v", err)
+		}
+		if a.isMoving() {
+			giveUp = time.Now().Add(cmp.Or(options.Settle, DefaultSettle))
 		}
 		hopeless := answered && a.status < http.StatusInternalServerError && refusal.Kind != schema.Busy
 		if hopeless || time.Now().After(giveUp) || !pause(ctx) {

@@ -17,8 +17,9 @@ import (
 
 type getOptions struct {
 	client.ReadOptions
-	wait waitFlag
-	file string
+	wait  waitFlag
+	file  string
+	given func(flag string) bool
 }
 
 func init() {
@@ -32,7 +33,8 @@ a version below one that you have seen before, on this device or another.`,
 		Args:    cobra.ExactArgs(1),
 	}, o.run)
 	flags := command.Flags()
-	flags.Var(&o.wait, "wait", "how long to wait for the radio; 0 asks this device alone")
+	o.given = flags.Changed
+	flags.Var(&o.wait, "wait", "how long to wait for the radio; 0 asks this device alone. Unless this is given, a large body may take as long as it keeps coming")
 	flags.BoolVar(&o.OlderOK, "older", false, "accept this device's last version if the newer one is out of reach")
 	flags.Uint64Var(&o.Min, "min", 0, "accept nothing below this `version`")
 	flags.Uint64Var(&o.Have, "have", 0, "print no body if the item is still at this `version`")
@@ -44,8 +46,10 @@ func (o *getOptions) run(s *session, args []string) error {
 	if owner == "" || name == "" {
 		return badInput(fmt.Errorf("an item is OWNER/NAME, such as me/%s; \"cairn ls\" lists them", cmp.Or(owner, name, "note")))
 	}
-	o.Wait = o.wait.option()
-	stop := s.waiting("Waiting for " + args[0])
+	if o.given("wait") {
+		o.Wait = o.wait.option()
+	}
+	stop := s.transferring("Waiting for "+args[0], owner, name, false)
 	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
 	stop()
 	if err != nil && !errors.Is(err, client.ErrDeleted) {

@@ -93,7 +93,7 @@ func (o *putOptions) run(s *session, args []string) error {
 	fmt.Fprint(s.log, o.describePlace(&d))
 	o.warn(s, &d)
 	o.unplaced.report(s)
-	stop := s.waiting("Saving " + name)
+	stop := s.transferring("Saving "+name, client.Me, name, true)
 	written, err := s.Put(s.ctx, name, body, d.options)
 	stop()
 	if other := written.OtherLabels; other != "" && (other != "place" || o.place != "here") { // "here" is where the first try was made

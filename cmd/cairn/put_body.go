@@ -83,9 +83,9 @@ func readSettled(file *os.File, what string) ([]byte, error) {
 }
 
 func readBody(r io.Reader, what string) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(r, item.MaxBodyBytes+1))
-	if len(body) > item.MaxBodyBytes {
-		return nil, fmt.Errorf("%s is too large: an item holds up to %d bytes, so shrink it or cut it into tiles", what, item.MaxBodyBytes)
+	body, err := io.ReadAll(io.LimitReader(r, item.MaxLargeBytes+1))
+	if len(body) > item.MaxLargeBytes {
+		return nil, fmt.Errorf("%s is too large: an item holds up to %d bytes, so shrink it or cut it into tiles", what, item.MaxLargeBytes)
 	}
 	return body, err
 }

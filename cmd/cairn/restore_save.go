@@ -106,7 +106,7 @@ func (r *restorer) giveBack() error {
 			if signed != nil && (listed.Version < e.Version || !listed.Held) {
 				lacked = append(lacked, it)
 			}
-			if signed != nil && !yield(e, signed) {
+			if e.Body = body; signed != nil && !yield(e, signed) {
 				return io.ErrClosedPipe
 			}
 			return nil

@@ -24,7 +24,7 @@ type writeFlags struct {
 func (w *writeFlags) add(flags *pflag.FlagSet) {
 	w.wait, w.settle, w.given = waitFlag(schema.DefaultWait), waitFlag(client.DefaultSettle), flags.Changed
 	flags.BoolVar(&w.Queue, "queue", false, "if no second device is in reach, keep it in this device's outbox until one is")
-	flags.Var(&w.wait, "wait", "how long each try waits for a second device")
+	flags.Var(&w.wait, "wait", "how long each try waits for a second device; a large body gets longer unless this is given")
 	flags.Var(&w.settle, "settle", "how long to repeat an unconfirmed write")
 	flags.Uint64Var(&w.IfVersion, "if-version", 0, "write only if the item is at this `version`")
 	flags.StringVar(&w.IdempotencyKey, "key", "", "the idempotency `key` of an unconfirmed write, to settle it")
@@ -48,6 +48,9 @@ func (w *writeFlags) check(s *session, name string) error {
 func (w *writeFlags) options() client.WriteOptions {
 	options := w.WriteOptions
 	options.Wait, options.Settle = w.wait.option(), w.settle.option()
+	if !w.given("wait") {
+		options.Wait = 0 // which gives a large body longer
+	}
 	return options
 }
 

@@ -37,7 +37,7 @@ func newWriteBatch(ctx context.Context) *writeBatch {
 
 // start waits for room. It fails if the batch has.
 func (b *writeBatch) start(bytes int, write func() error) error {
-	share := int64(max(bytes, batchBodyBytes/batchWrites))
+	share := int64(min(max(bytes, batchBodyBytes/batchWrites), batchBodyBytes))
 	if err := b.room.Acquire(b.failed, share); err != nil {
 		return err
 	}

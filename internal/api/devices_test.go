@@ -18,6 +18,7 @@ import (
 	"example.com/cairn/internal/api/schema"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/disk/fake"
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/node"
 	"example.com/cairn/internal/outbox"
 	"example.com/cairn/internal/radio"
@@ -190,7 +191,7 @@ func TestABodyOfUnstatedLengthIsHeldToTheLimit(t *testing.T) {
 		transport := &http.Transport{Protocols: new(http.Protocols), DisableKeepAlives: true}
 		transport.Protocols.SetHTTP1(major == 1)
 		transport.Protocols.SetUnencryptedHTTP2(major == 2)
-		body := io.MultiReader(strings.NewReader(fmt.Sprintf("%262145s", "")))
+		body := io.MultiReader(strings.NewReader(strings.Repeat(" ", item.MaxLargeBytes+1)))
 		response := must(transport.RoundTrip(must(http.NewRequest("PUT", url+"/v1/items/me/big", body))))
 		if response.Body.Close(); response.StatusCode != 413 || response.ProtoMajor != major {
 			t.Error(response.Proto, response.Status)

@@ -23,7 +23,7 @@ func (s *Server) readDisplaced(w http.ResponseWriter, r request) error {
 		return notFound("This device has no such displaced body. Two devices keep each one, and their status lists it.")
 	}
 	describeCommit(w.Header(), &sealed.Commit)
-	writeBody(w, sealed.Type, sealed.Body())
+	sendBody(w, r, http.StatusOK, sealed.Type, s.bodyOf(sealed))
 	return nil
 }
 

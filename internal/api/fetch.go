@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,12 +32,12 @@ type gathering struct {
 	olderOK  bool
 	deadline time.Time
 	floors   map[item.Key]item.Version // nil if the client has sent none
-	fetched  map[item.Key]whole
+	fetched  map[item.Key]core.ReadResult
 }
 
 // gather lists the items that a request selects, as far as their names start with under.
 func (s *Server) gather(r request, under string) (*gathering, error) {
-	g := &gathering{Server: s, request: r, fetched: map[item.Key]whole{}}
+	g := &gathering{Server: s, request: r, fetched: map[item.Key]core.ReadResult{}}
 	wait, err := r.wait()
 	if g.deadline = time.Now().Add(wait); err != nil {
 		return nil, err
@@ -102,13 +103,13 @@ func (g *gathering) fetch(wanted func(core.Listed) bool) {
 	lacking := slices.DeleteFunc(slices.Clone(g.Items), func(l core.Listed) bool { return l.Held == l.Version || !wanted(l) })
 	// In a fixed order, those that nobody has would use up the wait of the same others every time.
 	rand.Shuffle(len(lacking), func(i, j int) { lacking[i], lacking[j] = lacking[j], lacking[i] })
-	results := make([]whole, len(lacking))
+	results := make([]core.ReadResult, len(lacking))
 	var reads errgroup.Group
 	reads.SetLimit(fetchesAtOnce)
 	for _, inGroup := range []bool{true, false} {
 		for i, l := range lacking {
 			if l.InGroup == inGroup {
-				reads.Go(func() error { results[i] = g.read(l, true); return nil })
+				reads.Go(func() error { results[i] = g.find(l, true); return nil })
 			}
 		}
 	}
@@ -119,7 +120,9 @@ func (g *gathering) fetch(wanted func(core.Listed) bool) {
 }
 
 // read gives one whole version or a reason. Only with waiting does it count as demand.
-func (g *gathering) read(l core.Listed, waiting bool) whole {
+func (g *gathering) read(l core.Listed, waiting bool) whole { return g.withBody(g.find(l, waiting)) }
+
+func (g *gathering) find(l core.Listed, waiting bool) core.ReadResult {
 	key := item.KeyOf(l.Owner, l.Name)
 	if result, done := g.fetched[key]; done {
 		return result
@@ -129,7 +132,7 @@ func (g *gathering) read(l core.Listed, waiting bool) whole {
 		defer g.waits.free()
 		read.Wait = max(time.Until(g.deadline), 0)
 	}
-	return g.readWhole(g.request.Context(), read)
+	return g.readOrExplain(g.request.Context(), read)
 }
 
 func (g *gathering) isBelowFloor(owner, name string, version uint64) bool {
@@ -145,15 +148,30 @@ type whole struct {
 }
 
 func (s *Server) readWhole(ctx context.Context, read core.ReadRequest) whole {
+	return s.withBody(s.readOrExplain(ctx, read))
+}
+
+func (s *Server) withBody(result core.ReadResult) whole {
+	if result.Sealed == nil {
+		return whole{ReadResult: result}
+	}
+	body := make([]byte, result.Sealed.Size)
+	if _, err := io.ReadFull(s.bodyOf(result.Sealed), body); err != nil {
+		return whole{ReadResult: core.ReadResult{Reason: core.ChannelBusy, Detail: "A part of it has just left this device."}}
+	}
+	return whole{result, body}
+}
+
+func (s *Server) readOrExplain(ctx context.Context, read core.ReadRequest) core.ReadResult {
 	result, err := s.device.Read(ctx, read)
 	switch {
 	case err != nil:
 		result = core.ReadResult{Reason: core.CatchingUp, Detail: "This device is stopping."}
 	case result.Sealed != nil:
-		return whole{result, result.Sealed.Body()}
+		return result
 	case result.Reason == core.OnlyOlder:
 		result.Detail = onlyOlder.Detail
 	}
 	result.Detail = cmp.Or(result.Detail, unreachableDetails[result.Reason])
-	return whole{ReadResult: result}
+	return result
 }

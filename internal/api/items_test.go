@@ -203,7 +203,7 @@ func TestBadRequestsNeverReachTheDevice(t *testing.T) {
 		}
 	}
 	r.want(413, "PUT /v1/items/me/x", strings.Repeat("x", item.MaxUrgentBytes+1), "Cairn-Urgent: true")
-	r.want(413, "PUT /v1/items/me/x", strings.Repeat("x", item.MaxBodyBytes+1))
+	r.want(413, "PUT /v1/items/me/x", strings.Repeat("x", item.MaxLargeBytes+1))
 	if len(d.reads)+len(d.writes)+len(d.queries) > 0 {
 		t.Errorf("the device was asked %v %v %v", d.reads, d.writes, d.queries)
 	}

@@ -31,6 +31,8 @@ paths:
           schema: {type: string, enum: [ok]}
         - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
         - {name: If-Match, in: header, description: Any other version gets 412. It sets no floor., schema: {type: string}}
+        - {name: Range, in: header, description: "One range of bytes. Only its chunks are fetched. Several get the whole body.", schema: {type: string}}
+        - {name: If-Range, in: header, description: "An ETag. Any other version comes whole.", schema: {type: string}}
       responses:
         "200":
           description: The version's body, with the type that it was saved with.
@@ -56,6 +58,7 @@ paths:
             Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
           content: &bytes
             "*/*": {}
+        "206": {description: The range that Content-Range names., headers: *version, content: *bytes}
         "304": {description: The version matches If-None-Match., headers: *version}
         "410":
           description: The version is a deletion.
@@ -67,6 +70,7 @@ paths:
             Unreachable in this island. The reason is no-holder, channel-busy, only-older, unknown-item or catching-up.
           headers:
             Retry-After: {required: true, schema: {type: integer}}
+            Cairn-Moving: &moving {description: "The body is large and still crossing the air, so a repeat will get further.", schema: {type: string, enum: ["true"]}}
           content: *error
         4XX: &refused {$ref: "#/components/responses/Refused"}
     head: *read
@@ -105,7 +109,7 @@ paths:
         - &w_restores {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}
         - &w_at_least {name: Cairn-Age-At-Least, in: header, description: That age is only a lower bound., schema: {type: boolean}}
         - {name: Cairn-Urgent, in: header, description: "Sends it to every device ahead of other items. Up to 10,240 bytes.", schema: {type: boolean}}
-      requestBody: {description: "Any bytes, up to 262,144.", content: *bytes}
+      requestBody: {description: "Any bytes, up to 16,777,216.", content: *bytes}
       responses: &written
         "200": &saved
           description: Saved on two devices. 201 if the item is new.
@@ -135,6 +139,7 @@ paths:
           description: Unconfirmed. Repeat the write with the same Idempotency-Key to settle it, unless the reason is superseded or order-unknown.
           headers:
             Idempotency-Key: {required: true, schema: {type: string}}
+            Cairn-Moving: *moving
           content: *error
         "507": {description: The disk or the outbox is full., content: *error}
         4XX: *refused
@@ -408,6 +413,33 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [place, usng], properties: {place: {$ref: "#/components/schemas/Place"}, usng: {type: string}}}
+        4XX: *refused
+  /v1/transfers:
+    get:
+      summary: Show how far the large bodies have come that this device is saving or fetching
+      responses:
+        "200":
+          description: Each that is under way.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [transfers]
+                additionalProperties: false
+                properties:
+                  transfers:
+                    type: array
+                    items:
+                      type: object
+                      required: [owner, name, sending, bytes, done_bytes]
+                      additionalProperties: false
+                      properties:
+                        owner: {type: string}
+                        name: {type: string}
+                        sending: {type: boolean, description: "It is a write, and not yet saved."}
+                        bytes: {type: integer}
+                        done_bytes: {type: integer}
+                        left_ms: {type: integer, format: int64, description: "At the pace of about the last 10 s. It is left out while nothing moves."}
         4XX: *refused
   /v1/copies:
     get:

@@ -54,9 +54,19 @@ func (s *Server) choosePlace(header http.Header, write *core.WriteRequest) error
 	if err != nil {
 		return err
 	}
-	write.Place = whereabouts.Choose(given, whereabouts.Of(write.Body).Place, s.earlier(write))
+	earlier, before := s.earlier(write)
+	if write.LargeBytes > 0 || before.Size() > item.MaxBodyBytes {
+		s.locating.Lock()
+		defer s.locating.Unlock()
+	}
+	named := whereabouts.Of(placeIn(s.bodyOfWrite(*write))).Place
+	if named.Known { // only then does it matter what the body before named
+		earlier.Body = placeIn(before)
+	}
+	write.Place = whereabouts.Choose(given, named, earlier)
 	// After a lost disk, or behind a write that may yet fail, the earlier version is known only when this one is signed.
-	write.KeepPlace, write.GivenPlace, write.NoExtent = given.LeavesOpen(), given.Place, given.NoExtent
+	// By then only the list of a large body is at hand, so a place that such a body names stands.
+	write.KeepPlace, write.GivenPlace, write.NoExtent = given.LeavesOpen() && (write.LargeBytes == 0 || !named.Known), given.Place, given.NoExtent
 	return nil
 }
 
@@ -82,14 +92,14 @@ func parseGivenPlace(header http.Header) (given whereabouts.Given, err error) {
 }
 
 // earlier returns what a write will replace: the last one of its item in the outbox, or else the saved version.
-func (s *Server) earlier(write *core.WriteRequest) whereabouts.Earlier {
+func (s *Server) earlier(write *core.WriteRequest) (whereabouts.Earlier, *io.SectionReader) {
 	for _, queued := range slices.Backward(s.outbox.List()) {
 		if queued.Write.Name == write.Name && !queued.Refused() {
-			return whereabouts.Earlier{Place: queued.Write.Place, Body: queued.Write.Body}
+			return whereabouts.Earlier{Place: queued.Write.Place}, s.bodyOfWrite(queued.Write)
 		}
 	}
 	if saved, _, held := s.device.Export(s.device.Identity().Device, write.Name); held {
-		return whereabouts.Earlier{Place: saved.Place, Body: saved.Body()}
+		return whereabouts.Earlier{Place: saved.Place}, s.bodyOf(saved)
 	}
-	return whereabouts.Earlier{}
+	return whereabouts.Earlier{}, section(nil)
 }

@@ -113,7 +113,7 @@ func (s *Server) readQueued(w http.ResponseWriter, r request) error {
 		return busy(w, "The disk has stalled, so the queued write cannot be read now.")
 	}
 	if err == nil {
-		writeBody(w, write.Type, write.Body)
+		sendBody(w, r, http.StatusOK, write.Type, s.bodyOfWrite(write))
 	}
 	return err
 }

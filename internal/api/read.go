@@ -30,6 +30,10 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
+	a := &asked{r.Method == http.MethodHead, wanted, cached, r.Header.Get("Range"), r.Header.Get("If-Range")}
+	if read.WhileMoving = !r.query.Has("wait"); !a.isPlain() {
+		read.Span = a
+	}
 	if !s.reads.take() {
 		return unreachable(w, core.ChannelBusy, 0, tooManyReads)
 	}
@@ -47,6 +51,9 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	}
 	if err != nil {
 		return unreachable(w, core.CatchingUp, 0, "This device is stopping.")
+	}
+	if result.Moving {
+		w.Header().Set(schema.HeaderMoving, "true")
 	}
 	if result.Sealed == nil {
 		return unreachable(w, result.Reason, result.RetryAfter, cmp.Or(result.Detail, s.withCause(unreachableDetails[result.Reason])))
@@ -85,7 +92,7 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	case cached.match(sealed.Version):
 		w.WriteHeader(http.StatusNotModified)
 	default:
-		writeBody(w, sealed.Type, sealed.Body())
+		return s.sendVersion(w, r, a, sealed)
 	}
 	return nil
 }
@@ -141,10 +148,9 @@ func unreachable(w http.ResponseWriter, reason string, retryAfter time.Duration,
 }
 
 func describeVersion(header http.Header, owner string, version item.Version) {
-	text := formatVersion(version)
 	header.Set(schema.HeaderOwner, owner)
-	header.Set(schema.HeaderVersion, text)
-	header.Set("Etag", `"`+text+`"`)
+	header.Set(schema.HeaderVersion, formatVersion(version))
+	header.Set("Etag", entityTag(version))
 }
 
 func describeCommit(header http.Header, commit *item.Commit) {

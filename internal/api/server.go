@@ -4,11 +4,13 @@ package api
 import (
 	"context"
 	_ "embed"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/cairn/internal/api/schema"
@@ -39,6 +41,10 @@ type Device interface {
 	threadDevice
 	Read(context.Context, core.ReadRequest) (core.ReadResult, error)
 	Write(context.Context, core.WriteRequest) (core.WriteResult, error)
+	Stage(name string, body io.Reader) (_ item.List, release func(), _ error)
+	Claim(core.WriteRequest) (release func())
+	Transfers() []core.Transfer
+	Airtime(bytes int) time.Duration
 	Tip(name string) item.Version
 	Highest(name string) item.Version
 	StoredName(owner, name string) (storedOwner, storedName string)
@@ -75,6 +81,7 @@ type Server struct {
 	texts  texts
 
 	openMap    openMap
+	locating   sync.Mutex // see placeIn
 	standstill standstill
 }
 
@@ -115,6 +122,7 @@ func New(device Device, queued *outbox.Outbox, access Access) *Server {
 		"/v1/layers":       {"GET": other(selectionParams, s.layers)},
 		"/v1/tiles/":       {"GET": other("version z x y", s.tile)},
 		"/v1/usng":         {"GET": other("at", bothForms)},
+		"/v1/transfers":    {"GET": other("", s.transfers)},
 		"/v1/copies":       {"GET": other("", s.copies)},
 		"/v1/outbox":       {"GET": other("", s.listQueued)},
 		"/v1/outbox/":      {"GET": other("", s.readQueued), "DELETE": other("", s.removeQueued)},

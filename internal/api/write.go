@@ -2,8 +2,6 @@ package api
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"net/http"
 	"strconv"
 
@@ -29,14 +27,28 @@ func (s *Server) write(w http.ResponseWriter, r request) error {
 		return err
 	}
 	s.note(r, head)
-	write := head
-	if err = s.parseRest(w, r, &write); err == nil {
-		err = s.carryOut(w, r, write)
-	}
-	if err != nil {
+	if err = s.writeRest(w, r, head); err != nil {
 		s.awaitNote(r, head)
 	}
 	return err
+}
+
+func (s *Server) writeRest(w http.ResponseWriter, r request, write core.WriteRequest) error {
+	if !write.Delete {
+		if err := parseContent(r, &write); err != nil {
+			return err
+		}
+		release, err := s.takeBody(w, r, &write)
+		if err != nil {
+			return err
+		} else if release != nil {
+			defer release()
+		}
+	}
+	if err := s.parseRest(r, &write); err != nil {
+		return err
+	}
+	return s.carryOut(w, r, write)
 }
 
 // note gives a write its place from when its head arrives, whatever becomes of the rest, since some clients resend a first
@@ -110,14 +122,11 @@ func (s *Server) parseHead(w http.ResponseWriter, r request) (write core.WriteRe
 	return write, err
 }
 
-func (s *Server) parseRest(w http.ResponseWriter, r request, write *core.WriteRequest) error {
+func (s *Server) parseRest(r request, write *core.WriteRequest) error {
 	if write.EvenIfUnknown {
 		return s.parseOrigin(r, write)
 	} else if write.Delete {
 		return nil
-	}
-	if err := parseContent(w, r, write); err != nil {
-		return err
 	}
 	if err := s.choosePlace(r.Header, write); err != nil {
 		return err
@@ -125,22 +134,13 @@ func (s *Server) parseRest(w http.ResponseWriter, r request, write *core.WriteRe
 	return cmp.Or(parseUrgency(r.Header, write), s.parseOrigin(r, write))
 }
 
-func parseContent(w http.ResponseWriter, r request, write *core.WriteRequest) (err error) {
+func parseContent(r request, write *core.WriteRequest) error {
 	write.Type = r.Header.Get("Content-Type")
 	if err := item.CheckGivenType(write.Type); err != nil {
 		return badRequest("Nothing changed: %v.", err)
 	}
 	if r.Header.Get("Content-Range") != "" || r.Header.Get("Content-Encoding") != "" {
 		return badRequest("A write is a whole body, without Content-Range or Content-Encoding.")
-	}
-	if r.ContentLength <= item.MaxBodyBytes {
-		write.Body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, item.MaxBodyBytes))
-	}
-	if _, over := errors.AsType[*http.MaxBytesError](err); over || r.ContentLength > item.MaxBodyBytes {
-		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge, "A body may have up to %d bytes.", item.MaxBodyBytes)
-	}
-	if err != nil {
-		return badRequest("The body did not arrive whole: %v.", err)
 	}
 	return nil
 }
@@ -152,7 +152,7 @@ func parseUrgency(header http.Header, write *core.WriteRequest) error {
 		return badRequest("%s must be true or false.", schema.HeaderUrgent)
 	case !urgent:
 		return nil
-	case len(write.Body) > item.MaxUrgentBytes:
+	case write.Bytes() > item.MaxUrgentBytes:
 		return refuse(http.StatusRequestEntityTooLarge, schema.TooLarge,
 			"An urgent item may have up to %d bytes; write a short urgent note that names the large item.", item.MaxUrgentBytes)
 	}
@@ -173,6 +173,7 @@ func (s *Server) answerWrite(w http.ResponseWriter, r request, write core.WriteR
 		case writing.NotSaved:
 			failure.body.Detail = s.withCause(failure.body.Detail)
 		case writing.Unconfirmed:
+			s.tellIfMoving(w, write)
 			failure.body.Detail, failure.body.IdempotencyKey = s.withCause(failure.body.Detail), w.Header().Get(schema.HeaderIdempotency)
 		case writing.Busy:
 			w.Header().Set("Retry-After", "1")

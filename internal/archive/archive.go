@@ -20,6 +20,7 @@ type Device interface {
 	List(core.Query) core.Page
 	OtherDevices() []core.OtherDevice
 	Export(owner, name string) (s *item.Sealed, age time.Duration, ok bool)
+	Chunk(owner, name string, c item.Chunk) (*item.Sealed, error)
 	Import(sealed []byte, age time.Duration, flags ...core.ImportFlag) (fresh bool, err error)
 	Has(item.Key, item.Version) bool
 	Misses(item.Key, item.Version) bool
@@ -56,6 +57,10 @@ func Export(w io.Writer, d Device, order Order) error {
 			gaps.lack(listed, listed.Held == listed.Version || d.Misses(item.KeyOf(listed.Owner, listed.Name), listed.Version))
 		} else if err := writeRecord(w, headOf(Age{age, listed.AgeAtLeast}, d.Wall()), sealed.Plain().Bytes); err != nil {
 			return err
+		} else if whole, err := writeChunks(w, d, sealed); err != nil {
+			return err
+		} else if !whole {
+			gaps.lack(listed, true)
 		}
 	}
 	if err := writeGaps(w, gaps.sorted()); err != nil {

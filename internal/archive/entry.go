@@ -42,6 +42,8 @@ type Entry struct {
 	Commit     []byte         `json:"commit"`           // the owner's signed header, which with the file makes the version again
 	Export     int            `json:"export,omitempty"` // which of the joined files it was in, from 1: each has its own clock
 	Check      uint32         `json:"check,omitempty"`  // of what no signature covers
+
+	Body []byte `json:"-"` // see Repack
 }
 
 func entryOf(s *item.Commit, signed []byte, head recordHead) Entry {
@@ -95,12 +97,12 @@ func (e Entry) ClockAt(age time.Duration) (wall time.Time, ok bool) {
 // Describes reports whether body is the one that was unpacked.
 func (e Entry) Describes(body []byte) bool {
 	sum := sha256.Sum256(body)
-	return hex.EncodeToString(sum[:]) == e.SHA256
+	return hex.EncodeToString(sum[:]) == e.SHA256 && (len(body) <= item.MaxBodyBytes || e.Signed(body) != nil)
 }
 
 // Signed returns the version as its owner signed it, or nil if the body or the entry has been changed since.
 func (e Entry) Signed(body []byte) *item.Sealed {
-	s, err := item.Parse(slices.Concat(e.Commit, body))
+	s, err := item.Parse(slices.Concat(e.Commit, signedPart(body)))
 	if err != nil || verifyDigest(s) != nil || e.IsChanged() {
 		return nil
 	}
@@ -118,6 +120,9 @@ func (e Entry) IsChanged() bool {
 	}
 	unpacked := entryOf(c, e.Commit, e.head())
 	unpacked.File, unpacked.Revoked, unpacked.Export = e.File, e.Revoked, e.Export
+	if c.IsLarge() { // its commit has only its list's
+		unpacked.SHA256 = e.SHA256
+	}
 	if e.Export != 0 {
 		unpacked.Check = e.checksum()
 	}
@@ -136,13 +141,17 @@ func (e Entry) Readings() []Entry {
 	return []Entry{e}
 }
 
-// Repack writes an export of unpacked versions, each with its entry's age.
+// Repack writes an export of unpacked versions, each with its entry's age. A large one's entry must have its Body.
 func Repack(w io.Writer, incidentID string, versions iter.Seq2[Entry, *item.Sealed]) error {
 	if err := writeFirstLine(w, incidentID); err != nil {
 		return err
 	}
 	for e, s := range versions {
-		if err := writeRecord(w, e.head(), s.Bytes); err != nil {
+		err := writeRecord(w, e.head(), s.Bytes)
+		if err == nil && s.IsLarge() {
+			err = repackChunks(w, s, e.Body)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@
 //	4 bytes  CRC-32 of the above, which no signature covers
 //	         the content: a version's signed commit and its body, or Gaps as JSON; then its CRC-32
 //
+// A large version has its list for a body, and a record for each chunk follows it.
 // A file of format 1 has only records of kind 0, whose content has no CRC.
 package archive
 
@@ -214,7 +215,7 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 			c.Gaps = append(c.Gaps, gaps)
 		} else if err := take(c.Files, head, content, intact); err != nil {
 			return err
-		} else {
+		} else if !isChunk(content) {
 			c.Versions++
 		}
 	}

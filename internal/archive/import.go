@@ -49,6 +49,7 @@ type taken struct {
 	version     item.Version
 	fresh       bool
 	bytes       int
+	chunkErr    error
 }
 
 func (t taken) key() item.Key { return item.KeyOf(t.owner, t.name) }
@@ -66,11 +67,15 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		if intact {
 			fresh, err = d.Import(sealed, age.Duration, flags...)
 		}
-		if err != nil {
+		if isChunk(sealed) { // its version is refused in the end, unless that is whole
+			if last := len(all) - 1; last >= 0 && (fresh || err != nil) {
+				all[last].fresh, all[last].chunkErr = all[last].fresh || fresh, cmp.Or(all[last].chunkErr, err)
+			}
+		} else if err != nil {
 			result.Refused++
 			result.Reasons = addReason(result.Reasons, len(all)+result.Refused, sealed, err)
 		} else if c, _, err := item.ParseHead(sealed); err == nil {
-			all = append(all, taken{c.Owner, c.Name, c.Version, fresh, c.Size})
+			all = append(all, taken{c.Owner, c.Name, c.Version, fresh, c.Size, nil})
 		}
 		return nil
 	})
@@ -83,7 +88,9 @@ func importVersions(file *bufio.Reader, d Device, flags ...core.ImportFlag) (res
 		for _, t := range some {
 			why := diskErr
 			if why == nil && !d.Has(t.key(), t.version) {
-				why = errEvicted
+				if why = errEvicted; t.bytes > item.MaxBodyBytes {
+					why = cmp.Or(t.chunkErr, errLacksChunk)
+				}
 			} else if why == nil && excess > 0 && t.bytes > 0 && t.owner != d.Identity().Device {
 				why, excess = errUnbudgeted, excess-int64(t.bytes)
 			}

@@ -2,6 +2,8 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -33,7 +35,28 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 	if incident != nil {
 		verify, incidentID = incident.Verify, incident.ID
 	}
+	var large *assembly
+	endLarge := func() error {
+		if large == nil {
+			return nil
+		}
+		whole, err := large.end(folder)
+		if whole {
+			result.Files, index = result.Files+1, append(index, large.Entry)
+		} else if result.Refused++; len(result.Reasons) < maxReasons {
+			result.Reasons = append(result.Reasons, fmt.Sprintf("%s/%s: %v", large.Owner, large.Name, errLacksChunk))
+		}
+		large = nil
+		return unwritten(err)
+	}
 	contents, err := readVersions(bufio.NewReader(export), incidentID, func(file int, head recordHead, sealed []byte, intact bool) error {
+		if isChunk(sealed) && large == nil {
+			return nil // its list was refused
+		} else if isChunk(sealed) {
+			return unwritten(large.add(sealed))
+		} else if err := endLarge(); err != nil {
+			return err
+		}
 		s, err := item.Parse(sealed)
 		if err == nil {
 			err = verify(s)
@@ -50,20 +73,29 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		if incident != nil {
 			entry.Revoked = new(incident.Revocation.Flags(&s.Commit))
 		}
-		if s.Deleted {
-			result.Deletions++
-		} else {
+		if !s.Deleted {
 			entry.File = names.choose(s.Owner, s.Name, entry.Type)
-			if err := writeBody(folder, entry, s.Body()); err != nil {
-				return fmt.Errorf("%w: %w", ErrUnwritten, err)
+		}
+		entry.Export = file
+		switch entry.Check = entry.checksum(); {
+		case s.Deleted:
+			result.Deletions++
+		case s.IsLarge():
+			created, err := create(folder, entry.File)
+			if err == nil {
+				large = &assembly{entry, created, sha256.New(), s.List().Chunks}
+			}
+			return unwritten(err)
+		default:
+			if err := createFile(folder, entry.File, s.Body()); err != nil {
+				return unwritten(err)
 			}
 			result.Files++
 		}
-		entry.Export = file
-		entry.Check = entry.checksum()
 		index = append(index, entry)
 		return nil
 	})
+	err = cmp.Or(endLarge(), err)
 	result.Exports, result.Untold = append([]Gaps{}, contents.Gaps...), contents.Files-len(contents.Gaps)
 	if errors.Is(err, ErrUnwritten) || err != nil && len(index) == 0 {
 		return result, err
@@ -81,16 +113,23 @@ func verifyDigest(s *item.Sealed) error {
 	return nil
 }
 
-func writeBody(folder *os.Root, entry Entry, body []byte) error {
-	if err := folder.MkdirAll(path.Dir(entry.File), 0o700); err != nil {
-		return err
+func unwritten(err error) error {
+	if err == nil {
+		return nil
 	}
-	return createFile(folder, entry.File, body)
+	return fmt.Errorf("%w: %w", ErrUnwritten, err)
 }
 
-// createFile refuses to replace a file, which a disk that takes two names for one would otherwise do.
+// create refuses to replace a file, which a disk that takes two names for one would otherwise do.
+func create(folder *os.Root, name string) (*os.File, error) {
+	if err := folder.MkdirAll(path.Dir(name), 0o700); err != nil {
+		return nil, err
+	}
+	return folder.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+}
+
 func createFile(folder *os.Root, name string, content []byte) error {
-	file, err := folder.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := create(folder, name)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/policy"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -107,7 +108,7 @@ func (c *Cache) need(i store.Index) int64 {
 
 // FixedBytes adds up the backups and kept copies, which make room for no other copy.
 func (c *Cache) FixedBytes() (bytes int64) {
-	for b := range c.store.Bodies() {
+	for b := range c.store.BodiesAndChunks() {
 		if (b.Role != store.Copy || c.Kept(b.Index)) && !c.own(b.Index) {
 			bytes += int64(b.Bytes)
 		}
@@ -154,7 +155,16 @@ func (c *Cache) outranks(i store.Index, margin float32) bool {
 	if c.evictedLately(i) {
 		margin = returnGain
 	}
-	return c.fits(i) && c.policy.Hold(i) > margin*edge
+	return c.fits(i) && c.hold(i) > margin*edge
+}
+
+// hold is the policy's rank. A chunk has what its item would, if that were one body.
+func (c *Cache) hold(i store.Index) float32 {
+	of := c.store.ItemOf(i)
+	if of == i {
+		return c.policy.Hold(i)
+	}
+	return c.policy.Hold(of) * c.view.Bytes(of) / float32(max(c.store.Entry(of).Size, item.MaxBodyBytes))
 }
 
 func (c *Cache) evictedLately(i store.Index) bool {
@@ -236,7 +246,7 @@ func (c *Cache) Stored(i store.Index) {
 	if stocker, ok := c.policy.(policy.Stocker); ok {
 		stocker.Stored(i)
 	}
-	r := ranked{i, c.policy.Hold(i)}
+	r := ranked{i, c.hold(i)}
 	c.protect(&r)
 	c.enlist(r)
 }
@@ -283,9 +293,9 @@ func (c *Cache) Tick(now time.Duration) {
 
 func (c *Cache) rankCopies() {
 	c.victims, c.edgeFree = c.victims[:0], math.MaxInt64
-	for b := range c.store.Bodies() {
+	for b := range c.store.BodiesAndChunks() {
 		if b.Role == store.Copy {
-			c.victims = append(c.victims, ranked{b.Index, c.policy.Hold(b.Index)})
+			c.victims = append(c.victims, ranked{b.Index, c.hold(b.Index)})
 		}
 	}
 	slices.SortFunc(c.victims, byFallingRank)

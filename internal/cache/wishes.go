@@ -90,7 +90,7 @@ func (c *Cache) rankWishes() {
 		e := c.store.Entry(i)
 		bytes := float32(transfer.WholeBytes(e))
 		held, holds := c.store.Held(i)
-		if held.Version >= e.Version || e.Deleted {
+		if held.Version >= e.Version || e.Deleted || c.store.IsChunk(i) {
 			continue
 		}
 		if !holds && c.policy.Gain(i, false) < c.cutoff*bytes && !c.Kept(i) && c.Duty(i) == NoDuty && e.OwnerID != c.view.Self {

@@ -40,6 +40,13 @@ type ReadRequest struct {
 	HasFloor    bool // Min was sent, even as 0
 	OlderOK     bool
 	Wait        time.Duration
+	Span        Span // nil if the whole body is needed
+	WhileMoving bool // Wait counts from the last piece of a chunk that has come
+}
+
+// Span says which bytes of a large version a read needs. Only their chunks are fetched.
+type Span interface {
+	Of(*item.Commit) (from, to int)
 }
 
 // Why a read got no version.
@@ -60,7 +67,7 @@ type Caveats struct {
 // ReadResult answers the read with the same ID.
 type ReadResult struct {
 	ID           uint64
-	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason
+	Sealed       *item.Sealed // a version or a deletion; nil if there is a Reason. Chunk gives the parts of a large one
 	Age, Checked time.Duration
 	Caveats
 	SupersededBy item.Version
@@ -70,6 +77,7 @@ type ReadResult struct {
 	Reason       string
 	Detail       string // sentences for a person, if there is more to say than the Reason
 	RetryAfter   time.Duration
+	Moving       bool // it is large, and still arriving
 }
 
 // HoldingState is what a device would do with its bytes of an item.

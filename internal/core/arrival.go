@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/transfer"
@@ -30,7 +31,7 @@ func (n transferHost) Wants(ref transfer.Ref, forMe bool) bool {
 	if ref.Version > n.store.Entry(i).Version && n.group.Contains(n.store.Entry(i).OwnerID) {
 		return true // this device may be asked to be its third holder
 	}
-	return forMe || n.exchange.Wanted(n.now, i) || n.cache.Welcomes(i)
+	return forMe || n.exchange.Wanted(n.now, i) || n.chunks.Standing(ref.Key) >= chunks.Kept || n.cache.Welcomes(i)
 }
 
 func (n transferHost) Welcomes(ref transfer.Ref) bool {
@@ -41,6 +42,10 @@ func (n transferHost) Welcomes(ref transfer.Ref) bool {
 func (n transferHost) FixedBytes() int64 { return n.cache.FixedBytes() }
 
 func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
+	if s.IsChunk() {
+		n.chunkArrived(s)
+		return true
+	}
 	key := s.Key()
 	if ref := (transfer.Ref{Key: key, Version: s.Version}); n.exchange.Collecting(ref) || n.uplinks.Collecting(ref) {
 		n.exchange.Abandon(key)
@@ -61,7 +66,7 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 		}
 		// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
 		if waited := len(n.reads.waiting[key]) > 0; !n.config.Plain || waited || n.cache.Wished(i) || n.cache.Expects(i) {
-			n.admit(i, s, waited && n.cache.Floor() == 0)
+			n.admit(i, s, waited && (n.cache.Floor() == 0 || s.IsLarge()))
 		}
 		n.inventory.Update(i)
 		n.exchange.Arrived(now, i)
@@ -84,7 +89,10 @@ func (n *Node) admit(i store.Index, s *item.Sealed, needed bool) (stored bool) {
 	if n.store.Place(i) != s.Place || n.store.Type(i) != s.Type {
 		_, _ = n.store.Learn(store.ListingOf(s, e.SavedAt)) // the item is known, so the catalog cannot be too full
 	}
-	n.keeper.Arrived(i, s)
+	if n.keeper.Arrived(i, s); n.renews(i, s) {
+		n.stir(e.Key)
+		return true
+	}
 	old, _ := n.store.Held(i)
 	grows := int64(len(s.Bytes))
 	if old.Role == store.Copy {

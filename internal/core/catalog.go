@@ -21,7 +21,7 @@ func (n *Node) listed(i store.Index) Listed {
 		Version: e.Version, Bytes: int(e.Size), Deleted: e.Deleted, Age: max(n.now-e.SavedAt, 0), Checked: n.checked(i),
 		Caveats: n.caveats(i, e.Version, e.SavedAt),
 	}
-	if holds && !e.Deleted {
+	if holds && !e.Deleted && !n.chunks.Lacks(held) {
 		l.Held, l.Backup = held.Version, held.Role == store.Pinned && e.OwnerID != n.self
 	}
 	l.OneHolder = e.OwnerID == n.self && (!holds || held.Version != e.Version || !n.isOnTwoDisks(held))
@@ -70,7 +70,7 @@ func (n *Node) List(clock Clock, q Query) Page {
 
 // matches reports whether an item passes all that a query asks beyond its selection.
 func (n *Node) matches(q *Query, words search, i store.Index) bool {
-	e, held, urgent := n.store.Entry(i), n.holdsCurrent(i), item.IsUrgent(n.store.Type(i))
+	e, held, urgent := n.store.Entry(i), n.holdsWhole(i), item.IsUrgent(n.store.Type(i))
 	switch {
 	case e.Version == 0, e.Deleted && !q.WithDeleted:
 	case q.HeldOnly && !held && !e.Deleted, q.NotHeld && held, q.UrgentOnly && !urgent, q.NotUrgent && urgent:
@@ -97,7 +97,7 @@ func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first
 func (n *Node) Copies(clock Clock) (usedBytes int64, copies []Listed) {
 	n.at(clock)
 	for b := range n.store.Bodies() {
-		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsCurrent(b.Index) && !n.store.Entry(b.Index).Deleted && !n.withholds(b.Index) {
+		if held, _ := n.store.Held(b.Index); held.Version == b.Version && n.holdsWhole(b.Index) && !n.store.Entry(b.Index).Deleted && !n.withholds(b.Index) {
 			copies = append(copies, n.listed(b.Index))
 		}
 	}

@@ -36,11 +36,11 @@ func (n *Node) noteArrivals(touched []store.Index) {
 	a := &n.arrivals
 	for ; a.news < n.news.Count(); a.news++ {
 		if i, remembered := n.news.Change(a.news); remembered {
-			a.held.set(i, n.holdsCurrent(i))
+			a.held.set(i, n.holdsWhole(i))
 		}
 	}
 	for _, i := range touched {
-		if held := n.holdsCurrent(i); a.held.set(i, held) && held {
+		if held := n.holdsWhole(i); a.held.set(i, held) && held && !n.store.IsChunk(i) {
 			n.addArrival(arrival{i, true})
 		}
 	}
@@ -77,7 +77,7 @@ func (n *Node) Changes(clock Clock, since Cursor, prefix, owner string, limit in
 		default:
 			return nil, nil, present, false
 		}
-		if n.selects(selection, i) && (!arrived || n.holdsCurrent(i) && !n.store.Entry(i).Deleted) {
+		if n.selects(selection, i) && (!arrived || n.holdsWhole(i) && !n.store.Entry(i).Deleted) {
 			l := n.listed(i)
 			l.Arrived = arrived
 			changes, each = append(changes, l), append(each, next)

@@ -76,6 +76,7 @@ func (n *Node) evictForLog() bool {
 
 // evictCopies frees so many bytes of the lowest copies that nobody keeps, and reports whether there were any.
 func (n *Node) evictCopies(bytes int64) bool {
+	n.settleChunks()
 	before := n.store.UsedBytes()
 	if bytes > 0 {
 		n.cache.MakeRoom(n.view.BudgetBytes-before+bytes, -1)

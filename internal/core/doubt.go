@@ -15,7 +15,7 @@ const vouchedFor = 55 * time.Second
 
 // doubts reports whether a newer version of an item may have been in the island for a minute, unknown to this device.
 func (n *Node) doubts(i store.Index) bool {
-	if n.doubted == nil {
+	if n.doubted == nil || n.store.IsChunk(i) { // which has no newer version
 		return false
 	}
 	// The answer stands until the next tick, so that a device serves just what it has reported.

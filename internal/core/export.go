@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
@@ -17,9 +18,10 @@ func (n *Node) Export(clock Clock, owner, name string) (s *item.Sealed, age time
 		return nil, 0, false
 	}
 	e := n.store.Entry(i)
-	if s = n.store.Tombstone(i); s == nil && n.holdsCurrent(i) {
+	if s = n.store.Tombstone(i); s == nil && n.holdsWhole(i) {
 		s, _ = n.store.Get(i, e.Version) // the store drops and reports a damaged body
 	}
+	n.hold(i, s)
 	return s, max(now-e.SavedAt, 0), s != nil
 }
 
@@ -46,6 +48,9 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 	if err != nil {
 		return false, err
 	}
+	if s.IsChunk() {
+		return n.importChunk(s)
+	}
 	if err := n.config.Identity.Verify(s); err != nil {
 		return false, err
 	}
@@ -61,7 +66,7 @@ func (n *Node) Import(clock Clock, sealed []byte, age time.Duration, flags ...Im
 		return false, err
 	}
 	i, _ := n.store.Find(s.Key())
-	if s.Deleted || n.store.Entry(i).Version > s.Version || n.readsCurrent(i) {
+	if n.hold(i, s); s.Deleted || n.store.Entry(i).Version > s.Version || n.readsCurrent(i) {
 		return n.news.Count() > before, nil
 	}
 	if !n.admit(i, s, true) {
@@ -83,7 +88,7 @@ func (n *Node) readsCurrent(i store.Index) bool {
 // Has reports whether a version is held here, or superseded.
 func (n *Node) Has(key item.Key, version item.Version) bool {
 	i, known := n.store.Find(key)
-	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsCurrent(i))
+	return known && (n.store.Entry(i).Version > version || n.store.Entry(i).Deleted || n.holdsWhole(i))
 }
 
 // Misses reports whether a version should be here, and is lost or cannot be read.
@@ -115,7 +120,7 @@ func (n *Node) WithoutBackup() (count int) {
 // isOnTwoDisks reports whether a pinned body has a partner, and is past waiting for this device's own disk.
 func (n *Node) isOnTwoDisks(b store.Body) bool {
 	onDisk, _ := n.store.OnDisk(b.Index, b.Version)
-	return b.Partner != 0 && onDisk.Role == store.Pinned
+	return b.Partner != 0 && onDisk.Role == store.Pinned && !n.chunks.Lacks(b)
 }
 
 // SyncCopies has the next Flush cover these items' copies too.
@@ -123,6 +128,7 @@ func (n *Node) SyncCopies(keys []item.Key) {
 	for _, key := range keys {
 		if i, known := n.store.Find(key); known {
 			n.store.SyncCopy(i)
+			n.syncChunks(key)
 		}
 	}
 }
@@ -140,7 +146,7 @@ func (n *Node) Displaced(owner, name string, version item.Version) (*item.Sealed
 		return nil, false
 	}
 	s, err := n.store.Get(i, version)
-	return s, err == nil
+	return s, err == nil && n.chunks.Count(chunks.Parts(s)).Lacking == 0
 }
 
 // DiscardDisplaced removes such a body, and reports whether there was one that may go.

@@ -24,8 +24,11 @@ func (n *Node) watchHoldings() {
 	h.reported = map[store.Index]Holding{}
 	n.cache.Evicting = func(b store.Body) { h.evicted = append(h.evicted, b.Index) }
 	n.store.OnChange = func(i store.Index) {
-		h.touch(i)
-		n.stir(n.store.Entry(i).Key)
+		if !n.store.IsChunk(i) {
+			n.chunks.ListChanged(i)
+		}
+		h.touch(n.store.ItemOf(i))
+		n.stir(n.store.ItemKey(i))
 	}
 	for i := range store.Index(n.store.Len()) {
 		if _, holds := n.store.Held(i); holds || n.store.Entry(i).Deleted {
@@ -40,9 +43,11 @@ func (n *Node) holding(i store.Index) Holding {
 	held, holds := n.store.Held(i)
 	h := Holding{Key: e.Key, Version: held.Version, State: Serving, Pinned: holds && held.Role == store.Pinned}
 	switch {
+	case n.store.IsChunk(i):
+		return Holding{}
 	case e.Deleted:
 		h.Version, h.Pinned = e.Version, h.Pinned && held.Version == e.Version
-	case !holds:
+	case !holds, n.chunks.Lacks(held):
 		return Holding{}
 	case held.Version < e.Version:
 		h.State = Retired

@@ -178,7 +178,7 @@ func (n *Node) markAll() {
 }
 
 func (n *Node) covered(i store.Index) (kept, expected bool) {
-	if n.plans.book.Empty() {
+	if n.plans.book.Empty() || n.store.IsChunk(i) {
 		return false, false
 	}
 	kept, expected = n.plans.book.Covers(n.store.Owner(i), n.store.Name(i), n.store.Place(i))
@@ -197,7 +197,7 @@ func (n *Node) coveredByKeep(i store.Index) bool {
 // notePlanned takes in an item that is new to the catalog, or to this run.
 func (n *Node) notePlanned(i store.Index) {
 	n.mark(i)
-	n.arrivals.held.set(i, n.holdsCurrent(i))
+	n.arrivals.held.set(i, n.holdsWhole(i))
 }
 
 // mark passes on what the plans now ask of an item.
@@ -231,7 +231,7 @@ func (n *Node) followChanges(touched []store.Index) {
 func (n *Node) keptBytes(kept func(store.Index) bool) (bytes int64) {
 	for i := range store.Index(n.store.Len()) {
 		held, _ := n.store.Held(i)
-		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && (kept(i) || held.Role == store.Pinned && !n.keeper.IsThird(i)) {
+		if e := n.store.Entry(i); e.OwnerID != n.self && !e.Deleted && !n.store.IsChunk(i) && (kept(i) || held.Role == store.Pinned && !n.keeper.IsThird(i)) {
 			bytes += n.roomFor(i)
 		}
 	}

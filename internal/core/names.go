@@ -33,7 +33,7 @@ func (n *Node) after(index nameIndex, name fullName) int {
 }
 
 func (n *Node) byName() nameIndex {
-	if len(n.index) == n.store.Len() {
+	if n.indexed == n.store.Len() {
 		return n.index
 	}
 	type named struct {
@@ -41,8 +41,10 @@ func (n *Node) byName() nameIndex {
 		index store.Index
 	}
 	var added []named
-	for i := store.Index(len(n.index)); int(i) < n.store.Len(); i++ {
-		added = append(added, named{n.fullName(i), i})
+	for ; n.indexed < n.store.Len(); n.indexed++ {
+		if i := store.Index(n.indexed); !n.store.IsChunk(i) {
+			added = append(added, named{n.fullName(i), i})
+		}
 	}
 	slices.SortFunc(added, func(a, b named) int { return a.name.compare(b.name) })
 	merged, rest := make(nameIndex, 0, n.store.Len()), n.index

@@ -10,6 +10,7 @@ import (
 
 	"example.com/cairn/internal/air"
 	"example.com/cairn/internal/cache"
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/custody"
 	"example.com/cairn/internal/demand"
 	"example.com/cairn/internal/disk"
@@ -81,6 +82,7 @@ type Node struct {
 	air                  *air.Scheduler
 	exchange             *exchange.Exchange
 	cache                *cache.Cache
+	chunks               *chunks.Ledger
 	inventory            *inventory.Table
 	view                 *policy.View
 	observer             policy.Observer // nil for most policies
@@ -95,9 +97,12 @@ type Node struct {
 	beacons     beacons
 	reads       reads
 	freedForLog int64 // bytes, since a full disk first refused it
+	fetching    fetching
+	meters      map[meterKey]meter
 	undos       []undo
 	holdings    holdings
 	index       nameIndex
+	indexed     int // entries that it has looked at
 	threads     followUpIndex
 	plans       planning
 	arrivals    arrivals
@@ -166,13 +171,14 @@ func (n *Node) assemble() error {
 	n.cache = cache.New(n.view, chosen)
 	// A keep that outgrows its room borrows that of transfers, but leaves half of it, and enough for the largest item to arrive.
 	n.cache.Loan = max(min(scratch/2, scratch-int64(transfer.MaxWholeBytes)), 0)
+	n.startChunks()
 	n.news = news.New(news.Config{
 		Store: n.store, Identity: c.Identity, Links: n.links, Air: n.air, Rand: n.rand, Out: &n.radio.out, Learned: n.learned,
 		BitsPerSecond: c.BitsPerSecond, NoRadio: c.NoRadio, Proven: n.presence.Proven, Telling: n.telling,
 	}, n.now)
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{
-		Store: n.store, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
+		Store: n.store, Chunks: n.chunks, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
 		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
 	}, n.now)
 	n.assembleUplinks()
@@ -223,7 +229,11 @@ func (n *Node) Step(clock Clock) *Output {
 	if now >= n.tickDue {
 		n.tick()
 	}
+	n.stepFetches()
 	wake := min(n.revocations.Step(now), n.stepRadio(), n.stepReads(), n.stepUplinks(), n.tickDue)
+	if n.settleChunks(); n.fetching.due {
+		wake = now
+	}
 	n.keepWithinBudget()
 	n.followChanges(n.holdings.touched)
 	n.reportHoldings()
@@ -258,6 +268,7 @@ func (n *Node) tick() {
 	n.noteNewItems()
 	n.followRemount()
 	n.tickPlans()
+	n.tickFetches()
 	n.demand.SetMembers(len(n.view.Members))
 	n.demand.Tick(now)
 	n.news.Tick(now)

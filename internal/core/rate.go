@@ -1,5 +1,11 @@
 package core
 
+import (
+	"time"
+
+	"example.com/cairn/internal/transfer"
+)
+
 // MinBitsPerSecond is the slowest channel on which news crosses an island within a minute.
 const MinBitsPerSecond = 250_000
 
@@ -7,4 +13,9 @@ const MinBitsPerSecond = 250_000
 func (n *Node) SetRate(bitsPerSecond int) {
 	n.config.BitsPerSecond, n.view.BitsPerSecond = bitsPerSecond, bitsPerSecond
 	n.news.BitsPerSecond = bitsPerSecond
+}
+
+// Airtime is how long the radio needs for so many bytes, with the air to itself.
+func (n *Node) Airtime(bytes int) time.Duration {
+	return time.Duration(transfer.Pieces(bytes)) * n.air.FrameTime()
 }

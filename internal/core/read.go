@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type waiter struct {
 	askedAt  time.Duration
 	done     bool
 	disk     diskHold
+	fetch    *fetch // of the chunks that it lacked at its last try, or nil
 }
 
 // reads are those that could not be answered at once.
@@ -127,7 +129,13 @@ func (n *Node) try(w *waiter, passing *item.Sealed) {
 		}
 		return
 	}
-	if known && n.serve(w, i, passing, false) {
+	if w.fetch = nil; known && n.serve(w, i, passing, false) {
+		return
+	}
+	if w.fetch != nil {
+		if n.wantChunks(w); !w.OlderOK || !n.serve(w, i, nil, true) {
+			n.awaitChunks(w)
+		}
 		return
 	}
 	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
@@ -189,6 +197,9 @@ func (n *Node) reason(w *waiter, i store.Index, known bool) string {
 
 // serve answers with the current version, or with an older one if that is allowed, and reports whether it could or waits only for the disk.
 func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool {
+	if s = cmp.Or(s, n.listInHand(i)); s != nil && s.IsLarge() && (older || s.Version < w.Min || !n.hasChunks(w, i, s)) {
+		s = nil // or it would take the place of the older bytes
+	}
 	passing := n.passingFor(w, i, s)
 	e := n.store.Entry(i)
 	version, savedAt := e.Version, e.SavedAt
@@ -210,7 +221,7 @@ func (n *Node) serve(w *waiter, i store.Index, s *item.Sealed, older bool) bool 
 	default:
 		return false
 	}
-	if s == nil || version < w.Min {
+	if s == nil || version < w.Min || !n.hasChunks(w, i, s) {
 		return false
 	}
 	if n.heldByDisk(w, i, passing) {

@@ -117,7 +117,7 @@ func (n *Node) canServe(i store.Index) bool {
 	if !n.plans.read.has(i) {
 		n.plans.read.set(i, n.readsCurrent(i))
 	}
-	return n.plans.read.has(i) && n.holdsCurrent(i) && !n.withholds(i)
+	return n.plans.read.has(i) && n.holdsWhole(i) && !n.withholds(i) && n.hasSoundChunks(i)
 }
 
 // checkLater has a planned copy from before the start read, so that a torn one is fetched again though nobody asks for it.

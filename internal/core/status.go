@@ -59,8 +59,8 @@ func (n *Node) Status(clock Clock) Status {
 		})
 	}
 	for i := range store.Index(n.store.Len()) {
-		if e := n.store.Entry(i); e.Version > 0 && !e.Deleted {
-			if s.Items++; n.holdsCurrent(i) {
+		if e := n.store.Entry(i); e.Version > 0 && !e.Deleted && !n.store.IsChunk(i) {
+			if s.Items++; n.holdsWhole(i) {
 				s.Copies++
 			}
 		}

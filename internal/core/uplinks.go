@@ -142,7 +142,9 @@ func (n uplinkHost) Wants(yield func(uplink.Want) bool) {
 }
 
 func (n uplinkHost) Fetch(i store.Index, deadline time.Duration) {
-	if n.noteNewItems(); n.now < deadline {
+	if n.noteNewItems(); n.now < deadline && n.store.IsChunk(i) {
+		n.exchange.AwaitChunk(n.now, i, 1.0/aheadAtOnce, deadline)
+	} else if n.now < deadline {
 		n.exchange.Await(n.now, i, deadline)
 	}
 	n.exchange.Pursue(n.now, i)

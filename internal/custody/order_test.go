@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/item"
@@ -273,7 +274,7 @@ func TestAPendingWriteOutlastsAFailedReadAtTheStart(t *testing.T) {
 	owner.expect(writing.Unconfirmed, firstTry("2 trapped", "a"))
 	owner.restart()
 	c.lose, owner.hiccups.reads = nil, 1
-	owner.Keeper = New(holding.Config{Store: owner.Store, Identity: owner.id, Host: owner, Rand: rand.New(rand.NewPCG(1, 0)), Budget: owner.limit, Session: 1}, owner.clock())
+	owner.Keeper = New(holding.Config{Store: owner.Store, Chunks: chunks.New(chunks.Config{Store: owner.Store}), Identity: owner.id, Host: owner, Rand: rand.New(rand.NewPCG(1, 0)), Budget: owner.limit, Session: 1}, owner.clock())
 	c.run(30 * time.Second)
 	c.expectHolders(store.Pinned, "2 trapped", 0, 1)
 }

@@ -162,7 +162,7 @@ func (x *Exchange) source(now time.Duration, i store.Index) (s source) {
 	if e := x.table.find(i); e != nil && now < e.inGroupAt+spreadFor {
 		s.inGroup = true
 	}
-	if !x.Inventory.Near(i) {
+	if i = x.Store.ItemOf(i); !x.Inventory.Near(i) { // only whole versions are told of
 		return s
 	}
 	for at := range x.audience.listeners {

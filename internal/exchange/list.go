@@ -160,7 +160,7 @@ func (x *Exchange) encouraged(e *entry) bool { return e.pursued && x.telling.met
 
 func (x *Exchange) tell(now time.Duration, e *entry, w want) {
 	list := &x.telling.list
-	if len(*list) > wire.MaxMessageBytes-maxWantBytes {
+	if room := wire.MaxMessageBytes - len(*list); room < maxWantBytes || x.Store.IsChunk(e.index) && room < maxWantBytes+chunkWantBytes {
 		x.flush()
 	}
 	before := len(*list)

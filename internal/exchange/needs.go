@@ -54,12 +54,17 @@ func (x *Exchange) Needs(now time.Duration, placings []Placing, backlog int, nee
 			}
 		}
 		grade := x.placingGrade(now, p, e, left, backlog)
+		if yields(now, p, e) {
+			grade = min(grade, air.Precaution)
+		}
 		for _, e := range x.errands.list {
-			if e.Key == p.Key {
+			if e.isFor(p.Key) {
 				e.grade = grade
 			}
 		}
-		if grade >= air.Write {
+		if yields(now, p, e) {
+			continue
+		} else if grade >= air.Write {
 			writes, pieces, since = writes+1, pieces+left, min(since, p.Since)
 		} else if p.By != wire.Never || p.Write {
 			// What nobody has asked for may have no taker, and then no frames could mend it.

@@ -15,6 +15,7 @@ const slowestPull = 3 * time.Second
 // pull asks one neighbour for a version of which this device is to become the second holder.
 type pull struct {
 	transfer.Ref
+	of     Whole // if it is of a chunk
 	from   item.DeviceID
 	regain bool // it is this device's own, and safe without it
 	queued bool // its sender keeps the request until it has the air, and offers again if it has none
@@ -91,7 +92,7 @@ func (x *Exchange) stepPull(now time.Duration, p *pull, batch *wire.Batch) {
 		p.due, p.began = progress.At+pause, progress.At
 		return
 	}
-	e := errand{Ref: p.Ref, missing: progress.Missing}
+	e := errand{Ref: p.Ref, of: p.of, missing: progress.Missing}
 	if i, known := x.Store.Find(p.Key); known && (progress.Missing == 0 || progress.Delta) && !x.Transfers.HasDeltas(p.Ref) {
 		e.base = x.base(i, p.Version)
 	}
@@ -111,11 +112,11 @@ func writePull(w *wire.Writer, to item.DeviceID, e errand) {
 	w.Fixed(uint64(e.Key), 8)
 	w.Version(uint64(e.Version))
 	w.Fixed(uint64(e.base), 2)
-	w.Uint(uint64(e.missing))
+	writeWhole(w, e)
 }
 
 func readPull(r *wire.Reader) (to item.DeviceID, e errand) {
 	to, e.Key, e.Version, e.base = item.DeviceID(r.Fixed(4)), item.Key(r.Fixed(8)), item.Version(r.Version()), transfer.Base(r.Fixed(2))
-	e.missing = int(r.Uint(1 << 9))
+	readWhole(r, &e)
 	return to, e
 }

@@ -112,6 +112,8 @@ func (x *Exchange) Send(now time.Duration) time.Duration {
 		errand, errandGrade, afterErrand := x.nextErrand(now)
 		if errand != nil && x.Air.Rank(now, errandGrade) >= x.Air.Rank(now, grade) {
 			next, grade, rivals, ending = max(grade, afterErrand), errandGrade, 0, errand.left() <= air.Handover
+		} else if errand != nil && errand.of.Key != 0 && errandGrade <= air.Precaution {
+			errand = nil // a large version that yields is no reason for the price to rise
 		} else {
 			errand, next = nil, max(next, errandGrade)
 		}

@@ -89,8 +89,12 @@ func (x *Exchange) writeWant(now time.Duration, out *wire.Writer, i store.Index,
 	if _, unique := x.Store.FindPrefix(uint32(e.Key>>(64-8*shortKeyBytes)), 8*shortKeyBytes); !unique {
 		check, keyBytes = check|longKey, 8
 	}
-	out.Byte(check)
-	out.Fixed(uint64(e.Key)>>(64-8*keyBytes), keyBytes)
+	if x.Store.IsChunk(i) {
+		x.writeChunk(out, i)
+	} else {
+		out.Byte(check)
+		out.Fixed(uint64(e.Key)>>(64-8*keyBytes), keyBytes)
+	}
 	flagsAt := len(*out)
 	out.Byte(w.flags)
 	field := func(flag byte, value uint64, width int) {
@@ -114,10 +118,12 @@ func (x *Exchange) writeWant(now time.Duration, out *wire.Writer, i store.Index,
 // readWant takes what writeWant appended. known is false if it is not about a version in the catalog.
 func (x *Exchange) readWant(now time.Duration, r *wire.Reader) (i store.Index, w want, known bool) {
 	check := r.Byte()
-	if check&longKey != 0 {
-		i, known = x.Store.Find(item.Key(r.Fixed(8)))
-	} else {
+	if check&longKey == 0 {
 		i, known = x.Store.FindPrefix(uint32(r.Fixed(shortKeyBytes)), 8*shortKeyBytes)
+	} else if key := item.Key(r.Fixed(8)); key == 0 {
+		i, known = x.readChunk(r)
+	} else {
+		i, known = x.Store.Find(key)
 	}
 	flags := r.Byte()
 	field := func(flag byte, width int) uint64 {

@@ -77,6 +77,7 @@ func (h *Holder) reconcile(i store.Index) {
 	held, _ := h.Store.Held(i)
 	h.Shelf.dateOutranked(i)
 	switch {
+	case h.Store.IsChunk(i): // it goes with its list
 	case e.OwnerID == h.Self:
 		if held.Version < e.Version {
 			h.regain(i)
@@ -108,12 +109,11 @@ func (h *Holder) regain(i store.Index) {
 func (h *Holder) NoticeDamage() {
 	for _, b := range h.Store.Lost() {
 		h.Shelf.Changed()
-		h.Counters["bodies_lost"]++
-		for _, other := range []item.DeviceID{b.Partner, h.Store.Entry(b.Index).OwnerID} { // an owner may count on a backup that does not know it
-			if other != 0 && other != h.Self {
-				h.Partners.AskToCompare(other)
-			}
+		if h.Counters["bodies_lost"]++; h.Store.IsChunk(b.Index) {
+			h.loseChunk(b)
+			continue
 		}
+		h.tellOfLoss(b)
 		if _, back := h.Store.Body(b.Index, b.Version); h.Owns(b.Index) {
 			h.Learned(h.Now, b.Index)
 		} else if !back {
@@ -122,6 +122,9 @@ func (h *Holder) NoticeDamage() {
 		h.mending.seek(b)
 	}
 	for _, was := range h.Store.Regained() {
+		if h.Store.IsChunk(was.Index) {
+			continue
+		}
 		h.Shelf.Changed()
 		h.Shelf.record(was)
 		if b, _ := h.Store.Body(was.Index, was.Version); h.Shelf.Bound(b) {
@@ -132,6 +135,14 @@ func (h *Holder) NoticeDamage() {
 			h.Partners.AskToCompare(h.Store.Entry(b.Index).OwnerID)
 		}
 		h.reconcile(was.Index)
+	}
+}
+
+func (h *Holder) tellOfLoss(b store.Body) {
+	for _, other := range []item.DeviceID{b.Partner, h.Store.Entry(b.Index).OwnerID} { // an owner may count on a backup that does not know it
+		if other != 0 && other != h.Self {
+			h.Partners.AskToCompare(other)
+		}
 	}
 }
 

@@ -13,6 +13,9 @@ func (h *handover) cargo() (cargo []store.Body) {
 	h.shelf.Changed() // one of those may have been read since the last review
 	kept := h.shelf.Bodies()
 	for _, b := range slices.Concat(kept, h.Store.Unread()) {
+		if h.Store.IsChunk(b.Index) {
+			continue // its list stands for it
+		}
 		if id := h.idOf(b); b.Role == store.Pinned || h.isCurrentCopy(b) || (h.shelf.listed(b) || h.shelf.unjudged.has[id]) && h.shelf.Notices.States[id] < hidden {
 			cargo = append(cargo, b)
 		}
@@ -23,7 +26,7 @@ func (h *handover) cargo() (cargo []store.Body) {
 			b = h.copies[i] // it stays left, so that a person hears of it
 		}
 		if h.isCurrentCopy(b) {
-			cargo = append(cargo, b)
+			cargo = append(cargo, h.weighed(b))
 		}
 	}
 	return cargo
@@ -52,7 +55,7 @@ func (h *handover) isCurrentCopy(b store.Body) bool {
 func (h *handover) listCopies() {
 	h.yielded, h.copies = false, map[store.Index]store.Body{}
 	for b := range h.Store.Bodies() {
-		if b.Role == store.Copy || h.shelf.isThird(b) {
+		if (b.Role == store.Copy || h.shelf.isThird(b)) && !h.Chunks.Lacks(b) {
 			b.Role = store.Copy
 			h.copies[b.Index] = b
 		}

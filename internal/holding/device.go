@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
@@ -15,6 +16,7 @@ import (
 // Device is what all parts of holding and writing share: the node around them, and the time.
 type Device struct {
 	Store           *store.Store
+	Chunks          *chunks.Ledger
 	Identity        *identity.Identity
 	Host            Host
 	owner           Owner
@@ -119,7 +121,7 @@ func (d *Device) HeldOf(key item.Key) (held store.Body) {
 	if i, ok := d.Store.Find(key); ok {
 		held, _ = d.Store.Held(i)
 	}
-	return held
+	return d.weighed(held)
 }
 
 func (d *Device) LacksHighest(key item.Key) bool { return d.HeldOf(key).Version < d.Highest(key) }

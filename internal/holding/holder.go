@@ -37,7 +37,7 @@ type Holder struct {
 // New takes over what the store holds. It calls newOwner once the parts that writing builds on are ready.
 func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	d := &Device{
-		Store: c.Store, Identity: c.Identity, Host: c.Host, Rand: c.Rand,
+		Store: c.Store, Chunks: c.Chunks, Identity: c.Identity, Host: c.Host, Rand: c.Rand,
 		budget: c.Budget, reserve: c.Reserve, inMemory: c.InMemory,
 		Self: item.IDOf(c.Identity.Device), session: c.Session,
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -87,6 +88,7 @@ type Peer struct {
 // Config is what a Holder works with.
 type Config struct {
 	Store    *store.Store
+	Chunks   *chunks.Ledger
 	Identity *identity.Identity
 	Host     Host
 	Rand     *rand.Rand // seeded afresh at every start

@@ -29,6 +29,7 @@ type intake struct {
 	onKept       func(store.Index)
 	calledSafe   func() bool // to switch off
 	reservations []*reservation
+	gatherings   []*gathering
 	turnedAway   map[item.DeviceID]time.Duration // senders whose backups were refused, and when first
 	fullUntil    time.Duration                   // after it has refused one
 	RestUntil    time.Duration                   // after a disk error
@@ -39,6 +40,7 @@ type stage byte
 const (
 	reserved stage = iota
 	collecting
+	awaitingChunks
 	storing
 	stored // it lingers to answer repeats of the offer
 )
@@ -71,7 +73,7 @@ func (in *intake) reservationOf(m *Heard) *reservation {
 }
 
 func (in *intake) hearAsk(m *Heard) {
-	id, size, motive := readVersionID(&m.Reader), int(m.Uint(item.MaxSealedBytes)), motive(m.Uint(uint64(forDisplaced)))
+	id, size, motive := readVersionID(&m.Reader), int(m.Uint(2*item.MaxLargeBytes)), motive(m.Uint(uint64(forDisplaced)))
 	terms, v := m.Byte(), in.reservationOf(m)
 	if !m.OK() || v == nil && (in.openFor(m.From) >= maxOpenPerSender || m.To == Anyone && !in.drawn()) {
 		return
@@ -79,7 +81,7 @@ func (in *intake) hearAsk(m *Heard) {
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
 		v.insists = terms&termInsists != 0
-		if motive == forThird && in.Now < in.strainedUntil || terms&termIfHeard != 0 && in.shelf.Find(id).Version == 0 && !in.Host.Overheard(id.Key, id.Version) {
+		if motive == forThird && in.Now < in.strainedUntil || terms&termIfHeard != 0 && !in.hasMostOf(v, id) {
 			in.refuse(v, refuseNotNow)
 			return
 		}
@@ -138,7 +140,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 	}
 	// A crew that is past its share must be able to delete or edit its way back. An unsigned write is counted with the largest commit.
 	frees := v.motive == ForWrite && (total <= before || v.size <= item.MaxHeadBytes && version == 0)
-	if !frees && !in.hasRoom(v, version != 0, total+in.reservedBeside(v)) || !in.makeRoom(v, v.size) {
+	if !frees && !in.hasRoom(v, version != 0, total+in.reservedBeside(v)) || !in.makeRoom(v, in.roomFor(v)) {
 		if v.motive != forRelief {
 			in.fullUntil = in.Now + TurnedAwayFor
 		}
@@ -212,6 +214,7 @@ func (in *intake) step() {
 		}
 		return in.Now >= v.lapses
 	})
+	in.stepGatherings()
 }
 
 func (in *intake) hearOffer(m *Heard) {
@@ -236,9 +239,11 @@ func (in *intake) hearOffer(m *Heard) {
 		in.refuse(v, refuseSuperseded)
 		return
 	}
-	if v.stage == reserved || v.stage == stored && !in.shelf.Bound(in.shelf.Find(VersionID{v.key, v.version})) {
+	if b := in.shelf.Find(VersionID{v.key, v.version}); v.stage == reserved || v.stage == stored && (!in.shelf.Bound(b) || in.Chunks.Lacks(b)) {
 		v.stage = reserved
 		in.collect(v)
+	} else if v.stage == awaitingChunks {
+		in.pullAgain(v)
 	} else if v.stage == collecting { // its request may have been lost
 		in.Emit(Collect{VersionID{v.pulled, v.version}, v.from, v.motive == ForWrite})
 	}
@@ -300,10 +305,13 @@ func (in *intake) collected(s *item.Sealed) {
 
 // WithBody joins a verified commit to the body of another version, or returns nil if that has other bytes.
 func WithBody(c *item.Commit, other *item.Sealed) *item.Sealed {
-	if other == nil || other.Digest != c.Digest || other.Size != c.Size {
+	if other == nil || other.Digest != c.Digest || other.Size != c.Size && !c.IsLarge() {
 		return nil
 	}
 	s, _ := item.Parse(append(c.Append(nil), other.Stored...)) // both parts have parsed before
+	if c.IsLarge() {                                           // a parcel may have packed its list
+		s, _ = item.Join(c.Append(nil), other.Body())
+	}
 	return s
 }
 
@@ -311,6 +319,10 @@ func WithBody(c *item.Commit, other *item.Sealed) *item.Sealed {
 func (in *intake) take(v *reservation, s *item.Sealed) {
 	if v.motive == ForWrite && item.IDOf(s.Owner) != v.from {
 		in.refuse(v, refuseSuperseded)
+		return
+	}
+	if s.IsLarge() {
+		in.gather(v, s)
 		return
 	}
 	v.stage = storing

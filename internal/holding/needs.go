@@ -46,7 +46,7 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 			} else {
 				placing.Idle = p.Motive == forThird && p.need.Pace == aim.Idle && !p.ifHeard
 			}
-			if !yield(placing) {
+			if !yield(h.Stretch(placing, p)) {
 				return
 			}
 		}

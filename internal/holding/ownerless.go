@@ -36,7 +36,7 @@ func (o *ownerless) copies() []store.Body {
 		o.lookAt, o.found, o.unpinned = o.Now+auditEvery, nil, map[VersionID]int{}
 		for b := range o.Store.Bodies() {
 			switch {
-			case !o.shelf.isExtra(b) || !o.isOwnerless(b):
+			case !o.shelf.isExtra(b) || !o.isOwnerless(b) || o.Chunks.Lacks(b):
 			case b.Role == store.Copy:
 				o.found = append(o.found, b)
 			case b.Role == store.Pinned: // a handed-over copy, which others take for a backup. Its repair will find any real one

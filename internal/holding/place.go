@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding/aim"
 	"example.com/cairn/internal/item"
@@ -139,7 +140,7 @@ func (pl *Placer) Begin(p *Placement) {
 // No device sends a version that it knows is superseded, so a displaced one travels in a parcel:
 // its bytes under a commit of this device's own, which is never saved.
 func (pl *Placer) Stage(p *Placement, b store.Body, s, previous *item.Sealed) {
-	p.body, p.Staged, p.Size = b, s, len(s.Bytes)
+	p.body, p.Staged, p.Size = b, s, len(s.Bytes)+pl.Chunks.Count(chunks.Parts(s)).Stored
 	if p.Motive == forDisplaced {
 		parcel := item.Commit{Name: fmt.Sprintf("parcel %x %x", p.Key, s.Version), Version: s.Version, Mark: history.MarkOf(&s.Commit)}
 		p.Staged, p.head = pl.Identity.Seal(parcel, s.Body()), s.Head()

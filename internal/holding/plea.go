@@ -44,7 +44,7 @@ func (ps *pleas) needsRoomAfar(id item.DeviceID) bool { return ps.Now < ps.afar[
 
 func (ps *pleas) review() {
 	over := func(m move) bool {
-		still, _ := ps.Store.Body(m.Index, m.Version)
+		still := ps.shelf.Find(ps.idOf(m.Body))
 		return ps.Now > m.askedAt+moveTakes || still != m.Body
 	}
 	ps.moving, ps.asked = slices.DeleteFunc(ps.moving, over), slices.DeleteFunc(ps.asked, over)
@@ -102,7 +102,7 @@ func (ps *pleas) hearMove(m *Heard) {
 	if ps.placer.noteCrowded(m.From); m.via != m.From {
 		SetBounded(ps.afar, m.From, ps.Now+ShunFull)
 	}
-	if held, _ := ps.Store.Held(i); ps.Owns(i) && held.Partner == m.From && ps.shelf.current(held) && !ps.isAskedOf(held) {
+	if held := ps.HeldOf(ps.KeyOf(i)); ps.Owns(i) && held.Partner == m.From && ps.shelf.current(held) && !ps.isAskedOf(held) {
 		ps.asked = append(ps.asked, move{held, ps.Now})
 		ps.reviewBy(ps.Now)
 	}

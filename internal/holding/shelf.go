@@ -85,6 +85,7 @@ func (s *Shelf) Bodies() []store.Body {
 		if b.Role == store.Copy {
 			continue
 		}
+		b = s.weighed(b)
 		if s.record(b); b.Role == store.Replaced {
 			s.replaced = append(s.replaced, b)
 		} else {
@@ -149,7 +150,7 @@ func (s *Shelf) Find(id VersionID) (b store.Body) {
 	if i, known := s.Store.Find(id.Key); known {
 		b, _ = s.Store.Body(i, id.Version)
 	}
-	return b
+	return s.weighed(b)
 }
 
 // Read returns a body, or nil if it is gone or damaged.

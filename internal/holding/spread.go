@@ -158,7 +158,7 @@ func (s *spread) reconsider(channel Channel) {
 func (s *spread) measureBacklog(jobs []job) {
 	s.backlog = 0
 	for _, j := range jobs {
-		if j.Pace == aim.Due && !j.Free() && s.of(s.idOf(j.Body)) == nil {
+		if j.Pace == aim.Due && !j.Free() && s.of(s.idOf(j.Body)) == nil && j.Bytes <= item.MaxSealedBytes { // a large one has time of its own
 			s.backlog += j.Bytes
 		}
 	}
@@ -207,7 +207,7 @@ func (s *spread) load(n aim.Need) float64 {
 			large++
 		}
 		if !p.need.Free() {
-			bytes += float64(p.Size)
+			bytes += float64(min(p.Size, item.MaxSealedBytes)) // or a large one would hold up all that are small
 		}
 	}
 	switch load := max((large+small/smallPerRepair)/maxRepairsAtOnce, float64(len(s.underWay))/maxOpenPerSender); {
@@ -320,7 +320,7 @@ func (s *spread) start(b store.Body, p *Placement) {
 	if s.of(s.idOf(b)) != nil || s.awaitsOwnCard(b) || p.Motive != forDisplaced && (s.owner.AboutToReplace(p.Key) || s.withheld(b)) {
 		return
 	}
-	if sealed := s.shelf.Read(b); sealed != nil {
+	if sealed := s.shelf.ReadWhole(b); sealed != nil {
 		p.Stored = func(by item.DeviceID, disk uint32) { s.stored(p, by, disk) }
 		p.need = s.need(b)
 		s.shelf.third.set(s.idOf(b), false) // whoever takes it counts on this device

@@ -135,7 +135,7 @@ func (h *handover) hearStock(m *Heard) {
 			SetBounded(h.outranked, id, true)
 		}
 		h.shelf.entrust(id)
-		if onDisk, _ := h.Store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.Read(b) != nil {
+		if onDisk, _ := h.Store.OnDisk(b.Index, b.Version); isKept(b) && isKept(onDisk) && h.shelf.ReadWhole(b) != nil {
 			if pinned |= 1 << n; h.shelf.isExtra(b) {
 				copies |= 1 << n
 			}

@@ -96,7 +96,9 @@ func (ss *surveys) ask(bodies []store.Body) {
 func (ss *surveys) hearSurvey(m *Heard) {
 	var here, bound uint64
 	for n := 0; m.More() && n < bodiesPerSurvey; n++ {
-		if b, anyCopy := ss.shelf.Find(readVersionID(&m.Reader)), ReadFlag(&m.Reader); ss.shelf.Bound(b) {
+		if b, anyCopy := ss.shelf.Find(readVersionID(&m.Reader)), ReadFlag(&m.Reader); ss.Chunks.Lacks(b) {
+			continue
+		} else if ss.shelf.Bound(b) {
 			here, bound = here|1<<n, bound|1<<n
 		} else if anyCopy && b.Version != 0 && b.Role == store.Copy {
 			here |= 1 << n

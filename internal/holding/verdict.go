@@ -104,7 +104,7 @@ func (au *auditor) judge(claimant item.DeviceID, id VersionID, line uint32) Verd
 	if b.Role == store.Pending {
 		return StillHeld
 	}
-	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.Read(b) != nil {
+	if au.shelf.Bound(b) && !au.Store.Hung() && au.shelf.ReadWhole(b) != nil {
 		v = StillHeld
 	}
 	i, known := au.Store.Find(id.Key)

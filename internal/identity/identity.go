@@ -11,7 +11,6 @@ import (
 	"io"
 
 	"example.com/cairn/internal/item"
-	"example.com/cairn/internal/pack"
 )
 
 // Reasons why a version is refused.
@@ -96,10 +95,13 @@ type Identity struct {
 
 // Seal signs c as this device's version with the given body, which it packs or copies.
 // It fills in Owner, Size, Digest and the keys. The rest must pass Commit.Check.
+// A commit that is large keeps its size, and the body is then its list.
 func (id *Identity) Seal(c item.Commit, body []byte) *item.Sealed {
-	c.Size, c.Digest = len(body), sha256.Sum256(body)
+	if c.Digest = sha256.Sum256(body); !c.IsLarge() {
+		c.Size = len(body)
+	}
 	c = *id.Sign(c)
-	head, stored := c.Append(nil), pack.Pack(body)
+	head, stored := c.Append(nil), c.Store(body)
 	bytes := append(append(make([]byte, 0, len(head)+len(stored)), head...), stored...)
 	return &item.Sealed{Commit: c, Stored: bytes[len(head):], Bytes: bytes}
 }

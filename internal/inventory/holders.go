@@ -41,7 +41,7 @@ func (t *Table) Complete() bool { return t.complete }
 
 // Covers reports whether every member has also told whether it holds this item. Only then does silence mean that none does.
 func (t *Table) Covers(i store.Index) bool {
-	return t.complete && i < t.covered[pageOf(t.Store.Entry(i).Key)] &&
+	return t.complete && !t.Store.IsChunk(i) && i < t.covered[pageOf(t.Store.Entry(i).Key)] &&
 		!slices.ContainsFunc(t.neighbours, func(n *Neighbour) bool { return slices.Contains(n.edited, i) && t.Member(n.id) })
 }
 

@@ -41,6 +41,7 @@ type Config struct {
 	Member func(item.DeviceID) bool
 	Linked func() bool                // if set: whether a link over IP can bring this device what it does not hold
 	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
+	Lacks  func(store.Body) bool      // whether a large version is here only in part, and so is not told of
 	Room   func() int64               // the largest item that this device would keep for another group
 }
 
@@ -89,12 +90,12 @@ func New(c Config) *Table {
 // Update follows a change to an item in the catalog or the store.
 func (t *Table) Update(i store.Index) {
 	e := t.Store.Entry(i)
-	if e.Version == 0 {
+	if e.Version == 0 || t.Store.IsChunk(i) { // the neighbours have other chunks in their catalogs
 		return
 	}
 	t.pages[pageOf(e.Key)].add(i, e.Key)
 	body, _ := t.Store.Held(i)
-	if holds := body.Version == e.Version && !e.Deleted; holds != t.held.has(i) {
+	if holds := body.Version == e.Version && !e.Deleted && (t.Config.Lacks == nil || !t.Config.Lacks(body)); holds != t.held.has(i) {
 		t.held.set(i, holds)
 		t.change(i)
 	}

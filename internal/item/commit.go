@@ -72,7 +72,7 @@ type Commit struct {
 	Version           Version
 	Deleted           bool
 	Size              int      // of the body
-	Digest            [32]byte // SHA-256 of the body
+	Digest            [32]byte // SHA-256 of the body, or of its List if it is large
 
 	Line     uint32     // shared by versions that one run of the owner signed, each over the last
 	Ancestry []Ancestor // newest first, at most MaxAncestors
@@ -130,8 +130,8 @@ func (c *Commit) Check() error {
 	switch {
 	case c.Version == 0 || c.Version > MaxVersion:
 		return fmt.Errorf("version %d is out of range", c.Version)
-	case c.Size < 0 || c.Size > MaxBodyBytes:
-		return fmt.Errorf("the body has %d bytes, and the limit is %d", c.Size, MaxBodyBytes)
+	case c.Size < 0 || c.Size > MaxLargeBytes:
+		return fmt.Errorf("the body has %d bytes, and the limit is %d", c.Size, MaxLargeBytes)
 	case c.Deleted && c.Size > 0:
 		return errors.New("a deletion has a body")
 	case c.Place.Extent.Known() && !c.Place.Known:
@@ -148,7 +148,7 @@ func (c *Commit) Check() error {
 	case c.Mark == 0 && (c.Parent != 0 || c.KeepFrom != 0 || c.Again || c.Passed != nil || c.Extra != ""), c.Mark != 0 && c.format1Writes != nil:
 		return errors.New("the commit mixes two formats")
 	}
-	return errors.Join(CheckOwner(c.Owner), CheckName(c.Name), CheckType(c.Type))
+	return errors.Join(CheckOwner(c.Owner), c.checkName(), CheckType(c.Type))
 }
 
 func (c *Commit) format() byte {

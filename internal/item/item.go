@@ -9,7 +9,7 @@ import (
 
 // Limits on what a client may write.
 const (
-	MaxBodyBytes  = 262_144
+	MaxBodyBytes  = 262_144 // in one piece; see MaxLargeBytes
 	MaxNameBytes  = 255
 	MaxTypeBytes  = MaxGivenTypeBytes + aboutBytes + sameMarkBytes // as it is stored
 	MaxOwnerBytes = 63

@@ -13,7 +13,7 @@ import (
 // The commit signs the true body, and says nothing of how it is stored. So any device may pack a version, or unpack it.
 type Sealed struct {
 	Commit
-	Stored []byte // the body, packed if that is shorter; points into Bytes
+	Stored []byte // the body, packed if that is shorter, or the List of a large one; points into Bytes
 	Bytes  []byte // the encoded commit, then Stored: the form on the disk and on the air
 }
 
@@ -24,14 +24,43 @@ func Parse(b []byte) (*Sealed, error) {
 	if s.Stored, err = s.parse(b); err != nil {
 		return nil, err
 	}
-	if !pack.Fits(s.Stored, s.Size) {
+	if !s.fits() {
 		return nil, fmt.Errorf("%w: %d bytes of a body of %d", ErrMalformed, len(s.Stored), s.Size)
 	}
 	return s, nil
 }
 
+func (s *Sealed) fits() bool {
+	if s.IsLarge() {
+		_, ok := ParseList(s.Stored, s.Size)
+		return ok
+	}
+	return pack.Fits(s.Stored, s.Size)
+}
+
+// Store returns the form in which the commit's body, or its list, is stored.
+func (c *Commit) Store(body []byte) []byte {
+	if c.IsLarge() {
+		return body
+	}
+	return pack.Pack(body)
+}
+
+func (s *Sealed) unpack() ([]byte, error) {
+	if s.IsLarge() {
+		return s.Stored, nil
+	}
+	return pack.Unpack(s.Stored, s.Size)
+}
+
 // Join makes a version of an encoded commit and its true body, which it packs. It checks no signature or digest.
-func Join(head, body []byte) (*Sealed, error) { return Parse(slices.Concat(head, pack.Pack(body))) }
+func Join(head, body []byte) (*Sealed, error) {
+	c, _, err := ParseHead(head)
+	if err != nil {
+		return nil, err
+	}
+	return Parse(slices.Concat(head, c.Store(body)))
+}
 
 // Head returns the encoded commit alone.
 func (s *Sealed) Head() []byte {
@@ -39,16 +68,16 @@ func (s *Sealed) Head() []byte {
 	return s.Bytes[:n:n]
 }
 
-// Body returns the true body, which the caller must not change. A packed one is unpacked at every call.
+// Body returns the true body, or the list of a large one, which the caller must not change. A packed one is unpacked at every call.
 // Only a version that has not been verified can fail to unpack, and then gives nil.
 func (s *Sealed) Body() []byte {
-	body, _ := pack.Unpack(s.Stored, s.Size)
+	body, _ := s.unpack()
 	return body
 }
 
 // MatchesDigest reports whether the body is the one that the commit describes.
 func (s *Sealed) MatchesDigest() bool {
-	body, err := pack.Unpack(s.Stored, s.Size)
+	body, err := s.unpack()
 	return err == nil && sha256.Sum256(body) == s.Digest
 }
 

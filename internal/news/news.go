@@ -151,7 +151,7 @@ func (n *News) learn(now time.Duration, l store.Listing, guess store.Guess, with
 	} else if n.Store.Type(i) != l.Type || n.Store.Place(i) != l.Place {
 		with |= relabelled
 	}
-	if i, err = n.Store.Learn(l); err != nil {
+	if i, err = n.Store.Learn(l); err != nil || n.Store.IsChunk(i) { // which is no news
 		return i, false, err
 	}
 	n.rose(now, i, guess, with)

@@ -95,7 +95,7 @@ func readAge(r *wire.Reader, last *notice) (time.Duration, store.Guess) {
 
 // readNotice takes the notice after the last one.
 func readNotice(r *wire.Reader, last *notice, now time.Duration) (v notice) {
-	const maxHead = item.MaxBodyBytes<<formBits | uint64(labelled)
+	const maxHead = item.MaxLargeBytes<<formBits | uint64(labelled)
 	head := r.Uint(maxHead)
 	if form(head%(1<<formBits)) == signed && head>>formBits > 0 {
 		v.Packed, head = int(head>>formBits), r.Uint(maxHead)

@@ -73,7 +73,7 @@ func newOrder(catalog *store.Store) *order {
 	}
 	o.bytes = maxDigestBytes
 	for i := range store.Index(catalog.Len()) {
-		if e := catalog.Entry(i); e.Version > 0 {
+		if e := catalog.Entry(i); e.Version > 0 && !catalog.IsChunk(i) {
 			o.slots = append(o.slots, o.count(i, e))
 		}
 	}

@@ -55,6 +55,7 @@ type Device struct {
 	folder   disk.FS    // the view of dir that the core has
 	hasty    disk.Hasty // the same for the core, which reads under the lock
 	writer   sync.WaitGroup
+	staging  sync.Mutex // see Stage
 	inMemory bool
 	noRadio  bool
 

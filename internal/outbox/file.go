@@ -54,6 +54,7 @@ type fileHead struct {
 
 	Name       string     `json:"name"`
 	Delete     bool       `json:"delete"`
+	LargeBytes int        `json:"large_bytes,omitempty"` // its body is then a list, whose chunks are in the store
 	Type       string     `json:"type"`
 	Place      item.Place `json:"place"`
 	KeepPlace  bool       `json:"keep_place"`
@@ -80,7 +81,7 @@ type fileHead struct {
 func headOf(w writing.Request, h handover) fileHead {
 	return fileHead{
 		Key: w.IdempotencyKey, Ticket: &w.Ticket,
-		Name: w.Name, Delete: w.Delete, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
+		Name: w.Name, Delete: w.Delete, LargeBytes: w.LargeBytes, Type: w.Type, Place: w.Place, KeepPlace: w.KeepPlace, GivenPlace: w.GivenPlace, NoExtent: w.NoExtent,
 		IfMatch: w.IfMatch, OrMatch: w.OrMatch, IfAbsent: w.IfAbsent, IfPresent: w.IfPresent, EvenIfUnknown: w.EvenIfUnknown, After: w.After, Subject: w.Subject,
 		QueuedMs: h.came.wall.UnixMilli(), QueuedAt: h.came.time, Guessed: h.came.guessed, AgeGuessed: h.guessed, LostTime: h.lostTime,
 	}
@@ -88,14 +89,14 @@ func headOf(w writing.Request, h handover) fileHead {
 
 func (h fileHead) queued(id uint64, state string, body []byte) *queued {
 	write := writing.Request{
-		IdempotencyKey: h.Key, Body: body,
+		IdempotencyKey: h.Key, Body: body, LargeBytes: h.LargeBytes,
 		Name: h.Name, Delete: h.Delete, Type: h.Type, Place: h.Place, KeepPlace: h.KeepPlace, GivenPlace: h.GivenPlace, NoExtent: h.NoExtent,
 		IfMatch: h.IfMatch, OrMatch: h.OrMatch, IfAbsent: h.IfAbsent, IfPresent: h.IfPresent, EvenIfUnknown: h.EvenIfUnknown, After: h.After, Subject: h.Subject,
 	}
 	came := moment{time.UnixMilli(h.QueuedMs), h.QueuedAt, h.Guessed}
 	q := &queued{
-		Entry: Entry{ID: id, Write: write, Bytes: len(body), handover: handover{came, came, h.AgeGuessed || h.Stamp.From == oldUnknown, h.LostTime}},
-		state: state, digest: sha256.Sum256(body), inherited: h.Ticket == nil, old: h.oldHead,
+		Entry: Entry{ID: id, Write: write, Bytes: write.Bytes(), handover: handover{came, came, h.AgeGuessed || h.Stamp.From == oldUnknown, h.LostTime}},
+		state: state, fileBytes: len(body), digest: sha256.Sum256(body), inherited: h.Ticket == nil, old: h.oldHead,
 	}
 	if h.Ticket != nil {
 		q.Write.Ticket = *h.Ticket
@@ -158,7 +159,7 @@ func (o *Outbox) load() error {
 		if q.Damaged = names[fileName(id, damaged)] || isDamage(err); err != nil && !q.Damaged {
 			return err
 		}
-		if q.Result = cmp.Or(refusals[state], writing.Result{Outcome: oldEnds[state]}); !q.waits() {
+		if q.Result = cmp.Or(refusals[state], writing.Result{Outcome: oldEnds[state]}); !q.waits() && q.Write.LargeBytes == 0 {
 			q.Write.Body = nil
 		}
 		o.queue = append(o.queue, q)

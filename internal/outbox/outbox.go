@@ -41,6 +41,8 @@ type Host interface {
 	Queue(id uint64, write writing.Request)
 	Waiting(idempotencyKey string) writing.Waiting
 	Unqueue(idempotencyKey string, forGood bool) writing.Waiting
+	// Claim keeps the chunks of a large write, of which the outbox has only the list.
+	Claim(writing.Request) (release func())
 	// Sync waits until the core's changes so far are durable, or its disk has failed or taken too long.
 	Sync(within time.Duration)
 	// Evict frees about so much of a full disk, if it has that in copies. It reports whether it evicted any.
@@ -73,6 +75,8 @@ type queued struct {
 	digest    [sha256.Size]byte // of its body
 	inherited bool              // an earlier release has queued it, and it has no ticket yet
 	old       oldHead
+	fileBytes int    // of its body, or its list
+	release   func() // nil unless it is large
 }
 
 // isRepeatedBy reports whether a request under its key is for the same write.
@@ -112,7 +116,7 @@ func (o *Outbox) Resume(host Host) {
 	o.dateEarlierRuns()
 	o.inheritWithdrawals()
 	for _, q := range o.queue {
-		if q.Damaged {
+		if o.claim(q); q.Damaged {
 			o.noteDamage(q)
 		}
 		if q.waits() && q.inherited {
@@ -123,6 +127,12 @@ func (o *Outbox) Resume(host Host) {
 		}
 	}
 	o.tidy()
+}
+
+func (o *Outbox) claim(q *queued) {
+	if q.Write.LargeBytes > 0 && !q.Damaged {
+		q.release = o.host.Claim(q.Write)
+	}
 }
 
 // hand has the core save a write whose file is durable.

@@ -231,6 +231,12 @@ func (h host) Queue(id uint64, r writing.Request) { h.node.Queue(h.clock(), id, 
 func (h host) Waiting(key string) writing.Waiting { defer h.enter()(); return h.node.Waiting(key) }
 func (h host) Sync(time.Duration)                 { h.node.Flush() }
 
+func (h host) Claim(r writing.Request) (release func()) {
+	node := h.node
+	claim := node.Claim(r)
+	return func() { node.Release(claim) }
+}
+
 func (h host) Accept(r writing.Request) (order.Ticket, writing.Result) {
 	defer h.enter()()
 	return h.node.Accept(h.clock(), r)

@@ -15,11 +15,11 @@ var errNoRoomToSave = fmt.Errorf("%w, beyond what saving the queued writes will 
 
 // fileWithRoom is createFile for a new write. It has copies evicted for it, and leaves the room without which the outbox could never drain.
 func (o *Outbox) fileWithRoom(q *queued) (err error) {
-	largest := q.Bytes
+	largest := q.fileBytes
 	for _, other := range o.queue {
-		largest = max(largest, other.Bytes)
+		largest = max(largest, other.fileBytes)
 	}
-	needed := q.Bytes + largest + logBytes + len(o.queue)*logBytesPerWrite
+	needed := q.fileBytes + largest + logBytes + len(o.queue)*logBytesPerWrite
 	for {
 		if err = errNoRoomToSave; q.Write.Delete || o.folder.Space().Bytes >= int64(needed) { // a deletion may free room
 			err = o.createFile(q)

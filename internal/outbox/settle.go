@@ -89,6 +89,9 @@ func (o *Outbox) remove(q *queued) error {
 		return err
 	}
 	o.queue = slices.DeleteFunc(o.queue, func(other *queued) bool { return other == q })
+	if q.release != nil {
+		q.release()
+	}
 	return nil
 }
 

@@ -67,7 +67,7 @@ func (o *Outbox) write(ctx context.Context, write writing.Request) (_ Entry, lef
 func (o *Outbox) add(write writing.Request) (*queued, error) {
 	total := len(write.Body)
 	for _, q := range o.queue {
-		total += q.Bytes
+		total += q.fileBytes
 	}
 	if len(o.queue) >= MaxWrites || total > MaxBytes {
 		return nil, ErrFull
@@ -80,6 +80,7 @@ func (o *Outbox) add(write writing.Request) (*queued, error) {
 		return nil, err
 	}
 	o.queue = append(o.queue, q)
+	o.claim(q)
 	o.hand(q)
 	return q, nil
 }

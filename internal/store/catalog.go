@@ -70,8 +70,8 @@ func (e *Entry) set(states entryState, on bool) {
 	}
 }
 
-// Stored returns the bytes that the body takes on a disk and on the air.
-func (e *Entry) Stored() int { return int(cmp.Or(e.Packed, e.Size)) }
+// Stored returns the bytes that the body takes on a disk and on the air. Of a large one they are its list's.
+func (e *Entry) Stored() int { return min(int(cmp.Or(e.Packed, e.Size)), item.MaxBodyBytes) }
 
 func (e *Entry) logged() bool { return !e.is(unlogged | logging) }
 
@@ -89,6 +89,9 @@ type catalog struct {
 	rareTypes map[Index]string
 	proofs    map[Index][]byte      // encoded commits
 	extents   map[Index]item.Extent // apart from the entries, so that a point pays nothing for them
+	chunks    []Index               // see chunks.go
+	chunkOf   map[Index]item.Key
+	chunked   map[item.Key]bool
 	unlogged  []Index
 	refusal   error
 	mayErase  bool  // there has been a deletion, whose bytes may still be in a bundle
@@ -101,6 +104,7 @@ func newCatalog() catalog {
 	c := catalog{
 		table: make([]cell, 64), sums: map[item.DeviceID]uint32{},
 		proofs: map[Index][]byte{}, rareTypes: map[Index]string{}, extents: map[Index]item.Extent{},
+		chunkOf: map[Index]item.Key{}, chunked: map[item.Key]bool{},
 	}
 	c.types.intern(nil)
 	return c
@@ -253,7 +257,7 @@ func (c *catalog) merge(r *row) (i Index, changed bool, err error) {
 // Raise is Learn for a known item, without its text or a proof. It reports whether the
 // version was taken, and if so the item no longer counts as deleted.
 func (c *catalog) Raise(i Index, version item.Version, hallmark item.Hallmark, size int, savedAt time.Duration) bool {
-	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxBodyBytes || !c.raise(i, version, hallmark, size, savedAt) {
+	if version > item.MaxUnsignedVersion || size < 0 || size > item.MaxLargeBytes || !c.raise(i, version, hallmark, size, savedAt) {
 		return false
 	}
 	c.markUnlogged(i)
@@ -279,7 +283,9 @@ func (c *catalog) raise(i Index, version item.Version, hallmark item.Hallmark, s
 	if e.Deleted || e.Version > item.MaxUnsignedVersion {
 		delete(c.proofs, i)
 	}
-	c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
+	if !c.IsChunk(i) {
+		c.sums[e.OwnerID] ^= uint32(item.VersionHash(e.Key, e.Version) ^ item.VersionHash(e.Key, version))
+	}
 	e.Version, e.Size, e.SavedAt, e.Deleted = version, int32(size), savedAt, false
 	e.Hallmark, e.measuredAt, e.Packed = hallmark, c.guessed, 0
 	c.largest = max(c.largest, size)
@@ -311,6 +317,7 @@ func (c *catalog) add(r *row) (Index, error) {
 		}
 	}
 	c.insert(i)
+	c.noteChunk(i)
 	return i, nil
 }
 

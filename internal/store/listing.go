@@ -29,7 +29,7 @@ func ListingOf(s *item.Sealed, savedAt time.Duration) Listing {
 }
 
 func (l *Listing) check() error {
-	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxBodyBytes {
+	if l.Version > item.MaxVersion || l.Size < 0 || l.Size > item.MaxLargeBytes {
 		return errors.New("the version or the size is out of range")
 	}
 	if p := l.Proof; p == nil && l.Version > item.MaxUnsignedVersion {
@@ -37,7 +37,7 @@ func (l *Listing) check() error {
 	} else if p != nil && (p.Version != l.Version || p.Owner != l.Owner || p.Name != l.Name) {
 		return errors.New("the proof is not of this item at this version")
 	}
-	return errors.Join(item.CheckOwner(l.Owner), item.CheckName(l.Name), item.CheckType(l.Type))
+	return errors.Join(item.CheckOwner(l.Owner), item.CheckStoredName(l.Name, l.Version, l.Size), item.CheckType(l.Type))
 }
 
 // row is a listing whose text may still lie in the log's bytes.

@@ -80,12 +80,14 @@ func (s *Store) encodeAll() frameWriter {
 	f.header(s.header)
 	f.checkpoint(s.clock)
 	for i := range Index(s.count) {
-		f.entry(&s.catalog, i)
+		if !s.isSpentChunk(i) {
+			f.entry(&s.catalog, i)
+		}
 	}
 	for key, value := range s.Notes("") {
 		f.note(key, value)
 	}
-	bodies := slices.AppendSeq(slices.Clone(s.missing), s.Bodies())
+	bodies := slices.AppendSeq(slices.Clone(s.missing), s.BodiesAndChunks())
 	for _, c := range s.queue {
 		for _, old := range c.was {
 			bodies = append(bodies, old.Body)

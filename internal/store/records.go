@@ -86,7 +86,7 @@ func readPlace(r *wire.Reader) (p item.Place) {
 func readRow(r *wire.Reader, kind byte) row {
 	e := row{
 		owner: r.Bytes(item.MaxOwnerBytes), name: r.Bytes(item.MaxNameBytes), kind: r.Bytes(item.MaxTypeBytes),
-		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxBodyBytes)),
+		version: item.Version(r.Uint(uint64(item.MaxVersion))), size: int(r.Uint(item.MaxLargeBytes)),
 		savedAt: time.Duration(r.Int()), proof: r.Bytes(item.MaxHeadBytes), place: readPlace(r),
 	}
 	if kind != recordEntry {

@@ -111,9 +111,9 @@ func (s *Store) Body(i Index, version item.Version) (Body, bool) {
 	return Body{}, false
 }
 
-// Bodies yields the bodies of all roles, in an order that depends only on what
+// BodiesAndChunks yields the bodies of all roles, in an order that depends only on what
 // was done to the store. The caller may change the store meanwhile.
-func (s *Store) Bodies() iter.Seq[Body] {
+func (s *Store) BodiesAndChunks() iter.Seq[Body] {
 	return func(yield func(Body) bool) {
 		for n := 0; n < len(s.slots); n++ {
 			if s.slots[n].file != "" && !yield(s.slots[n].Body) {

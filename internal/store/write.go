@@ -46,6 +46,9 @@ func (s *Store) Put(b Body, sealed *item.Sealed) error {
 			return err
 		}
 	}
+	if s.IsChunk(b.Index) {
+		s.markUnlogged(b.Index) // the log may have left it out
+	}
 	if s.Entry(b.Index).Version == b.Version {
 		s.NotePacked(b.Index, sealed.PackedBytes())
 	}

@@ -53,6 +53,7 @@ type Want struct {
 // claim is a want as it travels.
 type claim struct {
 	transfer.Ref
+	of              whole // if it collects a chunk
 	class           Class
 	reads           float32
 	until, deadline time.Duration
@@ -188,7 +189,7 @@ func (u *Uplinks) cancel(l *link, ref transfer.Ref) {
 
 // place asks for an item where it is likely to be. It reports false if a link that should be asked has no place for it.
 func (u *Uplinks) place(w Want) (placed bool) {
-	c := claim{u.refOf(w.Index), w.Class, w.Reads, w.Deadline, w.Deadline}
+	c := claim{Ref: u.refOf(w.Index), class: w.Class, reads: w.Reads, until: w.Deadline, deadline: w.Deadline}
 	if w.Class == Awaited {
 		c.reads = max(c.reads, missedReads)
 	}
@@ -325,6 +326,7 @@ func (u *Uplinks) tellWant(d *draft, a *ask) {
 	w.Fixed(uint64(math.Float32bits(a.reads)>>16), 2)
 	w.Age(a.until-u.now, timeUnit)
 	w.Age(a.deadline-u.now, timeUnit)
+	u.writeChunk(&w, a.claim)
 	w.Fixed(uint64(u.Transfers.BaseFor(a.Ref)), 2)
 	if p := u.partialOf(a.Ref); p != nil {
 		w.Fixed(uint64(p.sum), 4)

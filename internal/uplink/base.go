@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 )
 
@@ -34,6 +35,9 @@ func (b *base) learned(i store.Index) {
 		b.lacking = append(b.lacking, i)
 	}
 }
+
+// IsBase reports whether the budget was last found to hold the whole catalog.
+func (u *Uplinks) IsBase() bool { return u.asking.base.is }
 
 func (u *Uplinks) lacks(i store.Index) bool {
 	held, _ := u.Store.Held(i)
@@ -73,10 +77,12 @@ func (u *Uplinks) beginPass() {
 func (u *Uplinks) survey(lacking func(store.Index)) bool {
 	var bytes int64
 	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); e.Version == 0 || e.Deleted {
+		if e := u.Store.Entry(i); e.Version == 0 || e.Deleted || u.Store.IsChunk(i) {
 			continue
 		} else if e.OwnerID != u.Identity.DeviceID {
-			bytes += u.bytesOf(i)
+			if bytes += u.bytesOf(i); e.Size > item.MaxBodyBytes {
+				bytes += int64(e.Size)
+			}
 		}
 		if bytes > u.BudgetBytes {
 			return false

@@ -69,7 +69,7 @@ func (u *Uplinks) beginComparison(l *link) {
 	c := &l.compare
 	c.rows = make([]row, 0, u.Store.Len()+1)
 	for i := range store.Index(u.Store.Len()) {
-		if e := u.Store.Entry(i); e.Version != 0 {
+		if e := u.Store.Entry(i); e.Version != 0 && !u.Store.IsChunk(i) {
 			c.rows = append(c.rows, row{key: e.Key, version: e.Version, index: i})
 		}
 	}

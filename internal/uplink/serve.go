@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -31,6 +32,7 @@ type request struct {
 	base    transfer.Base
 	perByte float32
 	seeking bool
+	isChunk bool
 
 	// A request that has begun goes on to its end, since the read that waited for it is likely to be tried again.
 	data   []byte // nil until then
@@ -60,6 +62,7 @@ func (rs *requests) remove(ref transfer.Ref) {
 func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	q := &request{claim: claim{Ref: readRef(r), class: Class(r.Uint(uint64(Written))), reads: math.Float32frombits(uint32(r.Fixed(2)) << 16)}}
 	q.until, q.deadline = sentAt+min(r.Age(timeUnit), longestWait), sentAt+min(r.Age(timeUnit), longestWait)
+	u.readChunk(r, q)
 	if q.base = transfer.Base(r.Fixed(2)); r.More() {
 		q.sum, q.offset = uint32(r.Fixed(4)), int(r.Uint(transfer.MaxEncodedBytes))
 	}
@@ -78,7 +81,7 @@ func (u *Uplinks) hearWant(l *link, sentAt time.Duration, r *wire.Reader) {
 	if i, known := u.Store.Find(q.Key); known {
 		q.perByte = u.perByte(i, q.reads)
 	}
-	if rs.of == nil {
+	if q.yield(); rs.of == nil {
 		rs.of = map[item.Key]*request{}
 	}
 	if len(rs.list) < maxRequests {
@@ -124,7 +127,8 @@ func (u *Uplinks) Awaits(i store.Index) bool {
 
 // Pulled reports whether a far end that is to keep an item has asked for it.
 func (u *Uplinks) Pulled(key item.Key) bool {
-	return slices.ContainsFunc(u.open, func(l *link) bool {
+	_, inChunks := u.Lacking(key)
+	return inChunks || slices.ContainsFunc(u.open, func(l *link) bool {
 		q := l.requests.of[key]
 		return q != nil && q.class == Written || slices.ContainsFunc(l.requests.sent, func(s sending) bool { return s.key == key })
 	})
@@ -135,7 +139,7 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 	for d.room() >= leastPiece {
 		var best *request
 		for _, q := range l.requests.list {
-			if q.rank(u.now) >= least && (best == nil || q.before(u.now, best)) && u.canSend(q) {
+			if q.order(u.now) >= least && (best == nil || q.before(u.now, best)) && u.canSend(q) {
 				best = q
 			}
 		}
@@ -149,8 +153,8 @@ func (u *Uplinks) serve(l *link, d *draft, least Class) {
 // before finishes what has begun, unless a higher class comes.
 func (q *request) before(now time.Duration, other *request) bool {
 	switch {
-	case q.rank(now) != other.rank(now):
-		return q.rank(now) > other.rank(now)
+	case q.order(now) != other.order(now):
+		return q.order(now) > other.order(now)
 	case (q.data == nil) != (other.data == nil):
 		return q.data != nil
 	}
@@ -187,7 +191,7 @@ func (u *Uplinks) sendPiece(l *link, d *draft, q *request) {
 	u.Count("link_body_bytes", len(piece))
 	if q.offset += len(piece); q.offset == len(q.data) {
 		if rs.remove(q.Ref); q.class == Written {
-			rs.sent = append(rs.sent, sending{q.Key, u.now})
+			rs.sent = append(rs.sent, sending{cmp.Or(q.of.key, q.Key), u.now})
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 type Request struct {
 	Name           string
 	Body           []byte // never changed afterwards
+	LargeBytes     int    // if not 0, Body is the item.List of a body of this size
 	Type           string
 	Place          item.Place
 	KeepPlace      bool       // its place is chosen when it is signed, from that of the item's version then

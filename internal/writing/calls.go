@@ -51,5 +51,5 @@ func (wr *Writer) placingOf(w *write) holding.Placing {
 	} else if w.again != nil {
 		placing.By = p.Began + holding.WriteWithin
 	}
-	return placing
+	return wr.Stretch(placing, p)
 }

@@ -51,7 +51,8 @@ func (wr *Writer) tried(w *write, result Result) {
 	if result.Outcome != NotSaved && result.Reason != Alone && result.Reason != Twin {
 		wr.stuck.Reason = NoTime
 	}
-	if result.Reason == NoRoom || wr.queues[w.key][0] == w && wr.Host.Level() && !wr.Host.Alone() && wr.mayLearn(wr.turnOf(w.key)) {
+	isSlow := w.LargeBytes > 0 && wr.stuck.Reason == NoTime // it may take minutes, in which the others go
+	if result.Reason == NoRoom || isSlow || wr.queues[w.key][0] == w && wr.Host.Level() && !wr.Host.Alone() && wr.mayLearn(wr.turnOf(w.key)) {
 		w.heldUpAt, wr.stuck = max(wr.Now, 1), Result{}
 	}
 	wr.retryAt, wr.changed = wr.Now+retryAfter, true

@@ -118,7 +118,7 @@ func (wr *Writer) compose(t turn, i store.Index) (c item.Commit) {
 		w.Place = wr.keptPlace(w, i)
 	}
 	c.SetHallmark(wr.Identity.Hallmark(w.key, c.Version))
-	c.Name, c.Type, c.Place, c.Deleted = w.Name, wr.typeToSign(w), w.Place, w.Delete
+	c.Name, c.Type, c.Place, c.Deleted, c.Size = w.Name, wr.typeToSign(w), w.Place, w.Delete, w.LargeBytes
 	if w.again == nil && !w.Delete {
 		wr.markRecord(&c, i, w.Restores)
 	}

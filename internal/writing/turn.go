@@ -113,7 +113,8 @@ func (wr *Writer) advance(key item.Key) {
 	case !t.isDriven() || wr.awaitsSubject(t) || wr.Now < t.notBefore || wr.awaitsCard(t.write):
 	case !wr.prepare(t):
 		t.behindAt = wr.Now
-	case t.placement != nil || wr.placing() < maxPlacedAtOnce && wr.startPlacing(t.write):
+	case !wr.hasChunks(t.write):
+	case t.placement != nil || wr.mayPlace(t.write) && wr.startPlacing(t.write):
 		wr.stepPlacing(t)
 	}
 }

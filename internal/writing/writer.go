@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/history"
 	"example.com/cairn/internal/holding"
 	"example.com/cairn/internal/holding/life"
@@ -65,6 +66,7 @@ type write struct {
 	behindAt   time.Duration // when it last waited for news or for that version, or 0
 	hopedAt    time.Duration // when it last had a prospect of a neighbour
 
+	claim     *chunks.Claim // nil unless it is large
 	placement *holding.Placement
 	sealed    *item.Sealed // nil until signed
 	body      store.Body   // set with sealed
@@ -125,7 +127,11 @@ func (wr *Writer) resumePending() {
 
 // requestFor returns the request that would write s again.
 func requestFor(s *item.Sealed) Request {
-	return Request{Name: s.Name, Body: s.Body(), Type: s.Type, Place: s.Place, Delete: s.Deleted}
+	r := Request{Name: s.Name, Body: s.Body(), Type: s.Type, Place: s.Place, Delete: s.Deleted}
+	if s.IsLarge() {
+		r.LargeBytes = s.Size
+	}
+	return r
 }
 
 // signAgain puts a saved write back on top, unless a yet higher version turns up first.
@@ -137,7 +143,7 @@ func (wr *Writer) signAgain(top order.Saved, s *item.Sealed) {
 // enter puts a write at a position in its item's queue.
 func (wr *Writer) enter(w *write, at int) {
 	wr.writes, wr.queues[w.key] = append(wr.writes, w), slices.Insert(slices.Clone(wr.queues[w.key]), at, w)
-	if w.name != (keyHash{}) {
+	if wr.claimChunks(w); w.name != (keyHash{}) {
 		wr.byName[w.name] = w
 	}
 	wr.changed = true
@@ -152,6 +158,7 @@ func (wr *Writer) finish(w *write, result Result) {
 	wr.answer(w, result)
 	wr.endQueued(w, result)
 	wr.stopPlacing(w)
+	wr.Chunks.Release(w.claim)
 	wr.writes, w.ended, wr.changed = holding.Without(wr.writes, w), true, true
 	if wr.queues[w.key] = holding.Without(wr.queues[w.key], w); len(wr.queues[w.key]) == 0 {
 		delete(wr.queues, w.key)

@@ -37,6 +37,12 @@ func (h outboxHost) Note(r writing.Request)             { h.node.Note(h.now(), r
 func (h outboxHost) Waiting(key string) writing.Waiting { return h.node.Waiting(key) }
 func (h outboxHost) Sync(time.Duration)                 { h.node.Flush() }
 
+func (h outboxHost) Claim(r writing.Request) (release func()) {
+	node := h.node
+	claim := node.Claim(r)
+	return func() { node.Release(claim) }
+}
+
 func (h outboxHost) Unqueue(key string, forGood bool) writing.Waiting {
 	return h.node.Unqueue(key, forGood)
 }

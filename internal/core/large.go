@@ -1,0 +1,261 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+const (
+	// wantedAtOnce chunks keep several hops busy, and fit what a relay holds in passing.
+	wantedAtOnce = 4
+	// aheadAtOnce is the same for what nobody waits for, whose wants are told more seldom.
+	aheadAtOnce = 8
+	// After stalledAfter with no piece of those, the next few are asked for. A holder in reach may have only some.
+	stalledAfter = 4 * time.Second
+	// wantedFor is how long the fetching goes on after a read has ended, so that its repeat finds more.
+	wantedFor = 10 * time.Second
+	// heldFor is how long the chunks of a read are safe from eviction and from newer versions, while its client takes each.
+	heldFor = time.Minute
+	// mostAheadReads bounds what a version is worth that no read waits for, or an owner's lost photos would starve every read.
+	mostAheadReads = 800
+	// leastChunkReads is enough for a chunk to get idle air, or an idle link.
+	leastChunkReads = 0.02
+)
+
+// fetch gets some chunks of one version, and holds them.
+type fetch struct {
+	item    store.Index
+	version item.Version
+	parts   []chunks.Part
+	claim   *chunks.Claim
+	sealed  *item.Sealed // the list, which need not be stored; nil if it has been all along
+	ahead   bool         // no read has asked for it
+
+	wantedUntil, heldUntil time.Duration
+	next                   int           // the part from which on the lacking ones are asked for
+	askedAt, cameAt        time.Duration // when it turned to those; when a piece last came
+	unfit                  bool          // the budget has no room for the rest
+}
+
+// fetching is the large versions that are being read or completed.
+type fetching struct {
+	list  []*fetch
+	worth map[store.Index]float32 // of the chunks that are asked for ahead
+	due   bool
+}
+
+// fetchOf finds or begins a fetch.
+func (n *Node) fetchOf(i store.Index, version item.Version, parts []chunks.Part, ahead bool) *fetch {
+	for _, f := range n.fetching.list {
+		if f.item == i && f.version == version && f.ahead == ahead && slices.Equal(f.parts, parts) {
+			return f
+		}
+	}
+	standing := chunks.Kept
+	if ahead && !n.cache.Kept(i) {
+		standing = chunks.Listed
+	}
+	f := &fetch{item: i, version: version, parts: parts, claim: n.chunks.Claim(parts, standing), ahead: ahead, askedAt: n.now, cameAt: wire.LongAgo}
+	n.fetching.list, n.fetching.due = append(n.fetching.list, f), true
+	return f
+}
+
+// listInHand returns the list of an item's current version, if a fetch has it and the store does not.
+func (n *Node) listInHand(i store.Index) *item.Sealed {
+	for _, f := range n.fetching.list {
+		if f.item == i && f.sealed != nil && f.version == n.store.Entry(i).Version && !n.holdsCurrent(i) {
+			return f.sealed
+		}
+	}
+	return nil
+}
+
+// renews reports whether a list must wait for its chunks before it is stored, since it would replace a whole older version.
+func (n *Node) renews(i store.Index, s *item.Sealed) bool {
+	old, holds := n.store.Held(i)
+	if !s.IsLarge() || !holds || n.store.Entry(i).OwnerID == n.self || n.chunks.Lacks(old) {
+		return false
+	}
+	parts := chunks.Parts(s)
+	if n.chunks.Count(parts).Lacking == 0 {
+		return false
+	}
+	f := n.fetchOf(i, s.Version, parts, true)
+	f.sealed, f.heldUntil = s, n.now+2*tickEvery
+	return true
+}
+
+// storeLists stores those in hand that need wait no longer.
+func (n *Node) storeLists() {
+	for _, f := range slices.Clone(n.fetching.list) {
+		if s := f.sealed; s != nil && s == n.listInHand(f.item) && !n.renews(f.item, s) {
+			n.admit(f.item, s, true)
+		}
+	}
+}
+
+func (n *Node) chunkStored(of item.Key) {
+	for _, f := range n.fetching.list {
+		if n.store.Entry(f.item).Key == of {
+			f.cameAt, n.fetching.due = n.now, true
+		}
+	}
+	n.storeLists()
+}
+
+// tickFetches begins those that complete what is pinned or kept, and ends those that have had their time.
+func (n *Node) tickFetches() {
+	if n.chunks.Changed(); n.chunks.Idle() {
+		return
+	}
+	for _, b := range n.chunks.Lacking() {
+		n.fetchOf(b.Index, b.Version, n.chunks.PartsOfBody(b), true).heldUntil = n.now + 2*tickEvery
+	}
+	n.storeLists()
+	n.fetching.list = slices.DeleteFunc(n.fetching.list, func(f *fetch) bool {
+		e := n.store.Entry(f.item)
+		over := n.now >= f.heldUntil || e.Deleted || f.ahead && f.version != e.Version
+		if over {
+			n.chunks.Release(f.claim)
+		}
+		return over
+	})
+	n.fetching.due = true
+	n.meterTransfers()
+}
+
+// stepFetches asks for the next few chunks of each.
+func (n *Node) stepFetches() {
+	fs := &n.fetching
+	if !fs.due {
+		return
+	}
+	fs.due = false
+	clear(fs.worth)
+	room := -1
+	for _, f := range fs.list {
+		t := n.chunks.Count(f.parts)
+		if t.Lacking == 0 || f.version != n.store.Entry(f.item).Version || !f.ahead && n.now >= f.wantedUntil {
+			continue
+		}
+		if room < 0 {
+			room = int(max(n.view.BudgetBytes-n.cache.FixedBytes(), 0))
+		}
+		if f.unfit = t.ToCome() > room && n.store.Entry(f.item).OwnerID != n.self; !f.unfit && n.store.Room() > 0 {
+			n.askForChunks(f, t.Lacking)
+		}
+	}
+}
+
+func (n *Node) askForChunks(f *fetch, lacking int) {
+	window := n.window(f)
+	for _, at := range window {
+		if progress, begun := n.transfers.Progress(transfer.Ref{Key: f.parts[at].Key, Version: item.ChunkVersion}); begun {
+			f.cameAt = max(f.cameAt, progress.At)
+		}
+		if i, known := n.store.Find(f.parts[at].Key); known && n.uplinks.Arriving(i) {
+			f.cameAt = n.now
+		}
+	}
+	if f.next = window[0]; n.now >= max(f.askedAt, f.cameAt)+stalledAfter {
+		f.next, f.askedAt = window[len(window)-1]+1, n.now
+		window = n.window(f)
+	}
+	n.uplinks.Stir()
+	_, group, own := n.cache.Worth(f.item)
+	for _, at := range window {
+		i, err := n.store.LearnChunk(n.store.Owner(f.item), n.store.Entry(f.item).Key, f.parts[at].Chunk)
+		if err != nil {
+			return // status tells of a full catalog
+		}
+		n.noteNewItems()
+		if share := float32(f.parts[at].Size()) / float32(lacking); f.ahead {
+			n.fetching.worth[i] = max(min(group+own, mostAheadReads)*share, leastChunkReads)
+			n.exchange.Pursue(n.now, i)
+		} else {
+			n.exchange.AwaitChunk(n.now, i, share, n.now+wantedFor)
+		}
+	}
+}
+
+// window returns the places of the next few parts that are lacking.
+func (n *Node) window(f *fetch) (places []int) {
+	most := wantedAtOnce
+	if f.ahead {
+		most = aheadAtOnce
+	}
+	for step := 0; step < len(f.parts) && len(places) < most; step++ {
+		at := (f.next + step) % len(f.parts)
+		if _, here := n.chunks.Held(f.parts[at]); !here {
+			places = append(places, at)
+		}
+	}
+	return places
+}
+
+// hasChunks reports whether a read can be given a version. Otherwise, unless that is outdated, the read has a fetch.
+func (n *Node) hasChunks(w *waiter, i store.Index, s *item.Sealed) bool {
+	if !s.IsLarge() {
+		return true
+	}
+	from, to := 0, s.Size
+	if w.Span != nil {
+		from, to = w.Span.Of(&s.Commit)
+	}
+	parts, current := chunks.PartsOf(s.Owner, s.Key(), s.List(), from, to), s.Version == n.store.Entry(i).Version
+	if len(parts) == 0 {
+		return true
+	} else if !current && n.chunks.Count(parts).Lacking > 0 {
+		return false
+	}
+	f := n.fetchOf(i, s.Version, parts, false)
+	if f.sealed, f.heldUntil = s, n.now+heldFor; n.chunks.Check(parts) {
+		return true
+	}
+	w.fetch = f
+	return false
+}
+
+// wantChunks keeps a read's fetch going, unless the read only looks at what is here.
+func (n *Node) wantChunks(w *waiter) {
+	if f := w.fetch; n.now < w.deadline {
+		n.fetching.due, f.wantedUntil = n.fetching.due || n.now >= f.wantedUntil, n.now+wantedFor
+	}
+}
+
+// awaitChunks has a read wait for its fetch, or refuses it.
+func (n *Node) awaitChunks(w *waiter) {
+	f, now := w.fetch, n.now
+	lacking := n.chunks.Count(f.parts).Lacking
+	if w.WhileMoving {
+		w.deadline = max(w.deadline, f.cameAt+w.Wait)
+	}
+	hopeful := now < w.deadline && (now < n.radio.heardAt+aloneAfter || n.uplinks.Working())
+	switch {
+	case lacking == 0 && now < w.deadline+diskWait: // they are being read back
+		w.due = now + time.Millisecond
+	case lacking == 0:
+		n.refuseForDisk(w, "This device has the version, but its disk is slow to give it.")
+	case f.unfit:
+		n.refuseForDisk(w, "The copy budget has no room for this body beside the backups and what is kept. Read it in ranges, or raise --copy-budget.")
+	case hopeful:
+		w.due = min(now+outlookPoll, w.deadline)
+	case now < f.cameAt+stalledAfter:
+		n.refuse(w, ChannelBusy)
+		last := &n.output.Reads[len(n.output.Reads)-1]
+		last.Moving, last.Detail = true, fmt.Sprintf("It is large, and %d more bytes are on their way; read again, or wait longer.", lacking)
+	case n.exchange.InReach(f.item) && !n.holderHasGone(w, f.item):
+		n.refuse(w, ChannelBusy)
+	case !n.holdsCurrent(f.item):
+		n.refuse(w, OnlyOlder)
+	default:
+		n.refuse(w, NoHolder)
+	}
+}

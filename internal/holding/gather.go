@@ -1,0 +1,184 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/wire"
+)
+
+// A large version is in custody as one body, its list. Package chunks pins the chunks with that. This file has the
+// rest: a list is taken only once all its chunks are synced, counts only while they are, and weighs what they do.
+
+// pulledAtOnce chunks keep the air full while the next is asked for.
+const pulledAtOnce = 3
+
+// CollectChunk pulls a chunk of what was pulled under Of, until it ends in Holder.TakeChunk or is abandoned.
+type CollectChunk struct {
+	Key, Of item.Key
+	From    item.DeviceID
+	Lacking int // bytes of the whole
+}
+
+func (CollectChunk) effect() {}
+
+// gathering is a reservation whose list has come, and its wait for the chunks.
+type gathering struct {
+	*reservation
+	list   *item.Sealed
+	claim  *chunks.Claim
+	pulled []item.Key
+}
+
+func (in *intake) gather(v *reservation, list *item.Sealed) {
+	v.stage = awaitingChunks
+	in.gatherings = append(in.gatherings, &gathering{reservation: v, list: list, claim: in.Chunks.Claim(chunks.Parts(list), chunks.Pinned)})
+	in.WakeBy(in.Now)
+}
+
+// stepGatherings lets only the latest of an item pull, since an earlier one's sender has most likely gone.
+func (in *intake) stepGatherings() {
+	pulling := map[item.Key]bool{}
+	for _, g := range slices.Backward(in.gatherings) {
+		open := slices.Contains(in.reservations, g.reservation)
+		waits := open && g.stage == awaitingChunks
+		if in.pull(g, waits && !pulling[g.key]); !waits {
+			if !open || g.stage != storing { // until then its list may yet be taken back
+				in.Chunks.Release(g.claim)
+				in.gatherings = Without(in.gatherings, g)
+			}
+			continue
+		}
+		if pulling[g.key] = true; len(g.pulled) > 0 {
+			continue
+		}
+		if in.Chunks.Settle(in.Now); in.Chunks.Synced(g.claim.Parts) {
+			g.stage = storing
+			in.save(g.reservation, g.list)
+		} else {
+			in.WakeBy(in.Now + UrgentRetry)
+		}
+	}
+}
+
+// pull asks for the last few chunks that are lacking, or for none. A read here may be asking for the first.
+func (in *intake) pull(g *gathering, goes bool) {
+	var next []item.Key
+	for _, p := range slices.Backward(g.claim.Parts) {
+		if _, here := in.Chunks.Held(p); goes && !here && len(next) < pulledAtOnce && !slices.Contains(next, p.Key) {
+			next = append(next, p.Key)
+		}
+	}
+	for _, key := range g.pulled {
+		if !slices.Contains(next, key) && !slices.ContainsFunc(in.gatherings, func(other *gathering) bool { return other != g && slices.Contains(other.pulled, key) }) {
+			in.Emit(Abandon{key})
+		}
+	}
+	for _, key := range next {
+		if !slices.Contains(g.pulled, key) {
+			in.collectChunk(g, key)
+		}
+	}
+	g.pulled = next
+}
+
+// pullAgain follows an offer that is repeated, since the requests may have been lost.
+func (in *intake) pullAgain(v *reservation) {
+	if g := First(in.gatherings, func(g *gathering) bool { return g.reservation == v }); g != nil {
+		for _, key := range g.pulled {
+			in.collectChunk(g, key)
+		}
+	}
+}
+
+func (in *intake) collectChunk(g *gathering, key item.Key) {
+	in.Emit(CollectChunk{key, g.reservation.pulled, g.from, in.Chunks.Count(g.claim.Parts).Lacking})
+}
+
+// TakeChunk stores a verified chunk that is to be pinned, and reports whether it could.
+func (h *Holder) TakeChunk(now time.Duration, i store.Index, s *item.Sealed) bool {
+	h.Now = now
+	h.WakeBy(now)
+	in, of := h.Intake, h.Store.ItemKey(i)
+	for _, g := range in.gatherings {
+		g.pulled = Without(g.pulled, s.Key())
+	}
+	if !h.Owns(i) && !h.Shelf.makeRoom(len(s.Bytes)) {
+		in.refuseGatherings(of)
+		return false
+	}
+	err := h.Chunks.Put(now, i, s)
+	h.AfterFlush(func(flushErr error) {
+		if flushErr != nil && !h.Shelf.FreeDisk(flushErr, len(s.Bytes)) {
+			in.RestUntil = h.Now + diskRest
+			in.refuseGatherings(of)
+		}
+	})
+	return err == nil
+}
+
+func (in *intake) refuseGatherings(key item.Key) {
+	for _, g := range in.gatherings {
+		if g.key == key && g.stage == awaitingChunks {
+			in.refuse(g.reservation, refuseNoRoom)
+		}
+	}
+}
+
+// roomFor returns the room that a reservation needs beyond the chunks that are here, as an edit's mostly are.
+func (in *intake) roomFor(v *reservation) int {
+	if !v.isLarge() {
+		return v.size
+	}
+	return max(v.size-in.Chunks.BytesOf(v.key), item.MaxSealedBytes)
+}
+
+func (v *reservation) isLarge() bool { return v.size > item.MaxSealedBytes }
+
+// hasMostOf reports whether a version would take little air to get here.
+func (in *intake) hasMostOf(v *reservation, id VersionID) bool {
+	if v.isLarge() {
+		return in.Chunks.BytesOf(v.key) >= v.size*3/4
+	}
+	return in.shelf.Find(id).Version != 0 || in.Host.Overheard(id.Key, id.Version)
+}
+
+// weighed returns a body with the bytes of its chunks added to its own.
+func (d *Device) weighed(b store.Body) store.Body {
+	b.Bytes += d.Chunks.Bytes(b)
+	return b
+}
+
+// ReadWhole is Read, but returns nil for a list unless its chunks are here as firmly as it is.
+func (s *Shelf) ReadWhole(b store.Body) *item.Sealed {
+	sealed := s.Read(b)
+	if sealed == nil {
+		return nil
+	}
+	if parts := chunks.Parts(sealed); s.Chunks.Count(parts).Lacking > 0 || b.Role != store.Copy && !s.Chunks.Synced(parts) {
+		return nil
+	}
+	return sealed
+}
+
+// loseChunk tells whoever counts on a list of the item whose pinned chunk is damaged.
+func (h *Holder) loseChunk(chunk store.Body) {
+	h.Store.Dismiss(chunk.Index, chunk.Version) // its list shows what is lacking
+	for _, b := range h.Shelf.Of(h.Store.ItemOf(chunk.Index)) {
+		h.tellOfLoss(b)
+	}
+}
+
+// Stretch gives a large version twice its airtime beyond a deadline. Its need of the air begins only then.
+func (d *Device) Stretch(placing Placing, p *Placement) Placing {
+	if p.Size <= item.MaxSealedBytes {
+		return placing
+	}
+	if placing.Bytes = wire.MaxMessageBytes; placing.By != wire.Never && placing.Risk == 0 {
+		placing.Since, placing.By = placing.By+2*d.airtime(p.Size)-RepairWithin, placing.By+2*d.airtime(p.Size)
+	}
+	return placing
+}

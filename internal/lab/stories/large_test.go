@@ -1,0 +1,459 @@
+package stories
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/core"
+	"example.com/cairn/internal/cut"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+	"example.com/cairn/internal/lab/sim"
+	"example.com/cairn/internal/longtest"
+	"example.com/cairn/internal/noise"
+	"example.com/cairn/internal/store"
+	"example.com/cairn/internal/transfer"
+	"example.com/cairn/internal/wire"
+)
+
+// To the checker a large body is its list, which counts as pinned only with all its chunks. The stories compare the bytes.
+
+const (
+	largeItem, smallItem = 0, 1
+	largeBytes           = 1_500_000
+)
+
+// largeCrew has an item that is to become large, and a small one.
+func largeCrew(t *testing.T, devices int) story {
+	t.Parallel()
+	return begin(t, crew(devices, 1000, 5000))
+}
+
+// airtimeOf is what the frames of so many bytes take, with no loss and no pause but the radio's own.
+func airtimeOf(bytes int) time.Duration {
+	const meanBackoff = 50*time.Microsecond + 31*20*time.Microsecond/2
+	return time.Duration(transfer.Pieces(bytes)) * (wire.Airtime(wire.MaxFrameBytes, core.DefaultBitsPerSecond) + meanBackoff)
+}
+
+// putLarge writes a body as the API does: its chunks first, and then its list.
+func (s story) putLarge(body []byte, wait time.Duration) *sim.Call {
+	s.T.Helper()
+	node := s.Node(owner)
+	claim := node.Claim(core.WriteRequest{})
+	list, err := cut.Body(bytes.NewReader(body), func(c item.Chunk, part []byte) error {
+		defer s.Step()
+		return node.AddChunk(s.Clock(owner), claim, s.Identities[owner].Seal(c.Commit(item.KeyOf(s.Owner(largeItem), s.Items[largeItem].Name)), part))
+	})
+	if err != nil {
+		s.T.Fatal(err)
+	}
+	s.Flush(owner)
+	c := s.Write(owner, owner, largeItem, 1)
+	c.WriteRequest.Body, c.WriteRequest.LargeBytes, c.WriteRequest.Wait = list.Encode(), len(body), wait
+	c.Digest = record.DigestOf(c.WriteRequest.Body)
+	s.Step()
+	node.Release(claim)
+	return c
+}
+
+func (s story) saveLarge(body []byte) *sim.Call {
+	s.T.Helper()
+	return s.Expect(s.putLarge(body, 3*time.Minute), record.Saved)
+}
+
+func (s story) readLarge(device int, wait time.Duration) *sim.Call {
+	c := s.Read(owner, device, largeItem) // the writer's floor comes with it
+	c.ReadRequest.Wait = wait
+	return c
+}
+
+func (s story) bytesOf(device int, list *item.Sealed) (body []byte) {
+	s.T.Helper()
+	for _, c := range list.List().Chunks {
+		chunk, err := s.Node(device).Chunk(s.Clock(device), list.Owner, list.Name, c)
+		if err != nil {
+			s.T.Fatalf("at %v, device %d: %v", s.Now(), device, err)
+		}
+		body = append(body, chunk.Body()...)
+	}
+	return body
+}
+
+func (s story) expectLarge(body []byte, devices ...int) {
+	s.T.Helper()
+	for _, device := range devices {
+		if got := s.Expect(s.readLarge(device, 2*time.Minute), record.OK); !bytes.Equal(s.bytesOf(device, got.ReadResult.Sealed), body) {
+			s.T.Fatalf("at %v, device %d gave other bytes than were saved", s.Now(), device)
+		}
+	}
+}
+
+// chunkFiles returns the files on a device's disk that are of no item, and so of chunks.
+func (s story) chunkFiles(device int, roles ...store.Role) (files []store.BodyFile, bytes int) {
+	all, _ := store.BodyFiles(s.Disk(device))
+	for _, file := range all {
+		if _, isItem := s.ItemOf(file.Key); !isItem && (len(roles) == 0 || slices.Contains(roles, file.Role)) {
+			files, bytes = append(files, file), bytes+file.Bytes
+		}
+	}
+	return files, bytes
+}
+
+func (s story) chunkBytes(device int, roles ...store.Role) int {
+	_, bytes := s.chunkFiles(device, roles...)
+	return bytes
+}
+
+// pinners returns the devices that have pinned at least so many bytes of chunks.
+func (s story) pinners(bytes int) (devices []int) {
+	for device := range s.Identities {
+		if s.chunkBytes(device, store.Pinned) >= bytes {
+			devices = append(devices, device)
+		}
+	}
+	return devices
+}
+
+func (s story) sentByAll() int { return int(s.Counters()["sent_whole_bytes"]) }
+
+type span [2]int
+
+func (s span) Of(*item.Commit) (from, to int) { return s[0], s[1] }
+
+// edited has some bytes put in, so that all after them move.
+func edited(body []byte) []byte {
+	return slices.Insert(slices.Clone(body), len(body)/3, []byte("the east stair has come down")...)
+}
+
+func TestALargePhotoIsSavedInLittleMoreThanItsAirtime(t *testing.T) {
+	s, body := largeCrew(t, 4), noise.Bytes(3_000_000)
+	c := s.saveLarge(body)
+	took := time.Duration(c.End-c.Start) * time.Millisecond
+	t.Logf("%v, or %.2f times its airtime", took, took.Seconds()/airtimeOf(len(body)).Seconds())
+	if took > airtimeOf(len(body))*5/4 {
+		t.Errorf("it took %v, and its airtime is %v", took, airtimeOf(len(body)))
+	}
+	if pinners := s.pinners(len(body)); len(pinners) < 2 {
+		t.Errorf("when it was saved, only %v had every chunk", pinners)
+	}
+	s.expectLarge(body, owner, backup, colleague, newcomer)
+	for device := range 4 {
+		page, status := s.Node(device).List(s.Clock(device), core.Query{}), s.Status(device)
+		if len(page.Items) != 2 || page.Items[0].Bytes != len(body) || page.Behind || status.Items != 2 || len(status.Risks) > 0 {
+			t.Errorf("device %d fears %q, counts %d items and lists %+v", device, status.Risks, status.Items, page)
+		}
+	}
+	s.End()
+}
+
+func TestALargeBodyOfTheFullSizeIsSavedAndRead(t *testing.T) {
+	longtest.Slow(t)
+	s, body := largeCrew(t, 3), noise.Bytes(item.MaxLargeBytes)
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	s.walk(camp, colleague)
+	s.expectLarge(body, colleague)
+	s.End()
+}
+
+func TestAnEditOfALargeBodySendsOnlyWhatChanged(t *testing.T) {
+	s, body := largeCrew(t, 3), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	s.expectLarge(body, colleague)
+	s.RunFor(90 * time.Second)
+	before := s.sentByAll()
+	s.saveLarge(edited(body))
+	s.expectLarge(edited(body), backup, colleague)
+	if sent := s.sentByAll() - before; sent > 2*item.MaxBodyBytes {
+		t.Errorf("%d bytes were sent", sent)
+	}
+	s.RunFor(11 * time.Minute)
+	for device := range 3 {
+		if bytes := s.chunkBytes(device); bytes > largeBytes*101/100 {
+			t.Errorf("device %d still has %d bytes of chunks", device, bytes)
+		}
+	}
+	s.End()
+}
+
+func TestADeletionErasesEveryChunkOfALargeBody(t *testing.T) {
+	s, body := largeCrew(t, 4), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	s.expectLarge(body, colleague, newcomer)
+	s.Expect(s.Delete(owner, owner, largeItem), record.Saved)
+	s.Within(time.Minute, "the erasing", func() bool {
+		return s.chunkBytes(owner)+s.chunkBytes(backup)+s.chunkBytes(colleague)+s.chunkBytes(newcomer) == 0
+	})
+	s.End()
+}
+
+func TestARefusedLargeWriteLeavesNoChunk(t *testing.T) {
+	s := largeCrew(t, 2)
+	s.walk(harbour, backup)
+	s.RunFor(10 * time.Second)
+	s.Expect(s.putLarge(noise.Bytes(largeBytes), 5*time.Second), record.NotSaved)
+	s.Within(2*time.Second, "the erasing", func() bool { return s.chunkBytes(owner) == 0 })
+	s.End()
+}
+
+func TestALargeWriteGoesOnAfterAFault(t *testing.T) {
+	faults := map[string][]scenario.FaultKind{
+		"power cut": {scenario.Kill, scenario.Start},
+		"pause":     {scenario.Pause, scenario.Resume},
+		"split":     {scenario.Mute, scenario.Unmute},
+	}
+	for name, kinds := range faults {
+		for _, device := range []int{owner, backup} {
+			t.Run(fmt.Sprint(name, " of ", device), func(t *testing.T) {
+				s, body := largeCrew(t, 2), noise.Bytes(largeBytes)
+				c := s.putLarge(body, time.Minute)
+				s.Within(time.Minute, "half of the transfer", func() bool { return s.chunkBytes(backup) > largeBytes/2 })
+				s.Play(device, kinds[0])
+				s.RunFor(40 * time.Second)
+				if c.Outcome == record.Saved {
+					t.Fatal("it was saved on one device")
+				}
+				s.Play(device, kinds[1])
+				s.Within(time.Minute, "the saving", func() bool {
+					return s.Node(owner).Highest(s.Items[largeItem].Name) > 0 && len(s.pinners(largeBytes)) == 2
+				})
+				s.RunFor(2 * time.Second)
+				s.expectLarge(body, owner, backup)
+				if sent := s.sentByAll(); sent > largeBytes*3/2 {
+					t.Errorf("%d bytes were sent, so it began again", sent)
+				}
+				s.End()
+			})
+		}
+	}
+}
+
+func TestTheChunksOfALargeWriteThatWentWithItsOwnersDiskAreErased(t *testing.T) {
+	s := largeCrew(t, 3)
+	s.putLarge(noise.Bytes(largeBytes), time.Minute)
+	s.RunFor(4 * time.Second)
+	s.Play(owner, scenario.Kill, scenario.Wipe, scenario.Start)
+	s.Within(11*time.Minute, "the erasing", func() bool { return s.Now() > time.Minute && s.chunkBytes(backup)+s.chunkBytes(colleague) == 0 })
+	if got := s.Get(colleague, largeItem); got.ReadResult.Sealed.IsLarge() {
+		t.Error("the write has appeared")
+	}
+	s.End()
+}
+
+func TestALargeVersionOutlivesTheLossOfEachDiskInTurn(t *testing.T) {
+	s, body := largeCrew(t, 2), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	for _, device := range []int{owner, backup, owner} {
+		s.Play(device, scenario.Kill, scenario.Wipe, scenario.Start)
+		s.Within(time.Minute+2*airtimeOf(largeBytes), "the repair", func() bool { return len(s.pinners(largeBytes)) == 2 })
+		s.RunFor(10 * time.Second)
+	}
+	s.expectLarge(body, owner, backup)
+	s.End()
+}
+
+func TestADamagedChunkOfALargeBodyIsMadeGood(t *testing.T) {
+	s, body := largeCrew(t, 2), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	for at, device := range []int{backup, owner} { // each loses another
+		files, _ := s.chunkFiles(device)
+		s.Spoil(device, files[at].Name, at == 0)
+		s.Play(device, scenario.Kill, scenario.Start)
+	}
+	s.RunFor(2 * time.Minute)
+	s.walk(harbour, backup)
+	s.expectLarge(body, owner, backup)
+	s.End()
+}
+
+func TestADisplacedLargeVersionKeepsItsChunksOnTwoDevices(t *testing.T) {
+	s, body := largeCrew(t, 3), noise.Bytes(largeBytes)
+	s.walk(harbour, colleague)
+	old := s.saveLarge(body)
+	s.Play(owner, scenario.Kill, scenario.Wipe)
+	s.Place(owner, beside(harbour, owner))
+	s.Play(owner, scenario.Start)
+	s.RunFor(15 * time.Second)
+	s.Save(owner, largeItem)
+	s.walk(camp, owner, colleague)
+	s.RunFor(12 * time.Minute)
+	keepers := 0
+	for device := range 3 {
+		if list, kept := s.Node(device).Displaced(s.Owner(largeItem), s.Items[largeItem].Name, item.Version(old.Version)); kept && bytes.Equal(s.bytesOf(device, list), body) {
+			keepers++
+		}
+	}
+	if keepers < 2 {
+		t.Fatalf("%d devices keep it", keepers)
+	}
+	s.End()
+}
+
+func TestALargeReadGoesOnFromAnotherHolderAfterARestart(t *testing.T) {
+	s, body := largeCrew(t, 3), noise.Bytes(largeBytes)
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	s.walk(hill, backup)
+	s.Place(colleague, beside(hill, colleague))
+	s.readLarge(colleague, time.Minute)
+	s.Within(time.Minute, "half of the transfer", func() bool { return s.chunkBytes(colleague) > largeBytes/2 })
+	s.Place(colleague, beside(harbour, colleague))
+	s.RunFor(time.Minute)
+	s.Expect(s.readLarge(colleague, 5*time.Second), record.OnlyOlder)
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	s.Place(colleague, beside(camp, colleague))
+	before := s.sentByAll()
+	s.RunFor(5 * time.Second)
+	s.expectLarge(body, colleague)
+	if sent := s.sentByAll() - before; sent > largeBytes*9/10 {
+		t.Errorf("%d bytes were sent, so it began again", sent)
+	}
+	s.End()
+}
+
+func TestARangeOfALargeBodyFetchesOnlyItsChunks(t *testing.T) {
+	t.Parallel()
+	s := beginUnder(t, "lru", crew(3, 1000)) // so no copy of the version before is to be brought up to date
+	s.walk(harbour, colleague)
+	s.saveLarge(noise.Bytes(largeBytes))
+	s.walk(camp, colleague)
+	c := s.readLarge(colleague, 20*time.Second)
+	c.ReadRequest.Span = span{700_000, 700_100}
+	s.Expect(c, record.OK)
+	if files, _ := s.chunkFiles(colleague); len(files) != 1 {
+		t.Errorf("it has fetched %d chunks", len(files))
+	}
+	s.End()
+}
+
+func TestALargeBodyPassesThroughRelaysChunkByChunk(t *testing.T) {
+	t.Parallel()
+	const devices = 9
+	sc, body := crew(devices, 1000), noise.Bytes(largeBytes)
+	for device := 2; device < devices; device++ {
+		sc.Movement[device] = mobility.Still(mobility.Point{X: 10 + 100*float64(device-1)})[0]
+	}
+	s := begin(t, sc)
+	s.saveLarge(body)
+	s.RunFor(10 * time.Second)
+	began := s.Now()
+	s.expectLarge(body, devices-1)
+	took := s.Now() - began
+	t.Logf("%v, or %.1f times its airtime", took, took.Seconds()/airtimeOf(largeBytes).Seconds())
+	if took > (devices-2)*airtimeOf(largeBytes) {
+		t.Errorf("it took %v, as if each hop had waited for the whole", took)
+	}
+	s.End()
+}
+
+func TestALargeTransferStarvesNothingSmall(t *testing.T) {
+	for _, doing := range []string{"write", "read"} {
+		t.Run(doing, func(t *testing.T) {
+			t.Parallel()
+			sc := crew(4, 1000, 5000, 40_000, 40_000, 40_000, 2000)
+			sc.Items[5].Urgent = true
+			s := beginUnder(t, "lru", sc)
+			s.walk(harbour, colleague)
+			large := s.putLarge(noise.Bytes(6_000_000), 2*time.Minute)
+			if doing == "read" {
+				s.Expect(large, record.Saved)
+				s.walk(camp, colleague)
+				large = s.readLarge(colleague, 2*time.Minute)
+			}
+			s.RunFor(8 * time.Second)
+			for it := smallItem; it < 5; it++ {
+				c := s.Get(newcomer, it)
+				t.Logf("a read of %d bytes took %d ms", s.Items[it].Bytes, c.End-c.Start)
+			}
+			urgent := s.Save(owner, 5)
+			s.Within(2*time.Second, "the urgent note's arrival", func() bool { return slices.Contains(s.Holds(newcomer, 5), urgent.Version) })
+			if large.Done {
+				t.Fatal("the large transfer has ended first")
+			}
+			s.Expect(large, record.Saved, record.OK)
+			s.End()
+		})
+	}
+}
+
+func TestAKeptLargeBodyIsWholeInOneVersionOrTheOther(t *testing.T) {
+	s, body := largeCrew(t, 3), noise.Bytes(2*largeBytes)
+	body, next := body[:largeBytes], body[largeBytes:]
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	if _, err := s.Node(colleague).Keep(s.Clock(colleague), core.Selection{}); err != nil {
+		t.Fatal(err)
+	}
+	isReady := func() bool {
+		r := s.Node(colleague).Readiness(s.Clock(colleague), core.Selection{})
+		return r.Ready() && r.All.Bytes > largeBytes
+	}
+	s.Place(colleague, beside(camp, colleague))
+	s.Within(time.Minute, "readiness", isReady)
+	if bytes := s.chunkBytes(colleague); bytes < largeBytes {
+		t.Fatalf("it is ready with %d bytes", bytes)
+	}
+	s.walk(harbour, colleague)
+	s.saveLarge(next)
+	s.Place(colleague, beside(camp, colleague))
+	s.Within(time.Minute, "a part of the next", func() bool { return s.chunkBytes(colleague) > largeBytes*4/3 })
+	s.walk(harbour, colleague)
+	older := s.readLarge(colleague, time.Second)
+	older.ReadRequest.OlderOK, older.ReadRequest.Min, older.Unrecorded = true, 0, true
+	if s.Expect(older, record.OK); isReady() || !bytes.Equal(s.bytesOf(colleague, older.ReadResult.Sealed), body) {
+		t.Fatal("half of an edit has taken the place of the whole version before")
+	}
+	s.Place(colleague, beside(camp, colleague))
+	s.Within(time.Minute, "readiness", isReady)
+	s.walk(harbour, colleague)
+	s.expectLarge(next, colleague)
+	s.End()
+}
+
+func TestAHandoverTakesEveryChunkOfALargeBody(t *testing.T) {
+	s, body := largeCrew(t, 3), noise.Bytes(largeBytes)
+	s.walk(harbour, colleague)
+	s.saveLarge(body)
+	s.Place(colleague, beside(camp, colleague))
+	to := []item.DeviceID{s.Identities[colleague].DeviceID}
+	s.Within(time.Minute, "the handover", func() bool { return s.Node(backup).Handover(s.Clock(backup), to).Left == 0 })
+	s.Play(owner, scenario.Kill)
+	s.Play(backup, scenario.Kill)
+	s.Play(colleague, scenario.Kill, scenario.Start)
+	s.expectLarge(body, colleague)
+	s.End()
+}
+
+func TestALargeBodyCrossesALinkBehindSmallReads(t *testing.T) {
+	t.Parallel()
+	s, body := onDemand(t, twoSites(10, 1000, 5000)), noise.Bytes(largeBytes)
+	s.awaitNews(time.Minute, eastReader, s.saveLarge(body))
+	large := s.readLarge(eastReader, 3*time.Minute)
+	s.RunFor(15 * time.Second)
+	s.Get(eastMate, smallItem)
+	s.Expect(large, record.OK)
+	t.Logf("%d ms", large.End-large.Start)
+	s.expectLarge(body, eastReader)
+	s.End()
+}
+
+func TestABaseFetchesALargeBodyUnaskedAndIsTheBackupOfADeviceWithNoRadio(t *testing.T) {
+	t.Parallel()
+	sc, body := crew(1), noise.Bytes(largeBytes)
+	sc.Items, sc.Specials = crew(1, 1000).Items, []scenario.Special{{Device: owner, CopyBudgetBytes: core.DefaultBudgetBytes, NoRadio: true}}
+	first := addBase(sc, owner)
+	second := addBase(sc, first)
+	s := begin(t, sc)
+	s.awaitLinks()
+	s.saveLarge(body)
+	if pinners := s.pinners(largeBytes); !slices.Contains(pinners, first) {
+		t.Fatalf("when it was saved, only %v had every chunk", pinners)
+	}
+	s.Within(3*time.Minute, "the second base has it", func() bool { return s.chunkBytes(second) > largeBytes })
+	s.End()
+}

@@ -1,0 +1,72 @@
+package writing
+
+import (
+	"example.com/cairn/internal/chunks"
+	"example.com/cairn/internal/item"
+)
+
+// A large write is its list, here as everywhere. Its chunks are in the store before it begins, and it holds them there.
+
+// Bytes returns the size of the body that a request writes.
+func (r *Request) Bytes() int { return max(r.LargeBytes, len(r.Body)) }
+
+// List returns that of a large request.
+func (r *Request) List() item.List {
+	list, _ := item.ParseList(r.Body, r.LargeBytes) // the caller has made it
+	return list
+}
+
+// Parts returns the chunks of an owner's request, or none if it is not large.
+func (r *Request) Parts(owner string) []chunks.Part {
+	if r.LargeBytes == 0 {
+		return nil
+	}
+	return chunks.PartsOf(owner, item.KeyOf(owner, r.Name), r.List(), 0, r.LargeBytes)
+}
+
+func (wr *Writer) claimChunks(w *write) {
+	if w.LargeBytes > 0 {
+		w.claim = wr.Chunks.Claim(w.Parts(wr.Identity.Device), chunks.Pinned)
+	}
+}
+
+func (w *write) parts() []chunks.Part {
+	if w.claim == nil {
+		return nil
+	}
+	return w.claim.Parts
+}
+
+// hasChunks reports whether all of a write's chunks are synced. If the disk has lost one, the write cannot go on.
+func (wr *Writer) hasChunks(w *write) bool {
+	if wr.Chunks.Count(w.parts()).Lacking == 0 {
+		return wr.Chunks.Synced(w.parts())
+	}
+	wr.stopPlacing(w)
+	wr.withdrawBody(w)
+	w.sealed = nil
+	wr.putOff(w, Result{Outcome: NotSaved, Reason: NoRoom, Cause: "This device's disk has lost a part of the body; send it again."})
+	return false
+}
+
+// mayPlace leaves half of the places to small writes.
+func (wr *Writer) mayPlace(w *write) bool {
+	return wr.placing() < maxPlacedAtOnce && (w.LargeBytes == 0 || len(wr.Uploads()) < maxPlacedAtOnce/2)
+}
+
+// Upload is a large write that is on its way to a second device.
+type Upload struct {
+	Name  string
+	Key   item.Key
+	Bytes int
+}
+
+// Uploads lists those.
+func (wr *Writer) Uploads() (uploads []Upload) {
+	for _, w := range wr.writes {
+		if w.LargeBytes > 0 && w.placement != nil {
+			uploads = append(uploads, Upload{w.Name, w.key, w.LargeBytes})
+		}
+	}
+	return uploads
+}

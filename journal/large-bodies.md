@@ -1,0 +1,28 @@
+# Large bodies (issue 43, "Some is large")
+
+A body over 262,144 bytes, up to 16 MiB, is a signed list of chunks. Smaller bodies are untouched.
+
+## Options
+
+| | Idea | Verdict |
+|---|---|---|
+| A | Each chunk is an ordinary item, announced and held like any other | No. A 3 MB photo is about 32 catalog entries on every device, and as many tombstones for ever; 2,000 photos would be a third of a catalog of 200,000. Each chunk would choose its own second holder, so one photo would depend on many devices. A wiped owner could not tell which chunks are still needed. |
+| B | The version's body is the list. A chunk is a sealed body under a name that only the devices that hold it know. Custody is of the version. | **Chosen.** Store, transfer, wants, relays and cache carry chunks as they carry bodies. News carries one entry for each item, as before. |
+| C | Fixed chunks, numbered from the size | No. One inserted byte changes every later chunk. |
+| D | One body of 16 MiB with larger transfers | No. Memory grows with the body, a relay must have all before it passes on any, and a range costs the whole. |
+
+## How B keeps the promises
+
+- **The list** (`item.List`) has 19 bytes for each chunk: its size and half of its SHA-256. A commit whose size is over 262,144 signs a list; no flag is needed. An older build refuses such a commit as too large.
+- **A chunk** is an ordinary `item.Sealed` of version 1 whose name begins with a zero byte and spells the item's key, the size and the hash. Its signature lets a relay check it without the list. Chunks are shared between versions of one item, never between items, so that a deletion can erase them without counting.
+- **Cutting** is `restic/chunker`: 32 to 256 KB, about 96 KB on average. It takes `io.ErrUnexpectedEOF` for a clean end, which would have saved a cut-off upload; `internal/cut` wraps the error.
+- **Saved.** A keeper takes the list only once it has synced every chunk, so its ordinary receipt means what it always meant. Repair and handover offer the version in the same way. A holder that loses a chunk stops counting as one.
+- **No orphans.** Nothing counts references on disk. `chunks.Ledger` derives each chunk's standing from the lists that the device has (held, staged, displaced, queued) and from claims in memory. Another's chunk that no list names lingers for ten minutes, for a transfer to resume; an own one goes at once, as do those of a deleted item. A list that cannot be read protects its item's chunks.
+- **The catalog.** Chunk entries are local: never in news, sums, inventories, listings or counts. A device pays one entry for each chunk that it holds, about 11 for each MB, so some 5,500 for a budget of 500 MB, whatever the catalog's size. Spent entries leave with the next rewrite of the log.
+- **Fair air.** Chunks travel in the grade of precautions: behind news, urgent notes, small writes and repairs, and sharing with reads.
+
+## Wrong guesses
+
+- Chunks first went in the grade of writes. One large write then raised the price of air, and neighbours' small reads were refused.
+- A new list first replaced the old one on a reader at once. That left the reader with no whole version while the chunks came.
+- A chunk was first worth a read of its own to the cache, so one read of a photo outweighed 32 notes. It is now worth its share.
