@@ -32,9 +32,19 @@ func (c *Carried) Add(export io.Reader) error {
 	if c.highest == nil {
 		c.incidentID, c.highest = incidentOf(file), map[item.Key]item.Version{}
 	}
+	var last *item.Sealed
+	var lacking []item.Chunk // of last
 	_, err := readVersions(file, c.incidentID, func(_ int, _ recordHead, sealed []byte, intact bool) error {
-		if s, err := item.Parse(sealed); intact && err == nil {
-			c.highest[s.Key()] = max(c.highest[s.Key()], s.Version)
+		switch s, err := item.Parse(sealed); {
+		case !intact || err != nil:
+			return nil
+		case !s.IsChunk():
+			last, lacking = s, s.List().Chunks
+		case len(lacking) > 0 && item.ChunkOf(s.Body()) == lacking[0]:
+			lacking = lacking[1:]
+		}
+		if last != nil && len(lacking) == 0 {
+			c.highest[last.Key()] = max(c.highest[last.Key()], last.Version)
 		}
 		return nil
 	})
@@ -43,7 +53,7 @@ func (c *Carried) Add(export io.Reader) error {
 
 // Omit copies one export without the versions that are carried, or outdated by one that is. It notes in the copy how many those are.
 func (c *Carried) Omit(w io.Writer, export io.Reader) error {
-	file, omitted := bufio.NewReader(export), 0
+	file, omitted, omits := bufio.NewReader(export), 0, false
 	if id := incidentOf(file); id != c.incidentID && id != "" {
 		return ErrOtherIncident
 	}
@@ -55,8 +65,12 @@ func (c *Carried) Omit(w io.Writer, export io.Reader) error {
 		if !intact || err != nil {
 			return errDamaged
 		}
-		if commit.Version <= c.highest[commit.Key()] {
-			omitted++
+		if !commit.IsChunk() { // chunks go with their list
+			if omits = commit.Version <= c.highest[commit.Key()]; omits {
+				omitted++
+			}
+		}
+		if omits {
 			return nil
 		}
 		return writeRecord(w, head, sealed)
