@@ -19,6 +19,7 @@ const maxReadTries = 3
 type ReadOptions struct {
 	Wait    time.Duration // for the radio; if 0, 5 s, and for as long as a large body keeps coming
 	OlderOK bool          // accepts the device's last version although it knows of a newer one
+	Preview bool          // takes a body of over 262,144 bytes only as its preview, or as no Body if it has none
 	Min     uint64        // a floor for this read, beside the client's own
 	Have    uint64        // a version whose body the caller has: if it is still the one, the answer is Unchanged
 }
@@ -146,6 +147,9 @@ func (o ReadOptions) request(owner, name string, floor uint64, wait time.Duratio
 	r.query = url.Values{"min": {strconv.FormatUint(max(floor, o.Min), 10)}, "wait": {wait.String()}}
 	if o.OlderOK {
 		r.query.Set("older", "ok")
+	}
+	if o.Preview {
+		r.query.Set("preview", "ok")
 	}
 	if o.Have != 0 {
 		r.header.Set("If-None-Match", entityTag(o.Have))

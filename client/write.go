@@ -28,6 +28,7 @@ type SameAs = schema.SameAs
 type WriteOptions struct {
 	Type           string        // the body's content type
 	Urgent         bool          // sends it to every device ahead of other items; for bodies of up to 10,240 bytes
+	Preview        []byte        // a JPEG of up to 8,000 bytes that goes ahead of a body of over 262,144
 	IfVersion      uint64        // writes only over this version; 0 sets no condition, so use IfAbsent for an item that was not found
 	IfAbsent       bool          // writes only if the item does not exist
 	After          string        // writes only over the write that has this IdempotencyKey, such as one in the outbox
@@ -116,6 +117,9 @@ func (o WriteOptions) request(method, path string) request {
 	}
 	if o.Type != "" {
 		r.header.Set("Content-Type", o.Type)
+	}
+	if len(o.Preview) > 0 {
+		r.header.Set(schema.HeaderPreview, base64.StdEncoding.EncodeToString(o.Preview))
 	}
 	if o.Place != nil {
 		r.header.Set(schema.HeaderPlace, o.Place.String())

@@ -26,3 +26,9 @@ A body over 262,144 bytes, up to 16 MiB, is a signed list of chunks. Smaller bod
 - Chunks first went in the grade of writes. One large write then raised the price of air, and neighbours' small reads were refused.
 - A new list first replaced the old one on a reader at once. That left the reader with no whole version while the chunks came.
 - A chunk was first worth a read of its own to the cache, so one read of a photo outweighed 32 notes. It is now worth its share.
+
+## Previews
+
+A preview is up to 8,000 bytes at the end of the signed list. So it arrives first, belongs to exactly one version, and needs no entry.
+A second item would show in listings and could outlive its photo. The client makes it: decoding 12 megapixels would cost the device more memory than all else.
+It is no part of a write's identity, so a repeat may leave it out.

@@ -36,6 +36,7 @@ a version below one that you have seen before, on this device or another.`,
 	o.given = flags.Changed
 	flags.Var(&o.wait, "wait", "how long to wait for the radio; 0 asks this device alone. Unless this is given, a large body may take as long as it keeps coming")
 	flags.BoolVar(&o.OlderOK, "older", false, "accept this device's last version if the newer one is out of reach")
+	flags.BoolVar(&o.Preview, "preview", false, "of a large photo, fetch and give only a small JPEG")
 	flags.Uint64Var(&o.Min, "min", 0, "accept nothing below this `version`")
 	flags.Uint64Var(&o.Have, "have", 0, "print no body if the item is still at this `version`")
 	flags.StringVarP(&o.file, "out", "o", "", "write the body to this `file`, which a failure leaves as it was")
@@ -50,8 +51,14 @@ func (o *getOptions) run(s *session, args []string) error {
 		o.Wait = o.wait.option()
 	}
 	stop := s.transferring("Waiting for "+args[0], owner, name, false)
-	got, err := s.Get(s.ctx, owner, name, o.ReadOptions)
-	stop()
+	get := s.Get
+	if o.Preview { // which is not the body, so no later write may count on it
+		get = s.Client.Get
+	}
+	got, err := get(s.ctx, owner, name, o.ReadOptions)
+	if stop(); err == nil && o.Preview && got.Type == "" && !got.Unchanged {
+		return fmt.Errorf("%s/%s is large, and has no preview", got.Owner, name)
+	}
 	if err != nil && !errors.Is(err, client.ErrDeleted) {
 		return s.advise(args[0], s.failedOn(owner, name, err))
 	}

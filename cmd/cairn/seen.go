@@ -11,6 +11,8 @@ import (
 
 	"example.com/cairn/client"
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/preview"
 )
 
 // What a user has seen of an item is their floor, and the notes below. Those are kept
@@ -88,8 +90,11 @@ func (s *session) noteSeen(v client.Version) error {
 	return err
 }
 
-// Put notes a write that may get its version only later.
+// Put notes a write that may get its version only later. It gives a large photo its preview.
 func (s *session) Put(ctx context.Context, name string, body []byte, options client.WriteOptions) (client.Written, error) {
+	if len(body) > item.MaxBodyBytes {
+		options.Preview = preview.Of(body)
+	}
 	return s.noting(ctx, name, content{body: body}, func() (client.Written, error) { return s.Client.Put(ctx, name, body, options) })
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
 	"net/http"
@@ -14,16 +15,23 @@ import (
 	"example.com/cairn/internal/whereabouts"
 )
 
+const previewType = "image/jpeg"
+
 // takeBody reads a write's body. A large one goes to the disk as it comes, where it stays until release.
 func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteRequest) (release func(), err error) {
 	tooLarge := refuse(http.StatusRequestEntityTooLarge, schema.TooLarge, "A body may have up to %d bytes.", item.MaxLargeBytes)
 	if r.ContentLength > item.MaxLargeBytes {
 		return nil, tooLarge
 	}
+	preview, err := base64.StdEncoding.DecodeString(r.Header.Get(schema.HeaderPreview))
+	if err != nil || len(preview) > item.MaxPreviewBytes || len(preview) > 0 && http.DetectContentType(preview) != previewType {
+		return nil, badRequest("%s must be a JPEG of up to %d bytes, in base64.", schema.HeaderPreview, item.MaxPreviewBytes)
+	}
 	body := http.MaxBytesReader(w, r.Body, item.MaxLargeBytes)
 	if write.Body, err = io.ReadAll(io.LimitReader(body, item.MaxBodyBytes+1)); err == nil && len(write.Body) > item.MaxBodyBytes {
 		var list item.List
 		list, release, err = s.device.Stage(write.Name, io.MultiReader(bytes.NewReader(write.Body), body))
+		list.Preview = preview
 		write.Body, write.LargeBytes = list.Encode(), list.Size()
 	}
 	switch _, over := errors.AsType[*http.MaxBytesError](err); {
@@ -38,6 +46,16 @@ func (s *Server) takeBody(w http.ResponseWriter, r request, write *core.WriteReq
 		write.Wait = min(write.Wait+2*s.device.Airtime(write.LargeBytes), schema.MaxWait)
 	}
 	return release, nil
+}
+
+// sendPreview answers in place of a large body.
+func sendPreview(w http.ResponseWriter, preview []byte) {
+	if len(preview) == 0 {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set(schema.HeaderPreview, "true")
+	writeBody(w, previewType, preview)
 }
 
 // placeIn returns as much of a body as tells its place. That is its start, unless that begins a map layer, or a photo

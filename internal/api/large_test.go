@@ -26,7 +26,14 @@ func TestALargeBodyIsReadWholeOrInRangesOfOneVersion(t *testing.T) {
 	ada, _ := runDevice(t, "ada", adaEnd)
 	bo, _ := runDevice(t, "bo", boEnd)
 	first, second := noise(1, 400_000), noise(2, 300_000)
-	ada.want(201, "PUT /v1/items/me/map?wait=2m", first, "Content-Type: application/vnd.pmtiles")
+	saved := ada.want(201, "PUT /v1/items/me/map?wait=2m", first, "Content-Type: application/vnd.pmtiles", "Idempotency-Key: k", "Cairn-Repeat-After-Ms: 0", "Cairn-Preview: /9j/4AAQ")
+	if again := ada.want(201, "PUT /v1/items/me/map?wait=2m", first, "Content-Type: application/vnd.pmtiles", "Idempotency-Key: k"); again.Body.String() != saved.Body.String() {
+		t.Errorf("a repeat without the preview got %s after %s", again.Body, saved.Body)
+	}
+	ada.want(400, "PUT /v1/items/me/map", first, "Cairn-Preview: bm8gSlBFRw==")
+	if got := bo.want(200, "GET /v1/items/ada/map?wait=2m&min=0&preview=ok", ""); got.Body.String() != "\xff\xd8\xff\xe0\x00\x10" || got.Header().Get("Content-Type") != "image/jpeg" {
+		t.Errorf("a preview of %d bytes with %v", got.Body.Len(), got.Header())
+	}
 	got := bo.want(200, "GET /v1/items/ada/map?wait=2m&min=0", "")
 	if got.Body.String() != first || got.Header().Get("Content-Type") != "application/vnd.pmtiles" || got.Header().Get("Accept-Ranges") != "bytes" {
 		t.Fatalf("read %d bytes with %v", got.Body.Len(), got.Header())
@@ -48,6 +55,7 @@ func TestALargeBodyIsReadWholeOrInRangesOfOneVersion(t *testing.T) {
 	if got := ada.want(200, "GET /v1/items/me/map", "", "Range: bytes=100-199", "If-Range: "+tag); got.Body.String() != second {
 		t.Errorf("a range of an old version was answered with %d bytes", got.Body.Len())
 	}
+	ada.want(204, "GET /v1/items/me/map?preview=ok", "")
 	if moving := decode[schema.Transfers](ada.want(200, "GET /v1/transfers", "")).Transfers; len(moving) != 0 {
 		t.Errorf("still moving: %+v", moving)
 	}

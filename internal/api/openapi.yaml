@@ -29,6 +29,7 @@ paths:
           in: query
           description: Accept this device's last version although a newer one is known. Never below the floor.
           schema: {type: string, enum: [ok]}
+        - {name: preview, in: query, description: "In place of a body of over 262,144 bytes, give its preview.", schema: {type: string, enum: [ok]}}
         - {name: If-None-Match, in: header, description: Also sets a floor., schema: {type: string}}
         - {name: If-Match, in: header, description: Any other version gets 412. It sets no floor., schema: {type: string}}
         - {name: Range, in: header, description: "One range of bytes. Only its chunks are fetched. Several get the whole body.", schema: {type: string}}
@@ -53,11 +54,13 @@ paths:
             Cairn-Conflict: {description: "Nothing shows which of the two was written later. The owner's next new write settles it.", schema: {type: string, enum: ["true"]}}
             Cairn-Follow-Ups: {description: "How many follow-ups the item has, if any. Its entry in a listing has them.", schema: {type: integer}}
             Cairn-Urgent: {schema: {type: string, enum: ["true"]}}
+            Cairn-Preview: {description: This is the preview and not the body., schema: {type: string, enum: ["true"]}}
             Content-Location: {description: "The item's path, if it is stored in another Unicode form.", schema: {type: string}}
             Cairn-Revoked: {description: The version is signed by a key that has been revoked since., schema: {type: string, enum: ["true"]}}
             Cairn-Superseded-By: {schema: {$ref: "#/components/schemas/Version"}}
           content: &bytes
             "*/*": {}
+        "204": {description: A preview was asked for and this large version has none., headers: *version}
         "206": {description: The range that Content-Range names., headers: *version, content: *bytes}
         "304": {description: The version matches If-None-Match., headers: *version}
         "410":
@@ -104,6 +107,7 @@ paths:
             body names, unless the earlier version corrected its own body's; or else the earlier version's.
           schema: {type: string}
         - {name: Cairn-Extent, in: header, description: "SOUTH,WEST,NORTH,EAST in degrees, or none. Without it, as for Cairn-Place.", schema: {type: string}}
+        - {name: Cairn-Preview, in: header, description: "A JPEG of up to 8,000 bytes, in base64. It is kept only with a body of over 262,144 bytes.", schema: {type: string}}
         - &w_same {name: Cairn-Same-As, in: header, description: "VERSION,EARLIER_MS, as same_as in a listing.", schema: {type: string}}
         - &w_age {name: Cairn-Age-Ms, in: header, description: "With Cairn-Same-As, and without queue: the age that the version keeps.", schema: {type: integer, format: int64}}
         - &w_restores {name: Cairn-Restores, in: header, description: "With Cairn-Age-Ms: the commit in an export's index, so that the new version descends from that one. If its signature is bad, the answer is 400 damaged.", schema: {type: string, format: byte}}

@@ -13,16 +13,18 @@ import (
 
 // asked is what a read's method and headers say about which bytes it needs. It is a core.Span.
 type asked struct {
-	head           bool
+	head, preview  bool
 	wanted, cached tags
 	ranges, ifSame string // Range and If-Range
 }
 
-func (a *asked) isPlain() bool { return !a.head && !a.wanted.sent && !a.cached.sent && a.ranges == "" }
+func (a *asked) isPlain() bool {
+	return !a.head && !a.preview && !a.wanted.sent && !a.cached.sent && a.ranges == ""
+}
 
 // Of returns no bytes for a version that is answered without its body.
 func (a *asked) Of(c *item.Commit) (from, to int) {
-	if a.head || a.wanted.sent && !a.wanted.match(c.Version) || a.cached.match(c.Version) {
+	if a.head || a.preview || a.wanted.sent && !a.wanted.match(c.Version) || a.cached.match(c.Version) {
 		return 0, 0
 	}
 	from, to, _ = a.part(c)
@@ -54,6 +56,8 @@ func entityTag(version item.Version) string { return `"` + formatVersion(version
 func (s *Server) sendVersion(w http.ResponseWriter, r request, a *asked, sealed *item.Sealed) error {
 	w.Header().Set("Accept-Ranges", "bytes")
 	switch from, to, partial := a.part(&sealed.Commit); {
+	case a.preview && sealed.IsLarge():
+		sendPreview(w, sealed.List().Preview)
 	case !partial && !sealed.IsLarge():
 		writeBody(w, sealed.Type, sealed.Body())
 	case !partial:

@@ -30,7 +30,11 @@ func (s *Server) read(w http.ResponseWriter, r request) error {
 	if err != nil {
 		return err
 	}
-	a := &asked{r.Method == http.MethodHead, wanted, cached, r.Header.Get("Range"), r.Header.Get("If-Range")}
+	preview, err := r.option("preview", "ok")
+	if err != nil {
+		return err
+	}
+	a := &asked{r.Method == http.MethodHead, preview, wanted, cached, r.Header.Get("Range"), r.Header.Get("If-Range")}
 	if read.WhileMoving = !r.query.Has("wait"); !a.isPlain() {
 		read.Span = a
 	}

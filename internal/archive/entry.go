@@ -39,9 +39,10 @@ type Entry struct {
 	AgeMs      int64          `json:"age_ms"`       // at the export
 	AgeAtLeast bool           `json:"age_at_least"` // it may have been written earlier
 	ExportedMs int64          `json:"exported_unix_ms"`
-	Commit     []byte         `json:"commit"`           // the owner's signed header, which with the file makes the version again
-	Export     int            `json:"export,omitempty"` // which of the joined files it was in, from 1: each has its own clock
-	Check      uint32         `json:"check,omitempty"`  // of what no signature covers
+	Commit     []byte         `json:"commit"`            // the owner's signed header, which with the file makes the version again
+	Preview    []byte         `json:"preview,omitempty"` // which a large version signs too
+	Export     int            `json:"export,omitempty"`  // which of the joined files it was in, from 1: each has its own clock
+	Check      uint32         `json:"check,omitempty"`   // of what no signature covers
 
 	Body []byte `json:"-"` // see Repack
 }
@@ -102,7 +103,7 @@ func (e Entry) Describes(body []byte) bool {
 
 // Signed returns the version as its owner signed it, or nil if the body or the entry has been changed since.
 func (e Entry) Signed(body []byte) *item.Sealed {
-	s, err := item.Parse(slices.Concat(e.Commit, signedPart(body)))
+	s, err := item.Parse(slices.Concat(e.Commit, signedPart(body, e.Preview)))
 	if err != nil || verifyDigest(s) != nil || e.IsChanged() {
 		return nil
 	}
@@ -121,7 +122,7 @@ func (e Entry) IsChanged() bool {
 	unpacked := entryOf(c, e.Commit, e.head())
 	unpacked.File, unpacked.Revoked, unpacked.Export = e.File, e.Revoked, e.Export
 	if c.IsLarge() { // its commit has only its list's
-		unpacked.SHA256 = e.SHA256
+		unpacked.SHA256, unpacked.Preview = e.SHA256, e.Preview
 	}
 	if e.Export != 0 {
 		unpacked.Check = e.checksum()

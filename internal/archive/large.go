@@ -47,11 +47,12 @@ func repackChunks(w io.Writer, s *item.Sealed, body []byte) error {
 }
 
 // signedPart returns what a commit signs of a body: that, or its list.
-func signedPart(body []byte) []byte {
+func signedPart(body, preview []byte) []byte {
 	if len(body) <= item.MaxBodyBytes {
 		return body
 	}
 	list, _ := cut.Body(bytes.NewReader(body), func(item.Chunk, []byte) error { return nil }) // neither can fail
+	list.Preview = preview
 	return list.Encode()
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"slices"
 
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
@@ -76,7 +77,7 @@ func Unpack(export io.Reader, folder *os.Root, incident *identity.Incident) (Unp
 		if !s.Deleted {
 			entry.File = names.choose(s.Owner, s.Name, entry.Type)
 		}
-		entry.Export = file
+		entry.Export, entry.Preview = file, slices.Clone(s.List().Preview)
 		switch entry.Check = entry.checksum(); {
 		case s.Deleted:
 			result.Deletions++

@@ -17,6 +17,8 @@ const (
 	MaxLargeBytes = 16 << 20
 	// MinChunkBytes is the least that any chunk but a body's last has. The most is MaxBodyBytes.
 	MinChunkBytes = 32 << 10
+	// MaxPreviewBytes bounds a list's preview, so that it fits a request's headers and costs a few frames.
+	MaxPreviewBytes = 8000
 	// ChunkVersion is the version of every chunk, since its name fixes its bytes.
 	ChunkVersion Version = 1
 	// ChunkMark starts the name of a chunk. It can start no item's.
@@ -85,7 +87,8 @@ func (c *Commit) checkName() error {
 
 // List stands for a large body.
 type List struct {
-	Chunks []Chunk // in order. One may occur more than once
+	Chunks  []Chunk // in order. One may occur more than once
+	Preview []byte  // a small JPEG of it, if its writer gave one
 }
 
 // Size returns how many bytes the body has.
@@ -96,13 +99,13 @@ func (l List) Size() (size int) {
 	return size
 }
 
-// Encode returns the count of the chunks in two bytes, and then each.
+// Encode returns the count of the chunks in two bytes, then each, and then the preview.
 func (l List) Encode() []byte {
 	b := binary.BigEndian.AppendUint16(nil, uint16(len(l.Chunks)))
 	for _, c := range l.Chunks {
 		b = append(b, c[:]...)
 	}
-	return b
+	return append(b, l.Preview...)
 }
 
 // ParseList undoes Encode for a body of this size.
@@ -115,7 +118,10 @@ func ParseList(b []byte, size int) (l List, ok bool) {
 		}
 		l.Chunks = append(l.Chunks, c)
 	}
-	return l, l.Size() == size && bytes.Equal(l.Encode(), b)
+	if len(f.rest) > 0 {
+		l.Preview = f.rest
+	}
+	return l, l.Size() == size && len(l.Preview) <= MaxPreviewBytes && bytes.Equal(l.Encode(), b)
 }
 
 // List returns the list of a large version. That of any other is empty.

@@ -16,6 +16,7 @@ import (
 
 // EXIF's numbers for tags, and for the types of their values.
 const (
+	tagOrientation  = 0x0112
 	tagGPS          = 0x8825
 	tagLatitudeRef  = 1
 	tagLatitude     = 2
@@ -62,6 +63,18 @@ func ofPhoto(file []byte) (item.Place, error) {
 		}
 	}
 	return item.Place{}, failure
+}
+
+// Orientation returns EXIF's number, from 1 to 8, for how a photo must be turned or mirrored. 1 leaves it as it is.
+func Orientation(photo []byte) int {
+	for block := range exifBlocks(photo) {
+		for _, e := range block.entries(block.order.Uint32(block.bytes[4:]), tagOrientation) {
+			if n := block.order.Uint16(e.value); n >= 1 && n <= 8 {
+				return int(n)
+			}
+		}
+	}
+	return 1
 }
 
 // exif is a TIFF header and the rest of the file, into which its offsets point.

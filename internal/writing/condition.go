@@ -85,7 +85,7 @@ func (wr *Writer) isAfter(w *write, t tip) bool {
 	}
 	if t.Commit != nil && w.afterChecked != t.Version {
 		if s := wr.shelf.Read(wr.HeldOf(w.key)); s != nil {
-			w.afterChecked, w.afterMatches = t.Version, s.Mark == markOf(name, identity(w.key, s.Deleted, s.Body()))
+			w.afterChecked, w.afterMatches = t.Version, s.Mark == markOf(name, identity(w.key, s.Deleted, s.Body(), s.List()))
 		}
 	}
 	return t.Commit != nil && w.afterChecked == t.Version && w.afterMatches

@@ -12,6 +12,9 @@ func (r *Request) Bytes() int { return max(r.LargeBytes, len(r.Body)) }
 
 // List returns that of a large request.
 func (r *Request) List() item.List {
+	if r.LargeBytes == 0 {
+		return item.List{}
+	}
 	list, _ := item.ParseList(r.Body, r.LargeBytes) // the caller has made it
 	return list
 }

@@ -73,7 +73,7 @@ func (wr *Writer) meet(r Request) (*write, Result) {
 		r.Body = nil
 	}
 	fresh := &receipt{name: hashKey(r.IdempotencyKey), at: wr.Now, key: wr.keyOfName(r.Name)}
-	if fresh.request = identity(fresh.key, r.Delete, r.Body); r.IdempotencyKey == "" {
+	if fresh.request = identity(fresh.key, r.Delete, r.Body, r.List()); r.IdempotencyKey == "" {
 		binary.BigEndian.PutUint64(fresh.name[:], wr.NewToken())
 	}
 	known, w := wr.receiptOf(fresh.name), wr.byName[fresh.name]

@@ -81,8 +81,9 @@ func hash(parts ...[]byte) (sum [8]byte) {
 
 func hashKey(idempotencyKey string) keyHash { return hash([]byte(idempotencyKey)) }
 
-// identity tells one of an item's requests from another under the same key.
-func identity(key item.Key, deletes bool, body []byte) uint64 {
+// identity tells one of an item's requests from another under the same key. A preview makes no difference.
+func identity(key item.Key, deletes bool, body []byte, list item.List) uint64 {
+	body = body[:len(body)-len(list.Preview)]
 	var head wire.Writer
 	head.Fixed(uint64(key), 8)
 	holding.WriteFlag(&head, deletes)

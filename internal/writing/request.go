@@ -26,7 +26,7 @@ func (r *Request) IsConditional() bool {
 
 // Identity tells one of an owner's requests from another under the same key.
 func (r *Request) Identity(owner string) uint64 {
-	return identity(item.KeyOf(owner, r.Name), r.Delete, r.Body)
+	return identity(item.KeyOf(owner, r.Name), r.Delete, r.Body, r.List())
 }
 
 func (r *Request) kind() order.Kind {

@@ -112,7 +112,7 @@ func (wr *Writer) resumePending() {
 			return false
 		}
 		w := &write{Request: requestFor(s), since: order.Unknown, timing: wr.shelf.Timing(b), sealed: s, body: b, escaped: true}
-		request := identity(s.Key(), s.Deleted, s.Body())
+		request := identity(s.Key(), s.Deleted, s.Body(), s.List())
 		w.receipt = cmp.Or(
 			holding.First(wr.receipts.all, func(r *receipt) bool { return r.version == s.Version && r.request == request }),
 			&receipt{request: request, version: s.Version},

@@ -3,6 +3,9 @@ package schema
 // A body of over LargeAbove bytes travels in chunks, and may take minutes.
 const LargeAbove = 262_144
 
+// HeaderPreview has, on a write, a JPEG in base64 to go ahead of a large body. On a read it marks that as the answer.
+const HeaderPreview = "Cairn-Preview"
+
 // HeaderMoving marks a 503 or 504 for a large body that is still crossing the air, so that a repeat will get further.
 const HeaderMoving = "Cairn-Moving"
 
