@@ -3,6 +3,7 @@ package stories
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -455,5 +456,60 @@ func TestABaseFetchesALargeBodyUnaskedAndIsTheBackupOfADeviceWithNoRadio(t *test
 		t.Fatalf("when it was saved, only %v had every chunk", pinners)
 	}
 	s.Within(3*time.Minute, "the second base has it", func() bool { return s.chunkBytes(second) > largeBytes })
+	s.End()
+}
+
+func TestLargeWritesAmongRandomFaultsEndWholeAndLeaveNoChunkOver(t *testing.T) {
+	longtest.Slow(t)
+	const devices = 5
+	s, body := largeCrew(t, devices), noise.Bytes(largeBytes)
+	random := rand.New(rand.NewPCG(s.Seed, 0))
+	pause := func(most time.Duration) { s.RunFor(time.Duration(random.Int64N(int64(most)))) }
+	written := map[item.Chunk][]byte{} // by its list
+	for round := range 16 {
+		switch random.IntN(6) {
+		case 0:
+			s.Delete(owner, owner, largeItem)
+		case 1:
+			s.Write(owner, owner, largeItem, 2000)
+		default:
+			body = slices.Concat(body[:random.IntN(min(len(body), largeBytes))], noise.Bytes(largeBytes)[round*1000:][:300_000+round])
+			written[item.ChunkOf(s.putLarge(body, time.Minute).WriteRequest.Body)] = body
+		}
+		pause(6 * time.Second)
+		reader, struck := random.IntN(devices), random.IntN(devices)
+		read := s.readLarge(reader, 10*time.Second)
+		for end := s.Now() + time.Duration(random.Int64N(int64(4*time.Second))); s.Now() < end && read.ReadResult.Sealed == nil; {
+			s.RunFor(10 * time.Millisecond)
+		}
+		if list := read.ReadResult.Sealed; list != nil && list.IsLarge() && read.Outcome == record.OK && !bytes.Equal(s.bytesOf(reader, list), written[item.ChunkOf(list.Body())]) {
+			t.Fatalf("at %v, device %d gave other bytes than were written", s.Now(), reader)
+		}
+		switch {
+		case round%5 == 4:
+			s.Play(struck, scenario.Kill, scenario.Wipe, scenario.Start)
+			s.RunFor(90 * time.Second)
+		case random.IntN(2) == 0:
+			s.Play(struck, scenario.Kill)
+			pause(40 * time.Second)
+			s.Play(struck, scenario.Start)
+		default:
+			s.Play(struck, scenario.Mute)
+			pause(40 * time.Second)
+			s.Play(struck, scenario.Unmute)
+		}
+		pause(20 * time.Second)
+	}
+	s.RunFor(12 * time.Minute)
+	last := s.Await(s.readLarge(owner, time.Minute)).ReadResult.Sealed
+	body = written[item.ChunkOf(last.Body())]
+	for device := range devices {
+		if pinned := s.chunkBytes(device, store.Pinned); pinned > len(body)*11/10 && len(s.Node(device).Status(s.Clock(device)).Displaced) == 0 {
+			t.Errorf("device %d pins %d bytes of chunks for a body of %d", device, pinned, len(body))
+		}
+	}
+	if last.IsLarge() {
+		s.expectLarge(body, 0, 1, 2, 3, 4)
+	}
 	s.End()
 }
