@@ -131,9 +131,13 @@ func (s *Store) finishTidy(w *tidyWork) {
 	for _, name := range w.obstacles {
 		body, _ := parseBodyName(name)
 		i, known := s.Find(body.Key)
-		if n := s.slotOf[bodyID{i, body.Version}]; known && n != 0 && s.slot(n).file == name && body.Role == Copy {
+		switch n := s.slotOf[bodyID{i, body.Version}]; {
+		case !known || n == 0 || s.slot(n).file != name:
+		case body.Role == Copy:
 			s.takeOff(n, false)
 			s.tidyAfter = s.clock.now + inspectEvery
+		default: // so that it is repaired if it is bad
+			s.suspects = append(s.suspects, s.slot(n).id())
 		}
 	}
 }

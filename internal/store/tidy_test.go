@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -271,5 +272,17 @@ func TestSmallCopiesWaitForTheirBundleButNotForEver(t *testing.T) {
 	pass(s, 2*time.Minute)
 	if _, held := s.Held(last.Index); held {
 		t.Error("a copy that the disk has refused is still held")
+	}
+}
+
+func TestALostBundleIsFoundOutWhenItIsToBeRewritten(t *testing.T) {
+	d := newDisk(1)
+	s := must(openWith(d, self, noon, 7, eagerRules))
+	notes := putNotes(t, s, 0, 50, Pinned)
+	pass(s, flushEvery)
+	d.Lose(bundleFiles(d)[0])
+	ok(t, errors.Join(s.Remove(0, 1), s.Sync()))
+	if pass(s, 2*flushEvery); len(s.Lost()) != len(notes)-1 {
+		t.Error("its members are not all reported lost")
 	}
 }

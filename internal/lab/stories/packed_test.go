@@ -1,12 +1,16 @@
 package stories
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
+	"example.com/cairn/internal/store"
 )
 
 // Twelve layers of 100 KB are written, and a device that has heard only their news must find room for all in 600 KB.
@@ -32,6 +36,41 @@ func TestBodiesThatPackAreRankedAndChargedPacked(t *testing.T) {
 	for n := range layers {
 		if got := s.Get(reader, n).ReadResult.Sealed; len(got.Body()) != layerBytes || len(got.Stored) > layerBytes/10 || len(got.Stored) < layerBytes/11 {
 			t.Errorf("layer %d has %d bytes, and takes %d", n, len(got.Body()), len(got.Stored))
+		}
+	}
+	s.End()
+}
+
+func TestBundledNotesOutliveAPowerCutAndAreErasedWhenDeleted(t *testing.T) {
+	t.Parallel()
+	const notes, deleted = 300, 7
+	s := simtest.Begin(t, simtest.Row(3, simtest.Together, slices.Repeat([]int{500}, notes)...))
+	onDisk := func(device int) (anywhere, inBundle bool) {
+		files, _ := s.Disk(device).List()
+		for _, file := range files {
+			if content, _ := s.Disk(device).ReadFile(file.Name); bytes.Contains(content, s.FirstBody(deleted)) {
+				anywhere, inBundle = true, strings.HasSuffix(file.Name, ".bundle")
+			}
+		}
+		return anywhere, inBundle
+	}
+	s.RunFor(2 * time.Minute) // idle air fills every disk, and the copies settle
+	for device := range s.Devices() {
+		s.Play(device, scenario.Kill)
+		if bodies, _ := store.BodyFiles(s.Disk(device)); len(bodies) < notes {
+			t.Errorf("device %d has %d notes after the cut", device, len(bodies))
+		}
+		s.Play(device, scenario.Start)
+	}
+	if _, inBundle := onDisk(0); !inBundle {
+		t.Fatal("the owner has not bundled the note")
+	}
+	s.RunFor(10 * time.Second)
+	s.Expect(s.Delete(0, 0, deleted), record.Saved)
+	s.RunFor(30 * time.Second)
+	for device := range s.Devices() {
+		if anywhere, _ := onDisk(device); anywhere {
+			t.Errorf("device %d still has the deleted bytes", device)
 		}
 	}
 	s.End()
