@@ -93,9 +93,10 @@ func (s *Store) takeTidyWork(busy bool) *tidyWork {
 }
 
 // isDeleted reports whether a deletion has followed a version, even if the name has been written again since.
+// A chunk's entry cannot tell, so the small last chunk of a large body always counts.
 func (s *Store) isDeleted(i Index, version item.Version) bool {
 	e := s.Entry(i)
-	return e.Deleted || version <= item.RecordAfter(s.Type(i), e.Version)
+	return e.Deleted || s.IsChunk(i) || version <= item.RecordAfter(s.Type(i), e.Version)
 }
 
 func (s *Store) takeSettledCopies() (files []string) {

@@ -286,3 +286,19 @@ func TestALostBundleIsFoundOutWhenItIsToBeRewritten(t *testing.T) {
 		t.Error("its members are not all reported lost")
 	}
 }
+
+func TestARemovedChunkIsErasedFromItsBundle(t *testing.T) {
+	d := newDisk(1)
+	s := must(openWith(d, self, noon, 7, eagerRules))
+	putNotes(t, s, 0, 20, Copy)
+	body := note(20, 1).Body()
+	last := other.Seal(item.Commit{Name: item.ChunkOf(body).Name(1), Version: item.ChunkVersion}, body)
+	b := put(t, s, last, Copy)
+	if pass(s, flushEvery); s.fs.Locate(fileOf(t, d, last)).File == "" {
+		t.Fatal("it is in no bundle")
+	}
+	ok(t, s.Remove(b.Index, b.Version))
+	if pass(s, 2*flushEvery); isAnywhere(d, last) {
+		t.Error("its bytes are still there")
+	}
+}
