@@ -214,8 +214,9 @@ func TestLinkKeepsToItsRateAndLetsUrgentItemsPass(t *testing.T) {
 
 			before := s.Paths[0].Carried[1]
 			s.RunFor(time.Minute)
-			if rate := (s.Paths[0].Carried[1] - before) * 8 / 60; rate < bitsPerS*85/100 || rate > bitsPerS*102/100 {
-				t.Errorf("the link carried %d bits a second", rate)
+			rate := (s.Paths[0].Carried[1] - before) * 8 / 60
+			if t.Logf("%d bits a second", rate); rate < bitsPerS*85/100 || rate > bitsPerS*102/100 {
+				t.Errorf("that is not near %d", bitsPerS)
 			}
 			write := s.Expect(s.Write(owner, owner, hazard, 2000), record.Saved)
 			s.Within(4*time.Second, "the hazard is at the other site", func() bool { return slices.Contains(s.Holds(eastReader, hazard), write.Version) })
