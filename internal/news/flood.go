@@ -136,7 +136,7 @@ func (n *News) hearingOf(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	h := hearing{from: from, covered: n.Links.Covered(from), full: IsBacklog(r.Len())}
 	h.uncovered = n.Links.Good().Without(h.covered)
 	h.lagging, h.due = h.uncovered.Without(n.ahead(now)), now+n.floodDelay(now, h.uncovered)
-	if tellings := max(n.tellings, 2*b2i(n.rivals() == 0)); tellings > 1 && !h.full && n.leadsBeyond(from) {
+	if tellings := max(n.tellings, firstTellings*b2i(n.rivals() == 0)); tellings > 1 && !h.full && n.leadsBeyond(from) {
 		h.tellings = tellings
 	}
 	return h

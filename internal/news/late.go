@@ -29,11 +29,15 @@ type arrival struct{ at, since time.Duration }
 // lateness is what has lately come, of the news that was no longer fresh.
 type lateness struct {
 	arrivals map[store.Index]arrival
+	copy     arrival       // stands for those of a whole catalog, on an empty disk
 	askAt    time.Duration // the earliest for another question about a witness
 	sweptAt  time.Duration
 	// The latest of those that have been longest on their way. More may be following it.
 	last  arrival
 	index store.Index
+	from  item.DeviceID
+	// When its sender last had nothing more, and was not late itself.
+	endedAt time.Duration
 	// News that is late enough for doubt last came at warnedAt. More may follow, of the owners that its sender has not ruled out since.
 	warnedAt time.Duration
 	via      item.DeviceID
@@ -83,9 +87,13 @@ func (n *News) noteArrival(now time.Duration, from item.DeviceID, i store.Index,
 // arrived notes a version that has been in the island since a time. It is from device 0 if it came by a link.
 func (n *News) arrived(now time.Duration, from item.DeviceID, i store.Index, since time.Duration, backlog bool) {
 	a, t := arrival{now, since}, &n.lateness
-	t.arrivals[i] = a
+	if !backlog || !n.order.copied {
+		t.arrivals[i] = a
+	} else if t.copy.at = now; since < t.copy.since {
+		t.copy.since = since
+	}
 	if now > a.since+behindAfter && (a.since < t.last.since+alarmStep || now > t.last.at+silentAfter) {
-		t.last, t.index = a, i
+		t.last, t.index, t.from = a, i, from
 	}
 	if now > a.since+doubtAfter {
 		awaited := n.alarm.standing(now)
@@ -107,7 +115,9 @@ func (t *lateness) doubted(now time.Duration) owners {
 func (t *lateness) waited(now time.Duration, i store.Index) time.Duration {
 	a, ok := t.arrivals[i]
 	if !ok {
-		return 0
+		if a = t.copy; now > a.at+maxClaim {
+			return 0
+		}
 	}
 	return min(max((now-a.since).Round(time.Second), time.Second), maxClaim)
 }
@@ -115,7 +125,7 @@ func (t *lateness) waited(now time.Duration, i store.Index) time.Duration {
 // age returns how late the news is that is still coming in. A device that keeps up with its
 // neighbour has no lasting gap, though both are far behind the source of a backlog.
 func (t *lateness) age(now time.Duration) time.Duration {
-	if now >= t.last.at+followsWithin {
+	if now >= t.last.at+followsWithin || t.endedAt > t.last.at {
 		return 0
 	}
 	return t.last.at - t.last.since

@@ -113,7 +113,7 @@ func New(c Config, now time.Duration) *News {
 	n.order.copied = n.order.items() == 0
 	n.compare.due, n.compare.fedAt, n.levelDue = wire.Never, wire.LongAgo, wire.Never
 	n.start, n.calls.due = newStart(now, c.Rand), wire.Never
-	n.lateness = lateness{arrivals: map[store.Index]arrival{}, last: arrival{wire.LongAgo, wire.LongAgo}}
+	n.lateness = lateness{arrivals: map[store.Index]arrival{}, copy: arrival{wire.LongAgo, wire.Never}, last: arrival{wire.LongAgo, wire.LongAgo}}
 	n.tallies = tallies{askedAt: wire.LongAgo, sentAt: wire.LongAgo}
 	n.ages.awaited = map[store.Guess]time.Duration{}
 	n.lifelines, n.tellings = map[item.DeviceID]*lifeline{}, 1

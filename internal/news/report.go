@@ -148,6 +148,9 @@ func (n *News) HearLevel(now time.Duration, from item.DeviceID, r *wire.Reader) 
 	if includes {
 		n.remind(now, from, &theirs)
 	}
+	if includes && from == n.lateness.from && head&(hasWitness|isStarting|hasDoubt|hasQuotes) == 0 {
+		n.lateness.endedAt = now
+	}
 	if head&wantsTally != 0 && theirs.fingerprint() != n.order.fingerprint() {
 		n.tallies.askedAt = now
 	}

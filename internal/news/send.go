@@ -67,7 +67,9 @@ func (n *News) tellAgain(now time.Duration, told []telling, frames int) {
 	var last notice
 	for _, t := range told {
 		n.writeNotice(w, &last, now, t.index, n.formFor(now, t))
-		times = max(times, min(t.tellings-1, frames))
+		if !n.awaitsEcho(t) {
+			times = max(times, min(t.tellings-1, frames))
+		}
 	}
 	if IsBacklog(len(*w)) {
 		return
@@ -77,12 +79,16 @@ func (n *News) tellAgain(now time.Duration, told []telling, frames int) {
 		n.Out.Add(wire.Notices, *w)
 	}
 	for _, t := range told {
-		if left := t.tellings - 1 - times; left > 0 && n.tellings > 1 {
+		if left := t.tellings - 1 - times; left > 0 && (n.tellings > 1 || n.awaitsEcho(t)) {
 			q := n.flood.add(t.index, now+n.hop()+n.turn(0, 0.25), false)
 			q.forced, q.tellings, q.describe, q.teller = true, left, t.describe, t.teller
 		}
 	}
 }
+
+// awaitsEcho reports whether a notice is being relayed over good links. The next relay's telling then shows
+// at once that it has crossed. If not, it has probably met a hidden sender's frames, and does better a little later.
+func (n *News) awaitsEcho(t telling) bool { return t.teller != 0 && n.tellings == 1 }
 
 func (n *News) formFor(now time.Duration, t telling) form {
 	if t.describe {
