@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 )
 
@@ -75,6 +77,19 @@ func (f FolderFloors) Raise(id ItemID, version uint64) (floor uint64, err error)
 		_ = os.Remove(filepath.Join(folder, mark.Name())) // one that stays is only clutter
 	}
 	return version, nil
+}
+
+// Kept returns a test of whether an item of an incident had a floor at the time of the call.
+// It reads one folder once, where Raise looks for a folder each time, so it suits long listings.
+func (f FolderFloors) Kept(incident string) (func(owner, name string) bool, error) {
+	folders, err := os.ReadDir(filepath.Join(string(f), fileName(incident)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return func(owner, name string) bool {
+		_, found := slices.BinarySearchFunc(folders, fileName(owner+"/"+name), func(e fs.DirEntry, name string) int { return strings.Compare(e.Name(), name) })
+		return found
+	}, nil
 }
 
 func fileName(text string) string {

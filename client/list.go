@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"iter"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 
 	"example.com/cairn/internal/api/schema"
 )
@@ -67,22 +70,60 @@ func (c *Client) Entry(ctx context.Context, owner, name string) (Item, error) {
 
 // List gives the catalog page by page, by name and then owner. There is at least one page.
 // If a page is Behind, the catalog may lack news, and an empty list does not mean that there is nothing.
+// A long listing is fetched up to three pages ahead.
 func (c *Client) List(ctx context.Context, q Query) iter.Seq2[Listing, error] {
 	return func(yield func(Listing, error) bool) {
-		query := q.query()
-		for listed := 0; q.Limit <= 0 || listed < q.Limit; {
-			size := schema.MaxPageItems
-			if q.Limit > 0 {
-				size = min(size, q.Limit-listed)
+		ctx, cancel := context.WithCancel(ctx)
+		pages := make(chan func() (Listing, error), pagesAhead-1)
+		go c.fetchPages(ctx, q, pages)
+		defer func() {
+			cancel()
+			for range pages { // so that no request outlasts the listing
 			}
-			query.Set("limit", strconv.Itoa(size))
-			var page Listing
-			err := c.call(ctx, http.MethodGet, "/v1/items", query, &page)
-			if !yield(page, err) || err != nil || page.Next == "" {
+		}()
+		for decoded := range pages {
+			if page, err := decoded(); !yield(page, err) || err != nil {
 				return
 			}
-			listed += len(page.Items)
-			query.Set("page", page.Next)
 		}
 	}
+}
+
+// pagesAhead lets the device make one page while the next are decoded and used. Each takes about as long.
+const pagesAhead = 3
+
+// fetchPages asks for each page as soon as the one before has come. It ends with the last, or with one that has failed.
+func (c *Client) fetchPages(ctx context.Context, q Query, pages chan<- func() (Listing, error)) {
+	defer close(pages)
+	query := q.query()
+	for listed := 0; q.Limit <= 0 || listed < q.Limit; listed += schema.MaxPageItems { // only the last page is not full
+		size := schema.MaxPageItems
+		if q.Limit > 0 {
+			size = min(size, q.Limit-listed)
+		}
+		query.Set("limit", strconv.Itoa(size))
+		a, err := c.exchange(ctx, request{method: http.MethodGet, path: "/v1/items", query: query}, 0)
+		decoded := sync.OnceValues(func() (page Listing, _ error) {
+			if err != nil {
+				return page, err
+			}
+			err := a.decode(&page)
+			return page, err
+		})
+		go decoded()
+		pages <- decoded
+		next := nextOf(a.body)
+		if next == "" {
+			return
+		}
+		query.Set("page", next)
+	}
+}
+
+// nextOf finds a listing's Next without decoding its items. Only a key has a colon after its quote, and no other has that name.
+func nextOf(listing []byte) (next string) {
+	if _, rest, found := bytes.Cut(listing, []byte(`"next":`)); found {
+		_ = json.NewDecoder(bytes.NewReader(rest)).Decode(&next) // the whole page will not decode either
+	}
+	return next
 }

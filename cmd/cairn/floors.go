@@ -12,16 +12,39 @@ import (
 // userFloors are the floors of whoever runs the command.
 type userFloors struct{}
 
-func (userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
+func (userFloors) folder() (client.FolderFloors, error) {
 	state := os.Getenv("XDG_STATE_HOME")
 	if state == "" {
 		home, err := os.UserHomeDir()
 		if err != nil {
-			return 0, fmt.Errorf("set XDG_STATE_HOME: %w", err)
+			return "", fmt.Errorf("set XDG_STATE_HOME: %w", err)
 		}
 		state = filepath.Join(home, ".local", "state")
 	}
-	return client.FolderFloors(filepath.Join(state, "cairn", "floors")).Raise(id, version)
+	return client.FolderFloors(filepath.Join(state, "cairn", "floors")), nil
+}
+
+func (u userFloors) Raise(id client.ItemID, version uint64) (uint64, error) {
+	folder, err := u.folder()
+	if err != nil {
+		return 0, err
+	}
+	return folder.Raise(id, version)
+}
+
+// ofMany returns a quick way to look up the floors of many items. Where none can be kept, nothing has been read.
+func (u userFloors) ofMany(incident string) func(owner, name string) uint64 {
+	folder, err := u.folder()
+	var kept func(owner, name string) bool
+	if err == nil {
+		kept, err = folder.Kept(incident)
+	}
+	return func(owner, name string) (floor uint64) {
+		if err == nil && kept(owner, name) {
+			floor, _ = folder.Raise(client.ItemID{Incident: incident, Owner: owner, Name: name}, 0)
+		}
+		return floor
+	}
 }
 
 // commandFloors are the user's, for one command.

@@ -72,9 +72,10 @@ func (s *session) list(query client.Query, emptyOK bool) error {
 	}
 	var last client.Listing
 	var outdated []string
+	floorOf := userFloors{}.ofMany(status.IncidentID)
 	for page, err := range s.List(s.ctx, query) {
 		page.Items = slices.DeleteFunc(page.Items, func(it client.Item) bool {
-			floor, _ := userFloors{}.Raise(client.ItemID{Incident: status.IncidentID, Owner: it.Owner, Name: it.Name}, 0) // where none can be kept, nothing has been read
+			floor := floorOf(it.Owner, it.Name)
 			if it.Version < floor {
 				outdated, page.Behind = append(outdated, it.Owner+"/"+it.Name), true
 			}

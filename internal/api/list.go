@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"example.com/cairn/internal/api/schema"
+	"example.com/cairn/internal/breather"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 )
@@ -34,14 +36,54 @@ func (s *Server) list(w http.ResponseWriter, r request) error {
 		return err
 	}
 	page, unsearched := s.search(r, query, inText)
-	listing := schema.Listing{Items: each(page.Items, s.threads().itemJSON), Unsearched: unsearched, Unplaced: page.Unplaced, Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
+	listing := schema.Listing{Unsearched: unsearched, Unplaced: page.Unplaced, Behind: page.Behind, Cursor: cmp.Or(cursor, formatCursor(page.Cursor))}
 	listing.UnknownOwner = len(page.Items) == 0 && query.Owner != "" && query.Owner != s.device.Identity().Device && !s.device.HasHeardOf(query.Owner)
 	if page.More {
 		last := page.Items[len(page.Items)-1]
 		token, _ := json.Marshal(bookmark{listing.Cursor, last.Owner, last.Name, query.Near, last.DistanceM})
 		listing.Next = base64.RawURLEncoding.EncodeToString(token)
 	}
-	return writeJSON(w, http.StatusOK, listing)
+	return s.writeListing(w, listing, page.Items)
+}
+
+// itemsAtOnce take about half a millisecond to encode.
+const itemsAtOnce = 200
+
+// writeListing encodes a listing's items by parts, since a full page would hold up reads.
+func (s *Server) writeListing(w http.ResponseWriter, listing schema.Listing, items []core.Listed) error {
+	const opening = `{"items":[`
+	listing.Items = []schema.Item{}
+	empty, err := json.Marshal(listing)
+	if err != nil {
+		return err
+	}
+	parts, threads, work := [][]byte{[]byte(opening)}, s.threads(), breather.New()
+	if len(items) > itemsAtOnce {
+		work.Rest() // finding them was work too
+	}
+	for some := range slices.Chunk(items, itemsAtOnce) {
+		text, err := json.Marshal(each(some, threads.itemJSON))
+		if err != nil {
+			return err
+		}
+		if len(parts) > 1 {
+			parts = append(parts, []byte(","))
+		}
+		parts = append(parts, text[1:len(text)-1])
+		work.Breathe()
+	}
+	parts = append(parts, empty[len(opening):], []byte("\n"))
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(length))
+	for _, part := range parts {
+		w.Write(part)
+		work.Breathe()
+	}
+	return nil
 }
 
 // parseQuery also returns the first page's cursor, if this is a later page.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"unicode/utf8"
 
+	"example.com/cairn/internal/breather"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/item"
 )
@@ -42,7 +43,9 @@ func (s *Server) search(r request, query core.Query, inText bool) (found core.Pa
 	page := s.device.List(query)
 	found = core.Page{Behind: page.Behind, Cursor: page.Cursor, Unplaced: page.Unplaced}
 	for {
+		work := breather.New()
 		for _, l := range page.Items {
+			work.Breathe()
 			lacking := notIn(words, item.Fold(l.Owner+"/"+l.Name+" "+caption(l.Type)))
 			if len(lacking) > 0 && l.Bytes > 0 && !strings.HasPrefix(item.MediaType(l.Type), "image/") {
 				text, read := s.textOf(l)

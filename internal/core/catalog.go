@@ -37,20 +37,31 @@ func (n *Node) selects(s Selection, i store.Index) bool {
 }
 
 // List returns a page of the catalog.
-func (n *Node) List(clock Clock, q Query) Page {
+func (n *Node) List(clock Clock, q Query) Page { return n.ListPausing(clock, q, nil) }
+
+// ListPausing is List for a driver that has reads to answer. It calls pause every few hundred items, and until that returns the node may be used for anything else.
+func (n *Node) ListPausing(clock Clock, q Query, pause func()) Page {
 	n.at(clock)
 	page, limit := Page{Behind: n.behind(), Cursor: n.cursor()}, min(cmp.Or(q.Limit, MaxPage), MaxPage)
 	selection := Selection{Prefix: q.Prefix, Owner: q.Owner, Near: q.Near, WithinM: q.WithinM}.Canonical()
-	index, words := n.withPrefix(selection.Prefix), search(strings.Fields(item.Fold(q.Contains)))
+	walk := &stride{pause: pause}
+	n.followUpIndex(walk) // which areas need, and so do the page's threads
+	index, words := n.withPrefix(selection.Prefix, walk), search(strings.Fields(item.Fold(q.Contains)))
 	wanted := func(i store.Index) bool { return n.matches(&q, words, i) }
-	page.Unplaced = n.unplaced(selection, wanted)
+	if len(words) > 0 || selection.Near.Known {
+		index = n.sift(index, walk, func(i store.Index) bool {
+			place := n.placeFor(selection, i)
+			return wanted(i) && (!selection.Near.Known || !place.Known || selection.Distance(place) <= selection.WithinM)
+		})
+	}
+	page.Unplaced = n.unplaced(index, selection, wanted, walk)
 	if first := n.after(index, fullNameOf(q.AfterOwner, q.AfterName)); q.NearestFirst {
-		index = n.byDistance(index, selection, q.AfterM, first)
+		index = n.byDistance(index, selection, q.AfterM, first, walk)
 	} else {
 		index = index[first:]
 	}
 	for _, i := range index {
-		if !n.selects(selection, i) || !wanted(i) {
+		if walk.step(); !wanted(i) || !n.selects(selection, i) {
 			continue
 		}
 		if page.More = len(page.Items) == limit; page.More {
@@ -63,9 +74,31 @@ func (n *Node) List(clock Clock, q Query) Page {
 		if q.NearestFirst {
 			l.DistanceM = selection.Distance(n.placeFor(selection, i))
 		}
+		if len(page.Items) == stepsBetweenPauses { // a long page is not to be copied again and again
+			page.Items = slices.Grow(page.Items, min(limit, len(index))-len(page.Items))
+		}
 		page.Items = append(page.Items, l)
 	}
+	page.Behind = page.Behind || n.behind()
 	return page
+}
+
+// sift returns the items of an index that pass a test which few do. It tests them in the order in which they lie in memory, which is several times as quick.
+func (n *Node) sift(index nameIndex, walk *stride, passes func(store.Index) bool) (passed nameIndex) {
+	kept := make([]bool, n.store.Len())
+	for _, i := range index {
+		kept[i] = true
+	}
+	for i := range kept {
+		walk.step()
+		kept[i] = kept[i] && passes(store.Index(i))
+	}
+	for _, i := range index {
+		if kept[i] {
+			passed = append(passed, i)
+		}
+	}
+	return passed
 }
 
 // matches reports whether an item passes all that a query asks beyond its selection.
@@ -82,14 +115,25 @@ func (n *Node) matches(q *Query, words search, i store.Index) bool {
 }
 
 // byDistance sorts the items of an area that lie beyond afterM, or exactly so far and from first on in the index.
-func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first int) (sorted []store.Index) {
-	distance := func(i store.Index) float64 { return area.Distance(n.placeFor(area, i)) }
+func (n *Node) byDistance(index nameIndex, area Selection, afterM float64, first int, walk *stride) (sorted []store.Index) {
+	type placed struct {
+		metres float64
+		at     int
+	}
+	var within []placed
 	for at, i := range index {
-		if metres := distance(i); metres <= area.WithinM && (metres > afterM || metres == afterM && at >= first) {
-			sorted = append(sorted, i)
+		walk.step()
+		if metres := area.Distance(n.placeFor(area, i)); metres <= area.WithinM && (metres > afterM || metres == afterM && at >= first) {
+			within = append(within, placed{metres, at})
 		}
 	}
-	slices.SortStableFunc(sorted, func(a, b store.Index) int { return cmp.Compare(distance(a), distance(b)) })
+	slices.SortFunc(within, func(a, b placed) int {
+		walk.step()
+		return cmp.Or(cmp.Compare(a.metres, b.metres), a.at-b.at)
+	})
+	for _, p := range within {
+		sorted = append(sorted, index[p.at])
+	}
 	return sorted
 }
 

@@ -46,8 +46,8 @@ func (n *Node) TellPlace(clock Clock, place item.Place) {
 // OtherDevices lists them by name.
 func (n *Node) OtherDevices(clock Clock) []OtherDevice {
 	now, devices := n.at(clock), map[item.DeviceID]OtherDevice{}
-	for i := range store.Index(n.store.Len()) {
-		devices[n.store.Entry(i).OwnerID] = OtherDevice{ID: n.store.Entry(i).OwnerID, Name: n.store.Owner(i)}
+	for id, name := range n.store.Owners {
+		devices[id] = OtherDevice{ID: id, Name: name}
 	}
 	for note := range n.store.Notes(heardNotes) {
 		number, _ := strconv.ParseUint(note[len(heardNotes):], 16, 32)

@@ -12,10 +12,11 @@ type followUpIndex struct {
 	recordOf map[store.Index]fullName
 }
 
-func (n *Node) followUpIndex() *followUpIndex {
+func (n *Node) followUpIndex(walk *stride) *followUpIndex {
 	f := &n.threads
-	for ; f.items < n.store.Len(); f.items++ {
+	for ; f.items < n.store.Len(); walk.step() {
 		i := store.Index(f.items)
+		f.items++
 		if owner, name, ok := item.Followed(n.store.Name(i)); ok {
 			if f.byRecord == nil {
 				f.byRecord, f.recordOf = map[string][]store.Index{}, map[store.Index]fullName{}
@@ -29,7 +30,7 @@ func (n *Node) followUpIndex() *followUpIndex {
 
 // followUpsTo returns the follow-ups to any owner's item of this name, deleted ones too.
 func (n *Node) followUpsTo(name string) []store.Index {
-	return n.followUpIndex().byRecord[item.Look(name)]
+	return n.followUpIndex(nil).byRecord[item.Look(name)]
 }
 
 // find returns the item that a read of this name would.
@@ -40,7 +41,7 @@ func (n *Node) find(owner, name string) (store.Index, bool) {
 
 // recordPlace returns the place of the item that a follow-up is about. An area that has a record has its follow-ups too.
 func (n *Node) recordPlace(followUp store.Index) item.Place {
-	if record, follows := n.followUpIndex().recordOf[followUp]; follows {
+	if record, follows := n.followUpIndex(nil).recordOf[followUp]; follows {
 		if i, known := n.find(record.owner, record.name); known && n.exists(i) {
 			return n.store.Place(i)
 		}

@@ -32,33 +32,45 @@ func (n *Node) after(index nameIndex, name fullName) int {
 	return sort.Search(len(index), func(at int) bool { return n.fullName(index[at]).compare(name) > 0 })
 }
 
-func (n *Node) byName() nameIndex {
-	if n.indexed == n.store.Len() {
-		return n.index
+// byName brings the index up to date. It makes a new one, since a listing that has paused may be walking the last.
+func (n *Node) byName(walk *stride) nameIndex {
+	rest, known := n.index, n.store.Len()
+	if n.indexed == known {
+		return rest
 	}
 	type named struct {
-		name  fullName
+		look  string
 		index store.Index
 	}
-	var added []named
-	for ; n.indexed < n.store.Len(); n.indexed++ {
-		if i := store.Index(n.indexed); !n.store.IsChunk(i) {
-			added = append(added, named{n.fullName(i), i})
+	added := make([]named, 0, known-n.indexed)
+	for i := store.Index(n.indexed); int(i) < known; i++ {
+		if walk.step(); !n.store.IsChunk(i) {
+			added = append(added, named{item.Look(n.store.Name(i)), i})
 		}
 	}
-	slices.SortFunc(added, func(a, b named) int { return a.name.compare(b.name) })
-	merged, rest := make(nameIndex, 0, n.store.Len()), n.index
+	slices.SortFunc(added, func(a, b named) int {
+		if walk.step(); a.look != b.look {
+			return strings.Compare(a.look, b.look)
+		}
+		return n.fullName(a.index).compare(n.fullName(b.index))
+	})
+	merged := make(nameIndex, 0, known)
 	for _, a := range added {
-		at := n.after(rest, a.name)
-		merged, rest = append(append(merged, rest[:at]...), a.index), rest[at:]
+		if walk.step(); len(rest) > 0 {
+			at := n.after(rest, n.fullName(a.index))
+			merged, rest = append(merged, rest[:at]...), rest[at:]
+		}
+		merged = append(merged, a.index)
 	}
-	n.index = append(merged, rest...)
-	return n.index
+	if merged = append(merged, rest...); known > n.indexed {
+		n.index, n.indexed = merged, known
+	}
+	return merged
 }
 
 // withPrefix returns the items whose names look as if they start with a canonical prefix.
-func (n *Node) withPrefix(prefix string) nameIndex {
-	index := n.byName()
+func (n *Node) withPrefix(prefix string, walk *stride) nameIndex {
+	index := n.byName(walk)
 	index = index[n.after(index, fullName{look: prefix}):]
 	return index[:sort.Search(len(index), func(at int) bool { return !strings.HasPrefix(n.fullName(index[at]).look, prefix) })]
 }
@@ -70,7 +82,7 @@ func (n *Node) StoredName(owner, name string) (storedOwner, storedName string) {
 		return owner, name
 	}
 	asked, best := Selection{Prefix: name, Owner: owner}.Canonical(), store.Entry{Deleted: true}
-	for _, i := range n.withPrefix(asked.Prefix) {
+	for _, i := range n.withPrefix(asked.Prefix, nil) {
 		e, stored := n.store.Entry(i), n.fullName(i)
 		if stored.look != asked.Prefix {
 			break
@@ -88,6 +100,12 @@ type search []string
 func (s search) finds(owner, name string) bool {
 	owner, name = item.Fold(owner), item.Fold(name)
 	return !slices.ContainsFunc(s, func(word string) bool {
-		return !strings.Contains(name, word) && !strings.Contains(owner, word) && !strings.HasPrefix(owner+"/"+name, word)
+		return !strings.Contains(name, word) && !strings.Contains(owner, word) && !beginsPath(word, owner, name)
 	})
+}
+
+// beginsPath reports whether a word is the start of owner/name, and reaches past the owner.
+func beginsPath(word, owner, name string) bool {
+	rest, ok := strings.CutPrefix(word, owner)
+	return ok && strings.HasPrefix(rest, "/") && strings.HasPrefix(name, rest[1:])
 }

@@ -44,7 +44,7 @@ func (n *Node) Readiness(clock Clock, s Selection) Readiness {
 
 func (n *Node) readiness(s Selection, withCrew bool) Readiness {
 	items := n.selected(s)
-	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(s, n.exists)}
+	r := Readiness{Behind: n.behind(), Unplaced: n.unplaced(n.withPrefix(s.Prefix, nil), s, n.exists, nil)}
 	entries := n.entries(items)
 	r.Behind = r.Behind || slices.ContainsFunc(items, n.doubts)
 	members, inCrew := n.plans.book.Count(n.now, s, entries)
@@ -81,7 +81,7 @@ func (n *Node) exists(i store.Index) bool {
 
 // selected returns the items of a canonical selection, by name.
 func (n *Node) selected(s Selection) (items []store.Index) {
-	for _, i := range n.withPrefix(s.Prefix) {
+	for _, i := range n.withPrefix(s.Prefix, nil) {
 		if n.exists(i) && n.selects(s, i) {
 			items = append(items, i)
 		}
@@ -90,13 +90,13 @@ func (n *Node) selected(s Selection) (items []store.Index) {
 }
 
 // unplaced counts the wanted items that may lie in a selection's area, for all that anybody can tell.
-func (n *Node) unplaced(s Selection, wanted func(store.Index) bool) (count int) {
+func (n *Node) unplaced(among nameIndex, s Selection, wanted func(store.Index) bool, walk *stride) (count int) {
 	if !s.Near.Known {
 		return 0
 	}
 	anywhere := Selection{Prefix: s.Prefix, Owner: s.Owner}
-	for _, i := range n.withPrefix(s.Prefix) {
-		if !n.placeFor(s, i).Known && n.exists(i) && n.selects(anywhere, i) && wanted(i) {
+	for _, i := range among {
+		if walk.step(); !n.placeFor(s, i).Known && n.exists(i) && n.selects(anywhere, i) && wanted(i) {
 			count++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/cairn/internal/breather"
 	"example.com/cairn/internal/core"
 	"example.com/cairn/internal/identity"
 	"example.com/cairn/internal/item"
@@ -75,9 +76,17 @@ func (d *Device) Wall() time.Time {
 	return look(d, func(clock core.Clock) time.Time { return clock.Wall })
 }
 
-// List returns a page of the catalog.
+// List returns a page of the catalog. It lets go of the core now and then, since it may have to look at every item.
 func (d *Device) List(query core.Query) core.Page {
-	return look(d, func(clock core.Clock) core.Page { return d.core.List(clock, query) })
+	work := breather.New()
+	pause := func() {
+		if work.Due() {
+			d.mu.Unlock()
+			work.Rest()
+			d.mu.Lock()
+		}
+	}
+	return look(d, func(clock core.Clock) core.Page { return d.core.ListPausing(clock, query, pause) })
 }
 
 // Changes is a run of versions and deletions, in the order that the device learned of them.

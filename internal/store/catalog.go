@@ -81,7 +81,7 @@ type catalog struct {
 	count     int
 	largest   int
 	table     []cell // open addressing on the key's top bits, at most half full
-	names     []byte
+	names     namePages
 	owners    stringTable
 	ownerIDs  []item.DeviceID
 	sums      map[item.DeviceID]uint32
@@ -122,10 +122,19 @@ func (c *catalog) Entry(i Index) *Entry {
 }
 
 // Name returns the item's name.
-func (c *catalog) Name(i Index) string { return string(c.nameOf(c.Entry(i))) }
+func (c *catalog) Name(i Index) string { return c.names.of(c.Entry(i)) }
 
 // Owner returns the name of the item's owner.
 func (c *catalog) Owner(i Index) string { return c.owners.strings[c.Entry(i).owner] }
+
+// Owners yields every device that owns an item, with its name.
+func (c *catalog) Owners(yield func(item.DeviceID, string) bool) {
+	for at, id := range c.ownerIDs {
+		if !yield(id, c.owners.strings[at]) {
+			return
+		}
+	}
+}
 
 // OwnerNamed returns the name of the owner with this ID, or "" if it owns nothing.
 func (c *catalog) OwnerNamed(id item.DeviceID) string {
@@ -197,10 +206,8 @@ func (c *catalog) Tombstone(i Index) *item.Sealed {
 // Proof returns the encoded commit that news of the item's version must carry, or nil if it needs none.
 func (c *catalog) Proof(i Index) []byte { return c.proofs[i] }
 
-func (c *catalog) nameOf(e *Entry) []byte { return c.names[e.nameAt:][:e.nameBytes] }
-
 func (c *catalog) isNamed(i Index, owner, name string) bool {
-	return c.Owner(i) == owner && string(c.nameOf(c.Entry(i))) == name
+	return c.Owner(i) == owner && c.Name(i) == name
 }
 
 // Learn adds an item or raises it to a higher version. At the same version it
@@ -308,8 +315,7 @@ func (c *catalog) add(r *row) (Index, error) {
 	}
 	i := Index(c.count)
 	c.count++
-	*c.Entry(i) = Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: uint32(len(c.names)), nameBytes: uint8(len(r.name))}
-	c.names = append(c.names, r.name...)
+	*c.Entry(i) = Entry{Key: r.key, OwnerID: c.ownerIDs[owner], owner: owner, nameAt: c.names.add(r.name), nameBytes: uint8(len(r.name))}
 	if 2*c.count > len(c.table) {
 		c.table = make([]cell, 2*len(c.table))
 		for earlier := range i {

@@ -12,7 +12,7 @@ import (
 // IsChunk reports whether an entry is a chunk's.
 func (c *catalog) IsChunk(i Index) bool {
 	e := c.Entry(i)
-	return e.Version <= item.ChunkVersion && e.nameBytes > 0 && c.names[e.nameAt] == item.ChunkMark[0]
+	return e.Version <= item.ChunkVersion && e.nameBytes > 0 && c.names.of(e)[0] == item.ChunkMark[0]
 }
 
 // Chunks returns the entries that are chunks'. The caller must not change the slice.

@@ -226,7 +226,7 @@ func (s *Store) logIsBloated() bool {
 // neededLogBytes estimates the size of a log with no outdated record.
 func (s *Store) neededLogBytes() int {
 	const entryBytes, proofBytes = 64, 320
-	return len(s.names) + entryBytes*s.count + proofBytes*len(s.proofs) + s.noteBytes
+	return s.names.bytes + entryBytes*s.count + proofBytes*len(s.proofs) + s.noteBytes
 }
 
 func damagedLogName(log []byte) string {

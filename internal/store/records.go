@@ -37,7 +37,7 @@ func (f *frameWriter) entry(c *catalog, i Index) {
 	}
 	w := f.record(kind)
 	w.String(c.Owner(i))
-	w.Bytes(c.nameOf(e))
+	w.String(c.Name(i))
 	w.String(c.Type(i))
 	w.Uint(uint64(e.Version))
 	w.Uint(uint64(e.Size))
