@@ -29,3 +29,14 @@ The whole plan, with a new type on every write and the code of about the fourth 
 **Cost.** A crowd that cannot explain its laggards stays in doubt. In the last row 45% of reads got `catching-up`, against 33%, and miss was 89.9 against 89.6. Beacons took 14% of the airtime, against 8.5.
 
 **Left.** A device in doubt serves none of its backups, but lists them to the lab as on offer, since [a last copy may be sent](49-doubt-sends-backup.md). The checker flags one whenever its news takes over a minute, as in the last row.
+
+**Looked for again** after [530](530-long-lossy-rows.md)'s second fix, since the plan's last outdated copies were on devices that had just started or got their radio back.
+256 devices stood 20 or 24 m apart, with 40 writes, a wipe and a restart each second. One a second came back with an outdated copy, half of them from a kill and half from a mute.
+
+| One run each | Came back | Served the old copy after the minute | The checker |
+| --- | --- | --- | --- |
+| 2 Mbit/s | 40 | none; 36 were in doubt, and 4 had retired it | found nothing |
+| 1 Mbit/s | 24 | none; the last old answer was after 7 s | found nothing |
+
+That does not reproduce the fault, so it shows no fix. The plan of 640 devices was not played again, and the bug stays open.
+`TestAJamEndsWithItsLoad` fails for lateness alone: its checker finds no wrong answer, but all 256 devices are still behind after a minute, as they were before that fix.
