@@ -56,7 +56,7 @@ func TestWhatCannotBeSavedIsSaidWhileItIsTyped(t *testing.T) {
 
 func TestAFileThatCannotBeAttachedLeavesTheOneThatIs(t *testing.T) {
 	needLong(t)
-	for name, size := range map[string]int{"cut.jpg": 100, "damaged.jpg": 400_000, "plan.pdf": 400_000} {
+	for name, size := range map[string]int{"cut.jpg": 100, "damaged.jpg": 400_000, "plan.pdf": 17_000_000} {
 		t.Run(name, func(t *testing.T) {
 			ada, _ := newPair(t)
 			b := ada.open("write")

@@ -9,10 +9,13 @@ import (
 	"image/color"
 	"image/png"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	cdpbrowser "github.com/chromedp/cdproto/browser"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 	"github.com/paulmach/orb"
@@ -186,6 +189,58 @@ func TestADragOfFiveThousandBuildingsPaintsNoneOfThem(t *testing.T) {
 	b.touch("touchMove", &input.TouchPoint{X: x - 20, Y: y, ID: new(0.0)}, &input.TouchPoint{X: x + 60, Y: y, ID: new(1.0)})
 	b.touch("touchEnd")
 	b.see("squares of 50")
+}
+
+func TestRealMapsAreDrawn(t *testing.T) {
+	ada, _ := newPair(t)
+	for _, sample := range []struct{ file, at, credit, colour string }{
+		{"firenze-centre.pmtiles", "43.7687,11.2513", "OpenStreetMap", water}, {"amatrice-damage.geojson", "42.6289,13.2895", "Destroyed", ""},
+	} {
+		file, err := os.ReadFile("../../../shared/samples/" + sample.file)
+		if err != nil {
+			t.Skip("needs the samples:", err)
+		}
+		ada.save(sample.file, string(file), client.WriteOptions{})
+		b := ada.open("map?at=" + sample.at)
+		if b.see(sample.credit); sample.colour != "" {
+			b.seeColour(0, 0, sample.colour)
+		}
+		b.look(sample.file)
+	}
+}
+
+func TestALargeLayerIsAttachedAndShowsHowFarItHasCome(t *testing.T) {
+	ada, bo := newPair(t)
+	b := ada.open("write")
+	b.fill("#name", "flood")
+	// Its address is longer than a browser follows, and little of it has to cross the air.
+	file := []byte(layerOf(house(100, 0, 100, `"damage":"destroyed"`)) + strings.Repeat(" ", 2_500_000))
+	b.chooseFile("flood.geojson", file)
+	b.tap("Save")
+	b.see("Saved on two devices")
+	downloads := t.TempDir()
+	must(chromedp.Call(b.ctx, cdpbrowser.SetDownloadBehavior, cdpbrowser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: downloads}))
+	b.tap("Download (2.5\u00a0MB)")
+	for giveUp, got := time.Now().Add(patience), []byte(nil); !bytes.Equal(got, file); time.Sleep(50 * time.Millisecond) {
+		if got, _ = os.ReadFile(downloads + "/flood"); time.Now().After(giveUp) {
+			t.Fatalf("the download has %d bytes", len(got))
+		}
+	}
+	bo.open(atStart).seeColour(80, 0, destroyed)
+
+	// A real transfer would be over before the page had looked.
+	bo.Stop()
+	bo.Learn("cy", "ortho", 1, 4_000_000)
+	bo.Start()
+	b = openBrowser(t, bo.behindProxy(func(w http.ResponseWriter, r *http.Request, device http.Handler) {
+		if r.URL.Path != "/v1/transfers" {
+			device.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set(schema.HeaderIncident, "any")
+		json.NewEncoder(w).Encode(schema.Transfers{Transfers: []schema.Transfer{{Owner: "cy", Name: "ortho", Bytes: 4_000_000, DoneBytes: 1_000_000, LeftMs: 30_000}}})
+	})+"/#/item?owner=cy&name=ortho")
+	b.see("1.0\u00a0MB of 4.0\u00a0MB here", "About 30\u00a0s more")
 }
 
 func TestCrewsThatWereApartSeeTheirDisagreementAndSettleIt(t *testing.T) {

@@ -1,12 +1,12 @@
 // @ts-check
 
-import { pictureType } from "./contenttype.js";
+import { maxSmallBytes, pictureType } from "./contenttype.js";
 import { size } from "./format.js";
 import { withTaken } from "./taken.js";
 
 /** @import { Body } from "./reader.js" */
 
-export const maxBodyBytes = 262144;
+const maxBodyBytes = 16 << 20;
 export const maxUrgentBytes = 10240;
 
 export const unreadable = "It is damaged, or cannot be read.";
@@ -19,7 +19,8 @@ const shrinkStep = 0.8;
 const jpegQuality = 0.75;
 
 /**
- * Returns a file as it is if it fits in an item, and a photo shrunk until it does. Otherwise it says why the file cannot be attached.
+ * Returns a file as it is if it fits in an item, and a photo shrunk until it takes seconds of the air, not minutes.
+ * Otherwise it says why the file cannot be attached.
  * @param {File} file
  * @param {string} [taken] the date that a shrunk photo keeps
  * @returns {Promise<Body | string>}
@@ -28,7 +29,7 @@ export async function fitted(file, taken) {
   const isPhoto = pictureType(file.type) && file.type !== "image/svg+xml"; // which makes no bitmap
   const photo = await createImageBitmap(file).catch(() => undefined);
   if (isPhoto && !photo) return unreadable;
-  if (file.size <= maxBodyBytes) return bodyOf(file);
+  if (file.size <= (photo ? maxSmallBytes : maxBodyBytes)) return bodyOf(file);
   if (!photo) return `It has ${size(file.size)}, and an item holds up to ${size(maxBodyBytes)}.`;
   for (let scale = Math.min(1, longestSidePx / Math.max(photo.width, photo.height)); ; scale *= shrinkStep) {
     const canvas = new OffscreenCanvas(Math.ceil(photo.width * scale), Math.ceil(photo.height * scale));
@@ -37,6 +38,6 @@ export async function fitted(file, taken) {
     pen.fillRect(0, 0, canvas.width, canvas.height);
     pen.drawImage(photo, 0, 0, canvas.width, canvas.height);
     const jpeg = withTaken(await canvas.convertToBlob({ type: "image/jpeg", quality: jpegQuality }), taken);
-    if (jpeg.size <= maxBodyBytes) return bodyOf(jpeg);
+    if (jpeg.size <= maxSmallBytes) return bodyOf(jpeg);
   }
 }

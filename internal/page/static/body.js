@@ -1,8 +1,8 @@
 // @ts-check
 // Shows a body as a picture, as text or as a download, and never as markup.
 
-import { parameter, pictureType } from "./contenttype.js";
-import { el } from "./dom.js";
+import { maxSmallBytes, parameter, pictureType } from "./contenttype.js";
+import { button, el } from "./dom.js";
 import { nameText, size } from "./format.js";
 import { fieldsTable, kindIn } from "./recordfields.js";
 import { takenElement } from "./taken.js";
@@ -11,7 +11,7 @@ import { takenElement } from "./taken.js";
 
 /** Returns undefined unless the body is text. @param {Body} body @param {boolean} exact refuses text with bytes that cannot be shown */
 export function textOf({ bytes, type }, exact = false) {
-  if (pictureType(type)) return undefined;
+  if (pictureType(type) || bytes.length > maxSmallBytes) return undefined;
   try {
     const text = new TextDecoder(parameter(type, "charset"), { fatal: exact || !type.startsWith("text/") }).decode(bytes);
     if (text.includes("\0")) return undefined;
@@ -30,7 +30,9 @@ const encoded = new WeakMap();
 
 /** @param {Body} body */
 export function base64(body) {
-  if (!encoded.has(body)) encoded.set(body, btoa(Array.from(body.bytes, (byte) => String.fromCharCode(byte)).join("")));
+  const step = 8192; // a call takes only so many arguments
+  const parts = () => Array.from({ length: Math.ceil(body.bytes.length / step) }, (_, i) => String.fromCharCode(...body.bytes.subarray(i * step, (i + 1) * step)));
+  if (!encoded.has(body)) encoded.set(body, btoa(parts().join("")));
   return encoded.get(body);
 }
 
@@ -58,8 +60,9 @@ export function bodyElement(body, name) {
   if (text !== undefined) return text !== "" && ((kindIn(name) && fieldsTable(text)) || el("pre", { className: "text" }, text));
   const picture = pictureType(body.type);
   if (!picture) {
-    const href = dataURL(body, "application/octet-stream");
-    return el("p", {}, el("a", { className: "button", href, download: name.split("/").at(-1) }, `Download (${size(body.bytes.length)})`));
+    // Its address is made only when it is wanted, since that may have 20 MB, and a view is refreshed every few seconds.
+    const download = () => el("a", { href: dataURL(body, "application/octet-stream"), download: name.split("/").at(-1) }).click();
+    return el("p", {}, button(`Download (${size(body.bytes.length)})`, download));
   }
   return el("div", {}, takenElement(body), el("div", { className: "picture" }, el("img", {
     src: dataURL(body, picture), alt: name, title: "Tap to zoom", className: zoomed.has(body) ? "zoomed" : "",

@@ -4,6 +4,9 @@
 /** The device adds a mark to an urgent version's type. @param {boolean} urgent */
 export const maxTypeBytes = (urgent) => (urgent ? 124 : 127);
 
+/** A larger body crosses the air in chunks, and is too long to show or edit as text. */
+export const maxSmallBytes = 262144;
+
 /** What a read says of an item that was saved without a type. */
 export const unknownType = "application/octet-stream";
 

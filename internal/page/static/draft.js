@@ -22,6 +22,9 @@ import { base64, fromBase64 } from "./body.js";
  */
 /** address leads to its form. @typedef {{key: string, subject: string, address: string, at: number, fields: Fields}} Stored */
 
+/** No browser has room for a larger file, and trying would hold up every key that is typed. */
+const mostStoredBytes = 4_000_000;
+
 /** A page that is closed lets go of its draft within this time, as a rule. */
 const letGoMs = 500;
 
@@ -104,6 +107,7 @@ export class Draft {
     if (file !== this.#storedFile) this.#dropFile();
     try {
       localStorage.setItem(this.key, JSON.stringify({ subject: this.subject, address: this.address, at: Date.now(), fields }));
+      if (file && file.bytes.length > mostStoredBytes) return void (this.isKept = false);
       if (file && !this.#storedFile) localStorage.setItem(this.fileKey, JSON.stringify({ type: file.type, base64: base64(file) }));
       [this.#storedFile, this.isKept] = [file, true];
     } catch {

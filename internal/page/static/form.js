@@ -1,9 +1,9 @@
 // @ts-check
 // The fields of a new item, an edit or a follow-up.
 
-import { fitted, maxBodyBytes, maxUrgentBytes, unreadable } from "./attachment.js";
+import { fitted, maxUrgentBytes, unreadable } from "./attachment.js";
 import { base64, bodyElement, checksum, fromBase64, textOf } from "./body.js";
-import { maxTypeBytes, parameter, withParameter } from "./contenttype.js";
+import { maxSmallBytes, maxTypeBytes, parameter, withParameter } from "./contenttype.js";
 import { actions, button, el, notice, show } from "./dom.js";
 import { count, size } from "./format.js";
 import { asTyped, inFormOf } from "./lines.js";
@@ -174,7 +174,7 @@ export class Form {
     return {
       text: excess > 0
         ? `The caption is too long by up to ${count(excess, "letter")}. Shorten it, and add the rest as a follow-up.`
-        : bytes.length > maxBodyBytes && `The text is too long. An item holds up to ${size(maxBodyBytes)}.`,
+        : !this.#file && bytes.length > maxSmallBytes && `The text is too long. Attach one of over ${size(maxSmallBytes)} as a file.`,
       urgent: urgent && bytes.length > maxUrgentBytes && "This is too large to be urgent. Send a short urgent text, and add the rest as a follow-up.",
     };
   }

@@ -18,6 +18,7 @@ import { kindIn } from "./recordfields.js";
 import { statusPanel } from "./records.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
 import { parseFollowUp } from "./threads.js";
+import { progressOf } from "./transfers.js";
 import { newSending, notSaved, save, saving } from "./writer.js";
 
 /** @import { Item, Status } from "./api.js" */
@@ -80,7 +81,7 @@ export function itemView(view) {
     if (mine) await queued.refresh((write) => sameName(write.name, name));
     const [entry, thread] = await Promise.all([entryOf(owner, name), threadOf({ owner, name }), followUps?.load()]);
     const [listed, listedAt] = [unlessDeleted(entry), Date.now()];
-    const usng = await usngOf(listed?.place);
+    const [usng, progress] = await Promise.all([usngOf(listed?.place), progressOf(queued.writes.find(({ state }) => state === "waiting") ?? (listed?.held ? undefined : listed))]);
     queued.writes = writesOf(queued.writes, name, entry);
     onlyQueued = !listed && !reader.got && (onlyQueued || queued.writes.length > 0);
     const onlyDeletions = queued.writes.every((write) => write.delete && write.state === "waiting" && !write.dropped_may_be_saved);
@@ -110,6 +111,7 @@ export function itemView(view) {
       entry?.revoked && notice("warning", "From a device that was reported lost", "Check it before you rely on it."),
       entry?.conflict && el("p", {}, tag("doubted", "In conflict: see below")),
       caveatNotice(latest?.bearing),
+      progress,
       ...queued.writes.map((write) => queuedNotice(write, queued.bodyElement(write), queuedActions(write, tell))),
       queued.writes.length > 0 && listed && el("h2", {}, "What the others see"),
       settled && (entry?.one_holder

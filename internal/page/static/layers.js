@@ -18,7 +18,7 @@ import { Basemap, paintLabels } from "./tiles.js";
 /** @import { Drawing, Feature, Shape } from "./shapes.js" */
 
 /** One version, as far as it can be drawn. @typedef {{version: number, writtenAt: number, drawing?: Drawing, basemap?: Basemap, broken?: string}} Got */
-/** @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number}} Layer */
+/** @typedef {{item: Item, got?: Got, busy?: "held" | "radio", triedAt: number, reason?: string}} Layer */
 
 /** After this long without word of its owner, a layer may well have changed unseen. */
 const oldMs = 30 * 60_000;
@@ -88,8 +88,9 @@ export class Layers {
   async #fetch(layer) {
     const { owner, name, place } = layer.item;
     const query = { owner, name, wait: `${waitSeconds}s`, min: `${this.#floor(layer)},${owner}/${name}`, ...(!layer.got && { older: "ok" }) };
-    /** @type {{features: Feature[], cairn_missing: number, cairn_problems: {detail: string}[]}} */
+    /** @type {{features: Feature[], cairn_missing: number, cairn_problems: {reason: string, detail: string}[]}} */
     const { features, cairn_missing, cairn_problems } = (await send("/v1/features", query, { signal: this.view.signal })).json();
+    layer.reason = cairn_problems.at(0)?.reason;
     const first = features.at(0)?.properties;
     if (cairn_missing > 0 || !first || !place || first.cairn_version < this.#floor(layer, first.cairn_version)) return;
     const version = first.cairn_version;
@@ -186,9 +187,9 @@ function boxOf({ south, west, north, east }, project) {
 }
 
 /** @param {Layer} layer @param {number} [rank] by distance @returns {{kind: "unknown" | "old", words: string} | undefined} */
-function doubtOf({ item, got, triedAt }, rank = 0) {
+function doubtOf({ item, got, triedAt, reason }, rank = 0) {
   if (!got) {
-    const isComing = item.held || triedAt === -Infinity;
+    const isComing = item.held || triedAt === -Infinity || reason === "channel-busy";
     return { kind: "unknown", words: rank >= mostLayers ? "Zoom in" : !item.held && item.bytes > mostUnaskedBytes ? "Open it to fetch it" : isComing ? "Fetching…" : "Out of reach" };
   }
   if (got.broken) return { kind: "unknown", words: got.drawing ? "Partly broken" : "Broken" };
