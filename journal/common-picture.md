@@ -22,7 +22,7 @@ A map library for the page would have had to be copied into the repository, sinc
 
 ## Drawing
 
-The canvas is twice as wide and high as the map. A drag slides it, and it is painted when the finger lifts or its edge would show. Before, every move rebuilt the markers and the lists. With 5,000 buildings in view at 360 by 740 px, 100 moves took 12 ms and the painting at their end 167 ms (one run of `TestADragOfFiveThousandBuildingsPaintsNoneOfThem`: Chromium without a GPU, on a machine with twice as much work as cores). No phone has been tried.
+The canvas is twice as wide and high as the map. A drag slides it, and it is painted when the finger lifts or its edge would show. Before, every move rebuilt the markers and the lists. With 5,000 buildings in view at 360 by 740 px, 100 moves took 12 ms and the painting at their end 167 ms (one run of `TestADragOfFiveThousandBuildingsPaintsNoneOfThem`: Chromium without a GPU, on a machine with twice as much work as cores). A second run, on a quieter one, took 3 and 28 ms. No phone has been tried.
 
 ## A record's status
 
