@@ -16,10 +16,12 @@ type copyTally struct {
 	groups                         groups
 	longestOutdated                int // seconds
 	refreshed, refetched, oneGroup ratio
+	survival                       Survival
 }
 
 func (c *copyTally) visit(it *timeline.Item) {
 	c.countOneGroup(it)
+	c.survival.visit(c.t, it)
 	for _, e := range it.Exposures {
 		if !e.Span.Retired && record.Ms(e.To*1000) > c.t.MeasureFrom {
 			c.longestOutdated = max(c.longestOutdated, e.To-e.From)
@@ -91,6 +93,7 @@ func (c *copyTally) merge(other *copyTally) {
 	c.refreshed.add(other.refreshed)
 	c.refetched.add(other.refetched)
 	c.oneGroup.add(other.oneGroup)
+	c.survival.add(other.survival)
 }
 
 func (c *copyTally) fill(r *Report) {
@@ -98,4 +101,5 @@ func (c *copyTally) fill(r *Report) {
 	r.Refreshed, r.OutdatedCopies = c.refreshed.shareOr(1), c.refreshed.whole
 	r.Refetched, r.FetchedBytes = c.refetched.share(), c.refetched.whole
 	r.OneGroup, r.SettledVersions = c.oneGroup.share(), c.oneGroup.whole
+	r.Survival = c.survival
 }

@@ -37,6 +37,7 @@ type Report struct {
 	AirLedger      map[string]float64 `json:"air_ledger"`
 	OneGroup       float64            `json:"one_group"`
 	Urgent         *Urgent            `json:"urgent,omitempty"`
+	Survival       Survival           `json:"survival,omitzero"`
 	check.Result
 	LateP99Ms    float64 `json:"late_p99_ms"`
 	Void         bool    `json:"void"`

@@ -55,6 +55,10 @@ func (r *Report) Summary() string {
 	if r.SettledVersions > 0 {
 		line("one group", "%s of %d versions saved over 10 minutes before the end", percent(r.OneGroup), r.SettledVersions)
 	}
+	if s := r.Survival; s.Versions > 0 {
+		line("survival", "of stopped owners' %d latest versions, %s are on no running device and %s on one; %s are gone of the %d that had had 3 minutes",
+			s.Versions, Share(s.Gone, s.Versions), Share(s.OneHolder, s.Versions), Share(s.SettledGone, s.Settled), s.Settled)
+	}
 	if u := r.Urgent; u != nil {
 		line("urgent", "%d writes reached %s of the devices within 8 hops in 5 s; by hops %.2f", len(u.Writes), r.shown("urgent"), u.ReachedByHops)
 	}

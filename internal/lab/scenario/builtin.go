@@ -64,6 +64,7 @@ func BuiltIns() []BuiltIn {
 		{Name: "region", About: "five sites of uneven size, whose vans dial a base; links fail, a shift rests, couriers drive, and the load peaks", Crews: 200,
 			measureFromS: 600, shape: regionLoad, sites: true},
 	}
+	all = append(all, failures()...)
 	for i := range all {
 		b := &all[i]
 		b.Crews, b.Seconds = cmp.Or(b.Crews, 40), cmp.Or(b.Seconds, 1800)
