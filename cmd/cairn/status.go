@@ -58,6 +58,7 @@ func printDevice(out io.Writer, status client.Status) {
 	row("holding", "%s, %s for others, %s of %s", formatCount(storage.Copies, "item"), formatCount(storage.Backups, "backup"),
 		formatBytes(storage.UsedBytes), formatBytes(storage.BudgetBytes))
 	row("only here", "%s, %s", formatCount(status.AtRisk.Device.Items, "item"), formatBytes(status.AtRisk.Device.Bytes))
+	row("only in group", "%s, %s", formatCount(status.AtRisk.Group.Items, "item"), formatBytes(status.AtRisk.Group.Bytes))
 	if status.Battery != nil {
 		row("battery", "%s", describeBattery(*status.Battery))
 	}

@@ -990,9 +990,10 @@ components:
         at_risk:
           type: object
           description: The most that would be lost now. Copies that no holder knows of may save some.
-          required: [device]
+          required: [device, group]
           properties:
             device: {type: object, description: With this device., required: [items, bytes], properties: {items: *count, bytes: *count}}
+            group: {type: object, description: "With its whole group, of the items that those own.", required: [items, bytes], properties: {items: *count, bytes: *count}}
         risks: *texts
         unsettled: {type: array, items: *text, description: "This device's items that have a write under way, which may yet land above what a read gives."}
         revoked:

@@ -51,7 +51,7 @@ func (s *Server) describeDevice() schema.Status {
 			UsedBytes: device.UsedBytes, BudgetBytes: device.BudgetBytes,
 		},
 		Airtime: noAirtime(), Counters: withZeros(device.Counters), BitsPerSecond: device.BitsPerSecond,
-		Battery: batteryJSON(device.Battery, device.BatteryLow), AtRisk: schema.AtRisk{Device: schema.Amount(device.OnlyHere)},
+		Battery: batteryJSON(device.Battery, device.BatteryLow), AtRisk: schema.AtRisk{Device: schema.Amount(device.OnlyHere), Group: schema.Amount(device.OnlyInGroup)},
 		Unsettled: append([]string{}, device.Unsettled...),
 		Risks:     append([]string{}, device.Risks...), Displaced: each(device.Displaced, itemJSON), Revoked: each(device.Revoked, revokedJSON),
 	}

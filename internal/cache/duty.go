@@ -15,7 +15,7 @@ type Duty byte
 const (
 	NoDuty Duty = iota
 	Small       // a new version that costs about as little as its notice
-	Scarce      // few others hold it, so it may save a repair, or outlast the crew that wrote it
+	Scarce      // its owner is gone and few others hold it, so it may be the last
 	Urgent
 	duties
 )
@@ -62,11 +62,6 @@ func (c *Cache) dutiful(i store.Index) bool {
 }
 
 func (c *Cache) dutyRoom(d Duty) int64 { return c.view.BudgetBytes/dutyPart - c.dutyBytes[d] }
-
-// ScarceRoom returns the size of the largest Scarce item that would be stored.
-func (c *Cache) ScarceRoom() int64 {
-	return min(max(c.free(), c.dutyRoom(Scarce)), c.view.BudgetBytes-c.fixedBytes, c.store.Room())
-}
 
 // protect lifts a copy above all ranks, if it has a duty that still has room.
 func (c *Cache) protect(r *ranked) {

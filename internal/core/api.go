@@ -186,6 +186,7 @@ type Status struct {
 	Battery                  Battery
 	BatteryLow               bool     // so the device hands over
 	OnlyHere                 Amount   // that no other device which will last is known to keep
+	OnlyInGroup              Amount   // of its members' own, that no other crew is known to keep
 	Displaced                []Listed // saved bodies that their owner wrote over without having seen them
 }
 

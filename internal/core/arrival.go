@@ -3,7 +3,6 @@ package core
 import (
 	"time"
 
-	"example.com/cairn/internal/cache"
 	"example.com/cairn/internal/chunks"
 	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
@@ -60,9 +59,6 @@ func (n transferHost) Arrived(now time.Duration, s *item.Sealed) bool {
 		n.noteNewItems()
 		if _, here := n.store.Body(i, s.Version); n.holdings.listed || !here { // or what a start finds on the disk would pass for fetched
 			n.holdings.fetched = append(n.holdings.fetched, i)
-		}
-		if n.provident && n.isNew(i) && n.cache.Duty(i) == cache.NoDuty && n.exchange.Imported(i) {
-			n.cache.SetDuty(i, cache.Scarce) // this may be its second group
 		}
 		// Put in a full cache only for a waiting read, it would evict a better copy and then, as the lowest, let in any other.
 		if waited := len(n.reads.waiting[key]) > 0; !n.config.Plain || waited || n.cache.Wished(i) || n.cache.Expects(i) {

@@ -13,9 +13,9 @@ import (
 const (
 	// urgentFor is how long after it was written an urgent version goes first and is not evicted.
 	urgentFor = 10 * time.Minute
-	// newFor is how long a version counts as new, and so is taken to a second group without waiting for idle air.
+	// newFor is how long a version counts as new.
 	newFor = time.Hour
-	// safeHolders is how many members keep another group's version from eviction.
+	// safeHolders is how many members keep a gone owner's version from eviction.
 	safeHolders = 3
 	// noticeBodyBytes is the largest body that shares its notice's frame.
 	noticeBodyBytes = 500
@@ -43,7 +43,7 @@ func (n *Node) duty(i store.Index) cache.Duty {
 		return cache.Urgent
 	case !n.provident:
 		return cache.NoDuty
-	case holds && !n.group.Contains(e.OwnerID) && (n.isNew(i) || n.keeper.Gone(n.now, e.OwnerID)): // its holders may all be gone
+	case holds && !n.group.Contains(e.OwnerID) && n.keeper.Gone(n.now, e.OwnerID): // its holders may all be gone
 		if len(slices.Collect(n.exchange.Copies(i))) < safeHolders {
 			return cache.Scarce
 		}
@@ -58,9 +58,6 @@ func (n *Node) duty(i store.Index) cache.Duty {
 func (n *Node) takeDuty(i store.Index) (wanted bool) {
 	d := n.duty(i)
 	n.cache.SetDuty(i, d)
-	if n.store.Entry(i).OwnerID == n.self && n.isNew(i) && n.provident {
-		n.exchange.Export(i)
-	}
 	return d == cache.Urgent || d == cache.Small
 }
 

@@ -179,7 +179,7 @@ func (n *Node) assemble() error {
 	n.assembleExchange(int(scratch))
 	n.keeper = custody.New(holding.Config{
 		Store: n.store, Chunks: n.chunks, Identity: c.Identity, Host: custodyHost{n}, Rand: n.rand,
-		Budget: c.BudgetBytes, Reserve: scratch, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
+		Budget: c.BudgetBytes, Reserve: scratch, Provident: n.provident, Session: n.radio.cipher.Session(), InMemory: c.InMemory,
 	}, n.now)
 	n.assembleUplinks()
 	n.beacons.due = n.now + n.within(firstBeaconInterval)

@@ -36,7 +36,7 @@ func (n *Node) Status(clock Clock) Status {
 	if n.links.HasFix(now) { // after a pause, a request may come before the word that the fix is lost
 		s.Place = n.beacons.place
 	}
-	s.OnlyHere = custody.OnlyHere
+	s.OnlyHere, s.OnlyInGroup = custody.OnlyHere, custody.OnlyInGroup
 	n.describePower(&s)
 	maps.Copy(s.Counters, custody.Counters)
 	s.Unsettled = n.keeper.Writer.Unsettled()

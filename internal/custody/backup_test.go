@@ -117,7 +117,7 @@ func TestOutOfReachIsNotLostUntilHalfAnHour(t *testing.T) {
 }
 
 func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
-	c := newCrew(t, 1, 3)
+	c := newCrew(t, 1, 4)
 	owner, partner, claimant := c.devices[0], c.devices[1], c.devices[2]
 	owner.save("note", "one")
 	c.run(time.Minute)
@@ -125,8 +125,10 @@ func TestASurplusBackupStaysWhileTheOtherIsSilent(t *testing.T) {
 	surplus := func() bool {
 		return owner.Auditor.IsSurplus(owner.HeldOf(item.KeyOf(owner.id.Device, "note")), claimant.Self)
 	}
-	if owner.Auditor.IsSurplus(owner.Shelf.Bodies()[0], item.IDOf("third")) {
-		t.Error("a third holder would go")
+	for _, third := range []item.DeviceID{c.devices[3].Self, item.IDOf("of another crew")} {
+		if owner.Auditor.IsSurplus(owner.Shelf.Bodies()[0], third) {
+			t.Error("a third holder would go")
+		}
 	}
 	if !surplus() {
 		t.Error("a fourth holder would stay beside a partner that is at hand")

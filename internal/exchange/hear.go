@@ -75,7 +75,6 @@ func (x *Exchange) groupHas(now time.Duration, e *entry, member item.DeviceID) {
 		e.inGroupAt = now
 		return
 	}
-	e.abroad = true
 	for at := range e.wants {
 		if w, l := &e.wants[at], x.audience.byID[e.wants[at].from]; l != nil && l.group == group.group && w.is(forGroup) {
 			w.once, w.flags = 0, sourced
@@ -102,7 +101,7 @@ func (x *Exchange) Learned(now time.Duration, i store.Index) {
 	if e != nil {
 		x.dropJob(e)
 		e.pool = nil
-		e.wants, e.told, e.inVain, e.inGroupAt, e.abroad = e.wants[:0], want{}, 0, wire.LongAgo, false
+		e.wants, e.told, e.inVain, e.inGroupAt = e.wants[:0], want{}, 0, wire.LongAgo
 	}
 	if x.Plain || !x.Inventory.Near(i) || x.Store.Entry(i).Deleted {
 		return

@@ -18,7 +18,9 @@ type Placing struct {
 	Key            item.Key
 	Bytes          int
 	Write, Awaited bool
-	Idle, Queued   bool
+	Idle           bool
+	Reads          float32
+	Queued         bool
 	Since, By      time.Duration
 	Risk           time.Duration
 }
@@ -102,6 +104,8 @@ func (x *Exchange) placingGrade(now time.Duration, p Placing, e *errand, left, b
 		return 0
 	case p.Idle:
 		return air.Idle - 1 // ahead of all other idle filling
+	case p.Reads > 0:
+		return air.CopyGrade(p.Reads, max(left, 1)*transfer.PieceBytes)
 	case p.Risk > 0:
 		return air.PrecautionGrade(p.Risk)
 	case p.By != wire.Never: // of those who have the same deadline, the one with most to do must begin first

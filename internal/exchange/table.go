@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/cairn/internal/air"
-	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/store"
 	"example.com/cairn/internal/wire"
 )
@@ -18,41 +17,35 @@ const (
 
 // entry is what the exchange knows of one item's current version.
 type entry struct {
-	index    store.Index
-	grade    air.Grade // of this device's plan to send it, when that was last worked out
-	offered  bool      // it is among the offers
-	stale    bool      // its grade must be worked out again
-	pursued  bool      // this device wants it whatever its wishes
-	exported bool      // it is among the exports
-	abroad   bool      // another group has said that it has it
-	found    bool      // a holder was in reach when it was last asked for
-	inVain   uint8     // times that it has been asked for since anything came of that
-	onAir    uint8     // airings under way
+	index   store.Index
+	grade   air.Grade // of this device's plan to send it, when that was last worked out
+	offered bool      // it is among the offers
+	stale   bool      // its grade must be worked out again
+	pursued bool      // this device wants it whatever its wishes
+	found   bool      // a holder was in reach when it was last asked for
+	inVain  uint8     // times that it has been asked for since anything came of that
+	onAir   uint8     // airings under way
 
-	wants         []want // the neighbours'
-	told          want   // this device's own latest
-	toldAt        time.Duration
-	promptAt      time.Duration // when to tell again without waiting for the next list, or 0
-	pursuedAt     time.Duration
-	airedAt       time.Duration
-	offeredAt     time.Duration // as an export, since it was last on the air
-	exportTo      item.DeviceID // then
-	exportGroup   uint32        // and its group
-	exportsInVain []uint32      // the groups to which it has been sent, and which did not then have it
-	pool          *pool
-	pooledAt      time.Duration // when a member last asked for its pieces
-	inGroupAt     time.Duration // when a member last said that the group has it
-	spreadAt      time.Duration // when a member last sent it
-	waiting       float32       // reads on this device,
-	deadline      time.Duration // until then
-	hunger        hunger
+	wants     []want // the neighbours'
+	told      want   // this device's own latest
+	toldAt    time.Duration
+	promptAt  time.Duration // when to tell again without waiting for the next list, or 0
+	pursuedAt time.Duration
+	airedAt   time.Duration
+	pool      *pool
+	pooledAt  time.Duration // when a member last asked for its pieces
+	inGroupAt time.Duration // when a member last said that the group has it
+	spreadAt  time.Duration // when a member last sent it
+	waiting   float32       // reads on this device,
+	deadline  time.Duration // until then
+	hunger    hunger
 }
 
 // table holds the entries of the items that anybody nearby wants.
 type table struct {
 	slots   []*entry // by item
 	entries []*entry
-	foreign int // of those, about how many this device neither pursues nor exports
+	foreign int // of those, about how many this device does not pursue
 	scratch entry
 	sweepAt time.Duration
 }
@@ -67,7 +60,7 @@ func (t *table) find(i store.Index) *entry {
 // blank returns an entry that is not in the table, and lasts until the next call.
 func (t *table) blank(i store.Index) *entry {
 	const never = wire.LongAgo
-	t.scratch = entry{index: i, toldAt: never, airedAt: never, offeredAt: never, spreadAt: never, inGroupAt: never, pooledAt: never, deadline: never}
+	t.scratch = entry{index: i, toldAt: never, airedAt: never, spreadAt: never, inGroupAt: never, pooledAt: never, deadline: never}
 	return &t.scratch
 }
 
@@ -116,8 +109,8 @@ func (x *Exchange) sweep(now time.Duration) {
 	t.foreign = 0
 	t.entries = slices.DeleteFunc(t.entries, func(e *entry) bool {
 		e.wants = slices.DeleteFunc(e.wants, func(w want) bool { return now >= w.until })
-		if len(e.wants) > 0 || e.pursued || e.exported || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
-			if !e.pursued && !e.exported {
+		if len(e.wants) > 0 || e.pursued || e.inVain > 0 && x.Host.Wished(e.index) || e.offered || e.onAir > 0 || e.promptAt != 0 || now < e.deadline || now < max(e.toldAt+2*wantLife, e.hunger.until, e.airedAt+spreadFor, e.inGroupAt+spreadFor, e.pooledAt+10*wantLife) {
+			if !e.pursued {
 				t.foreign++
 			}
 			return false

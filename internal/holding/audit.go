@@ -21,8 +21,9 @@ const (
 	claimsPerMessage = 32
 )
 
-// The terms of a claim: the other is to claim too; the claimant is short of room or about to leave, and so would be no third holder.
-const termClaimBack, termShort = 1, 2
+// The terms of a claim: the other is to claim too; the claimant is short of room or about to leave, and so would be no third holder;
+// the other is to name the holders of its own items.
+const termClaimBack, termShort, termFellows = 1, 2, 4
 
 // auditor tells each partner what this device holds with it or for it, and answers the same from others.
 type auditor struct {
@@ -45,6 +46,7 @@ type audit struct {
 	answerer      Incarnation
 	skipped       bool // a body that is held, but that the card did not give
 	relayed       bool
+	forFellows    bool
 }
 
 // review starts the audits that are due. Where a body is in doubt, it does not wait for the two to meet.
@@ -77,8 +79,20 @@ func (au *auditor) review() {
 		}
 		// It begins where the last broke off, so that even audits which never end come to every body.
 		shared := au.sharedWith(p)
+		sinceTold := au.Now - max(p.toldAt, au.StartedAt) // fellows are in the notes, so no restart calls for them
+		isDue := func(b store.Body) bool {                // a third's handshake was as good as an audit
+			if !au.shelf.isNeededHere(b) {
+				return sinceTold > abroadAuditEvery
+			}
+			return !au.shelf.isThird(b) || b.Since <= au.StartedAt || au.Now > b.Since+auditEvery/2
+		}
+		if len(shared) > 0 && !slices.ContainsFunc(shared, isDue) && !au.inDoubt(p) {
+			p.restUntil = au.Now + auditGap
+			continue
+		}
 		from := p.answered % max(len(shared), 1)
 		p.audit, p.auditAt = &audit{left: slices.Concat(shared[from:], shared[:from]), began: au.Now, relayed: relayed}, au.After(auditEvery)
+		p.audit.forFellows = sinceTold > auditEvery/2
 		au.next(p)
 	}
 }
@@ -97,7 +111,7 @@ func (au *auditor) inDoubt(p *partner) bool {
 	restarted := session != p.known.Session || p.noteIsOld
 	matters := func(b store.Body) bool {
 		e := au.Store.Entry(b.Index)
-		return e.OwnerID == p.id && b.Version < e.Version || b.Partner == p.id && (restarted || !au.shelf.isThird(b))
+		return (e.OwnerID == p.id && b.Version < e.Version || b.Partner == p.id && (restarted || !au.shelf.isThird(b))) && au.shelf.isNeededHere(b)
 	}
 	return au.partners.asked(p) || !p.audited && slices.ContainsFunc(au.shelf.Bodies(), matters)
 }
@@ -161,6 +175,9 @@ func (au *auditor) message(p *partner) []byte {
 		if au.shelf.roomForCopies() == 0 || au.spread.handover.leaving() {
 			terms |= termShort
 		}
+		if a.forFellows {
+			terms |= termFellows
+		}
 		w.Byte(terms)
 		return append(w, a.claims...)
 	}
@@ -213,6 +230,9 @@ func (au *auditor) hearVerdict(m *Heard) {
 			p.askedAt = wire.LongAgo
 		}
 		p.audit, p.audited, p.known, p.heard = nil, p.calledAt <= a.began, answerer, au.Now
+		if a.forFellows {
+			p.toldAt = au.Now
+		}
 		p.restUntil, p.noteIsOld, p.answered = au.Now+auditGap, false, 0
 		au.partners.note(p)
 		au.Counters["audits"]++

@@ -17,6 +17,10 @@ const (
 	toldFor = 10 * time.Second
 	// burdenUnit is the step in which beacons tell a burden.
 	burdenUnit = 100_000
+	// One beacon in slowEvery tells what changes slowly.
+	slowEvery = 4
+	// They tell other sizes in these, up to maxTold of them.
+	atHomeUnit, roomUnit, maxTold = 1000, 10_000, 1 << 30
 )
 
 // burdens knows what the loss of each disk nearby would take to repair, and how likely that is.
@@ -26,6 +30,8 @@ type burdens struct {
 	told         map[item.DeviceID]burden
 	exposed      map[item.DeviceID]int // bytes that only this device and that partner have
 	total        int                   // of those
+	atHome       Amount                // own versions that no other crew is known to keep
+	beacons      int                   // sent
 	heaviest     int                   // that a neighbour has lately told
 	heaviestAt   time.Duration
 	endsAt       time.Duration // this device's, see Holder.EndsAt
@@ -39,8 +45,11 @@ type burden struct {
 	pinned   int           // that it has, less those whose partner is this one
 	silentAt time.Duration // when it is overdue, unless it may just have walked away
 
-	low    bool
-	endsAt time.Duration // if it is low
+	atHome     Amount // as in burdens
+	room       int64  // within the backups' share, rounded up; 0 until it has been told
+	roomAbroad int64  // for other crews' versions
+	low        bool
+	endsAt     time.Duration // if it is low
 
 	metAt, heardAt time.Duration // its first and last beacons without a silence between
 	standing       aim.Standing  // Sound until its silence has been judged
@@ -50,29 +59,41 @@ func newBurdens(s *Shelf) *burdens {
 	return &burdens{Device: s.Device, shelf: s, told: map[item.DeviceID]burden{}, exposed: map[item.DeviceID]int{}, lostNearbyAt: wire.LongAgo, endsAt: wire.Never}
 }
 
-// AppendBeacon tells how much would have to be sent if this disk were lost, how much is pinned on it for good, and whether it is about to end.
+// AppendBeacon tells how much would have to be sent if this disk were lost, and how much is pinned on it for good.
+// Now and then, and always if either is near its end, it adds its battery's time and its room for backups, with what would be lost with its crew.
 func (h *Holder) AppendBeacon(w *wire.Writer) {
-	_, thirds := h.Shelf.pinnedBytes()
+	backups, thirds := h.Shelf.pinnedBytes()
 	pinned := -int(thirds)
 	for _, shared := range h.Shelf.sharedBytes() {
 		pinned += shared
 	}
 	w.Uint(uint64(h.Shelf.burdens.total / burdenUnit))
 	w.Uint(uint64(pinned / burdenUnit))
-	h.Shelf.burdens.writeEnd(w)
+	bs, room := h.Shelf.burdens, max(h.Shelf.backupAllowance()-backups, 0)
+	if bs.beacons++; bs.beacons%slowEvery == 1 || bs.isLow() || room < h.reserve {
+		bs.writeEnd(w)
+		w.Uint(uint64(bs.atHome.Items))
+		w.Uint(uint64((bs.atHome.Bytes + atHomeUnit - 1) / atHomeUnit))
+		w.Uint(uint64(min(room/roomUnit, maxTold-1) + 1))
+		w.Uint(uint64(min(max(h.Shelf.roomForThirds(true), 0)/roomUnit, maxTold)))
+	}
 }
 
 // ReadBeacon takes a neighbour's. overdue is when the lack of any further word would be a sign of trouble, or wire.Never.
 func (h *Holder) ReadBeacon(from item.DeviceID, r *wire.Reader, overdue time.Duration) {
 	bs := h.Shelf.burdens
 	bytes, pinned := burdenUnit*int(r.Uint(1<<20)), burdenUnit*int(r.Uint(1<<20))
-	left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
+	was, known := bs.told[from]
+	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
+	if b.atHome, b.room, b.roomAbroad = was.atHome, was.room, was.roomAbroad; r.More() {
+		left := time.Duration(r.Uint(uint64(LowWithin/time.Second)+1)) * time.Second
+		b.low, b.endsAt = left > 0, h.Now+left
+		b.atHome, b.room = Amount{int(r.Uint(maxTold)), atHomeUnit * int64(r.Uint(maxTold))}, roomUnit*int64(r.Uint(maxTold))
+		b.roomAbroad = roomUnit * int64(r.Uint(maxTold))
+	}
 	if !r.OK() {
 		return
-	}
-	b := burden{bytes: bytes, exposed: bs.exposed[from], pinned: pinned - h.Shelf.sharedBytes()[from], silentAt: overdue, metAt: h.Now, heardAt: h.Now}
-	b.low, b.endsAt = left > 0, h.Now+left
-	if was, known := bs.told[from]; known && h.Now < was.heardAt+hushedFor {
+	} else if known && h.Now < was.heardAt+hushedFor {
 		b.metAt = was.metAt
 	}
 	SetBounded(bs.told, from, b)
@@ -93,6 +114,9 @@ func (bs *burdens) wary() bool { return bs.Now < bs.lostNearbyAt+waryFor }
 func (bs *burdens) pinned(id item.DeviceID) int {
 	return bs.told[id].pinned + bs.shelf.sharedBytes()[id]
 }
+
+// isLarge reports whether a neighbour has room for twice this device's budget, as a vehicle or a base may.
+func (bs *burdens) isLarge(id item.DeviceID) bool { return bs.told[id].room/2 >= bs.budget }
 
 // air is what a partner's loss would take. Its other partners are taken to have got as far as this device since it last told.
 func (bs *burdens) air(id item.DeviceID) time.Duration {
@@ -116,6 +140,8 @@ func (bs *burdens) standing(id item.DeviceID) aim.Standing {
 	switch {
 	case id == bs.Self && bs.isLow(), b.low && !bs.outlived(id, b.endsAt):
 		return aim.Fading
+	case id != bs.Self && bs.isUnheard(id):
+		return aim.Unheard
 	case !bs.silent(id):
 		return aim.Sound
 	case bs.Now < b.heardAt+hushedFor:
@@ -127,6 +153,14 @@ func (bs *burdens) standing(id item.DeviceID) aim.Standing {
 		bs.told[id] = b
 	}
 	return b.standing
+}
+
+func (bs *burdens) isUnheard(id item.DeviceID) bool {
+	if bs.Now < bs.StartedAt+presumedLost {
+		return false
+	}
+	last, _, _, _ := bs.Host.Word(id)
+	return bs.ranSince(max(last, bs.StartedAt)) > presumedLost
 }
 
 // outlived reports whether there is word of a device from well after its end, so that it has been charged or has started again.

@@ -107,7 +107,7 @@ func (s *Shelf) entrust(id VersionID) {
 func (s *Shelf) isEntrusted(b store.Body) bool { return s.entrusted.has[s.idOf(b)] }
 
 func (s *Shelf) loadHandedOver() {
-	s.entrusted, s.third = loadMarks(s.Store, "entrusted/"), loadMarks(s.Store, "third/")
+	s.entrusted, s.third, s.mates = loadMarks(s.Store, "entrusted/"), loadMarks(s.Store, "third/"), loadMarks(s.Store, "mate/")
 	s.extra, s.unjudged = loadMarks(s.Store, "extra/"), loadMarks(s.Store, "unjudged/")
 	for id := range s.unjudged.has {
 		if b := s.Find(id); s.isDisplaced(b) {

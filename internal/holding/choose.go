@@ -61,16 +61,34 @@ func (pl *Placer) choose(p *Placement, peers []Peer) (id item.DeviceID, found bo
 			rank = leaverRank
 		case pl.burdens.standing(peer.ID) == aim.Fading && (place < 0 || !p.isRepair()) && peer.Quality >= usableLink && !shunned:
 			rank = lowRank
-		case unwilling || shunned:
+		case unwilling || shunned, p.Motive == ForWrite && place < 0 && pl.isPastShare(peer.ID, p.Size):
 			rank = unwillingRank
 		case place >= 0 && (peer.Quality >= GoodLink || p.Motive != ForWrite):
 			rank = bestRank + len(p.Preferred) - place
 		}
-		if share := pl.burdens.pinned(peer.ID) / shareStep; rank > best || rank == best && share < lightest {
+		if share := pl.share(p, peer.ID); rank > best || rank == best && share < lightest {
 			id, best, lightest = peer.ID, rank, share
 		}
 	}
 	return id, best > 0
+}
+
+// isPastShare reports whether a peer has said, or shown, that so many bytes would not fit the backups' share of its budget.
+func (pl *Placer) isPastShare(id item.DeviceID, bytes int) bool {
+	s, room := pl.shunned[id], pl.burdens.told[id].room
+	return s.until > pl.Now && s.bytes > 0 && bytes >= s.bytes || room > 0 && room-roomUnit < int64(bytes)
+}
+
+// share is how burdened a peer counts. A large one takes all that is not a new backup, and those too once the others are a quarter full.
+// Until then they are spread, since its loss would leave so much to repair.
+func (pl *Placer) share(p *Placement, id item.DeviceID) int {
+	share := pl.burdens.pinned(id) / shareStep
+	if !pl.burdens.isLarge(id) {
+		return share
+	} else if p.Motive == forThird || p.Motive == forRelief {
+		return -1
+	}
+	return min(share, int(pl.budget/4/shareStep)-1)
 }
 
 // drawn reports whether this device is among the volunteers.

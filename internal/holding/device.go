@@ -22,6 +22,7 @@ type Device struct {
 	owner           Owner
 	Rand            *rand.Rand
 	budget, reserve int64
+	provident       bool
 	Self            item.DeviceID
 	session         uint32
 	inMemory        bool

@@ -215,8 +215,11 @@ func (s *spread) settleLosses(b store.Body) {
 		b.Partner, b.PartnerDisk, b.Since = 0, 0, fs.all(b)[n].lostAt
 		s.shelf.setPartner(b)
 	}
-	// A third that has given way tells nobody. Its owner notices that it claims no more.
+	// A third that has given way tells nobody. Its owner notices that it claims no more, if it could have.
+	lapsed := func(f fellow) bool {
+		return s.Owns(b.Index) && s.ranSince(max(f.at, s.StartedAt)) > presumedLost && (findPeer(s.peers, f.id).Quality >= GoodLink || s.burdens.isUnheard(f.id))
+	}
 	fs.forget(b, func(f fellow) bool {
-		return f.id == b.Partner || f.lostAt != 0 && (last >= f.lostAt || b.Partner == 0) || s.Owns(b.Index) && s.ranSince(max(f.at, s.StartedAt)) > presumedLost
+		return f.id == b.Partner || f.lostAt != 0 && (last >= f.lostAt || b.Partner == 0) || lapsed(f)
 	})
 }

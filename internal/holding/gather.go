@@ -177,6 +177,7 @@ func (d *Device) Stretch(placing Placing, p *Placement) Placing {
 	if p.Size <= item.MaxSealedBytes {
 		return placing
 	}
+	placing.Reads *= wire.MaxMessageBytes / float32(p.Size) // its worth per byte stays
 	if placing.Bytes = wire.MaxMessageBytes; placing.By != wire.Never && placing.Risk == 0 {
 		placing.Since, placing.By = placing.By+2*d.airtime(p.Size)-RepairWithin, placing.By+2*d.airtime(p.Size)
 	}

@@ -38,7 +38,6 @@ type handover struct {
 	shelf *Shelf
 
 	until, leavingUntil time.Duration
-	mates               marks              // for each device, a time up to which it may have been of the group or the crew
 	outranked           map[VersionID]bool // that a leaving device has asked about, see takeOutranked
 	notedMatesAt        time.Duration
 	shift
@@ -63,7 +62,7 @@ type shift struct {
 
 func newHandover(s *Shelf) *handover {
 	return &handover{
-		Device: s.Device, shelf: s, mates: loadMarks(s.Store, "mate/"), outranked: map[VersionID]bool{},
+		Device: s.Device, shelf: s, outranked: map[VersionID]bool{},
 		until: s.Now, leavingUntil: s.Now, notedMatesAt: wire.LongAgo,
 	}
 }
@@ -118,8 +117,8 @@ func (h *handover) calledSafe() bool { return h.Now < h.leavingUntil }
 func mateOf(id item.DeviceID) VersionID { return VersionID{Key: item.Key(id)} }
 
 func (h *handover) noteMate(id item.DeviceID) {
-	if mate := mateOf(id); !h.mates.has[mate] || h.Now > h.mates.since(mate) {
-		h.mates.setSince(mate, h.Now+mateNoteLasts)
+	if mate := mateOf(id); !h.shelf.mates.has[mate] || h.Now > h.shelf.mates.since(mate) {
+		h.shelf.mates.setSince(mate, h.Now+mateNoteLasts)
 	}
 }
 
@@ -129,11 +128,11 @@ func (h *handover) noteMates() {
 			h.noteMate(peer.ID)
 		}
 	}
-	for mate := range h.mates.has {
-		if until := h.mates.since(mate); h.Now > until+MatesFor {
-			h.mates.set(mate, false)
+	for mate := range h.shelf.mates.has {
+		if until := h.shelf.mates.since(mate); h.Now > until+MatesFor {
+			h.shelf.mates.set(mate, false)
 		} else if until > h.Now+mateNoteLasts { // device time has started again
-			h.mates.setSince(mate, h.Now)
+			h.shelf.mates.setSince(mate, h.Now)
 		}
 	}
 	h.notedMatesAt = h.Now
@@ -144,7 +143,7 @@ func (h *handover) mayStay(peer Peer) bool {
 	if len(h.to) > 0 {
 		return peer.Quality >= usableLink && slices.Contains(h.to, peer.ID)
 	}
-	return peer.Quality >= usableLink && h.Now >= h.StartedAt+GroupsFormIn && !peer.Member && !h.mates.has[mateOf(peer.ID)]
+	return peer.Quality >= usableLink && h.Now >= h.StartedAt+GroupsFormIn && !peer.Member && !h.shelf.mates.has[mateOf(peer.ID)]
 }
 
 // takes reports whether a peer has said that it stays, and may be given a body beside the copies that are on their way.

@@ -38,7 +38,7 @@ type Holder struct {
 func New(c Config, now time.Duration, newOwner func(*Holder) Owner) *Holder {
 	d := &Device{
 		Store: c.Store, Chunks: c.Chunks, Identity: c.Identity, Host: c.Host, Rand: c.Rand,
-		budget: c.Budget, reserve: c.Reserve, inMemory: c.InMemory,
+		budget: c.Budget, reserve: c.Reserve, provident: c.Provident, inMemory: c.InMemory,
 		Self: item.IDOf(c.Identity.Device), session: c.Session,
 		Now: now, StartedAt: now, wake: now, reviewAt: now, Counters: map[string]uint64{},
 	}
@@ -110,7 +110,7 @@ func (h *Holder) review() {
 	h.spread.handover.review()
 	h.spread.review()
 	h.mending.review()
-	h.spread.pleas.review()
+	h.spread.pleas.review(h.spread.peers)
 }
 
 // Collected takes a verified version that a Collect has pulled.

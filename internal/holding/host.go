@@ -23,6 +23,8 @@ type Host interface {
 	Holder(i store.Index) item.DeviceID
 	// Copies yields the members that have, the best link first.
 	Copies(i store.Index) iter.Seq[item.DeviceID]
+	// Lists reports whether a neighbour has.
+	Lists(id item.DeviceID, i store.Index) bool
 	// Word gives the latest news of any device, direct or passed on.
 	Word(id item.DeviceID) (last time.Duration, disk, session uint32, ok bool)
 	// Starts gives the count of starts on a device's disk in the session of its Word, or 0 if that
@@ -50,6 +52,8 @@ type Host interface {
 	Announce(store.Listing, store.Guess)
 	// BitsPerSecond is the channel's present rate.
 	BitsPerSecond() int
+	// Par is the chance that a frame crosses the closest links.
+	Par() float64
 	// Channel says what has lately had the air.
 	Channel() Channel
 	// Patience is the least time between repeats of a message that the channel can bear at present.
@@ -87,15 +91,16 @@ type Peer struct {
 
 // Config is what a Holder works with.
 type Config struct {
-	Store    *store.Store
-	Chunks   *chunks.Ledger
-	Identity *identity.Identity
-	Host     Host
-	Rand     *rand.Rand // seeded afresh at every start
-	Budget   int64      // bytes for copies and backups together
-	Reserve  int64      // of those, for transfers: backups take it only as a last resort
-	Session  uint32     // this device's, as its peers see it
-	InMemory bool       // the store goes with the power, so no other device may count on it
+	Store     *store.Store
+	Chunks    *chunks.Ledger
+	Identity  *identity.Identity
+	Host      Host
+	Rand      *rand.Rand // seeded afresh at every start
+	Budget    int64      // bytes for copies and backups together
+	Reserve   int64      // of those, for transfers: backups take it only as a last resort
+	Session   uint32     // this device's, as its peers see it
+	Provident bool       // versions are to be held in another crew too
+	InMemory  bool       // the store goes with the power, so no other device may count on it
 }
 
 // Displaced is a saved version that its owner wrote over without having seen it, or that an earlier release has kept.
@@ -108,9 +113,10 @@ type Displaced struct {
 
 // Status describes what is in this device's custody.
 type Status struct {
-	Backups   int    // of other owners' items
-	OnlyHere  Amount // that no other device which will last is known to keep
-	Displaced []Displaced
-	Risks     []string // sentences, one for each thing that puts a promise at risk
-	Counters  map[string]uint64
+	Backups     int    // of other owners' items
+	OnlyHere    Amount // that no other device which will last is known to keep
+	OnlyInGroup Amount // of its members' own, that no other crew is known to keep
+	Displaced   []Displaced
+	Risks       []string // sentences, one for each thing that puts a promise at risk
+	Counters    map[string]uint64
 }

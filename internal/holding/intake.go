@@ -52,6 +52,7 @@ type reservation struct {
 	size          int
 	motive        motive
 	insists       bool // its sender knows that this device may be switched off, and has found no other
+	terms         byte
 	stage         stage
 	lapses        time.Duration
 
@@ -80,7 +81,7 @@ func (in *intake) hearAsk(m *Heard) {
 	}
 	if v == nil {
 		v = &reservation{from: m.From, token: m.Token, ticket: in.NewToken(), key: id.Key, size: size, motive: motive}
-		v.insists = terms&termInsists != 0
+		v.insists, v.terms = terms&termInsists != 0, terms
 		if motive == forThird && in.Now < in.strainedUntil || terms&termIfHeard != 0 && !in.hasMostOf(v, id) {
 			in.refuse(v, refuseNotNow)
 			return
@@ -124,7 +125,7 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseLeaving
 	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):
 		return 0
-	case v.motive == forThird && (in.calledSafe() || in.shelf.burdens.isLow() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds()):
+	case v.motive == forThird && (in.calledSafe() || in.shelf.burdens.isLow() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds(v.terms&termAbroad != 0)):
 		return refuseNoRoom
 	case v.motive == forThird:
 		return 0
@@ -170,6 +171,11 @@ func (in *intake) hasRoom(v *reservation, signed bool, backups int64) bool {
 	allowance := in.shelf.backupAllowance()
 	if signed {
 		return backups <= min(allowance, in.shelf.uncrowdedBytes()) || v.motive != forRelief && backups <= in.budget && in.lastResort(v.from)
+	}
+	if v.terms&termLastRoom != 0 && v.size <= item.MaxHeadBytes+item.MaxUrgentBytes {
+		allowance = in.budget
+	} else if v.terms&termLastRoom != 0 {
+		allowance = int64(lastShare * float64(in.budget))
 	}
 	return backups <= allowance && backups <= in.budget-in.reserve
 }

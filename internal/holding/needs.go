@@ -12,6 +12,10 @@ import (
 // Undoing a repeat takes two steps in its minute, a parcel and a write, and each gets writeWithin.
 const WriteWithin = RepairWithin / 3
 
+// fairReads is what a step at that pace is worth. It must not follow the price of the air, which a backlog would drive up without end.
+// At 5 it left large versions at home (journal/holding.md).
+const fairReads = 40
+
 // leastRisk is the lowest that does not sit out while the air is busy.
 const leastRisk = 6 * time.Second
 
@@ -22,6 +26,7 @@ type Placing struct {
 	Write     bool          // its owner has signed it, or may have to sign it again
 	Awaited   bool          // by a client
 	Idle      bool          // it is to take only air that nobody else wants
+	Reads     float32       // unless 0, it ranks among copies as if it saved so many
 	Queued    bool          // its request stands, though it is not repeated
 	Since, By time.Duration // By is wire.Never if nothing is promised
 	Risk      time.Duration // if its partner is silent, the air that the loss would take
@@ -43,6 +48,8 @@ func (h *Holder) Placings() iter.Seq[Placing] {
 				placing.Write, placing.Since, placing.By = true, p.Began, p.Began+WriteWithin
 			} else if p.need.Pace == aim.Soon {
 				placing.Risk, placing.Since, placing.By = max(p.need.Burden, leastRisk), p.Began, p.Began // the loss may show at any moment
+			} else if p.need.Pace == aim.Fair {
+				placing.Reads = fairReads
 			} else {
 				placing.Idle = p.Motive == forThird && p.need.Pace == aim.Idle && !p.ifHeard
 			}

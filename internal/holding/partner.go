@@ -52,6 +52,7 @@ type partner struct {
 	restUntil     time.Duration // after its last audit
 	askedAt       time.Duration // when this device last came to need its claims, or wire.LongAgo
 	calledAt      time.Duration // when an audit was last called for, so that one which began earlier does not count
+	toldAt        time.Duration // when an audit last brought the fellows of its items
 	answered      int           // claims, since an audit last came to its end
 	releasedUntil time.Duration // it has released a backup as its owner, and may have been a twin
 }
@@ -215,7 +216,9 @@ func (ps *Partners) takeWord(p *partner) {
 		}
 	case ps.ranSince(p.heard) > presumedLost:
 		// Word of a later session does not count: that may be running on an old disk.
-		ps.giveUp(p, func(b store.Body) bool { return ps.ranSince(b.Since).Abs() > presumedLost })
+		ps.giveUp(p, func(b store.Body) bool {
+			return ps.ranSince(b.Since).Abs() > presumedLost && ps.shelf.isNeededHere(b)
+		})
 	}
 }
 
@@ -233,7 +236,9 @@ func (ps *Partners) awaitAnswer(p *partner) {
 		}
 	}
 	if r.awaited && ps.Now > r.answeredAt+answerWithin {
-		ps.giveUp(p, func(b store.Body) bool { return b.Since < r.seenAt || b.Since > ps.Now })
+		ps.giveUp(p, func(b store.Body) bool {
+			return (b.Since < r.seenAt || b.Since > ps.Now) && ps.shelf.isNeededHere(b)
+		})
 		r.awaited = false
 	}
 }

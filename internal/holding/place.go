@@ -29,6 +29,8 @@ const (
 	AskRetries     = 3
 	offerRetries   = 8
 	patientRetries = 4
+	// On lossy air an awaited write repeats up to mostTries times as often, and as many times more.
+	mostTries = 4
 	// So is one that says that it is collecting, but has had no request here for this long.
 	unpulledFor = 7 * time.Second
 	// callOutAfter silent peers, a write asks anyone who hears: its neighbours may just have left.
@@ -48,7 +50,7 @@ const (
 )
 
 // The terms of a request for room, which reservation describes.
-const termIfHeard, termInsists = 1, 2
+const termIfHeard, termInsists, termAbroad, termLastRoom = 1, 2, 4, 8
 
 type refusal byte
 
@@ -228,6 +230,14 @@ func (m motive) patience() time.Duration {
 	return queuedRetry
 }
 
+// tries is how many messages of an awaited write count as one. Where all links lose frames, it takes that many to get an answer.
+func (pl *Placer) tries(p *Placement) int {
+	if !p.Awaited {
+		return 1
+	}
+	return int(min(1/(pl.Host.Par()*pl.Host.Par())+0.5, mostTries))
+}
+
 // repeatAt returns when a placement sends its request again.
 func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	retry := p.Motive.retry()
@@ -235,7 +245,8 @@ func (pl *Placer) repeatAt(p *Placement) time.Duration {
 	if p.Awaited && pl.Now < p.Began+retriesPerAge*SlowestRetry {
 		slowest /= 2 // its few seconds must hold several tries
 	}
-	if retry = min(max(retry, (pl.Now-p.Began)/retriesPerAge, pl.Host.Patience()), slowest); retry < calmRetry {
+	retry = max(retry, (pl.Now-p.Began)/retriesPerAge) / time.Duration(pl.tries(p))
+	if retry = min(max(retry, pl.Host.Patience()), slowest); retry < calmRetry {
 		return pl.After(retry)
 	}
 	return pl.beat.After(pl.Now, retry, pl.Rand)
@@ -251,8 +262,14 @@ func (pl *Placer) request(p *Placement) []byte {
 		if pl.partners.isLeaving(p.peer) { // choose has then found no other
 			terms |= termInsists
 		}
+		if p.Motive == ForWrite && pl.isPastShare(p.peer, p.Size) { // likewise, or it has the version before
+			terms |= termLastRoom
+		}
 		if p.ifHeard {
 			terms |= termIfHeard
+		}
+		if p.need.Abroad {
+			terms |= termAbroad
 		}
 		w.Byte(terms)
 		return w
@@ -286,7 +303,7 @@ func (pl *Placer) engageNext(p *Placement) bool {
 		id, found = Anyone, true
 	}
 	if p.Ticket, p.working = 0, false; found {
-		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries}, append(p.tried, id)
+		p.turn, p.tried = turn{peer: id, engaged: true, retries: AskRetries * pl.tries(p)}, append(p.tried, id)
 		if p.Motive == ForWrite && id != Anyone && slices.Contains(p.Preferred, id) {
 			p.retries *= 2 // any other would need the whole body instead of a delta
 		}
@@ -307,7 +324,7 @@ func (pl *Placer) hear(m *Heard) {
 	switch fromPeer := p.engaged && m.From == p.peer; {
 	case m.Op == opAccept && p.Ticket == 0:
 		if ticket, highest, clock := m.Fixed(8), ReadVersion(&m.Reader), m.Uint(item.LatestClockSecond); m.OK() {
-			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries}
+			p.turn = turn{peer: m.From, engaged: true, Ticket: ticket, Highest: highest, Clock: int64(clock), retries: offerRetries * pl.tries(p)}
 			pl.startClock(p)
 		}
 	case m.Op == opRefuse && fromPeer:
@@ -334,7 +351,7 @@ func (pl *Placer) startClock(p *Placement) {
 
 // hearWorking waits patiently for a peer that has just answered. A repeat that it does not answer is soon followed by the next.
 func (pl *Placer) hearWorking(p *Placement) {
-	if p.working, p.retries, p.answeredAt = true, offerRetries, pl.Now; p.Awaited {
+	if p.working, p.retries, p.answeredAt = true, offerRetries*pl.tries(p), pl.Now; p.Awaited {
 		return
 	}
 	p.retries = patientRetries

@@ -15,7 +15,8 @@ const (
 	moveTakes = 5 * time.Second
 )
 
-// pleas ask owners to put backups elsewhere, where those leave a device no room to receive an item for a read.
+// pleas ask owners to put backups elsewhere, where those leave a device no room to receive an item for a read,
+// or take half of its budget while a member has far more.
 // A backup stays until its owner releases it as surplus, so it is never on one device alone.
 type pleas struct {
 	*Device
@@ -42,20 +43,22 @@ func (ps *pleas) needsRoom(id item.DeviceID) bool { return ps.placer.isCrowded(i
 
 func (ps *pleas) needsRoomAfar(id item.DeviceID) bool { return ps.Now < ps.afar[id] }
 
-func (ps *pleas) review() {
+func (ps *pleas) review(peers []Peer) {
 	over := func(m move) bool {
 		still := ps.shelf.Find(ps.idOf(m.Body))
 		return ps.Now > m.askedAt+moveTakes || still != m.Body
 	}
 	ps.moving, ps.asked = slices.DeleteFunc(ps.moving, over), slices.DeleteFunc(ps.asked, over)
 	excess := ps.shelf.backupBytes() - ps.shelf.uncrowdedBytes()
+	if slices.ContainsFunc(peers, func(p Peer) bool { return p.Member && p.Quality >= GoodLink && ps.placer.burdens.isLarge(p.ID) }) {
+		excess = max(excess, ps.shelf.backupBytes()-int64(copyShare*float64(ps.budget)))
+	}
 	for _, m := range ps.moving {
 		excess -= int64(m.Bytes)
 	}
 	if excess <= 0 || ps.Now < ps.askAt {
 		return
 	}
-	peers := ps.Host.Peers()
 	b, near := ps.draw(func(owner item.DeviceID) bool { return findPeer(peers, owner).ID != 0 })
 	if !near {
 		if b, _ = ps.draw(ps.partners.HeardOfLately); b.Version == 0 {

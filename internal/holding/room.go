@@ -5,12 +5,15 @@ import (
 	"example.com/cairn/internal/item"
 )
 
-// backupShare of the copy budget may go to backups. The rest keeps reads working,
-// but a version that is already signed may have that too, as a last resort.
-const backupShare = 0.75
+// backupShare of the copy budget may go to backups. The rest keeps reads working. A write that finds no such room in reach may
+// fill lastShare, which leaves a crew enough to repair the loss of a member. A note or a version that is already signed may have more.
+const backupShare, lastShare = 0.75, 0.9
 
 // copyShare of the budget is as far as thirds, and copies that are handed over or adopted, may fill the backups' room, so that the crew can still save.
 const copyShare = 0.5
+
+// Other crews' versions get one part in abroadPart of the budget, or a crew that many pass would hold little that it reads.
+const abroadPart = 5
 
 func (s *Shelf) roomForCopies() int64 {
 	return max(int64(copyShare*float64(s.budget))-s.backupBytes(), 0)
@@ -41,9 +44,19 @@ func (s *Shelf) backupBytes() int64 {
 }
 
 // roomForThirds leaves writes so much that thirds seldom have to give way.
-func (s *Shelf) roomForThirds() int64 {
+func (s *Shelf) roomForThirds(abroad bool) int64 {
 	_, thirds := s.pinnedBytes()
-	return min(s.roomForCopies()-thirds, s.Host.SpareRoom(), s.Store.Room())
+	room := min(s.roomForCopies()-thirds, s.Host.SpareRoom(), s.Store.Room())
+	if !abroad {
+		return room
+	}
+	left := s.budget / abroadPart
+	for _, b := range s.Bodies() {
+		if s.isThird(b) && s.isAbroad(b.Partner) {
+			left -= int64(b.Bytes)
+		}
+	}
+	return min(room, left)
 }
 
 // makeRoom lets saved data of this size fit the budget, at the cost of copies, and then of thirds.

@@ -49,26 +49,28 @@ type spread struct {
 	ownerless *ownerless
 	handover  *handover
 
-	peers    []Peer // as of the last review
-	listed   []job
-	underWay []*Placement
-	resting  map[attempt]time.Duration // that have just failed, and until when
-	backlog  int                       // see Holder.Backlog
-	levelAt  time.Duration             // when the device last was level, or started
-	busyAt   time.Duration             // when the channel last had no air to spare
-	pinAt    time.Duration             // when copies may next be pinned as thirds
-	settled  bool                      // see Holder.HandedOver
+	peers     []Peer          // as of the last review
+	strangers []item.DeviceID // of those, see findStrangers
+	listed    []job
+	underWay  []*Placement
+	resting   map[attempt]time.Duration // that have just failed, and until when
+	backlog   int                       // see Holder.Backlog
+	levelAt   time.Duration             // when the device last was level, or started
+	busyAt    time.Duration             // when the channel last had no air to spare
+	pinAt     time.Duration             // when copies may next be pinned as thirds
+	abroadAt  time.Duration             // when another crew may next be tried
+	settled   bool                      // see Holder.HandedOver
 }
 
 type attempt struct {
 	VersionID
 	aim.Step
 	aim.Pace
-	free bool
+	free, abroad bool
 }
 
 func (s *spread) attemptAt(b store.Body, n aim.Need) attempt {
-	return attempt{s.idOf(b), n.Step, n.Pace, n.Free()}
+	return attempt{s.idOf(b), n.Step, n.Pace, n.Free(), n.Abroad}
 }
 
 func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
@@ -98,6 +100,7 @@ func (s *spread) review() {
 	}
 	maps.DeleteFunc(s.resting, func(_ attempt, until time.Duration) bool { return s.Now >= until })
 	s.peers = s.Host.Peers()
+	s.findStrangers()
 	s.watchFellows()
 	s.surveys.forgetOld()
 	s.weigh()
@@ -138,7 +141,11 @@ func (s *spread) begin(jobs []job) {
 func (s *spread) reconsider(channel Channel) {
 	for _, p := range s.underWay {
 		was := p.need.Pace
-		if b := s.shelf.Find(s.idOf(p.body)); s.shelf.Bound(b) {
+		if b := s.shelf.Find(s.idOf(p.body)); s.shelf.Bound(b) && p.need.Abroad && s.need(b).Pace <= aim.Fair {
+			p.need = s.needAbroad(b)
+		} else if p.need.Abroad { // there is something more pressing
+			p.need = aim.Need{}
+		} else if s.shelf.Bound(b) {
 			p.need = s.need(b)
 		}
 		switch {
@@ -171,7 +178,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
+	case j.Abroad && s.Now < s.abroadAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
 		return true
 	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false
@@ -229,15 +236,17 @@ func (s *spread) take(j job, peers []Peer) {
 	case j.Step == aim.Pin:
 		s.ownerless.adopt(b)
 		return
-	case j.Step == aim.Third && found.isPinned() && s.burdens.standing(found.holder) == aim.Sound:
+	case j.Step == aim.Third && !j.Abroad && found.isPinned() && s.burdens.standing(found.holder) == aim.Sound:
 		s.shelf.noteFellow(b, found.holder)
 		delete(s.surveys.findings, s.idOf(b))
 		return
 	case len(peers) == 0 || s.of(s.idOf(b)) != nil:
 		return
 	}
-	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder, s.Store.Entry(b.Index).OwnerID}}
+	p := &Placement{Size: b.Bytes, Motive: forSafety, Preferred: []item.DeviceID{found.holder, s.Store.Entry(b.Index).OwnerID}, need: j.Need}
 	switch {
+	case j.Abroad:
+		s.aimAbroad(p, j)
 	case j.Step == aim.Third:
 		s.aimAtThird(p, j)
 	case j.Step == aim.Move:
@@ -322,8 +331,10 @@ func (s *spread) start(b store.Body, p *Placement) {
 	}
 	if sealed := s.shelf.ReadWhole(b); sealed != nil {
 		p.Stored = func(by item.DeviceID, disk uint32) { s.stored(p, by, disk) }
-		p.need = s.need(b)
-		s.shelf.third.set(s.idOf(b), false) // whoever takes it counts on this device
+		if p.Motive != forThird {
+			p.need = s.need(b)
+			s.shelf.third.set(s.idOf(b), false) // whoever takes it counts on this device
+		}
 		s.placer.Begin(p)
 		s.placer.Stage(p, b, sealed, nil)
 		s.underWay = append(s.underWay, p)
@@ -370,7 +381,7 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 		b.Partner, b.PartnerDisk, b.Since = by, disk, s.Now
 		_ = s.shelf.Update(b)                                                              // after an error the next review finds it unsafe, and the same peer has it
 		if s.Counters["backups_made"]++; p.need.Free() && s.Now > b.SavedAt+overheardFor { // so nobody has overheard it
-			s.resting[attempt{s.idOf(b), aim.Third, aim.Idle, true}] = s.Now + overheardFor
+			s.resting[attempt{s.idOf(b), aim.Third, aim.Idle, true, false}] = s.Now + overheardFor
 		}
 	}
 	delete(s.surveys.findings, s.idOf(p.body))
@@ -397,7 +408,9 @@ func (s *spread) endAll(key item.Key) {
 }
 
 func (s *spread) end(p *Placement) {
-	s.underWay = Without(s.underWay, p)
+	if s.underWay = Without(s.underWay, p); p.Motive == forThird {
+		p.Offered = slices.DeleteFunc(p.Offered, s.shelf.isAbroad) // one that has stored it says so when they next meet
+	}
 	s.placer.End(p)
 }
 
@@ -406,6 +419,9 @@ func (s *spread) giveUp(p *Placement) {
 	rest := repairRest
 	if p.Motive == forThird && p.need.Pace == aim.Idle {
 		rest = auditEvery
+	}
+	if p.need.Abroad && p.Silences > 0 {
+		s.abroadAt = s.After(abroadRest)
 	}
 	if s.end(p); p.Motive != forThird || p.need.Step == aim.Third {
 		s.resting[s.attemptAt(p.body, p.need)] = s.Now + rest

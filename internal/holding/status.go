@@ -10,7 +10,7 @@ import (
 
 // Status describes what is in this device's custody.
 func (h *Holder) Status() Status {
-	status := Status{Counters: maps.Clone(h.Counters), OnlyHere: h.spread.onlyHere()}
+	status := Status{Counters: maps.Clone(h.Counters), OnlyHere: h.spread.onlyHere(), OnlyInGroup: h.spread.onlyInGroup()}
 	var pending, single, missing, displaced int
 	for _, b := range slices.Concat(h.Shelf.Bodies(), h.Shelf.replaced) {
 		if h.Shelf.listed(b) && h.Shelf.Commit(b) != nil {

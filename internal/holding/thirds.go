@@ -14,12 +14,11 @@ import (
 
 // admitThird takes a device's word that it has a body pinned beside the two partners, and reports whether it is to stay.
 func (s *Shelf) admitThird(b store.Body, id item.DeviceID, willing bool) bool {
-	ahead := slices.Collect(s.fellows.of(b))
-	if n := slices.IndexFunc(ahead, func(f fellow) bool { return f.id == id }); n >= 0 {
-		ahead = ahead[:n]
-	}
-	// One is enough, unless it stands in for a partner that will not last.
-	needed := !slices.ContainsFunc(ahead, s.lasts) || !s.burdens.standing(s.Self).Lasts() || !s.burdens.standing(b.Partner).Lasts()
+	lasting := slices.DeleteFunc(slices.Collect(s.fellows.of(b)), func(f fellow) bool { return f.id != id && !s.lasts(f) })
+	known := slices.ContainsFunc(lasting, func(f fellow) bool { return f.id == id })
+	first := slices.IndexFunc(lasting, func(f fellow) bool { return s.isAbroad(f.id) == s.isAbroad(id) })
+	// One at home and one abroad are enough, unless one stands in for a partner that will not last. Groups change, so two that are known both stay.
+	needed := first < 0 || lasting[first].id == id || known && len(lasting) <= 2 || !s.burdens.standing(s.Self).Lasts() || !s.burdens.standing(b.Partner).Lasts()
 	if !needed || !willing {
 		s.fellows.forget(b, func(f fellow) bool { return f.id == id })
 		return false

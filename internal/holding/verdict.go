@@ -63,7 +63,7 @@ func (au *auditor) hearClaim(m *Heard) {
 	for m.More() && len(verdicts) < claimsPerMessage {
 		if id, line := readVersionID(&m.Reader), uint32(m.Fixed(4)); m.OK() {
 			verdicts = append(verdicts, byte(au.judge(m.From, id, line)))
-			if i, known := au.Store.Find(id.Key); known && au.Owns(i) && Verdict(verdicts[len(verdicts)-1]) == StillHeld {
+			if i, known := au.Store.Find(id.Key); terms&termFellows != 0 && known && au.Owns(i) && Verdict(verdicts[len(verdicts)-1]) == StillHeld {
 				au.shelf.tellFellows(&fellows, au.shelf.Find(id), m.From)
 			}
 		}
@@ -142,12 +142,8 @@ func (au *auditor) IsSurplus(b store.Body, claimant item.DeviceID) bool {
 		}
 		return false
 	}
-	// A backup outside the group is worth more than one within, so the member's goes instead. So does one on a device that is to be switched off.
-	worthMore := au.Peer(b.Partner).Member && !outsider.Member
-	if leaves := au.partners.isLeaving(b.Partner); leaves != au.partners.isLeaving(claimant) {
-		worthMore = leaves
-	}
-	if worthMore && !needsRoom {
+	// A partner that is to be switched off goes instead.
+	if au.partners.isLeaving(b.Partner) && !au.partners.isLeaving(claimant) && !needsRoom {
 		au.spread.placeOn(claimant, b)
 		return false
 	}

@@ -43,6 +43,11 @@ func (s *spread) jobs() []job {
 		if s.isRepaired(b) {
 			consider(b)
 		}
+		if len(s.strangers) > 0 {
+			if need := s.needAbroad(b); need.Abroad {
+				s.listed = append(s.listed, job{b, need})
+			}
+		}
 	}
 	for _, b := range slices.Concat(s.handover.lackingBeside(s.isRepaired), s.ownerless.copies()) {
 		consider(b)
@@ -119,15 +124,18 @@ func (s *spread) copies(b store.Body) (count int) {
 
 func (s *spread) isCopied(b store.Body) bool { return s.copies(b) > 0 }
 
-// weigh works out what would have to be sent if this device or a partner lost its disk.
+// weigh works out what would have to be sent if this device or a partner lost its disk, and what would be lost with the crew.
 func (s *spread) weigh() {
 	bs := s.burdens
-	bs.total = 0
+	bs.total, bs.atHome = 0, Amount{}
 	clear(bs.exposed)
 	for _, b := range s.shelf.Bodies() {
 		if s.needsTwo(b) && len(s.shelf.fellows.all(b)) == 0 && !s.shelf.isThird(b) && !(s.shelf.current(b) && s.isCopied(b)) {
 			bs.exposed[b.Partner] += b.Bytes
 			bs.total += b.Bytes
+		}
+		if s.isOnlyAtHome(b) {
+			bs.atHome.add(b)
 		}
 	}
 	for _, p := range s.partners.list {

@@ -1,7 +1,6 @@
 package inventory
 
 import (
-	"math/bits"
 	"slices"
 
 	"example.com/cairn/internal/item"
@@ -27,14 +26,6 @@ func (n *Neighbour) Word(w int) uint64 {
 
 // Knows reports whether the neighbour has told of the page that an item is on, the last time that it was due.
 func (n *Neighbour) Knows(key item.Key) bool { return n != nil && n.covered[pageOf(key)] > 0 }
-
-// HasRoom reports whether this device has told its neighbours that it has room for so many bytes, so that all judge alike.
-func (t *Table) HasRoom(bytes int) bool { return fits(bytes, t.room) }
-
-// HasRoom reports whether the neighbour has said that it would keep so many bytes for another group.
-func (n *Neighbour) HasRoom(bytes int) bool { return n != nil && fits(bytes, n.room) }
-
-func fits(bytes int, room byte) bool { return bits.Len(uint(bytes)) < int(room) }
 
 // Complete reports whether every member has told most of what it holds.
 func (t *Table) Complete() bool { return t.complete }

@@ -42,7 +42,6 @@ type Config struct {
 	Linked func() bool                // if set: whether a link over IP can bring this device what it does not hold
 	Disk   func(item.DeviceID) uint32 // which a device has now, or 0 if that is not known
 	Lacks  func(store.Body) bool      // whether a large version is here only in part, and so is not told of
-	Room   func() int64               // the largest item that this device would keep for another group
 }
 
 // Neighbour is what one device has said that it holds.
@@ -55,7 +54,6 @@ type Neighbour struct {
 	edited  []store.Index      // of which it held the version before, and has not told since
 	Linked  bool               // see Config
 	Floor   float32            // the rank below which its cache takes nothing
-	room    byte               // the bits in its Room
 }
 
 // Table holds one device's inventory and its neighbours'.
@@ -71,7 +69,6 @@ type Table struct {
 	neighbours []*Neighbour
 	complete   bool
 	covered    [pages]store.Index // the least among the members
-	room       byte               // as last told
 	fresh      int                // pages that are still to go at the full rate, for the latest newcomer
 
 	scratch, message wire.Writer
@@ -153,8 +150,6 @@ func (t *Table) SendPages(floor float32) {
 		head |= linkedBit
 	}
 	t.message.Fixed(uint64(head), 2)
-	t.room = byte(bits.Len64(uint64(max(t.Room(), 0))))
-	t.message.Byte(t.room)
 	for sent := 0; sent < pages && len(t.message) < t.credit; sent++ {
 		t.writePage(&t.message, t.nextPage)
 		t.nextPage, t.fresh = (t.nextPage+1)%pages, max(t.fresh-1, 0)
@@ -187,7 +182,7 @@ func (t *Table) HearPages(from item.DeviceID, r *wire.Reader) {
 	t.checkDisk(n)
 	head := uint32(r.Fixed(2))
 	n.Linked = head&linkedBit != 0
-	n.Floor, n.room = math.Float32frombits(head&^linkedBit<<16), r.Byte()
+	n.Floor = math.Float32frombits(head &^ linkedBit << 16)
 	for r.More() {
 		t.readPage(r, n)
 	}

@@ -36,7 +36,7 @@ func newDevice(id item.DeviceID, items int) *device {
 	d.Table = New(Config{
 		Store: must(store.Open(fake.NewPool().NewDisk(1), self, time.Unix(1_900_000_000, 0), 1)), Links: link.New(id, random),
 		Out:    &wire.Outbox{Emit: func(messages []byte, _ wire.Kind) { d.frames = append(d.frames, slices.Clone(messages)) }},
-		Member: func(item.DeviceID) bool { return false }, Room: func() int64 { return 0 }, Disk: func(item.DeviceID) uint32 { return 1 },
+		Member: func(item.DeviceID) bool { return false }, Disk: func(item.DeviceID) uint32 { return 1 },
 	})
 	for _, n := range random.Perm(items) {
 		d.learn(n)

@@ -31,7 +31,6 @@ type partial struct {
 	room    int // the bytes that it may hold so far
 	at      time.Duration
 	askedAt time.Duration // when a piece was last meant for this device
-	sentBy  item.DeviceID // and who sent it
 	own     bool          // the item is this device's, so that every piece of it is as good as meant for it
 }
 

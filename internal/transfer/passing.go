@@ -21,7 +21,6 @@ type passer struct {
 	Ref
 	sealed *item.Sealed
 	at     time.Duration
-	sentBy item.DeviceID // who had this device in mind, or 0
 }
 
 // find returns the zero passer if the version is not here.
@@ -34,9 +33,9 @@ func (p passing) find(ref Ref) passer {
 	return passer{}
 }
 
-func (p *passing) add(now time.Duration, s *item.Sealed, sentBy item.DeviceID) {
+func (p *passing) add(now time.Duration, s *item.Sealed) {
 	p.remove(s.Key())
-	*p = append(*p, passer{Ref{s.Key(), s.Version}, s, now, sentBy})
+	*p = append(*p, passer{Ref{s.Key(), s.Version}, s, now})
 	bytes := 0
 	for at, kept := range slices.Backward(*p) {
 		if bytes += len(kept.sealed.Bytes); bytes > passingBytes || len(*p)-at > maxPassing {

@@ -30,7 +30,7 @@ func (t *Transfers) gather(now time.Duration, h pieceHeader, piece []byte) {
 		return
 	}
 	if p.at = now; h.to == t.self || p.own {
-		p.askedAt, p.sentBy = now, h.from
+		p.askedAt = now
 	}
 	p.decoder.Add(h.index, piece)
 	if data := p.decoder.Blob(); data != nil {
@@ -92,7 +92,7 @@ func (t *Transfers) complete(now time.Duration, whole *partial, data []byte) {
 		return
 	}
 	if s, _ := item.Parse(data); t.verify(whole.Ref, s) {
-		t.deliver(now, s, whole.sentBy)
+		t.deliver(now, s)
 	}
 }
 
@@ -111,7 +111,7 @@ func (t *Transfers) applyDeltas(now time.Duration, ref Ref, c *chain) {
 		return
 	}
 	if s := c.apply(old); t.verify(ref, s) {
-		t.deliver(now, s, 0)
+		t.deliver(now, s)
 	} else {
 		t.deltas.drop(ref.Key)
 		t.giveUpDeltas(ref)
@@ -133,9 +133,9 @@ func (t *Transfers) verify(ref Ref, s *item.Sealed) bool {
 	return true
 }
 
-func (t *Transfers) deliver(now time.Duration, s *item.Sealed, sentBy item.DeviceID) {
+func (t *Transfers) deliver(now time.Duration, s *item.Sealed) {
 	t.partials.remove(func(p *partial) bool { return p.Key == s.Key() && p.Version <= s.Version })
-	t.passing.add(now, s, sentBy)
+	t.passing.add(now, s)
 	t.handOver(now, s)
 }
 
@@ -162,7 +162,7 @@ func (t *Transfers) Learned(now time.Duration, ref Ref, deleted bool) {
 // Retry hands over a version that was heard before it was wanted, if it is still here.
 func (t *Transfers) Retry(now time.Duration, ref Ref) {
 	if p := t.passing.find(ref); p.sealed != nil {
-		t.deliver(now, p.sealed, p.sentBy)
+		t.deliver(now, p.sealed)
 	} else if c := t.deltas.find(ref); c != nil {
 		t.applyDeltas(now, ref, c)
 	}

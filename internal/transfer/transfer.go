@@ -177,9 +177,6 @@ func (t *Transfers) Size(ref Ref) int {
 // Passing reports whether a version has lately come by whole, whether or not it was stored.
 func (t *Transfers) Passing(ref Ref) bool { return t.passing.find(ref).sealed != nil }
 
-// SentBy returns the device that sent a passing version with this one in mind, or 0.
-func (t *Transfers) SentBy(ref Ref) item.DeviceID { return t.passing.find(ref).sentBy }
-
 func (t *Transfers) inMemory(ref Ref) *item.Sealed {
 	if s := t.staged[ref.Key]; s != nil && s.Version == ref.Version {
 		return s

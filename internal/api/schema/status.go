@@ -67,6 +67,7 @@ type Amount struct {
 // AtRisk is the most that would be lost now. Copies that no holder knows of may save some.
 type AtRisk struct {
 	Device Amount `json:"device"` // with this device
+	Group  Amount `json:"group"`  // with its whole group, of the items that those own
 }
 
 // Revoked is a name whose keys base has revoked, up to a generation. A name's first key is generation 1.

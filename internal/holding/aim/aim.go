@@ -15,6 +15,8 @@ const (
 	bearable, bearableSilent = 14 * time.Second, 10 * time.Second
 	// In its lastMinute a device hands over before all copies.
 	lastMinute = time.Minute
+	// A sound holder fails with the chance deviceRisk, and a whole crew with crewRisk. Only their ratio matters.
+	deviceRisk, crewRisk = 0.01, 0.0001
 	// Losses this close together count as one.
 	sameLoss = 4 * time.Second
 )
@@ -27,13 +29,14 @@ const (
 	Sound   Standing = iota
 	Silent           // it fell silent while it stood close by
 	Missing          // the same, for long, and most who stood with it did not
+	Unheard          // there has been no word of it for half an hour
 	Fading           // its battery is low, or it is being switched off
 	Crowded          // it has asked to be rid of the version
 	Leaving          // it hands over, and no device that stays has the version
 )
 
 // Lasts reports whether a holder is likely to be there when its version is needed.
-func (s Standing) Lasts() bool { return s != Missing && s != Fading }
+func (s Standing) Lasts() bool { return s < Missing || s > Fading }
 
 // Holder is a device that has a version pinned.
 type Holder struct {
@@ -77,6 +80,7 @@ type Pace uint8
 // The paces, slowest first.
 const (
 	Idle  Pace = iota // what nobody else wants
+	Fair              // what it wins among copies, as if it saved a few reads
 	Ahead             // that of fetching ahead
 	Soon              // all that repairs and writes leave
 	Due               // whatever it needs for the promised minute
@@ -88,6 +92,7 @@ type Need struct {
 	Pace
 	Burden time.Duration // of the holder that sets the pace
 	AtRisk bool          // it has two holders, but they are not both sound
+	Abroad bool          // the Third is to be in another crew
 
 	since       time.Duration // 0 unless it is Due
 	air         int
@@ -106,7 +111,7 @@ func Of(v Version, s Scene) Need {
 		n.Step, n.Pace = HandOver, Ahead
 	case v.count(Crowded) > 0:
 		n.Step, n.Pace = Move, Ahead
-	case v.Leads && (v.count(Sound) < saved || v.Own && count-v.count(Missing)-v.count(Fading) < safe):
+	case v.Leads && (v.count(Sound) < saved || v.Own && v.lasting() < safe):
 		n.Step, n.AtRisk = Third, v.count(Sound) < saved
 		for _, h := range v.Holders {
 			if v.Air == 0 && h.Standing == Sound || count > saved && !n.AtRisk {
@@ -118,6 +123,24 @@ func Of(v Version, s Scene) Need {
 		}
 	}
 	return n
+}
+
+// Abroad is the need of a version that only one crew has. A backlog would take the air of hours, so it gets only what is idle.
+func Abroad(air int, backlog bool) Need {
+	n := Need{Step: Third, Pace: Fair, Abroad: true, air: air, riskPerByte: crewRisk / float64(air+1)}
+	if backlog {
+		n.Pace = Idle
+	}
+	return n
+}
+
+func (v Version) lasting() (count int) {
+	for _, h := range v.Holders {
+		if h.Lasts() {
+			count++
+		}
+	}
+	return count
 }
 
 func (v Version) count(s Standing) (count int) {
@@ -138,6 +161,8 @@ func (h Holder) pace(s Scene, sound int) Pace {
 		return Soon
 	case h.Standing == Fading:
 		return Ahead
+	case h.Standing == Unheard:
+		return Fair
 	case h.Burden < s.Heaviest*4/5: // all share one channel, so the heaviest go first
 	case s.Wary && h.Burden > bearable:
 		return Ahead
@@ -150,7 +175,7 @@ func risk(holders []Holder) float64 {
 	chance := 1.0
 	for _, h := range holders {
 		if h.Standing == Sound {
-			chance *= min(0.01*(1+h.Burden.Seconds()), 0.5)
+			chance *= min(deviceRisk*(1+h.Burden.Seconds()), 0.5)
 		}
 	}
 	return chance

@@ -44,6 +44,7 @@ func TestOf(t *testing.T) {
 		"one about to end":         {own(1, sound, Holder{Standing: Fading}), Scene{}, Third, Soon},
 		"all low":                  {own(1, low, low, low), Scene{}, Third, Soon},
 		"one of three low":         {own(1, sound, low, sound), Scene{}, Third, Idle},
+		"its crew is long gone":    {Version{Holders: []Holder{sound, {Standing: Unheard}, {Standing: Unheard}}, Air: 1, Leads: true}, Scene{}, Third, Fair},
 		"a split with no loss":     {own(1, heavy, heavySilent), Scene{}, Third, Idle},
 		"heavy after a loss":       {own(1, sound, heavy), wary, Third, Ahead},
 		"another is heavier":       {own(1, sound, heavy), Scene{true, time.Minute}, Third, Idle},

@@ -1,0 +1,98 @@
+package holding
+
+import (
+	"slices"
+	"time"
+
+	"example.com/cairn/internal/holding/aim"
+	"example.com/cairn/internal/item"
+	"example.com/cairn/internal/store"
+)
+
+// A crew fails together, so an owner has each version pinned abroad too: on a device that has not lately been of its group.
+// That is a third like any other, but mostly out of reach. So it keeps quiet until it has word of a loss.
+
+const (
+	// abroadAfter leaves time for the other crews that hold an item to fetch its new version, and to say so.
+	abroadAfter = 20 * time.Second
+	// abroadRest follows a try that has failed, since the next would find the same poor links.
+	abroadRest = 15 * time.Second
+	// A backlog waits until the air has been spare for quietFor. Brief lulls are better spent on fetching ahead.
+	quietFor = 2 * time.Minute
+	// abroadLink is the poorest that is worth a transfer. Crews seldom meet on better ones.
+	abroadLink = 0.5
+	// A third abroad claims its versions this seldom, which is within the time in which their owner forgets it.
+	abroadAuditEvery = presumedLost * 2 / 3
+)
+
+func (s *Shelf) isAbroad(id item.DeviceID) bool { return !s.mates.has[mateOf(id)] }
+
+// isNeededHere is false for a third of another crew's version, which has two holders of its own.
+func (s *Shelf) isNeededHere(b store.Body) bool {
+	return !s.isThird(b) || !s.isAbroad(b.Partner) || len(s.fellows.all(b)) == 0
+}
+
+// isOnlyAtHome reports whether an own version would be lost with the crew.
+func (s *spread) isOnlyAtHome(b store.Body) bool {
+	keeps := func(f fellow) bool { return s.shelf.isAbroad(f.id) && s.shelf.lasts(f) }
+	return s.Owns(b.Index) && s.shelf.current(b) && !s.Store.Entry(b.Index).Deleted &&
+		!s.shelf.fellows.any(b, keeps) && (b.Partner == 0 || !keeps(fellow{id: b.Partner, disk: b.PartnerDisk, at: b.Since}))
+}
+
+// findStrangers lists the neighbours that could take a version abroad.
+func (s *spread) findStrangers() {
+	if s.strangers = s.strangers[:0]; !s.provident || s.Now < s.StartedAt+GroupsFormIn {
+		return
+	}
+	for _, peer := range s.peers {
+		if !peer.Member && peer.Quality >= abroadLink && s.shelf.isAbroad(peer.ID) && s.burdens.told[peer.ID].roomAbroad > 0 &&
+			!s.placer.isShort(peer.ID) && s.burdens.standing(peer.ID) == aim.Sound {
+			s.strangers = append(s.strangers, peer.ID)
+		}
+	}
+}
+
+// strangerWith returns one of those that lists a body among its copies, or 0.
+func (s *spread) strangerWith(b store.Body) item.DeviceID {
+	if n := slices.IndexFunc(s.strangers, func(id item.DeviceID) bool { return s.Host.Lists(id, b.Index) }); n >= 0 {
+		return s.strangers[n]
+	}
+	return 0
+}
+
+// needAbroad is need for that step alone. What was saved before this start is a backlog, or every start would set off a round of copying.
+func (s *spread) needAbroad(b store.Body) aim.Need {
+	savedAt := s.Store.Entry(b.Index).SavedAt
+	backlog := savedAt < s.StartedAt+ReviewEvery
+	if b.Partner == 0 || s.Now < savedAt+abroadAfter || backlog && s.Now < max(s.busyAt, s.StartedAt)+quietFor || !s.isOnlyAtHome(b) {
+		return aim.Need{}
+	}
+	air := b.Bytes
+	if s.strangerWith(b) != 0 {
+		air = 0
+	}
+	return aim.Abroad(air, backlog)
+}
+
+// aimAbroad prefers a stranger with a copy.
+func (s *spread) aimAbroad(p *Placement, j job) {
+	p.Motive, p.Preferred, p.ifHeard = forThird, []item.DeviceID{s.strangerWith(j.Body)}, j.Free() && j.Pace == aim.Idle
+	room := int64(j.Bytes)
+	if j.Pace == aim.Idle { // a backlog leaves half of it to new versions
+		room += s.budget / abroadPart / 2
+	}
+	p.suits = func(peer Peer) bool {
+		return slices.Contains(s.strangers, peer.ID) && s.burdens.told[peer.ID].roomAbroad >= room && len(p.tried)-p.Refusals < triesForThird
+	}
+}
+
+// onlyInGroup returns what the members have said would be lost with their crew.
+func (s *spread) onlyInGroup() Amount {
+	sum := s.burdens.atHome
+	for _, peer := range s.peers {
+		if told := s.burdens.told[peer.ID].atHome; peer.Member {
+			sum.Items, sum.Bytes = sum.Items+told.Items, sum.Bytes+told.Bytes
+		}
+	}
+	return sum
+}

@@ -1,0 +1,109 @@
+package stories
+
+import (
+	"testing"
+	"time"
+
+	"example.com/cairn/internal/lab/mobility"
+	"example.com/cairn/internal/lab/record"
+	"example.com/cairn/internal/lab/scenario"
+)
+
+// beginAbroad returns once two crews have met and parted, and the second has the first's new map pinned.
+func beginAbroad(t *testing.T) (s story, writers, others []int) {
+	sc := unwritten(crew(0, 150_000))
+	writers, others = addCrew(sc, 4, camp), addCrew(sc, 4, hill)
+	s = begin(t, sc)
+	s.RunFor(time.Minute)
+	s.Expect(s.Write(owner, owner, theMap, 150_000), record.Saved)
+	s.Within(time.Minute, "the crew knows its risk", func() bool { return s.Status(colleague).OnlyInGroup.Items == 1 })
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	s.Within(time.Minute, "the other crew keeps it", func() bool { return s.backupsOn(others...) == 1 })
+	s.Within(30*time.Second, "the first knows that", func() bool { return s.Status(colleague).OnlyInGroup.Items == 0 })
+	s.drive(others, mobility.Point{})
+	return s, writers, others
+}
+
+func TestAVersionOutlivesItsCrew(t *testing.T) {
+	t.Parallel()
+	s, writers, others := beginAbroad(t)
+	for _, device := range writers {
+		s.Play(device, scenario.Kill, scenario.Wipe)
+	}
+	if s.RunFor(25 * time.Minute); s.backupsOn(others...) != 1 {
+		t.Errorf("a crew that may only be out of reach has caused %d pins", s.backupsOn(others...))
+	}
+	s.Within(7*time.Minute, "it has two holders again", func() bool { return s.backupsOn(others...) == 2 })
+	for _, device := range others {
+		if s.Node(device).Evict(1000); s.backupsOn(others...) != 2 {
+			t.Fatal("one of them gave way")
+		}
+	}
+	s.RunFor(time.Second) // in which they report their evictions
+	s.End()
+}
+
+func TestRestartsAndNewMeetingsTakeNoVersionAbroadAgain(t *testing.T) {
+	t.Parallel()
+	s, writers, others := beginAbroad(t)
+	s.RunFor(2 * time.Minute)
+	pins := s.backupsOn(writers...) + s.backupsOn(others...)
+	for device := range s.Devices() {
+		s.Play(device, scenario.Kill, scenario.Start)
+	}
+	s.RunFor(5 * time.Minute)
+	s.drive(others, mobility.Point{X: 90, Y: -hill.Y})
+	if s.RunFor(10 * time.Minute); s.backupsOn(others...) != 1 || s.backupsOn(writers...) != pins-1 {
+		t.Errorf("%d pins have become %d at home and %d abroad", pins, s.backupsOn(writers...), s.backupsOn(others...))
+	}
+	s.End()
+}
+
+func TestAVehicleTakesBackupsOffAHandheld(t *testing.T) {
+	t.Parallel()
+	const vehicle, notes, budget = newcomer, 35, 2_000_000
+	sc := addNotes(crew(4), notes, 40_000)
+	sc.CopyBudgetBytes, sc.Specials = budget, []scenario.Special{{Device: vehicle, CopyBudgetBytes: 100 * budget}}
+	s := beginUnder(t, "lru", sc)
+	s.Within(10*time.Minute, "backups take under half of its budget", func() bool { return s.backupsOn(backup)*40_000 <= budget/2 })
+	if moved := notes - s.backupsOn(backup); s.backupsOn(vehicle) < moved {
+		t.Errorf("of %d that were moved, the vehicle has %d", moved, s.backupsOn(vehicle))
+	}
+	s.End()
+}
+
+func TestWritesAreSavedPastTheBackupsShareWhileNoNeighbourHasOtherRoom(t *testing.T) {
+	t.Parallel()
+	const photos, bytes = 90, 100_000
+	sc := addNotes(crew(2), photos, bytes)
+	addItems(sc, owner, "hazards/", 1, 200)
+	sc.CopyBudgetBytes = 10_000_000
+	s := beginUnder(t, "lru", unwritten(sc))
+	for n := range photos - 1 {
+		s.Expect(s.Write(owner, owner, n, bytes), record.Saved)
+		s.RunFor(3 * time.Second)
+	}
+	s.Expect(s.Write(owner, owner, photos-1, bytes), record.NotSaved) // the rest is for repairs and notes
+	s.Expect(s.Write(owner, owner, photos, 200), record.Saved)
+	s.End()
+}
+
+func TestWritesAreSavedThoughHalfOfAllFramesAreLost(t *testing.T) {
+	t.Parallel()
+	const notes = 40
+	sc := unwritten(addNotes(crew(6), notes, 30_000))
+	sc.Radio.Loss = 0.5
+	s := begin(t, sc)
+	s.RunFor(time.Minute)
+	saved := 0
+	for n := range notes {
+		write := s.Write(owner, owner, n, 30_000)
+		if s.RunFor(6 * time.Second); write.Outcome == record.Saved {
+			saved++
+		}
+	}
+	if saved < notes*9/10 {
+		t.Errorf("%d of %d were saved in 5 s", saved, notes)
+	}
+	s.End()
+}
