@@ -51,9 +51,10 @@ Still in one piece: a status counts the items (3 ms), and the first read of an u
 | While joining | 87 MB | 83 MB |
 | A start, listings and searches | 105 MB | 79 MB |
 
+A start alone peaks at about 80 MB, before and after. We did not see the 168 MB of an earlier measurement again, and did not play a rewrite of the log.
 The index is sorted by names that are not copied, and a joiner no longer notes for each version when it came.
 
-**The target of 64 MB is missed.** The live heap is 35 MB: the catalog 21, demand 7 and the order 5. The collector adds 30%. A start also reads the whole log of 22 MB at once, and a rewrite of the log builds it whole, which neither row includes.
+**The target of 64 MB is missed.** The live heap is 35 MB: the catalog 21, demand 7 and the order 5. The collector adds 30%. A start also reads the whole log of 22 MB at once, and a rewrite of the log builds it whole.
 
 ## News along a row
 
