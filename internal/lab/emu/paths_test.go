@@ -10,11 +10,11 @@ import (
 
 func TestRunJoinsTwoSitesAndABaseByLinks(t *testing.T) {
 	long(t)
-	s := inLine(20, 0, 10, 5000, 5010, 9000)
+	s := inLine(25, 0, 10, 5000, 5010, 9000)
 	s.Items = s.Items[:4]
 	s.Links = []scenario.Link{{A: 1, B: 4, BitsPerS: 1e6, RoundTrip: 100 * time.Millisecond}, {A: 2, B: 4, BitsPerS: 1e6, RoundTrip: 100 * time.Millisecond}}
 	s.Specials = []scenario.Special{{Device: 4, CopyBudgetBytes: 1e8, NoRadio: true}}
-	s.Faults = []scenario.Fault{fault(0, scenario.Unlink, 2), fault(5, scenario.Relink, 2)}
+	s.Faults = []scenario.Fault{fault(0, scenario.Unlink, 2), fault(2, scenario.Relink, 2)}
 	var reads []scenario.Op
 	for second := range s.Seconds {
 		reads = append(reads, scenario.Op{At: time.Duration(second) * time.Second, Client: 3, Device: 3})
