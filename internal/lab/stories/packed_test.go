@@ -2,11 +2,14 @@ package stories
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/cairn/internal/item"
 	"example.com/cairn/internal/lab/record"
 	"example.com/cairn/internal/lab/scenario"
 	"example.com/cairn/internal/lab/simtest"
@@ -71,6 +74,34 @@ func TestBundledNotesOutliveAPowerCutAndAreErasedWhenDeleted(t *testing.T) {
 	for device := range s.Devices() {
 		if anywhere, _ := onDisk(device); anywhere {
 			t.Errorf("device %d still has the deleted bytes", device)
+		}
+	}
+	s.End()
+}
+
+// An earlier release stored every body plain.
+func TestABodyThatIsStoredPlainTravelsPacked(t *testing.T) {
+	t.Parallel()
+	const layerBytes, reader = 100_000, 2
+	sc := simtest.Row(3, simtest.Together, layerBytes)
+	sc.Packs = 11
+	s := simtest.BeginOnDemand(t, sc)
+	for holder := range reader {
+		s.Play(holder, scenario.Kill)
+		files, _ := store.BodyFiles(s.Disk(holder))
+		content, _ := s.Disk(holder).ReadFile(files[0].Name)
+		packed, _ := item.Parse(content)
+		plain := packed.Plain().Bytes
+		name := strings.Replace(files[0].Name, fmt.Sprintf("_%d_", len(content)), fmt.Sprintf("_%d_", len(plain)), 1)
+		if err := errors.Join(s.Disk(holder).Remove(files[0].Name), s.Disk(holder).WriteFile(name, plain)); err != nil {
+			t.Fatal(err)
+		}
+		s.Play(holder, scenario.Start)
+	}
+	s.RunFor(10 * time.Second)
+	for device, isPacked := range []bool{false, false, true} {
+		if got := s.Get(device, 0).ReadResult.Sealed; got.PackedBytes() > 0 != isPacked || !bytes.Equal(got.Body(), s.FirstBody(0)) {
+			t.Errorf("device %d stores %d bytes, and gives %d", device, len(got.Stored), len(got.Body()))
 		}
 	}
 	s.End()
