@@ -18,7 +18,7 @@ import { kindIn } from "./recordfields.js";
 import { statusPanel } from "./records.js";
 import { firstWritten, reachWords, tag } from "./rows.js";
 import { parseFollowUp } from "./threads.js";
-import { progressOf } from "./transfers.js";
+import { Preview, progressOf } from "./transfers.js";
 import { newSending, notSaved, save, saving } from "./writer.js";
 
 /** @import { Item, Status } from "./api.js" */
@@ -39,6 +39,7 @@ export function itemView(view) {
   adoptFloor(reader.id, view);
   const queued = new QueuedWrites();
   const displaced = displacedVersions(view);
+  const preview = new Preview();
   const followUps = original ? undefined : new FollowUps(view, { owner, name }, () => refresh());
   const [outcome, content, known, buttons] = [el("div", { role: "status" }), el("div"), el("div"), el("div")];
   /** Ages go on while the device is silent, so this runs by itself too. */
@@ -118,6 +119,7 @@ export function itemView(view) {
         ? notice("warning", "Perhaps on this device only", "It was saved, but no other device is known to hold it now. This one looks for a second holder.")
         : notice("saved", got?.deleted ? "Deletion saved on two devices" : "Saved on two devices")),
       ...(onlyQueued ? [] : availability(reader, listed, refresh)),
+      listed && !got && preview.of(view, listed, refresh),
       got && (got.deleted ? !listed && notice("plain", "Deleted by its owner") : bodyElement(got, name)),
       captionElement(got?.type ?? listed?.type ?? ""),
       ...(await displaced.of({ owner, name }, entry)));
