@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -20,5 +21,14 @@ func TestUnpackingNeedsNoKeyToNoticeAnyFlippedBit(t *testing.T) {
 			t.Errorf("damage at byte %d passes", at)
 		}
 		folder.Close()
+	}
+}
+
+func TestAFirstLineThatHasLostItsEndSwallowsNoRecords(t *testing.T) {
+	sound := exportOf(enroll(t, "ada")[0], time.Now())
+	end := bytes.IndexByte(sound, '\n')
+	file := append(append(bytes.Clone(sound[:end]), "a record that ends in"...), sound[end:]...)
+	if _, err := Read(bytes.NewReader(file)); !errors.Is(err, ErrBadFile) {
+		t.Errorf("it gave %v", err)
 	}
 }

@@ -22,6 +22,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -221,6 +222,9 @@ func (c *Contents) readFile(file *bufio.Reader, incidentID string, take versionT
 	}
 }
 
+// Without this, a damaged line end would let the line swallow records, unnoticed by a reader that knows no incident.
+var endOfFirstLine = regexp.MustCompile(`^[0-9a-f]{16}\n$`)
+
 func readFirstLine(r *bufio.Reader, incidentID string) (summed bool, _ error) {
 	line, err := r.ReadSlice('\n')
 	rest, isExport := strings.CutPrefix(string(line), magic)
@@ -234,6 +238,8 @@ func readFirstLine(r *bufio.Reader, incidentID string) (summed bool, _ error) {
 		return false, fmt.Errorf("%w: it has format %.8q, so it is damaged or from a later release", ErrBadFile, number)
 	case strings.HasSuffix(id, "\r\n"):
 		return false, fmt.Errorf("%w: it was copied as text, which changed its line ends", ErrBadFile)
+	case !endOfFirstLine.MatchString(id):
+		return false, fmt.Errorf("%w: its first line is damaged", ErrBadFile)
 	case incidentID != "" && id != incidentID+"\n":
 		return false, fmt.Errorf("%w: it is from another incident", ErrBadFile)
 	}
