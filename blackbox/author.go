@@ -111,11 +111,11 @@ func (a *author) draft(s *step, random *rand.Rand) []byte {
 	case x.WantRefusal == http.StatusUnprocessableEntity && a.savedKey[x.Item] != "":
 		x.Key = a.savedKey[x.Item]
 	case x.WantRefusal == http.StatusUnprocessableEntity, x.WantRefusal == http.StatusRequestEntityTooLarge:
-		x.WantRefusal, size = http.StatusRequestEntityTooLarge, maxBodyBytes+1
+		x.WantRefusal, size = http.StatusRequestEntityTooLarge, tooLargeBytes
 	}
 	body, changed := slices.Clone(a.bodies[x.Item]), min(max(s.changed, minChangedBytes), size)
 	if len(body) != size {
-		body, changed = make([]byte, size), size
+		body, changed = make([]byte, size), min(size, maxBodyBytes) // no more, since other writes wait for this
 	}
 	x.Patch = changed < size/2
 	from := random.IntN(size - changed + 1)

@@ -7,10 +7,11 @@ import (
 )
 
 const (
-	defaultWait  = 5 * second
-	maxBodyBytes = 262_144
-	notesPrefix  = "notes/"
-	roamers      = 8 // clients that ask another device every time
+	defaultWait   = 5 * second
+	maxBodyBytes  = 262_144 // in one piece
+	tooLargeBytes = 16<<20 + 1
+	notesPrefix   = "notes/"
+	roamers       = 8 // clients that ask another device every time
 
 	// Shares of a second's requests for each device, on top of harbor's.
 	noteWritesPerDevice = 0.03
