@@ -41,7 +41,7 @@ var plantedBugs = []struct {
 			held, _ := t.Store.Held(i)
 			if old, err := t.Store.Get(i, held.Version); err == nil {
 				s, _ = item.Parse(append([]byte{}, s.Bytes...))
-				copy(s.Body[:len(s.Body)/2], old.Body)
+				copy(s.Stored[:len(s.Stored)/2], old.Stored)
 			}
 		}`, neverWritten, search},
 	{"evict a backup", "cache", "evictable", `_, ok := c.store.Held(i); return ok && !c.own(i)`, letGoEarly, search},
