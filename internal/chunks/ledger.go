@@ -57,13 +57,14 @@ type Ledger struct {
 	lacking         []store.Body
 
 	goesAt map[store.Index]time.Duration // when a chunk that is here is erased, unless something names it by then
+	usedBy map[store.Index]item.Version  // the highest version whose list has named it
 }
 
 // New takes over the chunks in the store.
 func New(c Config) *Ledger {
 	return &Ledger{
 		Config: c, lists: map[bodyID]*listed{}, checked: map[store.Index]bool{},
-		standings: map[item.Key]Standing{}, unsure: map[item.Key]bool{}, goesAt: map[store.Index]time.Duration{},
+		standings: map[item.Key]Standing{}, unsure: map[item.Key]bool{}, goesAt: map[store.Index]time.Duration{}, usedBy: map[store.Index]item.Version{},
 	}
 }
 
@@ -158,6 +159,11 @@ func (l *Ledger) markList(b store.Body) {
 		return
 	}
 	l.raise(list.parts, standing)
+	for _, p := range list.parts {
+		if chunk, here := l.Held(p); here {
+			l.usedBy[chunk.Index] = max(l.usedBy[chunk.Index], b.Version)
+		}
+	}
 	t := l.Count(list.parts)
 	if list.bytes = t.Stored + t.Lacking; t.Lacking > 0 && standing >= Kept && b.Version == e.Version {
 		l.lacking = append(l.lacking, b)
@@ -196,6 +202,7 @@ func (l *Ledger) Settle(now time.Duration) {
 		switch {
 		case !here:
 			delete(l.goesAt, i)
+			delete(l.usedBy, i)
 			delete(l.checked, i)
 		case standing == Pinned && b.Role == store.Copy:
 			pinned = l.pin(b) || pinned
@@ -242,5 +249,30 @@ func (l *Ledger) isSpent(now time.Duration, b store.Body, standing Standing) boo
 		goesAt = now + lingersFor
 	}
 	l.goesAt[b.Index] = goesAt
-	return standing == Unlisted && (now >= goesAt || l.Store.Entry(l.Store.ItemOf(b.Index)).Deleted)
+	return standing == Unlisted && (now >= goesAt || l.isOutdated(b.Index) || l.Store.Shortfall() > 0 && !l.owns(b.Index))
+}
+
+// isOutdated reports whether no list that may yet come is likely to name a chunk.
+func (l *Ledger) isOutdated(chunk store.Index) bool {
+	of, used := l.Store.ItemOf(chunk), l.usedBy[chunk]
+	held, _ := l.Store.Held(of)
+	e := l.Store.Entry(of)
+	return e.Deleted || used != 0 && used < e.Version && (e.Size <= item.MaxBodyBytes || held.Version == e.Version || l.WasDeleted(of, used))
+}
+
+// WasDeleted reports whether a deletion has followed a version, even if the name is in use again.
+func (l *Ledger) WasDeleted(i store.Index, version item.Version) bool {
+	e := l.Store.Entry(i)
+	return e.Deleted || version <= item.RecordAfter(l.Store.Type(i), e.Version)
+}
+
+// Shed erases the chunks that only linger, since the disk is full. It reports whether there were any.
+func (l *Ledger) Shed() (shed bool) {
+	l.mark()
+	for _, i := range l.Store.Chunks() {
+		if b, here := l.Store.Held(i); here && l.standings[l.Store.Entry(i).Key] == Unlisted && !l.mayBeListed(i) {
+			_, shed = l.Store.Remove(i, b.Version), true // it is gone even so
+		}
+	}
+	return shed
 }

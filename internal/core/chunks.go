@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/cairn/internal/chunks"
@@ -52,11 +53,12 @@ func (n *Node) AddChunk(clock Clock, c *Claim, s *item.Sealed) error {
 	return n.chunks.Put(n.at(clock), i, s)
 }
 
-// Chunk returns one chunk of an item. It keeps what has lately been read of that item a while longer.
+// Chunk returns one chunk of an item. It keeps the rest of what is being read with it a while longer.
 func (n *Node) Chunk(clock Clock, owner, name string, c item.Chunk) (*item.Sealed, error) {
 	of := item.KeyOf(owner, name)
-	n.holdOn(n.at(clock), of)
-	i, known := n.store.Find(item.KeyOf(owner, c.Name(of)))
+	key := item.KeyOf(owner, c.Name(of))
+	n.holdOn(n.at(clock), chunks.Part{Chunk: c, Key: key})
+	i, known := n.store.Find(key)
 	if !known {
 		return nil, ErrChunkGone
 	}
@@ -67,9 +69,9 @@ func (n *Node) Chunk(clock Clock, owner, name string, c item.Chunk) (*item.Seale
 	return s, nil
 }
 
-func (n *Node) holdOn(now time.Duration, of item.Key) {
+func (n *Node) holdOn(now time.Duration, p chunks.Part) {
 	for _, f := range n.fetching.list {
-		if n.store.Entry(f.item).Key == of && !f.ahead {
+		if !f.ahead && slices.Contains(f.parts, p) {
 			f.heldUntil = now + heldFor
 		}
 	}
@@ -143,7 +145,7 @@ func (n *Node) importChunk(s *item.Sealed) (fresh bool, err error) {
 		return false, nil
 	}
 	of, chunk, _ := item.ParseChunkName(s.Name)
-	if n.holdOn(n.now, of); n.chunks.Standing(s.Key()) == chunks.Unlisted {
+	if n.holdOn(n.now, chunks.Part{Chunk: chunk, Key: s.Key()}); n.chunks.Standing(s.Key()) == chunks.Unlisted {
 		return false, nil
 	}
 	if id := n.config.Identity; s.Owner == id.Device && s.MatchesDigest() { // an unpacked export has no signatures of chunks

@@ -119,16 +119,29 @@ func (n *Node) tickFetches() {
 		n.fetchOf(b.Index, b.Version, n.chunks.PartsOfBody(b), true).heldUntil = n.now + 2*tickEvery
 	}
 	n.storeLists()
+	n.endFetches(func(f *fetch) bool {
+		return n.now >= f.heldUntil || n.chunks.WasDeleted(f.item, f.version) || f.ahead && n.isOutdated(f)
+	})
+	n.fetching.due = true
+	n.meterTransfers()
+}
+
+func (n *Node) isOutdated(f *fetch) bool { return f.version != n.store.Entry(f.item).Version }
+
+func (n *Node) endFetches(ends func(*fetch) bool) {
 	n.fetching.list = slices.DeleteFunc(n.fetching.list, func(f *fetch) bool {
-		e := n.store.Entry(f.item)
-		over := n.now >= f.heldUntil || e.Deleted || f.ahead && f.version != e.Version
+		over := ends(f)
 		if over {
 			n.chunks.Release(f.claim)
 		}
 		return over
 	})
-	n.fetching.due = true
-	n.meterTransfers()
+}
+
+// shedChunks frees a full disk of those that no list names, even if a client is still reading their outdated version.
+func (n *Node) shedChunks() bool {
+	n.endFetches(n.isOutdated)
+	return n.chunks.Shed()
 }
 
 // stepFetches asks for the next few chunks of each.
@@ -142,7 +155,7 @@ func (n *Node) stepFetches() {
 	room := -1
 	for _, f := range fs.list {
 		t := n.chunks.Count(f.parts)
-		if t.Lacking == 0 || f.version != n.store.Entry(f.item).Version || !f.ahead && n.now >= f.wantedUntil {
+		if t.Lacking == 0 || n.isOutdated(f) || !f.ahead && n.now >= f.wantedUntil {
 			continue
 		}
 		if room < 0 {

@@ -136,6 +136,12 @@ func (in *intake) roomFor(v *reservation) int {
 	return max(v.size-in.Chunks.BytesOf(v.key), item.MaxSealedBytes)
 }
 
+// fitsDisk reports whether a large version would fit if every copy gave way. Otherwise it would fill the disk in vain.
+func (in *intake) fitsDisk(v *reservation) bool {
+	copies := in.Store.UsedBytes() - in.shelf.backupBytes() - int64(in.Chunks.BytesOf(v.key))
+	return int64(in.roomFor(v)) <= in.Store.Free()+max(copies, 0)
+}
+
 func (v *reservation) isLarge() bool { return v.size > item.MaxSealedBytes }
 
 // hasMostOf reports whether a version would take little air to get here.

@@ -125,6 +125,8 @@ func (in *intake) refusalOf(v *reservation, version item.Version) refusal {
 		return refuseLeaving
 	case known && in.Owns(i), in.shelf.Bound(in.shelf.Find(VersionID{v.key, version})):
 		return 0
+	case v.isLarge() && !in.fitsDisk(v):
+		return refuseNoRoom
 	case v.motive == forThird && (in.calledSafe() || in.shelf.burdens.isLow() || in.reservedBeside(v)+int64(v.size) > in.shelf.roomForThirds(v.terms&termAbroad != 0)):
 		return refuseNoRoom
 	case v.motive == forThird:

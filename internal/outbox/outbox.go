@@ -116,7 +116,10 @@ func (o *Outbox) Resume(host Host) {
 	o.dateEarlierRuns()
 	o.inheritWithdrawals()
 	for _, q := range o.queue {
-		if o.claim(q); q.Damaged {
+		o.claim(q) // before any is saved, which may free the disk of what is unclaimed
+	}
+	for _, q := range o.queue {
+		if q.Damaged {
 			o.noteDamage(q)
 		}
 		if q.waits() && q.inherited {

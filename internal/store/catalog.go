@@ -334,4 +334,9 @@ func (c *catalog) markUnlogged(i Index) {
 	}
 }
 
-func (c *catalog) describe(i Index) string { return c.Owner(i) + "/" + c.Name(i) }
+func (c *catalog) describe(i Index) string {
+	if of := c.ItemOf(i); of != i {
+		return c.describe(of) + " (one chunk)"
+	}
+	return c.Owner(i) + "/" + c.Name(i)
+}

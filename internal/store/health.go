@@ -43,6 +43,9 @@ func (s *Store) Room() int64 {
 	return max(s.space.Bytes-reserveBytes-int64(s.backlogBytes), 0)
 }
 
+// Free is Room however busy the disk is.
+func (s *Store) Free() int64 { return max(s.space.Bytes-reserveBytes, 0) }
+
 // Shortfall returns how much the disk lacks of the room that is left to the log and to writes.
 func (s *Store) Shortfall() int64 { return max(reserveBytes-s.space.Bytes, 0) }
 

@@ -193,6 +193,42 @@ func TestADeletionErasesEveryChunkOfALargeBody(t *testing.T) {
 	s.End()
 }
 
+func TestTheChunksOfADeletedLargeBodyGoThoughItsNameIsUsedAgain(t *testing.T) { // bug 683
+	s, body := largeCrew(t, 3), noise.Bytes(largeBytes)
+	s.saveLarge(body)
+	s.expectLarge(body, owner, backup, colleague)
+	s.RunFor(45 * time.Second) // so that the copies outlive a power cut
+	s.Play(colleague, scenario.Kill)
+	s.Expect(s.Delete(owner, owner, largeItem), record.Saved)
+	s.Expect(s.Write(owner, owner, largeItem, 1), record.Saved)
+	s.Play(colleague, scenario.Start)
+	s.Within(30*time.Second, "the erasing", func() bool { return s.chunkBytes(owner)+s.chunkBytes(backup)+s.chunkBytes(colleague) == 0 })
+	s.End()
+}
+
+func TestReplacedChunksGiveWayOnAFullDisk(t *testing.T) { // bug 682
+	s, body := largeCrew(t, 2), noise.Bytes(2*largeBytes)
+	s.saveLarge(body[:largeBytes])
+	s.expectLarge(body[:largeBytes], owner) // which holds them for its client
+	s.saveLarge(body[largeBytes:])
+	s.RunFor(time.Second)
+	if !s.Node(owner).Evict(1) {
+		t.Error("nothing gave way")
+	}
+	s.Step()
+	s.Within(2*time.Second, "the erasing", func() bool { return s.chunkBytes(owner) < largeBytes*11/10 })
+	s.expectLarge(body[largeBytes:], owner)
+	s.End()
+}
+
+func TestALargeWriteThatCannotFitAKeepersDiskIsRefusedUnsent(t *testing.T) { // bug 681
+	s := largeCrew(t, 2)
+	s.Disk(backup).SetFull(true)
+	s.RunFor(time.Minute)
+	s.Expect(s.putLarge(noise.Bytes(largeBytes), time.Minute), record.NotSaved)
+	s.End()
+}
+
 func TestARefusedLargeWriteLeavesNoChunk(t *testing.T) {
 	s := largeCrew(t, 2)
 	s.walk(harbour, backup)
