@@ -42,8 +42,9 @@ Rows are of the simulator: two pairs, with relays 100 m apart that are switched 
 | At most six tellings, and none for a close link's loss | | | 0 of 300 | 23 |
 | The same, on new seeds | 0 of 120 | 47 | 2 of 600 | 23 |
 | A gap to a relay that has copied its catalog counts from when it began (kept; those seeds) | | | 1 of 600 | 23 |
+| With [the later change for good links](../large-catalogs.md#news-along-a-row), on new seeds | | | 0 of 600 | 22 |
 
-The times are means, cut off at 180 s. In a wider draw of 1 to 8 relays, 2 to 60% loss and up to 6,000 items, 7 rows of 150 failed before, and none with the last row but one. The news took 45 and 23 s.
+The times are means, cut off at 180 s. In a wider draw of 1 to 8 relays, 2 to 60% loss and up to 6,000 items, 7 rows of 150 failed before, and none once the tellings were held to six. The news took 45 and 23 s.
 
 **A chance remains**, and must: if a link loses six frames in ten, no number of tellings is sure to cross it in a minute. The only answer that is always safe is to refuse every read beside a lossy link.
 [The promise](../../docs/promises.md#4-converged) gives the chance.

@@ -16,7 +16,7 @@ The first two are as [the design](../../docs/design.md#doubt) states, and [vouch
 
 **Fix.** A device lists the last 16 versions of each owner that came out of order. A check leaves out just those, where it used to lose every version above them.
 The rule has the three cases, each with doctored records on both sides of it. On seed 1's record it keeps 20,454 of its 22,036 cases, and still finds the product's two.
-With the fix, the same forced build broke it on neither seed 2 nor seed 3. The mark is gone.
+With the fix, the same forced build broke it on none of seeds 1, 2 and 3. The mark is gone.
 
 **Wrong guess.** That an owner's word covers only listed versions explains one case of the 41.
 
