@@ -59,13 +59,16 @@ func (t *Table) AppendAfar(now time.Duration, w *wire.Writer, told Told, bytes i
 	return true
 }
 
-// ReadAfar takes what a far end's AppendAfar wrote.
-func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reader, told Told) {
+// ReadAfar takes what a far end's AppendAfar wrote. It first shows each word to heard, even a word of this device or an old one.
+func (t *Table) ReadAfar(sentAt time.Duration, from item.DeviceID, r *wire.Reader, told Told, heard func(id item.DeviceID, session uint32, at time.Duration)) {
 	for r.More() {
 		id, session, disk := item.DeviceID(r.Fixed(4)), uint32(r.Fixed(4)), readDisk(r)
 		heardAt, lostAgo := sentAt-r.Age(wordUnit), r.Age(wordUnit)
 		sighting := ReadSighting(r, heardAt)
-		if !r.OK() || id == t.self {
+		if !r.OK() {
+			return
+		}
+		if heard(id, session, heardAt); id == t.self {
 			continue
 		}
 		d, lostAt := t.device(id), heardAt

@@ -28,6 +28,9 @@ type twin struct {
 // HasTwin reports whether another live device with this one's name has been heard lately.
 func (t *Table) HasTwin(now time.Duration) bool { return now < t.twin.provedAt+twinFor }
 
+// HeardOfTwin takes a link's word that one was live at some time.
+func (t *Table) HeardOfTwin(at time.Duration) { t.twin.provedAt = max(t.twin.provedAt, at) }
+
 // HearStale looks for a proof in a frame that Judge has taken for a recording, because a proven stream of the
 // same name goes on beside it. With a proof it is a twin's, who needs news like any other neighbour.
 func (t *Table) HearStale(now time.Duration, h wire.Header, messages []byte) {

@@ -28,7 +28,8 @@ const (
 	kindCustody // one message about backups
 	kindWant    // ask.go
 	kindCancel
-	kindPiece // serve.go
+	kindPiece    // serve.go
+	kindOverlaps // twins.go
 )
 
 const (
@@ -91,7 +92,9 @@ func (u *Uplinks) fill(l *link, d *draft) {
 		return true
 	})
 	if u.now >= l.standing.dueAt(l) {
-		u.tellStanding(l, d)
+		if u.tellStanding(l, d); l.far != nil {
+			u.tellOverlaps(d)
+		}
 	}
 	if l.far == nil || len(l.errands) > 0 || l.full() {
 		return
@@ -145,6 +148,7 @@ func (u *Uplinks) Hear(now time.Duration, from ID, packet []byte) {
 	case len(l.errands) > 4*maxErrands:
 		u.refuse(l, "the far end asks for more than the link can answer")
 	case u.begin(l):
+		u.noteRun(l.id, l.greeting.session, sentAt)
 		u.Presence.HeardAfar(sentAt, l.Peer.Device, l.greeting.session, l.greeting.disk)
 	}
 }
@@ -176,7 +180,9 @@ func (u *Uplinks) take(l *link, sentAt time.Duration, k kind, r *wire.Reader) {
 	case kindSums, kindList, kindLacked, kindTurnEnd:
 		u.hearComparison(l, k, r)
 	case kindWords:
-		u.Presence.ReadAfar(sentAt, l.id, r, l.told)
+		u.Presence.ReadAfar(sentAt, l.id, r, l.told, u.noteRun)
+	case kindOverlaps:
+		u.hearOverlaps(sentAt, r)
 	case kindCustody:
 		if u.now <= sentAt+custodyTransit {
 			u.Host.HearCustody(l.id, r.Raw(min(r.Len(), wire.MaxMessageBytes)))

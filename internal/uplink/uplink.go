@@ -80,6 +80,7 @@ type Config struct {
 	Host      Host
 	Rand      *rand.Rand
 	Session   uint32 // this run's, as other devices know it
+	StartedAt time.Duration
 	// BudgetBytes is the room for copies. With Provident, a device whose room holds the whole catalog is a base, and fetches all of it.
 	BudgetBytes int64
 	Provident   bool
@@ -94,6 +95,7 @@ type Uplinks struct {
 	resting  []*backlog // of links that are down, the oldest first
 	asking   asking
 	partials []*partial
+	overlaps []*overlap
 	packets  []Packet
 }
 

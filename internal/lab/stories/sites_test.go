@@ -482,3 +482,38 @@ func TestLinkBringsWhatAnotherMemberKeeps(t *testing.T) {
 	s.Within(30*time.Second, "all is kept", func() bool { return s.Status(eastReader).Copies == len(s.Items) })
 	s.End()
 }
+
+func TestLinksShowATwinButTakeNoRestartForOne(t *testing.T) {
+	t.Parallel()
+	for name, standbysVan := range map[string]int{"one van dials both": westVan, "each has its own van": eastVan} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sc := twoSites(simtest.Together, 1000)
+			base, standby := addBase(sc, westVan), addBase(sc, standbysVan)
+			sc.Items[0].Owner, sc.Items[0].Exists = base, false
+			s := onDemand(t, sc)
+			seesTwin := func(device int) bool {
+				return slices.ContainsFunc(s.Status(device).Risks, func(risk string) bool { return strings.Contains(risk, "this one's name") })
+			}
+			for range 3 {
+				s.Play(base, scenario.Kill, scenario.Start)
+				if s.RunUntil(12*time.Second, func() bool { return s.Now()%time.Second == 0 && seesTwin(base) }) {
+					t.Fatal("a restart was taken for a twin")
+				}
+			}
+			s.RunFor(time.Minute)
+
+			s.become(standby, base)
+			s.Within(25*time.Second, "both report it", func() bool { return seesTwin(base) && seesTwin(standby) })
+			for range 4 {
+				s.RunFor(30 * time.Second)
+				s.Expect(s.Edit(base, 0), record.NotSaved)
+				s.Expect(s.Edit(standby, 0), record.NotSaved)
+			}
+			s.Play(standby, scenario.Kill)
+			s.RunFor(35 * time.Second)
+			s.Save(base, 0)
+			s.End()
+		})
+	}
+}
