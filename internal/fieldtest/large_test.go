@@ -36,7 +36,8 @@ func TestLargeFilesOutlastAKillAndASplit(t *testing.T) {
 	bob.reads("ada/photo", string(photo))
 
 	files := []string{f.path("photo")}
-	samples, _ := filepath.Glob("/work/shared/samples/*.*") // if this machine has them
+	pattern, _ := filepath.Abs("../../../shared/samples/*.*")
+	samples, _ := filepath.Glob(pattern) // if this machine has them
 	for _, sample := range samples {
 		ada.cairn("put", filepath.Base(sample), sample, "--wait", "1m")
 	}

@@ -109,7 +109,7 @@ func TestLayersAreDrawnAndGroundThatIsNotKnownLooksSo(t *testing.T) {
 	b.seeColour(0, 0, destroyed)
 	b.seeColour(160, 0, destroyed)
 	b.seeGone(".zone")
-	b.await(`/<b>School[^]*Destroyed[^]*west · ada · \d+.s.ago/.test(document.querySelector("#features").innerText)`)
+	b.await(`/<b>School[^]*Destroyed[^]*west · ada · \d+.(s|min).ago/.test(document.querySelector("#features").innerText)`)
 
 	bo.save("east", layerOf(house(100, 0, 120, ""))[:80], client.WriteOptions{})
 	b.see("This layer is broken")

@@ -133,7 +133,7 @@ func survives(f func()) (finished bool) {
 func TestWhatWasSyncedOutlivesACrashAtEveryOperation(t *testing.T) {
 	seeds := uint64(20)
 	if longtest.Wanted() {
-		seeds = 100
+		seeds = 300
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

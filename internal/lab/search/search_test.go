@@ -55,11 +55,14 @@ func TestTheLatestWriteEndsOnTopAfterThreeLostDisksAndWrongClocks(t *testing.T) 
 	}
 }
 
-// And this.
-func TestAnAgeIsRightOrMarkedAfterAStartOnADamagedLog(t *testing.T) {
-	for _, f := range (Search{First: 44010100, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
-		for _, finding := range f.Findings {
-			t.Error(finding)
+// And these, which once showed bugs 462 to 466.
+func TestSeedsOfFixedBugs(t *testing.T) {
+	longtest.Slow(t)
+	for _, seed := range []uint64{43010544, 44011600, 44010100, 44013344, 44013333, 44018655} {
+		for _, f := range (Search{First: seed, Seeds: 1, Workers: 1}).Run(t.Context()).Failures {
+			for _, finding := range f.Findings {
+				t.Errorf("seed %d: %s", seed, finding)
+			}
 		}
 	}
 }

@@ -130,6 +130,19 @@ func TestLinkAnswersAReadFromTheOtherSite(t *testing.T) {
 	}
 }
 
+func TestLinkAnswersAPatientReadOverSixLossyHops(t *testing.T) {
+	t.Parallel()
+	s := onDemand(t, twoSites(simtest.Hop, 20_000))
+	s.RunFor(10 * time.Second)
+	s.Expect(s.ReadPatiently(eastReader, 0), record.OK)
+	edit := s.Save(owner, 0)
+	s.awaitNews(time.Minute, eastReader, edit)
+	if got := s.Expect(s.ReadPatiently(eastReader, 0), record.OK); got.Digest != edit.Digest {
+		t.Errorf("it gave version %d, after %d was saved", got.Version, edit.Version)
+	}
+	s.EndTogether()
+}
+
 func TestLinkMakesNoNeighbourAndNoBackup(t *testing.T) {
 	t.Parallel()
 	sc := twoSites(simtest.Together, 1000)
