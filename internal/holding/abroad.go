@@ -14,12 +14,13 @@ import (
 
 const (
 	// abroadAfter leaves time for the other crews that hold an item to fetch its new version, and to say so.
-	abroadAfter = 20 * time.Second
+	// A meeting gives them as long, or patienceForAir times the air that is at stake, since it may be brief.
+	abroadAfter, patienceForAir = 20 * time.Second, 100
 	// abroadRest follows a try that has failed, since the next would find the same poor links.
 	abroadRest = 15 * time.Second
 	// A backlog waits until the air has been spare for quietFor. Brief lulls are better spent on fetching ahead.
 	quietFor = 2 * time.Minute
-	// abroadLink is the poorest that is worth a transfer. Crews seldom meet on better ones.
+	// abroadLink is the poorest that is worth a handshake. A transfer needs a good one.
 	abroadLink = 0.5
 	// A third abroad claims its versions this seldom, which is within the time in which their owner forgets it.
 	abroadAuditEvery = presumedLost * 2 / 3
@@ -63,15 +64,27 @@ func (s *spread) strangerWith(b store.Body) item.DeviceID {
 // needAbroad is need for that step alone. What was saved before this start is a backlog, or every start would set off a round of copying.
 func (s *spread) needAbroad(b store.Body) aim.Need {
 	savedAt := s.Store.Entry(b.Index).SavedAt
-	backlog := savedAt < s.StartedAt+ReviewEvery
-	if b.Partner == 0 || s.Now < savedAt+abroadAfter || backlog && s.Now < max(s.busyAt, s.StartedAt)+quietFor || !s.isOnlyAtHome(b) {
-		return aim.Need{}
+	backlog, quiet := savedAt < s.StartedAt+ReviewEvery, s.Now > max(s.busyAt, s.StartedAt)+quietFor
+	switch {
+	case b.Partner == 0, s.Now < savedAt+abroadAfter, backlog && !quiet, !s.isOnlyAtHome(b):
+	case s.strangerWith(b) != 0:
+		return aim.Abroad(0, backlog)
+	case s.seenAbroad[b.Index] != b.Version:
+		return aim.Abroad(b.Bytes, backlog)
+	case quiet: // that copy is no promise, but makes a loss so much less likely
+		return aim.Abroad(b.Bytes, true)
 	}
-	air := b.Bytes
-	if s.strangerWith(b) != 0 {
-		air = 0
+	return aim.Need{}
+}
+
+// lookAbroad notes whether any neighbour of another crew lists a version, however poor its link.
+func (s *spread) lookAbroad(b store.Body) {
+	lists := func(peer Peer) bool {
+		return !peer.Member && s.Host.Lists(peer.ID, b.Index) && s.shelf.isAbroad(peer.ID)
 	}
-	return aim.Abroad(air, backlog)
+	if s.seenAbroad[b.Index] != b.Version && s.Now > s.StartedAt+GroupsFormIn && s.Store.Entry(b.Index).SavedAt > s.StartedAt+ReviewEvery && slices.ContainsFunc(s.peers, lists) {
+		SetBounded(s.seenAbroad, b.Index, b.Version)
+	}
 }
 
 // aimAbroad prefers a stranger with a copy.
@@ -82,7 +95,9 @@ func (s *spread) aimAbroad(p *Placement, j job) {
 		room += s.budget / abroadPart / 2
 	}
 	p.suits = func(peer Peer) bool {
-		return slices.Contains(s.strangers, peer.ID) && s.burdens.told[peer.ID].roomAbroad >= room && len(p.tried)-p.Refusals < triesForThird
+		told := s.burdens.told[peer.ID]
+		worthAir := peer.Quality >= GoodLink && s.Now > told.metAt+min(abroadAfter, patienceForAir*s.airtime(j.Bytes))
+		return slices.Contains(s.strangers, peer.ID) && told.roomAbroad >= room && (worthAir || j.Free() && peer.ID == p.Preferred[0]) && len(p.tried)-p.Refusals < triesForThird
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	repairBytesAtOnce = 1_000_000
 	// What can wait has one part in so many, since every neighbour may have some.
 	calmPart = 4
+	// Transfers at the pace aim.Fair take one part in fairPart of the channel, among all neighbours, or a burst of writes would shut out reads.
+	fairPart = 8
 	// The air counts as idle once it has been spare for so long.
 	spareFor = 10 * time.Second
 	// Copies are pinned as thirds about this often, so that their handshakes share frames.
@@ -49,17 +51,19 @@ type spread struct {
 	ownerless *ownerless
 	handover  *handover
 
-	peers     []Peer          // as of the last review
-	strangers []item.DeviceID // of those, see findStrangers
-	listed    []job
-	underWay  []*Placement
-	resting   map[attempt]time.Duration // that have just failed, and until when
-	backlog   int                       // see Holder.Backlog
-	levelAt   time.Duration             // when the device last was level, or started
-	busyAt    time.Duration             // when the channel last had no air to spare
-	pinAt     time.Duration             // when copies may next be pinned as thirds
-	abroadAt  time.Duration             // when another crew may next be tried
-	settled   bool                      // see Holder.HandedOver
+	peers      []Peer                       // as of the last review
+	strangers  []item.DeviceID              // of those, see findStrangers
+	seenAbroad map[store.Index]item.Version // own ones that another crew has had a copy of
+	listed     []job
+	underWay   []*Placement
+	resting    map[attempt]time.Duration // that have just failed, and until when
+	backlog    int                       // see Holder.Backlog
+	levelAt    time.Duration             // when the device last was level, or started
+	busyAt     time.Duration             // when the channel last had no air to spare
+	pinAt      time.Duration             // when copies may next be pinned as thirds
+	abroadAt   time.Duration             // when another crew may next be tried
+	fairAt     time.Duration             // when the last transfer at that pace has been paid for
+	settled    bool                      // see Holder.HandedOver
 }
 
 type attempt struct {
@@ -80,7 +84,7 @@ func newSpread(shelf *Shelf, partners *Partners, placer *Placer) *spread {
 		Device: d, shelf: shelf, partners: partners, placer: placer, burdens: placer.burdens, surveys: surveys,
 		pleas:     newPleas(shelf, partners, placer),
 		ownerless: newOwnerless(shelf, partners, surveys), handover: newHandover(shelf),
-		resting: map[attempt]time.Duration{}, levelAt: d.Now,
+		resting: map[attempt]time.Duration{}, levelAt: d.Now, seenAbroad: map[store.Index]item.Version{},
 	}
 }
 
@@ -178,7 +182,7 @@ func (s *spread) waits(j job, channel Channel) bool {
 		return j.Pace != aim.Due || s.Now+s.airtime(s.backlog) < s.levelAt+newsFirst
 	case j.Step != aim.Third:
 		return false
-	case j.Abroad && s.Now < s.abroadAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
+	case j.Abroad && s.Now < s.abroadAt, j.Pace == aim.Fair && !j.Free() && s.Now < s.fairAt, s.Store.Writing(j.Index), channel == Jammed || s.Host.Twin() || s.handover.leaving() || s.Now < s.StartedAt+claimsWithin && j.Pace < aim.Soon && !s.wasOverheard(j.Body):
 		return true
 	case j.Pace == aim.Soon && !j.Free(), s.wasOverheard(j.Body) && !s.isCopied(j.Body): // overheard pieces are soon gone
 		return false
@@ -222,7 +226,7 @@ func (s *spread) load(n aim.Need) float64 {
 		return load
 	case n.Pace >= aim.Soon || n.Step == aim.HandOver:
 		return max(load, bytes/repairBytesAtOnce)
-	case n.Pace == aim.Idle:
+	case n.Pace <= aim.Fair:
 		return load * maxRepairsAtOnce
 	default:
 		return max(load*calmPart, bytes*calmPart/repairBytesAtOnce)
@@ -371,6 +375,9 @@ func (s *spread) stored(p *Placement, by item.DeviceID, disk uint32) {
 	if b := s.shelf.Find(s.idOf(p.body)); p.Motive == forThird {
 		if s.shelf.current(b) {
 			s.shelf.noteFellow(b, by)
+		}
+		if p.need.Pace == aim.Fair && !p.need.Free() {
+			s.fairAt = s.Now + s.airtime(p.Size)*fairPart*time.Duration(len(s.peers)+1)
 		}
 		p.Offered = Without(p.Offered, by) // it has lost no race
 		s.Counters["thirds_made"]++

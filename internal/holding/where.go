@@ -136,6 +136,7 @@ func (s *spread) weigh() {
 		}
 		if s.isOnlyAtHome(b) {
 			bs.atHome.add(b)
+			s.lookAbroad(b)
 		}
 	}
 	for _, p := range s.partners.list {
