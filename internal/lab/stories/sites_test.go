@@ -530,3 +530,30 @@ func TestLinksShowATwinButTakeNoRestartForOne(t *testing.T) {
 		})
 	}
 }
+
+func TestLinksBringANoteThatHasJustBeenSaved(t *testing.T) {
+	t.Parallel()
+	const writer, van, farVan, reader = 0, 1, 2, 3
+	for _, roundTrip := range []time.Duration{0, 650 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			t.Parallel()
+			sc := simtest.Row(2, simtest.Together, notes(30, 500)...)
+			sc.Seed, sc.Radio.Loss = seed, 0
+			addSite(sc, 1, 2, simtest.Together)
+			addBase(sc, van, farVan)
+			sc.Links[0].RoundTrip, sc.Links[1].RoundTrip = roundTrip, roundTrip
+			for n := range sc.Items {
+				sc.Items[n].Exists = false
+			}
+			s := begin(t, sc)
+			for n := range s.Items {
+				write := s.Save(writer, n)
+				s.RunFor(time.Duration(n%3) * 300 * time.Millisecond)
+				if read := s.Await(s.Read(reader, reader, n)); read.Digest != write.Digest {
+					t.Errorf("note %d: %v after %d ms", n, read.Outcome, read.End-read.Sent)
+				}
+			}
+			s.End()
+		})
+	}
+}
