@@ -32,3 +32,17 @@ A body over 262,144 bytes, up to 16 MiB, is a signed list of chunks. Smaller bod
 A preview is up to 8,000 bytes at the end of the signed list. So it arrives first, belongs to exactly one version, and needs no entry.
 A second item would show in listings and could outlive its photo. The client makes it: decoding 12 megapixels would cost the device more memory than all else.
 It is no part of a write's identity, so a repeat may leave it out.
+
+## Found after landing
+
+| Bug | What | Mended by |
+|---|---|---|
+| 681 | A keeper took a write that fitted its budget but not its card, filled that, and then refused notes | It refuses on the size at once |
+| 682 | Each write's look at the earlier version held that one's chunks for a minute, also on a full card | They give way first |
+| 683 | Chunks of a deleted version lingered for ten minutes once its name was used again | The ledger notes which version last named each |
+
+## Open
+
+- Seven hops take 4.4 to 5.6 times the airtime (six seeds). Asking for 6, 8 or 12 chunks at once in place of 4 changed nothing.
+- The ledger passes over all of a device's chunks once a second. That was not measured for a base that holds gigabytes.
+- The lab's scenarios and the black-box test have no large bodies. The stories and one field test do.
