@@ -25,6 +25,9 @@ const (
 	heldFor = time.Minute
 	// mostAheadReads bounds what a version is worth that no read waits for, or an owner's lost photos would starve every read.
 	mostAheadReads = 800
+	// A price can stay above a large read for ever. So once one has had nothing for hungryAfter, each stall doubles its worth,
+	// and each chunk that comes without one halves it. It then gets a chunk every few seconds, and no more.
+	hungryAfter, mostDoublings = 12 * time.Second, 20
 	// leastChunkReads is enough for a chunk to get idle air, or an idle link.
 	leastChunkReads = 0.02
 )
@@ -41,6 +44,8 @@ type fetch struct {
 	wantedUntil, heldUntil time.Duration
 	next                   int           // the part from which on the lacking ones are asked for
 	askedAt, cameAt        time.Duration // when it turned to those; when a piece last came
+	fedAt                  time.Duration // when its reads began, or it last got a chunk
+	doublings              int           // see hungryAfter
 	unfit                  bool          // the budget has no room for the rest
 }
 
@@ -104,7 +109,10 @@ func (n *Node) storeLists() {
 func (n *Node) chunkStored(of item.Key) {
 	for _, f := range n.fetching.list {
 		if n.store.Entry(f.item).Key == of {
-			f.cameAt, n.fetching.due = n.now, true
+			if n.now < f.fedAt+stalledAfter {
+				f.doublings = max(f.doublings-1, 0)
+			}
+			f.cameAt, f.fedAt, n.fetching.due = n.now, n.now, true
 		}
 	}
 	n.storeLists()
@@ -180,6 +188,9 @@ func (n *Node) askForChunks(f *fetch, lacking int) {
 	if f.next = window[0]; n.now >= max(f.askedAt, f.cameAt)+stalledAfter {
 		f.next, f.askedAt = window[len(window)-1]+1, n.now
 		window = n.window(f)
+		if (f.doublings > 0 || n.now >= f.fedAt+hungryAfter) && n.exchange.InReach(f.item) {
+			f.doublings = min(f.doublings+1, mostDoublings)
+		}
 	}
 	n.uplinks.Stir()
 	_, group, own := n.cache.Worth(f.item)
@@ -193,7 +204,7 @@ func (n *Node) askForChunks(f *fetch, lacking int) {
 			n.fetching.worth[i] = max(min(group+own, mostAheadReads)*share, leastChunkReads)
 			n.exchange.Pursue(n.now, i)
 		} else {
-			n.exchange.AwaitChunk(n.now, i, share, n.now+wantedFor)
+			n.exchange.AwaitChunk(n.now, i, share*float32(int(1)<<f.doublings), n.now+wantedFor)
 		}
 	}
 }
@@ -239,7 +250,10 @@ func (n *Node) hasChunks(w *waiter, i store.Index, s *item.Sealed) bool {
 // wantChunks keeps a read's fetch going, unless the read only looks at what is here.
 func (n *Node) wantChunks(w *waiter) {
 	if f := w.fetch; n.now < w.deadline {
-		n.fetching.due, f.wantedUntil = n.fetching.due || n.now >= f.wantedUntil, n.now+wantedFor
+		if n.now >= f.wantedUntil {
+			n.fetching.due, f.fedAt, f.doublings = true, n.now, 0
+		}
+		f.wantedUntil = n.now + wantedFor
 	}
 }
 

@@ -70,10 +70,10 @@ func yields(now time.Duration, p Placing, e *errand) bool {
 	return e != nil && e.of.Key != 0 && (p.By == wire.Never || p.Risk > 0 || now < p.Since)
 }
 
-// AwaitChunk fetches a chunk that is this share of what a read lacks. So a large read is worth no more than a small one.
+// AwaitChunk fetches a chunk that counts for this share of a read. The shares of all that a read lacks add up to 1, unless it starves.
 func (x *Exchange) AwaitChunk(now time.Duration, i store.Index, share float32, deadline time.Duration) {
 	if e := x.table.entry(i); e.deadline < deadline-(deadline-now)/4 {
-		x.await(now, e, waitReads*share, deadline)
+		x.await(now, e, min(waitReads*share, mostReads), deadline)
 	}
 }
 

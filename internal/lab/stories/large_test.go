@@ -549,3 +549,37 @@ func TestLargeWritesAmongRandomFaultsEndWholeAndLeaveNoChunkOver(t *testing.T) {
 	}
 	s.End()
 }
+
+func TestALargeBodyThatIsReadAgainAndAgainComesOnBusyAir(t *testing.T) { // bug 650
+	t.Parallel()
+	longtest.Slow(t)
+	sc := crew(0)
+	sc.CopyBudgetBytes = 2_000_000
+	members, reader := addCrew(sc, 32, camp), addCrew(sc, 1, hill)[0]
+	addItems(sc, owner, "photos/", 1, 1000)
+	var small []int
+	for _, device := range members {
+		small = append(small, addItems(sc, device, "notes/", 10, 10_000)...)
+	}
+	s := begin(t, sc)
+	s.saveLarge(noise.Bytes(600_000))
+	random := rand.New(rand.NewPCG(s.Seed, 1))
+	readFor := func(span time.Duration) {
+		for end := s.Now() + span; s.Now() < end; s.RunFor(500 * time.Millisecond) {
+			for _, device := range members {
+				s.Read(device, device, small[random.IntN(len(small))])
+			}
+		}
+	}
+	readFor(30 * time.Second)
+	s.Place(reader, camp)
+	readFor(10 * time.Second)
+	began := s.Now()
+	for read := new(sim.Call); !read.Done || read.Outcome != record.OK; readFor(5 * time.Second) {
+		if s.Now() > began+3*time.Minute {
+			t.Fatalf("it has not come: %+v", s.Node(reader).Transfers(s.Clock(reader)))
+		}
+		read = s.readLarge(reader, 4900*time.Millisecond)
+	}
+	t.Logf("it took %v", s.Now()-began)
+}
