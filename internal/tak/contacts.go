@@ -2,6 +2,7 @@ package tak
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 // Where it is goes with its device's beacons, which costs next to no air.
 const (
 	cardTag = "__cairn_card"
+	// departed marks a card whose client has left its device, and so is no longer where that is.
+	departed = "departed"
 	// lookEvery is about how often beacons bring new positions.
 	lookEvery = 3 * time.Second
 	// positionHolds is how long clients take a position for a present one. Word of a far device takes a minute or two to come round.
@@ -19,6 +22,7 @@ const (
 )
 
 func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) error {
+	s.attached.Store(c, report.attr("uid"))
 	live := newEntry(report, "", 0)
 	live.from = c
 	s.showPosition(live)
@@ -36,17 +40,38 @@ func (s *Server) takeOwnReport(ctx context.Context, c *session, report event) er
 		}
 	}
 	card.detail(cardTag)
+	<-s.loaded
+	stands := s.shared.standing(newEntry(card, s.self, 0))
 	// Once a session, or two devices that one client is connected to would take it from each other for ever.
-	if c.card.Element != nil && card.says(c.card) {
+	if c.card.Element != nil && card.says(c.card) && stands != nil && !stands.hasDeparted() {
 		return nil
 	}
-	if stands := s.shared.standing(newEntry(card, s.self, 0)); stands == nil || stands.owner != s.self || !card.says(stands.event) {
+	if stands == nil || stands.owner != s.self || !card.says(stands.event) {
 		if err := s.share(ctx, c, card); err != nil {
 			return err
 		}
 	}
 	c.card = card
 	return nil
+}
+
+func (e event) hasDeparted() bool { return e.find("detail/"+cardTag, departed) != "" }
+
+// markDeparted tells the other devices of the clients that are no longer connected here.
+func (s *Server) markDeparted(ctx context.Context) (failed error) {
+	here := map[any]bool{}
+	for _, uid := range s.attached.Range {
+		here[uid] = true
+	}
+	entries, _, _ := s.shared.since(0)
+	for _, e := range entries {
+		if e.isCard && e.owner == s.self && !e.hasDeparted() && !here[e.subject] {
+			card := e.clone()
+			card.detail(cardTag).CreateAttr(departed, "true")
+			failed = errors.Join(failed, s.share(ctx, nil, card))
+		}
+	}
+	return failed
 }
 
 // showPosition replaces the last, though their times come from different clocks.
@@ -78,7 +103,7 @@ func (s *Server) showDevices(ctx context.Context) error {
 	cards := map[string][]event{}
 	entries, _, _ := s.shared.since(0)
 	for _, e := range entries {
-		if e.isCard {
+		if e.isCard && !e.hasDeparted() {
 			cards[e.owner] = append(cards[e.owner], e.event)
 		}
 	}

@@ -34,6 +34,7 @@ func (s *Server) followItems(ctx context.Context) {
 
 // follow returns when it has to list the items again.
 func (f follower) follow(ctx context.Context) error {
+	defer f.markLoaded() // a device that cannot list its items must still take an emergency
 	// The keep fetches what is missing, and holds it for a client that connects when the device is alone.
 	// A device that cannot take it still shows what it has.
 	_, err := f.device.Keep(ctx, prefix)
@@ -52,7 +53,7 @@ func (f follower) follow(ctx context.Context) error {
 			failed = errors.Join(failed, f.load(ctx, listed))
 		}
 	}
-	if failed != nil {
+	if f.markLoaded(); failed != nil {
 		return failed
 	}
 	for change, err := range f.device.Watch(ctx, filter, cursor) {

@@ -62,14 +62,15 @@ type change struct {
 // so a slow one holds up nobody, and a new one is brought up to date in the same way.
 type picture struct {
 	mu      sync.Mutex
-	byKey   map[string][]*entry // one for each item, the one that stands last
+	byKey   map[string][]*entry  // one for each item, the one that stands last
+	last    map[string]time.Time // of each subject, whoever it was for
 	changes []change
 	count   uint64
 	changed chan struct{} // closed by the next change
 }
 
 func newPicture() *picture {
-	return &picture{byKey: map[string][]*entry{}, changed: make(chan struct{})}
+	return &picture{byKey: map[string][]*entry{}, last: map[string]time.Time{}, changed: make(chan struct{})}
 }
 
 func (p *picture) top(key string) *entry {
@@ -86,6 +87,12 @@ func (p *picture) standing(e *entry) *entry {
 	return p.latest(e)
 }
 
+func (p *picture) lastTime(subject string) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.last[subject]
+}
+
 func (p *picture) latest(e *entry) *entry {
 	same, forAll := p.top(e.key()), p.top(e.subject)
 	if same == nil || forAll != nil && compare(forAll, same) > 0 {
@@ -98,6 +105,9 @@ func (p *picture) latest(e *entry) *entry {
 func (p *picture) put(e *entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if e.at.After(p.last[e.subject]) {
+		p.last[e.subject] = e.at
+	}
 	entries := p.byKey[e.key()]
 	at := slices.IndexFunc(entries, func(old *entry) bool { return old.owner == e.owner && old.name == e.name })
 	switch {
@@ -142,5 +152,6 @@ func (p *picture) since(number uint64) (entries []*entry, last uint64, changed <
 			entries = append(entries, c.entry)
 		}
 	}
+	slices.SortFunc(entries, compare) // a client may be among the addressees of several, and must end on the latest
 	return entries, p.count, p.changed
 }

@@ -31,6 +31,7 @@ type station struct {
 	t       *testing.T
 	name    string
 	api     *client.Client
+	server  *Server
 	address string
 	stop    func()
 }
@@ -51,10 +52,15 @@ func newStations(t *testing.T, names ...string) (stations []*station) {
 }
 
 func (s *station) serve(authority *Authority) {
-	listener := must(Listen("127.0.0.1:0", authority))
+	s.serveOn(must(Listen("127.0.0.1:0", authority)))
+}
+
+func (s *station) serveOn(listener net.Listener) {
+	server := NewServer(s.api, s.name, s.t.Output())
+	s.server = server
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- NewServer(s.api, s.name, s.t.Output()).Serve(ctx, listener) }()
+	go func() { ended <- server.Serve(ctx, listener) }()
 	s.address, s.stop = listener.Addr().String(), sync.OnceFunc(func() {
 		if cancel(); <-ended != nil {
 			s.t.Error("the server failed")

@@ -32,6 +32,10 @@ type Server struct {
 	positions *picture // which are no items
 	sessions  atomic.Int32
 	joined    chan struct{} // a client has come that needs positions
+	attached  sync.Map      // the uid of each session that has reported itself
+
+	loaded     chan struct{} // closed once the items have been gone through
+	markLoaded func()
 
 	sharing sync.Mutex // held while an event is ordered and written
 	paced   []*entry   // wait for their turn on the air
@@ -39,7 +43,9 @@ type Server struct {
 
 // NewServer returns a server for the device of that name. It reports what no client can be told to log.
 func NewServer(device *client.Client, name string, log io.Writer) *Server {
-	return &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1)}
+	s := &Server{device: device, self: name, log: log, shared: newPicture(), positions: newPicture(), joined: make(chan struct{}, 1), loaded: make(chan struct{})}
+	s.markLoaded = sync.OnceFunc(func() { close(s.loaded) })
+	return s
 }
 
 // Serve answers the clients of a listener until ctx ends.

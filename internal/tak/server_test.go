@@ -3,6 +3,7 @@ package tak
 import (
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -158,4 +159,72 @@ func TestABrowsersRequestIsNoStream(t *testing.T) {
 			t.Errorf("it gave %s", e.text())
 		}
 	}
+}
+
+func TestAnEditThatAwaitsAStartGoesOnTop(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	bo := s[1].connect()
+	s[0].connect().send(marker("gate", "blocked", time.Now().Add(time.Hour)))
+	bo.see("gate", "blocked")
+	s[0].stop()
+	listener := must(Listen("127.0.0.1:0", nil))
+	ada := newPhone(t, must(net.Dial("tcp", listener.Addr().String())))
+	ada.send(marker("gate", "open", time.Now()))
+	s[0].serveOn(listener)
+	ada.see("gate", "open")
+	bo.see("gate", "open")
+}
+
+func TestADeletionForAllEndsWhatWasSentToSome(t *testing.T) {
+	s := newStations(t, "ada")[0]
+	ada, medic, now := s.connect(), s.connect(), time.Now()
+	ada.send(cot("gate", "b-m-p-s-m", now.Add(time.Hour), `<marti><dest callsign="Medic"/></marti>`), cot("any", "t-x-d-d", now, `<link uid="gate"/>`))
+	if at := medic.see("gate", "t-x-d-d").moment("time"); !at.After(now.Add(time.Hour)) {
+		t.Errorf("the deletion is dated %v, below its marker", at)
+	}
+	medic.send(report("phone-7", "Medic"))
+	medic.settle()
+	ada.send(marker("after", "it", now))
+	medic.see("after", "it")
+	if got := medic.about("gate"); len(got) != 1 {
+		t.Errorf("the marker came back as %s", got[1].text())
+	}
+}
+
+func TestEmergenciesOnTheMoveTakeTurns(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, bo := s[0].connect(), s[1].connect()
+	call := func(remarks string) {
+		for _, uid := range []string{"first", "second"} {
+			ada.send(cot(uid, "b-a-o-tbl", time.Now(), "<remarks>"+remarks+"</remarks>"))
+		}
+		ada.settle()
+	}
+	call("here")
+	round := 0
+	eventually(t, "both have been followed", func() bool {
+		round++
+		call(fmt.Sprint("moved ", round))
+		if err := s[0].server.writeNextPaced(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return len(bo.about("first")) > 1 && len(bo.about("second")) > 1
+	})
+}
+
+func TestAPhoneThatHasLeftIsNotShownWithItsDevice(t *testing.T) {
+	s := newStations(t, "ada", "bo")
+	ada, medic := s[0].connect(), s[1].connect()
+	ada.see("cairn-bo", `callsign="bo"`)
+	medic.send(report("phone-7", "Medic"))
+	ada.see("cairn-bo", "t-x-d-d")
+
+	medic.conn.Close()
+	eventually(t, "the phone is missed", func() bool { return s[1].server.sessions.Load() == 0 })
+	if err := s[1].server.markDeparted(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	ada.see("cairn-bo", `callsign="bo"`)
+	s[1].connect().send(report("phone-7", "Medic"))
+	ada.see("cairn-bo", "t-x-d-d")
 }

@@ -37,6 +37,7 @@ func (s *Server) attend(ctx context.Context, conn net.Conn) {
 	c := &session{conn: conn, named: make(chan struct{}, 1)}
 	s.sessions.Add(1)
 	defer s.sessions.Add(-1)
+	defer s.attached.Delete(c)
 	nudge(s.joined)
 
 	var senders sync.WaitGroup

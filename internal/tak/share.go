@@ -47,20 +47,20 @@ func (s *Server) take(ctx context.Context, c *session, e event) error {
 
 // share makes an event this device's word on its subject.
 func (s *Server) share(ctx context.Context, c *session, e event) error {
+	<-s.loaded // or an edit could be dated below what it edits
 	s.sharing.Lock()
 	defer s.sharing.Unlock()
 	next := newEntry(e, s.self, 0)
 	next.from = c
-	stands := s.shared.standing(next)
-	if stands != nil {
-		if !e.isTrack() && stands.key() == next.key() && e.says(stands.event) {
-			return nil
-		}
-		// An edit goes above all that its writer could have seen, whatever the clocks say.
-		if late := stands.at.Add(time.Millisecond).Sub(next.at); late > 0 {
-			next.at = stands.at.Add(time.Millisecond)
-			e.setTimes(next.at, e.moment("stale").Add(late))
-		}
+	stands, last := s.shared.standing(next), s.shared.lastTime(next.subject)
+	if stands != nil && !e.isTrack() && stands.key() == next.key() && stands.at.Equal(last) && e.says(stands.event) {
+		return nil
+	}
+	// An edit goes above all that its writer could have seen, whatever the clocks say.
+	if late := last.Add(time.Millisecond).Sub(next.at); late > 0 {
+		// Its writer gets it back, since it would take an event that has crossed it for the later.
+		next.at, next.from = last.Add(time.Millisecond), nil
+		e.setTimes(next.at, e.moment("stale").Add(late))
 	}
 	// An emergency is sent every few seconds from wherever its person is by then.
 	repeats := e.isEmergency() && stands != nil && stands.kind() == e.kind()
@@ -73,8 +73,12 @@ func (s *Server) share(ctx context.Context, c *session, e event) error {
 		s.paced = slices.DeleteFunc(s.paced, func(old *entry) bool { return old.name == next.name })
 	case waiting >= 0:
 		s.paced[waiting] = next
-	case repeats:
-		s.paced = slices.Insert(s.paced, 0, next)
+	case repeats: // behind the other emergencies, so that they take turns
+		at := 0
+		for at < len(s.paced) && s.paced[at].isEmergency() {
+			at++
+		}
+		s.paced = slices.Insert(s.paced, at, next)
 	case len(s.paced) < maxPaced:
 		s.paced = append(s.paced, next)
 	}
@@ -96,6 +100,7 @@ func (s *Server) write(ctx context.Context, e *entry) error {
 func (s *Server) sharePaced(ctx context.Context) {
 	for sleep(ctx, pace) {
 		s.report(ctx, s.writeNextPaced(ctx))
+		s.report(ctx, s.markDeparted(ctx))
 	}
 }
 
